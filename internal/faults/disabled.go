@@ -1,0 +1,37 @@
+//go:build !faultinject
+
+package faults
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc"
+)
+
+// IsEnabled reports whether this binary has fault injection.
+const IsEnabled = false
+
+// IsDisabled reports whether a test has removed the safeguard.
+func IsDisabled(Safeguard) bool { return false }
+
+// Reach marks a named point, at which a test can pause, crash, panic or return an error.
+func Reach(context.Context, string) error { return nil }
+
+// SkewTime applies an injected clock jump.
+func SkewTime(now time.Time) time.Time { return now }
+
+// WrapFS adds injected disk faults to a store's file system.
+func WrapFS(fileSystem vfs.FS) vfs.FS { return fileSystem }
+
+// WrapConn adds injected partitions and delays to a connection dialled to address.
+func WrapConn(connection net.Conn, _ string) net.Conn { return connection }
+
+// GetDialOptions returns the interceptors that delay and duplicate requests.
+func GetDialOptions() []grpc.DialOption { return nil }
+
+// RegisterHandlers adds the fault control endpoints to a node's HTTP server.
+func RegisterHandlers(*http.ServeMux) {}

@@ -1,0 +1,21 @@
+// Package faults holds the fault-injection hooks of the chaos suite.
+//
+// Invariant: without the build tag faultinject, every hook is an inlined no-op.
+package faults
+
+// Safeguard names a mechanism that a test can remove to show that a check then fails.
+type Safeguard string
+
+// The safeguards that IsDisabled can remove.
+const (
+	EpochCheck            Safeguard = "epoch_check"
+	Fence                 Safeguard = "fence"
+	ConditionalCheckpoint Safeguard = "conditional_checkpoint"
+	SpanReplacement       Safeguard = "span_replacement"
+	Seal                  Safeguard = "seal"
+	SchemaLeaseWait       Safeguard = "schema_lease_wait"
+	ActivationTimestamp   Safeguard = "activation_timestamp"
+	GarbageCollectionHold Safeguard = "garbage_collection_hold"
+	IngestSync            Safeguard = "ingest_sync"
+	OldDiskCheck          Safeguard = "old_disk_check"
+)

@@ -1,0 +1,22 @@
+package keys
+
+import "time"
+
+// A timestamp is Unix milliseconds shifted left by logicalBits, plus a counter. Only the oracle
+// issues timestamps; their physical part affects progress, never safety.
+const logicalBits = 18
+
+// MakeTimestamp returns the first timestamp of a millisecond.
+func MakeTimestamp(wallTime time.Time) uint64 {
+	return uint64(wallTime.UnixMilli()) << logicalBits
+}
+
+// GetWallTime returns the physical part of a timestamp.
+func GetWallTime(timestamp uint64) time.Time {
+	return time.UnixMilli(int64(timestamp >> logicalBits))
+}
+
+// AddDuration returns timestamp advanced by duration, which may be negative.
+func AddDuration(timestamp uint64, duration time.Duration) uint64 {
+	return timestamp + uint64(duration.Milliseconds()<<logicalBits)
+}

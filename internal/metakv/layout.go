@@ -1,0 +1,29 @@
+package metakv
+
+import "fmt"
+
+// The etcd keys that more than one package uses. Every other key is private to its package.
+const (
+	// KeyspacePrefix holds one record per keyspace. An allocated keyspace without one is dropped.
+	KeyspacePrefix = "keyspaces/"
+	// RunOwnerPrefix holds one key per job whose runs must be kept. Stores delete all other runs.
+	RunOwnerPrefix = "run-owners/"
+	// ReaderHoldPrefix holds, under leases, decimal timestamps that the safe point must not pass.
+	ReaderHoldPrefix = "gc/holds/"
+	// SafePointKey holds the decimal timestamp below which stores may collect garbage.
+	SafePointKey = "gc/safe-point"
+	// OwnerKey is the owner's election key. Its value is the worker's name.
+	OwnerKey = "backfill/owner"
+	// SettingPrefix holds cluster-wide settings as text, by variable name.
+	SettingPrefix = "settings/"
+)
+
+// MakeKeyspaceKey returns the key of a keyspace's record.
+func MakeKeyspaceKey(keyspaceID uint32) string {
+	return fmt.Sprintf("%s%010d", KeyspacePrefix, keyspaceID)
+}
+
+// MakeRunOwnerKey returns the key that keeps a job's runs.
+func MakeRunOwnerKey(jobID uint64) string {
+	return fmt.Sprintf("%s%020d", RunOwnerPrefix, jobID)
+}

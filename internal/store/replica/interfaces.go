@@ -1,0 +1,83 @@
+package replica
+
+import (
+	"context"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"rangefill/internal/rpc/pb"
+)
+
+// KeyPrefixLimit divides the store's Pebble keys: a first byte below it belongs to replication,
+// any other to the StateMachine.
+const KeyPrefixLimit = 0x10
+
+// StateMachine holds the data of all replicas of a store. Replication calls it.
+// A *pb.RangeState is immutable: methods return a new value, or the argument if nothing changed.
+type StateMachine interface {
+	// Apply applies a committed command whose epoch matches state. It is deterministic, reads and
+	// writes through the indexed batch, and reports a rejection in the response. An error is a
+	// local failure that stops the store.
+	Apply(batch *pebble.Batch, state *pb.RangeState, command *pb.DataCommand) (*pb.RangeState, *pb.KVResponse, error)
+	// GetPhysicalSpans returns the Pebble key spans of the locks and the delta in a logical span.
+	GetPhysicalSpans(span *pb.Span) []pebble.KeyRange
+	// EstimateSize returns the logical size and the row count of base and delta.
+	EstimateSize(state *pb.RangeState) (sizeBytes, rowCount uint64)
+	// ChooseSplitKeys returns at most count ascending keys that divide the range's data evenly.
+	ChooseSplitKeys(view *View, count int) ([][]byte, error)
+
+	// HasFile reports whether a segment file is synced on this store, and protects it from
+	// deletion for a grace period.
+	HasFile(file *pb.FileReference) bool
+	// FetchFile copies a segment file from one of the stores and syncs it.
+	FetchFile(ctx context.Context, file *pb.FileReference, storeIDs []uint64) error
+	// ExportSegment returns a new segment file with the rows of segment, for a snapshot.
+	ExportSegment(segment *pb.Segment) ([]byte, error)
+	// ImportSegment validates the result of ExportSegment and syncs it under a new name.
+	ImportSegment(data []byte) (*pb.FileReference, error)
+}
+
+// View is a consistent view of one replica. The caller must close it.
+type View struct {
+	State *pb.RangeState
+	// Reader is valid only within the physical spans of State's range.
+	Reader pebble.Reader
+}
+
+// Close releases the view.
+func (view *View) Close() {
+	_ = view.Reader.Close()
+}
+
+// ReadMode selects the replicas that may serve a read.
+type ReadMode int
+
+const (
+	// ReadFromLeader is linearizable and refused by followers.
+	ReadFromLeader ReadMode = iota
+	// ReadFromAnyReplica is linearizable; a follower obtains the read index from the leader.
+	ReadFromAnyReplica
+	// ReadStale returns the local state without confirmation, for estimates and maintenance.
+	ReadStale
+)
+
+// Ranges is the replication layer as the data services see it. Rejections are *pb.Error values.
+type Ranges interface {
+	// Propose replicates a command and returns the result of applying it. The header's epoch is
+	// checked at apply. A replica appends an ingest entry only once it has the file.
+	Propose(ctx context.Context, header *pb.RangeHeader, command *pb.DataCommand) (*pb.KVResponse, error)
+	// OpenView returns a view at the header's epoch.
+	OpenView(ctx context.Context, header *pb.RangeHeader, mode ReadMode) (*View, error)
+	// WaitUntilReplicated returns, on the leader, once everything that it has applied is applied
+	// and synced on every live voter and on a quorum.
+	WaitUntilReplicated(ctx context.Context, header *pb.RangeHeader) error
+	// RewriteLocally runs a change that leaves the logical contents at and above the safe point
+	// unchanged, serialized with Apply and committed atomically with the state that it returns.
+	RewriteLocally(ctx context.Context, rangeID uint64, rewrite func(*pebble.Batch, *pb.RangeState) (*pb.RangeState, error)) error
+	// VisitStates calls visit for every initialized replica.
+	VisitStates(visit func(state *pb.RangeState, isLeader bool))
+	// ListReferencedFiles returns the names of the segment files that a range state, a Raft log, an
+	// open view or a snapshot in progress needs. A file that is absent from it is not needed after
+	// a crash either.
+	ListReferencedFiles() (map[string]struct{}, error)
+}
