@@ -18,4 +18,6 @@ const (
 	GarbageCollectionHold Safeguard = "garbage_collection_hold"
 	IngestSync            Safeguard = "ingest_sync"
 	OldDiskCheck          Safeguard = "old_disk_check"
+	// ImmediateRetry affects speed only. Without it, a stale epoch is followed by 2/4/8/16 s backoff.
+	ImmediateRetry Safeguard = "immediate_retry"
 )

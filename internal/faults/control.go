@@ -1,0 +1,76 @@
+//go:build faultinject
+
+package faults
+
+import (
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+// IsEnabled reports whether this binary has fault injection.
+const IsEnabled = true
+
+// stateVersion is an immutable State with a channel that is closed when it is replaced.
+type stateVersion struct {
+	State
+	replaced chan struct{}
+}
+
+var currentState atomic.Pointer[stateVersion]
+
+func init() {
+	currentState.Store(&stateVersion{replaced: make(chan struct{})})
+	for name := range strings.FieldsFuncSeq(os.Getenv(DisabledSafeguardsVariable), func(character rune) bool { return character == ',' }) {
+		DisableSafeguard(Safeguard(name))
+	}
+	if text := os.Getenv(TriggersVariable); text != "" {
+		var triggers []Trigger
+		if err := json.Unmarshal([]byte(text), &triggers); err != nil {
+			panic(fmt.Sprintf("invalid %s=%q: %v", TriggersVariable, text, err))
+		}
+		SetTriggers(triggers)
+	}
+}
+
+// SetState replaces the lasting faults of this process.
+func SetState(state State) {
+	availableDiskBytes.Store(state.Disk.AvailableBytes)
+	version := &stateVersion{State: state, replaced: make(chan struct{})}
+	close(currentState.Swap(version).replaced)
+	if len(state.PacketLossAddresses) > 0 {
+		go dropPackets(version)
+	}
+}
+
+// SkewTime applies an injected clock jump.
+func SkewTime(now time.Time) time.Time {
+	return now.Add(currentState.Load().ClockOffset)
+}
+
+// RegisterHandlers adds the fault control endpoints to a node's HTTP server.
+func RegisterHandlers(mux *http.ServeMux) {
+	mux.HandleFunc("PUT "+StatePath, makeJSONHandler(SetState))
+	mux.HandleFunc("PUT "+TriggersPath, makeJSONHandler(SetTriggers))
+	mux.HandleFunc("GET "+PointsPath, func(writer http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(writer).Encode(GetPointStatistics())
+	})
+	mux.HandleFunc("POST "+PowerLossPath, func(http.ResponseWriter, *http.Request) { simulatePowerLoss() })
+}
+
+func makeJSONHandler[Body any](apply func(Body)) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		var body Body
+		if err := json.NewDecoder(request.Body).Decode(&body); err != nil {
+			http.Error(writer, err.Error(), http.StatusBadRequest)
+			return
+		}
+		slog.Info("fault injection changed", "path", request.URL.Path, "value", fmt.Sprintf("%+v", body))
+		apply(body)
+	}
+}
