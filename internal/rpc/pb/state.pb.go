@@ -102,11 +102,25 @@ func (x *RangeState) GetDeltaStatistics() *DeltaStatistics {
 	return nil
 }
 
-// DeltaStatistics are estimates.
+// DeltaStatistics are estimates. They are local to a replica, like its garbage collection.
 type DeltaStatistics struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SizeBytes     uint64                 `protobuf:"varint,1,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	VersionCount  uint64                 `protobuf:"varint,2,opt,name=version_count,json=versionCount,proto3" json:"version_count,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	SizeBytes    uint64                 `protobuf:"varint,1,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	VersionCount uint64                 `protobuf:"varint,2,opt,name=version_count,json=versionCount,proto3" json:"version_count,omitempty"`
+	// The rows that delta adds to base, minus those that it deletes.
+	RowCountChange int64 `protobuf:"zigzag64,3,opt,name=row_count_change,json=rowCountChange,proto3" json:"row_count_change,omitempty"`
+	// The versions and rollback records that no collection has seen below the safe point, and the
+	// bounds of their timestamps.
+	UncollectedCount           uint64 `protobuf:"varint,4,opt,name=uncollected_count,json=uncollectedCount,proto3" json:"uncollected_count,omitempty"`
+	OldestUncollectedTimestamp uint64 `protobuf:"varint,5,opt,name=oldest_uncollected_timestamp,json=oldestUncollectedTimestamp,proto3" json:"oldest_uncollected_timestamp,omitempty"`
+	NewestUncollectedTimestamp uint64 `protobuf:"varint,6,opt,name=newest_uncollected_timestamp,json=newestUncollectedTimestamp,proto3" json:"newest_uncollected_timestamp,omitempty"`
+	// The safe point of the last completed collection.
+	CollectedSafePoint uint64 `protobuf:"varint,7,opt,name=collected_safe_point,json=collectedSafePoint,proto3" json:"collected_safe_point,omitempty"`
+	// Set by a split, which divides the statistics evenly, until the next collection recounts them.
+	IsRecountNeeded bool `protobuf:"varint,8,opt,name=is_recount_needed,json=isRecountNeeded,proto3" json:"is_recount_needed,omitempty"`
+	// Random, and replaced by every local rewrite. A collection aborts if it changes, because a
+	// snapshot has then replaced the data that the collection read.
+	RewriteId     uint64 `protobuf:"fixed64,9,opt,name=rewrite_id,json=rewriteId,proto3" json:"rewrite_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,6 +165,55 @@ func (x *DeltaStatistics) GetSizeBytes() uint64 {
 func (x *DeltaStatistics) GetVersionCount() uint64 {
 	if x != nil {
 		return x.VersionCount
+	}
+	return 0
+}
+
+func (x *DeltaStatistics) GetRowCountChange() int64 {
+	if x != nil {
+		return x.RowCountChange
+	}
+	return 0
+}
+
+func (x *DeltaStatistics) GetUncollectedCount() uint64 {
+	if x != nil {
+		return x.UncollectedCount
+	}
+	return 0
+}
+
+func (x *DeltaStatistics) GetOldestUncollectedTimestamp() uint64 {
+	if x != nil {
+		return x.OldestUncollectedTimestamp
+	}
+	return 0
+}
+
+func (x *DeltaStatistics) GetNewestUncollectedTimestamp() uint64 {
+	if x != nil {
+		return x.NewestUncollectedTimestamp
+	}
+	return 0
+}
+
+func (x *DeltaStatistics) GetCollectedSafePoint() uint64 {
+	if x != nil {
+		return x.CollectedSafePoint
+	}
+	return 0
+}
+
+func (x *DeltaStatistics) GetIsRecountNeeded() bool {
+	if x != nil {
+		return x.IsRecountNeeded
+	}
+	return false
+}
+
+func (x *DeltaStatistics) GetRewriteId() uint64 {
+	if x != nil {
+		return x.RewriteId
 	}
 	return 0
 }
@@ -331,11 +394,19 @@ const file_state_proto_rawDesc = "" +
 	"\tis_sealed\x18\x03 \x01(\bR\bisSealed\x12\x1d\n" +
 	"\n" +
 	"safe_point\x18\x04 \x01(\x04R\tsafePoint\x12E\n" +
-	"\x10delta_statistics\x18\x05 \x01(\v2\x1a.rangefill.DeltaStatisticsR\x0fdeltaStatistics\"U\n" +
+	"\x10delta_statistics\x18\x05 \x01(\v2\x1a.rangefill.DeltaStatisticsR\x0fdeltaStatistics\"\xad\x03\n" +
 	"\x0fDeltaStatistics\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\x04R\tsizeBytes\x12#\n" +
-	"\rversion_count\x18\x02 \x01(\x04R\fversionCount\"\xa3\x03\n" +
+	"\rversion_count\x18\x02 \x01(\x04R\fversionCount\x12(\n" +
+	"\x10row_count_change\x18\x03 \x01(\x12R\x0erowCountChange\x12+\n" +
+	"\x11uncollected_count\x18\x04 \x01(\x04R\x10uncollectedCount\x12@\n" +
+	"\x1coldest_uncollected_timestamp\x18\x05 \x01(\x04R\x1aoldestUncollectedTimestamp\x12@\n" +
+	"\x1cnewest_uncollected_timestamp\x18\x06 \x01(\x04R\x1anewestUncollectedTimestamp\x120\n" +
+	"\x14collected_safe_point\x18\a \x01(\x04R\x12collectedSafePoint\x12*\n" +
+	"\x11is_recount_needed\x18\b \x01(\bR\x0fisRecountNeeded\x12\x1d\n" +
+	"\n" +
+	"rewrite_id\x18\t \x01(\x06R\trewriteId\"\xa3\x03\n" +
 	"\vDataCommand\x128\n" +
 	"\bprewrite\x18\x01 \x01(\v2\x1a.rangefill.PrewriteRequestH\x00R\bprewrite\x125\n" +
 	"\aresolve\x18\x02 \x01(\v2\x19.rangefill.ResolveRequestH\x00R\aresolve\x12Q\n" +

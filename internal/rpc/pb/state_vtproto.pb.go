@@ -5,6 +5,7 @@
 package pb
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -53,6 +54,13 @@ func (m *DeltaStatistics) CloneVT() *DeltaStatistics {
 	r := new(DeltaStatistics)
 	r.SizeBytes = m.SizeBytes
 	r.VersionCount = m.VersionCount
+	r.RowCountChange = m.RowCountChange
+	r.UncollectedCount = m.UncollectedCount
+	r.OldestUncollectedTimestamp = m.OldestUncollectedTimestamp
+	r.NewestUncollectedTimestamp = m.NewestUncollectedTimestamp
+	r.CollectedSafePoint = m.CollectedSafePoint
+	r.IsRecountNeeded = m.IsRecountNeeded
+	r.RewriteId = m.RewriteId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -201,6 +209,27 @@ func (this *DeltaStatistics) EqualVT(that *DeltaStatistics) bool {
 		return false
 	}
 	if this.VersionCount != that.VersionCount {
+		return false
+	}
+	if this.RowCountChange != that.RowCountChange {
+		return false
+	}
+	if this.UncollectedCount != that.UncollectedCount {
+		return false
+	}
+	if this.OldestUncollectedTimestamp != that.OldestUncollectedTimestamp {
+		return false
+	}
+	if this.NewestUncollectedTimestamp != that.NewestUncollectedTimestamp {
+		return false
+	}
+	if this.CollectedSafePoint != that.CollectedSafePoint {
+		return false
+	}
+	if this.IsRecountNeeded != that.IsRecountNeeded {
+		return false
+	}
+	if this.RewriteId != that.RewriteId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -518,6 +547,47 @@ func (m *DeltaStatistics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RewriteId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RewriteId))
+		i--
+		dAtA[i] = 0x49
+	}
+	if m.IsRecountNeeded {
+		i--
+		if m.IsRecountNeeded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.CollectedSafePoint != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CollectedSafePoint))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.NewestUncollectedTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestUncollectedTimestamp))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.OldestUncollectedTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestUncollectedTimestamp))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.UncollectedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncollectedCount))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.RowCountChange != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.RowCountChange)<<1)^uint64((m.RowCountChange>>63))))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.VersionCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VersionCount))
 		i--
@@ -740,6 +810,27 @@ func (m *DeltaStatistics) SizeVT() (n int) {
 	}
 	if m.VersionCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.VersionCount))
+	}
+	if m.RowCountChange != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.RowCountChange))
+	}
+	if m.UncollectedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UncollectedCount))
+	}
+	if m.OldestUncollectedTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldestUncollectedTimestamp))
+	}
+	if m.NewestUncollectedTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewestUncollectedTimestamp))
+	}
+	if m.CollectedSafePoint != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CollectedSafePoint))
+	}
+	if m.IsRecountNeeded {
+		n += 2
+	}
+	if m.RewriteId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1102,6 +1193,133 @@ func (m *DeltaStatistics) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RowCountChange", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.RowCountChange = int64(v)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncollectedCount", wireType)
+			}
+			m.UncollectedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncollectedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestUncollectedTimestamp", wireType)
+			}
+			m.OldestUncollectedTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestUncollectedTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestUncollectedTimestamp", wireType)
+			}
+			m.NewestUncollectedTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewestUncollectedTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CollectedSafePoint", wireType)
+			}
+			m.CollectedSafePoint = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CollectedSafePoint |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecountNeeded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRecountNeeded = bool(v != 0)
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RewriteId", wireType)
+			}
+			m.RewriteId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RewriteId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,188 @@
+package mvcc
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"rangefill/internal/rpc/pb"
+)
+
+// A Pebble key is (prefix byte, escaped key, terminator, inverted big-endian timestamp). Escaping
+// replaces 0x00 with 0x00 0xff, so encoded keys sort bytewise by key and then newest first.
+const (
+	// markerPrefix holds one marker per lock and per rollback, at the start timestamp.
+	markerPrefix = 0x10
+	// versionPrefix holds versions at their commit timestamp and locks at their start timestamp.
+	versionPrefix = 0x11
+
+	terminator      = "\x00\x01"
+	timestampLength = 8
+	suffixLength    = len(terminator) + timestampLength
+)
+
+// The values under markerPrefix.
+const (
+	markerLocked     = 'L'
+	markerRolledBack = 'R'
+)
+
+// ConfigurePebble sets the comparer and the filters that the key encoding needs. The order stays
+// bytewise. Only keys under versionPrefix have a suffix.
+func ConfigurePebble(options *pebble.Options) {
+	comparer := *pebble.DefaultComparer
+	comparer.Name = "rangefill.mvcc.v1"
+	comparer.Split = splitSuffix
+	comparer.Separator = appendSeparator
+	comparer.Successor = func(destination, key []byte) []byte { return append(destination, key...) }
+	options.Comparer = &comparer
+	for level := range options.Levels {
+		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
+	}
+}
+
+func splitSuffix(physicalKey []byte) int {
+	end := len(physicalKey) - timestampLength
+	if end > len(terminator) && physicalKey[0] == versionPrefix && string(physicalKey[end-len(terminator):end]) == terminator {
+		return end
+	}
+	return len(physicalKey)
+}
+
+// appendSeparator never shortens a version key, because a truncated key has no valid suffix.
+func appendSeparator(destination, left, right []byte) []byte {
+	if len(left) == 0 || left[0] == versionPrefix || left[0] == markerPrefix {
+		return append(destination, left...)
+	}
+	return pebble.DefaultComparer.Separator(destination, left, right)
+}
+
+// appendBound appends a Pebble key that sorts after the records of all smaller keys and before
+// those of key.
+func appendBound(destination []byte, prefix byte, key []byte) []byte {
+	destination = append(destination, prefix)
+	for _, value := range key {
+		destination = append(destination, value)
+		if value == 0 {
+			destination = append(destination, 0xff)
+		}
+	}
+	return append(destination, terminator...)
+}
+
+func appendPhysicalKey(destination []byte, prefix byte, key []byte, timestamp uint64) []byte {
+	return binary.BigEndian.AppendUint64(appendBound(destination, prefix, key), ^timestamp)
+}
+
+// appendLogicalKey appends the key that physicalKey encodes.
+func appendLogicalKey(destination, physicalKey []byte) []byte {
+	escaped := physicalKey[1 : len(physicalKey)-suffixLength]
+	for index := 0; index < len(escaped); index++ {
+		destination = append(destination, escaped[index])
+		if escaped[index] == 0 {
+			index++
+		}
+	}
+	return destination
+}
+
+// trimTimestamp returns the part of physicalKey that all records of its key share.
+func trimTimestamp(physicalKey []byte) []byte {
+	return physicalKey[:len(physicalKey)-timestampLength]
+}
+
+func getTimestamp(physicalKey []byte) uint64 {
+	return ^binary.BigEndian.Uint64(physicalKey[len(physicalKey)-timestampLength:])
+}
+
+func makePhysicalSpan(prefix byte, span *pb.Span) pebble.KeyRange {
+	return pebble.KeyRange{Start: appendBound(nil, prefix, span.StartKey), End: appendBound(nil, prefix, span.EndKey)}
+}
+
+func openIterator(reader pebble.Reader, prefix byte, span *pb.Span) (*pebble.Iterator, error) {
+	bounds := makePhysicalSpan(prefix, span)
+	return reader.NewIter(&pebble.IterOptions{LowerBound: bounds.Start, UpperBound: bounds.End})
+}
+
+// The first byte of a record holds the operation and these flags.
+const (
+	operationMask = 0x03
+	flagLock      = 0x04
+	flagInsert    = 0x08
+)
+
+// record is a value under versionPrefix: a committed version or a lock. Its slices alias their source.
+type record struct {
+	operation pb.Operation
+	isLock    bool
+	// isInsert marks a put that probably adds a row. It affects only estimates.
+	isInsert       bool
+	startTimestamp uint64
+	// expiryTimestamp and primaryKey are set only in a lock.
+	expiryTimestamp uint64
+	primaryKey      []byte
+	value           []byte
+}
+
+func appendRecord(destination []byte, entry *record) []byte {
+	header := byte(entry.operation)
+	if entry.isLock {
+		header |= flagLock
+	}
+	if entry.isInsert {
+		header |= flagInsert
+	}
+	destination = binary.BigEndian.AppendUint64(append(destination, header), entry.startTimestamp)
+	if entry.isLock {
+		destination = binary.BigEndian.AppendUint64(destination, entry.expiryTimestamp)
+		destination = binary.BigEndian.AppendUint32(destination, uint32(len(entry.primaryKey)))
+		destination = append(destination, entry.primaryKey...)
+	}
+	return append(destination, entry.value...)
+}
+
+// read decodes the record at the iterator's position. It is valid until the iterator moves.
+func (entry *record) read(iterator *pebble.Iterator) error {
+	const versionHeaderLength, lockHeaderLength = 9, 21
+	data, err := iterator.ValueAndErr()
+	if err != nil {
+		return err
+	}
+	if len(data) >= versionHeaderLength {
+		*entry = record{
+			operation:      pb.Operation(data[0] & operationMask),
+			isLock:         data[0]&flagLock != 0,
+			isInsert:       data[0]&flagInsert != 0,
+			startTimestamp: binary.BigEndian.Uint64(data[1:]),
+			value:          data[versionHeaderLength:],
+		}
+		if !entry.isLock {
+			return nil
+		}
+	}
+	if len(data) >= lockHeaderLength {
+		if end := lockHeaderLength + int(binary.BigEndian.Uint32(data[17:])); end <= len(data) {
+			entry.expiryTimestamp = binary.BigEndian.Uint64(data[versionHeaderLength:])
+			entry.primaryKey, entry.value = data[lockHeaderLength:end], data[end:]
+			return nil
+		}
+	}
+	return fmt.Errorf("corrupt MVCC record: pebble_key=%x, length=%d", iterator.Key(), len(data))
+}
+
+// changesValue is false for OPERATION_LOCK, which readers skip.
+func (entry *record) changesValue() bool {
+	return entry.operation != pb.Operation_OPERATION_LOCK
+}
+
+func (entry *record) makeLock(key []byte) *pb.Lock {
+	return &pb.Lock{
+		Key:             bytes.Clone(key),
+		PrimaryKey:      bytes.Clone(entry.primaryKey),
+		StartTimestamp:  entry.startTimestamp,
+		ExpiryTimestamp: entry.expiryTimestamp,
+	}
+}
