@@ -1,0 +1,154 @@
+// Package sortrun sorts index entries into runs and merges runs. It performs no I/O of its own.
+//
+// A run is a manifest with one fixed-size entry per partition, followed by one slice per partition.
+// A slice is a sequence of blocks, each preceded by its 4-byte length.
+//
+// Invariants:
+//   - Partition i holds the keys in [boundaries[i-1], boundaries[i]); the first and the last are unbounded.
+//   - Slices are contiguous, so adjacent slices read as one sorted stream.
+//   - A Digest depends only on the multiset of keys.
+package sortrun
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/zeebo/xxh3"
+
+	"rangefill/internal/block"
+)
+
+const (
+	// An entry is offset, length, row count and checksum (8 bytes each), and a CRC-32 of those.
+	manifestEntryBytes = 36
+	// A merge holds one decoded block per source.
+	maxBlockRowCount = 1024
+	maxBlockBytes    = 32 << 10
+)
+
+// Digest summarizes a multiset of keys.
+type Digest struct {
+	RowCount uint64
+	Checksum uint64
+}
+
+// AddKeys adds keys to the multiset.
+func (digest *Digest) AddKeys(keys *block.Vector) {
+	checksum := digest.Checksum
+	for index := range keys.Len() {
+		checksum += xxh3.Hash(keys.At(index))
+	}
+	digest.Checksum = checksum
+	digest.RowCount += uint64(keys.Len())
+}
+
+// Add adds another multiset.
+func (digest *Digest) Add(other Digest) {
+	digest.RowCount += other.RowCount
+	digest.Checksum += other.Checksum
+}
+
+// Slice locates one partition within a run.
+type Slice struct {
+	Offset, Length uint64
+	Digest
+}
+
+// LocateManifest returns the extent of the manifest entries of partitions [firstPartition, endPartition).
+func LocateManifest(firstPartition, endPartition int) (offset, length uint64) {
+	return uint64(firstPartition) * manifestEntryBytes, uint64(endPartition-firstPartition) * manifestEntryBytes
+}
+
+// DecodeManifest decodes consecutive manifest entries.
+func DecodeManifest(data []byte) ([]Slice, error) {
+	if len(data)%manifestEntryBytes != 0 {
+		return nil, fmt.Errorf("%w: a manifest of %d bytes", block.ErrCorrupt, len(data))
+	}
+	slices := make([]Slice, len(data)/manifestEntryBytes)
+	for index := range slices {
+		entry := data[index*manifestEntryBytes:]
+		if crc32.ChecksumIEEE(entry[:32]) != binary.LittleEndian.Uint32(entry[32:]) {
+			return nil, fmt.Errorf("%w: manifest entry %d fails its checksum", block.ErrCorrupt, index)
+		}
+		getField := func(field int) uint64 { return binary.LittleEndian.Uint64(entry[8*field:]) }
+		slices[index] = Slice{getField(0), getField(1), Digest{getField(2), getField(3)}}
+	}
+	return slices, nil
+}
+
+// RunWriter builds a run in memory from sorted keys. Call Reset first.
+type RunWriter struct {
+	data       []byte
+	boundaries [][]byte
+	partition  int
+	slice      Slice
+	total      Digest
+	pending    block.Rows
+}
+
+// Reset starts a run of len(boundaries)+1 partitions, overwriting buffer.
+func (writer *RunWriter) Reset(buffer []byte, boundaries [][]byte) {
+	writer.data = append(buffer[:0], make([]byte, (len(boundaries)+1)*manifestEntryBytes)...)
+	writer.boundaries, writer.partition, writer.total = boundaries, 0, Digest{}
+	writer.slice = Slice{Offset: uint64(len(writer.data))}
+	writer.pending.Reset()
+}
+
+// AddKeys appends sorted keys that are not below any added earlier.
+func (writer *RunWriter) AddKeys(keys *block.Vector) {
+	if keys.Len() == 0 {
+		return
+	}
+	rowsPerBlock := min(maxBlockBytes*keys.Len()/max(keys.GetSizeBytes(), 1)+1, maxBlockRowCount)
+	for from := 0; from < keys.Len(); {
+		end := keys.Len()
+		if writer.partition < len(writer.boundaries) {
+			end, _ = keys.Search(writer.boundaries[writer.partition])
+		}
+		for from < end {
+			to := min(from+max(rowsPerBlock-writer.pending.Len(), 0), end)
+			writer.pending.Keys.AppendRange(keys, from, to)
+			if from = to; writer.pending.Len() >= rowsPerBlock {
+				writer.flushBlock()
+			}
+		}
+		if end < keys.Len() {
+			writer.finishSlice()
+		}
+	}
+}
+
+func (writer *RunWriter) flushBlock() {
+	if writer.pending.Len() == 0 {
+		return
+	}
+	writer.slice.AddKeys(&writer.pending.Keys)
+	start := len(writer.data) + 4
+	writer.data = block.Encode(append(writer.data, 0, 0, 0, 0), &writer.pending)
+	binary.LittleEndian.PutUint32(writer.data[start-4:], uint32(len(writer.data)-start))
+	writer.pending.Reset()
+}
+
+func (writer *RunWriter) finishSlice() {
+	writer.flushBlock()
+	slice, end := writer.slice, uint64(len(writer.data))
+	entry := writer.data[writer.partition*manifestEntryBytes:]
+	for field, value := range [...]uint64{slice.Offset, end - slice.Offset, slice.RowCount, slice.Checksum} {
+		binary.LittleEndian.PutUint64(entry[8*field:], value)
+	}
+	binary.LittleEndian.PutUint32(entry[32:], crc32.ChecksumIEEE(entry[:32]))
+	writer.total.Add(slice.Digest)
+	writer.slice = Slice{Offset: end}
+	writer.partition++
+}
+
+// Finish returns the run and the digest of all its keys.
+func (writer *RunWriter) Finish() ([]byte, Digest) {
+	for writer.partition <= len(writer.boundaries) {
+		writer.finishSlice()
+	}
+	data := writer.data
+	writer.data = nil
+	return data, writer.total
+}

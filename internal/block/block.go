@@ -1,0 +1,200 @@
+// Package block encodes batches of rows by column. It is the one format of segment files, scan
+// responses and sorted runs.
+//
+// A block is uvarint(row count), uvarint(column count) and the columns, the keys first. A column is
+// uvarint(payload length), a CRC-32C of the row count and the payload, and the payload.
+//
+// Invariants:
+//   - Columns are independent, so a projection copies them without decoding, checksums included.
+//   - Decoding arbitrary bytes returns rows or ErrCorrupt; it never panics.
+package block
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"sync"
+
+	"rangefill/internal/keys"
+)
+
+// MaxRowCount limits the rows of one block.
+const MaxRowCount = 1 << 20
+
+// ErrCorrupt is wrapped by every decoding error.
+var ErrCorrupt = errors.New("corrupt block")
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// Column is one encoded column. A nil Payload marks a column that is stored elsewhere.
+type Column struct {
+	Checksum uint32
+	Payload  []byte
+}
+
+// Layout is a block divided into its still encoded columns. Columns[0] holds the keys.
+type Layout struct {
+	RowCount int
+	Columns  []Column
+}
+
+// Parse replaces the layout with that of data, which the columns then alias.
+func (layout *Layout) Parse(data []byte) error {
+	input := cursor{data: data}
+	layout.RowCount = input.readCount(MaxRowCount)
+	columnCount := input.readCount(len(data))
+	layout.Columns = layout.Columns[:0]
+	for range columnCount {
+		var column Column
+		if length := input.readCount(len(data)); length > 0 {
+			if framed := input.readBytes(4 + length); framed != nil {
+				column = Column{Checksum: binary.LittleEndian.Uint32(framed), Payload: framed[4:]}
+			}
+		}
+		layout.Columns = append(layout.Columns, column)
+	}
+	if !input.isComplete() || columnCount == 0 {
+		return fmt.Errorf("%w: %d columns do not fill %d bytes", ErrCorrupt, columnCount, len(data))
+	}
+	return nil
+}
+
+// Append appends the block to destination.
+func (layout *Layout) Append(destination []byte) []byte {
+	destination = appendHeader(destination, layout.RowCount, len(layout.Columns))
+	for _, column := range layout.Columns {
+		destination = appendColumn(destination, column)
+	}
+	return destination
+}
+
+// AppendProjection appends a block with the keys and the given fields, verifying their checksums.
+func (layout *Layout) AppendProjection(destination []byte, fieldIndexes []uint32) ([]byte, error) {
+	if err := layout.VerifyColumn(0); err != nil {
+		return nil, err
+	}
+	destination = appendColumn(appendHeader(destination, layout.RowCount, 1+len(fieldIndexes)), layout.Columns[0])
+	for _, fieldIndex := range fieldIndexes {
+		index := int(fieldIndex) + 1
+		if index >= len(layout.Columns) {
+			return nil, fmt.Errorf("field index %d exceeds the block's %d fields", fieldIndex, len(layout.Columns)-1)
+		}
+		if err := layout.VerifyColumn(index); err != nil {
+			return nil, err
+		}
+		destination = appendColumn(destination, layout.Columns[index])
+	}
+	return destination, nil
+}
+
+// VerifyColumn checks that a column is present and matches its checksum.
+func (layout *Layout) VerifyColumn(index int) error {
+	column := layout.Columns[index]
+	if actual := computeChecksum(layout.RowCount, column.Payload); column.Payload == nil || actual != column.Checksum {
+		return fmt.Errorf("%w: column %d has checksum %08x, expected %08x", ErrCorrupt, index, actual, column.Checksum)
+	}
+	return nil
+}
+
+// DecodeColumn replaces the contents of vector with one column.
+func (layout *Layout) DecodeColumn(vector *Vector, index int) error {
+	if err := layout.VerifyColumn(index); err != nil {
+		return err
+	}
+	codec := codecPool.Get().(*columnCodec)
+	defer codecPool.Put(codec)
+	vector.Reset()
+	input := cursor{data: layout.Columns[index].Payload}
+	codec.decodeColumn(vector, &input, layout.RowCount)
+	if !input.isComplete() {
+		return fmt.Errorf("%w: column %d does not hold %d values", ErrCorrupt, index, layout.RowCount)
+	}
+	return nil
+}
+
+// AppendTuple appends the fields of one row to destination as a tuple. It overwrites scratch.
+func (layout *Layout) AppendTuple(destination []byte, row int, scratch *Vector) ([]byte, error) {
+	for index := 1; index < len(layout.Columns); index++ {
+		if err := layout.DecodeColumn(scratch, index); err != nil {
+			return nil, err
+		}
+		destination = keys.AppendField(destination, scratch.At(row))
+	}
+	return destination, nil
+}
+
+func computeChecksum(rowCount int, payload []byte) uint32 {
+	return crc32.Update(uint32(rowCount), castagnoliTable, payload)
+}
+
+func appendHeader(destination []byte, rowCount, columnCount int) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(destination, uint64(rowCount)), uint64(columnCount))
+}
+
+func appendColumn(destination []byte, column Column) []byte {
+	destination = binary.AppendUvarint(destination, uint64(len(column.Payload)))
+	if len(column.Payload) == 0 {
+		return destination
+	}
+	return append(binary.LittleEndian.AppendUint32(destination, column.Checksum), column.Payload...)
+}
+
+var (
+	codecPool  = sync.Pool{New: func() any { return new(columnCodec) }}
+	layoutPool = sync.Pool{New: func() any { return new(Layout) }}
+)
+
+// Encode appends a block of at most MaxRowCount rows to destination.
+func Encode(destination []byte, rows *Rows) []byte {
+	if rows.Len() > MaxRowCount {
+		panic(fmt.Sprintf("block: row count %d exceeds %d", rows.Len(), MaxRowCount))
+	}
+	codec := codecPool.Get().(*columnCodec)
+	defer codecPool.Put(codec)
+	destination = appendHeader(destination, rows.Len(), 1+len(rows.Fields))
+	appendVector := func(vector *Vector) {
+		codec.payload = codec.encodeColumn(codec.payload[:0], vector)
+		destination = appendColumn(destination, Column{computeChecksum(rows.Len(), codec.payload), codec.payload})
+	}
+	appendVector(&rows.Keys)
+	for index := range rows.Fields {
+		appendVector(&rows.Fields[index])
+	}
+	return destination
+}
+
+// Decode replaces the contents of rows with the block's. The result does not alias data.
+func Decode(rows *Rows, data []byte) error {
+	return useLayout(data, func(layout *Layout) error {
+		rows.Reset()
+		err := layout.DecodeColumn(&rows.Keys, 0)
+		for index := 1; index < len(layout.Columns) && err == nil; index++ {
+			err = layout.DecodeColumn(rows.addField(), index)
+		}
+		return err
+	})
+}
+
+// DecodeKeys replaces the contents of vector with the block's keys.
+func DecodeKeys(vector *Vector, data []byte) error {
+	return useLayout(data, func(layout *Layout) error { return layout.DecodeColumn(vector, 0) })
+}
+
+// Project appends a block with the keys and the given fields of data to destination.
+func Project(destination, data []byte, fieldIndexes []uint32) ([]byte, error) {
+	err := useLayout(data, func(layout *Layout) (err error) {
+		destination, err = layout.AppendProjection(destination, fieldIndexes)
+		return err
+	})
+	return destination, err
+}
+
+func useLayout(data []byte, use func(*Layout) error) error {
+	layout := layoutPool.Get().(*Layout)
+	defer layoutPool.Put(layout)
+	if err := layout.Parse(data); err != nil {
+		return err
+	}
+	return use(layout)
+}
