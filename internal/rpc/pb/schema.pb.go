@@ -25,31 +25,35 @@ type ColumnKind int32
 
 const (
 	ColumnKind_COLUMN_KIND_UNSPECIFIED ColumnKind = 0
-	ColumnKind_COLUMN_KIND_INTEGER     ColumnKind = 1
-	ColumnKind_COLUMN_KIND_UNSIGNED    ColumnKind = 2
-	ColumnKind_COLUMN_KIND_FLOAT       ColumnKind = 3
-	ColumnKind_COLUMN_KIND_DECIMAL     ColumnKind = 4
+	// Signed integers, BOOLEAN and YEAR.
+	ColumnKind_COLUMN_KIND_INTEGER ColumnKind = 1
+	// Unsigned integers, BIT and SET.
+	ColumnKind_COLUMN_KIND_UNSIGNED ColumnKind = 2
+	ColumnKind_COLUMN_KIND_FLOAT    ColumnKind = 3
+	ColumnKind_COLUMN_KIND_DECIMAL  ColumnKind = 4
 	// DATE, DATETIME and TIMESTAMP.
 	ColumnKind_COLUMN_KIND_DATETIME ColumnKind = 5
 	ColumnKind_COLUMN_KIND_TEXT     ColumnKind = 6
 	ColumnKind_COLUMN_KIND_BINARY   ColumnKind = 7
 	ColumnKind_COLUMN_KIND_ENUM     ColumnKind = 8
 	ColumnKind_COLUMN_KIND_JSON     ColumnKind = 9
+	ColumnKind_COLUMN_KIND_TIME     ColumnKind = 10
 )
 
 // Enum value maps for ColumnKind.
 var (
 	ColumnKind_name = map[int32]string{
-		0: "COLUMN_KIND_UNSPECIFIED",
-		1: "COLUMN_KIND_INTEGER",
-		2: "COLUMN_KIND_UNSIGNED",
-		3: "COLUMN_KIND_FLOAT",
-		4: "COLUMN_KIND_DECIMAL",
-		5: "COLUMN_KIND_DATETIME",
-		6: "COLUMN_KIND_TEXT",
-		7: "COLUMN_KIND_BINARY",
-		8: "COLUMN_KIND_ENUM",
-		9: "COLUMN_KIND_JSON",
+		0:  "COLUMN_KIND_UNSPECIFIED",
+		1:  "COLUMN_KIND_INTEGER",
+		2:  "COLUMN_KIND_UNSIGNED",
+		3:  "COLUMN_KIND_FLOAT",
+		4:  "COLUMN_KIND_DECIMAL",
+		5:  "COLUMN_KIND_DATETIME",
+		6:  "COLUMN_KIND_TEXT",
+		7:  "COLUMN_KIND_BINARY",
+		8:  "COLUMN_KIND_ENUM",
+		9:  "COLUMN_KIND_JSON",
+		10: "COLUMN_KIND_TIME",
 	}
 	ColumnKind_value = map[string]int32{
 		"COLUMN_KIND_UNSPECIFIED": 0,
@@ -62,6 +66,7 @@ var (
 		"COLUMN_KIND_BINARY":      7,
 		"COLUMN_KIND_ENUM":        8,
 		"COLUMN_KIND_JSON":        9,
+		"COLUMN_KIND_TIME":        10,
 	}
 )
 
@@ -154,7 +159,7 @@ type Column struct {
 	Kind  ColumnKind             `protobuf:"varint,2,opt,name=kind,proto3,enum=rangefill.ColumnKind" json:"kind,omitempty"`
 	// The MySQL type, such as "bigint" or "datetime(6)".
 	SqlType string `protobuf:"bytes,3,opt,name=sql_type,json=sqlType,proto3" json:"sql_type,omitempty"`
-	// For text and enum columns.
+	// For text, enum and set columns.
 	Collation  string `protobuf:"bytes,4,opt,name=collation,proto3" json:"collation,omitempty"`
 	IsNullable bool   `protobuf:"varint,5,opt,name=is_nullable,json=isNullable,proto3" json:"is_nullable,omitempty"`
 	// SQL expressions; empty if absent.
@@ -431,6 +436,67 @@ func (x *Index) GetComment() string {
 	return ""
 }
 
+// Check is a CHECK constraint.
+type Check struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Expression    string                 `protobuf:"bytes,2,opt,name=expression,proto3" json:"expression,omitempty"`
+	IsEnforced    bool                   `protobuf:"varint,3,opt,name=is_enforced,json=isEnforced,proto3" json:"is_enforced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Check) Reset() {
+	*x = Check{}
+	mi := &file_schema_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Check) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Check) ProtoMessage() {}
+
+func (x *Check) ProtoReflect() protoreflect.Message {
+	mi := &file_schema_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Check.ProtoReflect.Descriptor instead.
+func (*Check) Descriptor() ([]byte, []int) {
+	return file_schema_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Check) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Check) GetExpression() string {
+	if x != nil {
+		return x.Expression
+	}
+	return ""
+}
+
+func (x *Check) GetIsEnforced() bool {
+	if x != nil {
+		return x.IsEnforced
+	}
+	return false
+}
+
 // Table is one version of a table's schema.
 type Table struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -449,14 +515,17 @@ type Table struct {
 	Collation           string `protobuf:"bytes,10,opt,name=collation,proto3" json:"collation,omitempty"`
 	Comment             string `protobuf:"bytes,11,opt,name=comment,proto3" json:"comment,omitempty"`
 	// An offline table refuses reads and writes: a bulk load or DROP TABLE is in progress.
-	IsOffline     bool `protobuf:"varint,12,opt,name=is_offline,json=isOffline,proto3" json:"is_offline,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsOffline bool `protobuf:"varint,12,opt,name=is_offline,json=isOffline,proto3" json:"is_offline,omitempty"`
+	// The first generated value of the AUTO_INCREMENT column; 0 = 1.
+	AutoIncrementStart uint64   `protobuf:"varint,13,opt,name=auto_increment_start,json=autoIncrementStart,proto3" json:"auto_increment_start,omitempty"`
+	Checks             []*Check `protobuf:"bytes,14,rep,name=checks,proto3" json:"checks,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_schema_proto_msgTypes[3]
+	mi := &file_schema_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +537,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_schema_proto_msgTypes[3]
+	mi := &file_schema_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +550,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_schema_proto_rawDescGZIP(), []int{3}
+	return file_schema_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Table) GetTableId() uint64 {
@@ -568,6 +637,20 @@ func (x *Table) GetIsOffline() bool {
 	return false
 }
 
+func (x *Table) GetAutoIncrementStart() uint64 {
+	if x != nil {
+		return x.AutoIncrementStart
+	}
+	return 0
+}
+
+func (x *Table) GetChecks() []*Check {
+	if x != nil {
+		return x.Checks
+	}
+	return nil
+}
+
 type Database struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -578,7 +661,7 @@ type Database struct {
 
 func (x *Database) Reset() {
 	*x = Database{}
-	mi := &file_schema_proto_msgTypes[4]
+	mi := &file_schema_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +673,7 @@ func (x *Database) String() string {
 func (*Database) ProtoMessage() {}
 
 func (x *Database) ProtoReflect() protoreflect.Message {
-	mi := &file_schema_proto_msgTypes[4]
+	mi := &file_schema_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +686,7 @@ func (x *Database) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Database.ProtoReflect.Descriptor instead.
 func (*Database) Descriptor() ([]byte, []int) {
-	return file_schema_proto_rawDescGZIP(), []int{4}
+	return file_schema_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Database) GetName() string {
@@ -653,7 +736,14 @@ const file_schema_proto_rawDesc = "" +
 	"\tis_unique\x18\x04 \x01(\bR\bisUnique\x12!\n" +
 	"\fis_invisible\x18\x05 \x01(\bR\visInvisible\x12+\n" +
 	"\x05state\x18\x06 \x01(\x0e2\x15.rangefill.IndexStateR\x05state\x12\x18\n" +
-	"\acomment\x18\a \x01(\tR\acomment\"\xa5\x03\n" +
+	"\acomment\x18\a \x01(\tR\acomment\"\\\n" +
+	"\x05Check\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
+	"\n" +
+	"expression\x18\x02 \x01(\tR\n" +
+	"expression\x12\x1f\n" +
+	"\vis_enforced\x18\x03 \x01(\bR\n" +
+	"isEnforced\"\x81\x04\n" +
 	"\x05Table\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x04R\atableId\x12\x1a\n" +
 	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x12\n" +
@@ -670,10 +760,12 @@ const file_schema_proto_rawDesc = "" +
 	" \x01(\tR\tcollation\x12\x18\n" +
 	"\acomment\x18\v \x01(\tR\acomment\x12\x1d\n" +
 	"\n" +
-	"is_offline\x18\f \x01(\bR\tisOffline\"<\n" +
+	"is_offline\x18\f \x01(\bR\tisOffline\x120\n" +
+	"\x14auto_increment_start\x18\r \x01(\x04R\x12autoIncrementStart\x12(\n" +
+	"\x06checks\x18\x0e \x03(\v2\x10.rangefill.CheckR\x06checks\"<\n" +
 	"\bDatabase\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
-	"\tcollation\x18\x02 \x01(\tR\tcollation*\x80\x02\n" +
+	"\tcollation\x18\x02 \x01(\tR\tcollation*\x96\x02\n" +
 	"\n" +
 	"ColumnKind\x12\x1b\n" +
 	"\x17COLUMN_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
@@ -685,7 +777,9 @@ const file_schema_proto_rawDesc = "" +
 	"\x10COLUMN_KIND_TEXT\x10\x06\x12\x16\n" +
 	"\x12COLUMN_KIND_BINARY\x10\a\x12\x14\n" +
 	"\x10COLUMN_KIND_ENUM\x10\b\x12\x14\n" +
-	"\x10COLUMN_KIND_JSON\x10\t*\x91\x01\n" +
+	"\x10COLUMN_KIND_JSON\x10\t\x12\x14\n" +
+	"\x10COLUMN_KIND_TIME\x10\n" +
+	"*\x91\x01\n" +
 	"\n" +
 	"IndexState\x12\x16\n" +
 	"\x12INDEX_STATE_ABSENT\x10\x00\x12\x1b\n" +
@@ -707,15 +801,16 @@ func file_schema_proto_rawDescGZIP() []byte {
 }
 
 var file_schema_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_schema_proto_goTypes = []any{
 	(ColumnKind)(0),  // 0: rangefill.ColumnKind
 	(IndexState)(0),  // 1: rangefill.IndexState
 	(*Column)(nil),   // 2: rangefill.Column
 	(*KeyPart)(nil),  // 3: rangefill.KeyPart
 	(*Index)(nil),    // 4: rangefill.Index
-	(*Table)(nil),    // 5: rangefill.Table
-	(*Database)(nil), // 6: rangefill.Database
+	(*Check)(nil),    // 5: rangefill.Check
+	(*Table)(nil),    // 6: rangefill.Table
+	(*Database)(nil), // 7: rangefill.Database
 }
 var file_schema_proto_depIdxs = []int32{
 	0, // 0: rangefill.Column.kind:type_name -> rangefill.ColumnKind
@@ -724,11 +819,12 @@ var file_schema_proto_depIdxs = []int32{
 	2, // 3: rangefill.Table.columns:type_name -> rangefill.Column
 	3, // 4: rangefill.Table.primary_key:type_name -> rangefill.KeyPart
 	4, // 5: rangefill.Table.indexes:type_name -> rangefill.Index
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 6: rangefill.Table.checks:type_name -> rangefill.Check
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_schema_proto_init() }
@@ -742,7 +838,7 @@ func file_schema_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_schema_proto_rawDesc), len(file_schema_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,259 @@
+package rowcodec
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"unicode/utf8"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"rangefill/internal/rpc/pb"
+)
+
+// A nullable part starts with one of these markers. A fixed-width NULL is padded with zeros, so
+// that all entries of an index on fixed-width columns have one length.
+const (
+	nullMarker  = 0
+	valueMarker = 1
+)
+
+// A string ends with terminator. The bytes 0 and 1 are written as escapeByte and the byte plus 1.
+const (
+	terminator = 0
+	escapeByte = 1
+)
+
+// A weight is written in 1, 2, 3 or 5 bytes. Its first byte gives the length and is never 0.
+const (
+	twoByteTag   = 0x80
+	threeByteTag = 0xe0
+	fiveByteTag  = 0xff
+)
+
+var errTruncatedKey = errors.New("corrupt key: a key part is truncated")
+
+// KeyPart encodes one column or expression of a primary key or an index.
+type KeyPart struct {
+	Descriptor *pb.KeyPart
+	// Column gives the type of the part's values. For an expression it is not a column of the table.
+	Column *Column
+	// getWeight is nil if the part is ordered by its bytes.
+	getWeight    sql.CollationSorter
+	asciiWeights *[utf8.RuneSelf]uint32
+	expression   *compiledExpression
+}
+
+func newKeyPart(table *Table, descriptor *pb.KeyPart) (*KeyPart, error) {
+	part := &KeyPart{Descriptor: descriptor}
+	switch {
+	case descriptor.Expression != "":
+		var err error
+		if part.expression, part.Column, err = compileExpression(table, descriptor.Expression); err != nil {
+			return nil, err
+		}
+	case int(descriptor.ColumnIndex) < len(table.Columns):
+		part.Column = table.Columns[descriptor.ColumnIndex]
+	default:
+		return nil, fmt.Errorf("key part has column_index=%d, expected < %d", descriptor.ColumnIndex, len(table.Columns))
+	}
+	switch part.Column.Descriptor.Kind {
+	case pb.ColumnKind_COLUMN_KIND_JSON:
+		return nil, fmt.Errorf("JSON column %s cannot be used in a key", part.Column.Descriptor.Name)
+	case pb.ColumnKind_COLUMN_KIND_TEXT:
+		return part, part.loadWeights()
+	case pb.ColumnKind_COLUMN_KIND_BINARY:
+	default:
+		if descriptor.PrefixLength != 0 {
+			return nil, fmt.Errorf("column %s has a prefix length, but is not a string", part.Column.Descriptor.Name)
+		}
+	}
+	return part, nil
+}
+
+func (part *KeyPart) loadWeights() error {
+	collation := part.Column.Type.(sql.StringType).Collation()
+	if collation == sql.Collation_utf8mb4_0900_bin || collation == sql.Collation_utf8mb4_bin {
+		// UTF-8 bytes are ordered by code point, as these collations are.
+		return nil
+	}
+	if part.getWeight = collation.Sorter(); part.getWeight == nil {
+		return fmt.Errorf("column %s: collation %s is not supported", part.Column.Descriptor.Name, collation)
+	}
+	part.asciiWeights = new([utf8.RuneSelf]uint32)
+	for character := range part.asciiWeights {
+		part.asciiWeights[character] = uint32(part.getWeight(rune(character)))
+	}
+	return nil
+}
+
+// IsExpression reports whether the part indexes an expression instead of a column.
+func (part *KeyPart) IsExpression() bool { return part.expression != nil }
+
+// IsWholeColumn reports whether the part holds the complete value of a column.
+func (part *KeyPart) IsWholeColumn() bool {
+	return part.expression == nil && part.Descriptor.PrefixLength == 0
+}
+
+// getField returns the part's field for a row, before truncation. fields is indexed by column.
+func (part *KeyPart) getField(fields [][]byte) ([]byte, error) {
+	if part.expression != nil {
+		return part.expression.evaluate(fields, part.Column)
+	}
+	return fields[part.Descriptor.ColumnIndex], nil
+}
+
+// truncateField applies the prefix length, which counts characters for text and bytes otherwise.
+func (part *KeyPart) truncateField(field []byte) []byte {
+	prefixLength := int(part.Descriptor.PrefixLength)
+	if prefixLength == 0 || len(field) <= prefixLength {
+		return field
+	}
+	if part.Column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_BINARY {
+		return field[:prefixLength]
+	}
+	end := 0
+	for ; prefixLength > 0 && end < len(field); prefixLength-- {
+		_, size := utf8.DecodeRune(field[end:])
+		end += size
+	}
+	return field[:end]
+}
+
+// Append appends the part's encoding of field. field may be nil only if the column is nullable.
+func (part *KeyPart) Append(destination, field []byte) []byte {
+	start := len(destination)
+	if field == nil {
+		destination = append(destination, make([]byte, 1+part.Column.width)...)
+	} else {
+		if part.Column.Descriptor.IsNullable {
+			destination = append(destination, valueMarker)
+		}
+		switch {
+		case part.Column.width != 0:
+			destination = append(destination, field...)
+		case part.getWeight != nil:
+			destination = part.appendWeights(destination, part.truncateField(field))
+		default:
+			destination = appendEscaped(destination, part.truncateField(field))
+		}
+	}
+	if part.Descriptor.IsDescending {
+		invertBytes(destination[start:])
+	}
+	return destination
+}
+
+func appendEscaped(destination, field []byte) []byte {
+	start := 0
+	for index, value := range field {
+		if value <= escapeByte {
+			destination = append(append(destination, field[start:index]...), escapeByte, value+1)
+			start = index + 1
+		}
+	}
+	return append(append(destination, field[start:]...), terminator)
+}
+
+func (part *KeyPart) appendWeights(destination, text []byte) []byte {
+	for offset := 0; offset < len(text); {
+		var weight uint32
+		if text[offset] < utf8.RuneSelf {
+			weight = part.asciiWeights[text[offset]]
+			offset++
+		} else {
+			character, size := utf8.DecodeRune(text[offset:])
+			weight = uint32(part.getWeight(character))
+			offset += size
+		}
+		switch {
+		case weight < twoByteTag-1:
+			destination = append(destination, byte(weight+1))
+		case weight < (threeByteTag-twoByteTag)<<8:
+			destination = append(destination, twoByteTag+byte(weight>>8), byte(weight))
+		case weight < (fiveByteTag-threeByteTag)<<16:
+			destination = append(destination, threeByteTag+byte(weight>>16), byte(weight>>8), byte(weight))
+		default:
+			destination = binary.BigEndian.AppendUint32(append(destination, fiveByteTag), weight)
+		}
+	}
+	return append(destination, terminator)
+}
+
+func (part *KeyPart) getMask() byte {
+	if part.Descriptor.IsDescending {
+		return 0xff
+	}
+	return 0
+}
+
+// measureEncoding returns the length of the part's encoding at the start of data.
+func (part *KeyPart) measureEncoding(data []byte) (length int, isNull bool, err error) {
+	mask := part.getMask()
+	if part.Column.Descriptor.IsNullable {
+		length, isNull = 1, len(data) > 0 && data[0]^mask == nullMarker
+	}
+	if part.Column.width != 0 || isNull {
+		length += part.Column.width
+	} else {
+		for length < len(data) && data[length]^mask != terminator {
+			length += part.getSymbolLength(data[length] ^ mask)
+		}
+		length++
+	}
+	if length > len(data) {
+		return 0, false, errTruncatedKey
+	}
+	return length, isNull, nil
+}
+
+func (part *KeyPart) getSymbolLength(firstByte byte) int {
+	switch {
+	case part.getWeight == nil || firstByte < twoByteTag:
+		return 1
+	case firstByte < threeByteTag:
+		return 2
+	case firstByte < fiveByteTag:
+		return 3
+	default:
+		return 5
+	}
+}
+
+// decodeEncoding returns the field of a non-NULL encoding that is not a weight string. It may
+// alias encoding.
+func (part *KeyPart) decodeEncoding(encoding []byte) []byte {
+	if part.Column.Descriptor.IsNullable {
+		encoding = encoding[1:]
+	}
+	mask := part.getMask()
+	if part.Column.width != 0 && mask == 0 {
+		return encoding
+	}
+	field := make([]byte, 0, len(encoding))
+	if part.Column.width != 0 {
+		field = append(field, encoding...)
+		invertBytes(field)
+		return field
+	}
+	for index := 0; index < len(encoding)-1; index++ {
+		value := encoding[index] ^ mask
+		if value == escapeByte {
+			index++
+			value = (encoding[index] ^ mask) - 1
+		}
+		field = append(field, value)
+	}
+	return field
+}
+
+// checkField rejects a field that Append cannot encode unambiguously.
+func (part *KeyPart) checkField(field []byte) error {
+	if field != nil {
+		return part.Column.checkWidth(field)
+	}
+	if !part.Column.Descriptor.IsNullable {
+		return fmt.Errorf("key column %s is NULL, but is declared NOT NULL", part.Column.Descriptor.Name)
+	}
+	return nil
+}
