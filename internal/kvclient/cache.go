@@ -1,0 +1,220 @@
+package kvclient
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/google/btree"
+
+	"rangefill/internal/concurrency"
+	"rangefill/internal/keys"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	// maxCachedRouteCount bounds the routes that dropped keyspaces leave behind.
+	maxCachedRouteCount = 1 << 20
+	pointLookupLimit    = 32
+	spanLookupLimit     = 1024
+	lookupTimeout       = 500 * time.Millisecond
+	// refreshInterval limits the lookups that failures of one range cause.
+	refreshInterval  = 20 * time.Millisecond
+	holeBackoffLimit = 100 * time.Millisecond
+)
+
+// route is the newest known descriptor for the keys [startKey, endKey). These are only a part of
+// the descriptor's span if a newer descriptor covers the rest; such a route is stale, but its
+// replicas can name the successor before the directory does.
+type route struct {
+	startKey, endKey []byte
+	descriptor       *pb.RangeDescriptor
+	leaderStoreID    uint64
+	// rowCount is the directory's estimate; 0 if unknown.
+	rowCount    uint64
+	refreshTime time.Time
+}
+
+func (route route) clipSpan(span *pb.Span) *pb.Span {
+	return span.Intersect(&pb.Span{StartKey: route.startKey, EndKey: route.endKey})
+}
+
+// routingKey selects the range that holds key, or with isEndKey the range that holds the keys
+// immediately before it.
+type routingKey struct {
+	key      []byte
+	isEndKey bool
+}
+
+func (target routingKey) makeLookupRequest(limit uint32) *pb.LookupRangesRequest {
+	keyspaceID := keys.GetKeyspaceID(target.key)
+	if target.isEndKey && len(target.key) == keys.PrefixLength {
+		keyspaceID--
+	}
+	span := keys.MakeKeyspaceSpan(keyspaceID)
+	if target.isEndKey {
+		span.EndKey = target.key
+	} else {
+		span.StartKey = target.key
+	}
+	return &pb.LookupRangesRequest{Span: span, Limit: limit, IsReverse: target.isEndKey}
+}
+
+// rangeCache holds disjoint routes. For each key, the descriptor with the highest epoch wins.
+type rangeCache struct {
+	mutex  sync.RWMutex
+	routes *btree.BTreeG[route]
+}
+
+func newRangeCache() *rangeCache {
+	return &rangeCache{routes: btree.NewG(16, func(left, right route) bool {
+		return bytes.Compare(left.startKey, right.startKey) < 0
+	})}
+}
+
+func (cache *rangeCache) findRoute(target routingKey) (result route, isFound bool) {
+	cache.mutex.RLock()
+	defer cache.mutex.RUnlock()
+	cache.routes.DescendLessOrEqual(route{startKey: target.key}, func(candidate route) bool {
+		if target.isEndKey && bytes.Equal(candidate.startKey, target.key) {
+			return true
+		}
+		order := bytes.Compare(target.key, candidate.endKey)
+		result, isFound = candidate, order < 0 || (target.isEndKey && order == 0)
+		return false
+	})
+	return result, isFound
+}
+
+// insertRoute records hint for the keys that have no newer descriptor. Zero values of rowCount and
+// refreshTime keep the previous ones of the same descriptor.
+func (cache *rangeCache) insertRoute(hint *pb.RangeRoute, rowCount uint64, refreshTime time.Time) {
+	span := hint.GetRange().GetSpan()
+	if span.IsEmpty() || len(hint.Range.Replicas) == 0 {
+		return
+	}
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if cache.routes.Len() > maxCachedRouteCount {
+		cache.routes.Clear(false)
+	}
+	inserted := route{descriptor: hint.Range, leaderStoreID: hint.LeaderStoreId, rowCount: rowCount, refreshTime: refreshTime}
+	var additions []route
+	addRoute := func(addition route, startKey, endKey []byte) {
+		if bytes.Compare(startKey, endKey) < 0 {
+			addition.startKey, addition.endKey = startKey, endKey
+			additions = append(additions, addition)
+		}
+	}
+	nextKey := span.StartKey
+	for _, existing := range cache.listOverlappingRoutes(span) {
+		if existing.descriptor.Epoch > hint.Range.Epoch {
+			addRoute(inserted, nextKey, existing.startKey)
+			nextKey = existing.endKey
+			continue
+		}
+		if existing.descriptor.RangeId == hint.Range.RangeId && rowCount == 0 {
+			inserted.rowCount = existing.rowCount
+		}
+		if existing.descriptor.Epoch == hint.Range.Epoch && refreshTime.IsZero() {
+			inserted.refreshTime = existing.refreshTime
+		}
+		cache.routes.Delete(existing)
+		addRoute(existing, existing.startKey, span.StartKey)
+		addRoute(existing, span.EndKey, existing.endKey)
+	}
+	addRoute(inserted, nextKey, span.EndKey)
+	for _, addition := range additions {
+		cache.routes.ReplaceOrInsert(addition)
+	}
+}
+
+func (cache *rangeCache) listOverlappingRoutes(span *pb.Span) []route {
+	var overlapping []route
+	cache.routes.DescendLessOrEqual(route{startKey: span.StartKey}, func(candidate route) bool {
+		if bytes.Compare(candidate.startKey, span.StartKey) < 0 && bytes.Compare(span.StartKey, candidate.endKey) < 0 {
+			overlapping = append(overlapping, candidate)
+		}
+		return false
+	})
+	cache.routes.AscendRange(route{startKey: span.StartKey}, route{startKey: span.EndKey}, func(candidate route) bool {
+		overlapping = append(overlapping, candidate)
+		return true
+	})
+	return overlapping
+}
+
+// updateRoute applies update to the cached copy of previous, if it still has the same descriptor.
+func (cache *rangeCache) updateRoute(previous route, update func(*route)) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if current, isFound := cache.routes.Get(previous); isFound && isSameDescriptor(current, previous) {
+		update(&current)
+		cache.routes.ReplaceOrInsert(current)
+	}
+}
+
+func isSameDescriptor(left, right route) bool {
+	return left.descriptor.RangeId == right.descriptor.RangeId && left.descriptor.Epoch == right.descriptor.Epoch
+}
+
+// UpdateRoutes adds routes from another source, such as a RangeAdmin response, to the cache.
+func (client *Client) UpdateRoutes(routes []*pb.RangeRoute) {
+	for _, hint := range routes {
+		client.cache.insertRoute(hint, 0, time.Time{})
+	}
+}
+
+// lookupRoutes copies up to limit routes from the directory to the cache. It fails only if the
+// keyspace is dropped: an unreachable directory is the same as a hole.
+func (client *Client) lookupRoutes(ctx context.Context, target routingKey, limit uint32) error {
+	lookupContext, cancel := client.runtime.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	request := target.makeLookupRequest(limit)
+	response, err := client.transport.LookupRanges(lookupContext, request)
+	now := client.runtime.Now()
+	if err != nil && ctx.Err() == nil {
+		client.lookupFailureTime.Store(&now)
+	}
+	if response.GetIsKeyspaceDropped() {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_KEYSPACE_DROPPED, "keyspace_id=%d", keys.GetKeyspaceID(request.Span.StartKey))
+	}
+	for _, report := range response.GetRanges() {
+		client.cache.insertRoute(report.Route, report.RowCount, now)
+	}
+	return nil
+}
+
+// locateRange returns the route of target, waiting while the directory has a hole there.
+func (client *Client) locateRange(ctx context.Context, target routingKey, lookupLimit uint32) (route, error) {
+	backoff := concurrency.Backoff{Limit: holeBackoffLimit}
+	for lookupCount := 0; ; lookupCount++ {
+		if result, isFound := client.cache.findRoute(target); isFound {
+			return result, nil
+		}
+		if lookupCount > 0 {
+			if err := client.sleep(ctx, &backoff); err != nil {
+				return route{}, makeInterruptedError(ctx, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+					"the range directory has no range for key %x", target.key))
+			}
+		}
+		if err := client.lookupRoutes(ctx, target, lookupLimit); err != nil {
+			return route{}, err
+		}
+	}
+}
+
+// refreshRoute asks the directory about a route that failed, unless that was done very recently.
+func (client *Client) refreshRoute(ctx context.Context, target routingKey) error {
+	now := client.runtime.Now()
+	if failureTime := client.lookupFailureTime.Load(); failureTime != nil && isRecent(now, *failureTime, 2*lookupTimeout) {
+		return nil
+	}
+	current, isFound := client.cache.findRoute(target)
+	if !isFound || isRecent(now, current.refreshTime, refreshInterval) {
+		return nil
+	}
+	client.cache.updateRoute(current, func(cached *route) { cached.refreshTime = now })
+	return client.lookupRoutes(ctx, target, pointLookupLimit)
+}

@@ -1,0 +1,93 @@
+package kvclient
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	fileIdleTimeout   = 3 * time.Second
+	deleteRunsTimeout = 5 * time.Second
+	checksumTimeout   = time.Minute
+)
+
+// PutFile makes one attempt to store request.Data, the whole file, durably on one store.
+func (client *Client) PutFile(ctx context.Context, storeID uint64, request *pb.PutFileRequest) error {
+	return client.putFile(ctx, storeID, request, fileIdleTimeout)
+}
+
+func (client *Client) putFile(ctx context.Context, storeID uint64, request *pb.PutFileRequest, idleTimeout time.Duration) error {
+	response, err := client.transport.PutFile(ctx, storeID, request, idleTimeout)
+	client.recordAttempt(ctx, storeID, err)
+	if err != nil {
+		return err
+	}
+	if response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_STALE_TOKEN {
+		getCounters(ctx).StaleTokenCount.Add(1)
+	}
+	return response.Error.AsError()
+}
+
+// ExtentError is a store's rejection of one extent of a ReadFiles request.
+type ExtentError struct {
+	ExtentIndex int
+	Rejection   *pb.Error
+}
+
+func (err *ExtentError) Error() string {
+	return fmt.Sprintf("extent_index=%d: %v", err.ExtentIndex, err.Rejection)
+}
+
+// Unwrap returns the rejection.
+func (err *ExtentError) Unwrap() error { return err.Rejection }
+
+// ReadFiles makes one attempt to append the request's extents to destination. After an error, the
+// result holds the bytes received so far. A rejection is an *ExtentError.
+func (client *Client) ReadFiles(ctx context.Context, storeID uint64, request *pb.ReadFilesRequest, destination []byte) ([]byte, error) {
+	expectedLength := uint64(len(destination))
+	for _, extent := range request.Extents {
+		expectedLength += extent.Length
+	}
+	err := client.transport.ReadFiles(ctx, storeID, request, fileIdleTimeout, func(response *pb.ReadFilesResponse) error {
+		destination = append(destination, response.Data...)
+		if response.Error != nil {
+			return &ExtentError{ExtentIndex: int(response.FailedExtentIndex), Rejection: response.Error}
+		}
+		return nil
+	})
+	client.recordAttempt(ctx, storeID, err)
+	if err == nil && uint64(len(destination)) != expectedLength {
+		err = fmt.Errorf("read files from store_id=%d: length=%d (expected %d)", storeID, len(destination), expectedLength)
+	}
+	return destination, err
+}
+
+// DeleteRuns makes one attempt to delete run files from one store.
+func (client *Client) DeleteRuns(ctx context.Context, storeID uint64, request *pb.DeleteRunsRequest) error {
+	attemptContext, cancel := client.runtime.WithTimeout(ctx, deleteRunsTimeout)
+	defer cancel()
+	response, err := client.transport.DeleteRuns(attemptContext, storeID, request)
+	client.recordAttempt(ctx, storeID, err)
+	if err != nil {
+		return err
+	}
+	return response.Error.AsError()
+}
+
+// ChecksumRanges makes one attempt to hash one store's replicas, and returns one result per span.
+func (client *Client) ChecksumRanges(ctx context.Context, storeID uint64, request *pb.ChecksumRangesRequest) ([]*pb.RangeChecksum, error) {
+	attemptContext, cancel := client.runtime.WithTimeout(ctx, checksumTimeout)
+	defer cancel()
+	response, err := client.transport.ChecksumRanges(attemptContext, storeID, request)
+	client.recordAttempt(ctx, storeID, err)
+	if err != nil {
+		return nil, err
+	}
+	if len(response.Checksums) != len(request.Spans) {
+		return nil, errIncompleteResponse
+	}
+	return response.Checksums, nil
+}

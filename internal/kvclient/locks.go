@@ -1,0 +1,163 @@
+package kvclient
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"rangefill/internal/concurrency"
+	"rangefill/internal/keys"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	outcomeCacheSize = 1024
+	lockPollLimit    = 50 * time.Millisecond
+)
+
+type outcome struct {
+	startTimestamp uint64
+	// commitTimestamp is 0 after a rollback.
+	commitTimestamp uint64
+}
+
+// outcomeCache is a direct-mapped cache of the outcomes of transactions, which never change.
+type outcomeCache struct {
+	mutex sync.Mutex
+	slots [outcomeCacheSize]outcome
+}
+
+func getOutcomeSlot(startTimestamp uint64) uint64 {
+	const goldenRatioMultiplier = 0x9e3779b97f4a7c15
+	return (startTimestamp * goldenRatioMultiplier >> 32) % outcomeCacheSize
+}
+
+// RecordOutcome saves lock resolution a request. commitTimestamp is 0 if the transaction can never commit.
+func (client *Client) RecordOutcome(startTimestamp, commitTimestamp uint64) {
+	client.outcomes.mutex.Lock()
+	defer client.outcomes.mutex.Unlock()
+	client.outcomes.slots[getOutcomeSlot(startTimestamp)] = outcome{startTimestamp: startTimestamp, commitTimestamp: commitTimestamp}
+}
+
+func (cache *outcomeCache) findOutcome(startTimestamp uint64) (commitTimestamp uint64, isFound bool) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	slot := cache.slots[getOutcomeSlot(startTimestamp)]
+	return slot.commitTimestamp, slot.startTimestamp == startTimestamp
+}
+
+// WaitForLocks returns once all locks are committed or rolled back.
+func (client *Client) WaitForLocks(ctx context.Context, locks []*pb.Lock) error {
+	backoff := concurrency.Backoff{Limit: lockPollLimit}
+	for {
+		var err error
+		if locks, err = client.ResolveLocks(ctx, locks); err != nil || len(locks) == 0 {
+			return err
+		}
+		if err := backoff.Wait(ctx, client.runtime); err != nil {
+			return fmt.Errorf("waiting for the transaction with start_timestamp=%d: %w", locks[0].StartTimestamp, err)
+		}
+	}
+}
+
+// ResolveLocks commits or rolls back the locks of finished and expired transactions, as their
+// primary keys dictate, and returns the locks of running transactions.
+func (client *Client) ResolveLocks(ctx context.Context, locks []*pb.Lock) (pendingLocks []*pb.Lock, err error) {
+	locks = slices.SortedFunc(slices.Values(locks), func(left, right *pb.Lock) int {
+		return cmp.Or(cmp.Compare(left.StartTimestamp, right.StartTimestamp), bytes.Compare(left.Key, right.Key))
+	})
+	for len(locks) > 0 {
+		first, count := locks[0], 1
+		for count < len(locks) && locks[count].StartTimestamp == first.StartTimestamp {
+			count++
+		}
+		transactionLocks := locks[:count]
+		locks = locks[count:]
+		commitTimestamp, isFinished, err := client.checkTransaction(ctx, first)
+		if err != nil {
+			return nil, err
+		}
+		if !isFinished {
+			pendingLocks = append(pendingLocks, transactionLocks...)
+			continue
+		}
+		lockedKeys := make([][]byte, count)
+		for index, lock := range transactionLocks {
+			lockedKeys[index] = lock.Key
+		}
+		err = client.ResolveKeys(ctx, &pb.ResolveRequest{
+			StartTimestamp: first.StartTimestamp, CommitTimestamp: commitTimestamp,
+			PrimaryKey: first.PrimaryKey, Keys: slices.CompactFunc(lockedKeys, bytes.Equal),
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return pendingLocks, nil
+}
+
+func (client *Client) checkTransaction(ctx context.Context, lock *pb.Lock) (commitTimestamp uint64, isFinished bool, err error) {
+	if commitTimestamp, isFound := client.outcomes.findOutcome(lock.StartTimestamp); isFound {
+		return commitTimestamp, true, nil
+	}
+	currentTimestamp, err := client.GetTimestamp(ctx)
+	if err != nil {
+		return 0, false, err
+	}
+	response, err := client.SendForKey(ctx, lock.PrimaryKey, &pb.KVRequest{Request: &pb.KVRequest_CheckTransaction{
+		CheckTransaction: &pb.CheckTransactionRequest{
+			PrimaryKey: lock.PrimaryKey, StartTimestamp: lock.StartTimestamp, CurrentTimestamp: currentTimestamp,
+			// Prewrites run in parallel, so the primary lock of a running transaction can be missing.
+			IsRollbackIfMissing: currentTimestamp > lock.ExpiryTimestamp,
+		},
+	}})
+	switch code := pb.GetErrorCode(err); {
+	case code == pb.ErrorCode_ERROR_CODE_KEYSPACE_DROPPED || code == pb.ErrorCode_ERROR_CODE_BELOW_SAFE_POINT:
+		// Garbage collection resolves the locks of committed transactions before it drops a table or
+		// advances the safe point. A lock that is still present belongs to a failed transaction.
+		return 0, true, nil
+	case err != nil:
+		return 0, false, err
+	}
+	status := response.TransactionStatus
+	if status.GetState() == pb.TransactionState_TRANSACTION_STATE_PENDING {
+		return 0, false, nil
+	}
+	client.RecordOutcome(lock.StartTimestamp, status.CommitTimestamp)
+	return status.CommitTimestamp, true, nil
+}
+
+// ResolveKeys applies a transaction's known outcome to request.Keys, which are ascending and
+// distinct. It skips dropped keyspaces.
+func (client *Client) ResolveKeys(ctx context.Context, request *pb.ResolveRequest) error {
+	err := client.resolveKeyBatch(ctx, request, request.Keys)
+	if pb.GetErrorCode(err) != pb.ErrorCode_ERROR_CODE_KEYSPACE_DROPPED {
+		return err
+	}
+	for remainingKeys := request.Keys; len(remainingKeys) > 0; {
+		keyspaceEnd := keys.MakeKeyspaceSpan(keys.GetKeyspaceID(remainingKeys[0])).EndKey
+		count, _ := slices.BinarySearchFunc(remainingKeys, keyspaceEnd, bytes.Compare)
+		err := client.resolveKeyBatch(ctx, request, remainingKeys[:count])
+		if err != nil && pb.GetErrorCode(err) != pb.ErrorCode_ERROR_CODE_KEYSPACE_DROPPED {
+			return err
+		}
+		remainingKeys = remainingKeys[count:]
+	}
+	return nil
+}
+
+func (client *Client) resolveKeyBatch(ctx context.Context, request *pb.ResolveRequest, sortedKeys [][]byte) error {
+	return client.SendForKeys(ctx, KeyOperation{
+		Keys: sortedKeys,
+		BuildRequest: func(first, end int) *pb.KVRequest {
+			return &pb.KVRequest{Request: &pb.KVRequest_Resolve{Resolve: &pb.ResolveRequest{
+				StartTimestamp: request.StartTimestamp, CommitTimestamp: request.CommitTimestamp,
+				PrimaryKey: request.PrimaryKey, Keys: sortedKeys[first:end],
+			}}}
+		},
+	})
+}
