@@ -1,0 +1,278 @@
+package queue
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"rangefill/internal/concurrency"
+	"rangefill/internal/metakv"
+	"rangefill/internal/rpc/pb"
+)
+
+// MaxIndexCount limits the indexes of one job.
+const MaxIndexCount = 64
+
+// ErrJobNotFound means that no job has the id.
+var ErrJobNotFound = errors.New("job not found")
+
+// ErrInvalidState means that a control does not apply to the job's state.
+var ErrInvalidState = errors.New("invalid job state")
+
+// Client submits, controls and reports jobs. It is safe for concurrent use. Its methods retry
+// until their context ends.
+type Client struct {
+	runtime concurrency.Runtime
+	store   metakv.Store
+}
+
+// NewClient returns a client of the queue in store.
+func NewClient(runtime concurrency.Runtime, store metakv.Store) *Client {
+	return &Client{runtime: runtime, store: store}
+}
+
+// Submit queues one job that builds all indexes in one scan and makes them public together. The
+// owner sets their keyspace ids and states.
+func (client *Client) Submit(ctx context.Context, table *pb.Table, indexes []*pb.Index) (jobID uint64, err error) {
+	if len(indexes) == 0 || len(indexes) > MaxIndexCount {
+		return 0, fmt.Errorf("a job has %d indexes, expected 1 to %d", len(indexes), MaxIndexCount)
+	}
+	job := &pb.Job{}
+	for _, index := range indexes {
+		index = index.CloneVT()
+		index.KeyspaceId, index.State = 0, pb.IndexState_INDEX_STATE_ABSENT
+		job.Indexes = append(job.Indexes, index)
+	}
+	return client.createJob(ctx, table, job)
+}
+
+// DropIndex removes an index and returns once it is absent. It cancels the job that is building the
+// index, with all indexes of that job. If there is no such index, the error is a *pb.JobFailure of
+// kind FAILURE_KIND_INDEX_NOT_FOUND.
+func (client *Client) DropIndex(ctx context.Context, table *pb.Table, indexName string) error {
+	hasName := func(index *pb.Index) bool { return strings.EqualFold(index.Name, indexName) }
+	jobs, err := client.listActiveJobs(ctx, statusPrefix)
+	if err != nil {
+		return err
+	}
+	candidates := table.Indexes
+	isPublic := slices.ContainsFunc(candidates, func(index *pb.Index) bool {
+		return hasName(index) && index.State == pb.IndexState_INDEX_STATE_PUBLIC
+	})
+	for _, job := range jobs {
+		if isPublic || job.Record.IsDrop || job.Record.TableId != table.TableId || !slices.ContainsFunc(job.Record.Indexes, hasName) {
+			continue
+		}
+		if err := client.Cancel(ctx, job.Record.Id); err != nil && !errors.Is(err, ErrInvalidState) {
+			return err
+		}
+		finished, err := client.waitForFinalRecord(ctx, job.Record.Id)
+		if err != nil || finished.State == pb.JobState_JOB_STATE_ROLLED_BACK {
+			return err
+		}
+		candidates = finished.Indexes
+		break
+	}
+	position := slices.IndexFunc(candidates, hasName)
+	if position < 0 {
+		return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INDEX_NOT_FOUND, "table %s.%s has no index %q", table.Database, table.Name, indexName)
+	}
+	jobID, err := client.createJob(ctx, table, &pb.Job{
+		IsDrop: true, State: pb.JobState_JOB_STATE_ROLLING_BACK, Indexes: []*pb.Index{candidates[position]},
+	})
+	if err != nil {
+		return err
+	}
+	return client.Wait(ctx, jobID)
+}
+
+func (client *Client) createJob(ctx context.Context, table *pb.Table, job *pb.Job) (uint64, error) {
+	job.TableId, job.TableName = table.TableId, table.Database+"."+table.Name
+	job.RequestId, job.Counters = client.runtime.Uint64(), &pb.JobCounters{}
+	job.CreatedUnixMilliseconds = client.runtime.Now().UnixMilli()
+	for {
+		counter, lastID, err := client.readNumber(ctx, lastJobIDKey)
+		if err != nil {
+			return 0, err
+		}
+		job.Id = lastID + 1
+		result, err := CommitUntilKnown(ctx, client.runtime, client.store,
+			[]metakv.Condition{metakv.RequireModifiedAt(lastJobIDKey, counter.ModRevision)},
+			metakv.Put(lastJobIDKey, strconv.AppendUint(nil, job.Id, 10)), metakv.Put(MakeJobKey(job.Id), Encode(job)))
+		if err != nil || result.IsApplied {
+			return job.Id, err
+		}
+		// An attempt with an unknown outcome may have taken the id.
+		stored, _, err := client.readJob(ctx, job.Id)
+		if err != nil || stored.RequestId == job.RequestId {
+			return job.Id, err
+		}
+	}
+}
+
+// Wait returns nil once the job's indexes are public. After a rollback it returns the cause, a
+// *pb.JobFailure. The job continues if ctx ends.
+func (client *Client) Wait(ctx context.Context, jobID uint64) error {
+	job, err := client.waitForFinalRecord(ctx, jobID)
+	if err == nil && job.Failure != nil {
+		return job.Failure
+	}
+	return err
+}
+
+func (client *Client) waitForFinalRecord(ctx context.Context, jobID uint64) (*pb.Job, error) {
+	var backoff concurrency.Backoff
+	for {
+		job, entry, err := client.readJob(ctx, jobID)
+		if err != nil || job.IsFinished() {
+			return job, err
+		}
+		// The job key is listed again for a current revision: a watch from an old one may be compacted.
+		entries, revision, err := client.store.List(ctx, entry.Key)
+		if err != nil {
+			return nil, err
+		}
+		if len(entries) == 0 {
+			continue
+		}
+		if client.store.Watch(ctx, makeHistoryKey(jobID), revision, func([]metakv.Entry) bool { return false }) != nil {
+			if err := backoff.Wait(ctx, client.runtime); err != nil {
+				return nil, err
+			}
+		}
+	}
+}
+
+// Pause stops a queued or running job. No checkpoint commits after it returns.
+func (client *Client) Pause(ctx context.Context, jobID uint64) error {
+	return client.UpdateJob(ctx, jobID, func(job *pb.Job) error {
+		if job.IsFinished() || job.State == pb.JobState_JOB_STATE_ROLLING_BACK {
+			return makeStateError(job, "pause")
+		}
+		if job.State != pb.JobState_JOB_STATE_PAUSED || job.IsPausedByFullDisk {
+			job.State, job.IsPausedByFullDisk, job.WaitReason = pb.JobState_JOB_STATE_PAUSED, false, ""
+			AddJobEvent(job, client.runtime.Now(), "pause", "paused by request")
+		}
+		return nil
+	})
+}
+
+// Resume continues a paused job. It has no effect on a queued, running or public job.
+func (client *Client) Resume(ctx context.Context, jobID uint64) error {
+	return client.UpdateJob(ctx, jobID, func(job *pb.Job) error {
+		if job.State == pb.JobState_JOB_STATE_ROLLING_BACK || job.State == pb.JobState_JOB_STATE_ROLLED_BACK {
+			return makeStateError(job, "resume")
+		}
+		if job.State == pb.JobState_JOB_STATE_PAUSED {
+			ResumeJob(job, client.runtime.Now(), "resumed by request")
+		}
+		return nil
+	})
+}
+
+// Cancel starts the rollback of a job that is not public. Wait returns once it is complete.
+func (client *Client) Cancel(ctx context.Context, jobID uint64) error {
+	return client.UpdateJob(ctx, jobID, func(job *pb.Job) error {
+		if job.State == pb.JobState_JOB_STATE_PUBLIC || job.IsDrop {
+			return makeStateError(job, "cancel")
+		}
+		if !job.IsFinished() {
+			StartRollback(job, client.runtime.Now(), pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_CANCELLED, "job %d was cancelled", jobID))
+		}
+		return nil
+	})
+}
+
+func makeStateError(job *pb.Job, action string) error {
+	return fmt.Errorf("%w: cannot %s job %d, which is %s", ErrInvalidState, action, job.Id, formatState(job.State))
+}
+
+// UpdateJob applies update to the job's record, active or final, by compare-and-swap. After an
+// unknown commit outcome, update may be called again on its own result.
+func (client *Client) UpdateJob(ctx context.Context, jobID uint64, update func(job *pb.Job) error) error {
+	for {
+		previous, entry, err := client.readJob(ctx, jobID)
+		if err != nil {
+			return err
+		}
+		job := previous.CloneVT()
+		if err := update(job); err != nil || job.EqualVT(previous) {
+			return err
+		}
+		result, err := CommitUntilKnown(ctx, client.runtime, client.store,
+			[]metakv.Condition{metakv.RequireModifiedAt(entry.Key, entry.ModRevision)}, MakeJobOperations(job)...)
+		if err != nil || result.IsApplied {
+			return err
+		}
+	}
+}
+
+// readJob returns the active or the final record of a job.
+func (client *Client) readJob(ctx context.Context, jobID uint64) (*pb.Job, metakv.Entry, error) {
+	for _, key := range []string{MakeJobKey(jobID), makeHistoryKey(jobID)} {
+		entry, err := client.store.Get(ctx, key)
+		if err != nil {
+			return nil, entry, fmt.Errorf("read job %d: %w", jobID, err)
+		}
+		if entry.Exists() {
+			job := &pb.Job{}
+			return job, entry, decode(entry, job)
+		}
+	}
+	return nil, metakv.Entry{}, fmt.Errorf("%w: id=%d", ErrJobNotFound, jobID)
+}
+
+// GetRowLimit returns the cluster-wide limit on rows per second and phase. 0 = no limit.
+func (client *Client) GetRowLimit(ctx context.Context) (uint64, error) {
+	_, limit, err := client.readNumber(ctx, rowLimitKey)
+	return limit, err
+}
+
+// SetRowLimit durably sets the limit that GetRowLimit returns. Running jobs follow it at once.
+func (client *Client) SetRowLimit(ctx context.Context, rowsPerSecond uint64) error {
+	for {
+		entry, limit, err := client.readNumber(ctx, rowLimitKey)
+		if err != nil || limit == rowsPerSecond {
+			return err
+		}
+		result, err := CommitUntilKnown(ctx, client.runtime, client.store,
+			[]metakv.Condition{metakv.RequireModifiedAt(rowLimitKey, entry.ModRevision)},
+			metakv.Put(rowLimitKey, strconv.AppendUint(nil, rowsPerSecond, 10)))
+		if err != nil || result.IsApplied {
+			return err
+		}
+	}
+}
+
+func (client *Client) readNumber(ctx context.Context, key string) (metakv.Entry, uint64, error) {
+	entry, err := client.store.Get(ctx, key)
+	if err != nil || !entry.Exists() {
+		return entry, 0, err
+	}
+	number, err := strconv.ParseUint(string(entry.Value), 10, 64)
+	if err != nil {
+		return entry, 0, fmt.Errorf("decode key %q: %w", key, err)
+	}
+	return entry, number, nil
+}
+
+// CommitUntilKnown repeats a transaction until etcd answers. The operations must falsify one of the
+// conditions, so that the transaction applies at most once. If the result is not applied, an earlier
+// attempt may have been, and none can be later.
+func CommitUntilKnown(ctx context.Context, runtime concurrency.Runtime, store metakv.Store,
+	conditions []metakv.Condition, operations ...metakv.Operation,
+) (metakv.CommitResult, error) {
+	var backoff concurrency.Backoff
+	for {
+		result, err := store.Commit(ctx, conditions, operations...)
+		if err == nil || errors.Is(err, metakv.ErrLeaseNotFound) {
+			return result, err
+		}
+		if waitErr := backoff.Wait(ctx, runtime); waitErr != nil {
+			return result, fmt.Errorf("%w; last commit error: %w", waitErr, err)
+		}
+	}
+}

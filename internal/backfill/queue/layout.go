@@ -1,0 +1,160 @@
+// Package queue is the durable state of index builds in etcd: jobs, plans, subtasks, claims and
+// runs. Client submits, controls and reports jobs; Mirror gives the owner and the workers a
+// consistent, watched copy.
+//
+// Invariants:
+//   - Every write of a job record is conditional on the record's previous revision, so a delayed or
+//     repeated write never applies twice.
+//   - A claim is a key under its worker's lease, and its create revision is the fencing token.
+//   - A subtask's next_key advances only in a transaction that is conditional on the live claim.
+//   - Only a running job has claims: the transaction that leaves that state deletes them.
+//   - The runs of a job never overlap.
+//   - One transaction deletes all keys of a job and writes its final record to the history.
+package queue
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"rangefill/internal/metakv"
+	"rangefill/internal/rpc/pb"
+)
+
+// RowLimitSetting names the cluster-wide limit on rows per second and phase. 0 = no limit.
+const RowLimitSetting = "index_build_max_rows_per_second"
+
+// The etcd layout. A Mirror watches rootPrefix, which includes metakv.OwnerKey. A status query
+// reads only statusPrefix and historyPrefix.
+const (
+	rootPrefix   = "backfill/"
+	lastJobIDKey = rootPrefix + "last-job-id"
+	workerPrefix = rootPrefix + "workers/"
+	// statusPrefix/JOB/{job, subtasks/ID, claims/ID}
+	statusPrefix = rootPrefix + "status/"
+	// dataPrefix/JOB/{pages/INDEX, runs/NAME, obsolete/NAME}
+	dataPrefix    = rootPrefix + "data/"
+	historyPrefix = "job-history/"
+	rowLimitKey   = metakv.SettingPrefix + RowLimitSetting
+)
+
+const (
+	maxJobEventCount     = 200
+	maxSubtaskEventCount = 4
+	// historyLength is the number of later jobs after which a final record is deleted.
+	historyLength = 1000
+)
+
+func makeStatusPrefix(jobID uint64) string { return fmt.Sprintf("%s%010d/", statusPrefix, jobID) }
+func makeDataPrefix(jobID uint64) string   { return fmt.Sprintf("%s%010d/", dataPrefix, jobID) }
+func makeHistoryKey(jobID uint64) string   { return fmt.Sprintf("%s%010d", historyPrefix, jobID) }
+
+// MakeJobKey returns the key of an active job's record.
+func MakeJobKey(jobID uint64) string { return makeStatusPrefix(jobID) + "job" }
+
+// MakeSubtaskKey returns the key of a subtask's record.
+func MakeSubtaskKey(jobID, subtaskID uint64) string {
+	return fmt.Sprintf("%ssubtasks/%d", makeStatusPrefix(jobID), subtaskID)
+}
+
+// MakeClaimKey returns the key of a subtask's claim. Its value is the worker's name.
+func MakeClaimKey(jobID, subtaskID uint64) string {
+	return fmt.Sprintf("%sclaims/%d", makeStatusPrefix(jobID), subtaskID)
+}
+
+// MakePageKey returns the key of a page of a job's plan.
+func MakePageKey(jobID uint64, pageIndex uint32) string {
+	return fmt.Sprintf("%spages/%d", makeDataPrefix(jobID), pageIndex)
+}
+
+// MakeRunKey returns the key of a committed run.
+func MakeRunKey(jobID uint64, name string) string { return makeDataPrefix(jobID) + "runs/" + name }
+
+// MakeObsoleteKey returns the key of a pb.Run that lists files for the owner to delete.
+func MakeObsoleteKey(jobID uint64, name string) string {
+	return makeDataPrefix(jobID) + "obsolete/" + name
+}
+
+// MakeWorkerKey returns the key of a worker's registration.
+func MakeWorkerKey(name string) string { return workerPrefix + name }
+
+// Record is a message that the queue stores.
+type Record interface {
+	MarshalVT() ([]byte, error)
+	UnmarshalVT(data []byte) error
+}
+
+// Encode returns the stored form of record.
+func Encode(record Record) []byte {
+	data, err := record.MarshalVT()
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", record, err))
+	}
+	return data
+}
+
+func decode(entry metakv.Entry, record Record) error {
+	if err := record.UnmarshalVT(entry.Value); err != nil {
+		return fmt.Errorf("decode key %q: %w", entry.Key, err)
+	}
+	return nil
+}
+
+// MakeJobOperations returns the operations that store job. The caller makes them conditional on the
+// revision of the previous record.
+func MakeJobOperations(job *pb.Job) []metakv.Operation {
+	if job.IsFinished() {
+		operations := []metakv.Operation{
+			metakv.Put(makeHistoryKey(job.Id), Encode(job)),
+			metakv.DeletePrefix(makeStatusPrefix(job.Id)),
+			metakv.DeletePrefix(makeDataPrefix(job.Id)),
+			metakv.Delete(metakv.MakeRunOwnerKey(job.Id)),
+		}
+		if job.Id > historyLength {
+			operations = append(operations, metakv.Delete(makeHistoryKey(job.Id-historyLength)))
+		}
+		return operations
+	}
+	operations := []metakv.Operation{metakv.Put(MakeJobKey(job.Id), Encode(job))}
+	if job.State != pb.JobState_JOB_STATE_RUNNING {
+		operations = append(operations, metakv.DeletePrefix(makeStatusPrefix(job.Id)+"claims/"))
+	}
+	return operations
+}
+
+// AddJobEvent appends to the job's bounded timeline.
+func AddJobEvent(job *pb.Job, now time.Time, kind, format string, arguments ...any) {
+	job.Events = appendEvent(job.Events, maxJobEventCount/2, now, kind, fmt.Sprintf(format, arguments...))
+}
+
+// AddSubtaskEvent appends to the subtask's bounded timeline.
+func AddSubtaskEvent(subtask *pb.Subtask, now time.Time, kind, format string, arguments ...any) {
+	subtask.Events = appendEvent(subtask.Events, maxSubtaskEventCount, now, kind, fmt.Sprintf(format, arguments...))
+}
+
+func appendEvent(events []*pb.JobEvent, limit int, now time.Time, kind, message string) []*pb.JobEvent {
+	if len(events) >= limit {
+		events = slices.Delete(events, 0, len(events)-limit+1)
+	}
+	return append(events, &pb.JobEvent{UnixMilliseconds: now.UnixMilli(), Kind: kind, Message: message})
+}
+
+// StartRollback moves a job that is not finished to rolling_back. It keeps an earlier cause.
+func StartRollback(job *pb.Job, now time.Time, failure *pb.JobFailure) {
+	if job.State == pb.JobState_JOB_STATE_ROLLING_BACK {
+		return
+	}
+	job.State, job.Failure = pb.JobState_JOB_STATE_ROLLING_BACK, failure
+	job.IsPausedByFullDisk, job.WaitReason = false, ""
+	AddJobEvent(job, now, "rollback", "%s", failure.Message)
+}
+
+// ResumeJob moves a paused job back to queued or running.
+func ResumeJob(job *pb.Job, now time.Time, reason string) {
+	job.State = pb.JobState_JOB_STATE_RUNNING
+	if job.OwnerTerm == 0 {
+		job.State = pb.JobState_JOB_STATE_QUEUED
+	}
+	job.IsPausedByFullDisk, job.WaitReason = false, ""
+	AddJobEvent(job, now, "resume", "%s", reason)
+}

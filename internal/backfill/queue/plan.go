@@ -1,0 +1,42 @@
+package queue
+
+import (
+	"bytes"
+	"slices"
+
+	"rangefill/internal/keys"
+	"rangefill/internal/rpc/pb"
+)
+
+// Plan is the content of a job's plan pages. It is immutable.
+type Plan struct {
+	// PartitionKeys holds the first key of each partition, ascending. It includes the first key of
+	// each index, so a partition lies within one index.
+	PartitionKeys [][]byte
+	// ScanKeys holds the row keys at which scan subtasks are cut, ascending.
+	ScanKeys [][]byte
+}
+
+// FindPartition returns the partition that contains an entry key.
+func (plan *Plan) FindPartition(key []byte) int {
+	partition, isFirstKey := slices.BinarySearchFunc(plan.PartitionKeys, key, bytes.Compare)
+	if isFirstKey {
+		return partition
+	}
+	return partition - 1
+}
+
+// GetPartitionSpan returns the entry keys of a partition.
+func (plan *Plan) GetPartitionSpan(partition int) *pb.Span {
+	span := keys.MakeKeyspaceSpan(keys.GetKeyspaceID(plan.PartitionKeys[partition]))
+	span.StartKey = plan.PartitionKeys[partition]
+	if partition+1 < len(plan.PartitionKeys) && span.ContainsKey(plan.PartitionKeys[partition+1]) {
+		span.EndKey = plan.PartitionKeys[partition+1]
+	}
+	return span
+}
+
+// GetEntrySpan returns the smallest span that contains all partitions.
+func (plan *Plan) GetEntrySpan() *pb.Span {
+	return &pb.Span{StartKey: plan.PartitionKeys[0], EndKey: plan.GetPartitionSpan(len(plan.PartitionKeys) - 1).EndKey}
+}

@@ -1,0 +1,332 @@
+package queue
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"rangefill/internal/rpc/pb"
+)
+
+// ClaimEventKind is the kind of the most frequent event, which a full timeline drops first.
+const ClaimEventKind = "claim"
+
+// JobStatus is the report of one build.
+type JobStatus struct {
+	ID      uint64   `json:"id"`
+	Table   string   `json:"table"`
+	Indexes []string `json:"indexes"`
+	// State is queued, running, paused, rolling_back, rolled_back or public.
+	State string `json:"state"`
+	// Phase is plan, scan, ingest, validate or finalize.
+	Phase string `json:"phase"`
+	Error string `json:"error"`
+	// RowsTotal is an estimate until the scan is complete.
+	RowsTotal                uint64 `json:"rows_total"`
+	RowsScanned              uint64 `json:"rows_scanned"`
+	RowsIngested             uint64 `json:"rows_ingested"`
+	RowsValidated            uint64 `json:"rows_validated"`
+	RowsRescanned            uint64 `json:"rows_rescanned"`
+	CheckpointRowLimit       uint64 `json:"checkpoint_row_limit"`
+	CheckpointCount          uint64 `json:"checkpoint_count"`
+	InterruptedClaimCount    uint64 `json:"interrupted_claim_count"`
+	StaleEpochRejectionCount uint64 `json:"stale_epoch_rejection_count"`
+	StaleTokenRejectionCount uint64 `json:"stale_token_rejection_count"`
+	// Progress is the committed share of the rows of all phases, from 0 to 1.
+	Progress float64 `json:"progress"`
+	// RowsPerSecond is the current rate of the current phase.
+	RowsPerSecond float64 `json:"rows_per_second"`
+	// ETASeconds is 0 if it is unknown.
+	ETASeconds     float64 `json:"eta_seconds"`
+	ElapsedSeconds float64 `json:"elapsed_seconds"`
+	// WaitReason says why the job is waiting or slowed, or is empty.
+	WaitReason     string          `json:"wait_reason"`
+	CreatedAt      time.Time       `json:"created_at"`
+	ActiveSubtasks []SubtaskStatus `json:"active_subtasks"`
+	// Subtasks lists all subtasks of an unfinished job.
+	Subtasks []SubtaskStatus `json:"subtasks"`
+	// Events is a bounded timeline, oldest first.
+	Events []EventStatus `json:"events"`
+}
+
+// IsFinished reports whether the job is public or rolled back.
+func (status *JobStatus) IsFinished() bool {
+	return status.State == formatState(pb.JobState_JOB_STATE_PUBLIC) || status.State == formatState(pb.JobState_JOB_STATE_ROLLED_BACK)
+}
+
+// SubtaskStatus is the report of one subtask. Its keys are hexadecimal and may be truncated.
+type SubtaskStatus struct {
+	ID uint64 `json:"id"`
+	// Phase is scan, combine, ingest or validate.
+	Phase string `json:"phase"`
+	// State is pending, running or done.
+	State           string `json:"state"`
+	Worker          string `json:"worker"`
+	FencingToken    int64  `json:"fencing_token"`
+	StartKey        string `json:"start_key"`
+	NextKey         string `json:"next_key"`
+	EndKey          string `json:"end_key"`
+	RowCount        uint64 `json:"row_count"`
+	CheckpointCount uint64 `json:"checkpoint_count"`
+}
+
+// EventStatus is one event of a timeline.
+type EventStatus struct {
+	Time    time.Time `json:"time"`
+	Kind    string    `json:"kind"`
+	Message string    `json:"message"`
+}
+
+// GetStatus reports one build, or returns ErrJobNotFound.
+func (client *Client) GetStatus(ctx context.Context, jobID uint64) (*JobStatus, error) {
+	statuses, err := client.listStatuses(ctx, makeStatusPrefix(jobID), makeHistoryKey(jobID))
+	if err != nil {
+		return nil, err
+	}
+	if len(statuses) == 0 {
+		return nil, fmt.Errorf("%w: id=%d", ErrJobNotFound, jobID)
+	}
+	return statuses[0], nil
+}
+
+// ListStatuses reports all builds, oldest first. The result is never nil.
+func (client *Client) ListStatuses(ctx context.Context) ([]*JobStatus, error) {
+	return client.listStatuses(ctx, statusPrefix, historyPrefix)
+}
+
+func (client *Client) listActiveJobs(ctx context.Context, prefix string) ([]*Job, error) {
+	entries, _, err := client.store.List(ctx, prefix)
+	if err != nil {
+		return nil, fmt.Errorf("list jobs: %w", err)
+	}
+	state := newState()
+	for _, entry := range entries {
+		if err := state.apply(entry); err != nil {
+			return nil, err
+		}
+	}
+	return state.ListJobs(), nil
+}
+
+func (client *Client) listStatuses(ctx context.Context, activePrefix, finishedPrefix string) ([]*JobStatus, error) {
+	// A job that finishes between the two lists is in both; the final record is kept.
+	activeJobs, err := client.listActiveJobs(ctx, activePrefix)
+	if err != nil {
+		return nil, err
+	}
+	entries, _, err := client.store.List(ctx, finishedPrefix)
+	if err != nil {
+		return nil, fmt.Errorf("list finished jobs: %w", err)
+	}
+	var jobs []*Job
+	for _, entry := range entries {
+		jobs = append(jobs, &Job{Record: &pb.Job{}})
+		if err := decode(entry, jobs[len(jobs)-1].Record); err != nil {
+			return nil, err
+		}
+	}
+	jobs = append(jobs, activeJobs...)
+	slices.SortStableFunc(jobs, func(left, right *Job) int { return cmp.Compare(left.Record.Id, right.Record.Id) })
+	jobs = slices.CompactFunc(jobs, func(left, right *Job) bool { return left.Record.Id == right.Record.Id })
+
+	environment := statusEnvironment{now: client.runtime.Now()}
+	if len(activeJobs) > 0 {
+		if environment.rowLimit, err = client.GetRowLimit(ctx); err != nil {
+			return nil, err
+		}
+		workers, _, err := client.store.List(ctx, workerPrefix)
+		if err != nil {
+			return nil, fmt.Errorf("list workers: %w", err)
+		}
+		environment.workerCount = len(workers)
+	}
+	statuses := []*JobStatus{}
+	for _, job := range jobs {
+		if !job.Record.IsDrop {
+			statuses = append(statuses, job.makeStatus(environment))
+		}
+	}
+	return statuses, nil
+}
+
+type statusEnvironment struct {
+	now         time.Time
+	rowLimit    uint64
+	workerCount int
+}
+
+// MakeSummary returns a copy of the job's record that includes the counters and events of its
+// subtasks, and has no subtasks.
+func (job *Job) MakeSummary() *pb.Job {
+	summary := job.Record.CloneVT()
+	for _, subtask := range job.GetSubtasks() {
+		summary.Counters.Add(subtask.Record.Counters)
+		summary.Events = append(summary.Events, subtask.Record.Events...)
+	}
+	summary.SubtaskCount = 0
+	slices.SortStableFunc(summary.Events, func(left, right *pb.JobEvent) int {
+		return cmp.Compare(left.UnixMilliseconds, right.UnixMilliseconds)
+	})
+	excessCount := len(summary.Events) - maxJobEventCount
+	summary.Events = slices.DeleteFunc(summary.Events, func(event *pb.JobEvent) bool {
+		if excessCount <= 0 || event.Kind != ClaimEventKind {
+			return false
+		}
+		excessCount--
+		return true
+	})
+	summary.Events = summary.Events[max(excessCount, 0):]
+	return summary
+}
+
+func (job *Job) makeStatus(environment statusEnvironment) *JobStatus {
+	summary := job.MakeSummary()
+	counters := summary.Counters
+	uniqueCount := uint64(0)
+	status := &JobStatus{
+		ID: summary.Id, Table: summary.TableName, State: formatState(summary.State), Phase: job.getPhase(),
+		Error:       summary.Failure.GetMessage(),
+		RowsScanned: counters.ScannedRowCount, RowsRescanned: counters.RescannedRowCount,
+		RowsIngested:       counters.IngestedEntryCount / uint64(len(summary.Indexes)),
+		CheckpointRowLimit: summary.Plan.GetCheckpointRowLimit(), CheckpointCount: counters.CheckpointCount,
+		InterruptedClaimCount:    counters.InterruptedClaimCount,
+		StaleEpochRejectionCount: counters.StaleEpochRejectionCount, StaleTokenRejectionCount: counters.StaleTokenRejectionCount,
+		CreatedAt:      time.UnixMilli(summary.CreatedUnixMilliseconds).UTC(),
+		ActiveSubtasks: []SubtaskStatus{}, Subtasks: []SubtaskStatus{}, Events: []EventStatus{},
+	}
+	for _, index := range summary.Indexes {
+		status.Indexes = append(status.Indexes, index.Name)
+		if index.IsUnique {
+			uniqueCount++
+		}
+	}
+	status.RowsValidated = counters.ValidatedEntryCount / max(uniqueCount, 1)
+	status.RowsTotal = status.RowsScanned
+	if status.Phase == "plan" || status.Phase == "scan" || summary.Failure != nil {
+		status.RowsTotal = max(status.RowsScanned, summary.Plan.GetEstimatedRowCount())
+	}
+	endTime := cmp.Or(summary.FinishedUnixMilliseconds, environment.now.UnixMilli())
+	status.ElapsedSeconds = float64(max(endTime-summary.CreatedUnixMilliseconds, 0)) / 1000
+	for _, event := range summary.Events {
+		status.Events = append(status.Events, EventStatus{Time: time.UnixMilli(event.UnixMilliseconds).UTC(), Kind: event.Kind, Message: event.Message})
+	}
+	for _, subtask := range job.GetSubtasks() {
+		status.Subtasks = append(status.Subtasks, subtask.makeStatus())
+		if subtask.FencingToken != 0 {
+			status.ActiveSubtasks = append(status.ActiveSubtasks, subtask.makeStatus())
+		}
+	}
+	job.fillForecast(status, environment, uniqueCount > 0)
+	status.WaitReason = job.getWaitReason(status, environment)
+	return status
+}
+
+func (subtask Subtask) makeStatus() SubtaskStatus {
+	const maxKeyBytes = 32
+	formatKey := func(key []byte) string { return hex.EncodeToString(key[:min(len(key), maxKeyBytes)]) }
+	record := subtask.Record
+	counters := record.Counters
+	status := SubtaskStatus{
+		ID: record.Id, Phase: FormatKind(record.Kind), State: "pending", Worker: subtask.Holder, FencingToken: subtask.FencingToken,
+		StartKey: formatKey(record.Span.StartKey), NextKey: formatKey(record.NextKey), EndKey: formatKey(record.Span.EndKey),
+		RowCount:        counters.GetScannedRowCount() + counters.GetRescannedRowCount() + counters.GetIngestedEntryCount() + counters.GetValidatedEntryCount(),
+		CheckpointCount: counters.GetCheckpointCount(),
+	}
+	if record.IsDone() {
+		status.State = "done"
+	} else if subtask.FencingToken != 0 {
+		status.State = "running"
+	}
+	return status
+}
+
+func (job *Job) getPhase() string {
+	switch job.Record.Step {
+	case pb.JobStep_JOB_STEP_BACKFILL:
+		isFirstScan := func(subtask Subtask) bool {
+			return subtask.Record.Kind == pb.SubtaskKind_SUBTASK_KIND_SCAN && !subtask.Record.IsRescan && !subtask.Record.IsDone()
+		}
+		hasEndedInScan := job.Record.IsFinished() && job.Record.Counters.IngestedEntryCount == 0
+		if hasEndedInScan || slices.ContainsFunc(job.GetSubtasks(), isFirstScan) {
+			return "scan"
+		}
+		return "ingest"
+	case pb.JobStep_JOB_STEP_SEAL:
+		return "finalize"
+	case pb.JobStep_JOB_STEP_CREATE_VALIDATION, pb.JobStep_JOB_STEP_VALIDATE:
+		if job.Record.State == pb.JobState_JOB_STATE_PUBLIC {
+			return "finalize"
+		}
+		return "validate"
+	default:
+		return "plan"
+	}
+}
+
+// fillForecast sets the progress, the rate and the remaining time. It assumes that later phases run
+// at the rate of the current one, and compares no clocks of different nodes.
+func (job *Job) fillForecast(status *JobStatus, environment statusEnvironment, hasValidation bool) {
+	totalWork := 2 * float64(status.RowsTotal)
+	if hasValidation {
+		totalWork += float64(status.RowsTotal)
+	}
+	doneWork := min(float64(status.RowsScanned+status.RowsIngested+status.RowsValidated), totalWork)
+	if job.Record.State == pb.JobState_JOB_STATE_PUBLIC {
+		status.Progress = 1
+	} else if totalWork > 0 {
+		status.Progress = doneWork / totalWork
+	}
+	// The rate of a claim is the mean over the latest checkpoints.
+	measured := slices.DeleteFunc(slices.Clone(job.GetSubtasks()), func(subtask Subtask) bool {
+		return subtask.Record.LastCheckpointMicroseconds == 0
+	})
+	slices.SortFunc(measured, func(left, right Subtask) int { return cmp.Compare(right.ModRevision, left.ModRevision) })
+	var rowCount, microseconds uint64
+	for _, subtask := range measured[:min(len(measured), 2*len(status.ActiveSubtasks))] {
+		rowCount += subtask.Record.LastCheckpointRowCount
+		microseconds += subtask.Record.LastCheckpointMicroseconds
+	}
+	if rowCount == 0 {
+		return
+	}
+	status.RowsPerSecond = float64(len(status.ActiveSubtasks)) * float64(rowCount) * 1e6 / float64(microseconds)
+	if environment.rowLimit > 0 && status.Phase != "validate" {
+		status.RowsPerSecond = min(status.RowsPerSecond, float64(environment.rowLimit))
+	}
+	status.ETASeconds = (totalWork - doneWork) / status.RowsPerSecond
+}
+
+func (job *Job) getWaitReason(status *JobStatus, environment statusEnvironment) string {
+	record := job.Record
+	switch {
+	case record.IsFinished():
+		return ""
+	case record.State == pb.JobState_JOB_STATE_PAUSED:
+		return cmp.Or(record.WaitReason, "paused by request")
+	case environment.workerCount == 0:
+		return "no worker is running"
+	case record.Step != pb.JobStep_JOB_STEP_BACKFILL || record.State != pb.JobState_JOB_STATE_RUNNING:
+		return record.WaitReason
+	case status.Phase == "ingest" && job.HasUnfinished(pb.SubtaskKind_SUBTASK_KIND_SCAN):
+		return "recomputing lost runs"
+	case job.HasUnfinished(pb.SubtaskKind_SUBTASK_KIND_COMBINE):
+		return "combining runs"
+	case environment.rowLimit > 0 && (record.WaitReason == "" || status.RowsPerSecond > 0.8*float64(environment.rowLimit)):
+		return fmt.Sprintf("row limit: %s=%d", RowLimitSetting, environment.rowLimit)
+	default:
+		return record.WaitReason
+	}
+}
+
+func formatState(state pb.JobState) string {
+	return strings.ToLower(strings.TrimPrefix(state.String(), "JOB_STATE_"))
+}
+
+// FormatKind returns scan, combine, ingest or validate.
+func FormatKind(kind pb.SubtaskKind) string {
+	return strings.ToLower(strings.TrimPrefix(kind.String(), "SUBTASK_KIND_"))
+}

@@ -1,0 +1,41 @@
+package pb
+
+import (
+	"bytes"
+	"fmt"
+)
+
+// NewJobFailure returns a cause of rollback with a formatted message.
+func NewJobFailure(kind FailureKind, format string, arguments ...any) *JobFailure {
+	return &JobFailure{Kind: kind, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// Error implements the error interface.
+func (failure *JobFailure) Error() string { return failure.Message }
+
+// IsFinished reports whether the job is in a final state.
+func (job *Job) IsFinished() bool {
+	return job.State == JobState_JOB_STATE_PUBLIC || job.State == JobState_JOB_STATE_ROLLED_BACK
+}
+
+// GetRemainingSpan returns the part of the span above the last checkpoint.
+func (subtask *Subtask) GetRemainingSpan() *Span {
+	return &Span{StartKey: subtask.NextKey, EndKey: subtask.Span.EndKey}
+}
+
+// IsDone reports whether checkpoints cover the whole span.
+func (subtask *Subtask) IsDone() bool {
+	return bytes.Compare(subtask.NextKey, subtask.Span.EndKey) >= 0
+}
+
+// Add adds other, which may be nil, to counters.
+func (counters *JobCounters) Add(other *JobCounters) {
+	counters.ScannedRowCount += other.GetScannedRowCount()
+	counters.IngestedEntryCount += other.GetIngestedEntryCount()
+	counters.ValidatedEntryCount += other.GetValidatedEntryCount()
+	counters.StaleEpochRejectionCount += other.GetStaleEpochRejectionCount()
+	counters.StaleTokenRejectionCount += other.GetStaleTokenRejectionCount()
+	counters.CheckpointCount += other.GetCheckpointCount()
+	counters.InterruptedClaimCount += other.GetInterruptedClaimCount()
+	counters.RescannedRowCount += other.GetRescannedRowCount()
+}
