@@ -206,6 +206,9 @@ func (reader *Reader) visitLayouts(first, end int, needsOutOfLine func(*block.La
 			if err := parse(&buffers.wide, &outOfLine, index); err != nil {
 				return err
 			}
+			if buffers.wide.RowCount != buffers.layout.RowCount {
+				return fmt.Errorf("%w: the parts of block %d have %d and %d rows", block.ErrCorrupt, index, buffers.layout.RowCount, buffers.wide.RowCount)
+			}
 			wideColumns := buffers.wide.Columns
 			for column := range buffers.layout.Columns {
 				if buffers.layout.Columns[column].Payload == nil && len(wideColumns) > 0 {

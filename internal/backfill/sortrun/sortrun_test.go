@@ -1,0 +1,118 @@
+package sortrun
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"rangefill/internal/block"
+)
+
+// makeKeys draws keys with long shared prefixes, trailing zeros, sparse varying bits and duplicates.
+func makeKeys(random *rand.Rand, count int) [][]byte {
+	masks := make([]byte, 1+random.IntN(90))
+	for index := range masks {
+		masks[index] = []byte{0, 0, 1, 0x55, 0xff}[random.IntN(5)]
+	}
+	isVariable, zeroPercent := random.IntN(2) == 0, []int{0, 80, 98}[random.IntN(3)]
+	result := make([][]byte, count)
+	for index := range result {
+		key := make([]byte, len(masks))
+		for offset := range key {
+			if random.IntN(100) >= zeroPercent {
+				key[offset] = byte(random.Uint32()) & masks[offset]
+			}
+		}
+		if isVariable {
+			key = key[:1+random.IntN(len(key))]
+		}
+		result[index] = key
+	}
+	return result
+}
+
+func mergeAll(sources []io.Reader) (merged [][]byte, digest Digest, err error) {
+	merger := NewMerger(sources)
+	var batch block.Vector
+	for {
+		if err := merger.Next(&batch, 777); errors.Is(err, io.EOF) {
+			return merged, digest, nil
+		} else if err != nil {
+			return nil, digest, err
+		}
+		digest.AddKeys(&batch)
+		for index := range batch.Len() {
+			merged = append(merged, slices.Clone(batch.At(index)))
+		}
+	}
+}
+
+func TestMergedPartitionsEqualSortedInput(t *testing.T) {
+	var sorter Sorter
+	rapid.Check(t, func(t *rapid.T) {
+		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		input := makeKeys(random, 10+random.IntN(1<<random.IntN(16)))
+		boundaries := slices.SortedFunc(slices.Values(input[:random.IntN(10)]), bytes.Compare)
+		var runs [][]byte
+		for keys := range slices.Chunk(input, 1+len(input)/(1+random.IntN(20))) {
+			sorter.Reset()
+			for _, key := range keys {
+				sorter.GetKeys().Append(key)
+			}
+			run, digest := sorter.EncodeRun(nil, boundaries)
+			require.EqualValues(t, len(keys), digest.RowCount)
+			runs = append(runs, run)
+		}
+		var actual [][]byte
+		for partition := range len(boundaries) + 1 {
+			var sources []io.Reader
+			var expectedDigest Digest
+			for _, run := range runs {
+				offset, length := LocateManifest(partition, partition+1)
+				manifest, err := DecodeManifest(run[offset : offset+length])
+				require.NoError(t, err)
+				expectedDigest.Add(manifest[0].Digest)
+				sources = append(sources, bytes.NewReader(run[manifest[0].Offset:][:manifest[0].Length]))
+			}
+			merged, digest, err := mergeAll(sources)
+			require.NoError(t, err)
+			require.Equal(t, expectedDigest, digest)
+			if len(merged) > 0 {
+				require.True(t, partition == 0 || bytes.Compare(boundaries[partition-1], merged[0]) <= 0)
+				require.True(t, partition == len(boundaries) || bytes.Compare(merged[len(merged)-1], boundaries[partition]) < 0)
+			}
+			actual = append(actual, merged...)
+		}
+		slices.SortFunc(input, bytes.Compare)
+		require.True(t, slices.EqualFunc(input, actual, bytes.Equal))
+	})
+}
+
+func TestMergerNamesCorruptSource(t *testing.T) {
+	var sorter Sorter
+	for _, key := range makeKeys(rand.New(rand.NewPCG(1, 1)), 50) {
+		sorter.GetKeys().Append(key)
+	}
+	run, _ := sorter.EncodeRun(nil, nil)
+	slice := run[manifestEntryBytes:]
+	for offset := 1; offset < len(slice); offset++ {
+		flipped := slices.Clone(slice)
+		flipped[offset] ^= 1
+		for _, corrupted := range [][]byte{flipped, slice[:offset]} {
+			_, _, err := mergeAll([]io.Reader{bytes.NewReader(slice), bytes.NewReader(corrupted)})
+			var sourceError *SourceError
+			require.ErrorAs(t, err, &sourceError)
+			require.Equal(t, 1, sourceError.SourceIndex)
+			require.ErrorIs(t, err, block.ErrCorrupt)
+		}
+	}
+	run[3] ^= 1
+	_, err := DecodeManifest(run[:manifestEntryBytes])
+	require.ErrorIs(t, err, block.ErrCorrupt)
+}
