@@ -9,11 +9,19 @@ package metakv
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"time"
 )
 
 // MaxOperationCount limits the conditions, and separately the operations, of one Commit.
 const MaxOperationCount = 1024
+
+// MaxTransactionBytes limits the keys and values of one Commit.
+const MaxTransactionBytes = 8 << 20
+
+// ErrInvalidTransaction means that a Commit exceeds a limit or writes a key twice. It had no effect.
+var ErrInvalidTransaction = errors.New("invalid etcd transaction")
 
 // ErrLeaseNotFound means that a lease has expired or was revoked. A Commit that returns it had no effect.
 var ErrLeaseNotFound = errors.New("etcd lease not found")
@@ -106,7 +114,35 @@ type Store interface {
 	// with part of a revision. It returns when ctx ends, the watch fails or onChange returns false.
 	Watch(ctx context.Context, prefix string, afterRevision int64, onChange func(changes []Entry) bool) error
 	GrantLease(ctx context.Context, ttl time.Duration) (LeaseID, error)
-	// RenewLease makes one attempt to restart the lease's TTL.
+	// RenewLease restarts the lease's TTL, or returns ErrLeaseNotFound.
 	RenewLease(ctx context.Context, lease LeaseID) error
+	// RevokeLease deletes the lease's keys. It returns nil for a lease that has ended.
 	RevokeLease(ctx context.Context, lease LeaseID) error
+}
+
+// validateTransaction applies etcd's rules, so that both implementations reject the same transactions.
+func validateTransaction(conditions []Condition, operations []Operation) error {
+	if len(conditions) > MaxOperationCount || len(operations) > MaxOperationCount {
+		return fmt.Errorf("%w: %d conditions and %d operations (expected at most %d each)",
+			ErrInvalidTransaction, len(conditions), len(operations), MaxOperationCount)
+	}
+	sizeBytes := 0
+	for _, condition := range conditions {
+		sizeBytes += len(condition.Key)
+	}
+	for index, operation := range operations {
+		sizeBytes += len(operation.Key) + len(operation.Value)
+		if operation.IsDelete {
+			continue
+		}
+		for otherIndex, other := range operations {
+			if otherIndex != index && (other.Key == operation.Key || other.IsPrefix && strings.HasPrefix(operation.Key, other.Key)) {
+				return fmt.Errorf("%w: key %q is put, and also put or deleted by another operation", ErrInvalidTransaction, operation.Key)
+			}
+		}
+	}
+	if sizeBytes > MaxTransactionBytes {
+		return fmt.Errorf("%w: %d bytes (expected at most %d)", ErrInvalidTransaction, sizeBytes, MaxTransactionBytes)
+	}
+	return nil
 }

@@ -440,8 +440,10 @@ type HeartbeatRequest struct {
 	KeyspaceIds []uint32 `protobuf:"varint,5,rep,packed,name=keyspace_ids,json=keyspaceIds,proto3" json:"keyspace_ids,omitempty"`
 	// The value of store_list_version that the store has.
 	StoreListVersion uint64 `protobuf:"varint,6,opt,name=store_list_version,json=storeListVersion,proto3" json:"store_list_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set by the meta client, from the store's registration.
+	ClusterId     string `protobuf:"bytes,7,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -514,6 +516,13 @@ func (x *HeartbeatRequest) GetStoreListVersion() uint64 {
 		return x.StoreListVersion
 	}
 	return 0
+}
+
+func (x *HeartbeatRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 type HeartbeatResponse struct {
@@ -821,9 +830,8 @@ func (x *LookupRangesResponse) GetIsKeyspaceDropped() bool {
 
 type CreateKeyspaceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The keyspace's etcd record is attached to this lease, so the keyspace is dropped with the lease
-	// unless a catalog transaction has made the record permanent.
-	LeaseId int64 `protobuf:"varint,1,opt,name=lease_id,json=leaseId,proto3" json:"lease_id,omitempty"`
+	// The caller has allocated the id and written the keyspace's etcd record.
+	KeyspaceId uint32 `protobuf:"varint,1,opt,name=keyspace_id,json=keyspaceId,proto3" json:"keyspace_id,omitempty"`
 	// Ascending keys without the keyspace prefix.
 	SplitSuffixes [][]byte `protobuf:"bytes,2,rep,name=split_suffixes,json=splitSuffixes,proto3" json:"split_suffixes,omitempty"`
 	// True for a keyspace that never ingests.
@@ -862,9 +870,9 @@ func (*CreateKeyspaceRequest) Descriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *CreateKeyspaceRequest) GetLeaseId() int64 {
+func (x *CreateKeyspaceRequest) GetKeyspaceId() uint32 {
 	if x != nil {
-		return x.LeaseId
+		return x.KeyspaceId
 	}
 	return 0
 }
@@ -883,27 +891,27 @@ func (x *CreateKeyspaceRequest) GetIsSealed() bool {
 	return false
 }
 
-type CreateKeyspaceResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	KeyspaceId    uint32                 `protobuf:"varint,1,opt,name=keyspace_id,json=keyspaceId,proto3" json:"keyspace_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+type PollStoresRequest struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	StoreListVersion uint64                 `protobuf:"varint,1,opt,name=store_list_version,json=storeListVersion,proto3" json:"store_list_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
-func (x *CreateKeyspaceResponse) Reset() {
-	*x = CreateKeyspaceResponse{}
+func (x *PollStoresRequest) Reset() {
+	*x = PollStoresRequest{}
 	mi := &file_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *CreateKeyspaceResponse) String() string {
+func (x *PollStoresRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*CreateKeyspaceResponse) ProtoMessage() {}
+func (*PollStoresRequest) ProtoMessage() {}
 
-func (x *CreateKeyspaceResponse) ProtoReflect() protoreflect.Message {
+func (x *PollStoresRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -915,14 +923,164 @@ func (x *CreateKeyspaceResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use CreateKeyspaceResponse.ProtoReflect.Descriptor instead.
-func (*CreateKeyspaceResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use PollStoresRequest.ProtoReflect.Descriptor instead.
+func (*PollStoresRequest) Descriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *CreateKeyspaceResponse) GetKeyspaceId() uint32 {
+func (x *PollStoresRequest) GetStoreListVersion() uint64 {
 	if x != nil {
-		return x.KeyspaceId
+		return x.StoreListVersion
+	}
+	return 0
+}
+
+type PollStoresResponse struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	StoreListVersion uint64                 `protobuf:"varint,1,opt,name=store_list_version,json=storeListVersion,proto3" json:"store_list_version,omitempty"`
+	// Set only if store_list_version differs from the request's.
+	Stores        []*StoreAddress `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PollStoresResponse) Reset() {
+	*x = PollStoresResponse{}
+	mi := &file_meta_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PollStoresResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PollStoresResponse) ProtoMessage() {}
+
+func (x *PollStoresResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PollStoresResponse.ProtoReflect.Descriptor instead.
+func (*PollStoresResponse) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *PollStoresResponse) GetStoreListVersion() uint64 {
+	if x != nil {
+		return x.StoreListVersion
+	}
+	return 0
+}
+
+func (x *PollStoresResponse) GetStores() []*StoreAddress {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
+type RemoveStoreRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveStoreRequest) Reset() {
+	*x = RemoveStoreRequest{}
+	mi := &file_meta_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveStoreRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveStoreRequest) ProtoMessage() {}
+
+func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
+func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RemoveStoreRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type RemoveStoreResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	IsLost bool                   `protobuf:"varint,1,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
+	// The number of ranges that still have a replica on the store.
+	ReplicaCount  uint64 `protobuf:"varint,2,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveStoreResponse) Reset() {
+	*x = RemoveStoreResponse{}
+	mi := &file_meta_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveStoreResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveStoreResponse) ProtoMessage() {}
+
+func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveStoreResponse.ProtoReflect.Descriptor instead.
+func (*RemoveStoreResponse) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RemoveStoreResponse) GetIsLost() bool {
+	if x != nil {
+		return x.IsLost
+	}
+	return false
+}
+
+func (x *RemoveStoreResponse) GetReplicaCount() uint64 {
+	if x != nil {
+		return x.ReplicaCount
 	}
 	return 0
 }
@@ -967,7 +1125,7 @@ const file_meta_proto_rawDesc = "" +
 	"isDiskFull\x12\x1f\n" +
 	"\vbuild_share\x18\a \x01(\x01R\n" +
 	"buildShare\x12>\n" +
-	"\x1bforeground_p99_microseconds\x18\b \x01(\x04R\x19foregroundP99Microseconds\"\x91\x02\n" +
+	"\x1bforeground_p99_microseconds\x18\b \x01(\x04R\x19foregroundP99Microseconds\"\xb0\x02\n" +
 	"\x10HeartbeatRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12#\n" +
 	"\rdisk_sequence\x18\x02 \x01(\x04R\fdiskSequence\x12:\n" +
@@ -976,7 +1134,9 @@ const file_meta_proto_rawDesc = "" +
 	"statistics\x120\n" +
 	"\areports\x18\x04 \x03(\v2\x16.rangefill.RangeReportR\areports\x12!\n" +
 	"\fkeyspace_ids\x18\x05 \x03(\rR\vkeyspaceIds\x12,\n" +
-	"\x12store_list_version\x18\x06 \x01(\x04R\x10storeListVersion\"\x85\x02\n" +
+	"\x12store_list_version\x18\x06 \x01(\x04R\x10storeListVersion\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\a \x01(\tR\tclusterId\"\x85\x02\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"is_retired\x18\x01 \x01(\bR\tisRetired\x12!\n" +
@@ -1002,22 +1162,33 @@ const file_meta_proto_rawDesc = "" +
 	"is_reverse\x18\x03 \x01(\bR\tisReverse\"v\n" +
 	"\x14LookupRangesResponse\x12.\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x16.rangefill.RangeReportR\x06ranges\x12.\n" +
-	"\x13is_keyspace_dropped\x18\x02 \x01(\bR\x11isKeyspaceDropped\"v\n" +
-	"\x15CreateKeyspaceRequest\x12\x19\n" +
-	"\blease_id\x18\x01 \x01(\x03R\aleaseId\x12%\n" +
-	"\x0esplit_suffixes\x18\x02 \x03(\fR\rsplitSuffixes\x12\x1b\n" +
-	"\tis_sealed\x18\x03 \x01(\bR\bisSealed\"9\n" +
-	"\x16CreateKeyspaceResponse\x12\x1f\n" +
+	"\x13is_keyspace_dropped\x18\x02 \x01(\bR\x11isKeyspaceDropped\"|\n" +
+	"\x15CreateKeyspaceRequest\x12\x1f\n" +
 	"\vkeyspace_id\x18\x01 \x01(\rR\n" +
-	"keyspaceId2\xd9\x03\n" +
+	"keyspaceId\x12%\n" +
+	"\x0esplit_suffixes\x18\x02 \x03(\fR\rsplitSuffixes\x12\x1b\n" +
+	"\tis_sealed\x18\x03 \x01(\bR\bisSealed\"A\n" +
+	"\x11PollStoresRequest\x12,\n" +
+	"\x12store_list_version\x18\x01 \x01(\x04R\x10storeListVersion\"s\n" +
+	"\x12PollStoresResponse\x12,\n" +
+	"\x12store_list_version\x18\x01 \x01(\x04R\x10storeListVersion\x12/\n" +
+	"\x06stores\x18\x02 \x03(\v2\x17.rangefill.StoreAddressR\x06stores\"(\n" +
+	"\x12RemoveStoreRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"S\n" +
+	"\x13RemoveStoreResponse\x12\x17\n" +
+	"\ais_lost\x18\x01 \x01(\bR\x06isLost\x12#\n" +
+	"\rreplica_count\x18\x02 \x01(\x04R\freplicaCount2\xe1\x04\n" +
 	"\x04Meta\x12N\n" +
 	"\rGetTimestamps\x12\x1b.rangefill.TimestampRequest\x1a\x1c.rangefill.TimestampResponse(\x010\x01\x12R\n" +
 	"\rRegisterStore\x12\x1f.rangefill.RegisterStoreRequest\x1a .rangefill.RegisterStoreResponse\x12F\n" +
 	"\tHeartbeat\x12\x1b.rangefill.HeartbeatRequest\x1a\x1c.rangefill.HeartbeatResponse\x12=\n" +
 	"\n" +
 	"ListStores\x12\x10.rangefill.Empty\x1a\x1d.rangefill.ListStoresResponse\x12O\n" +
-	"\fLookupRanges\x12\x1e.rangefill.LookupRangesRequest\x1a\x1f.rangefill.LookupRangesResponse\x12U\n" +
-	"\x0eCreateKeyspace\x12 .rangefill.CreateKeyspaceRequest\x1a!.rangefill.CreateKeyspaceResponseB\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
+	"\fLookupRanges\x12\x1e.rangefill.LookupRangesRequest\x1a\x1f.rangefill.LookupRangesResponse\x12D\n" +
+	"\x0eCreateKeyspace\x12 .rangefill.CreateKeyspaceRequest\x1a\x10.rangefill.Empty\x12I\n" +
+	"\n" +
+	"PollStores\x12\x1c.rangefill.PollStoresRequest\x1a\x1d.rangefill.PollStoresResponse\x12L\n" +
+	"\vRemoveStore\x12\x1d.rangefill.RemoveStoreRequest\x1a\x1e.rangefill.RemoveStoreResponseB\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
 
 var (
 	file_meta_proto_rawDescOnce sync.Once
@@ -1031,54 +1202,62 @@ func file_meta_proto_rawDescGZIP() []byte {
 	return file_meta_proto_rawDescData
 }
 
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_meta_proto_goTypes = []any{
-	(*TimestampRequest)(nil),       // 0: rangefill.TimestampRequest
-	(*TimestampResponse)(nil),      // 1: rangefill.TimestampResponse
-	(*RegisterStoreRequest)(nil),   // 2: rangefill.RegisterStoreRequest
-	(*RegisterStoreResponse)(nil),  // 3: rangefill.RegisterStoreResponse
-	(*RangeReport)(nil),            // 4: rangefill.RangeReport
-	(*StoreStatistics)(nil),        // 5: rangefill.StoreStatistics
-	(*HeartbeatRequest)(nil),       // 6: rangefill.HeartbeatRequest
-	(*HeartbeatResponse)(nil),      // 7: rangefill.HeartbeatResponse
-	(*StoreStatus)(nil),            // 8: rangefill.StoreStatus
-	(*ListStoresResponse)(nil),     // 9: rangefill.ListStoresResponse
-	(*LookupRangesRequest)(nil),    // 10: rangefill.LookupRangesRequest
-	(*LookupRangesResponse)(nil),   // 11: rangefill.LookupRangesResponse
-	(*CreateKeyspaceRequest)(nil),  // 12: rangefill.CreateKeyspaceRequest
-	(*CreateKeyspaceResponse)(nil), // 13: rangefill.CreateKeyspaceResponse
-	(*RangeRoute)(nil),             // 14: rangefill.RangeRoute
-	(*StoreAddress)(nil),           // 15: rangefill.StoreAddress
-	(*Span)(nil),                   // 16: rangefill.Span
-	(*Empty)(nil),                  // 17: rangefill.Empty
+	(*TimestampRequest)(nil),      // 0: rangefill.TimestampRequest
+	(*TimestampResponse)(nil),     // 1: rangefill.TimestampResponse
+	(*RegisterStoreRequest)(nil),  // 2: rangefill.RegisterStoreRequest
+	(*RegisterStoreResponse)(nil), // 3: rangefill.RegisterStoreResponse
+	(*RangeReport)(nil),           // 4: rangefill.RangeReport
+	(*StoreStatistics)(nil),       // 5: rangefill.StoreStatistics
+	(*HeartbeatRequest)(nil),      // 6: rangefill.HeartbeatRequest
+	(*HeartbeatResponse)(nil),     // 7: rangefill.HeartbeatResponse
+	(*StoreStatus)(nil),           // 8: rangefill.StoreStatus
+	(*ListStoresResponse)(nil),    // 9: rangefill.ListStoresResponse
+	(*LookupRangesRequest)(nil),   // 10: rangefill.LookupRangesRequest
+	(*LookupRangesResponse)(nil),  // 11: rangefill.LookupRangesResponse
+	(*CreateKeyspaceRequest)(nil), // 12: rangefill.CreateKeyspaceRequest
+	(*PollStoresRequest)(nil),     // 13: rangefill.PollStoresRequest
+	(*PollStoresResponse)(nil),    // 14: rangefill.PollStoresResponse
+	(*RemoveStoreRequest)(nil),    // 15: rangefill.RemoveStoreRequest
+	(*RemoveStoreResponse)(nil),   // 16: rangefill.RemoveStoreResponse
+	(*RangeRoute)(nil),            // 17: rangefill.RangeRoute
+	(*StoreAddress)(nil),          // 18: rangefill.StoreAddress
+	(*Span)(nil),                  // 19: rangefill.Span
+	(*Empty)(nil),                 // 20: rangefill.Empty
 }
 var file_meta_proto_depIdxs = []int32{
-	14, // 0: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
+	17, // 0: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
 	5,  // 1: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
 	4,  // 2: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
-	15, // 3: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
-	15, // 4: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
+	18, // 3: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
+	18, // 4: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
 	5,  // 5: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
 	8,  // 6: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
-	16, // 7: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
+	19, // 7: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
 	4,  // 8: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
-	0,  // 9: rangefill.Meta.GetTimestamps:input_type -> rangefill.TimestampRequest
-	2,  // 10: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
-	6,  // 11: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
-	17, // 12: rangefill.Meta.ListStores:input_type -> rangefill.Empty
-	10, // 13: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
-	12, // 14: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
-	1,  // 15: rangefill.Meta.GetTimestamps:output_type -> rangefill.TimestampResponse
-	3,  // 16: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
-	7,  // 17: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
-	9,  // 18: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
-	11, // 19: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
-	13, // 20: rangefill.Meta.CreateKeyspace:output_type -> rangefill.CreateKeyspaceResponse
-	15, // [15:21] is the sub-list for method output_type
-	9,  // [9:15] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	18, // 9: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
+	0,  // 10: rangefill.Meta.GetTimestamps:input_type -> rangefill.TimestampRequest
+	2,  // 11: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
+	6,  // 12: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
+	20, // 13: rangefill.Meta.ListStores:input_type -> rangefill.Empty
+	10, // 14: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
+	12, // 15: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
+	13, // 16: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
+	15, // 17: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
+	1,  // 18: rangefill.Meta.GetTimestamps:output_type -> rangefill.TimestampResponse
+	3,  // 19: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
+	7,  // 20: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
+	9,  // 21: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
+	11, // 22: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
+	20, // 23: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
+	14, // 24: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
+	16, // 25: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
+	18, // [18:26] is the sub-list for method output_type
+	10, // [10:18] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -1093,7 +1272,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

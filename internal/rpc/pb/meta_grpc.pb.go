@@ -25,6 +25,8 @@ const (
 	Meta_ListStores_FullMethodName     = "/rangefill.Meta/ListStores"
 	Meta_LookupRanges_FullMethodName   = "/rangefill.Meta/LookupRanges"
 	Meta_CreateKeyspace_FullMethodName = "/rangefill.Meta/CreateKeyspace"
+	Meta_PollStores_FullMethodName     = "/rangefill.Meta/PollStores"
+	Meta_RemoveStore_FullMethodName    = "/rangefill.Meta/RemoveStore"
 )
 
 // MetaClient is the client API for Meta service.
@@ -39,8 +41,13 @@ type MetaClient interface {
 	ListStores(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ListStoresResponse, error)
 	// LookupRanges returns the known ranges that overlap a span, in key order. It may have holes.
 	LookupRanges(ctx context.Context, in *LookupRangesRequest, opts ...grpc.CallOption) (*LookupRangesResponse, error)
-	// CreateKeyspace allocates a keyspace id and creates its ranges, scattered over the stores.
-	CreateKeyspace(ctx context.Context, in *CreateKeyspaceRequest, opts ...grpc.CallOption) (*CreateKeyspaceResponse, error)
+	// CreateKeyspace creates the ranges of a new keyspace, scattered over the stores. It runs at most
+	// once per keyspace id; after a failure the caller drops the keyspace and uses a new id.
+	CreateKeyspace(ctx context.Context, in *CreateKeyspaceRequest, opts ...grpc.CallOption) (*Empty, error)
+	// PollStores returns once the store list differs from the caller's, or after a short time.
+	PollStores(ctx context.Context, in *PollStoresRequest, opts ...grpc.CallOption) (*PollStoresResponse, error)
+	// RemoveStore drains a live store, or declares a dead one lost. Repeat it until the store is lost.
+	RemoveStore(ctx context.Context, in *RemoveStoreRequest, opts ...grpc.CallOption) (*RemoveStoreResponse, error)
 }
 
 type metaClient struct {
@@ -104,10 +111,30 @@ func (c *metaClient) LookupRanges(ctx context.Context, in *LookupRangesRequest, 
 	return out, nil
 }
 
-func (c *metaClient) CreateKeyspace(ctx context.Context, in *CreateKeyspaceRequest, opts ...grpc.CallOption) (*CreateKeyspaceResponse, error) {
+func (c *metaClient) CreateKeyspace(ctx context.Context, in *CreateKeyspaceRequest, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(CreateKeyspaceResponse)
+	out := new(Empty)
 	err := c.cc.Invoke(ctx, Meta_CreateKeyspace_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *metaClient) PollStores(ctx context.Context, in *PollStoresRequest, opts ...grpc.CallOption) (*PollStoresResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PollStoresResponse)
+	err := c.cc.Invoke(ctx, Meta_PollStores_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *metaClient) RemoveStore(ctx context.Context, in *RemoveStoreRequest, opts ...grpc.CallOption) (*RemoveStoreResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RemoveStoreResponse)
+	err := c.cc.Invoke(ctx, Meta_RemoveStore_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -126,8 +153,13 @@ type MetaServer interface {
 	ListStores(context.Context, *Empty) (*ListStoresResponse, error)
 	// LookupRanges returns the known ranges that overlap a span, in key order. It may have holes.
 	LookupRanges(context.Context, *LookupRangesRequest) (*LookupRangesResponse, error)
-	// CreateKeyspace allocates a keyspace id and creates its ranges, scattered over the stores.
-	CreateKeyspace(context.Context, *CreateKeyspaceRequest) (*CreateKeyspaceResponse, error)
+	// CreateKeyspace creates the ranges of a new keyspace, scattered over the stores. It runs at most
+	// once per keyspace id; after a failure the caller drops the keyspace and uses a new id.
+	CreateKeyspace(context.Context, *CreateKeyspaceRequest) (*Empty, error)
+	// PollStores returns once the store list differs from the caller's, or after a short time.
+	PollStores(context.Context, *PollStoresRequest) (*PollStoresResponse, error)
+	// RemoveStore drains a live store, or declares a dead one lost. Repeat it until the store is lost.
+	RemoveStore(context.Context, *RemoveStoreRequest) (*RemoveStoreResponse, error)
 	mustEmbedUnimplementedMetaServer()
 }
 
@@ -153,8 +185,14 @@ func (UnimplementedMetaServer) ListStores(context.Context, *Empty) (*ListStoresR
 func (UnimplementedMetaServer) LookupRanges(context.Context, *LookupRangesRequest) (*LookupRangesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method LookupRanges not implemented")
 }
-func (UnimplementedMetaServer) CreateKeyspace(context.Context, *CreateKeyspaceRequest) (*CreateKeyspaceResponse, error) {
+func (UnimplementedMetaServer) CreateKeyspace(context.Context, *CreateKeyspaceRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateKeyspace not implemented")
+}
+func (UnimplementedMetaServer) PollStores(context.Context, *PollStoresRequest) (*PollStoresResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PollStores not implemented")
+}
+func (UnimplementedMetaServer) RemoveStore(context.Context, *RemoveStoreRequest) (*RemoveStoreResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RemoveStore not implemented")
 }
 func (UnimplementedMetaServer) mustEmbedUnimplementedMetaServer() {}
 func (UnimplementedMetaServer) testEmbeddedByValue()              {}
@@ -274,6 +312,42 @@ func _Meta_CreateKeyspace_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Meta_PollStores_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PollStoresRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MetaServer).PollStores(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Meta_PollStores_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MetaServer).PollStores(ctx, req.(*PollStoresRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Meta_RemoveStore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RemoveStoreRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MetaServer).RemoveStore(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Meta_RemoveStore_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MetaServer).RemoveStore(ctx, req.(*RemoveStoreRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Meta_ServiceDesc is the grpc.ServiceDesc for Meta service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -300,6 +374,14 @@ var Meta_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CreateKeyspace",
 			Handler:    _Meta_CreateKeyspace_Handler,
+		},
+		{
+			MethodName: "PollStores",
+			Handler:    _Meta_PollStores_Handler,
+		},
+		{
+			MethodName: "RemoveStore",
+			Handler:    _Meta_RemoveStore_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

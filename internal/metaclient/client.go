@@ -1,0 +1,124 @@
+// Package metaclient connects a node or a command to a cluster: etcd, the meta leader's services,
+// and the stores by id.
+//
+// Invariants:
+//   - Calls follow the meta leader and are retried until their context ends.
+//   - A timestamp is greater than every timestamp returned to anyone before it was requested.
+package metaclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
+
+	"rangefill/internal/concurrency"
+	"rangefill/internal/metakv"
+	"rangefill/internal/rpc"
+	"rangefill/internal/rpc/pb"
+)
+
+const attemptTimeout = 1500 * time.Millisecond
+
+// Client is safe for concurrent use.
+type Client struct {
+	// KV is the cluster's etcd.
+	KV metakv.Store
+	// Pool holds the connections to all nodes.
+	Pool *rpc.Pool
+
+	// members is shared by etcd and Meta calls, so that etcd calls also go to the leader.
+	members    *rpc.Failover
+	ctx        context.Context
+	cancel     context.CancelFunc
+	clusterID  atomic.Pointer[string]
+	timestamps timestampBatcher
+	stores     storeCache
+	rangeIDs   rangeIDCache
+	// startDiscovery learns the members that the join list lacks.
+	startDiscovery func()
+}
+
+// Connect returns a client for the cluster with a meta node at one of joinAddresses. It does not
+// block; connections are dialled on first use.
+func Connect(joinAddresses []string, credentials *rpc.Credentials) (*Client, error) {
+	if len(joinAddresses) == 0 {
+		return nil, errors.New("no meta address: pass --join HOST:PORT[,...]")
+	}
+	for _, address := range joinAddresses {
+		if err := rpc.ValidateAddress(address); err != nil {
+			return nil, fmt.Errorf("--join: %w", err)
+		}
+	}
+	client := &Client{Pool: rpc.NewPool(credentials)}
+	client.ctx, client.cancel = context.WithCancel(context.Background())
+	client.members = rpc.NewFailover(client.Pool, joinAddresses)
+	client.KV = metakv.NewEtcd(client.members)
+	client.stores.condition = concurrency.NewCondition(concurrency.System)
+	client.startDiscovery = sync.OnceFunc(func() { go client.discoverMembers() })
+	return client, nil
+}
+
+// Close stops the background work and closes all connections.
+func (client *Client) Close() {
+	client.cancel()
+	client.Pool.Close()
+}
+
+// callLeader sends an idempotent request to the meta leader.
+func callLeader[Request, Response any](ctx context.Context, client *Client, timeout time.Duration,
+	method func(pb.MetaClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
+) (response Response, err error) {
+	client.startDiscovery()
+	err = client.members.Call(ctx, timeout, func(ctx context.Context, connection *grpc.ClientConn) (err error) {
+		response, err = method(pb.NewMetaClient(connection), ctx, request)
+		return err
+	})
+	return response, removeStatusPrefix(err)
+}
+
+// statusError prints only the message of a gRPC status; status.Code still works on it.
+type statusError struct{ status *status.Status }
+
+func (err statusError) Error() string              { return err.status.Message() }
+func (err statusError) GRPCStatus() *status.Status { return err.status }
+
+func removeStatusPrefix(err error) error {
+	if callStatus, isStatus := status.FromError(err); isStatus && err != nil {
+		return statusError{callStatus}
+	}
+	return err
+}
+
+// RegisterStore registers a starting store.
+func (client *Client) RegisterStore(ctx context.Context, request *pb.RegisterStoreRequest) (*pb.RegisterStoreResponse, error) {
+	response, err := callLeader(ctx, client, 2*attemptTimeout, pb.MetaClient.RegisterStore, request)
+	if err == nil {
+		client.clusterID.Store(&response.ClusterId)
+	}
+	return response, err
+}
+
+// Heartbeat sends a store's heartbeat. It sets request.ClusterId.
+func (client *Client) Heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (*pb.HeartbeatResponse, error) {
+	if clusterID := client.clusterID.Load(); clusterID != nil {
+		request.ClusterId = *clusterID
+	}
+	return callLeader(ctx, client, attemptTimeout, pb.MetaClient.Heartbeat, request)
+}
+
+// ListStores returns all stores, lost ones included, with their latest statistics.
+func (client *Client) ListStores(ctx context.Context) (*pb.ListStoresResponse, error) {
+	return callLeader(ctx, client, attemptTimeout, pb.MetaClient.ListStores, &pb.Empty{})
+}
+
+// RemoveStore drains the live store with the name, or declares a dead one lost. The caller repeats
+// it until the response has IsLost. An unknown name fails with codes.NotFound.
+func (client *Client) RemoveStore(ctx context.Context, name string) (*pb.RemoveStoreResponse, error) {
+	return callLeader(ctx, client, 2*attemptTimeout, pb.MetaClient.RemoveStore, &pb.RemoveStoreRequest{Name: name})
+}

@@ -1,0 +1,73 @@
+package metaclient
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"rangefill/internal/concurrency"
+)
+
+const discoveryInterval = 30 * time.Second
+
+// Member is a meta node.
+type Member struct {
+	ID uint64
+	// Name is empty until the member has started.
+	Name      string
+	Address   string
+	IsLeader  bool
+	IsLearner bool
+}
+
+// ListMembers returns the meta nodes as one of them sees them. It needs no quorum.
+func (client *Client) ListMembers(ctx context.Context) (members []Member, err error) {
+	err = client.members.Call(ctx, attemptTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
+		memberStatus, err := etcdserverpb.NewMaintenanceClient(connection).Status(ctx, &etcdserverpb.StatusRequest{})
+		if err != nil {
+			return err
+		}
+		if memberStatus.IsLearner {
+			return status.Error(codes.Unavailable, "the member is a learner")
+		}
+		response, err := etcdserverpb.NewClusterClient(connection).MemberList(ctx, &etcdserverpb.MemberListRequest{})
+		for _, member := range response.GetMembers() {
+			members = append(members, Member{
+				ID: member.ID, Name: member.Name, Address: strings.TrimPrefix(member.PeerURLs[0], "https://"),
+				IsLeader: member.ID == memberStatus.Leader, IsLearner: member.IsLearner,
+			})
+		}
+		return err
+	})
+	return members, err
+}
+
+// RemoveMember removes a meta node from etcd's membership.
+func (client *Client) RemoveMember(ctx context.Context, memberID uint64) error {
+	err := client.members.Call(ctx, 2*attemptTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
+		_, err := etcdserverpb.NewClusterClient(connection).MemberRemove(ctx, &etcdserverpb.MemberRemoveRequest{ID: memberID})
+		return err
+	})
+	if err != nil && status.Code(err) != codes.NotFound {
+		return fmt.Errorf("remove etcd member %x: %w", memberID, err)
+	}
+	return nil
+}
+
+func (client *Client) discoverMembers() {
+	for {
+		members, _ := client.ListMembers(client.ctx)
+		for _, member := range members {
+			client.members.AddAddress(member.Address)
+		}
+		if concurrency.Sleep(client.ctx, concurrency.System, discoveryInterval) != nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,273 @@
+package metakv
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"rangefill/internal/rpc"
+)
+
+const (
+	readTimeout   = 1500 * time.Millisecond
+	commitTimeout = 4 * time.Second
+	listPageLimit = 2000
+)
+
+// etcdStore calls etcd's gRPC API directly. The etcd client would balance calls over all members,
+// so a paused member would delay a third of them until its 10 s keepalive expired.
+type etcdStore struct {
+	members *rpc.Failover
+}
+
+// NewEtcd returns a Store on the etcd cluster that members reaches.
+func NewEtcd(members *rpc.Failover) Store {
+	return &etcdStore{members: members}
+}
+
+// call retries attempt. A member without a leader rejects it at once instead of blocking.
+func (store *etcdStore) call(ctx context.Context, timeout time.Duration, attempt func(context.Context, *grpc.ClientConn) error) error {
+	return store.members.Call(clientv3.WithRequireLeader(ctx), timeout, func(ctx context.Context, connection *grpc.ClientConn) error {
+		return convertError(attempt(ctx, connection))
+	})
+}
+
+func convertError(err error) error {
+	if err == nil {
+		return nil
+	}
+	switch cause := rpctypes.Error(err); {
+	case errors.Is(cause, rpctypes.ErrLeaseNotFound):
+		return ErrLeaseNotFound
+	case errors.Is(cause, rpctypes.ErrCompacted):
+		return ErrCompacted
+	case errors.Is(cause, rpctypes.ErrTooManyRequests), errors.Is(err, io.EOF), isRejectedByMember(err):
+		return status.Error(codes.Unavailable, err.Error())
+	default:
+		return err
+	}
+}
+
+// isRejectedByMember reports whether the member refused a request before proposing it.
+func isRejectedByMember(err error) bool {
+	return errors.Is(err, rpctypes.ErrGRPCNoLeader) || errors.Is(err, rpctypes.ErrGRPCNotSupportedForLearner) ||
+		errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) || status.Convert(err).Message() == "raft proposal dropped"
+}
+
+func convertEntry(pair *mvccpb.KeyValue) Entry {
+	return Entry{
+		Key: string(pair.Key), Value: pair.Value, Lease: LeaseID(pair.Lease),
+		CreateRevision: pair.CreateRevision, ModRevision: pair.ModRevision,
+	}
+}
+
+// makeKeyRange returns etcd's key and range_end for a key or a prefix.
+func makeKeyRange(key string, isPrefix bool) (start, end []byte) {
+	if !isPrefix {
+		return []byte(key), nil
+	}
+	return []byte(max(key, "\x00")), []byte(clientv3.GetPrefixRangeEnd(key))
+}
+
+func (store *etcdStore) readRange(ctx context.Context, request *etcdserverpb.RangeRequest) (response *etcdserverpb.RangeResponse, err error) {
+	err = store.call(ctx, readTimeout, func(ctx context.Context, connection *grpc.ClientConn) (err error) {
+		response, err = etcdserverpb.NewKVClient(connection).Range(ctx, request)
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read etcd key %q: %w", request.Key, err)
+	}
+	return response, nil
+}
+
+func (store *etcdStore) Get(ctx context.Context, key string) (Entry, error) {
+	response, err := store.readRange(ctx, &etcdserverpb.RangeRequest{Key: []byte(key)})
+	if err != nil || len(response.Kvs) == 0 {
+		return Entry{Key: key}, err
+	}
+	return convertEntry(response.Kvs[0]), nil
+}
+
+func (store *etcdStore) List(ctx context.Context, prefix string) ([]Entry, int64, error) {
+	for {
+		entries, revision, err := store.listPages(ctx, prefix)
+		if !errors.Is(err, ErrCompacted) {
+			return entries, revision, err
+		}
+	}
+}
+
+func (store *etcdStore) listPages(ctx context.Context, prefix string) (entries []Entry, revision int64, err error) {
+	start, end := makeKeyRange(prefix, true)
+	for limit := int64(listPageLimit); ; {
+		response, err := store.readRange(ctx, &etcdserverpb.RangeRequest{Key: start, RangeEnd: end, Limit: limit, Revision: revision})
+		if status.Code(err) == codes.ResourceExhausted && limit > 1 {
+			limit /= 2 // The page exceeded the message limit.
+			continue
+		}
+		if err != nil {
+			return nil, 0, err
+		}
+		if revision == 0 {
+			revision = response.Header.Revision
+		}
+		for _, pair := range response.Kvs {
+			entries = append(entries, convertEntry(pair))
+		}
+		if !response.More {
+			return entries, revision, nil
+		}
+		start = []byte(entries[len(entries)-1].Key + "\x00")
+	}
+}
+
+func makeTransaction(conditions []Condition, operations []Operation) *etcdserverpb.TxnRequest {
+	request := &etcdserverpb.TxnRequest{}
+	for _, condition := range conditions {
+		compare := &etcdserverpb.Compare{
+			Result: etcdserverpb.Compare_EQUAL, Target: etcdserverpb.Compare_MOD,
+			TargetUnion: &etcdserverpb.Compare_ModRevision{ModRevision: condition.Revision},
+		}
+		if condition.IsCreateRevision {
+			compare.Target = etcdserverpb.Compare_CREATE
+			compare.TargetUnion = &etcdserverpb.Compare_CreateRevision{CreateRevision: condition.Revision}
+		}
+		compare.Key, compare.RangeEnd = makeKeyRange(condition.Key, condition.IsPrefix)
+		request.Compare = append(request.Compare, compare)
+	}
+	for _, operation := range operations {
+		start, end := makeKeyRange(operation.Key, operation.IsPrefix)
+		converted := &etcdserverpb.RequestOp{}
+		if operation.IsDelete {
+			converted.Request = &etcdserverpb.RequestOp_RequestDeleteRange{
+				RequestDeleteRange: &etcdserverpb.DeleteRangeRequest{Key: start, RangeEnd: end},
+			}
+		} else {
+			converted.Request = &etcdserverpb.RequestOp_RequestPut{
+				RequestPut: &etcdserverpb.PutRequest{Key: start, Value: operation.Value, Lease: int64(operation.Lease)},
+			}
+		}
+		request.Success = append(request.Success, converted)
+	}
+	return request
+}
+
+func (store *etcdStore) Commit(ctx context.Context, conditions []Condition, operations ...Operation) (CommitResult, error) {
+	if err := validateTransaction(conditions, operations); err != nil {
+		return CommitResult{}, err
+	}
+	request := makeTransaction(conditions, operations)
+	var response *etcdserverpb.TxnResponse
+	var commitError error
+	err := store.call(ctx, commitTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
+		connectContext, cancel := context.WithTimeout(ctx, readTimeout)
+		defer cancel()
+		if err := rpc.WaitUntilConnected(connectContext, connection); err != nil {
+			return err
+		}
+		var err error
+		if response, err = etcdserverpb.NewKVClient(connection).Txn(ctx, request); err == nil || isRejectedByMember(err) {
+			return err
+		}
+		// The transaction may have been proposed, so it must not be sent again.
+		if commitError = convertError(err); rpc.IsTransient(commitError) && !errors.Is(ctx.Err(), context.Canceled) {
+			store.members.ReportFailure(rpc.GetAddress(connection), err)
+		}
+		return nil
+	})
+	if commitError != nil {
+		err = errors.Join(commitError, ctx.Err())
+	}
+	if err != nil {
+		return CommitResult{}, fmt.Errorf("commit etcd transaction: %w", err)
+	}
+	return CommitResult{IsApplied: response.Succeeded, Revision: response.Header.Revision}, nil
+}
+
+func (store *etcdStore) Watch(ctx context.Context, prefix string, afterRevision int64, onChange func([]Entry) bool) error {
+	start, end := makeKeyRange(prefix, true)
+	// A watch has no timeout: the pool resets the connection to a paused member, and a member that
+	// loses its leader ends the stream. It then resumes on another member.
+	const noTimeout = 365 * 24 * time.Hour
+	return store.call(ctx, noTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
+		stream, err := etcdserverpb.NewWatchClient(connection).Watch(ctx)
+		if err != nil {
+			return err
+		}
+		if err := stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{
+			CreateRequest: &etcdserverpb.WatchCreateRequest{Key: start, RangeEnd: end, StartRevision: afterRevision + 1},
+		}}); err != nil {
+			return err
+		}
+		for {
+			response, err := stream.Recv()
+			switch {
+			case err != nil:
+				return err
+			case response.CompactRevision != 0:
+				return ErrCompacted
+			case response.Canceled:
+				return status.Errorf(codes.Unavailable, "etcd cancelled the watch of %q: %s", prefix, response.CancelReason)
+			case len(response.Events) == 0:
+				continue
+			}
+			changes := make([]Entry, len(response.Events))
+			for index, event := range response.Events {
+				changes[index] = convertEntry(event.Kv)
+			}
+			afterRevision = changes[len(changes)-1].ModRevision
+			if !onChange(changes) {
+				return nil
+			}
+		}
+	})
+}
+
+func (store *etcdStore) GrantLease(ctx context.Context, ttl time.Duration) (lease LeaseID, err error) {
+	// A lease granted by a failed attempt is unused and expires.
+	err = store.call(ctx, readTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
+		response, err := etcdserverpb.NewLeaseClient(connection).LeaseGrant(ctx, &etcdserverpb.LeaseGrantRequest{TTL: int64(math.Ceil(ttl.Seconds()))})
+		lease = LeaseID(response.GetID())
+		return err
+	})
+	return lease, err
+}
+
+func (store *etcdStore) RenewLease(ctx context.Context, lease LeaseID) error {
+	return store.call(ctx, readTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
+		stream, err := etcdserverpb.NewLeaseClient(connection).LeaseKeepAlive(ctx)
+		if err != nil {
+			return err
+		}
+		if err := stream.Send(&etcdserverpb.LeaseKeepAliveRequest{ID: int64(lease)}); err != nil {
+			return err
+		}
+		response, err := stream.Recv()
+		if err == nil && response.TTL <= 0 {
+			return ErrLeaseNotFound
+		}
+		return err
+	})
+}
+
+func (store *etcdStore) RevokeLease(ctx context.Context, lease LeaseID) error {
+	err := store.call(ctx, readTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
+		_, err := etcdserverpb.NewLeaseClient(connection).LeaseRevoke(ctx, &etcdserverpb.LeaseRevokeRequest{ID: int64(lease)})
+		return err
+	})
+	if errors.Is(err, ErrLeaseNotFound) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,149 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/status"
+
+	"rangefill/internal/concurrency"
+)
+
+const (
+	redirectPrefix     = "not the meta leader; leader="
+	maxFailoverBackoff = 100 * time.Millisecond
+	// maxTimeoutFactor limits the growth of the attempt timeout, which lets a slow server finish.
+	maxTimeoutFactor = 8
+)
+
+// NewRedirectError returns the error with which a follower sends a Failover to leaderAddress.
+// leaderAddress is empty if it is unknown.
+func NewRedirectError(leaderAddress string) error {
+	return status.Error(codes.Unavailable, redirectPrefix+leaderAddress)
+}
+
+// Failover sends calls to one member of a replicated service, and changes the member when it fails
+// or redirects.
+type Failover struct {
+	pool *Pool
+
+	mutex        sync.Mutex
+	addresses    []string
+	currentIndex int
+}
+
+// NewFailover returns a Failover that starts at the first of addresses, which must not be empty.
+func NewFailover(pool *Pool, addresses []string) *Failover {
+	return &Failover{pool: pool, addresses: slices.Clone(addresses)}
+}
+
+// AddAddress adds a member unless it is known.
+func (failover *Failover) AddAddress(address string) {
+	failover.mutex.Lock()
+	defer failover.mutex.Unlock()
+	failover.findOrAddAddress(address)
+}
+
+func (failover *Failover) findOrAddAddress(address string) int {
+	if index := slices.Index(failover.addresses, address); index >= 0 {
+		return index
+	}
+	failover.addresses = append(failover.addresses, address)
+	return len(failover.addresses) - 1
+}
+
+// GetConnection returns the current member. It does not block.
+func (failover *Failover) GetConnection() (address string, connection *grpc.ClientConn, err error) {
+	failover.mutex.Lock()
+	address = failover.addresses[failover.currentIndex]
+	failover.mutex.Unlock()
+	connection, err = failover.pool.Get(address, Foreground)
+	return address, connection, err
+}
+
+// ReportFailure leaves the member at address, if it is still current, after a call failed with err.
+func (failover *Failover) ReportFailure(address string, err error) {
+	failover.mutex.Lock()
+	defer failover.mutex.Unlock()
+	if failover.addresses[failover.currentIndex] != address {
+		return
+	}
+	if leaderAddress, isRedirect := strings.CutPrefix(status.Convert(err).Message(), redirectPrefix); isRedirect && leaderAddress != "" {
+		failover.currentIndex = failover.findOrAddAddress(leaderAddress)
+		return
+	}
+	failover.currentIndex = (failover.currentIndex + 1) % len(failover.addresses)
+}
+
+// IsTransient reports whether a call that failed with err may succeed on another member or later.
+func IsTransient(err error) bool {
+	switch status.Code(err) {
+	case codes.Unavailable, codes.DeadlineExceeded, codes.Canceled:
+		return true
+	default:
+		return errors.Is(err, context.DeadlineExceeded)
+	}
+}
+
+// Call runs attempt until it returns nil or an error that is not transient, or ctx ends. The first
+// attempts have attemptTimeout; it grows once all members have timed out.
+func (failover *Failover) Call(ctx context.Context, attemptTimeout time.Duration, attempt func(context.Context, *grpc.ClientConn) error) error {
+	backoff := concurrency.Backoff{Limit: maxFailoverBackoff}
+	var lastError error
+	for timeoutCount := 0; ctx.Err() == nil; {
+		address, connection, err := failover.GetConnection()
+		if err != nil {
+			return err
+		}
+		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout*time.Duration(min(1+timeoutCount/3, maxTimeoutFactor)))
+		err = attempt(attemptContext, connection)
+		if attemptContext.Err() != nil {
+			timeoutCount++
+		}
+		cancel()
+		if !IsTransient(err) {
+			return err
+		}
+		if ctx.Err() == nil || lastError == nil {
+			lastError = fmt.Errorf("meta node %s: %s", address, status.Convert(err).Message())
+		}
+		// A caller's deadline also counts as a failure, or callers with short deadlines would never
+		// leave a paused member.
+		if !errors.Is(ctx.Err(), context.Canceled) {
+			failover.ReportFailure(address, err)
+		}
+		_ = backoff.Wait(ctx, concurrency.System)
+	}
+	if lastError == nil {
+		return ctx.Err()
+	}
+	return fmt.Errorf("%w; last error: %w", ctx.Err(), lastError)
+}
+
+// WaitUntilConnected returns nil once connection is established, and a transient error if the attempt
+// fails. It lets a request that must not be sent twice skip members that are down.
+func WaitUntilConnected(ctx context.Context, connection *grpc.ClientConn) error {
+	for {
+		state := connection.GetState()
+		switch state {
+		case connectivity.Ready:
+			return nil
+		case connectivity.Idle:
+			connection.Connect()
+		case connectivity.TransientFailure, connectivity.Shutdown:
+			return status.Error(codes.Unavailable, "cannot connect; check that the node is running, --join and --certs-dir")
+		case connectivity.Connecting:
+		}
+		if !connection.WaitForStateChange(ctx, state) {
+			return status.FromContextError(ctx.Err()).Err()
+		}
+	}
+}

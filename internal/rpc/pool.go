@@ -1,0 +1,214 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/experimental"
+	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"rangefill/internal/faults"
+)
+
+// TrafficClass selects one of the connections to a peer, so that small messages never queue behind
+// large ones.
+type TrafficClass int
+
+// The traffic classes.
+const (
+	Foreground TrafficClass = iota
+	Raft
+	Bulk
+)
+
+// gRPC's own keepalive cannot probe more often than every 10 s, so the pool monitors connections
+// itself. It counts ticks, not time: a pause of this process then does not count against a peer.
+const (
+	monitorInterval        = 500 * time.Millisecond
+	probeTickCount         = 3
+	closeTickCount         = 7
+	bulkCloseTickCount     = 12
+	connectTimeout         = 3 * time.Second
+	minReconnectionBackoff = 20 * time.Millisecond
+	maxReconnectionBackoff = 500 * time.Millisecond
+)
+
+// targetScheme leaves name resolution to the dialer, which resolves again at each reconnection.
+const targetScheme = "passthrough:///"
+
+// ErrPoolClosed is returned by Pool.Get after Pool.Close.
+var ErrPoolClosed = errors.New("connection pool is closed")
+
+type connectionKey struct {
+	address string
+	class   TrafficClass
+}
+
+// Pool holds lazily dialled connections. A connection reconnects by itself; while it is down, calls
+// fail at once with codes.Unavailable. One that receives nothing for 3.5 s (Bulk: 6 s) despite a
+// probe is reset, which fails its calls and streams.
+type Pool struct {
+	credentials *Credentials
+	cancel      context.CancelFunc
+
+	mutex       sync.RWMutex
+	connections map[connectionKey]*pooledConnection // nil once closed
+}
+
+type pooledConnection struct {
+	client *grpc.ClientConn
+	socket atomic.Pointer[monitoredSocket]
+}
+
+type monitoredSocket struct {
+	net.Conn
+	silentTickCount atomic.Int32
+}
+
+func (socket *monitoredSocket) Read(buffer []byte) (int, error) {
+	count, err := socket.Conn.Read(buffer)
+	if count > 0 {
+		socket.silentTickCount.Store(0)
+	}
+	return count, err
+}
+
+// NewPool returns an empty pool.
+func NewPool(credentials *Credentials) *Pool {
+	ctx, cancel := context.WithCancel(context.Background())
+	pool := &Pool{credentials: credentials, cancel: cancel, connections: map[connectionKey]*pooledConnection{}}
+	go pool.monitorConnections(ctx)
+	return pool
+}
+
+// ValidateAddress checks that address has the form HOST:PORT.
+func ValidateAddress(address string) error {
+	if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
+		return fmt.Errorf("invalid address %q: expected HOST:PORT", address)
+	}
+	return nil
+}
+
+// Get returns the connection to address for a traffic class. It does not block.
+func (pool *Pool) Get(address string, class TrafficClass) (*grpc.ClientConn, error) {
+	key := connectionKey{address, class}
+	pool.mutex.RLock()
+	connection := pool.connections[key]
+	pool.mutex.RUnlock()
+	if connection != nil {
+		return connection.client, nil
+	}
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	if pool.connections == nil {
+		return nil, ErrPoolClosed
+	}
+	if connection = pool.connections[key]; connection == nil {
+		var err error
+		if connection, err = pool.newConnection(address); err != nil {
+			return nil, err
+		}
+		pool.connections[key] = connection
+	}
+	return connection.client, nil
+}
+
+func (pool *Pool) newConnection(address string) (*pooledConnection, error) {
+	if err := ValidateAddress(address); err != nil {
+		return nil, err
+	}
+	connection := &pooledConnection{}
+	options := append([]grpc.DialOption{
+		grpc.WithTransportCredentials(newTransportCredentials(pool.credentials)),
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+			socket, err := DialTCP(ctx, address)
+			if err != nil {
+				return nil, err
+			}
+			monitored := &monitoredSocket{Conn: socket}
+			connection.socket.Store(monitored)
+			return monitored, nil
+		}),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}),
+			grpc.MaxCallRecvMsgSize(MaxMessageBytes), grpc.MaxCallSendMsgSize(MaxMessageBytes)),
+		experimental.WithBufferPool(buffers),
+		grpc.WithStaticStreamWindowSize(streamWindowBytes),
+		grpc.WithStaticConnWindowSize(connectionWindowBytes),
+		grpc.WithWriteBufferSize(writeBufferBytes),
+		grpc.WithReadBufferSize(readBufferBytes),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: minReconnectionBackoff, Multiplier: 1.6, Jitter: 0.2, MaxDelay: maxReconnectionBackoff},
+			MinConnectTimeout: connectTimeout,
+		}),
+		grpc.WithDisableRetry(),
+	}, faults.GetDialOptions()...)
+	var err error
+	if connection.client, err = grpc.NewClient(targetScheme+address, options...); err != nil {
+		return nil, fmt.Errorf("create connection to %s: %w", address, err)
+	}
+	return connection, nil
+}
+
+func (pool *Pool) monitorConnections(ctx context.Context) {
+	ticker := time.NewTicker(monitorInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		pool.mutex.RLock()
+		for key, connection := range pool.connections {
+			connection.checkLiveness(ctx, key.class)
+		}
+		pool.mutex.RUnlock()
+	}
+}
+
+func (connection *pooledConnection) checkLiveness(ctx context.Context, class TrafficClass) {
+	socket := connection.socket.Load()
+	if socket == nil || connection.client.GetState() != connectivity.Ready {
+		return
+	}
+	tickLimit := int32(closeTickCount)
+	if class == Bulk {
+		tickLimit = bulkCloseTickCount
+	}
+	switch tickCount := socket.silentTickCount.Add(1); {
+	case tickCount >= tickLimit:
+		_ = socket.Close()
+	case tickCount == probeTickCount:
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, time.Duration(tickLimit)*monitorInterval)
+			defer cancel()
+			// Any reply, an error included, resets silentTickCount.
+			_, _ = grpc_health_v1.NewHealthClient(connection.client).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+		}()
+	}
+}
+
+// Close closes all connections.
+func (pool *Pool) Close() {
+	pool.cancel()
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	for _, connection := range pool.connections {
+		_ = connection.client.Close()
+	}
+	pool.connections = nil
+}
+
+// GetAddress returns the address that a connection of a Pool dials.
+func GetAddress(connection *grpc.ClientConn) string {
+	return strings.TrimPrefix(connection.Target(), targetScheme)
+}
