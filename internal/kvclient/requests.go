@@ -60,6 +60,19 @@ func (client *Client) SendForKey(ctx context.Context, key []byte, request *pb.KV
 	})
 }
 
+// SendForFirstKeys sends one request for the longest prefix of sortedKeys that fits in it and lies
+// within one range, and returns that prefix's length.
+func (client *Client) SendForFirstKeys(ctx context.Context, sortedKeys [][]byte,
+	buildRequest func(sentKeys [][]byte) *pb.KVRequest,
+) (response *pb.KVResponse, keyCount int, err error) {
+	operation := KeyOperation{Keys: sortedKeys}
+	response, err = client.sendRequest(ctx, routingKey{key: sortedKeys[0]}, func(current route) *pb.KVRequest {
+		keyCount = operation.findBatchEnd(current, 0, len(sortedKeys))
+		return buildRequest(sortedKeys[:keyCount])
+	})
+	return response, keyCount, err
+}
+
 // KeyOperation is an operation on keys of any number of ranges. Its functions are called
 // concurrently, for disjoint intervals Keys[first:end] that lie within one range.
 type KeyOperation struct {
@@ -142,7 +155,7 @@ func (client *Client) sendKeyBatch(ctx context.Context, operation *KeyOperation,
 	return nil
 }
 
-// Get returns the keys that exist at timestamp, in no particular order. It resolves locks.
+// Get returns the keys that exist at timestamp, in ascending order. It resolves locks.
 // sortedKeys are ascending and distinct.
 func (client *Client) Get(ctx context.Context, timestamp uint64, sortedKeys [][]byte) ([]*pb.KeyValue, error) {
 	pairsByFirstIndex := make([][]*pb.KeyValue, len(sortedKeys))

@@ -1,0 +1,176 @@
+// Package txn implements snapshot-isolation transactions by Percolator-style two-phase commit, and
+// the garbage collector that advances the safe point behind them.
+//
+// Invariants:
+//   - A transaction is committed if and only if its primary key, always a table row, is committed.
+//   - The commit timestamp is taken after all locks are durable.
+//   - A prewrite waits only for older transactions, and a reader holds no locks, so no wait cycle exists.
+//   - Commit returns an error other than ErrOutcomeUnknown only if the transaction can never commit.
+package txn
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strconv"
+	"sync"
+	"time"
+
+	"rangefill/internal/concurrency"
+	"rangefill/internal/kvclient"
+	"rangefill/internal/metakv"
+)
+
+const (
+	// operationTimeout bounds each read and each commit phase while ranges are unavailable.
+	operationTimeout = time.Minute
+	// maintenanceInterval is the period of lock extensions and of reader-hold updates.
+	maintenanceInterval = time.Second
+	holdLeaseTTL        = 30 * time.Second
+	// shutdownTimeout bounds the wait for asynchronous commits and the removal of the reader hold.
+	shutdownTimeout = 2 * time.Second
+)
+
+// Client starts transactions. It is safe for concurrent use; a process needs one.
+type Client struct {
+	kv       *kvclient.Client
+	metadata metakv.Store
+	runtime  concurrency.Runtime
+	queues   keyQueues
+	// cleanups counts the asynchronous commits and rollbacks of secondary keys.
+	cleanups *taskCounter
+
+	mutex sync.Mutex
+	// active maps each running transaction to its start timestamp, or to a lower bound until it has one.
+	active map[*Transaction]uint64
+	// floorTimestamp was issued before any transaction that is not in active starts.
+	floorTimestamp uint64
+}
+
+// NewClient returns a client. Run must be running for long transactions to succeed.
+func NewClient(kv *kvclient.Client, metadata metakv.Store) *Client {
+	runtime := kv.GetRuntime()
+	return &Client{
+		kv: kv, metadata: metadata, runtime: runtime, active: map[*Transaction]uint64{},
+		queues: keyQueues{runtime: runtime, queues: map[string]*keyQueue{}}, cleanups: &taskCounter{condition: concurrency.NewCondition(runtime)},
+	}
+}
+
+// Begin starts a transaction at a new snapshot, which garbage collection keeps until Commit or Rollback.
+func (client *Client) Begin(ctx context.Context) (*Transaction, error) {
+	transaction := &Transaction{client: client, beginTime: client.runtime.Now()}
+	client.mutex.Lock()
+	client.active[transaction] = client.floorTimestamp
+	client.mutex.Unlock()
+	ctx, cancel := client.runtime.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	startTimestamp, err := client.kv.GetTimestamp(ctx)
+	if err != nil {
+		transaction.Rollback()
+		return nil, fmt.Errorf("get a start timestamp: %w", err)
+	}
+	transaction.startTimestamp = startTimestamp
+	client.mutex.Lock()
+	client.active[transaction] = startTimestamp
+	client.mutex.Unlock()
+	return transaction, nil
+}
+
+// BeginRetry starts a transaction that repeats one that failed with cause. After a ConflictError it
+// first queues behind this client's other retries for the same key, so that a hot row serves them in
+// order and they do not abort each other. The transaction should be short, like an autocommit statement.
+func (client *Client) BeginRetry(ctx context.Context, cause error) (*Transaction, error) {
+	conflict, isConflict := errors.AsType[*ConflictError](cause)
+	if !isConflict || conflict.Key == nil {
+		return client.Begin(ctx)
+	}
+	if err := client.queues.acquireKey(ctx, conflict.Key); err != nil {
+		return nil, err
+	}
+	transaction, err := client.Begin(ctx)
+	if err != nil {
+		client.queues.releaseKey(conflict.Key)
+		return nil, err
+	}
+	transaction.queuedKey = conflict.Key
+	return transaction, nil
+}
+
+// Run extends the locks of slow commits and publishes the client's reader hold until ctx ends. It
+// then waits briefly for asynchronous commits.
+func (client *Client) Run(ctx context.Context) {
+	group, _ := concurrency.NewGroup(ctx, client.runtime, 0)
+	group.Go(func() error {
+		for concurrency.Sleep(ctx, client.runtime, maintenanceInterval) == nil {
+			client.extendLocks(ctx)
+		}
+		return nil
+	})
+	var lease metakv.LeaseID
+	for {
+		if err := client.publishHold(ctx, &lease); err != nil && ctx.Err() == nil {
+			slog.Debug("failed to publish the reader hold", "error", err)
+		}
+		if concurrency.Sleep(ctx, client.runtime, maintenanceInterval) != nil {
+			break
+		}
+	}
+	_ = group.Wait()
+	ctx, cancel := client.runtime.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	client.cleanups.waitUntilIdle(ctx)
+	if lease != 0 {
+		// If this fails, the lease expires.
+		_ = client.metadata.RevokeLease(ctx, lease)
+	}
+}
+
+// publishHold writes a timestamp at or below the start of every running and future transaction.
+func (client *Client) publishHold(ctx context.Context, lease *metakv.LeaseID) error {
+	ctx, cancel := client.runtime.WithTimeout(ctx, holdLeaseTTL/6)
+	defer cancel()
+	holdTimestamp, err := client.kv.GetTimestamp(ctx)
+	if err != nil {
+		return err
+	}
+	client.mutex.Lock()
+	client.floorTimestamp = holdTimestamp
+	for _, lowerBound := range client.active {
+		holdTimestamp = min(holdTimestamp, lowerBound)
+	}
+	client.mutex.Unlock()
+	if *lease == 0 {
+		*lease, err = client.metadata.GrantLease(ctx, holdLeaseTTL)
+	} else {
+		err = client.metadata.RenewLease(ctx, *lease)
+	}
+	if err == nil {
+		key := fmt.Sprintf("%s%016x", metakv.ReaderHoldPrefix, uint64(*lease))
+		_, err = client.metadata.Commit(ctx, nil, metakv.PutWithLease(key, strconv.AppendUint(nil, holdTimestamp, 10), *lease))
+	}
+	if errors.Is(err, metakv.ErrLeaseNotFound) {
+		*lease = 0
+	}
+	return err
+}
+
+// taskCounter tracks background tasks.
+type taskCounter struct {
+	condition *concurrency.Condition
+	count     int
+}
+
+func (counter *taskCounter) addCount(delta int) {
+	counter.condition.Lock()
+	defer counter.condition.Unlock()
+	if counter.count += delta; counter.count == 0 {
+		counter.condition.Broadcast()
+	}
+}
+
+func (counter *taskCounter) waitUntilIdle(ctx context.Context) {
+	counter.condition.Lock()
+	defer counter.condition.Unlock()
+	_ = counter.condition.WaitUntil(ctx, func() bool { return counter.count == 0 })
+}

@@ -1,0 +1,320 @@
+package txn
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/google/btree"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"rangefill/internal/concurrency"
+	"rangefill/internal/faults"
+	"rangefill/internal/keys"
+	"rangefill/internal/kvclient"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	// lockTTL is how long the locks of a dead gateway block other transactions.
+	lockTTL = 3 * time.Second
+	// pageKeyCount is the number of keys of a large transaction that one timeout covers.
+	pageKeyCount = 16384
+)
+
+var commitCounter = promauto.NewCounterVec(prometheus.CounterOpts{
+	Name: "rangefill_txn_commits_total",
+	Help: "Commits of transactions with writes, by outcome.",
+}, []string{"outcome"})
+
+// Commit makes the writes durable and finishes the transaction, whatever it returns. Once all locks
+// are held it calls checkTimestamp, if not nil, whose error aborts the commit and is returned.
+//
+// It returns a *ConflictError, a *KeyExistsError, an error that wraps ErrOutcomeUnknown, or another
+// error. Only after ErrOutcomeUnknown may the transaction be committed.
+func (transaction *Transaction) Commit(ctx context.Context, checkTimestamp func(commitTimestamp uint64) error) error {
+	writes, wasRunning := transaction.markFinished()
+	if !wasRunning {
+		return ErrFinished
+	}
+	defer transaction.releaseResources()
+	if writes == nil || writes.Len() == 0 {
+		return nil
+	}
+	commit, err := newCommitter(transaction, writes)
+	if err == nil {
+		err = commit.runProtocol(ctx, checkTimestamp)
+	}
+	commitCounter.WithLabelValues(getOutcomeLabel(err)).Inc()
+	return err
+}
+
+func getOutcomeLabel(err error) string {
+	_, isConflict := errors.AsType[*ConflictError](err)
+	switch {
+	case err == nil:
+		return "committed"
+	case isConflict:
+		return "conflict"
+	case errors.Is(err, ErrOutcomeUnknown):
+		return "unknown"
+	default:
+		return "aborted"
+	}
+}
+
+type committer struct {
+	transaction *Transaction
+	kv          *kvclient.Client
+	// keys and mutations are parallel and ascend.
+	keys         [][]byte
+	mutations    []*pb.Mutation
+	primaryIndex int
+	// sendCounts counts, by key, the prewrites that may have locked it.
+	sendCounts []int32
+}
+
+func newCommitter(transaction *Transaction, writes *btree.BTreeG[write]) (*committer, error) {
+	keyCount := writes.Len()
+	commit := &committer{
+		transaction: transaction, kv: transaction.client.kv, primaryIndex: -1,
+		keys: make([][]byte, 0, keyCount), mutations: make([]*pb.Mutation, 0, keyCount), sendCounts: make([]int32, keyCount),
+	}
+	var err error
+	writes.Ascend(func(buffered write) bool {
+		if buffered.isRow && commit.primaryIndex < 0 {
+			commit.primaryIndex = len(commit.keys)
+		}
+		if transaction.isRetryable && transaction.queuedKey == nil && transaction.client.queues.isHeld(buffered.key) {
+			err = &ConflictError{Key: buffered.key, Reason: "earlier transactions are queued for the key"}
+		}
+		commit.keys = append(commit.keys, buffered.key)
+		commit.mutations = append(commit.mutations, &pb.Mutation{
+			Operation: buffered.operation, Key: buffered.key, Value: buffered.value, IsExpectedAbsent: buffered.isExpectedAbsent,
+		})
+		return err == nil
+	})
+	if err == nil && commit.primaryIndex < 0 {
+		err = fmt.Errorf("the transaction writes %d index keys and no row", keyCount)
+	}
+	return commit, err
+}
+
+func (commit *committer) runProtocol(ctx context.Context, checkTimestamp func(uint64) error) error {
+	commit.transaction.lockedPrimaryKey.Store(&commit.keys[commit.primaryIndex])
+	defer commit.transaction.lockedPrimaryKey.Store(nil)
+	commitTimestamp, err := commit.prepareCommit(ctx, checkTimestamp)
+	if err == nil {
+		// The client's cancellation must not turn a determinable outcome into an unknown one.
+		err = commit.commitPrimary(context.WithoutCancel(ctx), commitTimestamp)
+	}
+	switch {
+	case err == nil:
+		commit.startCleanup(ctx, commitTimestamp)
+	case !errors.Is(err, ErrOutcomeUnknown):
+		commit.startCleanup(ctx, 0)
+	}
+	return err
+}
+
+// prepareCommit locks every key and returns a valid commit timestamp.
+func (commit *committer) prepareCommit(ctx context.Context, checkTimestamp func(uint64) error) (uint64, error) {
+	// The primary's page goes first: a transaction whose primary lock is missing cannot be extended.
+	pageCount := (len(commit.keys) + pageKeyCount - 1) / pageKeyCount
+	for pageIndex := range pageCount {
+		first := (commit.primaryIndex/pageKeyCount + pageIndex) % pageCount * pageKeyCount
+		if err := commit.prewritePage(ctx, first, min(first+pageKeyCount, len(commit.keys))); err != nil {
+			return 0, convertError(err)
+		}
+	}
+	if err := faults.Reach(ctx, "txn.after_prewrite"); err != nil {
+		return 0, err
+	}
+	ctx, cancel := commit.transaction.client.runtime.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	commitTimestamp, err := commit.kv.GetTimestamp(ctx)
+	if err != nil {
+		return 0, fmt.Errorf("get a commit timestamp: %w", err)
+	}
+	if checkTimestamp != nil {
+		if err := checkTimestamp(commitTimestamp); err != nil {
+			return 0, err
+		}
+	}
+	return commitTimestamp, faults.Reach(ctx, "txn.before_commit_primary")
+}
+
+// getLockExpiry returns the expiry for locks that are written now.
+func (commit *committer) getLockExpiry(ctx context.Context) (uint64, error) {
+	transaction := commit.transaction
+	if age := transaction.client.runtime.Now().Sub(transaction.beginTime); 0 <= age && age < maintenanceInterval {
+		return keys.AddDuration(transaction.startTimestamp, age+lockTTL), nil
+	}
+	currentTimestamp, err := commit.kv.GetTimestamp(ctx)
+	return keys.AddDuration(currentTimestamp, lockTTL), err
+}
+
+func (commit *committer) prewritePage(ctx context.Context, pageFirst, pageEnd int) error {
+	ctx, cancel := commit.transaction.client.runtime.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	expiryTimestamp, err := commit.getLockExpiry(ctx)
+	if err != nil {
+		return err
+	}
+	mutations, sendCounts := commit.mutations[pageFirst:pageEnd], commit.sendCounts[pageFirst:pageEnd]
+	addSendCount := func(first, end int, delta int32) {
+		for index := first; index < end; index++ {
+			sendCounts[index] += delta
+		}
+	}
+	return commit.kv.SendForKeys(ctx, kvclient.KeyOperation{
+		Keys:          commit.keys[pageFirst:pageEnd],
+		GetValueBytes: func(index int) int { return len(mutations[index].Value) },
+		BuildRequest: func(first, end int) *pb.KVRequest {
+			addSendCount(first, end, 1)
+			return &pb.KVRequest{Request: &pb.KVRequest_Prewrite{Prewrite: &pb.PrewriteRequest{
+				StartTimestamp: commit.transaction.startTimestamp, PrimaryKey: commit.keys[commit.primaryIndex],
+				ExpiryTimestamp: expiryTimestamp, Mutations: mutations[first:end],
+			}}}
+		},
+		HandleResponse: func(ctx context.Context, first, end int, response *pb.KVResponse) (bool, error) {
+			err := getPrewriteError(response)
+			if err == nil && len(response.Locks) == 0 {
+				return true, nil
+			}
+			addSendCount(first, end, -1)
+			if err == nil {
+				err = commit.handleLocks(ctx, response.Locks)
+			}
+			return false, err
+		},
+	})
+}
+
+func getPrewriteError(response *pb.KVResponse) error {
+	switch {
+	case len(response.ConflictingKey) > 0:
+		return &ConflictError{Key: response.ConflictingKey, Reason: "a concurrent transaction committed first"}
+	case len(response.ExistingKey) > 0:
+		return &KeyExistsError{Key: response.ExistingKey}
+	case response.TransactionStatus.GetState() == pb.TransactionState_TRANSACTION_STATE_ROLLED_BACK:
+		return errLocksExpired
+	default:
+		return nil
+	}
+}
+
+var errLocksExpired = &ConflictError{Reason: "the transaction's locks expired and another transaction rolled it back"}
+
+// handleLocks returns nil once the locks that blocked a prewrite are gone. A running transaction
+// that started later would commit after this one started, so waiting for it is pointless.
+func (commit *committer) handleLocks(ctx context.Context, locks []*pb.Lock) error {
+	pendingLocks, err := commit.kv.ResolveLocks(ctx, locks)
+	if err != nil || len(pendingLocks) == 0 {
+		return err
+	}
+	for _, lock := range pendingLocks {
+		if lock.StartTimestamp > commit.transaction.startTimestamp {
+			return &ConflictError{Key: lock.Key, Reason: "a concurrent transaction is committing"}
+		}
+	}
+	return commit.kv.WaitForLocks(ctx, pendingLocks)
+}
+
+// commitPrimary commits the primary key, and with it the following keys of the same range.
+func (commit *committer) commitPrimary(ctx context.Context, commitTimestamp uint64) error {
+	ctx, cancel := commit.transaction.client.runtime.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	response, keyCount, err := commit.kv.SendForFirstKeys(ctx, commit.keys[commit.primaryIndex:], func(sentKeys [][]byte) *pb.KVRequest {
+		return &pb.KVRequest{Request: &pb.KVRequest_Resolve{Resolve: &pb.ResolveRequest{
+			StartTimestamp: commit.transaction.startTimestamp, CommitTimestamp: commitTimestamp, PrimaryKey: sentKeys[0], Keys: sentKeys,
+		}}}
+	})
+	if err != nil {
+		return fmt.Errorf("%w: %s", ErrOutcomeUnknown, err.Error())
+	}
+	switch state := response.TransactionStatus.GetState(); state {
+	case pb.TransactionState_TRANSACTION_STATE_COMMITTED:
+		clear(commit.sendCounts[commit.primaryIndex : commit.primaryIndex+keyCount])
+		return nil
+	case pb.TransactionState_TRANSACTION_STATE_ROLLED_BACK:
+		return errLocksExpired
+	default:
+		return fmt.Errorf("%w: the primary key has state=%s", ErrOutcomeUnknown, state)
+	}
+}
+
+// startCleanup applies the outcome to the remaining locks in the background. If that fails, the
+// next reader or the garbage collector does it.
+func (commit *committer) startCleanup(ctx context.Context, commitTimestamp uint64) {
+	client, startTimestamp := commit.transaction.client, commit.transaction.startTimestamp
+	client.kv.RecordOutcome(startTimestamp, commitTimestamp)
+	var lockedKeys [][]byte
+	for index, sendCount := range commit.sendCounts {
+		if sendCount > 0 {
+			lockedKeys = append(lockedKeys, commit.keys[index])
+		}
+	}
+	if len(lockedKeys) == 0 {
+		return
+	}
+	ctx, primaryKey := context.WithoutCancel(ctx), commit.keys[commit.primaryIndex]
+	client.cleanups.addCount(1)
+	client.runtime.Go(func() {
+		defer client.cleanups.addCount(-1)
+		err := faults.Reach(ctx, "txn.before_resolve_secondaries")
+		for page := range slices.Chunk(lockedKeys, pageKeyCount) {
+			if err != nil {
+				break
+			}
+			pageContext, cancel := client.runtime.WithTimeout(ctx, operationTimeout)
+			err = client.kv.ResolveKeys(pageContext, &pb.ResolveRequest{
+				StartTimestamp: startTimestamp, CommitTimestamp: commitTimestamp, PrimaryKey: primaryKey, Keys: page,
+			})
+			cancel()
+		}
+		if err != nil {
+			slog.Debug("failed to resolve a transaction's locks", "start_timestamp", startTimestamp, "error", err)
+		}
+	})
+}
+
+// extendLocks postpones the expiry of the commits that are still running.
+func (client *Client) extendLocks(ctx context.Context) {
+	var requests []*pb.ExtendLockRequest
+	client.mutex.Lock()
+	for transaction, startTimestamp := range client.active {
+		if primaryKey := transaction.lockedPrimaryKey.Load(); primaryKey != nil {
+			requests = append(requests, &pb.ExtendLockRequest{PrimaryKey: *primaryKey, StartTimestamp: startTimestamp})
+		}
+	}
+	client.mutex.Unlock()
+	if len(requests) == 0 {
+		return
+	}
+	slices.SortFunc(requests, func(left, right *pb.ExtendLockRequest) int { return cmp.Compare(left.StartTimestamp, right.StartTimestamp) })
+	ctx, cancel := client.runtime.WithTimeout(ctx, maintenanceInterval)
+	defer cancel()
+	currentTimestamp, err := client.kv.GetTimestamp(ctx)
+	if err != nil {
+		return
+	}
+	group, _ := concurrency.NewGroup(ctx, client.runtime, 0)
+	for _, request := range requests {
+		if keys.AddDuration(request.StartTimestamp, maintenanceInterval/2) > currentTimestamp {
+			break
+		}
+		request.ExpiryTimestamp = keys.AddDuration(currentTimestamp, lockTTL)
+		group.Go(func() error {
+			// After a failure the commit may be rolled back, which it then reports as a conflict.
+			_, _ = client.kv.SendForKey(ctx, request.PrimaryKey, &pb.KVRequest{Request: &pb.KVRequest_ExtendLock{ExtendLock: request}})
+			return nil
+		})
+	}
+	_ = group.Wait()
+}

@@ -1,0 +1,38 @@
+package txn
+
+import (
+	"errors"
+	"fmt"
+)
+
+// ErrOutcomeUnknown means that the transaction may or may not be committed.
+var ErrOutcomeUnknown = errors.New("the outcome of the commit is unknown")
+
+// ErrFinished means that the transaction was already committed or rolled back.
+var ErrFinished = errors.New("the transaction is finished")
+
+// ErrTooLarge is wrapped by the errors for a key, row or transaction that exceeds its limit.
+var ErrTooLarge = errors.New("size limit exceeded")
+
+// ConflictError means that the transaction cannot commit, and that running it again may succeed.
+type ConflictError struct {
+	// Key is the key that another transaction wrote; nil for other causes.
+	Key    []byte
+	Reason string
+}
+
+func (err *ConflictError) Error() string {
+	if err.Key == nil {
+		return "transaction conflict: " + err.Reason
+	}
+	return fmt.Sprintf("transaction conflict on key %x: %s", err.Key, err.Reason)
+}
+
+// KeyExistsError means that a key passed to Insert exists.
+type KeyExistsError struct {
+	Key []byte
+}
+
+func (err *KeyExistsError) Error() string {
+	return fmt.Sprintf("key %x exists", err.Key)
+}
