@@ -20,6 +20,8 @@ const (
 	maskWordCount = 4
 	// A round uses this many more bits than the group's size needs, which leaves few ties.
 	spareBitCount = 19
+	// prefetchCount keys fit in the L1 cache.
+	prefetchCount = 256
 )
 
 // keyOrder sorts keys without moving them. A record is one uint64: the key's index in the low bits,
@@ -32,6 +34,8 @@ type keyOrder struct {
 	records    []uint64
 	scratch    []uint64
 	histograms [maxPassCount][1 << digitBits]uint32
+	// prefetchSink keeps the compiler from removing the loads of prefetchKeys.
+	prefetchSink byte
 }
 
 // bitField is a run of bits of the big-endian word at a key's offset.
@@ -55,24 +59,55 @@ func (order *keyOrder) getKey(record uint64) []byte {
 	return order.keys.At(int(record & (1<<order.indexBits - 1)))
 }
 
+// prefetchKeys loads the first and last byte of each key. The loop is short enough for the
+// processor to overlap the cache misses of many keys, which the loops that use the keys are not.
+func (order *keyOrder) prefetchKeys(records []uint64) {
+	if order.keys.GetSizeBytes() <= mergeBatchBytes {
+		return
+	}
+	sum, indexMask := byte(0), uint64(1)<<order.indexBits-1
+	if data, width, isUniform := order.keys.GetUniform(); isUniform {
+		for _, record := range records {
+			start := int(record&indexMask) * width
+			sum += data[start] + data[start+width-1]
+		}
+	} else {
+		var keys [prefetchCount][]byte
+		for index, record := range records {
+			keys[index] = order.keys.At(int(record & indexMask))
+		}
+		for _, key := range keys[:len(records)] {
+			if len(key) > 0 {
+				sum += key[0] + key[len(key)-1]
+			}
+		}
+	}
+	order.prefetchSink = sum
+}
+
 // gatherKeys appends the keys of sorted positions [from, to) to destination.
 func (order *keyOrder) gatherKeys(destination *block.Vector, from, to int) {
 	data, width, isUniform := order.keys.GetUniform()
-	if !isUniform || width < 16 {
-		for _, record := range order.records[from:to] {
+	indexMask := uint64(1)<<order.indexBits - 1
+	for chunk := range slices.Chunk(order.records[from:to], prefetchCount) {
+		order.prefetchKeys(chunk)
+		if isUniform && width >= 16 && width <= 32 {
+			copyShortKeys(destination.ExtendUniform(len(chunk), width), data, chunk, indexMask, width)
+			continue
+		}
+		for _, record := range chunk {
 			destination.Append(order.getKey(record))
 		}
-		return
 	}
-	// Without calls in the loop, the processor overlaps the cache misses of many keys.
-	output, indexMask := destination.ExtendUniform(to-from, width), uint64(1)<<order.indexBits-1
-	for _, record := range order.records[from:to] {
-		key := data[int(record&indexMask)*width:]
-		for offset := 0; offset < width-16; offset += 16 {
-			*(*[16]byte)(output[offset:]) = [16]byte(key[offset:])
-		}
-		*(*[16]byte)(output[width-16:]) = [16]byte(key[width-16:])
-		output = output[width:]
+}
+
+// copyShortKeys copies keys of 16 to 32 bytes with two overlapping moves each.
+func copyShortKeys(output, data []byte, records []uint64, indexMask uint64, width int) {
+	for index, record := range records {
+		source, target := int(record&indexMask)*width, index*width
+		head, tail := [16]byte(data[source:source+16]), [16]byte(data[source+width-16:source+width])
+		*(*[16]byte)(output[target : target+16]) = head
+		*(*[16]byte)(output[target+width-16 : target+width]) = tail
 	}
 }
 
@@ -126,7 +161,7 @@ func (order *keyOrder) findVaryingBits(masks *[maskWordCount]uint64, records []u
 	data, width, isUniform := order.keys.GetUniform()
 	if isUniform && width >= 8 {
 		indexMask := uint64(1)<<order.indexBits - 1
-		for chunk := range slices.Chunk(records, 512) {
+		for chunk := range slices.Chunk(records, prefetchCount) {
 			for word := 0; word < maskWordCount && depth+8*word < width; word++ {
 				offset := min(depth+8*word, width-8)
 				first, difference := binary.BigEndian.Uint64(firstKey[offset:]), uint64(0)
@@ -144,11 +179,14 @@ func (order *keyOrder) findVaryingBits(masks *[maskWordCount]uint64, records []u
 		firstWords[word] = loadWord(firstKey, depth+8*word)
 	}
 	maxLength := 0
-	for _, record := range records {
-		key := order.getKey(record)
-		maxLength = max(maxLength, len(key))
-		for word, first := range firstWords {
-			masks[word] |= first ^ loadWord(key, depth+8*word)
+	for chunk := range slices.Chunk(records, prefetchCount) {
+		order.prefetchKeys(chunk)
+		for _, record := range chunk {
+			key := order.getKey(record)
+			maxLength = max(maxLength, len(key))
+			for word := range firstWords {
+				masks[word] |= firstWords[word] ^ loadWord(key, depth+8*word)
+			}
 		}
 	}
 	return maxLength
@@ -181,7 +219,10 @@ func (order *keyOrder) extractFields(records []uint64, fields []bitField) uint {
 	}
 	data, width, isUniform := order.keys.GetUniform()
 	indexMask := uint64(1)<<order.indexBits - 1
-	for chunk := range slices.Chunk(records, 512) {
+	for chunk := range slices.Chunk(records, prefetchCount) {
+		if len(records) < len(order.records) {
+			order.prefetchKeys(chunk)
+		}
 		keepMask, target := indexMask, order.indexBits+bitCount
 		for _, field := range fields {
 			target -= field.width
