@@ -1,0 +1,54 @@
+# Requires Go and make. `make test` also uses a C compiler, if there is one, for the race detector.
+
+TAGS := gms_pure_go
+VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null)
+BUILD := CGO_ENABLED=0 go build -ldflags '-X rangefill/internal/node.version=$(VERSION)'
+
+TOOLS := $(CURDIR)/.tools
+LINT_VERSION := v2.13.2
+LINT := $(TOOLS)/golangci-lint-$(LINT_VERSION)/golangci-lint
+
+# These packages start clusters of processes, so they run one at a time and without the race detector.
+PROCESS_TESTS = $(shell go list -tags $(TAGS) -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/localcluster/ {print $$1}')
+UNIT_TESTS = $(filter-out $(PROCESS_TESTS),$(shell go list -tags $(TAGS) ./...))
+RACE = $(if $(shell command -v $$(go env CC)),CGO_ENABLED=1 go test -race,CGO_ENABLED=0 go test)
+
+.PHONY: build demo test lint test-unit test-process chaos generate clean
+
+build:
+	$(BUILD) -tags $(TAGS) -o bin/rangefill ./cmd/rangefill
+
+demo: build
+	bin/rangefill demo
+
+test: lint test-unit test-process
+
+lint: $(LINT)
+	@unformatted=$$(gofmt -l cmd internal test); [ -z "$$unformatted" ] || { echo "gofmt would change: $$unformatted"; exit 1; }
+	CGO_ENABLED=0 go vet -tags $(TAGS) ./...
+	CGO_ENABLED=0 $(LINT) run --allow-parallel-runners ./...
+
+test-unit:
+	$(RACE) -tags $(TAGS) -timeout 15m $(UNIT_TESTS)
+	CGO_ENABLED=0 go test -tags $(TAGS),faultinject ./internal/faults
+
+test-process:
+	CGO_ENABLED=0 go test -tags $(TAGS) -p 1 -timeout 15m $(PROCESS_TESTS)
+
+# The full fault suite. Example: make chaos SEED=1 SEEDS=200 PARALLEL=4
+chaos:
+	CGO_ENABLED=0 go test -tags $(TAGS) -count=1 -timeout 0 -v ./test/chaos -parallel $(or $(PARALLEL),2) \
+		-args -full -seed=$(or $(SEED),0) -seed-count=$(or $(SEEDS),5)
+
+$(LINT):
+	CGO_ENABLED=0 GOBIN=$(dir $(LINT)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINT_VERSION)
+
+# Requires protoc. The generated files are committed.
+generate:
+	GOBIN=$(TOOLS)/bin go install google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.11
+	GOBIN=$(TOOLS)/bin go install google.golang.org/grpc/cmd/protoc-gen-go-grpc@v1.6.2
+	GOBIN=$(TOOLS)/bin go install github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.0
+	PATH=$(TOOLS)/bin:$$PATH proto/generate.sh
+
+clean:
+	rm -rf bin $(TOOLS)

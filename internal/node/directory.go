@@ -1,0 +1,116 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+const (
+	lockFileName  = "node.lock"
+	stampFileName = "node.json"
+	// formatVersion is raised by every change that older binaries cannot read.
+	formatVersion = 1
+)
+
+// ErrLocked means that another process holds a lock file.
+var ErrLocked = errors.New("locked by another process")
+
+// stamp identifies the contents of a data directory.
+type stamp struct {
+	FormatVersion int    `json:"format_version"`
+	Role          Role   `json:"role"`
+	Name          string `json:"name"`
+}
+
+// LockFile takes an exclusive lock on path, which lasts until the file is closed or the process
+// exits. It returns ErrLocked without waiting if the lock is held.
+func LockFile(path string) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_RDWR, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		file.Close()
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			return nil, ErrLocked
+		}
+		return nil, fmt.Errorf("lock %s: %w", path, err)
+	}
+	return file, nil
+}
+
+// WriteFileAtomically durably replaces the file at path with one that only its owner can read.
+func WriteFileAtomically(path string, contents []byte) error {
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	_, err = file.Write(contents)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// openDataDirectory creates, locks and stamps config.DataDirectory, and sets config.Name if it is empty.
+func openDataDirectory(config *Config) (*os.File, error) {
+	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
+		return nil, fmt.Errorf("create --data-dir: %w", err)
+	}
+	lock, err := LockFile(filepath.Join(config.DataDirectory, lockFileName))
+	if errors.Is(err, ErrLocked) {
+		return nil, fmt.Errorf("data directory %s is in use by another process; stop that node or choose another --data-dir", config.DataDirectory)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := checkStamp(config); err != nil {
+		lock.Close()
+		return nil, err
+	}
+	return lock, nil
+}
+
+func checkStamp(config *Config) error {
+	path := filepath.Join(config.DataDirectory, stampFileName)
+	contents, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if config.Name == "" {
+			config.Name = config.generateName()
+		}
+		if contents, err = json.Marshal(stamp{FormatVersion: formatVersion, Role: config.Role, Name: config.Name}); err != nil {
+			return err
+		}
+		return WriteFileAtomically(path, append(contents, '\n'))
+	}
+	if err != nil {
+		return err
+	}
+	var existing stamp
+	if err := json.Unmarshal(contents, &existing); err != nil {
+		return fmt.Errorf("%s is corrupt; empty the data directory to rejoin with a new copy of the data: %w", path, err)
+	}
+	switch {
+	case existing.FormatVersion > formatVersion:
+		return fmt.Errorf("data directory %s has format_version=%d, but this binary supports at most %d; run a newer rangefill",
+			config.DataDirectory, existing.FormatVersion, formatVersion)
+	case existing.Role != config.Role || (config.Name != "" && config.Name != existing.Name):
+		return fmt.Errorf("data directory %s belongs to the %s node %q; use that role and --name, or another --data-dir",
+			config.DataDirectory, existing.Role, existing.Name)
+	}
+	config.Name = existing.Name
+	return nil
+}

@@ -1,0 +1,111 @@
+package node
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"os"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/soheilhy/cmux"
+
+	"rangefill/internal/faults"
+)
+
+// HealthPath is the only path that is served without credentials. It answers 200 while the node is
+// ready and 503 while it starts or stops, with a Health as the body.
+const HealthPath = "/health"
+
+const httpHeaderTimeout = 10 * time.Second
+
+// Health is the response of HealthPath.
+type Health struct {
+	IsReady bool `json:"is_ready"`
+	// PID tells a supervisor that the answer comes from the process that it started.
+	PID int `json:"pid"`
+}
+
+// startHTTPServer serves HTTPS and plain HTTP on one port.
+func (environment *Environment) startHTTPServer(tlsConfig *tls.Config) error {
+	listener, err := net.Listen("tcp", environment.Config.HTTPListenAddress)
+	if err != nil {
+		return fmt.Errorf("serve HTTP; choose another --http-listen: %w", err)
+	}
+	host, port, _ := net.SplitHostPort(listener.Addr().String())
+	if isWildcardHost(host) {
+		host, _, _ = net.SplitHostPort(environment.Config.AdvertiseAddress)
+	}
+	environment.HTTPAddress = net.JoinHostPort(host, port)
+
+	mux := environment.Mux
+	mux.Handle("GET /metrics", promhttp.Handler())
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	faults.RegisterHandlers(mux)
+
+	server := &http.Server{
+		Handler:           http.HandlerFunc(environment.serveHTTP),
+		ReadHeaderTimeout: httpHeaderTimeout,
+		IdleTimeout:       2 * time.Minute,
+		ErrorLog:          slog.NewLogLogger(environment.Logger.Handler(), slog.LevelDebug),
+	}
+	tlsConfig.ClientAuth = tls.VerifyClientCertIfGiven
+	tlsConfig.NextProtos = []string{"http/1.1"}
+	multiplexer := cmux.New(listener)
+	multiplexer.SetReadTimeout(httpHeaderTimeout)
+	tlsListener := tls.NewListener(multiplexer.Match(cmux.TLS()), tlsConfig)
+	plainListener := multiplexer.Match(cmux.Any())
+	// All three return only when the listener is closed.
+	go func() { _ = server.Serve(tlsListener) }()
+	go func() { _ = server.Serve(plainListener) }()
+	go func() { _ = multiplexer.Serve() }()
+	environment.addCleanup(func() {
+		listener.Close()
+		server.Close()
+	})
+	return nil
+}
+
+func (environment *Environment) serveHTTP(writer http.ResponseWriter, request *http.Request) {
+	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	switch {
+	case request.URL.Path == HealthPath:
+		health := Health{IsReady: environment.isReady.Load(), PID: os.Getpid()}
+		writer.Header().Set("Content-Type", "application/json")
+		if !health.IsReady {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+		_ = json.NewEncoder(writer).Encode(health)
+	case request.TLS == nil && !isLoopbackAddress(request.RemoteAddr):
+		// A password must not cross a network in clear text.
+		http.Redirect(writer, request, "https://"+request.Host+request.URL.RequestURI(), http.StatusTemporaryRedirect)
+	case environment.isAuthenticated(request):
+		environment.Mux.ServeHTTP(writer, request)
+	default:
+		writer.Header().Set("WWW-Authenticate", `Basic realm="rangefill", charset="UTF-8"`)
+		http.Error(writer, "log in as root with the password in "+RootPasswordFileName+", or present a client certificate", http.StatusUnauthorized)
+	}
+}
+
+func (environment *Environment) isAuthenticated(request *http.Request) bool {
+	if request.TLS != nil && len(request.TLS.VerifiedChains) > 0 {
+		return true
+	}
+	user, password, _ := request.BasicAuth()
+	actual, expected := sha256.Sum256([]byte(password)), sha256.Sum256([]byte(environment.RootPassword))
+	return subtle.ConstantTimeCompare(actual[:], expected[:]) == 1 && user == RootUser
+}
+
+func isLoopbackAddress(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	return net.ParseIP(host).IsLoopback()
+}
