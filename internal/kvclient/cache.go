@@ -194,9 +194,9 @@ func (client *Client) locateRange(ctx context.Context, target routingKey, lookup
 			return result, nil
 		}
 		if lookupCount > 0 {
-			if err := client.sleep(ctx, &backoff); err != nil {
-				return route{}, makeInterruptedError(ctx, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
-					"the range directory has no range for key %x", target.key))
+			cause := pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the range directory has no range for key %x", target.key)
+			if err := client.sleep(ctx, &backoff, cause); err != nil {
+				return route{}, makeInterruptedError(ctx, cause)
 			}
 		}
 		if err := client.lookupRoutes(ctx, target, lookupLimit); err != nil {

@@ -91,6 +91,11 @@ func getCounters(ctx context.Context) *Counters {
 	return new(Counters)
 }
 
+var backoffCounter = promauto.NewCounterVec(prometheus.CounterOpts{
+	Name: "rangefill_kvclient_backoff_total",
+	Help: "Sleeps before a retry, by the error code of the preceding attempt.",
+}, []string{"code"})
+
 var failedAttemptCounter = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "rangefill_kvclient_failed_attempts_total",
 	Help: "Failed requests to stores, by error code. ERROR_CODE_UNSPECIFIED is an unreachable store.",

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	fileIdleTimeout   = 3 * time.Second
+	fileIdleTimeout   = 5 * time.Second
 	deleteRunsTimeout = 5 * time.Second
 	checksumTimeout   = time.Minute
 )

@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"hash/crc32"
 	"time"
 
 	"rangefill/internal/concurrency"
 	"rangefill/internal/faults"
 	"rangefill/internal/keys"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/segment"
 )
 
 const (
@@ -78,7 +78,7 @@ func (client *Client) makeStagingRequest(options IngestOptions, file SegmentFile
 		File: &pb.FileReference{
 			Name:      fmt.Sprintf("segment-%d-%016x", options.Claim.FencingToken, client.runtime.Uint64()),
 			SizeBytes: uint64(len(file.Data)),
-			Checksum:  crc32.Checksum(file.Data, crc32.MakeTable(crc32.Castagnoli)),
+			Checksum:  segment.Checksum(file.Data),
 		},
 		Kind: pb.FileKind_FILE_KIND_SEGMENT, JobId: options.JobID, Claim: options.Claim, RowCount: file.RowCount, Data: file.Data,
 	}
@@ -237,6 +237,7 @@ func (ingest *fileIngest) proposeBatch(ctx context.Context, batch Batch) error {
 	// Every attempt has a new sequence, so that the fence rejects a delayed earlier one.
 	sequence := ingest.client.ingestSequence.Add(1)
 	for _, piece := range batch.Pieces {
+		piece.retry.isIngest = true
 		request.Ingests = append(request.Ingests, &pb.RangeIngest{Header: piece.Range.MakeHeader(), Segment: &pb.Segment{
 			Span: piece.Span, File: ingest.requests[piece.SpanIndex].GetFile(), Timestamp: options.Timestamp,
 			FencingToken: options.Claim.FencingToken, Sequence: sequence,

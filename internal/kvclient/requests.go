@@ -48,7 +48,7 @@ func (client *Client) sendRequest(ctx context.Context, target routingKey, buildR
 		}
 		if needsBackoff {
 			// If ctx ends, the next attempt fails and reports it together with the range.
-			_ = client.sleep(ctx, &state.backoff)
+			_ = client.sleep(ctx, &state.backoff, state.cause)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rangefill/internal/concurrency"
+	"rangefill/internal/faults"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -19,10 +20,15 @@ const (
 
 // retryState is the history of one request since it last made progress.
 type retryState struct {
-	backoff        concurrency.Backoff
-	failureCount   int
+	backoff      concurrency.Backoff
+	failureCount int
+	// cause is the last failure that brought no newer descriptor.
+	cause          error
 	timeoutCount   int
 	avoidedStoreID uint64
+	// isIngest and staleEpochCount serve the comparison that faults.ImmediateRetry selects.
+	isIngest        bool
+	staleEpochCount int
 }
 
 func (state *retryState) getTimeout(initialTimeout time.Duration) time.Duration {
@@ -60,6 +66,11 @@ func (client *Client) prepareRetry(ctx context.Context, state *retryState, attem
 			return false, err
 		}
 	}
+	if faults.IsDisabled(faults.ImmediateRetry) && code == pb.ErrorCode_ERROR_CODE_STALE_EPOCH && state.isIngest {
+		backoffCounter.WithLabelValues(code.String()).Inc()
+		_ = concurrency.Sleep(ctx, client.runtime, 2*time.Second<<min(state.staleEpochCount, 3))
+		state.staleEpochCount++
+	}
 	if client.hasNewDescriptor(attempt) {
 		if code == pb.ErrorCode_ERROR_CODE_STALE_EPOCH {
 			getCounters(ctx).StaleEpochCount.Add(1)
@@ -68,6 +79,11 @@ func (client *Client) prepareRetry(ctx context.Context, state *retryState, attem
 		return false, nil
 	}
 	// The descriptor is still the newest known, so this replica lags, is not the leader or is down.
+	if code == pb.ErrorCode_ERROR_CODE_STALE_EPOCH {
+		state.cause = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the replica on store_id=%d lags: %v", attempt.storeID, attempt.err)
+	} else {
+		state.cause = attempt.err
+	}
 	state.failureCount++
 	state.avoidedStoreID = attempt.storeID
 	if errors.Is(attempt.err, context.DeadlineExceeded) {
@@ -111,7 +127,8 @@ func (client *Client) recordLeader(used route, storeID uint64) {
 	}
 }
 
-func (client *Client) sleep(ctx context.Context, backoff *concurrency.Backoff) error {
+func (client *Client) sleep(ctx context.Context, backoff *concurrency.Backoff, cause error) error {
+	backoffCounter.WithLabelValues(pb.GetErrorCode(cause).String()).Inc()
 	getCounters(ctx).BackoffCount.Add(1)
 	return backoff.Wait(ctx, client.runtime)
 }

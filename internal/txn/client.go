@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"strconv"
 	"sync"
 	"time"
 
@@ -147,7 +146,7 @@ func (client *Client) publishHold(ctx context.Context, lease *metakv.LeaseID) er
 	}
 	if err == nil {
 		key := fmt.Sprintf("%s%016x", metakv.ReaderHoldPrefix, uint64(*lease))
-		_, err = client.metadata.Commit(ctx, nil, metakv.PutWithLease(key, strconv.AppendUint(nil, holdTimestamp, 10), *lease))
+		_, err = client.metadata.Commit(ctx, nil, metakv.PutWithLease(key, metakv.EncodeNumber(holdTimestamp), *lease))
 	}
 	if errors.Is(err, metakv.ErrLeaseNotFound) {
 		*lease = 0

@@ -35,7 +35,7 @@ const (
 // RetireKeyspace returns the operation that has the garbage collector drop a table's keyspace. No
 // transaction that writes the table may have a commit timestamp above timestamp.
 func RetireKeyspace(keyspaceID uint32, timestamp uint64) metakv.Operation {
-	return metakv.Put(fmt.Sprintf("%s%010d", RetiredKeyspacePrefix, keyspaceID), strconv.AppendUint(nil, timestamp, 10))
+	return metakv.Put(fmt.Sprintf("%s%010d", RetiredKeyspacePrefix, keyspaceID), metakv.EncodeNumber(timestamp))
 }
 
 // GarbageCollectorOptions configures RunGarbageCollector.
@@ -88,8 +88,8 @@ func (collector *garbageCollector) listNumbers(ctx context.Context, prefix strin
 	}
 	values := make([]uint64, len(entries))
 	for index, entry := range entries {
-		if values[index], err = strconv.ParseUint(string(entry.Value), 10, 64); err != nil {
-			return nil, nil, fmt.Errorf("parse %s: %w", entry.Key, err)
+		if values[index], err = metakv.DecodeNumber(entry); err != nil {
+			return nil, nil, err
 		}
 	}
 	return entries, values, nil
@@ -187,7 +187,7 @@ func (collector *garbageCollector) publishSafePoint(ctx context.Context, safePoi
 		}
 	}
 	_, err = collector.metadata.Commit(ctx, []metakv.Condition{metakv.RequireModifiedAt(metakv.SafePointKey, revision)},
-		metakv.Put(metakv.SafePointKey, strconv.AppendUint(nil, safePoint, 10)))
+		metakv.Put(metakv.SafePointKey, metakv.EncodeNumber(safePoint)))
 	return err
 }
 

@@ -1,0 +1,163 @@
+package kvclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"rangefill/internal/concurrency"
+	"rangefill/internal/metaclient"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	putFileMessageBytes = 1 << 20
+	// minSyncBytesPerSecond extends the wait for a store to sync a large file.
+	minSyncBytesPerSecond = 16 << 20
+)
+
+// Connect returns a client for a real cluster. Its streams end when meta is closed.
+func Connect(meta *metaclient.Client) *Client {
+	return New(concurrency.System, NewGRPCTransport(meta))
+}
+
+// NewGRPCTransport returns the Transport that Connect uses.
+func NewGRPCTransport(meta *metaclient.Client) Transport {
+	return &grpcTransport{Client: meta, streams: map[uint64]*kvStream{}}
+}
+
+type grpcTransport struct {
+	*metaclient.Client
+	mutex   sync.RWMutex
+	streams map[uint64]*kvStream
+}
+
+// convertTransportError keeps timeouts recognizable, and keeps other failures distinct from the
+// rejections of a reachable store.
+func convertTransportError(ctx context.Context, storeID uint64, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case status.Code(err) == codes.DeadlineExceeded || errors.Is(context.Cause(ctx), context.DeadlineExceeded):
+		return fmt.Errorf("store_id=%d: %w", storeID, context.DeadlineExceeded)
+	case ctx.Err() != nil:
+		return ctx.Err()
+	default:
+		return fmt.Errorf("store_id=%d: %s", storeID, err.Error())
+	}
+}
+
+func callBulk[Request, Response any](ctx context.Context, transport *grpcTransport, storeID uint64, request *Request,
+	method func(pb.BulkClient, context.Context, *Request, ...grpc.CallOption) (*Response, error),
+) (response *Response, err error) {
+	bulk, err := transport.GetBulkClient(ctx, storeID)
+	if err == nil {
+		response, err = method(bulk, ctx, request)
+	}
+	return response, convertTransportError(ctx, storeID, err)
+}
+
+func (transport *grpcTransport) DeleteRuns(ctx context.Context, storeID uint64, request *pb.DeleteRunsRequest) (*pb.BulkResponse, error) {
+	return callBulk(ctx, transport, storeID, request, pb.BulkClient.DeleteRuns)
+}
+
+func (transport *grpcTransport) SampleRows(ctx context.Context, storeID uint64, request *pb.SampleRowsRequest) (*pb.SampleRowsResponse, error) {
+	return callBulk(ctx, transport, storeID, request, pb.BulkClient.SampleRows)
+}
+
+func (transport *grpcTransport) Ingest(ctx context.Context, storeID uint64, request *pb.IngestRequest) (*pb.BulkResponse, error) {
+	return callBulk(ctx, transport, storeID, request, pb.BulkClient.Ingest)
+}
+
+func (transport *grpcTransport) Seal(ctx context.Context, storeID uint64, request *pb.SealRequest) (*pb.BulkResponse, error) {
+	return callBulk(ctx, transport, storeID, request, pb.BulkClient.Seal)
+}
+
+func (transport *grpcTransport) ChecksumRanges(ctx context.Context, storeID uint64, request *pb.ChecksumRangesRequest) (*pb.ChecksumRangesResponse, error) {
+	return callBulk(ctx, transport, storeID, request, pb.BulkClient.ChecksumRanges)
+}
+
+// withIdleTimer returns a context that times out when the timer fires.
+func withIdleTimer(ctx context.Context, idleTimeout time.Duration) (context.Context, *time.Timer, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(idleTimeout, func() { cancel(context.DeadlineExceeded) })
+	return ctx, timer, func() {
+		timer.Stop()
+		cancel(nil)
+	}
+}
+
+func receiveStream[Request, Response any](ctx context.Context, transport *grpcTransport, storeID uint64, request *Request,
+	method func(pb.BulkClient, context.Context, *Request, ...grpc.CallOption) (grpc.ServerStreamingClient[Response], error),
+	idleTimeout time.Duration, onResponse func(*Response) error,
+) error {
+	ctx, timer, cancel := withIdleTimer(ctx, idleTimeout)
+	defer cancel()
+	bulk, err := transport.GetBulkClient(ctx, storeID)
+	if err != nil {
+		return convertTransportError(ctx, storeID, err)
+	}
+	stream, err := method(bulk, ctx, request)
+	if err != nil {
+		return convertTransportError(ctx, storeID, err)
+	}
+	for {
+		response, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return convertTransportError(ctx, storeID, err)
+		}
+		timer.Stop()
+		if err := onResponse(response); err != nil {
+			return err
+		}
+		timer.Reset(idleTimeout)
+	}
+}
+
+func (transport *grpcTransport) ScanBlocks(ctx context.Context, storeID uint64, request *pb.ScanBlocksRequest,
+	idleTimeout time.Duration, onResponse func(*pb.ScanBlocksResponse) error,
+) error {
+	return receiveStream(ctx, transport, storeID, request, pb.BulkClient.ScanBlocks, idleTimeout, onResponse)
+}
+
+func (transport *grpcTransport) ReadFiles(ctx context.Context, storeID uint64, request *pb.ReadFilesRequest,
+	idleTimeout time.Duration, onResponse func(*pb.ReadFilesResponse) error,
+) error {
+	return receiveStream(ctx, transport, storeID, request, pb.BulkClient.ReadFiles, idleTimeout, onResponse)
+}
+
+func (transport *grpcTransport) PutFile(ctx context.Context, storeID uint64, request *pb.PutFileRequest, idleTimeout time.Duration) (*pb.BulkResponse, error) {
+	ctx, timer, cancel := withIdleTimer(ctx, idleTimeout)
+	defer cancel()
+	bulk, err := transport.GetBulkClient(ctx, storeID)
+	if err != nil {
+		return nil, convertTransportError(ctx, storeID, err)
+	}
+	stream, err := bulk.PutFile(ctx)
+	if err != nil {
+		return nil, convertTransportError(ctx, storeID, err)
+	}
+	message := &pb.PutFileRequest{File: request.File, Kind: request.Kind, JobId: request.JobId, Claim: request.Claim, RowCount: request.RowCount}
+	for data := request.Data; ; message = new(pb.PutFileRequest) {
+		length := min(len(data), putFileMessageBytes)
+		message.Data, data = data[:length], data[length:]
+		// If Send fails, CloseAndRecv returns the cause: a status, or the store's early rejection.
+		if stream.Send(message) != nil || len(data) == 0 {
+			break
+		}
+		timer.Reset(idleTimeout)
+	}
+	timer.Reset(idleTimeout + time.Duration(len(request.Data)/minSyncBytesPerSecond)*time.Second)
+	response, err := stream.CloseAndRecv()
+	return response, convertTransportError(ctx, storeID, err)
+}
