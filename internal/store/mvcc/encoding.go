@@ -38,6 +38,7 @@ func ConfigurePebble(options *pebble.Options) {
 	comparer.Split = splitSuffix
 	comparer.Separator = appendSeparator
 	comparer.Successor = func(destination, key []byte) []byte { return append(destination, key...) }
+	comparer.ImmediateSuccessor = appendPrefixSuccessor
 	options.Comparer = &comparer
 	for level := range options.Levels {
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
@@ -60,6 +61,17 @@ func appendSeparator(destination, left, right []byte) []byte {
 	return pebble.DefaultComparer.Separator(destination, left, right)
 }
 
+// appendPrefixSuccessor appends a key after all keys with the given suffix-free prefix and before
+// all keys with a greater one.
+func appendPrefixSuccessor(destination, prefix []byte) []byte {
+	destination = append(destination, prefix...)
+	if len(prefix) > len(terminator) && prefix[0] == versionPrefix && bytes.HasSuffix(prefix, []byte(terminator)) {
+		destination[len(destination)-1]++
+		return destination
+	}
+	return append(destination, 0)
+}
+
 // appendBound appends a Pebble key that sorts after the records of all smaller keys and before
 // those of key.
 func appendBound(destination []byte, prefix byte, key []byte) []byte {
@@ -74,7 +86,11 @@ func appendBound(destination []byte, prefix byte, key []byte) []byte {
 }
 
 func appendPhysicalKey(destination []byte, prefix byte, key []byte, timestamp uint64) []byte {
-	return binary.BigEndian.AppendUint64(appendBound(destination, prefix, key), ^timestamp)
+	return appendTimestamp(appendBound(destination, prefix, key), timestamp)
+}
+
+func appendTimestamp(destination []byte, timestamp uint64) []byte {
+	return binary.BigEndian.AppendUint64(destination, ^timestamp)
 }
 
 // appendLogicalKey appends the key that physicalKey encodes.

@@ -1,0 +1,201 @@
+// Package admission runs background work (builds, bulk loads, garbage collection) below foreground
+// requests.
+//
+// Background work runs in short units that each hold a slot. The controller adapts the number of
+// slots, which may be fractional, to the latency of foreground requests.
+//
+// Invariants:
+//   - Foreground requests never wait here.
+//   - The budget never falls below minBudget, so background work always progresses.
+//   - Without foreground requests the budget is maxBudget.
+package admission
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+const (
+	windowDuration = 100 * time.Millisecond
+	// maxIdleDuration bounds the pause after one unit, which may have been slow for other reasons.
+	maxIdleDuration = 250 * time.Millisecond
+)
+
+var (
+	shareGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "rangefill_store_build_share",
+		Help: "Share of its demand that background work is admitted, from 0 to 1.",
+	})
+	waitSeconds = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "rangefill_store_admission_wait_seconds_total",
+		Help: "Time that background work waited for admission.",
+	})
+)
+
+// Class groups foreground requests of similar latency.
+type Class int
+
+// The classes of foreground requests.
+const (
+	ClassRead Class = iota
+	ClassWrite
+	classCount
+)
+
+// Controller admits background work. It is safe for concurrent use.
+type Controller struct {
+	latencies [classCount]recorder
+
+	mutex  sync.Mutex
+	policy policy
+	// waiters is a FIFO queue. Closing a channel passes a slot to its waiter.
+	waiters      []chan struct{}
+	runningCount int
+	// heldCount also includes the slots that are idle after a unit.
+	heldCount    int
+	busyDuration time.Duration
+	busySince    time.Time
+	hasWaited    bool
+	share        float64
+}
+
+// NewController returns a controller with the full budget. Run adapts it.
+func NewController() *Controller {
+	return &Controller{policy: newPolicy(), share: 1}
+}
+
+// RecordLatency records the service time of one foreground request.
+func (controller *Controller) RecordLatency(class Class, latency time.Duration) {
+	controller.latencies[class].record(latency)
+}
+
+// RunUnit waits for a slot and runs unit, which should take a few milliseconds and must not wait
+// for the network or call RunUnit. It returns unit's error or ctx.Err().
+func (controller *Controller) RunUnit(ctx context.Context, unit func() error) error {
+	if err := controller.acquireSlot(ctx); err != nil {
+		return err
+	}
+	start := time.Now()
+	controller.mutex.Lock()
+	controller.changeRunningCount(start, 1)
+	controller.mutex.Unlock()
+	defer controller.finishUnit(start)
+	return unit()
+}
+
+func (controller *Controller) acquireSlot(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	granted := make(chan struct{})
+	controller.mutex.Lock()
+	controller.waiters = append(controller.waiters, granted)
+	controller.grantSlots()
+	isQueued := len(controller.waiters) > 0
+	controller.hasWaited = controller.hasWaited || isQueued
+	controller.mutex.Unlock()
+	if !isQueued {
+		return nil
+	}
+	start := time.Now()
+	select {
+	case <-granted:
+		waitSeconds.Add(time.Since(start).Seconds())
+		return nil
+	case <-ctx.Done():
+		go func() {
+			<-granted
+			controller.releaseSlot()
+		}()
+		return ctx.Err()
+	}
+}
+
+// finishUnit keeps the slot idle for long enough that the slots' duty cycle equals the budget.
+func (controller *Controller) finishUnit(start time.Time) {
+	now := time.Now()
+	controller.mutex.Lock()
+	controller.changeRunningCount(now, -1)
+	budget := controller.policy.budget
+	controller.mutex.Unlock()
+	idleDuration := time.Duration(float64(now.Sub(start)) * (math.Ceil(budget)/budget - 1))
+	if idleDuration <= 0 {
+		controller.releaseSlot()
+		return
+	}
+	time.AfterFunc(min(idleDuration, maxIdleDuration), controller.releaseSlot)
+}
+
+func (controller *Controller) releaseSlot() {
+	controller.mutex.Lock()
+	defer controller.mutex.Unlock()
+	controller.heldCount--
+	controller.grantSlots()
+}
+
+func (controller *Controller) grantSlots() {
+	for len(controller.waiters) > 0 && float64(controller.heldCount) < controller.policy.budget {
+		close(controller.waiters[0])
+		controller.waiters = controller.waiters[1:]
+		controller.heldCount++
+	}
+}
+
+func (controller *Controller) changeRunningCount(now time.Time, change int) {
+	if now.After(controller.busySince) {
+		if controller.runningCount > 0 {
+			controller.busyDuration += now.Sub(controller.busySince) * time.Duration(controller.runningCount)
+		}
+		controller.busySince = now
+	}
+	controller.runningCount += change
+}
+
+// Run adapts the budget until ctx ends.
+func (controller *Controller) Run(ctx context.Context) {
+	ticker := time.NewTicker(windowDuration)
+	defer ticker.Stop()
+	windowStart := time.Now()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		now := time.Now()
+		controller.closeWindow(now, now.Sub(windowStart))
+		windowStart = now
+	}
+}
+
+func (controller *Controller) closeWindow(now time.Time, duration time.Duration) {
+	var observed window
+	for class := range observed.latencies {
+		controller.latencies[class].drain(&observed.latencies[class])
+	}
+	controller.mutex.Lock()
+	defer controller.mutex.Unlock()
+	controller.changeRunningCount(now, 0)
+	observed.usage = controller.busyDuration.Seconds() / duration.Seconds()
+	controller.policy.update(&observed)
+	controller.share = 1
+	if controller.hasWaited {
+		controller.share = controller.policy.budget / maxBudget
+	}
+	shareGauge.Set(controller.share)
+	controller.busyDuration, controller.hasWaited = 0, len(controller.waiters) > 0
+	controller.grantSlots()
+}
+
+// GetStatistics returns the share of the full budget while background work is waiting, otherwise 1,
+// and the recent p99 latency of foreground requests.
+func (controller *Controller) GetStatistics() (buildShare float64, foregroundP99 time.Duration) {
+	controller.mutex.Lock()
+	defer controller.mutex.Unlock()
+	return controller.share, controller.policy.recent.getP99()
+}

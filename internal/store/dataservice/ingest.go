@@ -1,0 +1,126 @@
+package dataservice
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"rangefill/internal/faults"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/files"
+	"rangefill/internal/store/mvcc"
+	"rangefill/internal/store/replica"
+)
+
+// maxConcurrentRangeCount limits the proposals of one bulk request that are in progress.
+const maxConcurrentRangeCount = 128
+
+// confirmClaim returns ERROR_CODE_STALE_TOKEN unless meta holds the claim now.
+func (service *Service) confirmClaim(ctx context.Context, claim *pb.Claim) error {
+	if claim.GetKey() == "" || claim.FencingToken <= 0 {
+		return makeInvalidRequestError("claim key=%q, fencing_token=%d (expected a key and a token > 0)", claim.GetKey(), claim.GetFencingToken())
+	}
+	readContext, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	entry, err := service.config.Metadata.Get(readContext, claim.Key)
+	if err != nil {
+		return err
+	}
+	if entry.CreateRevision != claim.FencingToken {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_STALE_TOKEN, "claim key=%q has ended: fencing_token=%d (current %d)",
+			claim.Key, claim.FencingToken, entry.CreateRevision)
+	}
+	return faults.Reach(ctx, "dataservice.claim_confirmed")
+}
+
+// runPerRange confirms claim and calls run concurrently for the indexes below count.
+func (service *Service) runPerRange(ctx context.Context, claim *pb.Claim, count int, run func(index int) error) *pb.BulkResponse {
+	if err := service.confirmClaim(ctx, claim); err != nil {
+		return &pb.BulkResponse{Error: service.makeRejection(err)}
+	}
+	results := make([]*pb.RangeResult, count)
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentRangeCount)
+	for index := range results {
+		group.Go(func() error {
+			results[index] = &pb.RangeResult{Error: service.makeRejection(run(index))}
+			return nil
+		})
+	}
+	_ = group.Wait()
+	return &pb.BulkResponse{Results: results}
+}
+
+// Ingest implements pb.BulkServer.
+func (server *bulkServer) Ingest(ctx context.Context, request *pb.IngestRequest) (*pb.BulkResponse, error) {
+	response := server.runPerRange(ctx, request.Claim, len(request.Ingests), func(index int) error {
+		ingest := request.Ingests[index]
+		if err := validateIngest(ingest, request.Claim); err != nil {
+			return err
+		}
+		if err := server.prepareFile(ctx, ingest.Header, ingest.Segment.File); err != nil {
+			return err
+		}
+		_, err := server.propose(ctx, ingest.Header, &pb.DataCommand{Command: &pb.DataCommand_Ingest{Ingest: ingest.Segment}})
+		return err
+	})
+	countIngestRejection(response.Error)
+	for _, result := range response.Results {
+		countIngestRejection(result.Error)
+	}
+	// An error here is a lost response.
+	return response, faults.Reach(ctx, "dataservice.ingest_proposed")
+}
+
+// prepareFile ensures that a possibly nil file is on this store and is a segment. A store that
+// joined the range after the file was staged copies it from a peer.
+func (service *Service) prepareFile(ctx context.Context, header *pb.RangeHeader, file *pb.FileReference) error {
+	if file == nil {
+		return nil
+	}
+	if !service.files.HasFile(0, file) {
+		var storeIDs []uint64
+		err := service.useView(ctx, header, replica.ReadStale, func(view mvcc.View) error {
+			storeIDs = listStoreIDs(view.State)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		if err := service.fetchFile(ctx, file, storeIDs); err != nil {
+			return err
+		}
+	}
+	handle, err := service.files.Acquire(files.ID{Name: file.Name})
+	if err != nil {
+		return err
+	}
+	handle.Release()
+	return nil
+}
+
+// Seal implements pb.BulkServer.
+func (server *bulkServer) Seal(ctx context.Context, request *pb.SealRequest) (*pb.BulkResponse, error) {
+	response := server.runPerRange(ctx, request.Claim, len(request.Ranges), func(index int) error {
+		header := request.Ranges[index]
+		if _, err := server.propose(ctx, header, &pb.DataCommand{Command: &pb.DataCommand_Seal{Seal: &pb.Empty{}}}); err != nil {
+			return err
+		}
+		waitContext, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		return server.ranges.WaitUntilReplicated(waitContext, header)
+	})
+	return response, faults.Reach(ctx, "dataservice.seal_proposed")
+}
+
+// DeleteRuns implements pb.BulkServer.
+func (server *bulkServer) DeleteRuns(ctx context.Context, request *pb.DeleteRunsRequest) (*pb.BulkResponse, error) {
+	jobID, err := getFileJobID(pb.FileKind_FILE_KIND_RUN, request.JobId)
+	if err == nil {
+		err = server.confirmClaim(ctx, request.OwnerClaim)
+	}
+	if err == nil {
+		err = server.files.DeleteRuns(jobID, request.Names)
+	}
+	return &pb.BulkResponse{Error: server.makeRejection(err)}, nil
+}

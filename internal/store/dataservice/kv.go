@@ -1,0 +1,144 @@
+package dataservice
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/admission"
+	"rangefill/internal/store/mvcc"
+	"rangefill/internal/store/replica"
+)
+
+// executeRequest always returns a response.
+func (service *Service) executeRequest(ctx context.Context, request *pb.KVRequest) *pb.KVResponse {
+	response, err := service.dispatchRequest(ctx, request)
+	if err != nil {
+		response = &pb.KVResponse{Error: service.makeRejection(err)}
+	}
+	response.RequestId = request.RequestId
+	return response
+}
+
+func (service *Service) dispatchRequest(ctx context.Context, request *pb.KVRequest) (*pb.KVResponse, error) {
+	header, engine := request.Header, service.engine
+	if header == nil {
+		return nil, errMissingHeader
+	}
+	switch body := request.Request.(type) {
+	case *pb.KVRequest_Get:
+		return service.retryWhileLocked(ctx, body.Get.Timestamp, func() (*pb.KVResponse, error) {
+			return service.read(ctx, header, func(view mvcc.View) (*pb.KVResponse, error) { return engine.Get(view, body.Get) })
+		})
+	case *pb.KVRequest_Scan:
+		return service.retryWhileLocked(ctx, body.Scan.Timestamp, func() (*pb.KVResponse, error) {
+			return service.read(ctx, header, func(view mvcc.View) (*pb.KVResponse, error) { return engine.Scan(view, body.Scan) })
+		})
+	case *pb.KVRequest_ScanLocks:
+		var response *pb.KVResponse
+		err := service.useView(ctx, header, replica.ReadFromLeader, func(view mvcc.View) (err error) {
+			response, err = engine.ScanLocks(view, body.ScanLocks)
+			return err
+		})
+		return response, err
+	case *pb.KVRequest_Prewrite:
+		return service.prewrite(ctx, header, body.Prewrite)
+	case *pb.KVRequest_Resolve:
+		return service.resolve(ctx, header, body.Resolve)
+	case *pb.KVRequest_CheckTransaction:
+		return service.checkTransaction(ctx, header, body.CheckTransaction)
+	case *pb.KVRequest_ExtendLock:
+		if err := validateTransaction(body.ExtendLock.PrimaryKey, body.ExtendLock.StartTimestamp); err != nil {
+			return nil, err
+		}
+		return service.write(ctx, header, &pb.DataCommand{Command: &pb.DataCommand_ExtendLock{ExtendLock: body.ExtendLock}})
+	default:
+		return nil, makeInvalidRequestError("request_id=%d has no request", request.RequestId)
+	}
+}
+
+// read evaluates a foreground read on the leader.
+func (service *Service) read(ctx context.Context, header *pb.RangeHeader, evaluate func(mvcc.View) (*pb.KVResponse, error)) (response *pb.KVResponse, err error) {
+	start := time.Now()
+	err = service.useView(ctx, header, replica.ReadFromLeader, func(view mvcc.View) (err error) {
+		response, err = evaluate(view)
+		return err
+	})
+	if err == nil {
+		latency := time.Since(start)
+		service.admission.RecordLatency(admission.ClassRead, latency)
+		readDurations.Observe(latency.Seconds())
+	}
+	return response, err
+}
+
+// write replicates a foreground command.
+func (service *Service) write(ctx context.Context, header *pb.RangeHeader, command *pb.DataCommand) (*pb.KVResponse, error) {
+	start := time.Now()
+	response, err := service.propose(ctx, header, command)
+	if err == nil {
+		latency := time.Since(start)
+		service.admission.RecordLatency(admission.ClassWrite, latency)
+		writeDurations.Observe(latency.Seconds())
+	}
+	return response, err
+}
+
+// retryWhileLocked repeats attempt when the locks that block it are resolved, for up to
+// lockWaitTimeout. It waits only for transactions that started before timestamp, so waits form no cycle.
+func (service *Service) retryWhileLocked(ctx context.Context, timestamp uint64, attempt func() (*pb.KVResponse, error)) (*pb.KVResponse, error) {
+	var deadline time.Time
+	for {
+		response, err := attempt()
+		if err != nil || len(response.Locks) == 0 ||
+			slices.ContainsFunc(response.Locks, func(lock *pb.Lock) bool { return lock.StartTimestamp >= timestamp }) {
+			return response, err
+		}
+		if deadline.IsZero() {
+			deadline = time.Now().Add(lockWaitTimeout)
+		}
+		if !service.lockWaits.waitForRelease(ctx, response.Locks[0], deadline) {
+			return response, nil
+		}
+	}
+}
+
+func (service *Service) prewrite(ctx context.Context, header *pb.RangeHeader, request *pb.PrewriteRequest) (*pb.KVResponse, error) {
+	if err := validatePrewrite(request); err != nil {
+		return nil, err
+	}
+	return service.retryWhileLocked(ctx, request.StartTimestamp, func() (*pb.KVResponse, error) {
+		return service.write(ctx, header, &pb.DataCommand{Command: &pb.DataCommand_Prewrite{Prewrite: request}})
+	})
+}
+
+func (service *Service) resolve(ctx context.Context, header *pb.RangeHeader, request *pb.ResolveRequest) (*pb.KVResponse, error) {
+	if err := validateResolve(request); err != nil {
+		return nil, err
+	}
+	response, err := service.write(ctx, header, &pb.DataCommand{Command: &pb.DataCommand_Resolve{Resolve: request}})
+	if err == nil {
+		service.lockWaits.notifyResolved(request.StartTimestamp, request.Keys...)
+	}
+	return response, err
+}
+
+// checkTransaction proposes a command only to roll the transaction back.
+func (service *Service) checkTransaction(ctx context.Context, header *pb.RangeHeader, request *pb.CheckTransactionRequest) (*pb.KVResponse, error) {
+	if err := validateTransaction(request.PrimaryKey, request.StartTimestamp); err != nil {
+		return nil, err
+	}
+	response, err := service.read(ctx, header, func(view mvcc.View) (*pb.KVResponse, error) {
+		status, err := service.engine.ReadTransactionStatus(view, request)
+		return &pb.KVResponse{TransactionStatus: status}, err
+	})
+	if err != nil || response.TransactionStatus != nil {
+		return response, err
+	}
+	response, err = service.write(ctx, header, &pb.DataCommand{Command: &pb.DataCommand_CheckTransaction{CheckTransaction: request}})
+	if response.GetTransactionStatus().GetState() == pb.TransactionState_TRANSACTION_STATE_ROLLED_BACK {
+		service.lockWaits.notifyResolved(request.StartTimestamp, request.PrimaryKey)
+	}
+	return response, err
+}

@@ -1,0 +1,72 @@
+package dataservice
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	// lockWaitTimeout bounds a request's total wait for locks. The client then checks their transactions.
+	lockWaitTimeout   = 20 * time.Millisecond
+	lockWaitSlotCount = 4096
+)
+
+// lockWaitTable wakes requests when this store has resolved a lock on their key. It is a hint: a
+// collision or a change of leader causes a needless retry or a timeout.
+type lockWaitTable [lockWaitSlotCount]lockWaitSlot
+
+type lockWaitSlot struct {
+	mutex sync.Mutex
+	// resolvedTimestamp is the start timestamp of the last lock resolved, for a waiter that comes late.
+	resolvedTimestamp uint64
+	resolved          chan struct{}
+}
+
+func (table *lockWaitTable) findSlot(key []byte) *lockWaitSlot {
+	return &table[xxh3.Hash(key)%lockWaitSlotCount]
+}
+
+func (table *lockWaitTable) notifyResolved(startTimestamp uint64, keys ...[]byte) {
+	for _, key := range keys {
+		slot := table.findSlot(key)
+		slot.mutex.Lock()
+		slot.resolvedTimestamp = startTimestamp
+		if slot.resolved != nil {
+			close(slot.resolved)
+			slot.resolved = nil
+		}
+		slot.mutex.Unlock()
+	}
+}
+
+// waitForRelease returns true if the lock may have been resolved before the deadline.
+func (table *lockWaitTable) waitForRelease(ctx context.Context, lock *pb.Lock, deadline time.Time) bool {
+	timeout := time.Until(deadline)
+	if timeout <= 0 {
+		return false
+	}
+	slot := table.findSlot(lock.Key)
+	slot.mutex.Lock()
+	if slot.resolvedTimestamp == lock.StartTimestamp {
+		slot.mutex.Unlock()
+		return true
+	}
+	if slot.resolved == nil {
+		slot.resolved = make(chan struct{})
+	}
+	resolved := slot.resolved
+	slot.mutex.Unlock()
+	select {
+	case <-resolved:
+		return true
+	case <-time.After(timeout):
+		return false
+	case <-ctx.Done():
+		return false
+	}
+}

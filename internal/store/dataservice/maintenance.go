@@ -1,0 +1,137 @@
+package dataservice
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+
+	"rangefill/internal/concurrency"
+	"rangefill/internal/faults"
+	"rangefill/internal/metakv"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/mvcc"
+	"rangefill/internal/store/replica"
+)
+
+const (
+	minMaintenanceInterval = time.Second
+	maxMaintenanceInterval = 10 * time.Second
+	// A round that visits every replica is followed by a pause of pauseFactor times its duration.
+	pauseFactor = 300
+	// maxSafePointAdvanceCount limits the ranges that one round wakes. Those with the most garbage go first.
+	maxSafePointAdvanceCount = 64
+	// After compactionKeyCount deletions a range is compacted, so that scans do not step over them.
+	compactionKeyCount = 32 << 10
+)
+
+// maintenanceRound returns the time that it spent on visiting all replicas.
+type maintenanceRound func(ctx context.Context) (visitDuration time.Duration, err error)
+
+func (service *Service) runPeriodically(ctx context.Context, failureMessage string, round maintenanceRound) {
+	for interval := minMaintenanceInterval; concurrency.Sleep(ctx, concurrency.System, interval) == nil; {
+		visitDuration, err := round(ctx)
+		if err != nil && ctx.Err() == nil {
+			service.logWarning(failureMessage, err)
+		}
+		interval = min(max(visitDuration*pauseFactor, minMaintenanceInterval), maxMaintenanceInterval)
+	}
+}
+
+func (service *Service) sweepSegments(context.Context) (visitDuration time.Duration, err error) {
+	start := time.Now()
+	err = service.files.SweepSegments(start, func() (map[string]struct{}, error) {
+		defer func() { visitDuration = time.Since(start) }()
+		return service.ranges.ListReferencedFiles()
+	})
+	return visitDuration, err
+}
+
+// sweepRuns deletes the runs of jobs without a run owner key. The key is written before a job's
+// first claim, so it precedes every run that is listed before the read.
+func (service *Service) sweepRuns(ctx context.Context) (time.Duration, error) {
+	start := time.Now()
+	jobIDs := service.files.ListRunJobs()
+	visitDuration := time.Since(start)
+	for _, jobID := range jobIDs {
+		entry, err := service.config.Metadata.Get(ctx, metakv.MakeRunOwnerKey(jobID))
+		if err == nil && !entry.Exists() {
+			err = service.files.DeleteRuns(jobID, nil)
+		}
+		if err != nil {
+			return visitDuration, err
+		}
+	}
+	return visitDuration, nil
+}
+
+type garbageEstimate struct {
+	header      *pb.RangeHeader
+	recordCount uint64
+}
+
+// collectGarbage raises the safe point of led ranges that have garbage, and collects on the
+// replicas whose safe point has risen. It touches no other range.
+func (service *Service) collectGarbage(ctx context.Context) (time.Duration, error) {
+	start, safePoint := time.Now(), service.safePoint.Load()
+	var estimates []garbageEstimate
+	var dueHeaders []*pb.RangeHeader
+	service.ranges.VisitStates(func(state *pb.RangeState, isLeader bool) {
+		if mvcc.IsCollectionDue(state) {
+			dueHeaders = append(dueHeaders, state.Range.MakeHeader())
+		} else if recordCount := mvcc.EstimateGarbage(state, safePoint); isLeader && recordCount > 0 {
+			estimates = append(estimates, garbageEstimate{state.Range.MakeHeader(), recordCount})
+		}
+	})
+	visitDuration := time.Since(start)
+
+	slices.SortFunc(estimates, func(left, right garbageEstimate) int { return cmp.Compare(right.recordCount, left.recordCount) })
+	var group errgroup.Group
+	for _, estimate := range estimates[:min(len(estimates), maxSafePointAdvanceCount)] {
+		group.Go(func() error {
+			// After a rejection, a later round tries again.
+			_, _ = service.propose(ctx, estimate.header, &pb.DataCommand{Command: &pb.DataCommand_AdvanceSafePoint{AdvanceSafePoint: safePoint}})
+			return nil
+		})
+	}
+	var lastError error
+	for _, header := range dueHeaders {
+		err := service.collectRange(ctx, header)
+		if err != nil && !errors.Is(err, mvcc.ErrRangeChanged) && pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_UNSPECIFIED {
+			lastError = err
+		}
+	}
+	return visitDuration, errors.Join(group.Wait(), lastError)
+}
+
+func (service *Service) collectRange(ctx context.Context, header *pb.RangeHeader) error {
+	var span *pb.Span
+	var deletedCount int
+	err := service.useView(ctx, header, replica.ReadStale, func(view mvcc.View) (err error) {
+		span = view.State.Range.Span
+		rewriteRange := func(rewrite func(*pebble.Batch, *pb.RangeState) (*pb.RangeState, error)) error {
+			if err := faults.Reach(ctx, "mvcc.collect"); err != nil {
+				return err
+			}
+			return service.ranges.RewriteLocally(ctx, header.RangeId, rewrite)
+		}
+		deletedCount, err = service.engine.Collect(view, mvcc.CollectionOptions{
+			Rewrite: rewriteRange, RunUnit: service.makeUnitRunner(ctx), IsFoldAllowed: service.checkDiskSpace(0) == nil,
+		})
+		return err
+	})
+	collectedKeyCount.Add(float64(deletedCount))
+	if err != nil || deletedCount < compactionKeyCount {
+		return err
+	}
+	for _, keyRange := range service.engine.GetPhysicalSpans(span) {
+		if err := service.config.DB.Compact(ctx, keyRange.Start, keyRange.End, false); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,241 @@
+package dataservice
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"sync"
+
+	"rangefill/internal/block"
+	"rangefill/internal/faults"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/mvcc"
+	"rangefill/internal/store/rangestate"
+	"rangefill/internal/store/replica"
+)
+
+const (
+	// viewPrefetchCount views are opened ahead of the scan, so that their read index rounds overlap.
+	viewPrefetchCount = 64
+	// A scan response is sent once it reaches either limit.
+	scanResponseBytes      = 384 << 10
+	scanResponseChunkCount = 512
+	sampleBlockBytes       = 1 << 20
+)
+
+var scannerPool = sync.Pool{New: func() any { return new(mvcc.BlockScanner) }}
+
+type bulkServer struct {
+	pb.UnimplementedBulkServer
+	*Service
+}
+
+type openedView struct {
+	view *replica.View
+	err  error
+}
+
+// visitViews calls visit, in order, with a linearizable view of each span or the error from opening
+// it, until visit returns false. visit must close the view.
+func (service *Service) visitViews(ctx context.Context, spans []*pb.RangeSpan, visit func(index int, opened openedView) bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	var pending []chan openedView
+	defer func() {
+		cancel()
+		for _, result := range pending {
+			if opened := <-result; opened.err == nil {
+				opened.view.Close()
+			}
+		}
+	}()
+	for index := range spans {
+		for len(pending) < viewPrefetchCount && index+len(pending) < len(spans) {
+			result, header := make(chan openedView, 1), spans[index+len(pending)].Header
+			pending = append(pending, result)
+			go func() {
+				view, err := service.openView(ctx, header, replica.ReadFromAnyReplica)
+				result <- openedView{view, err}
+			}()
+		}
+		opened := <-pending[0]
+		pending = pending[1:]
+		if !visit(index, opened) {
+			return
+		}
+	}
+}
+
+func (service *Service) consumeOpenedView(opened openedView, use func(mvcc.View) error) error {
+	if opened.err != nil {
+		return opened.err
+	}
+	return service.consumeView(opened.view, use)
+}
+
+// blockScan is the state of one ScanBlocks call.
+type blockScan struct {
+	service           *Service
+	request           *pb.ScanBlocksRequest
+	stream            pb.Bulk_ScanBlocksServer
+	scanner           *mvcc.BlockScanner
+	chunks            []*pb.ScanChunk
+	remainingRowCount uint64
+	sendError         error
+}
+
+// ScanBlocks implements pb.BulkServer.
+func (server *bulkServer) ScanBlocks(request *pb.ScanBlocksRequest, stream pb.Bulk_ScanBlocksServer) error {
+	scanner := scannerPool.Get().(*mvcc.BlockScanner)
+	defer scannerPool.Put(scanner)
+	scan := &blockScan{service: server.Service, request: request, stream: stream, scanner: scanner, remainingRowCount: request.RowLimit}
+	if request.RowLimit == 0 {
+		scan.remainingRowCount = math.MaxUint64
+	}
+	server.visitViews(stream.Context(), request.Spans, func(index int, opened openedView) bool {
+		err := server.consumeOpenedView(opened, func(view mvcc.View) error { return scan.scanSpan(view, index) })
+		if err != nil {
+			scan.addChunk(&pb.ScanChunk{Error: server.makeRejection(err)}, index)
+		}
+		return scan.canContinue()
+	})
+	scan.sendChunks()
+	return scan.sendError
+}
+
+func (scan *blockScan) canContinue() bool {
+	return scan.remainingRowCount > 0 && scan.sendError == nil && scan.stream.Context().Err() == nil
+}
+
+func (scan *blockScan) scanSpan(view mvcc.View, index int) error {
+	ctx, request, scanner := scan.stream.Context(), scan.request, scan.scanner
+	if err := validateFieldIndexes(request.FieldIndexes); err != nil {
+		return err
+	}
+	if err := scanner.Start(scan.service.engine, view, request.Spans[index].Span, request.Timestamp, request.FieldIndexes); err != nil {
+		return err
+	}
+	defer scanner.Finish()
+	for !scanner.IsDone() && scan.canContinue() {
+		if err := faults.Reach(ctx, "dataservice.scan_chunk"); err != nil {
+			return err
+		}
+		var chunk *pb.ScanChunk
+		err := scan.service.admission.RunUnit(ctx, func() (err error) {
+			chunk, err = scanner.ReadChunk(scan.remainingRowCount)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		scan.addChunk(chunk, index)
+	}
+	return nil
+}
+
+func (scan *blockScan) addChunk(chunk *pb.ScanChunk, spanIndex int) {
+	chunk.SpanIndex = uint32(spanIndex)
+	scan.chunks = append(scan.chunks, chunk)
+	scan.remainingRowCount -= chunk.RowCount
+	if scan.scanner.GetOutputBytes() >= scanResponseBytes || len(scan.chunks) >= scanResponseChunkCount {
+		scan.sendChunks()
+	}
+}
+
+func (scan *blockScan) sendChunks() {
+	if len(scan.chunks) > 0 && scan.sendError == nil {
+		scan.sendError = scan.stream.Send(&pb.ScanBlocksResponse{Chunks: scan.chunks})
+		scan.countServedRows()
+	}
+	scan.chunks = nil
+	scan.scanner.ResetOutput()
+}
+
+func (scan *blockScan) countServedRows() {
+	if scan.sendError != nil {
+		return
+	}
+	scannedBytes.Add(float64(scan.scanner.GetOutputBytes()))
+	if scan.request.JobId != 0 {
+		rowCount := uint64(0)
+		for _, chunk := range scan.chunks {
+			rowCount += chunk.RowCount
+		}
+		servedRowCounts.WithLabelValues(formatJobID(scan.request.JobId)).Add(float64(rowCount))
+	}
+}
+
+// ChecksumRanges implements pb.BulkServer.
+func (server *bulkServer) ChecksumRanges(ctx context.Context, request *pb.ChecksumRangesRequest) (*pb.ChecksumRangesResponse, error) {
+	checksums := make([]*pb.RangeChecksum, len(request.Spans))
+	server.visitViews(ctx, request.Spans, func(index int, opened openedView) bool {
+		err := server.consumeOpenedView(opened, func(view mvcc.View) (err error) {
+			checksums[index], err = server.engine.ComputeChecksum(view, request.Spans[index].Span, request.Timestamp, server.makeUnitRunner(ctx))
+			return err
+		})
+		if err != nil {
+			checksums[index] = &pb.RangeChecksum{Error: server.makeRejection(err)}
+		}
+		return true
+	})
+	return &pb.ChecksumRangesResponse{Checksums: checksums}, nil
+}
+
+// SampleRows implements pb.BulkServer. The sample is smaller than requested if its rows are very large.
+func (server *bulkServer) SampleRows(ctx context.Context, request *pb.SampleRowsRequest) (*pb.SampleRowsResponse, error) {
+	response := &pb.SampleRowsResponse{Estimates: make([]*pb.SpanEstimate, len(request.Spans))}
+	rowCount := uint64(0)
+	for index, span := range request.Spans {
+		response.Estimates[index] = server.estimateSpan(ctx, request, span)
+		rowCount += response.Estimates[index].RowCount
+	}
+	if rowCount == 0 || request.SampleRowCount == 0 {
+		return response, nil
+	}
+
+	probability := min(float64(min(request.SampleRowCount, maxSampleRowCount))/float64(rowCount), 1)
+	sampler := &mvcc.Sampler{FieldIndexes: request.FieldIndexes, Random: rand.New(rand.NewPCG(request.Seed, server.config.StoreID))}
+	sizeBytes := 0
+	encodeSample := func() {
+		if sampler.Rows.Len() > 0 {
+			encoded := block.Encode(nil, &sampler.Rows)
+			if sizeBytes += len(encoded); sizeBytes <= maxSampleBytes {
+				response.Blocks = append(response.Blocks, encoded)
+			}
+			sampler.Rows.Reset()
+		}
+	}
+	sampler.OnRow = func() {
+		if sampler.Rows.Len() == block.MaxRowCount || sampler.Rows.GetSizeBytes() >= sampleBlockBytes {
+			encodeSample()
+		}
+	}
+	// The random order spreads a truncated sample over all spans.
+	for _, index := range sampler.Random.Perm(len(request.Spans)) {
+		span, estimate := request.Spans[index], response.Estimates[index]
+		if estimate.RowCount == 0 || sizeBytes > maxSampleBytes {
+			continue
+		}
+		estimate.Error = server.makeRejection(server.useView(ctx, span.Header, replica.ReadStale, func(view mvcc.View) error {
+			return server.admission.RunUnit(ctx, func() error { return server.engine.SampleSpan(view, span.Span, probability, sampler) })
+		}))
+	}
+	encodeSample()
+	return response, nil
+}
+
+func (service *Service) estimateSpan(ctx context.Context, request *pb.SampleRowsRequest, span *pb.RangeSpan) *pb.SpanEstimate {
+	var size mvcc.Size
+	err := service.useView(ctx, span.Header, replica.ReadStale, func(view mvcc.View) (err error) {
+		if rejection := rangestate.CheckSpan(view.State, span.Span); rejection != nil {
+			return rejection
+		}
+		if err = validateFieldIndexes(request.FieldIndexes); err == nil {
+			size, err = service.engine.EstimateSpan(view.State, span.Span)
+		}
+		return err
+	})
+	if err != nil {
+		return &pb.SpanEstimate{Error: service.makeRejection(err)}
+	}
+	return &pb.SpanEstimate{RowCount: size.RowCount, SizeBytes: size.SizeBytes}
+}

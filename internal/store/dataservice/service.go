@@ -1,0 +1,218 @@
+// Package dataservice is the data plane of a store: the KV and Bulk services, the state machine
+// that replication drives, and the background collection of garbage and unused files.
+//
+// Invariants:
+//   - A run is stored, and an ingest, seal or deletion of runs is started, only after a linearizable
+//     read from meta has shown that the request's claim is live.
+//   - A command is validated before it is proposed, so that no input can fail on every replica.
+//   - A rejection is a pb.Error in the response. A gRPC status means a transport failure.
+//   - Bulk and background work passes admission control; KV requests do not.
+package dataservice
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+
+	"rangefill/internal/metakv"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/admission"
+	"rangefill/internal/store/files"
+	"rangefill/internal/store/mvcc"
+	"rangefill/internal/store/replica"
+)
+
+const (
+	// requestTimeout bounds one wait for a quorum or for meta.
+	requestTimeout = 10 * time.Second
+	// Bulk data may fill the disk up to a reserve of 1/reserveDivisor of its capacity, within these bounds.
+	reserveDivisor  = 16
+	minReserveBytes = 256 << 20
+	maxReserveBytes = 8 << 30
+)
+
+// Config holds the dependencies of a Service.
+type Config struct {
+	// DB was opened with mvcc.ConfigurePebble.
+	DB *pebble.DB
+	FS vfs.FS
+	// Directory holds only segment and run files. New creates it.
+	Directory     string
+	StoreID       uint64
+	Metadata      metakv.Store
+	GetBulkClient func(ctx context.Context, storeID uint64) (pb.BulkClient, error)
+	Logger        *slog.Logger
+}
+
+// Service is the data plane of one store.
+type Service struct {
+	config    Config
+	files     *files.Store
+	engine    *mvcc.Engine
+	admission *admission.Controller
+	ranges    replica.Ranges
+	safePoint atomic.Uint64
+	lockWaits lockWaitTable
+	// repairs is lossy: the next read of a damaged file requests its repair again.
+	repairs      chan repairRequest
+	warningLimit rate.Sometimes
+}
+
+// New opens the store's files. Call SetRanges before Register and Run.
+func New(config Config) (*Service, error) {
+	fileStore, err := files.Open(config.DB, config.FS, config.Directory)
+	if err != nil {
+		return nil, err
+	}
+	return &Service{
+		config:       config,
+		files:        fileStore,
+		engine:       mvcc.NewEngine(fileStore),
+		admission:    admission.NewController(),
+		repairs:      make(chan repairRequest, 1),
+		warningLimit: rate.Sometimes{Interval: 5 * time.Second},
+	}, nil
+}
+
+// GetStateMachine returns the state machine for the store's replicas.
+func (service *Service) GetStateMachine() replica.StateMachine {
+	return stateMachine{service}
+}
+
+// SetRanges connects the service to the replication layer.
+func (service *Service) SetRanges(ranges replica.Ranges) {
+	service.ranges = ranges
+}
+
+// Register adds the KV and Bulk services to a gRPC server.
+func (service *Service) Register(server grpc.ServiceRegistrar) {
+	pb.RegisterKVServer(server, &kvServer{Service: service})
+	pb.RegisterBulkServer(server, &bulkServer{Service: service})
+}
+
+// Run runs the background work until ctx ends, and then returns nil.
+func (service *Service) Run(ctx context.Context) error {
+	var group sync.WaitGroup
+	group.Go(func() { service.admission.Run(ctx) })
+	group.Go(func() { service.runRepairs(ctx) })
+	group.Go(func() { service.runPeriodically(ctx, "sweep of segments failed", service.sweepSegments) })
+	group.Go(func() { service.runPeriodically(ctx, "sweep of runs failed", service.sweepRuns) })
+	group.Go(func() { service.runPeriodically(ctx, "garbage collection failed", service.collectGarbage) })
+	group.Wait()
+	return nil
+}
+
+// Close closes the files. Run, all requests and replication must have ended.
+func (service *Service) Close() error {
+	return service.files.Close()
+}
+
+// SetSafePoint records the cluster's safe point, up to which ranges may collect garbage.
+func (service *Service) SetSafePoint(safePoint uint64) {
+	service.safePoint.Store(safePoint)
+}
+
+// FillStatistics sets the disk space, the build's share and the foreground latency. It also sets
+// is_disk_full if the store refuses bulk data.
+func (service *Service) FillStatistics(statistics *pb.StoreStatistics) {
+	buildShare, foregroundP99 := service.admission.GetStatistics()
+	statistics.BuildShare, statistics.ForegroundP99Microseconds = buildShare, uint64(foregroundP99.Microseconds())
+	if usage, err := service.config.FS.GetDiskUsage(service.config.Directory); err == nil {
+		statistics.CapacityBytes, statistics.AvailableBytes = usage.TotalBytes, usage.AvailBytes
+		statistics.IsDiskFull = statistics.IsDiskFull || usage.AvailBytes < computeReserveBytes(usage)
+	}
+}
+
+func computeReserveBytes(usage vfs.DiskUsage) uint64 {
+	return min(max(usage.TotalBytes/reserveDivisor, minReserveBytes), maxReserveBytes)
+}
+
+// checkDiskSpace returns ERROR_CODE_DISK_FULL if sizeBytes more would use the foreground's reserve.
+func (service *Service) checkDiskSpace(sizeBytes uint64) error {
+	usage, err := service.config.FS.GetDiskUsage(service.config.Directory)
+	if err != nil || usage.AvailBytes >= computeReserveBytes(usage)+sizeBytes {
+		// A file system that reports no usage still fails a write with ENOSPC.
+		return nil //nolint:nilerr
+	}
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_DISK_FULL, "store_id=%d: available_bytes=%d (expected >= %d)",
+		service.config.StoreID, usage.AvailBytes, computeReserveBytes(usage)+sizeBytes)
+}
+
+// makeRejection converts a possibly nil error of a request that had no effect.
+func (service *Service) makeRejection(err error) *pb.Error {
+	if err == nil {
+		return nil
+	}
+	if rejection, isRejection := errors.AsType[*pb.Error](err); isRejection {
+		return rejection
+	}
+	code := pb.ErrorCode_ERROR_CODE_UNAVAILABLE
+	if errors.Is(err, syscall.ENOSPC) {
+		code = pb.ErrorCode_ERROR_CODE_DISK_FULL
+	}
+	if !errors.Is(err, context.Canceled) && !errors.Is(err, context.DeadlineExceeded) {
+		service.logWarning("request failed", err)
+	}
+	return pb.NewError(code, "store_id=%d: %v", service.config.StoreID, err)
+}
+
+func (service *Service) logWarning(message string, err error) {
+	service.warningLimit.Do(func() { service.config.Logger.Warn(message, "error", err) })
+}
+
+// propose returns the response, or the rejection at proposal or at apply as an error.
+func (service *Service) propose(ctx context.Context, header *pb.RangeHeader, command *pb.DataCommand) (*pb.KVResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	response, err := service.ranges.Propose(ctx, header, command)
+	switch {
+	case err == nil:
+		return response, response.GetError().AsError()
+	case pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_UNSPECIFIED:
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "range_id=%d: %v", header.RangeId, err)
+	default:
+		return nil, err
+	}
+}
+
+func (service *Service) openView(ctx context.Context, header *pb.RangeHeader, mode replica.ReadMode) (*replica.View, error) {
+	if header == nil {
+		return nil, errMissingHeader
+	}
+	if mode != replica.ReadStale {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+	}
+	return service.ranges.OpenView(ctx, header, mode)
+}
+
+// useView calls use with a view of a range.
+func (service *Service) useView(ctx context.Context, header *pb.RangeHeader, mode replica.ReadMode, use func(mvcc.View) error) error {
+	view, err := service.openView(ctx, header, mode)
+	if err != nil {
+		return err
+	}
+	return service.consumeView(view, use)
+}
+
+// consumeView calls use, closes the view and requests the repair of a file that use found damaged.
+func (service *Service) consumeView(view *replica.View, use func(mvcc.View) error) error {
+	defer view.Close()
+	err := use(mvcc.View{State: view.State, Reader: view.Reader})
+	service.requestRepair(view.State, err)
+	return err
+}
+
+func (service *Service) makeUnitRunner(ctx context.Context) mvcc.UnitRunner {
+	return func(unit func() error) error { return service.admission.RunUnit(ctx, unit) }
+}

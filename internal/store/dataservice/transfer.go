@@ -1,0 +1,185 @@
+package dataservice
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"rangefill/internal/faults"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/files"
+)
+
+// transferBufferBytes leaves room for the message's framing within a pooled buffer of 512 KiB.
+const transferBufferBytes = 508 << 10
+
+var (
+	// putRequestPool keeps messages whose data capacity the codec reuses.
+	putRequestPool     = sync.Pool{New: func() any { return new(pb.PutFileRequest) }}
+	transferBufferPool = sync.Pool{New: func() any { return new([transferBufferBytes]byte) }}
+)
+
+// PutFile implements pb.BulkServer.
+func (server *bulkServer) PutFile(stream pb.Bulk_PutFileServer) error {
+	return stream.SendAndClose(&pb.BulkResponse{Error: countIngestRejection(server.makeRejection(server.receiveFile(stream)))})
+}
+
+func (service *Service) receiveFile(stream pb.Bulk_PutFileServer) error {
+	ctx := stream.Context()
+	request := putRequestPool.Get().(*pb.PutFileRequest)
+	defer putRequestPool.Put(request)
+	*request = pb.PutFileRequest{Data: request.Data[:0]}
+	if err := stream.RecvMsg(request); err != nil {
+		return makeInvalidRequestError("receive the first message: %v", err)
+	}
+	writer, err := service.createFile(ctx, request)
+	if err != nil {
+		return err
+	}
+	defer writer.Close()
+	for err == nil {
+		receivedBytes.Add(float64(len(request.Data)))
+		if err := service.admission.RunUnit(ctx, func() error { return writer.Append(request.Data) }); err != nil {
+			return err
+		}
+		request.Data = request.Data[:0]
+		err = stream.RecvMsg(request)
+	}
+	if !errors.Is(err, io.EOF) {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "receive file name=%s: %v", request.File.Name, err)
+	}
+	if request.Kind == pb.FileKind_FILE_KIND_RUN {
+		if err := service.confirmClaim(ctx, request.Claim); err != nil {
+			return err
+		}
+	}
+	if err := service.admission.RunUnit(ctx, writer.Commit); err != nil {
+		return err
+	}
+	if request.JobId != 0 {
+		kind := formatEnumLabel(request.Kind.String(), "FILE_KIND_")
+		receivedRowCounts.WithLabelValues(formatJobID(request.JobId), kind).Add(float64(request.RowCount))
+	}
+	return faults.Reach(ctx, "dataservice.put_file_synced")
+}
+
+func (service *Service) createFile(ctx context.Context, request *pb.PutFileRequest) (*files.Writer, error) {
+	jobID, err := getFileJobID(request.Kind, request.JobId)
+	if err != nil {
+		return nil, err
+	}
+	if rejection := files.CheckReference(request.File); rejection != nil {
+		return nil, rejection
+	}
+	if err := errors.Join(faults.Reach(ctx, "dataservice.put_file"), service.checkDiskSpace(request.File.SizeBytes)); err != nil {
+		return nil, err
+	}
+	return service.files.Create(jobID, request.File)
+}
+
+// extentReader reads the concatenated extents of a request.
+type extentReader struct {
+	files   *files.Store
+	jobID   uint64
+	extents []*pb.FileExtent
+	// index is the current extent, of which readBytes were read.
+	index     int
+	readBytes uint64
+}
+
+// fillBuffer returns the bytes read, also before an error.
+func (reader *extentReader) fillBuffer(buffer []byte) (byteCount int, err error) {
+	for reader.index < len(reader.extents) && byteCount < len(buffer) {
+		extent := reader.extents[reader.index]
+		length := min(extent.Length-reader.readBytes, uint64(len(buffer)-byteCount))
+		handle, err := reader.files.Acquire(files.ID{JobID: reader.jobID, Name: extent.Name})
+		if err != nil {
+			return byteCount, err
+		}
+		err = handle.ReadExtent(buffer[byteCount:][:length], extent.Offset+reader.readBytes)
+		handle.Release()
+		if err != nil {
+			return byteCount, err
+		}
+		byteCount += int(length)
+		if reader.readBytes += length; reader.readBytes == extent.Length {
+			reader.index, reader.readBytes = reader.index+1, 0
+		}
+	}
+	return byteCount, nil
+}
+
+// ReadFiles implements pb.BulkServer. The receiver verifies the checksums within the files.
+func (server *bulkServer) ReadFiles(request *pb.ReadFilesRequest, stream pb.Bulk_ReadFilesServer) error {
+	buffer := transferBufferPool.Get().(*[transferBufferBytes]byte)
+	defer transferBufferPool.Put(buffer)
+	jobID, readError := getFileJobID(request.Kind, request.JobId)
+	reader := &extentReader{files: server.files, jobID: jobID, extents: request.Extents}
+	for readError == nil && reader.index < len(reader.extents) {
+		byteCount := 0
+		readError = server.admission.RunUnit(stream.Context(), func() (err error) {
+			byteCount, err = reader.fillBuffer(buffer[:])
+			return err
+		})
+		if byteCount > 0 {
+			if err := stream.Send(&pb.ReadFilesResponse{Data: buffer[:byteCount]}); err != nil {
+				return err
+			}
+			sentFileBytes.Add(float64(byteCount))
+		}
+	}
+	if readError == nil {
+		return nil
+	}
+	return stream.Send(&pb.ReadFilesResponse{Error: server.makeRejection(readError), FailedExtentIndex: uint32(reader.index)})
+}
+
+// fetchFile stores a copy of a segment from the first peer that has an intact one. Otherwise it
+// returns ERROR_CODE_FILE_NOT_FOUND with each peer's failure.
+func (service *Service) fetchFile(ctx context.Context, file *pb.FileReference, storeIDs []uint64) error {
+	var failures error
+	for _, storeID := range storeIDs {
+		if storeID == service.config.StoreID {
+			continue
+		}
+		err := service.fetchFileFromStore(ctx, file, storeID)
+		if err == nil {
+			return nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_FILE_NOT_FOUND, "fetch segment name=%s from store_ids=%v: %v", file.Name, storeIDs, failures)
+}
+
+func (service *Service) fetchFileFromStore(ctx context.Context, file *pb.FileReference, storeID uint64) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// A peer with a hung disk keeps its connection alive, so each message has a timeout.
+	watchdog := time.AfterFunc(requestTimeout, cancel)
+	defer watchdog.Stop()
+	client, err := service.config.GetBulkClient(ctx, storeID)
+	if err != nil {
+		return err
+	}
+	stream, err := client.ReadFiles(ctx, &pb.ReadFilesRequest{Extents: []*pb.FileExtent{{Name: file.Name, Length: file.SizeBytes}}})
+	if err != nil {
+		return err
+	}
+	writer, err := service.files.Create(0, file)
+	if err != nil {
+		return err
+	}
+	defer writer.Close()
+	for response := new(pb.ReadFilesResponse); err == nil; response.Data = response.Data[:0] {
+		watchdog.Reset(requestTimeout)
+		if err = stream.RecvMsg(response); err == nil {
+			err = errors.Join(response.Error.AsError(), writer.Append(response.Data))
+		}
+	}
+	if !errors.Is(err, io.EOF) {
+		return err
+	}
+	return writer.Commit()
+}

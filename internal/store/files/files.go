@@ -1,0 +1,213 @@
+// Package files stores the immutable segment and run files of one store.
+//
+// A small file is a value in Pebble, where concurrent writes share one fsync. A large file is
+// written under a temporary name, synced and renamed.
+//
+// Invariants:
+//   - A file is listed only after its size and CRC-32C were verified and it was synced, together
+//     with its directory entry.
+//   - A name never changes its contents.
+//   - An open Handle stays readable when its file is deleted.
+package files
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	// MaxFileBytes limits a segment or a run.
+	MaxFileBytes = 1 << 30
+	// maxInlineBytes is the size up to which a file is stored in Pebble.
+	maxInlineBytes = 32 << 10
+	// inlinePrefix is the first byte of the Pebble keys of small files.
+	inlinePrefix    = 0x20
+	temporaryPrefix = "temporary."
+)
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9-]{1,128}$`)
+
+// ID identifies a file. JobID is 0 for a segment and the owning job for a run.
+type ID struct {
+	JobID uint64
+	Name  string
+}
+
+// entry describes a stored file. Store.mutex guards the fields below checksum.
+type entry struct {
+	id        ID
+	sizeBytes uint64
+	checksum  uint32
+
+	// touchTime is the last time at which a caller may have been about to refer to the file.
+	touchTime time.Time
+	// idleSweepCount is the number of sweeps since touchTime.
+	idleSweepCount int
+	wasReferenced  bool
+	handle         *Handle
+}
+
+func (file *entry) isInline() bool { return file.sizeBytes <= maxInlineBytes }
+
+// formatFileName returns the name on disk, from which Open rebuilds the entry.
+func (file *entry) formatFileName() string {
+	return fmt.Sprintf("%d.%s.%d.%d", file.id.JobID, file.id.Name, file.sizeBytes, file.checksum)
+}
+
+func parseFileName(fileName string) (*entry, error) {
+	parts := strings.Split(fileName, ".")
+	if len(parts) != 4 {
+		return nil, fmt.Errorf("file_name=%q has %d parts (expected 4)", fileName, len(parts))
+	}
+	jobID, jobError := strconv.ParseUint(parts[0], 10, 64)
+	sizeBytes, sizeError := strconv.ParseUint(parts[2], 10, 64)
+	checksum, checksumError := strconv.ParseUint(parts[3], 10, 32)
+	file := &entry{id: ID{JobID: jobID, Name: parts[1]}, sizeBytes: sizeBytes, checksum: uint32(checksum)}
+	return file, errors.Join(jobError, sizeError, checksumError)
+}
+
+func (file *entry) makeInlineKey() []byte {
+	return append([]byte{inlinePrefix}, file.formatFileName()...)
+}
+
+func (file *entry) matches(reference *pb.FileReference) bool {
+	return file.sizeBytes == reference.SizeBytes && file.checksum == reference.Checksum
+}
+
+func (file *entry) touch() {
+	file.touchTime, file.idleSweepCount = time.Now(), 0
+}
+
+// Store holds the files. It is safe for concurrent use.
+type Store struct {
+	database      *pebble.DB
+	fileSystem    vfs.FS
+	directory     string
+	directoryFile vfs.File
+
+	mutex   sync.Mutex
+	entries map[ID]*entry
+	// writerCounts and deleting exclude the writes and the deletion of a name from each other.
+	writerCounts map[ID]int
+	deleting     map[ID]chan struct{}
+	cache        handleCache
+}
+
+// Open lists the files in directory and in database, and deletes incomplete ones.
+func Open(database *pebble.DB, fileSystem vfs.FS, directory string) (*Store, error) {
+	store := &Store{
+		database:     database,
+		fileSystem:   fileSystem,
+		directory:    directory,
+		entries:      map[ID]*entry{},
+		writerCounts: map[ID]int{},
+		deleting:     map[ID]chan struct{}{},
+	}
+	if err := errors.Join(store.loadInlineFiles(), store.loadDirectory()); err != nil {
+		return nil, fmt.Errorf("open files in directory=%s: %w", directory, errors.Join(err, store.Close()))
+	}
+	return store, nil
+}
+
+func (store *Store) loadDirectory() error {
+	if err := store.fileSystem.MkdirAll(store.directory, 0o700); err != nil {
+		return err
+	}
+	parent, err := store.fileSystem.OpenDir(store.fileSystem.PathDir(store.directory))
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(parent.Sync(), parent.Close()); err != nil {
+		return err
+	}
+	if store.directoryFile, err = store.fileSystem.OpenDir(store.directory); err != nil {
+		return err
+	}
+	fileNames, err := store.fileSystem.List(store.directory)
+	if err != nil {
+		return err
+	}
+	for _, fileName := range fileNames {
+		if strings.HasPrefix(fileName, temporaryPrefix) {
+			err = store.fileSystem.Remove(store.makePath(fileName))
+		} else {
+			err = store.loadEntry(fileName)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	// The previous process may have ended between a rename and its sync.
+	return store.directoryFile.Sync()
+}
+
+func (store *Store) loadInlineFiles() error {
+	iterator, err := store.database.NewIter(&pebble.IterOptions{LowerBound: []byte{inlinePrefix}, UpperBound: []byte{inlinePrefix + 1}})
+	if err != nil {
+		return err
+	}
+	for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
+		err = store.loadEntry(string(iterator.Key()[1:]))
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+func (store *Store) loadEntry(fileName string) error {
+	file, err := parseFileName(fileName)
+	if err != nil {
+		return err
+	}
+	file.touch()
+	store.entries[file.id] = file
+	return nil
+}
+
+func (store *Store) makePath(fileName string) string {
+	return store.fileSystem.PathJoin(store.directory, fileName)
+}
+
+// Close closes the cached handles. No call may be in progress.
+func (store *Store) Close() error {
+	store.mutex.Lock()
+	evicted := store.cache.shrink(0)
+	store.mutex.Unlock()
+	closeHandles(evicted)
+	if store.directoryFile == nil {
+		return nil
+	}
+	return store.directoryFile.Close()
+}
+
+// HasFile reports whether the file is stored, and protects it from the next sweeps.
+func (store *Store) HasFile(jobID uint64, reference *pb.FileReference) bool {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	file := store.entries[ID{JobID: jobID, Name: reference.GetName()}]
+	if file == nil || !file.matches(reference) {
+		return false
+	}
+	file.touch()
+	return true
+}
+
+// CheckReference returns ERROR_CODE_INVALID_REQUEST unless reference has a valid name and size.
+func CheckReference(reference *pb.FileReference) *pb.Error {
+	if !namePattern.MatchString(reference.GetName()) {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_REQUEST, "file name=%.200q (expected %s)", reference.GetName(), namePattern)
+	}
+	if reference.SizeBytes > MaxFileBytes {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_REQUEST, "file name=%s: size_bytes=%d (expected <= %d)",
+			reference.Name, reference.SizeBytes, MaxFileBytes)
+	}
+	return nil
+}

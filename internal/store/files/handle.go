@@ -1,0 +1,173 @@
+package files
+
+import (
+	"bytes"
+	"container/list"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"rangefill/internal/block"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/segment"
+)
+
+const (
+	cacheCapacityBytes = 128 << 20
+	// descriptorCostBytes is charged for a file descriptor, which limits them to 4,096.
+	descriptorCostBytes = 32 << 10
+	handleCostBytes     = 512
+)
+
+// Handle is an open file. It is safe for concurrent use, and the caller must release it.
+type Handle struct {
+	store  *Store
+	source *entry
+	reader io.ReaderAt
+	// file is nil for an inline file.
+	file          vfs.File
+	segmentReader *segment.Reader
+	costBytes     int
+	// referenceCount includes the cache's reference. Store.mutex guards it and element.
+	referenceCount int
+	element        *list.Element
+}
+
+// Acquire opens a file through the cache. A missing file is ERROR_CODE_FILE_NOT_FOUND, and a segment
+// with an invalid index is ERROR_CODE_FILE_CORRUPT.
+func (store *Store) Acquire(id ID) (*Handle, error) {
+	store.mutex.Lock()
+	source := store.entries[id]
+	if source != nil && source.handle != nil {
+		handle := source.handle
+		handle.referenceCount++
+		store.cache.handles.MoveToFront(handle.element)
+		store.mutex.Unlock()
+		return handle, nil
+	}
+	store.mutex.Unlock()
+
+	handle, err := store.openHandle(source)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrNotFound) {
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_FILE_NOT_FOUND, "job_id=%d, name=%.200s", id.JobID, id.Name)
+	}
+	if errors.Is(err, block.ErrCorrupt) {
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_FILE_CORRUPT, "file name=%s: %v", id.Name, err)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open file name=%s: %w", id.Name, err)
+	}
+	var evicted []*Handle
+	store.mutex.Lock()
+	if store.entries[id] == source && source.handle == nil {
+		evicted = store.cache.insert(handle)
+	}
+	store.mutex.Unlock()
+	closeHandles(evicted)
+	return handle, nil
+}
+
+func (store *Store) openHandle(source *entry) (handle *Handle, err error) {
+	if source == nil {
+		return nil, fs.ErrNotExist
+	}
+	handle = &Handle{store: store, source: source, costBytes: handleCostBytes, referenceCount: 1}
+	if source.isInline() {
+		data, closer, err := store.database.Get(source.makeInlineKey())
+		if err != nil {
+			return nil, err
+		}
+		handle.reader = bytes.NewReader(bytes.Clone(data))
+		handle.costBytes += len(data)
+		_ = closer.Close()
+	} else {
+		if handle.file, err = store.fileSystem.Open(store.makePath(source.formatFileName())); err != nil {
+			return nil, err
+		}
+		handle.reader = handle.file
+		handle.costBytes += descriptorCostBytes
+	}
+	if source.id.JobID == 0 {
+		if handle.segmentReader, err = segment.Open(handle.reader, int64(source.sizeBytes)); err != nil {
+			closeHandles([]*Handle{handle})
+			return nil, err
+		}
+		handle.costBytes += handle.segmentReader.GetMemoryBytes()
+	}
+	return handle, nil
+}
+
+// GetSegmentReader returns the reader of a segment file. It is valid until Release.
+func (handle *Handle) GetSegmentReader() *segment.Reader { return handle.segmentReader }
+
+// ReadExtent fills buffer from offset. It verifies no checksum.
+func (handle *Handle) ReadExtent(buffer []byte, offset uint64) error {
+	source := handle.source
+	if offset > source.sizeBytes || uint64(len(buffer)) > source.sizeBytes-offset {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_REQUEST, "file name=%s: offset=%d and length=%d exceed size_bytes=%d",
+			source.id.Name, offset, len(buffer), source.sizeBytes)
+	}
+	if readCount, err := handle.reader.ReadAt(buffer, int64(offset)); readCount < len(buffer) {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_FILE_CORRUPT, "file name=%s: read at offset=%d: %v", source.id.Name, offset, err)
+	}
+	return nil
+}
+
+// Release ends the use of the handle.
+func (handle *Handle) Release() {
+	handle.store.mutex.Lock()
+	handle.referenceCount--
+	isUnused := handle.referenceCount == 0
+	handle.store.mutex.Unlock()
+	if isUnused {
+		closeHandles([]*Handle{handle})
+	}
+}
+
+func closeHandles(handles []*Handle) {
+	for _, handle := range handles {
+		if handle.file != nil {
+			_ = handle.file.Close()
+		}
+	}
+}
+
+// handleCache keeps the most recently used handles. Store.mutex guards it. Its methods return the
+// handles that the caller must close after it releases the mutex.
+type handleCache struct {
+	handles   list.List
+	costBytes int
+}
+
+func (cache *handleCache) insert(handle *Handle) (unused []*Handle) {
+	handle.referenceCount++
+	handle.source.handle, handle.element = handle, cache.handles.PushFront(handle)
+	cache.costBytes += handle.costBytes
+	return cache.shrink(cacheCapacityBytes)
+}
+
+func (cache *handleCache) shrink(capacityBytes int) (unused []*Handle) {
+	for cache.costBytes > capacityBytes {
+		unused = append(unused, cache.evictEntry(cache.handles.Back().Value.(*Handle).source)...)
+	}
+	return unused
+}
+
+// evictEntry accepts nil.
+func (cache *handleCache) evictEntry(source *entry) (unused []*Handle) {
+	if source == nil || source.handle == nil {
+		return nil
+	}
+	handle := source.handle
+	source.handle = nil
+	cache.handles.Remove(handle.element)
+	cache.costBytes -= handle.costBytes
+	if handle.referenceCount--; handle.referenceCount > 0 {
+		return nil
+	}
+	return []*Handle{handle}
+}

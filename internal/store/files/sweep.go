@@ -1,0 +1,117 @@
+package files
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	// stagedGracePeriod is the time that a staged segment waits for its ingest.
+	stagedGracePeriod = 30 * time.Second
+	// referencedGracePeriod applies once a sweep has seen a reference to the segment.
+	referencedGracePeriod = 3 * time.Second
+	// minIdleSweepCount keeps a process pause from using up a grace period.
+	minIdleSweepCount = 3
+)
+
+// SweepSegments deletes the segments that are absent from the result of listReferenced and whose
+// grace period has ended by now.
+func (store *Store) SweepSegments(now time.Time, listReferenced func() (map[string]struct{}, error)) error {
+	store.mutex.Lock()
+	for _, file := range store.entries {
+		file.idleSweepCount++
+	}
+	store.mutex.Unlock()
+	// A file that is touched from here on has idleSweepCount 0 below.
+	referenced, err := listReferenced()
+	if err != nil {
+		return err
+	}
+	return store.deleteMatching(func(file *entry) bool {
+		if file.id.JobID != 0 {
+			return false
+		}
+		if _, isReferenced := referenced[file.id.Name]; isReferenced {
+			file.wasReferenced = true
+			return false
+		}
+		gracePeriod := stagedGracePeriod
+		if file.wasReferenced {
+			gracePeriod = referencedGracePeriod
+		}
+		return file.idleSweepCount >= minIdleSweepCount && now.Sub(file.touchTime) >= gracePeriod
+	})
+}
+
+// ListRunJobs returns the ids of the jobs that have runs here.
+func (store *Store) ListRunJobs() []uint64 {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	jobIDs := map[uint64]struct{}{}
+	for id := range store.entries {
+		if id.JobID != 0 {
+			jobIDs[id.JobID] = struct{}{}
+		}
+	}
+	return slices.Collect(maps.Keys(jobIDs))
+}
+
+// DeleteRuns deletes the named runs of a job, or all its runs if names is empty.
+func (store *Store) DeleteRuns(jobID uint64, names []string) error {
+	sortedNames := slices.Sorted(slices.Values(names))
+	return store.deleteMatching(func(file *entry) bool {
+		if jobID == 0 || file.id.JobID != jobID {
+			return false
+		}
+		_, isNamed := slices.BinarySearch(sortedNames, file.id.Name)
+		return isNamed || len(names) == 0
+	})
+}
+
+// deleteMatching calls isObsolete under the mutex. It skips names that are being written.
+// Deletions are not synced: a file that reappears after a crash is swept again.
+func (store *Store) deleteMatching(isObsolete func(*entry) bool) error {
+	var obsolete []*entry
+	var evicted []*Handle
+	deleted := make(chan struct{})
+	store.mutex.Lock()
+	for id, file := range store.entries {
+		if isObsolete(file) && store.writerCounts[id] == 0 {
+			obsolete = append(obsolete, file)
+			evicted = append(evicted, store.cache.evictEntry(file)...)
+			delete(store.entries, id)
+			store.deleting[id] = deleted
+		}
+	}
+	store.mutex.Unlock()
+	closeHandles(evicted)
+
+	var err error
+	for _, file := range obsolete {
+		if removeError := store.removeStorage(file); err == nil {
+			err = removeError
+		}
+	}
+	store.mutex.Lock()
+	for _, file := range obsolete {
+		delete(store.deleting, file.id)
+	}
+	store.mutex.Unlock()
+	close(deleted)
+	return err
+}
+
+func (store *Store) removeStorage(file *entry) error {
+	if file.isInline() {
+		return store.database.DeleteSized(file.makeInlineKey(), uint32(file.sizeBytes), pebble.NoSync)
+	}
+	if err := store.fileSystem.Remove(store.makePath(file.formatFileName())); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

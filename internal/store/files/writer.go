@@ -1,0 +1,229 @@
+package files
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"sync"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+
+	"rangefill/internal/faults"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	writeBufferBytes = 1 << 20
+	// directAlignment is the alignment of addresses, offsets and lengths under O_DIRECT.
+	directAlignment = 4096
+	// minDirectBytes is the file size from which writes bypass the page cache.
+	minDirectBytes = 256 << 10
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+var writeBufferPool = sync.Pool{New: func() any {
+	buffer := allocateAligned(writeBufferBytes)
+	return &buffer
+}}
+
+func allocateAligned(sizeBytes int) []byte {
+	buffer := make([]byte, sizeBytes+directAlignment)
+	offset := int(-uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) % directAlignment)
+	return buffer[offset : offset+sizeBytes : offset+sizeBytes]
+}
+
+// Writer receives the bytes of one file. The caller must close it.
+//
+// Large files bypass the page cache. That costs less CPU, and leaves no dirty pages for the fsync
+// of the write-ahead log to wait behind.
+type Writer struct {
+	store        *Store
+	target       *entry
+	writtenBytes uint64
+	checksum     uint32
+	buffer       []byte
+	// The fields below are set only for a file that is not inline.
+	pooledBuffer  *[]byte
+	temporaryPath string
+	file          vfs.File
+	isDirect      bool
+}
+
+// Create starts to write a file. If the file exists, the new copy replaces it on Commit.
+func (store *Store) Create(jobID uint64, reference *pb.FileReference) (*Writer, error) {
+	if rejection := CheckReference(reference); rejection != nil {
+		return nil, rejection
+	}
+	target := &entry{id: ID{JobID: jobID, Name: reference.Name}, sizeBytes: reference.SizeBytes, checksum: reference.Checksum}
+	if err := store.registerWriter(target.id, reference); err != nil {
+		return nil, err
+	}
+	writer := &Writer{store: store, target: target}
+	if target.isInline() {
+		writer.buffer = make([]byte, 0, target.sizeBytes)
+		return writer, nil
+	}
+	path := store.makePath(temporaryPrefix + rand.Text())
+	file, err := store.fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		writer.Close()
+		return nil, err
+	}
+	writer.file, writer.temporaryPath = file, path
+	writer.pooledBuffer = writeBufferPool.Get().(*[]byte)
+	writer.buffer = (*writer.pooledBuffer)[:0]
+	writer.isDirect = target.sizeBytes >= minDirectBytes && enableDirect(file) == nil
+	return writer, nil
+}
+
+// registerWriter waits for a deletion of the name to finish and prevents the next one.
+func (store *Store) registerWriter(id ID, reference *pb.FileReference) error {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	for store.deleting[id] != nil {
+		deleted := store.deleting[id]
+		store.mutex.Unlock()
+		<-deleted
+		store.mutex.Lock()
+	}
+	if existing := store.entries[id]; existing != nil && !existing.matches(reference) {
+		return makeConflictError(existing)
+	}
+	store.writerCounts[id]++
+	return nil
+}
+
+func makeConflictError(existing *entry) error {
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_REQUEST, "file name=%s exists with other contents: size_bytes=%d, checksum=%08x",
+		existing.id.Name, existing.sizeBytes, existing.checksum)
+}
+
+// Append adds the next bytes of the file. It does not retain data.
+func (writer *Writer) Append(data []byte) error {
+	if writer.writtenBytes += uint64(len(data)); writer.writtenBytes > writer.target.sizeBytes {
+		return writer.makeCorruptionError()
+	}
+	writer.checksum = crc32.Update(writer.checksum, castagnoliTable, data)
+	for len(data) > 0 {
+		count := min(len(data), cap(writer.buffer)-len(writer.buffer))
+		writer.buffer, data = append(writer.buffer, data[:count]...), data[count:]
+		if len(writer.buffer) == writeBufferBytes {
+			if err := writer.flushBuffer(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// flushBuffer pads the last write of a direct file with zeros. Readers know the size from the name.
+func (writer *Writer) flushBuffer() error {
+	data := writer.buffer
+	if len(data) == 0 {
+		return nil
+	}
+	if writer.isDirect {
+		data = data[:(len(data)+directAlignment-1)/directAlignment*directAlignment]
+		clear(data[len(writer.buffer):])
+	}
+	writer.buffer = writer.buffer[:0]
+	if _, err := writer.file.Write(data); err != nil || writer.isDirect || len(data) < writeBufferBytes {
+		return err
+	}
+	// Start writeback, so that dirty pages do not accumulate.
+	_, err := writer.file.SyncTo(int64(writer.writtenBytes))
+	return err
+}
+
+func (writer *Writer) makeCorruptionError() error {
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_FILE_CORRUPT, "file name=%s: received size_bytes=%d (expected %d), checksum=%08x (expected %08x)",
+		writer.target.id.Name, writer.writtenBytes, writer.target.sizeBytes, writer.checksum, writer.target.checksum)
+}
+
+// Commit verifies the file, makes it durable and lists it.
+func (writer *Writer) Commit() error {
+	store, target := writer.store, writer.target
+	if writer.writtenBytes != target.sizeBytes || writer.checksum != target.checksum {
+		return writer.makeCorruptionError()
+	}
+	if err := writer.persist(); err != nil {
+		return fmt.Errorf("write file name=%s: %w", target.id.Name, err)
+	}
+	store.mutex.Lock()
+	existing := store.entries[target.id]
+	if existing != nil && (existing.sizeBytes != target.sizeBytes || existing.checksum != target.checksum) {
+		store.mutex.Unlock()
+		return errors.Join(makeConflictError(existing), store.removeStorage(target))
+	}
+	target.touch()
+	store.entries[target.id] = target
+	evicted := store.cache.evictEntry(existing)
+	store.mutex.Unlock()
+	closeHandles(evicted)
+	return nil
+}
+
+func (writer *Writer) persist() error {
+	store := writer.store
+	isSyncRequired := !faults.IsDisabled(faults.IngestSync)
+	if writer.target.isInline() {
+		return store.database.Set(writer.target.makeInlineKey(), writer.buffer, &pebble.WriteOptions{Sync: isSyncRequired})
+	}
+	if err := writer.flushBuffer(); err != nil {
+		return err
+	}
+	if isSyncRequired {
+		if err := writer.file.SyncData(); err != nil {
+			return err
+		}
+	}
+	if err := store.fileSystem.Rename(writer.temporaryPath, store.makePath(writer.target.formatFileName())); err != nil {
+		return err
+	}
+	writer.temporaryPath = ""
+	if !isSyncRequired {
+		return nil
+	}
+	return store.directoryFile.Sync()
+}
+
+// Close releases the writer and discards an uncommitted file.
+func (writer *Writer) Close() {
+	store := writer.store
+	if writer.file != nil {
+		_ = writer.file.Close()
+		writeBufferPool.Put(writer.pooledBuffer)
+	}
+	if writer.temporaryPath != "" {
+		// If this fails, the next Open removes the file.
+		_ = store.fileSystem.Remove(writer.temporaryPath)
+	}
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	if store.writerCounts[writer.target.id]--; store.writerCounts[writer.target.id] == 0 {
+		delete(store.writerCounts, writer.target.id)
+	}
+}
+
+// WriteSegment stores data as a segment file that is named after its contents.
+func (store *Store) WriteSegment(data []byte) (*pb.FileReference, error) {
+	reference := &pb.FileReference{
+		Name:      fmt.Sprintf("%x", xxh3.Hash128(data).Bytes()),
+		SizeBytes: uint64(len(data)),
+		Checksum:  crc32.Checksum(data, castagnoliTable),
+	}
+	writer, err := store.Create(0, reference)
+	if err != nil {
+		return nil, err
+	}
+	defer writer.Close()
+	if err := writer.Append(data); err != nil {
+		return nil, err
+	}
+	return reference, writer.Commit()
+}

@@ -1,0 +1,350 @@
+package mvcc
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/rangestate"
+)
+
+// Apply applies a committed command through the indexed batch. A rejection is reported in the
+// response; an error is a local failure. The writes do not depend on local garbage collection.
+func (engine *Engine) Apply(batch *pebble.Batch, state *pb.RangeState, command *pb.DataCommand) (*pb.RangeState, *pb.KVResponse, error) {
+	response := &pb.KVResponse{}
+	switch command := command.Command.(type) {
+	case *pb.DataCommand_Ingest:
+		state, response.Error = rangestate.Ingest(state, command.Ingest)
+		return state, response, nil
+	case *pb.DataCommand_Seal:
+		return rangestate.Seal(state), response, nil
+	case *pb.DataCommand_AdvanceSafePoint:
+		return rangestate.AdvanceSafePoint(state, command.AdvanceSafePoint), response, nil
+	}
+
+	cursor, err := openKeyCursor(batch)
+	if err != nil {
+		return nil, nil, err
+	}
+	writer := &commandWriter{engine: engine, batch: batch, state: state, cursor: cursor, response: response}
+	if err := errors.Join(writer.applyCommand(command), cursor.close()); err != nil {
+		return nil, nil, err
+	}
+	if writer.added.UncollectedCount > 0 {
+		state = rangestate.Copy(state)
+		state.DeltaStatistics = rangestate.AddStatistics(state.DeltaStatistics, &writer.added)
+	}
+	return state, response, nil
+}
+
+// commandWriter applies one transactional command. Its cursor does not see the command's own writes.
+type commandWriter struct {
+	engine      *Engine
+	batch       *pebble.Batch
+	state       *pb.RangeState
+	cursor      *keyCursor
+	response    *pb.KVResponse
+	added       pb.DeltaStatistics
+	keyBuffer   []byte
+	valueBuffer []byte
+}
+
+func (writer *commandWriter) applyCommand(command *pb.DataCommand) error {
+	switch command := command.Command.(type) {
+	case *pb.DataCommand_Prewrite:
+		return writer.applyPrewrite(command.Prewrite)
+	case *pb.DataCommand_Resolve:
+		return writer.applyResolve(command.Resolve)
+	case *pb.DataCommand_CheckTransaction:
+		return writer.applyCheckTransaction(command.CheckTransaction)
+	case *pb.DataCommand_ExtendLock:
+		return writer.applyExtendLock(command.ExtendLock)
+	default:
+		writer.response.Error = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_REQUEST, "unknown command type=%T", command)
+		return nil
+	}
+}
+
+// acceptKeys records a rejection and returns false if a key is outside the range.
+func (writer *commandWriter) acceptKeys(keys ...[]byte) bool {
+	for _, key := range keys {
+		if writer.response.Error = rangestate.CheckKey(writer.state, key); writer.response.Error != nil {
+			return false
+		}
+	}
+	return true
+}
+
+func (writer *commandWriter) applyPrewrite(request *pb.PrewriteRequest) error {
+	response := writer.response
+	if response.Error = rangestate.CheckTimestamp(writer.state, request.StartTimestamp); response.Error != nil {
+		return nil
+	}
+	pending := make([]*pb.Mutation, 0, len(request.Mutations))
+	for _, mutation := range request.Mutations {
+		if !writer.acceptKeys(mutation.Key) {
+			return nil
+		}
+		isWritable, err := writer.checkMutation(mutation, request.StartTimestamp)
+		if err != nil {
+			return err
+		}
+		if response.ConflictingKey != nil || response.ExistingKey != nil || response.TransactionStatus != nil {
+			response.Locks = nil
+			return nil
+		}
+		if isWritable {
+			pending = append(pending, mutation)
+		}
+	}
+	if len(response.Locks) > 0 {
+		return nil
+	}
+	for _, mutation := range pending {
+		lock := record{
+			operation:       mutation.Operation,
+			isLock:          true,
+			isInsert:        mutation.Operation == pb.Operation_OPERATION_PUT && (mutation.IsExpectedAbsent || len(mutation.Value) == 0),
+			startTimestamp:  request.StartTimestamp,
+			expiryTimestamp: request.ExpiryTimestamp,
+			primaryKey:      request.PrimaryKey,
+			value:           mutation.Value,
+		}
+		if err := writer.writeRecord(mutation.Key, request.StartTimestamp, &lock); err != nil {
+			return err
+		}
+		if err := writer.writeMarker(mutation.Key, request.StartTimestamp, markerLocked); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkMutation records in the response why a mutation cannot be locked. It also returns false,
+// with nothing recorded, if the transaction has already locked or committed the key.
+func (writer *commandWriter) checkMutation(mutation *pb.Mutation, startTimestamp uint64) (isWritable bool, err error) {
+	cursor, key := writer.cursor, mutation.Key
+	isRolledBack, err := cursor.isRolledBack(key, startTimestamp)
+	if err != nil {
+		return false, err
+	}
+	if isRolledBack {
+		writer.response.TransactionStatus = &pb.TransactionStatus{State: pb.TransactionState_TRANSACTION_STATE_ROLLED_BACK}
+		return false, nil
+	}
+
+	var blockingLock *pb.Lock
+	hasConflict := false
+	isValid := cursor.seek(key, math.MaxUint64)
+	for ; isValid && (cursor.record.isLock || cursor.timestamp >= startTimestamp); isValid = cursor.next() {
+		switch {
+		case cursor.record.startTimestamp == startTimestamp:
+			return false, nil
+		case cursor.record.isLock:
+			blockingLock = cursor.record.makeLock(key)
+		default:
+			hasConflict = true
+		}
+	}
+	switch {
+	case cursor.err != nil:
+		return false, cursor.err
+	case hasConflict:
+		writer.response.ConflictingKey = key
+		return false, nil
+	case blockingLock != nil:
+		if len(writer.response.Locks) < maxLockCount {
+			writer.response.Locks = append(writer.response.Locks, blockingLock)
+		}
+		return false, nil
+	case !mutation.IsExpectedAbsent:
+		return true, nil
+	}
+	_, exists, err := writer.engine.readValue(writer.state, cursor, isValid, key, math.MaxUint64)
+	if exists {
+		writer.response.ExistingKey = key
+	}
+	return !exists, err
+}
+
+func (writer *commandWriter) applyResolve(request *pb.ResolveRequest) error {
+	if !writer.acceptKeys(request.Keys...) {
+		return nil
+	}
+	commitTimestamp := request.CommitTimestamp
+	hasPrimary := slices.ContainsFunc(request.Keys, func(key []byte) bool { return bytes.Equal(key, request.PrimaryKey) })
+	if hasPrimary {
+		status, err := writer.resolveKey(request.PrimaryKey, request.StartTimestamp, commitTimestamp, true)
+		if err != nil {
+			return err
+		}
+		if status == nil {
+			// The commit record may have been collected, so the outcome is unknown.
+			writer.response.Error = rangestate.CheckTimestamp(writer.state, request.StartTimestamp)
+			return nil
+		}
+		writer.response.TransactionStatus, commitTimestamp = status, status.CommitTimestamp
+	}
+	for _, key := range request.Keys {
+		if hasPrimary && bytes.Equal(key, request.PrimaryKey) {
+			continue
+		}
+		if _, err := writer.resolveKey(key, request.StartTimestamp, commitTimestamp, false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// resolveKey commits a lock, or rolls it back if commitTimestamp is 0, and returns the key's final
+// status. The status is nil if the key has no lock and startTimestamp is below the safe point.
+func (writer *commandWriter) resolveKey(key []byte, startTimestamp, commitTimestamp uint64, isPrimary bool) (*pb.TransactionStatus, error) {
+	cursor := writer.cursor
+	isFound := cursor.seekTransaction(key, startTimestamp)
+	isLocked := isFound && cursor.record.isLock
+	switch {
+	case cursor.err != nil:
+		return nil, cursor.err
+	case isLocked && commitTimestamp != 0:
+		return makeStatus(commitTimestamp), writer.commitLock(key, commitTimestamp)
+	case !isLocked && startTimestamp < writer.state.SafePoint:
+		return nil, nil
+	case isFound && !isLocked:
+		return makeStatus(cursor.timestamp), nil
+	case isLocked || isPrimary || commitTimestamp == 0:
+		return makeStatus(0), writer.rollBackKey(key, startTimestamp, isLocked)
+	default:
+		return makeStatus(commitTimestamp), nil
+	}
+}
+
+func makeStatus(commitTimestamp uint64) *pb.TransactionStatus {
+	if commitTimestamp == 0 {
+		return &pb.TransactionStatus{State: pb.TransactionState_TRANSACTION_STATE_ROLLED_BACK}
+	}
+	return &pb.TransactionStatus{State: pb.TransactionState_TRANSACTION_STATE_COMMITTED, CommitTimestamp: commitTimestamp}
+}
+
+func (writer *commandWriter) applyCheckTransaction(request *pb.CheckTransactionRequest) error {
+	if !writer.acceptKeys(request.PrimaryKey) {
+		return nil
+	}
+	status, err := evaluateTransaction(writer.state, writer.cursor, request)
+	if err == nil && status == nil {
+		status, err = writer.resolveKey(request.PrimaryKey, request.StartTimestamp, 0, true)
+	}
+	writer.response.TransactionStatus = status
+	return err
+}
+
+// evaluateTransaction returns the status of a transaction, or nil if request rolls it back.
+func evaluateTransaction(state *pb.RangeState, cursor *keyCursor, request *pb.CheckTransactionRequest) (*pb.TransactionStatus, error) {
+	pending := &pb.TransactionStatus{State: pb.TransactionState_TRANSACTION_STATE_PENDING}
+	if cursor.seekTransaction(request.PrimaryKey, request.StartTimestamp) {
+		switch {
+		case !cursor.record.isLock:
+			return makeStatus(cursor.timestamp), nil
+		case cursor.record.expiryTimestamp < request.CurrentTimestamp:
+			return nil, nil
+		default:
+			return pending, nil
+		}
+	}
+	isRolledBack, err := cursor.isRolledBack(request.PrimaryKey, request.StartTimestamp)
+	switch {
+	case err != nil:
+		return nil, err
+	case isRolledBack || request.StartTimestamp < state.SafePoint:
+		// Below the safe point the primary key can no longer be locked, and a commit record is
+		// collected only after all locks of its transaction were resolved.
+		return makeStatus(0), nil
+	case request.IsRollbackIfMissing:
+		return nil, nil
+	default:
+		return pending, nil
+	}
+}
+
+func (writer *commandWriter) applyExtendLock(request *pb.ExtendLockRequest) error {
+	if !writer.acceptKeys(request.PrimaryKey) {
+		return nil
+	}
+	cursor := writer.cursor
+	status, err := evaluateTransaction(writer.state, cursor,
+		&pb.CheckTransactionRequest{PrimaryKey: request.PrimaryKey, StartTimestamp: request.StartTimestamp})
+	if err != nil {
+		return err
+	}
+	writer.response.TransactionStatus = status
+	if !cursor.seekTransaction(request.PrimaryKey, request.StartTimestamp) || !cursor.record.isLock {
+		return cursor.err
+	}
+	lock := cursor.record
+	lock.expiryTimestamp = max(lock.expiryTimestamp, request.ExpiryTimestamp)
+	return writer.writeRecord(request.PrimaryKey, request.StartTimestamp, &lock)
+}
+
+// commitLock replaces the lock at the cursor with a version.
+func (writer *commandWriter) commitLock(key []byte, commitTimestamp uint64) error {
+	version := writer.cursor.record
+	version.isLock = false
+	if err := errors.Join(
+		writer.deleteKey(versionPrefix, key, version.startTimestamp),
+		writer.deleteKey(markerPrefix, key, version.startTimestamp),
+		writer.writeRecord(key, commitTimestamp, &version),
+	); err != nil {
+		return err
+	}
+	addUncollected(&writer.added, commitTimestamp)
+	writer.added.VersionCount++
+	writer.added.SizeBytes += estimateVersionSize(key, version.value)
+	if version.isInsert {
+		writer.added.RowCountChange++
+	} else if version.operation == pb.Operation_OPERATION_DELETE {
+		writer.added.RowCountChange--
+	}
+	return nil
+}
+
+// rollBackKey leaves a marker that rejects a delayed prewrite.
+func (writer *commandWriter) rollBackKey(key []byte, startTimestamp uint64, isLocked bool) error {
+	if isLocked {
+		if err := writer.deleteKey(versionPrefix, key, startTimestamp); err != nil {
+			return err
+		}
+	}
+	addUncollected(&writer.added, startTimestamp)
+	return writer.writeMarker(key, startTimestamp, markerRolledBack)
+}
+
+func (writer *commandWriter) writeRecord(key []byte, timestamp uint64, entry *record) error {
+	writer.keyBuffer = appendPhysicalKey(writer.keyBuffer[:0], versionPrefix, key, timestamp)
+	writer.valueBuffer = appendRecord(writer.valueBuffer[:0], entry)
+	return writer.batch.Set(writer.keyBuffer, writer.valueBuffer, nil)
+}
+
+func (writer *commandWriter) writeMarker(key []byte, startTimestamp uint64, marker byte) error {
+	writer.keyBuffer = appendPhysicalKey(writer.keyBuffer[:0], markerPrefix, key, startTimestamp)
+	return writer.batch.Set(writer.keyBuffer, []byte{marker}, nil)
+}
+
+func (writer *commandWriter) deleteKey(prefix byte, key []byte, timestamp uint64) error {
+	writer.keyBuffer = appendPhysicalKey(writer.keyBuffer[:0], prefix, key, timestamp)
+	return writer.batch.Delete(writer.keyBuffer, nil)
+}
+
+func addUncollected(statistics *pb.DeltaStatistics, timestamp uint64) {
+	if statistics.UncollectedCount == 0 || timestamp < statistics.OldestUncollectedTimestamp {
+		statistics.OldestUncollectedTimestamp = timestamp
+	}
+	statistics.NewestUncollectedTimestamp = max(statistics.NewestUncollectedTimestamp, timestamp)
+	statistics.UncollectedCount++
+}
+
+func estimateVersionSize(key, value []byte) uint64 {
+	return uint64(len(key) + len(value) + 2*timestampLength)
+}

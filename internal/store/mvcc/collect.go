@@ -1,0 +1,260 @@
+package mvcc
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"rangefill/internal/block"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/rangestate"
+)
+
+const (
+	// A collection reads all of delta, so it waits until 1/collectionDivisor of that is new.
+	collectionDivisor = 4
+	// maxDeletionCount bounds the batch of one rewrite, during which the range applies nothing.
+	maxDeletionCount = 1024
+)
+
+// ErrRangeChanged means that a split, merge, move or snapshot interrupted a collection.
+var ErrRangeChanged = errors.New("range changed during garbage collection")
+
+// CollectionOptions connect a collection to its replica.
+type CollectionOptions struct {
+	// Rewrite commits a batch and a state atomically, serialized with the range's Apply.
+	Rewrite func(rewrite func(*pebble.Batch, *pb.RangeState) (*pb.RangeState, error)) error
+	RunUnit UnitRunner
+	// IsFoldAllowed is false if there is no disk space for new segments.
+	IsFoldAllowed bool
+}
+
+// estimateNewlyOldCount assumes that uncollected timestamps are evenly distributed.
+func estimateNewlyOldCount(statistics *pb.DeltaStatistics, safePoint uint64) uint64 {
+	oldest, newest := statistics.GetOldestUncollectedTimestamp(), statistics.GetNewestUncollectedTimestamp()
+	switch {
+	case statistics.GetUncollectedCount() == 0 || safePoint <= oldest:
+		return 0
+	case safePoint > newest:
+		return statistics.UncollectedCount
+	default:
+		return max(uint64(float64(statistics.UncollectedCount)*float64(safePoint-oldest)/float64(newest-oldest+1)), 1)
+	}
+}
+
+// EstimateGarbage returns the number of records that raising the range's safe point to safePoint
+// would expose to collection, or 0 if they are too few to be worth one. It is 0 for an idle range.
+func EstimateGarbage(state *pb.RangeState, safePoint uint64) uint64 {
+	if !rangestate.IsCollectable(state) || safePoint <= state.SafePoint || IsCollectionDue(state) {
+		return 0
+	}
+	count := estimateNewlyOldCount(state.DeltaStatistics, safePoint)
+	if count < state.DeltaStatistics.GetVersionCount()/collectionDivisor {
+		return 0
+	}
+	return count
+}
+
+// IsCollectionDue reports whether Collect has work on this replica.
+func IsCollectionDue(state *pb.RangeState) bool {
+	statistics := state.DeltaStatistics
+	return statistics.GetIsRecountNeeded() || (statistics.GetUncollectedCount() > 0 && state.SafePoint > statistics.CollectedSafePoint)
+}
+
+// collection is one pass over one view.
+type collection struct {
+	engine  *Engine
+	view    View
+	options CollectionOptions
+	// state is the result of the latest rewrite.
+	state *pb.RangeState
+	// deletions holds Pebble keys in a safe order: any prefix of them leaves all reads unchanged.
+	deletions    block.Vector
+	deletedCount int
+	retained     pb.DeltaStatistics
+	probe        baseProbe
+}
+
+// Collect deletes the versions and rollback markers that no read at or above the view's safe point
+// needs, and recounts the statistics. If delta is large, it first folds its old versions into new
+// base segments. It returns the number of Pebble keys deleted. It may stop at any point.
+func (engine *Engine) Collect(view View, options CollectionOptions) (deletedCount int, err error) {
+	pass := &collection{engine: engine, view: view, options: options, state: view.State, probe: baseProbe{engine: engine}}
+	for _, step := range []func() error{pass.foldIfLarge, pass.deleteVersions, pass.deleteMarkers, pass.publishStatistics} {
+		if err := step(); err != nil {
+			return pass.deletedCount, err
+		}
+	}
+	return pass.deletedCount, nil
+}
+
+// commit applies the pending deletions and then change, if the range still has the data that the
+// view showed. change receives a state whose statistics it may modify.
+func (pass *collection) commit(change func(*pb.RangeState) (*pb.RangeState, error)) error {
+	var next *pb.RangeState
+	err := pass.options.Rewrite(func(batch *pebble.Batch, current *pb.RangeState) (_ *pb.RangeState, err error) {
+		if current.Range.Epoch != pass.state.Range.Epoch || current.DeltaStatistics.GetRewriteId() != pass.state.DeltaStatistics.GetRewriteId() {
+			return nil, ErrRangeChanged
+		}
+		next = rangestate.Copy(current)
+		next.DeltaStatistics = rangestate.AddStatistics(current.DeltaStatistics, nil)
+		next.DeltaStatistics.RewriteId = rand.Uint64()
+		if change != nil {
+			if next, err = change(next); err != nil {
+				return nil, err
+			}
+		}
+		for index := range pass.deletions.Len() {
+			if err := batch.Delete(pass.deletions.At(index), nil); err != nil {
+				return nil, err
+			}
+		}
+		return next, nil
+	})
+	if err == nil {
+		pass.state = next
+		pass.deletedCount += pass.deletions.Len()
+		pass.deletions.Reset()
+	}
+	return err
+}
+
+func (pass *collection) deleteKey(physicalKey []byte) error {
+	if pass.deletions.Append(physicalKey); pass.deletions.Len() < maxDeletionCount {
+		return nil
+	}
+	return pass.commit(nil)
+}
+
+// visitRecords calls visit at every Pebble key of the range under prefix.
+func (pass *collection) visitRecords(prefix byte, visit func(*pebble.Iterator) error) error {
+	iterator, err := openIterator(pass.view.Reader, prefix, pass.view.State.Range.Span)
+	if err != nil {
+		return err
+	}
+	move := iterator.First
+	next := iterator.Next
+	err = runInUnits(pass.options.RunUnit, func() (bool, error) {
+		if !move() {
+			return false, nil
+		}
+		move = next
+		return true, visit(iterator)
+	})
+	return errors.Join(err, iterator.Close())
+}
+
+// keyHistory is what a collection knows about the key whose versions it is visiting, newest first.
+type keyHistory struct {
+	prefix, key []byte
+	part        *pb.Segment
+	isInBase    bool
+	// hasNewest and hasOld are set once a value-changing version was seen, at all and below the safe point.
+	hasNewest, hasOld bool
+	// redundantKey is the newest old version if base or absence implies it. It is deleted after
+	// all older versions, which it hides.
+	redundantKey []byte
+}
+
+func (pass *collection) deleteVersions() error {
+	var history keyHistory
+	var version record
+	err := pass.visitRecords(versionPrefix, func(iterator *pebble.Iterator) error {
+		physicalKey := iterator.Key()
+		if !bytes.Equal(trimTimestamp(physicalKey), history.prefix) {
+			if err := errors.Join(pass.finishKey(&history), pass.startKey(&history, physicalKey)); err != nil {
+				return err
+			}
+		}
+		if err := version.read(iterator); err != nil || version.isLock {
+			return err
+		}
+		return pass.collectVersion(&history, physicalKey, &version)
+	})
+	if err != nil {
+		return err
+	}
+	return pass.finishKey(&history)
+}
+
+func (pass *collection) startKey(history *keyHistory, physicalKey []byte) (err error) {
+	*history = keyHistory{
+		prefix:       append(history.prefix[:0], trimTimestamp(physicalKey)...),
+		key:          appendLogicalKey(history.key[:0], physicalKey),
+		redundantKey: history.redundantKey[:0],
+	}
+	history.part = rangestate.FindSegment(pass.state, history.key)
+	history.isInBase, err = pass.probe.containsKey(history.part, history.key)
+	return err
+}
+
+func (pass *collection) finishKey(history *keyHistory) error {
+	if len(history.redundantKey) == 0 {
+		return nil
+	}
+	return pass.deleteKey(history.redundantKey)
+}
+
+func (pass *collection) collectVersion(history *keyHistory, physicalKey []byte, version *record) error {
+	safePoint, timestamp := pass.view.State.SafePoint, getTimestamp(physicalKey)
+	isPut := version.operation == pb.Operation_OPERATION_PUT
+	isOlderThanBase := history.isInBase && timestamp <= history.part.Timestamp
+	if version.changesValue() && !history.hasNewest {
+		history.hasNewest = true
+		if isPut && !history.isInBase {
+			pass.retained.RowCountChange++
+		} else if !isPut && history.isInBase && !isOlderThanBase {
+			pass.retained.RowCountChange--
+		}
+	}
+	switch {
+	case timestamp >= safePoint:
+		addUncollected(&pass.retained, timestamp)
+	case history.hasOld || !version.changesValue():
+		return pass.deleteKey(physicalKey)
+	default:
+		history.hasOld = true
+		if (isOlderThanBase && history.part.Timestamp <= safePoint) || (!isPut && (!history.isInBase || isOlderThanBase)) {
+			history.redundantKey = append(history.redundantKey, physicalKey...)
+			return nil
+		}
+	}
+	pass.retained.VersionCount++
+	pass.retained.SizeBytes += estimateVersionSize(history.key, version.value)
+	return nil
+}
+
+func (pass *collection) deleteMarkers() error {
+	return pass.visitRecords(markerPrefix, func(iterator *pebble.Iterator) error {
+		isRolledBack, err := hasMarker(iterator, markerRolledBack)
+		if err != nil || !isRolledBack {
+			return err
+		}
+		if timestamp := getTimestamp(iterator.Key()); timestamp >= pass.view.State.SafePoint {
+			addUncollected(&pass.retained, timestamp)
+			return nil
+		}
+		return pass.deleteKey(iterator.Key())
+	})
+}
+
+// publishStatistics adds the recount to what commands have added since the view was opened.
+func (pass *collection) publishStatistics() error {
+	subtract := func(left, right uint64) uint64 { return left - min(left, right) }
+	return pass.commit(func(state *pb.RangeState) (*pb.RangeState, error) {
+		current, initial := state.DeltaStatistics, pass.view.State.DeltaStatistics
+		state.DeltaStatistics = rangestate.AddStatistics(&pb.DeltaStatistics{
+			SizeBytes:                  subtract(current.SizeBytes, initial.GetSizeBytes()),
+			VersionCount:               subtract(current.VersionCount, initial.GetVersionCount()),
+			RowCountChange:             current.RowCountChange - initial.GetRowCountChange(),
+			UncollectedCount:           subtract(current.UncollectedCount, initial.GetUncollectedCount()),
+			OldestUncollectedTimestamp: initial.GetNewestUncollectedTimestamp(),
+			NewestUncollectedTimestamp: current.NewestUncollectedTimestamp,
+			CollectedSafePoint:         pass.view.State.SafePoint,
+			RewriteId:                  current.RewriteId,
+		}, &pass.retained)
+		return state, nil
+	})
+}

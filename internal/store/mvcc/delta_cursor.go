@@ -1,0 +1,212 @@
+package mvcc
+
+import (
+	"bytes"
+	"errors"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"rangefill/internal/rpc/pb"
+)
+
+// maxStepCount is the number of iterator steps that cost about as much as one seek.
+const maxStepCount = 4
+
+// keyCursor visits the records of single keys, newest first. Its seeks use the Bloom filters.
+// After a failure every method returns false and err is set.
+type keyCursor struct {
+	iterator  *pebble.Iterator
+	seekKey   []byte
+	timestamp uint64
+	record    record
+	err       error
+}
+
+func openKeyCursor(reader pebble.Reader) (*keyCursor, error) {
+	iterator, err := reader.NewIter(&pebble.IterOptions{
+		LowerBound: []byte{markerPrefix}, UpperBound: []byte{versionPrefix + 1}, UseL6Filters: true,
+	})
+	return &keyCursor{iterator: iterator}, err
+}
+
+func (cursor *keyCursor) close() error {
+	return errors.Join(cursor.err, cursor.iterator.Close())
+}
+
+// seek moves to the newest record of key at or below timestamp.
+func (cursor *keyCursor) seek(key []byte, timestamp uint64) bool {
+	cursor.seekKey = appendPhysicalKey(cursor.seekKey[:0], versionPrefix, key, timestamp)
+	return cursor.err == nil && cursor.load(cursor.iterator.SeekPrefixGE(cursor.seekKey))
+}
+
+func (cursor *keyCursor) next() bool {
+	return cursor.load(cursor.iterator.Next())
+}
+
+func (cursor *keyCursor) load(isValid bool) bool {
+	if !isValid {
+		cursor.err = cursor.iterator.Error()
+		return false
+	}
+	cursor.timestamp = getTimestamp(cursor.iterator.Key())
+	cursor.err = cursor.record.read(cursor.iterator)
+	return cursor.err == nil
+}
+
+// seekTransaction moves to the lock or the version that a transaction wrote on key.
+func (cursor *keyCursor) seekTransaction(key []byte, startTimestamp uint64) bool {
+	for isValid := cursor.seek(key, math.MaxUint64); isValid && cursor.timestamp >= startTimestamp; isValid = cursor.next() {
+		if cursor.record.startTimestamp == startTimestamp {
+			return true
+		}
+	}
+	return false
+}
+
+// isRolledBack invalidates the cursor's position.
+func (cursor *keyCursor) isRolledBack(key []byte, startTimestamp uint64) (bool, error) {
+	if cursor.err != nil {
+		return false, cursor.err
+	}
+	cursor.seekKey = appendPhysicalKey(cursor.seekKey[:0], markerPrefix, key, startTimestamp)
+	if !cursor.iterator.SeekPrefixGE(cursor.seekKey) {
+		return false, cursor.iterator.Error()
+	}
+	return hasMarker(cursor.iterator, markerRolledBack)
+}
+
+func hasMarker(iterator *pebble.Iterator, marker byte) (bool, error) {
+	value, err := iterator.ValueAndErr()
+	return len(value) == 1 && value[0] == marker, err
+}
+
+// deltaCursor visits, for each key of a span, the newest lock or version at or below a timestamp
+// that changes the key's value. Deletions are included. After a failure isValid is false and err is set.
+type deltaCursor struct {
+	iterator      *pebble.Iterator
+	readTimestamp uint64
+	isReverse     bool
+	// prefix is the Pebble key of the current key without a timestamp.
+	prefix  []byte
+	seekKey []byte
+
+	isValid   bool
+	key       []byte
+	timestamp uint64
+	record    record
+	err       error
+}
+
+// openDeltaCursor returns a cursor at the first key in scan order.
+func openDeltaCursor(reader pebble.Reader, span *pb.Span, timestamp uint64, isReverse bool) (*deltaCursor, error) {
+	iterator, err := openIterator(reader, versionPrefix, span)
+	if err != nil {
+		return nil, err
+	}
+	cursor := &deltaCursor{iterator: iterator, readTimestamp: timestamp, isReverse: isReverse}
+	if isReverse {
+		cursor.findBackward(iterator.Last())
+	} else {
+		cursor.findForward(iterator.First())
+	}
+	return cursor, nil
+}
+
+func (cursor *deltaCursor) close() {
+	_ = cursor.iterator.Close()
+}
+
+// seek moves a forward cursor to the first key at or after key.
+func (cursor *deltaCursor) seek(key []byte) {
+	if cursor.err == nil {
+		cursor.seekKey = appendBound(cursor.seekKey[:0], versionPrefix, key)
+		cursor.findForward(cursor.iterator.SeekGE(cursor.seekKey))
+	}
+}
+
+func (cursor *deltaCursor) next() {
+	if cursor.isReverse {
+		cursor.findBackward(cursor.iterator.SeekLT(cursor.prefix))
+		return
+	}
+	for range maxStepCount {
+		if isValid := cursor.iterator.Next(); !isValid || !cursor.isAtCurrentKey() {
+			cursor.findForward(isValid)
+			return
+		}
+	}
+	cursor.seekKey = appendPrefixSuccessor(cursor.seekKey[:0], cursor.prefix)
+	cursor.findForward(cursor.iterator.SeekGE(cursor.seekKey))
+}
+
+func (cursor *deltaCursor) isAtCurrentKey() bool {
+	return bytes.Equal(trimTimestamp(cursor.iterator.Key()), cursor.prefix)
+}
+
+// findForward starts at the newest record of a key.
+func (cursor *deltaCursor) findForward(isValid bool) {
+	for isValid {
+		cursor.prefix = append(cursor.prefix[:0], trimTimestamp(cursor.iterator.Key())...)
+		if cursor.findVisibleRecord() {
+			return
+		}
+		isValid = cursor.err == nil && cursor.iterator.Valid()
+	}
+	cursor.finish()
+}
+
+// findBackward starts at the oldest record of a key.
+func (cursor *deltaCursor) findBackward(isValid bool) {
+	for isValid {
+		cursor.prefix = append(cursor.prefix[:0], trimTimestamp(cursor.iterator.Key())...)
+		if cursor.iterator.SeekGE(cursor.prefix) && cursor.findVisibleRecord() {
+			return
+		}
+		isValid = cursor.err == nil && cursor.iterator.Error() == nil && cursor.iterator.SeekLT(cursor.prefix)
+	}
+	cursor.finish()
+}
+
+func (cursor *deltaCursor) finish() {
+	cursor.isValid, cursor.err = false, errors.Join(cursor.err, cursor.iterator.Error())
+}
+
+// findVisibleRecord starts at the newest record of the current key. If it returns false, the
+// iterator is past that key.
+func (cursor *deltaCursor) findVisibleRecord() bool {
+	iterator := cursor.iterator
+	for stepCount := 1; ; stepCount++ {
+		cursor.timestamp = getTimestamp(iterator.Key())
+		if cursor.timestamp <= cursor.readTimestamp {
+			if cursor.err = cursor.record.read(iterator); cursor.err != nil {
+				return false
+			}
+			if cursor.record.changesValue() {
+				cursor.isValid, cursor.key = true, appendLogicalKey(cursor.key[:0], iterator.Key())
+				return true
+			}
+		}
+		var isValid bool
+		if cursor.timestamp > cursor.readTimestamp && stepCount > maxStepCount {
+			cursor.seekKey = appendTimestamp(append(cursor.seekKey[:0], cursor.prefix...), cursor.readTimestamp)
+			isValid = iterator.SeekGE(cursor.seekKey)
+		} else {
+			isValid = iterator.Next()
+		}
+		if !isValid || !cursor.isAtCurrentKey() {
+			return false
+		}
+	}
+}
+
+// collectLocks returns the locks among the next visitLimit keys, from the current one on.
+func (cursor *deltaCursor) collectLocks(visitLimit int) (locks []*pb.Lock) {
+	for ; cursor.isValid && visitLimit > 0 && len(locks) < maxLockCount; visitLimit-- {
+		if cursor.record.isLock {
+			locks = append(locks, cursor.record.makeLock(cursor.key))
+		}
+		cursor.next()
+	}
+	return locks
+}
