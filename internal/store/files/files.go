@@ -21,6 +21,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"rangefill/internal/rpc/pb"
 )
@@ -35,7 +37,18 @@ const (
 	temporaryPrefix = "temporary."
 )
 
-var namePattern = regexp.MustCompile(`^[A-Za-z0-9-]{1,128}$`)
+var (
+	namePattern = regexp.MustCompile(`^[A-Za-z0-9-]{1,128}$`)
+
+	fileCounts = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "rangefill_store_files",
+		Help: "Stored segment and run files.",
+	}, []string{"kind"})
+	fileBytes = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "rangefill_store_file_bytes",
+		Help: "Size of the stored segment and run files.",
+	}, []string{"kind"})
+)
 
 // ID identifies a file. JobID is 0 for a segment and the owning job for a run.
 type ID struct {
@@ -167,9 +180,27 @@ func (store *Store) loadEntry(fileName string) error {
 	if err != nil {
 		return err
 	}
-	file.touch()
-	store.entries[file.id] = file
+	store.setEntry(file.id, file)
 	return nil
+}
+
+// setEntry lists file under id, or removes id if file is nil. The caller holds the mutex.
+func (store *Store) setEntry(id ID, file *entry) {
+	kind := "segment"
+	if id.JobID != 0 {
+		kind = "run"
+	}
+	if previous := store.entries[id]; previous != nil {
+		delete(store.entries, id)
+		fileCounts.WithLabelValues(kind).Dec()
+		fileBytes.WithLabelValues(kind).Sub(float64(previous.sizeBytes))
+	}
+	if file != nil {
+		file.touch()
+		store.entries[id] = file
+		fileCounts.WithLabelValues(kind).Inc()
+		fileBytes.WithLabelValues(kind).Add(float64(file.sizeBytes))
+	}
 }
 
 func (store *Store) makePath(fileName string) string {

@@ -84,7 +84,7 @@ func (store *Store) deleteMatching(isObsolete func(*entry) bool) error {
 		if isObsolete(file) && store.writerCounts[id] == 0 {
 			obsolete = append(obsolete, file)
 			evicted = append(evicted, store.cache.evictEntry(file)...)
-			delete(store.entries, id)
+			store.setEntry(id, nil)
 			store.deleting[id] = deleted
 		}
 	}

@@ -160,8 +160,7 @@ func (writer *Writer) Commit() error {
 		store.mutex.Unlock()
 		return errors.Join(makeConflictError(existing), store.removeStorage(target))
 	}
-	target.touch()
-	store.entries[target.id] = target
+	store.setEntry(target.id, target)
 	evicted := store.cache.evictEntry(existing)
 	store.mutex.Unlock()
 	closeHandles(evicted)

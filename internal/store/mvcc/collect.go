@@ -12,12 +12,8 @@ import (
 	"rangefill/internal/store/rangestate"
 )
 
-const (
-	// A collection reads all of delta, so it waits until 1/collectionDivisor of that is new.
-	collectionDivisor = 4
-	// maxDeletionCount bounds the batch of one rewrite, during which the range applies nothing.
-	maxDeletionCount = 1024
-)
+// A collection reads all of delta, so it waits until 1/collectionDivisor of that is new.
+const collectionDivisor = 4
 
 // ErrRangeChanged means that a split, merge, move or snapshot interrupted a collection.
 var ErrRangeChanged = errors.New("range changed during garbage collection")
@@ -122,7 +118,7 @@ func (pass *collection) commit(change func(*pb.RangeState) (*pb.RangeState, erro
 }
 
 func (pass *collection) deleteKey(physicalKey []byte) error {
-	if pass.deletions.Append(physicalKey); pass.deletions.Len() < maxDeletionCount {
+	if pass.deletions.Append(physicalKey); pass.deletions.Len() < pass.engine.maxDeletionCount {
 		return nil
 	}
 	return pass.commit(nil)

@@ -44,11 +44,13 @@ type Engine struct {
 	minFoldVersionCount uint64
 	// foldedSegmentBytes is the size at which a fold starts a new segment.
 	foldedSegmentBytes int
+	// maxDeletionCount bounds the batch of one rewrite, during which the range applies nothing.
+	maxDeletionCount int
 }
 
 // NewEngine returns an engine that keeps segments in fileStore.
 func NewEngine(fileStore *files.Store) *Engine {
-	return &Engine{files: fileStore, minFoldVersionCount: 256, foldedSegmentBytes: 16 << 20}
+	return &Engine{files: fileStore, minFoldVersionCount: 256, foldedSegmentBytes: 16 << 20, maxDeletionCount: 1024}
 }
 
 // GetPhysicalSpans returns the Pebble key spans of the markers, locks and versions in span.
