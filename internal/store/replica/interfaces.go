@@ -17,7 +17,7 @@ const KeyPrefixLimit = 0x10
 type StateMachine interface {
 	// Apply applies a committed command whose epoch matches state. It is deterministic, reads and
 	// writes through the indexed batch, and reports a rejection in the response. An error is a
-	// local failure that stops the store.
+	// local failure that stops the store. A transactional command changes only DeltaStatistics.
 	Apply(batch *pebble.Batch, state *pb.RangeState, command *pb.DataCommand) (*pb.RangeState, *pb.KVResponse, error)
 	// GetPhysicalSpans returns the Pebble key spans of the locks and the delta in a logical span.
 	GetPhysicalSpans(span *pb.Span) []pebble.KeyRange
@@ -42,11 +42,17 @@ type View struct {
 	State *pb.RangeState
 	// Reader is valid only within the physical spans of State's range.
 	Reader pebble.Reader
+
+	// manager, if set, counts the view as a reference to State's files.
+	manager *Manager
 }
 
 // Close releases the view.
 func (view *View) Close() {
 	_ = view.Reader.Close()
+	if view.manager != nil {
+		view.manager.pins.release(view.State)
+	}
 }
 
 // ReadMode selects the replicas that may serve a read.

@@ -1,0 +1,58 @@
+package raftlog
+
+import "encoding/binary"
+
+// The first byte of the Pebble keys that replication owns. Append only: the values are on disk.
+const (
+	identityPrefix byte = iota + 1
+	// RecordPrefix starts the three records of every replica, ordered by range id and RecordKind.
+	RecordPrefix
+	tombstonePrefix
+	entryPrefix
+	// DroppedKeyspacePrefix starts one key per dropped keyspace.
+	DroppedKeyspacePrefix
+)
+
+// RecordKind selects one of the records of a replica.
+type RecordKind byte
+
+// The records of a replica, in key order.
+const (
+	LogRecordKind RecordKind = iota + 1
+	ReplicaRecordKind
+	AppliedRecordKind
+)
+
+// MakeIdentityKey returns the key of the store's pb.StoreIdentity.
+func MakeIdentityKey() []byte {
+	return []byte{identityPrefix}
+}
+
+// MakeRecordKey returns the key of one record of a replica.
+func MakeRecordKey(rangeID uint64, kind RecordKind) []byte {
+	return append(makeRangeKey(RecordPrefix, rangeID), byte(kind))
+}
+
+// GetRecordKind returns the kind of a key made by MakeRecordKey.
+func GetRecordKind(key []byte) RecordKind {
+	return RecordKind(key[len(key)-1])
+}
+
+// MakeTombstoneKey returns the key of a range's pb.RangeTombstone.
+func MakeTombstoneKey(rangeID uint64) []byte {
+	return makeRangeKey(tombstonePrefix, rangeID)
+}
+
+// MakeDroppedKeyspaceKey returns the key that marks a keyspace as dropped.
+func MakeDroppedKeyspaceKey(keyspaceID uint32) []byte {
+	return binary.BigEndian.AppendUint32([]byte{DroppedKeyspacePrefix}, keyspaceID)
+}
+
+func makeEntryKey(rangeID, index uint64) []byte {
+	return binary.BigEndian.AppendUint64(makeRangeKey(entryPrefix, rangeID), index)
+}
+
+func makeRangeKey(prefix byte, rangeID uint64) []byte {
+	const maxKeyLength = 17
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, maxKeyLength), prefix), rangeID)
+}

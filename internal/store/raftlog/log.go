@@ -1,0 +1,269 @@
+// Package raftlog stores the Raft logs of all replicas of a store in its Pebble database, and
+// defines the keys that replication uses there.
+//
+// Invariants:
+//   - A Log is used by one goroutine. Its methods write to the caller's batch, which the caller
+//     commits, in order, before Raft reads the written entries back.
+//   - The record and the entries change in the same batch, so a crash leaves them consistent.
+//   - truncated_index <= commit_index <= last_index.
+//   - An appended entry is stored with the commit index known at that time. Raft's membership
+//     changes rely on this.
+package raftlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	// entryHeaderLength covers the term and the type that precede an entry's data.
+	entryHeaderLength = 9
+	// maxCachedBytes limits the applied entries that one log keeps in memory for slow followers.
+	maxCachedBytes = 256 << 10
+)
+
+// Writer receives the changes of a log. *pebble.Batch implements it.
+type Writer interface {
+	Set(key, value []byte, options *pebble.WriteOptions) error
+	Delete(key []byte, options *pebble.WriteOptions) error
+}
+
+// Log is the Raft log and hard state of one replica. It implements the log methods of raft.Storage.
+type Log struct {
+	// Record is read-only outside this package.
+	Record  *pb.LogRecord
+	reader  pebble.Reader
+	rangeID uint64
+	// cache is a suffix of the log.
+	cache       []*raftpb.Entry
+	cachedBytes int
+}
+
+// New returns the log that record describes.
+func New(reader pebble.Reader, rangeID uint64, record *pb.LogRecord) *Log {
+	return &Log{Record: record, reader: reader, rangeID: rangeID}
+}
+
+// FirstIndex implements raft.Storage.
+func (log *Log) FirstIndex() (uint64, error) { return log.Record.TruncatedIndex + 1, nil }
+
+// LastIndex implements raft.Storage.
+func (log *Log) LastIndex() (uint64, error) { return log.Record.LastIndex, nil }
+
+// Term implements raft.Storage.
+func (log *Log) Term(index uint64) (uint64, error) {
+	record := log.Record
+	switch {
+	case index < record.TruncatedIndex:
+		return 0, raft.ErrCompacted
+	case index > record.LastIndex:
+		return 0, raft.ErrUnavailable
+	case index == record.TruncatedIndex:
+		return record.TruncatedTerm, nil
+	case index == record.LastIndex || record.TruncatedTerm == record.LastTerm:
+		return record.LastTerm, nil
+	}
+	entry, err := log.getEntry(index)
+	return entry.GetTerm(), err
+}
+
+// HasEntry reports whether the log holds, or was last truncated at, the entry (index, term).
+func (log *Log) HasEntry(index, term uint64) (bool, error) {
+	actualTerm, err := log.Term(index)
+	if errors.Is(err, raft.ErrCompacted) || errors.Is(err, raft.ErrUnavailable) {
+		return false, nil
+	}
+	return actualTerm == term, err
+}
+
+// Entries implements raft.Storage.
+func (log *Log) Entries(firstIndex, endIndex, maxBytes uint64) ([]*raftpb.Entry, error) {
+	if firstIndex <= log.Record.TruncatedIndex {
+		return nil, raft.ErrCompacted
+	}
+	if endIndex > log.Record.LastIndex+1 {
+		return nil, raft.ErrUnavailable
+	}
+	// Raft measures an entry by its protobuf size, which this overhead bounds.
+	const maxEntryOverheadBytes = 32
+	entries := make([]*raftpb.Entry, 0, min(endIndex-firstIndex, 64))
+	var totalBytes uint64
+	for index := firstIndex; index < endIndex; index++ {
+		entry, err := log.getEntry(index)
+		if err != nil {
+			return nil, err
+		}
+		totalBytes += uint64(len(entry.Data)) + maxEntryOverheadBytes
+		if totalBytes > maxBytes && len(entries) > 0 {
+			break
+		}
+		entries = append(entries, entry)
+	}
+	return entries, nil
+}
+
+func (log *Log) getFirstCachedIndex() uint64 {
+	return log.Record.LastIndex + 1 - uint64(len(log.cache))
+}
+
+func (log *Log) getEntry(index uint64) (*raftpb.Entry, error) {
+	if firstCachedIndex := log.getFirstCachedIndex(); index >= firstCachedIndex {
+		return log.cache[index-firstCachedIndex], nil
+	}
+	value, closer, err := log.reader.Get(makeEntryKey(log.rangeID, index))
+	if err != nil {
+		return nil, fmt.Errorf("read log entry: range_id=%d, index=%d: %w", log.rangeID, index, err)
+	}
+	defer func() { _ = closer.Close() }()
+	return &raftpb.Entry{
+		Index: new(index),
+		Term:  new(binary.BigEndian.Uint64(value)),
+		Type:  raftpb.EntryType(value[entryHeaderLength-1]).Enum(),
+		Data:  slices.Clone(value[entryHeaderLength:]),
+	}, nil
+}
+
+// SetHardState changes the hard state in memory, and reports whether it must be saved and synced.
+// A new commit index alone need not be.
+func (log *Log) SetHardState(term, vote, commitIndex uint64) (isSaveRequired bool) {
+	record := log.Record
+	isSaveRequired = term != record.Term || vote != record.Vote
+	record.Term, record.Vote, record.CommitIndex = term, vote, commitIndex
+	return isSaveRequired
+}
+
+// AddFile keeps a file referenced until index is truncated. It takes effect with the next Save.
+func (log *Log) AddFile(index uint64, name string) {
+	log.Record.Files = append(log.Record.Files, &pb.LogFile{Index: index, Name: name})
+}
+
+// Append writes consecutive entries in place of any at or after the first one's index, and saves
+// the record.
+func (log *Log) Append(writer Writer, entries []*raftpb.Entry) error {
+	if len(entries) == 0 {
+		return log.Save(writer)
+	}
+	record := log.Record
+	last := entries[len(entries)-1]
+	if err := log.deleteEntries(writer, last.GetIndex()+1, record.LastIndex); err != nil {
+		return err
+	}
+	for len(log.cache) > 0 && log.cache[len(log.cache)-1].GetIndex() >= entries[0].GetIndex() {
+		log.cachedBytes -= len(log.cache[len(log.cache)-1].Data)
+		log.cache = log.cache[:len(log.cache)-1]
+	}
+	var value []byte
+	for _, entry := range entries {
+		value = slices.Grow(value[:0], entryHeaderLength+len(entry.Data))
+		value = append(binary.BigEndian.AppendUint64(value, entry.GetTerm()), byte(entry.GetType()))
+		value = append(value, entry.Data...)
+		if err := writer.Set(makeEntryKey(log.rangeID, entry.GetIndex()), value, nil); err != nil {
+			return err
+		}
+		record.SizeBytes += uint64(len(value))
+		log.cachedBytes += len(entry.Data)
+	}
+	log.cache = append(log.cache, entries...)
+	record.LastIndex, record.LastTerm = last.GetIndex(), last.GetTerm()
+	return log.Save(writer)
+}
+
+// Truncate deletes the entries up to index, which the caller has applied, and saves the record.
+func (log *Log) Truncate(writer Writer, index uint64) error {
+	record := log.Record
+	if index <= record.TruncatedIndex {
+		return nil
+	}
+	term, err := log.Term(index)
+	if err != nil {
+		return err
+	}
+	if err := log.deleteEntries(writer, record.TruncatedIndex+1, index); err != nil {
+		return err
+	}
+	log.EvictEntries(index)
+	record.SizeBytes = record.SizeBytes / (record.LastIndex - record.TruncatedIndex) * (record.LastIndex - index)
+	record.TruncatedIndex, record.TruncatedTerm = index, term
+	record.CommitIndex = max(record.CommitIndex, index)
+	record.Files = slices.DeleteFunc(record.Files, func(file *pb.LogFile) bool { return file.Index <= index })
+	return log.Save(writer)
+}
+
+// Restore returns the log that follows a snapshot at the committed entry (index, term). Entries
+// after index survive if the log holds that entry. The receiver is unchanged.
+func (log *Log) Restore(writer Writer, index, term uint64) (*Log, error) {
+	restored := New(log.reader, log.rangeID, log.Record.CloneVT())
+	record := restored.Record
+	hasEntry, err := log.HasEntry(index, term)
+	if err != nil {
+		return nil, err
+	}
+	if hasEntry {
+		return restored, restored.Truncate(writer, index)
+	}
+	if err := log.deleteEntries(writer, record.TruncatedIndex+1, record.LastIndex); err != nil {
+		return nil, err
+	}
+	if term > record.Term {
+		record.Term, record.Vote = term, raft.None
+	}
+	record.CommitIndex, record.TruncatedIndex, record.LastIndex = index, index, index
+	record.TruncatedTerm, record.LastTerm = term, term
+	record.SizeBytes, record.Files = 0, nil
+	return restored, restored.Save(writer)
+}
+
+// Destroy deletes the entries and the record.
+func (log *Log) Destroy(writer Writer) error {
+	if err := log.deleteEntries(writer, log.Record.TruncatedIndex+1, log.Record.LastIndex); err != nil {
+		return err
+	}
+	return writer.Delete(MakeRecordKey(log.rangeID, LogRecordKind), nil)
+}
+
+// Save writes the record.
+func (log *Log) Save(writer Writer) error {
+	value, err := log.Record.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return writer.Set(MakeRecordKey(log.rangeID, LogRecordKind), value, nil)
+}
+
+// EvictEntries drops the entries up to index from memory. Their batch must have been committed.
+func (log *Log) EvictEntries(index uint64) {
+	for len(log.cache) > 0 && log.cache[0].GetIndex() <= index {
+		log.cachedBytes -= len(log.cache[0].Data)
+		log.cache[0] = nil
+		log.cache = log.cache[1:]
+	}
+	if len(log.cache) == 0 {
+		log.cache = nil
+	}
+}
+
+// TrimCache evicts the entries up to appliedIndex if the cache is over its limit.
+func (log *Log) TrimCache(appliedIndex uint64) {
+	if log.cachedBytes > maxCachedBytes {
+		log.EvictEntries(appliedIndex)
+	}
+}
+
+// deleteEntries uses point deletions, because every range deletion makes Pebble refragment the
+// memtable's tombstones for the next read.
+func (log *Log) deleteEntries(writer Writer, firstIndex, lastIndex uint64) error {
+	for index := firstIndex; index <= lastIndex; index++ {
+		if err := writer.Delete(makeEntryKey(log.rangeID, index), nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}

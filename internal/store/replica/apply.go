@@ -1,0 +1,135 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"rangefill/internal/faults"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/rangestate"
+)
+
+// applyCommittedEntries applies administrative entries in place, and hands each run of data
+// entries to an applier.
+func (replica *replica) applyCommittedEntries() {
+	for len(replica.committedEntries) > 0 && !replica.isBusy && replica.isActive() {
+		dataCount := slices.IndexFunc(replica.committedEntries, func(entry *raftpb.Entry) bool {
+			return getEntryClass(entry.GetType(), entry.Data) == classAdmin
+		})
+		if dataCount < 0 {
+			dataCount = len(replica.committedEntries)
+		}
+		if dataCount > 0 {
+			replica.startDataApply(replica.takeCommittedEntries(dataCount))
+		} else if !replica.applyAdminEntry() {
+			return
+		}
+	}
+}
+
+func (replica *replica) takeCommittedEntries(count int) []*raftpb.Entry {
+	entries := replica.committedEntries[:count:count]
+	if replica.committedEntries = replica.committedEntries[count:]; len(replica.committedEntries) == 0 {
+		replica.committedEntries = nil
+	}
+	return entries
+}
+
+func (replica *replica) startDataApply(entries []*raftpb.Entry) {
+	manager := replica.manager
+	var proposals []*request
+	if len(replica.proposals) > 0 {
+		proposals = make([]*request, len(entries))
+		for position, entry := range entries {
+			proposals[position] = replica.takeProposal(entry.GetTerm(), getProposalID(entry.Data))
+		}
+	}
+	replica.isBusy = true
+	applied := replica.applied
+	manager.applyTasks = append(manager.applyTasks, func() {
+		if err := replica.applyDataEntries(&applied, entries, proposals); err != nil {
+			manager.stop(fmt.Errorf("apply range_id=%d after index=%d: %w", replica.rangeID, applied.index, err))
+			return
+		}
+		manager.events.putItems(func() {
+			replica.applied, replica.isReportDue = applied, true
+			replica.acknowledgeApply(entries)
+			replica.markIdle()
+		})
+	})
+}
+
+func (replica *replica) acknowledgeApply(entries []*raftpb.Entry) {
+	replica.stepMessage(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: entries})
+}
+
+// applyDataEntries runs on an applier. proposals is nil or has one, possibly nil, element per entry.
+func (replica *replica) applyDataEntries(applied *appliedState, entries []*raftpb.Entry, proposals []*request) error {
+	manager := replica.manager
+	batch := manager.config.DB.NewIndexedBatch()
+	defer func() { _ = batch.Close() }()
+	results := make([]requestResult, len(proposals))
+	writeState := applied.writeProgress
+	for position, entry := range entries {
+		_, command, err := decodeCommand(entry.GetType(), entry.Data)
+		if err != nil {
+			return err
+		}
+		result := requestResult{index: entry.GetIndex()}
+		if command != nil {
+			if result.response, result.rejection, err = manager.applyDataCommand(batch, applied, command); err != nil {
+				return err
+			}
+		}
+		if getEntryClass(entry.GetType(), entry.Data) != classTransactional {
+			writeState = applied.writeAll
+			_ = faults.Reach(manager.lifetime, "replica.apply.before_commit")
+		}
+		if proposals != nil {
+			results[position] = result
+		}
+		applied.index, applied.term = entry.GetIndex(), entry.GetTerm()
+	}
+	if err := writeState(batch); err != nil {
+		return err
+	}
+	if err := replica.commitAndPublish(batch, *applied); err != nil {
+		return err
+	}
+	for position, pending := range proposals {
+		if pending != nil {
+			pending.results <- results[position]
+		}
+	}
+	return nil
+}
+
+func (manager *Manager) applyDataCommand(batch *pebble.Batch, applied *appliedState, command *pb.RaftCommand) (*pb.KVResponse, *pb.Error, error) {
+	if rejection := rangestate.CheckEpoch(applied.state, command.Epoch); rejection != nil {
+		return nil, rejection, nil
+	}
+	if applied.freeze != nil {
+		return nil, makeFrozenError(applied.state.Range.RangeId), nil
+	}
+	state, response, err := manager.config.StateMachine.Apply(batch, applied.state, command.GetData())
+	if err != nil {
+		return nil, nil, err
+	}
+	applied.state = state
+	return response, nil, nil
+}
+
+// commitAndPublish needs no sync: after a crash the entries are applied again from the log.
+func (replica *replica) commitAndPublish(batch *pebble.Batch, applied appliedState) error {
+	replica.viewMutex.Lock()
+	defer replica.viewMutex.Unlock()
+	if err := batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	replica.published = applied
+	return nil
+}

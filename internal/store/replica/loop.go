@@ -1,0 +1,233 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	// applierCount bounds the ranges whose commands can wait for a disk read at the same time.
+	applierCount = 4
+	// maxTasksPerApplier is the backlog above which a second applier is woken.
+	maxTasksPerApplier = 16
+	// diskStallTicks is the duration of a sync after which the store falls silent, so that its
+	// peers replace its leaders.
+	diskStallTicks = 20
+	// requestTimeoutTicks bounds a proposal or a read.
+	requestTimeoutTicks = 50
+)
+
+// storageFailure is the panic with which the event loop abandons an iteration.
+type storageFailure struct{ err error }
+
+// requireSuccess stops the manager after a local storage error. Only the event loop may call it.
+// Continuing would let the state in memory diverge from the state on disk.
+func requireSuccess(err error) {
+	if err != nil {
+		panic(storageFailure{err})
+	}
+}
+
+func (manager *Manager) runEventLoop() {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case storageFailure:
+			manager.stop(fmt.Errorf("replication storage: %w", cause.err))
+		default:
+			panic(cause)
+		}
+	}()
+	ticker := time.NewTicker(manager.config.TickInterval)
+	defer ticker.Stop()
+	var events []func()
+	for isTickDue := true; ; {
+		// Events come before the tick, so that a process that was starved of CPU reads its peers'
+		// messages before it counts their silence.
+		events = manager.events.takeItems(events, math.MaxInt)
+		for _, handleEvent := range events {
+			handleEvent()
+		}
+		if isTickDue {
+			manager.handleTick()
+		}
+		manager.finishIteration()
+		select {
+		case <-manager.lifetime.Done():
+			return
+		case <-manager.events.isReady:
+			isTickDue = false
+		case <-ticker.C:
+			isTickDue = true
+		}
+	}
+}
+
+func (manager *Manager) finishIteration() {
+	for index := 0; index < len(manager.dirtyReplicas); index++ {
+		manager.dirtyReplicas[index].processPendingWork()
+	}
+	clear(manager.dirtyReplicas)
+	manager.dirtyReplicas = manager.dirtyReplicas[:0]
+	manager.flushPeers()
+	manager.commitBatch()
+	if callbacks := manager.afterSync; len(callbacks) > 0 {
+		manager.afterSync = nil
+		manager.pendingSyncCount++
+		manager.syncQueue.putItems(func() {
+			manager.pendingSyncCount--
+			manager.syncWaitTickCount = 0
+			manager.isDiskStalled.Store(false)
+			for _, callback := range callbacks {
+				callback()
+			}
+		})
+	}
+	if len(manager.applyTasks) > 0 {
+		manager.applyQueue.putItems(manager.applyTasks...)
+		clear(manager.applyTasks)
+		manager.applyTasks = manager.applyTasks[:0]
+	}
+}
+
+// commitBatch makes the event loop's writes visible, without waiting for the disk.
+func (manager *Manager) commitBatch() {
+	if manager.batch.Empty() {
+		return
+	}
+	requireSuccess(manager.batch.Commit(pebble.NoSync))
+	requireSuccess(manager.batch.Close())
+	manager.batch = manager.config.DB.NewBatch()
+}
+
+func (manager *Manager) handleTick() {
+	if manager.pendingSyncCount > 0 {
+		manager.syncWaitTickCount++
+	}
+	if manager.syncWaitTickCount >= diskStallTicks {
+		if !manager.isDiskStalled.Swap(true) {
+			manager.config.Logger.Warn("disk sync is stalled; the store stops serving until it completes")
+			for replica := range manager.awakeReplicas {
+				replica.failRequests(manager.makeStallError())
+			}
+		}
+		return
+	}
+	manager.tick++
+	manager.tickPeers()
+	manager.expireEarlyMessages()
+	for replica := range manager.awakeReplicas {
+		replica.handleTick()
+	}
+	manager.auditNextReplica()
+	awakeReplicaGauge.Set(float64(len(manager.awakeReplicas)))
+}
+
+func (manager *Manager) makeStallError() *pb.Error {
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_LEADER, "the disk of store_id=%d is stalled", manager.config.StoreID)
+}
+
+// runSyncer syncs the write-ahead log once for all iterations that have queued a callback.
+func (manager *Manager) runSyncer() {
+	var callbacks []func()
+	for manager.waitForItems(manager.syncQueue) {
+		if callbacks = manager.syncQueue.takeItems(callbacks, math.MaxInt); len(callbacks) == 0 {
+			continue
+		}
+		startTime := time.Now()
+		if err := manager.config.DB.LogData(nil, pebble.Sync); err != nil {
+			manager.stop(fmt.Errorf("sync write-ahead log: %w", err))
+			return
+		}
+		syncDurationHistogram.Observe(time.Since(startTime).Seconds())
+		manager.events.putItems(callbacks...)
+	}
+}
+
+func (manager *Manager) runApplier() {
+	var tasks []func()
+	for manager.waitForItems(manager.applyQueue) {
+		tasks = manager.applyQueue.takeItems(tasks, maxTasksPerApplier)
+		for _, runTask := range tasks {
+			runTask()
+		}
+	}
+}
+
+// waitForItems returns false once the manager stops.
+func (manager *Manager) waitForItems(queue *mailbox[func()]) bool {
+	select {
+	case <-queue.isReady:
+		return true
+	case <-manager.lifetime.Done():
+		return false
+	}
+}
+
+// callLoop runs start in the event loop and waits until it, or something that it has arranged,
+// calls finish. Only the first call of finish counts. After an error start may still run.
+func callLoop[Result any](ctx context.Context, manager *Manager, start func(finish func(Result))) (Result, error) {
+	results := make(chan Result, 1)
+	manager.events.putItems(func() {
+		start(func(result Result) {
+			select {
+			case results <- result:
+			default:
+			}
+		})
+	})
+	var zero Result
+	select {
+	case result := <-results:
+		return result, nil
+	case <-ctx.Done():
+		return zero, ctx.Err()
+	case <-manager.lifetime.Done():
+		return zero, ErrStopped
+	}
+}
+
+// runInLoop runs task in the event loop and returns its rejection.
+func (manager *Manager) runInLoop(ctx context.Context, task func() *pb.Error) *pb.Error {
+	return manager.waitInLoop(ctx, func(finish func(*pb.Error)) { finish(task()) })
+}
+
+// waitInLoop is callLoop for operations whose only result is a rejection.
+func (manager *Manager) waitInLoop(ctx context.Context, start func(finish func(*pb.Error))) *pb.Error {
+	rejection, err := callLoop(ctx, manager, start)
+	if err != nil {
+		return manager.makeUnavailableError(err)
+	}
+	return rejection
+}
+
+func (manager *Manager) makeUnavailableError(cause error) *pb.Error {
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "store_id=%d: %v", manager.config.StoreID, cause)
+}
+
+// Sync returns once everything committed to the database before the call is durable. A slow call
+// counts as a disk stall.
+func (manager *Manager) Sync(ctx context.Context) error {
+	return manager.syncDatabase(ctx).AsError()
+}
+
+func (manager *Manager) syncDatabase(ctx context.Context) *pb.Error {
+	return manager.waitInLoop(ctx, func(finish func(*pb.Error)) {
+		manager.afterSync = append(manager.afterSync, func() { finish(nil) })
+	})
+}
+
+func (manager *Manager) withTickTimeout(ctx context.Context, tickCount int) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, time.Duration(tickCount)*manager.config.TickInterval)
+}
+
+func (manager *Manager) allocateID() uint64 {
+	manager.nextID++
+	return manager.nextID
+}

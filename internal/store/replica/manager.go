@@ -1,0 +1,215 @@
+// Package replica replicates the ranges of one store with one etcd-Raft group per range.
+//
+// One goroutine, the event loop, owns all Raft state. It writes the logs of all groups in one
+// Pebble batch per iteration and never waits for a sync. A second goroutine syncs the write-ahead
+// log, and a few more apply data commands. An idle group has no timer and sends no message;
+// failures are detected per store, and only while something is expected from that store.
+//
+// Invariants:
+//   - An append or a vote is acknowledged only after it is synced.
+//   - Log and applied state share one write-ahead log, so a crash keeps a prefix of both.
+//   - A command takes effect only if its epoch is the range's when it is applied.
+//   - The spans of a store's replicas are disjoint. There is no replica without applied state.
+//   - A range keeps its start key for life, and the epoch of the range that holds a key only rises.
+//   - A replica is destroyed only on the evidence of a newer applied descriptor or a dropped
+//     keyspace, and leaves a tombstone.
+//   - A replica that may have lost state takes no part in its group before it has recovered.
+//   - Ticks affect only progress.
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/google/btree"
+
+	"rangefill/internal/rpc/pb"
+)
+
+// DefaultTickInterval is the default of Config.TickInterval.
+const DefaultTickInterval = 100 * time.Millisecond
+
+// Transport carries messages to other stores.
+type Transport interface {
+	// Send queues a batch without blocking. The batch may be lost, delayed or duplicated.
+	Send(batch *pb.RaftBatch)
+	// OpenSnapshotStream connects to ReceiveSnapshot on a store. The stream ends with ctx.
+	OpenSnapshotStream(ctx context.Context, storeID uint64) (SnapshotSender, error)
+}
+
+// Config holds the dependencies of a Manager.
+type Config struct {
+	StoreID uint64
+	DB      *pebble.DB
+	// PebbleOptions are those of DB. They select the format of the tables of a large snapshot.
+	PebbleOptions *pebble.Options
+	FS            vfs.FS
+	// ScratchDirectory holds snapshots in transit. Open empties it.
+	ScratchDirectory string
+	StateMachine     StateMachine
+	Transport        Transport
+	// LocateStores returns the stores that may hold key. A replica that has lost contact with its
+	// group asks them whether it is obsolete. It may be nil.
+	LocateStores func(ctx context.Context, key []byte) []uint64
+	// TickInterval is the unit of all timeouts. 0 = DefaultTickInterval.
+	TickInterval time.Duration
+	// MaxLogBytes is the size above which a log is truncated although a replica needs it. 0 = 16 MiB.
+	MaxLogBytes uint64
+	// MaxSnapshotBatchBytes is the size above which a snapshot is installed as tables. 0 = 2 MiB.
+	MaxSnapshotBatchBytes int
+	Logger                *slog.Logger
+}
+
+// Manager holds the replicas of one store. Its exported methods are safe for concurrent use.
+type Manager struct {
+	config    Config
+	sessionID uint64
+	// lifetime ends when the manager stops.
+	lifetime context.Context //nolint:containedctx // Bounds the tasks that the event loop starts.
+	stop     context.CancelCauseFunc
+	tasks    sync.WaitGroup
+
+	events        *mailbox[func()]
+	syncQueue     *mailbox[func()]
+	applyQueue    *mailbox[func()]
+	pins          statePins
+	reports       reportQueue
+	snapshotSlots chan struct{}
+
+	isDiskStalled atomic.Bool
+	isDiskFull    atomic.Bool
+	leaderCount   atomic.Int64
+	// recoveringCount is the number of replicas that abstain.
+	recoveringCount atomic.Int64
+	// pendingBatchCount is the number of received batches that the event loop has not handled.
+	pendingBatchCount atomic.Int64
+
+	// registryMutex guards the next three fields. The event loop is their only writer.
+	registryMutex sync.RWMutex
+	replicas      map[uint64]*replica
+	replicasByKey *btree.BTreeG[*replica]
+	// keyspaceReplicaCounts has an element per keyspace with replicas.
+	keyspaceReplicaCounts map[uint32]int
+
+	loopState
+}
+
+// loopState is the part of a Manager that only the event loop accesses.
+type loopState struct {
+	tick uint64
+	// nextID numbers proposals, reads and peer requests. It starts at a random value, so that a
+	// response from before a restart matches nothing.
+	nextID uint64
+	batch  *pebble.Batch
+	// afterSync holds the callbacks that wait for the sync of batch.
+	afterSync         []func()
+	pendingSyncCount  int
+	syncWaitTickCount int
+	applyTasks        []func()
+	dirtyReplicas     []*replica
+	awakeReplicas     map[*replica]struct{}
+	peers             map[uint64]*peer
+	peersWithBatch    []*peer
+	calls             map[uint64]*peerCall
+	earlyMessages     map[uint64]*earlyMessages
+	fileFetches       map[string]map[uint64]receivedMessage
+	// installs holds the spans that snapshots are overwriting, by range id.
+	installs         map[uint64]*pb.Span
+	droppedKeyspaces map[uint32]struct{}
+	// auditKey is the start key of the replica that last checked whether it is obsolete.
+	auditKey   []byte
+	isStopping bool
+}
+
+// ErrStopped is the cause with which a manager stops when its context ends.
+var ErrStopped = errors.New("replication has stopped")
+
+// Open loads the replicas in config.DB. They serve once Run is called.
+func Open(config Config) (*Manager, error) {
+	config.TickInterval = cmp.Or(config.TickInterval, DefaultTickInterval)
+	config.MaxLogBytes = cmp.Or(config.MaxLogBytes, 16<<20)
+	config.MaxSnapshotBatchBytes = cmp.Or(config.MaxSnapshotBatchBytes, 2<<20)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	manager := &Manager{
+		config:                config,
+		sessionID:             rand.Uint64() | 1,
+		events:                newMailbox[func()](),
+		syncQueue:             newMailbox[func()](),
+		applyQueue:            newMailbox[func()](),
+		pins:                  statePins{counts: map[*pb.RangeState]int{}},
+		reports:               reportQueue{changed: map[*replica]bool{}, urgent: make(chan struct{}, 1)},
+		snapshotSlots:         make(chan struct{}, maxOutgoingSnapshotCount),
+		replicas:              map[uint64]*replica{},
+		keyspaceReplicaCounts: map[uint32]int{},
+		replicasByKey: btree.NewG(16, func(first, second *replica) bool {
+			return bytes.Compare(first.startKey, second.startKey) < 0
+		}),
+		loopState: loopState{
+			tick:             1,
+			nextID:           rand.Uint64() >> 1,
+			batch:            config.DB.NewBatch(),
+			awakeReplicas:    map[*replica]struct{}{},
+			peers:            map[uint64]*peer{},
+			calls:            map[uint64]*peerCall{},
+			earlyMessages:    map[uint64]*earlyMessages{},
+			fileFetches:      map[string]map[uint64]receivedMessage{},
+			installs:         map[uint64]*pb.Span{},
+			droppedKeyspaces: map[uint32]struct{}{},
+		},
+	}
+	manager.lifetime, manager.stop = context.WithCancelCause(context.Background())
+	if err := config.FS.RemoveAll(config.ScratchDirectory); err != nil {
+		return nil, err
+	}
+	if err := config.FS.MkdirAll(config.ScratchDirectory, 0o700); err != nil {
+		return nil, err
+	}
+	if err := manager.loadReplicas(); err != nil {
+		return nil, err
+	}
+	return manager, nil
+}
+
+// Run serves until ctx ends, and then returns nil, or until a local failure, which it returns.
+func (manager *Manager) Run(ctx context.Context) error {
+	defer context.AfterFunc(ctx, func() { manager.stop(ErrStopped) })()
+	manager.tasks.Go(manager.runSyncer)
+	for range applierCount {
+		manager.tasks.Go(manager.runApplier)
+	}
+	manager.runEventLoop()
+	manager.tasks.Wait()
+	_ = manager.batch.Close()
+	if cause := context.Cause(manager.lifetime); !errors.Is(cause, ErrStopped) {
+		return cause
+	}
+	return nil
+}
+
+// SetDiskFull makes the store refuse, or again accept, the writes and snapshots that need space.
+func (manager *Manager) SetDiskFull(isFull bool) {
+	manager.isDiskFull.Store(isFull)
+}
+
+// GetRecoveringCount returns the number of replicas that abstain until they have heard from their group.
+func (manager *Manager) GetRecoveringCount() int {
+	return int(manager.recoveringCount.Load())
+}
+
+// FillStatistics sets the replica count, the leader count and is_disk_stalled.
+func (manager *Manager) FillStatistics(statistics *pb.StoreStatistics) {
+	manager.registryMutex.RLock()
+	defer manager.registryMutex.RUnlock()
+	statistics.ReplicaCount = uint64(len(manager.replicas))
+	statistics.LeaderCount = uint64(manager.leaderCount.Load())
+	statistics.IsDiskStalled = manager.isDiskStalled.Load()
+}

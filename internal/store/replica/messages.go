@@ -1,0 +1,287 @@
+package replica
+
+import (
+	"log/slog"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"rangefill/internal/faults"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	kindProtocol        = pb.RaftMessageKind_RAFT_MESSAGE_KIND_PROTOCOL
+	kindQuiesce         = pb.RaftMessageKind_RAFT_MESSAGE_KIND_QUIESCE
+	kindStatusRequest   = pb.RaftMessageKind_RAFT_MESSAGE_KIND_STATUS_REQUEST
+	kindStatusResponse  = pb.RaftMessageKind_RAFT_MESSAGE_KIND_STATUS_RESPONSE
+	kindSnapshotRequest = pb.RaftMessageKind_RAFT_MESSAGE_KIND_SNAPSHOT_REQUEST
+
+	// earlyMessageTicks is how long a missing replica may be about to result from a split or a
+	// snapshot. After that the store asks for a snapshot.
+	earlyMessageTicks    = 3
+	maxEarlyMessageCount = 16
+	fetchTimeoutTicks    = 300
+)
+
+type receivedMessage struct {
+	*pb.RaftMessage
+	sender    *peer
+	sessionID uint64
+}
+
+// earlyMessages are the messages for a replica that does not exist yet.
+type earlyMessages struct {
+	firstTick uint64
+	messages  []receivedMessage
+}
+
+func (message receivedMessage) getRaftType() raftpb.MessageType {
+	return raftpb.MessageType(message.RaftType)
+}
+
+func (manager *Manager) sendReply(request receivedMessage, reply *pb.RaftMessage) {
+	reply.RangeId, reply.FromReplicaId, reply.ToReplicaId = request.RangeId, request.ToReplicaId, request.FromReplicaId
+	batch := manager.getOutgoingBatch(request.sender)
+	batch.Messages = append(batch.Messages, reply)
+}
+
+// sendMessage addresses a message to a replica on a store, which must then show that it is alive.
+func (replica *replica) sendMessage(storeID, replicaID uint64, message *pb.RaftMessage) {
+	if storeID == 0 {
+		return
+	}
+	manager := replica.manager
+	target := manager.getPeer(storeID)
+	manager.expectReply(target)
+	if target.isDead && replica.isLeader.Load() {
+		return
+	}
+	message.RangeId, message.FromReplicaId, message.ToReplicaId = replica.rangeID, replica.replicaID, replicaID
+	batch := manager.getOutgoingBatch(target)
+	batch.Messages = append(batch.Messages, message)
+}
+
+func (replica *replica) sendRaftMessage(message *raftpb.Message) {
+	if message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 &&
+		!replica.isProbingFollower && replica.manager.tick > replica.eagerCommitEndTick {
+		// The next append or tick carries the commit index. This halves the messages per proposal.
+		return
+	}
+	if message.GetType() == raftpb.MsgHeartbeatResp && replica.isQuiescing {
+		return
+	}
+	encoded := &pb.RaftMessage{
+		RaftType: int32(message.GetType()), Term: message.GetTerm(), LogTerm: message.GetLogTerm(),
+		Index: message.GetIndex(), CommitIndex: message.GetCommit(), IsRejection: message.GetReject(),
+		RejectionHint: message.GetRejectHint(), Context: message.Context, TruncatableIndex: replica.truncatableIndex,
+	}
+	for _, entry := range message.Entries {
+		encoded.Entries = append(encoded.Entries, &pb.RaftEntry{
+			Term: entry.GetTerm(), Index: entry.GetIndex(), Type: int32(entry.GetType()), Data: entry.Data,
+		})
+	}
+	replica.sendMessage(replica.findStoreID(message.GetTo()), message.GetTo(), encoded)
+}
+
+// decodeRaftMessage returns the message with its first entryCount entries. The result points into message.
+func decodeRaftMessage(message *pb.RaftMessage, entryCount int) *raftpb.Message {
+	decoded := &raftpb.Message{
+		Type: (*raftpb.MessageType)(&message.RaftType), To: &message.ToReplicaId, From: &message.FromReplicaId,
+		Term: &message.Term, LogTerm: &message.LogTerm, Index: &message.Index, Commit: &message.CommitIndex,
+		Reject: &message.IsRejection, RejectHint: &message.RejectionHint, Context: message.Context,
+	}
+	for _, entry := range message.Entries[:entryCount] {
+		decoded.Entries = append(decoded.Entries, &raftpb.Entry{
+			Term: &entry.Term, Index: &entry.Index, Type: (*raftpb.EntryType)(&entry.Type), Data: entry.Data,
+		})
+	}
+	return decoded
+}
+
+func (manager *Manager) handleMessage(message receivedMessage) {
+	replica := manager.replicas[message.RangeId]
+	switch {
+	case replica == nil || replica.replicaID != message.ToReplicaId:
+		manager.handleMessageWithoutReplica(message)
+	case replica.isInstalling:
+	case message.Kind == kindStatusResponse:
+		replica.handleStatusResponse(message)
+	case message.Kind == kindStatusRequest || isRemoved(replica.getDescriptor(), message.FromReplicaId):
+		replica.answerStatusRequest(message)
+	case message.Kind == kindSnapshotRequest:
+		if member := findMember(replica.getDescriptor(), message.FromReplicaId); member != nil {
+			replica.startSnapshot(member)
+		}
+	case replica.isAbstaining:
+		replica.deferUntilRecovered(message)
+	default:
+		replica.lastSender.replicaID, replica.lastSender.storeID = message.FromReplicaId, message.sender.storeID
+		replica.handleProtocolMessage(message)
+	}
+}
+
+// isRemoved reports whether replicaID was a member before descriptor and no longer is.
+func isRemoved(descriptor *pb.RangeDescriptor, replicaID uint64) bool {
+	return replicaID < descriptor.NextReplicaId && findMember(descriptor, replicaID) == nil
+}
+
+func (manager *Manager) handleMessageWithoutReplica(message receivedMessage) {
+	if message.Kind == kindStatusResponse || message.Kind == kindSnapshotRequest {
+		return
+	}
+	if status := manager.describeMissingReplica(message); status.IsDestroyed || message.Kind == kindStatusRequest {
+		manager.sendReply(message, &pb.RaftMessage{Kind: kindStatusResponse, Status: status, RequesterSessionId: message.sessionID})
+		return
+	}
+	early := manager.earlyMessages[message.RangeId]
+	if early == nil {
+		early = &earlyMessages{firstTick: manager.tick}
+		manager.earlyMessages[message.RangeId] = early
+	}
+	if len(early.messages) == maxEarlyMessageCount {
+		early.messages = early.messages[1:]
+	}
+	early.messages = append(early.messages, message)
+}
+
+func (manager *Manager) replayEarlyMessages(rangeID uint64) {
+	if early := manager.earlyMessages[rangeID]; early != nil {
+		delete(manager.earlyMessages, rangeID)
+		for _, message := range early.messages {
+			manager.handleMessage(message)
+		}
+	}
+}
+
+func (manager *Manager) expireEarlyMessages() {
+	for rangeID, early := range manager.earlyMessages {
+		if manager.tick > early.firstTick+earlyMessageTicks {
+			delete(manager.earlyMessages, rangeID)
+			manager.sendReply(early.messages[len(early.messages)-1], &pb.RaftMessage{Kind: kindSnapshotRequest})
+		}
+	}
+}
+
+func (replica *replica) handleProtocolMessage(message receivedMessage) {
+	entryCount := len(message.Entries)
+	switch messageType := message.getRaftType(); messageType {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		if !replica.handleLeaderMessage(message) {
+			return
+		}
+		if messageType == raftpb.MsgApp {
+			entryCount = replica.countAppendableEntries(message)
+		}
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		if !replica.admitVoteRequest(message) {
+			return
+		}
+	case raftpb.MsgTimeoutNow:
+		if replica.processRaftOutput(); !replica.canCampaign() {
+			return
+		}
+	case raftpb.MsgReadIndex:
+		if !replica.isLeader.Load() {
+			replica.answerStatusRequest(message)
+			return
+		}
+		replica.sendCommitsEagerly()
+	case raftpb.MsgReadIndexResp:
+		replica.confirmReads(message.Entries[0].Data, message.Index)
+		return
+	case raftpb.MsgHeartbeatResp:
+		replica.isProbingFollower = true
+	case raftpb.MsgAppResp:
+		replica.isProbingFollower = replica.isProbingFollower || message.IsRejection
+	default:
+	}
+	replica.stepMessage(decodeRaftMessage(message.RaftMessage, entryCount))
+}
+
+// handleLeaderMessage notes an append or a heartbeat, and reports whether Raft must see it.
+func (replica *replica) handleLeaderMessage(message receivedMessage) bool {
+	record := replica.log.Record
+	isHeartbeat := message.getRaftType() == raftpb.MsgHeartbeat
+	if isHeartbeat || message.Term != record.Term {
+		replica.processRaftOutput()
+	}
+	if message.Term < record.Term {
+		return true
+	}
+	if isHeartbeat && message.CommitIndex > record.LastIndex {
+		replica.rejectLeaderAfterLogLoss(message.Term)
+		return false
+	}
+	replica.noteLeader(message.FromReplicaId, message.sender.storeID)
+	if replica.isApplyBlocked {
+		replica.manager.sendReply(message, &pb.RaftMessage{Kind: kindSnapshotRequest})
+	}
+	replica.truncatableIndex = message.TruncatableIndex
+	if message.Kind != kindQuiesce {
+		return true
+	}
+	replica.quiescedIndex = message.CommitIndex
+	replica.markDirty()
+	if message.Term > record.Term || message.CommitIndex > record.CommitIndex {
+		replica.stepMessage(decodeRaftMessage(message.RaftMessage, 0))
+		replica.isQuiescing = true
+		replica.processRaftOutput()
+		replica.isQuiescing = false
+	}
+	return false
+}
+
+// countAppendableEntries returns the number of entries before the first ingest whose file is
+// missing. It fetches the missing files, and the message is handled again when the first arrives.
+func (replica *replica) countAppendableEntries(message receivedMessage) int {
+	manager := replica.manager
+	entryCount := len(message.Entries)
+	for position, entry := range message.Entries {
+		file := getIngestedFile(raftpb.EntryType(entry.Type), entry.Data)
+		if file == nil || entry.Index <= replica.log.Record.CommitIndex || manager.config.StateMachine.HasFile(file) {
+			continue
+		}
+		entryCount = min(entryCount, position)
+		if manager.fileFetches[file.Name] == nil {
+			manager.fileFetches[file.Name] = map[uint64]receivedMessage{}
+			storeIDs := append([]uint64{message.sender.storeID}, replica.listOtherStores(message.sender.storeID)...)
+			manager.tasks.Go(func() { manager.fetchFile(file, storeIDs) })
+		}
+		manager.fileFetches[file.Name][replica.rangeID] = message
+	}
+	return entryCount
+}
+
+// listOtherStores returns the stores of the members apart from this one and excludedStoreID.
+func (replica *replica) listOtherStores(excludedStoreID uint64) []uint64 {
+	var storeIDs []uint64
+	for _, member := range replica.getPublishedState().state.Range.Replicas {
+		if member.ReplicaId != replica.replicaID && member.StoreId != excludedStoreID {
+			storeIDs = append(storeIDs, member.StoreId)
+		}
+	}
+	return storeIDs
+}
+
+func (manager *Manager) fetchFile(file *pb.FileReference, storeIDs []uint64) {
+	ctx, cancel := manager.withTickTimeout(manager.lifetime, fetchTimeoutTicks)
+	defer cancel()
+	err := faults.Reach(ctx, "replica.ingest.before_fetch")
+	if err == nil {
+		err = manager.config.StateMachine.FetchFile(ctx, file, storeIDs)
+	}
+	if err != nil {
+		manager.config.Logger.Debug("cannot fetch an ingested file", slog.String("file", file.Name), slog.Any("error", err))
+		// The leader resends the entry; this pause bounds the rate of attempts.
+		manager.sleepTicks(ctx, 1)
+	}
+	manager.events.putItems(func() {
+		waiting := manager.fileFetches[file.Name]
+		delete(manager.fileFetches, file.Name)
+		if err == nil {
+			for _, message := range waiting {
+				manager.handleMessage(message)
+			}
+		}
+	})
+}

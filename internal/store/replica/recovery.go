@@ -1,0 +1,296 @@
+package replica
+
+// A restarted store cannot tell its own disk from a copy taken since its last heartbeat to meta.
+// Each of its replicas may therefore have forgotten a vote or an acknowledged entry, and abstains
+// until it has learned the term and the last log position of every other voter that is not lost.
+// The same status exchange tells a replica that it is obsolete.
+
+import (
+	"log/slog"
+	"slices"
+
+	"rangefill/internal/faults"
+	"rangefill/internal/rpc/pb"
+)
+
+// auditIntervalTicks separates the checks, one replica at a time, for replicas that were removed
+// without being told.
+const auditIntervalTicks = 10
+
+type logPosition struct{ term, index uint64 }
+
+func (position logPosition) isBefore(other logPosition) bool {
+	return position.term < other.term || position.term == other.term && position.index < other.index
+}
+
+// voterStatus is what a voter has reported since this replica began to recover.
+type voterStatus struct {
+	replicaID, storeID, term uint64
+	position                 logPosition
+}
+
+type recoveryState struct {
+	// isAbstaining makes the replica ignore Raft's messages. Even an append from a leader is
+	// unsafe, since the replica may have voted for that leader's successor.
+	isAbstaining bool
+	// newestDescriptor names the voters whose status the abstaining replica needs.
+	newestDescriptor *pb.RangeDescriptor
+	// voterStatuses is kept until the replica's own log is as recent as all of them.
+	voterStatuses []voterStatus
+	// deferredMessage is the last message ignored while abstaining.
+	deferredMessage *receivedMessage
+	// minVoteTerm is above every term in which the replica may have voted.
+	minVoteTerm uint64
+	// recoveredIndex bounds the entries that the replica may have applied and forgotten.
+	recoveredIndex uint64
+}
+
+func (replica *replica) startRecovery() {
+	if faults.IsDisabled(faults.OldDiskCheck) {
+		return
+	}
+	replica.isAbstaining, replica.newestDescriptor = true, replica.getDescriptor()
+	replica.manager.recoveringCount.Add(1)
+	replica.wakeUp()
+	replica.requestAllStatuses()
+}
+
+func (replica *replica) endAbstention() {
+	if replica.isAbstaining {
+		replica.isAbstaining, replica.newestDescriptor = false, nil
+		replica.manager.recoveringCount.Add(-1)
+	}
+}
+
+func (replica *replica) deferUntilRecovered(message receivedMessage) {
+	replica.deferredMessage = &message
+}
+
+func (replica *replica) tickRecovery() {
+	if replica.isAbstaining {
+		replica.finishRecoveryIfComplete()
+	}
+	// Statuses are refreshed while they forbid a vote, because an unsynced entry may have vanished.
+	if (replica.isAbstaining || replica.leaderID == 0 && len(replica.voterStatuses) > 0 && replica.isLeaderDoubted) &&
+		replica.silentTicks%probeIntervalTicks == 0 {
+		replica.requestAllStatuses()
+	}
+}
+
+func (replica *replica) finishRecoveryIfComplete() {
+	for _, member := range replica.newestDescriptor.Replicas {
+		if member.ReplicaId != replica.replicaID && member.Role != roleLearner && !replica.manager.isStoreLost(member.StoreId) &&
+			!slices.ContainsFunc(replica.voterStatuses, func(status voterStatus) bool { return status.replicaID == member.ReplicaId }) {
+			return
+		}
+	}
+	replica.endAbstention()
+	for _, status := range replica.voterStatuses {
+		replica.raiseTerm(status.term)
+		replica.recoveredIndex = max(replica.recoveredIndex, status.position.index)
+	}
+	replica.minVoteTerm = replica.log.Record.Term + 1
+	replica.dropSatisfiedStatuses()
+	replica.markDirty()
+	if message := replica.deferredMessage; message != nil {
+		replica.deferredMessage = nil
+		replica.manager.handleMessage(*message)
+	}
+}
+
+func (replica *replica) dropSatisfiedStatuses() {
+	own := logPosition{replica.log.Record.LastTerm, replica.log.Record.LastIndex}
+	replica.voterStatuses = slices.DeleteFunc(replica.voterStatuses, func(status voterStatus) bool {
+		return !own.isBefore(status.position) || replica.manager.isStoreLost(status.storeID)
+	})
+	if len(replica.voterStatuses) == 0 {
+		replica.voterStatuses = nil
+	}
+}
+
+// canVoteFor applies the restrictions that remain after abstention, to other candidates and to the replica itself.
+func (replica *replica) canVoteFor(term uint64, candidate logPosition) bool {
+	replica.dropSatisfiedStatuses()
+	return term >= replica.minVoteTerm &&
+		!slices.ContainsFunc(replica.voterStatuses, func(status voterStatus) bool { return candidate.isBefore(status.position) })
+}
+
+// rejectLeaderAfterLogLoss ends the term of a leader that counts entries which this replica has
+// lost. Raft cannot lower a follower's match index within a term.
+func (replica *replica) rejectLeaderAfterLogLoss(leaderTerm uint64) {
+	replica.manager.config.Logger.Debug("replica has lost acknowledged entries", slog.Uint64("range_id", replica.rangeID))
+	replica.raiseTerm(leaderTerm + 1)
+	replica.forgetLeader()
+}
+
+func (replica *replica) requestStatus(storeID, replicaID uint64) {
+	replica.sendMessage(storeID, replicaID, &pb.RaftMessage{
+		Kind: kindStatusRequest, Context: replica.startKey, CommitIndex: replica.log.Record.CommitIndex,
+	})
+}
+
+func (replica *replica) requestAllStatuses() {
+	descriptor := replica.getDescriptor()
+	if replica.isAbstaining {
+		descriptor = replica.newestDescriptor
+	}
+	for _, member := range descriptor.Replicas {
+		if member.StoreId != replica.manager.config.StoreID && replica.manager.isStoreAlive(member.StoreId) {
+			replica.requestStatus(member.StoreId, member.ReplicaId)
+		}
+	}
+}
+
+// locateGroup asks the stores that meta's directory names, in case all known members have moved.
+func (replica *replica) locateGroup() {
+	manager := replica.manager
+	if manager.config.LocateStores == nil || replica.isAbstaining && !hasQuorum(replica.newestDescriptor, func(member *pb.Replica) bool {
+		return manager.isStoreAlive(member.StoreId) || manager.isStoreLost(member.StoreId)
+	}) {
+		return
+	}
+	manager.tasks.Go(func() {
+		ctx, cancel := manager.withTickTimeout(manager.lifetime, requestTimeoutTicks)
+		defer cancel()
+		storeIDs := manager.config.LocateStores(ctx, replica.startKey)
+		manager.events.putItems(func() {
+			for _, storeID := range storeIDs {
+				if replica.isActive() && storeID != manager.config.StoreID {
+					replica.requestStatus(storeID, 0)
+				}
+			}
+		})
+	})
+}
+
+func (manager *Manager) auditNextReplica() {
+	if manager.tick%auditIntervalTicks != 0 {
+		return
+	}
+	next, _ := manager.replicasByKey.Min()
+	manager.replicasByKey.AscendGreaterOrEqual(&replica{startKey: append(slices.Clip(manager.auditKey), 0)}, func(candidate *replica) bool {
+		next = candidate
+		return false
+	})
+	if next == nil {
+		return
+	}
+	manager.auditKey = next.startKey
+	if next.leaderID != 0 && !next.isLeader.Load() {
+		next.doubtLeader()
+	}
+}
+
+func (replica *replica) answerStatusRequest(request receivedMessage) {
+	replica.processRaftOutput()
+	record := replica.log.Record
+	status := &pb.ReplicaStatus{
+		Range: replica.getDescriptor(), IsLeader: replica.isLeader.Load(), MatchIndex: replica.getMatchIndex(request.FromReplicaId),
+	}
+	if status.IsLeader && request.CommitIndex < record.CommitIndex {
+		replica.quiescedIndex = 0
+		replica.wakeUp()
+	}
+	replica.manager.sendReply(request, &pb.RaftMessage{
+		Kind: kindStatusResponse, Term: record.Term, LogTerm: record.LastTerm, Index: record.LastIndex,
+		Status: status, RequesterSessionId: request.sessionID,
+	})
+}
+
+// describeMissingReplica returns the status of an addressee that is not on this store. One that has
+// never existed here has an empty log.
+func (manager *Manager) describeMissingReplica(message receivedMessage) *pb.ReplicaStatus {
+	if other := manager.replicas[message.RangeId]; other != nil {
+		return &pb.ReplicaStatus{Range: other.getDescriptor(), IsDestroyed: message.ToReplicaId < other.replicaID}
+	}
+	if _, isInstalling := manager.installs[message.RangeId]; isInstalling {
+		return &pb.ReplicaStatus{}
+	}
+	tombstone := manager.readTombstone(message.RangeId)
+	status := &pb.ReplicaStatus{Range: tombstone.GetSuccessor(), IsDestroyed: message.ToReplicaId < tombstone.GetMinReplicaId()}
+	if message.Kind == kindStatusRequest {
+		if holder := manager.findReplicaByKey(message.Context); holder != nil && holder.getDescriptor().Epoch > status.Range.GetEpoch() {
+			status.Range = holder.getDescriptor()
+		}
+	}
+	return status
+}
+
+func (replica *replica) handleStatusResponse(message receivedMessage) {
+	status := message.Status
+	if replica.isObsolete(status.GetRange()) {
+		replica.collectAsGarbage(status.Range)
+		return
+	}
+	if message.RequesterSessionId != replica.manager.sessionID || message.FromReplicaId == 0 {
+		return
+	}
+	replica.processRaftOutput()
+	record := replica.log.Record
+	isCurrentLeader := status.IsLeader && message.Term >= record.Term
+	// A log that ends in an earlier term may differ from the leader's below the match index.
+	if isCurrentLeader && replica.isAbstaining && status.MatchIndex > 0 &&
+		(status.MatchIndex > record.LastIndex || record.LastTerm != message.Term && status.MatchIndex > record.CommitIndex) {
+		replica.rejectLeaderAfterLogLoss(message.Term)
+	} else if isCurrentLeader && !replica.isLeader.Load() {
+		replica.raiseTerm(message.Term)
+		replica.lastSender.replicaID, replica.lastSender.storeID = message.FromReplicaId, message.sender.storeID
+		replica.noteLeader(message.FromReplicaId, message.sender.storeID)
+	} else if message.FromReplicaId == replica.leaderID && !replica.isLeader.Load() {
+		replica.forgetLeader()
+	}
+	replica.recordVoterStatus(message)
+}
+
+func (replica *replica) recordVoterStatus(message receivedMessage) {
+	status := message.Status
+	if !status.IsDestroyed {
+		reported := voterStatus{message.FromReplicaId, message.sender.storeID, message.Term, logPosition{message.LogTerm, message.Index}}
+		position := slices.IndexFunc(replica.voterStatuses, func(known voterStatus) bool { return known.replicaID == reported.replicaID })
+		if position >= 0 {
+			replica.voterStatuses[position] = reported
+		} else if replica.isAbstaining {
+			replica.voterStatuses = append(replica.voterStatuses, reported)
+		}
+	}
+	if !replica.isAbstaining {
+		return
+	}
+	if status.Range.GetRangeId() == replica.rangeID && status.Range.Epoch > replica.newestDescriptor.Epoch {
+		replica.newestDescriptor = status.Range
+		replica.requestAllStatuses()
+	}
+	replica.finishRecoveryIfComplete()
+}
+
+// isObsolete reports whether an applied descriptor proves that the replica was removed from its
+// range, or that its range was merged into another.
+func (replica *replica) isObsolete(evidence *pb.RangeDescriptor) bool {
+	if evidence.GetEpoch() <= replica.getDescriptor().Epoch {
+		return false
+	}
+	if evidence.RangeId == replica.rangeID {
+		return isRemoved(evidence, replica.replicaID)
+	}
+	return evidence.Span.ContainsKey(replica.startKey)
+}
+
+// isNeededByMerge reports whether the replica is frozen and its left neighbour on this store has
+// yet to apply the merge. Without it, that neighbour would need a snapshot.
+func (replica *replica) isNeededByMerge() bool {
+	left := replica.manager.findLeftNeighbour(replica.startKey)
+	return replica.applied.freeze != nil && left != nil && left.getDescriptor().Epoch <= replica.applied.freeze.LeftEpoch
+}
+
+func (replica *replica) collectAsGarbage(evidence *pb.RangeDescriptor) {
+	replica.runWhenIdle(func() {
+		if replica.isDestroyed || !replica.isObsolete(evidence) {
+			return
+		}
+		if replica.isNeededByMerge() {
+			replica.manager.findLeftNeighbour(replica.startKey).doubtLeader()
+			return
+		}
+		replica.destroy(evidence)
+	})
+}
