@@ -1,0 +1,101 @@
+package admission
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// loadModel is a store with unlimited background demand and 100 foreground writes per window.
+type loadModel struct {
+	policy policy
+	// computeLatency maps background usage to foreground latency.
+	computeLatency func(usage float64) time.Duration
+}
+
+// run returns the mean usage and the foreground p99 of windowCount windows.
+func (model *loadModel) run(windowCount int, hasDemand bool) (meanUsage float64, p99 time.Duration) {
+	var total histogram
+	for range windowCount {
+		var observed window
+		if hasDemand {
+			observed.usage = model.policy.budget
+		}
+		observed.latencies[ClassWrite][findBucket(model.computeLatency(observed.usage))] = 100
+		total.accumulate(1, &observed.latencies[ClassWrite])
+		meanUsage += observed.usage / float64(windowCount)
+		model.policy.update(&observed)
+	}
+	return meanUsage, total.getP99()
+}
+
+func TestPolicyHoldsTheLatencyGuard(t *testing.T) {
+	const baseline = 4 * time.Millisecond
+	for name, quietWindowCount := range map[string]int{"load precedes the build": 20, "load starts during the build": 0} {
+		t.Run(name, func(t *testing.T) {
+			model := loadModel{newPolicy(), func(usage float64) time.Duration { return time.Duration(float64(baseline) * (1 + usage/10)) }}
+			model.run(quietWindowCount, false)
+			model.run(30, true)
+			meanUsage, p99 := model.run(300, true)
+			require.LessOrEqual(t, p99, getBucketEnd(findBucket(baseline))*3/2)
+			require.Greater(t, meanUsage, 2.0)
+		})
+	}
+}
+
+func TestPolicyRecoversWhenLatencyDoesNotDependOnTheBuild(t *testing.T) {
+	latency := time.Millisecond
+	model := loadModel{newPolicy(), func(float64) time.Duration { return latency }}
+	model.run(200, false)
+	latency *= 10
+	meanUsage, _ := model.run(rebaseWindowCount/2, true)
+	require.GreaterOrEqual(t, meanUsage, minBudget)
+	model.run(3*rebaseWindowCount, true)
+	require.InDelta(t, maxBudget, model.policy.budget, 0)
+}
+
+func TestBucketsCoverLatenciesInOrder(t *testing.T) {
+	for latency := time.Microsecond; latency < 10*time.Second; latency += latency/20 + time.Microsecond {
+		bucket := findBucket(latency)
+		require.Less(t, latency, getBucketEnd(bucket))
+		require.GreaterOrEqual(t, latency, getBucketEnd(bucket-1))
+	}
+}
+
+// The tests below run on the simulated clock of package synctest.
+
+func TestIdleStoreDoesNotDelayUnits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller := NewController()
+		go controller.Run(t.Context())
+		require.Equal(t, time.Second, runUnits(t, controller, 100))
+	})
+}
+
+func TestFractionalBudgetSetsTheDutyCycle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller := NewController()
+		controller.policy.budget = 0.25
+		require.Equal(t, 4*time.Second-30*time.Millisecond, runUnits(t, controller, 100))
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		require.ErrorIs(t, controller.RunUnit(ctx, nil), context.DeadlineExceeded)
+		runUnits(t, controller, 1)
+	})
+}
+
+// runUnits returns the time that count consecutive units of 10 ms take.
+func runUnits(t *testing.T, controller *Controller, count int) time.Duration {
+	start := time.Now()
+	for range count {
+		require.NoError(t, controller.RunUnit(t.Context(), func() error {
+			time.Sleep(10 * time.Millisecond)
+			return nil
+		}))
+	}
+	return time.Since(start)
+}
