@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -102,8 +103,8 @@ func (client *client) runStatement(ctx context.Context, session *Session) error 
 		statement.Version = Absent
 		affectedRowCount, err = session.Execute(ctx, "DELETE FROM "+Table+" WHERE id = ?", statement.RowID)
 	case Insert, Replace:
-		affectedRowCount, err = session.Execute(ctx, string(statement.Kind)+" INTO "+Table+" (customer_id, created_at, status, amount_cents, id) VALUES (?, ?, ?, ?, ?)",
-			append(getColumnValues(statement.Version), statement.RowID)...)
+		affectedRowCount, err = session.Execute(ctx, string(statement.Kind)+" INTO "+Table+" VALUES (?, ?, ?, ?, ?"+strings.Repeat(", 'p'", recorder.paddingColumnCount)+")",
+			append([]any{statement.RowID}, getColumnValues(statement.Version)...)...)
 	}
 	statement.Return = recorder.GetElapsedTime()
 	if statement.Kind == Insert && GetErrorNumber(err) == DuplicateKeyErrorNumber {

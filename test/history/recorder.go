@@ -20,8 +20,9 @@ const (
 	windowSize               = 64
 	transactionRowsPerWindow = 8
 	// minWrittenVersion exceeds every bulk-loaded amount_cents.
-	minWrittenVersion Version = 1e12
-	requestTimeout            = 8 * time.Second
+	minWrittenVersion   Version = 1e12
+	standardColumnCount         = 5
+	requestTimeout              = 8 * time.Second
 )
 
 // Config describes a recording.
@@ -41,6 +42,7 @@ type Recorder struct {
 	startTime time.Time
 	// firstRowID and lastRowID bound the rows that existed at the start.
 	firstRowID, lastRowID int64
+	paddingColumnCount    int
 	lastVersion           atomic.Int64
 	lastAppendedRowID     atomic.Int64
 
@@ -148,13 +150,14 @@ func (recorder *Recorder) getWindowStart(window int64) int64 {
 
 func (recorder *Recorder) readBounds(ctx context.Context, session *Session) error {
 	for order, bound := range map[string]*int64{"ASC": &recorder.firstRowID, "DESC": &recorder.lastRowID} {
-		rows, err := session.Query(ctx, "SELECT id FROM "+Table+" ORDER BY id "+order+" LIMIT 1")
+		rows, err := session.Query(ctx, "SELECT * FROM "+Table+" ORDER BY id "+order+" LIMIT 1")
 		if err != nil {
 			return err
 		}
 		if len(rows) == 0 {
 			return fmt.Errorf("%s is empty", Table)
 		}
+		recorder.paddingColumnCount = len(rows[0]) - standardColumnCount
 		if *bound, err = strconv.ParseInt(rows[0][0], 10, 64); err != nil {
 			return err
 		}

@@ -1,0 +1,161 @@
+package chaos
+
+import (
+	"fmt"
+	"maps"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/faults"
+	"rangefill/internal/node"
+	"rangefill/internal/rpc/pb"
+	"rangefill/test/history"
+)
+
+const (
+	contendedValue = 7
+	deletedValue   = -1
+)
+
+// rowChanges is one transaction. It assigns values, or deletedValue, to rows.
+type rowChanges []struct{ rowID, value int }
+
+// uniqueOperations are the transactions on two rows. Row N's own value is 100+N.
+var uniqueOperations = []rowChanges{
+	{{1, contendedValue}}, {{2, contendedValue}},
+	{{1, 101}}, {{2, 102}},
+	{{1, deletedValue}}, {{2, deletedValue}},
+	// The value moves to the other row within one transaction.
+	{{1, 101}, {2, contendedValue}},
+}
+
+// apply runs the transaction on the table and, if it commits, on the model.
+func (changes rowChanges) apply(cluster *testCluster, session *history.Session, model map[int]int) {
+	next := maps.Clone(model)
+	statements := []string{"BEGIN"}
+	for _, change := range changes {
+		_, exists := next[change.rowID]
+		next[change.rowID] = change.value
+		switch {
+		case change.value == deletedValue:
+			delete(next, change.rowID)
+			statements = append(statements, fmt.Sprintf("DELETE FROM shop.pairs WHERE id = %d", change.rowID))
+		case exists:
+			statements = append(statements, fmt.Sprintf("UPDATE shop.pairs SET amount = %d WHERE id = %d", change.value, change.rowID))
+		default:
+			statements = append(statements, fmt.Sprintf("INSERT INTO shop.pairs VALUES (%d, %d)", change.rowID, change.value))
+		}
+	}
+	for _, statement := range append(statements, "COMMIT") {
+		if _, err := session.Execute(cluster.makeStepContext(), statement); err != nil {
+			require.EqualValues(cluster.t, history.DuplicateKeyErrorNumber, history.GetErrorNumber(err), "%s: %v", statement, err)
+			require.True(cluster.t, hasDuplicate(next), "false violation: %s on rows %v: %v", statement, model, err)
+			cluster.executeAll(session, "ROLLBACK")
+			return
+		}
+	}
+	clear(model)
+	maps.Copy(model, next)
+}
+
+func hasDuplicate(model map[int]int) bool { return len(model) == 2 && model[1] == model[2] }
+
+// TestUniqueIndexUnderAllShortHistories runs every sequence of two transactions while the owner is
+// held at one step of the build. The build must fail if and only if a duplicate remains.
+func TestUniqueIndexUnderAllShortHistories(t *testing.T) {
+	requireFullRun(t)
+	t.Parallel()
+	for _, step := range []struct {
+		point         string
+		expectedState pb.IndexState
+	}{
+		{"owner.before_write_only", pb.IndexState_INDEX_STATE_DELETE_ONLY},
+		{scanReadPoint, pb.IndexState_INDEX_STATE_WRITE_ONLY},
+		{ingestStagedPoint, pb.IndexState_INDEX_STATE_WRITE_ONLY},
+		{sealPoint, pb.IndexState_INDEX_STATE_WRITE_ONLY},
+		{"worker.validate.before_read", pb.IndexState_INDEX_STATE_VALIDATING},
+		{"owner.before_publish", pb.IndexState_INDEX_STATE_VALIDATING},
+	} {
+		t.Run(step.point, func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t, clusterOptions{rowCount: 1000, rangeCount: 1, workerCount: 1})
+			session := cluster.openSession(0, false)
+			cluster.executeAll(session, "CREATE TABLE shop.pairs (id BIGINT PRIMARY KEY, amount BIGINT)")
+			for _, first := range uniqueOperations {
+				for _, second := range uniqueOperations {
+					// The NULLs never collide.
+					cluster.executeAll(session, "DELETE FROM shop.pairs WHERE id > 0", fmt.Sprintf("INSERT INTO shop.pairs VALUES (1, %d), (2, 102), (3, NULL), (4, NULL)", contendedValue))
+					model := map[int]int{1: contendedValue, 2: 102}
+					wait := cluster.armTrigger(faults.Trigger{Point: step.point, Action: faults.ActionPause}, cluster.controllers["worker-1"])
+					build := cluster.startBuildStatement("CREATE UNIQUE INDEX idx_amount ON shop.pairs (amount)", "idx_amount")
+					wait()
+					table, err := cluster.client.GetTable(cluster.makeStepContext(), "shop.pairs")
+					require.NoError(t, err)
+					require.Equal(t, step.expectedState, table.Indexes[0].State)
+					cluster.recordEvent("history: %v %v", first, second)
+					first.apply(cluster, session, model)
+					second.apply(cluster, session, model)
+					cluster.setTriggers(node.RoleWorker)
+					if hasDuplicate(model) {
+						build.waitForRollback(history.DuplicateKeyErrorNumber)
+						continue
+					}
+					build.waitForPublic()
+					require.Equal(t, len(model)+2, cluster.checkReplicas("shop.pairs").RowCount)
+					cluster.executeAll(session, "DROP INDEX idx_amount ON shop.pairs")
+				}
+			}
+		})
+	}
+}
+
+func TestUniqueIndexAfterCrashBetweenIngestAndCheckpoint(t *testing.T) {
+	requireFullRun(t)
+	t.Parallel()
+	cluster := startSmallCluster(t)
+	session := cluster.openSession(1, false)
+	const copyRowStatement = "INSERT INTO shop.orders SELECT 0, customer_id, created_at, status, amount_cents FROM shop.orders WHERE id = 19999"
+	for _, isDuplicate := range []bool{false, true} {
+		if isDuplicate {
+			cluster.executeAll(session, copyRowStatement)
+		}
+		cluster.setTriggers(node.RoleWorker, faults.Trigger{Point: ingestCheckpointPoint, Action: faults.ActionCrash, SkipCount: 1})
+		build := cluster.startBuild(uniqueIndex)
+		if isDuplicate {
+			build.waitForRollback(history.DuplicateKeyErrorNumber)
+			cluster.checkCluster(0)
+		} else {
+			require.Positive(t, build.waitForPublic().InterruptedClaimCount)
+			cluster.finishRound(build)
+		}
+	}
+}
+
+// TestConcurrentInsertsOfOneValueDuringUniqueBuild races two gateways for each value.
+func TestConcurrentInsertsOfOneValueDuringUniqueBuild(t *testing.T) {
+	requireFullRun(t)
+	t.Parallel()
+	cluster := startCluster(t, clusterOptions{rowCount: 1000, rangeCount: 1, workerCount: 1})
+	sessions := []*history.Session{cluster.openSession(0, false), cluster.openSession(1, false)}
+	cluster.executeAll(sessions[0], "CREATE TABLE shop.pairs (id BIGINT PRIMARY KEY, amount BIGINT)", "INSERT INTO shop.pairs VALUES (0, 0)")
+	worker := cluster.controllers["worker-1"]
+	points := []string{scanReadPoint, sealPoint, "owner.before_publish"}
+	var build *build
+	for round, point := range points {
+		wait := cluster.armTrigger(faults.Trigger{Point: point, Action: faults.ActionPause}, worker)
+		if round == 0 {
+			build = cluster.startBuildStatement("CREATE UNIQUE INDEX idx_amount ON shop.pairs (amount)", "idx_amount")
+		}
+		wait()
+		for position, session := range sessions {
+			cluster.executeAll(session, "BEGIN", fmt.Sprintf("INSERT INTO shop.pairs VALUES (%d, %d)", 1+2*round+position, 1+round))
+		}
+		cluster.executeAll(sessions[0], "COMMIT")
+		_, err := sessions[1].Execute(cluster.makeStepContext(), "COMMIT")
+		require.NotZero(t, history.GetErrorNumber(err), "both inserts committed at %s: error=%v", point, err)
+	}
+	worker.setTriggers()
+	build.waitForPublic()
+	require.Equal(t, 1+len(points), cluster.checkReplicas("shop.pairs").RowCount)
+}
