@@ -46,6 +46,8 @@ const (
 	tablePrefix    = catalogPrefix + "tables/"
 	// namePrefix maps DATABASE/TABLE to a table id.
 	namePrefix = "table-names/"
+	// formerNamePrefix maps the old name of a renamed table to "TABLE VERSION" while gateways may use it.
+	formerNamePrefix = "former-table-names/"
 	// offlinePrefix marks the offline tables, so that anybody can finish a drop or
 	// undo a replacement whose process died. A replacement is live while its replacerPrefix key exists.
 	offlinePrefix   = "offline-tables/"

@@ -70,6 +70,10 @@ func (lease *Lease) Release() {
 
 type tableName struct{ database, table string }
 
+func makeTableName(database, table string) tableName {
+	return tableName{database: strings.ToLower(database), table: strings.ToLower(table)}
+}
+
 // LeaseManager caches the catalog for one gateway. It makes no etcd request for a transaction on a
 // table in recent use. Its watch only speeds up schema changes; safety rests on the leases.
 type LeaseManager struct {
@@ -139,11 +143,23 @@ func (manager *LeaseManager) GetDatabase(ctx context.Context, name string) (*pb.
 	return manager.catalog.GetDatabase(ctx, name)
 }
 
+// GetTable is Catalog.GetTable without an etcd request for a table in recent use. The result may
+// be outdated and is protected by no lease, so it serves only to describe the table.
+func (manager *LeaseManager) GetTable(ctx context.Context, database, table string) (Table, error) {
+	manager.condition.Lock()
+	lease := manager.leases[makeTableName(database, table)]
+	manager.condition.Unlock()
+	if lease != nil {
+		return lease.Table, nil
+	}
+	return manager.catalog.GetTable(ctx, database, table)
+}
+
 // Acquire returns a reference to the table's version for a transaction that started at
 // startTimestamp. It waits while a bulk load has the table offline. It fails with ErrTableNotFound,
 // or with ErrSchemaChanged if the version is newer than the transaction.
 func (manager *LeaseManager) Acquire(ctx context.Context, database, table string, startTimestamp uint64) (*Lease, error) {
-	name := tableName{database: strings.ToLower(database), table: strings.ToLower(table)}
+	name := makeTableName(database, table)
 	manager.condition.Lock()
 	defer manager.condition.Unlock()
 	for {
@@ -174,16 +190,18 @@ func (manager *LeaseManager) Acquire(ctx context.Context, database, table string
 	}
 }
 
-// loadLease renews expired, or if it is nil requests a lease on the table's current version.
+// loadLease renews expired, or if it is nil requests a lease on the table's current version. It may
+// return nil without a lease, and is then called again.
 func (manager *LeaseManager) loadLease(ctx context.Context, name tableName, expired *Lease) error {
 	if expired != nil {
 		return manager.extendLease(ctx, expired)
 	}
 	table, err := manager.catalog.GetTable(ctx, name.database, name.table)
-	if err == nil && table.IsOffline {
-		table, err = manager.catalog.waitUntilOnline(ctx, table.TableId)
-	}
 	if err != nil {
+		return err
+	}
+	if table.IsOffline {
+		_, err = manager.catalog.waitUntilOnline(ctx, table.TableId)
 		return err
 	}
 	grantTimestamp, err := manager.catalog.cluster.GetTimestamp(ctx)

@@ -86,15 +86,6 @@ func (catalog *Catalog) GetTableByID(ctx context.Context, tableID uint64) (Table
 	return table, nil
 }
 
-// findTableID returns 0 if no table has the name.
-func (catalog *Catalog) findTableID(ctx context.Context, database, name string) (uint64, error) {
-	entry, err := catalog.store.Get(ctx, makeNameKey(database, name))
-	if err != nil {
-		return 0, err
-	}
-	return metakv.DecodeNumber(entry)
-}
-
 // GetTable returns the current version, or ErrTableNotFound.
 func (catalog *Catalog) GetTable(ctx context.Context, database, name string) (Table, error) {
 	tableID, err := catalog.findTableID(ctx, database, name)
@@ -104,7 +95,11 @@ func (catalog *Catalog) GetTable(ctx context.Context, database, name string) (Ta
 	if tableID == 0 {
 		return Table{}, fmt.Errorf("%w: %s.%s", ErrTableNotFound, database, name)
 	}
-	return catalog.GetTableByID(ctx, tableID)
+	table, err := catalog.GetTableByID(ctx, tableID)
+	if err == nil && makeNameKey(table.Database, table.Name) != makeNameKey(database, name) {
+		return Table{}, fmt.Errorf("%w: %s.%s was renamed", ErrTableNotFound, database, name)
+	}
+	return table, err
 }
 
 // ListTables returns the tables of a database, or of all databases if it is empty, ordered by name.
@@ -294,7 +289,7 @@ func (catalog *Catalog) withEmptyKeyspaces(ctx context.Context, definition *pb.T
 // CreateTable creates an empty table, with public indexes, from a definition without ids. It fails
 // with ErrDatabaseNotFound or ErrTableExists.
 func (catalog *Catalog) CreateTable(ctx context.Context, definition *pb.Table) (Table, error) {
-	if _, err := catalog.checkNameAvailable(ctx, definition.Database, definition.Name); err != nil {
+	if err := catalog.checkNameAvailable(ctx, definition.Database, definition.Name); err != nil {
 		return Table{}, err
 	}
 	return catalog.withEmptyKeyspaces(ctx, definition, func(table *pb.Table, _ metakv.LeaseID) (Table, error) {
@@ -302,53 +297,23 @@ func (catalog *Catalog) CreateTable(ctx context.Context, definition *pb.Table) (
 	})
 }
 
-// checkNameAvailable finishes the drop of a table with the name, and returns the database's entry.
-func (catalog *Catalog) checkNameAvailable(ctx context.Context, database, name string) (metakv.Entry, error) {
-	entry, err := catalog.store.Get(ctx, makeDatabaseKey(database))
-	if err != nil {
-		return entry, err
-	}
-	if !entry.Exists() {
-		return entry, fmt.Errorf("%w: %s", ErrDatabaseNotFound, database)
-	}
-	tableID, err := catalog.findTableID(ctx, database, name)
-	if err != nil || tableID == 0 {
-		return entry, err
-	}
-	switch _, err = catalog.GetTableByID(ctx, tableID); {
-	case err == nil:
-		return entry, fmt.Errorf("%w: %s.%s", ErrTableExists, database, name)
-	case errors.Is(err, ErrTableNotFound):
-		return entry, catalog.finishDrop(ctx, tableID)
-	default:
-		return entry, err
-	}
-}
-
 // AddTable is CreateTable for keyspaces that the caller has created, filled and sealed. The
 // operations are committed together with the table.
 func (catalog *Catalog) AddTable(ctx context.Context, definition *pb.Table, operations ...metakv.Operation) (Table, error) {
-	databaseEntry, err := catalog.checkNameAvailable(ctx, definition.Database, definition.Name)
-	if err != nil {
-		return Table{}, err
-	}
-	database, err := decodeDatabase(databaseEntry)
-	if err != nil {
-		return Table{}, err
-	}
 	table := definition.CloneVT()
 	// Keyspace ids are never reused, so the first one also serves as the table id.
-	table.TableId, table.Database, table.Version, table.IsOffline = uint64(table.KeyspaceId), database.Name, 1, false
+	table.TableId, table.Version, table.IsOffline = uint64(table.KeyspaceId), 1, false
 	for _, index := range table.Indexes {
 		index.State = pb.IndexState_INDEX_STATE_PUBLIC
 	}
-	nameKey := makeNameKey(table.Database, table.Name)
-	created, err := catalog.commitVersion(ctx, nil, table, change{
-		conditions: []metakv.Condition{metakv.RequireAbsent(nameKey), metakv.RequireCreatedAt(databaseEntry.Key, databaseEntry.CreateRevision)},
-		operations: append(slices.Clone(operations), metakv.Put(nameKey, metakv.EncodeNumber(table.TableId))),
-	})
+	pending, err := catalog.prepareName(ctx, table)
+	if err != nil {
+		return Table{}, err
+	}
+	pending.operations = append(pending.operations, operations...)
+	created, err := catalog.commitVersion(ctx, nil, table, pending)
 	if errors.Is(err, ErrConflict) {
-		if _, cause := catalog.checkNameAvailable(ctx, table.Database, table.Name); cause != nil {
+		if _, cause := catalog.prepareName(ctx, table); cause != nil {
 			return Table{}, cause
 		}
 	}
