@@ -10,8 +10,11 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
@@ -21,7 +24,9 @@ import (
 const (
 	maxQueuedBytes = 128 << 20
 	// maxFrameBytes ends a gRPC message, which therefore exceeds it by at most one Raft message.
-	maxFrameBytes = 1 << 20
+	maxFrameBytes        = 1 << 20
+	messageOverheadBytes = 256
+	reconnectTimeout     = time.Second
 )
 
 // Dialer returns the connection to a store for a traffic class.
@@ -44,6 +49,9 @@ type sendQueue struct {
 	isReady     chan struct{}
 	batches     []*pb.RaftBatch
 	queuedBytes int
+	hasSender   bool
+	// hasConnected means that the store has opened a stream to this one since the last attempt to reach it.
+	hasConnected atomic.Bool
 }
 
 // New returns a transport. Call SetManager before the manager runs.
@@ -68,10 +76,9 @@ func (transport *Transport) Close() {
 func (transport *Transport) Send(batch *pb.RaftBatch) {
 	transport.mutex.Lock()
 	defer transport.mutex.Unlock()
-	queue := transport.queues[batch.ToStoreId]
-	if queue == nil {
-		queue = &sendQueue{isReady: make(chan struct{}, 1)}
-		transport.queues[batch.ToStoreId] = queue
+	queue := transport.getQueue(batch.ToStoreId)
+	if !queue.hasSender {
+		queue.hasSender = true
 		transport.senders.Go(func() { transport.runSender(batch.ToStoreId, queue) })
 	}
 	if queue.queuedBytes > maxQueuedBytes {
@@ -88,7 +95,15 @@ func (transport *Transport) Send(batch *pb.RaftBatch) {
 	}
 }
 
-const messageOverheadBytes = 256
+// getQueue requires the mutex.
+func (transport *Transport) getQueue(storeID uint64) *sendQueue {
+	queue := transport.queues[storeID]
+	if queue == nil {
+		queue = &sendQueue{isReady: make(chan struct{}, 1)}
+		transport.queues[storeID] = queue
+	}
+	return queue
+}
 
 func estimateSize(message *pb.RaftMessage) int {
 	sizeBytes := messageOverheadBytes + len(message.Context)
@@ -105,6 +120,7 @@ func (transport *Transport) runSender(storeID uint64, queue *sendQueue) {
 		case <-queue.isReady:
 		case <-stream.getEndSignal():
 			stream = nil
+			queue.hasConnected.Store(false)
 			transport.manager.ReportDisconnection(storeID, false)
 			continue
 		case <-transport.lifetime.Done():
@@ -112,7 +128,7 @@ func (transport *Transport) runSender(storeID uint64, queue *sendQueue) {
 		}
 		var err error
 		if stream == nil {
-			stream, err = transport.openStream(storeID)
+			stream, err = transport.openStream(storeID, queue.hasConnected.Swap(false))
 		}
 		transport.mutex.Lock()
 		batches := queue.batches
@@ -174,10 +190,17 @@ func (stream *deliveryStream) getEndSignal() <-chan struct{} {
 	return stream.ended
 }
 
-func (transport *Transport) openStream(storeID uint64) (*deliveryStream, error) {
+func (transport *Transport) openStream(storeID uint64, isKnownUp bool) (*deliveryStream, error) {
 	connection, err := transport.dial(transport.lifetime, storeID, rpc.Raft)
 	if err != nil {
 		return nil, err
+	}
+	if isKnownUp && connection.GetState() == connectivity.TransientFailure {
+		// A restarted store needs its answers now, not after the connection's backoff.
+		connection.ResetConnectBackoff()
+		ctx, cancel := context.WithTimeout(transport.lifetime, reconnectTimeout)
+		connection.WaitForStateChange(ctx, connectivity.TransientFailure)
+		cancel()
 	}
 	client, err := pb.NewRaftClient(connection).Deliver(transport.lifetime)
 	if err != nil {
@@ -202,13 +225,18 @@ func (transport *Transport) OpenSnapshotStream(ctx context.Context, storeID uint
 
 // Deliver implements pb.RaftServer.
 func (transport *Transport) Deliver(stream grpc.ClientStreamingServer[pb.RaftBatch, pb.Empty]) error {
-	for {
+	for isFirst := true; ; isFirst = false {
 		batch, err := stream.Recv()
 		if errors.Is(err, io.EOF) {
 			return stream.SendAndClose(&pb.Empty{})
 		}
 		if err != nil {
 			return err
+		}
+		if isFirst {
+			transport.mutex.Lock()
+			transport.getQueue(batch.FromStoreId).hasConnected.Store(true)
+			transport.mutex.Unlock()
 		}
 		transport.manager.DeliverBatch(batch)
 	}

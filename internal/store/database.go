@@ -1,0 +1,52 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"os"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"rangefill/internal/store/mvcc"
+)
+
+const defaultCacheBytes = 256 << 20
+
+func makePebbleOptions(fileSystem vfs.FS, options Options, logger *slog.Logger) *pebble.Options {
+	pebbleOptions := &pebble.Options{
+		FS:                 fileSystem,
+		Logger:             pebbleLogger{logger},
+		FormatMajorVersion: pebble.FormatNewest,
+		CacheSize:          cmp.Or(options.CacheBytes, defaultCacheBytes),
+		MemTableSize:       32 << 20,
+		// A write stall would block the event loop of every range, so both limits are generous.
+		MemTableStopWritesThreshold: 6,
+		L0StopWritesThreshold:       1000,
+		L0CompactionThreshold:       4,
+		LBaseMaxBytes:               256 << 20,
+		MaxOpenFiles:                4096,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 3) },
+	}
+	mvcc.ConfigurePebble(pebbleOptions)
+	pebbleOptions.EnsureDefaults()
+	return pebbleOptions
+}
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (adapter pebbleLogger) Infof(format string, values ...any) {
+	adapter.logger.Debug("pebble: " + fmt.Sprintf(format, values...))
+}
+
+func (adapter pebbleLogger) Errorf(format string, values ...any) {
+	adapter.logger.Error("pebble: " + fmt.Sprintf(format, values...))
+}
+
+// Fatalf must not return: Pebble calls it when it can no longer guarantee durability.
+func (adapter pebbleLogger) Fatalf(format string, values ...any) {
+	adapter.Errorf(format, values...)
+	os.Exit(1)
+}

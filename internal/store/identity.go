@@ -1,0 +1,66 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"rangefill/internal/node"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/raftlog"
+)
+
+// identity is the store id and the disk sequence. It lives in the database, so a copy of the
+// replicas' state cannot be older than the sequence that it holds.
+type identity struct {
+	db        *pebble.DB
+	storeID   uint64
+	clusterID string
+	// durableSequence is the only value that may be reported.
+	durableSequence atomic.Uint64
+}
+
+// registerDisk returns errRetired if meta has seen a later state of the disk or has declared the store lost.
+func registerDisk(ctx context.Context, db *pebble.DB, environment *node.Environment) (*identity, error) {
+	stored := &pb.StoreIdentity{}
+	value, closer, err := db.Get(raftlog.MakeIdentityKey())
+	if err == nil {
+		err = errors.Join(stored.UnmarshalVT(value), closer.Close())
+	}
+	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
+		return nil, fmt.Errorf("read the store identity: %w", err)
+	}
+	config := environment.Config
+	response, err := environment.Meta.RegisterStore(ctx, &pb.RegisterStoreRequest{
+		StoreId: stored.StoreId, ClusterId: stored.ClusterId, DiskSequence: stored.DiskSequence,
+		Name: config.Name, Address: config.AdvertiseAddress, Zone: config.Zone,
+	})
+	if err != nil {
+		return nil, errors.Join(ctx.Err(), fmt.Errorf("register with meta: %w", err))
+	}
+	if response.IsRetired {
+		return nil, errRetired
+	}
+	registered := &identity{db: db, storeID: response.StoreId, clusterID: response.ClusterId}
+	registered.durableSequence.Store(stored.DiskSequence)
+	return registered, registered.advanceSequence(func() error { return db.LogData(nil, pebble.Sync) })
+}
+
+func (identity *identity) advanceSequence(syncDatabase func() error) error {
+	next := &pb.StoreIdentity{StoreId: identity.storeID, ClusterId: identity.clusterID, DiskSequence: identity.durableSequence.Load() + 1}
+	value, err := next.MarshalVT()
+	if err != nil {
+		return err
+	}
+	if err := identity.db.Set(raftlog.MakeIdentityKey(), value, pebble.NoSync); err != nil {
+		return err
+	}
+	if err := syncDatabase(); err != nil {
+		return err
+	}
+	identity.durableSequence.Store(next.DiskSequence)
+	return nil
+}

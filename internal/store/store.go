@@ -1,0 +1,248 @@
+// Package store assembles a store node: one Pebble database, replication, the data services and
+// the heartbeat to meta.
+//
+// Invariants:
+//   - A disk serves only after meta has accepted its sequence number. A reported number is durable.
+//   - A retired disk never serves again. Its data is set aside, and the node joins under a new id.
+//   - A full or hung disk stalls the store without stopping the process or its heartbeats.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"rangefill/internal/faults"
+	"rangefill/internal/keys"
+	"rangefill/internal/node"
+	"rangefill/internal/rpc"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/dataservice"
+	"rangefill/internal/store/rafttransport"
+	"rangefill/internal/store/replica"
+)
+
+const (
+	// The subdirectories of the node's data directory.
+	activeDirectoryName  = "store"
+	retiredDirectoryName = "retired"
+
+	// recoveryTimeout bounds the delay of readiness by replicas whose peers are down.
+	recoveryTimeout = 2 * time.Second
+	handOverTimeout = 2 * time.Second
+)
+
+// errRetired means that meta has refused the disk.
+var errRetired = errors.New("the store is retired")
+
+// Options holds the settings of a store. The zero value selects the defaults.
+type Options struct {
+	// CacheBytes is the size of Pebble's block cache. 0 = 256 MiB.
+	CacheBytes int64
+}
+
+// storeNode is one life of a store, under one store id.
+type storeNode struct {
+	environment *node.Environment
+	fileSystem  vfs.FS
+	directory   string
+	diskSpace   *diskSpaceGuard
+	db          *pebble.DB
+	identity    *identity
+	service     *dataservice.Service
+	manager     *replica.Manager
+}
+
+// Run serves as a store until ctx ends, and then hands over its leaders.
+func Run(ctx context.Context, environment *node.Environment, options Options) error {
+	// The port is only tested here. Until the store serves, a refused connection makes clients
+	// fail over faster than an unanswered one.
+	listener, err := listen(ctx, environment)
+	if err != nil {
+		return err
+	}
+	_ = listener.Close()
+	fileSystem := faults.WrapFS(vfs.Default)
+	for {
+		store := &storeNode{
+			environment: environment, fileSystem: fileSystem,
+			directory: fileSystem.PathJoin(environment.Config.DataDirectory, activeDirectoryName),
+		}
+		err := store.openAndServe(ctx, options)
+		if !errors.Is(err, errRetired) {
+			if errors.Is(err, context.Canceled) && ctx.Err() != nil {
+				return nil
+			}
+			return err
+		}
+		if err := store.retireDirectory(); err != nil {
+			return fmt.Errorf("set aside the data of a retired store: %w", err)
+		}
+	}
+}
+
+func listen(ctx context.Context, environment *node.Environment) (net.Listener, error) {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", environment.Config.ListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("--listen %s: %w", environment.Config.ListenAddress, err)
+	}
+	return listener, nil
+}
+
+// retireDirectory keeps the data, in case it is the last copy of something, until the next retirement.
+func (store *storeNode) retireDirectory() error {
+	parent := store.environment.Config.DataDirectory
+	retiredDirectory := store.fileSystem.PathJoin(parent, retiredDirectoryName)
+	store.environment.Logger.Warn("the store was removed or its disk is out of date; it joins again as a new, empty store",
+		slog.String("old_data_directory", retiredDirectory))
+	if err := store.fileSystem.RemoveAll(retiredDirectory); err != nil {
+		return err
+	}
+	if err := store.fileSystem.Rename(store.directory, retiredDirectory); err != nil {
+		return err
+	}
+	return syncDirectory(store.fileSystem, parent)
+}
+
+func syncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func (store *storeNode) openAndServe(ctx context.Context, options Options) (err error) {
+	environment, fileSystem := store.environment, store.fileSystem
+	if err := fileSystem.MkdirAll(store.directory, 0o700); err != nil {
+		return err
+	}
+	if err := syncDirectory(fileSystem, environment.Config.DataDirectory); err != nil {
+		return err
+	}
+	store.diskSpace = newDiskSpaceGuard(fileSystem, store.directory, environment.Logger, ctx.Done())
+	pebbleOptions := makePebbleOptions(store.diskSpace, options, environment.Logger)
+	if store.db, err = pebble.Open(fileSystem.PathJoin(store.directory, "pebble"), pebbleOptions); err != nil {
+		return fmt.Errorf("open the database in %s: %w", store.directory, err)
+	}
+	defer func() { err = errors.Join(err, store.db.Close()) }()
+	if store.identity, err = registerDisk(ctx, store.db, environment); err != nil {
+		return err
+	}
+	store.service, err = dataservice.New(dataservice.Config{
+		DB: store.db, FS: fileSystem, Directory: fileSystem.PathJoin(store.directory, "files"), StoreID: store.identity.storeID,
+		Metadata: environment.Meta.KV, GetBulkClient: environment.Meta.GetBulkClient, Logger: environment.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, store.service.Close()) }()
+	transport := rafttransport.New(environment.Meta.GetStoreConnection)
+	defer transport.Close()
+	store.manager, err = replica.Open(replica.Config{
+		StoreID: store.identity.storeID, DB: store.db, PebbleOptions: pebbleOptions, FS: fileSystem,
+		ScratchDirectory: fileSystem.PathJoin(store.directory, "snapshots"), StateMachine: store.service.GetStateMachine(),
+		Transport: transport, LocateStores: store.locateStores, Logger: environment.Logger,
+	})
+	if err != nil {
+		return fmt.Errorf("load the replicas: %w", err)
+	}
+	transport.SetManager(store.manager)
+	store.service.SetRanges(store.manager)
+	server := rpc.NewServer(environment.Credentials, grpc.WaitForHandlers(true))
+	pb.RegisterRaftServer(server, transport)
+	pb.RegisterRangeAdminServer(server, replica.AdminServer{Manager: store.manager})
+	store.service.Register(server)
+	return store.serve(ctx, server)
+}
+
+func (store *storeNode) serve(ctx context.Context, server *grpc.Server) error {
+	listener, err := listen(ctx, store.environment)
+	if err != nil {
+		return err
+	}
+	// The tasks outlive ctx by the hand-over.
+	taskContext, stopTasks := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopTasks()
+	group, taskContext := errgroup.WithContext(taskContext)
+	heartbeat := newHeartbeatSender(store)
+	for _, runTask := range []func(context.Context) error{
+		store.manager.Run, store.service.Run, store.maintainDisk, heartbeat.sendPeriodically, heartbeat.collectReports, heartbeat.dropKeyspaces,
+	} {
+		group.Go(func() error { return runTask(taskContext) })
+	}
+	group.Go(func() error {
+		if err := server.Serve(listener); !errors.Is(err, grpc.ErrServerStopped) {
+			return err
+		}
+		return nil
+	})
+	group.Go(func() error {
+		store.markReadyAfterRecovery(taskContext, heartbeat.isAcknowledged)
+		return nil
+	})
+	select {
+	case <-ctx.Done():
+		handOverContext, cancel := context.WithTimeout(taskContext, handOverTimeout)
+		store.manager.HandOverLeadership(handOverContext)
+		cancel()
+	case <-taskContext.Done():
+	}
+	stopTasks()
+	server.Stop()
+	return group.Wait()
+}
+
+// markReadyAfterRecovery delays readiness until the replicas can vote, so that a rolling restart
+// that waits for it never takes two voters of a range out at once.
+func (store *storeNode) markReadyAfterRecovery(ctx context.Context, isAcknowledged <-chan struct{}) {
+	select {
+	case <-isAcknowledged:
+	case <-ctx.Done():
+		return
+	}
+	const pollInterval = 5 * time.Millisecond
+	for deadline := time.Now().Add(recoveryTimeout); store.manager.GetRecoveringCount() > 0 && time.Now().Before(deadline) && ctx.Err() == nil; {
+		time.Sleep(pollInterval)
+	}
+	store.environment.Logger.Info("store is serving", slog.Uint64("store_id", store.identity.storeID),
+		slog.Int("recovering_replica_count", store.manager.GetRecoveringCount()))
+	store.environment.MarkReady()
+}
+
+// maintainDisk advances the disk sequence and tracks free space. It blocks while the disk hangs.
+func (store *storeNode) maintainDisk(ctx context.Context) error {
+	ticker := time.NewTicker(heartbeatInterval)
+	defer ticker.Stop()
+	for {
+		store.manager.SetDiskFull(store.diskSpace.checkFreeSpace())
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		}
+		if err := store.identity.advanceSequence(func() error { return store.manager.Sync(ctx) }); err != nil && ctx.Err() == nil {
+			return fmt.Errorf("advance the disk sequence: %w", err)
+		}
+	}
+}
+
+func (store *storeNode) locateStores(ctx context.Context, key []byte) []uint64 {
+	// A failed lookup is repeated later.
+	response, _ := store.environment.Meta.LookupRanges(ctx, &pb.LookupRangesRequest{Span: &pb.Span{StartKey: key, EndKey: keys.MakeSuccessor(key)}, Limit: 1})
+	var storeIDs []uint64
+	for _, report := range response.GetRanges() {
+		for _, member := range report.Route.Range.Replicas {
+			storeIDs = append(storeIDs, member.StoreId)
+		}
+	}
+	return storeIDs
+}
