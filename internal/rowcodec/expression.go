@@ -40,6 +40,7 @@ var getFunctionCatalog = sync.OnceValue(func() sql.Catalog {
 type compiledExpression struct {
 	table         *Table
 	text          string
+	canonicalText string
 	columnIndexes []uint32
 	// evaluators holds *evaluator values; the engine's expressions cache state and cannot be shared.
 	evaluators sync.Pool
@@ -57,7 +58,7 @@ func compileExpression(table *Table, text string) (*compiledExpression, *Column,
 	if err != nil {
 		return nil, nil, err
 	}
-	compiled := &compiledExpression{table: table, text: text}
+	compiled := &compiledExpression{table: table, text: text, canonicalText: formatCanonically(first.ctx, first.root)}
 	sql.Inspect(first.ctx, first.root, func(_ *sql.Context, node sql.Expression) bool {
 		if field, ok := node.(*expression.GetField); ok {
 			compiled.columnIndexes = append(compiled.columnIndexes, uint32(field.Index()))
@@ -142,4 +143,28 @@ func (compiled *compiledExpression) evaluate(fields [][]byte, result *Column) (f
 		return nil, err
 	}
 	return result.AppendField(current.ctx, nil, value)
+}
+
+// formatCanonically prints an expression with unqualified lowercase column names.
+func formatCanonically(ctx *sql.Context, root sql.Expression) string {
+	unqualified, _, err := transform.Expr(ctx, root, func(_ *sql.Context, node sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+		if field, ok := node.(*expression.GetField); ok {
+			return expression.NewGetField(0, field.Type(ctx), strings.ToLower(field.Name()), true), transform.NewTree, nil
+		}
+		return node, transform.SameTree, nil
+	})
+	if err != nil {
+		return ""
+	}
+	return unqualified.String()
+}
+
+// IsComputedBy reports whether a query's expression over the table's columns is the part's column
+// or expression.
+func (part *KeyPart) IsComputedBy(ctx *sql.Context, candidate sql.Expression) bool {
+	if part.expression != nil {
+		return formatCanonically(ctx, candidate) == part.expression.canonicalText
+	}
+	field, ok := candidate.(*expression.GetField)
+	return ok && strings.EqualFold(field.Name(), part.Column.Descriptor.Name)
 }

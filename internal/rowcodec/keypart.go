@@ -90,6 +90,9 @@ func (part *KeyPart) loadWeights() error {
 // IsExpression reports whether the part indexes an expression instead of a column.
 func (part *KeyPart) IsExpression() bool { return part.expression != nil }
 
+// IsOrderedByBytes reports whether the part's encoding is ordered like its fields' bytes.
+func (part *KeyPart) IsOrderedByBytes() bool { return part.getWeight == nil }
+
 // IsWholeColumn reports whether the part holds the complete value of a column.
 func (part *KeyPart) IsWholeColumn() bool {
 	return part.expression == nil && part.Descriptor.PrefixLength == 0

@@ -127,7 +127,6 @@ func (m *Table) CloneVT() *Table {
 	r.Collation = m.Collation
 	r.Comment = m.Comment
 	r.IsOffline = m.IsOffline
-	r.AutoIncrementStart = m.AutoIncrementStart
 	if rhs := m.Columns; rhs != nil {
 		tmpContainer := make([]*Column, len(rhs))
 		for k, v := range rhs {
@@ -417,9 +416,6 @@ func (this *Table) EqualVT(that *Table) bool {
 		return false
 	}
 	if this.IsOffline != that.IsOffline {
-		return false
-	}
-	if this.AutoIncrementStart != that.AutoIncrementStart {
 		return false
 	}
 	if len(this.Checks) != len(that.Checks) {
@@ -829,11 +825,6 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x72
 		}
 	}
-	if m.AutoIncrementStart != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AutoIncrementStart))
-		i--
-		dAtA[i] = 0x68
-	}
 	if m.IsOffline {
 		i--
 		if m.IsOffline {
@@ -1158,9 +1149,6 @@ func (m *Table) SizeVT() (n int) {
 	}
 	if m.IsOffline {
 		n += 2
-	}
-	if m.AutoIncrementStart != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.AutoIncrementStart))
 	}
 	if len(m.Checks) > 0 {
 		for _, e := range m.Checks {
@@ -2370,25 +2358,6 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOffline = bool(v != 0)
-		case 13:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AutoIncrementStart", wireType)
-			}
-			m.AutoIncrementStart = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AutoIncrementStart |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 14:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Checks", wireType)

@@ -1,0 +1,213 @@
+// Package accesspath chooses the key that a query reads and turns its predicates into key spans.
+//
+// Invariant: the spans of a path contain every row that satisfies the predicates, and may contain
+// more. The SQL engine applies the predicates to the rows again, so an index changes only how
+// many rows a query reads, never its result.
+package accesspath
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"rangefill/internal/keys"
+	"rangefill/internal/rowcodec"
+	"rangefill/internal/rpc/pb"
+)
+
+// PrimaryKeyName is MySQL's name for the primary key.
+const PrimaryKeyName = "PRIMARY"
+
+// maxSpanProduct limits the spans that result from combining value lists of several key parts.
+const maxSpanProduct = 10_000
+
+// Key is the primary key or an index.
+type Key struct {
+	Descriptor *pb.Index
+	// Encoder is nil for the primary key.
+	Encoder *rowcodec.IndexEncoder
+	// Parts are the declared parts and, for an index, then those of the primary key.
+	Parts []*rowcodec.KeyPart
+}
+
+// NewPrimaryKey returns the key of a table's rows.
+func NewPrimaryKey(table *rowcodec.Table) *Key {
+	descriptor := &pb.Index{
+		Name: PrimaryKeyName, KeyspaceId: table.Descriptor.KeyspaceId, Parts: table.Descriptor.PrimaryKey,
+		IsUnique: true, State: pb.IndexState_INDEX_STATE_PUBLIC,
+	}
+	return &Key{Descriptor: descriptor, Parts: table.PrimaryKey}
+}
+
+// NewIndexKey returns the key of an index.
+func NewIndexKey(table *rowcodec.Table, index *pb.Index) (*Key, error) {
+	encoder, err := table.NewIndexEncoder(index)
+	if err != nil {
+		return nil, err
+	}
+	return &Key{Descriptor: index, Encoder: encoder, Parts: slices.Concat(encoder.Parts, table.PrimaryKey)}, nil
+}
+
+// GetDeclaredParts returns the parts that the key's definition names.
+func (key *Key) GetDeclaredParts() []*rowcodec.KeyPart { return key.Parts[:len(key.Descriptor.Parts)] }
+
+// IsCovering reports whether the key holds all the columns, so that no other key must be read.
+func (key *Key) IsCovering(columnIndexes []int) bool {
+	return key.Encoder == nil || !slices.ContainsFunc(columnIndexes, func(index int) bool { return !key.Encoder.IsCovered(index) })
+}
+
+// Query is what a statement requires of one table.
+type Query struct {
+	// Conjuncts are the predicates that every row must satisfy.
+	Conjuncts []sql.Expression
+	// ColumnIDs identifies the table's columns in expressions. If it is empty, every column does.
+	ColumnIDs sql.ColSet
+	// ColumnIndexes are the columns that the statement reads.
+	ColumnIndexes []int
+	Order         sql.SortConditions
+	HasLimit      bool
+}
+
+// Path is a way to read a table.
+type Path struct {
+	Key *Key
+	// Spans are ascending and disjoint.
+	Spans []*pb.Span
+	// IsRowKeyList is set if the start of each span is a complete row key.
+	IsRowKeyList bool
+	// IsOrdered is set if reading in the direction of IsReverse yields Query.Order.
+	IsOrdered, IsReverse bool
+
+	// equalPartCount counts the leading parts that are restricted to lists of values, and hasRange
+	// is set if the next part is restricted to intervals.
+	equalPartCount int
+	hasRange       bool
+	isUniqueLookup bool
+}
+
+// IsRestricted reports whether the path reads less than the whole key.
+func (path *Path) IsRestricted() bool { return path.equalPartCount > 0 || path.hasRange }
+
+// Choose returns the best path over the candidates, of which there must be at least one. It uses no
+// statistics; of equal paths it prefers the earlier candidate.
+func Choose(ctx *sql.Context, query Query, candidates []*Key) *Path {
+	var best *Path
+	var bestRank [7]int
+	for _, key := range candidates {
+		path := planPath(ctx, query, key)
+		if path.IsRowKeyList && len(path.Spans) <= 1 {
+			return path
+		}
+		isCovering := key.IsCovering(query.ColumnIndexes)
+		// Without a limit, a row lookup for every entry costs more than sorting.
+		isOrderUseful := path.IsOrdered && (query.HasLimit || isCovering || path.IsRestricted())
+		rank := [...]int{
+			toInteger(len(path.Spans) == 0), toInteger(path.isUniqueLookup), path.equalPartCount, toInteger(path.hasRange),
+			toInteger(isOrderUseful), toInteger(isCovering), toInteger(key.Encoder == nil),
+		}
+		if best == nil || slices.Compare(rank[:], bestRank[:]) > 0 {
+			best, bestRank = path, rank
+		}
+	}
+	return best
+}
+
+func toInteger(value bool) int {
+	if value {
+		return 1
+	}
+	return 0
+}
+
+// NewFullScan returns the path that reads all of a key.
+func NewFullScan(key *Key) *Path {
+	return &Path{Key: key, Spans: []*pb.Span{keys.MakeKeyspaceSpan(key.Descriptor.KeyspaceId)}}
+}
+
+func planPath(ctx *sql.Context, query Query, key *Key) *Path {
+	restrictions := make([]restriction, len(key.Parts))
+	for partIndex, part := range key.Parts {
+		restrictions[partIndex] = partAnalysis{ctx, part, query.ColumnIDs}.restrictAll(query.Conjuncts...)
+	}
+	path := makePath(key, restrictions)
+	if len(query.Order) > 0 {
+		path.IsOrdered, path.IsReverse = matchOrder(ctx, query, key, restrictions)
+	}
+	return path
+}
+
+// makePath combines the restrictions of the leading parts into spans.
+func makePath(key *Key, restrictions []restriction) *Path {
+	path := &Path{Key: key}
+	prefixes := [][]byte{keys.AppendPrefix(nil, key.Descriptor.KeyspaceId)}
+	last, hasNull := []interval{{}}, false
+	for _, current := range restrictions {
+		if !current.isRestricted || len(prefixes) > 1 && len(prefixes)*len(current.intervals) > maxSpanProduct {
+			break
+		}
+		if slices.ContainsFunc(current.intervals, func(value interval) bool { return !value.isPoint }) {
+			last, path.hasRange = current.intervals, true
+			break
+		}
+		extended := make([][]byte, 0, len(prefixes)*len(current.intervals))
+		for _, prefix := range prefixes {
+			for _, point := range current.intervals {
+				extended, hasNull = append(extended, slices.Concat(prefix, point.start)), hasNull || point.isNull
+			}
+		}
+		prefixes = extended
+		path.equalPartCount++
+	}
+	path.IsRowKeyList = key.Encoder == nil && path.equalPartCount == len(key.Parts)
+	path.isUniqueLookup = key.Descriptor.IsUnique && path.equalPartCount >= len(key.Descriptor.Parts) && !hasNull
+	for _, prefix := range prefixes {
+		for _, current := range last {
+			span := &pb.Span{StartKey: prefix}
+			if current.start != nil {
+				span.StartKey = slices.Concat(prefix, current.start)
+			}
+			if current.end != nil {
+				span.EndKey = slices.Concat(prefix, current.end)
+			} else {
+				span.EndKey = keys.MakePrefixEnd(prefix)
+			}
+			if string(span.StartKey) < string(span.EndKey) {
+				path.Spans = append(path.Spans, span)
+			}
+		}
+	}
+	return path
+}
+
+// matchOrder reports whether the key's order, or its reverse, is the query's order. Parts that the
+// predicates restrict to one value do not affect either.
+func matchOrder(ctx *sql.Context, query Query, key *Key, restrictions []restriction) (isOrdered, isReverse bool) {
+	isConstant := func(partIndex int) bool {
+		intervals := restrictions[partIndex].intervals
+		return len(intervals) == 1 && intervals[0].isPoint
+	}
+	partIndex, hasDirection := 0, false
+	for _, condition := range query.Order {
+		isSortedBy := func(part *rowcodec.KeyPart) bool {
+			return part.Descriptor.PrefixLength == 0 && partAnalysis{ctx, part, query.ColumnIDs}.isPart(condition.Expr)
+		}
+		if index := slices.IndexFunc(key.Parts, isSortedBy); index >= 0 && (index < partIndex || isConstant(index)) {
+			continue
+		}
+		for partIndex < len(key.Parts) && isConstant(partIndex) {
+			partIndex++
+		}
+		if partIndex == len(key.Parts) {
+			// The preceding conditions include the primary key, so there are no ties.
+			break
+		}
+		part := key.Parts[partIndex]
+		needsReverse := (condition.Order == sql.Descending) != part.Descriptor.IsDescending
+		if !isSortedBy(part) || condition.NullOrdering != sql.NullsFirst || hasDirection && needsReverse != isReverse {
+			return false, false
+		}
+		isReverse, hasDirection = needsReverse, true
+		partIndex++
+	}
+	return true, isReverse
+}

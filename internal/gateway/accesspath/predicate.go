@@ -1,0 +1,241 @@
+package accesspath
+
+import (
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+
+	"rangefill/internal/keys"
+	"rangefill/internal/rowcodec"
+	"rangefill/internal/rpc/pb"
+)
+
+// operator is the set of comparison results that satisfy a predicate.
+type operator struct {
+	allowsLess, allowsEqual, allowsGreater, isNullSafe bool
+}
+
+// partAnalysis derives restrictions on one key part from predicates.
+type partAnalysis struct {
+	ctx       *sql.Context
+	part      *rowcodec.KeyPart
+	columnIDs sql.ColSet
+}
+
+func (analysis partAnalysis) restrictAll(conjuncts ...sql.Expression) restriction {
+	var result restriction
+	for _, conjunct := range conjuncts {
+		result = intersectRestrictions(result, analysis.restrictOne(conjunct))
+	}
+	return result
+}
+
+func (analysis partAnalysis) restrictOne(predicate sql.Expression) restriction {
+	switch predicate := predicate.(type) {
+	case *expression.And:
+		return analysis.restrictAll(predicate.LeftChild, predicate.RightChild)
+	case *expression.Or:
+		var alternatives []restriction
+		for _, disjunct := range expression.SplitDisjunction(predicate) {
+			alternatives = append(alternatives, analysis.restrictOne(disjunct))
+		}
+		return uniteRestrictions(alternatives...)
+	case *expression.Equals:
+		return analysis.restrictComparison(predicate.Left(), operator{allowsEqual: true}, predicate.Right())
+	case *expression.NullSafeEquals:
+		return analysis.restrictComparison(predicate.Left(), operator{allowsEqual: true, isNullSafe: true}, predicate.Right())
+	case *expression.LessThan:
+		return analysis.restrictComparison(predicate.Left(), operator{allowsLess: true}, predicate.Right())
+	case *expression.LessThanOrEqual:
+		return analysis.restrictComparison(predicate.Left(), operator{allowsLess: true, allowsEqual: true}, predicate.Right())
+	case *expression.GreaterThan:
+		return analysis.restrictComparison(predicate.Left(), operator{allowsGreater: true}, predicate.Right())
+	case *expression.GreaterThanOrEqual:
+		return analysis.restrictComparison(predicate.Left(), operator{allowsGreater: true, allowsEqual: true}, predicate.Right())
+	case *expression.Between:
+		return analysis.restrictAll(expression.NewGreaterThanOrEqual(predicate.Val, predicate.Lower),
+			expression.NewLessThanOrEqual(predicate.Val, predicate.Upper))
+	case *expression.InTuple:
+		return analysis.restrictList(predicate.Left(), predicate.Right())
+	case *expression.HashInTuple:
+		return analysis.restrictList(predicate.Left(), predicate.Right())
+	case *expression.Like:
+		return analysis.restrictPattern(predicate)
+	case *expression.IsNull:
+		if analysis.isPart(predicate.Child) {
+			return restrictToNull(analysis.part)
+		}
+	}
+	return restriction{}
+}
+
+// isPart reports whether candidate computes the key part from this table's row.
+func (analysis partAnalysis) isPart(candidate sql.Expression) bool {
+	return analysis.part.IsComputedBy(analysis.ctx, candidate) && (analysis.columnIDs.Empty() ||
+		!transform.InspectExpr(analysis.ctx, candidate, func(_ *sql.Context, node sql.Expression) bool {
+			field, ok := node.(*expression.GetField)
+			return ok && !analysis.columnIDs.Contains(field.Id())
+		}))
+}
+
+func (analysis partAnalysis) restrictList(left, list sql.Expression) restriction {
+	elements, ok := list.(expression.Tuple)
+	if _, isRow := left.(expression.Tuple); !ok || !isRow && !analysis.isPart(left) {
+		return restriction{}
+	}
+	alternatives := make([]restriction, len(elements))
+	for index, element := range elements {
+		alternatives[index] = analysis.restrictComparison(left, operator{allowsEqual: true}, element)
+	}
+	return uniteRestrictions(alternatives...)
+}
+
+func (analysis partAnalysis) restrictComparison(left sql.Expression, comparison operator, right sql.Expression) restriction {
+	if leftRow, ok := left.(expression.Tuple); ok {
+		return analysis.restrictRowComparison(leftRow, comparison, right)
+	}
+	if !analysis.isPart(left) {
+		if !analysis.isPart(right) {
+			return restriction{}
+		}
+		right, comparison.allowsLess, comparison.allowsGreater = left, comparison.allowsGreater, comparison.allowsLess
+	}
+	value, ok := analysis.evaluateConstant(right)
+	if !ok {
+		return restriction{}
+	}
+	return restrictValue(analysis.ctx, analysis.part, comparison, value)
+}
+
+// restrictRowComparison handles (a, b) = (x, y), and the first elements of (a, b) > (x, y).
+func (analysis partAnalysis) restrictRowComparison(left expression.Tuple, comparison operator, right sql.Expression) restriction {
+	var result restriction
+	rightRow, ok := right.(expression.Tuple)
+	if !ok || len(left) != len(rightRow) || len(left) == 0 {
+		return result
+	}
+	if comparison.allowsLess || comparison.allowsGreater {
+		comparison.allowsEqual, left = true, left[:1]
+	}
+	for index := range left {
+		result = intersectRestrictions(result, analysis.restrictComparison(left[index], comparison, rightRow[index]))
+	}
+	return result
+}
+
+// restrictPattern handles the constant prefix of a LIKE pattern.
+func (analysis partAnalysis) restrictPattern(like *expression.Like) restriction {
+	if like.Escape != nil || analysis.part.Column.Descriptor.Kind != pb.ColumnKind_COLUMN_KIND_TEXT || !analysis.isPart(like.LeftChild) {
+		return restriction{}
+	}
+	value, _ := analysis.evaluateConstant(like.RightChild)
+	pattern, _ := value.(string)
+	if end := strings.IndexAny(pattern, `%_\`); end >= 0 {
+		pattern = pattern[:end]
+	}
+	field, _, ok := convertBound(analysis.ctx, analysis.part, pattern)
+	if !ok || pattern == "" {
+		return restriction{}
+	}
+	encoding := analysis.part.Append(nil, field)
+	unterminated := encoding[:len(encoding)-1]
+	return restrictTo(interval{start: unterminated, end: keys.MakePrefixEnd(unterminated)})
+}
+
+// statementConstants are the functions that the engine marks as non-deterministic although they
+// have one value per statement.
+var statementConstants = map[string]bool{
+	"now": true, "current_timestamp": true, "curdate": true, "current_date": true, "utc_timestamp": true, "last_insert_id": true,
+}
+
+// evaluateConstant returns the value of an expression that is the same for all rows and that does
+// not override the collation of the key part.
+func (analysis partAnalysis) evaluateConstant(candidate sql.Expression) (any, bool) {
+	if literal, ok := candidate.(*expression.Literal); ok {
+		return literal.Value(), true
+	}
+	isVariable := transform.InspectExpr(analysis.ctx, candidate, func(_ *sql.Context, node sql.Expression) bool {
+		switch node.(type) {
+		case *expression.GetField, *expression.BindVar, *expression.CollatedExpression, *plan.Subquery, sql.Aggregation:
+			return true
+		}
+		if function, ok := node.(sql.FunctionExpression); ok && statementConstants[function.FunctionName()] {
+			return false
+		}
+		volatile, ok := node.(sql.NonDeterministicExpression)
+		return ok && volatile.IsNonDeterministic()
+	})
+	if isVariable {
+		return nil, false
+	}
+	value, err := candidate.Eval(analysis.ctx, nil)
+	return value, err == nil
+}
+
+func restrictToNull(part *rowcodec.KeyPart) restriction {
+	if !part.Column.Descriptor.IsNullable {
+		return restrictTo()
+	}
+	point := makePoint(part.Append(nil, nil))
+	point.isNull = true
+	return restrictTo(point)
+}
+
+// restrictValue restricts a part by comparing it with a value.
+func restrictValue(ctx *sql.Context, part *rowcodec.KeyPart, comparison operator, value any) restriction {
+	if value == nil {
+		if comparison.isNullSafe {
+			return restrictToNull(part)
+		}
+		return restrictTo()
+	}
+	isRange := comparison.allowsLess || comparison.allowsGreater
+	field, isExact, ok := convertBound(ctx, part, value)
+	if !ok || isRange && isEnumerated(part.Column) {
+		return restriction{}
+	}
+	encoding := part.Append(nil, field)
+	if !isRange {
+		return restrictTo(makePoint(encoding))
+	}
+	isInclusive := comparison.allowsEqual || !isExact || part.Descriptor.PrefixLength != 0
+	result := restrictBelow(encoding, isInclusive)
+	if comparison.allowsGreater != part.Descriptor.IsDescending {
+		result = restrictAbove(encoding, isInclusive)
+	}
+	switch {
+	case !part.Column.Descriptor.IsNullable:
+		return result
+	case part.Descriptor.IsDescending:
+		return intersectRestrictions(result, restrictBelow(part.Append(nil, nil), false))
+	default:
+		return intersectRestrictions(result, restrictAbove(part.Append(nil, nil), false))
+	}
+}
+
+// NewLookup returns the path to the rows whose leading key parts equal values. A nil value matches
+// NULL. The engine does not check the rows of a join lookup again, so the spans are exact; no part
+// may have a prefix length.
+func NewLookup(ctx *sql.Context, key *Key, values []any) *Path {
+	restrictions := make([]restriction, len(values))
+	for partIndex, value := range values {
+		part := key.Parts[partIndex]
+		if value == nil {
+			restrictions[partIndex] = restrictToNull(part)
+			continue
+		}
+		field, isExact, ok := convertBound(ctx, part, value)
+		if !ok {
+			var err error
+			field, err = part.Column.AppendField(ctx, nil, value)
+			isExact = err == nil
+		}
+		if restrictions[partIndex] = restrictTo(); isExact {
+			restrictions[partIndex] = restrictTo(makePoint(part.Append(nil, field)))
+		}
+	}
+	return makePath(key, restrictions)
+}

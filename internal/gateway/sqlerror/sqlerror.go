@@ -1,0 +1,73 @@
+// Package sqlerror defines the MySQL errors that the gateway returns in addition to those of the
+// SQL engine.
+package sqlerror
+
+import (
+	"fmt"
+
+	"github.com/dolthub/vitess/go/mysql"
+)
+
+// Code is a MySQL error number.
+type Code int
+
+// The error numbers, with the meanings that MySQL gives them.
+const (
+	DatabaseExists       Code = 1007
+	DatabaseNotDropped   Code = 1008
+	IllegalOption        Code = 1031
+	TableExists          Code = 1050
+	UnknownTable         Code = 1051
+	ServerShutdown       Code = 1053
+	IdentifierTooLong    Code = 1059
+	DuplicateColumn      Code = 1060
+	DuplicateKeyName     Code = 1061
+	DuplicateEntry       Code = 1062
+	WrongColumnSpecifier Code = 1063
+	Syntax               Code = 1064
+	EmptyQuery           Code = 1065
+	TooManyKeys          Code = 1069
+	TooManyKeyParts      Code = 1070
+	KeyTooLong           Code = 1071
+	UnknownKeyColumn     Code = 1072
+	WrongAutoKey         Code = 1075
+	WrongPrefix          Code = 1089
+	KeyNotDropped        Code = 1091
+	TableNotWritable     Code = 1099
+	TableNotLocked       Code = 1100
+	Unknown              Code = 1105
+	RowTooLarge          Code = 1118
+	NoSuchTable          Code = 1146
+	NullablePrimaryKey   Code = 1171
+	UnknownKey           Code = 1176
+	TransactionTooLarge  Code = 1197
+	LockWaitTimeout      Code = 1205
+	WrongArguments       Code = 1210
+	Conflict             Code = 1213
+	PrivilegeRequired    Code = 1227
+	WrongVariableValue   Code = 1231
+	NotSupported         Code = 1235
+	WrongIndexName       Code = 1280
+	UnknownSavepoint     Code = 1305
+	Interrupted          Code = 1317
+	AutoIncrementFailed  Code = 1467
+
+	ReadOnlyTransaction Code = 1792
+	InvalidKey          Code = 3758
+)
+
+var sqlStates = map[Code]string{
+	TableExists: "42S01", UnknownTable: "42S02", NoSuchTable: "42S02", DuplicateColumn: "42S21",
+	DuplicateEntry: "23000", Conflict: "40001", Interrupted: "70100", ReadOnlyTransaction: "25006", ServerShutdown: "08S01",
+	Syntax: "42000", NotSupported: "42000", UnknownKey: "42000", DuplicateKeyName: "42000", PrivilegeRequired: "42000",
+}
+
+// New returns the error with this code. Do not wrap it: the protocol layer needs its type.
+func (code Code) New(format string, arguments ...any) error {
+	return mysql.NewSQLError(int(code), sqlStates[code], "%s", fmt.Sprintf(format, arguments...))
+}
+
+// NewNotSupported returns the error for a statement or clause that the gateway does not implement.
+func NewNotSupported(format string, arguments ...any) error {
+	return NotSupported.New("rangefill does not support %s", fmt.Sprintf(format, arguments...))
+}

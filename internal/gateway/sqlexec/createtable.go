@@ -1,0 +1,263 @@
+package sqlexec
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/catalog"
+	"rangefill/internal/gateway/accesspath"
+	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/gateway/sqlparse"
+	"rangefill/internal/gateway/sqltable"
+	"rangefill/internal/rowcodec"
+	"rangefill/internal/rpc/pb"
+)
+
+// rowIDColumnName is the hidden primary key of a table that declares none.
+const rowIDColumnName = "_row_id"
+
+// The parser does not export the values of ast.ColumnKeyOption.
+const (
+	columnKeyNone ast.ColumnKeyOption = iota
+	columnKeyPrimary
+	columnKeySpatial
+	columnKeyUnique
+	columnKeyUniqueKey
+	columnKeyBare
+)
+
+func (session *Session) createTable(ctx *sql.Context, statement *sqlparse.Statement, create *ast.DDL) error {
+	cluster := session.executor.cluster
+	databaseName, err := session.checkTablePrivilege(ctx, create.Table, ast.AuthType_CREATE)
+	if err != nil {
+		return err
+	}
+	database, err := cluster.Catalog.GetDatabase(ctx, databaseName)
+	if err != nil {
+		return err
+	}
+	var definition *pb.Table
+	var firstValue uint64
+	if create.OptLike != nil {
+		definition, err = session.copyDefinition(ctx, create.OptLike)
+	} else {
+		definition, firstValue, err = session.makeDefinition(ctx, statement, database)
+	}
+	if err != nil {
+		return err
+	}
+	definition.Database, definition.Name = database.Name, create.Table.Name.String()
+	if err := errors.Join(checkIdentifier(definition.Name), checkDefinition(definition)); err != nil {
+		return err
+	}
+	table, err := cluster.Catalog.CreateTable(ctx, definition)
+	if err == nil && firstValue > 1 {
+		err = cluster.GetSequence(table.Table).ObserveValue(ctx, firstValue-1)
+	}
+	return downgradeError(ctx, create.IfNotExists && errors.Is(err, catalog.ErrTableExists), sqlerror.TableExists, err)
+}
+
+func (session *Session) copyDefinition(ctx *sql.Context, like *ast.OptLike) (*pb.Table, error) {
+	if len(like.LikeTables) != 1 {
+		return nil, sqlerror.NewNotSupported("LIKE with several tables")
+	}
+	source, err := session.getAuthorizedTable(ctx, like.LikeTables[0], ast.AuthType_SELECT)
+	if err != nil {
+		return nil, err
+	}
+	copied := source.CloneVT()
+	return &pb.Table{
+		Columns: copied.Columns, PrimaryKey: copied.PrimaryKey, Checks: copied.Checks, Collation: copied.Collation, Comment: copied.Comment,
+		Indexes: slices.DeleteFunc(copied.Indexes, func(index *pb.Index) bool { return index.State != pb.IndexState_INDEX_STATE_PUBLIC }),
+	}, nil
+}
+
+// makeDefinition has the engine resolve the columns, defaults and checks, and takes the keys from
+// the syntax tree because the engine drops their order and visibility.
+func (session *Session) makeDefinition(ctx *sql.Context, statement *sqlparse.Statement, database *pb.Database) (_ *pb.Table, firstValue uint64, err error) {
+	// The tree is changed below, and a prepared statement may run again.
+	if statement, _, err = sqlparse.Parse(ctx, statement.Text, session.GetParserOptions()); err != nil {
+		return nil, 0, err
+	}
+	spec := statement.Tree.(*ast.DDL).TableSpec
+	keys, err := extractKeys(spec)
+	if err != nil {
+		return nil, 0, err
+	}
+	if !slices.ContainsFunc(spec.TableOpts, func(option *ast.TableOption) bool {
+		return strings.EqualFold(option.Name, "collate") || strings.EqualFold(option.Name, "character set")
+	}) {
+		spec.TableOpts = append(spec.TableOpts, &ast.TableOption{Name: "collate", Value: database.Collation})
+	}
+	var generatedColumns []int
+	for columnIndex, column := range spec.Columns {
+		if strings.EqualFold(column.Type.Type, "serial") {
+			return nil, 0, sqlerror.NewNotSupported("SERIAL; write BIGINT UNSIGNED NOT NULL AUTO_INCREMENT UNIQUE")
+		}
+		if column.Type.Autoincrement {
+			column.Type.Autoincrement, generatedColumns = false, append(generatedColumns, columnIndex)
+		}
+	}
+	node, _, err := session.planStatement(ctx, statement, nil)
+	if err != nil {
+		return nil, 0, err
+	}
+	create, ok := node.(*plan.CreateTable)
+	if !ok {
+		return nil, 0, fmt.Errorf("unexpected plan of type %T for CREATE TABLE", node)
+	}
+	definition, err := describeTable(ctx, create)
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, columnIndex := range generatedColumns {
+		definition.Columns[columnIndex].IsAutoIncrement, definition.Columns[columnIndex].IsNullable = true, false
+	}
+	if len(generatedColumns) > 0 {
+		firstValue, _ = create.TableOpts["auto_increment"].(uint64)
+	}
+	return definition, firstValue, addKeys(definition, spec, keys)
+}
+
+// extractKeys removes the keys from spec and returns them, those of column definitions first.
+func extractKeys(spec *ast.TableSpec) ([]*ast.IndexSpec, error) {
+	var keys []*ast.IndexSpec
+	for _, column := range spec.Columns {
+		key := &ast.IndexSpec{Fields: []*ast.IndexField{{Column: column.Name}}}
+		switch column.Type.KeyOpt {
+		case columnKeyNone:
+			continue
+		case columnKeyPrimary, columnKeyBare:
+			key.Type = ast.PrimaryStr
+		case columnKeyUnique, columnKeyUniqueKey:
+			key.Type = ast.UniqueStr
+		default:
+			return nil, errUnsupportedIndexType
+		}
+		column.Type.KeyOpt, keys = columnKeyNone, append(keys, key)
+	}
+	for _, index := range spec.Indexes {
+		key := &ast.IndexSpec{ToName: index.Info.Name, Fields: index.Fields, Options: index.Options}
+		switch {
+		case index.Info.Spatial || index.Info.Fulltext || index.Info.Vector:
+			return nil, errUnsupportedIndexType
+		case index.Info.Primary:
+			key.Type = ast.PrimaryStr
+		case index.Info.Unique:
+			key.Type = ast.UniqueStr
+		}
+		keys = append(keys, key)
+	}
+	spec.Indexes = nil
+	return keys, nil
+}
+
+func describeTable(ctx *sql.Context, create *plan.CreateTable) (*pb.Table, error) {
+	if err := create.ValidateDefaultPosition(ctx); err != nil {
+		return nil, err
+	}
+	definition := &pb.Table{Name: create.Name(), Collation: create.Collation.Name()}
+	definition.Comment, _ = create.TableOpts["comment"].(string)
+	for _, column := range create.PkSchema().Schema {
+		described, err := rowcodec.DescribeColumn(column.Name, column.Type, column.Nullable)
+		if err != nil {
+			return nil, sqlerror.NotSupported.New("%v", err)
+		}
+		described.DefaultExpression, described.OnUpdateExpression = column.Default.String(), column.OnUpdate.String()
+		described.Comment = column.Comment
+		definition.Columns = append(definition.Columns, described)
+	}
+	for position, check := range create.Checks() {
+		described, err := plan.NewCheckDefinition(ctx, check, sql.DefaultMySQLSchemaFormatter)
+		if err != nil {
+			return nil, err
+		}
+		if described.Name == "" {
+			described.Name = fmt.Sprintf("%s_chk_%d", definition.Name, position+1)
+		}
+		definition.Checks = append(definition.Checks, &pb.Check{Name: described.Name, Expression: described.CheckExpression, IsEnforced: described.Enforced})
+	}
+	return definition, nil
+}
+
+func addKeys(definition *pb.Table, spec *ast.TableSpec, keys []*ast.IndexSpec) error {
+	for _, key := range keys {
+		if key.Type == ast.PrimaryStr {
+			if err := setPrimaryKey(definition, spec, key); err != nil {
+				return err
+			}
+			continue
+		}
+		index, err := makeIndex(definition, key)
+		if err != nil {
+			return err
+		}
+		index.State = pb.IndexState_INDEX_STATE_PUBLIC
+		definition.Indexes = append(definition.Indexes, index)
+	}
+	if definition.PrimaryKey != nil {
+		return nil
+	}
+	rowID, err := rowcodec.DescribeColumn(rowIDColumnName, types.Uint64, false)
+	if err != nil {
+		return err
+	}
+	rowID.IsHidden = true
+	definition.PrimaryKey = []*pb.KeyPart{{ColumnIndex: uint32(len(definition.Columns))}}
+	definition.Columns = append(definition.Columns, rowID)
+	return nil
+}
+
+func setPrimaryKey(definition *pb.Table, spec *ast.TableSpec, key *ast.IndexSpec) error {
+	if definition.PrimaryKey != nil {
+		return sql.ErrMultiplePrimaryKeysDefined.New()
+	}
+	primary := &pb.Index{Name: accesspath.PrimaryKeyName}
+	if err := defineIndex(primary, definition, key); err != nil {
+		return err
+	}
+	for _, part := range primary.Parts {
+		if part.Expression != "" || primary.IsInvisible || primary.Comment != "" {
+			return sqlerror.NewNotSupported("a primary key that is invisible, has a comment or includes an expression")
+		}
+		column := definition.Columns[part.ColumnIndex]
+		if bool(spec.Columns[part.ColumnIndex].Type.Null) || column.DefaultExpression == "NULL" {
+			return sqlerror.NullablePrimaryKey.New("All parts of a PRIMARY KEY must be NOT NULL; column %s is not", column.Name)
+		}
+		column.IsNullable = false
+	}
+	definition.PrimaryKey = primary.Parts
+	return nil
+}
+
+// checkDefinition rejects a table that gateways and workers could not use.
+func checkDefinition(definition *pb.Table) error {
+	if len(definition.Indexes) > maxIndexCount {
+		return sqlerror.TooManyKeys.New("Too many keys specified; max %d keys allowed", maxIndexCount)
+	}
+	schema, err := sqltable.NewSchema(definition)
+	if err != nil {
+		return sqlerror.InvalidKey.New("%v", err)
+	}
+	generatedCount := 0
+	for columnIndex, column := range definition.Columns {
+		if !column.IsAutoIncrement {
+			continue
+		}
+		if generatedCount++; generatedCount > 1 || len(schema.FindKeysLedBy(columnIndex)) == 0 {
+			return sql.ErrWrongAutoKey.New()
+		}
+		if columnType := schema.Codec.Columns[columnIndex].Type; !sqltypes.IsIntegral(columnType.Type()) || types.IsYear(columnType) || column.DefaultExpression != "" {
+			return sqlerror.WrongColumnSpecifier.New("AUTO_INCREMENT column %s must be an integer without a default", column.Name)
+		}
+	}
+	return nil
+}

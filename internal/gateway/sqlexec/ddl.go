@@ -1,0 +1,186 @@
+package sqlexec
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/catalog"
+	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/gateway/sqlparse"
+	"rangefill/internal/rpc/pb"
+)
+
+const maxIdentifierLength = 64
+
+var reservedDatabaseNames = []string{sql.InformationSchemaDatabaseName, "mysql", systemDatabaseName}
+
+// executeDDL commits the open transaction first, as MySQL does. That also releases the session's
+// schema leases, for which the schema change would wait.
+func (session *Session) executeDDL(ctx *sql.Context, statement *sqlparse.Statement) error {
+	if ddl, ok := statement.Tree.(*ast.DDL); ok && ddl.Authentication != nil {
+		return session.changeAccounts(ctx, statement)
+	}
+	if session.transaction != nil && session.isReadOnly {
+		return errReadOnly
+	}
+	if err := session.commit(ctx); err != nil {
+		return err
+	}
+	err := session.changeSchema(ctx, statement)
+	if err != nil && ctx.Err() != nil {
+		// An interrupted schema change may still complete, which an SQL error would deny.
+		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	}
+	return err
+}
+
+func (session *Session) changeSchema(ctx *sql.Context, statement *sqlparse.Statement) error {
+	switch tree := statement.Tree.(type) {
+	case *ast.AlterTable:
+		return session.alterTable(ctx, tree, statement.VisibilityChanges)
+	case *ast.DBDDL:
+		return session.changeDatabase(ctx, tree)
+	case *ast.DDL:
+		switch strings.ToLower(tree.Action) {
+		case ast.CreateStr:
+			return session.createTable(ctx, statement, tree)
+		case ast.DropStr:
+			return session.dropTables(ctx, tree)
+		case ast.TruncateStr:
+			table, err := session.getAuthorizedTable(ctx, tree.Table, ast.AuthType_DROP)
+			if err == nil {
+				_, err = session.executor.cluster.Catalog.TruncateTable(ctx, table.TableId)
+			}
+			return err
+		}
+		return sqlerror.NewNotSupported("%s TABLE", strings.ToUpper(tree.Action))
+	}
+	return sqlerror.NewNotSupported("this schema change")
+}
+
+func (session *Session) checkPrivilege(ctx *sql.Context, required ast.AuthInformation) error {
+	handler := session.executor.engine.Analyzer.Catalog.AuthorizationHandler()
+	return handler.HandleAuth(ctx, handler.NewQueryState(ctx), required)
+}
+
+// checkTablePrivilege returns the name of the table's database.
+func (session *Session) checkTablePrivilege(ctx *sql.Context, name ast.TableName, privilege string) (string, error) {
+	database := name.DbQualifier.String()
+	if database == "" {
+		if database = session.GetCurrentDatabase(); database == "" {
+			return "", sql.ErrNoDatabaseSelected.New()
+		}
+	}
+	if err := checkNotReserved(database); err != nil {
+		return "", err
+	}
+	return database, session.checkPrivilege(ctx, ast.AuthInformation{
+		AuthType: privilege, TargetType: ast.AuthTargetType_SingleTableIdentifier, TargetNames: []string{database, name.Name.String()},
+	})
+}
+
+func (session *Session) getAuthorizedTable(ctx *sql.Context, name ast.TableName, privilege string) (catalog.Table, error) {
+	database, err := session.checkTablePrivilege(ctx, name, privilege)
+	if err != nil {
+		return catalog.Table{}, err
+	}
+	return session.executor.cluster.Catalog.GetTable(ctx, database, name.Name.String())
+}
+
+func checkNotReserved(database string) error {
+	if slices.Contains(reservedDatabaseNames, strings.ToLower(database)) {
+		return sqlerror.NewNotSupported("changing the system database %s", database)
+	}
+	return nil
+}
+
+func checkIdentifier(name string) error {
+	if length := utf8.RuneCountInString(name); length == 0 || length > maxIdentifierLength {
+		return sqlerror.IdentifierTooLong.New("Identifier name '%.100s' has %d characters, expected 1 to %d", name, length, maxIdentifierLength)
+	}
+	return nil
+}
+
+// downgradeError turns the error that IF EXISTS or IF NOT EXISTS anticipates into a note.
+func downgradeError(ctx *sql.Context, isAnticipated bool, code sqlerror.Code, err error) error {
+	if !isAnticipated {
+		return err
+	}
+	ctx.Session.Warn(&sql.Warning{Level: "Note", Code: int(code), Message: err.Error()})
+	return nil
+}
+
+func (session *Session) changeDatabase(ctx *sql.Context, change *ast.DBDDL) error {
+	if err := errors.Join(checkNotReserved(change.DBName), session.checkPrivilege(ctx, change.Auth)); err != nil {
+		return err
+	}
+	tables := session.executor.cluster.Catalog
+	switch strings.ToLower(change.Action) {
+	case ast.CreateStr:
+		collation, err := parseDatabaseOptions(change.CharsetCollate)
+		if err = errors.Join(err, checkIdentifier(change.DBName)); err != nil {
+			return err
+		}
+		err = tables.CreateDatabase(ctx, &pb.Database{Name: change.DBName, Collation: collation.Name()})
+		return downgradeError(ctx, change.IfNotExists && errors.Is(err, catalog.ErrDatabaseExists), sqlerror.DatabaseExists, err)
+	case ast.DropStr:
+		err := tables.DropDatabase(ctx, change.DBName)
+		if errors.Is(err, catalog.ErrDatabaseNotFound) {
+			return downgradeError(ctx, change.IfExists, sqlerror.DatabaseNotDropped, sqlerror.DatabaseNotDropped.New("%v", err))
+		}
+		if err == nil && strings.EqualFold(session.GetCurrentDatabase(), change.DBName) {
+			session.SetCurrentDatabase("")
+		}
+		return err
+	}
+	return sqlerror.NewNotSupported("ALTER DATABASE")
+}
+
+func parseDatabaseOptions(options []*ast.CharsetAndCollate) (sql.CollationID, error) {
+	var characterSet, collationName string
+	for _, option := range options {
+		switch strings.ToLower(option.Type) {
+		case "character set", "charset":
+			characterSet = option.Value
+		case "collate":
+			collationName = option.Value
+		default:
+			if !strings.EqualFold(strings.Trim(option.Value, "'"), "n") {
+				return 0, sqlerror.NewNotSupported("the database option %s=%s", option.Type, option.Value)
+			}
+		}
+	}
+	collation, err := sql.ParseCollation(characterSet, collationName, false)
+	if err == nil && collation == sql.Collation_Unspecified {
+		collation = sql.Collation_Default
+	}
+	return collation, err
+}
+
+// dropTables drops nothing unless it may drop every table.
+func (session *Session) dropTables(ctx *sql.Context, drop *ast.DDL) error {
+	var tables []catalog.Table
+	for _, name := range drop.FromTables {
+		table, err := session.getAuthorizedTable(ctx, name, ast.AuthType_DROP)
+		if errors.Is(err, catalog.ErrTableNotFound) || errors.Is(err, catalog.ErrDatabaseNotFound) {
+			err = downgradeError(ctx, drop.IfExists, sqlerror.UnknownTable, sqlerror.UnknownTable.New("Unknown table '%s'", name.Name))
+		} else if err == nil {
+			tables = append(tables, table)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, table := range tables {
+		if err := session.executor.cluster.Catalog.DropTable(ctx, table.Database, table.Name); err != nil && !errors.Is(err, catalog.ErrTableNotFound) {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+package sqlexec
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
+	kinds "gopkg.in/src-d/go-errors.v1"
+
+	"rangefill/internal/catalog"
+	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/gateway/sqltable"
+	"rangefill/internal/rowcodec"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/txn"
+)
+
+// ErrOutcomeUnknown means that a statement may or may not have taken effect. No SQL error can say
+// that, so the connection must be closed.
+var ErrOutcomeUnknown = txn.ErrOutcomeUnknown
+
+var clusterErrorCodes = []struct {
+	cause error
+	code  sqlerror.Code
+}{
+	{catalog.ErrDatabaseExists, sqlerror.DatabaseExists},
+	{catalog.ErrDatabaseNotFound, mysql.ERBadDb},
+	{catalog.ErrTableExists, sqlerror.TableExists},
+	{catalog.ErrTableNotFound, sqlerror.NoSuchTable},
+	{catalog.ErrSequenceExhausted, sqlerror.AutoIncrementFailed},
+	{txn.ErrTooLarge, sqlerror.TransactionTooLarge},
+	{context.DeadlineExceeded, sqlerror.LockWaitTimeout},
+}
+
+// engineErrorCodes lists the engine's errors that it would report as 1105.
+var engineErrorCodes = []struct {
+	kind *kinds.Kind
+	code sqlerror.Code
+}{
+	{sql.ErrNoDatabaseSelected, mysql.ERNoDb},
+	{sql.ErrColumnNotFound, mysql.ERBadFieldError},
+	{sql.ErrTableColumnNotFound, mysql.ERBadFieldError},
+	{sql.ErrValueOutOfRange, 1264},
+	{types.ErrConvertToDecimalLimit, 1264},
+	{types.ErrLengthBeyondLimit, mysql.ERDataTooLong},
+	{sql.ErrInsertIntoNonNullableDefaultNullColumn, 1364},
+	{sql.ErrCheckConstraintViolated, 3819},
+	{sql.ErrSystemVariableGlobalOnly, 1229},
+	{sql.ErrInvalidSystemVariableValue, sqlerror.WrongVariableValue},
+	{sql.ErrUnknownSystemVariable, mysql.ERUnknownSystemVariable},
+	{sql.ErrPrivilegeCheckFailed, 1142},
+	{sql.ErrTableAccessDeniedForUser, 1142},
+	{sql.ErrDatabaseAccessDeniedForUser, mysql.ERDBAccessDenied},
+	{sql.ErrUnsupportedFeature, sqlerror.NotSupported},
+	{sql.ErrUnsupportedSyntax, sqlerror.NotSupported},
+}
+
+var failureCodes = map[pb.FailureKind]sqlerror.Code{
+	pb.FailureKind_FAILURE_KIND_CANCELLED:          sqlerror.Interrupted,
+	pb.FailureKind_FAILURE_KIND_DUPLICATE_KEY:      sqlerror.DuplicateEntry,
+	pb.FailureKind_FAILURE_KIND_INDEX_EXISTS:       sqlerror.DuplicateKeyName,
+	pb.FailureKind_FAILURE_KIND_INDEX_NOT_FOUND:    sqlerror.KeyNotDropped,
+	pb.FailureKind_FAILURE_KIND_TABLE_CHANGED:      sqlerror.Interrupted,
+	pb.FailureKind_FAILURE_KIND_INSUFFICIENT_SPACE: mysql.ERRecordFileFull,
+	pb.FailureKind_FAILURE_KIND_INVALID_ENTRY:      sqlerror.KeyTooLong,
+}
+
+// convertError returns the MySQL error for err, or err itself if the outcome is unknown.
+func convertError(ctx context.Context, err error) error {
+	if err == nil || errors.Is(err, ErrOutcomeUnknown) {
+		return err
+	}
+	err = sql.UnwrapError(err)
+	if sqlError, ok := errors.AsType[*mysql.SQLError](err); ok {
+		return sqlError
+	}
+	if sqltable.IsRetryable(err) {
+		return sqlerror.Conflict.New("%v; try restarting transaction", err)
+	}
+	if failure, ok := errors.AsType[*pb.JobFailure](err); ok && failureCodes[failure.Kind] != 0 {
+		return failureCodes[failure.Kind].New("%s", failure.Message)
+	}
+	if tooLarge, ok := errors.AsType[*rowcodec.SizeError](err); ok {
+		if strings.HasPrefix(tooLarge.Subject, "row ") {
+			return sqlerror.RowTooLarge.New("%v", err)
+		}
+		return sqlerror.KeyTooLong.New("%v", err)
+	}
+	if ctx.Err() != nil {
+		return sqlerror.Interrupted.New("Query execution was interrupted")
+	}
+	for _, known := range clusterErrorCodes {
+		if errors.Is(err, known.cause) {
+			return known.code.New("%v", err)
+		}
+	}
+	for _, known := range engineErrorCodes {
+		if known.kind.Is(err) {
+			return known.code.New("%v", err)
+		}
+	}
+	return sql.CastSQLError(err)
+}

@@ -1,0 +1,140 @@
+// Package sqlexec executes statements for sessions: it plans them with the SQL engine, and itself
+// runs transaction control, schema changes, settings and account changes.
+//
+// The engine sees no transactions. Its own handling commits after some errors and drops the errors
+// of some commits.
+//
+// Invariants:
+//   - A statement that returns an error other than txn.ErrOutcomeUnknown has changed no rows.
+//   - A result is complete only after its statement has committed.
+//   - An autocommit statement is retried only while the client has received none of its rows.
+//   - A statement is executed only if its kind is on the list in Session.dispatch.
+package sqlexec
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync/atomic"
+
+	sqle "github.com/dolthub/go-mysql-server"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"golang.org/x/sync/errgroup"
+
+	"rangefill/internal/backfill/queue"
+	"rangefill/internal/concurrency"
+	"rangefill/internal/gateway/sqltable"
+	"rangefill/internal/metakv"
+)
+
+// Executor holds what the sessions of one gateway share. It is safe for concurrent use.
+type Executor struct {
+	cluster  *sqltable.Cluster
+	metadata metakv.Store
+	jobs     *queue.Client
+	engine   *sqle.Engine
+	accounts *accounts
+	// processID numbers statements for the process list.
+	processID atomic.Uint64
+}
+
+// NewExecutor returns an executor whose only account is root. The caller runs Run.
+func NewExecutor(cluster *sqltable.Cluster, metadata metakv.Store, rootPassword string) (*Executor, error) {
+	executor := &Executor{cluster: cluster, metadata: metadata, jobs: queue.NewClient(concurrency.System, metadata)}
+	engineAnalyzer := analyzer.NewDefault(newProvider(executor))
+	sqltable.InstallRules(engineAnalyzer)
+	engineAnalyzer.ExecBuilder.PriorityBuilder = nodeBuilder{}
+	executor.engine = sqle.New(engineAnalyzer, &sqle.Config{VersionPostfix: "rangefill"})
+	executor.accounts = newAccounts(engineAnalyzer.Catalog.MySQLDb, metadata, rootPassword)
+	if err := defineVariables(executor.jobs); err != nil {
+		return nil, fmt.Errorf("define system variables: %w", err)
+	}
+	return executor, nil
+}
+
+// Run renews leases and follows the catalog and the accounts until ctx ends.
+func (executor *Executor) Run(ctx context.Context) {
+	var group errgroup.Group
+	for _, run := range []func(context.Context){executor.cluster.Leases.Run, executor.cluster.Transactions.Run, executor.accounts.mirror.Run} {
+		group.Go(func() error {
+			run(ctx)
+			return nil
+		})
+	}
+	_ = group.Wait()
+}
+
+// WaitUntilReady returns once the cluster's accounts are loaded.
+func (executor *Executor) WaitUntilReady(ctx context.Context) error {
+	return executor.accounts.refresh(ctx)
+}
+
+// GetAccounts returns the accounts against which connections authenticate.
+func (executor *Executor) GetAccounts() *mysql_db.MySQLDb { return executor.accounts.database }
+
+// nodeBuilder replaces the engine's execution of some plan nodes.
+type nodeBuilder struct{}
+
+func (nodeBuilder) Build(ctx *sql.Context, node sql.Node, _ sql.Row) (sql.RowIter, error) {
+	if show, ok := node.(*plan.ShowCreateTable); ok && !show.IsView {
+		if table := findTable(show.Child); table != nil {
+			text, err := table.FormatCreateTable(ctx)
+			return sql.RowsToRowIter(sql.Row{table.Name(), text}), err
+		}
+	}
+	return nil, nil //nolint:nilnil // The engine then builds the node.
+}
+
+// findTable returns the stored table that node is, or nil.
+func findTable(node sql.Node) *sqltable.Table {
+	resolved, ok := node.(*plan.ResolvedTable)
+	if !ok {
+		return nil
+	}
+	table, _ := sql.GetUnderlyingTable(resolved.Table).(*sqltable.Table)
+	return table
+}
+
+// provider adds the system database and its procedures to the cluster's databases.
+type provider struct {
+	*sqltable.Cluster
+	sql.ExternalStoredProcedureRegistry
+	system *systemDatabase
+}
+
+func newProvider(executor *Executor) *provider {
+	created := &provider{
+		Cluster: executor.cluster, ExternalStoredProcedureRegistry: sql.NewExternalStoredProcedureRegistry(),
+		system: &systemDatabase{jobs: newJobsTable(executor.jobs)},
+	}
+	for _, procedure := range makeJobProcedures(executor) {
+		created.Register(procedure)
+	}
+	return created
+}
+
+func (provider *provider) Database(ctx *sql.Context, name string) (sql.Database, error) {
+	if strings.EqualFold(name, systemDatabaseName) {
+		return provider.system, nil
+	}
+	return provider.Cluster.Database(ctx, name)
+}
+
+func (provider *provider) HasDatabase(ctx *sql.Context, name string) bool {
+	return strings.EqualFold(name, systemDatabaseName) || provider.Cluster.HasDatabase(ctx, name)
+}
+
+func (provider *provider) AllDatabases(ctx *sql.Context) []sql.Database {
+	return append(provider.Cluster.AllDatabases(ctx), provider.system)
+}
+
+func (provider *provider) ExternalStoredProcedure(_ *sql.Context, name string, parameterCount int) (*sql.ExternalStoredProcedureDetails, error) {
+	return provider.LookupByNameAndParamCount(name, parameterCount)
+}
+
+func (provider *provider) ExternalStoredProcedures(_ *sql.Context, name string) ([]sql.ExternalStoredProcedureDetails, error) {
+	return provider.LookupByName(name)
+}

@@ -1,0 +1,85 @@
+package sqlexec
+
+import (
+	"context"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"rangefill/internal/backfill/queue"
+	"rangefill/internal/gateway/sqltable"
+)
+
+const (
+	systemDatabaseName = "rangefill"
+	jobsTableName      = "jobs"
+)
+
+// systemDatabase is the read-only database that holds the jobs table.
+type systemDatabase struct {
+	jobs sql.Table
+}
+
+func (*systemDatabase) Name() string     { return systemDatabaseName }
+func (*systemDatabase) IsReadOnly() bool { return true }
+
+func (*systemDatabase) GetTableNames(*sql.Context) ([]string, error) {
+	return []string{jobsTableName}, nil
+}
+
+func (database *systemDatabase) GetTableInsensitive(_ *sql.Context, name string) (sql.Table, bool, error) {
+	if !strings.EqualFold(name, jobsTableName) {
+		return nil, false, nil
+	}
+	return database.jobs, true, nil
+}
+
+func newJobsTable(jobs *queue.Client) sql.Table {
+	columns := sql.Schema{
+		{Name: "id", Type: types.Uint64}, {Name: "table_name", Type: types.Text}, {Name: "indexes", Type: types.Text},
+		{Name: "state", Type: types.Text}, {Name: "phase", Type: types.Text}, {Name: "progress", Type: types.Float64},
+		{Name: "rows_total", Type: types.Uint64}, {Name: "rows_scanned", Type: types.Uint64}, {Name: "rows_ingested", Type: types.Uint64},
+		{Name: "rows_per_second", Type: types.Float64}, {Name: "eta_seconds", Type: types.Float64},
+		{Name: "elapsed_seconds", Type: types.Float64}, {Name: "wait_reason", Type: types.Text}, {Name: "error", Type: types.Text},
+		{Name: "created_at", Type: types.DatetimeMaxPrecision},
+	}
+	return sqltable.NewVirtualTable(systemDatabaseName, jobsTableName, columns, func(ctx *sql.Context) ([]sql.Row, error) {
+		statuses, err := jobs.ListStatuses(ctx)
+		rows := make([]sql.Row, len(statuses))
+		for position, job := range statuses {
+			rows[position] = sql.Row{
+				job.ID, job.Table, strings.Join(job.Indexes, ","), job.State, job.Phase, job.Progress,
+				job.RowsTotal, job.RowsScanned, job.RowsIngested, job.RowsPerSecond, job.ETASeconds,
+				job.ElapsedSeconds, job.WaitReason, job.Error, job.CreatedAt.UTC(),
+			}
+		}
+		return rows, err
+	})
+}
+
+// makeJobProcedures returns the procedures that control a job. They need the SUPER privilege.
+func makeJobProcedures(executor *Executor) []sql.ExternalStoredProcedureDetails {
+	var procedures []sql.ExternalStoredProcedureDetails
+	for name, control := range map[string]func(context.Context, uint64) error{
+		"pause_job": executor.jobs.Pause, "resume_job": executor.jobs.Resume, "cancel_job": executor.jobs.Cancel,
+	} {
+		procedures = append(procedures, sql.ExternalStoredProcedureDetails{
+			Name: name, ReadOnly: true, Schema: sql.Schema{{Name: "id", Type: types.Uint64}, {Name: "state", Type: types.Text}},
+			Function: func(ctx *sql.Context, jobID uint64) (sql.RowIter, error) {
+				if err := executor.accounts.requireSuper(ctx); err != nil {
+					return nil, err
+				}
+				if err := control(ctx, jobID); err != nil {
+					return nil, err
+				}
+				status, err := executor.jobs.GetStatus(ctx, jobID)
+				if err != nil {
+					return nil, err
+				}
+				return sql.RowsToRowIter(sql.Row{jobID, status.State}), nil
+			},
+		})
+	}
+	return procedures
+}

@@ -1,0 +1,75 @@
+package sqlexec
+
+import (
+	"io"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/planbuilder"
+	"github.com/dolthub/go-mysql-server/sql/rowexec"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/gateway/sqlparse"
+)
+
+// bindStatement resolves the names of a statement and checks the session's privileges.
+func (session *Session) bindStatement(ctx *sql.Context, statement *sqlparse.Statement, bindings Bindings) (sql.Node, *sql.QueryFlags, error) {
+	binder := planbuilder.New(ctx, session.executor.engine.Analyzer.Catalog, nil)
+	if len(bindings) > 0 {
+		binder.SetBindingsWithExpr(bindings)
+	}
+	node, flags, err := binder.BindOnly(statement.Tree, statement.Text, nil)
+	if err == nil && len(bindings) > 0 && len(binder.BindCtx().UnusedBindings()) > 0 {
+		err = sqlerror.WrongArguments.New("Incorrect arguments to EXECUTE: the statement has fewer than %d parameters", len(bindings))
+	}
+	return node, flags, err
+}
+
+func (session *Session) planStatement(ctx *sql.Context, statement *sqlparse.Statement, bindings Bindings) (sql.Node, *sql.QueryFlags, error) {
+	node, flags, err := session.bindStatement(ctx, statement, bindings)
+	if err != nil {
+		return nil, nil, err
+	}
+	node, err = session.executor.engine.Analyzer.Analyze(ctx, node, nil, flags)
+	return node, flags, err
+}
+
+// runPlan writes the rows of a plan, or returns its result if it has no columns.
+func (session *Session) runPlan(ctx *sql.Context, node sql.Node, flags *sql.QueryFlags, writer ResultWriter) (result types.OkResult, err error) {
+	session.statement.MarkExecuting()
+	rows, err := session.executor.engine.Analyzer.ExecBuilder.Build(ctx, node, nil)
+	if err != nil {
+		return result, err
+	}
+	rows, columns, err := rowexec.FinalizeIters(ctx, node, flags, rows)
+	if err != nil {
+		return result, err
+	}
+	defer func() {
+		if closeError := rows.Close(ctx); err == nil {
+			err = closeError
+		}
+	}()
+	if columns == nil {
+		columns = node.Schema(ctx)
+	}
+	hasRows := len(columns) > 0 && !types.IsOkResultSchema(columns)
+	if hasRows {
+		writer.StartRows(ctx, columns)
+	}
+	for {
+		row, err := rows.Next(ctx)
+		switch {
+		case err == io.EOF: //nolint:errorlint // A wrapped io.EOF is a failed connection.
+			return result, nil
+		case err != nil:
+			return result, err
+		case hasRows:
+			if err := writer.WriteRow(ctx, row); err != nil {
+				return result, err
+			}
+		case types.IsOkResult(row):
+			result = types.GetOkResult(row)
+		}
+	}
+}

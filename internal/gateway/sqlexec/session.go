@@ -1,0 +1,289 @@
+package sqlexec
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime/debug"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/gateway/sqlparse"
+	"rangefill/internal/gateway/sqltable"
+)
+
+// Bindings are the parameters of a prepared statement, named v1, v2 and so on.
+type Bindings = map[string]sql.Expression
+
+// ResultWriter receives the result of one statement: WriteOK, or StartRows and any number of rows.
+// The caller of Execute completes the result if Execute succeeds.
+type ResultWriter interface {
+	WriteOK(result types.OkResult) error
+	StartRows(ctx *sql.Context, columns sql.Schema)
+	WriteRow(ctx *sql.Context, row sql.Row) error
+	// Reset discards the result. It returns false if the client has already received part of it.
+	Reset() bool
+}
+
+// Session is the state of one connection. It is not safe for concurrent use.
+type Session struct {
+	*sql.BaseSession
+	executor *Executor
+	services sql.Services
+
+	// transaction is nil unless a multi-statement transaction is open.
+	transaction *sqltable.Transaction
+	isReadOnly  bool
+	// nextTransactionIsReadOnly is set by SET TRANSACTION, for one transaction.
+	nextTransactionIsReadOnly *bool
+	statement                 *sqltable.Statement
+	// namedStatements holds the statements of PREPARE by lowercase name.
+	namedStatements map[string]*sqlparse.Statement
+}
+
+// NewSession returns the session of an authenticated connection. It must be closed.
+func (executor *Executor) NewSession(connectionID uint32, client sql.Client, remoteAddress string, services sql.Services) *Session {
+	session := &Session{
+		BaseSession: sql.NewBaseSessionWithClientServer("", client, connectionID), executor: executor, services: services,
+		namedStatements: map[string]*sqlparse.Statement{},
+	}
+	executor.engine.ProcessList.AddConnection(connectionID, remoteAddress)
+	executor.engine.ProcessList.ConnectionReady(session)
+	return session
+}
+
+// Close rolls back the open transaction. Index builds that the session has started continue.
+func (session *Session) Close() {
+	session.rollback()
+	session.executor.engine.ProcessList.RemoveConnection(session.ID())
+}
+
+// GetStatement implements sqltable.Session.
+func (session *Session) GetStatement() *sqltable.Statement { return session.statement }
+
+// IsInTransaction reports whether a multi-statement transaction is open.
+func (session *Session) IsInTransaction() bool { return session.transaction != nil }
+
+// IsAutocommit returns the value of the autocommit variable.
+func (session *Session) IsAutocommit() bool { return session.isEnabled(sql.AutoCommitSessionVar) }
+
+func (session *Session) isEnabled(variable string) bool {
+	value, _ := session.GetSessionVariable(nil, variable)
+	return value == int8(1) || value == true
+}
+
+// GetParserOptions returns the options that the session's sql_mode implies.
+func (session *Session) GetParserOptions() ast.ParserOptions {
+	return sql.LoadSqlMode(&sql.Context{Session: session}).ParserOptions()
+}
+
+// runCommand calls run with a context that KILL cancels, and converts its error or panic.
+func (session *Session) runCommand(parent context.Context, text string, run func(ctx *sql.Context) error) (err error) {
+	engine := session.executor.engine
+	ctx := sql.NewContext(parent, sql.WithSession(session), sql.WithPid(session.executor.processID.Add(1)), sql.WithQuery(text),
+		sql.WithMemoryManager(engine.MemoryManager), sql.WithProcessList(engine.ProcessList), sql.WithServices(session.services))
+	if ctx, err = engine.ProcessList.BeginQuery(ctx, text); err != nil {
+		return err
+	}
+	defer func() {
+		if cause := recover(); cause != nil {
+			slog.Error("statement panicked", "panic", cause, "stack", string(debug.Stack()))
+			err = fmt.Errorf("internal error: %v", cause)
+		}
+		err = convertError(ctx, err)
+		engine.ProcessList.EndQuery(ctx)
+		session.statement = nil
+	}()
+	session.beginMetadataStatement()
+	return run(ctx)
+}
+
+func (session *Session) beginMetadataStatement() {
+	session.statement = session.executor.cluster.NewTransaction(true, nil).NewStatement(sqltable.StatementKind{IsMetadataOnly: true})
+}
+
+// SelectDatabase is USE.
+func (session *Session) SelectDatabase(parent context.Context, name string) error {
+	defer session.executor.engine.ProcessList.ConnectionReady(session)
+	return session.runCommand(parent, "", func(ctx *sql.Context) error {
+		database, err := session.executor.engine.Analyzer.Catalog.Database(ctx, name)
+		if err == nil {
+			session.SetCurrentDatabase(database.Name())
+		}
+		return err
+	})
+}
+
+// DescribeResult checks a statement that is being prepared and calls describe with the columns of
+// its result, if it is a query.
+func (session *Session) DescribeResult(parent context.Context, statement *sqlparse.Statement, describe func(*sql.Context, sql.Schema)) error {
+	return session.runCommand(parent, statement.Text, func(ctx *sql.Context) error {
+		switch statement.Tree.(type) {
+		case ast.SelectStatement, *ast.Show, *ast.Explain:
+			node, _, err := session.bindStatement(ctx, statement, nil)
+			if err == nil && !types.IsOkResultSchema(node.Schema(ctx)) {
+				describe(ctx, node.Schema(ctx))
+			}
+			return err
+		case *ast.Insert, *ast.Update, *ast.Delete:
+			_, _, err := session.bindStatement(ctx, statement, nil)
+			return err
+		}
+		return nil
+	})
+}
+
+// Execute runs a statement. An error is a *mysql.SQLError, or wraps ErrOutcomeUnknown.
+func (session *Session) Execute(parent context.Context, statement *sqlparse.Statement, bindings Bindings, writer ResultWriter) error {
+	return session.runCommand(parent, statement.Text, func(ctx *sql.Context) error {
+		if show, ok := statement.Tree.(*ast.Show); !ok || !strings.EqualFold(show.Type, "warnings") && !strings.EqualFold(show.Type, "errors") {
+			session.ClearWarnings()
+		}
+		return session.dispatch(ctx, statement, bindings, writer)
+	})
+}
+
+func (session *Session) dispatch(ctx *sql.Context, statement *sqlparse.Statement, bindings Bindings, writer ResultWriter) error {
+	var kind sqltable.StatementKind
+	switch tree := statement.Tree.(type) {
+	case ast.SelectStatement:
+	case *ast.Insert:
+		kind = sqltable.StatementKind{IsWrite: true, HandlesDuplicates: tree.Action == ast.ReplaceStr || tree.Ignore != "" || len(tree.OnDup) > 0}
+	case *ast.Update:
+		kind = sqltable.StatementKind{IsWrite: true, IsUpdate: true, HandlesDuplicates: tree.Ignore != ""}
+	case *ast.Delete:
+		kind.IsWrite = true
+	case *ast.Explain:
+		kind.IsExplain = true
+	case *ast.Show, *ast.ShowGrants, *ast.ShowPrivileges, *ast.Use, *ast.Kill, *ast.Call:
+		kind.IsMetadataOnly = true
+	case *ast.Set:
+		return session.executeSet(ctx, statement, tree, bindings, writer)
+	case *ast.Execute:
+		return session.executeNamed(ctx, tree, writer)
+	default:
+		if err := session.executeCommand(ctx, statement); err != nil {
+			return err
+		}
+		return writer.WriteOK(types.OkResult{})
+	}
+	return session.runInTransaction(ctx, kind, writer, func() (types.OkResult, error) {
+		node, flags, err := session.planStatement(ctx, statement, bindings)
+		if err != nil {
+			return types.OkResult{}, err
+		}
+		return session.runPlan(ctx, node, flags, writer)
+	})
+}
+
+// executeCommand runs the statements that return no rows and no counts.
+func (session *Session) executeCommand(ctx *sql.Context, statement *sqlparse.Statement) error {
+	switch tree := statement.Tree.(type) {
+	case *ast.Begin:
+		return session.begin(ctx, tree, statement.Text)
+	case *ast.Commit:
+		return session.commit(ctx)
+	case *ast.Rollback:
+		session.rollback()
+		return nil
+	case *ast.Savepoint:
+		session.getSavepointTarget().CreateSavepoint(tree.Identifier)
+		return nil
+	case *ast.RollbackSavepoint:
+		return session.getSavepointTarget().RollbackToSavepoint(tree.Identifier)
+	case *ast.ReleaseSavepoint:
+		return session.getSavepointTarget().ReleaseSavepoint(tree.Identifier)
+	case *ast.Prepare:
+		return session.prepareNamed(ctx, tree)
+	case *ast.Deallocate:
+		if _, ok := session.namedStatements[strings.ToLower(tree.Name)]; !ok {
+			return sql.ErrUnknownPreparedStatement.New(tree.Name)
+		}
+		delete(session.namedStatements, strings.ToLower(tree.Name))
+		return nil
+	case *ast.DBDDL, *ast.DDL, *ast.AlterTable:
+		return session.executeDDL(ctx, statement)
+	case *ast.CreateUser, *ast.RenameUser, *ast.DropUser, *ast.CreateRole, *ast.DropRole,
+		*ast.GrantPrivilege, *ast.GrantRole, *ast.RevokePrivilege, *ast.RevokeRole:
+		return session.changeAccounts(ctx, statement)
+	case *ast.Flush:
+		if strings.EqualFold(tree.Option.Name, "privileges") {
+			return session.executor.accounts.refresh(ctx)
+		}
+	case *ast.UnlockTables:
+		// No session holds a table lock.
+		return nil
+	case *ast.Load:
+		return sqlerror.NewNotSupported("LOAD DATA; use `rangefill import`")
+	}
+	words := strings.Fields(strings.ToUpper(ast.String(statement.Tree)))
+	return sqlerror.NewNotSupported("the statement %s", strings.Join(words[:min(len(words), 2)], " "))
+}
+
+func (session *Session) changeAccounts(ctx *sql.Context, statement *sqlparse.Statement) error {
+	if err := session.commit(ctx); err != nil {
+		return err
+	}
+	return session.executor.accounts.applyChange(ctx, func() error {
+		node, flags, err := session.planStatement(ctx, statement, nil)
+		if err == nil {
+			_, err = session.runPlan(ctx, node, flags, discardingWriter{})
+		}
+		return err
+	})
+}
+
+func (session *Session) prepareNamed(ctx *sql.Context, prepare *ast.Prepare) error {
+	text := prepare.Expr
+	if name, isVariable := strings.CutPrefix(text, "@"); isVariable {
+		_, value, err := session.GetUserVariable(ctx, name)
+		if err != nil {
+			return err
+		}
+		text = fmt.Sprint(value)
+	}
+	statement, remainder, err := sqlparse.Parse(ctx, text, session.GetParserOptions())
+	if errors.Is(err, sqlparse.ErrEmpty) || remainder != "" {
+		return sqlerror.Syntax.New("PREPARE needs exactly one statement")
+	} else if err != nil {
+		return err
+	}
+	if _, isExecute := statement.Tree.(*ast.Execute); isExecute {
+		return sqlerror.NewNotSupported("preparing EXECUTE")
+	}
+	session.namedStatements[strings.ToLower(prepare.Name)] = statement
+	return nil
+}
+
+func (session *Session) executeNamed(ctx *sql.Context, execute *ast.Execute, writer ResultWriter) error {
+	statement, ok := session.namedStatements[strings.ToLower(execute.Name)]
+	if !ok {
+		return sql.ErrUnknownPreparedStatement.New(execute.Name)
+	}
+	bindings := Bindings{}
+	for position, name := range execute.VarList {
+		valueType, value, err := session.GetUserVariable(ctx, strings.TrimPrefix(name, "@"))
+		if err != nil {
+			return err
+		}
+		if valueType == nil {
+			valueType = types.Null
+		}
+		bindings[fmt.Sprint("v", position+1)] = expression.NewLiteral(value, valueType)
+	}
+	return session.dispatch(ctx, statement, bindings, writer)
+}
+
+// discardingWriter drops a result.
+type discardingWriter struct{}
+
+func (discardingWriter) WriteOK(types.OkResult) error         { return nil }
+func (discardingWriter) StartRows(*sql.Context, sql.Schema)   {}
+func (discardingWriter) WriteRow(*sql.Context, sql.Row) error { return nil }
+func (discardingWriter) Reset() bool                          { return true }

@@ -1,0 +1,185 @@
+package sqlexec
+
+import (
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/gateway/sqltable"
+)
+
+const (
+	// An autocommit statement reports a conflict once it has been retried for retryTimeout, and at
+	// least minRetryCount times.
+	retryTimeout  = 2 * time.Minute
+	minRetryCount = 3
+)
+
+var retryCount = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "rangefill_gateway_retries_total", Help: "Autocommit statements that ran again after a conflict or a schema change.",
+})
+
+func (session *Session) begin(ctx *sql.Context, begin *ast.Begin, text string) error {
+	if err := session.commit(ctx); err != nil {
+		return err
+	}
+	session.openTransaction()
+	if begin.TransactionCharacteristic != "" {
+		session.isReadOnly = begin.TransactionCharacteristic == ast.TxReadOnly
+	}
+	// The parser drops WITH CONSISTENT SNAPSHOT. Otherwise the first read takes the snapshot.
+	if strings.Contains(strings.ToUpper(text), "SNAPSHOT") {
+		if _, err := session.transaction.Start(ctx); err != nil {
+			session.rollback()
+			return err
+		}
+	}
+	return nil
+}
+
+func (session *Session) openTransaction() {
+	session.transaction, session.isReadOnly = session.executor.cluster.NewTransaction(false, nil), session.takeReadOnlyMode()
+}
+
+// takeReadOnlyMode returns the access mode of a new transaction.
+func (session *Session) takeReadOnlyMode() bool {
+	if isReadOnly := session.nextTransactionIsReadOnly; isReadOnly != nil {
+		session.nextTransactionIsReadOnly = nil
+		return *isReadOnly
+	}
+	return session.isEnabled("transaction_read_only")
+}
+
+// commit ends the open transaction, if any, whatever it returns.
+func (session *Session) commit(ctx *sql.Context) error {
+	transaction := session.transaction
+	if transaction == nil {
+		return nil
+	}
+	session.transaction = nil
+	return transaction.Commit(ctx)
+}
+
+func (session *Session) rollback() {
+	if session.transaction != nil {
+		session.transaction.Rollback()
+		session.transaction = nil
+	}
+}
+
+// getSavepointTarget returns the open transaction. In autocommit mode a savepoint ends with its statement.
+func (session *Session) getSavepointTarget() *sqltable.Transaction {
+	if session.transaction == nil {
+		if session.IsAutocommit() {
+			return session.executor.cluster.NewTransaction(true, nil)
+		}
+		session.openTransaction()
+	}
+	return session.transaction
+}
+
+// statementFunction executes a statement. It returns the result of one that has written no rows.
+type statementFunction func() (types.OkResult, error)
+
+// runInTransaction runs a statement in the open transaction, or else in its own.
+func (session *Session) runInTransaction(ctx *sql.Context, kind sqltable.StatementKind, writer ResultWriter, run statementFunction) error {
+	var result types.OkResult
+	var err error
+	switch {
+	case session.transaction != nil:
+		result, err = session.runInOpenTransaction(ctx, kind, run)
+	case session.IsAutocommit():
+		result, err = session.runAutocommit(ctx, kind, writer, run)
+	default:
+		// As in MySQL, a statement that touches no table opens no transaction.
+		nextMode := session.nextTransactionIsReadOnly
+		session.openTransaction()
+		if result, err = session.runInOpenTransaction(ctx, kind, run); session.transaction != nil && !session.transaction.IsStarted() {
+			session.transaction, session.nextTransactionIsReadOnly = nil, nextMode
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return writer.WriteOK(result)
+}
+
+var errReadOnly = sqlerror.ReadOnlyTransaction.New("Cannot execute statement in a READ ONLY transaction")
+
+func (session *Session) runInOpenTransaction(ctx *sql.Context, kind sqltable.StatementKind, run statementFunction) (types.OkResult, error) {
+	if kind.IsWrite && session.isReadOnly {
+		return types.OkResult{}, errReadOnly
+	}
+	result, err := session.runStatement(ctx, session.transaction, kind, run)
+	if sqltable.IsRetryable(err) {
+		// Error 1213 tells the client that its whole transaction was rolled back.
+		session.rollback()
+	}
+	return result, err
+}
+
+func (session *Session) runAutocommit(ctx *sql.Context, kind sqltable.StatementKind, writer ResultWriter, run statementFunction) (types.OkResult, error) {
+	if kind.IsWrite && session.takeReadOnlyMode() {
+		return types.OkResult{}, errReadOnly
+	}
+	var cause error
+	hasDiscardedValues := false
+	for attempt, startTime := 0, time.Now(); ; attempt++ {
+		result, err := session.tryAutocommit(ctx, kind, cause, run)
+		switch {
+		case err == nil || ctx.Err() != nil:
+			return result, err
+		case sqltable.IsRetryable(err) && (attempt < minRetryCount || time.Since(startTime) < retryTimeout):
+		case isPrimaryKeyDuplicate(err) && !hasDiscardedValues && session.statement.DiscardGeneratedValues():
+			hasDiscardedValues = true
+		default:
+			return result, err
+		}
+		if !writer.Reset() {
+			return result, err
+		}
+		cause = err
+		session.ClearWarnings()
+		retryCount.Inc()
+	}
+}
+
+func isPrimaryKeyDuplicate(err error) bool {
+	sqlError, ok := errors.AsType[*mysql.SQLError](err)
+	return ok && sqlError.Num == int(sqlerror.DuplicateEntry) && strings.HasSuffix(sqlError.Message, ".PRIMARY'")
+}
+
+func (session *Session) tryAutocommit(ctx *sql.Context, kind sqltable.StatementKind, cause error, run statementFunction) (types.OkResult, error) {
+	transaction := session.executor.cluster.NewTransaction(true, cause)
+	defer transaction.Rollback()
+	result, err := session.runStatement(ctx, transaction, kind, run)
+	if err == nil {
+		err = transaction.Commit(ctx)
+	}
+	return result, err
+}
+
+// runStatement adds all of a statement's changes to transaction, or none.
+func (session *Session) runStatement(ctx *sql.Context, transaction *sqltable.Transaction, kind sqltable.StatementKind, run statementFunction) (types.OkResult, error) {
+	session.statement = transaction.NewStatement(kind)
+	result, err := run()
+	if storageError := session.statement.GetStorageError(); storageError != nil {
+		return result, storageError
+	}
+	if err == nil {
+		// Some operators end early without an error when the statement is killed.
+		err = ctx.Err()
+	}
+	if err != nil {
+		return result, err
+	}
+	return result, session.statement.Apply(ctx)
+}

@@ -1,0 +1,135 @@
+package sqlexec
+
+import (
+	"context"
+	"math"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/backfill/queue"
+	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/gateway/sqlparse"
+	"rangefill/internal/gateway/sqltable"
+	"rangefill/internal/keys"
+)
+
+const (
+	// snapshotIsolation is MySQL's closest name for the only isolation level.
+	snapshotIsolation  = "REPEATABLE-READ"
+	settingReadTimeout = 10 * time.Second
+)
+
+var rowLimitType = types.NewSystemUintType(queue.RowLimitSetting, 0, math.MaxInt64)
+
+// defineVariables changes the engine's system variables, which are global to the process.
+func defineVariables(jobs *queue.Client) error {
+	variables := []sql.SystemVariable{&sql.MysqlSystemVariable{
+		Name: queue.RowLimitSetting, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Global), Dynamic: true,
+		Type: rowLimitType, Default: uint64(0),
+		ValueFunction: func() (any, error) {
+			ctx, cancel := context.WithTimeout(context.Background(), settingReadTimeout)
+			defer cancel()
+			return jobs.GetRowLimit(ctx)
+		},
+	}}
+	for _, name := range []string{"transaction_isolation", "tx_isolation"} {
+		variables = append(variables, &sql.MysqlSystemVariable{
+			Name: name, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Both), Dynamic: true,
+			Type: types.NewSystemEnumType(name, snapshotIsolation), Default: snapshotIsolation,
+		})
+	}
+	sql.SystemVariables.AddSystemVariables(variables)
+	return sql.SystemVariables.AssignValues(map[string]any{
+		// No path lies under this one. The parser also rejects every clause that names a file.
+		"secure_file_priv": os.DevNull, "max_allowed_packet": int64(4 * keys.MaxValueBytes), "version_comment": "rangefill",
+		"lower_case_table_names": int64(2),
+	})
+}
+
+// executeSet handles the cluster-wide setting and the variables that control transactions.
+func (session *Session) executeSet(ctx *sql.Context, statement *sqlparse.Statement, set *ast.Set, bindings Bindings, writer ResultWriter) error {
+	if isReadOnly, ok := getNextTransactionMode(set); ok {
+		session.nextTransactionIsReadOnly = &isReadOnly
+		return writer.WriteOK(types.OkResult{})
+	}
+	wasAutocommit := session.IsAutocommit()
+	err := session.runInTransaction(ctx, sqltable.StatementKind{}, discardingWriter{}, func() (types.OkResult, error) {
+		node, flags, err := session.planStatement(ctx, statement, bindings)
+		if err != nil {
+			return types.OkResult{}, err
+		}
+		if setNode, ok := node.(*plan.Set); ok {
+			if isGlobal, err := session.setGlobal(ctx, setNode); isGlobal {
+				return types.OkResult{}, err
+			}
+		}
+		return session.runPlan(ctx, node, flags, discardingWriter{})
+	})
+	if err == nil && !wasAutocommit && session.IsAutocommit() {
+		err = session.commit(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return writer.WriteOK(types.OkResult{})
+}
+
+// getNextTransactionMode recognizes SET TRANSACTION READ ONLY or READ WRITE without a scope, which
+// the engine would apply to the whole session.
+func getNextTransactionMode(set *ast.Set) (isReadOnly, ok bool) {
+	for _, assignment := range set.Exprs {
+		value, isLiteral := assignment.Expr.(*ast.SQLVal)
+		if !isLiteral || assignment.Scope != ast.SetScope_None || !assignment.Name.Name.EqualString(ast.TransactionStr) {
+			return false, false
+		}
+		switch string(value.Val) {
+		case ast.TxReadOnly, ast.TxReadWrite:
+			isReadOnly, ok = string(value.Val) == ast.TxReadOnly, true
+		case ast.IsolationLevelRepeatableRead:
+		default:
+			return false, false
+		}
+	}
+	return isReadOnly, ok
+}
+
+// setGlobal executes a SET that assigns a global variable. The engine would change only this
+// gateway, and without a privilege check.
+func (session *Session) setGlobal(ctx *sql.Context, set *plan.Set) (isGlobal bool, err error) {
+	for _, assignment := range set.Exprs {
+		field, ok := assignment.(*expression.SetField)
+		if !ok {
+			continue
+		}
+		variable, ok := field.LeftChild.(*expression.SystemVar)
+		if !ok || variable.Scope.IsSessionOnly() {
+			continue
+		}
+		if err := session.executor.accounts.requireSuper(ctx); err != nil {
+			return true, err
+		}
+		if !strings.EqualFold(variable.Name, queue.RowLimitSetting) {
+			return true, sqlerror.NewNotSupported("SET GLOBAL %s; the only global setting is %s", variable.Name, queue.RowLimitSetting)
+		}
+		if len(set.Exprs) > 1 {
+			return true, sqlerror.NewNotSupported("SET GLOBAL together with other assignments")
+		}
+		value, err := field.RightChild.Eval(ctx, nil)
+		if err != nil {
+			return true, err
+		}
+		rowsPerSecond, inRange, err := rowLimitType.Convert(ctx, value)
+		if err != nil || inRange != sql.InRange {
+			return true, sqlerror.WrongVariableValue.New("Variable '%s' can't be set to the value of '%v'; expected a row count, or 0 for no limit", variable.Name, value)
+		}
+		return true, session.executor.jobs.SetRowLimit(ctx, rowsPerSecond.(uint64))
+	}
+	return false, nil
+}

@@ -1,0 +1,157 @@
+package sqlparse
+
+import (
+	"encoding/json"
+	"strings"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/gateway/sqlerror"
+)
+
+// HintKind is the keyword of an index hint.
+type HintKind string
+
+// The index hints.
+const (
+	HintUse    HintKind = ast.UseStr
+	HintForce  HintKind = ast.ForceStr
+	HintIgnore HintKind = ast.IgnoreStr
+)
+
+// TableOptions are the clauses that apply to one table reference. The engine ignores them, so they
+// travel to the table as its AS OF value.
+type TableOptions struct {
+	Hint           HintKind `json:",omitempty"`
+	HintIndexNames []string `json:",omitempty"`
+	// IsLocking is set by FOR UPDATE and FOR SHARE.
+	IsLocking bool `json:",omitempty"`
+	// IsIndexListing replaces the table's rows with those of SHOW INDEX.
+	IsIndexListing bool `json:",omitempty"`
+}
+
+func (options TableOptions) attachTo(table *ast.AliasedTableExpr) error {
+	encoded, err := json.Marshal(options)
+	table.AsOf = &ast.AsOf{Time: ast.NewStrVal(encoded)}
+	return err
+}
+
+// DecodeTableOptions is given the AS OF value of a table reference.
+func DecodeTableOptions(asOf any) (TableOptions, error) {
+	var options TableOptions
+	text, _ := asOf.(string)
+	if err := json.Unmarshal([]byte(text), &options); err != nil {
+		return options, sqlerror.NewNotSupported("AS OF")
+	}
+	return options, nil
+}
+
+// annotateTables attaches TableOptions to table references and rejects unsupported clauses.
+func annotateTables(tree ast.Statement) error {
+	var lockingTables map[*ast.AliasedTableExpr]bool
+	var visit ast.Visit
+	visit = func(node ast.SQLNode) (bool, error) {
+		switch node := node.(type) {
+		case *ast.Select:
+			if node.Lock != nil && node.Lock.Type != "" {
+				if node.Lock.Type != ast.ForUpdateStr && node.Lock.Type != ast.ShareModeStr {
+					return false, sqlerror.NewNotSupported("SELECT ...%s", strings.ToUpper(node.Lock.Type))
+				}
+				if lockingTables == nil {
+					lockingTables = map[*ast.AliasedTableExpr]bool{}
+				}
+				collectTables(lockingTables, node.From...)
+			}
+			return true, checkInto(node.Into)
+		case *ast.SetOp:
+			if node.Lock != nil && node.Lock.Type != "" {
+				return false, sqlerror.NewNotSupported("a locking clause on UNION, INTERSECT or EXCEPT")
+			}
+			// The parser's walker omits these children.
+			if err := ast.Walk(visit, node.With, node.OrderBy); err != nil {
+				return false, err
+			}
+			return true, checkInto(node.Into)
+		case *ast.Insert:
+			return true, checkWrite(node.Returning, node.Partitions)
+		case *ast.Update:
+			return true, checkWrite(node.Returning, nil)
+		case *ast.Delete:
+			return true, checkWrite(node.Returning, node.Partitions)
+		case *ast.FuncExpr:
+			if node.Name.EqualString("load_file") {
+				return false, sqlerror.NewNotSupported("LOAD_FILE: clients cannot read the gateway's files")
+			}
+		case *ast.AliasedTableExpr:
+			return true, annotateTable(node, lockingTables[node])
+		}
+		return true, nil
+	}
+	return ast.Walk(visit, tree)
+}
+
+func collectTables(tables map[*ast.AliasedTableExpr]bool, expressions ...ast.TableExpr) {
+	for _, expression := range expressions {
+		switch expression := expression.(type) {
+		case *ast.AliasedTableExpr:
+			tables[expression] = true
+		case *ast.JoinTableExpr:
+			collectTables(tables, expression.LeftExpr, expression.RightExpr)
+		case *ast.ParenTableExpr:
+			collectTables(tables, expression.Exprs...)
+		}
+	}
+}
+
+func annotateTable(table *ast.AliasedTableExpr, isLocking bool) error {
+	switch _, isNamed := table.Expr.(ast.TableName); {
+	case table.AsOf != nil:
+		return sqlerror.NewNotSupported("AS OF")
+	case len(table.Partitions) > 0:
+		return sqlerror.NewNotSupported("PARTITION")
+	case !isNamed, table.Hints == nil && !isLocking:
+		return nil
+	}
+	options := TableOptions{IsLocking: isLocking}
+	if table.Hints != nil {
+		options.Hint = HintKind(table.Hints.Type)
+		for _, name := range table.Hints.Indexes {
+			options.HintIndexNames = append(options.HintIndexNames, name.String())
+		}
+	}
+	return options.attachTo(table)
+}
+
+// convertShowIndex returns SHOW INDEX as a SELECT, because the engine drops its WHERE clause.
+func convertShowIndex(show *ast.Show) (ast.Statement, error) {
+	name := show.Table
+	if show.Database != "" {
+		name.DbQualifier = ast.NewTableIdent(show.Database)
+	}
+	table := &ast.AliasedTableExpr{Expr: name, Auth: ast.AuthInformation{
+		AuthType: ast.AuthType_VISIBLE, TargetType: ast.AuthTargetType_SingleTableIdentifier,
+		TargetNames: []string{name.DbQualifier.String(), name.Name.String()},
+	}}
+	query := &ast.Select{
+		SelectExprs: ast.SelectExprs{&ast.StarExpr{}}, From: ast.TableExprs{table},
+		Where: ast.NewWhere(ast.WhereStr, show.ShowIndexFilterOpt),
+	}
+	return query, TableOptions{IsIndexListing: true}.attachTo(table)
+}
+
+func checkInto(into *ast.Into) error {
+	if into != nil && len(into.Variables) == 0 {
+		return sqlerror.NewNotSupported("INTO OUTFILE and INTO DUMPFILE: clients cannot write the gateway's files")
+	}
+	return nil
+}
+
+func checkWrite(returning ast.SelectExprs, partitions ast.Partitions) error {
+	if len(returning) > 0 {
+		return sqlerror.NewNotSupported("RETURNING")
+	}
+	if len(partitions) > 0 {
+		return sqlerror.NewNotSupported("PARTITION")
+	}
+	return nil
+}

@@ -1,0 +1,99 @@
+package sqlparse
+
+import (
+	"reflect"
+	"slices"
+	"strings"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/gateway/sqlerror"
+)
+
+// acceptedTableOptions maps an option to its accepted values; nil accepts any.
+var acceptedTableOptions = map[string][]string{
+	"character set": nil, "collate": nil, "comment": nil, "auto_increment": nil,
+	"engine": {"innodb"}, "row_format": {"default", "dynamic"},
+}
+
+func checkDDL(ddl *ast.DDL, source *source) error {
+	switch {
+	case ddl.ViewSpec != nil || len(ddl.FromViews) > 0:
+		return sqlerror.NewNotSupported("views")
+	case ddl.TriggerSpec != nil || ddl.ProcedureSpec != nil || ddl.EventSpec != nil:
+		return sqlerror.NewNotSupported("triggers, stored procedures and events")
+	case ddl.Temporary:
+		return sqlerror.NewNotSupported("temporary tables")
+	case ddl.OptSelect != nil:
+		return sqlerror.NewNotSupported("CREATE TABLE ... SELECT; use CREATE TABLE and INSERT ... SELECT")
+	case partitionPattern.MatchString(source.masked):
+		return sqlerror.NewNotSupported("PARTITION BY; tables are split into ranges automatically")
+	case ddl.TableSpec != nil:
+		return checkTableSpec(ddl.TableSpec, source)
+	}
+	return nil
+}
+
+func checkTableSpec(spec *ast.TableSpec, source *source) error {
+	for _, option := range spec.TableOpts {
+		values, isKnown := acceptedTableOptions[strings.ToLower(option.Name)]
+		if !isKnown || values != nil && !slices.Contains(values, strings.ToLower(option.Value)) {
+			return sqlerror.NewNotSupported("the table option %s=%s", option.Name, option.Value)
+		}
+	}
+	for _, constraint := range spec.Constraints {
+		if _, isCheck := constraint.Details.(*ast.CheckConstraintDefinition); !isCheck {
+			return sqlerror.NewNotSupported("foreign keys")
+		}
+	}
+	// The parser drops INVISIBLE from a column, so every occurrence must be accounted for.
+	invisibleCount := len(invisiblePattern.FindAllStringIndex(source.masked, -1))
+	for _, index := range spec.Indexes {
+		for _, option := range index.Options {
+			if strings.EqualFold(option.Name, "invisible") {
+				invisibleCount--
+			}
+		}
+	}
+	if invisibleCount > 0 {
+		return sqlerror.NewNotSupported("invisible columns (quote an identifier that is named INVISIBLE)")
+	}
+	for _, column := range spec.Columns {
+		if err := checkColumnType(column.Name.String(), &column.Type); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkColumnType(name string, columnType *ast.ColumnType) error {
+	typeName := strings.ToLower(columnType.Type)
+	isFloat := strings.HasPrefix(typeName, "double") || typeName == "float" || typeName == "real"
+	switch {
+	case columnType.GeneratedExpr != nil:
+		return sqlerror.NewNotSupported("generated columns (column %s); use an index on an expression", name)
+	case columnType.ForeignKeyDef != nil:
+		return sqlerror.NewNotSupported("foreign keys (column %s)", name)
+	case bool(columnType.Zerofill):
+		return sqlerror.NewNotSupported("ZEROFILL (column %s)", name)
+	case isFloat && (columnType.Scale != nil || bool(columnType.Unsigned)):
+		return sqlerror.NewNotSupported("a scale or UNSIGNED on a floating-point type (column %s)", name)
+	case bool(columnType.Unsigned) && !strings.Contains(typeName, "int") && typeName != "serial":
+		return sqlerror.NewNotSupported("UNSIGNED on %s (column %s); use a CHECK constraint", typeName, name)
+	}
+	return nil
+}
+
+// checkAlterTable removes the optionCount placeholder clauses that rewriteSource left. The parser
+// returns the same empty clause for everything that it drops.
+func checkAlterTable(alter *ast.AlterTable, optionCount int) error {
+	clauseCount := len(alter.Statements)
+	alter.Statements = slices.DeleteFunc(alter.Statements, func(clause *ast.DDL) bool {
+		return reflect.DeepEqual(clause, &ast.DDL{Action: clause.Action, Auth: clause.Auth, Table: clause.Table})
+	})
+	if len(alter.PartitionSpecs) > 0 || clauseCount-len(alter.Statements) != optionCount ||
+		slices.ContainsFunc(alter.Statements, func(clause *ast.DDL) bool { return clause.IndexSpec == nil }) {
+		return sqlerror.NewNotSupported("this ALTER TABLE clause; it supports ADD, DROP, RENAME and ALTER INDEX")
+	}
+	return nil
+}

@@ -1,0 +1,180 @@
+package sqltable
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"rangefill/internal/gateway/accesspath"
+	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/keys"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/txn"
+)
+
+// maxConcurrentChecks limits the unique checks of one statement that are in flight.
+const maxConcurrentChecks = 64
+
+// uniqueCheck is an added entry whose unique value no other row may have.
+type uniqueCheck struct {
+	key           *accesspath.Key
+	entry, prefix []byte
+	rowKey        []byte
+}
+
+// applyChanges writes the rows and their index entries to the transaction, and checks uniqueness.
+func (editor *editor) applyChanges(ctx context.Context) error {
+	// Committing checks that an inserted key is absent. That saves a read, but it is too late for a
+	// statement that does not commit.
+	if !editor.statement.transaction.isAutocommit && !editor.schema.hasRowID {
+		if err := editor.checkPrimaryKeys(ctx); err != nil {
+			return err
+		}
+	}
+	var checks []uniqueCheck
+	for _, change := range editor.changes {
+		if err := editor.writeRow(change); err != nil {
+			return err
+		}
+		for _, key := range editor.schema.maintainedIndexes {
+			var err error
+			if checks, err = editor.writeEntries(checks, key, change); err != nil {
+				return err
+			}
+		}
+	}
+	if len(checks) == 0 {
+		return nil
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentChecks)
+	for _, check := range checks {
+		group.Go(func() error { return editor.checkUnique(groupContext, check) })
+	}
+	return group.Wait()
+}
+
+func (editor *editor) checkPrimaryKeys(ctx context.Context) error {
+	var rowKeys [][]byte
+	for _, change := range editor.changes {
+		if change.before == nil && change.after != nil && !change.isChecked {
+			rowKeys = append(rowKeys, change.rowKey)
+		}
+	}
+	if len(rowKeys) == 0 {
+		return nil
+	}
+	tuples, err := editor.statement.transaction.started.BatchGet(ctx, rowKeys)
+	for position, tuple := range tuples {
+		if tuple != nil {
+			return editor.makePrimaryKeyError(editor.byRowKey[string(rowKeys[position])].after)
+		}
+	}
+	return err
+}
+
+func (editor *editor) writeRow(change *rowChange) error {
+	transaction := editor.statement.transaction
+	if change.after == nil {
+		if change.before == nil {
+			return nil
+		}
+		return transaction.started.Delete(change.rowKey)
+	}
+	tuple, err := editor.schema.Codec.MakeTuple(change.after)
+	if err != nil {
+		return err
+	}
+	if change.before == nil && !change.isChecked && transaction.isAutocommit {
+		return transaction.started.Insert(change.rowKey, tuple)
+	}
+	return transaction.started.Put(change.rowKey, tuple)
+}
+
+// writeEntries maintains one index for one change, and appends the unique check that it needs.
+func (editor *editor) writeEntries(checks []uniqueCheck, key *accesspath.Key, change *rowChange) ([]uniqueCheck, error) {
+	if change.before != nil && change.after != nil && hasEqualFields(change.before, change.after, key.Encoder.GetFieldIndexes()) {
+		return checks, nil
+	}
+	transaction := editor.statement.transaction.started
+	var oldEntry, newEntry []byte
+	if change.before != nil {
+		// A row whose entry cannot be computed has none, and will roll the build back if it stays.
+		oldEntry, _ = key.Encoder.AppendEntry(make([]byte, 0, 32), change.rowKey, change.before)
+	}
+	isWritable := key.Descriptor.State != pb.IndexState_INDEX_STATE_DELETE_ONLY
+	if change.after != nil {
+		var err error
+		if newEntry, err = key.Encoder.AppendEntry(make([]byte, 0, 32), change.rowKey, change.after); err != nil && isWritable {
+			return nil, err
+		}
+	}
+	if bytes.Equal(oldEntry, newEntry) {
+		return checks, nil
+	}
+	// The tombstone is unconditional: the backfill may ingest the entry later.
+	if oldEntry != nil {
+		if err := transaction.DeleteEntry(oldEntry); err != nil {
+			return nil, err
+		}
+	}
+	if newEntry == nil || !isWritable {
+		return checks, nil
+	}
+	if err := transaction.PutEntry(newEntry); err != nil || !key.Descriptor.IsUnique {
+		return checks, err
+	}
+	prefix, hasNull := key.Encoder.GetUniquePrefix(newEntry)
+	if hasNull || bytes.HasPrefix(oldEntry, prefix) {
+		return checks, nil
+	}
+	if !change.isChecked || !isPublic(key) {
+		checks = append(checks, uniqueCheck{key: key, entry: newEntry, prefix: prefix, rowKey: change.rowKey})
+	}
+	// The guard makes two transactions that add one value conflict; neither sees the other's entry.
+	return checks, transaction.LockEntry(prefix)
+}
+
+func hasEqualFields(left, right [][]byte, columnIndexes []uint32) bool {
+	for _, index := range columnIndexes {
+		if !bytes.Equal(left[index], right[index]) || (left[index] == nil) != (right[index] == nil) {
+			return false
+		}
+	}
+	return true
+}
+
+func (editor *editor) checkUnique(ctx context.Context, check uniqueCheck) error {
+	other, err := editor.findStoredRow(ctx, check.key, check.prefix, func(rowKey []byte) bool { return bytes.Equal(rowKey, check.rowKey) })
+	if other != nil {
+		return sqlerror.DuplicateEntry.New("%s", check.key.Encoder.FormatDuplicate(check.entry))
+	}
+	return err
+}
+
+// findStoredRow returns a row of the transaction that has a unique value and is not excluded, or nil.
+func (editor *editor) findStoredRow(ctx context.Context, key *accesspath.Key, prefix []byte, isExcluded func(rowKey []byte) bool) ([][]byte, error) {
+	span := &pb.Span{StartKey: prefix, EndKey: keys.MakePrefixEnd(prefix)}
+	entries := editor.statement.transaction.started.Scan(span, txn.ScanOptions{IsKeysOnly: true})
+	for {
+		entry, _, err := entries.Next(ctx)
+		if err != nil || entry == nil {
+			return nil, err
+		}
+		rowKey, err := key.Encoder.AppendRowKey(nil, entry)
+		if err != nil {
+			return nil, fmt.Errorf("index %s: %w", key.Descriptor.Name, err)
+		}
+		if isExcluded(rowKey) {
+			continue
+		}
+		// Until the index is public, its base may hold entries that a scan read at a later
+		// timestamp or that an expired worker wrote. Only the row is authoritative.
+		fields, err := editor.readRow(ctx, rowKey)
+		if err != nil || fields != nil && bytes.Equal(getUniquePrefix(key, rowKey, fields), prefix) {
+			return fields, err
+		}
+	}
+}

@@ -1,0 +1,124 @@
+package sqltable
+
+import (
+	"errors"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"rangefill/internal/catalog"
+	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/gateway/sqlparse"
+	"rangefill/internal/rpc/pb"
+)
+
+// Session is the engine session of every context that reaches this package.
+type Session interface {
+	// GetStatement returns the running statement.
+	GetStatement() *Statement
+}
+
+func getStatement(ctx *sql.Context) *Statement { return ctx.Session.(Session).GetStatement() }
+
+var _ sql.DatabaseProvider = (*Cluster)(nil)
+
+// Database implements sql.DatabaseProvider.
+func (cluster *Cluster) Database(ctx *sql.Context, name string) (sql.Database, error) {
+	descriptor, err := cluster.Leases.GetDatabase(ctx, name)
+	if errors.Is(err, catalog.ErrDatabaseNotFound) {
+		return nil, sql.ErrDatabaseNotFound.New(name)
+	} else if err != nil {
+		return nil, getStatement(ctx).recordError(err)
+	}
+	return &database{cluster, descriptor}, nil
+}
+
+// HasDatabase implements sql.DatabaseProvider.
+func (cluster *Cluster) HasDatabase(ctx *sql.Context, name string) bool {
+	_, err := cluster.Database(ctx, name)
+	return err == nil
+}
+
+// AllDatabases implements sql.DatabaseProvider.
+func (cluster *Cluster) AllDatabases(ctx *sql.Context) []sql.Database {
+	descriptors, err := cluster.Catalog.ListDatabases(ctx)
+	_ = getStatement(ctx).recordError(err)
+	databases := make([]sql.Database, len(descriptors))
+	for position, descriptor := range descriptors {
+		databases[position] = &database{cluster, descriptor}
+	}
+	return databases
+}
+
+// database implements sql.VersionedDatabase only to receive sqlparse.TableOptions.
+type database struct {
+	cluster    *Cluster
+	descriptor *pb.Database
+}
+
+var (
+	_ sql.VersionedDatabase = (*database)(nil)
+	_ sql.CollatedDatabase  = (*database)(nil)
+)
+
+func (database *database) Name() string { return database.descriptor.Name }
+
+func (database *database) GetCollation(*sql.Context) sql.CollationID {
+	return parseCollation(database.descriptor.Collation)
+}
+
+func (database *database) SetCollation(*sql.Context, sql.CollationID) error {
+	return sqlerror.NewNotSupported("ALTER DATABASE")
+}
+
+func (database *database) GetTableNames(ctx *sql.Context) ([]string, error) {
+	tables, err := database.cluster.Catalog.ListTables(ctx, database.Name())
+	names := make([]string, len(tables))
+	for position, table := range tables {
+		names[position] = table.Name
+	}
+	return names, getStatement(ctx).recordError(err)
+}
+
+func (database *database) GetTableNamesAsOf(ctx *sql.Context, _ any) ([]string, error) {
+	return database.GetTableNames(ctx)
+}
+
+func (database *database) GetTableInsensitive(ctx *sql.Context, name string) (sql.Table, bool, error) {
+	return database.getTable(ctx, name, sqlparse.TableOptions{})
+}
+
+func (database *database) GetTableInsensitiveAsOf(ctx *sql.Context, name string, asOf any) (sql.Table, bool, error) {
+	options, err := sqlparse.DecodeTableOptions(asOf)
+	if err != nil {
+		return nil, false, err
+	}
+	return database.getTable(ctx, name, options)
+}
+
+func (database *database) getTable(ctx *sql.Context, name string, options sqlparse.TableOptions) (sql.Table, bool, error) {
+	statement := getStatement(ctx)
+	var schema *Schema
+	var err error
+	// During execution only information_schema resolves tables.
+	if statement.IsMetadataOnly || statement.isExecuting || options.IsIndexListing {
+		var current catalog.Table
+		if current, err = database.cluster.Catalog.GetTable(ctx, database.Name(), name); err == nil {
+			schema, err = database.cluster.schemas.getSchema(current.Table)
+		}
+	} else {
+		schema, err = statement.transaction.getSchema(ctx, database.Name(), name)
+	}
+	switch {
+	case errors.Is(err, catalog.ErrTableNotFound):
+		return nil, false, nil
+	case err != nil:
+		return nil, false, statement.recordError(err)
+	case options.IsIndexListing:
+		return newIndexListing(ctx, schema), true, nil
+	}
+	table, err := newTable(statement, schema, options)
+	if err != nil {
+		return nil, false, err
+	}
+	return table, true, nil
+}

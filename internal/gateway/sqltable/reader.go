@@ -1,0 +1,191 @@
+package sqltable
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"rangefill/internal/gateway/accesspath"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/txn"
+)
+
+// A batch of row lookups starts small, because a LIMIT may need few rows, and then doubles.
+const (
+	firstBatchSize = 32
+	maxBatchSize   = 1024
+)
+
+var (
+	readKeyCount = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "rangefill_gateway_keys_read_total", Help: "Rows and index entries that statements have read.",
+	}, []string{"kind"})
+	readRowCount   = readKeyCount.WithLabelValues("row")
+	readEntryCount = readKeyCount.WithLabelValues("entry")
+)
+
+// rowReader returns the rows of an access path.
+type rowReader struct {
+	table       *Table
+	transaction *txn.Transaction
+	path        *accesspath.Path
+	isCovering  bool
+	isLocking   bool
+
+	// spans have not been started; scanner reads the current one.
+	spans   []*pb.Span
+	scanner *txn.Iterator
+
+	// rowKeys and tuples are the rest of the current batch of row lookups.
+	rowKeys, tuples [][]byte
+	batchSize       int
+	fields          [][]byte
+}
+
+func newRowReader(ctx context.Context, table *Table, path *accesspath.Path) (*rowReader, error) {
+	transaction, err := table.statement.transaction.Start(ctx)
+	if err != nil {
+		return nil, err
+	}
+	reader := &rowReader{
+		table: table, transaction: transaction, path: path, spans: path.Spans, batchSize: firstBatchSize,
+		isCovering: path.Key.IsCovering(table.columnIndexes), fields: make([][]byte, len(table.schema.columnIndexes)),
+		// The locks of an autocommit statement would be released at once.
+		isLocking: table.isLocking && !table.statement.transaction.isAutocommit,
+	}
+	if table.rowLimit > 0 {
+		reader.batchSize = min(table.rowLimit, maxBatchSize)
+	}
+	return reader, nil
+}
+
+func (reader *rowReader) Close(*sql.Context) error { return nil }
+
+func (reader *rowReader) Next(ctx *sql.Context) (sql.Row, error) {
+	rowKey, err := reader.readFields(ctx)
+	if err != nil {
+		return nil, reader.table.statement.recordError(err)
+	}
+	if reader.isLocking {
+		reader.table.statement.lockedRowKeys = append(reader.table.statement.lockedRowKeys, rowKey)
+	}
+	return reader.table.schema.decodeRow(reader.fields, reader.table.columnIndexes)
+}
+
+// readFields loads the next row into fields. It returns the row key if the reader is locking.
+func (reader *rowReader) readFields(ctx context.Context) (rowKey []byte, err error) {
+	var tuple []byte
+	switch encoder := reader.path.Key.Encoder; {
+	case reader.path.IsRowKeyList || !reader.isCovering:
+		rowKey, tuple, err = reader.lookUpNextRow(ctx)
+	case encoder == nil:
+		rowKey, tuple, err = reader.scanNextKey(ctx)
+	default:
+		entry, _, err := reader.scanNextKey(ctx)
+		if err == nil && reader.isLocking {
+			rowKey, err = encoder.AppendRowKey(nil, entry)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return rowKey, encoder.DecodeEntry(reader.fields, entry)
+	}
+	if err != nil {
+		return nil, err
+	}
+	readRowCount.Inc()
+	if len(reader.table.columnIndexes) > 0 {
+		reader.fields, err = reader.table.schema.Codec.SplitTuple(reader.fields, tuple)
+	}
+	return rowKey, err
+}
+
+// takeSpan returns the next span in reading order, or nil.
+func (reader *rowReader) takeSpan() (span *pb.Span) {
+	switch last := len(reader.spans) - 1; {
+	case last < 0:
+	case reader.path.IsReverse:
+		span, reader.spans = reader.spans[last], reader.spans[:last]
+	default:
+		span, reader.spans = reader.spans[0], reader.spans[1:]
+	}
+	return span
+}
+
+// scanNextKey returns the next pair of the spans, or io.EOF.
+func (reader *rowReader) scanNextKey(ctx context.Context) (key, value []byte, err error) {
+	for key == nil {
+		if reader.scanner == nil {
+			span := reader.takeSpan()
+			if span == nil {
+				return nil, nil, io.EOF
+			}
+			reader.scanner = reader.transaction.Scan(span, txn.ScanOptions{
+				IsReverse: reader.path.IsReverse, FirstPageRowCount: min(reader.table.rowLimit, maxBatchSize),
+				IsKeysOnly: reader.path.Key.Encoder != nil || len(reader.table.columnIndexes) == 0,
+			})
+		}
+		if key, value, err = reader.scanner.Next(ctx); err != nil {
+			return nil, nil, err
+		}
+		if key == nil {
+			reader.scanner = nil
+		}
+	}
+	if reader.path.Key.Encoder != nil {
+		readEntryCount.Inc()
+	}
+	return key, value, nil
+}
+
+// lookUpNextRow returns the next existing row that the path or its index entries name, or io.EOF.
+func (reader *rowReader) lookUpNextRow(ctx context.Context) (rowKey, tuple []byte, err error) {
+	for tuple == nil {
+		if len(reader.rowKeys) == 0 {
+			if err := reader.fetchBatch(ctx); err != nil {
+				return nil, nil, err
+			}
+		}
+		rowKey, tuple = reader.rowKeys[0], reader.tuples[0]
+		reader.rowKeys, reader.tuples = reader.rowKeys[1:], reader.tuples[1:]
+		if tuple == nil && !reader.path.IsRowKeyList {
+			return nil, nil, fmt.Errorf("index %s has an entry for the missing row %s; run `rangefill index verify`",
+				reader.path.Key.Descriptor.Name, reader.table.schema.Codec.FormatRowKey(rowKey))
+		}
+	}
+	return rowKey, tuple, nil
+}
+
+func (reader *rowReader) fetchBatch(ctx context.Context) (err error) {
+	for len(reader.rowKeys) < reader.batchSize {
+		rowKey, err := reader.getNextRowKey(ctx)
+		if err == io.EOF && len(reader.rowKeys) > 0 { //nolint:errorlint // io.EOF is never wrapped.
+			break
+		}
+		if err != nil {
+			return err
+		}
+		reader.rowKeys = append(reader.rowKeys, rowKey)
+	}
+	reader.batchSize = min(2*reader.batchSize, maxBatchSize)
+	reader.tuples, err = reader.transaction.BatchGet(ctx, reader.rowKeys)
+	return err
+}
+
+func (reader *rowReader) getNextRowKey(ctx context.Context) ([]byte, error) {
+	if reader.path.IsRowKeyList {
+		if span := reader.takeSpan(); span != nil {
+			return span.StartKey, nil
+		}
+		return nil, io.EOF
+	}
+	entry, _, err := reader.scanNextKey(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return reader.path.Key.Encoder.AppendRowKey(nil, entry)
+}

@@ -1,0 +1,200 @@
+package sqltable
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"rangefill/internal/gateway/accesspath"
+)
+
+// InstallRules replaces the engine's rules that depend on its own model of indexes. It panics if
+// the engine no longer has one of them.
+func InstallRules(engineAnalyzer *analyzer.Analyzer) {
+	for name, wrap := range map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{
+		"optimizeJoins":  withColumnIDs,
+		"replaceAgg":     func(analyzer.RuleFunc) analyzer.RuleFunc { return limitExtremumScans },
+		"replaceIdxSort": func(analyzer.RuleFunc) analyzer.RuleFunc { return applyIndexOrder },
+	} {
+		isFound := false
+		for _, batch := range engineAnalyzer.Batches {
+			if position := slices.IndexFunc(batch.Rules, func(rule analyzer.Rule) bool { return rule.Id.String() == name }); position >= 0 {
+				batch.Rules = slices.Clone(batch.Rules)
+				batch.Rules[position].Apply, isFound = wrap(batch.Rules[position].Apply), true
+			}
+		}
+		if !isFound {
+			panic("the SQL engine has no analyzer rule named " + name)
+		}
+	}
+}
+
+// getTable returns the table that a leaf reads in full or through a fixed access path, or nil.
+func getTable(node sql.Node) (*Table, sql.TableNode) {
+	var leaf sql.TableNode
+	switch node := node.(type) {
+	case *plan.ResolvedTable:
+		leaf = node
+	case *plan.IndexedTableAccess:
+		if !node.IsStatic() {
+			return nil, nil
+		}
+		leaf = node.TableNode
+	default:
+		return nil, nil
+	}
+	table, _ := leaf.UnderlyingTable().(*Table)
+	return table, leaf
+}
+
+// withColumnIDs tells each table of a subquery which column references are its own, so that a
+// predicate on an outer column of the same name does not restrict it.
+func withColumnIDs(next analyzer.RuleFunc) analyzer.RuleFunc {
+	return func(ctx *sql.Context, engineAnalyzer *analyzer.Analyzer, root sql.Node, scope *plan.Scope,
+		selector analyzer.RuleSelector, flags *sql.QueryFlags,
+	) (sql.Node, transform.TreeIdentity, error) {
+		transform.InspectWithOpaque(ctx, root, func(_ *sql.Context, node sql.Node) bool {
+			named, isNamed := node.(plan.TableIdNode)
+			if alias, isAlias := node.(*plan.TableAlias); isAlias {
+				node = alias.Child
+			}
+			table, _ := getTable(node)
+			if isNamed && table != nil {
+				table.columnIDs = named.Columns()
+			}
+			return table == nil
+		})
+		return next(ctx, engineAnalyzer, root, scope, selector, flags)
+	}
+}
+
+// applyIndexOrder removes a sort when a key yields its order, and passes LIMIT down to the table.
+func applyIndexOrder(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+	return replanTables(ctx, root, requirements{})
+}
+
+// requirements is what the operators above a node need of its rows.
+type requirements struct {
+	conjuncts []sql.Expression
+	order     sql.SortConditions
+	// rowLimit is 0 if all rows are needed.
+	rowLimit int
+}
+
+// replanTables descends through operators that keep row order. If required has an order, the tree
+// is changed only if the result has that order.
+func replanTables(ctx *sql.Context, node sql.Node, required requirements) (sql.Node, transform.TreeIdentity, error) {
+	if table, leaf := getTable(node); table != nil {
+		return replanTable(ctx, node, leaf, table, required)
+	}
+	switch node := node.(type) {
+	case *plan.Filter:
+		required.conjuncts = append(slices.Clip(required.conjuncts), node.Expression)
+	case *plan.Project, *plan.TableAlias:
+	case *plan.Offset:
+		if required.order != nil {
+			return node, transform.SameTree, nil
+		}
+		if required.conjuncts = nil; required.rowLimit > 0 {
+			required.rowLimit += evaluateCount(ctx, node.Offset)
+		}
+	default:
+		if required.order != nil {
+			return node, transform.SameTree, nil
+		}
+		if sort, isSort := node.(*plan.Sort); isSort {
+			child, same, err := replanTables(ctx, sort.Child, requirements{order: sort.SortConditions, rowLimit: required.rowLimit})
+			if err != nil || !same {
+				return child, same, err
+			}
+		}
+		required = requirements{}
+		if limit, isLimit := node.(*plan.Limit); isLimit && !limit.CalcFoundRows {
+			required.rowLimit = evaluateCount(ctx, limit.Limit)
+		}
+		if opaque, ok := node.(sql.OpaqueNode); ok && opaque.Opaque() {
+			return node, transform.SameTree, nil
+		}
+	}
+	children, identity := slices.Clone(node.Children()), transform.SameTree
+	for position, child := range children {
+		replanned, same, err := replanTables(ctx, child, required)
+		if err != nil {
+			return nil, transform.SameTree, err
+		}
+		children[position], identity = replanned, identity && same
+	}
+	if identity {
+		return node, identity, nil
+	}
+	replanned, err := node.WithChildren(ctx, children...)
+	return replanned, identity, err
+}
+
+func replanTable(ctx *sql.Context, node sql.Node, leaf sql.TableNode, table *Table, required requirements) (sql.Node, transform.TreeIdentity, error) {
+	query := accesspath.Query{Conjuncts: required.conjuncts, Order: required.order, HasLimit: required.rowLimit > 0}
+	if _, isPlanned := node.(*plan.IndexedTableAccess); isPlanned && required.order == nil {
+		table.rowLimit = required.rowLimit
+		return node, transform.SameTree, nil
+	}
+	path := table.choosePath(ctx, query)
+	if required.order != nil && !path.IsOrdered {
+		return node, transform.SameTree, nil
+	}
+	table.rowLimit = required.rowLimit
+	// A full scan of a forced index becomes explicit, so that EXPLAIN names the index.
+	if required.order == nil && path.Key == table.schema.primaryKey {
+		return node, transform.SameTree, nil
+	}
+	access, err := plan.NewStaticIndexedAccessForTableNode(ctx, leaf, table.makeLookup(path))
+	return access, transform.NewTree, err
+}
+
+// evaluateCount returns the value of a LIMIT or OFFSET, capped at one batch, or 0.
+func evaluateCount(ctx *sql.Context, count sql.Expression) int {
+	literal, ok := count.(*expression.Literal)
+	if !ok {
+		return 0
+	}
+	value, _, _ := types.Uint64.Convert(ctx, literal.Value())
+	converted, _ := value.(uint64)
+	return int(min(converted, maxBatchSize))
+}
+
+// limitExtremumScans computes MIN or MAX of a column from the first row in key order. The engine's
+// own rule returns no row instead of NULL for an empty table.
+func limitExtremumScans(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, flags *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+	if !analyzer.FlagIsSet(flags, sql.QFlagAggregation) {
+		return root, transform.SameTree, nil
+	}
+	return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		group, ok := node.(*plan.GroupBy)
+		if !ok || len(group.GroupByExprs) != 0 || len(group.SelectDeps) != 1 {
+			return node, transform.SameTree, nil
+		}
+		var condition sql.SortCondition
+		switch aggregate := group.SelectDeps[0].(type) {
+		case *aggregation.Max:
+			condition = sql.SortCondition{Expr: aggregate.Child, Order: sql.Descending}
+		case *aggregation.Min:
+			condition = sql.SortCondition{Expr: aggregate.Child, Order: sql.Ascending}
+		}
+		field, ok := condition.Expr.(*expression.GetField)
+		if !ok || types.IsEnum(field.Type(ctx)) || types.IsSet(field.Type(ctx)) {
+			return node, transform.SameTree, nil
+		}
+		ordered, same, err := replanTables(ctx, group.Child, requirements{order: sql.SortConditions{condition}, rowLimit: 1})
+		if err != nil || same {
+			return node, transform.SameTree, err
+		}
+		values := plan.NewFilter(ctx, expression.NewNot(expression.NewIsNull(field)), ordered)
+		limited, err := group.WithChildren(ctx, plan.NewLimit(expression.NewLiteral(int64(1), types.Int64), values))
+		return limited, transform.NewTree, err
+	})
+}

@@ -1,0 +1,203 @@
+// Package sqltable presents the cluster's databases and tables to the SQL engine: it reads rows
+// and index entries through transactions, and maintains indexes in every schema state.
+//
+// Invariants:
+//   - A transaction uses one version of each table, under a schema lease that it holds until it
+//     ends, and commits only below the expiry of all its leases.
+//   - Only public indexes are read for a query. Every index that is not absent has entries removed;
+//     from write_only on it also has entries added.
+//   - A statement does not read its own writes. They reach the transaction together, when the
+//     statement has succeeded.
+package sqltable
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"rangefill/internal/gateway/accesspath"
+	"rangefill/internal/rowcodec"
+	"rangefill/internal/rpc/pb"
+)
+
+// maxCachedSchemaCount bounds the schema cache, which never learns that a version is obsolete.
+const maxCachedSchemaCount = 4096
+
+// Schema is one version of a table, prepared for execution. It is immutable.
+type Schema struct {
+	Descriptor *pb.Table
+	Codec      *rowcodec.Table
+	Collation  sql.CollationID
+	// Columns is the engine's description of the columns.
+	Columns sql.PrimaryKeySchema
+	// exactColumns is Columns with binary collations; see Table.Schema.
+	exactColumns sql.Schema
+	// columnIndexes lists all columns.
+	columnIndexes []int
+
+	primaryKey *accesspath.Key
+	// maintainedIndexes are all indexes, in any state.
+	maintainedIndexes []*accesspath.Key
+	// publicKeys are the primary key and the public indexes; visibleKeys omits invisible ones.
+	publicKeys, visibleKeys []*accesspath.Key
+	// generatedColumn is the index of the AUTO_INCREMENT column, or -1.
+	generatedColumn int
+	hasRowID        bool
+}
+
+// NewSchema prepares a table version.
+func NewSchema(descriptor *pb.Table) (*Schema, error) {
+	codec, err := rowcodec.NewTable(descriptor)
+	if err != nil {
+		return nil, err
+	}
+	schema := &Schema{Descriptor: descriptor, Codec: codec, Collation: parseCollation(descriptor.Collation)}
+	schema.generatedColumn = slices.IndexFunc(descriptor.Columns, (*pb.Column).GetIsAutoIncrement)
+	schema.hasRowID = slices.ContainsFunc(descriptor.Columns, (*pb.Column).GetIsHidden)
+	if err := schema.describeColumns(); err != nil {
+		return nil, err
+	}
+	schema.primaryKey = accesspath.NewPrimaryKey(codec)
+	schema.publicKeys = []*accesspath.Key{schema.primaryKey}
+	for _, index := range descriptor.Indexes {
+		if index.State == pb.IndexState_INDEX_STATE_ABSENT {
+			continue
+		}
+		key, err := accesspath.NewIndexKey(codec, index)
+		if err != nil {
+			return nil, err
+		}
+		schema.maintainedIndexes = append(schema.maintainedIndexes, key)
+		if index.State == pb.IndexState_INDEX_STATE_PUBLIC {
+			schema.publicKeys = append(schema.publicKeys, key)
+		}
+	}
+	schema.visibleKeys = slices.DeleteFunc(slices.Clone(schema.publicKeys), func(key *accesspath.Key) bool { return key.Descriptor.IsInvisible })
+	return schema, nil
+}
+
+func parseCollation(name string) sql.CollationID {
+	if collation, err := sql.ParseCollation("", name, false); err == nil && collation != sql.Collation_Unspecified {
+		return collation
+	}
+	return sql.Collation_Default
+}
+
+func (schema *Schema) describeColumns() error {
+	table := schema.Descriptor
+	columns := make(sql.Schema, len(table.Columns))
+	for index, descriptor := range table.Columns {
+		column := &sql.Column{
+			Name: descriptor.Name, Type: schema.Codec.Columns[index].Type, Source: table.Name, DatabaseSource: table.Database,
+			Nullable: descriptor.IsNullable, AutoIncrement: descriptor.IsAutoIncrement, Comment: descriptor.Comment,
+		}
+		if descriptor.DefaultExpression != "" {
+			column.Default = sql.NewUnresolvedColumnDefaultValue(descriptor.DefaultExpression)
+		}
+		if descriptor.OnUpdateExpression != "" {
+			column.OnUpdate = sql.NewUnresolvedColumnDefaultValue(descriptor.OnUpdateExpression)
+		}
+		if descriptor.IsAutoIncrement {
+			column.Extra = "auto_increment"
+		}
+		if descriptor.IsHidden {
+			// The table id keeps a NATURAL JOIN from matching the row ids of two tables.
+			column.Name = fmt.Sprintf("%srow_id!%d", sql.HiddenSystemColumnPrefix, table.TableId)
+			column.HiddenSystem, column.Nullable = true, true
+		}
+		columns[index] = column
+		schema.columnIndexes = append(schema.columnIndexes, index)
+	}
+	var ordinals []int
+	for _, part := range table.PrimaryKey {
+		if !schema.hasRowID {
+			columns[part.ColumnIndex].PrimaryKey = true
+			ordinals = append(ordinals, int(part.ColumnIndex))
+		}
+	}
+	schema.Columns = sql.NewPrimaryKeySchema(columns, ordinals...)
+
+	schema.exactColumns = slices.Clone(columns)
+	for index, column := range columns {
+		if table.Columns[index].Kind == pb.ColumnKind_COLUMN_KIND_TEXT {
+			collated := column.Type.(sql.TypeWithCollation)
+			exact := *column
+			var err error
+			if exact.Type, err = collated.WithNewCollation(collated.Collation().CharacterSet().BinaryCollation()); err != nil {
+				return err
+			}
+			schema.exactColumns[index] = &exact
+		}
+	}
+	return nil
+}
+
+// GetDeclaredKeys returns the declared primary key, if any, and the public indexes.
+func (schema *Schema) GetDeclaredKeys() []*accesspath.Key {
+	if schema.hasRowID {
+		return schema.publicKeys[1:]
+	}
+	return schema.publicKeys
+}
+
+// FindKeysLedBy returns the public keys whose first part is a whole column.
+func (schema *Schema) FindKeysLedBy(columnIndex int) []*accesspath.Key {
+	return slices.DeleteFunc(slices.Clone(schema.publicKeys), func(key *accesspath.Key) bool {
+		return !key.Parts[0].IsWholeColumn() || int(key.Parts[0].Descriptor.ColumnIndex) != columnIndex
+	})
+}
+
+func findKey(candidates []*accesspath.Key, name string) *accesspath.Key {
+	for _, key := range candidates {
+		if strings.EqualFold(key.Descriptor.Name, name) {
+			return key
+		}
+	}
+	return nil
+}
+
+// decodeRow returns the values of the given columns.
+func (schema *Schema) decodeRow(fields [][]byte, columnIndexes []int) (sql.Row, error) {
+	row := make(sql.Row, len(columnIndexes))
+	for position, columnIndex := range columnIndexes {
+		var err error
+		if row[position], err = schema.Codec.Columns[columnIndex].DecodeField(fields[columnIndex]); err != nil {
+			return nil, err
+		}
+	}
+	return row, nil
+}
+
+type schemaVersion struct {
+	tableID, version uint64
+}
+
+// schemaCache holds prepared table versions.
+type schemaCache struct {
+	mutex   sync.RWMutex
+	schemas map[schemaVersion]*Schema
+}
+
+func (cache *schemaCache) getSchema(descriptor *pb.Table) (*Schema, error) {
+	version := schemaVersion{descriptor.TableId, descriptor.Version}
+	cache.mutex.RLock()
+	schema := cache.schemas[version]
+	cache.mutex.RUnlock()
+	if schema != nil {
+		return schema, nil
+	}
+	schema, err := NewSchema(descriptor)
+	if err != nil {
+		return nil, err
+	}
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if cache.schemas == nil || len(cache.schemas) >= maxCachedSchemaCount {
+		cache.schemas = map[schemaVersion]*Schema{}
+	}
+	cache.schemas[version] = schema
+	return schema, nil
+}

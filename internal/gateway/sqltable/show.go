@@ -1,0 +1,95 @@
+package sqltable
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+
+	"rangefill/internal/gateway/accesspath"
+	"rangefill/internal/rowcodec"
+)
+
+// newIndexListing returns the result of SHOW INDEX. The engine's own omits order and visibility.
+func newIndexListing(ctx *sql.Context, schema *Schema) sql.Table {
+	var rows []sql.Row
+	for _, key := range schema.GetDeclaredKeys() {
+		for position, part := range key.GetDeclaredParts() {
+			var columnName, expression, prefixLength any = part.Column.Descriptor.Name, nil, nil
+			if part.IsExpression() {
+				columnName, expression = nil, part.Descriptor.Expression
+			}
+			if part.Descriptor.PrefixLength != 0 {
+				prefixLength = int64(part.Descriptor.PrefixLength)
+			}
+			rows = append(rows, sql.Row{
+				schema.Descriptor.Name, selectValue[int32](key.Descriptor.IsUnique, 0, 1), key.Descriptor.Name, uint32(position + 1),
+				columnName, selectValue(part.Descriptor.IsDescending, "D", "A"), int64(0), prefixLength, nil,
+				selectValue(part.Column.Descriptor.IsNullable, "YES", ""), "BTREE", "", key.Descriptor.Comment,
+				selectValue(key.Descriptor.IsInvisible, "NO", "YES"), expression,
+			})
+		}
+	}
+	columns := new(plan.ShowIndexes).Schema(ctx)
+	return NewVirtualTable(schema.Descriptor.Database, schema.Descriptor.Name, columns, func(*sql.Context) ([]sql.Row, error) { return rows, nil })
+}
+
+func selectValue[Value any](condition bool, ifTrue, ifFalse Value) Value {
+	if condition {
+		return ifTrue
+	}
+	return ifFalse
+}
+
+// FormatCreateTable returns the statement that creates the table with its public indexes.
+func (table *Table) FormatCreateTable(ctx *sql.Context) (string, error) {
+	schema, formatter := table.schema, sql.DefaultMySQLSchemaFormatter
+	var clauses []string
+	for columnIndex, column := range schema.Descriptor.Columns {
+		if !column.IsHidden {
+			clauses = append(clauses, formatter.GenerateCreateTableColumnDefinition(
+				schema.Columns.Schema[columnIndex], column.DefaultExpression, column.OnUpdateExpression, schema.Collation))
+		}
+	}
+	for _, key := range schema.GetDeclaredKeys() {
+		clauses = append(clauses, formatKey(key))
+	}
+	for _, check := range schema.Descriptor.Checks {
+		clauses = append(clauses, formatter.GenerateCreateTableCheckConstraintClause(check.Name, check.Expression, check.IsEnforced))
+	}
+	var nextValue string
+	if schema.generatedColumn >= 0 {
+		value, err := table.PeekNextAutoIncrementValue(ctx)
+		if err != nil {
+			return "", err
+		}
+		nextValue = selectValue(value > 1, fmt.Sprint(value), "")
+	}
+	return formatter.GenerateCreateTableStatement(table.Name(), clauses, "", nextValue,
+		schema.Collation.CharacterSet().Name(), schema.Collation.Name(), table.Comment()), nil
+}
+
+func formatKey(key *accesspath.Key) string {
+	formatter := sql.DefaultMySQLSchemaFormatter
+	var parts []string
+	for _, part := range key.GetDeclaredParts() {
+		parts = append(parts, formatKeyPart(part))
+	}
+	if key.Encoder == nil {
+		return fmt.Sprintf("  PRIMARY KEY (%s)", strings.Join(parts, ","))
+	}
+	index := key.Descriptor
+	clause, _ := formatter.GenerateCreateTableIndexDefinition(index.IsUnique, false, false, false, index.Name, parts, index.Comment)
+	return clause + selectValue(index.IsInvisible, " /*!80000 INVISIBLE */", "")
+}
+
+func formatKeyPart(part *rowcodec.KeyPart) string {
+	text := sql.DefaultMySQLSchemaFormatter.QuoteIdentifier(part.Column.Descriptor.Name)
+	if part.IsExpression() {
+		text = "(" + part.Descriptor.Expression + ")"
+	} else if part.Descriptor.PrefixLength != 0 {
+		text += fmt.Sprintf("(%d)", part.Descriptor.PrefixLength)
+	}
+	return text + selectValue(part.Descriptor.IsDescending, " DESC", "")
+}

@@ -1,0 +1,224 @@
+package sqltable
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"rangefill/internal/gateway/accesspath"
+	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/gateway/sqlparse"
+)
+
+// assumedRowCount makes the engine's join planner treat every table as large.
+const assumedRowCount = 1_000_000
+
+// Table is one reference to a table in one statement. It does not implement TruncateableTable, so
+// that DELETE without WHERE stays transactional.
+type Table struct {
+	schema    *Schema
+	statement *Statement
+	// candidates are the keys that the statement may read; the index hints have been applied.
+	candidates []*accesspath.Key
+	isLocking  bool
+
+	// projection is nil if all columns are read.
+	projection    []string
+	columnIndexes []int
+	// columnIDs identifies this reference's columns in a subquery; see accesspath.Query.
+	columnIDs sql.ColSet
+	// rowLimit is the number of rows after which a LIMIT probably stops reading, or 0.
+	rowLimit int
+}
+
+var (
+	_ sql.IndexSearchableTable = (*Table)(nil)
+	_ sql.IndexedTable         = (*Table)(nil)
+	_ sql.ProjectedTable       = (*Table)(nil)
+	_ sql.PrimaryKeyTable      = (*Table)(nil)
+	_ sql.StatisticsTable      = (*Table)(nil)
+	_ sql.CheckTable           = (*Table)(nil)
+	_ sql.CommentedTable       = (*Table)(nil)
+)
+
+func newTable(statement *Statement, schema *Schema, options sqlparse.TableOptions) (*Table, error) {
+	table := &Table{
+		schema: schema, statement: statement, candidates: schema.visibleKeys,
+		isLocking: options.IsLocking, columnIndexes: schema.columnIndexes,
+	}
+	var named []*accesspath.Key
+	for _, name := range options.HintIndexNames {
+		key := findKey(schema.visibleKeys, name)
+		if key == nil {
+			return nil, sqlerror.UnknownKey.New("Key '%s' doesn't exist in table '%s'", name, table.Name())
+		}
+		named = append(named, key)
+	}
+	switch options.Hint {
+	case sqlparse.HintForce:
+		table.candidates = named
+	case sqlparse.HintUse:
+		table.candidates = append(named, schema.primaryKey)
+	case sqlparse.HintIgnore:
+		// The table is its primary key, so that remains.
+		table.candidates = slices.DeleteFunc(slices.Clone(table.candidates), func(key *accesspath.Key) bool {
+			return key != schema.primaryKey && slices.Contains(named, key)
+		})
+	}
+	return table, nil
+}
+
+// GetSchema returns the table version that the statement uses.
+func (table *Table) GetSchema() *Schema { return table.schema }
+
+// Name implements sql.Table.
+func (table *Table) Name() string { return table.schema.Descriptor.Name }
+
+func (table *Table) String() string { return table.Name() }
+
+// Database implements sql.Databaseable.
+func (table *Table) Database() string { return table.schema.Descriptor.Database }
+
+// Comment implements sql.CommentedTable.
+func (table *Table) Comment() string { return table.schema.Descriptor.Comment }
+
+// Collation implements sql.Table.
+func (table *Table) Collation() sql.CollationID { return table.schema.Collation }
+
+// Schema implements sql.Table. The engine skips the update of a row whose old and new values are
+// equal under this schema, which would lose a change from 'a' to 'A' in a case-insensitive column.
+// So once an UPDATE is planned, the schema has binary collations.
+func (table *Table) Schema(*sql.Context) sql.Schema {
+	columns := table.schema.Columns.Schema
+	if table.statement.isExecuting && table.statement.IsUpdate {
+		columns = table.schema.exactColumns
+	}
+	if table.projection == nil {
+		return columns
+	}
+	projected := make(sql.Schema, len(table.columnIndexes))
+	for position, columnIndex := range table.columnIndexes {
+		projected[position] = columns[columnIndex]
+	}
+	return projected
+}
+
+// PrimaryKeySchema implements sql.PrimaryKeyTable.
+func (table *Table) PrimaryKeySchema(*sql.Context) sql.PrimaryKeySchema { return table.schema.Columns }
+
+// GetChecks implements sql.CheckTable.
+func (table *Table) GetChecks(*sql.Context) ([]sql.CheckDefinition, error) {
+	var checks []sql.CheckDefinition
+	for _, check := range table.schema.Descriptor.Checks {
+		checks = append(checks, sql.CheckDefinition{Name: check.Name, CheckExpression: check.Expression, Enforced: check.IsEnforced})
+	}
+	return checks, nil
+}
+
+// RowCount implements sql.StatisticsTable. The count is never exact, so COUNT(*) reads the rows.
+func (table *Table) RowCount(*sql.Context) (uint64, bool, error) {
+	if table.statement.isExecuting {
+		return 0, false, nil
+	}
+	return assumedRowCount, false, nil
+}
+
+// DataLength implements sql.StatisticsTable.
+func (table *Table) DataLength(*sql.Context) (uint64, error) { return 0, nil }
+
+// Projections implements sql.ProjectedTable.
+func (table *Table) Projections() []string { return table.projection }
+
+// WithProjections implements sql.ProjectedTable.
+func (table *Table) WithProjections(_ *sql.Context, names []string) (sql.Table, error) {
+	projected := *table
+	projected.projection, projected.columnIndexes = append([]string{}, names...), make([]int, len(names))
+	for position, name := range names {
+		if projected.columnIndexes[position] = table.schema.Columns.IndexOfColName(name); projected.columnIndexes[position] < 0 {
+			return nil, sql.ErrTableColumnNotFound.New(table.Name(), name)
+		}
+	}
+	return &projected, nil
+}
+
+// GetIndexes implements sql.IndexAddressable. While a statement is planned, it returns the keys
+// that a join may look up. Later only information_schema asks, and gets all public keys.
+func (table *Table) GetIndexes(*sql.Context) ([]sql.Index, error) {
+	var indexes []sql.Index
+	for _, key := range table.schema.GetDeclaredKeys() {
+		if table.statement.isExecuting || table.statement.IsMetadataOnly || slices.Contains(table.candidates, key) && isJoinable(key) {
+			indexes = append(indexes, &index{table: table, key: key})
+		}
+	}
+	return indexes, nil
+}
+
+// PreciseMatch implements sql.IndexAddressable. The engine keeps every filter.
+func (table *Table) PreciseMatch() bool { return false }
+
+// SkipIndexCosting implements sql.IndexSearchable: package accesspath replaces the engine's choice.
+func (table *Table) SkipIndexCosting() bool { return true }
+
+// LookupForExpressions implements sql.IndexSearchable.
+func (table *Table) LookupForExpressions(ctx *sql.Context, conjuncts ...sql.Expression) (sql.IndexLookup, *sql.FuncDepSet, sql.Expression, bool, error) {
+	path := table.choosePath(ctx, accesspath.Query{Conjuncts: conjuncts})
+	if !path.IsRestricted() && path.Key == table.schema.primaryKey {
+		return sql.IndexLookup{}, nil, nil, false, nil
+	}
+	return table.makeLookup(path), &sql.FuncDepSet{}, nil, true, nil
+}
+
+func (table *Table) choosePath(ctx *sql.Context, query accesspath.Query) *accesspath.Path {
+	query.ColumnIDs, query.ColumnIndexes = table.columnIDs, table.columnIndexes
+	return accesspath.Choose(ctx, query, table.candidates)
+}
+
+func (table *Table) makeLookup(path *accesspath.Path) sql.IndexLookup {
+	return sql.IndexLookup{Index: &index{table: table, key: path.Key}, Ranges: pathRanges{path}, IsReverse: path.IsReverse}
+}
+
+// IndexedAccess implements sql.IndexAddressable.
+func (table *Table) IndexedAccess(*sql.Context, sql.IndexLookup) sql.IndexedTable { return table }
+
+// Partitions implements sql.Table. Without a usable predicate, a forced index is read in full.
+func (table *Table) Partitions(ctx *sql.Context) (sql.PartitionIter, error) {
+	return &partition{path: table.choosePath(ctx, accesspath.Query{})}, nil
+}
+
+// LookupPartitions implements sql.IndexedTable.
+func (table *Table) LookupPartitions(ctx *sql.Context, lookup sql.IndexLookup) (sql.PartitionIter, error) {
+	switch ranges := lookup.Ranges.(type) {
+	case pathRanges:
+		return &partition{path: ranges.path}, nil
+	case sql.MySQLRangeCollection:
+		if len(ranges) == 1 {
+			return &partition{path: planJoinLookup(ctx, lookup.Index.(*index).key, ranges[0])}, nil
+		}
+	}
+	return nil, fmt.Errorf("unexpected lookup on table %s: %v", table.Name(), lookup.Ranges)
+}
+
+// PartitionRows implements sql.Table.
+func (table *Table) PartitionRows(ctx *sql.Context, source sql.Partition) (sql.RowIter, error) {
+	return newRowReader(ctx, table, source.(*partition).path)
+}
+
+// partition is the only partition of a read, and the iterator that returns it.
+type partition struct {
+	path       *accesspath.Path
+	isReturned bool
+}
+
+func (source *partition) Key() []byte { return nil }
+
+func (source *partition) Next(*sql.Context) (sql.Partition, error) {
+	if source.isReturned {
+		return nil, io.EOF
+	}
+	source.isReturned = true
+	return source, nil
+}
+
+func (source *partition) Close(*sql.Context) error { return nil }

@@ -1,0 +1,256 @@
+package sqltable
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+
+	"rangefill/internal/catalog"
+	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/txn"
+)
+
+// Cluster is one gateway's access to the catalog and the stores. It is safe for concurrent use.
+type Cluster struct {
+	Catalog      *catalog.Catalog
+	Leases       *catalog.LeaseManager
+	Transactions *txn.Client
+
+	schemas schemaCache
+	// sequences maps a keyspace id to a *catalog.Sequence.
+	sequences sync.Map
+}
+
+// Transaction is a transaction with its schema leases. It takes its snapshot when it first needs
+// one. It is not safe for concurrent use, and must end with Commit or Rollback.
+type Transaction struct {
+	cluster      *Cluster
+	isAutocommit bool
+	retryCause   error
+	// started is nil until Start.
+	started    *txn.Transaction
+	tables     []leasedTable
+	savepoints []savepoint
+	// statement is the most recent statement.
+	statement *Statement
+}
+
+type leasedTable struct {
+	lease  *catalog.Lease
+	schema *Schema
+}
+
+type savepoint struct {
+	name   string
+	writes txn.Savepoint
+}
+
+// NewTransaction returns a transaction. An autocommit transaction has one statement, and its caller
+// retries a conflict with that error as retryCause.
+func (cluster *Cluster) NewTransaction(isAutocommit bool, retryCause error) *Transaction {
+	return &Transaction{cluster: cluster, isAutocommit: isAutocommit, retryCause: retryCause}
+}
+
+// IsRetryable reports whether err aborted a transaction that may succeed if it runs again.
+func IsRetryable(err error) bool {
+	_, isConflict := errors.AsType[*txn.ConflictError](err)
+	return isConflict || errors.Is(err, catalog.ErrSchemaChanged)
+}
+
+// IsStarted reports whether the transaction has a snapshot.
+func (transaction *Transaction) IsStarted() bool { return transaction.started != nil }
+
+// Start takes the snapshot unless there is one.
+func (transaction *Transaction) Start(ctx context.Context) (_ *txn.Transaction, err error) {
+	if transaction.started == nil {
+		if transaction.started, err = transaction.cluster.Transactions.BeginRetry(ctx, transaction.retryCause); err == nil && transaction.isAutocommit {
+			transaction.started.MarkRetryable()
+		}
+	}
+	return transaction.started, err
+}
+
+// getSchema returns the version of a table that the transaction uses.
+func (transaction *Transaction) getSchema(ctx context.Context, database, name string) (*Schema, error) {
+	for _, table := range transaction.tables {
+		if descriptor := table.schema.Descriptor; strings.EqualFold(descriptor.Name, name) && strings.EqualFold(descriptor.Database, database) {
+			return table.schema, nil
+		}
+	}
+	started, err := transaction.Start(ctx)
+	if err != nil {
+		return nil, err
+	}
+	lease, err := transaction.cluster.Leases.Acquire(ctx, database, name, started.GetStartTimestamp())
+	if err != nil {
+		return nil, err
+	}
+	schema, err := transaction.cluster.schemas.getSchema(lease.Table.Table)
+	if err != nil {
+		lease.Release()
+		return nil, err
+	}
+	transaction.tables = append(transaction.tables, leasedTable{lease, schema})
+	return schema, nil
+}
+
+// Commit ends the transaction, whatever it returns. Only after txn.ErrOutcomeUnknown may a failed
+// transaction be committed.
+func (transaction *Transaction) Commit(ctx context.Context) error {
+	defer transaction.Rollback()
+	if transaction.started == nil || !transaction.started.HasWrites() {
+		return nil
+	}
+	// A killed statement must not interrupt the commit, whose outcome would then be unknown.
+	err := transaction.started.Commit(context.WithoutCancel(ctx), func(commitTimestamp uint64) error {
+		for _, table := range transaction.tables {
+			if err := table.lease.CheckTimestamp(commitTimestamp); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if existing, ok := errors.AsType[*txn.KeyExistsError](err); ok {
+		for _, editor := range transaction.statement.editors {
+			if change := editor.byRowKey[string(existing.Key)]; change != nil {
+				return editor.makePrimaryKeyError(change.after)
+			}
+		}
+	}
+	return err
+}
+
+// Rollback ends the transaction and releases its leases. Further calls have no effect.
+func (transaction *Transaction) Rollback() {
+	if transaction.started != nil {
+		transaction.started.Rollback()
+	}
+	for _, table := range transaction.tables {
+		table.lease.Release()
+	}
+	transaction.tables = nil
+}
+
+// CreateSavepoint replaces any savepoint of the same name.
+func (transaction *Transaction) CreateSavepoint(name string) {
+	created := savepoint{name: name}
+	if transaction.started != nil {
+		created.writes = transaction.started.CreateSavepoint()
+	}
+	isReplaced := func(existing savepoint) bool { return strings.EqualFold(existing.name, name) }
+	transaction.savepoints = append(slices.DeleteFunc(transaction.savepoints, isReplaced), created)
+}
+
+func (transaction *Transaction) findSavepoint(name string) (int, error) {
+	position := slices.IndexFunc(transaction.savepoints, func(existing savepoint) bool { return strings.EqualFold(existing.name, name) })
+	if position < 0 {
+		return 0, sqlerror.UnknownSavepoint.New("SAVEPOINT %s does not exist", name)
+	}
+	return position, nil
+}
+
+// RollbackToSavepoint discards the writes and the savepoints that follow a savepoint.
+func (transaction *Transaction) RollbackToSavepoint(name string) error {
+	position, err := transaction.findSavepoint(name)
+	if err != nil {
+		return err
+	}
+	if transaction.started != nil {
+		transaction.started.RollbackTo(transaction.savepoints[position].writes)
+	}
+	transaction.savepoints = transaction.savepoints[:position+1]
+	return nil
+}
+
+// ReleaseSavepoint removes a savepoint and those that follow it.
+func (transaction *Transaction) ReleaseSavepoint(name string) error {
+	position, err := transaction.findSavepoint(name)
+	if err == nil {
+		transaction.savepoints = transaction.savepoints[:position]
+	}
+	return err
+}
+
+// StatementKind is what the tables need to know about a statement before it is planned.
+type StatementKind struct {
+	// IsMetadataOnly statements read no rows, so they use the current schema without a lease.
+	IsMetadataOnly bool
+	// HandlesDuplicates is set for IGNORE, REPLACE and ON DUPLICATE KEY UPDATE.
+	HandlesDuplicates            bool
+	IsWrite, IsUpdate, IsExplain bool
+}
+
+// Statement is the state of one execution of a statement.
+type Statement struct {
+	StatementKind
+	transaction *Transaction
+	isExecuting bool
+
+	editors       []*editor
+	lockedRowKeys [][]byte
+	sizeBytes     int
+	// generatedValue is the latest AUTO_INCREMENT value, from the sequence of generatingTable.
+	generatingTable *pb.Table
+	generatedValue  uint64
+	storageError    error
+}
+
+// NewStatement starts a statement. Its changes are discarded unless Apply is called.
+func (transaction *Transaction) NewStatement(kind StatementKind) *Statement {
+	transaction.statement = &Statement{StatementKind: kind, transaction: transaction}
+	return transaction.statement
+}
+
+// MarkExecuting records that planning is over.
+func (statement *Statement) MarkExecuting() { statement.isExecuting = true }
+
+// GetStorageError returns the first error of the catalog or the stores. The engine wraps, and in
+// some operators ignores, the errors of tables, so this takes precedence over its result.
+func (statement *Statement) GetStorageError() error { return statement.storageError }
+
+func (statement *Statement) recordError(err error) error {
+	if statement.storageError == nil && err != nil && err != io.EOF { //nolint:errorlint // Only a bare io.EOF ends a read.
+		statement.storageError = err
+	}
+	return err
+}
+
+func (statement *Statement) getEditor(schema *Schema) *editor {
+	for _, existing := range statement.editors {
+		if existing.schema == schema {
+			return existing
+		}
+	}
+	created := &editor{statement: statement, schema: schema, byRowKey: map[string]*rowChange{}}
+	statement.editors = append(statement.editors, created)
+	return created
+}
+
+// Apply adds all of the statement's changes and locks to the transaction, or none.
+func (statement *Statement) Apply(ctx context.Context) (err error) {
+	if len(statement.editors) == 0 && len(statement.lockedRowKeys) == 0 {
+		return nil
+	}
+	started := statement.transaction.started
+	before := started.CreateSavepoint()
+	defer func() {
+		if err != nil {
+			started.RollbackTo(before)
+		}
+	}()
+	for _, editor := range statement.editors {
+		if err := editor.applyChanges(ctx); err != nil {
+			return err
+		}
+	}
+	for _, rowKey := range statement.lockedRowKeys {
+		if err := started.Lock(rowKey); err != nil {
+			return err
+		}
+	}
+	return nil
+}
