@@ -1411,7 +1411,7 @@ var File_bulk_proto protoreflect.FileDescriptor
 const file_bulk_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"bulk.proto\x12\trangefill\x1a\fcommon.proto\x1a\bkv.proto\"`\n" +
+	"bulk.proto\x12\trangefill\x1a\fcommon.proto\x1a\x11transaction.proto\"`\n" +
 	"\tRangeSpan\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.rangefill.RangeHeaderR\x06header\x12#\n" +
 	"\x04span\x18\x02 \x01(\v2\x0f.rangefill.SpanR\x04span\"h\n" +
@@ -1626,7 +1626,7 @@ func file_bulk_proto_init() {
 		return
 	}
 	file_common_proto_init()
-	file_kv_proto_init()
+	file_transaction_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

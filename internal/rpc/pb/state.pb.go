@@ -386,7 +386,7 @@ var File_state_proto protoreflect.FileDescriptor
 const file_state_proto_rawDesc = "" +
 	"\n" +
 	"\vstate.proto\x12\trangefill\x1a\n" +
-	"bulk.proto\x1a\fcommon.proto\x1a\bkv.proto\"\xf1\x01\n" +
+	"bulk.proto\x1a\fcommon.proto\x1a\x11transaction.proto\"\xf1\x01\n" +
 	"\n" +
 	"RangeState\x120\n" +
 	"\x05range\x18\x01 \x01(\v2\x1a.rangefill.RangeDescriptorR\x05range\x12.\n" +
@@ -467,7 +467,7 @@ func file_state_proto_init() {
 	}
 	file_bulk_proto_init()
 	file_common_proto_init()
-	file_kv_proto_init()
+	file_transaction_proto_init()
 	file_state_proto_msgTypes[2].OneofWrappers = []any{
 		(*DataCommand_Prewrite)(nil),
 		(*DataCommand_Resolve)(nil),
