@@ -48,9 +48,10 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	kv := kvclient.Connect(meta)
 	tables := catalog.New(concurrency.System, meta.KV, meta)
 	cluster := &sqltable.Cluster{
-		Catalog: tables, Leases: catalog.NewLeaseManager(tables, environment.Config.LeaseTTL), Transactions: txn.NewClient(kv, meta.KV),
+		Catalog: tables, Leases: catalog.NewLeaseManager(tables, environment.Config.LeaseTTL),
+		Transactions: txn.NewClient(kv, meta.KV), Metadata: meta.KV,
 	}
-	executor, err := sqlexec.NewExecutor(cluster, meta.KV, environment.RootPassword)
+	executor, err := sqlexec.NewExecutor(cluster, environment.RootPassword)
 	if err != nil {
 		return err
 	}

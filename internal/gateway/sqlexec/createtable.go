@@ -1,6 +1,7 @@
 package sqlexec
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -55,12 +56,12 @@ func (session *Session) createTable(ctx *sql.Context, statement *sqlparse.Statem
 		return err
 	}
 	definition.Database, definition.Name = database.Name, create.Table.Name.String()
-	if err := errors.Join(checkIdentifier(definition.Name), checkDefinition(definition)); err != nil {
+	if err := cmp.Or(checkIdentifier(definition.Name), checkDefinition(definition)); err != nil {
 		return err
 	}
 	table, err := cluster.Catalog.CreateTable(ctx, definition)
 	if err == nil && firstValue > 1 {
-		err = cluster.GetSequence(table.Table).ObserveValue(ctx, firstValue-1)
+		err = cluster.AdvanceSequence(ctx, table.Table, slices.IndexFunc(table.Columns, (*pb.Column).GetIsAutoIncrement), firstValue-1)
 	}
 	return downgradeError(ctx, create.IfNotExists && errors.Is(err, catalog.ErrTableExists), sqlerror.TableExists, err)
 }

@@ -1,6 +1,7 @@
 package sqlexec
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -52,6 +53,8 @@ func (session *Session) changeSchema(ctx *sql.Context, statement *sqlparse.State
 			return session.createTable(ctx, statement, tree)
 		case ast.DropStr:
 			return session.dropTables(ctx, tree)
+		case ast.RenameStr:
+			return session.renameTable(ctx, tree)
 		case ast.TruncateStr:
 			table, err := session.getAuthorizedTable(ctx, tree.Table, ast.AuthType_DROP)
 			if err == nil {
@@ -117,14 +120,14 @@ func downgradeError(ctx *sql.Context, isAnticipated bool, code sqlerror.Code, er
 }
 
 func (session *Session) changeDatabase(ctx *sql.Context, change *ast.DBDDL) error {
-	if err := errors.Join(checkNotReserved(change.DBName), session.checkPrivilege(ctx, change.Auth)); err != nil {
+	if err := cmp.Or(checkNotReserved(change.DBName), session.checkPrivilege(ctx, change.Auth)); err != nil {
 		return err
 	}
 	tables := session.executor.cluster.Catalog
 	switch strings.ToLower(change.Action) {
 	case ast.CreateStr:
 		collation, err := parseDatabaseOptions(change.CharsetCollate)
-		if err = errors.Join(err, checkIdentifier(change.DBName)); err != nil {
+		if err = cmp.Or(err, checkIdentifier(change.DBName)); err != nil {
 			return err
 		}
 		err = tables.CreateDatabase(ctx, &pb.Database{Name: change.DBName, Collation: collation.Name()})
@@ -161,6 +164,23 @@ func parseDatabaseOptions(options []*ast.CharsetAndCollate) (sql.CollationID, er
 		collation = sql.Collation_Default
 	}
 	return collation, err
+}
+
+func (session *Session) renameTable(ctx *sql.Context, rename *ast.DDL) error {
+	if len(rename.FromTables) != 1 {
+		return sqlerror.NewNotSupported("renaming several tables in one statement")
+	}
+	table, err := session.getAuthorizedTable(ctx, rename.FromTables[0], ast.AuthType_DROP)
+	if err != nil {
+		return err
+	}
+	_, alterError := session.checkTablePrivilege(ctx, rename.FromTables[0], ast.AuthType_ALTER)
+	database, createError := session.checkTablePrivilege(ctx, rename.ToTables[0], ast.AuthType_CREATE)
+	name := rename.ToTables[0].Name.String()
+	if err = cmp.Or(alterError, createError, checkIdentifier(name)); err == nil {
+		_, err = session.executor.cluster.Catalog.RenameTable(ctx, table.TableId, database, name)
+	}
+	return err
 }
 
 // dropTables drops nothing unless it may drop every table.

@@ -30,7 +30,6 @@ var clusterErrorCodes = []struct {
 	{catalog.ErrDatabaseNotFound, mysql.ERBadDb},
 	{catalog.ErrTableExists, sqlerror.TableExists},
 	{catalog.ErrTableNotFound, sqlerror.NoSuchTable},
-	{catalog.ErrSequenceExhausted, sqlerror.AutoIncrementFailed},
 	{txn.ErrTooLarge, sqlerror.TransactionTooLarge},
 	{context.DeadlineExceeded, sqlerror.LockWaitTimeout},
 }

@@ -27,13 +27,11 @@ import (
 	"rangefill/internal/backfill/queue"
 	"rangefill/internal/concurrency"
 	"rangefill/internal/gateway/sqltable"
-	"rangefill/internal/metakv"
 )
 
 // Executor holds what the sessions of one gateway share. It is safe for concurrent use.
 type Executor struct {
 	cluster  *sqltable.Cluster
-	metadata metakv.Store
 	jobs     *queue.Client
 	engine   *sqle.Engine
 	accounts *accounts
@@ -42,13 +40,13 @@ type Executor struct {
 }
 
 // NewExecutor returns an executor whose only account is root. The caller runs Run.
-func NewExecutor(cluster *sqltable.Cluster, metadata metakv.Store, rootPassword string) (*Executor, error) {
-	executor := &Executor{cluster: cluster, metadata: metadata, jobs: queue.NewClient(concurrency.System, metadata)}
+func NewExecutor(cluster *sqltable.Cluster, rootPassword string) (*Executor, error) {
+	executor := &Executor{cluster: cluster, jobs: queue.NewClient(concurrency.System, cluster.Metadata)}
 	engineAnalyzer := analyzer.NewDefault(newProvider(executor))
 	sqltable.InstallRules(engineAnalyzer)
 	engineAnalyzer.ExecBuilder.PriorityBuilder = nodeBuilder{}
 	executor.engine = sqle.New(engineAnalyzer, &sqle.Config{VersionPostfix: "rangefill"})
-	executor.accounts = newAccounts(engineAnalyzer.Catalog.MySQLDb, metadata, rootPassword)
+	executor.accounts = newAccounts(engineAnalyzer.Catalog.MySQLDb, cluster.Metadata, rootPassword)
 	if err := defineVariables(executor.jobs); err != nil {
 		return nil, fmt.Errorf("define system variables: %w", err)
 	}

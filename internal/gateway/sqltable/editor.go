@@ -72,7 +72,7 @@ func (editor *editor) Close(*sql.Context) error                 { return nil }
 
 func (editor *editor) Insert(ctx *sql.Context, row sql.Row) error {
 	if last := len(row) - 1; editor.schema.hasRowID && row[last] == nil {
-		rowID, err := editor.statement.allocateRowID(ctx, editor.schema.Descriptor)
+		rowID, err := editor.statement.transaction.cluster.generateValue(ctx, editor.schema.Descriptor, last)
 		if err != nil {
 			return editor.statement.recordError(err)
 		}

@@ -10,7 +10,7 @@ import (
 
 	"rangefill/internal/catalog"
 	"rangefill/internal/gateway/sqlerror"
-	"rangefill/internal/rpc/pb"
+	"rangefill/internal/metakv"
 	"rangefill/internal/txn"
 )
 
@@ -19,9 +19,10 @@ type Cluster struct {
 	Catalog      *catalog.Catalog
 	Leases       *catalog.LeaseManager
 	Transactions *txn.Client
+	Metadata     metakv.Store
 
 	schemas schemaCache
-	// sequences maps a keyspace id to a *catalog.Sequence.
+	// sequences maps a sequenceID to its *sequence.
 	sequences sync.Map
 }
 
@@ -193,10 +194,9 @@ type Statement struct {
 	editors       []*editor
 	lockedRowKeys [][]byte
 	sizeBytes     int
-	// generatedValue is the latest AUTO_INCREMENT value, from the sequence of generatingTable.
-	generatingTable *pb.Table
-	generatedValue  uint64
-	storageError    error
+	// generatingSchema is the table for which AUTO_INCREMENT values were generated, or nil.
+	generatingSchema *Schema
+	storageError     error
 }
 
 // NewStatement starts a statement. Its changes are discarded unless Apply is called.
