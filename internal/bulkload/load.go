@@ -117,30 +117,23 @@ func (load *Load) sealTable(ctx context.Context, table *pb.Table) error {
 	return faults.Reach(ctx, "bulkload.before_publish")
 }
 
-func makeSequenceOperations(tableID, nextAutoIncrement uint64) []metakv.Operation {
-	if nextAutoIncrement == 0 {
-		return nil
-	}
-	return []metakv.Operation{catalog.SetAutoIncrement(tableID, nextAutoIncrement)}
-}
-
 // PublishNewTable seals the keyspaces of definition, which all writers have flushed, and creates the
-// table. nextAutoIncrement is 0 if the table has no generated values.
-func (load *Load) PublishNewTable(ctx context.Context, definition *pb.Table, nextAutoIncrement uint64) (catalog.Table, error) {
+// table.
+func (load *Load) PublishNewTable(ctx context.Context, definition *pb.Table) (catalog.Table, error) {
 	if err := load.sealTable(ctx, definition); err != nil {
 		return catalog.Table{}, err
 	}
-	return load.catalog.AddTable(ctx, definition, makeSequenceOperations(uint64(definition.KeyspaceId), nextAutoIncrement)...)
+	return load.catalog.AddTable(ctx, definition)
 }
 
 // PublishReplacement is PublishNewTable in place of an existing table, where next is current with
 // the load's keyspaces. It fails with ErrTableNotEmpty, or catalog.ErrConflict if the schema changed.
-func (load *Load) PublishReplacement(ctx context.Context, current catalog.Table, next *pb.Table, nextAutoIncrement uint64) (catalog.Table, error) {
+func (load *Load) PublishReplacement(ctx context.Context, current catalog.Table, next *pb.Table) (catalog.Table, error) {
 	if err := load.sealTable(ctx, next); err != nil {
 		return catalog.Table{}, err
 	}
 	return load.catalog.ReplaceKeyspaces(ctx, current, catalog.Replacement{
-		Next: next, Lease: load.session.GetLease(), Operations: makeSequenceOperations(current.TableId, nextAutoIncrement),
+		Next: next, Lease: load.session.GetLease(),
 		Check: func(ctx context.Context) error { return load.CheckEmpty(ctx, current) },
 	})
 }

@@ -146,7 +146,7 @@ func (load *shardedLoad) coordinateShards(ctx context.Context) (table catalog.Ta
 			return table, fmt.Errorf("wait for the other shards: %w", err)
 		}
 	}
-	return load.PublishNewTable(ctx, definition, 0)
+	return load.PublishNewTable(ctx, definition)
 }
 
 func (load *shardedLoad) writeShard(ctx context.Context) (table catalog.Table, err error) {

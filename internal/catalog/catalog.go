@@ -55,8 +55,7 @@ const (
 	replacingPrefix = offlinePrefix + "replacing/"
 	replacerPrefix  = "table-replacers/"
 	// leasePrefix holds TABLE/VERSION/GRANT/EXPIRY keys without values.
-	leasePrefix         = "schema-leases/"
-	autoIncrementPrefix = "auto-increment/"
+	leasePrefix = "schema-leases/"
 
 	commitTimeout = 5 * time.Second
 	// sessionTTL is how long the keyspaces of a CREATE TABLE or a replacement outlive its process.
@@ -72,6 +71,12 @@ func makeNamePrefix(database string) string { return namePrefix + escapeName(dat
 func makeNameKey(database, table string) string { return makeNamePrefix(database) + escapeName(table) }
 
 func makeIDKey(prefix string, tableID uint64) string { return fmt.Sprintf("%s%020d", prefix, tableID) }
+
+// MakeSequencePrefix returns the etcd prefix for the AUTO_INCREMENT counters of a keyspace of rows.
+// The catalog deletes it when it drops the keyspace.
+func MakeSequencePrefix(keyspaceID uint32) string {
+	return fmt.Sprintf("sql/sequences/%d/", keyspaceID)
+}
 
 // Cluster is the part of the meta leader that the catalog needs; *metaclient.Client implements it.
 type Cluster interface {

@@ -99,6 +99,7 @@ func (fixture *fixture) startGateway(isWatchStalled bool) (*LeaseManager, *fault
 	store := &faultyStore{Store: fixture.faulty.Store, isWatchStalled: isWatchStalled}
 	manager := NewLeaseManager(New(concurrency.System, store, fixture.cluster), 0)
 	go manager.Run(fixture.ctx)
+	synctest.Wait()
 	return manager, store
 }
 
@@ -283,25 +284,5 @@ func TestDropDatabaseRemovesItsTables(t *testing.T) {
 		require.NoError(t, fixture.DropDatabase(fixture.ctx, "shop"))
 		require.Zero(t, fixture.countKeys(catalogPrefix)+fixture.countKeys(namePrefix))
 		require.ErrorIs(t, fixture.DropDatabase(fixture.ctx, "shop"), ErrDatabaseNotFound)
-	})
-}
-
-func TestSequencesIssueUniqueValues(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, fixture *fixture) {
-		sequences := []*Sequence{fixture.NewSequence(1), fixture.NewSequence(1)}
-		issued := map[uint64]bool{}
-		for index := range 2000 {
-			fixture.faulty.lostResponseCount.Store(int64(index % 3 / 2))
-			value, err := sequences[index%2].AllocateValue(fixture.ctx)
-			require.NoError(t, err)
-			require.False(t, issued[value], "value=%d was issued twice", value)
-			issued[value] = true
-		}
-		require.NoError(t, sequences[0].ObserveValue(fixture.ctx, 1_000_000))
-		for _, sequence := range []*Sequence{sequences[0], fixture.NewSequence(1)} {
-			value, err := sequence.AllocateValue(fixture.ctx)
-			require.NoError(t, err)
-			require.Greater(t, value, uint64(1_000_000))
-		}
 	})
 }

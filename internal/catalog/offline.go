@@ -73,7 +73,7 @@ func (catalog *Catalog) finishDrop(ctx context.Context, tableID uint64) error {
 	}
 	pending := change{conditions: []metakv.Condition{table.RequireCurrent()}, operations: []metakv.Operation{
 		metakv.Delete(makeIDKey(tablePrefix, tableID)), metakv.Delete(makeNameKey(table.Database, table.Name)),
-		metakv.Delete(makeIDKey(droppingPrefix, tableID)), metakv.Delete(makeIDKey(autoIncrementPrefix, tableID)),
+		metakv.Delete(makeIDKey(droppingPrefix, tableID)),
 		metakv.DeletePrefix(makeTableLeasePrefix(tableID)),
 	}}
 	if err := catalog.addKeyspaceChanges(ctx, &pending, table.Table, nil, timestamp); err != nil {
@@ -109,8 +109,6 @@ type Replacement struct {
 	Lease metakv.LeaseID
 	// Check, if set, runs while no transaction can write the table. Its error cancels the replacement.
 	Check func(ctx context.Context) error
-	// Operations are committed together with the new keyspaces.
-	Operations []metakv.Operation
 }
 
 // CheckReplaceable fails with ErrTableBusy if the table is offline or has an index that is not public.
@@ -150,15 +148,14 @@ func (catalog *Catalog) ReplaceKeyspaces(ctx context.Context, current Table, rep
 		_, _ = catalog.publishOnline(ctx, offline, offline.Table, change{})
 		return Table{}, err
 	}
-	return catalog.publishOnline(ctx, offline, replacement.Next, change{operations: replacement.Operations})
+	return catalog.publishOnline(ctx, offline, replacement.Next, change{})
 }
 
 func (catalog *Catalog) publishOnline(ctx context.Context, offline Table, next *pb.Table, pending change) (Table, error) {
 	next = next.CloneVT()
 	next.IsOffline = false
-	pending.operations = append([]metakv.Operation{
-		metakv.Delete(makeIDKey(replacingPrefix, offline.TableId)), metakv.Delete(makeIDKey(replacerPrefix, offline.TableId)),
-	}, pending.operations...)
+	pending.operations = append(pending.operations,
+		metakv.Delete(makeIDKey(replacingPrefix, offline.TableId)), metakv.Delete(makeIDKey(replacerPrefix, offline.TableId)))
 	return catalog.publishVersion(ctx, offline, next, pending)
 }
 
@@ -176,16 +173,14 @@ func (catalog *Catalog) undoAbandonedReplacement(ctx context.Context, offline Ta
 	return err
 }
 
-// TruncateTable replaces the table's rows and indexes with empty ones and resets AUTO_INCREMENT.
+// TruncateTable replaces the table's rows and indexes with empty ones.
 func (catalog *Catalog) TruncateTable(ctx context.Context, tableID uint64) (Table, error) {
 	current, err := catalog.waitUntilOnline(ctx, tableID)
 	if err != nil {
 		return Table{}, err
 	}
 	return catalog.withEmptyKeyspaces(ctx, current.Table, func(next *pb.Table, lease metakv.LeaseID) (Table, error) {
-		return catalog.ReplaceKeyspaces(ctx, current, Replacement{
-			Next: next, Lease: lease, Operations: []metakv.Operation{metakv.Delete(makeIDKey(autoIncrementPrefix, tableID))},
-		})
+		return catalog.ReplaceKeyspaces(ctx, current, Replacement{Next: next, Lease: lease})
 	})
 }
 

@@ -169,7 +169,7 @@ func (catalog *Catalog) addKeyspaceChanges(ctx context.Context, pending *change,
 		switch {
 		case slices.Contains(nextIDs, keyspaceID):
 		case keyspaceID == current.KeyspaceId:
-			pending.operations = append(pending.operations, txn.RetireKeyspace(keyspaceID, timestamp))
+			pending.operations = append(pending.operations, txn.RetireKeyspace(keyspaceID, timestamp), metakv.DeletePrefix(MakeSequencePrefix(keyspaceID)))
 		default:
 			pending.operations = append(pending.operations, metakv.Delete(metakv.MakeKeyspaceKey(keyspaceID)))
 		}
@@ -297,9 +297,8 @@ func (catalog *Catalog) CreateTable(ctx context.Context, definition *pb.Table) (
 	})
 }
 
-// AddTable is CreateTable for keyspaces that the caller has created, filled and sealed. The
-// operations are committed together with the table.
-func (catalog *Catalog) AddTable(ctx context.Context, definition *pb.Table, operations ...metakv.Operation) (Table, error) {
+// AddTable is CreateTable for keyspaces that the caller has created, filled and sealed.
+func (catalog *Catalog) AddTable(ctx context.Context, definition *pb.Table) (Table, error) {
 	table := definition.CloneVT()
 	// Keyspace ids are never reused, so the first one also serves as the table id.
 	table.TableId, table.Version, table.IsOffline = uint64(table.KeyspaceId), 1, false
@@ -310,7 +309,6 @@ func (catalog *Catalog) AddTable(ctx context.Context, definition *pb.Table, oper
 	if err != nil {
 		return Table{}, err
 	}
-	pending.operations = append(pending.operations, operations...)
 	created, err := catalog.commitVersion(ctx, nil, table, pending)
 	if errors.Is(err, ErrConflict) {
 		if _, cause := catalog.prepareName(ctx, table); cause != nil {
