@@ -16,6 +16,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"rangefill/internal/concurrency"
 	"rangefill/internal/node"
 )
@@ -55,6 +57,36 @@ func (cluster *Cluster) GetPID(name string) int {
 		return pid
 	}
 	return 0
+}
+
+// GetLatestPID returns the pid of a node's latest process, for display. It may have been reused.
+func (cluster *Cluster) GetLatestPID(name string) int {
+	pid, _ := cluster.readPIDFile(name)
+	return pid
+}
+
+// ProcessState is the state of a node's process.
+type ProcessState int
+
+// The process states. Where /proc is absent, a paused process is reported as Running.
+const (
+	Exited ProcessState = iota
+	Paused
+	Running
+)
+
+// GetProcessState returns the state of a node's process without contacting it.
+func (cluster *Cluster) GetProcessState(name string) ProcessState {
+	pid := cluster.GetPID(name)
+	if pid == 0 {
+		return Exited
+	}
+	if process, err := procfs.NewProc(pid); err == nil {
+		if statistics, err := process.Stat(); err == nil && statistics.State == "T" {
+			return Paused
+		}
+	}
+	return Running
 }
 
 // LaunchNode starts a node's process unless it is running, and does not wait until it is ready.

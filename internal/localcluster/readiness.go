@@ -18,7 +18,7 @@ import (
 
 const (
 	startTimeout  = 3 * time.Minute
-	healthTimeout = 1500 * time.Millisecond
+	healthTimeout = 2500 * time.Millisecond
 	// unresponsiveTimeout is how long StartAll waits for a node that was already running: it may be
 	// paused, or about to exit after a signal.
 	unresponsiveTimeout = 3 * time.Second
@@ -27,7 +27,7 @@ const (
 // healthClient uses no proxy and keeps no connections.
 var healthClient = &http.Client{Timeout: healthTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
 
-// IsReady reports whether the node's process runs and passes its health check. It waits at most 1.5 s.
+// IsReady reports whether the node's process runs and passes its health check. It waits at most 2.5 s.
 func (cluster *Cluster) IsReady(ctx context.Context, member Node) bool {
 	pid := cluster.GetPID(member.Name)
 	if pid == 0 {
@@ -138,4 +138,12 @@ func (member Node) ReadLogTail(lineCount int) string {
 	contents, _ := io.ReadAll(file)
 	lines := strings.Split(strings.TrimSpace(string(contents)), "\n")
 	return strings.Join(lines[max(0, len(lines)-lineCount):], "\n")
+}
+
+// RestartNode stops a node gracefully, if it is running, and starts it again.
+func (cluster *Cluster) RestartNode(ctx context.Context, name string) error {
+	if err := cluster.StopNode(ctx, name); err != nil {
+		return err
+	}
+	return cluster.StartNode(ctx, name)
 }

@@ -1,0 +1,95 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+
+	"rangefill/internal/concurrency"
+	"rangefill/internal/metaclient"
+	"rangefill/internal/node"
+)
+
+const drainPollInterval = 250 * time.Millisecond
+
+// RemoveNode removes a node for good. It drains a live store, calling onProgress whenever the
+// number of its replicas changes, and declares a dead one lost. A local node is then stopped and
+// its data is deleted. It can be repeated after an interruption.
+func (client *Client) RemoveNode(ctx context.Context, name string, onProgress func(replicaCount uint64)) error {
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if status.Warning != "" {
+		return errors.New(status.Warning)
+	}
+	member := status.FindNode(name)
+	if member == nil {
+		return fmt.Errorf("there is no node %q; `rangefill cluster status` lists the nodes", name)
+	}
+	isLocal := member.LogPath != ""
+	switch {
+	case member.Role == node.RoleStore:
+		err = client.removeStore(ctx, name, onProgress)
+	case member.Role == node.RoleMeta:
+		err = client.removeMetaMember(ctx, name)
+	case member.IsAlive && !isLocal:
+		err = fmt.Errorf("%s is running; stop it with SIGTERM, which hands over its work, and then remove it", name)
+	}
+	if err != nil {
+		return err
+	}
+	if isLocal {
+		if err := client.Local.DeleteNode(ctx, name); err != nil {
+			return err
+		}
+	}
+	var backoff concurrency.Backoff
+	// The first attempts may go to a meta node that has just left.
+	for node.RemoveRecord(ctx, client.Meta.KV, name) != nil {
+		if err := backoff.Wait(ctx, concurrency.System); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (client *Client) removeStore(ctx context.Context, name string, onProgress func(replicaCount uint64)) error {
+	var previousCount uint64
+	for {
+		response, err := client.Meta.RemoveStore(ctx, name)
+		if grpcstatus.Code(err) == codes.NotFound || response.GetIsLost() {
+			return nil
+		}
+		if err != nil {
+			return fmt.Errorf("remove %s: %s", name, grpcstatus.Convert(err).Message())
+		}
+		if response.ReplicaCount != previousCount {
+			previousCount = response.ReplicaCount
+			onProgress(previousCount)
+		}
+		if err := concurrency.Sleep(ctx, concurrency.System, drainPollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+func (client *Client) removeMetaMember(ctx context.Context, name string) error {
+	members, err := client.Meta.ListMembers(ctx)
+	if err != nil {
+		return err
+	}
+	index := slices.IndexFunc(members, func(member metaclient.Member) bool { return member.Name == name })
+	if index < 0 {
+		return nil
+	}
+	if len(members) == 1 {
+		return fmt.Errorf("%s is the last meta node; add another one first", name)
+	}
+	return client.Meta.RemoveMember(ctx, members[index].ID)
+}

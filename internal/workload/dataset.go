@@ -1,0 +1,277 @@
+// Package workload generates the table shop.orders and open-loop SQL traffic on it.
+//
+// Invariants:
+//   - A loaded row is a pure function of the Dataset and the row number, so that machines can load
+//     disjoint shards and every read can be checked.
+//   - Traffic never changes created_at or amount_cents, only raises status, and deletes only every
+//     tenth loaded row.
+//   - Latency is measured from the scheduled time of an operation, not from when it was sent.
+package workload
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// The names of the table and of the index that the benchmarks build on it.
+const (
+	DatabaseName         = "shop"
+	TableName            = "orders"
+	QualifiedTableName   = DatabaseName + "." + TableName
+	IndexName            = "idx_customer"
+	CreateIndexStatement = "CREATE INDEX " + IndexName + " ON " + QualifiedTableName + " (customer_id, created_at)"
+)
+
+// KeyKind selects the types of the columns id and customer_id.
+type KeyKind string
+
+// The key kinds.
+const (
+	// IntegerKeys makes both columns BIGINT.
+	IntegerKeys KeyKind = "integer"
+	// TextKeys makes customer_id an email address.
+	TextKeys KeyKind = "text"
+	// UUIDKeys makes both columns UUIDs in CHAR(36).
+	UUIDKeys KeyKind = "uuid"
+)
+
+const (
+	// baseRowBytes is the size of the five standard columns.
+	baseRowBytes     = 36
+	maxRowBytes      = 1 << 20
+	maxPaddingCount  = 200
+	maxRowCount      = 1 << 40
+	maxShortColumn   = 255
+	rowsPerCustomer  = 100
+	rowInterval      = 10 * time.Millisecond
+	createdAtJitter  = 5 * time.Second
+	deletableModulus = 10
+	commentPrefix    = "rangefill workload "
+)
+
+var firstCreatedAt = time.Date(2024, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// Dataset defines the loaded rows, which are numbered from 1 to RowCount.
+type Dataset struct {
+	RowCount uint64  `json:"rows"`
+	Seed     uint64  `json:"seed"`
+	Keys     KeyKind `json:"keys"`
+	// RowBytes above 36 adds incompressible padding, divided among PaddingColumnCount columns.
+	RowBytes           int `json:"row_bytes,omitempty"`
+	PaddingColumnCount int `json:"padding_columns,omitempty"`
+	// HotCustomerShare is the share of the rows that customer 1 owns on top of its Zipf share.
+	HotCustomerShare float64 `json:"hot_customer_share,omitempty"`
+}
+
+// Validate checks the limits of the fields.
+func (dataset Dataset) Validate() error {
+	switch {
+	case dataset.RowCount == 0 || dataset.RowCount > maxRowCount:
+		return fmt.Errorf("--rows=%d must be from 1 to %d", dataset.RowCount, uint64(maxRowCount))
+	case !slices.Contains([]KeyKind{IntegerKeys, TextKeys, UUIDKeys}, dataset.Keys):
+		return fmt.Errorf("--keys=%q must be integer, text or uuid", dataset.Keys)
+	case dataset.RowBytes < 0 || dataset.RowBytes > maxRowBytes:
+		return fmt.Errorf("--row-bytes=%d must be from 0 to %d", dataset.RowBytes, maxRowBytes)
+	case dataset.PaddingColumnCount < 0 || dataset.PaddingColumnCount > maxPaddingCount:
+		return fmt.Errorf("--padding-columns=%d must be from 1 to %d", dataset.PaddingColumnCount, maxPaddingCount)
+	case !(dataset.HotCustomerShare >= 0 && dataset.HotCustomerShare <= 1):
+		return fmt.Errorf("--hot-customer-share=%g must be from 0 to 1", dataset.HotCustomerShare)
+	}
+	return nil
+}
+
+// ParseDataset returns the dataset that a table's comment records, if Load created the table.
+func ParseDataset(tableComment string) (dataset Dataset, ok bool) {
+	encoded, ok := strings.CutPrefix(tableComment, commentPrefix)
+	return dataset, ok && json.Unmarshal([]byte(encoded), &dataset) == nil && dataset.Validate() == nil
+}
+
+func (dataset Dataset) formatComment() string {
+	encoded, _ := json.Marshal(dataset) // A valid Dataset always encodes.
+	return commentPrefix + string(encoded)
+}
+
+// column is a NOT NULL column of the table.
+type column struct{ name, sqlType string }
+
+// standardColumnCount columns precede the padding columns.
+const standardColumnCount = 5
+
+func (dataset Dataset) getColumns() []column {
+	columns := []column{{"id", "bigint"}, {"customer_id", "bigint"}, {"created_at", "datetime(6)"}, {"status", "int"}, {"amount_cents", "bigint"}}
+	switch dataset.Keys {
+	case TextKeys:
+		columns[1].sqlType = "varchar(64)"
+	case UUIDKeys:
+		columns[0].sqlType, columns[1].sqlType = "char(36)", "char(36)"
+	}
+	for index, width := range dataset.getPaddingWidths() {
+		padding := column{fmt.Sprintf("padding_%d", index+1), "mediumblob"}
+		if width <= maxShortColumn {
+			padding.sqlType = fmt.Sprintf("varbinary(%d)", width)
+		}
+		columns = append(columns, padding)
+	}
+	return columns
+}
+
+func (dataset Dataset) getPaddingWidths() []int {
+	paddingBytes := dataset.RowBytes - baseRowBytes
+	var widths []int
+	for remainingCount := min(max(dataset.PaddingColumnCount, 1), paddingBytes); remainingCount > 0; remainingCount-- {
+		width := paddingBytes / remainingCount
+		widths = append(widths, width)
+		paddingBytes -= width
+	}
+	return widths
+}
+
+// mix is the finalizer of SplitMix64, a bijection whose outputs pass as independent.
+func mix(value uint64) uint64 {
+	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
+	value = (value ^ value>>27) * 0x94d049bb133111eb
+	return value ^ value>>31
+}
+
+const goldenGamma = 0x9e3779b97f4a7c15
+
+func toUnitInterval(random uint64) float64 { return float64(random>>11) / (1 << 53) }
+
+// zipfDistribution draws ranks from 1 to count with probability proportional to 1/rank.
+type zipfDistribution struct {
+	count    uint64
+	logLimit float64
+}
+
+func makeZipfDistribution(count uint64) zipfDistribution {
+	return zipfDistribution{count: count, logLimit: math.Log(float64(count) + 1)}
+}
+
+func (distribution zipfDistribution) drawRank(random uint64) uint64 {
+	return min(uint64(math.Exp(toUnitInterval(random)*distribution.logLimit)), distribution.count)
+}
+
+// order holds the standard columns except id.
+type order struct {
+	customerNumber        uint64
+	createdAtMicroseconds int64
+	status, amountCents   int64
+}
+
+// generator computes the rows of a dataset.
+type generator struct {
+	Dataset
+	mixedSeed uint64
+	customers zipfDistribution
+}
+
+func newGenerator(dataset Dataset) *generator {
+	return &generator{Dataset: dataset, mixedSeed: mix(dataset.Seed), customers: makeZipfDistribution(max(dataset.RowCount/rowsPerCustomer, 10))}
+}
+
+// getRandom returns random number streamIndex (below 8) of a row or a customer.
+func (generator *generator) getRandom(number, streamIndex uint64) uint64 {
+	return mix(generator.mixedSeed + (number*8+streamIndex)*goldenGamma)
+}
+
+func (generator *generator) drawCustomerNumber(random uint64) uint64 {
+	if generator.HotCustomerShare > 0 && toUnitInterval(mix(random)) < generator.HotCustomerShare {
+		return 1
+	}
+	return generator.customers.drawRank(random)
+}
+
+func (generator *generator) makeOrder(rowNumber uint64) order {
+	timeRandom, valueRandom := generator.getRandom(rowNumber, 1), generator.getRandom(rowNumber, 2)
+	timePosition := rowNumber
+	if generator.Keys == UUIDKeys {
+		// UUID order is unrelated to the order of creation.
+		timePosition = mix(timeRandom) % generator.RowCount
+	}
+	offset := timePosition*uint64(rowInterval/time.Microsecond) + timeRandom%uint64(createdAtJitter/time.Microsecond)
+	return order{
+		customerNumber:        generator.drawCustomerNumber(generator.getRandom(rowNumber, 0)),
+		createdAtMicroseconds: firstCreatedAt.UnixMicro() + int64(offset),
+		status:                int64(valueRandom >> 32 % 5),
+		amountCents:           100 + int64(uint32(valueRandom)%1_000_000),
+	}
+}
+
+// appendRowUUID appends the id of a row. The ids of loaded rows are uniform and ascend with rowNumber.
+func (generator *generator) appendRowUUID(destination []byte, rowNumber uint64) []byte {
+	high := generator.getRandom(rowNumber, 3)
+	if rowNumber <= generator.RowCount {
+		stride := math.MaxUint64 / generator.RowCount
+		high = (rowNumber-1)*stride + high%stride
+	}
+	return appendUUID(destination, high, generator.getRandom(rowNumber, 4))
+}
+
+var emailDomains = []string{"example.com", "mail.example.org", "example.net", "post.example.co.uk"}
+
+// appendCustomerText appends customer_id for TextKeys and UUIDKeys.
+func (generator *generator) appendCustomerText(destination []byte, customerNumber uint64) []byte {
+	random := generator.getRandom(customerNumber, 5)
+	if generator.Keys == UUIDKeys {
+		return appendUUID(destination, random, mix(random))
+	}
+	letters := mix(random)
+	for range 5 + random%9 {
+		destination = append(destination, 'a'+byte(letters%26))
+		letters /= 26
+	}
+	destination = append(strconv.AppendUint(append(destination, '.'), customerNumber, 10), '@')
+	return append(destination, emailDomains[random>>32%uint64(len(emailDomains))]...)
+}
+
+func appendUUID(destination []byte, high, low uint64) []byte {
+	var raw [16]byte
+	binary.BigEndian.PutUint64(raw[:8], high)
+	binary.BigEndian.PutUint64(raw[8:], low)
+	destination = hex.AppendEncode(destination, raw[:4])
+	for _, group := range [][]byte{raw[4:6], raw[6:8], raw[8:10], raw[10:]} {
+		destination = hex.AppendEncode(append(destination, '-'), group)
+	}
+	return destination
+}
+
+// fillPadding fills padding with the incompressible bytes of a row.
+func (generator *generator) fillPadding(padding []byte, rowNumber uint64) {
+	state := generator.getRandom(rowNumber, 6)
+	for ; len(padding) >= 8; padding = padding[8:] {
+		state += goldenGamma
+		binary.LittleEndian.PutUint64(padding, mix(state))
+	}
+	var tail [8]byte
+	binary.LittleEndian.PutUint64(tail[:], mix(state+goldenGamma))
+	copy(padding, tail[:])
+}
+
+// Shard is one of several processes that share a load or a traffic rate. The zero value is the only one.
+type Shard struct{ Index, Count int }
+
+// String implements pflag.Value.
+func (shard *Shard) String() string { return fmt.Sprintf("%d/%d", shard.Index, shard.getCount()) }
+
+// Type implements pflag.Value.
+func (shard *Shard) Type() string { return "INDEX/COUNT" }
+
+// Set implements pflag.Value.
+func (shard *Shard) Set(text string) error {
+	_, err := fmt.Sscanf(text+"\n", "%d/%d\n", &shard.Index, &shard.Count)
+	if err != nil || shard.Index < 0 || shard.Index >= shard.Count || shard.Count > maxShardCount {
+		return fmt.Errorf("expected INDEX/COUNT with 0 <= INDEX < COUNT <= %d", maxShardCount)
+	}
+	return nil
+}
+
+const maxShardCount = 1024
+
+func (shard *Shard) getCount() int { return max(shard.Count, 1) }

@@ -1,0 +1,258 @@
+package workload
+
+import (
+	"context"
+	"database/sql"
+	"database/sql/driver"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"rangefill/internal/sqlclient"
+)
+
+type operationKind int
+
+const (
+	readOrder operationKind = iota
+	insertOrder
+	updateCustomer
+	updateStatus
+	deleteOrder
+	operationKindCount
+)
+
+// The mix of writes in percent; the rest are deletes.
+const (
+	insertPercent         = 50
+	updateCustomerPercent = 20
+	updateStatusPercent   = 25
+)
+
+const (
+	// trackedRankCount is the number of hottest rows whose acknowledged updates are counted.
+	trackedRankCount = 1 << 16
+	datetimeLayout   = "2006-01-02 15:04:05.000000"
+)
+
+// ErrWrongResult means that a read contradicted the loaded rows or an acknowledged write.
+var ErrWrongResult = errors.New("wrong result")
+
+type operation struct {
+	kind        operationKind
+	scheduledAt time.Time
+	rowNumber   uint64
+	// rank is the popularity of the row, from 1, for reads and updates.
+	rank   uint64
+	random uint64
+}
+
+// planner chooses operations. It is used by one goroutine.
+type planner struct {
+	*generator
+	random *rand.Rand
+	rows   zipfDistribution
+	// insertSalt separates the ids of processes that insert in the same microsecond.
+	insertSalt           uint64
+	lastInsertOffset     uint64
+	recentInsertedNumber [1024]uint64
+}
+
+func newPlanner(generator *generator, seed uint64, shard Shard) *planner {
+	planner := &planner{generator: generator, random: rand.New(rand.NewPCG(seed, uint64(shard.Index))), rows: makeZipfDistribution(generator.RowCount)}
+	planner.insertSalt = uint64(shard.Index)
+	if shard.getCount() == 1 {
+		planner.insertSalt = rand.Uint64N(maxShardCount)
+	}
+	return planner
+}
+
+func (planner *planner) chooseOperation(isWrite bool, scheduledAt time.Time) operation {
+	result := operation{scheduledAt: scheduledAt, random: planner.random.Uint64()}
+	recentNumber := &planner.recentInsertedNumber[planner.random.IntN(len(planner.recentInsertedNumber))]
+	switch percentile := planner.random.IntN(100); {
+	case !isWrite:
+		result.kind = readOrder
+	case percentile < insertPercent:
+		// Ids ascend with time, like a sequence, and need no coordination between runs.
+		planner.lastInsertOffset = max(planner.lastInsertOffset+1, uint64(scheduledAt.Sub(firstCreatedAt).Abs().Microseconds()))
+		result.kind, result.rowNumber = insertOrder, maxRowCount+planner.lastInsertOffset*maxShardCount+planner.insertSalt
+		*recentNumber = result.rowNumber
+		return result
+	case percentile < insertPercent+updateCustomerPercent:
+		result.kind = updateCustomer
+	case percentile < insertPercent+updateCustomerPercent+updateStatusPercent:
+		result.kind = updateStatus
+	default:
+		result.kind = deleteOrder
+		if *recentNumber != 0 && planner.random.IntN(2) == 0 {
+			result.rowNumber, *recentNumber = *recentNumber, 0
+		} else {
+			result.rowNumber = (planner.random.Uint64N(planner.RowCount/deletableModulus+1) + 1) * deletableModulus
+		}
+		return result
+	}
+	result.rank = planner.rows.drawRank(planner.random.Uint64())
+	result.rowNumber = planner.getRandom(result.rank, 7)%planner.RowCount + 1
+	if result.rowNumber%deletableModulus == 0 {
+		result.rowNumber--
+	}
+	return result
+}
+
+// target is the table as all sessions see it.
+type target struct {
+	*generator
+	database *sql.DB
+	// isChecked is false if the rows do not come from the generator.
+	isChecked     bool
+	paddingWidths []int
+	statements    [operationKindCount]string
+	// acknowledgedIncrementCounts counts, by rank, the increments of status that this process has committed.
+	acknowledgedIncrementCounts [trackedRankCount]atomic.Int64
+}
+
+func newTarget(database *sql.DB, dataset Dataset, isChecked bool) *target {
+	var names []string
+	for _, column := range dataset.getColumns() {
+		names = append(names, column.name)
+	}
+	return &target{
+		generator: newGenerator(dataset), database: database, isChecked: isChecked, paddingWidths: dataset.getPaddingWidths(),
+		// Every statement goes by primary key, so it does the same work with and without the index.
+		statements: [operationKindCount]string{
+			readOrder:      "SELECT customer_id, created_at, status, amount_cents FROM " + QualifiedTableName + " WHERE id = ?",
+			insertOrder:    fmt.Sprintf("INSERT INTO %s (%s) VALUES (?%s)", QualifiedTableName, strings.Join(names, ", "), strings.Repeat(", ?", len(names)-1)),
+			updateCustomer: "UPDATE " + QualifiedTableName + " SET customer_id = ? WHERE id = ?",
+			updateStatus:   "UPDATE " + QualifiedTableName + " SET status = status + 1 WHERE id = ?",
+			deleteOrder:    "DELETE FROM " + QualifiedTableName + " WHERE id = ?",
+		},
+	}
+}
+
+func (target *target) makeIDArgument(rowNumber uint64) any {
+	if target.Keys == UUIDKeys {
+		return string(target.appendRowUUID(nil, rowNumber))
+	}
+	return int64(rowNumber)
+}
+
+func (target *target) makeCustomerArgument(random uint64) any {
+	customerNumber := target.drawCustomerNumber(random)
+	if target.Keys == IntegerKeys {
+		return int64(customerNumber)
+	}
+	return string(target.appendCustomerText(nil, customerNumber))
+}
+
+func (target *target) makeArguments(operation operation) []any {
+	id := target.makeIDArgument(operation.rowNumber)
+	switch operation.kind {
+	case insertOrder:
+		arguments := []any{id, target.makeCustomerArgument(operation.random), operation.scheduledAt.UTC().Format(datetimeLayout), int64(0), int64(100 + operation.random%1_000_000)}
+		padding := make([]byte, max(target.RowBytes-baseRowBytes, 0))
+		target.fillPadding(padding, operation.rowNumber)
+		for _, width := range target.paddingWidths {
+			arguments, padding = append(arguments, padding[:width]), padding[width:]
+		}
+		return arguments
+	case updateCustomer:
+		return []any{target.makeCustomerArgument(operation.random), id}
+	default:
+		return []any{id}
+	}
+}
+
+// session is one connection with its prepared statements. It reconnects after a failure.
+type session struct {
+	*target
+	isWriter   bool
+	connection *sql.Conn
+	prepared   [operationKindCount]*sql.Stmt
+}
+
+func (session *session) connect(ctx context.Context) (err error) {
+	if session.connection != nil {
+		return nil
+	}
+	if session.connection, err = session.database.Conn(ctx); err != nil {
+		return err
+	}
+	for kind := range operationKindCount {
+		if (kind != readOrder) != session.isWriter {
+			continue
+		}
+		if session.prepared[kind], err = session.connection.PrepareContext(ctx, session.statements[kind]); err != nil {
+			session.disconnect()
+			return fmt.Errorf("prepare %q: %w", session.statements[kind], err)
+		}
+	}
+	return nil
+}
+
+func (session *session) disconnect() {
+	if session.connection != nil {
+		// ErrBadConn makes the pool close the connection, and its statements with it.
+		_ = session.connection.Raw(func(any) error { return driver.ErrBadConn })
+		session.connection = nil
+	}
+}
+
+// execute runs an operation. After a lost connection it repeats a read, or a write that was not sent.
+func (session *session) execute(ctx context.Context, operation operation) (err error) {
+	for range 2 {
+		if err := session.connect(ctx); err != nil {
+			return err
+		}
+		if operation.kind == readOrder {
+			err = session.executeRead(operation)
+		} else {
+			err = session.executeWrite(operation)
+		}
+		if err == nil || errors.Is(err, ErrWrongResult) || sqlclient.GetErrorNumber(err) != 0 {
+			return err
+		}
+		session.disconnect()
+		if operation.kind != readOrder && !errors.Is(err, driver.ErrBadConn) {
+			break
+		}
+	}
+	return err
+}
+
+func (session *session) executeWrite(operation operation) error {
+	_, err := session.prepared[operation.kind].Exec(session.makeArguments(operation)...)
+	if err == nil && operation.kind == updateStatus && operation.rank < trackedRankCount {
+		session.acknowledgedIncrementCounts[operation.rank].Add(1)
+	}
+	return err
+}
+
+func (session *session) executeRead(operation operation) error {
+	expected := session.makeOrder(operation.rowNumber)
+	if operation.rank < trackedRankCount {
+		expected.status += session.acknowledgedIncrementCounts[operation.rank].Load()
+	}
+	id := session.makeIDArgument(operation.rowNumber)
+	var customer any
+	var createdAt time.Time
+	var status, amountCents int64
+	err := session.prepared[readOrder].QueryRow(id).Scan(&customer, &createdAt, &status, &amountCents)
+	isMissing := errors.Is(err, sql.ErrNoRows)
+	switch {
+	case err != nil && !isMissing:
+		return err
+	case !session.isChecked:
+		return nil
+	case isMissing:
+		return fmt.Errorf("%w: the row with id=%v is missing", ErrWrongResult, id)
+	case createdAt.UnixMicro() != expected.createdAtMicroseconds || amountCents != expected.amountCents || status < expected.status:
+		return fmt.Errorf("%w: id=%v has created_at=%s amount_cents=%d status=%d, expected created_at=%s amount_cents=%d status>=%d",
+			ErrWrongResult, id, createdAt.Format(datetimeLayout), amountCents, status,
+			time.UnixMicro(expected.createdAtMicroseconds).UTC().Format(datetimeLayout), expected.amountCents, expected.status)
+	}
+	return nil
+}

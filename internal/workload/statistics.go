@@ -1,0 +1,109 @@
+package workload
+
+import (
+	"math"
+	"time"
+)
+
+// Sample is the outcome of one operation.
+type Sample struct {
+	ScheduledAt time.Time
+	// Latency runs from ScheduledAt to the reply or the failure.
+	Latency time.Duration
+	IsWrite bool
+	// Err is nil if the operation was served.
+	Err error
+}
+
+// LatencySummary describes the reads or the writes of an interval. The percentiles cover the served
+// operations; the maximum includes the failed ones.
+type LatencySummary struct {
+	ServedCount     uint64  `json:"served_count"`
+	FailedCount     uint64  `json:"failed_count"`
+	P50Milliseconds float64 `json:"p50_ms"`
+	P99Milliseconds float64 `json:"p99_ms"`
+	MaxMilliseconds float64 `json:"max_ms"`
+}
+
+// Summary describes the operations that were scheduled in an interval.
+type Summary struct {
+	Reads  LatencySummary `json:"reads"`
+	Writes LatencySummary `json:"writes"`
+	// P99Milliseconds covers reads and writes together.
+	P99Milliseconds float64 `json:"p99_ms"`
+	// ServedShare is 1 if no operation failed.
+	ServedShare float64 `json:"served_share"`
+	LastError   string  `json:"last_error,omitempty"`
+}
+
+// Statistics accumulates samples in constant memory. The zero value is empty.
+type Statistics struct {
+	reads, writes, all histogram
+	lastError          error
+}
+
+// Add records a sample.
+func (statistics *Statistics) Add(sample Sample) {
+	if sample.IsWrite {
+		statistics.writes.add(sample)
+	} else {
+		statistics.reads.add(sample)
+	}
+	statistics.all.add(sample)
+	if sample.Err != nil {
+		statistics.lastError = sample.Err
+	}
+}
+
+// Summarize returns the figures of the samples so far. Percentiles are at most 1% too high.
+func (statistics *Statistics) Summarize() Summary {
+	all := statistics.all.summarize()
+	summary := Summary{Reads: statistics.reads.summarize(), Writes: statistics.writes.summarize(), P99Milliseconds: all.P99Milliseconds, ServedShare: 1}
+	if statistics.lastError != nil {
+		summary.ServedShare = float64(all.ServedCount) / float64(all.ServedCount+all.FailedCount)
+		summary.LastError = statistics.lastError.Error()
+	}
+	return summary
+}
+
+// Bucket i holds latencies up to bucketRatio^i microseconds; the last one ends above 7 minutes.
+const (
+	bucketRatio = 1.01
+	bucketCount = 2000
+)
+
+type histogram struct {
+	counts                   [bucketCount]uint64
+	servedCount, failedCount uint64
+	maxLatency               time.Duration
+}
+
+func (histogram *histogram) add(sample Sample) {
+	histogram.maxLatency = max(histogram.maxLatency, sample.Latency)
+	if sample.Err != nil {
+		histogram.failedCount++
+		return
+	}
+	histogram.servedCount++
+	bucketIndex := math.Ceil(math.Log(float64(max(sample.Latency.Microseconds(), 1))) / math.Log(bucketRatio))
+	histogram.counts[min(int(bucketIndex), bucketCount-1)]++
+}
+
+func (histogram *histogram) getQuantileMilliseconds(quantile float64) float64 {
+	rank := uint64(math.Ceil(quantile * float64(histogram.servedCount)))
+	var cumulativeCount uint64
+	for bucketIndex, count := range histogram.counts {
+		if cumulativeCount += count; count > 0 && cumulativeCount >= rank {
+			return min(math.Round(math.Pow(bucketRatio, float64(bucketIndex))), float64(histogram.maxLatency.Microseconds())) / 1000
+		}
+	}
+	return 0
+}
+
+func (histogram *histogram) summarize() LatencySummary {
+	return LatencySummary{
+		ServedCount: histogram.servedCount, FailedCount: histogram.failedCount,
+		P50Milliseconds: histogram.getQuantileMilliseconds(0.5), P99Milliseconds: histogram.getQuantileMilliseconds(0.99),
+		MaxMilliseconds: float64(histogram.maxLatency.Microseconds()) / 1000,
+	}
+}

@@ -1,0 +1,257 @@
+package workload
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/go-sql-driver/mysql"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"rangefill/internal/sqlclient"
+)
+
+const (
+	// operationTimeout limits both the wait for a connection and the wait for a reply.
+	operationTimeout = 15 * time.Second
+	// DefaultWindow is the default of TrafficOptions.Window.
+	DefaultWindow = 10 * time.Second
+	// operationsPerConnection sizes the pools for a mean latency of 25 ms.
+	operationsPerConnection = 40
+	maxQueueLength          = 1 << 20
+)
+
+var errBacklog = fmt.Errorf("no connection was free within %s of the scheduled time", operationTimeout)
+
+// TrafficOptions configures RunTraffic.
+type TrafficOptions struct {
+	SQLAddresses   []string
+	CertsDirectory string
+	// Dataset describes the loaded rows. If nil, ids from 1 to the greatest are used and reads are unchecked.
+	Dataset *Dataset
+	// WriteRate and ReadRate are operations per second, summed over all shards.
+	WriteRate, ReadRate float64
+	// Duration 0 runs until ctx ends.
+	Duration time.Duration
+	Seed     uint64
+	Shard    Shard
+	// ConnectionCount is the size of the read pool and of the write pool. 0 = sized from the rate.
+	ConnectionCount int
+	Window          time.Duration
+	// OnStart is called once all connections are open.
+	OnStart func()
+	// OnSample and OnWindow are never called concurrently. A window is reported once all the
+	// operations scheduled in it have ended.
+	OnSample func(Sample)
+	OnWindow func(Window)
+}
+
+// Window describes the operations scheduled in an interval, in seconds since the start.
+type Window struct {
+	StartSeconds float64 `json:"start_seconds"`
+	EndSeconds   float64 `json:"end_seconds"`
+	Summary
+}
+
+// RunTraffic sends Poisson arrivals until options.Duration has passed or ctx ends, and waits for the
+// replies. Failed operations are counted; a wrong result stops the run with ErrWrongResult.
+func RunTraffic(ctx context.Context, options TrafficOptions) (Summary, error) {
+	database, err := sqlclient.Open(options.SQLAddresses, options.CertsDirectory, func(config *mysql.Config) {
+		config.ParseTime, config.ReadTimeout, config.CheckConnLiveness = true, operationTimeout, false
+	})
+	if err != nil {
+		return Summary{}, err
+	}
+	defer database.Close()
+	dataset := Dataset{Keys: IntegerKeys, Seed: options.Seed}
+	if options.Dataset != nil {
+		dataset = *options.Dataset
+	} else {
+		query := fmt.Sprintf("SELECT COALESCE((SELECT id FROM %s WHERE id BETWEEN 1 AND %d ORDER BY id DESC LIMIT 1), 1)", QualifiedTableName, maxRowCount)
+		if err := database.QueryRowContext(ctx, query).Scan(&dataset.RowCount); err != nil {
+			return Summary{}, fmt.Errorf("find the greatest id of %s: %w", QualifiedTableName, err)
+		}
+	}
+	shardCount := float64(options.Shard.getCount())
+	options.WriteRate, options.ReadRate = options.WriteRate/shardCount, options.ReadRate/shardCount
+	options.Window = cmp.Or(options.Window, DefaultWindow)
+	traffic := &traffic{options: options, target: newTarget(database, dataset, options.Dataset != nil)}
+	return traffic.run(ctx)
+}
+
+type traffic struct {
+	options TrafficOptions
+	target  *target
+	// Reads and writes have separate pools, so that stalled writes do not delay reads.
+	readQueue, writeQueue chan operation
+	startedAt             time.Time
+
+	mutex sync.Mutex
+	total Statistics
+	// openWindows are consecutive; the first has the index firstWindowIndex.
+	openWindows      []*openWindow
+	firstWindowIndex int
+	// scheduledUntil is the offset from startedAt before which no further operation is scheduled.
+	scheduledUntil time.Duration
+}
+
+type openWindow struct {
+	statistics   Statistics
+	pendingCount int
+}
+
+func (traffic *traffic) run(ctx context.Context) (Summary, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	sessions := append(traffic.makeSessions(false, traffic.options.ReadRate), traffic.makeSessions(true, traffic.options.WriteRate)...)
+	var connecting errgroup.Group
+	connecting.SetLimit(8)
+	for _, session := range sessions {
+		defer session.disconnect()
+		connecting.Go(func() error { return session.connect(ctx) })
+	}
+	if err := connecting.Wait(); err != nil {
+		return Summary{}, err
+	}
+	traffic.readQueue, traffic.writeQueue = makeQueue(traffic.options.ReadRate), makeQueue(traffic.options.WriteRate)
+	var serving sync.WaitGroup
+	for _, session := range sessions {
+		serving.Go(func() { traffic.serveQueue(context.WithoutCancel(ctx), session, cancel) })
+	}
+	traffic.startedAt = time.Now()
+	if traffic.options.OnStart != nil {
+		traffic.options.OnStart()
+	}
+	traffic.scheduleOperations(ctx)
+	close(traffic.readQueue)
+	close(traffic.writeQueue)
+	serving.Wait()
+	traffic.reportWindows(true)
+	if err := context.Cause(ctx); errors.Is(err, ErrWrongResult) {
+		return traffic.total.Summarize(), err
+	}
+	return traffic.total.Summarize(), nil
+}
+
+func makeQueue(rate float64) chan operation {
+	return make(chan operation, int(min(rate*operationTimeout.Seconds(), maxQueueLength))+1)
+}
+
+func (traffic *traffic) getQueue(isWrite bool) chan operation {
+	if isWrite {
+		return traffic.writeQueue
+	}
+	return traffic.readQueue
+}
+
+func (traffic *traffic) makeSessions(isWriter bool, rate float64) []*session {
+	if rate == 0 {
+		return nil
+	}
+	sessions := make([]*session, cmp.Or(traffic.options.ConnectionCount, min(max(int(rate/operationsPerConnection), 8), 256)))
+	for index := range sessions {
+		sessions[index] = &session{target: traffic.target, isWriter: isWriter}
+	}
+	return sessions
+}
+
+func (traffic *traffic) scheduleOperations(ctx context.Context) {
+	options := traffic.options
+	planner := newPlanner(traffic.target.generator, options.Seed, options.Shard)
+	rate := options.WriteRate + options.ReadRate
+	duration := cmp.Or(options.Duration, math.MaxInt64/2)
+	for offset := time.Duration(0); ; {
+		offset += time.Duration(min(planner.random.ExpFloat64()/rate, duration.Seconds()) * float64(time.Second))
+		scheduledAt := traffic.startedAt.Add(min(offset, duration))
+		if !sleepUntil(ctx, scheduledAt) {
+			return
+		}
+		traffic.mutex.Lock()
+		traffic.scheduledUntil = min(offset, duration)
+		if offset >= duration {
+			traffic.mutex.Unlock()
+			return
+		}
+		traffic.getWindow(scheduledAt).pendingCount++
+		traffic.mutex.Unlock()
+		isWrite := planner.random.Float64()*rate < options.WriteRate
+		operation := planner.chooseOperation(isWrite, scheduledAt)
+		select {
+		case traffic.getQueue(isWrite) <- operation:
+		default:
+			traffic.recordOutcome(operation, errBacklog)
+		}
+	}
+}
+
+// sleepUntil returns false if ctx ends first. It sleeps in the kernel, because the runtime's timers
+// fire up to 1 ms late, which would count as latency.
+func sleepUntil(ctx context.Context, deadline time.Time) bool {
+	for ctx.Err() == nil {
+		remaining := time.Until(deadline)
+		if remaining <= 0 {
+			return true
+		}
+		timeout := unix.NsecToTimeval(int64(min(remaining, 50*time.Millisecond)))
+		_, _ = unix.Select(0, nil, nil, nil, &timeout) // An interrupted sleep is repeated.
+	}
+	return false
+}
+
+func (traffic *traffic) serveQueue(ctx context.Context, session *session, stop context.CancelCauseFunc) {
+	for operation := range traffic.getQueue(session.isWriter) {
+		err := errBacklog
+		if time.Since(operation.scheduledAt) < operationTimeout {
+			err = session.execute(ctx, operation)
+		}
+		if errors.Is(err, ErrWrongResult) {
+			stop(err)
+		}
+		traffic.recordOutcome(operation, err)
+	}
+}
+
+// getWindow requires mutex.
+func (traffic *traffic) getWindow(scheduledAt time.Time) *openWindow {
+	index := int(scheduledAt.Sub(traffic.startedAt)/traffic.options.Window) - traffic.firstWindowIndex
+	for len(traffic.openWindows) <= index {
+		traffic.openWindows = append(traffic.openWindows, &openWindow{})
+	}
+	return traffic.openWindows[index]
+}
+
+func (traffic *traffic) recordOutcome(operation operation, err error) {
+	sample := Sample{ScheduledAt: operation.scheduledAt, Latency: time.Since(operation.scheduledAt), IsWrite: operation.kind != readOrder, Err: err}
+	traffic.mutex.Lock()
+	defer traffic.mutex.Unlock()
+	traffic.total.Add(sample)
+	window := traffic.getWindow(operation.scheduledAt)
+	window.statistics.Add(sample)
+	window.pendingCount--
+	if traffic.options.OnSample != nil {
+		traffic.options.OnSample(sample)
+	}
+	traffic.reportWindows(false)
+}
+
+// reportWindows reports and drops the complete windows. It requires mutex while sessions run.
+func (traffic *traffic) reportWindows(isFinished bool) {
+	for len(traffic.openWindows) > 0 {
+		window := traffic.openWindows[0]
+		start := time.Duration(traffic.firstWindowIndex) * traffic.options.Window
+		end := start + traffic.options.Window
+		if !isFinished && (window.pendingCount > 0 || traffic.scheduledUntil < end) {
+			return
+		}
+		if traffic.options.OnWindow != nil {
+			traffic.options.OnWindow(Window{StartSeconds: start.Seconds(), EndSeconds: min(end, traffic.scheduledUntil).Seconds(), Summary: window.statistics.Summarize()})
+		}
+		traffic.openWindows = traffic.openWindows[1:]
+		traffic.firstWindowIndex++
+	}
+}
