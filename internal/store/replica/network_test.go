@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"rangefill/internal/rpc/pb"
+)
+
+type link struct{ fromStoreID, toStoreID uint64 }
+
+// testNetwork loses, duplicates, delays and reorders batches.
+type testNetwork struct {
+	// faultPercent is the probability of each of loss, duplication and delay.
+	faultPercent atomic.Int32
+	batchCount   atomic.Int64
+	blockedLinks sync.Map
+}
+
+func (network *testNetwork) isBlocked(fromStoreID, toStoreID uint64) bool {
+	_, isBlocked := network.blockedLinks.Load(link{fromStoreID, toStoreID})
+	return isBlocked
+}
+
+func (network *testNetwork) drawFault() bool {
+	return rand.Int32N(100) < network.faultPercent.Load()
+}
+
+// testTransport is the transport of one process.
+type testTransport struct {
+	cluster *testCluster
+	process *testProcess
+}
+
+func (transport testTransport) Send(batch *pb.RaftBatch) {
+	network := &transport.cluster.network
+	network.batchCount.Add(1)
+	if transport.process.isCrashed.Load() || network.isBlocked(batch.FromStoreId, batch.ToStoreId) || network.drawFault() {
+		return
+	}
+	batch = batch.CloneVT()
+	deliverBatch := func() {
+		if target := transport.cluster.getProcess(batch.ToStoreId); target != nil {
+			target.manager.DeliverBatch(batch.CloneVT())
+		}
+	}
+	if network.drawFault() {
+		time.AfterFunc(rand.N(5*testTickInterval), deliverBatch)
+	}
+	if !network.drawFault() {
+		deliverBatch()
+	}
+}
+
+// testStream is one end of a snapshot stream.
+type testStream[Outgoing interface{ CloneVT() Outgoing }, Incoming any] struct {
+	outgoing chan<- Outgoing
+	incoming <-chan Incoming
+	done     <-chan struct{}
+	isBroken func() bool
+}
+
+func (stream testStream[Outgoing, Incoming]) Send(message Outgoing) error {
+	if stream.isBroken() {
+		return io.ErrClosedPipe
+	}
+	select {
+	case stream.outgoing <- message.CloneVT():
+		return nil
+	case <-stream.done:
+		return io.ErrClosedPipe
+	}
+}
+
+func (stream testStream[Outgoing, Incoming]) Recv() (message Incoming, err error) {
+	select {
+	case message = <-stream.incoming:
+		return message, nil
+	case <-stream.done:
+		return message, io.ErrUnexpectedEOF
+	}
+}
+
+func (transport testTransport) OpenSnapshotStream(ctx context.Context, storeID uint64) (SnapshotSender, error) {
+	network, source := &transport.cluster.network, transport.process
+	target := transport.cluster.getProcess(storeID)
+	if target == nil || !target.acquire() {
+		return nil, errors.New("connection refused")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	sourceID := source.manager.config.StoreID
+	isBroken := func() bool {
+		return source.isCrashed.Load() || target.isCrashed.Load() || network.isBlocked(sourceID, storeID) || network.isBlocked(storeID, sourceID)
+	}
+	chunks, responses := make(chan *pb.SnapshotChunk), make(chan *pb.SnapshotResponse)
+	go func() {
+		defer target.users.RUnlock()
+		defer cancel()
+		_ = target.manager.ReceiveSnapshot(ctx, testStream[*pb.SnapshotResponse, *pb.SnapshotChunk]{responses, chunks, ctx.Done(), isBroken})
+	}()
+	return testStream[*pb.SnapshotChunk, *pb.SnapshotResponse]{chunks, responses, ctx.Done(), isBroken}, nil
+}

@@ -1,0 +1,105 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/rpc/pb"
+)
+
+// requireNoQuorum fails if a read succeeds during several election timeouts.
+func (cluster *testCluster) requireNoQuorum(key []byte) {
+	cluster.t.Helper()
+	for range 8 {
+		count, err := cluster.tryRead(key, ReadFromLeader)
+		require.Error(cluster.t, err, "read returned count=%d", count)
+	}
+}
+
+// forgetAcknowledgedWrite leaves a write on store 1 alone: store 2 acknowledged it and then
+// restarts from an older disk, and store 3 never saw it.
+func forgetAcknowledgedWrite(cluster *testCluster, key []byte) (count uint64) {
+	cluster.changeRange(key, cluster.makeTransfer(1))
+	cluster.requireConsistency()
+	oldDisk := cluster.copyDisk(2)
+	cluster.isolateStore(3)
+	count = cluster.incrementCounter(key)
+	cluster.crashStore(2)
+	cluster.getStore(2).disk = oldDisk
+	return count
+}
+
+func TestOldDiskDoesNotElectReplicaWithoutAcknowledgedWrite(t *testing.T) {
+	cluster, key := startWithRanges(t, 3), makeKey(0)
+	count := forgetAcknowledgedWrite(cluster, key)
+	cluster.crashStore(1)
+	cluster.network.blockedLinks.Clear()
+	cluster.startStore(2)
+	cluster.requireNoQuorum(key)
+	cluster.startStore(1)
+	cluster.requireCounter(key, count)
+	cluster.requireConsistency()
+}
+
+func TestOldDiskCatchesUpFromLeaderThatCountedItsEntries(t *testing.T) {
+	cluster, key := startWithRanges(t, 3), makeKey(0)
+	count := forgetAcknowledgedWrite(cluster, key)
+	cluster.network.blockedLinks.Clear()
+	cluster.startStore(2)
+	cluster.requireConsistency()
+	cluster.crashStore(1)
+	cluster.requireCounter(key, count)
+}
+
+func TestOldDiskDoesNotFollowDeposedLeader(t *testing.T) {
+	cluster, key := startWithRanges(t, 3), makeKey(0)
+	cluster.changeRange(key, cluster.makeTransfer(1))
+	cluster.requireConsistency()
+	cluster.waitUntilQuiescent()
+	oldDisk := cluster.copyDisk(2)
+	// Store 1 is paused while 2 and 3 elect its successor, so it still believes that it leads.
+	resume := make(chan struct{})
+	cluster.isolateStore(1)
+	cluster.getProcess(1).manager.events.putItems(func() { <-resume })
+	count := cluster.incrementCounter(key)
+	cluster.crashStore(2)
+	cluster.crashStore(3)
+	cluster.getStore(2).disk = oldDisk
+	cluster.network.blockedLinks.Clear()
+	cluster.startStore(2)
+	close(resume)
+	cluster.requireNoQuorum(key)
+	cluster.startStore(3)
+	cluster.requireCounter(key, count)
+}
+
+func TestRestartedReplicasIgnoreLostStore(t *testing.T) {
+	cluster, key := startWithRanges(t, 4), makeKey(0)
+	count := cluster.incrementCounter(key)
+	for _, storeID := range []uint64{1, 2, 3} {
+		cluster.crashStore(storeID)
+	}
+	for _, storeID := range []uint64{1, 2} {
+		cluster.startStore(storeID)
+	}
+	for _, storeID := range []uint64{1, 2, 4} {
+		cluster.getProcess(storeID).manager.UpdateStores([]*pb.StoreAddress{{StoreId: 3, IsLost: true}})
+	}
+	cluster.requireCounter(key, count)
+	cluster.changeRange(key, cluster.makeMove(1, 2, 4))
+	cluster.requireConsistency()
+}
+
+func TestOldDiskCatchesUpAcrossMerge(t *testing.T) {
+	cluster := startWithRanges(t, 3, 10)
+	cluster.requireConsistency()
+	oldDisk := cluster.copyDisk(3)
+	count := cluster.incrementCounter(makeKey(10))
+	cluster.changeRange(makeKey(0), cluster.makeMerge())
+	cluster.crashStore(3)
+	cluster.getStore(3).disk = oldDisk
+	cluster.startStore(3)
+	cluster.requireConsistency()
+	cluster.requireCounter(makeKey(10), count)
+}
