@@ -8,8 +8,6 @@ import (
 	"rangefill/internal/faults"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/files"
-	"rangefill/internal/store/mvcc"
-	"rangefill/internal/store/replica"
 )
 
 // maxConcurrentRangeCount limits the proposals of one bulk request that are in progress.
@@ -58,7 +56,7 @@ func (server *bulkServer) Ingest(ctx context.Context, request *pb.IngestRequest)
 		if err := validateIngest(ingest, request.Claim); err != nil {
 			return err
 		}
-		if err := server.prepareFile(ctx, ingest.Header, ingest.Segment.File); err != nil {
+		if err := server.checkSegmentIndex(ingest.Segment.File); err != nil {
 			return err
 		}
 		_, err := server.propose(ctx, ingest.Header, &pb.DataCommand{Command: &pb.DataCommand_Ingest{Ingest: ingest.Segment}})
@@ -72,24 +70,11 @@ func (server *bulkServer) Ingest(ctx context.Context, request *pb.IngestRequest)
 	return response, faults.Reach(ctx, "dataservice.ingest_proposed")
 }
 
-// prepareFile ensures that a possibly nil file is on this store and is a segment. A store that
-// joined the range after the file was staged copies it from a peer.
-func (service *Service) prepareFile(ctx context.Context, header *pb.RangeHeader, file *pb.FileReference) error {
-	if file == nil {
+// checkSegmentIndex rejects a staged file that is not a segment. It accepts a nil file, and one
+// that replication must first copy from a peer.
+func (service *Service) checkSegmentIndex(file *pb.FileReference) error {
+	if file == nil || !service.files.HasFile(0, file) {
 		return nil
-	}
-	if !service.files.HasFile(0, file) {
-		var storeIDs []uint64
-		err := service.useView(ctx, header, replica.ReadStale, func(view mvcc.View) error {
-			storeIDs = listStoreIDs(view.State)
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-		if err := service.fetchFile(ctx, file, storeIDs); err != nil {
-			return err
-		}
 	}
 	handle, err := service.files.Acquire(files.ID{Name: file.Name})
 	if err != nil {

@@ -54,10 +54,9 @@ func formatEnumLabel(name, prefix string) string {
 	return strings.ToLower(strings.TrimPrefix(name, prefix))
 }
 
-// countIngestRejection returns its possibly nil argument.
-func countIngestRejection(rejection *pb.Error) *pb.Error {
+// countIngestRejection accepts nil.
+func countIngestRejection(rejection *pb.Error) {
 	if rejection != nil {
 		ingestRejectionCounts.WithLabelValues(formatEnumLabel(rejection.Code.String(), "ERROR_CODE_")).Inc()
 	}
-	return rejection
 }

@@ -42,7 +42,7 @@ const (
 
 // Config holds the dependencies of a Service.
 type Config struct {
-	// DB was opened with mvcc.ConfigurePebble.
+	// DB was opened with mvcc.ConfigurePebble and at least pebble.FormatDeleteSizedAndObsolete.
 	DB *pebble.DB
 	FS vfs.FS
 	// Directory holds only segment and run files. New creates it.

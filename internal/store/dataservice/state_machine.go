@@ -88,14 +88,11 @@ func makeRepairRequest(state *pb.RangeState, err error) repairRequest {
 	if !isDamage {
 		return repairRequest{}
 	}
-	return repairRequest{file: damage.File, storeIDs: listStoreIDs(state)}
-}
-
-func listStoreIDs(state *pb.RangeState) (storeIDs []uint64) {
+	request := repairRequest{file: damage.File}
 	for _, member := range state.Range.Replicas {
-		storeIDs = append(storeIDs, member.StoreId)
+		request.storeIDs = append(request.storeIDs, member.StoreId)
 	}
-	return storeIDs
+	return request
 }
 
 func (service *Service) requestRepair(state *pb.RangeState, err error) {

@@ -23,7 +23,9 @@ var (
 
 // PutFile implements pb.BulkServer.
 func (server *bulkServer) PutFile(stream pb.Bulk_PutFileServer) error {
-	return stream.SendAndClose(&pb.BulkResponse{Error: countIngestRejection(server.makeRejection(server.receiveFile(stream)))})
+	rejection := server.makeRejection(server.receiveFile(stream))
+	countIngestRejection(rejection)
+	return stream.SendAndClose(&pb.BulkResponse{Error: rejection})
 }
 
 func (service *Service) receiveFile(stream pb.Bulk_PutFileServer) error {
@@ -117,9 +119,14 @@ func (server *bulkServer) ReadFiles(request *pb.ReadFilesRequest, stream pb.Bulk
 	defer transferBufferPool.Put(buffer)
 	jobID, readError := getFileJobID(request.Kind, request.JobId)
 	reader := &extentReader{files: server.files, jobID: jobID, extents: request.Extents}
+	runUnit := server.makeUnitRunner(stream.Context())
+	if request.Kind == pb.FileKind_FILE_KIND_SEGMENT {
+		// The peer's Raft log, and so the foreground writes to its range, wait for this file.
+		runUnit = func(unit func() error) error { return unit() }
+	}
 	for readError == nil && reader.index < len(reader.extents) {
 		byteCount := 0
-		readError = server.admission.RunUnit(stream.Context(), func() (err error) {
+		readError = runUnit(func() (err error) {
 			byteCount, err = reader.fillBuffer(buffer[:])
 			return err
 		})
