@@ -54,7 +54,7 @@ func (client *Client) Submit(ctx context.Context, table *pb.Table, indexes []*pb
 // kind FAILURE_KIND_INDEX_NOT_FOUND.
 func (client *Client) DropIndex(ctx context.Context, table *pb.Table, indexName string) error {
 	hasName := func(index *pb.Index) bool { return strings.EqualFold(index.Name, indexName) }
-	jobs, err := client.listActiveJobs(ctx, statusPrefix)
+	state, err := client.readState(ctx, statusPrefix)
 	if err != nil {
 		return err
 	}
@@ -62,7 +62,7 @@ func (client *Client) DropIndex(ctx context.Context, table *pb.Table, indexName 
 	isPublic := slices.ContainsFunc(candidates, func(index *pb.Index) bool {
 		return hasName(index) && index.State == pb.IndexState_INDEX_STATE_PUBLIC
 	})
-	for _, job := range jobs {
+	for _, job := range state.ListJobs() {
 		if isPublic || job.Record.IsDrop || job.Record.TableId != table.TableId || !slices.ContainsFunc(job.Record.Indexes, hasName) {
 			continue
 		}
@@ -223,6 +223,30 @@ func (client *Client) readJob(ctx context.Context, jobID uint64) (*pb.Job, metak
 		}
 	}
 	return nil, metakv.Entry{}, fmt.Errorf("%w: id=%d", ErrJobNotFound, jobID)
+}
+
+// ListWorkers returns the live workers, ordered by name.
+func (client *Client) ListWorkers(ctx context.Context) ([]*pb.WorkerRegistration, error) {
+	state, err := client.readState(ctx, workerPrefix)
+	if err != nil {
+		return nil, err
+	}
+	return state.ListWorkers(), nil
+}
+
+// readState returns the part of the queue under prefix.
+func (client *Client) readState(ctx context.Context, prefix string) (*State, error) {
+	entries, _, err := client.store.List(ctx, prefix)
+	if err != nil {
+		return nil, fmt.Errorf("read the job queue: %w", err)
+	}
+	state := newState()
+	for _, entry := range entries {
+		if err := state.apply(entry); err != nil {
+			return nil, err
+		}
+	}
+	return state, nil
 }
 
 // GetRowLimit returns the cluster-wide limit on rows per second and phase. 0 = no limit.

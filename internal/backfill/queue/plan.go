@@ -8,6 +8,9 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
+// MaxCombineWidth limits the input runs of a combine subtask, which one transaction replaces.
+const MaxCombineWidth = 128
+
 // Plan is the content of a job's plan pages. It is immutable.
 type Plan struct {
 	// PartitionKeys holds the first key of each partition, ascending. It includes the first key of

@@ -16,6 +16,8 @@ import (
 // State is the content of the queue at one revision. The messages that it points to are immutable.
 type State struct {
 	Revision int64
+	// Version increases with every change, the row limit's included.
+	Version uint64
 	// Owner is the election key.
 	Owner    metakv.Entry
 	RowLimit uint64
@@ -45,6 +47,7 @@ type Subtask struct {
 	FencingToken int64
 	// Holder is the name of the worker with the claim.
 	Holder string
+	Lease  metakv.LeaseID
 }
 
 // IsPending reports whether the subtask is neither done nor claimed.
@@ -139,7 +142,7 @@ func (job *Job) apply(path string, entry metakv.Entry) error {
 	}
 	subtask := &job.subtasks[number-1]
 	if kind == "claims" {
-		subtask.FencingToken, subtask.Holder = entry.CreateRevision, string(entry.Value)
+		subtask.FencingToken, subtask.Holder, subtask.Lease = entry.CreateRevision, string(entry.Value), entry.Lease
 		return nil
 	}
 	subtask.Record, subtask.ModRevision = &pb.Subtask{}, entry.ModRevision
@@ -167,6 +170,14 @@ func applyRun(runs map[string]Run, entry metakv.Entry) error {
 // GetSubtasks returns the active subtasks; element i has id i+1. The slice is valid only while the
 // state is locked.
 func (job *Job) GetSubtasks() []Subtask { return job.subtasks[:job.Record.SubtaskCount] }
+
+// GetSubtask returns an active subtask, or the zero value if the job is nil or has no such subtask.
+func (job *Job) GetSubtask(subtaskID uint64) Subtask {
+	if job == nil || subtaskID > job.Record.SubtaskCount {
+		return Subtask{}
+	}
+	return job.subtasks[subtaskID-1]
+}
 
 // GetRuns returns the committed runs in row key order. The slice is immutable.
 func (job *Job) GetRuns() []Run {

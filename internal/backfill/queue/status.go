@@ -98,26 +98,13 @@ func (client *Client) ListStatuses(ctx context.Context) ([]*JobStatus, error) {
 	return client.listStatuses(ctx, statusPrefix, historyPrefix)
 }
 
-func (client *Client) listActiveJobs(ctx context.Context, prefix string) ([]*Job, error) {
-	entries, _, err := client.store.List(ctx, prefix)
-	if err != nil {
-		return nil, fmt.Errorf("list jobs: %w", err)
-	}
-	state := newState()
-	for _, entry := range entries {
-		if err := state.apply(entry); err != nil {
-			return nil, err
-		}
-	}
-	return state.ListJobs(), nil
-}
-
 func (client *Client) listStatuses(ctx context.Context, activePrefix, finishedPrefix string) ([]*JobStatus, error) {
 	// A job that finishes between the two lists is in both; the final record is kept.
-	activeJobs, err := client.listActiveJobs(ctx, activePrefix)
+	state, err := client.readState(ctx, activePrefix)
 	if err != nil {
 		return nil, err
 	}
+	activeJobs := state.ListJobs()
 	entries, _, err := client.store.List(ctx, finishedPrefix)
 	if err != nil {
 		return nil, fmt.Errorf("list finished jobs: %w", err)
@@ -138,9 +125,9 @@ func (client *Client) listStatuses(ctx context.Context, activePrefix, finishedPr
 		if environment.rowLimit, err = client.GetRowLimit(ctx); err != nil {
 			return nil, err
 		}
-		workers, _, err := client.store.List(ctx, workerPrefix)
+		workers, err := client.ListWorkers(ctx)
 		if err != nil {
-			return nil, fmt.Errorf("list workers: %w", err)
+			return nil, err
 		}
 		environment.workerCount = len(workers)
 	}

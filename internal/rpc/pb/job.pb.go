@@ -95,6 +95,8 @@ const (
 	// Wait for schema leases older than validating and write the validate subtasks.
 	JobStep_JOB_STEP_CREATE_VALIDATION JobStep = 5
 	JobStep_JOB_STEP_VALIDATE          JobStep = 6
+	// A DROP INDEX job has found its index.
+	JobStep_JOB_STEP_DROP JobStep = 7
 )
 
 // Enum value maps for JobStep.
@@ -107,6 +109,7 @@ var (
 		4: "JOB_STEP_SEAL",
 		5: "JOB_STEP_CREATE_VALIDATION",
 		6: "JOB_STEP_VALIDATE",
+		7: "JOB_STEP_DROP",
 	}
 	JobStep_value = map[string]int32{
 		"JOB_STEP_PLAN":               0,
@@ -116,6 +119,7 @@ var (
 		"JOB_STEP_SEAL":               4,
 		"JOB_STEP_CREATE_VALIDATION":  5,
 		"JOB_STEP_VALIDATE":           6,
+		"JOB_STEP_DROP":               7,
 	}
 )
 
@@ -388,8 +392,10 @@ type JobPlan struct {
 	// Runs are combined until there are at most this many.
 	MaxMergeWidth        uint32 `protobuf:"varint,5,opt,name=max_merge_width,json=maxMergeWidth,proto3" json:"max_merge_width,omitempty"`
 	PartitionsPerSubtask uint32 `protobuf:"varint,6,opt,name=partitions_per_subtask,json=partitionsPerSubtask,proto3" json:"partitions_per_subtask,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The mean length of one row's entries, summed over the indexes.
+	EntryBytesPerRow uint64 `protobuf:"varint,7,opt,name=entry_bytes_per_row,json=entryBytesPerRow,proto3" json:"entry_bytes_per_row,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *JobPlan) Reset() {
@@ -460,6 +466,13 @@ func (x *JobPlan) GetMaxMergeWidth() uint32 {
 func (x *JobPlan) GetPartitionsPerSubtask() uint32 {
 	if x != nil {
 		return x.PartitionsPerSubtask
+	}
+	return 0
+}
+
+func (x *JobPlan) GetEntryBytesPerRow() uint64 {
+	if x != nil {
+		return x.EntryBytesPerRow
 	}
 	return 0
 }
@@ -1181,9 +1194,11 @@ type WorkerRegistration struct {
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	SlotCount uint32                 `protobuf:"varint,2,opt,name=slot_count,json=slotCount,proto3" json:"slot_count,omitempty"`
 	// The memory that one subtask may use.
-	SlotBytes     uint64 `protobuf:"varint,3,opt,name=slot_bytes,json=slotBytes,proto3" json:"slot_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SlotBytes uint64 `protobuf:"varint,3,opt,name=slot_bytes,json=slotBytes,proto3" json:"slot_bytes,omitempty"`
+	// If false, the worker uses fewer slots under a low row limit.
+	IsSlotCountFixed bool `protobuf:"varint,4,opt,name=is_slot_count_fixed,json=isSlotCountFixed,proto3" json:"is_slot_count_fixed,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WorkerRegistration) Reset() {
@@ -1237,6 +1252,13 @@ func (x *WorkerRegistration) GetSlotBytes() uint64 {
 	return 0
 }
 
+func (x *WorkerRegistration) GetIsSlotCountFixed() bool {
+	if x != nil {
+		return x.IsSlotCountFixed
+	}
+	return false
+}
+
 var File_job_proto protoreflect.FileDescriptor
 
 const file_job_proto_rawDesc = "" +
@@ -1249,7 +1271,7 @@ const file_job_proto_rawDesc = "" +
 	"\bJobEvent\x12+\n" +
 	"\x11unix_milliseconds\x18\x01 \x01(\x03R\x10unixMilliseconds\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\tR\amessage\"\x90\x02\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\"\xbf\x02\n" +
 	"\aJobPlan\x12&\n" +
 	"\x05table\x18\x01 \x01(\v2\x10.rangefill.TableR\x05table\x12\x1d\n" +
 	"\n" +
@@ -1257,7 +1279,8 @@ const file_job_proto_rawDesc = "" +
 	"\x13estimated_row_count\x18\x03 \x01(\x04R\x11estimatedRowCount\x120\n" +
 	"\x14checkpoint_row_limit\x18\x04 \x01(\x04R\x12checkpointRowLimit\x12&\n" +
 	"\x0fmax_merge_width\x18\x05 \x01(\rR\rmaxMergeWidth\x124\n" +
-	"\x16partitions_per_subtask\x18\x06 \x01(\rR\x14partitionsPerSubtask\"N\n" +
+	"\x16partitions_per_subtask\x18\x06 \x01(\rR\x14partitionsPerSubtask\x12-\n" +
+	"\x13entry_bytes_per_row\x18\a \x01(\x04R\x10entryBytesPerRow\"N\n" +
 	"\bPlanPage\x12%\n" +
 	"\x0epartition_keys\x18\x01 \x03(\fR\rpartitionKeys\x12\x1b\n" +
 	"\tscan_keys\x18\x02 \x03(\fR\bscanKeys\"\xb0\x03\n" +
@@ -1327,20 +1350,21 @@ const file_job_proto_rawDesc = "" +
 	"\rend_partition\x18\x04 \x01(\rR\fendPartition\"T\n" +
 	"\x03Run\x12#\n" +
 	"\x04span\x18\x01 \x01(\v2\x0f.rangefill.SpanR\x04span\x12(\n" +
-	"\x05parts\x18\x02 \x03(\v2\x12.rangefill.RunPartR\x05parts\"f\n" +
+	"\x05parts\x18\x02 \x03(\v2\x12.rangefill.RunPartR\x05parts\"\x95\x01\n" +
 	"\x12WorkerRegistration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"slot_count\x18\x02 \x01(\rR\tslotCount\x12\x1d\n" +
 	"\n" +
-	"slot_bytes\x18\x03 \x01(\x04R\tslotBytes*\x9a\x01\n" +
+	"slot_bytes\x18\x03 \x01(\x04R\tslotBytes\x12-\n" +
+	"\x13is_slot_count_fixed\x18\x04 \x01(\bR\x10isSlotCountFixed*\x9a\x01\n" +
 	"\bJobState\x12\x14\n" +
 	"\x10JOB_STATE_QUEUED\x10\x00\x12\x15\n" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x14\n" +
 	"\x10JOB_STATE_PAUSED\x10\x02\x12\x1a\n" +
 	"\x16JOB_STATE_ROLLING_BACK\x10\x03\x12\x19\n" +
 	"\x15JOB_STATE_ROLLED_BACK\x10\x04\x12\x14\n" +
-	"\x10JOB_STATE_PUBLIC\x10\x05*\xbc\x01\n" +
+	"\x10JOB_STATE_PUBLIC\x10\x05*\xcf\x01\n" +
 	"\aJobStep\x12\x11\n" +
 	"\rJOB_STEP_PLAN\x10\x00\x12\x1f\n" +
 	"\x1bJOB_STEP_PUBLISH_WRITE_ONLY\x10\x01\x12\x1c\n" +
@@ -1348,7 +1372,8 @@ const file_job_proto_rawDesc = "" +
 	"\x11JOB_STEP_BACKFILL\x10\x03\x12\x11\n" +
 	"\rJOB_STEP_SEAL\x10\x04\x12\x1e\n" +
 	"\x1aJOB_STEP_CREATE_VALIDATION\x10\x05\x12\x15\n" +
-	"\x11JOB_STEP_VALIDATE\x10\x06*\x8a\x02\n" +
+	"\x11JOB_STEP_VALIDATE\x10\x06\x12\x11\n" +
+	"\rJOB_STEP_DROP\x10\a*\x8a\x02\n" +
 	"\vFailureKind\x12\x19\n" +
 	"\x15FAILURE_KIND_INTERNAL\x10\x00\x12\x1a\n" +
 	"\x16FAILURE_KIND_CANCELLED\x10\x01\x12\x1e\n" +

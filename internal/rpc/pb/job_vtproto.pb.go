@@ -68,6 +68,7 @@ func (m *JobPlan) CloneVT() *JobPlan {
 	r.CheckpointRowLimit = m.CheckpointRowLimit
 	r.MaxMergeWidth = m.MaxMergeWidth
 	r.PartitionsPerSubtask = m.PartitionsPerSubtask
+	r.EntryBytesPerRow = m.EntryBytesPerRow
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -307,6 +308,7 @@ func (m *WorkerRegistration) CloneVT() *WorkerRegistration {
 	r.Name = m.Name
 	r.SlotCount = m.SlotCount
 	r.SlotBytes = m.SlotBytes
+	r.IsSlotCountFixed = m.IsSlotCountFixed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -387,6 +389,9 @@ func (this *JobPlan) EqualVT(that *JobPlan) bool {
 		return false
 	}
 	if this.PartitionsPerSubtask != that.PartitionsPerSubtask {
+		return false
+	}
+	if this.EntryBytesPerRow != that.EntryBytesPerRow {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -776,6 +781,9 @@ func (this *WorkerRegistration) EqualVT(that *WorkerRegistration) bool {
 	if this.SlotBytes != that.SlotBytes {
 		return false
 	}
+	if this.IsSlotCountFixed != that.IsSlotCountFixed {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -912,6 +920,11 @@ func (m *JobPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EntryBytesPerRow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EntryBytesPerRow))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.PartitionsPerSubtask != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartitionsPerSubtask))
@@ -1630,6 +1643,16 @@ func (m *WorkerRegistration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsSlotCountFixed {
+		i--
+		if m.IsSlotCountFixed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.SlotBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlotBytes))
 		i--
@@ -1712,6 +1735,9 @@ func (m *JobPlan) SizeVT() (n int) {
 	}
 	if m.PartitionsPerSubtask != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartitionsPerSubtask))
+	}
+	if m.EntryBytesPerRow != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EntryBytesPerRow))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2004,6 +2030,9 @@ func (m *WorkerRegistration) SizeVT() (n int) {
 	}
 	if m.SlotBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SlotBytes))
+	}
+	if m.IsSlotCountFixed {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2401,6 +2430,25 @@ func (m *JobPlan) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PartitionsPerSubtask |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EntryBytesPerRow", wireType)
+			}
+			m.EntryBytesPerRow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EntryBytesPerRow |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4280,6 +4328,26 @@ func (m *WorkerRegistration) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSlotCountFixed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSlotCountFixed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

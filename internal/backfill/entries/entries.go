@@ -1,0 +1,97 @@
+// Package entries computes the entries of all indexes of a job from one projection of the rows, and
+// the memory that they need. The owner plans with it and the workers scan with it.
+//
+// Invariant: an error of Encoder is a *pb.JobFailure, because the same row always fails again.
+package entries
+
+import (
+	"fmt"
+	"slices"
+
+	"rangefill/internal/backfill/sortrun"
+	"rangefill/internal/block"
+	"rangefill/internal/rowcodec"
+	"rangefill/internal/rpc/pb"
+)
+
+// Encoder encodes the entries of several indexes. It is not safe for concurrent use.
+type Encoder struct {
+	encoders     []*rowcodec.IndexEncoder
+	fieldIndexes []uint32
+	// view aliases the columns that one index needs.
+	view block.Rows
+}
+
+// NewEncoder returns the encoder of the indexes on table.
+func NewEncoder(table *pb.Table, indexes []*pb.Index) (*Encoder, error) {
+	encoder := &Encoder{}
+	for _, index := range indexes {
+		indexEncoder, err := rowcodec.NewIndexEncoder(table, index)
+		if err != nil {
+			return nil, makeFailure(index, err)
+		}
+		encoder.encoders = append(encoder.encoders, indexEncoder)
+		encoder.fieldIndexes = append(encoder.fieldIndexes, indexEncoder.GetFieldIndexes()...)
+	}
+	slices.Sort(encoder.fieldIndexes)
+	encoder.fieldIndexes = slices.Compact(encoder.fieldIndexes)
+	return encoder, nil
+}
+
+func makeFailure(index *pb.Index, err error) *pb.JobFailure {
+	return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INVALID_ENTRY, "index %q: %v", index.Name, err)
+}
+
+// GetFieldIndexes returns the projection that AppendEntries expects.
+func (encoder *Encoder) GetFieldIndexes() []uint32 { return encoder.fieldIndexes }
+
+// AppendEntries appends one entry per row and index, in no particular order.
+func (encoder *Encoder) AppendEntries(entries *block.Vector, rows *block.Rows) error {
+	for position := range encoder.encoders {
+		if err := encoder.AppendIndexEntries(position, entries, rows); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// AppendIndexEntries appends one entry per row for the index at position.
+func (encoder *Encoder) AppendIndexEntries(position int, entries *block.Vector, rows *block.Rows) error {
+	if rows.Len() == 0 {
+		return nil
+	}
+	indexEncoder := encoder.encoders[position]
+	encoder.view = block.Rows{Keys: rows.Keys, Fields: encoder.view.Fields[:0]}
+	for _, fieldIndex := range indexEncoder.GetFieldIndexes() {
+		field, _ := slices.BinarySearch(encoder.fieldIndexes, fieldIndex)
+		encoder.view.Fields = append(encoder.view.Fields, rows.Fields[field])
+	}
+	if err := indexEncoder.AppendEntries(entries, &encoder.view); err != nil {
+		return makeFailure(indexEncoder.Descriptor, err)
+	}
+	return nil
+}
+
+// DecodeRowBlock replaces the contents of rows with the visible rows of a scanned block.
+func DecodeRowBlock(rows *block.Rows, rowBlock *pb.RowBlock) error {
+	if err := block.Decode(rows, rowBlock.Data); err != nil {
+		return fmt.Errorf("decode a scanned block: %w", err)
+	}
+	if len(rowBlock.ExcludedRows) > 0 {
+		rows.RemoveRows(rowBlock.ExcludedRows)
+	}
+	return nil
+}
+
+// GetSortBytes returns the part of a slot's memory in which a scan sorts. The rest holds the encoded
+// run and the scanned blocks.
+func GetSortBytes(slotBytes uint64) uint64 { return slotBytes / 4 * 3 }
+
+// GetRunRowCapacity returns the number of rows, at least 1, whose entries a slot can sort.
+func GetRunRowCapacity(slotBytes, entryBytesPerRow uint64, indexCount int) uint64 {
+	return max(GetSortBytes(slotBytes)/(entryBytesPerRow+uint64(indexCount)*sortrun.OverheadBytesPerKey), 1)
+}
+
+// GetMergeBytes returns the part of a slot's memory that holds the input of a merge. The output may
+// take as much again, and the merger's decoded blocks take the rest.
+func GetMergeBytes(slotBytes uint64) uint64 { return slotBytes / 4 }

@@ -1,0 +1,95 @@
+package owner
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"rangefill/internal/block"
+	"rangefill/internal/kvclient"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/segment"
+)
+
+const (
+	replicaCount = 3
+	runCopyCount = 2
+	// The duration model: a fixed cost, plus the slower of the workers and the stores' disks.
+	fixedSeconds            = 0.2
+	entriesPerSecondPerSlot = 700_000
+	diskBytesPerSecond      = 150 << 20
+)
+
+// Estimate predicts the cost of a build from a sample of the table.
+type Estimate struct {
+	RowCount uint64 `json:"row_count"`
+	// DurationSeconds assumes an idle cluster and the current row limit.
+	DurationSeconds float64 `json:"duration_seconds"`
+	// IndexBytes is the size of one replica of all indexes.
+	IndexBytes uint64 `json:"index_bytes"`
+	// TemporaryBytes is the size of all copies of the runs.
+	TemporaryBytes uint64 `json:"temporary_bytes"`
+	// RequiredBytes covers all replicas and the runs.
+	RequiredBytes  uint64 `json:"required_bytes"`
+	AvailableBytes uint64 `json:"available_bytes"`
+	HasEnoughSpace bool   `json:"has_enough_space"`
+}
+
+// Resources describes the cluster for an estimate.
+type Resources struct {
+	Workers  []*pb.WorkerRegistration
+	Stores   []*pb.StoreStatus
+	RowLimit uint64
+}
+
+// EstimateBuild predicts the cost of building the indexes on table. It changes nothing.
+func EstimateBuild(ctx context.Context, client *kvclient.Client, table *pb.Table, indexes []*pb.Index, resources Resources) (*Estimate, error) {
+	if len(resources.Workers) == 0 {
+		return nil, errors.New("no worker is running; start one to estimate or build an index")
+	}
+	layout, err := computeLayout(ctx, client, table, indexes, resources.Workers, Sizing{})
+	if err != nil {
+		return nil, err
+	}
+	return layout.makeEstimate(resources.Stores, resources.RowLimit), nil
+}
+
+func (layout *layout) makeEstimate(stores []*pb.StoreStatus, rowLimit uint64) *Estimate {
+	estimate := &Estimate{RowCount: layout.plan.EstimatedRowCount, IndexBytes: layout.indexBytes}
+	storeCount, isSpaceKnown := uint64(0), true
+	for _, status := range stores {
+		if !status.Store.IsLost && !status.Store.IsDraining {
+			storeCount++
+			estimate.AvailableBytes += status.Statistics.GetAvailableBytes()
+			isSpaceKnown = isSpaceKnown && status.Statistics.GetCapacityBytes() > 0
+		}
+	}
+	estimate.TemporaryBytes = min(runCopyCount, storeCount) * layout.runBytes
+	estimate.RequiredBytes = min(replicaCount, storeCount)*layout.indexBytes + estimate.TemporaryBytes
+	// A store that has not reported yet never refuses a build; a full disk would pause it later.
+	estimate.HasEnoughSpace = estimate.RequiredBytes <= estimate.AvailableBytes || !isSpaceKnown
+
+	rowCount := float64(estimate.RowCount)
+	seconds := max(
+		rowCount*float64(len(layout.partitionSuffixes))/float64(layout.slotCount*entriesPerSecondPerSlot),
+		float64(layout.tableBytes+estimate.RequiredBytes)/float64(max(storeCount, 1)*diskBytesPerSecond))
+	if rowLimit > 0 {
+		seconds = max(seconds, 2*rowCount/float64(rowLimit))
+	}
+	estimate.DurationSeconds = fixedSeconds + seconds
+	return estimate
+}
+
+// estimateEncodedBytes predicts the encoded bytes per entry in a sorted file of entryCount entries.
+//
+// Neighbors in a sample are further apart than in the file, and so compress less. Each doubling of
+// the density saves about one bit per entry.
+func estimateEncodedBytes(sorted *block.Vector, entryCount uint64) float64 {
+	var writer segment.Writer
+	if sorted.Len() == 0 || writer.AddKeys(sorted) != nil {
+		return 0
+	}
+	sampleBytes := float64(len(writer.Finish())) / float64(sorted.Len())
+	savedBytes := math.Log2(max(float64(entryCount)/float64(sorted.Len()), 1)) / 8
+	return max(sampleBytes-savedBytes, sampleBytes/2)
+}

@@ -1,0 +1,199 @@
+package owner
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+
+	"rangefill/internal/backfill/entries"
+	"rangefill/internal/backfill/sortrun"
+	"rangefill/internal/block"
+	"rangefill/internal/keys"
+	"rangefill/internal/kvclient"
+	"rangefill/internal/rpc/pb"
+)
+
+// DefaultCheckpointRowLimit is the default of Sizing.CheckpointRowLimit.
+const DefaultCheckpointRowLimit = 4_000_000
+
+const (
+	// A phase has several subtasks per slot, so that the slots finish at about the same time.
+	minSubtasksPerSlot = 3
+	maxSubtasksPerSlot = 8
+	// Below minSubtaskRowCount, a subtask's round trips would cost more than its rows.
+	minSubtaskRowCount = 50_000
+	maxSubtaskCount    = 8192
+	maxPartitionCount  = 32 << 10
+	// Planned sizes leave room for the error of the sample.
+	fillFactor = 0.8
+
+	// 64 sampled rows per partition give its size a standard deviation of at most an eighth.
+	sampleRowsPerPartition = 64
+	firstSampleRowCount    = 1024
+	maxSampleRowCount      = 1 << 20
+	maxSampleBytes         = 64 << 20
+
+	// A merge holds one decoded block of about 32 KiB per run.
+	slotBytesPerMergedRun = 64 << 10
+	minMergeWidth         = 8
+	maxMergeWidth         = 1024
+)
+
+// Sizing overrides how a build is divided. The zero value derives everything from the table and the
+// workers.
+type Sizing struct {
+	// CheckpointRowLimit bounds the uncommitted rows of a subtask.
+	CheckpointRowLimit uint64
+	// SubtaskRowCount is the approximate number of rows per subtask.
+	SubtaskRowCount uint64
+	// MaxMergeWidth is the number of runs above which runs are combined. It is at least 2.
+	MaxMergeWidth int
+}
+
+// layout is the division of a build, before its indexes have keyspaces.
+type layout struct {
+	plan      *pb.JobPlan
+	slotCount uint64
+	// tableBytes is the stored size of one replica of the table.
+	tableBytes uint64
+	// indexBytes and runBytes estimate one copy of all indexes and of all runs.
+	indexBytes, runBytes uint64
+	// partitionSuffixes holds, per index, the first key of every partition but the first, without
+	// the keyspace prefix.
+	partitionSuffixes [][][]byte
+	scanKeys          [][]byte
+}
+
+// tableSample holds the sorted row keys and entries of sampled rows.
+type tableSample struct {
+	rowCount, sizeBytes uint64
+	rowKeys             *block.Vector
+	// entries has one element per index.
+	entries []*block.Vector
+}
+
+func sampleTable(ctx context.Context, client *kvclient.Client, span *pb.Span, table *pb.Table, indexes []*pb.Index, sampleRowCount int) (*tableSample, error) {
+	encoder, err := entries.NewEncoder(table, indexes)
+	if err != nil {
+		return nil, err
+	}
+	sample, err := client.Sample(ctx, span, encoder.GetFieldIndexes(), sampleRowCount)
+	if err != nil {
+		return nil, err
+	}
+	var rowKeys sortrun.Sorter
+	var rows block.Rows
+	sorters := make([]sortrun.Sorter, len(indexes))
+	for _, data := range sample.Blocks {
+		if err := block.Decode(&rows, data); err != nil {
+			return nil, fmt.Errorf("decode sampled rows: %w", err)
+		}
+		rowKeys.Add(&rows.Keys)
+		for position := range indexes {
+			// A sampled row may be an old version, so only the scan decides that an entry is invalid.
+			_ = encoder.AppendIndexEntries(position, sorters[position].GetKeys(), &rows)
+		}
+	}
+	result := &tableSample{rowCount: sample.RowCount, sizeBytes: sample.SizeBytes, rowKeys: collectSorted(&rowKeys)}
+	for position := range sorters {
+		result.entries = append(result.entries, collectSorted(&sorters[position]))
+	}
+	return result, nil
+}
+
+// collectSorted returns the sorter's distinct keys in ascending order.
+func collectSorted(sorter *sortrun.Sorter) *block.Vector {
+	sorted := &block.Vector{}
+	sorter.VisitSorted(func(batch *block.Vector) {
+		for index := range batch.Len() {
+			if sorted.Len() == 0 || !bytes.Equal(sorted.At(sorted.Len()-1), batch.At(index)) {
+				sorted.Append(batch.At(index))
+			}
+		}
+	})
+	return sorted
+}
+
+// chooseCutKeys returns the shortest keys that divide the sorted sample into at most partCount parts
+// of equal size.
+func chooseCutKeys(sorted *block.Vector, partCount uint64) (cutKeys [][]byte) {
+	sampleCount := uint64(sorted.Len())
+	partCount = min(partCount, sampleCount)
+	for part := uint64(1); part < partCount; part++ {
+		position := int(part * sampleCount / partCount)
+		previous, key := sorted.At(position-1), sorted.At(position)
+		length := 0
+		for length < len(previous) && previous[length] == key[length] {
+			length++
+		}
+		cutKeys = append(cutKeys, bytes.Clone(key[:length+1]))
+	}
+	return cutKeys
+}
+
+func divideRoundingUp(dividend, divisor uint64) uint64 { return (dividend + divisor - 1) / divisor }
+
+// chooseSubtaskCount divides rowCount rows into equally many subtasks per slot, each of at most
+// preferredRowCount rows unless that gives too many.
+func chooseSubtaskCount(rowCount, slotCount, preferredRowCount uint64, sizing Sizing) uint64 {
+	if sizing.SubtaskRowCount > 0 {
+		return min(max(divideRoundingUp(rowCount, sizing.SubtaskRowCount), 1), maxSubtaskCount)
+	}
+	subtasksPerSlot := min(max(divideRoundingUp(rowCount, slotCount*preferredRowCount), minSubtasksPerSlot), maxSubtasksPerSlot)
+	return max(min(subtasksPerSlot*slotCount, rowCount/min(minSubtaskRowCount, preferredRowCount), maxSubtaskCount), 1)
+}
+
+// computeLayout samples the table and divides the build among the workers' slots.
+func computeLayout(ctx context.Context, client *kvclient.Client, table *pb.Table, indexes []*pb.Index, workers []*pb.WorkerRegistration, sizing Sizing) (*layout, error) {
+	span := keys.MakeKeyspaceSpan(table.KeyspaceId)
+	sample, err := sampleTable(ctx, client, span, table, indexes, firstSampleRowCount)
+	if err != nil {
+		return nil, err
+	}
+	result := &layout{tableBytes: sample.sizeBytes, plan: &pb.JobPlan{
+		EstimatedRowCount: sample.rowCount, CheckpointRowLimit: cmp.Or(sizing.CheckpointRowLimit, DefaultCheckpointRowLimit),
+	}}
+	plan, rowCount, indexCount := result.plan, sample.rowCount, uint64(len(indexes))
+	slotBytes := uint64(math.MaxUint64)
+	for _, worker := range workers {
+		result.slotCount, slotBytes = result.slotCount+uint64(worker.SlotCount), min(slotBytes, worker.SlotBytes)
+	}
+	plan.MaxMergeWidth = uint32(min(max(slotBytes/slotBytesPerMergedRun, minMergeWidth), maxMergeWidth))
+	if sizing.MaxMergeWidth > 0 {
+		plan.MaxMergeWidth = uint32(max(sizing.MaxMergeWidth, 2))
+	}
+	maxEncodedBytes := 1.0
+	for _, sorted := range sample.entries {
+		plan.EntryBytesPerRow += divideRoundingUp(uint64(sorted.GetSizeBytes()), uint64(max(sorted.Len(), 1)))
+		maxEncodedBytes = max(maxEncodedBytes, estimateEncodedBytes(sorted, rowCount))
+	}
+
+	// A scan subtask preferably yields one run, and a partition's slices preferably fit in memory.
+	runRowCount := max(uint64(fillFactor*float64(entries.GetRunRowCapacity(slotBytes, plan.EntryBytesPerRow, len(indexes)))), 1)
+	scanCount := chooseSubtaskCount(rowCount, result.slotCount, runRowCount, sizing)
+	partitionRowCount := max(uint64(fillFactor*min(float64(entries.GetMergeBytes(slotBytes))/maxEncodedBytes, DefaultCheckpointRowLimit)), 1)
+	ingestCount := divideRoundingUp(chooseSubtaskCount(rowCount*indexCount, result.slotCount, partitionRowCount, sizing), indexCount)
+	partitionsPerSubtask := max(min(divideRoundingUp(rowCount, ingestCount*partitionRowCount), maxPartitionCount/indexCount/ingestCount), 1)
+	plan.PartitionsPerSubtask = uint32(partitionsPerSubtask)
+	partitionCount := ingestCount * partitionsPerSubtask
+
+	sampleRowCount := min(sampleRowsPerPartition*max(partitionCount, scanCount), rowCount, maxSampleRowCount, maxSampleBytes/max(plan.EntryBytesPerRow, 1))
+	if sampleRowCount > 2*firstSampleRowCount {
+		if sample, err = sampleTable(ctx, client, span, table, indexes, int(sampleRowCount)); err != nil {
+			return nil, err
+		}
+	}
+	result.scanKeys = chooseCutKeys(sample.rowKeys, scanCount)
+	for _, sorted := range sample.entries {
+		suffixes := chooseCutKeys(sorted, partitionCount)
+		for position, key := range suffixes {
+			suffixes[position] = key[keys.PrefixLength:]
+		}
+		result.partitionSuffixes = append(result.partitionSuffixes, suffixes)
+		result.indexBytes += uint64(float64(rowCount) * estimateEncodedBytes(sorted, rowCount))
+		result.runBytes += uint64(float64(rowCount) * estimateEncodedBytes(sorted, min(rowCount/scanCount, runRowCount)))
+	}
+	return result, nil
+}

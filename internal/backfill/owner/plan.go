@@ -1,0 +1,177 @@
+package owner
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"rangefill/internal/backfill/queue"
+	"rangefill/internal/catalog"
+	"rangefill/internal/concurrency"
+	"rangefill/internal/faults"
+	"rangefill/internal/keys"
+	"rangefill/internal/metakv"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	// planLeaseTTL bounds the life of the keyspaces of a plan that a crash leaves unpublished.
+	planLeaseTTL      = 20 * time.Second
+	leaseCloseTimeout = 2 * time.Second
+	// maxPartitionsPerRange keeps a new index range well below the size at which it would be split.
+	maxPartitionsPerRange = 4
+)
+
+// planJob samples the table, creates the index keyspaces and publishes delete_only with the plan.
+func (driver *driver) planJob(ctx context.Context) error {
+	if err := faults.Reach(ctx, "owner.before_plan"); err != nil {
+		return err
+	}
+	table, err := driver.catalog.GetTableByID(ctx, driver.job.TableId)
+	if err != nil {
+		return err
+	}
+	if table.IsOffline {
+		return errors.Join(driver.setWaitReason(ctx, "the table is offline during a bulk load"), catalog.ErrConflict)
+	}
+	if err := checkIndexNames(table, driver.job.Indexes); err != nil {
+		return err
+	}
+	indexes := driver.job.CloneVT().Indexes
+	var layout *layout
+	err = driver.runWithWaitReason(ctx, "sampling the table", func() (err error) {
+		layout, err = driver.chooseLayout(ctx, table.Table, indexes)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+
+	session, err := metakv.NewSession(ctx, driver.Runtime, driver.Metadata, planLeaseTTL)
+	if err != nil {
+		return err
+	}
+	// Revoking the lease drops the keyspaces, unless the catalog has adopted them. Nothing waits for it.
+	defer driver.Runtime.Go(func() {
+		closeContext, cancel := driver.Runtime.WithTimeout(context.WithoutCancel(ctx), leaseCloseTimeout)
+		defer cancel()
+		_ = session.Close(closeContext)
+	})
+	var plan *queue.Plan
+	err = driver.runWithWaitReason(ctx, "creating the index ranges", func() (err error) {
+		plan, err = driver.createKeyspaces(ctx, session.GetLease(), indexes, layout)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	pages := driver.makePages(plan)
+	lastPage, err := driver.writePages(ctx, pages)
+	if err != nil {
+		return err
+	}
+	lastPage = append(lastPage, metakv.Put(metakv.MakeRunOwnerKey(driver.jobID), nil))
+
+	// Another job's schema change does not invalidate the plan.
+	var backoff concurrency.Backoff
+	for {
+		current, err := driver.getSettledTable(ctx)
+		if err != nil {
+			return err
+		}
+		if current.KeyspaceId != table.KeyspaceId {
+			return catalog.ErrConflict
+		}
+		if err := checkIndexNames(current, indexes); err != nil {
+			return err
+		}
+		next := driver.job.CloneVT()
+		next.Step, next.Indexes, next.Plan = pb.JobStep_JOB_STEP_PUBLISH_WRITE_ONLY, indexes, layout.plan
+		next.Plan.Table, next.Plan.PageCount = current.Table, uint32(len(pages))
+		setIndexStates(next, pb.IndexState_INDEX_STATE_DELETE_ONLY)
+		queue.AddJobEvent(next, driver.Runtime.Now(), "phase", "planned about %d rows in %d partitions", next.Plan.EstimatedRowCount, len(plan.PartitionKeys))
+		if err = driver.publishJob(ctx, current, next, lastPage...); !errors.Is(err, catalog.ErrConflict) {
+			return err
+		}
+		latest, readErr := driver.catalog.GetTableByID(ctx, driver.job.TableId)
+		if readErr != nil || latest.Version == current.Version || backoff.Wait(ctx, driver.Runtime) != nil {
+			return cmp.Or(readErr, err)
+		}
+	}
+}
+
+func checkIndexNames(table catalog.Table, indexes []*pb.Index) error {
+	for position, index := range indexes {
+		hasSameName := func(other *pb.Index) bool { return strings.EqualFold(other.Name, index.Name) }
+		if table.FindIndex(index.Name) != nil || slices.ContainsFunc(indexes[:position], hasSameName) {
+			return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INDEX_EXISTS, "Duplicate key name '%s'", index.Name)
+		}
+	}
+	return nil
+}
+
+// chooseLayout samples the table, and refuses a build for which the stores have no space.
+func (driver *driver) chooseLayout(ctx context.Context, table *pb.Table, indexes []*pb.Index) (*layout, error) {
+	var workers []*pb.WorkerRegistration
+	err := driver.Mirror.WaitForState(ctx, func(state *queue.State) bool { workers = state.ListWorkers(); return len(workers) > 0 })
+	if err != nil {
+		return nil, err
+	}
+	layout, err := computeLayout(ctx, driver.KV, table, indexes, workers, driver.Sizing)
+	if err != nil {
+		return nil, err
+	}
+	stores, err := driver.Cluster.ListStores(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if estimate := layout.makeEstimate(stores, 0); !estimate.HasEnoughSpace {
+		return nil, pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INSUFFICIENT_SPACE,
+			"the build needs about %d bytes (%d per index replica and %d of temporary runs), but the stores have %d available; free space or add stores",
+			estimate.RequiredBytes, estimate.IndexBytes, estimate.TemporaryBytes, estimate.AvailableBytes)
+	}
+	return layout, nil
+}
+
+// createKeyspaces creates the ranges of each index, and sets the indexes' keyspace ids.
+func (driver *driver) createKeyspaces(ctx context.Context, lease metakv.LeaseID, indexes []*pb.Index, layout *layout) (*queue.Plan, error) {
+	plan := &queue.Plan{ScanKeys: layout.scanKeys}
+	partitionsPerRange := min(int(layout.plan.PartitionsPerSubtask), maxPartitionsPerRange)
+	for position, index := range indexes {
+		suffixes := layout.partitionSuffixes[position]
+		var splitSuffixes [][]byte
+		for suffix := partitionsPerRange - 1; suffix < len(suffixes); suffix += partitionsPerRange {
+			splitSuffixes = append(splitSuffixes, suffixes[suffix])
+		}
+		var err error
+		if index.KeyspaceId, err = driver.Cluster.CreateKeyspace(ctx, lease, splitSuffixes, false); err != nil {
+			return nil, err
+		}
+		// Keyspace ids ascend, so the partition keys do too.
+		plan.PartitionKeys = append(plan.PartitionKeys, keys.AppendPrefix(nil, index.KeyspaceId))
+		for _, suffix := range suffixes {
+			plan.PartitionKeys = append(plan.PartitionKeys, append(keys.AppendPrefix(nil, index.KeyspaceId), suffix...))
+		}
+	}
+	return plan, nil
+}
+
+func (driver *driver) makePages(plan *queue.Plan) (operations []metakv.Operation) {
+	partitionKeys, scanKeys := plan.PartitionKeys, plan.ScanKeys
+	takeKeys := func(remaining *[][]byte) (taken [][]byte) {
+		count := 0
+		for sizeBytes := 0; count < len(*remaining) && sizeBytes < maxPageBytes/4; count++ {
+			sizeBytes += len((*remaining)[count])
+		}
+		taken, *remaining = (*remaining)[:count], (*remaining)[count:]
+		return taken
+	}
+	for len(partitionKeys)+len(scanKeys) > 0 {
+		page := &pb.PlanPage{PartitionKeys: takeKeys(&partitionKeys), ScanKeys: takeKeys(&scanKeys)}
+		operations = append(operations, metakv.Put(queue.MakePageKey(driver.jobID, uint32(len(operations))), queue.Encode(page)))
+	}
+	return operations
+}

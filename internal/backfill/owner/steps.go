@@ -1,0 +1,267 @@
+package owner
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"rangefill/internal/backfill/queue"
+	"rangefill/internal/catalog"
+	"rangefill/internal/faults"
+	"rangefill/internal/keys"
+	"rangefill/internal/rpc/pb"
+)
+
+// rollbackSealTimeout keeps an unavailable range from blocking a rollback.
+const rollbackSealTimeout = time.Second
+
+func setIndexStates(job *pb.Job, state pb.IndexState) {
+	for _, index := range job.Indexes {
+		index.State = state
+	}
+}
+
+func (driver *driver) publishWriteOnly(ctx context.Context) error {
+	table, err := driver.getSettledTable(ctx)
+	if err != nil {
+		return err
+	}
+	next := driver.job.CloneVT()
+	next.Step = pb.JobStep_JOB_STEP_CREATE_SUBTASKS
+	setIndexStates(next, pb.IndexState_INDEX_STATE_WRITE_ONLY)
+	return driver.publishJob(ctx, table, next)
+}
+
+// createBackfillSubtasks takes the barrier timestamp, after which every transaction maintains the
+// indexes, and writes the scan and ingest subtasks.
+func (driver *driver) createBackfillSubtasks(ctx context.Context) error {
+	table, err := driver.getSettledTable(ctx)
+	if err != nil {
+		return err
+	}
+	barrierTimestamp, err := driver.KV.GetTimestamp(ctx)
+	if err != nil {
+		return err
+	}
+	// Rows above the last key are written after the barrier, so appends cannot prolong the scan.
+	tableSpan := keys.MakeKeyspaceSpan(table.KeyspaceId)
+	var lastKey []byte
+	err = driver.runWithWaitReason(ctx, "the table's last range is unavailable or locked by a transaction", func() (err error) {
+		lastKey, err = driver.KV.GetLastKey(ctx, tableSpan, barrierTimestamp)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	tableSpan.EndKey = tableSpan.StartKey
+	if lastKey != nil {
+		tableSpan.EndKey = keys.MakeSuccessor(lastKey)
+	}
+	subtasks := makeSubtasks(pb.SubtaskKind_SUBTASK_KIND_SCAN, tableSpan, driver.plan.ScanKeys, 1)
+	scanCount := len(subtasks)
+	for _, index := range driver.job.Indexes {
+		subtasks = append(subtasks, driver.makeIndexSubtasks(pb.SubtaskKind_SUBTASK_KIND_INGEST, index)...)
+	}
+	return driver.addSubtasks(ctx, subtasks, func(next *pb.Job) {
+		next.Step, next.BarrierTimestamp, next.TableSpan = pb.JobStep_JOB_STEP_BACKFILL, barrierTimestamp, tableSpan
+		queue.AddJobEvent(next, driver.Runtime.Now(), "phase", "scan started with %d scan and %d ingest subtasks", scanCount, len(subtasks)-scanCount)
+	})
+}
+
+func (driver *driver) makeIndexSubtasks(kind pb.SubtaskKind, index *pb.Index) []*pb.Subtask {
+	return makeSubtasks(kind, keys.MakeKeyspaceSpan(index.KeyspaceId), driver.plan.PartitionKeys, int(driver.job.Plan.PartitionsPerSubtask))
+}
+
+// makeSubtasks cuts span at every stride-th of the ascending cutKeys that lie inside it.
+func makeSubtasks(kind pb.SubtaskKind, span *pb.Span, cutKeys [][]byte, stride int) (subtasks []*pb.Subtask) {
+	cutKeys = selectInteriorKeys(cutKeys, span)
+	for position, startKey := stride-1, span.StartKey; bytes.Compare(startKey, span.EndKey) < 0; position += stride {
+		endKey := span.EndKey
+		if position < len(cutKeys) {
+			endKey = cutKeys[position]
+		}
+		subtasks = append(subtasks, &pb.Subtask{Kind: kind, Span: &pb.Span{StartKey: startKey, EndKey: endKey}})
+		startKey = endKey
+	}
+	return subtasks
+}
+
+// selectInteriorKeys returns the ascending keys that are in span and above its start.
+func selectInteriorKeys(sortedKeys [][]byte, span *pb.Span) [][]byte {
+	first, _ := slices.BinarySearchFunc(sortedKeys, keys.MakeSuccessor(span.StartKey), bytes.Compare)
+	end, _ := slices.BinarySearchFunc(sortedKeys, span.EndKey, bytes.Compare)
+	return sortedKeys[first:max(first, end)]
+}
+
+// checkTiling fails unless the checkpoints of the kind cover every key of the indexes exactly once.
+func checkTiling(subtasks []queue.Subtask, kind pb.SubtaskKind, indexes []*pb.Index) error {
+	var spans []*pb.Span
+	for _, subtask := range subtasks {
+		if subtask.Record.Kind == kind {
+			spans = append(spans, &pb.Span{StartKey: subtask.Record.Span.StartKey, EndKey: subtask.Record.NextKey})
+		}
+	}
+	slices.SortFunc(spans, func(left, right *pb.Span) int { return bytes.Compare(left.StartKey, right.StartKey) })
+	for _, index := range indexes {
+		indexSpan := keys.MakeKeyspaceSpan(index.KeyspaceId)
+		nextKey := indexSpan.StartKey
+		for _, span := range spans {
+			if !indexSpan.ContainsKey(span.StartKey) {
+				continue
+			}
+			if !bytes.Equal(span.StartKey, nextKey) {
+				break
+			}
+			nextKey = span.EndKey
+		}
+		if !bytes.Equal(nextKey, indexSpan.EndKey) {
+			return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INTERNAL,
+				"the %s checkpoints of index %q have a gap or an overlap at key %x", queue.FormatKind(kind), index.Name, nextKey)
+		}
+	}
+	return nil
+}
+
+func selectUniqueIndexes(job *pb.Job) []*pb.Index {
+	return slices.DeleteFunc(slices.Clone(job.Indexes), func(index *pb.Index) bool { return !index.IsUnique })
+}
+
+func (driver *driver) sealKeyspaces(ctx context.Context, indexes []*pb.Index) error {
+	for _, index := range indexes {
+		if err := driver.KV.SealKeyspace(ctx, driver.claim, index.KeyspaceId); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sealIndexes ends all ingest durably, and then makes the indexes public or starts their validation.
+func (driver *driver) sealIndexes(ctx context.Context) error {
+	if err := faults.Reach(ctx, "owner.before_seal"); err != nil {
+		return err
+	}
+	indexes := driver.job.Indexes
+	err := driver.runWithWaitReason(ctx, "a replica of an index range has not yet applied the seal", func() error { return driver.sealKeyspaces(ctx, indexes) })
+	if err != nil {
+		return err
+	}
+	if len(selectUniqueIndexes(driver.job)) == 0 {
+		return driver.publishPublic(ctx)
+	}
+	table, err := driver.getSettledTable(ctx)
+	if err != nil {
+		return err
+	}
+	next := driver.job.CloneVT()
+	next.Step = pb.JobStep_JOB_STEP_CREATE_VALIDATION
+	for _, index := range selectUniqueIndexes(next) {
+		index.State = pb.IndexState_INDEX_STATE_VALIDATING
+	}
+	return driver.publishJob(ctx, table, next)
+}
+
+func (driver *driver) createValidationSubtasks(ctx context.Context) error {
+	if _, err := driver.getSettledTable(ctx); err != nil {
+		return err
+	}
+	var subtasks []*pb.Subtask
+	for _, index := range selectUniqueIndexes(driver.job) {
+		subtasks = append(subtasks, driver.makeIndexSubtasks(pb.SubtaskKind_SUBTASK_KIND_VALIDATE, index)...)
+	}
+	return driver.addSubtasks(ctx, subtasks, func(next *pb.Job) {
+		next.Step = pb.JobStep_JOB_STEP_VALIDATE
+		queue.AddJobEvent(next, driver.Runtime.Now(), "phase", "validation started with %d subtasks", len(subtasks))
+	})
+}
+
+// publishPublic makes the indexes public, the job done and its runs garbage in one transaction.
+func (driver *driver) publishPublic(ctx context.Context) error {
+	table, err := driver.getSettledTable(ctx)
+	if err != nil {
+		return err
+	}
+	final, err := driver.makeFinalRecord(ctx, pb.JobState_JOB_STATE_PUBLIC)
+	if err != nil {
+		return err
+	}
+	setIndexStates(final, pb.IndexState_INDEX_STATE_PUBLIC)
+	queue.AddJobEvent(final, driver.Runtime.Now(), "phase", "public in schema version %d", table.Version+1)
+	if err := faults.Reach(ctx, "owner.before_publish"); err != nil {
+		return err
+	}
+	finishedJobsCounter.WithLabelValues("public").Inc()
+	return driver.publishJob(ctx, table, final)
+}
+
+// rollBack takes the job's indexes one schema state back. The claims ended when the job left the
+// running state. The last version drops the keyspaces and the runs.
+func (driver *driver) rollBack(ctx context.Context) error {
+	if err := faults.Reach(ctx, "owner.before_rollback"); err != nil {
+		return err
+	}
+	if driver.job.Step == pb.JobStep_JOB_STEP_PLAN && !driver.job.IsDrop {
+		return driver.finishRollback(ctx, nil, nil)
+	}
+	table, err := driver.getSettledTable(ctx)
+	if errors.Is(err, catalog.ErrTableNotFound) {
+		return driver.finishRollback(ctx, nil, nil)
+	} else if err != nil {
+		return err
+	}
+	next := driver.job.CloneVT()
+	if next.IsDrop && next.Step == pb.JobStep_JOB_STEP_PLAN {
+		// TRUNCATE may have given the index a new keyspace since the job was submitted.
+		index := table.FindIndex(next.Indexes[0].Name)
+		if index == nil || (index.State != pb.IndexState_INDEX_STATE_PUBLIC && index.KeyspaceId != next.Indexes[0].KeyspaceId) {
+			return driver.finishRollback(ctx, nil, pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INDEX_NOT_FOUND,
+				"table %s has no index %q", next.TableName, next.Indexes[0].Name))
+		}
+		next.Step, next.Indexes[0] = pb.JobStep_JOB_STEP_DROP, index.CloneVT()
+	}
+	highestState := pb.IndexState_INDEX_STATE_ABSENT
+	for _, index := range table.Indexes {
+		if slices.ContainsFunc(next.Indexes, func(other *pb.Index) bool { return other.KeyspaceId == index.KeyspaceId }) {
+			highestState = max(highestState, index.State)
+		}
+	}
+	switch highestState {
+	case pb.IndexState_INDEX_STATE_ABSENT:
+		return driver.finishRollback(ctx, nil, nil)
+	case pb.IndexState_INDEX_STATE_DELETE_ONLY:
+		return driver.finishRollback(ctx, &table, nil)
+	case pb.IndexState_INDEX_STATE_WRITE_ONLY:
+		if next.Step == pb.JobStep_JOB_STEP_BACKFILL || next.Step == pb.JobStep_JOB_STEP_SEAL {
+			// The seal only stops wasted ingest: the keyspaces are never read and their ids never reused.
+			sealContext, cancel := driver.Runtime.WithTimeout(ctx, rollbackSealTimeout)
+			_ = driver.sealKeyspaces(sealContext, next.Indexes)
+			cancel()
+		}
+		setIndexStates(next, pb.IndexState_INDEX_STATE_DELETE_ONLY)
+	default:
+		setIndexStates(next, pb.IndexState_INDEX_STATE_WRITE_ONLY)
+	}
+	next.WaitReason = ""
+	return driver.publishJob(ctx, table, next)
+}
+
+// finishRollback ends the job, and removes its indexes from table if that is set.
+func (driver *driver) finishRollback(ctx context.Context, table *catalog.Table, failure *pb.JobFailure) error {
+	final, err := driver.makeFinalRecord(ctx, pb.JobState_JOB_STATE_ROLLED_BACK)
+	if err != nil {
+		return err
+	}
+	if failure != nil {
+		final.Failure = failure
+	}
+	setIndexStates(final, pb.IndexState_INDEX_STATE_ABSENT)
+	queue.AddJobEvent(final, driver.Runtime.Now(), "rollback", "the rollback is complete")
+	if !final.IsDrop {
+		finishedJobsCounter.WithLabelValues("rolled_back").Inc()
+	}
+	if table == nil {
+		return driver.writeJob(ctx, final, nil)
+	}
+	return driver.publishJob(ctx, *table, final)
+}

@@ -1,0 +1,146 @@
+// Package backfill is the worker role: it runs a worker and an owner candidate under one lease.
+//
+// Package queue holds the durable state of builds, package owner their state machine, package worker
+// their data path, and package sortrun the format of their runs.
+package backfill
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"rangefill/internal/backfill/owner"
+	"rangefill/internal/backfill/queue"
+	"rangefill/internal/concurrency"
+	"rangefill/internal/kvclient"
+	"rangefill/internal/metaclient"
+	"rangefill/internal/node"
+	"rangefill/internal/rpc"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/verify"
+)
+
+// DefaultMemoryBytes is the default of Options.MemoryBytes.
+const DefaultMemoryBytes = 1 << 30
+
+const (
+	minMemoryBytes = 32 << 20
+	// A core has two slots, so that it sorts or merges for one while the other waits for a store.
+	slotsPerCore        = 2
+	minDefaultSlotCount = 4
+	// Fewer, larger slots give larger runs and slices than many small ones.
+	preferredSlotBytes = 64 << 20
+	storeListLifetime  = time.Second
+)
+
+// Options are the settings of the worker role. The zero value selects the defaults. The sizes of a
+// build come from the owner that plans it.
+type Options struct {
+	// MemoryBytes is the memory budget of the process.
+	MemoryBytes uint64
+	// SlotCount is the number of subtasks that run at once. 0 = derived from cores, memory and the row limit.
+	SlotCount int
+	// CheckpointRowLimit bounds the uncommitted rows of a subtask. 0 = 4 million.
+	CheckpointRowLimit uint64
+	// SubtaskRowCount is the approximate number of rows per subtask. 0 = derived from the table and the slots.
+	SubtaskRowCount uint64
+	// MaxMergeWidth is the number of runs above which runs are combined. 0 = derived from memory.
+	MaxMergeWidth int
+}
+
+// makeRegistration divides three quarters of the memory among the slots. The rest is for network
+// buffers and garbage.
+func (options Options) makeRegistration(name string) (*pb.WorkerRegistration, error) {
+	if options.MemoryBytes < minMemoryBytes || options.SlotCount < 0 {
+		return nil, fmt.Errorf("memory_bytes=%d (expected at least %d), slots=%d (expected at least 0)", options.MemoryBytes, minMemoryBytes, options.SlotCount)
+	}
+	bufferBytes := options.MemoryBytes / 4 * 3
+	slotCount := uint64(options.SlotCount)
+	if slotCount == 0 {
+		slotCount = max(min(uint64(slotsPerCore*runtime.GOMAXPROCS(0)), bufferBytes/preferredSlotBytes), minDefaultSlotCount)
+	}
+	return &pb.WorkerRegistration{
+		Name: name, SlotCount: uint32(slotCount), IsSlotCountFixed: options.SlotCount > 0,
+		SlotBytes: min(bufferBytes/slotCount, 4*preferredSlotBytes),
+	}, nil
+}
+
+// Run serves the worker role until ctx ends.
+func Run(ctx context.Context, environment *node.Environment, options Options) error {
+	options.MemoryBytes = cmp.Or(options.MemoryBytes, DefaultMemoryBytes)
+	registration, err := options.makeRegistration(environment.Config.Name)
+	if err != nil {
+		return err
+	}
+	debug.SetMemoryLimit(int64(options.MemoryBytes / 16 * 15))
+	if err := lowerPriority(); err != nil {
+		environment.Logger.Warn("the worker runs at normal CPU priority", "error", err)
+	}
+	listener, err := net.Listen("tcp", environment.Config.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("--listen=%q: %w", environment.Config.ListenAddress, err)
+	}
+	client := kvclient.Connect(environment.Meta)
+	server := rpc.NewServer(environment.Credentials)
+	verify.RegisterService(server, client)
+	defer server.Stop()
+	go func() {
+		if err := server.Serve(listener); err != nil && ctx.Err() == nil {
+			environment.Logger.Error("the worker's gRPC server has stopped", "error", err)
+		}
+	}()
+	RunNode(ctx, NodeConfig{
+		Runtime: concurrency.System, Metadata: environment.Meta.KV, KV: client, Cluster: &cluster{Client: environment.Meta},
+		Logger: environment.Logger, Registration: registration, LeaseTTL: environment.Config.LeaseTTL, OnReady: environment.MarkReady,
+		Sizing: owner.Sizing{CheckpointRowLimit: options.CheckpointRowLimit, SubtaskRowCount: options.SubtaskRowCount, MaxMergeWidth: options.MaxMergeWidth},
+	})
+	return nil
+}
+
+// EstimateBuild predicts the duration and the space of building the indexes on table.
+func EstimateBuild(ctx context.Context, meta *metaclient.Client, table *pb.Table, indexes []*pb.Index) (*owner.Estimate, error) {
+	jobs := queue.NewClient(concurrency.System, meta.KV)
+	var resources owner.Resources
+	var err error
+	if resources.Workers, err = jobs.ListWorkers(ctx); err != nil {
+		return nil, err
+	}
+	if resources.RowLimit, err = jobs.GetRowLimit(ctx); err != nil {
+		return nil, err
+	}
+	if resources.Stores, err = (&cluster{Client: meta}).ListStores(ctx); err != nil {
+		return nil, err
+	}
+	return owner.EstimateBuild(ctx, kvclient.Connect(meta), table, indexes, resources)
+}
+
+// cluster implements owner.Cluster with a briefly cached store list.
+type cluster struct {
+	*metaclient.Client
+	mutex    sync.Mutex
+	stores   []*pb.StoreStatus
+	listTime time.Time
+}
+
+// ListStores implements owner.Cluster.
+func (cluster *cluster) ListStores(ctx context.Context) ([]*pb.StoreStatus, error) {
+	cluster.mutex.Lock()
+	stores, isFresh := cluster.stores, time.Since(cluster.listTime) < storeListLifetime
+	cluster.mutex.Unlock()
+	if isFresh {
+		return stores, nil
+	}
+	response, err := cluster.Client.ListStores(ctx)
+	if err != nil {
+		return nil, err
+	}
+	cluster.mutex.Lock()
+	defer cluster.mutex.Unlock()
+	cluster.stores, cluster.listTime = response.Stores, time.Now()
+	return cluster.stores, nil
+}

@@ -1,0 +1,225 @@
+package worker
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"rangefill/internal/backfill/queue"
+	"rangefill/internal/concurrency"
+	"rangefill/internal/kvclient"
+	"rangefill/internal/metakv"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	// runLossTimeout is how long both copies of a run must be unreachable before it is recomputed.
+	runLossTimeout      = 5 * time.Second
+	maxParallelFetches  = 32
+	maxLostRunsPerWrite = 512
+)
+
+// runCopy is one store's copy of a run file.
+type runCopy struct {
+	fileName string
+	storeID  uint64
+}
+
+// runFile is one part of an input run.
+type runFile struct {
+	*pb.RunPart
+	runKey string
+}
+
+// extent is a read of a run file. fetchExtents sets data and storeID.
+type extent struct {
+	file           runFile
+	offset, length uint64
+	data           []byte
+	storeID        uint64
+}
+
+// markCopyBad keeps the execution from reading a missing or corrupt copy again.
+func (task *execution) markCopyBad(fileName string, storeID uint64, cause error) {
+	task.worker.Logger.Warn("a copy of a run is unreadable", "run", fileName, "store_id", storeID, "error", cause)
+	if task.badCopies == nil {
+		task.badCopies = map[runCopy]bool{}
+	}
+	task.badCopies[runCopy{fileName, storeID}] = true
+}
+
+// fetchExtents reads the extents with one request per store, into buffer if they fit. If a run has
+// no readable copy, it removes the run from the queue, which ends the claim.
+func (task *execution) fetchExtents(ctx context.Context, extents []*extent, buffer []byte) error {
+	runtime := task.worker.Runtime
+	failureCounts := map[uint64]int{}
+	lossDeadline := runtime.Now().Add(runLossTimeout)
+	var backoff concurrency.Backoff
+	for len(extents) > 0 {
+		batches, failing, lost := task.routeExtents(extents, failureCounts)
+		if len(failing) > 0 {
+			if err := backoff.Wait(ctx, runtime); err != nil {
+				return err
+			}
+			// An outage of most stores loses no run, and a new scan could not proceed either.
+			if !task.worker.areMostStoresAlive(ctx) {
+				lossDeadline = runtime.Now().Add(runLossTimeout)
+			} else if runtime.Now().After(lossDeadline) {
+				lost = append(lost, failing...)
+			}
+		}
+		if len(lost) > 0 {
+			return task.removeLostRuns(ctx, lost)
+		}
+		storeIDs := slices.Sorted(maps.Keys(batches))
+		errs := make([]error, len(storeIDs))
+		group, _ := concurrency.NewGroup(ctx, runtime, maxParallelFetches)
+		for index, storeID := range storeIDs {
+			var destination []byte
+			destination, buffer = takeBytes(buffer, sumLengths(batches[storeID]))
+			group.Go(func() error { errs[index] = task.fetchBatch(ctx, storeID, batches[storeID], destination); return nil })
+		}
+		_ = group.Wait()
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		extents = nil
+		for index, storeID := range storeIDs {
+			if errs[index] == nil {
+				continue
+			}
+			failureCounts[storeID]++
+			extents = append(extents, batches[storeID]...)
+			code := pb.GetErrorCode(errs[index])
+			rejection, isRejection := errors.AsType[*kvclient.ExtentError](errs[index])
+			if isRejection && rejection.ExtentIndex < len(batches[storeID]) &&
+				(code == pb.ErrorCode_ERROR_CODE_FILE_NOT_FOUND || code == pb.ErrorCode_ERROR_CODE_FILE_CORRUPT) {
+				task.markCopyBad(batches[storeID][rejection.ExtentIndex].file.FileName, storeID, rejection)
+			}
+		}
+	}
+	return nil
+}
+
+// routeExtents assigns each extent to its copy with the fewest failures. failing holds the runs
+// whose copies have all failed at least once, and lost those without a copy.
+func (task *execution) routeExtents(extents []*extent, failureCounts map[uint64]int) (batches map[uint64][]*extent, failing, lost []string) {
+	batches = map[uint64][]*extent{}
+	getPenalty := func(storeID uint64) int {
+		if task.worker.KV.IsStoreSuspect(storeID) {
+			return 2*failureCounts[storeID] + 1
+		}
+		return 2 * failureCounts[storeID]
+	}
+	for _, current := range extents {
+		storeIDs := slices.DeleteFunc(slices.Clone(current.file.StoreIds), func(storeID uint64) bool {
+			return task.badCopies[runCopy{current.file.FileName, storeID}]
+		})
+		if len(storeIDs) == 0 {
+			lost = append(lost, current.file.runKey)
+			continue
+		}
+		// Subtasks start with different copies, which spreads the reads over both.
+		if task.id.subtaskID%2 == 1 {
+			slices.Reverse(storeIDs)
+		}
+		storeID := slices.MinFunc(storeIDs, func(left, right uint64) int { return cmp.Compare(getPenalty(left), getPenalty(right)) })
+		if failureCounts[storeID] > 0 {
+			failing = append(failing, current.file.runKey)
+		}
+		batches[storeID] = append(batches[storeID], current)
+	}
+	return batches, failing, lost
+}
+
+func sumLengths(extents []*extent) (length uint64) {
+	for _, current := range extents {
+		length += current.length
+	}
+	return length
+}
+
+// takeBytes returns an empty slice with the capacity, from the front of buffer if possible.
+func takeBytes(buffer []byte, capacity uint64) (taken, rest []byte) {
+	if uint64(len(buffer)) < capacity {
+		return make([]byte, 0, capacity), buffer
+	}
+	return buffer[:0:capacity], buffer[capacity:]
+}
+
+func (task *execution) fetchBatch(ctx context.Context, storeID uint64, batch []*extent, destination []byte) error {
+	request := &pb.ReadFilesRequest{Kind: pb.FileKind_FILE_KIND_RUN, JobId: task.id.jobID}
+	for _, current := range batch {
+		request.Extents = append(request.Extents, &pb.FileExtent{Name: current.file.FileName, Offset: current.offset, Length: current.length})
+	}
+	data, err := task.worker.KV.ReadFiles(ctx, storeID, request, destination)
+	if err != nil {
+		return err
+	}
+	for _, current := range batch {
+		current.data, current.storeID, data = data[:current.length:current.length], storeID, data[current.length:]
+	}
+	return nil
+}
+
+func (worker *worker) areMostStoresAlive(ctx context.Context) bool {
+	stores, err := worker.Stores.ListStores(ctx)
+	aliveCount, deadCount := 0, 0
+	for _, status := range stores {
+		if status.Store.IsAlive {
+			aliveCount++
+		} else if !status.Store.IsLost {
+			deadCount++
+		}
+	}
+	return err == nil && aliveCount > deadCount
+}
+
+// removeLostRuns deletes the runs' records and releases the claim. The owner then finds their spans
+// uncovered and has them scanned again.
+func (task *execution) removeLostRuns(ctx context.Context, runKeys []string) error {
+	slices.Sort(runKeys)
+	runKeys = slices.Compact(runKeys)
+	var operations []metakv.Operation
+	for _, key := range runKeys[:min(len(runKeys), maxLostRunsPerWrite)] {
+		operations = append(operations, metakv.Delete(key))
+	}
+	task.worker.Logger.Warn("runs have no readable copy and will be recomputed", "job_id", task.id.jobID, "run_count", len(operations))
+	err := task.release(ctx, func(subtask *pb.Subtask) {
+		queue.AddSubtaskEvent(subtask, task.worker.Runtime.Now(), "lost_run", "subtask %d found no readable copy of %d runs", subtask.Id, len(operations))
+	}, operations...)
+	return cmp.Or(err, errClaimEnded)
+}
+
+// sliceReader streams adjacent slices of one run file. Its first extent is fetched in a batch with
+// those of the other files; it fetches more only if the slices exceed the merge's memory.
+type sliceReader struct {
+	context context.Context
+	task    *execution
+	extent
+	unread    []byte
+	endOffset uint64
+}
+
+// Read implements io.Reader.
+func (reader *sliceReader) Read(destination []byte) (int, error) {
+	if len(reader.unread) == 0 {
+		if reader.offset+reader.length == reader.endOffset {
+			return 0, io.EOF
+		}
+		reader.offset += reader.length
+		reader.length = min(reader.length, reader.endOffset-reader.offset)
+		if err := reader.task.fetchExtents(reader.context, []*extent{&reader.extent}, reader.data); err != nil {
+			return 0, fmt.Errorf("read run %s: %w", reader.file.FileName, err)
+		}
+		reader.unread = reader.data
+	}
+	count := copy(destination, reader.unread)
+	reader.unread = reader.unread[count:]
+	return count, nil
+}

@@ -1,0 +1,111 @@
+package worker
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"rangefill/internal/backfill/queue"
+	"rangefill/internal/concurrency"
+	"rangefill/internal/faults"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/segment"
+)
+
+const runCopyCount = 2
+
+// makeRunName returns a name that no other claim or attempt uses.
+func (task *execution) makeRunName() string {
+	task.runCount++
+	return fmt.Sprintf("run-%d-%d-%d-%d", task.id.jobID, task.id.subtaskID, task.claim.FencingToken, task.runCount)
+}
+
+// writeRun stores data durably on two stores and records them in part. It gives up only when the
+// claim has ended or too few stores have space.
+func (task *execution) writeRun(ctx context.Context, part *pb.RunPart, data []byte, entryCount uint64) error {
+	worker := task.worker
+	if err := faults.Reach(ctx, "worker."+queue.FormatKind(task.kind)+".before_write_run"); err != nil {
+		return err
+	}
+	request := &pb.PutFileRequest{
+		File: &pb.FileReference{Name: part.FileName, SizeBytes: uint64(len(data)), Checksum: segment.Checksum(data)},
+		Kind: pb.FileKind_FILE_KIND_RUN, JobId: task.id.jobID, Claim: task.claim, RowCount: entryCount, Data: data,
+	}
+	failureCounts := map[uint64]int{}
+	var backoff concurrency.Backoff
+	for {
+		stores, err := worker.Stores.ListStores(ctx)
+		if err != nil {
+			return err
+		}
+		stores = slices.DeleteFunc(slices.Clone(stores), func(store *pb.StoreStatus) bool { return store.Store.IsLost })
+		missingCount := min(runCopyCount, max(len(stores), 1)) - len(part.StoreIds)
+		if missingCount <= 0 {
+			task.finishStage("write")
+			return nil
+		}
+		targets := worker.chooseRunStores(stores, part.StoreIds, failureCounts, missingCount)
+		// A store is tried a second time only when all others have failed too.
+		isRepeated := len(targets) == 0 || slices.ContainsFunc(targets, func(storeID uint64) bool { return failureCounts[storeID] > 0 })
+		if isRepeated {
+			if err := backoff.Wait(ctx, worker.Runtime); err != nil {
+				return err
+			}
+		}
+		errs := make([]error, len(targets))
+		group, _ := concurrency.NewGroup(ctx, worker.Runtime, 0)
+		for index, storeID := range targets {
+			group.Go(func() error { errs[index] = worker.KV.PutFile(ctx, storeID, request); return nil })
+		}
+		_ = group.Wait()
+		for index, err := range errs {
+			code := pb.GetErrorCode(err)
+			switch {
+			case err == nil:
+				part.StoreIds = append(part.StoreIds, targets[index])
+			case ctx.Err() != nil, code == pb.ErrorCode_ERROR_CODE_STALE_TOKEN, code == pb.ErrorCode_ERROR_CODE_INVALID_REQUEST,
+				code == pb.ErrorCode_ERROR_CODE_DISK_FULL && isRepeated:
+				return err
+			default:
+				failureCounts[targets[index]]++
+			}
+		}
+	}
+}
+
+// chooseRunStores returns at most count stores that do not yet hold the run. It prefers healthy
+// stores, then different zones, and otherwise chooses at random.
+func (worker *worker) chooseRunStores(stores []*pb.StoreStatus, holders []uint64, failureCounts map[uint64]int, count int) []uint64 {
+	rand.New(worker.Runtime).Shuffle(len(stores), func(left, right int) { stores[left], stores[right] = stores[right], stores[left] })
+	chosen := slices.Clone(holders)
+	for range count {
+		var zones []string
+		var candidates []*pb.StoreStatus
+		for _, store := range stores {
+			if slices.Contains(chosen, store.Store.StoreId) {
+				zones = append(zones, store.Store.Zone)
+			} else {
+				candidates = append(candidates, store)
+			}
+		}
+		if len(candidates) == 0 {
+			break
+		}
+		getPenalty := func(status *pb.StoreStatus) int {
+			store, penalty := status.Store, 4*failureCounts[status.Store.StoreId]
+			if !store.IsAlive || store.IsDraining || status.Statistics.GetIsDiskFull() || status.Statistics.GetIsDiskStalled() ||
+				worker.KV.IsStoreSuspect(store.StoreId) {
+				penalty += 2
+			}
+			if slices.Contains(zones, store.Zone) {
+				penalty++
+			}
+			return penalty
+		}
+		best := slices.MinFunc(candidates, func(left, right *pb.StoreStatus) int { return cmp.Compare(getPenalty(left), getPenalty(right)) })
+		chosen = append(chosen, best.Store.StoreId)
+	}
+	return chosen[len(holders):]
+}

@@ -1,0 +1,136 @@
+package worker
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"rangefill/internal/backfill/entries"
+	"rangefill/internal/backfill/queue"
+	"rangefill/internal/backfill/sortrun"
+	"rangefill/internal/faults"
+	"rangefill/internal/kvclient"
+	"rangefill/internal/metakv"
+	"rangefill/internal/rpc/pb"
+)
+
+// runScan turns the rows of the subtask's span into one run per checkpoint.
+func (task *execution) runScan(ctx context.Context) error {
+	encoder, err := entries.NewEncoder(task.job.Plan.Table, task.job.Indexes)
+	if err != nil {
+		return err
+	}
+	for {
+		startKey := task.subtask.NextKey
+		nextKey, rowCount, err := task.readRows(ctx, encoder)
+		if err != nil {
+			return err
+		}
+		task.finishStage("read")
+		work := checkpoint{nextKey: nextKey, rowCount: rowCount, update: func(subtask *pb.Subtask) {
+			if subtask.IsRescan {
+				subtask.Counters.RescannedRowCount += rowCount
+			} else {
+				subtask.Counters.ScannedRowCount += rowCount
+			}
+		}}
+		if run := (&pb.Run{Span: &pb.Span{StartKey: startKey, EndKey: nextKey}}); !run.Span.IsEmpty() {
+			name := task.makeRunName()
+			if rowCount > 0 {
+				if run.Parts, err = task.sortAndWriteRun(ctx, name); err != nil {
+					return err
+				}
+			}
+			work.operations = []metakv.Operation{metakv.Put(queue.MakeRunKey(task.id.jobID, name), queue.Encode(run))}
+		}
+		if err := task.commitCheckpoint(ctx, work); err != nil {
+			return err
+		}
+	}
+}
+
+// readRows fills the sorter with the entries of one checkpoint's rows, which end before nextKey.
+//
+// Each read has its own timestamp, above the barrier timestamp. Any row that changed since the
+// barrier has newer versions of its entries in delta, so it does not matter which version is read.
+func (task *execution) readRows(ctx context.Context, encoder *entries.Encoder) (nextKey []byte, rowCount uint64, err error) {
+	worker, sorter, plan := task.worker, &task.buffers.sorter, task.job.Plan
+	slotBytes := worker.Registration.SlotBytes
+	rowLimit := min(plan.CheckpointRowLimit, entries.GetRunRowCapacity(slotBytes, plan.EntryBytesPerRow, len(task.job.Indexes)))
+	isFull := func() bool { return uint64(sorter.GetMemoryBytes()) >= entries.GetSortBytes(slotBytes) }
+	sorter.Reset()
+	expectedRowCount := plan.EstimatedRowCount / uint64(len(task.plan.ScanKeys)+1)
+	sorter.GetKeys().Grow(int(min(expectedRowCount+expectedRowCount/4, rowLimit) * plan.EntryBytesPerRow))
+
+	span := task.subtask.GetRemainingSpan()
+	for !span.IsEmpty() && rowCount < rowLimit && !isFull() {
+		grant, err := task.acquireRows(ctx, rowLimit-rowCount)
+		if err != nil {
+			return nil, 0, err
+		}
+		if grant == 0 {
+			break
+		}
+		if err := faults.Reach(ctx, "worker.scan.before_read"); err != nil {
+			return nil, 0, err
+		}
+		timestamp, err := worker.KV.GetTimestamp(ctx)
+		if err != nil {
+			return nil, 0, err
+		}
+		options := kvclient.ScanOptions{Span: span, Timestamp: timestamp, FieldIndexes: encoder.GetFieldIndexes(), RowLimit: grant, JobID: task.id.jobID}
+		reachedKey, err := worker.KV.ScanBlocks(ctx, options, func(chunk *pb.ScanChunk) error {
+			chunkRowCount, err := task.encodeChunk(encoder, chunk)
+			if err != nil {
+				return err
+			}
+			rowCount += chunkRowCount
+			grant -= chunkRowCount
+			if isFull() || task.isCheckpointDue() {
+				return kvclient.ErrStopScan
+			}
+			return nil
+		})
+		if err != nil && pb.GetErrorCode(err) != pb.ErrorCode_ERROR_CODE_BELOW_SAFE_POINT {
+			return nil, 0, err
+		}
+		task.returnRows(grant)
+		if err == nil && bytes.Equal(reachedKey, span.StartKey) {
+			return nil, 0, fmt.Errorf("scan of %s with row_limit=%d made no progress", span.FormatHex(), options.RowLimit)
+		}
+		span = &pb.Span{StartKey: reachedKey, EndKey: span.EndKey}
+	}
+	return span.StartKey, rowCount, nil
+}
+
+func (task *execution) encodeChunk(encoder *entries.Encoder, chunk *pb.ScanChunk) (rowCount uint64, err error) {
+	rows := &task.buffers.rows
+	for _, rowBlock := range chunk.Blocks {
+		if err := entries.DecodeRowBlock(rows, rowBlock); err != nil {
+			return 0, err
+		}
+		if err := encoder.AppendEntries(task.buffers.sorter.GetKeys(), rows); err != nil {
+			return 0, err
+		}
+		rowCount += uint64(rows.Len())
+	}
+	if rowCount != chunk.RowCount {
+		return 0, fmt.Errorf("%w: a scan chunk has %d rows (expected %d)", errDefect, rowCount, chunk.RowCount)
+	}
+	return rowCount, nil
+}
+
+func (task *execution) sortAndWriteRun(ctx context.Context, name string) ([]*pb.RunPart, error) {
+	if err := faults.Reach(ctx, "worker.scan.before_sort"); err != nil {
+		return nil, err
+	}
+	buffers := task.buffers
+	var digest sortrun.Digest
+	buffers.file, digest = buffers.sorter.EncodeRun(buffers.file, task.plan.PartitionKeys[1:])
+	if digest.RowCount != uint64(buffers.sorter.Len()) {
+		return nil, fmt.Errorf("%w: a run has %d entries (expected %d)", errDefect, digest.RowCount, buffers.sorter.Len())
+	}
+	task.finishStage("sort")
+	part := &pb.RunPart{FileName: name, EndPartition: uint32(len(task.plan.PartitionKeys))}
+	return []*pb.RunPart{part}, task.writeRun(ctx, part, buffers.file, digest.RowCount)
+}
