@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,6 +37,7 @@ type Client struct {
 	members    *rpc.Failover
 	ctx        context.Context
 	cancel     context.CancelFunc
+	processID  uint64
 	clusterID  atomic.Pointer[string]
 	timestamps timestampBatcher
 	stores     storeCache
@@ -55,7 +57,7 @@ func Connect(joinAddresses []string, credentials *rpc.Credentials) (*Client, err
 			return nil, fmt.Errorf("--join: %w", err)
 		}
 	}
-	client := &Client{Pool: rpc.NewPool(credentials)}
+	client := &Client{Pool: rpc.NewPool(credentials), processID: rand.Uint64()}
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	client.members = rpc.NewFailover(client.Pool, joinAddresses)
 	client.KV = metakv.NewEtcd(client.members)
@@ -95,8 +97,9 @@ func removeStatusPrefix(err error) error {
 	return err
 }
 
-// RegisterStore registers a starting store.
+// RegisterStore registers a starting store. It sets request.RegistrationId and request.ProcessId.
 func (client *Client) RegisterStore(ctx context.Context, request *pb.RegisterStoreRequest) (*pb.RegisterStoreResponse, error) {
+	request.RegistrationId, request.ProcessId = rand.Uint64(), client.processID
 	response, err := callLeader(ctx, client, 2*attemptTimeout, pb.MetaClient.RegisterStore, request)
 	if err == nil {
 		client.clusterID.Store(&response.ClusterId)

@@ -71,3 +71,10 @@ func (client *Client) discoverMembers() {
 		}
 	}
 }
+
+// PreferMember sends the next calls to the meta node at address, if it is not empty.
+func (client *Client) PreferMember(address string) {
+	if address != "" {
+		client.members.SelectAddress(address)
+	}
+}

@@ -52,6 +52,13 @@ func (failover *Failover) AddAddress(address string) {
 	failover.findOrAddAddress(address)
 }
 
+// SelectAddress makes the member at address the current one.
+func (failover *Failover) SelectAddress(address string) {
+	failover.mutex.Lock()
+	defer failover.mutex.Unlock()
+	failover.currentIndex = failover.findOrAddAddress(address)
+}
+
 func (failover *Failover) findOrAddAddress(address string) int {
 	if index := slices.Index(failover.addresses, address); index >= 0 {
 		return index

@@ -120,9 +120,13 @@ type RegisterStoreRequest struct {
 	// The store's durable sequence number.
 	DiskSequence uint64 `protobuf:"varint,5,opt,name=disk_sequence,json=diskSequence,proto3" json:"disk_sequence,omitempty"`
 	// Empty for an empty disk.
-	ClusterId     string `protobuf:"bytes,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterId string `protobuf:"bytes,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// Random values that the meta client sets: one per registration, which makes a duplicate
+	// harmless, and one per process, which keeps a removed store from joining again by itself.
+	RegistrationId uint64 `protobuf:"varint,7,opt,name=registration_id,json=registrationId,proto3" json:"registration_id,omitempty"`
+	ProcessId      uint64 `protobuf:"varint,8,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RegisterStoreRequest) Reset() {
@@ -195,6 +199,20 @@ func (x *RegisterStoreRequest) GetClusterId() string {
 		return x.ClusterId
 	}
 	return ""
+}
+
+func (x *RegisterStoreRequest) GetRegistrationId() uint64 {
+	if x != nil {
+		return x.RegistrationId
+	}
+	return 0
+}
+
+func (x *RegisterStoreRequest) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
 }
 
 type RegisterStoreResponse struct {
@@ -1094,7 +1112,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x10TimestampRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\"<\n" +
 	"\x11TimestampResponse\x12'\n" +
-	"\x0ffirst_timestamp\x18\x01 \x01(\x04R\x0efirstTimestamp\"\xb7\x01\n" +
+	"\x0ffirst_timestamp\x18\x01 \x01(\x04R\x0efirstTimestamp\"\xff\x01\n" +
 	"\x14RegisterStoreRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1102,7 +1120,10 @@ const file_meta_proto_rawDesc = "" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\x12#\n" +
 	"\rdisk_sequence\x18\x05 \x01(\x04R\fdiskSequence\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x06 \x01(\tR\tclusterId\"p\n" +
+	"cluster_id\x18\x06 \x01(\tR\tclusterId\x12'\n" +
+	"\x0fregistration_id\x18\a \x01(\x04R\x0eregistrationId\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\b \x01(\x04R\tprocessId\"p\n" +
 	"\x15RegisterStoreResponse\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1d\n" +
 	"\n" +

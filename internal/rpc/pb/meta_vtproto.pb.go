@@ -66,6 +66,8 @@ func (m *RegisterStoreRequest) CloneVT() *RegisterStoreRequest {
 	r.Zone = m.Zone
 	r.DiskSequence = m.DiskSequence
 	r.ClusterId = m.ClusterId
+	r.RegistrationId = m.RegistrationId
+	r.ProcessId = m.ProcessId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -453,6 +455,12 @@ func (this *RegisterStoreRequest) EqualVT(that *RegisterStoreRequest) bool {
 		return false
 	}
 	if this.ClusterId != that.ClusterId {
+		return false
+	}
+	if this.RegistrationId != that.RegistrationId {
+		return false
+	}
+	if this.ProcessId != that.ProcessId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1020,6 +1028,16 @@ func (m *RegisterStoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ProcessId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProcessId))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.RegistrationId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RegistrationId))
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.ClusterId) > 0 {
 		i -= len(m.ClusterId)
@@ -1949,6 +1967,12 @@ func (m *RegisterStoreRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RegistrationId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RegistrationId))
+	}
+	if m.ProcessId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProcessId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2600,6 +2624,44 @@ func (m *RegisterStoreRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClusterId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RegistrationId", wireType)
+			}
+			m.RegistrationId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RegistrationId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProcessId", wireType)
+			}
+			m.ProcessId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProcessId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,223 @@
+package meta
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"rangefill/internal/concurrency"
+	"rangefill/internal/faults"
+	"rangefill/internal/keys"
+	"rangefill/internal/meta/placement"
+	"rangefill/internal/meta/registry"
+	"rangefill/internal/metakv"
+	"rangefill/internal/rpc"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	// maxKeyspaceRangeCount limits the ranges of a new keyspace.
+	maxKeyspaceRangeCount = 2_000_000
+	createBatchLength     = 1024
+	createBatchTimeout    = 30 * time.Second
+	// stragglerTimeout is the wait for the remaining stores once every range has a quorum.
+	stragglerTimeout = 2 * time.Second
+	// storeWaitTimeout is the wait for enough stores, which may still be starting.
+	storeWaitTimeout = 30 * time.Second
+	// startedValue in a keyspace's record shows that some leader has begun to create its ranges.
+	startedValue = "started"
+)
+
+// createKeyspace runs a request once; a duplicate gets the same result.
+func (leader *leader) createKeyspace(request *pb.CreateKeyspaceRequest) error {
+	create, _ := leader.creations.LoadOrStore(request.KeyspaceId, sync.OnceValue(func() error { return leader.createRanges(request) }))
+	return create.(func() error)()
+}
+
+func makeSpans(request *pb.CreateKeyspaceRequest) ([]*pb.Span, error) {
+	if len(request.SplitSuffixes) >= maxKeyspaceRangeCount {
+		return nil, fmt.Errorf("%d ranges (expected at most %d)", len(request.SplitSuffixes)+1, maxKeyspaceRangeCount)
+	}
+	remainder := keys.MakeKeyspaceSpan(request.KeyspaceId)
+	spans := make([]*pb.Span, 0, len(request.SplitSuffixes)+1)
+	for index, suffix := range request.SplitSuffixes {
+		splitKey := slices.Concat(keys.AppendPrefix(nil, request.KeyspaceId), suffix)
+		if bytes.Compare(splitKey, remainder.StartKey) <= 0 {
+			return nil, fmt.Errorf("split suffix %d (%x) is empty or not above its predecessor", index, suffix)
+		}
+		spans = append(spans, &pb.Span{StartKey: remainder.StartKey, EndKey: splitKey})
+		remainder.StartKey = splitKey
+	}
+	return append(spans, remainder), nil
+}
+
+func (leader *leader) createRanges(request *pb.CreateKeyspaceRequest) error {
+	ctx := leader.ctx
+	spans, err := makeSpans(request)
+	if err != nil {
+		return status.Error(codes.InvalidArgument, err.Error())
+	}
+	candidates, err := leader.waitForCandidates()
+	if err != nil {
+		return err
+	}
+	firstRangeID, err := leader.meta.AllocateRangeIDs(ctx, len(spans))
+	if err == nil {
+		err = leader.markCreationStarted(request.KeyspaceId)
+	}
+	if err == nil {
+		err = faults.Reach(ctx, "meta.create_keyspace")
+	}
+	if err != nil {
+		return status.Error(codes.Aborted, err.Error())
+	}
+	assigner := placement.NewAssigner(candidates, leader.options.ReplicaCount, concurrency.System)
+	reports := make([]*pb.RangeReport, len(spans))
+	for index, span := range spans {
+		storeIDs, leaderStoreID := assigner.AssignRange()
+		descriptor := &pb.RangeDescriptor{RangeId: firstRangeID + uint64(index), Span: span, Epoch: 1, NextReplicaId: 1}
+		for _, storeID := range storeIDs {
+			descriptor.Replicas = append(descriptor.Replicas, &pb.Replica{StoreId: storeID, ReplicaId: descriptor.NextReplicaId})
+			descriptor.NextReplicaId++
+		}
+		reports[index] = &pb.RangeReport{Route: &pb.RangeRoute{Range: descriptor, LeaderStoreId: leaderStoreID}}
+	}
+	if err := leader.createReplicas(reports, request.IsSealed); err != nil {
+		return status.Error(codes.Aborted, err.Error())
+	}
+	leader.directory.Update(reports, time.Now())
+	if droppedIDs, err := leader.findDroppedKeyspaces(ctx, []uint32{request.KeyspaceId}); err != nil || len(droppedIDs) > 0 {
+		return status.Errorf(codes.Aborted, "keyspace %d may have been dropped during its creation", request.KeyspaceId)
+	}
+	return nil
+}
+
+// markCreationStarted succeeds once per keyspace, across leaders. Two creations would make overlapping ranges.
+func (leader *leader) markCreationStarted(keyspaceID uint32) error {
+	entry, err := leader.meta.KV.Get(leader.ctx, metakv.MakeKeyspaceKey(keyspaceID))
+	if err != nil {
+		return err
+	}
+	var result metakv.CommitResult
+	if entry.Exists() && entry.ModRevision == entry.CreateRevision {
+		result, err = leader.meta.KV.Commit(leader.ctx, []metakv.Condition{metakv.RequireModifiedAt(entry.Key, entry.ModRevision)},
+			metakv.PutWithLease(entry.Key, []byte(startedValue), entry.Lease))
+	}
+	if err == nil && !result.IsApplied {
+		return fmt.Errorf("keyspace %d is dropped, or its creation has started before", keyspaceID)
+	}
+	return err
+}
+
+// waitForCandidates returns the stores for new ranges. It waits until as many stores as replicas
+// have ever registered, so that an early table is not under-replicated, and a quorum is alive.
+func (leader *leader) waitForCandidates() ([]placement.Candidate, error) {
+	ctx, cancel := context.WithTimeout(leader.ctx, storeWaitTimeout)
+	defer cancel()
+	replicaCount := leader.options.ReplicaCount
+	for {
+		version, _ := leader.registry.GetAddresses(0)
+		stores, loads := leader.registry.ListStores(), leader.directory.GetLoads()
+		var candidates, deadCandidates []placement.Candidate
+		for _, store := range stores {
+			candidate := placement.Candidate{
+				StoreID: store.StoreId, Zone: store.Zone, ReplicaCount: loads[store.StoreId].ReplicaCount, LeaderCount: loads[store.StoreId].LeaderCount,
+				IsAvailable: placement.CanReceiveReplicas(store.StoreAddress, store.Statistics) && !leader.isSuspect(store),
+			}
+			if store.IsAlive {
+				candidates = append(candidates, candidate)
+			} else if !store.IsLost {
+				deadCandidates = append(deadCandidates, candidate)
+			}
+		}
+		if len(stores) >= replicaCount && len(candidates) > replicaCount/2 {
+			// A dead store gets replicas only if too few are alive. It catches up when it returns.
+			return append(candidates, deadCandidates[:min(len(deadCandidates), max(replicaCount-len(candidates), 0))]...), nil
+		}
+		if leader.registry.WaitForChange(ctx, version); leader.ctx.Err() != nil {
+			return nil, rpc.NewRedirectError("")
+		}
+		if ctx.Err() != nil {
+			return nil, status.Errorf(codes.FailedPrecondition, "%d stores are registered and %d are alive; %d replicas need at least %d and %d",
+				len(stores), len(candidates), replicaCount, replicaCount, replicaCount/2+1)
+		}
+	}
+}
+
+// createReplicas sends each store its ranges. It returns nil once every range exists on a quorum; Raft
+// creates the missing replicas later.
+func (leader *leader) createReplicas(reports []*pb.RangeReport, isSealed bool) error {
+	routesByStore := map[uint64][]*pb.RangeRoute{}
+	for _, report := range reports {
+		for _, replica := range report.Route.Range.Replicas {
+			routesByStore[replica.StoreId] = append(routesByStore[replica.StoreId], report.Route)
+		}
+	}
+	type storeResult struct {
+		storeID uint64
+		err     error
+	}
+	results := make(chan storeResult, len(routesByStore))
+	for storeID, routes := range routesByStore {
+		go func() { results <- storeResult{storeID, leader.sendRanges(storeID, routes, isSealed)} }()
+	}
+	firstRangeID, quorum := reports[0].Route.Range.RangeId, len(reports[0].Route.Range.Replicas)/2+1
+	createdCounts, missingCount := make([]int, len(reports)), len(reports)
+	var failures []error
+	var stragglerDeadline <-chan time.Time
+	for range routesByStore {
+		var result storeResult
+		select {
+		case result = <-results:
+		case <-stragglerDeadline:
+			return nil
+		}
+		if result.err != nil {
+			leader.failureTimes.Store(result.storeID, time.Now())
+			failures = append(failures, fmt.Errorf("create ranges on store %d: %w", result.storeID, result.err))
+			continue
+		}
+		for _, route := range routesByStore[result.storeID] {
+			index := route.Range.RangeId - firstRangeID
+			if createdCounts[index]++; createdCounts[index] == quorum {
+				missingCount--
+			}
+		}
+		if missingCount == 0 && stragglerDeadline == nil {
+			stragglerDeadline = time.After(stragglerTimeout)
+		}
+	}
+	if missingCount > 0 {
+		return errors.Join(failures...)
+	}
+	return nil
+}
+
+func (leader *leader) sendRanges(storeID uint64, routes []*pb.RangeRoute, isSealed bool) error {
+	client, err := leader.meta.GetRangeAdminClient(leader.ctx, storeID)
+	if err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(routes, createBatchLength) {
+		ctx, cancel := context.WithTimeout(leader.ctx, createBatchTimeout)
+		response, err := client.CreateRanges(ctx, &pb.CreateRangesRequest{StoreId: storeID, Routes: batch, IsSealed: isSealed})
+		cancel()
+		if err := errors.Join(err, response.GetError().AsError()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isSuspect reports whether a creation failed on a store that has not sent heartbeats for a while since.
+func (leader *leader) isSuspect(store registry.Store) bool {
+	failureTime, hasFailed := leader.failureTimes.Load(store.StoreId)
+	return hasFailed && store.LastContactTime.Sub(failureTime.(time.Time)) < registry.LivenessTimeout
+}

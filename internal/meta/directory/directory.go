@@ -1,0 +1,235 @@
+// Package directory is the meta leader's in-memory map from keys to ranges, built from the stores'
+// reports. It is only a hint.
+//
+// Invariants:
+//   - Entries do not overlap. There may be holes.
+//   - Of two overlapping reports the higher epoch wins; within one epoch, the higher term.
+//   - Entries are immutable, so readers share them without a lock.
+package directory
+
+import (
+	"bytes"
+	"iter"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/google/btree"
+
+	"rangefill/internal/keys"
+	"rangefill/internal/rpc/pb"
+)
+
+// MaxPageLength limits the ranges that one Lookup returns.
+const MaxPageLength = 4096
+
+// Entry is one range.
+type Entry struct {
+	Report *pb.RangeReport
+	// ChangeTime is when the directory learned the current epoch and leader.
+	ChangeTime time.Time
+	startKey   []byte
+}
+
+// GetRange returns the entry's descriptor.
+func (entry *Entry) GetRange() *pb.RangeDescriptor { return entry.Report.Route.Range }
+
+// GetKeyspaceID returns the keyspace that holds the range.
+func (entry *Entry) GetKeyspaceID() uint32 { return keys.GetKeyspaceID(entry.startKey) }
+
+// StoreLoad counts the ranges on a store.
+type StoreLoad struct {
+	ReplicaCount int
+	LeaderCount  int
+}
+
+// Directory is safe for concurrent use.
+type Directory struct {
+	mutex   sync.RWMutex
+	entries *btree.BTreeG[*Entry]
+	loads   map[uint64]StoreLoad
+	version uint64
+}
+
+// New returns an empty directory.
+func New() *Directory {
+	return &Directory{
+		entries: btree.NewG(32, func(left, right *Entry) bool { return bytes.Compare(left.startKey, right.startKey) < 0 }),
+		loads:   map[uint64]StoreLoad{},
+	}
+}
+
+// IsValid reports whether report has a range with a non-empty span inside a keyspace.
+func IsValid(report *pb.RangeReport) bool {
+	span := report.GetRoute().GetRange().GetSpan()
+	return !span.IsEmpty() && len(span.StartKey) >= keys.PrefixLength
+}
+
+// Update adds the reports that are not outdated, and keeps them. They must satisfy IsValid.
+func (directory *Directory) Update(reports []*pb.RangeReport, now time.Time) {
+	// The lock is released between reports, so that a large batch does not delay lookups.
+	for _, report := range reports {
+		directory.mutex.Lock()
+		directory.applyReport(report, now)
+		directory.mutex.Unlock()
+	}
+}
+
+func (directory *Directory) applyReport(report *pb.RangeReport, now time.Time) {
+	descriptor := report.Route.Range
+	entry := &Entry{Report: report, ChangeTime: now, startKey: descriptor.Span.StartKey}
+	var buffer [2]*Entry
+	overlaps := buffer[:0]
+	for previous := range iterateForward(directory.entries, descriptor.Span) {
+		if previous.GetRange().Epoch > descriptor.Epoch {
+			return
+		}
+		if previous.GetRange().Epoch == descriptor.Epoch && previous.GetRange().RangeId == descriptor.RangeId {
+			previousLeader := previous.Report.Route.LeaderStoreId
+			if report.Term < previous.Report.Term || report.Term == previous.Report.Term && report.Route.LeaderStoreId == 0 {
+				return
+			}
+			if report.Route.LeaderStoreId == previousLeader {
+				entry.ChangeTime = previous.ChangeTime
+			}
+		}
+		overlaps = append(overlaps, previous)
+	}
+	for _, previous := range overlaps {
+		directory.removeEntry(previous)
+	}
+	directory.entries.ReplaceOrInsert(entry)
+	directory.adjustLoads(entry, 1)
+}
+
+func (directory *Directory) removeEntry(entry *Entry) {
+	directory.entries.Delete(entry)
+	directory.adjustLoads(entry, -1)
+}
+
+func (directory *Directory) adjustLoads(entry *Entry, delta int) {
+	directory.version++
+	for _, replica := range entry.GetRange().Replicas {
+		load := directory.loads[replica.StoreId]
+		load.ReplicaCount += delta
+		if replica.StoreId == entry.Report.Route.LeaderStoreId {
+			load.LeaderCount += delta
+		}
+		directory.loads[replica.StoreId] = load
+	}
+}
+
+// RemoveKeyspace forgets the ranges of a keyspace.
+func (directory *Directory) RemoveKeyspace(keyspaceID uint32) {
+	span := keys.MakeKeyspaceSpan(keyspaceID)
+	for removedCount := MaxPageLength; removedCount == MaxPageLength; {
+		directory.mutex.Lock()
+		page := collectPage(iterateForward(directory.entries, span), MaxPageLength)
+		for _, entry := range page {
+			directory.removeEntry(entry)
+		}
+		removedCount = len(page)
+		directory.mutex.Unlock()
+	}
+}
+
+func iterateForward(entries *btree.BTreeG[*Entry], span *pb.Span) iter.Seq[*Entry] {
+	return func(yield func(*Entry) bool) {
+		first := &Entry{startKey: span.StartKey}
+		entries.DescendLessOrEqual(first, func(entry *Entry) bool {
+			if entry.GetRange().Span.ContainsKey(span.StartKey) {
+				first = entry
+			}
+			return false
+		})
+		entries.AscendGreaterOrEqual(first, func(entry *Entry) bool {
+			return bytes.Compare(entry.startKey, span.EndKey) < 0 && yield(entry)
+		})
+	}
+}
+
+func iterateBackward(entries *btree.BTreeG[*Entry], span *pb.Span) iter.Seq[*Entry] {
+	return func(yield func(*Entry) bool) {
+		entries.DescendLessOrEqual(&Entry{startKey: span.EndKey}, func(entry *Entry) bool {
+			return bytes.Equal(entry.startKey, span.EndKey) || entry.GetRange().Span.Overlaps(span) && yield(entry)
+		})
+	}
+}
+
+func collectPage(entries iter.Seq[*Entry], limit int) (page []*Entry) {
+	for entry := range entries {
+		if page = append(page, entry); len(page) == limit {
+			break
+		}
+	}
+	return page
+}
+
+// Lookup returns the first limit ranges that overlap span in ascending order, or with isReverse the
+// last ones in descending order. Limit 0 means MaxPageLength.
+func (directory *Directory) Lookup(span *pb.Span, limit int, isReverse bool) []*pb.RangeReport {
+	if span.IsEmpty() {
+		return nil
+	}
+	if limit <= 0 || limit > MaxPageLength {
+		limit = MaxPageLength
+	}
+	iterate := iterateForward
+	if isReverse {
+		iterate = iterateBackward
+	}
+	directory.mutex.RLock()
+	page := collectPage(iterate(directory.entries, span), limit)
+	directory.mutex.RUnlock()
+	reports := make([]*pb.RangeReport, len(page))
+	for index, entry := range page {
+		reports[index] = entry.Report
+	}
+	return reports
+}
+
+// GetRangeCount returns the number of entries.
+func (directory *Directory) GetRangeCount() int {
+	directory.mutex.RLock()
+	defer directory.mutex.RUnlock()
+	return directory.entries.Len()
+}
+
+// GetLoads returns the load of each store.
+func (directory *Directory) GetLoads() map[uint64]StoreLoad {
+	directory.mutex.RLock()
+	defer directory.mutex.RUnlock()
+	return maps.Clone(directory.loads)
+}
+
+// Snapshot is an immutable copy of a directory.
+type Snapshot struct {
+	entries *btree.BTreeG[*Entry]
+	// Version changes with every change of the directory.
+	Version uint64
+}
+
+// TakeSnapshot returns a copy-on-write snapshot in constant time.
+func (directory *Directory) TakeSnapshot() Snapshot {
+	directory.mutex.Lock()
+	defer directory.mutex.Unlock()
+	return Snapshot{entries: directory.entries.Clone(), Version: directory.version}
+}
+
+// IterateEntries yields all entries in key order.
+func (snapshot Snapshot) IterateEntries() iter.Seq[*Entry] {
+	return func(yield func(*Entry) bool) { snapshot.entries.Ascend(yield) }
+}
+
+// CoversKeyspace reports whether the entries tile a keyspace without a hole.
+func (snapshot Snapshot) CoversKeyspace(keyspaceID uint32) bool {
+	span := keys.MakeKeyspaceSpan(keyspaceID)
+	nextKey := span.StartKey
+	for entry := range iterateForward(snapshot.entries, span) {
+		if !bytes.Equal(entry.startKey, nextKey) {
+			return false
+		}
+		nextKey = entry.GetRange().Span.EndKey
+	}
+	return bytes.Equal(nextKey, span.EndKey)
+}

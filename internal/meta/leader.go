@@ -1,0 +1,138 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"rangefill/internal/concurrency"
+	"rangefill/internal/kvclient"
+	"rangefill/internal/meta/directory"
+	"rangefill/internal/meta/member"
+	"rangefill/internal/meta/rangeadmin"
+	"rangefill/internal/meta/registry"
+	"rangefill/internal/meta/scheduler"
+	"rangefill/internal/meta/timestamp"
+	"rangefill/internal/metaclient"
+	"rangefill/internal/metakv"
+	"rangefill/internal/txn"
+)
+
+const leadershipPollInterval = 20 * time.Millisecond
+
+// leader is the state of one period of leadership. Nothing in it outlives the period.
+type leader struct {
+	// ctx ends with the period.
+	ctx     context.Context
+	options Options
+	meta    *metaclient.Client
+
+	oracle      *timestamp.Oracle
+	registry    *registry.Registry
+	directory   *directory.Directory
+	directoryID uint64
+	scheduler   *scheduler.Scheduler
+	keyspaces   *metakv.Mirror
+	safePoint   atomic.Uint64
+	// creations maps a keyspace id to a func() error that creates its ranges once.
+	creations sync.Map
+	// failureTimes maps a store id to the time.Time of its last failure to create ranges.
+	failureTimes sync.Map
+}
+
+// server is the part of a meta node that outlives leadership.
+type server struct {
+	options Options
+	logger  *slog.Logger
+	meta    *metaclient.Client
+	kv      *kvclient.Client
+	member  *member.Member
+	// leader is nil unless this node leads and is ready to serve.
+	leader atomic.Pointer[leader]
+}
+
+// followLeadership runs the leader's duties whenever this node's etcd member leads.
+func (server *server) followLeadership(ctx context.Context) {
+	for concurrency.Sleep(ctx, concurrency.System, leadershipPollInterval) == nil {
+		if server.member.IsLeader() {
+			if err := server.lead(ctx); ctx.Err() == nil {
+				server.logger.Info("stopped leading", "cause", err)
+			}
+		}
+	}
+}
+
+func (server *server) lead(ctx context.Context) error {
+	group, ctx := concurrency.NewGroup(ctx, concurrency.System, 0)
+	runTask := func(task func(context.Context)) {
+		group.Go(func() error { task(ctx); return nil })
+	}
+	group.Go(func() error {
+		for server.member.IsLeader() && concurrency.Sleep(ctx, concurrency.System, leadershipPollInterval) == nil {
+		}
+		return errors.New("etcd leadership ended")
+	})
+	group.Go(func() error {
+		leader, err := server.loadLeader(ctx)
+		if err != nil {
+			return err
+		}
+		group.Go(func() error { return leader.oracle.Run(ctx) })
+		group.Go(leader.registry.Run)
+		runTask(leader.keyspaces.Run)
+		runTask(metakv.NewMirror(concurrency.System, server.meta.KV, metakv.SafePointKey, leader.applySafePoint).Run)
+		if err := leader.keyspaces.WaitForRevision(ctx, 1); err != nil {
+			return err
+		}
+		server.leader.Store(leader)
+		isLeaderGauge.Set(1)
+		defer func() {
+			server.leader.Store(nil)
+			isLeaderGauge.Set(0)
+			directoryRangeCount.Set(0)
+		}()
+		server.logger.Info("leading")
+		runTask(func(ctx context.Context) {
+			txn.RunGarbageCollector(ctx, server.kv, server.meta.KV, txn.GarbageCollectorOptions{Retention: server.options.GCRetention})
+		})
+		runTask(leader.scheduler.Run)
+		<-ctx.Done()
+		return nil
+	})
+	return group.Wait()
+}
+
+func (server *server) loadLeader(ctx context.Context) (_ *leader, err error) {
+	leader := &leader{
+		ctx: ctx, options: server.options, meta: server.meta,
+		directory: directory.New(), directoryID: concurrency.System.Uint64() | 1,
+	}
+	// This node's etcd calls go to its own member, not to a predecessor that may be paused.
+	server.meta.PreferMember(server.member.GetLeaderAddress())
+	if leader.oracle, err = timestamp.Start(ctx, timestamp.Config{Runtime: concurrency.System, Store: server.meta.KV, ReadValue: server.member.ReadValue}); err != nil {
+		return nil, err
+	}
+	if leader.registry, err = registry.Load(ctx, server.meta.KV, server.logger); err != nil {
+		return nil, err
+	}
+	leader.keyspaces = metakv.NewMirror(concurrency.System, server.meta.KV, metakv.KeyspacePrefix, leader.applyKeyspaceChanges)
+	leader.scheduler = scheduler.New(scheduler.Config{
+		Options: scheduler.Options{
+			ReplicaCount: server.options.ReplicaCount, RangeMaxBytes: server.options.RangeMaxBytes, StoreLostTimeout: server.options.StoreLostTimeout,
+		},
+		Directory: leader.directory, Registry: leader.registry, Admin: rangeadmin.New(server.meta),
+		ListKeyspaces: leader.listAdoptedKeyspaces, Logger: server.logger,
+	})
+	return leader, nil
+}
+
+func (leader *leader) applySafePoint(changes []metakv.Entry) {
+	for _, change := range changes {
+		if safePoint, err := metakv.DecodeNumber(change); err == nil && change.Key == metakv.SafePointKey {
+			leader.safePoint.Store(safePoint)
+		}
+	}
+}

@@ -1,0 +1,98 @@
+package member
+
+import (
+	"fmt"
+	"slices"
+)
+
+// action is the next step of a member that has not started etcd yet.
+type action int
+
+const (
+	actionWait action = iota
+	// actionAnnounce raises the sequence of an empty disk to 1: it will be a founding member.
+	actionAnnounce
+	actionBootstrap
+	actionRestart
+	actionRejoin
+)
+
+// localState is what a starting member knows about its own disk.
+type localState struct {
+	identity identity
+	// address is the advertised address of this run.
+	address      string
+	isCopy       bool
+	lastLogIndex uint64
+}
+
+// decideAdmission returns the next step, and the reason for a wait or a rejoin. peers are the other
+// members that answered; peerCount is the number of other members.
+func decideAdmission(local localState, peers []peerStatus, peerCount int) (action, string) {
+	hasLeader := slices.ContainsFunc(peers, func(peer peerStatus) bool { return peer.IsConfirmedLeader })
+	if reason := findReasonToRejoin(local, peers); reason != "" {
+		if hasLeader {
+			return actionRejoin, reason
+		}
+		return actionWait, reason + "; the other members need a leader before this one can rejoin"
+	}
+	haveAllAnswered := len(peers) == peerCount
+	if !local.identity.IsInitialized {
+		if !haveAllAnswered {
+			return actionWait, "a new cluster needs all nodes in --join"
+		}
+		return decideBootstrap(local, peers)
+	}
+	switch {
+	case hasLeader:
+		// Without this member the others hold every committed entry, and the leader has no record
+		// of an acknowledgement that this disk lacks.
+		return actionRestart, ""
+	case !local.isCopy && len(peers)+1 > (peerCount+1)/2:
+		return actionRestart, ""
+	case !local.isCopy:
+		return actionWait, "a majority of the members must answer"
+	case !haveAllAnswered:
+		return actionWait, "the data directory is a copy, so every other member must confirm that it is current"
+	case peerCount >= 2 && !slices.ContainsFunc(peers, func(peer peerStatus) bool { return peer.IsCopy }):
+		// The copy may be newer than the last recorded sequence and still lack entries.
+		return actionWait, "the data directory is a copy, so the other members elect a leader first"
+	default:
+		return actionRestart, ""
+	}
+}
+
+func findReasonToRejoin(local localState, peers []peerStatus) string {
+	sequence := local.identity.Sequence
+	if sequence > 0 && local.identity.Address != local.address {
+		return fmt.Sprintf("the advertised address changed from %s to %s", local.identity.Address, local.address)
+	}
+	for _, peer := range peers {
+		switch recordedSequence := peer.Identity.PeerSequences[local.address]; {
+		case sequence == 0 && peer.Identity.IsInitialized:
+			return "the disk is empty and the cluster exists"
+		case sequence < recordedSequence:
+			return fmt.Sprintf("the disk is old: sequence=%d, but %s recorded %d", sequence, peer.Name, recordedSequence)
+		case local.lastLogIndex < peer.MatchIndexes[local.address]:
+			return fmt.Sprintf("the disk is old: last_log_index=%d, but it acknowledged %d", local.lastLogIndex, peer.MatchIndexes[local.address])
+		}
+	}
+	return ""
+}
+
+// decideBootstrap starts etcd only once the members have recorded each other. A member that loses
+// its disk after its first vote is therefore never mistaken for a founding member.
+func decideBootstrap(local localState, peers []peerStatus) (action, string) {
+	if local.identity.Sequence == 0 {
+		return actionAnnounce, ""
+	}
+	for _, peer := range peers {
+		if peer.Identity.PeerSequences[local.address] == 0 || local.identity.PeerSequences[peer.Address] == 0 {
+			return actionWait, fmt.Sprintf("%s has not recorded this node; all meta nodes need the same --join list", peer.Name)
+		}
+		if !peer.Identity.IsInitialized && !slices.Equal(peer.Identity.VoterAddresses, local.identity.VoterAddresses) {
+			return actionWait, fmt.Sprintf("%s has the --join list %v (expected %v)", peer.Name, peer.Identity.VoterAddresses, local.identity.VoterAddresses)
+		}
+	}
+	return actionBootstrap, ""
+}

@@ -1,0 +1,116 @@
+package member
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"rangefill/internal/node"
+)
+
+const (
+	identityFileName = "member.json"
+	// markerFileName is an empty file that is never modified. Copying the directory gives it a new
+	// inode change time, which no tool can preserve.
+	markerFileName = "member.marker"
+)
+
+// identity is the durable state of a member outside etcd.
+type identity struct {
+	Address string `json:"address"`
+	// Sequence is 0 for an empty disk, and rises while the member runs. It never decreases for one
+	// address, even when the member rejoins with a new disk.
+	Sequence uint64 `json:"sequence"`
+	// IsInitialized is true once etcd's log exists.
+	IsInitialized bool `json:"is_initialized"`
+	// VoterAddresses is the last known membership, sorted.
+	VoterAddresses []string `json:"voter_addresses"`
+	// PeerSequences holds the highest Sequence seen at each other address.
+	PeerSequences    map[string]uint64 `json:"peer_sequences"`
+	MarkerChangeTime int64             `json:"marker_change_time"`
+}
+
+// identityFile exposes only values that are synced, so a peer never records a sequence that a crash can lose.
+type identityFile struct {
+	directory string
+	// updateMutex serializes updates; mutex guards current and is not held during I/O.
+	updateMutex sync.Mutex
+	mutex       sync.Mutex
+	current     identity
+}
+
+func openIdentityFile(directory string) (*identityFile, error) {
+	file := &identityFile{directory: directory}
+	path := filepath.Join(directory, identityFileName)
+	contents, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return file, os.MkdirAll(directory, 0o700)
+	}
+	if err == nil {
+		err = json.Unmarshal(contents, &file.current)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w (empty the data directory to rejoin the cluster)", path, err)
+	}
+	return file, nil
+}
+
+// get returns the current value, which the caller must not modify.
+func (file *identityFile) get() identity {
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	return file.current
+}
+
+// update applies change and syncs the result.
+func (file *identityFile) update(change func(*identity)) error {
+	file.updateMutex.Lock()
+	defer file.updateMutex.Unlock()
+	next := file.get()
+	peerSequences := map[string]uint64{}
+	maps.Copy(peerSequences, next.PeerSequences)
+	next.PeerSequences = peerSequences
+	change(&next)
+	contents, err := json.Marshal(next)
+	if err != nil {
+		return err
+	}
+	if err := node.WriteFileAtomically(filepath.Join(file.directory, identityFileName), contents); err != nil {
+		return fmt.Errorf("write %s: %w", identityFileName, err)
+	}
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	file.current = next
+	return nil
+}
+
+// readMarkerChangeTime returns -1 if the marker cannot be read.
+func (file *identityFile) readMarkerChangeTime() int64 {
+	var status unix.Stat_t
+	if unix.Stat(filepath.Join(file.directory, markerFileName), &status) != nil {
+		return -1
+	}
+	return status.Ctim.Nano()
+}
+
+// isCopy reports whether the directory was restored from a file-level copy since markAsOriginal.
+func (file *identityFile) isCopy() bool {
+	return file.readMarkerChangeTime() != file.get().MarkerChangeTime
+}
+
+func (file *identityFile) markAsOriginal() error {
+	if !file.isCopy() {
+		return nil
+	}
+	if err := node.WriteFileAtomically(filepath.Join(file.directory, markerFileName), nil); err != nil {
+		return err
+	}
+	return file.update(func(next *identity) { next.MarkerChangeTime = file.readMarkerChangeTime() })
+}

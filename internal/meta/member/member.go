@@ -1,0 +1,223 @@
+// Package member runs one embedded etcd member, with its peer protocol, its client API and the
+// caller's gRPC services on a single mutual-TLS port.
+//
+// Invariants:
+//   - A new cluster starts only after all founding members have recorded each other.
+//   - A member whose disk is empty, or older than a peer has recorded, never votes under its old
+//     id. It rejoins as a learner with a new id and is promoted once it has caught up.
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"google.golang.org/grpc"
+
+	"rangefill/internal/concurrency"
+	"rangefill/internal/rpc"
+)
+
+const (
+	// sequenceInterval is the period in which a member raises its sequence and records its peers'.
+	sequenceInterval  = 500 * time.Millisecond
+	promotionInterval = 100 * time.Millisecond
+	handoverTimeout   = 500 * time.Millisecond
+)
+
+// ErrStopped means that etcd stopped by itself.
+var ErrStopped = errors.New("etcd stopped; if this node was removed from the cluster, empty its data directory to add it again")
+
+// Config describes a member.
+type Config struct {
+	Name             string
+	Directory        string
+	ListenAddress    string
+	AdvertiseAddress string
+	// JoinAddresses are the founding members, or any members of an existing cluster.
+	JoinAddresses []string
+	Credentials   *rpc.Credentials
+	Logger        *slog.Logger
+}
+
+// Member is one etcd member. Its methods are safe for concurrent use.
+type Member struct {
+	config   Config
+	identity *identityFile
+	// wasCopy is true if the data directory was a copy when the process started.
+	wasCopy    bool
+	peerClient *http.Client
+	running    atomic.Pointer[runningEtcd]
+}
+
+type runningEtcd struct {
+	server      *etcdserver.EtcdServer
+	peerHandler http.Handler
+}
+
+// New returns a member that is not running yet.
+func New(config Config) (*Member, error) {
+	identity, err := openIdentityFile(config.Directory)
+	if err != nil {
+		return nil, err
+	}
+	return &Member{
+		config: config, identity: identity, peerClient: newPeerClient(config.Credentials),
+		wasCopy: identity.get().IsInitialized && identity.isCopy(),
+	}, nil
+}
+
+// Run serves until ctx ends, and then hands over any leadership. It calls registerServices before
+// it serves gRPC, and onReady once this member is a voter in a cluster with a quorum.
+func (member *Member) Run(ctx context.Context, registerServices func(grpc.ServiceRegistrar), onReady func()) error {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", member.config.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("listen on --listen=%s: %w", member.config.ListenAddress, err)
+	}
+	defer listener.Close()
+	defer member.peerClient.CloseIdleConnections()
+	httpListener, grpcListener := newChannelListener(listener.Addr()), newChannelListener(listener.Addr())
+	httpServer := &http.Server{
+		Handler: http.HandlerFunc(member.serveHTTP), ReadHeaderTimeout: time.Minute, IdleTimeout: 5 * time.Minute,
+		ErrorLog: slog.NewLogLogger(member.config.Logger.Handler(), slog.LevelDebug),
+	}
+	defer httpServer.Close()
+	go func() { _ = httpServer.Serve(httpListener) }()
+	go member.acceptConnections(listener, httpListener, grpcListener)
+
+	server, err := member.createServer(ctx)
+	if err != nil {
+		if ctx.Err() != nil {
+			return nil
+		}
+		return err
+	}
+	// Any copy of the disk from before this start is old from now on, however short the run is.
+	member.probePeers(ctx, member.identity.get().VoterAddresses, recordParameter)
+	server.Start()
+	defer server.HardStop()
+	grpcServer := v3rpc.Server(server, nil, nil, rpc.GetServerOptions()...)
+	defer grpcServer.Stop()
+	registerServices(grpcServer)
+	go func() { _ = grpcServer.Serve(grpcListener) }()
+	member.running.Store(&runningEtcd{server: server, peerHandler: etcdhttp.NewPeerHandler(server.Logger(), server)})
+
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	taskContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tasks.Go(func() { member.maintainSequences(taskContext, server) })
+	tasks.Go(func() {
+		if becomeVoter(taskContext, server) == nil {
+			onReady()
+		}
+	})
+	select {
+	case <-ctx.Done():
+		member.handOverLeadership(server)
+		return nil
+	case <-server.StopNotify():
+		return ErrStopped
+	}
+}
+
+func becomeVoter(ctx context.Context, server *etcdserver.EtcdServer) error {
+	select {
+	case <-server.ReadyNotify():
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for server.IsMemberExist(server.MemberID()) && server.IsLearner() {
+		// The leader refuses until this member has caught up.
+		_, _ = server.PromoteMember(ctx, uint64(server.MemberID()))
+		if err := concurrency.Sleep(ctx, concurrency.System, promotionInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (member *Member) maintainSequences(ctx context.Context, server *etcdserver.EtcdServer) {
+	for concurrency.Sleep(ctx, concurrency.System, sequenceInterval) == nil {
+		var addresses, voterAddresses []string
+		for _, peer := range server.Cluster().Members() {
+			addresses = append(addresses, getAddress(peer))
+			if !peer.IsLearner {
+				voterAddresses = append(voterAddresses, getAddress(peer))
+			}
+		}
+		slices.Sort(voterAddresses)
+		peers, _ := member.probePeers(ctx, addresses, "")
+		if err := member.identity.update(func(next *identity) {
+			next.Sequence++
+			recordPeerSequences(next, peers)
+			// While etcd replays its log, its membership may be an old one.
+			if len(voterAddresses) > 0 && isReady(server) {
+				next.VoterAddresses = voterAddresses
+			}
+		}); err != nil {
+			member.config.Logger.Error("cannot record the disk sequence", "error", err)
+		}
+	}
+}
+
+func isReady(server *etcdserver.EtcdServer) bool {
+	select {
+	case <-server.ReadyNotify():
+		return true
+	default:
+		return false
+	}
+}
+
+// handOverLeadership spares the cluster an election timeout.
+func (member *Member) handOverLeadership(server *etcdserver.EtcdServer) {
+	for _, peer := range server.Cluster().Members() {
+		if member.IsLeader() && !peer.IsLearner && peer.ID != server.MemberID() {
+			ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
+			_ = server.MoveLeader(ctx, server.Lead(), uint64(peer.ID))
+			cancel()
+		}
+	}
+}
+
+// IsLeader reports whether this member believes that it leads.
+func (member *Member) IsLeader() bool {
+	running := member.running.Load()
+	return running != nil && running.server.Leader() == running.server.MemberID()
+}
+
+// GetLeaderAddress returns the address of the presumed leader, or "".
+func (member *Member) GetLeaderAddress() string {
+	if running := member.running.Load(); running != nil {
+		if leader := running.server.Cluster().Member(running.server.Leader()); leader != nil {
+			return getAddress(leader)
+		}
+	}
+	return ""
+}
+
+// ReadValue is a linearizable read without a round trip through gRPC. Concurrent calls share one
+// ReadIndex round. It returns nil for a missing key. The member must have been leader once.
+func (member *Member) ReadValue(ctx context.Context, key string) ([]byte, error) {
+	server := member.running.Load().server
+	if err := server.LinearizableReadNotify(ctx); err != nil {
+		return nil, fmt.Errorf("confirm etcd's commit index: %w", err)
+	}
+	result, err := server.KV().Range(ctx, []byte(key), nil, mvcc.RangeOptions{})
+	if err != nil || len(result.KVs) == 0 {
+		return nil, err
+	}
+	return result.KVs[0].Value, nil
+}

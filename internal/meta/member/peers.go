@@ -1,0 +1,222 @@
+package member
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"expvar"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/raft/v3"
+
+	"rangefill/internal/rpc"
+)
+
+const (
+	statusPath = "/rangefill/status"
+	rejoinPath = "/rangefill/rejoin"
+	// confirmParameter asks a leader to confirm its leadership with a quorum.
+	confirmParameter = "confirm"
+	// recordParameter asks a peer to record the sequence of the status in the request's body.
+	recordParameter = "record"
+	statusTimeout   = time.Second
+	rejoinTimeout   = 10 * time.Second
+)
+
+// peerStatus is a member's answer to a status request. Members answer before they start etcd.
+type peerStatus struct {
+	Name     string   `json:"name"`
+	Address  string   `json:"address"`
+	Identity identity `json:"identity"`
+	IsCopy   bool     `json:"is_copy"`
+	// IsConfirmedLeader is true if a quorum confirmed the leadership during the request.
+	IsConfirmedLeader bool `json:"is_confirmed_leader"`
+	// MatchIndexes holds, on the leader, the last log index that each address has acknowledged.
+	MatchIndexes map[string]uint64 `json:"match_indexes"`
+}
+
+// memberAddress names one member in a rejoin request and its response.
+type memberAddress struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+}
+
+func makeURLs(address string) types.URLs { return types.URLs{{Scheme: "https", Host: address}} }
+
+func getAddress(peer *membership.Member) string {
+	return strings.TrimPrefix(peer.PeerURLs[0], "https://")
+}
+
+func newPeerClient(credentials *rpc.Credentials) *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+			defer cancel()
+			socket, err := rpc.DialTCP(ctx, address)
+			if err != nil {
+				return nil, err
+			}
+			connection := tls.Client(socket, credentials.MakeTLSConfig())
+			if err := connection.HandshakeContext(ctx); err != nil {
+				_ = socket.Close()
+				return nil, rpc.ExplainHandshakeError(err)
+			}
+			return connection, nil
+		},
+	}}
+}
+
+func (member *Member) callPeer(ctx context.Context, target url.URL, timeout time.Duration, input, output any) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	body, err := json.Marshal(input)
+	if err != nil {
+		return err
+	}
+	target.Scheme = "https"
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, target.String(), bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	response, err := member.peerClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if body, err = io.ReadAll(response.Body); err != nil {
+		return err
+	}
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s: %s: %s", target.Host, response.Status, bytes.TrimSpace(body))
+	}
+	return json.Unmarshal(body, output)
+}
+
+// probePeers returns the statuses of the other members among addresses, and one error for each that
+// did not answer.
+func (member *Member) probePeers(ctx context.Context, addresses []string, query string) (peers []peerStatus, failures []error) {
+	var mutex sync.Mutex
+	var probes sync.WaitGroup
+	for _, address := range addresses {
+		if address == member.config.AdvertiseAddress {
+			continue
+		}
+		probes.Go(func() {
+			var peer peerStatus
+			err := member.callPeer(ctx, url.URL{Host: address, Path: statusPath, RawQuery: query}, statusTimeout, member.makeStatus(ctx, false), &peer)
+			mutex.Lock()
+			defer mutex.Unlock()
+			switch {
+			case err != nil:
+				failures = append(failures, err)
+			case peer.Address == member.config.AdvertiseAddress:
+				// address is another name of this node.
+			case peer.Name == member.config.Name:
+				failures = append(failures, fmt.Errorf("%s has the same --name %q as this node", address, peer.Name))
+			case !slices.ContainsFunc(peers, func(other peerStatus) bool { return other.Address == peer.Address }):
+				peers = append(peers, peer)
+			}
+		})
+	}
+	probes.Wait()
+	return peers, failures
+}
+
+// serveHTTP serves the status and rejoin requests, and etcd's peer protocol.
+func (member *Member) serveHTTP(writer http.ResponseWriter, request *http.Request) {
+	running := member.running.Load()
+	switch {
+	case request.URL.Path == statusPath:
+		if request.URL.Query().Has(recordParameter) {
+			member.recordRequester(request)
+		}
+		_ = json.NewEncoder(writer).Encode(member.makeStatus(request.Context(), request.URL.Query().Has(confirmParameter)))
+	case running == nil:
+		http.Error(writer, "etcd has not started", http.StatusServiceUnavailable)
+	case request.URL.Path == rejoinPath:
+		members, err := addLearner(request, running.server)
+		if err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		_ = json.NewEncoder(writer).Encode(members)
+	default:
+		running.peerHandler.ServeHTTP(writer, request)
+	}
+}
+
+func (member *Member) recordRequester(request *http.Request) {
+	var peer peerStatus
+	if json.NewDecoder(request.Body).Decode(&peer) != nil || !member.identity.get().IsInitialized {
+		return
+	}
+	if err := member.identity.update(func(next *identity) { recordPeerSequences(next, []peerStatus{peer}) }); err != nil {
+		member.config.Logger.Error("cannot record a peer's disk sequence", "peer", peer.Name, "error", err)
+	}
+}
+
+func (member *Member) makeStatus(ctx context.Context, shouldConfirm bool) peerStatus {
+	status := peerStatus{
+		Name: member.config.Name, Address: member.config.AdvertiseAddress,
+		Identity: member.identity.get(), IsCopy: member.wasCopy,
+	}
+	if shouldConfirm && member.IsLeader() {
+		server := member.running.Load().server
+		ctx, cancel := context.WithTimeout(ctx, statusTimeout/2)
+		defer cancel()
+		status.IsConfirmedLeader = server.LinearizableReadNotify(ctx) == nil
+		status.MatchIndexes = getMatchIndexes(server)
+	}
+	return status
+}
+
+func getMatchIndexes(server *etcdserver.EtcdServer) map[string]uint64 {
+	// etcd exports its Raft status only as a variable of the process.
+	getStatus, isPublished := expvar.Get("raft.status").(expvar.Func)
+	if !isPublished {
+		return nil
+	}
+	status, _ := getStatus().(raft.Status)
+	matchIndexes := map[string]uint64{}
+	for _, peer := range server.Cluster().Members() {
+		matchIndexes[getAddress(peer)] = status.Progress[uint64(peer.ID)].Match
+	}
+	return matchIndexes
+}
+
+// addLearner replaces any member with the requester's name or address by a learner with a new id.
+func addLearner(request *http.Request, server *etcdserver.EtcdServer) ([]memberAddress, error) {
+	var learner memberAddress
+	if err := json.NewDecoder(request.Body).Decode(&learner); err != nil {
+		return nil, err
+	}
+	for _, peer := range server.Cluster().Members() {
+		if peer.Name != learner.Name && getAddress(peer) != learner.Address {
+			continue
+		}
+		if _, err := server.RemoveMember(request.Context(), uint64(peer.ID)); err != nil {
+			return nil, fmt.Errorf("remove member %s: %w", peer.ID, err)
+		}
+	}
+	peers, err := server.AddMember(request.Context(), *membership.NewMemberAsLearner(learner.Name, makeURLs(learner.Address), clusterToken, new(time.Now())))
+	if err != nil {
+		return nil, fmt.Errorf("add learner %s: %w", learner.Name, err)
+	}
+	var members []memberAddress
+	for _, peer := range peers {
+		members = append(members, memberAddress{Name: peer.Name, Address: getAddress(peer)})
+	}
+	return members, nil
+}

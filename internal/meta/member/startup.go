@@ -1,0 +1,184 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+
+	"rangefill/internal/concurrency"
+	"rangefill/internal/faults"
+)
+
+const (
+	maxAdmissionInterval = 100 * time.Millisecond
+	waitLogInterval      = 5 * time.Second
+)
+
+// loadLocalState reads the disk. An initialized member whose log is missing counts as empty.
+func (member *Member) loadLocalState() (local localState, err error) {
+	local = localState{address: member.config.AdvertiseAddress, isCopy: member.wasCopy}
+	if !member.identity.get().IsInitialized {
+		return local, nil
+	}
+	if !wal.Exist(datadir.ToWALDir(member.getEtcdDirectory())) {
+		return local, member.discardDisk()
+	}
+	if local.lastLogIndex, err = member.readLastLogIndex(); err != nil {
+		return local, fmt.Errorf("read etcd's log: %w (empty the data directory to rejoin the cluster)", err)
+	}
+	return local, nil
+}
+
+func (member *Member) discardDisk() error {
+	if err := member.identity.update(func(next *identity) { next.Sequence, next.IsInitialized = 0, false }); err != nil {
+		return err
+	}
+	return os.RemoveAll(member.getEtcdDirectory())
+}
+
+// createServer waits until this member may take part, and returns its etcd server, not yet started.
+func (member *Member) createServer(ctx context.Context) (*etcdserver.EtcdServer, error) {
+	local, err := member.loadLocalState()
+	if err != nil {
+		return nil, err
+	}
+	if member.identity.get().IsInitialized && faults.IsDisabled(faults.OldDiskCheck) {
+		return member.openEtcd(nil, false, 0)
+	}
+	backoff := concurrency.Backoff{Limit: maxAdmissionInterval}
+	for lastLogTime := time.Now(); ; {
+		addresses := member.config.JoinAddresses
+		if current := member.identity.get(); current.IsInitialized {
+			addresses = slices.DeleteFunc(slices.Clone(current.VoterAddresses), func(address string) bool { return address == current.Address })
+		}
+		peers, failures := member.probePeers(ctx, addresses, confirmParameter)
+		if err := member.recordFoundingPeers(peers); err != nil {
+			return nil, err
+		}
+		local.identity = member.identity.get()
+		next, reason := decideAdmission(local, peers, len(peers)+len(failures))
+		switch next {
+		case actionRestart:
+			return member.openEtcd(nil, false, 0)
+		case actionBootstrap:
+			return member.openEtcd(member.listFoundingMembers(peers), true, 0)
+		case actionAnnounce:
+			if err := member.announceFoundation(peers); err != nil {
+				return nil, err
+			}
+		case actionRejoin:
+			member.config.Logger.Warn("rejoining the meta cluster as a learner", "reason", reason)
+			server, err := member.rejoin(ctx, peers)
+			if err == nil {
+				return server, nil
+			}
+			member.config.Logger.Warn("cannot rejoin the meta cluster yet", "error", err)
+			_ = concurrency.Sleep(ctx, concurrency.System, time.Second)
+		case actionWait:
+			if time.Since(lastLogTime) > waitLogInterval {
+				lastLogTime = time.Now()
+				member.config.Logger.Warn("waiting for the other meta nodes", "reason", reason, "error", errors.Join(failures...))
+			}
+		}
+		if err := backoff.Wait(ctx, concurrency.System); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// recordFoundingPeers records the peers' sequences while the cluster is being founded.
+func (member *Member) recordFoundingPeers(peers []peerStatus) error {
+	current := member.identity.get()
+	hasNewPeer := slices.ContainsFunc(peers, func(peer peerStatus) bool {
+		return peer.Identity.Sequence > 0 && current.PeerSequences[peer.Address] == 0
+	})
+	if current.Sequence == 0 || current.IsInitialized || !hasNewPeer {
+		return nil
+	}
+	return member.identity.update(func(next *identity) { recordPeerSequences(next, peers) })
+}
+
+func recordPeerSequences(next *identity, peers []peerStatus) {
+	for _, peer := range peers {
+		next.PeerSequences[peer.Address] = max(next.PeerSequences[peer.Address], peer.Identity.Sequence)
+	}
+}
+
+func (member *Member) listFoundingMembers(peers []peerStatus) []memberAddress {
+	members := []memberAddress{{Name: member.config.Name, Address: member.config.AdvertiseAddress}}
+	for _, peer := range peers {
+		members = append(members, memberAddress{Name: peer.Name, Address: peer.Address})
+	}
+	return members
+}
+
+func listAddresses(members []memberAddress) (addresses []string) {
+	for _, member := range members {
+		addresses = append(addresses, member.Address)
+	}
+	slices.Sort(addresses)
+	return addresses
+}
+
+func (member *Member) announceFoundation(peers []peerStatus) error {
+	return member.identity.update(func(next *identity) {
+		next.Address, next.Sequence = member.config.AdvertiseAddress, 1
+		next.VoterAddresses = listAddresses(member.listFoundingMembers(peers))
+	})
+}
+
+// rejoin replaces this member by a learner with an empty log. The disk is discarded only after a
+// quorum of the others has committed the change.
+func (member *Member) rejoin(ctx context.Context, peers []peerStatus) (*etcdserver.EtcdServer, error) {
+	leader := peers[slices.IndexFunc(peers, func(peer peerStatus) bool { return peer.IsConfirmedLeader })]
+	self := memberAddress{Name: member.config.Name, Address: member.config.AdvertiseAddress}
+	var members []memberAddress
+	if err := member.callPeer(ctx, url.URL{Host: leader.Address, Path: rejoinPath}, rejoinTimeout, self, &members); err != nil {
+		return nil, err
+	}
+	if err := member.discardDisk(); err != nil {
+		return nil, err
+	}
+	// A peer that did not answer may have recorded a sequence slightly above the others'.
+	const sequenceMargin = 1000
+	var sequence uint64
+	for _, peer := range peers {
+		sequence = max(sequence, peer.Identity.PeerSequences[self.Address]+sequenceMargin)
+	}
+	// etcd compares the list with that of any member, so the followers must have applied the change.
+	if err := concurrency.Sleep(ctx, concurrency.System, 2*tickMilliseconds*time.Millisecond); err != nil {
+		return nil, err
+	}
+	return member.openEtcd(members, false, sequence)
+}
+
+// openEtcd creates or opens etcd's files, and then marks the disk as initialized and current.
+func (member *Member) openEtcd(initialMembers []memberAddress, isNewCluster bool, minSequence uint64) (*etcdserver.EtcdServer, error) {
+	server, err := etcdserver.NewServer(member.makeEtcdConfig(initialMembers, isNewCluster))
+	if err != nil {
+		return nil, fmt.Errorf("open etcd in %s: %w", member.getEtcdDirectory(), err)
+	}
+	err = member.identity.update(func(next *identity) {
+		next.Address, next.IsInitialized = member.config.AdvertiseAddress, true
+		next.Sequence = max(next.Sequence+1, minSequence)
+		if initialMembers != nil {
+			next.VoterAddresses = listAddresses(initialMembers)
+		}
+	})
+	if err == nil {
+		err = member.identity.markAsOriginal()
+	}
+	if err != nil {
+		server.Cleanup()
+		return nil, err
+	}
+	return server, nil
+}

@@ -1,0 +1,74 @@
+// Package meta is the meta role: an etcd member and, on the etcd leader, the timestamp oracle, the
+// range directory, the store registry, keyspace creation and removal, the scheduler and the garbage
+// collector.
+//
+// Invariants:
+//   - etcd leadership only selects who serves. The oracle and the registry fence their predecessors
+//     in etcd, and everything else that a leader holds is a hint.
+//   - A store is told that a keyspace is dropped only after etcd has shown that its record is gone.
+//   - The ranges of a keyspace are created at most once.
+package meta
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"rangefill/internal/kvclient"
+	"rangefill/internal/meta/member"
+	"rangefill/internal/node"
+	"rangefill/internal/rpc/pb"
+)
+
+// The defaults of Options.
+const (
+	DefaultReplicaCount     = 3
+	DefaultRangeMaxBytes    = 96 << 20
+	DefaultStoreLostTimeout = 5 * time.Minute
+)
+
+// Options configures a meta node. Zero values select the defaults. All meta nodes should have the same.
+type Options struct {
+	// ReplicaCount is the number of voters per range.
+	ReplicaCount int
+	// RangeMaxBytes is the size above which a range is split.
+	RangeMaxBytes uint64
+	// StoreLostTimeout is the time without a heartbeat after which a store's replicas are replaced.
+	StoreLostTimeout time.Duration
+	// GCRetention is how long old versions are kept when no reader needs them.
+	GCRetention time.Duration
+}
+
+// Run serves until ctx ends, and hands over any leadership before it returns.
+func Run(ctx context.Context, environment *node.Environment, options Options) error {
+	if options.ReplicaCount < 0 || options.StoreLostTimeout < 0 || options.GCRetention < 0 {
+		return fmt.Errorf("invalid meta options %+v: expected no negative value", options)
+	}
+	options.ReplicaCount = cmp.Or(options.ReplicaCount, DefaultReplicaCount)
+	options.RangeMaxBytes = cmp.Or(options.RangeMaxBytes, DefaultRangeMaxBytes)
+	options.StoreLostTimeout = cmp.Or(options.StoreLostTimeout, DefaultStoreLostTimeout)
+	config := environment.Config
+	etcdMember, err := member.New(member.Config{
+		Name: config.Name, Directory: filepath.Join(config.DataDirectory, "meta"),
+		ListenAddress: config.ListenAddress, AdvertiseAddress: config.AdvertiseAddress, JoinAddresses: config.JoinAddresses,
+		Credentials: environment.Credentials, Logger: environment.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	server := &server{options: options, logger: environment.Logger, meta: environment.Meta, kv: kvclient.Connect(environment.Meta), member: etcdMember}
+
+	var duties sync.WaitGroup
+	defer duties.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	duties.Go(func() { server.followLeadership(ctx) })
+	return etcdMember.Run(ctx, func(registrar grpc.ServiceRegistrar) {
+		pb.RegisterMetaServer(registrar, service{server: server})
+	}, environment.MarkReady)
+}

@@ -1,0 +1,362 @@
+package scheduler
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"rangefill/internal/meta/directory"
+	"rangefill/internal/meta/placement"
+	"rangefill/internal/meta/rangeadmin"
+	"rangefill/internal/meta/registry"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	// abandonedMoveAge is the time after which an unchanged learner or joint configuration is finished.
+	abandonedMoveAge = 15 * time.Second
+	// balanceCooldown keeps balancing away from a range that has just changed.
+	balanceCooldown = 5 * time.Second
+	// maxPendingPerStore bounds the planned operations that one store executes or receives.
+	maxPendingPerStore = 64
+	maxSplitPartCount  = 64
+)
+
+// reason says why an operation was planned. It is a metric label.
+type reason string
+
+const (
+	reasonFinishMove     reason = "finish_move"
+	reasonRepair         reason = "repair"
+	reasonZone           reason = "zone"
+	reasonSplit          reason = "split"
+	reasonBalanceReplica reason = "balance_replicas"
+	reasonBalanceLeader  reason = "balance_leaders"
+)
+
+// operation is a split (partCount > 0), a leader transfer (reasonBalanceLeader) or a move to voters.
+type operation struct {
+	reason    reason
+	route     *pb.RangeRoute
+	partCount int
+	voters    []uint64
+	// storeID bears the work: the receiver of the replica or leadership, or the leader that splits.
+	storeID uint64
+}
+
+type plannedStore struct {
+	registry.Store
+	isAvailable  bool
+	pendingCount int
+	total        directory.StoreLoad
+	// inKeyspace is the load from the keyspace being planned.
+	inKeyspace directory.StoreLoad
+}
+
+// planner makes one pass over the directory. It performs no I/O and reads no clock.
+//
+// A balancing step either lowers the variance within a keyspace, or leaves it and lowers the
+// variance of the totals. So balancing ends, and never undoes itself.
+type planner struct {
+	options Options
+	now     time.Time
+	// pending holds the operations by range id that the directory may not show yet. They count as done.
+	pending       map[uint64]*operation
+	shouldBalance bool
+
+	stores          map[uint64]*plannedStore
+	availableStores []*plannedStore
+	hasSeveralZones bool
+	operations      []*operation
+	// hasDeferredWork is true if a later pass may find work even though nothing changes.
+	hasDeferredWork bool
+	// The lowest replica counts among availableStores let most ranges skip the search for a target.
+	minReplicaCount, minKeyspaceReplicaCount int
+}
+
+func (planner *planner) plan(snapshot directory.Snapshot, stores []registry.Store) {
+	planner.stores = map[uint64]*plannedStore{}
+	for _, store := range stores {
+		planned := &plannedStore{Store: store, isAvailable: store.Statistics != nil && placement.CanReceiveReplicas(store.StoreAddress, store.Statistics)}
+		planner.stores[store.StoreId] = planned
+		if planned.isAvailable {
+			planner.availableStores = append(planner.availableStores, planned)
+			planner.hasSeveralZones = planner.hasSeveralZones || planned.Zone != planner.availableStores[0].Zone
+		}
+	}
+	for _, operation := range planner.pending {
+		planner.stores[operation.storeID].pendingCount++
+	}
+	var keyspaces [][]*directory.Entry
+	for entry := range snapshot.IterateEntries() {
+		if slices.ContainsFunc(entry.GetRange().Replicas, func(replica *pb.Replica) bool { return planner.stores[replica.StoreId] == nil }) {
+			continue // The store registered after the list was taken.
+		}
+		if len(keyspaces) == 0 || keyspaces[len(keyspaces)-1][0].GetKeyspaceID() != entry.GetKeyspaceID() {
+			keyspaces = append(keyspaces, nil)
+		}
+		keyspaces[len(keyspaces)-1] = append(keyspaces[len(keyspaces)-1], entry)
+		planner.addLoad(entry, 1, func(store *plannedStore) *directory.StoreLoad { return &store.total })
+	}
+	// Repairs are planned for all keyspaces before balancing may use a store's budget.
+	for _, entries := range keyspaces {
+		planner.planKeyspace(entries, planner.planRequiredChange)
+	}
+	if !planner.shouldBalance {
+		planner.hasDeferredWork = true
+		return
+	}
+	for _, entries := range keyspaces {
+		planner.planKeyspace(entries, planner.planBalancing)
+	}
+}
+
+// addLoad adds sign times the range, as it will be after its pending operation, to the selected loads.
+func (planner *planner) addLoad(entry *directory.Entry, sign int, selectLoad func(*plannedStore) *directory.StoreLoad) {
+	leaderStoreID := entry.Report.Route.LeaderStoreId
+	operation := planner.pending[entry.GetRange().RangeId]
+	if operation != nil && operation.reason == reasonBalanceLeader {
+		leaderStoreID = operation.storeID
+	}
+	if leader := planner.stores[leaderStoreID]; leader != nil {
+		selectLoad(leader).LeaderCount += sign
+	}
+	if operation != nil && operation.voters != nil {
+		for _, storeID := range operation.voters {
+			selectLoad(planner.stores[storeID]).ReplicaCount += sign
+		}
+		return
+	}
+	for _, replica := range entry.GetRange().Replicas {
+		selectLoad(planner.stores[replica.StoreId]).ReplicaCount += sign
+	}
+}
+
+func (planner *planner) planKeyspace(entries []*directory.Entry, planRange func(*directory.Entry) *operation) {
+	selectTotal := func(store *plannedStore) *directory.StoreLoad { return &store.total }
+	selectKeyspace := func(store *plannedStore) *directory.StoreLoad { return &store.inKeyspace }
+	for _, store := range planner.stores {
+		store.inKeyspace = directory.StoreLoad{}
+	}
+	for _, entry := range entries {
+		planner.addLoad(entry, 1, selectKeyspace)
+	}
+	planner.updateMinimums()
+	for _, entry := range entries {
+		if planner.pending[entry.GetRange().RangeId] != nil {
+			continue
+		}
+		operation := planRange(entry)
+		if operation == nil || !planner.hasLiveQuorum(entry.GetRange()) {
+			continue
+		}
+		store := planner.stores[operation.storeID]
+		if store.pendingCount >= maxPendingPerStore {
+			continue
+		}
+		store.pendingCount++
+		operation.route = entry.Report.Route
+		planner.addLoad(entry, -1, selectTotal)
+		planner.addLoad(entry, -1, selectKeyspace)
+		planner.pending[entry.GetRange().RangeId] = operation
+		planner.addLoad(entry, 1, selectTotal)
+		planner.addLoad(entry, 1, selectKeyspace)
+		planner.operations = append(planner.operations, operation)
+		planner.updateMinimums()
+	}
+}
+
+func (planner *planner) updateMinimums() {
+	for index, store := range planner.availableStores {
+		if index == 0 || store.total.ReplicaCount < planner.minReplicaCount {
+			planner.minReplicaCount = store.total.ReplicaCount
+		}
+		if index == 0 || store.inKeyspace.ReplicaCount < planner.minKeyspaceReplicaCount {
+			planner.minKeyspaceReplicaCount = store.inKeyspace.ReplicaCount
+		}
+	}
+}
+
+func (planner *planner) hasLiveQuorum(descriptor *pb.RangeDescriptor) bool {
+	return hasQuorum(descriptor, func(storeID uint64) bool { return planner.stores[storeID].IsAlive })
+}
+
+// hasQuorum reports whether the stores that satisfy isCounted are a majority of both the old and the
+// new voters.
+func hasQuorum(descriptor *pb.RangeDescriptor, isCounted func(storeID uint64) bool) bool {
+	var oldMargin, newMargin int
+	for _, replica := range descriptor.Replicas {
+		vote := -1
+		if isCounted(replica.StoreId) {
+			vote = 1
+		}
+		if replica.Role == pb.ReplicaRole_REPLICA_ROLE_VOTER || replica.Role == pb.ReplicaRole_REPLICA_ROLE_OUTGOING_VOTER {
+			oldMargin += vote
+		}
+		if replica.Role == pb.ReplicaRole_REPLICA_ROLE_VOTER || replica.Role == pb.ReplicaRole_REPLICA_ROLE_INCOMING_VOTER {
+			newMargin += vote
+		}
+	}
+	return oldMargin > 0 && newMargin > 0
+}
+
+// isLeaving reports whether a store's replicas must be replaced.
+func (planner *planner) isLeaving(storeID uint64) bool {
+	return planner.stores[storeID].IsLost || planner.stores[storeID].IsDraining
+}
+
+// planRequiredChange finishes a move, restores the replica count, or splits.
+func (planner *planner) planRequiredChange(entry *directory.Entry) *operation {
+	descriptor := entry.GetRange()
+	if rangeadmin.IsMoving(descriptor) {
+		if planner.now.Sub(entry.ChangeTime) < abandonedMoveAge {
+			planner.hasDeferredWork = true
+			return nil
+		}
+		voters := rangeadmin.ListVoters(descriptor)
+		return &operation{reason: reasonFinishMove, voters: voters, storeID: voters[0]}
+	}
+	if len(descriptor.Replicas) != planner.options.ReplicaCount ||
+		slices.ContainsFunc(descriptor.Replicas, func(replica *pb.Replica) bool { return planner.isLeaving(replica.StoreId) }) {
+		if operation := planner.planRepair(descriptor); operation != nil {
+			return operation
+		}
+	}
+	if leader := planner.stores[entry.Report.Route.LeaderStoreId]; leader != nil && entry.Report.SizeBytes > planner.options.RangeMaxBytes {
+		// Parts are half to three quarters full, so they do not split again at once.
+		partCount := int(min(entry.Report.SizeBytes/(planner.options.RangeMaxBytes/2+1), maxSplitPartCount))
+		return &operation{reason: reasonSplit, partCount: max(partCount, 2), storeID: leader.StoreId}
+	}
+	return nil
+}
+
+// planRepair replaces, adds or removes one voter. A leaving voter stays until it has a replacement.
+func (planner *planner) planRepair(descriptor *pb.RangeDescriptor) *operation {
+	voters := rangeadmin.ListVoters(descriptor)
+	// The voter to give up first is last: a lost one, then a draining one, a dead one, the fullest one.
+	rankVoter := func(storeID uint64) []int {
+		store := planner.stores[storeID]
+		return []int{countTrue(store.IsLost), countTrue(store.IsDraining), countTrue(!store.IsAlive), store.total.ReplicaCount}
+	}
+	slices.SortFunc(voters, func(left, right uint64) int { return slices.Compare(rankVoter(left), rankVoter(right)) })
+	lastIndex := len(voters) - 1
+	if len(voters) > planner.options.ReplicaCount {
+		return &operation{reason: reasonRepair, voters: voters[:lastIndex], storeID: voters[0]}
+	}
+	if planner.isLeaving(voters[lastIndex]) {
+		voters = voters[:lastIndex]
+	}
+	target := planner.chooseTarget(descriptor, voters, func(*plannedStore) bool { return true })
+	if target == nil {
+		return nil
+	}
+	return &operation{reason: reasonRepair, voters: append(voters, target.StoreId), storeID: target.StoreId}
+}
+
+func countTrue(value bool) int {
+	if value {
+		return 1
+	}
+	return 0
+}
+
+// countInZone returns the number of storeIDs in the zone of store.
+func (planner *planner) countInZone(store *plannedStore, storeIDs []uint64) (count int) {
+	for _, storeID := range storeIDs {
+		count += countTrue(planner.stores[storeID].Zone == store.Zone)
+	}
+	return count
+}
+
+// chooseTarget returns the best acceptable store to join keptVoters, or nil.
+func (planner *planner) chooseTarget(descriptor *pb.RangeDescriptor, keptVoters []uint64, isAcceptable func(*plannedStore) bool) (best *plannedStore) {
+	var bestZoneCount int
+	for _, store := range planner.availableStores {
+		if descriptor.FindReplica(store.StoreId) != nil || !isAcceptable(store) {
+			continue
+		}
+		zoneCount := planner.countInZone(store, keptVoters)
+		if best == nil || cmp.Or(zoneCount-bestZoneCount, store.inKeyspace.ReplicaCount-best.inKeyspace.ReplicaCount, store.total.ReplicaCount-best.total.ReplicaCount) < 0 {
+			best, bestZoneCount = store, zoneCount
+		}
+	}
+	return best
+}
+
+// isImbalanced reports whether moving one unit from source to target is worthwhile. The thresholds
+// are above the noise that random moves cause.
+func isImbalanced(sourceInKeyspace, targetInKeyspace, sourceTotal, targetTotal int) bool {
+	return sourceInKeyspace-targetInKeyspace >= max(4, sourceInKeyspace/5) ||
+		sourceInKeyspace > targetInKeyspace && sourceTotal-targetTotal >= max(3, sourceTotal/10)
+}
+
+// planBalancing spreads a healthy range over zones, or moves a replica or its leadership to a store
+// with fewer.
+func (planner *planner) planBalancing(entry *directory.Entry) *operation {
+	descriptor := entry.GetRange()
+	if rangeadmin.IsMoving(descriptor) || slices.ContainsFunc(descriptor.Replicas, func(replica *pb.Replica) bool {
+		return !planner.stores[replica.StoreId].IsAlive || planner.isLeaving(replica.StoreId)
+	}) {
+		return nil
+	}
+	operation := planner.planReplicaMove(descriptor)
+	if operation == nil {
+		operation = planner.planLeaderTransfer(entry.Report.Route)
+	}
+	if operation != nil && planner.now.Sub(entry.ChangeTime) < balanceCooldown {
+		planner.hasDeferredWork = true
+		return nil
+	}
+	return operation
+}
+
+func (planner *planner) planReplicaMove(descriptor *pb.RangeDescriptor) *operation {
+	var source *plannedStore
+	var sourceZoneCount int
+	for _, replica := range descriptor.Replicas {
+		store, zoneCount := planner.stores[replica.StoreId], 0
+		for _, other := range descriptor.Replicas {
+			zoneCount += countTrue(other != replica && planner.stores[other.StoreId].Zone == store.Zone)
+		}
+		if source == nil || cmp.Or(zoneCount-sourceZoneCount, store.inKeyspace.ReplicaCount-source.inKeyspace.ReplicaCount, store.total.ReplicaCount-source.total.ReplicaCount) > 0 {
+			source, sourceZoneCount = store, zoneCount
+		}
+	}
+	mayImproveZones := sourceZoneCount > 0 && planner.hasSeveralZones
+	if !mayImproveZones && !isImbalanced(source.inKeyspace.ReplicaCount, planner.minKeyspaceReplicaCount, source.total.ReplicaCount, planner.minReplicaCount) {
+		return nil
+	}
+	keptVoters := slices.DeleteFunc(rangeadmin.ListVoters(descriptor), func(storeID uint64) bool { return storeID == source.StoreId })
+	target := planner.chooseTarget(descriptor, keptVoters, func(store *plannedStore) bool {
+		zoneCount := planner.countInZone(store, keptVoters)
+		return zoneCount < sourceZoneCount || zoneCount == sourceZoneCount &&
+			isImbalanced(source.inKeyspace.ReplicaCount, store.inKeyspace.ReplicaCount, source.total.ReplicaCount, store.total.ReplicaCount)
+	})
+	if target == nil {
+		return nil
+	}
+	operation := &operation{reason: reasonBalanceReplica, voters: append(keptVoters, target.StoreId), storeID: target.StoreId}
+	if planner.countInZone(target, keptVoters) < sourceZoneCount {
+		operation.reason = reasonZone
+	}
+	return operation
+}
+
+func (planner *planner) planLeaderTransfer(route *pb.RangeRoute) *operation {
+	source := planner.stores[route.LeaderStoreId]
+	if source == nil {
+		return nil
+	}
+	var target *plannedStore
+	for _, replica := range route.Range.Replicas {
+		store := planner.stores[replica.StoreId]
+		if store.isAvailable && isImbalanced(source.inKeyspace.LeaderCount, store.inKeyspace.LeaderCount, source.total.LeaderCount, store.total.LeaderCount) &&
+			(target == nil || store.inKeyspace.LeaderCount < target.inKeyspace.LeaderCount) {
+			target = store
+		}
+	}
+	if target == nil {
+		return nil
+	}
+	return &operation{reason: reasonBalanceLeader, storeID: target.StoreId}
+}

@@ -1,0 +1,163 @@
+// Package scheduler keeps ranges small, fully replicated, spread over zones and balanced, and
+// decides when a store is lost.
+//
+// Invariants:
+//   - It runs at most one operation per range, and a bounded number per store.
+//   - It keeps no durable state. Each operation is checked by the range's own Raft group, so an
+//     outdated directory or a second scheduler costs only work.
+//   - It never declares a store lost if that could cost a range its quorum.
+package scheduler
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+
+	"rangefill/internal/concurrency"
+	"rangefill/internal/meta/directory"
+	"rangefill/internal/meta/rangeadmin"
+	"rangefill/internal/meta/registry"
+)
+
+const (
+	minPassInterval = 500 * time.Millisecond
+	// passDutyDivisor limits planning to a twentieth of one core.
+	passDutyDivisor = 20
+	// idlePassInterval catches the changes that have no version, such as free disk space.
+	idlePassInterval = 30 * time.Second
+	// warmUpDuration lets the stores refill the directory before its counts are used for balancing.
+	warmUpDuration = 10 * time.Second
+	// reportDelay is the time in which the directory learns the result of an operation.
+	reportDelay = time.Second
+	// retryDelay is the pause for a range after a failed operation.
+	retryDelay         = 5 * time.Second
+	operationTimeout   = 5 * time.Minute
+	maxRunningPerStore = 4
+)
+
+var (
+	operationCount = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "rangefill_meta_scheduler_operations_total", Help: "Finished scheduler operations.",
+	}, []string{"reason", "result"})
+	passSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
+		Name: "rangefill_meta_scheduler_pass_seconds", Help: "Time to plan over the whole directory.",
+		Buckets: prometheus.ExponentialBuckets(100e-6, 4, 9),
+	})
+)
+
+// Options are the scheduler's targets.
+type Options struct {
+	ReplicaCount     int
+	RangeMaxBytes    uint64
+	StoreLostTimeout time.Duration
+}
+
+// Config holds a scheduler's dependencies.
+type Config struct {
+	Options
+	Directory *directory.Directory
+	Registry  *registry.Registry
+	Admin     *rangeadmin.Admin
+	// ListKeyspaces returns the keyspaces that are in use, and so must be in the directory.
+	ListKeyspaces func() []uint32
+	Logger        *slog.Logger
+}
+
+// Scheduler is safe for concurrent use.
+type Scheduler struct {
+	config Config
+
+	// removalMutex makes the check and the change of one removal step atomic.
+	removalMutex sync.Mutex
+
+	mutex   sync.Mutex
+	pending map[uint64]*operation
+}
+
+// New returns a scheduler that is idle until Run.
+func New(config Config) *Scheduler {
+	return &Scheduler{config: config, pending: map[uint64]*operation{}}
+}
+
+// Run plans and executes operations until ctx ends.
+func (scheduler *Scheduler) Run(ctx context.Context) {
+	var executions sync.WaitGroup
+	defer executions.Wait()
+	executions.Go(func() { scheduler.detectLostStores(ctx) })
+	slots := map[uint64]*semaphore.Weighted{}
+	startTime := time.Now()
+	var lastPassTime time.Time
+	var directoryVersion, storeVersion uint64
+	hasWork := true
+	for interval := minPassInterval; concurrency.Sleep(ctx, concurrency.System, interval) == nil; {
+		// The pending operations are read first: one that ends meanwhile is then still counted.
+		scheduler.mutex.Lock()
+		pending := maps.Clone(scheduler.pending)
+		scheduler.mutex.Unlock()
+		snapshot := scheduler.config.Directory.TakeSnapshot()
+		currentStoreVersion, _ := scheduler.config.Registry.GetAddresses(storeVersion)
+		if !hasWork && snapshot.Version == directoryVersion && currentStoreVersion == storeVersion && time.Since(lastPassTime) < idlePassInterval {
+			continue
+		}
+		directoryVersion, storeVersion, lastPassTime = snapshot.Version, currentStoreVersion, time.Now()
+		pass := planner{options: scheduler.config.Options, now: lastPassTime, pending: pending, shouldBalance: time.Since(startTime) > warmUpDuration}
+		pass.plan(snapshot, scheduler.config.Registry.ListStores())
+		passSeconds.Observe(time.Since(lastPassTime).Seconds())
+		interval = max(minPassInterval, passDutyDivisor*time.Since(lastPassTime))
+		hasWork = pass.hasDeferredWork || len(pass.pending) > 0
+
+		for _, operation := range pass.operations {
+			if slots[operation.storeID] == nil {
+				slots[operation.storeID] = semaphore.NewWeighted(maxRunningPerStore)
+			}
+			storeSlots := slots[operation.storeID]
+			scheduler.mutex.Lock()
+			scheduler.pending[operation.route.Range.RangeId] = operation
+			scheduler.mutex.Unlock()
+			executions.Go(func() { scheduler.runOperation(ctx, operation, storeSlots) })
+		}
+	}
+}
+
+func (scheduler *Scheduler) runOperation(ctx context.Context, operation *operation, slots *semaphore.Weighted) {
+	if slots.Acquire(ctx, 1) != nil {
+		return
+	}
+	err := scheduler.executeOperation(ctx, operation)
+	slots.Release(1)
+	rangeID, delay, result := operation.route.Range.RangeId, reportDelay, "success"
+	if err != nil {
+		delay, result = retryDelay, "failure"
+		scheduler.config.Logger.Debug("scheduler operation failed", "reason", operation.reason, "range_id", rangeID, "error", err)
+	}
+	operationCount.WithLabelValues(string(operation.reason), result).Inc()
+	_ = concurrency.Sleep(ctx, concurrency.System, delay)
+	scheduler.mutex.Lock()
+	defer scheduler.mutex.Unlock()
+	delete(scheduler.pending, rangeID)
+}
+
+func (scheduler *Scheduler) executeOperation(ctx context.Context, operation *operation) (err error) {
+	// The operation may have been queued for a long time.
+	current := scheduler.config.Directory.Lookup(operation.route.Range.Span, 1, false)
+	if len(current) == 0 || current[0].Route.Range.Epoch != operation.route.Range.Epoch {
+		return rangeadmin.ErrRangeChanged
+	}
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	switch admin, route := scheduler.config.Admin, current[0].Route; operation.reason {
+	case reasonSplit:
+		_, err = admin.SplitEvenly(ctx, route, operation.partCount)
+	case reasonBalanceLeader:
+		err = admin.TransferLeader(ctx, route, operation.storeID)
+	default:
+		_, err = admin.ChangeReplicas(ctx, route, operation.voters)
+	}
+	return err
+}

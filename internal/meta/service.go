@@ -1,0 +1,166 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"rangefill/internal/keys"
+	"rangefill/internal/meta/directory"
+	"rangefill/internal/metaclient"
+	"rangefill/internal/rpc"
+	"rangefill/internal/rpc/pb"
+)
+
+var (
+	reportCount = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "rangefill_meta_range_reports_total", Help: "Range reports received in heartbeats.",
+	})
+	lookupRangeCount = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "rangefill_meta_lookup_ranges_total", Help: "Ranges returned by directory lookups.",
+	})
+	directoryRangeCount = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "rangefill_meta_directory_ranges", Help: "Ranges in the directory; 0 on a follower.",
+	})
+	isLeaderGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "rangefill_meta_is_leader", Help: "1 if this node serves as the meta leader.",
+	})
+)
+
+// service implements the Meta service on the leader and redirects elsewhere.
+type service struct {
+	pb.UnimplementedMetaServer
+	server *server
+}
+
+func (service service) getLeader() (*leader, error) {
+	if leader := service.server.leader.Load(); leader != nil {
+		return leader, nil
+	}
+	return nil, rpc.NewRedirectError(service.server.member.GetLeaderAddress())
+}
+
+func (service service) GetTimestamps(stream grpc.BidiStreamingServer[pb.TimestampRequest, pb.TimestampResponse]) error {
+	for {
+		request, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		leader, err := service.getLeader()
+		if err != nil {
+			return err
+		}
+		firstTimestamp, err := leader.oracle.Grant(stream.Context(), request.Count)
+		if err != nil {
+			return status.Error(codes.Unavailable, err.Error())
+		}
+		if err := stream.Send(&pb.TimestampResponse{FirstTimestamp: firstTimestamp}); err != nil {
+			return err
+		}
+	}
+}
+
+func (service service) RegisterStore(_ context.Context, request *pb.RegisterStoreRequest) (*pb.RegisterStoreResponse, error) {
+	if err := rpc.ValidateAddress(request.Address); err != nil {
+		return nil, status.Errorf(codes.InvalidArgument, "--advertise of store %q: %v", request.Name, err)
+	}
+	leader, err := service.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	return leader.registry.Register(request)
+}
+
+func (service service) Heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (*pb.HeartbeatResponse, error) {
+	leader, err := service.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.HeartbeatResponse{DirectoryId: leader.directoryID, SafePoint: leader.safePoint.Load()}
+	if response.IsRetired, err = leader.registry.RecordHeartbeat(request); err != nil || response.IsRetired {
+		return response, err
+	}
+	keyspaceIDs := slices.Clone(request.KeyspaceIds)
+	for index, report := range request.Reports {
+		if !directory.IsValid(report) {
+			return nil, status.Errorf(codes.InvalidArgument, "report %d has the invalid span %s", index, report.GetRoute().GetRange().GetSpan().FormatHex())
+		}
+		keyspaceIDs = append(keyspaceIDs, keys.GetKeyspaceID(report.Route.Range.Span.StartKey))
+	}
+	leader.directory.Update(request.Reports, time.Now())
+	reportCount.Add(float64(len(request.Reports)))
+	directoryRangeCount.Set(float64(leader.directory.GetRangeCount()))
+	slices.Sort(keyspaceIDs)
+	if response.DroppedKeyspaceIds, err = leader.findDroppedKeyspaces(ctx, slices.Compact(keyspaceIDs)); err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	response.StoreListVersion, response.Stores = leader.registry.GetAddresses(request.StoreListVersion)
+	return response, nil
+}
+
+func (service service) ListStores(context.Context, *pb.Empty) (*pb.ListStoresResponse, error) {
+	leader, err := service.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.ListStoresResponse{RangeCount: uint64(leader.directory.GetRangeCount())}
+	for _, store := range leader.registry.ListStores() {
+		response.Stores = append(response.Stores, &pb.StoreStatus{Store: store.StoreAddress, Statistics: store.Statistics})
+	}
+	return response, nil
+}
+
+func (service service) PollStores(ctx context.Context, request *pb.PollStoresRequest) (*pb.PollStoresResponse, error) {
+	leader, err := service.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, metaclient.PollDuration)
+	defer cancel()
+	leader.registry.WaitForChange(ctx, request.StoreListVersion)
+	response := &pb.PollStoresResponse{}
+	response.StoreListVersion, response.Stores = leader.registry.GetAddresses(request.StoreListVersion)
+	return response, nil
+}
+
+func (service service) RemoveStore(ctx context.Context, request *pb.RemoveStoreRequest) (*pb.RemoveStoreResponse, error) {
+	leader, err := service.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	return leader.scheduler.RemoveStore(ctx, request.Name)
+}
+
+func (service service) LookupRanges(ctx context.Context, request *pb.LookupRangesRequest) (*pb.LookupRangesResponse, error) {
+	leader, err := service.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.LookupRangesResponse{Ranges: leader.directory.Lookup(request.Span, int(request.Limit), request.IsReverse)}
+	lookupRangeCount.Add(float64(len(response.Ranges)))
+	if startKey := request.Span.GetStartKey(); len(response.Ranges) == 0 && len(startKey) >= keys.PrefixLength {
+		if response.IsKeyspaceDropped, err = leader.isKeyspaceDropped(ctx, keys.GetKeyspaceID(startKey)); err != nil {
+			return nil, status.Error(codes.Unavailable, err.Error())
+		}
+	}
+	return response, nil
+}
+
+func (service service) CreateKeyspace(_ context.Context, request *pb.CreateKeyspaceRequest) (*pb.Empty, error) {
+	leader, err := service.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	return &pb.Empty{}, leader.createKeyspace(request)
+}
