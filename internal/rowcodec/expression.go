@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
+	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -110,7 +111,7 @@ func newEvaluator(table *Table, text string) (created *evaluator, err error) {
 			switch node := node.(type) {
 			case *expression.GetField:
 				return node.WithIndex(schema.IndexOfColName(node.Name())), transform.NewTree, nil
-			case *expression.UserVar, *expression.SystemVar, *expression.BindVar, sql.Aggregation:
+			case *expression.UserVar, *expression.SystemVar, *expression.BindVar, *plan.Subquery, sql.Aggregation:
 			default:
 				if volatile, ok := node.(sql.NonDeterministicExpression); !ok || !volatile.IsNonDeterministic() {
 					return node, transform.SameTree, nil

@@ -117,8 +117,12 @@ func (accounts *accounts) tryChange(ctx context.Context, runStatement func() err
 		}
 	}()
 	accounts.changedValue = nil
+	root := accounts.describeRoot()
 	if err := runStatement(); err != nil || accounts.changedValue == nil {
 		return true, err
+	}
+	if accounts.describeRoot() != root {
+		return true, sqlerror.NewNotSupported("changing %s; its password is in the certificate directory", node.RootUser)
 	}
 	result, err := accounts.metadata.Commit(ctx, []metakv.Condition{metakv.RequireModifiedAt(accountsKey, stored.ModRevision)},
 		metakv.Put(accountsKey, accounts.changedValue))
@@ -129,6 +133,16 @@ func (accounts *accounts) tryChange(ctx context.Context, runStatement func() err
 		stored = metakv.Entry{Value: accounts.changedValue, ModRevision: result.Revision}
 	}
 	return result.IsApplied, nil
+}
+
+// describeRoot returns a text that differs after any change to an account named root.
+func (accounts *accounts) describeRoot() (description string) {
+	reader := accounts.database.Reader()
+	defer reader.Close()
+	for _, user := range reader.GetUsersByUsername(node.RootUser) {
+		description += fmt.Sprintln(user.Host, user.Plugin, user.AuthString, user.Locked, user.PrivilegeSet.ToSlice(), len(user.PrivilegeSet.GetDatabases()))
+	}
+	return description
 }
 
 func (accounts *accounts) requireSuper(ctx *sql.Context) error {

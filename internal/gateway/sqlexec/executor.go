@@ -35,6 +35,8 @@ type Executor struct {
 	jobs     *queue.Client
 	engine   *sqle.Engine
 	accounts *accounts
+	// processList is what plans see of the engine's process list.
+	processList sql.ProcessList
 	// processID numbers statements for the process list.
 	processID atomic.Uint64
 }
@@ -46,6 +48,7 @@ func NewExecutor(cluster *sqltable.Cluster, rootPassword string) (*Executor, err
 	sqltable.InstallRules(engineAnalyzer)
 	engineAnalyzer.ExecBuilder.PriorityBuilder = nodeBuilder{}
 	executor.engine = sqle.New(engineAnalyzer, &sqle.Config{VersionPostfix: "rangefill"})
+	executor.processList = planProcessList{executor.engine.ProcessList}
 	executor.accounts = newAccounts(engineAnalyzer.Catalog.MySQLDb, cluster.Metadata, rootPassword)
 	if err := defineVariables(executor.jobs); err != nil {
 		return nil, fmt.Errorf("define system variables: %w", err)
@@ -72,6 +75,20 @@ func (executor *Executor) WaitUntilReady(ctx context.Context) error {
 
 // GetAccounts returns the accounts against which connections authenticate.
 func (executor *Executor) GetAccounts() *mysql_db.MySQLDb { return executor.accounts.database }
+
+// planProcessList keeps a plan from ending its statement, which would cancel the context before
+// the commit, and from taking the list's mutex to report progress.
+type planProcessList struct {
+	sql.ProcessList
+}
+
+func (planProcessList) EndQuery(*sql.Context)                                 {}
+func (planProcessList) AddTableProgress(uint64, string, int64)                {}
+func (planProcessList) UpdateTableProgress(uint64, string, int64)             {}
+func (planProcessList) RemoveTableProgress(uint64, string)                    {}
+func (planProcessList) AddPartitionProgress(uint64, string, string, int64)    {}
+func (planProcessList) UpdatePartitionProgress(uint64, string, string, int64) {}
+func (planProcessList) RemovePartitionProgress(uint64, string, string)        {}
 
 // nodeBuilder replaces the engine's execution of some plan nodes.
 type nodeBuilder struct{}

@@ -2,11 +2,15 @@ package sqlexec
 
 import (
 	"io"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/go-mysql-server/sql/rowexec"
+	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/gateway/sqlerror"
 	"rangefill/internal/gateway/sqlparse"
@@ -30,8 +34,36 @@ func (session *Session) planStatement(ctx *sql.Context, statement *sqlparse.Stat
 	if err != nil {
 		return nil, nil, err
 	}
+	if _, isQuery := statement.Tree.(ast.SelectStatement); !isQuery {
+		if err := checkWriteTargets(ctx, node); err != nil {
+			return nil, nil, err
+		}
+	}
+	if hasLargeInteger(statement.Text, bindings) {
+		if node, _, err = convertIntegerLiterals(ctx, node); err != nil {
+			return nil, nil, err
+		}
+	}
 	node, err = session.executor.engine.Analyzer.Analyze(ctx, node, nil, flags)
 	return node, flags, err
+}
+
+// checkWriteTargets rejects direct changes to the account tables, which would stay on this gateway.
+func checkWriteTargets(ctx *sql.Context, node sql.Node) (err error) {
+	switch write := node.(type) {
+	case *plan.InsertInto:
+		node = write.Destination
+	case *plan.Update, *plan.DeleteFrom:
+	default:
+		return nil
+	}
+	transform.InspectWithOpaque(ctx, node, func(_ *sql.Context, current sql.Node) bool {
+		if table, ok := current.(*plan.ResolvedTable); ok && table.Database() != nil && strings.EqualFold(table.Database().Name(), "mysql") {
+			err = sqlerror.NewNotSupported("changing the tables of the mysql database; use CREATE USER and GRANT")
+		}
+		return err == nil
+	})
+	return err
 }
 
 // runPlan writes the rows of a plan, or returns its result if it has no columns.

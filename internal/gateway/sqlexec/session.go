@@ -87,7 +87,7 @@ func (session *Session) GetParserOptions() ast.ParserOptions {
 func (session *Session) runCommand(parent context.Context, text string, run func(ctx *sql.Context) error) (err error) {
 	engine := session.executor.engine
 	ctx := sql.NewContext(parent, sql.WithSession(session), sql.WithPid(session.executor.processID.Add(1)), sql.WithQuery(text),
-		sql.WithMemoryManager(engine.MemoryManager), sql.WithProcessList(engine.ProcessList), sql.WithServices(session.services))
+		sql.WithMemoryManager(engine.MemoryManager), sql.WithProcessList(session.executor.processList), sql.WithServices(session.services))
 	if ctx, err = engine.ProcessList.BeginQuery(ctx, text); err != nil {
 		return err
 	}
