@@ -129,7 +129,7 @@ func convertShowIndex(show *ast.Show) (ast.Statement, error) {
 		name.DbQualifier = ast.NewTableIdent(show.Database)
 	}
 	table := &ast.AliasedTableExpr{Expr: name, Auth: ast.AuthInformation{
-		AuthType: ast.AuthType_VISIBLE, TargetType: ast.AuthTargetType_SingleTableIdentifier,
+		AuthType: ast.AuthType_SELECT, TargetType: ast.AuthTargetType_SingleTableIdentifier,
 		TargetNames: []string{name.DbQualifier.String(), name.Name.String()},
 	}}
 	query := &ast.Select{

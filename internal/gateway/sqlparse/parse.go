@@ -61,7 +61,7 @@ func parseRewritten(ctx context.Context, text string, options ast.ParserOptions)
 	if statement.Tree, err = ast.ParseWithOptions(ctx, statement.Text, options); errors.Is(err, ErrEmpty) {
 		return nil, remainder, ErrEmpty
 	} else if err != nil {
-		return nil, "", sqlerror.Syntax.New("%v", err)
+		return nil, "", sqlerror.Syntax.New("%s", strings.TrimPrefix(err.Error(), "Code: INVALID_ARGUMENT\n"))
 	}
 	switch tree := statement.Tree.(type) {
 	case *ast.Commit, *ast.Rollback:

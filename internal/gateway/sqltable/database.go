@@ -29,7 +29,7 @@ func (cluster *Cluster) Database(ctx *sql.Context, name string) (sql.Database, e
 	} else if err != nil {
 		return nil, getStatement(ctx).recordError(err)
 	}
-	return &database{cluster, descriptor}, nil
+	return &database{cluster: cluster, descriptor: descriptor}, nil
 }
 
 // HasDatabase implements sql.DatabaseProvider.
@@ -44,13 +44,14 @@ func (cluster *Cluster) AllDatabases(ctx *sql.Context) []sql.Database {
 	_ = getStatement(ctx).recordError(err)
 	databases := make([]sql.Database, len(descriptors))
 	for position, descriptor := range descriptors {
-		databases[position] = &database{cluster, descriptor}
+		databases[position] = &database{cluster: cluster, descriptor: descriptor}
 	}
 	return databases
 }
 
 // database implements sql.VersionedDatabase only to receive sqlparse.TableOptions.
 type database struct {
+	WithoutViews
 	cluster    *Cluster
 	descriptor *pb.Database
 }
