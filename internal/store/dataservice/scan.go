@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	"rangefill/internal/block"
 	"rangefill/internal/faults"
@@ -17,9 +18,11 @@ import (
 const (
 	// viewPrefetchCount views are opened ahead of the scan, so that their read index rounds overlap.
 	viewPrefetchCount = 64
-	// A scan response is sent once it reaches either limit.
+	// A scan response is sent once it reaches any of these limits. The interval lets a worker see
+	// the progress of a slow scan that projects few bytes.
 	scanResponseBytes      = 384 << 10
 	scanResponseChunkCount = 512
+	scanResponseInterval   = 50 * time.Millisecond
 	sampleBlockBytes       = 1 << 20
 )
 
@@ -80,6 +83,7 @@ type blockScan struct {
 	scanner           *mvcc.BlockScanner
 	chunks            []*pb.ScanChunk
 	remainingRowCount uint64
+	lastSendTime      time.Time
 	sendError         error
 }
 
@@ -87,7 +91,10 @@ type blockScan struct {
 func (server *bulkServer) ScanBlocks(request *pb.ScanBlocksRequest, stream pb.Bulk_ScanBlocksServer) error {
 	scanner := scannerPool.Get().(*mvcc.BlockScanner)
 	defer scannerPool.Put(scanner)
-	scan := &blockScan{service: server.Service, request: request, stream: stream, scanner: scanner, remainingRowCount: request.RowLimit}
+	scan := &blockScan{
+		service: server.Service, request: request, stream: stream, scanner: scanner,
+		remainingRowCount: request.RowLimit, lastSendTime: time.Now(),
+	}
 	if request.RowLimit == 0 {
 		scan.remainingRowCount = math.MaxUint64
 	}
@@ -136,7 +143,8 @@ func (scan *blockScan) addChunk(chunk *pb.ScanChunk, spanIndex int) {
 	chunk.SpanIndex = uint32(spanIndex)
 	scan.chunks = append(scan.chunks, chunk)
 	scan.remainingRowCount -= chunk.RowCount
-	if scan.scanner.GetOutputBytes() >= scanResponseBytes || len(scan.chunks) >= scanResponseChunkCount {
+	if scan.scanner.GetOutputBytes() >= scanResponseBytes || len(scan.chunks) >= scanResponseChunkCount ||
+		time.Since(scan.lastSendTime) >= scanResponseInterval {
 		scan.sendChunks()
 	}
 }
@@ -146,7 +154,7 @@ func (scan *blockScan) sendChunks() {
 		scan.sendError = scan.stream.Send(&pb.ScanBlocksResponse{Chunks: scan.chunks})
 		scan.countServedRows()
 	}
-	scan.chunks = nil
+	scan.chunks, scan.lastSendTime = nil, time.Now()
 	scan.scanner.ResetOutput()
 }
 

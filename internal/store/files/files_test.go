@@ -17,7 +17,7 @@ import (
 const testJobID = 7
 
 // testSizes cover inline, buffered and direct files, with and without a partial last buffer.
-var testSizes = []int{0, 100, maxInlineBytes + 1, minDirectBytes + 1, writeBufferBytes, 2*writeBufferBytes + 5}
+var testSizes = []int{0, 100, maxInlineBytes + 1, minDirectBytes + 100, writeBufferBytes, 2*writeBufferBytes + 5}
 
 func openStore(t *testing.T, fileSystem vfs.FS, directory string) *Store {
 	database, err := pebble.Open(fileSystem.PathJoin(directory, "pebble"), &pebble.Options{FS: fileSystem, FormatMajorVersion: pebble.FormatNewest})
@@ -56,7 +56,10 @@ func readRun(t *testing.T, store *Store, reference *pb.FileReference) []byte {
 	require.NoError(t, err)
 	defer handle.Release()
 	data := make([]byte, reference.SizeBytes)
-	require.NoError(t, handle.ReadExtent(data, 0))
+	// The second extent is unaligned.
+	split := min(reference.SizeBytes, 7)
+	require.NoError(t, handle.ReadExtent(data[:split], 0))
+	require.NoError(t, handle.ReadExtent(data[split:], split))
 	require.Equal(t, pb.ErrorCode_ERROR_CODE_INVALID_REQUEST, pb.GetErrorCode(handle.ReadExtent(make([]byte, 1), reference.SizeBytes)))
 	return data
 }

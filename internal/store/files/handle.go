@@ -9,7 +9,6 @@ import (
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"rangefill/internal/block"
 	"rangefill/internal/rpc/pb"
@@ -18,7 +17,8 @@ import (
 
 const (
 	cacheCapacityBytes = 128 << 20
-	// descriptorCostBytes is charged for a file descriptor, which limits them to 4,096.
+	// descriptorCostBytes is charged for a file on disk, which limits them to 4,096 with up to two
+	// descriptors each.
 	descriptorCostBytes = 32 << 10
 	handleCostBytes     = 512
 )
@@ -28,8 +28,8 @@ type Handle struct {
 	store  *Store
 	source *entry
 	reader io.ReaderAt
-	// file is nil for an inline file.
-	file          vfs.File
+	// disk is nil for an inline file.
+	disk          *diskReader
 	segmentReader *segment.Reader
 	costBytes     int
 	// referenceCount includes the cache's reference. Store.mutex guards it and element.
@@ -85,10 +85,11 @@ func (store *Store) openHandle(source *entry) (handle *Handle, err error) {
 		handle.costBytes += len(data)
 		_ = closer.Close()
 	} else {
-		if handle.file, err = store.fileSystem.Open(store.makePath(source.formatFileName())); err != nil {
+		handle.disk = &diskReader{fileSystem: store.fileSystem, path: store.makePath(source.formatFileName())}
+		if handle.disk.cachedFile, err = store.fileSystem.Open(handle.disk.path); err != nil {
 			return nil, err
 		}
-		handle.reader = handle.file
+		handle.reader = handle.disk
 		handle.costBytes += descriptorCostBytes
 	}
 	if source.id.JobID == 0 {
@@ -130,8 +131,8 @@ func (handle *Handle) Release() {
 
 func closeHandles(handles []*Handle) {
 	for _, handle := range handles {
-		if handle.file != nil {
-			_ = handle.file.Close()
+		if handle.disk != nil {
+			handle.disk.close()
 		}
 	}
 }

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"sync"
-	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,28 +12,10 @@ import (
 
 	"rangefill/internal/faults"
 	"rangefill/internal/rpc/pb"
-)
-
-const (
-	writeBufferBytes = 1 << 20
-	// directAlignment is the alignment of addresses, offsets and lengths under O_DIRECT.
-	directAlignment = 4096
-	// minDirectBytes is the file size from which writes bypass the page cache.
-	minDirectBytes = 256 << 10
+	"rangefill/internal/segment"
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
-
-var writeBufferPool = sync.Pool{New: func() any {
-	buffer := allocateAligned(writeBufferBytes)
-	return &buffer
-}}
-
-func allocateAligned(sizeBytes int) []byte {
-	buffer := make([]byte, sizeBytes+directAlignment)
-	offset := int(-uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) % directAlignment)
-	return buffer[offset : offset+sizeBytes : offset+sizeBytes]
-}
 
 // Writer receives the bytes of one file. The caller must close it.
 //
@@ -48,7 +28,7 @@ type Writer struct {
 	checksum     uint32
 	buffer       []byte
 	// The fields below are set only for a file that is not inline.
-	pooledBuffer  *[]byte
+	pooledBuffer  *[alignedBufferBytes]byte
 	temporaryPath string
 	file          vfs.File
 	isDirect      bool
@@ -75,8 +55,8 @@ func (store *Store) Create(jobID uint64, reference *pb.FileReference) (*Writer, 
 		return nil, err
 	}
 	writer.file, writer.temporaryPath = file, path
-	writer.pooledBuffer = writeBufferPool.Get().(*[]byte)
-	writer.buffer = (*writer.pooledBuffer)[:0]
+	writer.pooledBuffer = alignedBufferPool.Get().(*[alignedBufferBytes]byte)
+	writer.buffer = writer.pooledBuffer[:0:writeBufferBytes]
 	writer.isDirect = target.sizeBytes >= minDirectBytes && enableDirect(file) == nil
 	return writer, nil
 }
@@ -128,7 +108,7 @@ func (writer *Writer) flushBuffer() error {
 		return nil
 	}
 	if writer.isDirect {
-		data = data[:(len(data)+directAlignment-1)/directAlignment*directAlignment]
+		data = data[:alignUp(len(data))]
 		clear(data[len(writer.buffer):])
 	}
 	writer.buffer = writer.buffer[:0]
@@ -196,7 +176,7 @@ func (writer *Writer) Close() {
 	store := writer.store
 	if writer.file != nil {
 		_ = writer.file.Close()
-		writeBufferPool.Put(writer.pooledBuffer)
+		alignedBufferPool.Put(writer.pooledBuffer)
 	}
 	if writer.temporaryPath != "" {
 		// If this fails, the next Open removes the file.
@@ -214,7 +194,7 @@ func (store *Store) WriteSegment(data []byte) (*pb.FileReference, error) {
 	reference := &pb.FileReference{
 		Name:      fmt.Sprintf("%x", xxh3.Hash128(data).Bytes()),
 		SizeBytes: uint64(len(data)),
-		Checksum:  crc32.Checksum(data, castagnoliTable),
+		Checksum:  segment.Checksum(data),
 	}
 	writer, err := store.Create(0, reference)
 	if err != nil {

@@ -1,13 +1,18 @@
 package mvcc
 
 import (
+	"errors"
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/keys"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/segment"
 )
 
 const benchmarkRowCount = 300_000
@@ -56,17 +61,46 @@ func BenchmarkScanTwentyRows(b *testing.B) {
 
 func BenchmarkScanBlocks(b *testing.B) {
 	runOnLayouts(b, func(b *testing.B, store *testStore, state *pb.RangeState) {
-		var scanner BlockScanner
-		for b.Loop() {
-			require.NoError(b, scanner.Start(store.engine, store.makeView(state), state.Range.Span, 20, []uint32{1, 2}))
-			for ; !scanner.IsDone(); scanner.ResetOutput() {
-				_, err := scanner.ReadChunk(benchmarkRowCount)
-				require.NoError(b, err)
-			}
-			scanner.Finish()
-		}
-		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/benchmarkRowCount, "ns/row")
+		repeatBlockScan(b, store, state, benchmarkRowCount)
 	})
+}
+
+func repeatBlockScan(b *testing.B, store *testStore, state *pb.RangeState, rowCount int) {
+	var scanner BlockScanner
+	for b.Loop() {
+		require.NoError(b, scanner.Start(store.engine, store.makeView(state), state.Range.Span, 20, []uint32{1, 2}))
+		for ; !scanner.IsDone(); scanner.ResetOutput() {
+			_, err := scanner.ReadChunk(uint64(rowCount))
+			require.NoError(b, err)
+		}
+		scanner.Finish()
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*rowCount), "ns/row")
+}
+
+// BenchmarkScanWideRows projects two narrow fields of incompressible 3.3 KB rows in base. With
+// -benchtime 1x the file is not in the page cache.
+func BenchmarkScanWideRows(b *testing.B) {
+	const rowCount, paddingBytes = 100_000, 3300
+	for _, columnCount := range []int{60, 1} {
+		b.Run(fmt.Sprintf("padding_columns=%d", columnCount), func(b *testing.B) {
+			store := openTestStore(b, vfs.Default, b.TempDir())
+			defer store.close()
+			var writer segment.Writer
+			random, padding := rand.NewChaCha8([32]byte{}), make([]byte, paddingBytes)
+			for id := range rowCount {
+				_, _ = random.Read(padding)
+				row := makeRow(id)
+				fields, err := keys.SplitTuple(nil, row.Value)
+				require.NoError(b, errors.Join(err, writer.Add(row.Key, slices.AppendSeq(fields, slices.Chunk(padding, paddingBytes/columnCount)))))
+			}
+			file, err := store.engine.files.WriteSegment(writer.Finish())
+			require.NoError(b, err)
+			state := makeState()
+			store.apply(&state, makeIngest(&pb.Segment{Span: state.Range.Span, File: file, Timestamp: 1}))
+			repeatBlockScan(b, store, state, rowCount)
+		})
+	}
 }
 
 // BenchmarkUpdate applies a prewrite and a commit.

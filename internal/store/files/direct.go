@@ -1,0 +1,85 @@
+package files
+
+import (
+	"io"
+	"sync"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// directAlignment is the alignment of addresses, offsets and lengths under O_DIRECT.
+	directAlignment = 4096
+	// minDirectBytes is the size from which files are written, and extents read, past the page cache.
+	minDirectBytes   = 128 << 10
+	writeBufferBytes = 1 << 20
+	// alignedBufferBytes holds an unaligned extent of writeBufferBytes.
+	alignedBufferBytes = writeBufferBytes + directAlignment
+)
+
+var alignedBufferPool = sync.Pool{New: func() any {
+	buffer := make([]byte, alignedBufferBytes+directAlignment)
+	offset := -uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) % directAlignment
+	return (*[alignedBufferBytes]byte)(buffer[offset:])
+}}
+
+func alignUp(length int) int {
+	return (length + directAlignment - 1) / directAlignment * directAlignment
+}
+
+// diskReader reads small extents through the page cache and large ones past it, so that a scan
+// neither evicts the blocks of point reads nor pays for filling the cache.
+type diskReader struct {
+	fileSystem vfs.FS
+	path       string
+	cachedFile vfs.File
+	openDirect sync.Once
+	// directFile stays nil if the file system has no direct I/O.
+	directFile vfs.File
+}
+
+func (reader *diskReader) openDirectFile() {
+	file, err := reader.fileSystem.Open(reader.path)
+	if err != nil {
+		return
+	}
+	if enableDirect(file) != nil {
+		_ = file.Close()
+		return
+	}
+	reader.directFile = file
+}
+
+// ReadAt implements io.ReaderAt.
+func (reader *diskReader) ReadAt(destination []byte, offset int64) (int, error) {
+	if len(destination) >= minDirectBytes {
+		if reader.openDirect.Do(reader.openDirectFile); reader.directFile != nil {
+			return readDirect(reader.directFile, destination, offset)
+		}
+	}
+	return reader.cachedFile.ReadAt(destination, offset)
+}
+
+func readDirect(file io.ReaderAt, destination []byte, offset int64) (copiedCount int, err error) {
+	buffer := alignedBufferPool.Get().(*[alignedBufferBytes]byte)
+	defer alignedBufferPool.Put(buffer)
+	for copiedCount < len(destination) {
+		position := offset + int64(copiedCount)
+		start := int(position % directAlignment)
+		end := min(start+len(destination)-copiedCount, len(buffer))
+		// The aligned read may pass the end of the file, so only a missing byte is an error.
+		if readCount, err := file.ReadAt(buffer[:alignUp(end)], position-int64(start)); readCount < end {
+			return copiedCount, err
+		}
+		copiedCount += copy(destination[copiedCount:], buffer[start:end])
+	}
+	return copiedCount, nil
+}
+
+func (reader *diskReader) close() {
+	_ = reader.cachedFile.Close()
+	if reader.directFile != nil {
+		_ = reader.directFile.Close()
+	}
+}
