@@ -18,7 +18,7 @@ const (
 
 // systemDatabase is the read-only database that holds the jobs table.
 type systemDatabase struct {
-	sqltable.WithoutViews
+	sqltable.TablesOnly
 	jobs sql.Table
 }
 

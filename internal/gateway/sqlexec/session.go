@@ -161,7 +161,13 @@ func (session *Session) dispatch(ctx *sql.Context, statement *sqlparse.Statement
 		kind.IsWrite = true
 	case *ast.Explain:
 		kind.IsExplain = true
-	case *ast.Show, *ast.ShowGrants, *ast.ShowPrivileges, *ast.Use, *ast.Kill, *ast.Call:
+	case *ast.Show:
+		if kind.IsMetadataOnly = true; strings.EqualFold(tree.Type, "variables") {
+			if err := refreshSettings(ctx, session.executor.jobs); err != nil {
+				return err
+			}
+		}
+	case *ast.ShowGrants, *ast.ShowPrivileges, *ast.Use, *ast.Kill, *ast.Call:
 		kind.IsMetadataOnly = true
 	case *ast.Set:
 		return session.executeSet(ctx, statement, tree, bindings, writer)

@@ -53,6 +53,15 @@ func defineVariables(jobs *queue.Client) error {
 	})
 }
 
+// refreshSettings is for SHOW VARIABLES, which does not call a variable's ValueFunction.
+func refreshSettings(ctx context.Context, jobs *queue.Client) error {
+	rowsPerSecond, err := jobs.GetRowLimit(ctx)
+	if err != nil {
+		return err
+	}
+	return sql.SystemVariables.AssignValues(map[string]any{queue.RowLimitSetting: rowsPerSecond})
+}
+
 // executeSet handles the cluster-wide setting and the variables that control transactions.
 func (session *Session) executeSet(ctx *sql.Context, statement *sqlparse.Statement, set *ast.Set, bindings Bindings, writer ResultWriter) error {
 	if isReadOnly, ok := getNextTransactionMode(set); ok {

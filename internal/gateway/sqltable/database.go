@@ -51,7 +51,7 @@ func (cluster *Cluster) AllDatabases(ctx *sql.Context) []sql.Database {
 
 // database implements sql.VersionedDatabase only to receive sqlparse.TableOptions.
 type database struct {
-	WithoutViews
+	TablesOnly
 	cluster    *Cluster
 	descriptor *pb.Database
 }

@@ -2,8 +2,6 @@ package sqltable
 
 import (
 	"github.com/dolthub/go-mysql-server/sql"
-
-	"rangefill/internal/gateway/sqlerror"
 )
 
 // VirtualTable is a read-only table whose rows are computed when it is read.
@@ -43,23 +41,3 @@ func (table *VirtualTable) PartitionRows(ctx *sql.Context, _ sql.Partition) (sql
 	rows, err := table.listRows(ctx)
 	return sql.RowsToRowIter(rows...), err
 }
-
-// WithoutViews implements sql.ViewDatabase for a database that has no views. The engine's privilege
-// layer fails every table reference to a database without these methods.
-type WithoutViews struct{}
-
-// CreateView implements sql.ViewDatabase.
-func (WithoutViews) CreateView(*sql.Context, string, string, string) error {
-	return sqlerror.NewNotSupported("views")
-}
-
-// DropView implements sql.ViewDatabase.
-func (WithoutViews) DropView(*sql.Context, string) error { return sqlerror.NewNotSupported("views") }
-
-// GetViewDefinition implements sql.ViewDatabase.
-func (WithoutViews) GetViewDefinition(*sql.Context, string) (sql.ViewDefinition, bool, error) {
-	return sql.ViewDefinition{}, false, nil
-}
-
-// AllViews implements sql.ViewDatabase.
-func (WithoutViews) AllViews(*sql.Context) ([]sql.ViewDefinition, error) { return nil, nil }
