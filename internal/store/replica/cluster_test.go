@@ -394,7 +394,7 @@ func (cluster *testCluster) requireConsistency() {
 // inspectStore runs inspect in the store's event loop.
 func (cluster *testCluster) inspectStore(storeID uint64, inspect func(*Manager)) {
 	if process := cluster.getProcess(storeID); process != nil {
-		process.manager.runInLoop(context.Background(), func() *pb.Error {
+		_ = process.manager.runInLoop(context.Background(), func() *pb.Error {
 			inspect(process.manager)
 			return nil
 		})

@@ -118,12 +118,17 @@ func (machine counterMachine) ImportSegment(data []byte) (*pb.FileReference, err
 // describeContents returns everything that must be equal on the replicas of a range.
 func (machine counterMachine) describeContents(view *View) (string, error) {
 	var text bytes.Buffer
-	for _, segment := range view.State.Segments {
+	// Segment boundaries are local, because a merge joins only segments with the same local file.
+	for number := range churnKeyCount {
+		segment := rangestate.FindSegment(view.State, makeKey(number))
+		if segment == nil {
+			continue
+		}
 		data, err := machine.ExportSegment(segment)
 		if err != nil {
 			return "", err
 		}
-		fmt.Fprintf(&text, "segment %s %d %s\n", segment.Span.FormatHex(), segment.Sequence, data)
+		fmt.Fprintf(&text, "base of %d: %d %s\n", number, segment.Sequence, data)
 	}
 	for _, physicalSpan := range machine.GetPhysicalSpans(view.State.Range.Span) {
 		err := visitPairs(view.Reader, physicalSpan, func(key, value []byte) error {

@@ -98,7 +98,7 @@ func (manager *Manager) submitRequest(ctx context.Context, rangeID uint64, pendi
 	select {
 	case result := <-pending.results:
 		result.replica = replica
-		replica.addRoutes(result.rejection)
+		result.rejection = replica.addRoutes(result.rejection)
 		return result
 	case <-ctx.Done():
 		cause = ctx.Err()
