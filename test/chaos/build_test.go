@@ -64,7 +64,8 @@ func (cluster *testCluster) openSession(gatewayIndex int, isPrepared bool) (sess
 		session, err = history.OpenSession(ctx, cluster.gateways.Addresses[gatewayIndex], cluster.gateways.Password, isPrepared)
 		return err
 	})
-	cluster.t.Cleanup(session.Close)
+	// Closing waits for a running statement, which ends with cluster.ctx.
+	context.AfterFunc(cluster.ctx, session.Close)
 	return session
 }
 
@@ -144,6 +145,7 @@ func (cluster *testCluster) startBuildStatement(statement, indexName string) *bu
 	cluster.recordEvent("%s", statement)
 	cluster.background.Go(func() {
 		defer close(result.answered)
+		defer session.Close()
 		_, result.statementErr = session.Execute(cluster.ctx, statement)
 		cluster.recordEvent("statement for %s returned: error=%v", indexName, result.statementErr)
 	})

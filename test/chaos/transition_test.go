@@ -93,7 +93,8 @@ func (cluster *testCluster) startArmedBuild(arm func()) *build {
 func TestOwnerCrashesBeforeEveryWrite(t *testing.T) {
 	requireFullRun(t)
 	t.Parallel()
-	cluster := startSmallCluster(t)
+	// More than 512 subtasks need several pages.
+	cluster := startCluster(t, clusterOptions{rowCount: 60_000, rangeCount: 8, workerFlags: []string{"--slots=8", "--checkpoint-rows=100", "--subtask-rows=100"}})
 	runAtEveryOwnerWrite(cluster, faults.ActionCrash, cluster.startArmedBuild, func(*build, *nodeController) {
 		stopChurn := cluster.startChurn(10)
 		cluster.sleep(defaultLeaseTTL / 2)

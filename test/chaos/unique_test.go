@@ -1,9 +1,11 @@
 package chaos
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -61,6 +63,23 @@ func (changes rowChanges) apply(cluster *testCluster, session *history.Session, 
 
 func hasDuplicate(model map[int]int) bool { return len(model) == 2 && model[1] == model[2] }
 
+const (
+	createPairsIndexStatement = "CREATE UNIQUE INDEX idx_amount ON shop.pairs (amount)"
+	// oldLeaseStep holds a build in delete_only with an open transaction instead of a fault point.
+	oldLeaseStep = "old_schema_lease"
+)
+
+func (cluster *testCluster) startHeldPairsBuild(point string, leaseSession *history.Session) (result *build, resume func()) {
+	if point == oldLeaseStep {
+		cluster.executeAll(leaseSession, "BEGIN", "SELECT * FROM shop.pairs")
+		return cluster.startBuildStatement(createPairsIndexStatement, "idx_amount"), func() { cluster.executeAll(leaseSession, "ROLLBACK") }
+	}
+	wait := cluster.armTrigger(faults.Trigger{Point: point, Action: faults.ActionPause}, cluster.getControllers(node.RoleWorker)...)
+	result = cluster.startBuildStatement(createPairsIndexStatement, "idx_amount")
+	wait()
+	return result, func() { cluster.setTriggers(node.RoleWorker) }
+}
+
 // TestUniqueIndexUnderAllShortHistories runs every sequence of two transactions while the owner is
 // held at one step of the build. The build must fail if and only if a duplicate remains.
 func TestUniqueIndexUnderAllShortHistories(t *testing.T) {
@@ -70,7 +89,7 @@ func TestUniqueIndexUnderAllShortHistories(t *testing.T) {
 		point         string
 		expectedState pb.IndexState
 	}{
-		{"owner.before_write_only", pb.IndexState_INDEX_STATE_DELETE_ONLY},
+		{oldLeaseStep, pb.IndexState_INDEX_STATE_DELETE_ONLY},
 		{scanReadPoint, pb.IndexState_INDEX_STATE_WRITE_ONLY},
 		{ingestStagedPoint, pb.IndexState_INDEX_STATE_WRITE_ONLY},
 		{sealPoint, pb.IndexState_INDEX_STATE_WRITE_ONLY},
@@ -79,24 +98,23 @@ func TestUniqueIndexUnderAllShortHistories(t *testing.T) {
 	} {
 		t.Run(step.point, func(t *testing.T) {
 			t.Parallel()
-			cluster := startCluster(t, clusterOptions{rowCount: 1000, rangeCount: 1, workerCount: 1})
-			session := cluster.openSession(0, false)
+			cluster := startCluster(t, clusterOptions{rowCount: 1000, rangeCount: 1, workerCount: 1, leaseTTL: time.Minute})
+			session, leaseSession := cluster.openSession(0, false), cluster.openSession(1, false)
 			cluster.executeAll(session, "CREATE TABLE shop.pairs (id BIGINT PRIMARY KEY, amount BIGINT)")
 			for _, first := range uniqueOperations {
 				for _, second := range uniqueOperations {
 					// The NULLs never collide.
 					cluster.executeAll(session, "DELETE FROM shop.pairs WHERE id > 0", fmt.Sprintf("INSERT INTO shop.pairs VALUES (1, %d), (2, 102), (3, NULL), (4, NULL)", contendedValue))
 					model := map[int]int{1: contendedValue, 2: 102}
-					wait := cluster.armTrigger(faults.Trigger{Point: step.point, Action: faults.ActionPause}, cluster.controllers["worker-1"])
-					build := cluster.startBuildStatement("CREATE UNIQUE INDEX idx_amount ON shop.pairs (amount)", "idx_amount")
-					wait()
-					table, err := cluster.client.GetTable(cluster.makeStepContext(), "shop.pairs")
-					require.NoError(t, err)
-					require.Equal(t, step.expectedState, table.Indexes[0].State)
+					build, resume := cluster.startHeldPairsBuild(step.point, leaseSession)
+					cluster.waitUntil("the index is "+step.expectedState.String(), func(ctx context.Context) error {
+						table, err := cluster.client.GetTable(ctx, "shop.pairs")
+						return expectTrue(err == nil && len(table.Indexes) > 0 && table.Indexes[0].State == step.expectedState, "table=%v error=%v", table, err)
+					})
 					cluster.recordEvent("history: %v %v", first, second)
 					first.apply(cluster, session, model)
 					second.apply(cluster, session, model)
-					cluster.setTriggers(node.RoleWorker)
+					resume()
 					if hasDuplicate(model) {
 						build.waitForRollback(history.DuplicateKeyErrorNumber)
 						continue
@@ -145,7 +163,7 @@ func TestConcurrentInsertsOfOneValueDuringUniqueBuild(t *testing.T) {
 	for round, point := range points {
 		wait := cluster.armTrigger(faults.Trigger{Point: point, Action: faults.ActionPause}, worker)
 		if round == 0 {
-			build = cluster.startBuildStatement("CREATE UNIQUE INDEX idx_amount ON shop.pairs (amount)", "idx_amount")
+			build = cluster.startBuildStatement(createPairsIndexStatement, "idx_amount")
 		}
 		wait()
 		for position, session := range sessions {
