@@ -186,7 +186,7 @@ func (replica *replica) admitVoteRequest(message receivedMessage) bool {
 		replica.doubtLeader()
 		return false
 	}
-	if isPreVote && replica.role == raft.StatePreCandidate && replica.campaignCount <= 1 &&
+	if isPreVote && replica.role == raft.StatePreCandidate && replica.campaignCount == 1 &&
 		candidate == own && message.Term == record.Term+1 && message.FromReplicaId > replica.replicaID {
 		return false // Of two simultaneous first campaigns, only one may pass, or the vote splits.
 	}
@@ -288,6 +288,7 @@ func (replica *replica) tickLeader() {
 func (replica *replica) inspectFollowers() (isCaughtUp bool) {
 	record := replica.log.Record
 	isCaughtUp = true
+	previousIndex := replica.truncatableIndex
 	replica.truncatableIndex = record.CommitIndex
 	replica.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		member := findMember(replica.getDescriptor(), replicaID)
@@ -303,6 +304,9 @@ func (replica *replica) inspectFollowers() (isCaughtUp bool) {
 			replica.startSnapshot(member)
 		}
 	})
+	if replica.truncatableIndex > previousIndex {
+		replica.quiescedIndex = 0
+	}
 	return isCaughtUp
 }
 

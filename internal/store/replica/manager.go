@@ -78,12 +78,14 @@ type Manager struct {
 	stop     context.CancelCauseFunc
 	tasks    sync.WaitGroup
 
-	events        *mailbox[func()]
-	syncQueue     *mailbox[func()]
-	applyQueue    *mailbox[func()]
-	pins          statePins
-	reports       reportQueue
-	snapshotSlots chan struct{}
+	events     *mailbox[func()]
+	syncQueue  *mailbox[func()]
+	applyQueue *mailbox[func()]
+	pins       statePins
+	reports    reportQueue
+	// The slots are semaphores that bound the memory and the disk traffic of snapshots.
+	outgoingSnapshotSlots chan struct{}
+	incomingSnapshotSlots chan struct{}
 
 	isDiskStalled atomic.Bool
 	isDiskFull    atomic.Bool
@@ -147,7 +149,8 @@ func Open(config Config) (*Manager, error) {
 		applyQueue:            newMailbox[func()](),
 		pins:                  statePins{counts: map[*pb.RangeState]int{}},
 		reports:               reportQueue{changed: map[*replica]bool{}, urgent: make(chan struct{}, 1)},
-		snapshotSlots:         make(chan struct{}, maxOutgoingSnapshotCount),
+		outgoingSnapshotSlots: make(chan struct{}, maxOutgoingSnapshotCount),
+		incomingSnapshotSlots: make(chan struct{}, maxIncomingSnapshotCount),
 		replicas:              map[uint64]*replica{},
 		keyspaceReplicaCounts: map[uint32]int{},
 		replicasByKey: btree.NewG(16, func(first, second *replica) bool {

@@ -72,7 +72,7 @@ func (replica *replica) tickRecovery() {
 	}
 	// Statuses are refreshed while they forbid a vote, because an unsynced entry may have vanished.
 	if (replica.isAbstaining || replica.leaderID == 0 && len(replica.voterStatuses) > 0 && replica.isLeaderDoubted) &&
-		replica.silentTicks%probeIntervalTicks == 0 {
+		(replica.manager.tick+replica.rangeID)%probeIntervalTicks == 0 {
 		replica.requestAllStatuses()
 	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -102,4 +103,23 @@ func TestOldDiskCatchesUpAcrossMerge(t *testing.T) {
 	cluster.startStore(3)
 	cluster.requireConsistency()
 	cluster.requireCounter(makeKey(10), count)
+}
+
+func TestRecoveryRepeatsLostStatusRequestWhileLeaderIsKnown(t *testing.T) {
+	cluster, key := startWithRanges(t, 3), makeKey(0)
+	cluster.changeRange(key, cluster.makeTransfer(1))
+	cluster.crashStore(3)
+	cluster.incrementCounter(key)
+	cluster.network.blockedLinks.Store(link{3, 2}, true)
+	cluster.startStore(3)
+	cluster.waitUntil("store 3 knows the leader", func() (err error) {
+		cluster.inspectStore(3, func(manager *Manager) {
+			if manager.findReplicaByKey(key).leaderID == 0 {
+				err = errors.New("no leader")
+			}
+		})
+		return err
+	})
+	cluster.network.blockedLinks.Clear()
+	cluster.requireConsistency()
 }

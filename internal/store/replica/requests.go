@@ -364,7 +364,7 @@ func (replica *replica) admitRequest(pending *request) (isReady bool, rejection 
 		replica.isLeaderDoubted = true
 		return false, replica.makeNotLeaderError()
 	case command == nil:
-		return true, nil
+		return !replica.isAbstaining, nil
 	case replica.transferEndTick != 0:
 		return false, nil
 	case command.GetChangeReplicas() != nil:
@@ -485,7 +485,7 @@ func (replica *replica) expireRequests() {
 			return false
 		case replica.applied.freeze != nil:
 			pending.rejectRequest(makeFrozenError(replica.rangeID))
-		case replica.leaderID == 0 || tick > pending.startTick+peerTimeoutTicks:
+		case replica.leaderID == 0 || replica.isAbstaining || tick > pending.startTick+peerTimeoutTicks:
 			pending.rejectRequest(replica.makeNotLeaderError())
 		default:
 			return false

@@ -50,9 +50,6 @@ func (manager *Manager) ReceiveSnapshot(ctx context.Context, stream SnapshotRece
 	}
 	response := plan.response
 	if response == nil {
-		if err := stream.Send(&pb.SnapshotResponse{}); err != nil {
-			return err
-		}
 		if response, err = manager.receiveAndInstall(ctx, stream, header); err != nil {
 			return err
 		}
@@ -66,6 +63,15 @@ func (manager *Manager) ReceiveSnapshot(ctx context.Context, stream SnapshotRece
 }
 
 func (manager *Manager) receiveAndInstall(ctx context.Context, stream SnapshotReceiver, header *pb.SnapshotHeader) (*pb.SnapshotResponse, error) {
+	select {
+	case manager.incomingSnapshotSlots <- struct{}{}:
+		defer func() { <-manager.incomingSnapshotSlots }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if err := stream.Send(&pb.SnapshotResponse{}); err != nil {
+		return nil, err
+	}
 	staging := newSnapshotStaging(manager, header)
 	defer staging.release()
 	for isLast := false; !isLast; {

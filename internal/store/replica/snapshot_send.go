@@ -18,6 +18,7 @@ import (
 
 const (
 	maxOutgoingSnapshotCount = 4
+	maxIncomingSnapshotCount = 12
 	snapshotChunkBytes       = 256 << 10
 	// snapshotIdleTicks is the time without progress after which a snapshot is abandoned.
 	snapshotIdleTicks = 300
@@ -97,8 +98,8 @@ func (replica *replica) cancelSnapshotsToDeadStores() {
 func (replica *replica) sendSnapshot(ctx context.Context, target *pb.Replica) (uint64, error) {
 	manager := replica.manager
 	select {
-	case manager.snapshotSlots <- struct{}{}:
-		defer func() { <-manager.snapshotSlots }()
+	case manager.outgoingSnapshotSlots <- struct{}{}:
+		defer func() { <-manager.outgoingSnapshotSlots }()
 	case <-ctx.Done():
 		return 0, ctx.Err()
 	}
