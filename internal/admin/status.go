@@ -67,6 +67,17 @@ type StoreStatus struct {
 	ForegroundP99Milliseconds float64 `json:"foreground_p99_ms"`
 }
 
+// GetProblem describes what is wrong with the store's disk, or is empty. store may be nil.
+func (store *StoreStatus) GetProblem() string {
+	switch {
+	case store != nil && store.IsDiskStalled:
+		return "disk stalled"
+	case store != nil && store.IsDiskFull:
+		return "disk full"
+	}
+	return ""
+}
+
 // metaView is what the meta nodes know. Parts are missing if they did not answer.
 type metaView struct {
 	records   []node.Record

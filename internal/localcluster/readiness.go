@@ -116,7 +116,7 @@ func (cluster *Cluster) waitForSQL(ctx context.Context) error {
 	defer cancel()
 	var backoff concurrency.Backoff
 	for {
-		_, err := database.ExecContext(ctx, "SHOW DATABASES")
+		err := database.PingContext(ctx)
 		if err == nil {
 			return nil
 		}

@@ -1,0 +1,106 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"rangefill/internal/bench"
+	"rangefill/internal/localcluster"
+	"rangefill/internal/node"
+	"rangefill/internal/workload"
+)
+
+func newBenchCommand() *cobra.Command {
+	return makeBenchCommand(&cobra.Command{
+		Use:   "bench --scenario calm|live|churn|chaos --rows N",
+		Short: "Start a cluster, load a table, build an index, verify it and report",
+		Long: `Start a temporary cluster, load shop.orders, time CREATE INDEX, verify the index and report.
+
+  calm   the build alone
+  live   plus open-loop reads and writes; the baseline is the same traffic with the index public
+  churn  plus splits, merges, replica moves and leader transfers
+  chaos  plus a worker killed in the scan, the owner killed, a worker paused past its lease in the
+         ingest, and a store killed. A killed node is restarted after 1 s. Below 10 million rows, the
+         build is slowed to one second per phase so that the faults can hit it.`,
+		Example: `  rangefill bench --scenario calm --rows 100000000
+  rangefill bench --scenario chaos --rows 10000000 --json`,
+	}, bench.Options{
+		Scenario: bench.Calm, Dataset: workload.Dataset{RowCount: 10_000_000}, RangeCount: 1000,
+		Cluster:   localcluster.Config{StoreCount: 6, WorkerCount: 4, GatewayCount: 2, LeaseTTL: node.DefaultLeaseTTL},
+		WriteRate: 5000, ReadRate: 2000, ChurnRate: 50, BaselineDuration: 10 * time.Second,
+	})
+}
+
+// makeBenchCommand completes command, with the values in options as the defaults of its flags.
+func makeBenchCommand(command *cobra.Command, options bench.Options) *cobra.Command {
+	flags := command.Flags()
+	flags.StringVar((*string)(&options.Scenario), "scenario", string(options.Scenario), "calm, live, churn or chaos")
+	addDatasetFlags(command, &options.Dataset, &options.RangeCount)
+	addClusterSizeFlags(command, &options.Cluster)
+	flags.StringVar(&options.Cluster.Directory, "dir", "", "parent of the temporary cluster directory (default: $TMPDIR)")
+	flags.Float64Var(&options.WriteRate, "write-rate", options.WriteRate, "writes per second")
+	flags.Float64Var(&options.ReadRate, "read-rate", options.ReadRate, "reads per second")
+	flags.Float64Var(&options.ChurnRate, "churn-rate", options.ChurnRate, "churn operations per second")
+	flags.DurationVar(&options.BaselineDuration, "baseline-duration", options.BaselineDuration, "length of the latency baseline")
+	flags.Uint64Var(&options.RowLimit, "row-limit", options.RowLimit, "index_build_max_rows_per_second; 0 = none")
+	flags.BoolVar(&options.IsDataKept, "keep", false, "keep the stopped cluster's directory")
+	command.Args = cobra.NoArgs
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if !slices.Contains(bench.Scenarios, options.Scenario) {
+			return newUsageError("--scenario=%q must be one of %q", options.Scenario, bench.Scenarios)
+		}
+		if options.WriteRate+options.ReadRate == 0 || options.ChurnRate == 0 {
+			return newUsageError("--churn-rate, and --write-rate or --read-rate, must be positive; a lower --scenario omits them")
+		}
+		if err := options.Dataset.Validate(); err != nil {
+			return usageError{err}
+		}
+		display := newProgressDisplay(command.ErrOrStderr())
+		options.OnProgress = display.showJob
+		options.OnEvent = func(event bench.Event) { display.printLine(fmt.Sprintf("%6.1fs  %s", event.Seconds, event.Message)) }
+		report, err := bench.Run(command.Context(), options)
+		if report == nil {
+			return err
+		}
+		return errors.Join(err, printReport(command, report, func(output io.Writer) { printBenchReport(output, report) }))
+	}
+	return addJSONFlag(command)
+}
+
+func printBenchReport(output io.Writer, report *bench.Report) {
+	fmt.Fprintf(output, "\nScenario\t%s, seed %d, %d stores, %d workers, %d cores\n", report.Scenario, report.Seed, report.StoreCount, report.WorkerCount, report.CoreCount)
+	fmt.Fprintf(output, "Table\t%s rows in %s ranges\n", formatCount(report.RowCount), formatCount(report.RangeCount))
+	fmt.Fprintf(output, "Build\t%.2f s, %s rows/s", report.BuildSeconds, formatCount(int64(report.RowsPerSecond)))
+	if report.RowLimit > 0 {
+		fmt.Fprintf(output, " (limited to %s rows/s per phase)", formatCount(report.RowLimit))
+	}
+	phases, cpu := report.PhaseSeconds, report.CPUSecondsByRole
+	fmt.Fprintf(output, "\nPhases\tplan %.2f s, scan %.2f s, ingest %.2f s, finalize %.2f s\n", phases["plan"], phases["scan"], phases["ingest"], phases["finalize"])
+	fmt.Fprintf(output, "CPU\t%.1f s, %.0f ns/row (workers %.1f s, stores %.1f s, gateways %.1f s, meta %.1f s)\n",
+		report.BuildCPUSeconds, report.CPUNanosecondsPerRow, cpu[node.RoleWorker], cpu[node.RoleStore], cpu[node.RoleGateway], cpu[node.RoleMeta])
+	fmt.Fprintf(output, "Memory\tlargest process %s, all processes %s\n", humanize.IBytes(report.PeakRSSBytes), humanize.IBytes(report.PeakTotalRSSBytes))
+	if build, baseline := report.BuildTraffic, report.BaselineTraffic; build != nil {
+		const format = "%s\tp50 %.2f ms, p99 %.2f ms (with the index public: p50 %.2f ms, p99 %.2f ms)\n"
+		fmt.Fprintf(output, format, "Reads", build.Reads.P50Milliseconds, build.Reads.P99Milliseconds, baseline.Reads.P50Milliseconds, baseline.Reads.P99Milliseconds)
+		fmt.Fprintf(output, format, "Writes", build.Writes.P50Milliseconds, build.Writes.P99Milliseconds, baseline.Writes.P50Milliseconds, baseline.Writes.P99Milliseconds)
+		fmt.Fprintf(output, "Served\t%.2f%%, longest wait %.0f ms\n", 100*report.ServedShare, report.MaxStallMilliseconds)
+	}
+	if report.ChurnOperationCount > 0 {
+		fmt.Fprintf(output, "Churn\t%s operations, %s stale-epoch rejections\n", formatCount(report.ChurnOperationCount), formatCount(report.StaleEpochRejectionCount))
+	}
+	if report.CrashCount > 0 {
+		fmt.Fprintf(output, "Faults\t%d killed, %d paused, %d claims interrupted, %d stale-token rejections\n",
+			report.CrashCount, report.PauseCount, report.InterruptedClaimCount, report.StaleTokenRejectionCount)
+	}
+	if report.IsVerified {
+		fmt.Fprintln(output, "Verified\tyes: the index has exactly one entry for every row")
+	} else {
+		fmt.Fprintln(output, "Verified\tNO")
+	}
+}

@@ -1,0 +1,85 @@
+package main
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"rangefill/internal/admin"
+	"rangefill/internal/localcluster"
+)
+
+// clientFlags name the cluster of a client command.
+type clientFlags struct {
+	directory      string
+	joinAddresses  []string
+	certsDirectory string
+}
+
+// clientAction is the body of a client command.
+type clientAction func(command *cobra.Command, client *admin.Client, arguments []string) error
+
+// makeClientCommand completes command: it adds the flags that name a cluster, and runs action once
+// the cluster answers.
+func makeClientCommand(command *cobra.Command, action clientAction) *cobra.Command {
+	connectTimeout := command.Flags().Duration("connect-timeout", 15*time.Second, "how long to wait for the meta nodes to answer")
+	return makeUncheckedClientCommand(command, func(command *cobra.Command, client *admin.Client, arguments []string) error {
+		if err := client.CheckConnection(command.Context(), *connectTimeout); err != nil {
+			return err
+		}
+		return action(command, client, arguments)
+	})
+}
+
+// makeUncheckedClientCommand is makeClientCommand for an action that also works while the cluster is down.
+func makeUncheckedClientCommand(command *cobra.Command, action clientAction) *cobra.Command {
+	var flags clientFlags
+	command.Flags().StringVar(&flags.directory, "dir", "", "directory of a local cluster")
+	command.Flags().StringSliceVar(&flags.joinAddresses, "join", nil, "`HOST:PORT[,...]` of the meta nodes of any cluster")
+	command.Flags().StringVar(&flags.certsDirectory, "certs-dir", "", "directory with the cluster's certificates, for --join")
+	if command.Args == nil {
+		command.Args = cobra.NoArgs
+	}
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		client, err := flags.connect()
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		return action(command, client, arguments)
+	}
+	return command
+}
+
+func (flags clientFlags) connect() (*admin.Client, error) {
+	switch {
+	case (flags.directory == "") == (len(flags.joinAddresses) == 0):
+		return nil, newUsageError("name the cluster with either --dir DIR or --join HOST:PORT --certs-dir DIR")
+	case flags.directory != "":
+		cluster, err := localcluster.Open(flags.directory)
+		if err != nil {
+			return nil, err
+		}
+		return admin.ConnectLocal(cluster)
+	case flags.certsDirectory == "":
+		return nil, newUsageError("--join requires --certs-dir")
+	}
+	return admin.Connect(flags.joinAddresses, flags.certsDirectory)
+}
+
+// makeLocalCommand completes a command that controls the processes of a local cluster.
+func makeLocalCommand(command *cobra.Command, action func(*cobra.Command, *localcluster.Cluster, []string) error) *cobra.Command {
+	directory := command.Flags().String("dir", "", "directory of the local cluster")
+	requireFlags(command, "dir")
+	if command.Args == nil {
+		command.Args = cobra.NoArgs
+	}
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		cluster, err := localcluster.Open(*directory)
+		if err != nil {
+			return err
+		}
+		return action(command, cluster, arguments)
+	}
+	return command
+}

@@ -1,0 +1,144 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"path/filepath"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"rangefill/internal/admin"
+	"rangefill/internal/localcluster"
+	"rangefill/internal/node"
+)
+
+func newClusterCommand() *cobra.Command {
+	return newParentCommand("cluster", "Start, inspect and change a cluster",
+		newClusterStartCommand(), newClusterStatusCommand(), newClusterStopCommand(), newAddNodeCommand(),
+		newRemoveNodeCommand(), newRestartNodeCommand(), newStopNodeCommand(), newRollingRestartCommand())
+}
+
+// addClusterSizeFlags adds the flags that describe a local cluster, with the values in config as defaults.
+func addClusterSizeFlags(command *cobra.Command, config *localcluster.Config) {
+	flags := command.Flags()
+	flags.IntVar(&config.StoreCount, "stores", config.StoreCount, "number of stores, at least 3")
+	flags.IntVar(&config.WorkerCount, "workers", config.WorkerCount, "number of workers")
+	flags.IntVar(&config.GatewayCount, "gateways", config.GatewayCount, "number of gateways")
+	flags.IntVar(&config.ZoneCount, "zones", config.ZoneCount, "number of zones over which the nodes are spread")
+	flags.DurationVar(&config.LeaseTTL, "lease-ttl", config.LeaseTTL, "lifetime of claims, the owner's election and schema leases")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		for _, name := range []string{"stores", "workers", "gateways"} {
+			if count, _ := flags.GetInt(name); count == 0 && flags.Changed(name) {
+				return fmt.Errorf("--%s must be at least 1", name)
+			}
+		}
+		if flags.Changed("lease-ttl") && config.LeaseTTL < time.Second {
+			return fmt.Errorf("--lease-ttl=%s must be at least 1s", config.LeaseTTL)
+		}
+		return nil
+	}
+}
+
+func newClusterStartCommand() *cobra.Command {
+	var config localcluster.Config
+	command := &cobra.Command{
+		Use:   "start --dir DIR",
+		Short: "Start a cluster on this machine",
+		Long: fmt.Sprintf(`Start one process per node on loopback ports, and return once SQL is served.
+
+A new cluster has %d meta nodes and, by default, %d stores, %d workers, %d gateway and a lease TTL of %s.
+On an existing directory, start the nodes that are not running; a higher count adds nodes.
+Nodes inherit the environment, so RANGEFILL_MEMORY_BYTES=2GiB sets the workers' --memory-bytes.`,
+			localcluster.DefaultMetaCount, localcluster.DefaultStoreCount, localcluster.DefaultWorkerCount, localcluster.DefaultGatewayCount, node.DefaultLeaseTTL),
+		Example: `  rangefill cluster start --dir /tmp/shop
+  rangefill cluster start --dir /tmp/shop --stores 6 --workers 4 --gateways 2 --zones 3`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			cluster, err := localcluster.Start(command.Context(), config)
+			if err != nil {
+				return err
+			}
+			client, err := admin.ConnectLocal(cluster)
+			if err != nil {
+				return err
+			}
+			defer client.Close()
+			return reportClusterStatus(command, client, nil)
+		},
+	}
+	command.Flags().StringVar(&config.Directory, "dir", "", "directory for the data, logs and certificates")
+	requireFlags(command, "dir")
+	addClusterSizeFlags(command, &config)
+	return addJSONFlag(command)
+}
+
+func newClusterStatusCommand() *cobra.Command {
+	return addJSONFlag(makeUncheckedClientCommand(&cobra.Command{
+		Use:   "status",
+		Short: "Show the nodes and how to connect",
+		Long:  "Show the nodes and how to connect. The JSON output includes the SQL password.",
+		Example: `  rangefill cluster status --dir /tmp/shop
+  rangefill cluster status --join 10.0.0.1:7400 --certs-dir certs --json`,
+	}, reportClusterStatus))
+}
+
+func reportClusterStatus(command *cobra.Command, client *admin.Client, _ []string) error {
+	status, err := client.GetStatus(command.Context())
+	if err != nil {
+		return err
+	}
+	if status.SQLPassword, err = node.ReadRootPassword(client.CertsDirectory); err != nil {
+		return err
+	}
+	return printReport(command, status, func(output io.Writer) { printClusterStatus(output, status) })
+}
+
+func printClusterStatus(output io.Writer, status *admin.Status) {
+	var gateway *admin.NodeStatus
+	printRow(output, "NAME", "STATE", "ZONE", "PID", "ADDRESS", "HTTP", "DETAILS")
+	for _, member := range status.Nodes {
+		printRow(output, member.Name, member.State, member.Zone, member.PID, member.Address, member.HTTPAddress, formatNodeDetails(member))
+		if gateway == nil && member.Role == node.RoleGateway && member.IsAlive {
+			gateway = &member
+		}
+	}
+	if status.Warning != "" {
+		fmt.Fprintf(output, "\nWarning: %s\n", status.Warning)
+		return
+	}
+	passwordPath := filepath.Join(status.CertsDirectory, node.RootPasswordFileName)
+	fmt.Fprintf(output, "\nRanges:\t%s\n", formatCount(status.RangeCount))
+	if gateway != nil {
+		host, port, _ := net.SplitHostPort(gateway.Address)
+		fmt.Fprintf(output, "SQL:\tmysql -h %s -P %s -u %s -p\"$(cat %s)\"\n", host, port, status.SQLUser, passwordPath)
+		fmt.Fprintf(output, "Dashboard:\thttp://%s/ (the same user and password)\n", gateway.HTTPAddress)
+	}
+}
+
+func formatNodeDetails(member admin.NodeStatus) string {
+	switch store := member.Store; {
+	case member.IsMetaLeader:
+		return "leader"
+	case member.IsOwner:
+		return "owner"
+	case store == nil:
+		return "-"
+	case store.GetProblem() != "":
+		return store.GetProblem()
+	default:
+		return fmt.Sprintf("%s replicas, %s leaders, %s free", formatCount(store.ReplicaCount), formatCount(store.LeaderCount), humanize.IBytes(store.AvailableBytes))
+	}
+}
+
+func newClusterStopCommand() *cobra.Command {
+	return makeLocalCommand(&cobra.Command{
+		Use:     "stop --dir DIR",
+		Short:   "Stop a local cluster's processes and keep its data",
+		Example: "  rangefill cluster stop --dir /tmp/shop",
+	}, func(command *cobra.Command, cluster *localcluster.Cluster, _ []string) error {
+		return cluster.Stop(command.Context())
+	})
+}

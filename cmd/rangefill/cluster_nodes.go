@@ -1,0 +1,121 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"rangefill/internal/admin"
+	"rangefill/internal/localcluster"
+	"rangefill/internal/node"
+)
+
+func reportStartedNode(command *cobra.Command, cluster *localcluster.Cluster, member localcluster.Node) error {
+	report := struct {
+		localcluster.Node
+		PID int `json:"pid"`
+	}{member, cluster.GetPID(member.Name)}
+	return printReport(command, report, func(output io.Writer) {
+		fmt.Fprintf(output, "%s is running at %s (pid %d).\n", member.Name, member.Address, report.PID)
+	})
+}
+
+func newAddNodeCommand() *cobra.Command {
+	var role, zone string
+	command := makeLocalCommand(&cobra.Command{
+		Use:     "add-node --dir DIR --role ROLE",
+		Short:   "Add a node to a local cluster",
+		Long:    "Add a node to a local cluster. On other machines, run 'rangefill ROLE --join ...' instead.",
+		Example: "  rangefill cluster add-node --dir /tmp/shop --role store",
+		PreRunE: func(*cobra.Command, []string) error {
+			if !slices.Contains(node.Roles, node.Role(role)) {
+				return fmt.Errorf("--role=%q must be one of %q", role, node.Roles)
+			}
+			return nil
+		},
+	}, func(command *cobra.Command, cluster *localcluster.Cluster, _ []string) error {
+		member, err := cluster.AddNode(command.Context(), node.Role(role), zone)
+		if err != nil {
+			return err
+		}
+		return reportStartedNode(command, cluster, member)
+	})
+	command.Flags().StringVar(&role, "role", "", "meta, store, worker or gateway")
+	command.Flags().StringVar(&zone, "zone", "", "zone of the node (default: the cluster's next zone)")
+	return addJSONFlag(command)
+}
+
+func newRemoveNodeCommand() *cobra.Command {
+	return makeClientCommand(&cobra.Command{
+		Use:   "remove-node NAME",
+		Short: "Drain a live node, or declare a dead one lost",
+		Long: `Remove a node for good.
+
+A live store is drained: the command returns once its replicas have moved. A dead store is declared
+lost, and its replicas are rebuilt in the background. A meta node leaves the quorum.
+A local node is then stopped and its data is deleted; any other node is yours to stop.`,
+		Example: "  rangefill cluster remove-node --dir /tmp/shop store-4",
+		Args:    cobra.ExactArgs(1),
+	}, func(command *cobra.Command, client *admin.Client, arguments []string) error {
+		name := arguments[0]
+		err := client.RemoveNode(command.Context(), name, func(replicaCount uint64) {
+			command.PrintErrf("Draining %s: %s replicas left.\n", name, formatCount(replicaCount))
+		})
+		if err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "Removed %s.\n", name)
+		return err
+	})
+}
+
+func newRestartNodeCommand() *cobra.Command {
+	return addJSONFlag(makeLocalCommand(&cobra.Command{
+		Use:     "restart-node --dir DIR NAME",
+		Short:   "Start a local node again from whatever its data directory holds",
+		Long:    "Start a local node again from whatever its data directory holds. A running node is first stopped gracefully.",
+		Example: "  rangefill cluster restart-node --dir /tmp/shop store-2",
+		Args:    cobra.ExactArgs(1),
+	}, func(command *cobra.Command, cluster *localcluster.Cluster, arguments []string) error {
+		member, err := cluster.GetNode(arguments[0])
+		if err != nil {
+			return err
+		}
+		if err := cluster.RestartNode(command.Context(), member.Name); err != nil {
+			return err
+		}
+		return reportStartedNode(command, cluster, member)
+	}))
+}
+
+func newStopNodeCommand() *cobra.Command {
+	return makeLocalCommand(&cobra.Command{
+		Use:     "stop-node --dir DIR NAME",
+		Short:   "Stop a local node gracefully",
+		Long:    "Stop a local node with SIGTERM. It hands over its leaders, claims and ownership first.",
+		Example: "  rangefill cluster stop-node --dir /tmp/shop worker-1",
+		Args:    cobra.ExactArgs(1),
+	}, func(command *cobra.Command, cluster *localcluster.Cluster, arguments []string) error {
+		return cluster.StopNode(command.Context(), arguments[0])
+	})
+}
+
+func newRollingRestartCommand() *cobra.Command {
+	return makeLocalCommand(&cobra.Command{
+		Use:     "rolling-restart --dir DIR",
+		Short:   "Restart every node of a local cluster with this binary, one at a time",
+		Example: "  rangefill cluster rolling-restart --dir /tmp/shop",
+	}, func(command *cobra.Command, cluster *localcluster.Cluster, _ []string) error {
+		for _, member := range cluster.GetNodes() {
+			if err := cluster.RestartNode(command.Context(), member.Name); err != nil {
+				return err
+			}
+			if err := reportStartedNode(command, cluster, member); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,32 @@
+package main
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/spf13/cobra"
+
+	"rangefill/internal/admin"
+	"rangefill/internal/dashboard"
+	"rangefill/internal/gateway"
+	"rangefill/internal/node"
+)
+
+func newGatewayCommand() *cobra.Command {
+	var options gateway.Options
+	command := makeNodeCommand(&cobra.Command{
+		Use:   "gateway",
+		Short: "Run a gateway: SQL over the MySQL protocol, and the dashboard",
+		Long:  "Run a gateway. It keeps no durable state. The password of root is in root.password in --certs-dir.",
+		Example: `  rangefill gateway --certs-dir /etc/rangefill/certs \
+    --listen 10.0.0.9:3306 --join 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400`,
+	}, "127.0.0.1:3306", func(ctx context.Context, environment *node.Environment) error {
+		client := admin.NewClient(environment.Meta, environment.Config.JoinAddresses, environment.Config.CertsDirectory)
+		page := dashboard.New(client, &http.Client{Transport: &http.Transport{TLSClientConfig: environment.Credentials.MakeTLSConfig()}})
+		page.RegisterHandlers(environment.Mux)
+		go page.Run(ctx)
+		return gateway.Run(ctx, environment, options)
+	})
+	command.Flags().BoolVar(&options.RequiresTLS, "require-tls", false, "refuse SQL connections without TLS")
+	return command
+}

@@ -1,0 +1,113 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"rangefill/internal/admin"
+	"rangefill/internal/importer"
+)
+
+const importRedrawInterval = 200 * time.Millisecond
+
+type importReport struct {
+	Table         string  `json:"table"`
+	RowCount      int64   `json:"row_count"`
+	Seconds       float64 `json:"seconds"`
+	RowsPerSecond float64 `json:"rows_per_second"`
+}
+
+func newImportCommand() *cobra.Command {
+	var tableName, nullText string
+	options := importer.Options{Progress: new(importer.Progress)}
+	command := &cobra.Command{
+		Use:   "import --table DB.TABLE FILE...",
+		Short: "Bulk-load CSV or TSV files into an empty table",
+		Long: `Bulk-load CSV or TSV files, in any row order, into an empty table and its indexes.
+
+The table gets all rows or none. The delimiter and the header are detected; a value
+that can be read in two ways is an error that names the flag which decides it.`,
+		Example: `  rangefill import --dir /tmp/shop --table shop.customers customers.csv
+  rangefill import --dir /tmp/shop --table shop.customers --date-order dmy --decimal-separator , export-*.csv`,
+		Args: cobra.MinimumNArgs(1),
+		PreRunE: func(command *cobra.Command, _ []string) error {
+			if options.Delimiter == `\t` || options.Delimiter == "tab" {
+				options.Delimiter = "\t"
+			}
+			if command.Flags().Changed("null") {
+				options.NullText = &nullText
+			}
+			return options.Validate()
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&tableName, "table", "", "`DB.TABLE` to fill")
+	flags.StringVar(&options.Delimiter, "delimiter", "", "field separator, or tab (default: detect comma, tab, semicolon or |)")
+	flags.BoolVar(&options.HasNoHeader, "no-header", false, "the first line is a row, with the columns in table order")
+	flags.BoolVar(&options.HasNoQuotes, "no-quotes", false, `treat " as an ordinary character`)
+	flags.StringVar(&nullText, "null", `\N`, "text that stands for NULL")
+	flags.StringVar(&options.Encoding, "encoding", "", "character set of files without a byte order mark (default utf-8)")
+	flags.StringVar(&options.DecimalSeparator, "decimal-separator", "", ". or , (default: detect per value)")
+	flags.StringVar(&options.DateOrder, "date-order", "", "dmy or mdy, for dates such as 01/02/2027 (default: detect per value)")
+	flags.StringVar(&options.TemporaryDirectory, "temp-dir", "", "directory for the sorted copy of the input (default $TMPDIR)")
+	addByteSizeFlag(command, &options.MemoryBytes, "memory-bytes", "memory for sorting (default 1GiB)")
+	requireFlags(command, "table")
+	return addJSONFlag(makeClientCommand(command, func(command *cobra.Command, client *admin.Client, paths []string) error {
+		table, err := client.GetTable(command.Context(), tableName)
+		if err != nil {
+			return err
+		}
+		startTime := time.Now()
+		stopProgress := startImportProgress(command.Context(), command.ErrOrStderr(), options.Progress)
+		rowCount, err := importer.Import(command.Context(), client.Meta, table, paths, options)
+		stopProgress()
+		if err != nil {
+			return err
+		}
+		seconds := time.Since(startTime).Seconds()
+		report := importReport{Table: table.GetQualifiedName(), RowCount: rowCount, Seconds: seconds, RowsPerSecond: float64(rowCount) / seconds}
+		return printReport(command, report, func(output io.Writer) {
+			printRow(output, fmt.Sprintf("Imported %s rows into %s in %s (%s rows/s).",
+				formatCount(rowCount), report.Table, formatSeconds(seconds), formatCount(int64(report.RowsPerSecond))))
+		})
+	}))
+}
+
+// startImportProgress shows progress until the returned function is called.
+func startImportProgress(ctx context.Context, output io.Writer, progress *importer.Progress) (stop func()) {
+	display, interval := newProgressDisplay(output), plainLineInterval
+	if display.isTerminal {
+		interval = importRedrawInterval
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		for ticks := time.Tick(interval); ; {
+			select {
+			case <-ctx.Done():
+				display.redraw(nil, nil)
+				return
+			case <-ticks:
+			}
+			readBytes := progress.ReadBytes.Load()
+			line := formatProgressBar("read", uint64(readBytes), uint64(max(readBytes, progress.InputBytes.Load()))) + " bytes"
+			if keyCount := progress.KeyCount.Load(); keyCount > 0 {
+				line = formatProgressBar("ingest", uint64(progress.WrittenKeyCount.Load()), uint64(keyCount)) + " rows and index entries"
+			}
+			if display.isTerminal {
+				display.redraw(nil, []string{line})
+			} else {
+				display.printLine(line)
+			}
+		}
+	}()
+	return func() {
+		cancel()
+		<-stopped
+	}
+}

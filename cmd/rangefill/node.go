@@ -1,0 +1,45 @@
+package main
+
+import (
+	"context"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"rangefill/internal/node"
+)
+
+// makeNodeCommand completes the command of a role with the flags that all roles share.
+func makeNodeCommand(command *cobra.Command, defaultListenAddress string, runRole func(context.Context, *node.Environment) error) *cobra.Command {
+	config := node.Config{Role: node.Role(command.Name())}
+	flags := command.Flags()
+	flags.StringVar(&config.Name, "name", "", "unique name of the node (default: derived from the role and the address)")
+	flags.StringVar(&config.Zone, "zone", "", "failure domain; the replicas of a range are spread over zones")
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "directory of the node's data")
+	flags.StringVar(&config.ListenAddress, "listen", defaultListenAddress, "`HOST:PORT` to listen on")
+	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "`HOST:PORT` at which other machines reach --listen (default: --listen)")
+	flags.StringVar(&config.HTTPListenAddress, "http-listen", "", "`HOST:PORT` of the health check, metrics and dashboard (default: a free port on the host of --listen)")
+	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "`HOST:PORT[,...]` of the meta nodes")
+	flags.StringVar(&config.CertsDirectory, "certs-dir", "", "directory from 'rangefill certs create'")
+	flags.DurationVar(&config.LeaseTTL, "lease-ttl", node.DefaultLeaseTTL, "lifetime of claims, the owner's election and schema leases")
+	flags.Var(logLevelValue{&config.LogLevel}, "log-level", "debug, info, warn or error")
+	requireFlags(command, "join", "certs-dir")
+	if config.Role == node.RoleMeta || config.Role == node.RoleStore {
+		requireFlags(command, "data-dir")
+	}
+	command.Args = cobra.NoArgs
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		ctx := command.Context()
+		environment, err := node.Start(ctx, config)
+		if err != nil {
+			return err
+		}
+		defer environment.Close()
+		if err := runRole(ctx, environment); err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
+			return err
+		}
+		environment.Logger.Info("stopped")
+		return nil
+	}
+	return command
+}

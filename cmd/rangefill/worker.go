@@ -1,0 +1,30 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"rangefill/internal/backfill"
+	"rangefill/internal/node"
+)
+
+func newWorkerCommand() *cobra.Command {
+	var options backfill.Options
+	command := makeNodeCommand(&cobra.Command{
+		Use:   "worker",
+		Short: "Run a worker: index builds and verification",
+		Long:  "Run a worker. It keeps no durable state. One worker is also elected the owner, which plans builds.",
+		Example: `  rangefill worker --certs-dir /etc/rangefill/certs \
+    --listen 10.0.0.7:7420 --join 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400`,
+	}, "127.0.0.1:0", func(ctx context.Context, environment *node.Environment) error {
+		return backfill.Run(ctx, environment, options)
+	})
+	flags := command.Flags()
+	addByteSizeFlag(command, &options.MemoryBytes, "memory-bytes", "memory budget (default 1GiB)")
+	flags.IntVar(&options.SlotCount, "slots", 0, "subtasks that run at once (default: from the cores and the memory budget)")
+	flags.Uint64Var(&options.CheckpointRowLimit, "checkpoint-rows", 0, "most rows between two checkpoints (default: from the table, at most 4 million)")
+	flags.Uint64Var(&options.SubtaskRowCount, "subtask-rows", 0, "rows per subtask (default: from the table and the workers)")
+	flags.IntVar(&options.MaxMergeWidth, "merge-width", 0, "most runs that one merge reads (default: from the table)")
+	return command
+}

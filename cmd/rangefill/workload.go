@@ -1,0 +1,149 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"rangefill/internal/admin"
+	"rangefill/internal/workload"
+)
+
+// defaultReadShare is that of the live benchmark: 2,000 reads/s beside 5,000 writes/s.
+const defaultReadShare = 2.0 / 7
+
+func newWorkloadCommand() *cobra.Command {
+	return newParentCommand("workload", "Load shop.orders and send traffic to it", newWorkloadInitCommand(), newWorkloadRunCommand())
+}
+
+// addDatasetFlags adds the flags that describe the table, with the current row and range counts as defaults.
+func addDatasetFlags(command *cobra.Command, dataset *workload.Dataset, rangeCount *int) {
+	flags := command.Flags()
+	flags.Uint64Var(&dataset.RowCount, "rows", dataset.RowCount, "number of rows")
+	flags.IntVar(rangeCount, "ranges", *rangeCount, "number of ranges; 0 = from the table's size")
+	flags.IntVar(&dataset.RowBytes, "row-bytes", 0, "bytes per row; above 36, incompressible padding is added")
+	flags.IntVar(&dataset.PaddingColumnCount, "padding-columns", 1, "number of columns that share the padding; 55 gives 60 columns in all")
+	flags.StringVar((*string)(&dataset.Keys), "keys", string(workload.IntegerKeys), "integer, text (customer_id is an email address) or uuid (id and customer_id are UUIDs)")
+	flags.Float64Var(&dataset.HotCustomerShare, "hot-customer-share", 0, "share of the rows that one customer owns, such as 0.4")
+	addSeedFlag(command, &dataset.Seed)
+}
+
+func newWorkloadInitCommand() *cobra.Command {
+	var options workload.LoadOptions
+	command := makeClientCommand(&cobra.Command{
+		Use:   "init --rows N",
+		Short: "Create and bulk-load shop.orders",
+		Long: `Create shop.orders and bulk-load it. The ids are 1 to N, customer_id follows a Zipf distribution,
+and created_at rises with jitter. The table must be absent or empty.`,
+		Example: `  rangefill workload init --dir /tmp/shop --rows 10000000 --ranges 100
+  rangefill workload init --dir /tmp/shop --rows 100000 --row-bytes 3300 --padding-columns 55`,
+		PreRunE: func(command *cobra.Command, _ []string) error {
+			if options.Shard.Count > 1 && !command.Flags().Changed("seed") {
+				return errors.New("--shard requires --seed, with the same value for all shards")
+			}
+			return options.Dataset.Validate()
+		},
+	}, func(command *cobra.Command, client *admin.Client, _ []string) error {
+		startedAt := time.Now()
+		if err := workload.Load(command.Context(), client.Meta, options); err != nil {
+			return err
+		}
+		dataset, seconds := options.Dataset, time.Since(startedAt).Seconds()
+		report := map[string]any{"table": workload.QualifiedTableName, "row_count": dataset.RowCount, "seed": dataset.Seed, "load_seconds": seconds}
+		return printReport(command, report, func(output io.Writer) {
+			fmt.Fprintf(output, "Loaded %s rows into %s in %.1f s (seed %d).\n", formatCount(dataset.RowCount), workload.QualifiedTableName, seconds, dataset.Seed)
+		})
+	})
+	addDatasetFlags(command, &options.Dataset, &options.RangeCount)
+	command.Flags().Var(&options.Shard, "shard", "load one part, such as 2/8; run all parts at once, with the same other flags")
+	return addJSONFlag(command)
+}
+
+func newWorkloadRunCommand() *cobra.Command {
+	var options workload.TrafficOptions
+	var rate, readShare float64
+	command := makeClientCommand(&cobra.Command{
+		Use:   "run --rate N --duration D",
+		Short: "Send open-loop reads and writes to shop.orders",
+		Long: `Send reads and writes with skewed keys through SQL, at a fixed rate whatever the latency.
+
+Latency is measured from each operation's scheduled time. Of the writes, 50% insert, 20% change
+customer_id, 25% raise status and 5% delete. Reads go by primary key and are checked against the
+loaded rows and the acknowledged writes. Failed operations are counted; a wrong result is exit status 1.`,
+		Example: "  rangefill workload run --dir /tmp/shop --rate 1000 --duration 30s",
+		PreRunE: func(*cobra.Command, []string) error {
+			if rate <= 0 || readShare > 1 || options.Window < time.Millisecond {
+				return fmt.Errorf("expected --rate > 0, --read-share <= 1 and --window >= 1ms; got %g, %g and %s", rate, readShare, options.Window)
+			}
+			options.ReadRate, options.WriteRate = rate*readShare, rate*(1-readShare)
+			return nil
+		},
+	}, func(command *cobra.Command, client *admin.Client, _ []string) error {
+		return runWorkload(command, client, options)
+	})
+	flags := command.Flags()
+	flags.Float64Var(&rate, "rate", 0, "operations per second, summed over all shards")
+	flags.Float64Var(&readShare, "read-share", defaultReadShare, "share of the operations that are reads")
+	flags.Lookup("read-share").DefValue = "2/7"
+	flags.DurationVar(&options.Duration, "duration", 0, "how long to run (default: until interrupted)")
+	flags.DurationVar(&options.Window, "window", workload.DefaultWindow, "length of each reported interval")
+	flags.IntVar(&options.ConnectionCount, "connections", 0, "connections for reads, and as many for writes (default: from the rate)")
+	flags.Var(&options.Shard, "shard", "send one part of the rate, such as 2/8")
+	addSeedFlag(command, &options.Seed)
+	return addJSONFlag(command)
+}
+
+func runWorkload(command *cobra.Command, client *admin.Client, options workload.TrafficOptions) error {
+	table, err := client.GetTable(command.Context(), workload.QualifiedTableName)
+	if err != nil {
+		return fmt.Errorf("%w; `rangefill workload init` creates the table", err)
+	}
+	if dataset, isKnown := workload.ParseDataset(table.Comment); isKnown {
+		options.Dataset = &dataset
+	}
+	options.CertsDirectory = client.CertsDirectory
+	if options.SQLAddresses, err = client.GetSQLAddresses(command.Context()); err != nil {
+		return err
+	}
+	report := struct {
+		Seed    uint64            `json:"seed"`
+		Total   workload.Summary  `json:"total"`
+		Windows []workload.Window `json:"windows"`
+	}{Seed: options.Seed}
+	progress := command.OutOrStdout()
+	if isJSONRequested(command) {
+		progress = command.ErrOrStderr()
+	}
+	options.OnStart = func() {
+		fmt.Fprintf(progress, "Seed %d. Latencies are in ms.\n%8s %9s %8s %8s %8s %9s %8s %8s %8s %8s\n",
+			options.Seed, "UNTIL", "READS", "P50", "P99", "MAX", "WRITES", "P50", "P99", "MAX", "SERVED")
+	}
+	options.OnWindow = func(window workload.Window) {
+		report.Windows = append(report.Windows, window)
+		printTrafficSummary(progress, formatSeconds(window.EndSeconds), window.Summary)
+	}
+	report.Total, err = workload.RunTraffic(command.Context(), options)
+	if report.Windows == nil {
+		return cmp.Or(err, errors.New("no operation was scheduled; raise --rate or --duration"))
+	}
+	if err == nil && report.Total.ServedShare == 0 {
+		err = fmt.Errorf("no operation was served: %s", report.Total.LastError)
+	}
+	return errors.Join(err, printReport(command, report, func(output io.Writer) { printTrafficSummary(output, "total", report.Total) }))
+}
+
+func printTrafficSummary(output io.Writer, label string, summary workload.Summary) {
+	fmt.Fprintf(output, "%8s", label)
+	for _, latency := range []workload.LatencySummary{summary.Reads, summary.Writes} {
+		fmt.Fprintf(output, " %9d %8.2f %8.2f %8.1f", latency.ServedCount, latency.P50Milliseconds, latency.P99Milliseconds, latency.MaxMilliseconds)
+	}
+	fmt.Fprintf(output, " %7.2f%%", 100*summary.ServedShare)
+	if summary.LastError != "" {
+		fmt.Fprintf(output, "  last error: %s", escapeText(summary.LastError))
+	}
+	fmt.Fprintln(output)
+}

@@ -1,0 +1,134 @@
+package bench
+
+import (
+	"runtime"
+	"slices"
+	"time"
+
+	"rangefill/internal/backfill/queue"
+	"rangefill/internal/node"
+	"rangefill/internal/workload"
+)
+
+// Report is the output of `rangefill bench --json`. Unless a field says otherwise, it covers the
+// time from sending CREATE INDEX to its reply.
+type Report struct {
+	Scenario     Scenario         `json:"scenario"`
+	Version      string           `json:"version"`
+	Seed         uint64           `json:"seed"`
+	Dataset      workload.Dataset `json:"dataset"`
+	CoreCount    int              `json:"core_count"`
+	StoreCount   int              `json:"store_count"`
+	WorkerCount  int              `json:"worker_count"`
+	GatewayCount int              `json:"gateway_count"`
+	RowLimit     uint64           `json:"row_limit"`
+	RowCount     uint64           `json:"row_count"`
+	// RangeCount is the number of ranges of the loaded table.
+	RangeCount int `json:"range_count"`
+
+	IsVerified    bool    `json:"is_verified"`
+	LoadSeconds   float64 `json:"load_seconds"`
+	BuildSeconds  float64 `json:"build_seconds"`
+	VerifySeconds float64 `json:"verify_seconds"`
+	RowsPerSecond float64 `json:"rows_per_second"`
+	// PhaseSeconds is found by polling, about every 20 ms.
+	PhaseSeconds map[string]float64 `json:"phase_seconds"`
+
+	// BuildCPUSeconds covers every node process, so it includes the cost of the traffic.
+	BuildCPUSeconds      float64               `json:"build_cpu_seconds"`
+	CPUNanosecondsPerRow float64               `json:"cpu_ns_per_row"`
+	CPUSecondsByRole     map[node.Role]float64 `json:"cpu_seconds_by_role"`
+	// PeakRSSBytes and PeakRSSBytesByRole are those of the largest single process.
+	PeakRSSBytes       uint64               `json:"peak_rss_bytes"`
+	PeakRSSBytesByRole map[node.Role]uint64 `json:"peak_rss_bytes_by_role"`
+	PeakTotalRSSBytes  uint64               `json:"peak_total_rss_bytes"`
+
+	// The baseline is the same traffic after the build, without churn. These two cover reads and writes.
+	BaselineP99Milliseconds float64           `json:"baseline_p99_ms"`
+	BuildP99Milliseconds    float64           `json:"build_p99_ms"`
+	BaselineTraffic         *workload.Summary `json:"baseline_traffic,omitempty"`
+	BuildTraffic            *workload.Summary `json:"build_traffic,omitempty"`
+	// MaxStallMilliseconds is the longest time that an operation took, served or not.
+	MaxStallMilliseconds float64 `json:"max_stall_ms"`
+	ServedShare          float64 `json:"served_share"`
+
+	// ChurnOperationCount counts the operations that succeeded.
+	ChurnOperationCount      uint64 `json:"churn_operation_count"`
+	CrashCount               int    `json:"crash_count"`
+	PauseCount               int    `json:"pause_count"`
+	CheckpointCount          uint64 `json:"checkpoint_count"`
+	InterruptedClaimCount    uint64 `json:"interrupted_claim_count"`
+	StaleEpochRejectionCount uint64 `json:"stale_epoch_rejection_count"`
+	StaleTokenRejectionCount uint64 `json:"stale_token_rejection_count"`
+
+	// BuildStartSeconds is the time of CREATE INDEX on the clock of Events.
+	BuildStartSeconds float64         `json:"build_start_seconds"`
+	Events            []Event         `json:"events"`
+	Timeline          []TimelinePoint `json:"timeline"`
+}
+
+// Event is a step or a fault, in seconds since the start of the run.
+type Event struct {
+	Seconds float64 `json:"seconds"`
+	Message string  `json:"message"`
+}
+
+// TimelinePoint describes the interval since the previous point, in seconds since CREATE INDEX.
+type TimelinePoint struct {
+	Seconds              float64 `json:"seconds"`
+	Phase                string  `json:"phase"`
+	RowsScanned          uint64  `json:"rows_scanned"`
+	RowsIngested         uint64  `json:"rows_ingested"`
+	BusyCoreCount        float64 `json:"busy_core_count"`
+	ReadP99Milliseconds  float64 `json:"read_p99_ms"`
+	WriteP99Milliseconds float64 `json:"write_p99_ms"`
+}
+
+func makeReport(options Options) Report {
+	return Report{
+		Scenario: options.Scenario, Version: node.GetVersion(), Seed: options.Dataset.Seed, Dataset: options.Dataset, CoreCount: runtime.GOMAXPROCS(0),
+		StoreCount: options.Cluster.StoreCount, WorkerCount: options.Cluster.WorkerCount, GatewayCount: options.Cluster.GatewayCount,
+		RowLimit: options.RowLimit, RowCount: options.Dataset.RowCount, PhaseSeconds: map[string]float64{}, ServedShare: 1,
+	}
+}
+
+func (report *Report) addBuild(job *queue.JobStatus, usage usage, duration time.Duration) {
+	report.BuildSeconds = duration.Seconds()
+	report.RowsPerSecond = float64(report.RowCount) / report.BuildSeconds
+	report.BuildCPUSeconds, report.CPUSecondsByRole = usage.cpuSeconds, usage.cpuSecondsByRole
+	report.CPUNanosecondsPerRow = usage.cpuSeconds * 1e9 / float64(report.RowCount)
+	report.PeakRSSBytesByRole, report.PeakTotalRSSBytes = usage.peakRSSBytesByRole, usage.peakTotalRSSBytes
+	for _, rssBytes := range usage.peakRSSBytesByRole {
+		report.PeakRSSBytes = max(report.PeakRSSBytes, rssBytes)
+	}
+	report.CheckpointCount, report.InterruptedClaimCount = job.CheckpointCount, job.InterruptedClaimCount
+	report.StaleEpochRejectionCount, report.StaleTokenRejectionCount = job.StaleEpochRejectionCount, job.StaleTokenRejectionCount
+}
+
+// addLatencies sorts samples.
+func (report *Report) addLatencies(samples []workload.Sample, build, baseline interval) {
+	slices.SortFunc(samples, func(left, right workload.Sample) int { return left.ScheduledAt.Compare(right.ScheduledAt) })
+	report.BuildTraffic, report.BaselineTraffic = summarizeInterval(samples, build), summarizeInterval(samples, baseline)
+	report.BuildP99Milliseconds, report.BaselineP99Milliseconds = report.BuildTraffic.P99Milliseconds, report.BaselineTraffic.P99Milliseconds
+	report.MaxStallMilliseconds = max(report.BuildTraffic.Reads.MaxMilliseconds, report.BuildTraffic.Writes.MaxMilliseconds)
+	report.ServedShare = report.BuildTraffic.ServedShare
+	step := interval{end: build.start}
+	for index := range report.Timeline {
+		point := &report.Timeline[index]
+		step = interval{start: step.end, end: build.start.Add(time.Duration(point.Seconds * float64(time.Second)))}
+		summary := summarizeInterval(samples, step)
+		point.ReadP99Milliseconds, point.WriteP99Milliseconds = summary.Reads.P99Milliseconds, summary.Writes.P99Milliseconds
+	}
+}
+
+// summarizeInterval describes the operations scheduled in an interval.
+func summarizeInterval(sortedSamples []workload.Sample, interval interval) *workload.Summary {
+	index, _ := slices.BinarySearchFunc(sortedSamples, interval.start, func(sample workload.Sample, start time.Time) int {
+		return sample.ScheduledAt.Compare(start)
+	})
+	var statistics workload.Statistics
+	for ; index < len(sortedSamples) && sortedSamples[index].ScheduledAt.Before(interval.end); index++ {
+		statistics.Add(sortedSamples[index])
+	}
+	return new(statistics.Summarize())
+}

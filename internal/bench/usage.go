@@ -1,0 +1,68 @@
+package bench
+
+import (
+	"maps"
+	"sync"
+
+	"github.com/prometheus/procfs"
+
+	"rangefill/internal/localcluster"
+	"rangefill/internal/node"
+)
+
+// usage is the consumption of all node processes since the tracker was created. It is zero where
+// /proc is absent.
+type usage struct {
+	cpuSeconds       float64
+	cpuSecondsByRole map[node.Role]float64
+	// The peaks are those of the samples.
+	peakRSSBytesByRole map[node.Role]uint64
+	peakTotalRSSBytes  uint64
+}
+
+// usageTracker accumulates usage across restarts of nodes.
+type usageTracker struct {
+	cluster *localcluster.Cluster
+
+	mutex           sync.Mutex
+	cpuSecondsByPID map[int]float64
+	total           usage
+}
+
+func newUsageTracker(cluster *localcluster.Cluster) *usageTracker {
+	tracker := &usageTracker{cluster: cluster, cpuSecondsByPID: map[int]float64{}}
+	tracker.total = usage{cpuSecondsByRole: map[node.Role]float64{}, peakRSSBytesByRole: map[node.Role]uint64{}}
+	tracker.measureUsage()
+	tracker.total.cpuSeconds = 0
+	clear(tracker.total.cpuSecondsByRole)
+	return tracker
+}
+
+// measureUsage samples every running process and returns the totals.
+func (tracker *usageTracker) measureUsage() usage {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	total := &tracker.total
+	var totalRSSBytes uint64
+	for _, member := range tracker.cluster.GetNodes() {
+		process, err := procfs.NewProc(tracker.cluster.GetPID(member.Name))
+		if err != nil {
+			continue
+		}
+		statistics, err := process.Stat()
+		if err != nil {
+			continue
+		}
+		cpuSeconds := statistics.CPUTime() - tracker.cpuSecondsByPID[process.PID]
+		tracker.cpuSecondsByPID[process.PID] = statistics.CPUTime()
+		total.cpuSeconds += cpuSeconds
+		total.cpuSecondsByRole[member.Role] += cpuSeconds
+		rssBytes := uint64(statistics.ResidentMemory())
+		totalRSSBytes += rssBytes
+		total.peakRSSBytesByRole[member.Role] = max(total.peakRSSBytesByRole[member.Role], rssBytes)
+	}
+	total.peakTotalRSSBytes = max(total.peakTotalRSSBytes, totalRSSBytes)
+	result := *total
+	result.cpuSecondsByRole, result.peakRSSBytesByRole = maps.Clone(total.cpuSecondsByRole), maps.Clone(total.peakRSSBytesByRole)
+	return result
+}
