@@ -190,7 +190,11 @@ func (handler *handler) ComMultiQuery(_ context.Context, protocol *mysql.Conn, t
 	} else if err != nil {
 		return "", err
 	}
-	return remainder, handler.execute(current, statement, nil, func(result *sqltypes.Result) error { return send(result, remainder != "") })
+	if err := handler.execute(current, statement, nil, func(result *sqltypes.Result) error { return send(result, remainder != "") }); err != nil {
+		// The protocol library would run the remainder.
+		return "", err
+	}
+	return remainder, nil
 }
 
 func (handler *handler) ComPrepare(_ context.Context, protocol *mysql.Conn, _ string, data *mysql.PrepareData) ([]*query.Field, error) {

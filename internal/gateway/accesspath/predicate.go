@@ -229,9 +229,11 @@ func NewLookup(ctx *sql.Context, key *Key, values []any) *Path {
 		}
 		field, isExact, ok := convertBound(ctx, part, value)
 		if !ok {
+			// MySQL compares the numeric prefix of a string such as '12abc'.
+			converted, inRange, _ := part.Column.Type.Convert(ctx, value)
 			var err error
-			field, err = part.Column.AppendField(ctx, nil, value)
-			isExact = err == nil
+			field, err = part.Column.AppendConvertedField(ctx, nil, converted)
+			isExact = err == nil && inRange == sql.InRange
 		}
 		if restrictions[partIndex] = restrictTo(); isExact {
 			restrictions[partIndex] = restrictTo(makePoint(part.Append(nil, field)))

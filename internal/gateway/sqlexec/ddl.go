@@ -93,7 +93,11 @@ func (session *Session) getAuthorizedTable(ctx *sql.Context, name ast.TableName,
 	if err != nil {
 		return catalog.Table{}, err
 	}
-	return session.executor.cluster.Catalog.GetTable(ctx, database, name.Name.String())
+	table, err := session.executor.cluster.Catalog.GetTable(ctx, database, name.Name.String())
+	if err == nil && table.MayBeLocked {
+		err = session.executor.cluster.CheckLocks(ctx, session.tableLocks, table.Table, privilege != ast.AuthType_SELECT)
+	}
+	return table, err
 }
 
 func checkNotReserved(database string) error {

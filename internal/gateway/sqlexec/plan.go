@@ -14,6 +14,7 @@ import (
 
 	"rangefill/internal/gateway/sqlerror"
 	"rangefill/internal/gateway/sqlparse"
+	"rangefill/internal/gateway/sqltable"
 )
 
 // bindStatement resolves the names of a statement and checks the session's privileges.
@@ -39,12 +40,15 @@ func (session *Session) planStatement(ctx *sql.Context, statement *sqlparse.Stat
 			return nil, nil, err
 		}
 	}
-	if hasLargeInteger(statement.Text, bindings) {
-		if node, _, err = convertIntegerLiterals(ctx, node); err != nil {
+	if statement.HasListOrJoin || hasLargeInteger(statement.Text, bindings) {
+		if node, _, err = correctComparisons(ctx, node); err != nil {
 			return nil, nil, err
 		}
 	}
 	node, err = session.executor.engine.Analyzer.Analyze(ctx, node, nil, flags)
+	if explain, ok := node.(*plan.DescribeQuery); ok && err == nil {
+		node, err = sqltable.ExposeIndexScans(ctx, explain)
+	}
 	return node, flags, err
 }
 

@@ -43,6 +43,8 @@ type Session struct {
 	// nextTransactionIsReadOnly is set by SET TRANSACTION, for one transaction.
 	nextTransactionIsReadOnly *bool
 	statement                 *sqltable.Statement
+	// tableLocks is nil outside LOCK TABLES.
+	tableLocks *sqltable.TableLocks
 	// namedStatements holds the statements of PREPARE by lowercase name.
 	namedStatements map[string]*sqlparse.Statement
 }
@@ -61,6 +63,7 @@ func (executor *Executor) NewSession(connectionID uint32, client sql.Client, rem
 // Close rolls back the open transaction. Index builds that the session has started continue.
 func (session *Session) Close() {
 	session.rollback()
+	session.releaseTableLocks()
 	session.executor.engine.ProcessList.RemoveConnection(session.ID())
 }
 
@@ -161,13 +164,7 @@ func (session *Session) dispatch(ctx *sql.Context, statement *sqlparse.Statement
 		kind.IsWrite = true
 	case *ast.Explain:
 		kind.IsExplain = true
-	case *ast.Show:
-		if kind.IsMetadataOnly = true; strings.EqualFold(tree.Type, "variables") {
-			if err := refreshSettings(ctx, session.executor.jobs); err != nil {
-				return err
-			}
-		}
-	case *ast.ShowGrants, *ast.ShowPrivileges, *ast.Use, *ast.Kill, *ast.Call:
+	case *ast.Show, *ast.ShowGrants, *ast.ShowPrivileges, *ast.Use, *ast.Kill, *ast.Call:
 		kind.IsMetadataOnly = true
 	case *ast.Set:
 		return session.executeSet(ctx, statement, tree, bindings, writer)
@@ -223,8 +220,9 @@ func (session *Session) executeCommand(ctx *sql.Context, statement *sqlparse.Sta
 			return session.executor.accounts.refresh(ctx)
 		}
 	case *ast.UnlockTables:
-		// No session holds a table lock.
-		return nil
+		return session.unlockTables(ctx)
+	case *ast.LockTables:
+		return session.lockTables(ctx, tree)
 	case *ast.Load:
 		return sqlerror.NewNotSupported("LOAD DATA; use `rangefill import`")
 	}

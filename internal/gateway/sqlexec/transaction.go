@@ -31,6 +31,7 @@ func (session *Session) begin(ctx *sql.Context, begin *ast.Begin, text string) e
 	if err := session.commit(ctx); err != nil {
 		return err
 	}
+	session.releaseTableLocks()
 	session.openTransaction()
 	if begin.TransactionCharacteristic != "" {
 		session.isReadOnly = begin.TransactionCharacteristic == ast.TxReadOnly
@@ -84,6 +85,48 @@ func (session *Session) getSavepointTarget() *sqltable.Transaction {
 		session.openTransaction()
 	}
 	return session.transaction
+}
+
+func (session *Session) lockTables(ctx *sql.Context, lock *ast.LockTables) error {
+	if err := session.commit(ctx); err != nil {
+		return err
+	}
+	session.releaseTableLocks()
+	isWriteByTableID := map[uint64]bool{}
+	for _, request := range lock.Tables {
+		aliased, _ := request.Table.(*ast.AliasedTableExpr)
+		name, isNamed := aliased.Expr.(ast.TableName)
+		if !isNamed {
+			return sqlerror.NewNotSupported("locking a derived table")
+		}
+		database, err := session.checkTablePrivilege(ctx, name, ast.AuthType_LOCK)
+		if err != nil {
+			return err
+		}
+		table, err := session.executor.cluster.Catalog.GetTable(ctx, database, name.Name.String())
+		if err != nil {
+			return err
+		}
+		isWriteByTableID[table.TableId] = isWriteByTableID[table.TableId] || request.Lock == ast.LockWrite || request.Lock == ast.LockLowPriorityWrite
+	}
+	var err error
+	session.tableLocks, err = session.executor.cluster.LockTables(ctx, isWriteByTableID)
+	return err
+}
+
+func (session *Session) unlockTables(ctx *sql.Context) error {
+	if session.tableLocks == nil {
+		return nil
+	}
+	defer session.releaseTableLocks()
+	return session.commit(ctx)
+}
+
+func (session *Session) releaseTableLocks() {
+	if session.tableLocks != nil {
+		session.tableLocks.Release()
+		session.tableLocks = nil
+	}
 }
 
 // statementFunction executes a statement. It returns the result of one that has written no rows.
@@ -170,6 +213,7 @@ func (session *Session) tryAutocommit(ctx *sql.Context, kind sqltable.StatementK
 // runStatement adds all of a statement's changes to transaction, or none.
 func (session *Session) runStatement(ctx *sql.Context, transaction *sqltable.Transaction, kind sqltable.StatementKind, run statementFunction) (types.OkResult, error) {
 	session.statement = transaction.NewStatement(kind)
+	session.statement.Locks = session.tableLocks
 	result, err := run()
 	if storageError := session.statement.GetStorageError(); storageError != nil {
 		return result, storageError

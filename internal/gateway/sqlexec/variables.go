@@ -53,13 +53,12 @@ func defineVariables(jobs *queue.Client) error {
 	})
 }
 
-// refreshSettings is for SHOW VARIABLES, which does not call a variable's ValueFunction.
-func refreshSettings(ctx context.Context, jobs *queue.Client) error {
-	rowsPerSecond, err := jobs.GetRowLimit(ctx)
-	if err != nil {
-		return err
-	}
-	return sql.SystemVariables.AssignValues(map[string]any{queue.RowLimitSetting: rowsPerSecond})
+// GetAllSessionVariables implements sql.Session for SHOW VARIABLES, which would otherwise report the
+// cluster-wide setting's default.
+func (session *Session) GetAllSessionVariables() map[string]any {
+	variables := session.BaseSession.GetAllSessionVariables()
+	_, variables[queue.RowLimitSetting], _ = sql.SystemVariables.GetGlobal(queue.RowLimitSetting)
+	return variables
 }
 
 // executeSet handles the cluster-wide setting and the variables that control transactions.

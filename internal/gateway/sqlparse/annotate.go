@@ -46,10 +46,11 @@ func DecodeTableOptions(asOf any) (TableOptions, error) {
 	return options, nil
 }
 
-// annotateTables attaches TableOptions to table references and rejects unsupported clauses.
-func annotateTables(tree ast.Statement) error {
+// annotate attaches TableOptions to table references and rejects unsupported clauses.
+func (statement *Statement) annotate(tree ast.Statement) error {
 	var lockingTables map[*ast.AliasedTableExpr]bool
 	var visit ast.Visit
+	tableCount := 0
 	visit = func(node ast.SQLNode) (bool, error) {
 		switch node := node.(type) {
 		case *ast.Select:
@@ -82,7 +83,14 @@ func annotateTables(tree ast.Statement) error {
 			if node.Name.EqualString("load_file") {
 				return false, sqlerror.NewNotSupported("LOAD_FILE: clients cannot read the gateway's files")
 			}
+		case *ast.ComparisonExpr:
+			if node.Operator == ast.InStr || node.Operator == ast.NotInStr {
+				statement.HasListOrJoin = true
+			}
 		case *ast.AliasedTableExpr:
+			if tableCount++; tableCount > 1 {
+				statement.HasListOrJoin = true
+			}
 			return true, annotateTable(node, lockingTables[node])
 		}
 		return true, nil

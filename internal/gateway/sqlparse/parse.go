@@ -22,6 +22,8 @@ var ErrEmpty = ast.ErrEmpty
 type Statement struct {
 	Text string
 	Tree ast.Statement
+	// HasListOrJoin is set if the statement has an IN list or more than one table reference.
+	HasListOrJoin bool
 	// VisibilityChanges are the ALTER INDEX clauses of an ALTER TABLE, which Tree lacks.
 	VisibilityChanges []VisibilityChange
 }
@@ -43,7 +45,7 @@ func Parse(ctx context.Context, text string, options ast.ParserOptions) (stateme
 	case ast.SelectStatement, *ast.Insert, *ast.Update, *ast.Delete:
 		if err == nil {
 			statement = &Statement{Text: sql.RemoveSpaceAndDelimiter(text[:end], ';'), Tree: tree}
-			return statement, strings.TrimSpace(text[end:]), annotateTables(tree)
+			return statement, strings.TrimSpace(text[end:]), statement.annotate(tree)
 		}
 	}
 	return parseRewritten(ctx, text, options)
@@ -78,7 +80,7 @@ func parseRewritten(ctx context.Context, text string, options ast.ParserOptions)
 		}
 		// Without PLAN the engine returns a placeholder row.
 		tree.Plan = true
-		err = annotateTables(tree.Statement)
+		err = statement.annotate(tree.Statement)
 	case *ast.Show:
 		if tree.ShowTablesOpt != nil && tree.ShowTablesOpt.AsOf != nil {
 			err = sqlerror.NewNotSupported("AS OF")
@@ -86,7 +88,7 @@ func parseRewritten(ctx context.Context, text string, options ast.ParserOptions)
 			statement.Tree, err = convertShowIndex(tree)
 		}
 	default:
-		err = annotateTables(tree)
+		err = statement.annotate(tree)
 	}
 	return statement, remainder, err
 }

@@ -81,7 +81,18 @@ func (source *source) replace(pattern *regexp.Regexp, getReplacement func(groups
 	}
 }
 
+// removeMariaDBComments blanks the comments that only MariaDB executes. The parser would execute
+// them too, and mariadb-dump starts its output with one that is not SQL.
+func (source *source) removeMariaDBComments() {
+	for _, match := range mariaDBPattern.FindAllStringIndex(source.text, -1) {
+		if source.masked[match[0]] == ' ' {
+			source.text = source.text[:match[0]] + "/*  " + source.text[match[1]:]
+		}
+	}
+}
+
 var (
+	mariaDBPattern    = regexp.MustCompile(`/\*M!`)
 	indexDDLPattern   = regexp.MustCompile(`(?i)^\s*(CREATE\s+(\w+\s+)?|DROP\s+)INDEX\b`)
 	alterTablePattern = regexp.MustCompile(`(?i)^\s*ALTER\s+TABLE\b`)
 	optionPattern     = regexp.MustCompile(`(?i)\b(ALGORITHM|LOCK)\s*=?\s*\b(DEFAULT|INPLACE|INSTANT|COPY|NOCOPY|NONE|SHARED|EXCLUSIVE)\b`)
@@ -101,6 +112,7 @@ const acceptedOption = " ALGORITHM=DEFAULT "
 // rewriteSource replaces MySQL syntax that the parser lacks or drops. It returns the number of
 // acceptedOption clauses that it has left in the text.
 func rewriteSource(source *source, statement *Statement) (optionCount int, err error) {
+	source.removeMariaDBComments()
 	isAlterTable := alterTablePattern.MatchString(source.masked)
 	if checkTablePattern.MatchString(source.masked) {
 		return 0, sqlerror.NewNotSupported("CHECK TABLE; run `rangefill index verify`")

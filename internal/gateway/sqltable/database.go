@@ -72,6 +72,7 @@ func (database *database) SetCollation(*sql.Context, sql.CollationID) error {
 }
 
 func (database *database) GetTableNames(ctx *sql.Context) ([]string, error) {
+	getStatement(ctx).isListingTables = true
 	tables, err := database.cluster.Catalog.ListTables(ctx, database.Name())
 	names := make([]string, len(tables))
 	for position, table := range tables {
@@ -100,8 +101,7 @@ func (database *database) getTable(ctx *sql.Context, name string, options sqlpar
 	statement := getStatement(ctx)
 	var schema *Schema
 	var err error
-	// During execution only information_schema resolves tables.
-	if statement.IsMetadataOnly || statement.isExecuting || options.IsIndexListing {
+	if statement.IsMetadataOnly || statement.isListingTables || options.IsIndexListing {
 		var current catalog.Table
 		if current, err = database.cluster.Catalog.GetTable(ctx, database.Name(), name); err == nil {
 			schema, err = database.cluster.schemas.getSchema(current.Table)

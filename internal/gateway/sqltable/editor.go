@@ -90,6 +90,11 @@ func (editor *editor) Delete(ctx *sql.Context, row sql.Row) error {
 }
 
 func (editor *editor) Update(ctx *sql.Context, oldRow, newRow sql.Row) error {
+	if len(editor.changes) == 0 {
+		if err := editor.statement.requireLease(ctx, editor.schema, true); err != nil {
+			return err
+		}
+	}
 	oldKey, oldFields, err := editor.encodeRow(ctx, oldRow)
 	if err != nil {
 		return err

@@ -68,14 +68,22 @@ func (index *index) Expressions() []string {
 func (index *index) ColumnExpressionTypes(*sql.Context) []sql.ColumnExpressionType {
 	var columns []sql.ColumnExpressionType
 	for _, part := range index.key.GetDeclaredParts() {
-		columnType := part.Column.Type
-		if sql.IsStringType(columnType) {
-			// The engine converts join keys to this type, and fails on one that is too long.
-			columnType = columnType.Promote()
-		}
-		columns = append(columns, sql.ColumnExpressionType{Type: columnType, Expression: index.Table() + "." + part.Column.Descriptor.Name})
+		columns = append(columns, sql.ColumnExpressionType{Type: lookupType{part.Column.Type}, Expression: index.Table() + "." + part.Column.Descriptor.Name})
 	}
 	return columns
+}
+
+// lookupType passes join keys through unchanged. The engine would round them to the column's type,
+// so that 1.5 would match 2.
+type lookupType struct {
+	engineType
+}
+
+// engineType renames the embedded field, which would hide the method Type.
+type engineType = sql.Type
+
+func (lookupType) Convert(_ context.Context, value any) (any, sql.ConvertInRange, error) {
+	return value, sql.InRange, nil
 }
 
 func isJoinable(key *accesspath.Key) bool {

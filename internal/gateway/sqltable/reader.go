@@ -47,12 +47,11 @@ type rowReader struct {
 }
 
 func newRowReader(ctx context.Context, table *Table, path *accesspath.Path) (*rowReader, error) {
-	transaction, err := table.statement.transaction.Start(ctx)
-	if err != nil {
+	if err := table.statement.requireLease(ctx, table.schema, table.isLocking); err != nil {
 		return nil, err
 	}
 	reader := &rowReader{
-		table: table, transaction: transaction, path: path, spans: path.Spans, batchSize: firstBatchSize,
+		table: table, transaction: table.statement.transaction.started, path: path, spans: path.Spans, batchSize: firstBatchSize,
 		isCovering: path.Key.IsCovering(table.columnIndexes), fields: make([][]byte, len(table.schema.columnIndexes)),
 		// The locks of an autocommit statement would be released at once.
 		isLocking: table.isLocking && !table.statement.transaction.isAutocommit,

@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
+	"github.com/dolthub/go-mysql-server/sql/memo"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -33,6 +34,34 @@ func InstallRules(engineAnalyzer *analyzer.Analyzer) {
 			panic("the SQL engine has no analyzer rule named " + name)
 		}
 	}
+	engineAnalyzer.Coster = joinCoster{engineAnalyzer.Coster}
+}
+
+// joinCoster prefers lookups when a key restricts the outer side of a join. Without statistics the
+// engine would scan the whole inner table.
+type joinCoster struct {
+	memo.Coster
+}
+
+func (coster joinCoster) EstimateCost(ctx *sql.Context, relation memo.RelExpr, statistics sql.StatsProvider) (float64, error) {
+	if join, isLookup := relation.(*memo.LookupJoin); isLookup && isRestricted(join.Left) {
+		return selectValue(join.Injective, 1.0, 2.0), nil
+	}
+	return coster.Coster.EstimateCost(ctx, relation, statistics)
+}
+
+func isRestricted(group *memo.ExprGroup) bool {
+	switch best := group.Best.(type) {
+	case *memo.IndexScan:
+		return true
+	case *memo.Filter:
+		return isRestricted(best.Child)
+	case *memo.Project:
+		return isRestricted(best.Child)
+	case *memo.LookupJoin:
+		return isRestricted(best.Left)
+	}
+	return false
 }
 
 // getTable returns the table that a leaf reads in full or through a fixed access path, or nil.
@@ -77,6 +106,13 @@ func withColumnIDs(next analyzer.RuleFunc) analyzer.RuleFunc {
 // applyIndexOrder removes a sort when a key yields its order, and passes LIMIT down to the table.
 func applyIndexOrder(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
 	return replanTables(ctx, root, requirements{})
+}
+
+// ExposeIndexScans makes an EXPLAIN name a forced index that a query reads in full. The engine
+// skips applyIndexOrder, which does that too, for its simplest plans.
+func ExposeIndexScans(ctx *sql.Context, explain *plan.DescribeQuery) (sql.Node, error) {
+	query, _, err := replanTables(ctx, explain.Query(), requirements{})
+	return explain.WithQuery(query), err
 }
 
 // requirements is what the operators above a node need of its rows.

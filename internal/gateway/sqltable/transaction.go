@@ -3,6 +3,7 @@ package sqltable
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -188,8 +189,15 @@ type StatementKind struct {
 // Statement is the state of one execution of a statement.
 type Statement struct {
 	StatementKind
+	// Locks are the table locks of the statement's session, or nil.
+	Locks *TableLocks
+	// permitted lists the accesses for which the table locks have been checked.
+	permitted   []tableAccess
 	transaction *Transaction
 	isExecuting bool
+	// isListingTables is set once information_schema has begun to resolve all tables. From then on
+	// a table is leased only when its rows are used.
+	isListingTables bool
 
 	editors       []*editor
 	lockedRowKeys [][]byte
@@ -219,9 +227,24 @@ func (statement *Statement) recordError(err error) error {
 	return err
 }
 
+// requireLease fails unless the transaction holds, or can take, a lease on the version in schema.
+// It then checks the table's locks.
+func (statement *Statement) requireLease(ctx context.Context, schema *Schema, isWrite bool) error {
+	planned := schema.Descriptor
+	leased, err := statement.transaction.getSchema(ctx, planned.Database, planned.Name)
+	if err == nil && (leased.Descriptor.TableId != planned.TableId || leased.Descriptor.Version != planned.Version) {
+		err = fmt.Errorf("%w: table %s changed while the statement was planned", catalog.ErrSchemaChanged, planned.Name)
+	}
+	if access := (tableAccess{planned.TableId, isWrite}); err == nil && (planned.MayBeLocked || statement.Locks != nil) && !slices.Contains(statement.permitted, access) {
+		err = statement.transaction.cluster.CheckLocks(ctx, statement.Locks, planned, isWrite)
+		statement.permitted = append(statement.permitted, access)
+	}
+	return statement.recordError(err)
+}
+
 func (statement *Statement) getEditor(schema *Schema) *editor {
 	for _, existing := range statement.editors {
-		if existing.schema == schema {
+		if existing.schema.Descriptor.TableId == schema.Descriptor.TableId {
 			return existing
 		}
 	}
@@ -232,10 +255,10 @@ func (statement *Statement) getEditor(schema *Schema) *editor {
 
 // Apply adds all of the statement's changes and locks to the transaction, or none.
 func (statement *Statement) Apply(ctx context.Context) (err error) {
-	if len(statement.editors) == 0 && len(statement.lockedRowKeys) == 0 {
+	started := statement.transaction.started
+	if started == nil || len(statement.editors) == 0 && len(statement.lockedRowKeys) == 0 {
 		return nil
 	}
-	started := statement.transaction.started
 	before := started.CreateSavepoint()
 	defer func() {
 		if err != nil {

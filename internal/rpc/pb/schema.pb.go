@@ -515,7 +515,9 @@ type Table struct {
 	Collation           string `protobuf:"bytes,10,opt,name=collation,proto3" json:"collation,omitempty"`
 	Comment             string `protobuf:"bytes,11,opt,name=comment,proto3" json:"comment,omitempty"`
 	// An offline table refuses reads and writes: a bulk load or DROP TABLE is in progress.
-	IsOffline     bool     `protobuf:"varint,12,opt,name=is_offline,json=isOffline,proto3" json:"is_offline,omitempty"`
+	IsOffline bool `protobuf:"varint,12,opt,name=is_offline,json=isOffline,proto3" json:"is_offline,omitempty"`
+	// Set while a session may hold LOCK TABLES on the table; statements then consult the locks.
+	MayBeLocked   bool     `protobuf:"varint,13,opt,name=may_be_locked,json=mayBeLocked,proto3" json:"may_be_locked,omitempty"`
 	Checks        []*Check `protobuf:"bytes,14,rep,name=checks,proto3" json:"checks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -635,6 +637,13 @@ func (x *Table) GetIsOffline() bool {
 	return false
 }
 
+func (x *Table) GetMayBeLocked() bool {
+	if x != nil {
+		return x.MayBeLocked
+	}
+	return false
+}
+
 func (x *Table) GetChecks() []*Check {
 	if x != nil {
 		return x.Checks
@@ -734,7 +743,7 @@ const file_schema_proto_rawDesc = "" +
 	"expression\x18\x02 \x01(\tR\n" +
 	"expression\x12\x1f\n" +
 	"\vis_enforced\x18\x03 \x01(\bR\n" +
-	"isEnforced\"\xcf\x03\n" +
+	"isEnforced\"\xf3\x03\n" +
 	"\x05Table\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x04R\atableId\x12\x1a\n" +
 	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x12\n" +
@@ -751,7 +760,8 @@ const file_schema_proto_rawDesc = "" +
 	" \x01(\tR\tcollation\x12\x18\n" +
 	"\acomment\x18\v \x01(\tR\acomment\x12\x1d\n" +
 	"\n" +
-	"is_offline\x18\f \x01(\bR\tisOffline\x12(\n" +
+	"is_offline\x18\f \x01(\bR\tisOffline\x12\"\n" +
+	"\rmay_be_locked\x18\r \x01(\bR\vmayBeLocked\x12(\n" +
 	"\x06checks\x18\x0e \x03(\v2\x10.rangefill.CheckR\x06checks\"<\n" +
 	"\bDatabase\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +

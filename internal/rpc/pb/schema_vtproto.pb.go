@@ -127,6 +127,7 @@ func (m *Table) CloneVT() *Table {
 	r.Collation = m.Collation
 	r.Comment = m.Comment
 	r.IsOffline = m.IsOffline
+	r.MayBeLocked = m.MayBeLocked
 	if rhs := m.Columns; rhs != nil {
 		tmpContainer := make([]*Column, len(rhs))
 		for k, v := range rhs {
@@ -416,6 +417,9 @@ func (this *Table) EqualVT(that *Table) bool {
 		return false
 	}
 	if this.IsOffline != that.IsOffline {
+		return false
+	}
+	if this.MayBeLocked != that.MayBeLocked {
 		return false
 	}
 	if len(this.Checks) != len(that.Checks) {
@@ -825,6 +829,16 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x72
 		}
 	}
+	if m.MayBeLocked {
+		i--
+		if m.MayBeLocked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.IsOffline {
 		i--
 		if m.IsOffline {
@@ -1148,6 +1162,9 @@ func (m *Table) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsOffline {
+		n += 2
+	}
+	if m.MayBeLocked {
 		n += 2
 	}
 	if len(m.Checks) > 0 {
@@ -2358,6 +2375,26 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOffline = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeLocked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBeLocked = bool(v != 0)
 		case 14:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Checks", wireType)

@@ -1,0 +1,51 @@
+CREATE TABLE t (id INT PRIMARY KEY, email VARCHAR(20) COLLATE utf8mb4_0900_ai_ci, n INT NOT NULL DEFAULT 0)
+INSERT INTO t (id, email) VALUES (1, 'a'), (2, 'b'), (3, NULL), (4, NULL), (5, 'A')
+CREATE UNIQUE INDEX by_email ON t (email) ~> error 1062 .*Duplicate entry '[aA]' for key 't.by_email'
+SHOW INDEX FROM t WHERE Key_name = 'by_email' =>
+DELETE FROM t WHERE id = 5
+CREATE UNIQUE INDEX by_email ON t (email)
+INSERT INTO t (id, email) VALUES (5, 'Ä') ~> error 1062 .*Duplicate entry 'Ä' for key 't.by_email'
+INSERT INTO t (id, email) VALUES (5, 'x'), (6, 'X') => error 1062
+UPDATE t SET email = 'B' WHERE id = 1 => error 1062
+
+-- Swaps and moves succeed, in one statement and in one transaction.
+UPDATE t SET email = IF(id = 1, 'b', 'a') WHERE id <= 2
+UPDATE t SET id = id + 1
+BEGIN
+UPDATE t SET email = NULL WHERE id = 2
+UPDATE t SET email = 'b' WHERE id = 3
+UPDATE t SET email = 'a' WHERE id = 2
+COMMIT
+SELECT id, email FROM t FORCE INDEX (by_email) => 4,NULL | 5,NULL | 2,a | 3,b
+
+-- A change of case alone is stored.
+UPDATE t SET email = 'A' WHERE email = 'a'
+SELECT email FROM t FORCE INDEX (by_email) WHERE email = 'a' => A
+SELECT email FROM t WHERE id = 2 => A
+
+-- Two transactions that add one value conflict.
+BEGIN
+b> BEGIN
+INSERT INTO t (id, email) VALUES (6, 'c')
+b> INSERT INTO t (id, email) VALUES (7, 'C')
+COMMIT
+b> COMMIT => error 1213
+
+INSERT IGNORE INTO t (id, email) VALUES (6, 'd'), (7, 'c'), (8, 'e'), (9, 'E')
+INSERT INTO t (id, email) VALUES (10, 'e'), (11, 'f'), (12, 'F') ON DUPLICATE KEY UPDATE n = n + 1
+INSERT INTO t (id, email) VALUES (11, 'g') ON DUPLICATE KEY UPDATE email = 'e' => error 1062
+INSERT INTO t (id, email) VALUES (11, 'g') ON DUPLICATE KEY UPDATE n = NULL => error 1048
+REPLACE INTO t (id, email) VALUES (2, 'b'), (13, 'h'), (14, 'H')
+UPDATE IGNORE t SET email = 'c' WHERE id = 8
+SELECT * FROM t WHERE email IS NOT NULL => 2,b,0 | 6,c,0 | 8,e,1 | 11,f,1 | 14,H,0
+SELECT id FROM t FORCE INDEX (by_email) => 4 | 5 | 2 | 6 | 8 | 11 | 14
+
+-- Several indexes become public together or not at all.
+ALTER TABLE t ADD INDEX plain (n), ADD UNIQUE duplicated (n), ALGORITHM=INPLACE, LOCK=NONE => error 1062
+SHOW INDEX FROM t WHERE Column_name = 'n' =>
+ALTER TABLE t ADD INDEX (n), ADD INDEX (n DESC, id), ADD UNIQUE (email(1))
+CREATE INDEX n ON t (id) => error 1061
+CREATE INDEX IF NOT EXISTS n ON t (id)
+SELECT id FROM t FORCE INDEX (n_2) LIMIT 3 => 8 | 11 | 2
+INSERT INTO t (id, email) VALUES (20, 'bb') ~> error 1062 .*'b' for key 't.email'
+SELECT indexes, state FROM rangefill.jobs WHERE table_name = 'uniqueness.t' ORDER BY id DESC LIMIT 2 => n,n_2,email,public | plain,duplicated,rolled_back
