@@ -297,7 +297,9 @@ func (client *Client) extendLocks(ctx context.Context) {
 	if len(requests) == 0 {
 		return
 	}
-	slices.SortFunc(requests, func(left, right *pb.ExtendLockRequest) int { return cmp.Compare(left.StartTimestamp, right.StartTimestamp) })
+	slices.SortFunc(requests, func(left, right *pb.ExtendLockRequest) int {
+		return cmp.Compare(left.StartTimestamp, right.StartTimestamp)
+	})
 	ctx, cancel := client.runtime.WithTimeout(ctx, maintenanceInterval)
 	defer cancel()
 	currentTimestamp, err := client.kv.GetTimestamp(ctx)

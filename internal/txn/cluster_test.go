@@ -1,0 +1,336 @@
+package txn_test
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"pgregory.net/rapid"
+
+	"rangefill/internal/concurrency"
+	"rangefill/internal/keys"
+	"rangefill/internal/kvclient"
+	"rangefill/internal/localcluster"
+	"rangefill/internal/localcluster/clustertest"
+	"rangefill/internal/metaclient"
+	"rangefill/internal/metakv"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/txn"
+)
+
+const (
+	waitTimeout  = 30 * time.Second
+	pollInterval = 50 * time.Millisecond
+)
+
+// lossyTransport loses every lossPeriod-th response, after the store has executed the request.
+type lossyTransport struct {
+	kvclient.Transport
+	requestCount atomic.Int64
+	lossPeriod   int64
+}
+
+func (transport *lossyTransport) SendKV(ctx context.Context, storeID uint64, request *pb.KVRequest) (*pb.KVResponse, error) {
+	response, err := transport.Transport.SendKV(ctx, storeID, request)
+	if err == nil && transport.requestCount.Add(1)%transport.lossPeriod == 0 {
+		return &pb.KVResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "injected")}, nil
+	}
+	return response, err
+}
+
+// fixture has a new keyspace with the ranges [.., "c"), ["c", "e") and ["e", ..).
+type fixture struct {
+	t          *testing.T
+	ctx        context.Context
+	meta       *metaclient.Client
+	kv         *kvclient.Client
+	client     *txn.Client
+	keyspaceID uint32
+}
+
+func newFixture(t *testing.T, meta *metaclient.Client) *fixture {
+	keyspaceID, err := meta.CreateKeyspace(t.Context(), 0, [][]byte{[]byte("c"), []byte("e")}, true)
+	require.NoError(t, err)
+	kv := kvclient.Connect(meta)
+	return &fixture{t: t, ctx: t.Context(), meta: meta, kv: kv, client: startClient(t, meta, kv), keyspaceID: keyspaceID}
+}
+
+func startClient(t *testing.T, meta *metaclient.Client, kv *kvclient.Client) *txn.Client {
+	client, stopped := txn.NewClient(kv, meta.KV), make(chan struct{})
+	go func() {
+		defer close(stopped)
+		client.Run(t.Context())
+	}()
+	t.Cleanup(func() { <-stopped })
+	return client
+}
+
+func (fixture *fixture) makeKey(suffix string) []byte {
+	return append(keys.AppendPrefix(nil, fixture.keyspaceID), suffix...)
+}
+
+func encodeValue(value int) []byte { return keys.AppendField(nil, []byte(strconv.Itoa(value))) }
+
+// decodeValue returns 0 for a missing row.
+func decodeValue(tuple []byte) int {
+	value, _ := strconv.Atoi(string(tuple[min(len(tuple), 1):]))
+	return value
+}
+
+func (fixture *fixture) begin() *txn.Transaction {
+	transaction, err := fixture.client.Begin(fixture.ctx)
+	require.NoError(fixture.t, err)
+	return transaction
+}
+
+func (fixture *fixture) beginWriting(value int, suffixes ...string) *txn.Transaction {
+	transaction := fixture.begin()
+	for _, suffix := range suffixes {
+		require.NoError(fixture.t, transaction.Put(fixture.makeKey(suffix), encodeValue(value)))
+	}
+	return transaction
+}
+
+func (fixture *fixture) readValue(suffix string) int {
+	transaction := fixture.begin()
+	defer transaction.Rollback()
+	value, _, err := transaction.Get(fixture.ctx, fixture.makeKey(suffix))
+	require.NoError(fixture.t, err)
+	return decodeValue(value)
+}
+
+// abandonCommit acts as a gateway that dies after locking lockedKeys, and perhaps committing the primary.
+func (fixture *fixture) abandonCommit(primaryKey []byte, isCommitted bool, lockedKeys ...[]byte) {
+	startTimestamp, err := fixture.kv.GetTimestamp(fixture.ctx)
+	require.NoError(fixture.t, err)
+	for _, key := range lockedKeys {
+		_, err := fixture.kv.SendForKey(fixture.ctx, key, &pb.KVRequest{Request: &pb.KVRequest_Prewrite{Prewrite: &pb.PrewriteRequest{
+			StartTimestamp: startTimestamp, PrimaryKey: primaryKey, ExpiryTimestamp: keys.AddDuration(startTimestamp, time.Second),
+			Mutations: []*pb.Mutation{{Key: key, Value: encodeValue(7)}},
+		}}})
+		require.NoError(fixture.t, err)
+	}
+	if isCommitted {
+		commitTimestamp, err := fixture.kv.GetTimestamp(fixture.ctx)
+		require.NoError(fixture.t, err)
+		require.NoError(fixture.t, fixture.kv.ResolveKeys(fixture.ctx, &pb.ResolveRequest{
+			StartTimestamp: startTimestamp, CommitTimestamp: commitTimestamp, PrimaryKey: primaryKey, Keys: [][]byte{primaryKey},
+		}))
+	}
+}
+
+func TestTransactionsOnACluster(t *testing.T) {
+	meta := clustertest.ConnectMeta(t, clustertest.Start(t, localcluster.Config{MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 1}))
+	for _, testCase := range []struct {
+		name string
+		run  func(*testing.T, *fixture)
+	}{
+		{"reads match a model", testReadsMatchModel},
+		{"first committer wins", testFirstCommitterWins},
+		{"abandoned locks are resolved", testAbandonedLocks},
+		{"slow commit keeps its locks", testSlowCommit},
+		{"large transaction", testLargeTransaction},
+		{"hot rows lose no update", testHotRows},
+		{"garbage collection", testGarbageCollection},
+	} {
+		t.Run(testCase.name, func(t *testing.T) { testCase.run(t, newFixture(t, meta)) })
+	}
+}
+
+func testReadsMatchModel(t *testing.T, fixture *fixture) {
+	suffixes := []string{"", "a", "a\x00", "b", "c", "cc", "d", "e", "f", "g"}
+	committed := map[string]int{}
+	rapid.Check(t, func(t *rapid.T) {
+		transaction, model := fixture.begin(), maps.Clone(committed)
+		savepoint, savedModel := transaction.CreateSavepoint(), maps.Clone(model)
+		for range 12 {
+			suffix, value := rapid.SampledFrom(suffixes).Draw(t, "suffix"), rapid.IntRange(1, 99).Draw(t, "value")
+			switch rapid.IntRange(0, 5).Draw(t, "operation") {
+			case 0, 1:
+				model[suffix] = value
+				require.NoError(t, transaction.Put(fixture.makeKey(suffix), encodeValue(value)))
+			case 2:
+				delete(model, suffix)
+				require.NoError(t, transaction.Delete(fixture.makeKey(suffix)))
+			case 3:
+				require.NoError(t, transaction.Lock(fixture.makeKey(suffix)))
+			case 4:
+				savepoint, savedModel = transaction.CreateSavepoint(), maps.Clone(model)
+			default:
+				transaction.RollbackTo(savepoint)
+				model = maps.Clone(savedModel)
+			}
+		}
+		start, end := rapid.SampledFrom(suffixes).Draw(t, "start"), rapid.SampledFrom(suffixes).Draw(t, "end")
+		options := txn.ScanOptions{IsReverse: rapid.Bool().Draw(t, "is_reverse"), FirstPageRowCount: 1}
+		iterator := transaction.Scan(&pb.Span{StartKey: fixture.makeKey(start), EndKey: fixture.makeKey(end)}, options)
+		expectedSuffixes := slices.DeleteFunc(slices.Sorted(maps.Keys(model)), func(suffix string) bool { return suffix < start || suffix >= end })
+		if options.IsReverse {
+			slices.Reverse(expectedSuffixes)
+		}
+		for _, suffix := range expectedSuffixes {
+			key, value, err := iterator.Next(fixture.ctx)
+			require.NoError(t, err)
+			require.Equal(t, fixture.makeKey(suffix), key)
+			require.Equal(t, model[suffix], decodeValue(value))
+		}
+		key, _, err := iterator.Next(fixture.ctx)
+		require.NoError(t, err)
+		require.Nil(t, key)
+		values, err := transaction.BatchGet(fixture.ctx, [][]byte{fixture.makeKey(end), fixture.makeKey(start), fixture.makeKey(end)})
+		require.NoError(t, err)
+		require.Equal(t, []int{model[end], model[start], model[end]}, []int{decodeValue(values[0]), decodeValue(values[1]), decodeValue(values[2])})
+		require.NoError(t, transaction.Commit(fixture.ctx, nil))
+		committed = model
+	})
+}
+
+func testFirstCommitterWins(t *testing.T, fixture *fixture) {
+	loser, locker := fixture.beginWriting(2, "a", "f"), fixture.begin()
+	require.NoError(t, locker.Lock(fixture.makeKey("f")))
+	require.NoError(t, fixture.beginWriting(1, "d", "f").Commit(fixture.ctx, nil))
+	require.ErrorAs(t, loser.Commit(fixture.ctx, nil), new(*txn.ConflictError))
+	require.ErrorAs(t, locker.Commit(fixture.ctx, nil), new(*txn.ConflictError))
+
+	inserter := fixture.beginWriting(3, "a")
+	require.ErrorAs(t, inserter.Insert(fixture.makeKey("a"), nil), new(*txn.KeyExistsError))
+	require.NoError(t, inserter.Insert(fixture.makeKey("d"), encodeValue(3)))
+	require.ErrorAs(t, inserter.Commit(fixture.ctx, nil), new(*txn.KeyExistsError))
+
+	errRefused := errors.New("refused")
+	require.ErrorIs(t, fixture.beginWriting(4, "a", "f").Commit(fixture.ctx, func(uint64) error { return errRefused }), errRefused)
+	require.Equal(t, []int{0, 1, 1}, []int{fixture.readValue("a"), fixture.readValue("d"), fixture.readValue("f")})
+}
+
+func testAbandonedLocks(t *testing.T, fixture *fixture) {
+	makeKey := fixture.makeKey
+	fixture.abandonCommit(makeKey("a1"), true, makeKey("a1"), makeKey("f1"))
+	fixture.abandonCommit(makeKey("a2"), false, makeKey("a2"), makeKey("f2"))
+	fixture.abandonCommit(makeKey("a3"), false, makeKey("f3"))
+	require.NoError(t, fixture.beginWriting(1, "f3").Commit(fixture.ctx, nil))
+	require.Equal(t, []int{7, 0, 0, 1}, []int{fixture.readValue("f1"), fixture.readValue("f2"), fixture.readValue("a2"), fixture.readValue("f3")})
+}
+
+func testSlowCommit(t *testing.T, fixture *fixture) {
+	require.NoError(t, fixture.beginWriting(1, "a", "f").Commit(fixture.ctx, func(uint64) error {
+		reader := fixture.begin()
+		defer reader.Rollback()
+		// The reader outlasts the locks' first expiry.
+		ctx, cancel := context.WithTimeout(fixture.ctx, 5*time.Second)
+		defer cancel()
+		_, _, err := reader.Get(ctx, fixture.makeKey("f"))
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		return nil
+	}))
+	require.Equal(t, 1, fixture.readValue("f"))
+}
+
+func testLargeTransaction(t *testing.T, fixture *fixture) {
+	const entryCount = 40_000
+	transaction := fixture.beginWriting(1, "g")
+	for index := range entryCount {
+		require.NoError(t, transaction.PutEntry(fixture.makeKey(string(rune('a'+index%6))+strconv.Itoa(index))))
+	}
+	require.ErrorIs(t, transaction.Put(make([]byte, keys.MaxKeyBytes+1), nil), txn.ErrTooLarge)
+	require.NoError(t, transaction.Commit(fixture.ctx, nil))
+	timestamp, err := fixture.kv.GetTimestamp(fixture.ctx)
+	require.NoError(t, err)
+	var rowCount uint64
+	_, err = fixture.kv.ScanBlocks(fixture.ctx, kvclient.ScanOptions{Span: keys.MakeKeyspaceSpan(fixture.keyspaceID), Timestamp: timestamp},
+		func(chunk *pb.ScanChunk) error {
+			rowCount += chunk.RowCount
+			return nil
+		})
+	require.NoError(t, err)
+	require.EqualValues(t, entryCount+1, rowCount)
+}
+
+// incrementRows adds 1 to rows that always have equal values, and retries conflicts.
+func incrementRows(ctx context.Context, client *txn.Client, rowKeys [][]byte) error {
+	for err := error(nil); ; {
+		transaction, beginErr := client.BeginRetry(ctx, err)
+		if beginErr != nil {
+			return beginErr
+		}
+		transaction.MarkRetryable()
+		values, readErr := transaction.BatchGet(ctx, rowKeys)
+		if readErr != nil {
+			return readErr
+		}
+		for index, key := range rowKeys {
+			if !slices.Equal(values[index], values[0]) {
+				return errors.New("a snapshot holds part of a transaction")
+			}
+			if err := transaction.Put(key, encodeValue(decodeValue(values[0])+1)); err != nil {
+				return err
+			}
+		}
+		if err = transaction.Commit(ctx, nil); !errors.As(err, new(*txn.ConflictError)) {
+			return err
+		}
+	}
+}
+
+func testHotRows(t *testing.T, fixture *fixture) {
+	const clientCount, sessionCount, incrementCount = 3, 8, 10
+	rowKeys := [][]byte{fixture.makeKey("a"), fixture.makeKey("d"), fixture.makeKey("f")}
+	group, ctx := errgroup.WithContext(fixture.ctx)
+	for range clientCount {
+		client := startClient(t, fixture.meta, kvclient.New(concurrency.System, &lossyTransport{Transport: kvclient.NewGRPCTransport(fixture.meta), lossPeriod: 7}))
+		for range sessionCount {
+			group.Go(func() (err error) {
+				for count := 0; count < incrementCount && err == nil; count++ {
+					err = incrementRows(ctx, client, rowKeys)
+				}
+				return err
+			})
+		}
+	}
+	require.NoError(t, group.Wait())
+	require.Equal(t, clientCount*sessionCount*incrementCount, fixture.readValue("f"))
+}
+
+func testGarbageCollection(t *testing.T, fixture *fixture) {
+	getNumber := func(key string) (uint64, bool) {
+		entry, err := fixture.meta.KV.Get(fixture.ctx, key)
+		number, _ := metakv.DecodeNumber(entry)
+		return number, err == nil && entry.Exists()
+	}
+	require.NoError(t, fixture.beginWriting(1, "a").Commit(fixture.ctx, nil))
+	reader := fixture.begin()
+	require.NoError(t, fixture.beginWriting(2, "a").Commit(fixture.ctx, nil))
+	go txn.RunGarbageCollector(fixture.ctx, fixture.kv, fixture.meta.KV, txn.GarbageCollectorOptions{Retention: time.Millisecond})
+	require.Eventually(t, func() bool {
+		safePoint, _ := getNumber(metakv.SafePointKey)
+		return safePoint == reader.GetStartTimestamp()
+	}, waitTimeout, pollInterval, "the safe point did not stop at the running reader")
+
+	// A committed transaction survives the drop of the table that has its primary key.
+	dropped := newFixture(t, fixture.meta)
+	fixture.abandonCommit(dropped.makeKey("a"), true, dropped.makeKey("a"), fixture.makeKey("f"))
+	timestamp, err := fixture.kv.GetTimestamp(fixture.ctx)
+	require.NoError(t, err)
+	_, err = fixture.meta.KV.Commit(fixture.ctx, nil, txn.RetireKeyspace(dropped.keyspaceID, timestamp))
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		_, err := dropped.kv.Get(fixture.ctx, timestamp, [][]byte{dropped.makeKey("a")})
+		return pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_KEYSPACE_DROPPED
+	}, waitTimeout, pollInterval)
+	require.Equal(t, 7, fixture.readValue("f"))
+
+	value, _, err := reader.Get(fixture.ctx, fixture.makeKey("a"))
+	require.NoError(t, err)
+	require.Equal(t, 1, decodeValue(value))
+	reader.Rollback()
+	require.Eventually(t, func() bool {
+		safePoint, _ := getNumber(metakv.SafePointKey)
+		return safePoint > timestamp
+	}, waitTimeout, pollInterval, "the safe point did not pass the finished reader")
+}
