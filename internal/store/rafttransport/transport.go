@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 
@@ -28,6 +30,10 @@ const (
 	messageOverheadBytes = 256
 	reconnectTimeout     = time.Second
 )
+
+var frameCounter = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "rangefill_raft_sent_frames_total", Help: "gRPC messages sent to other stores, each with the Raft messages of many ranges.",
+})
 
 // Dialer returns the connection to a store for a traffic class.
 type Dialer func(ctx context.Context, storeID uint64, class rpc.TrafficClass) (*grpc.ClientConn, error)
@@ -139,6 +145,7 @@ func (transport *Transport) runSender(storeID uint64, queue *sendQueue) {
 			continue
 		}
 		for _, frame := range packFrames(batches) {
+			frameCounter.Inc()
 			// A failure also ends the stream, which the next iteration sees.
 			if stream.SendMsg(frame) != nil {
 				break

@@ -90,6 +90,11 @@ func (manager *Manager) submitRequest(ctx context.Context, rangeID uint64, pendi
 	if manager.isDiskStalled.Load() {
 		return requestResult{rejection: manager.makeStallError()}
 	}
+	startTime, durations := time.Now(), proposalDurationHistogram
+	if pending.command == nil {
+		durations = readDurationHistogram
+	}
+	defer func() { durations.Observe(time.Since(startTime).Seconds()) }()
 	pending.results = make(chan requestResult, 1)
 	manager.events.putItems(func() { replica.parkRequest(pending) })
 	timer := time.NewTimer(requestTimeoutTicks * manager.config.TickInterval)
