@@ -46,6 +46,16 @@ func TestPolicyHoldsTheLatencyGuard(t *testing.T) {
 	}
 }
 
+func TestPolicyStartsLowUnderLoadAndHighWithout(t *testing.T) {
+	model := loadModel{newPolicy(), func(float64) time.Duration { return time.Millisecond }}
+	model.run(20, false)
+	require.InDelta(t, initialBudget, model.policy.budget, 0)
+	for range 50 {
+		model.policy.update(&window{})
+	}
+	require.InDelta(t, maxBudget, model.policy.budget, 0)
+}
+
 func TestPolicyRecoversWhenLatencyDoesNotDependOnTheBuild(t *testing.T) {
 	latency := time.Millisecond
 	model := loadModel{newPolicy(), func(float64) time.Duration { return latency }}

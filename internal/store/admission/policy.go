@@ -6,25 +6,33 @@ const (
 	// A budget is the mean number of background units that may run at once.
 	maxBudget = 16.0
 	minBudget = 0.125
+	// initialBudget is where a build starts on a loaded store. A build may last only seconds, so a
+	// single window at maxBudget could hold its slowest percent of requests.
+	initialBudget = 1.0
 
 	decreaseFactor = 0.6
-	increaseFactor = 1.2
+	increaseFactor = 1.25
 	// targetRatio is below the guard of 1.5, because the controller reacts only after a violation.
-	targetRatio = 1.3
+	targetRatio = 1.4
 	// minTarget keeps scheduling noise on very fast requests from counting as a violation.
 	minTarget = 500 * time.Microsecond
-	// minSlowCount keeps a single slow request in a small window from counting as a violation.
-	minSlowCount = 3
+	// slowShare of the requests may exceed the target.
+	slowShare = 0.01
+	// maxCredit is the number of slow requests that pass after a period without any.
+	maxCredit = 3
+	// maxDebtWindowCount bounds how long one stall keeps the budget from growing.
+	maxDebtWindowCount = 10
 
-	// quietUsage is the background usage up to which a window contributes to the baseline.
-	quietUsage = 0.02
-	// The baseline covers about the last baselineSampleCount quiet requests of a class.
+	// A window is quiet up to this background usage. After settleWindowCount quiet windows, which
+	// outlast the gaps between a build's requests, windows contribute to the baseline.
+	quietUsage        = 0.02
+	settleWindowCount = 10
+	// The baseline covers about the last baselineSampleCount such requests of a class.
 	baselineSampleCount    = 20000
 	minBaselineSampleCount = 200
-	// minLoadedRequestCount is the number of requests per window from which a missing baseline is
-	// worth measuring at the cost of background throughput.
-	minLoadedRequestCount = 10
-	// After this many consecutive windows at minBudget, latency is attributed to the foreground
+	// minLoadedRequestCount is the number of requests per window from which a store counts as loaded.
+	minLoadedRequestCount = 5
+	// After this many consecutive windows near minBudget, latency is attributed to the foreground
 	// load itself and starts to replace the baseline.
 	rebaseWindowCount = 50
 	recentRetention   = 0.9
@@ -37,62 +45,81 @@ type window struct {
 	usage float64
 }
 
+// classState tracks one class of requests.
+type classState struct {
+	baseline histogram
+	// debt is the number of slow requests beyond slowShare. It makes the guard hold over a whole
+	// build, and not only in the windows between violations.
+	debt float64
+}
+
+func (class *classState) hasBaseline() bool {
+	return class.baseline.countFrom(0) >= minBaselineSampleCount
+}
+
+// chargeSlowRequests reports whether samples raised the debt above zero.
+func (class *classState) chargeSlowRequests(samples *histogram) (isViolated bool) {
+	target := max(time.Duration(float64(class.baseline.getP99())*targetRatio), minTarget)
+	allowedCount := samples.countFrom(0) * slowShare
+	excessCount := samples.countFrom(findBucket(target)) - allowedCount
+	class.debt = min(max(class.debt+excessCount, -maxCredit), allowedCount*maxDebtWindowCount)
+	return excessCount > 0 && class.debt > 0
+}
+
 // policy derives the budget from a sequence of windows. It reads no clock.
 type policy struct {
-	budget           float64
-	baselines        [classCount]histogram
-	recent           histogram
-	floorWindowCount int
+	budget  float64
+	classes [classCount]classState
+	// recent holds all classes, over about 1/(1-recentRetention) windows.
+	recent histogram
+	// The counts are of consecutive windows.
+	quietWindowCount, floorWindowCount int
 }
 
 func newPolicy() policy {
-	return policy{budget: maxBudget}
+	return policy{budget: maxBudget, quietWindowCount: settleWindowCount}
+}
+
+func countConsecutive(count int, isContinued bool) int {
+	if isContinued {
+		return count + 1
+	}
+	return 0
 }
 
 func (state *policy) update(observed *window) {
 	isQuiet := observed.usage <= quietUsage
-	isIdle, isViolated, isBaselineMissing := true, false, false
-	retention := recentRetention
-	for class := range observed.latencies {
-		samples, baseline := &observed.latencies[class], &state.baselines[class]
-		state.recent.accumulate(retention, samples)
-		retention = 1
-		sampleCount := samples.countFrom(0)
-		if sampleCount == 0 {
-			continue
-		}
-		isIdle = false
-		hasBaseline := baseline.countFrom(0) >= minBaselineSampleCount
+	state.quietWindowCount = countConsecutive(state.quietWindowCount, isQuiet)
+	isSettled := state.quietWindowCount >= settleWindowCount
+	var isViolated, hasDebt, isBaselineMissing bool
+	state.recent.accumulate(recentRetention, &histogram{})
+	for index := range state.classes {
+		class, samples := &state.classes[index], &observed.latencies[index]
+		state.recent.accumulate(1, samples)
+		sampleCount, hasBaseline := samples.countFrom(0), class.hasBaseline()
 		if hasBaseline {
-			isViolated = isViolated || exceedsTarget(samples, baseline)
+			isViolated = class.chargeSlowRequests(samples) || isViolated
+			hasDebt = hasDebt || class.debt > 0
 		} else if sampleCount >= minLoadedRequestCount {
 			isBaselineMissing = true
 		}
-		if isQuiet || state.floorWindowCount > rebaseWindowCount || (!hasBaseline && state.budget == minBudget) {
-			baseline.accumulate(max(1-sampleCount/baselineSampleCount, 0), samples)
+		if isSettled || state.floorWindowCount > rebaseWindowCount || (!hasBaseline && state.budget == minBudget) {
+			class.baseline.accumulate(max(1-sampleCount/baselineSampleCount, 0), samples)
 		}
 	}
 
 	switch {
-	case isIdle && state.recent.countFrom(0) < minLoadedRequestCount:
-		state.budget = maxBudget
-	case isBaselineMissing && !isQuiet:
+	case state.recent.countFrom(0)*(1-recentRetention) < minLoadedRequestCount && !isViolated && !isBaselineMissing:
+		state.budget = min(2*state.budget, maxBudget)
+	case isSettled:
+		state.budget = initialBudget
+	case isBaselineMissing:
+		// The load started during the build, so its latency is measured at the smallest budget.
 		state.budget = minBudget
 	case isViolated && !isQuiet:
-		state.budget = max(min(state.budget, observed.usage)*decreaseFactor, minBudget)
-	default:
+		state.budget = max(min(state.budget, max(observed.usage, state.budget/4))*decreaseFactor, minBudget)
+	case !hasDebt:
 		state.budget = min(state.budget*increaseFactor, maxBudget)
 	}
-	if state.budget < 2*minBudget {
-		state.floorWindowCount++
-	} else {
-		state.floorWindowCount = 0
-	}
-}
-
-// exceedsTarget reports whether the p99 of samples is above the target that baseline implies.
-func exceedsTarget(samples, baseline *histogram) bool {
-	target := max(time.Duration(float64(baseline.getP99())*targetRatio), minTarget)
-	slowCount := samples.countFrom(findBucket(target))
-	return slowCount >= minSlowCount && slowCount > samples.countFrom(0)/100
+	state.floorWindowCount = countConsecutive(state.floorWindowCount, state.budget < 2*minBudget)
 }
