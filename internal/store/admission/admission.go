@@ -6,13 +6,14 @@
 //
 // Invariants:
 //   - Foreground requests never wait here.
-//   - The budget never falls below minBudget, so background work always progresses.
+//   - No unit waits longer than maxWaitDuration, so every background request progresses.
 //   - Without foreground requests the budget is maxBudget.
 package admission
 
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,6 +25,9 @@ const (
 	windowDuration = 100 * time.Millisecond
 	// maxIdleDuration bounds the pause after one unit, which may have been slow for other reasons.
 	maxIdleDuration = 250 * time.Millisecond
+	// maxWaitDuration is below the clients' timeouts. Otherwise a long queue would look like a hung
+	// store, and they would discard and repeat work.
+	maxWaitDuration = 500 * time.Millisecond
 )
 
 var (
@@ -88,6 +92,28 @@ func (controller *Controller) RunUnit(ctx context.Context, unit func() error) er
 	return unit()
 }
 
+// WaitForTurn admits work that mostly waits, such as a proposal or a group commit, and charges it
+// as a unit of the given cost. The work itself holds no slot. It returns nil or ctx.Err().
+func (controller *Controller) WaitForTurn(ctx context.Context, cost time.Duration) error {
+	if err := controller.acquireSlot(ctx); err != nil {
+		return err
+	}
+	controller.mutex.Lock()
+	controller.busyDuration += cost
+	budget := controller.policy.budget
+	controller.mutex.Unlock()
+	if budget == maxBudget {
+		cost = 0
+	}
+	controller.releaseSlotAfter(scaleToBudget(cost, budget))
+	return nil
+}
+
+// scaleToBudget returns how long a unit holds its slot, so that the slots' duty cycle equals budget.
+func scaleToBudget(busyDuration time.Duration, budget float64) time.Duration {
+	return time.Duration(float64(busyDuration) * (math.Ceil(budget) / budget))
+}
+
 func (controller *Controller) acquireSlot(ctx context.Context) error {
 	if err := ctx.Err(); err != nil {
 		return err
@@ -103,27 +129,40 @@ func (controller *Controller) acquireSlot(ctx context.Context) error {
 		return nil
 	}
 	start := time.Now()
+	defer func() { waitSeconds.Add(time.Since(start).Seconds()) }()
 	select {
 	case <-granted:
-		waitSeconds.Add(time.Since(start).Seconds())
+		return nil
+	case <-time.After(maxWaitDuration):
+		controller.forceGrant(granted)
 		return nil
 	case <-ctx.Done():
-		go func() {
-			<-granted
-			controller.releaseSlot()
-		}()
+		controller.forceGrant(granted)
+		controller.releaseSlot()
 		return ctx.Err()
 	}
 }
 
-// finishUnit keeps the slot idle for long enough that the slots' duty cycle equals the budget.
+// forceGrant gives a waiter a slot beyond the budget, unless it already has one.
+func (controller *Controller) forceGrant(granted chan struct{}) {
+	controller.mutex.Lock()
+	defer controller.mutex.Unlock()
+	if index := slices.Index(controller.waiters, granted); index >= 0 {
+		controller.waiters = slices.Delete(controller.waiters, index, index+1)
+		controller.heldCount++
+	}
+}
+
 func (controller *Controller) finishUnit(start time.Time) {
 	now := time.Now()
 	controller.mutex.Lock()
 	controller.changeRunningCount(now, -1)
 	budget := controller.policy.budget
 	controller.mutex.Unlock()
-	idleDuration := time.Duration(float64(now.Sub(start)) * (math.Ceil(budget)/budget - 1))
+	controller.releaseSlotAfter(scaleToBudget(now.Sub(start), budget) - now.Sub(start))
+}
+
+func (controller *Controller) releaseSlotAfter(idleDuration time.Duration) {
 	if idleDuration <= 0 {
 		controller.releaseSlot()
 		return

@@ -94,7 +94,19 @@ func TestFractionalBudgetSetsTheDutyCycle(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()
 		require.ErrorIs(t, controller.RunUnit(ctx, nil), context.DeadlineExceeded)
-		runUnits(t, controller, 1)
+		require.NoError(t, controller.WaitForTurn(t.Context(), time.Millisecond))
+		require.Equal(t, 14*time.Millisecond, runUnits(t, controller, 1))
+	})
+}
+
+func TestBlockedUnitDoesNotStarveOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller := NewController()
+		controller.policy.budget = minBudget
+		require.NoError(t, controller.RunUnit(t.Context(), func() error {
+			require.Equal(t, maxWaitDuration+10*time.Millisecond, runUnits(t, controller, 1))
+			return nil
+		}))
 	})
 }
 

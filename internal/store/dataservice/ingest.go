@@ -2,16 +2,21 @@ package dataservice
 
 import (
 	"context"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
+	"time"
 
 	"rangefill/internal/faults"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/files"
 )
 
-// maxConcurrentRangeCount limits the proposals of one bulk request that are in progress.
-const maxConcurrentRangeCount = 128
+const (
+	// maxConcurrentRangeCount limits the proposals of one bulk request that are in progress.
+	maxConcurrentRangeCount = 128
+	// logWriteCost is what admission charges for a proposal or a small file, which share the
+	// write-ahead log with foreground requests.
+	logWriteCost = 200 * time.Microsecond
+)
 
 // confirmClaim returns ERROR_CODE_STALE_TOKEN unless meta holds the claim now.
 func (service *Service) confirmClaim(ctx context.Context, claim *pb.Claim) error {
@@ -31,21 +36,29 @@ func (service *Service) confirmClaim(ctx context.Context, claim *pb.Claim) error
 	return faults.Reach(ctx, "dataservice.claim_confirmed")
 }
 
-// runPerRange confirms claim and calls run concurrently for the indexes below count.
+// runPerRange calls run concurrently for the indexes below count. It confirms claim after the wait
+// for admission of each group of ranges, so that throttling does not widen the window in which a
+// proposal can outlive its claim.
 func (service *Service) runPerRange(ctx context.Context, claim *pb.Claim, count int, run func(index int) error) *pb.BulkResponse {
-	if err := service.confirmClaim(ctx, claim); err != nil {
-		return &pb.BulkResponse{Error: service.makeRejection(err)}
-	}
 	results := make([]*pb.RangeResult, count)
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentRangeCount)
-	for index := range results {
-		group.Go(func() error {
-			results[index] = &pb.RangeResult{Error: service.makeRejection(run(index))}
-			return nil
-		})
+	for first := 0; first < count; first += maxConcurrentRangeCount {
+		end := min(first+maxConcurrentRangeCount, count)
+		err := service.admission.WaitForTurn(ctx, logWriteCost*time.Duration(end-first))
+		if err == nil {
+			err = service.confirmClaim(ctx, claim)
+		}
+		if err != nil && first == 0 {
+			return &pb.BulkResponse{Error: service.makeRejection(err)}
+		}
+		var group sync.WaitGroup
+		for index := first; index < end; index++ {
+			results[index] = &pb.RangeResult{Error: service.makeRejection(err)}
+			if err == nil {
+				group.Go(func() { results[index].Error = service.makeRejection(run(index)) })
+			}
+		}
+		group.Wait()
 	}
-	_ = group.Wait()
 	return &pb.BulkResponse{Results: results}
 }
 

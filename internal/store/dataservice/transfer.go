@@ -57,7 +57,7 @@ func (service *Service) receiveFile(stream pb.Bulk_PutFileServer) error {
 			return err
 		}
 	}
-	if err := service.admission.RunUnit(ctx, writer.Commit); err != nil {
+	if err := service.commitFile(ctx, writer); err != nil {
 		return err
 	}
 	if request.JobId != 0 {
@@ -65,6 +65,17 @@ func (service *Service) receiveFile(stream pb.Bulk_PutFileServer) error {
 		receivedRowCounts.WithLabelValues(formatJobID(request.JobId), kind).Add(float64(request.RowCount))
 	}
 	return faults.Reach(ctx, "dataservice.put_file_synced")
+}
+
+// commitFile holds no admission slot for an inline file, so that many can share one fsync.
+func (service *Service) commitFile(ctx context.Context, writer *files.Writer) error {
+	if !writer.IsInline() {
+		return service.admission.RunUnit(ctx, writer.Commit)
+	}
+	if err := service.admission.WaitForTurn(ctx, logWriteCost); err != nil {
+		return err
+	}
+	return writer.Commit()
 }
 
 func (service *Service) createFile(ctx context.Context, request *pb.PutFileRequest) (*files.Writer, error) {

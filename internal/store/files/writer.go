@@ -83,6 +83,9 @@ func makeConflictError(existing *entry) error {
 		existing.id.Name, existing.sizeBytes, existing.checksum)
 }
 
+// IsInline reports whether the file is small enough to be stored in Pebble.
+func (writer *Writer) IsInline() bool { return writer.target.isInline() }
+
 // Append adds the next bytes of the file. It does not retain data.
 func (writer *Writer) Append(data []byte) error {
 	if writer.writtenBytes += uint64(len(data)); writer.writtenBytes > writer.target.sizeBytes {

@@ -14,7 +14,7 @@ import (
 // A chunk ends at the first of these limits.
 const (
 	maxChunkBaseRowCount  = 64 << 10
-	maxChunkBaseBytes     = 4 << 20
+	maxChunkBaseBytes     = 1 << 20
 	maxChunkDeltaKeyCount = 8192
 	maxChunkDeltaBytes    = 1 << 20
 )
