@@ -19,6 +19,7 @@ import (
 var protocolTests = map[string]func(*fixture){
 	"logins":              testLogins,
 	"prepared_statements": testPreparedStatements,
+	"cached_plans":        testCachedPlans,
 	"disconnects":         testDisconnects,
 	"hot_rows":            testHotRows,
 	"large_results":       testLargeResults,
@@ -64,6 +65,37 @@ func testPreparedStatements(fixture *fixture) {
 		fixture.execute("CREATE INDEX IF NOT EXISTS by_name ON t (name)")
 	}
 	require.Equal(fixture, "after | it's", fixture.query("SELECT name FROM t FORCE INDEX (by_name) WHERE name > ?", ""))
+}
+
+// testCachedPlans runs each statement with several values, so that all but the first use its plan.
+func testCachedPlans(fixture *fixture) {
+	fixture.execute("CREATE TABLE t (id BIGINT AUTO_INCREMENT PRIMARY KEY, k INT, name VARCHAR(9) COLLATE utf8mb4_0900_ai_ci, KEY (k, name))")
+	for _, step := range []struct {
+		statement string
+		arguments [][]any
+		expected  []string
+	}{
+		{"INSERT INTO t VALUES (?, ?, ?)", [][]any{{1, 1, "b"}, {2, 1, "A"}, {3, 2, "c"}, {4, nil, "d"}, {0, 3, "e"}}, nil},
+		{"SELECT LAST_INSERT_ID() + ?", [][]any{{0}, {1}}, []string{"5", "6"}},
+		{"SELECT name FROM t WHERE id = ?", [][]any{{9}, {1}, {2}, {nil}, {"3"}, {"4x"}, {2.5}, {3.0}}, []string{"", "b", "A", "", "c", "d", "", "c"}},
+		{"SELECT id FROM t WHERE k = ? ORDER BY name DESC LIMIT ?", [][]any{{"1", 1}, {"1", 2}, {"1x", 2}, {"2", 2}}, []string{"1", "1 | 2", "1 | 2", "3"}},
+		{"SELECT COUNT(*), MAX(id) FROM t WHERE k BETWEEN ? AND ? + 1", [][]any{{1, 0}, {2, 2}, {7, 8}}, []string{"2,2", "2,5", "0,NULL"}},
+		{"SELECT id FROM t WHERE k IN (?, ?) AND name IN (?, 'z')", [][]any{{1, 2, "a"}, {2, 3, "E"}}, []string{"2", "5"}},
+		{"SELECT id FROM t WHERE id > 0 AND name LIKE ?", [][]any{{"%a"}, {"%b"}}, []string{"2", "1"}},
+		{"SELECT id, ? FROM t WHERE id = 1 AND ? = 1", [][]any{{"x", 0}, {"y", 1}, {"z", 0}}, []string{"", "1,y", ""}},
+		{"UPDATE t SET k = k + ?, name = ? WHERE id = ?", [][]any{{10, "x", 1}, {0, "a", 2}, {30, "z", 3}}, nil},
+		{"INSERT INTO t VALUES (?, 0, '') ON DUPLICATE KEY UPDATE k = k + ?", [][]any{{1, 100}, {2, 200}, {6, 1}}, nil},
+		{"DELETE FROM t WHERE k = ?", [][]any{{3}, {32}}, nil},
+		{"SELECT * FROM t FORCE INDEX (k) WHERE id > ?", [][]any{{0}}, []string{"4,NULL,d | 6,0, | 1,111,x | 2,201,a"}},
+	} {
+		for position, arguments := range step.arguments {
+			if actual := fixture.query(step.statement, arguments...); step.expected != nil {
+				require.Equal(fixture, step.expected[position], actual, "%s %v", step.statement, arguments)
+			}
+		}
+	}
+	fixture.execute("DROP TABLE t", "CREATE TABLE t (name INT, id INT PRIMARY KEY)", "INSERT INTO t VALUES (7, 1)")
+	require.Equal(fixture, "7", fixture.query("SELECT name FROM t WHERE id = ?", 1))
 }
 
 func waitUntil(t testing.TB, isSatisfied func() bool) {

@@ -154,12 +154,12 @@ var statementConstants = map[string]bool{
 // evaluateConstant returns the value of an expression that is the same for all rows and that does
 // not override the collation of the key part.
 func (analysis partAnalysis) evaluateConstant(candidate sql.Expression) (any, bool) {
-	if literal, ok := candidate.(*expression.Literal); ok {
-		return literal.Value(), true
+	if constant, ok := candidate.(interface{ Value() any }); ok {
+		return constant.Value(), true
 	}
 	isVariable := transform.InspectExpr(analysis.ctx, candidate, func(_ *sql.Context, node sql.Expression) bool {
 		switch node.(type) {
-		case *expression.GetField, *expression.BindVar, *expression.CollatedExpression, *plan.Subquery, sql.Aggregation:
+		case *expression.GetField, *expression.CollatedExpression, *plan.Subquery, sql.Aggregation:
 			return true
 		}
 		if function, ok := node.(sql.FunctionExpression); ok && statementConstants[function.FunctionName()] {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
@@ -25,6 +26,9 @@ type accounts struct {
 	metadata     metakv.Store
 	mirror       *metakv.Mirror
 	rootPassword string
+
+	// loadCount changes whenever privileges may have.
+	loadCount atomic.Uint64
 
 	// mutex serializes loads and changes, and guards the fields below.
 	mutex sync.Mutex
@@ -92,6 +96,7 @@ func (accounts *accounts) loadEntry(entry metakv.Entry) error {
 	}
 	accounts.addRoot(editor)
 	accounts.loaded = entry
+	accounts.loadCount.Add(1)
 	return nil
 }
 

@@ -23,15 +23,8 @@ const (
 // hasLargeInteger reports whether a statement may have a literal that convertLiteral changes.
 func hasLargeInteger(text string, bindings Bindings) bool {
 	for _, binding := range bindings {
-		switch value := binding.(*expression.Literal).Value().(type) {
-		case int64:
-			if value >= largeInteger {
-				return true
-			}
-		case string:
-			if len(value) < 2*largeDigitCount && hasLargeInteger(value, nil) {
-				return true
-			}
+		if isLargeInteger(binding.(*expression.Literal).Value()) {
+			return true
 		}
 	}
 	digitCount := 0
@@ -41,6 +34,12 @@ func hasLargeInteger(text string, bindings Bindings) bool {
 		}
 	}
 	return digitCount == largeDigitCount
+}
+
+func isLargeInteger(value any) bool {
+	text, isText := value.(string)
+	integer, _ := value.(int64)
+	return integer >= largeInteger || isText && len(text) < 2*largeDigitCount && hasLargeInteger(text, nil)
 }
 
 // correctComparisons rewrites the comparisons that the engine would evaluate wrongly.

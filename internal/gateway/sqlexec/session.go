@@ -45,6 +45,7 @@ type Session struct {
 	statement                 *sqltable.Statement
 	// tableLocks is nil outside LOCK TABLES.
 	tableLocks *sqltable.TableLocks
+	plans      map[planKey]*cachedPlan
 	// namedStatements holds the statements of PREPARE by lowercase name.
 	namedStatements map[string]*sqlparse.Statement
 }
@@ -53,7 +54,7 @@ type Session struct {
 func (executor *Executor) NewSession(connectionID uint32, client sql.Client, remoteAddress string, services sql.Services) *Session {
 	session := &Session{
 		BaseSession: sql.NewBaseSessionWithClientServer("", client, connectionID), executor: executor, services: services,
-		namedStatements: map[string]*sqlparse.Statement{},
+		plans: map[planKey]*cachedPlan{}, namedStatements: map[string]*sqlparse.Statement{},
 	}
 	executor.engine.ProcessList.AddConnection(connectionID, remoteAddress)
 	executor.engine.ProcessList.ConnectionReady(session)
@@ -157,7 +158,7 @@ func (session *Session) dispatch(ctx *sql.Context, statement *sqlparse.Statement
 	switch tree := statement.Tree.(type) {
 	case ast.SelectStatement:
 	case *ast.Insert:
-		kind = sqltable.StatementKind{IsWrite: true, HandlesDuplicates: tree.Action == ast.ReplaceStr || tree.Ignore != "" || len(tree.OnDup) > 0}
+		kind = sqltable.StatementKind{IsWrite: true, IsInsert: true, HandlesDuplicates: tree.Action == ast.ReplaceStr || tree.Ignore != "" || len(tree.OnDup) > 0}
 	case *ast.Update:
 		kind = sqltable.StatementKind{IsWrite: true, IsUpdate: true, HandlesDuplicates: tree.Ignore != ""}
 	case *ast.Delete:
@@ -167,6 +168,8 @@ func (session *Session) dispatch(ctx *sql.Context, statement *sqlparse.Statement
 	case *ast.Show, *ast.ShowGrants, *ast.ShowPrivileges, *ast.Use, *ast.Kill, *ast.Call:
 		kind.IsMetadataOnly = true
 	case *ast.Set:
+		// Plans depend on variables such as sql_mode.
+		clear(session.plans)
 		return session.executeSet(ctx, statement, tree, bindings, writer)
 	case *ast.Execute:
 		return session.executeNamed(ctx, tree, writer)
@@ -177,6 +180,9 @@ func (session *Session) dispatch(ctx *sql.Context, statement *sqlparse.Statement
 		return writer.WriteOK(types.OkResult{})
 	}
 	return session.runInTransaction(ctx, kind, writer, func() (types.OkResult, error) {
+		if result, err := session.runCached(ctx, statement, bindings, writer); !errors.Is(err, sqltable.ErrPlanUnsuitable) {
+			return result, err
+		}
 		node, flags, err := session.planStatement(ctx, statement, bindings)
 		if err != nil {
 			return types.OkResult{}, err

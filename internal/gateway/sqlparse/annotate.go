@@ -51,8 +51,12 @@ func (statement *Statement) annotate(tree ast.Statement) error {
 	var lockingTables map[*ast.AliasedTableExpr]bool
 	var visit ast.Visit
 	tableCount := 0
+	statement.IsCacheable = tree == statement.Tree
 	visit = func(node ast.SQLNode) (bool, error) {
+		statement.IsCacheable = statement.IsCacheable && isCacheable(node)
 		switch node := node.(type) {
+		case *ast.Limit:
+			statement.recordLimitParameters(node)
 		case *ast.Select:
 			if node.Lock != nil && node.Lock.Type != "" {
 				if node.Lock.Type != ast.ForUpdateStr && node.Lock.Type != ast.ShareModeStr {
@@ -89,7 +93,7 @@ func (statement *Statement) annotate(tree ast.Statement) error {
 			}
 		case *ast.AliasedTableExpr:
 			if tableCount++; tableCount > 1 {
-				statement.HasListOrJoin = true
+				statement.HasListOrJoin, statement.IsCacheable = true, false
 			}
 			return true, annotateTable(node, lockingTables[node])
 		}

@@ -24,6 +24,10 @@ type Statement struct {
 	Tree ast.Statement
 	// HasListOrJoin is set if the statement has an IN list or more than one table reference.
 	HasListOrJoin bool
+	// IsCacheable is set if a plan for the statement depends on no values but those of LimitParameters.
+	IsCacheable bool
+	// LimitParameters names the parameters in LIMIT and OFFSET.
+	LimitParameters []string
 	// VisibilityChanges are the ALTER INDEX clauses of an ALTER TABLE, which Tree lacks.
 	VisibilityChanges []VisibilityChange
 }

@@ -117,7 +117,7 @@ func (database *database) getTable(ctx *sql.Context, name string, options sqlpar
 	case options.IsIndexListing:
 		return newIndexListing(ctx, schema), true, nil
 	}
-	table, err := newTable(statement, schema, options)
+	table, err := newTable(ctx.Session.(Session), schema, options)
 	if err != nil {
 		return nil, false, err
 	}

@@ -45,22 +45,22 @@ var (
 
 // Inserter implements sql.InsertableTable.
 func (table *Table) Inserter(*sql.Context) sql.RowInserter {
-	return table.statement.getEditor(table.schema)
+	return table.session.GetStatement().getEditor(table.schema)
 }
 
 // Updater implements sql.UpdatableTable.
 func (table *Table) Updater(*sql.Context) sql.RowUpdater {
-	return table.statement.getEditor(table.schema)
+	return table.session.GetStatement().getEditor(table.schema)
 }
 
 // Deleter implements sql.DeletableTable.
 func (table *Table) Deleter(*sql.Context) sql.RowDeleter {
-	return table.statement.getEditor(table.schema)
+	return table.session.GetStatement().getEditor(table.schema)
 }
 
 // Replacer implements sql.ReplaceableTable.
 func (table *Table) Replacer(*sql.Context) sql.RowReplacer {
-	return table.statement.getEditor(table.schema)
+	return table.session.GetStatement().getEditor(table.schema)
 }
 
 // The engine calls these methods inconsistently, so Statement.Apply decides what is kept. A failed

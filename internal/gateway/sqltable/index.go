@@ -59,7 +59,7 @@ func (index *index) Expressions() []string {
 	for _, part := range index.key.GetDeclaredParts() {
 		expressions = append(expressions, index.Table()+"."+part.Column.Descriptor.Name)
 	}
-	if statement := index.table.statement; statement.isExecuting && statement.IsExplain {
+	if statement := index.table.session.GetStatement(); statement.isExecuting && statement.IsExplain {
 		return []string{fmt.Sprintf("%s (%s)", index.ID(), strings.Join(expressions, ","))}
 	}
 	return expressions
@@ -111,18 +111,19 @@ func planJoinLookup(ctx *sql.Context, key *accesspath.Key, columns sql.MySQLRang
 
 // pathRanges carries an access path through the engine's plan.
 type pathRanges struct {
-	path *accesspath.Path
+	query accesspath.Query
+	path  *accesspath.Path
 }
 
-func (ranges pathRanges) Len() int                        { return 1 }
-func (ranges pathRanges) ToRanges() []sql.Range           { return nil }
-func (ranges pathRanges) DebugString(*sql.Context) string { return ranges.String() }
+func (ranges *pathRanges) Len() int                        { return 1 }
+func (ranges *pathRanges) ToRanges() []sql.Range           { return nil }
+func (ranges *pathRanges) DebugString(*sql.Context) string { return ranges.String() }
 
-func (ranges pathRanges) Equals(_ context.Context, other sql.RangeCollection) (bool, error) {
+func (ranges *pathRanges) Equals(_ context.Context, other sql.RangeCollection) (bool, error) {
 	return other == ranges, nil
 }
 
-func (ranges pathRanges) String() string {
+func (ranges *pathRanges) String() string {
 	if !ranges.path.IsRestricted() {
 		return "none (full scan)"
 	}

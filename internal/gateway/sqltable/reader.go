@@ -30,6 +30,7 @@ var (
 
 // rowReader returns the rows of an access path.
 type rowReader struct {
+	statement   *Statement
 	table       *Table
 	transaction *txn.Transaction
 	path        *accesspath.Path
@@ -46,15 +47,15 @@ type rowReader struct {
 	fields          [][]byte
 }
 
-func newRowReader(ctx context.Context, table *Table, path *accesspath.Path) (*rowReader, error) {
-	if err := table.statement.requireLease(ctx, table.schema, table.isLocking); err != nil {
+func newRowReader(ctx context.Context, statement *Statement, table *Table, path *accesspath.Path) (*rowReader, error) {
+	if err := statement.requireLease(ctx, table.schema, table.isLocking); err != nil {
 		return nil, err
 	}
 	reader := &rowReader{
-		table: table, transaction: table.statement.transaction.started, path: path, spans: path.Spans, batchSize: firstBatchSize,
+		statement: statement, table: table, transaction: statement.transaction.started, path: path, spans: path.Spans, batchSize: firstBatchSize,
 		isCovering: path.Key.IsCovering(table.columnIndexes), fields: make([][]byte, len(table.schema.columnIndexes)),
 		// The locks of an autocommit statement would be released at once.
-		isLocking: table.isLocking && !table.statement.transaction.isAutocommit,
+		isLocking: table.isLocking && !statement.transaction.isAutocommit,
 	}
 	if table.rowLimit > 0 {
 		reader.batchSize = min(table.rowLimit, maxBatchSize)
@@ -67,10 +68,10 @@ func (reader *rowReader) Close(*sql.Context) error { return nil }
 func (reader *rowReader) Next(ctx *sql.Context) (sql.Row, error) {
 	rowKey, err := reader.readFields(ctx)
 	if err != nil {
-		return nil, reader.table.statement.recordError(err)
+		return nil, reader.statement.recordError(err)
 	}
 	if reader.isLocking {
-		reader.table.statement.lockedRowKeys = append(reader.table.statement.lockedRowKeys, rowKey)
+		reader.statement.lockedRowKeys = append(reader.statement.lockedRowKeys, rowKey)
 	}
 	return reader.table.schema.decodeRow(reader.fields, reader.table.columnIndexes)
 }

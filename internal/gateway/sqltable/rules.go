@@ -188,7 +188,7 @@ func replanTable(ctx *sql.Context, node sql.Node, leaf sql.TableNode, table *Tab
 	if required.order == nil && path.Key == table.schema.primaryKey {
 		return node, transform.SameTree, nil
 	}
-	access, err := plan.NewStaticIndexedAccessForTableNode(ctx, leaf, table.makeLookup(path))
+	access, err := plan.NewStaticIndexedAccessForTableNode(ctx, leaf, table.makeLookup(query, path))
 	return access, transform.NewTree, err
 }
 

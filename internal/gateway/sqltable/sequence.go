@@ -157,8 +157,8 @@ func (sequence *sequence) readGreatestValue(ctx context.Context) (uint64, error)
 	}
 	path := accesspath.NewFullScan(leadingKeys[0])
 	path.IsReverse = !path.Key.Parts[0].Descriptor.IsDescending
-	table := &Table{schema: schema, statement: transaction.NewStatement(StatementKind{}), columnIndexes: []int{sequence.id.columnIndex}, rowLimit: 1}
-	reader, err := newRowReader(ctx, table, path)
+	table := &Table{schema: schema, columnIndexes: []int{sequence.id.columnIndex}, rowLimit: 1}
+	reader, err := newRowReader(ctx, transaction.NewStatement(StatementKind{}), table, path)
 	if err != nil {
 		return 0, err
 	}
@@ -193,16 +193,16 @@ func (statement *Statement) DiscardGeneratedValues() bool {
 
 // GetNextAutoIncrementValue implements sql.AutoIncrementTable.
 func (table *Table) GetNextAutoIncrementValue(ctx *sql.Context, given any) (value uint64, err error) {
-	schema, cluster := table.schema, table.statement.transaction.cluster
+	schema, cluster := table.schema, table.session.GetStatement().transaction.cluster
 	if given == nil {
-		table.statement.generatingSchema = schema
+		table.session.GetStatement().generatingSchema = schema
 		value, err = cluster.generateValue(ctx, schema.Descriptor, schema.generatedColumn)
 	} else if converted, inRange, _ := schema.Codec.Columns[schema.generatedColumn].Type.Convert(ctx, given); inRange == sql.InRange {
 		// The engine reports a value that the column cannot hold.
 		value = convertToUnsigned(ctx, converted)
 		err = cluster.AdvanceSequence(ctx, schema.Descriptor, schema.generatedColumn, value)
 	}
-	return value, table.statement.recordError(err)
+	return value, table.session.GetStatement().recordError(err)
 }
 
 // PeekNextAutoIncrementValue implements sql.AutoIncrementTable.
@@ -210,7 +210,7 @@ func (table *Table) PeekNextAutoIncrementValue(ctx *sql.Context) (value uint64, 
 	if table.schema.generatedColumn < 0 {
 		return 0, sql.ErrNoAutoIncrementCol
 	}
-	err = table.statement.transaction.cluster.withSequence(ctx, table.schema.Descriptor, table.schema.generatedColumn, func(sequence *sequence) (err error) {
+	err = table.session.GetStatement().transaction.cluster.withSequence(ctx, table.schema.Descriptor, table.schema.generatedColumn, func(sequence *sequence) (err error) {
 		if value = sequence.next; sequence.next >= sequence.end {
 			_, value, err = sequence.readCounter(ctx)
 		}

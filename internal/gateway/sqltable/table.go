@@ -1,6 +1,7 @@
 package sqltable
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -18,8 +19,9 @@ const assumedRowCount = 1_000_000
 // Table is one reference to a table in one statement. It does not implement TruncateableTable, so
 // that DELETE without WHERE stays transactional.
 type Table struct {
-	schema    *Schema
-	statement *Statement
+	schema *Schema
+	// session supplies the statement, because a cached plan outlives the one that built it.
+	session Session
 	// candidates are the keys that the statement may read; the index hints have been applied.
 	candidates []*accesspath.Key
 	isLocking  bool
@@ -43,9 +45,9 @@ var (
 	_ sql.CommentedTable       = (*Table)(nil)
 )
 
-func newTable(statement *Statement, schema *Schema, options sqlparse.TableOptions) (*Table, error) {
+func newTable(session Session, schema *Schema, options sqlparse.TableOptions) (*Table, error) {
 	table := &Table{
-		schema: schema, statement: statement, candidates: schema.visibleKeys,
+		schema: schema, session: session, candidates: schema.visibleKeys,
 		isLocking: options.IsLocking, columnIndexes: schema.columnIndexes,
 	}
 	var named []*accesspath.Key
@@ -92,7 +94,7 @@ func (table *Table) Collation() sql.CollationID { return table.schema.Collation 
 // So once an UPDATE is planned, the schema has binary collations.
 func (table *Table) Schema(*sql.Context) sql.Schema {
 	columns := table.schema.Columns.Schema
-	if table.statement.isExecuting && table.statement.IsUpdate {
+	if table.session.GetStatement().isExecuting && table.session.GetStatement().IsUpdate {
 		columns = table.schema.exactColumns
 	}
 	if table.projection == nil {
@@ -119,7 +121,7 @@ func (table *Table) GetChecks(*sql.Context) ([]sql.CheckDefinition, error) {
 
 // RowCount implements sql.StatisticsTable. The count is never exact, so COUNT(*) reads the rows.
 func (table *Table) RowCount(*sql.Context) (uint64, bool, error) {
-	if table.statement.isExecuting {
+	if table.session.GetStatement().isExecuting {
 		return 0, false, nil
 	}
 	return assumedRowCount, false, nil
@@ -148,7 +150,7 @@ func (table *Table) WithProjections(_ *sql.Context, names []string) (sql.Table, 
 func (table *Table) GetIndexes(*sql.Context) ([]sql.Index, error) {
 	var indexes []sql.Index
 	for _, key := range table.schema.GetDeclaredKeys() {
-		if table.statement.isExecuting || table.statement.IsMetadataOnly || slices.Contains(table.candidates, key) && isJoinable(key) {
+		if table.session.GetStatement().isExecuting || table.session.GetStatement().IsMetadataOnly || slices.Contains(table.candidates, key) && isJoinable(key) {
 			indexes = append(indexes, &index{table: table, key: key})
 		}
 	}
@@ -163,20 +165,39 @@ func (table *Table) SkipIndexCosting() bool { return true }
 
 // LookupForExpressions implements sql.IndexSearchable.
 func (table *Table) LookupForExpressions(ctx *sql.Context, conjuncts ...sql.Expression) (sql.IndexLookup, *sql.FuncDepSet, sql.Expression, bool, error) {
-	path := table.choosePath(ctx, accesspath.Query{Conjuncts: conjuncts})
+	query := accesspath.Query{Conjuncts: conjuncts}
+	path := table.choosePath(ctx, query)
 	if !path.IsRestricted() && path.Key == table.schema.primaryKey {
 		return sql.IndexLookup{}, nil, nil, false, nil
 	}
-	return table.makeLookup(path), &sql.FuncDepSet{}, nil, true, nil
+	return table.makeLookup(query, path), &sql.FuncDepSet{}, nil, true, nil
 }
 
 func (table *Table) choosePath(ctx *sql.Context, query accesspath.Query) *accesspath.Path {
-	query.ColumnIDs, query.ColumnIndexes = table.columnIDs, table.columnIndexes
-	return accesspath.Choose(ctx, query, table.candidates)
+	return table.choosePathAmong(ctx, query, table.candidates)
 }
 
-func (table *Table) makeLookup(path *accesspath.Path) sql.IndexLookup {
-	return sql.IndexLookup{Index: &index{table: table, key: path.Key}, Ranges: pathRanges{path}, IsReverse: path.IsReverse}
+func (table *Table) choosePathAmong(ctx *sql.Context, query accesspath.Query, candidates []*accesspath.Key) *accesspath.Path {
+	query.ColumnIDs, query.ColumnIndexes = table.columnIDs, table.columnIndexes
+	return accesspath.Choose(ctx, query, candidates)
+}
+
+// ErrPlanUnsuitable means that a cached plan is wrong for the current parameters. No row has been read.
+var ErrPlanUnsuitable = errors.New("the cached plan does not suit the parameters")
+
+// refreshPath returns the path of a cached plan for the current values of its parameters.
+func (table *Table) refreshPath(ctx *sql.Context, planned *pathRanges) (*accesspath.Path, error) {
+	if planned.query.Order == nil {
+		return table.choosePath(ctx, planned.query), nil
+	}
+	if path := table.choosePathAmong(ctx, planned.query, []*accesspath.Key{planned.path.Key}); path.IsOrdered {
+		return path, nil
+	}
+	return nil, ErrPlanUnsuitable
+}
+
+func (table *Table) makeLookup(query accesspath.Query, path *accesspath.Path) sql.IndexLookup {
+	return sql.IndexLookup{Index: &index{table: table, key: path.Key}, Ranges: &pathRanges{query, path}, IsReverse: path.IsReverse}
 }
 
 // IndexedAccess implements sql.IndexAddressable.
@@ -184,14 +205,19 @@ func (table *Table) IndexedAccess(*sql.Context, sql.IndexLookup) sql.IndexedTabl
 
 // Partitions implements sql.Table. Without a usable predicate, a forced index is read in full.
 func (table *Table) Partitions(ctx *sql.Context) (sql.PartitionIter, error) {
+	table.session.GetStatement().hasScannedTable = true
 	return &partition{path: table.choosePath(ctx, accesspath.Query{})}, nil
 }
 
 // LookupPartitions implements sql.IndexedTable.
 func (table *Table) LookupPartitions(ctx *sql.Context, lookup sql.IndexLookup) (sql.PartitionIter, error) {
 	switch ranges := lookup.Ranges.(type) {
-	case pathRanges:
-		return &partition{path: ranges.path}, nil
+	case *pathRanges:
+		if !table.session.GetStatement().IsReusingPlan {
+			return &partition{path: ranges.path}, nil
+		}
+		path, err := table.refreshPath(ctx, ranges)
+		return &partition{path: path}, err
 	case sql.MySQLRangeCollection:
 		if len(ranges) == 1 {
 			return &partition{path: planJoinLookup(ctx, lookup.Index.(*index).key, ranges[0])}, nil
@@ -202,7 +228,7 @@ func (table *Table) LookupPartitions(ctx *sql.Context, lookup sql.IndexLookup) (
 
 // PartitionRows implements sql.Table.
 func (table *Table) PartitionRows(ctx *sql.Context, source sql.Partition) (sql.RowIter, error) {
-	return newRowReader(ctx, table, source.(*partition).path)
+	return newRowReader(ctx, table.session.GetStatement(), table, source.(*partition).path)
 }
 
 // partition is the only partition of a read, and the iterator that returns it.

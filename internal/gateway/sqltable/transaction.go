@@ -182,8 +182,8 @@ type StatementKind struct {
 	// IsMetadataOnly statements read no rows, so they use the current schema without a lease.
 	IsMetadataOnly bool
 	// HandlesDuplicates is set for IGNORE, REPLACE and ON DUPLICATE KEY UPDATE.
-	HandlesDuplicates            bool
-	IsWrite, IsUpdate, IsExplain bool
+	HandlesDuplicates                      bool
+	IsWrite, IsInsert, IsUpdate, IsExplain bool
 }
 
 // Statement is the state of one execution of a statement.
@@ -191,6 +191,9 @@ type Statement struct {
 	StatementKind
 	// Locks are the table locks of the statement's session, or nil.
 	Locks *TableLocks
+	// IsReusingPlan is set if the statement runs a plan that was built for other parameters.
+	IsReusingPlan   bool
+	hasScannedTable bool
 	// permitted lists the accesses for which the table locks have been checked.
 	permitted   []tableAccess
 	transaction *Transaction
@@ -215,6 +218,20 @@ func (transaction *Transaction) NewStatement(kind StatementKind) *Statement {
 
 // MarkExecuting records that planning is over.
 func (statement *Statement) MarkExecuting() { statement.isExecuting = true }
+
+// RestartPlanning undoes MarkExecuting after ErrPlanUnsuitable.
+func (statement *Statement) RestartPlanning() {
+	statement.isExecuting, statement.IsReusingPlan = false, false
+}
+
+// HasScannedTable reports whether the statement has read a table without an access path.
+func (statement *Statement) HasScannedTable() bool { return statement.hasScannedTable }
+
+// IsCurrent reports whether schema is the version that the statement's transaction uses.
+func (statement *Statement) IsCurrent(ctx context.Context, schema *Schema) bool {
+	leased, err := statement.transaction.getSchema(ctx, schema.Descriptor.Database, schema.Descriptor.Name)
+	return err == nil && leased == schema
+}
 
 // GetStorageError returns the first error of the catalog or the stores. The engine wraps, and in
 // some operators ignores, the errors of tables, so this takes precedence over its result.
