@@ -96,6 +96,9 @@ func (task *execution) readRows(ctx context.Context, encoder *entries.Encoder) (
 		}
 		task.returnRows(grant)
 		if err == nil && bytes.Equal(reachedKey, span.StartKey) {
+			if rowCount > 0 {
+				break
+			}
 			return nil, 0, fmt.Errorf("scan of %s with row_limit=%d made no progress", span.FormatHex(), options.RowLimit)
 		}
 		span = &pb.Span{StartKey: reachedKey, EndKey: span.EndKey}

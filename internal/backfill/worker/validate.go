@@ -64,8 +64,10 @@ func (task *execution) validateNextEntries(ctx context.Context, finder *duplicat
 	}
 	// The duplicate of the last entry may lie in the next checkpoint or subtask.
 	options.Span, options.RowLimit = &pb.Span{StartKey: nextKey, EndKey: keys.MakePrefixEnd(finder.previousPrefix)}, 1
-	if !options.Span.IsEmpty() {
-		_, err = client.ScanBlocks(ctx, options, finder.checkChunk)
+	for entryCount := finder.entryCount; err == nil && finder.entryCount == entryCount && !options.Span.IsEmpty(); {
+		var reachedKey []byte
+		reachedKey, err = client.ScanBlocks(ctx, options, finder.checkChunk)
+		options.Span = &pb.Span{StartKey: reachedKey, EndKey: options.Span.EndKey}
 	}
 	return nextKey, err
 }
