@@ -111,6 +111,7 @@ func (sender *heartbeatSender) sendHeartbeat(ctx context.Context, reports []*pb.
 	statistics := &pb.StoreStatistics{IsDiskFull: store.diskSpace.isFull.Load()}
 	store.manager.FillStatistics(statistics)
 	store.service.FillStatistics(statistics)
+	statistics.IsDiskStalled = statistics.IsDiskStalled || store.identity.isWriteStalled()
 	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
 	return store.environment.Meta.Heartbeat(ctx, &pb.HeartbeatRequest{

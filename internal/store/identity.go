@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -19,8 +20,11 @@ type identity struct {
 	db        *pebble.DB
 	storeID   uint64
 	clusterID string
+	isNew     bool
 	// durableSequence is the only value that may be reported.
 	durableSequence atomic.Uint64
+	// writeStartTime is nil unless a new sequence is being written.
+	writeStartTime atomic.Pointer[time.Time]
 }
 
 // registerDisk returns errRetired if meta has seen a later state of the disk or has declared the store lost.
@@ -44,12 +48,14 @@ func registerDisk(ctx context.Context, db *pebble.DB, environment *node.Environm
 	if response.IsRetired {
 		return nil, errRetired
 	}
-	registered := &identity{db: db, storeID: response.StoreId, clusterID: response.ClusterId}
+	registered := &identity{db: db, storeID: response.StoreId, clusterID: response.ClusterId, isNew: stored.StoreId == 0}
 	registered.durableSequence.Store(stored.DiskSequence)
 	return registered, registered.advanceSequence(func() error { return db.LogData(nil, pebble.Sync) })
 }
 
 func (identity *identity) advanceSequence(syncDatabase func() error) error {
+	identity.writeStartTime.Store(new(time.Now()))
+	defer identity.writeStartTime.Store(nil)
 	next := &pb.StoreIdentity{StoreId: identity.storeID, ClusterId: identity.clusterID, DiskSequence: identity.durableSequence.Load() + 1}
 	value, err := next.MarshalVT()
 	if err != nil {
@@ -63,4 +69,11 @@ func (identity *identity) advanceSequence(syncDatabase func() error) error {
 	}
 	identity.durableSequence.Store(next.DiskSequence)
 	return nil
+}
+
+// isWriteStalled also detects a stall that has blocked replication's event loop, which cannot report it.
+func (identity *identity) isWriteStalled() bool {
+	const stallDuration = 3 * time.Second
+	startTime := identity.writeStartTime.Load()
+	return startTime != nil && time.Since(*startTime) > stallDuration
 }

@@ -93,6 +93,7 @@ type RaftBatch struct {
 	Messages      []*RaftMessage  `protobuf:"bytes,7,rep,name=messages,proto3" json:"messages,omitempty"`
 	Requests      []*PeerRequest  `protobuf:"bytes,8,rep,name=requests,proto3" json:"requests,omitempty"`
 	Responses     []*PeerResponse `protobuf:"bytes,9,rep,name=responses,proto3" json:"responses,omitempty"`
+	IsDiskFull    bool            `protobuf:"varint,10,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +189,13 @@ func (x *RaftBatch) GetResponses() []*PeerResponse {
 		return x.Responses
 	}
 	return nil
+}
+
+func (x *RaftBatch) GetIsDiskFull() bool {
+	if x != nil {
+		return x.IsDiskFull
+	}
+	return false
 }
 
 // RaftMessage mirrors raftpb.Message without its per-field pointers, which cost an allocation each.
@@ -1651,7 +1659,7 @@ var File_replication_proto protoreflect.FileDescriptor
 
 const file_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x11replication.proto\x12\trangefill\x1a\vadmin.proto\x1a\fcommon.proto\x1a\vstate.proto\"\xdd\x02\n" +
+	"\x11replication.proto\x12\trangefill\x1a\vadmin.proto\x1a\fcommon.proto\x1a\vstate.proto\"\xff\x02\n" +
 	"\tRaftBatch\x12\"\n" +
 	"\rfrom_store_id\x18\x01 \x01(\x04R\vfromStoreId\x12\x1e\n" +
 	"\vto_store_id\x18\x02 \x01(\x04R\ttoStoreId\x12\x1d\n" +
@@ -1663,7 +1671,10 @@ const file_replication_proto_rawDesc = "" +
 	"\bis_probe\x18\x06 \x01(\bR\aisProbe\x122\n" +
 	"\bmessages\x18\a \x03(\v2\x16.rangefill.RaftMessageR\bmessages\x122\n" +
 	"\brequests\x18\b \x03(\v2\x16.rangefill.PeerRequestR\brequests\x125\n" +
-	"\tresponses\x18\t \x03(\v2\x17.rangefill.PeerResponseR\tresponses\"\xce\x04\n" +
+	"\tresponses\x18\t \x03(\v2\x17.rangefill.PeerResponseR\tresponses\x12 \n" +
+	"\fis_disk_full\x18\n" +
+	" \x01(\bR\n" +
+	"isDiskFull\"\xce\x04\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +

@@ -31,6 +31,7 @@ func (m *RaftBatch) CloneVT() *RaftBatch {
 	r.Tick = m.Tick
 	r.EchoedTick = m.EchoedTick
 	r.IsProbe = m.IsProbe
+	r.IsDiskFull = m.IsDiskFull
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*RaftMessage, len(rhs))
 		for k, v := range rhs {
@@ -635,6 +636,9 @@ func (this *RaftBatch) EqualVT(that *RaftBatch) bool {
 				return false
 			}
 		}
+	}
+	if this.IsDiskFull != that.IsDiskFull {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1503,6 +1507,16 @@ func (m *RaftBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDiskFull {
+		i--
+		if m.IsDiskFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.Responses) > 0 {
 		for iNdEx := len(m.Responses) - 1; iNdEx >= 0; iNdEx-- {
@@ -2903,6 +2917,9 @@ func (m *RaftBatch) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.IsDiskFull {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3702,6 +3719,26 @@ func (m *RaftBatch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskFull = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -11,6 +11,7 @@
 package raftlog
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -71,8 +72,12 @@ func (log *Log) Term(index uint64) (uint64, error) {
 	case index == record.LastIndex || record.TruncatedTerm == record.LastTerm:
 		return record.LastTerm, nil
 	}
-	entry, err := log.getEntry(index)
-	return entry.GetTerm(), err
+	var term uint64
+	err := log.visitEntries(index, index+1, func(entry *raftpb.Entry) bool {
+		term = entry.GetTerm()
+		return false
+	})
+	return term, err
 }
 
 // HasEntry reports whether the log holds, or was last truncated at, the entry (index, term).
@@ -92,43 +97,55 @@ func (log *Log) Entries(firstIndex, endIndex, maxBytes uint64) ([]*raftpb.Entry,
 	if endIndex > log.Record.LastIndex+1 {
 		return nil, raft.ErrUnavailable
 	}
-	// Raft measures an entry by its protobuf size, which this overhead bounds.
-	const maxEntryOverheadBytes = 32
 	entries := make([]*raftpb.Entry, 0, min(endIndex-firstIndex, 64))
 	var totalBytes uint64
-	for index := firstIndex; index < endIndex; index++ {
-		entry, err := log.getEntry(index)
-		if err != nil {
-			return nil, err
-		}
-		totalBytes += uint64(len(entry.Data)) + maxEntryOverheadBytes
-		if totalBytes > maxBytes && len(entries) > 0 {
-			break
+	err := log.visitEntries(firstIndex, endIndex, func(entry *raftpb.Entry) bool {
+		// Raft measures an entry by its protobuf size, which this overhead bounds.
+		const maxEntryOverheadBytes = 32
+		if totalBytes += uint64(len(entry.Data)) + maxEntryOverheadBytes; totalBytes > maxBytes && len(entries) > 0 {
+			return false
 		}
 		entries = append(entries, entry)
-	}
-	return entries, nil
+		return true
+	})
+	return entries, err
 }
 
-func (log *Log) getFirstCachedIndex() uint64 {
-	return log.Record.LastIndex + 1 - uint64(len(log.cache))
+// visitEntries calls visit for the entries [firstIndex, endIndex) of the log until it returns false.
+func (log *Log) visitEntries(firstIndex, endIndex uint64, visit func(*raftpb.Entry) bool) (err error) {
+	index, firstCachedIndex := firstIndex, log.Record.LastIndex+1-uint64(len(log.cache))
+	if storedEndIndex := min(endIndex, firstCachedIndex); index < storedEndIndex {
+		var iterator *pebble.Iterator
+		iterator, err = log.reader.NewIter(&pebble.IterOptions{
+			LowerBound: makeEntryKey(log.rangeID, index), UpperBound: makeEntryKey(log.rangeID, storedEndIndex),
+		})
+		if err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, iterator.Close()) }()
+		for iterator.First(); index < storedEndIndex; iterator.Next() {
+			if !iterator.Valid() || !bytes.Equal(iterator.Key(), makeEntryKey(log.rangeID, index)) || len(iterator.Value()) < entryHeaderLength {
+				return fmt.Errorf("missing log entry: range_id=%d, index=%d", log.rangeID, index)
+			}
+			if !visit(decodeEntry(index, iterator.Value())) {
+				return nil
+			}
+			index++
+		}
+	}
+	for index < endIndex && visit(log.cache[index-firstCachedIndex]) {
+		index++
+	}
+	return nil
 }
 
-func (log *Log) getEntry(index uint64) (*raftpb.Entry, error) {
-	if firstCachedIndex := log.getFirstCachedIndex(); index >= firstCachedIndex {
-		return log.cache[index-firstCachedIndex], nil
-	}
-	value, closer, err := log.reader.Get(makeEntryKey(log.rangeID, index))
-	if err != nil {
-		return nil, fmt.Errorf("read log entry: range_id=%d, index=%d: %w", log.rangeID, index, err)
-	}
-	defer func() { _ = closer.Close() }()
+func decodeEntry(index uint64, value []byte) *raftpb.Entry {
 	return &raftpb.Entry{
-		Index: new(index),
+		Index: &index,
 		Term:  new(binary.BigEndian.Uint64(value)),
 		Type:  raftpb.EntryType(value[entryHeaderLength-1]).Enum(),
 		Data:  slices.Clone(value[entryHeaderLength:]),
-	}, nil
+	}
 }
 
 // SetHardState changes the hard state in memory, and reports whether it must be saved and synced.

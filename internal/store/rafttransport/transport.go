@@ -175,7 +175,7 @@ func packFrames(batches []*pb.RaftBatch) []*pb.RaftBatch {
 		if frameBytes > maxFrameBytes {
 			frames = append(frames, &pb.RaftBatch{
 				FromStoreId: last.FromStoreId, ToStoreId: last.ToStoreId, SessionId: last.SessionId,
-				Tick: last.Tick, EchoedTick: last.EchoedTick, Messages: last.Messages[:messageCount],
+				Tick: last.Tick, EchoedTick: last.EchoedTick, IsDiskFull: last.IsDiskFull, Messages: last.Messages[:messageCount],
 			})
 			last.Messages, messageCount, frameBytes = last.Messages[messageCount:], 0, 0
 		}

@@ -41,6 +41,10 @@ func (replica *replica) takeCommittedEntries(count int) []*raftpb.Entry {
 
 func (replica *replica) startDataApply(entries []*raftpb.Entry) {
 	manager := replica.manager
+	pool := &manager.backgroundApplies
+	if replica.hasRequests() || replica.isLeader.Load() {
+		pool = &manager.urgentApplies
+	}
 	var proposals []*request
 	if len(replica.proposals) > 0 {
 		proposals = make([]*request, len(entries))
@@ -50,7 +54,7 @@ func (replica *replica) startDataApply(entries []*raftpb.Entry) {
 	}
 	replica.isBusy = true
 	applied := replica.applied
-	manager.applyTasks = append(manager.applyTasks, func() {
+	pool.pendingTasks = append(pool.pendingTasks, func() {
 		if err := replica.applyDataEntries(&applied, entries, proposals); err != nil {
 			manager.stop(fmt.Errorf("apply range_id=%d after index=%d: %w", replica.rangeID, applied.index, err))
 			return

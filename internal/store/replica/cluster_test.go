@@ -34,6 +34,7 @@ const (
 type testStore struct {
 	disk    *vfs.MemFS
 	files   sync.Map
+	hasRun  bool
 	process atomic.Pointer[testProcess]
 	// diskGate blocks syncs while it is write-locked.
 	diskGate sync.RWMutex
@@ -114,13 +115,14 @@ func (cluster *testCluster) startStore(storeID uint64) {
 	require.NoError(cluster.t, err)
 	process := &testProcess{machine: counterMachine{cluster, &store.files}}
 	config := Config{
-		StoreID: storeID, DB: db, PebbleOptions: options, FS: fileSystem, ScratchDirectory: "scratch",
+		StoreID: storeID, IsNewDisk: !store.hasRun, DB: db, PebbleOptions: options, FS: fileSystem, ScratchDirectory: "scratch",
 		StateMachine: process.machine, Transport: testTransport{cluster, process}, TickInterval: testTickInterval,
 		LocateStores: func(context.Context, []byte) []uint64 { return cluster.listStoreIDs() }, Logger: slog.New(slog.DiscardHandler),
 	}
 	if cluster.configure != nil {
 		cluster.configure(&config)
 	}
+	store.hasRun = true
 	process.manager, err = Open(config)
 	require.NoError(cluster.t, err)
 	ctx, cancel := context.WithCancel(context.Background())

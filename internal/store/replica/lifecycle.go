@@ -172,6 +172,7 @@ func (manager *Manager) createRange(route *pb.RangeRoute, isSealed bool) {
 	}
 	created := manager.writeNewReplica(&pb.RangeState{Range: descriptor, IsSealed: isSealed}, descriptor.FindReplica(route.LeaderStoreId).GetReplicaId())
 	manager.registerReplica(created)
+	created.startRecovery() // The request may be a duplicate of one that an earlier life of this store served.
 	manager.replayEarlyMessages(descriptor.RangeId)
 }
 

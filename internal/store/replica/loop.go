@@ -12,10 +12,6 @@ import (
 )
 
 const (
-	// applierCount bounds the ranges whose commands can wait for a disk read at the same time.
-	applierCount = 4
-	// maxTasksPerApplier is the backlog above which a second applier is woken.
-	maxTasksPerApplier = 16
 	// diskStallTicks is the duration of a sync after which the store falls silent, so that its
 	// peers replace its leaders.
 	diskStallTicks = 20
@@ -89,11 +85,8 @@ func (manager *Manager) finishIteration() {
 			}
 		})
 	}
-	if len(manager.applyTasks) > 0 {
-		manager.applyQueue.putItems(manager.applyTasks...)
-		clear(manager.applyTasks)
-		manager.applyTasks = manager.applyTasks[:0]
-	}
+	manager.urgentApplies.dispatchTasks()
+	manager.backgroundApplies.dispatchTasks()
 }
 
 // commitBatch makes the event loop's writes visible, without waiting for the disk.
@@ -127,6 +120,7 @@ func (manager *Manager) handleTick() {
 	}
 	manager.auditNextReplica()
 	awakeReplicaGauge.Set(float64(len(manager.awakeReplicas)))
+	recoveringReplicaGauge.Set(float64(manager.GetRecoveringCount()))
 }
 
 func (manager *Manager) makeStallError() *pb.Error {
@@ -150,13 +144,35 @@ func (manager *Manager) runSyncer() {
 	}
 }
 
-func (manager *Manager) runApplier() {
-	var tasks []func()
-	for manager.waitForItems(manager.applyQueue) {
-		tasks = manager.applyQueue.takeItems(tasks, maxTasksPerApplier)
-		for _, runTask := range tasks {
-			runTask()
-		}
+// applierPool runs the tasks that apply data commands, which may wait for disk reads.
+type applierPool struct {
+	queue        *mailbox[func()]
+	applierCount int
+	// maxTaskCount is the backlog above which another applier is woken.
+	maxTaskCount int
+	// pendingTasks belongs to the event loop.
+	pendingTasks []func()
+}
+
+func (pool *applierPool) dispatchTasks() {
+	if len(pool.pendingTasks) > 0 {
+		pool.queue.putItems(pool.pendingTasks...)
+		clear(pool.pendingTasks)
+		pool.pendingTasks = pool.pendingTasks[:0]
+	}
+}
+
+func (manager *Manager) startAppliers(pool *applierPool) {
+	for range pool.applierCount {
+		manager.tasks.Go(func() {
+			var tasks []func()
+			for manager.waitForItems(pool.queue) {
+				tasks = pool.queue.takeItems(tasks, pool.maxTaskCount)
+				for _, runTask := range tasks {
+					runTask()
+				}
+			}
+		})
 	}
 }
 

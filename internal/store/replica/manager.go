@@ -49,7 +49,9 @@ type Transport interface {
 // Config holds the dependencies of a Manager.
 type Config struct {
 	StoreID uint64
-	DB      *pebble.DB
+	// IsNewDisk means that the store has never run before, and so cannot have forgotten anything.
+	IsNewDisk bool
+	DB        *pebble.DB
 	// PebbleOptions are those of DB. They select the format of the tables of a large snapshot.
 	PebbleOptions *pebble.Options
 	FS            vfs.FS
@@ -78,11 +80,13 @@ type Manager struct {
 	stop     context.CancelCauseFunc
 	tasks    sync.WaitGroup
 
-	events     *mailbox[func()]
-	syncQueue  *mailbox[func()]
-	applyQueue *mailbox[func()]
-	pins       statePins
-	reports    reportQueue
+	events    *mailbox[func()]
+	syncQueue *mailbox[func()]
+	// Followers apply in bursts at every tick. Work that a caller waits for does not queue behind those.
+	urgentApplies     applierPool
+	backgroundApplies applierPool
+	pins              statePins
+	reports           reportQueue
 	// The slots are semaphores that bound the memory and the disk traffic of snapshots.
 	outgoingSnapshotSlots chan struct{}
 	incomingSnapshotSlots chan struct{}
@@ -116,7 +120,6 @@ type loopState struct {
 	afterSync         []func()
 	pendingSyncCount  int
 	syncWaitTickCount int
-	applyTasks        []func()
 	dirtyReplicas     []*replica
 	awakeReplicas     map[*replica]struct{}
 	peers             map[uint64]*peer
@@ -128,8 +131,9 @@ type loopState struct {
 	installs         map[uint64]*pb.Span
 	droppedKeyspaces map[uint32]struct{}
 	// auditKey is the start key of the replica that last checked whether it is obsolete.
-	auditKey   []byte
-	isStopping bool
+	auditKey        []byte
+	lastWarningTick uint64
+	isStopping      bool
 }
 
 // ErrStopped is the cause with which a manager stops when its context ends.
@@ -146,7 +150,8 @@ func Open(config Config) (*Manager, error) {
 		sessionID:             rand.Uint64() | 1,
 		events:                newMailbox[func()](),
 		syncQueue:             newMailbox[func()](),
-		applyQueue:            newMailbox[func()](),
+		urgentApplies:         applierPool{queue: newMailbox[func()](), applierCount: 8, maxTaskCount: 4},
+		backgroundApplies:     applierPool{queue: newMailbox[func()](), applierCount: 4, maxTaskCount: 64},
 		pins:                  statePins{counts: map[*pb.RangeState]int{}},
 		reports:               reportQueue{changed: map[*replica]bool{}, urgent: make(chan struct{}, 1)},
 		outgoingSnapshotSlots: make(chan struct{}, maxOutgoingSnapshotCount),
@@ -186,9 +191,8 @@ func Open(config Config) (*Manager, error) {
 func (manager *Manager) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { manager.stop(ErrStopped) })()
 	manager.tasks.Go(manager.runSyncer)
-	for range applierCount {
-		manager.tasks.Go(manager.runApplier)
-	}
+	manager.startAppliers(&manager.urgentApplies)
+	manager.startAppliers(&manager.backgroundApplies)
 	manager.runEventLoop()
 	manager.tasks.Wait()
 	_ = manager.batch.Close()

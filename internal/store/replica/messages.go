@@ -52,7 +52,10 @@ func (replica *replica) sendMessage(storeID, replicaID uint64, message *pb.RaftM
 	}
 	manager := replica.manager
 	target := manager.getPeer(storeID)
-	manager.expectReply(target)
+	// An acknowledged append is followed by a commit index, but nothing follows a confirmed read.
+	if raftpb.MessageType(message.RaftType) != raftpb.MsgHeartbeatResp {
+		manager.expectReply(target)
+	}
 	if target.isDead && replica.isLeader.Load() {
 		return
 	}

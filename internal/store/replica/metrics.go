@@ -9,6 +9,9 @@ var (
 	awakeReplicaGauge = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "rangefill_raft_awake_replicas", Help: "Replicas that are not quiescent.",
 	})
+	recoveringReplicaGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "rangefill_raft_recovering_replicas", Help: "Replicas that abstain after a restart until they have heard from all other voters.",
+	})
 	proposalCounter = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "rangefill_raft_proposals_total", Help: "Commands proposed on this store.",
 	})

@@ -27,8 +27,9 @@ type peer struct {
 	expectedEchoTick uint64
 	isDead           bool
 	// isLost means that meta has excluded the store for ever.
-	isLost bool
-	batch  *pb.RaftBatch
+	isLost     bool
+	isDiskFull bool
+	batch      *pb.RaftBatch
 }
 
 // peerCall is a request that waits for its response.
@@ -77,6 +78,7 @@ func (manager *Manager) flushPeers() {
 	for _, target := range manager.peersWithBatch {
 		if !manager.isDiskStalled.Load() && !target.isLost {
 			target.batch.Tick, target.batch.EchoedTick = manager.tick, target.receivedTick
+			target.batch.IsDiskFull = manager.isDiskFull.Load()
 			manager.config.Transport.Send(target.batch)
 		}
 		target.batch = nil
@@ -215,7 +217,7 @@ func (manager *Manager) handleBatch(batch *pb.RaftBatch) {
 			manager.markPeerAlive(sender)
 		}
 	}
-	sender.receivedTick = batch.Tick
+	sender.receivedTick, sender.isDiskFull = batch.Tick, batch.IsDiskFull
 	// A dead peer must echo a recent tick: under a one-way partition it repeats an old one.
 	if batch.EchoedTick >= sender.expectedEchoTick && batch.EchoedTick <= manager.tick &&
 		(!sender.isDead || batch.EchoedTick+peerTimeoutTicks >= manager.tick) {

@@ -13,9 +13,12 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// auditIntervalTicks separates the checks, one replica at a time, for replicas that were removed
-// without being told.
-const auditIntervalTicks = 10
+const (
+	// auditIntervalTicks separates the checks, one replica at a time, for replicas that were removed
+	// without being told.
+	auditIntervalTicks     = 10
+	abstentionWarningTicks = 100
+)
 
 type logPosition struct{ term, index uint64 }
 
@@ -32,7 +35,8 @@ type voterStatus struct {
 type recoveryState struct {
 	// isAbstaining makes the replica ignore Raft's messages. Even an append from a leader is
 	// unsafe, since the replica may have voted for that leader's successor.
-	isAbstaining bool
+	isAbstaining      bool
+	recoveryStartTick uint64
 	// newestDescriptor names the voters whose status the abstaining replica needs.
 	newestDescriptor *pb.RangeDescriptor
 	// voterStatuses is kept until the replica's own log is as recent as all of them.
@@ -46,10 +50,10 @@ type recoveryState struct {
 }
 
 func (replica *replica) startRecovery() {
-	if faults.IsDisabled(faults.OldDiskCheck) {
+	if replica.manager.config.IsNewDisk || faults.IsDisabled(faults.OldDiskCheck) {
 		return
 	}
-	replica.isAbstaining, replica.newestDescriptor = true, replica.getDescriptor()
+	replica.isAbstaining, replica.newestDescriptor, replica.recoveryStartTick = true, replica.getDescriptor(), replica.manager.tick
 	replica.manager.recoveringCount.Add(1)
 	replica.wakeUp()
 	replica.requestAllStatuses()
@@ -77,12 +81,33 @@ func (replica *replica) tickRecovery() {
 	}
 }
 
-func (replica *replica) finishRecoveryIfComplete() {
+// findSilentVoter returns a voter whose status the abstaining replica still needs, or nil.
+func (replica *replica) findSilentVoter() *pb.Replica {
 	for _, member := range replica.newestDescriptor.Replicas {
 		if member.ReplicaId != replica.replicaID && member.Role != roleLearner && !replica.manager.isStoreLost(member.StoreId) &&
 			!slices.ContainsFunc(replica.voterStatuses, func(status voterStatus) bool { return status.replicaID == member.ReplicaId }) {
-			return
+			return member
 		}
+	}
+	return nil
+}
+
+// warnOfLongAbstention logs at most one line per store and abstentionWarningTicks.
+func (replica *replica) warnOfLongAbstention() {
+	manager := replica.manager
+	if manager.tick < max(replica.recoveryStartTick, manager.lastWarningTick)+abstentionWarningTicks {
+		return
+	}
+	manager.lastWarningTick = manager.tick
+	manager.config.Logger.Warn("restarted replicas cannot vote until they hear from a store; start it, or declare it lost with 'cluster remove-node'",
+		slog.Int("replica_count", manager.GetRecoveringCount()), slog.Uint64("range_id", replica.rangeID),
+		slog.Uint64("peer_store_id", replica.findSilentVoter().GetStoreId()))
+}
+
+func (replica *replica) finishRecoveryIfComplete() {
+	if replica.findSilentVoter() != nil {
+		replica.warnOfLongAbstention()
+		return
 	}
 	replica.endAbstention()
 	for _, status := range replica.voterStatuses {

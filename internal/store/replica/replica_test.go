@@ -276,9 +276,24 @@ func TestFullDiskRefusesWritesButServesReads(t *testing.T) {
 	for _, storeID := range cluster.listStoreIDs() {
 		cluster.getProcess(storeID).manager.SetDiskFull(true)
 	}
-	_, err := cluster.tryIncrement(key)
-	require.Equal(t, pb.ErrorCode_ERROR_CODE_DISK_FULL, pb.GetErrorCode(err))
+	cluster.waitUntil("the leader refuses a write", func() error {
+		return cluster.callRange(key, func(process *testProcess, descriptor *pb.RangeDescriptor) error {
+			_, err := process.manager.Propose(t.Context(), descriptor.MakeHeader(), makeIncrement(key))
+			require.Error(t, err)
+			if pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_DISK_FULL {
+				return nil
+			}
+			return err
+		})
+	})
 	cluster.requireCounter(key, count)
+}
+
+func TestLeaderWithFullDiskHandsOver(t *testing.T) {
+	cluster, key := startWithRanges(t, 3), makeKey(0)
+	cluster.changeRange(key, cluster.makeTransfer(1))
+	cluster.getProcess(1).manager.SetDiskFull(true)
+	cluster.incrementCounter(key)
 }
 
 func TestHandOverLeavesNoLeader(t *testing.T) {

@@ -123,9 +123,6 @@ func (manager *Manager) Propose(ctx context.Context, header *pb.RangeHeader, com
 	if command.GetCommand() == nil {
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_REQUEST, "empty command for range_id=%d", header.GetRangeId())
 	}
-	if manager.isDiskFull.Load() && (command.GetPrewrite() != nil || command.GetIngest() != nil) {
-		return nil, manager.makeDiskFullError()
-	}
 	if rejection := manager.obtainFile(ctx, header, command.GetIngest().GetFile()); rejection != nil {
 		return nil, rejection
 	}
@@ -372,6 +369,8 @@ func (replica *replica) admitRequest(pending *request) (isReady bool, rejection 
 		return !replica.isAbstaining, nil
 	case replica.transferEndTick != 0:
 		return false, nil
+	case replica.manager.isDiskFull.Load() && (command.GetData().GetPrewrite() != nil || command.GetData().GetIngest() != nil):
+		return false, replica.handOverFromFullDisk(pending)
 	case command.GetChangeReplicas() != nil:
 		if applied.index < replica.pendingMembershipIndex {
 			return false, nil
@@ -380,6 +379,21 @@ func (replica *replica) admitRequest(pending *request) (isReady bool, rejection 
 	default:
 		return true, nil
 	}
+}
+
+// handOverFromFullDisk keeps a range writable while a quorum has space, and otherwise rejects the request.
+func (replica *replica) handOverFromFullDisk(pending *request) *pb.Error {
+	manager := replica.manager
+	hasSpace := func(member *pb.Replica) bool {
+		return member.ReplicaId != replica.replicaID && manager.isStoreAlive(member.StoreId) && !manager.getPeer(member.StoreId).isDiskFull
+	}
+	successor := replica.chooseSuccessor()
+	// A request that has already waited for a transfer does not start another.
+	if successor == nil || !hasQuorum(replica.getDescriptor(), hasSpace) || manager.tick > pending.startTick+maxParkedTicks {
+		return manager.makeDiskFullError()
+	}
+	replica.startTransfer(successor)
+	return nil
 }
 
 func (replica *replica) makeEntry(pending *request) *raftpb.Entry {
