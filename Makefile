@@ -13,7 +13,7 @@ PROCESS_TESTS = $(shell go list -tags $(TAGS) -f '{{.ImportPath}} {{.TestImports
 UNIT_TESTS = $(filter-out $(PROCESS_TESTS),$(shell go list -tags $(TAGS) ./...))
 RACE = $(if $(shell command -v $$(go env CC)),CGO_ENABLED=1 go test -race,CGO_ENABLED=0 go test)
 
-.PHONY: build demo test lint test-unit test-process chaos generate clean
+.PHONY: build demo test lint test-unit test-process chaos simulate bench-peers generate clean
 
 build:
 	$(BUILD) -tags $(TAGS) -o bin/rangefill ./cmd/rangefill
@@ -30,7 +30,7 @@ lint: $(LINT)
 
 test-unit:
 	$(RACE) -tags $(TAGS) -timeout 15m $(UNIT_TESTS)
-	CGO_ENABLED=0 go test -tags $(TAGS),faultinject ./internal/faults
+	CGO_ENABLED=0 go test -tags $(TAGS),faultinject ./internal/faults ./test/simulation
 
 test-process:
 	CGO_ENABLED=0 go test -tags $(TAGS) -p 1 -timeout 15m $(PROCESS_TESTS)
@@ -39,6 +39,15 @@ test-process:
 chaos:
 	CGO_ENABLED=0 go test -tags $(TAGS) -count=1 -timeout 0 -v ./test/chaos -parallel $(or $(PARALLEL),2) \
 		-args -full -seed=$(or $(SEED),0) -seed-count=$(or $(SEEDS),5)
+
+# The deterministic simulation. Example: make simulate SEED=1 SEEDS=1000
+simulate:
+	CGO_ENABLED=0 go test -tags $(TAGS) -count=1 -timeout 0 -v ./test/simulation -run 'TestSimulation$$' \
+		-args -seed=$(or $(SEED),1) -seed-count=$(or $(SEEDS),100000)
+
+# rangefill against PostgreSQL on the same rows and cores. Example: make bench-peers ROWS=10000000 RUNS=3
+bench-peers: build
+	CGO_ENABLED=0 go run -tags $(TAGS) ./test/peers -binary bin/rangefill -rows $(or $(ROWS),100000000) -runs $(or $(RUNS),3) $(PEER_FLAGS)
 
 $(LINT):
 	CGO_ENABLED=0 GOBIN=$(dir $(LINT)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINT_VERSION)

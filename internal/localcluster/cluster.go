@@ -127,12 +127,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, name := range []string{"data", "logs", "run"} {
-		if err := os.MkdirAll(filepath.Join(cluster.Directory, name), 0o700); err != nil {
-			return nil, err
-		}
-	}
-	if err := cluster.updateManifest(ctx, func(manifest *manifest) error { return cluster.applyConfig(manifest, config) }); err != nil {
+	if err := cluster.configure(ctx, config); err != nil {
 		return nil, err
 	}
 	stoppedNodes := slices.DeleteFunc(cluster.GetNodes(), func(member Node) bool { return cluster.GetPID(member.Name) != 0 })
@@ -140,6 +135,15 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 		return nil, errors.Join(err, cluster.killNodes(stoppedNodes))
 	}
 	return cluster, nil
+}
+
+func (cluster *Cluster) configure(ctx context.Context, config Config) error {
+	for _, name := range []string{"data", "logs", "run"} {
+		if err := os.MkdirAll(filepath.Join(cluster.Directory, name), 0o700); err != nil {
+			return err
+		}
+	}
+	return cluster.updateManifest(ctx, func(manifest *manifest) error { return cluster.applyConfig(manifest, config) })
 }
 
 func (cluster *Cluster) applyConfig(manifest *manifest, config Config) error {

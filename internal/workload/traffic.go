@@ -153,7 +153,7 @@ func (traffic *traffic) makeSessions(isWriter bool, rate float64) []*session {
 	if rate == 0 {
 		return nil
 	}
-	sessions := make([]*session, cmp.Or(traffic.options.ConnectionCount, min(max(int(rate/operationsPerConnection), 8), 256)))
+	sessions := make([]*session, cmp.Or(traffic.options.ConnectionCount, min(max(int(rate/operationsPerConnection), 32), 256)))
 	for index := range sessions {
 		sessions[index] = &session{target: traffic.target, isWriter: isWriter}
 	}
