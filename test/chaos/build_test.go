@@ -86,7 +86,7 @@ func (cluster *testCluster) setRowLimit(rowsPerSecond int) {
 // startLoad starts the recorded workload, which checkCluster ends.
 func (cluster *testCluster) startLoad() {
 	recorder, err := history.Start(cluster.makeStepContext(), history.Config{
-		Gateways: cluster.gateways, Seed: cluster.options.seed, ClientCount: 16, RequestInterval: 40 * time.Millisecond,
+		Gateways: cluster.gateways, Seed: cluster.options.seed, ClientCount: 24, RequestInterval: 30 * time.Millisecond,
 		IsIndexPublic: cluster.client.IsIndexPublic,
 	})
 	require.NoError(cluster.t, err)

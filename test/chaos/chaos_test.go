@@ -74,6 +74,7 @@ var faultKinds = []faultKind{
 	{name: "role_power_loss", roles: allRoles, inject: func(cluster *testCluster, target *nodeController, _ *rand.Rand) func() {
 		return cutPower(cluster.getControllers(target.Role))
 	}},
+	{name: "crash_at_point", roles: []node.Role{node.RoleStore, node.RoleStore, node.RoleStore, node.RoleWorker, node.RoleGateway}, inject: injectCrashAtPoint},
 	{name: "partition", roles: allRoles, inject: func(cluster *testCluster, target *nodeController, random *rand.Rand) func() {
 		return partitionNetwork(cluster.drawSides(target, random))
 	}},
@@ -125,6 +126,27 @@ var faultKinds = []faultKind{
 		target.replaceDisk(copyPath)
 		return restart
 	}},
+}
+
+// crashPoints holds the prefixes of the points that lie between two steps of a protocol.
+var crashPoints = map[node.Role][]string{
+	node.RoleStore: {
+		"replica.split.", "replica.merge.", "replica.move.", "replica.snapshot.before_install", "replica.snapshot.after_install",
+		"dataservice.put_file_synced", "dataservice.ingest_proposed", "mvcc.collect",
+	},
+	node.RoleWorker:  {"worker.scan.before_checkpoint", "worker.ingest.before_checkpoint", "kvclient.ingest_staged", "owner."},
+	node.RoleGateway: {"txn.after_prewrite", "txn.before_commit_primary", "txn.before_resolve_secondaries"},
+}
+
+// injectCrashAtPoint cuts the power of target when it next reaches one of two points.
+func injectCrashAtPoint(_ *testCluster, target *nodeController, random *rand.Rand) (heal func()) {
+	var triggers []faults.Trigger
+	for range 2 {
+		points := crashPoints[target.Role]
+		triggers = append(triggers, faults.Trigger{Point: points[random.IntN(len(points))], Action: faults.ActionCrash, SkipCount: random.IntN(2)})
+	}
+	target.setTriggers(triggers...)
+	return func() { target.setTriggers() }
 }
 
 func drawDuration(random *rand.Rand, minimum, maximum time.Duration) time.Duration {
@@ -247,7 +269,7 @@ func runChaosSeed(t *testing.T, seed uint64) {
 	cluster := startCluster(t, options)
 	cluster.setRowLimit(chaosRowLimit * len(indexes))
 	cluster.startLoad()
-	stopChurn := cluster.startChurn(10)
+	stopChurn := cluster.startChurn(10 + random.IntN(30))
 	build := cluster.startBuild(indexes...)
 	midBuildCount := cluster.runSchedule(build, schedule)
 	status := build.waitForPublic()

@@ -96,7 +96,7 @@ func (prober *indexProber) compareQueries(ctx context.Context, session *Session)
 	}
 	// The delay lets the snapshot become older than the index.
 	if prober.random.IntN(5) == 0 {
-		_ = sleep(ctx, time.Duration(prober.random.Int64N(int64(time.Second))))
+		_ = sleep(ctx, time.Duration(prober.random.Int64N(int64(800*time.Millisecond))))
 	}
 	for _, hint := range []string{"FORCE INDEX (`PRIMARY`)", "", "FORCE INDEX (" + prober.Name + ")", "IGNORE INDEX (" + prober.Name + ")"} {
 		lines, err := session.QueryLines(ctx, formatQuery(hint), sample.value)

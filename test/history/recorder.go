@@ -19,11 +19,15 @@ const (
 	windowCount              = 200
 	windowSize               = 64
 	transactionRowsPerWindow = 8
-	// minWrittenVersion exceeds every bulk-loaded amount_cents.
-	minWrittenVersion   Version = 1e12
-	standardColumnCount         = 5
-	requestTimeout              = 8 * time.Second
+	standardColumnCount      = 5
 )
+
+// minWrittenVersion exceeds every bulk-loaded amount_cents.
+const minWrittenVersion Version = 1e12
+
+// requestTimeouts are drawn per request. The short one keeps the load going through an outage and
+// yields unknown outcomes; the long one sees the errors that the gateway returns late.
+var requestTimeouts = []time.Duration{time.Second, time.Second, 10 * time.Second}
 
 // Config describes a recording.
 type Config struct {
@@ -98,7 +102,7 @@ func (recorder *Recorder) startClient(interval time.Duration, isPrepared bool, s
 				continue
 			}
 			for err == nil && sleep(recorder.clientContext, rand.N(2*interval+1)) == nil {
-				ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+				ctx, cancel := context.WithTimeout(context.Background(), requestTimeouts[rand.N(len(requestTimeouts))])
 				err = sendRequest(ctx, session)
 				cancel()
 			}
