@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"rangefill/internal/concurrency"
 	"rangefill/internal/faults"
 	"rangefill/internal/keys"
@@ -55,7 +57,7 @@ func (client *Client) IngestFiles(ctx context.Context, options IngestOptions, fi
 	for index, file := range files {
 		spans[index] = file.Span
 		if len(file.Data) > 0 {
-			ingest.requests[index] = client.makeStagingRequest(options, file)
+			ingest.requests[index] = makeStagingRequest(options, file)
 		}
 	}
 	defer func() {
@@ -73,10 +75,11 @@ func (client *Client) IngestFiles(ctx context.Context, options IngestOptions, fi
 	})
 }
 
-func (client *Client) makeStagingRequest(options IngestOptions, file SegmentFile) *pb.PutFileRequest {
+// makeStagingRequest names the file by its contents, as stores name the copies in a snapshot.
+func makeStagingRequest(options IngestOptions, file SegmentFile) *pb.PutFileRequest {
 	return &pb.PutFileRequest{
 		File: &pb.FileReference{
-			Name:      fmt.Sprintf("segment-%d-%016x", options.Claim.FencingToken, client.runtime.Uint64()),
+			Name:      fmt.Sprintf("%x", xxh3.Hash128(file.Data).Bytes()),
 			SizeBytes: uint64(len(file.Data)),
 			Checksum:  segment.Checksum(file.Data),
 		},

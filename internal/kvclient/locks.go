@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	outcomeCacheSize = 1024
-	lockPollLimit    = 50 * time.Millisecond
+	outcomeCacheSize  = 1024
+	lockPauseInterval = time.Millisecond
+	lockPollLimit     = 50 * time.Millisecond
 )
 
 type outcome struct {
@@ -50,8 +51,29 @@ func (cache *outcomeCache) findOutcome(startTimestamp uint64) (commitTimestamp u
 	return slot.commitTimestamp, slot.startTimestamp == startTimestamp
 }
 
-// WaitForLocks returns once all locks are committed or rolled back.
-func (client *Client) WaitForLocks(ctx context.Context, locks []*pb.Lock) error {
+// PauseForLocks sleeps briefly before a KV request that pendingLocks blocked is sent again. The
+// request itself then waits in the store, which wakes it as soon as the lock is released.
+func (client *Client) PauseForLocks(ctx context.Context, pendingLocks []*pb.Lock) error {
+	if err := concurrency.Sleep(ctx, client.runtime, lockPauseInterval); err != nil {
+		return makeLockWaitError(pendingLocks, err)
+	}
+	return nil
+}
+
+func makeLockWaitError(pendingLocks []*pb.Lock, err error) error {
+	return fmt.Errorf("waiting for the transaction with start_timestamp=%d: %w", pendingLocks[0].StartTimestamp, err)
+}
+
+func (client *Client) prepareLockedRetry(ctx context.Context, locks []*pb.Lock) error {
+	pendingLocks, err := client.ResolveLocks(ctx, locks)
+	if err != nil || len(pendingLocks) == 0 {
+		return err
+	}
+	return client.PauseForLocks(ctx, pendingLocks)
+}
+
+// waitForLocks returns once all locks are committed or rolled back.
+func (client *Client) waitForLocks(ctx context.Context, locks []*pb.Lock) error {
 	backoff := concurrency.Backoff{Limit: lockPollLimit}
 	for {
 		var err error
@@ -59,7 +81,7 @@ func (client *Client) WaitForLocks(ctx context.Context, locks []*pb.Lock) error 
 			return err
 		}
 		if err := backoff.Wait(ctx, client.runtime); err != nil {
-			return fmt.Errorf("waiting for the transaction with start_timestamp=%d: %w", locks[0].StartTimestamp, err)
+			return makeLockWaitError(locks, err)
 		}
 	}
 }

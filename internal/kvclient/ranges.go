@@ -222,7 +222,7 @@ func (run *rangeRun) retryLockedPieces(ctx context.Context, pieces []*Piece) err
 	for _, piece := range pieces {
 		locks = append(locks, piece.Locks...)
 	}
-	if err := run.client.WaitForLocks(ctx, locks); err != nil {
+	if err := run.client.waitForLocks(ctx, locks); err != nil {
 		return err
 	}
 	return run.dispatchPieces(ctx, pieces)

@@ -166,7 +166,7 @@ func (client *Client) Get(ctx context.Context, timestamp uint64, sortedKeys [][]
 		},
 		HandleResponse: func(ctx context.Context, first, _ int, response *pb.KVResponse) (bool, error) {
 			if len(response.Locks) > 0 {
-				return false, client.WaitForLocks(ctx, response.Locks)
+				return false, client.prepareLockedRetry(ctx, response.Locks)
 			}
 			pairsByFirstIndex[first] = response.Pairs
 			return true, nil
@@ -204,7 +204,7 @@ func (client *Client) ScanPage(ctx context.Context, request *pb.ScanRequest) (pa
 		if len(response.Locks) == 0 {
 			return response.Pairs, getRemainingSpan(span, sentSpan, response.RemainingSpan, request.IsReverse), nil
 		}
-		if err := client.WaitForLocks(ctx, response.Locks); err != nil {
+		if err := client.prepareLockedRetry(ctx, response.Locks); err != nil {
 			return nil, nil, err
 		}
 	}

@@ -77,22 +77,22 @@ func (client *Client) Begin(ctx context.Context) (*Transaction, error) {
 }
 
 // BeginRetry starts a transaction that repeats one that failed with cause. After a ConflictError it
-// first queues behind this client's other retries for the same key, so that a hot row serves them in
+// first queues behind this client's other retries for the same rows, so that a hot row serves them in
 // order and they do not abort each other. The transaction should be short, like an autocommit statement.
 func (client *Client) BeginRetry(ctx context.Context, cause error) (*Transaction, error) {
 	conflict, isConflict := errors.AsType[*ConflictError](cause)
-	if !isConflict || conflict.Key == nil {
+	if !isConflict {
 		return client.Begin(ctx)
 	}
-	if err := client.queues.acquireKey(ctx, conflict.Key); err != nil {
+	if err := client.queues.acquireKeys(ctx, conflict.retryKeys, conflict.firstTimestamp); err != nil {
 		return nil, err
 	}
 	transaction, err := client.Begin(ctx)
 	if err != nil {
-		client.queues.releaseKey(conflict.Key)
+		client.queues.releaseKeys(conflict.retryKeys)
 		return nil, err
 	}
-	transaction.queuedKey = conflict.Key
+	transaction.queuedKeys, transaction.firstTimestamp = conflict.retryKeys, conflict.firstTimestamp
 	return transaction, nil
 }
 

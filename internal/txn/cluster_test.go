@@ -47,7 +47,7 @@ func (transport *lossyTransport) SendKV(ctx context.Context, storeID uint64, req
 
 // fixture has a new keyspace with the ranges [.., "c"), ["c", "e") and ["e", ..).
 type fixture struct {
-	t          *testing.T
+	t          testing.TB
 	ctx        context.Context
 	meta       *metaclient.Client
 	kv         *kvclient.Client
@@ -55,14 +55,14 @@ type fixture struct {
 	keyspaceID uint32
 }
 
-func newFixture(t *testing.T, meta *metaclient.Client) *fixture {
+func newFixture(t testing.TB, meta *metaclient.Client) *fixture {
 	keyspaceID, err := meta.CreateKeyspace(t.Context(), 0, [][]byte{[]byte("c"), []byte("e")}, true)
 	require.NoError(t, err)
 	kv := kvclient.Connect(meta)
 	return &fixture{t: t, ctx: t.Context(), meta: meta, kv: kv, client: startClient(t, meta, kv), keyspaceID: keyspaceID}
 }
 
-func startClient(t *testing.T, meta *metaclient.Client, kv *kvclient.Client) *txn.Client {
+func startClient(t testing.TB, meta *metaclient.Client, kv *kvclient.Client) *txn.Client {
 	client, stopped := txn.NewClient(kv, meta.KV), make(chan struct{})
 	go func() {
 		defer close(stopped)
@@ -126,8 +126,12 @@ func (fixture *fixture) abandonCommit(primaryKey []byte, isCommitted bool, locke
 	}
 }
 
+func startCluster(t testing.TB) *metaclient.Client {
+	return clustertest.ConnectMeta(t, clustertest.Start(t, localcluster.Config{MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 1}))
+}
+
 func TestTransactionsOnACluster(t *testing.T) {
-	meta := clustertest.ConnectMeta(t, clustertest.Start(t, localcluster.Config{MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 1}))
+	meta := startCluster(t)
 	for _, testCase := range []struct {
 		name string
 		run  func(*testing.T, *fixture)
@@ -252,30 +256,36 @@ func testLargeTransaction(t *testing.T, fixture *fixture) {
 	require.EqualValues(t, entryCount+1, rowCount)
 }
 
-// incrementRows adds 1 to rows that always have equal values, and retries conflicts.
-func incrementRows(ctx context.Context, client *txn.Client, rowKeys [][]byte) error {
+// runWithRetries commits the writes of write, retrying conflicts as an autocommit statement does.
+func runWithRetries(ctx context.Context, client *txn.Client, write func(*txn.Transaction) error) error {
 	for err := error(nil); ; {
 		transaction, beginErr := client.BeginRetry(ctx, err)
 		if beginErr != nil {
 			return beginErr
 		}
 		transaction.MarkRetryable()
-		values, readErr := transaction.BatchGet(ctx, rowKeys)
-		if readErr != nil {
-			return readErr
-		}
-		for index, key := range rowKeys {
-			if !slices.Equal(values[index], values[0]) {
-				return errors.New("a snapshot holds part of a transaction")
-			}
-			if err := transaction.Put(key, encodeValue(decodeValue(values[0])+1)); err != nil {
-				return err
-			}
+		if err = write(transaction); err != nil {
+			transaction.Rollback()
+			return err
 		}
 		if err = transaction.Commit(ctx, nil); !errors.As(err, new(*txn.ConflictError)) {
 			return err
 		}
 	}
+}
+
+// incrementRows adds 1 to rows that always have equal values.
+func incrementRows(ctx context.Context, client *txn.Client, rowKeys [][]byte) error {
+	return runWithRetries(ctx, client, func(transaction *txn.Transaction) error {
+		values, err := transaction.BatchGet(ctx, rowKeys)
+		for index, value := range values {
+			if !slices.Equal(value, values[0]) {
+				return errors.New("a snapshot holds part of a transaction")
+			}
+			err = errors.Join(err, transaction.Put(rowKeys[index], encodeValue(decodeValue(value)+1)))
+		}
+		return err
+	})
 }
 
 func testHotRows(t *testing.T, fixture *fixture) {

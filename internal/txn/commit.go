@@ -24,7 +24,8 @@ const (
 	// lockTTL is how long the locks of a dead gateway block other transactions.
 	lockTTL = 3 * time.Second
 	// pageKeyCount is the number of keys of a large transaction that one timeout covers.
-	pageKeyCount = 16384
+	pageKeyCount     = 16384
+	maxRetryKeyCount = 16
 )
 
 var commitCounter = promauto.NewCounterVec(prometheus.CounterOpts{
@@ -50,8 +51,28 @@ func (transaction *Transaction) Commit(ctx context.Context, checkTimestamp func(
 	if err == nil {
 		err = commit.runProtocol(ctx, checkTimestamp)
 	}
+	if conflict, isConflict := errors.AsType[*ConflictError](err); isConflict && conflict.Key != nil {
+		conflict.retryKeys = selectRetryKeys(writes, conflict.Key)
+		conflict.firstTimestamp = cmp.Or(transaction.firstTimestamp, transaction.startTimestamp)
+	}
 	commitCounter.WithLabelValues(getOutcomeLabel(err)).Inc()
 	return err
+}
+
+// selectRetryKeys returns all rows of a small transaction, and otherwise the conflicting key. That
+// key alone is a poor choice: it may be an index entry, which differs with each version of its row.
+func selectRetryKeys(writes *btree.BTreeG[write], conflictingKey []byte) [][]byte {
+	var rowKeys [][]byte
+	writes.Ascend(func(buffered write) bool {
+		if buffered.isRow {
+			rowKeys = append(rowKeys, buffered.key)
+		}
+		return len(rowKeys) <= maxRetryKeyCount
+	})
+	if len(rowKeys) > maxRetryKeyCount {
+		return [][]byte{conflictingKey}
+	}
+	return rowKeys
 }
 
 func getOutcomeLabel(err error) string {
@@ -90,7 +111,7 @@ func newCommitter(transaction *Transaction, writes *btree.BTreeG[write]) (*commi
 		if buffered.isRow && commit.primaryIndex < 0 {
 			commit.primaryIndex = len(commit.keys)
 		}
-		if transaction.isRetryable && transaction.queuedKey == nil && transaction.client.queues.isHeld(buffered.key) {
+		if transaction.isRetryable && transaction.queuedKeys == nil && transaction.client.queues.isHeld(buffered.key) {
 			err = &ConflictError{Key: buffered.key, Reason: "earlier transactions are queued for the key"}
 		}
 		commit.keys = append(commit.keys, buffered.key)
@@ -211,7 +232,7 @@ func getPrewriteError(response *pb.KVResponse) error {
 
 var errLocksExpired = &ConflictError{Reason: "the transaction's locks expired and another transaction rolled it back"}
 
-// handleLocks returns nil once the locks that blocked a prewrite are gone. A running transaction
+// handleLocks returns nil if the prewrite that the locks blocked should be sent again. A running transaction
 // that started later would commit after this one started, so waiting for it is pointless.
 func (commit *committer) handleLocks(ctx context.Context, locks []*pb.Lock) error {
 	pendingLocks, err := commit.kv.ResolveLocks(ctx, locks)
@@ -223,7 +244,7 @@ func (commit *committer) handleLocks(ctx context.Context, locks []*pb.Lock) erro
 			return &ConflictError{Key: lock.Key, Reason: "a concurrent transaction is committing"}
 		}
 	}
-	return commit.kv.WaitForLocks(ctx, pendingLocks)
+	return commit.kv.PauseForLocks(ctx, pendingLocks)
 }
 
 // commitPrimary commits the primary key, and with it the following keys of the same range.

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -16,15 +17,22 @@ const (
 	maxYieldDuration         = 20 * time.Millisecond
 )
 
+type keyWaiter struct {
+	firstTimestamp uint64
+	granted        concurrency.Event
+}
+
 type keyQueue struct {
-	waiters     []concurrency.Event
+	// waiters ascend by firstTimestamp.
+	waiters     []keyWaiter
 	grantCount  int
 	acquireTime time.Time
 	// holdDuration is how long the last holder held the key.
 	holdDuration time.Duration
 }
 
-// keyQueues are first-in, first-out mutexes by key. They affect only progress.
+// keyQueues are mutexes by key that serve the oldest statement first, so that one which loses to
+// another gateway keeps its position. They affect only progress.
 type keyQueues struct {
 	runtime concurrency.Runtime
 	mutex   sync.Mutex
@@ -32,7 +40,24 @@ type keyQueues struct {
 	queues map[string]*keyQueue
 }
 
-func (set *keyQueues) acquireKey(ctx context.Context, key []byte) error {
+// acquireKeys acquires all keys or none. Every caller passes ascending keys, which prevents deadlock.
+func (set *keyQueues) acquireKeys(ctx context.Context, sortedKeys [][]byte, firstTimestamp uint64) error {
+	for index, key := range sortedKeys {
+		if err := set.acquireKey(ctx, key, firstTimestamp); err != nil {
+			set.releaseKeys(sortedKeys[:index])
+			return err
+		}
+	}
+	return nil
+}
+
+func (set *keyQueues) releaseKeys(heldKeys [][]byte) {
+	for _, key := range heldKeys {
+		set.releaseKey(key)
+	}
+}
+
+func (set *keyQueues) acquireKey(ctx context.Context, key []byte, firstTimestamp uint64) error {
 	set.mutex.Lock()
 	queue := set.queues[string(key)]
 	if queue == nil {
@@ -40,12 +65,15 @@ func (set *keyQueues) acquireKey(ctx context.Context, key []byte) error {
 		set.mutex.Unlock()
 		return nil
 	}
-	granted := set.runtime.NewEvent()
-	queue.waiters = append(queue.waiters, granted)
+	waiter := keyWaiter{firstTimestamp: firstTimestamp, granted: set.runtime.NewEvent()}
+	position, _ := slices.BinarySearchFunc(queue.waiters, firstTimestamp, func(other keyWaiter, timestamp uint64) int {
+		return cmp.Compare(other.firstTimestamp, timestamp)
+	})
+	queue.waiters = slices.Insert(queue.waiters, position, waiter)
 	set.mutex.Unlock()
-	err := granted.Wait(ctx)
+	err := waiter.granted.Wait(ctx)
 	set.mutex.Lock()
-	if index := slices.Index(queue.waiters, granted); index >= 0 {
+	if index := slices.Index(queue.waiters, waiter); index >= 0 {
 		queue.waiters = slices.Delete(queue.waiters, index, index+1)
 		set.mutex.Unlock()
 		return err
@@ -75,7 +103,7 @@ func (set *keyQueues) releaseKey(key []byte) {
 		return
 	}
 	queue.holdDuration = set.runtime.Now().Sub(queue.acquireTime)
-	queue.waiters[0].Set()
+	queue.waiters[0].granted.Set()
 	queue.waiters = queue.waiters[1:]
 }
 

@@ -41,9 +41,11 @@ type Transaction struct {
 	client         *Client
 	startTimestamp uint64
 	beginTime      time.Time
-	// queuedKey is the key that BeginRetry acquired.
-	queuedKey   []byte
-	isRetryable bool
+	// queuedKeys are the keys that BeginRetry acquired.
+	queuedKeys [][]byte
+	// firstTimestamp is the start timestamp of the first attempt; 0 in that attempt.
+	firstTimestamp uint64
+	isRetryable    bool
 	// lockedPrimaryKey is set while the transaction's locks need extension.
 	lockedPrimaryKey atomic.Pointer[[]byte]
 
@@ -263,9 +265,7 @@ func (transaction *Transaction) releaseResources() {
 	client.mutex.Lock()
 	delete(client.active, transaction)
 	client.mutex.Unlock()
-	if transaction.queuedKey != nil {
-		client.queues.releaseKey(transaction.queuedKey)
-	}
+	client.queues.releaseKeys(transaction.queuedKeys)
 }
 
 // Rollback discards the writes and releases the snapshot. After Commit it has no effect.
