@@ -66,6 +66,7 @@ func (reader *chunkReader) readFile(ctx context.Context, fileIndex int) error {
 	text := transform.NewReader(bufio.NewReaderSize(countingReader{file, &options.Progress.ReadBytes}, chunkBytes), unicode.BOMOverride(decoder))
 	fileLayout := &layout{Format: options.Format, path: path, fileIndex: fileIndex}
 	var data []byte
+	hasCarriageReturnLines := false
 	for line, isEnd := 1, false; !isEnd; {
 		// A record that exceeds a chunk doubles the read, which keeps the rescanning linear.
 		length := len(data)
@@ -76,7 +77,12 @@ func (reader *chunkReader) readFile(ctx context.Context, fileIndex int) error {
 		} else if err != nil {
 			return &InputError{Path: path, Err: err}
 		}
-		if fileLayout.columnIndexes == nil {
+		isFirstChunk := fileLayout.columnIndexes == nil
+		// Excel's "CSV (Macintosh)" ends lines with a carriage return only.
+		if hasCarriageReturnLines = hasCarriageReturnLines || (isFirstChunk && bytes.IndexByte(data, '\n') < 0 && bytes.IndexByte(data, '\r') >= 0); hasCarriageReturnLines {
+			data = bytes.ReplaceAll(data, []byte{'\r'}, []byte{'\n'})
+		}
+		if isFirstChunk {
 			skippedLineCount, err := detectLayout(reader.input.codec, fileLayout, data)
 			if err != nil {
 				return err

@@ -25,6 +25,8 @@ type Format struct {
 	HasNoHeader bool
 	// HasNoQuotes makes '"' an ordinary character.
 	HasNoQuotes bool
+	// IgnoresUnknownColumns skips the fields whose header is not a column of the table.
+	IgnoresUnknownColumns bool
 	// NullText, if not nil, is the only spelling of NULL in text columns.
 	NullText *string
 	// Encoding is a WHATWG label such as "windows-1252". A byte order mark overrides it.
@@ -56,8 +58,10 @@ const (
 	candidateDelimiters = ",\t;|"
 	// maxHeaderLine is the last line on which a header is recognized.
 	maxHeaderLine = 100
-	// ignoredField marks a field under an empty header cell.
-	ignoredField = -1
+	// unnamedField marks a field under an empty header cell, which must be empty too.
+	unnamedField = -1
+	// ignoredField marks a field that IgnoresUnknownColumns skips.
+	ignoredField = -2
 )
 
 // layout describes one file.
@@ -71,9 +75,9 @@ type layout struct {
 	header []string
 	// isHeaderValidRow means that a repetition of the header may be data.
 	isHeaderValidRow bool
-	// columnIndexes has the table column of each field, or ignoredField.
+	// columnIndexes has the table column of each field, unnamedField or ignoredField.
 	columnIndexes []int
-	// requiredFieldCount is len(columnIndexes) without the trailing ignored fields.
+	// requiredFieldCount is len(columnIndexes) without the trailing unnamed fields.
 	requiredFieldCount int
 	// defaultFields has, by column, the values of the columns that the file lacks.
 	defaultFields [][]byte
@@ -165,7 +169,7 @@ func listVisibleColumns(table *pb.Table) (indexes []int, names []string) {
 }
 
 // countHeaderMatches returns the number of column names in a record in which most cells are one.
-func countHeaderMatches(table *pb.Table, record []string) int {
+func (layout *layout) countHeaderMatches(table *pb.Table, record []string) int {
 	cellCount, matchCount := 0, 0
 	for _, cell := range record {
 		if !isBlank(cell) {
@@ -175,7 +179,7 @@ func countHeaderMatches(table *pb.Table, record []string) int {
 			matchCount++
 		}
 	}
-	if 2*matchCount <= cellCount {
+	if 2*matchCount <= cellCount && !layout.IgnoresUnknownColumns {
 		return 0
 	}
 	return matchCount
@@ -190,14 +194,14 @@ func detectLayout(codec *rowcodec.Table, result *layout, data []byte) (skippedLi
 			break
 		}
 	}
-	if len(lines) == 1 && bytes.ContainsRune(bytes.TrimSpace(lines[0]), '\r') {
-		return 0, &InputError{Path: result.path, Err: errors.New("lines end with a carriage return only; save the file with LF or CRLF line endings")}
+	if len(bytes.TrimSpace(data)) == 0 {
+		return 0, &InputError{Path: result.path, Err: errors.New("the file is empty")}
 	}
 	delimiters := strings.Split(cmp.Or(result.Delimiter, candidateDelimiters), "")
 	bestMatchCount, bestLine, bestDelimiter := 0, 0, ""
 	for lineIndex, line := range lines {
 		for _, delimiter := range delimiters {
-			if matchCount := countHeaderMatches(codec.Descriptor, result.splitLine(line, delimiter)); matchCount > bestMatchCount {
+			if matchCount := result.countHeaderMatches(codec.Descriptor, result.splitLine(line, delimiter)); matchCount > bestMatchCount {
 				bestMatchCount, bestLine, bestDelimiter = matchCount, lineIndex, delimiter
 			}
 		}
@@ -228,11 +232,13 @@ func (layout *layout) useHeader(codec *rowcodec.Table, header []string, line int
 		columnIndex := findColumn(codec.Descriptor, cell)
 		var err error
 		switch {
-		case isBlank(cell):
+		case columnIndex < 0 && layout.IgnoresUnknownColumns:
 			columnIndex = ignoredField
+		case isBlank(cell):
+			columnIndex = unnamedField
 		case columnIndex < 0:
 			_, names := listVisibleColumns(codec.Descriptor)
-			err = fmt.Errorf("the header names %s, which is not a column (expected one of %s)", quoteValue(cell), strings.Join(names, ", "))
+			err = fmt.Errorf("the header names %s, which is not a column (expected one of %s); correct it, or pass --ignore-unknown-columns", quoteValue(cell), strings.Join(names, ", "))
 		case slices.Contains(layout.columnIndexes, columnIndex):
 			err = fmt.Errorf("the header names %s twice", quoteValue(cell))
 		default:

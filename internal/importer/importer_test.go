@@ -91,6 +91,7 @@ func TestFileVariantsGiveTheSameRows(t *testing.T) {
 		"byte order mark":  {"\ufeff" + header + body},
 		"UTF-16":           {utf16Text},
 		"CRLF":             {strings.ReplaceAll(header+body, "\n", "\r\n")},
+		"CR":               {strings.ReplaceAll(header+body, "\n", "\r")},
 		"no final newline": {header + strings.TrimSuffix(body, "\n")},
 		"title and blanks": {"Orders, \"Q1\" 2027\n\n,,,\n" + header + "\n" + body + ",,,\n \n"},
 		"header spelling":  {" ID ,Customer Name,created-at,AMOUNT\n" + body},
@@ -99,7 +100,7 @@ func TestFileVariantsGiveTheSameRows(t *testing.T) {
 		"padding":          {"id, customer_name, created_at, amount\n2, \"Zoë, \"\"Z\"\"\", 2027-01-31T14:05:00Z, 1234.5\n1, Al, 2026-12-24, NULL\n"},
 		"German Excel":     {"sep=;\nid;customer_name;created_at;amount\n2;\"Zoë, \"\"Z\"\"\";31.01.2027 14:05;1.234,50\n1;Al;24.12.2026;\n"},
 		"US tabs":          {"amount\tid\tcreated_at\tcustomer_name\n1,234.50\t2.0\t1/31/2027 2:05 PM\t\"Zoë, \"\"Z\"\"\"\n\\N\t+1\tDec 24, 2026\tAl\n"},
-		"several files":    {header, "", "1|Al|2026/12/24|\n", strings.SplitAfter(body, "\n")[0]},
+		"several files":    {header, "1|Al|2026/12/24|\n", strings.SplitAfter(body, "\n")[0]},
 	} {
 		t.Run(name, func(t *testing.T) {
 			rows, err := importRows(t, makeOrdersTable(t), Options{}, contents...)
@@ -182,8 +183,8 @@ func TestStructuralErrorsNameTheirCause(t *testing.T) {
 		row + header:                                      "line 1: the line is a valid row",
 		"id,customer_name,created_at,price\n":             `line 1, column 4: the header names "price"`,
 		"id,customer_name,amount\n":                       "lacks column created_at",
-		"id,customer_name,created_at\r1,Al,2027-01-01\r":  "carriage return",
-		"a b c\n": "no header names the columns",
+		"\n":                                              "the file is empty",
+		"a b c\n":                                         "no header names the columns",
 	} {
 		_, err := importRows(t, makeOrdersTable(t), Options{}, contents)
 		require.ErrorContains(t, err, expectedError, "contents=%q", contents)
@@ -192,19 +193,25 @@ func TestStructuralErrorsNameTheirCause(t *testing.T) {
 	require.ErrorContains(t, err, "--no-header")
 }
 
+func TestUnknownColumnsAreIgnoredOnRequest(t *testing.T) {
+	rows, err := importRows(t, makeTable(t, "id int"), Options{Format: Format{IgnoresUnknownColumns: true}}, "remarks,id,owner\nnone,4,Al\n")
+	require.NoError(t, err)
+	require.Equal(t, []string{"4"}, rows)
+}
+
 func TestMissingColumnsGetDefaultsAndGeneratedValues(t *testing.T) {
 	table := makeTable(t, "id int", "name text", "state varchar(9)", "note text?", "created_at datetime(6)")
 	table.Columns[0].IsAutoIncrement, table.Columns[2].DefaultExpression, table.Columns[4].DefaultExpression = true, "'new'", "CURRENT_TIMESTAMP(6)"
-	const rowCount = 30_000
+	const rowCount = 3000
 	var contents strings.Builder
 	for row := range rowCount {
-		fmt.Fprintf(&contents, "\"%d\n%s\"\n\n", row+1, strings.Repeat(`""`, 40))
+		fmt.Fprintf(&contents, "\"%d\n%s\"\n\n", row+1, strings.Repeat(`""`, 400))
 	}
 	rows, err := importRows(t, table, Options{}, "name\n"+contents.String())
 	require.NoError(t, err)
 	require.Len(t, rows, rowCount)
 	for index, row := range rows {
-		require.True(t, strings.HasPrefix(row, fmt.Sprintf("%d|%[1]d\n%s|new|NULL|2", index+1, strings.Repeat(`"`, 40))), "row=%q", row)
+		require.True(t, strings.HasPrefix(row, fmt.Sprintf("%d|%[1]d\n%s|new|NULL|2", index+1, strings.Repeat(`"`, 400))), "row=%q", row)
 	}
 	table.Columns[2].DefaultExpression = "(uuid())"
 	_, err = importRows(t, table, Options{}, "name\nAl\n")
@@ -232,8 +239,9 @@ func TestExternalSortOrdersRowsAndFindsDuplicates(t *testing.T) {
 	}))
 	require.Equal(t, 2*rowCount, keyCount)
 
-	_, err := importRows(t, table, options, "-1,-7\n"+contents.String(), "-2,-7\n")
+	ignoreKey := func(*sortedInput, []byte, [][]byte) {}
+	err := visitImport(t, table, options, writeFiles(t, "-1,-7\n"+contents.String(), "-2,-7\n"), ignoreKey)
 	require.ErrorContains(t, err, "1.csv, line 1: Duplicate entry '-7'")
-	_, err = importRows(t, table, options, contents.String()+"x,1\n"+strings.Repeat("y,1\n", 1<<20))
+	err = visitImport(t, table, options, writeFiles(t, contents.String()+"x,1\n"+strings.Repeat("y,1\n", 1<<20)), ignoreKey)
 	require.ErrorContains(t, err, fmt.Sprintf("line %d, column 1 (id)", rowCount+1))
 }

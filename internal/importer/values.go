@@ -105,14 +105,17 @@ func (converter *rowConverter) convertRecord(record []string) *InputError {
 	}
 	converter.buffer = converter.buffer[:0]
 	for position, text := range record {
-		if position < layout.requiredFieldCount && layout.columnIndexes[position] != ignoredField {
-			columnIndex := layout.columnIndexes[position]
+		columnIndex := unnamedField
+		if position < len(layout.columnIndexes) {
+			columnIndex = layout.columnIndexes[position]
+		}
+		if columnIndex >= 0 {
 			if err := converter.convertField(columnIndex, text); err != nil {
 				descriptor := converter.codec.Columns[columnIndex].Descriptor
 				return &InputError{FieldNumber: position + 1, ColumnName: descriptor.Name,
 					Err: fmt.Errorf("cannot store %s as %s: %w", quoteValue(text), descriptor.SqlType, err)}
 			}
-		} else if !isBlank(text) {
+		} else if columnIndex == unnamedField && !isBlank(text) {
 			return &InputError{FieldNumber: position + 1, Err: fmt.Errorf(
 				"value %s belongs to no column; name it in the header, or quote a field that contains %q", quoteValue(text), layout.Delimiter)}
 		}
