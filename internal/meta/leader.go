@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -21,7 +22,7 @@ import (
 	"rangefill/internal/txn"
 )
 
-const leadershipPollInterval = 20 * time.Millisecond
+const takeoverRetryInterval = 100 * time.Millisecond
 
 // leader is the state of one period of leadership. Nothing in it outlives the period.
 type leader struct {
@@ -56,12 +57,11 @@ type server struct {
 
 // followLeadership runs the leader's duties whenever this node's etcd member leads.
 func (server *server) followLeadership(ctx context.Context) {
-	for concurrency.Sleep(ctx, concurrency.System, leadershipPollInterval) == nil {
-		if server.member.IsLeader() {
-			if err := server.lead(ctx); ctx.Err() == nil {
-				server.logger.Info("stopped leading", "cause", err)
-			}
+	for server.member.WaitForLeadership(ctx, true) == nil {
+		if err := server.lead(ctx); ctx.Err() == nil {
+			server.logger.Info("stopped leading", "cause", err)
 		}
+		_ = concurrency.Sleep(ctx, concurrency.System, takeoverRetryInterval)
 	}
 }
 
@@ -71,9 +71,7 @@ func (server *server) lead(ctx context.Context) error {
 		group.Go(func() error { task(ctx); return nil })
 	}
 	group.Go(func() error {
-		for server.member.IsLeader() && concurrency.Sleep(ctx, concurrency.System, leadershipPollInterval) == nil {
-		}
-		return errors.New("etcd leadership ended")
+		return cmp.Or(server.member.WaitForLeadership(ctx, false), errors.New("etcd leadership ended"))
 	})
 	group.Go(func() error {
 		leader, err := server.loadLeader(ctx)
@@ -112,7 +110,10 @@ func (server *server) loadLeader(ctx context.Context) (_ *leader, err error) {
 	}
 	// This node's etcd calls go to its own member, not to a predecessor that may be paused.
 	server.meta.PreferMember(server.member.GetLeaderAddress())
-	if leader.oracle, err = timestamp.Start(ctx, timestamp.Config{Runtime: concurrency.System, Store: server.meta.KV, ReadValue: server.member.ReadValue}); err != nil {
+	if leader.oracle, err = timestamp.Start(ctx, timestamp.Config{
+		Runtime: concurrency.System, Store: server.meta.KV,
+		ConfirmLeadership: server.member.NewLeadership(ctx).Confirm, ReadAsLeader: server.member.ReadAsLeader,
+	}); err != nil {
 		return nil, err
 	}
 	if leader.registry, err = registry.Load(ctx, server.meta.KV, server.logger); err != nil {

@@ -15,11 +15,11 @@ const (
 	grpcProtocol = "h2"
 )
 
-// acceptConnections terminates TLS and hands each connection to gRPC or to the HTTP/1.1 server,
+// acceptConnections terminates TLS and hands each connection to the server of its ALPN protocol,
 // until the listener is closed.
 func (member *Member) acceptConnections(listener net.Listener, httpListener, grpcListener *channelListener) {
 	config := member.config.Credentials.MakeTLSConfig()
-	config.NextProtos = []string{grpcProtocol}
+	config.NextProtos = []string{grpcProtocol, witnessProtocol}
 	for {
 		socket, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -34,15 +34,16 @@ func (member *Member) acceptConnections(listener net.Listener, httpListener, grp
 			ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
 			defer cancel()
 			connection := tls.Server(socket, config)
-			switch {
-			case connection.HandshakeContext(ctx) != nil:
-				_ = socket.Close()
-			case connection.ConnectionState().NegotiatedProtocol != grpcProtocol:
+			err := connection.HandshakeContext(ctx)
+			switch running, protocol := member.running.Load(), connection.ConnectionState().NegotiatedProtocol; {
+			case err == nil && protocol == "":
 				httpListener.deliver(connection)
-			case member.running.Load() != nil:
+			case err != nil || running == nil:
+				_ = socket.Close()
+			case protocol == grpcProtocol:
 				grpcListener.deliver(connection)
 			default:
-				_ = socket.Close()
+				serveWitness(connection, running.server)
 			}
 		}()
 	}

@@ -31,9 +31,10 @@ import (
 
 const (
 	// sequenceInterval is the period in which a member raises its sequence and records its peers'.
-	sequenceInterval  = 500 * time.Millisecond
-	promotionInterval = 100 * time.Millisecond
-	handoverTimeout   = 500 * time.Millisecond
+	sequenceInterval       = 500 * time.Millisecond
+	promotionInterval      = 100 * time.Millisecond
+	leadershipPollInterval = 200 * time.Millisecond
+	handoverTimeout        = 500 * time.Millisecond
 )
 
 // ErrStopped means that etcd stopped by itself.
@@ -198,6 +199,25 @@ func (member *Member) IsLeader() bool {
 	return running != nil && running.server.Leader() == running.server.MemberID()
 }
 
+// WaitForLeadership waits until IsLeader returns expected, or returns ctx.Err().
+func (member *Member) WaitForLeadership(ctx context.Context, expected bool) error {
+	for {
+		// etcd signals a new leader, but not the loss of one, so the state is also polled.
+		var leaderChanged <-chan struct{}
+		if running := member.running.Load(); running != nil {
+			leaderChanged = running.server.LeaderChangedNotify()
+		}
+		if member.IsLeader() == expected || ctx.Err() != nil {
+			return ctx.Err()
+		}
+		select {
+		case <-leaderChanged:
+		case <-time.After(leadershipPollInterval):
+		case <-ctx.Done():
+		}
+	}
+}
+
 // GetLeaderAddress returns the address of the presumed leader, or "".
 func (member *Member) GetLeaderAddress() string {
 	if running := member.running.Load(); running != nil {
@@ -208,12 +228,15 @@ func (member *Member) GetLeaderAddress() string {
 	return ""
 }
 
-// ReadValue is a linearizable read without a round trip through gRPC. Concurrent calls share one
-// ReadIndex round. It returns nil for a missing key. The member must have been leader once.
-func (member *Member) ReadValue(ctx context.Context, key string) ([]byte, error) {
+// ReadAsLeader is a linearizable read that fails unless this member leads. Concurrent calls share
+// one ReadIndex round. It returns nil for a missing key. The member must be running.
+func (member *Member) ReadAsLeader(ctx context.Context, key string) ([]byte, error) {
 	server := member.running.Load().server
 	if err := server.LinearizableReadNotify(ctx); err != nil {
 		return nil, fmt.Errorf("confirm etcd's commit index: %w", err)
+	}
+	if !member.IsLeader() {
+		return nil, errors.New("this member is not the etcd leader")
 	}
 	result, err := server.KV().Range(ctx, []byte(key), nil, mvcc.RangeOptions{})
 	if err != nil || len(result.KVs) == 0 {

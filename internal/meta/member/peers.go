@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
-	"expvar"
 	"fmt"
 	"io"
 	"net"
@@ -19,7 +18,6 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
-	"go.etcd.io/raft/v3"
 
 	"rangefill/internal/rpc"
 )
@@ -59,19 +57,29 @@ func getAddress(peer *membership.Member) string {
 	return strings.TrimPrefix(peer.PeerURLs[0], "https://")
 }
 
+func dialPeer(ctx context.Context, credentials *rpc.Credentials, address string, protocols ...string) (*tls.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	socket, err := rpc.DialTCP(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	config := credentials.MakeTLSConfig()
+	config.NextProtos = protocols
+	connection := tls.Client(socket, config)
+	if err := connection.HandshakeContext(ctx); err != nil {
+		_ = socket.Close()
+		return nil, rpc.ExplainHandshakeError(err)
+	}
+	return connection, nil
+}
+
 func newPeerClient(credentials *rpc.Credentials) *http.Client {
 	return &http.Client{Transport: &http.Transport{
 		DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-			ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-			defer cancel()
-			socket, err := rpc.DialTCP(ctx, address)
+			connection, err := dialPeer(ctx, credentials, address)
 			if err != nil {
 				return nil, err
-			}
-			connection := tls.Client(socket, credentials.MakeTLSConfig())
-			if err := connection.HandshakeContext(ctx); err != nil {
-				_ = socket.Close()
-				return nil, rpc.ExplainHandshakeError(err)
 			}
 			return connection, nil
 		},
@@ -183,12 +191,10 @@ func (member *Member) makeStatus(ctx context.Context, shouldConfirm bool) peerSt
 }
 
 func getMatchIndexes(server *etcdserver.EtcdServer) map[string]uint64 {
-	// etcd exports its Raft status only as a variable of the process.
-	getStatus, isPublished := expvar.Get("raft.status").(expvar.Func)
-	if !isPublished {
+	status, isAvailable := getRaftStatus(server)
+	if !isAvailable {
 		return nil
 	}
-	status, _ := getStatus().(raft.Status)
 	matchIndexes := map[string]uint64{}
 	for _, peer := range server.Cluster().Members() {
 		matchIndexes[getAddress(peer)] = status.Progress[uint64(peer.ID)].Match

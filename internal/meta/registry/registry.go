@@ -37,7 +37,7 @@ const (
 	// sequencesKey holds all disk sequences, so that 300 stores cost one small write per flush.
 	sequencesKey = "meta/store-sequences"
 
-	livenessInterval      = 100 * time.Millisecond
+	livenessInterval      = 200 * time.Millisecond
 	sequenceFlushInterval = time.Second
 )
 
@@ -88,6 +88,8 @@ type Registry struct {
 	hasUnflushedSequences bool
 	addresses             []*pb.StoreAddress
 	version               uint64
+	// Liveness has been checked without a gap from observationStartTime to lastCheckTime.
+	observationStartTime, lastCheckTime time.Time
 }
 
 // Load fences every earlier registry and reads the stores. The registry works until ctx ends; the
@@ -166,6 +168,13 @@ func (registry *Registry) Run() error {
 func (registry *Registry) detectDeadStores(now time.Time) {
 	registry.condition.Lock()
 	defer registry.condition.Unlock()
+	// The silence during a pause of this process says nothing about the stores.
+	if now.Sub(registry.lastCheckTime) > LivenessTimeout/3 {
+		registry.observationStartTime = now
+	}
+	if registry.lastCheckTime = now; now.Sub(registry.observationStartTime) < LivenessTimeout {
+		return
+	}
 	hasChanged := false
 	for _, state := range registry.stores {
 		if state.isAlive && now.Sub(state.lastContactTime) > LivenessTimeout {

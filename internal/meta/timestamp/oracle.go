@@ -2,8 +2,8 @@
 //
 // Invariants:
 //   - Every granted timestamp is below the high-water mark in etcd, and a new oracle starts at that mark.
-//   - A grant is confirmed by a linearizable read that starts after the request arrived and shows
-//     that no other oracle has taken over. No clock is involved.
+//   - Only the etcd leader grants. After a request has arrived, a quorum confirms either that no
+//     other leader has been elected or that no other oracle has started. No clock is involved.
 //   - The physical part advances at 90% to 110% of real time, whatever the wall clock does.
 package timestamp
 
@@ -38,6 +38,9 @@ var (
 	grantedCount = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "rangefill_meta_timestamps_total", Help: "Timestamps granted.",
 	})
+	slowConfirmationCount = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "rangefill_meta_timestamp_slow_confirmations_total", Help: "Batches of timestamps that needed a linearizable etcd read.",
+	})
 	grantSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
 		Name: "rangefill_meta_timestamp_batch_seconds", Help: "Time to confirm and grant one batch of timestamps.",
 		Buckets: prometheus.ExponentialBuckets(50e-6, 2, 16),
@@ -49,8 +52,11 @@ type Config struct {
 	// Runtime supplies the wall clock, which may jump.
 	Runtime concurrency.Runtime
 	Store   metakv.Store
-	// ReadValue is a linearizable read of Store.
-	ReadValue func(ctx context.Context, key string) ([]byte, error)
+	// ConfirmLeadership returns true only if this node has led from before Start until the call.
+	ConfirmLeadership func() bool
+	// ReadAsLeader is a linearizable read of Store that fails unless this node leads. It is slower,
+	// and decides when ConfirmLeadership returns false.
+	ReadAsLeader func(ctx context.Context, key string) ([]byte, error)
 }
 
 // Oracle grants timestamps until another oracle starts. It is safe for concurrent use.
@@ -125,12 +131,15 @@ func (oracle *Oracle) extendHighWaterMark(ctx context.Context) error {
 // Grant returns the first of count consecutive timestamps.
 func (oracle *Oracle) Grant(ctx context.Context, count uint32) (uint64, error) {
 	startTime := time.Now()
-	value, err := oracle.config.ReadValue(ctx, writerKey)
-	if err != nil {
-		return 0, err
-	}
-	if !oracle.writer.IsOwner(value) {
-		return 0, fmt.Errorf("grant timestamps: %w", metakv.ErrFenced)
+	if !oracle.config.ConfirmLeadership() {
+		slowConfirmationCount.Inc()
+		value, err := oracle.config.ReadAsLeader(ctx, writerKey)
+		if err != nil {
+			return 0, err
+		}
+		if !oracle.writer.IsOwner(value) {
+			return 0, fmt.Errorf("grant timestamps: %w", metakv.ErrFenced)
+		}
 	}
 	oracle.mutex.Lock()
 	defer oracle.mutex.Unlock()

@@ -1,0 +1,207 @@
+package member
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"expvar"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/quorum"
+
+	"rangefill/internal/concurrency"
+)
+
+const (
+	// witnessProtocol is the ALPN protocol in which a member answers each byte with its id and Raft term.
+	witnessProtocol   = "rangefill-term"
+	witnessReplyBytes = 16
+	// witnessConnectionCount is the number of concurrent rounds. Further callers share the next round.
+	witnessConnectionCount = 3
+	// A round times out after minWitnessTimeout plus the time that its connection took to open.
+	minWitnessTimeout = 50 * time.Millisecond
+	witnessRedialWait = 200 * time.Millisecond
+)
+
+// getRaftStatus returns the current state of server's Raft node. etcd exports it only as a variable
+// of the process, so with several servers in one process only the newest has it.
+func getRaftStatus(server *etcdserver.EtcdServer) (status raft.Status, isAvailable bool) {
+	if getStatus, isPublished := expvar.Get("raft.status").(expvar.Func); isPublished {
+		status, _ = getStatus().(raft.Status)
+	}
+	return status, status.ID == uint64(server.MemberID())
+}
+
+// serveWitness answers term requests until the connection fails.
+func serveWitness(connection net.Conn, server *etcdserver.EtcdServer) {
+	defer connection.Close()
+	var reply [witnessReplyBytes]byte
+	for {
+		if _, err := connection.Read(reply[:1]); err != nil {
+			return
+		}
+		status, isAvailable := getRaftStatus(server)
+		if !isAvailable {
+			return
+		}
+		binary.BigEndian.PutUint64(reply[:], status.ID)
+		binary.BigEndian.PutUint64(reply[8:], status.GetTerm())
+		if _, err := connection.Write(reply[:]); err != nil {
+			return
+		}
+	}
+}
+
+// Leadership confirms that this member has led without interruption since NewLeadership.
+//
+// It makes the argument of Raft's ReadIndex: if a majority of the voters is still in the leader's
+// term, no other leader has been elected. It asks one follower directly, on the caller's goroutine,
+// which avoids etcd's read loop and the other follower. See journal/timestamp-oracle.md.
+type Leadership struct {
+	member *Member
+	server *etcdserver.EtcdServer
+	term   uint64
+	// roundSlots limits the concurrent rounds to the number of connections.
+	roundSlots      chan struct{}
+	idleConnections chan *witnessConnection
+
+	mutex     sync.Mutex
+	nextRound *witnessRound
+}
+
+type witnessConnection struct {
+	*tls.Conn
+	timeout time.Duration
+	// markFailed has the connection closed and replaced.
+	markFailed context.CancelFunc
+}
+
+type witnessRound struct {
+	done        chan struct{}
+	isConfirmed bool
+}
+
+// NewLeadership returns the Leadership of the current term. Its connections end with ctx.
+func (member *Member) NewLeadership(ctx context.Context) *Leadership {
+	leadership := &Leadership{
+		member: member, server: member.running.Load().server,
+		roundSlots:      make(chan struct{}, witnessConnectionCount),
+		idleConnections: make(chan *witnessConnection, witnessConnectionCount),
+	}
+	if status, isAvailable := getRaftStatus(leadership.server); isAvailable && status.RaftState == raft.StateLeader {
+		leadership.term = status.GetTerm()
+		for range witnessConnectionCount {
+			go leadership.maintainConnection(ctx)
+		}
+	}
+	return leadership
+}
+
+func (leadership *Leadership) maintainConnection(ctx context.Context) {
+	for {
+		if connection := leadership.dialFastestFollower(ctx); connection != nil {
+			connectionContext, cancel := context.WithCancel(ctx)
+			connection.markFailed = cancel
+			leadership.idleConnections <- connection
+			<-connectionContext.Done()
+			_ = connection.NetConn().Close()
+		}
+		if concurrency.Sleep(ctx, concurrency.System, witnessRedialWait) != nil {
+			return
+		}
+	}
+}
+
+// dialFastestFollower returns the first connection to a voter that opens, or nil.
+func (leadership *Leadership) dialFastestFollower(ctx context.Context) (fastest *witnessConnection) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var dials sync.WaitGroup
+	var selection sync.Once
+	startTime := time.Now()
+	for _, peer := range leadership.server.Cluster().Members() {
+		if peer.IsLearner || peer.ID == leadership.server.MemberID() {
+			continue
+		}
+		dials.Go(func() {
+			connection, err := dialPeer(ctx, leadership.member.config.Credentials, getAddress(peer), witnessProtocol)
+			if err != nil {
+				return
+			}
+			selection.Do(func() {
+				fastest = &witnessConnection{Conn: connection, timeout: minWitnessTimeout + time.Since(startTime)}
+				cancel()
+			})
+			if fastest.Conn != connection {
+				_ = connection.Close()
+			}
+		})
+	}
+	dials.Wait()
+	return fastest
+}
+
+// Confirm returns true if no other member became leader between NewLeadership and this call. False
+// means only that it could not tell quickly.
+func (leadership *Leadership) Confirm() bool {
+	if leadership.term == 0 {
+		return false
+	}
+	leadership.mutex.Lock()
+	round := leadership.nextRound
+	if round != nil {
+		leadership.mutex.Unlock()
+		<-round.done
+		return round.isConfirmed
+	}
+	round = &witnessRound{done: make(chan struct{})}
+	leadership.nextRound = round
+	leadership.mutex.Unlock()
+
+	leadership.roundSlots <- struct{}{}
+	leadership.mutex.Lock()
+	leadership.nextRound = nil // A caller that arrives from now on needs a later round.
+	leadership.mutex.Unlock()
+	round.isConfirmed = leadership.runRound()
+	<-leadership.roundSlots
+	close(round.done)
+	return round.isConfirmed
+}
+
+func (leadership *Leadership) runRound() bool {
+	var connection *witnessConnection
+	select {
+	case connection = <-leadership.idleConnections:
+	default:
+		status, _ := getRaftStatus(leadership.server)
+		return hasQuorumInTerm(status, leadership.term, 0, 0)
+	}
+	var reply [witnessReplyBytes]byte
+	_ = connection.SetDeadline(time.Now().Add(connection.timeout))
+	_, err := connection.Write(reply[:1])
+	status, _ := getRaftStatus(leadership.server)
+	if err == nil {
+		_, err = io.ReadFull(connection, reply[:])
+	}
+	if err != nil || !hasQuorumInTerm(status, leadership.term, binary.BigEndian.Uint64(reply[:]), binary.BigEndian.Uint64(reply[8:])) {
+		// A late reply must never answer a later request.
+		connection.markFailed()
+		return false
+	}
+	leadership.idleConnections <- connection
+	return true
+}
+
+// hasQuorumInTerm reports whether the local node leads in term, and together with the witness is a
+// majority of the voters.
+func hasQuorumInTerm(local raft.Status, term, witnessID, witnessTerm uint64) bool {
+	if local.RaftState != raft.StateLeader || local.GetTerm() != term {
+		return false
+	}
+	return local.Config.Voters.VoteResult(map[uint64]bool{witnessID: witnessTerm == term, local.ID: true}) == quorum.VoteWon
+}
