@@ -6,6 +6,7 @@ package replica
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -25,6 +26,9 @@ const (
 	maxCampaignTicks = 12
 	// transferTimeoutTicks bounds the time for which a leader transfer blocks proposals.
 	transferTimeoutTicks = 10
+	// maxDeferredWakesPerTick paces the work that a store's failure or return causes in idle groups,
+	// so that groups with requests do not wait behind it.
+	maxDeferredWakesPerTick = 150
 	// abandonedMoveTicks is the time after which a leader finishes or undoes a move that nobody drives.
 	abandonedMoveTicks = 30
 )
@@ -38,6 +42,8 @@ type electionState struct {
 	isLeaderDoubted  bool
 	campaignCount    int
 	nextCampaignTick uint64
+	// idleCampaignTick further delays a campaign for which no request waits.
+	idleCampaignTick uint64
 	// transferEndTick is 0 unless this leader is handing over.
 	transferEndTick uint64
 	// termStartIndex is the first index of this leader's term.
@@ -58,6 +64,27 @@ func (replica *replica) wakeUp() {
 		replica.isAwake, replica.silentTicks = true, 0
 		replica.manager.awakeReplicas[replica] = struct{}{}
 	}
+}
+
+// wakeUpLater makes a leader check its followers, and a follower its leader, when the store has time.
+func (replica *replica) wakeUpLater() {
+	if !replica.isWakeDeferred {
+		replica.isWakeDeferred = true
+		replica.manager.deferredWakes = append(replica.manager.deferredWakes, replica)
+	}
+}
+
+func (manager *Manager) wakeDeferredReplicas() {
+	wakeCount := min(len(manager.deferredWakes), maxDeferredWakesPerTick)
+	for _, replica := range manager.deferredWakes[:wakeCount] {
+		replica.isWakeDeferred = false
+		if replica.isLeader.Load() {
+			replica.wakeUp()
+		} else if replica.leaderID == 0 && !replica.isLeaderDoubted {
+			replica.forgetLeader()
+		}
+	}
+	manager.deferredWakes = slices.Delete(manager.deferredWakes, 0, wakeCount)
 }
 
 func (replica *replica) fallAsleep() {
@@ -135,7 +162,7 @@ func (replica *replica) forgetLeader() {
 			rank++
 		}
 	}
-	replica.nextCampaignTick = replica.manager.tick + rank*2*minCampaignTicks
+	replica.idleCampaignTick = replica.manager.tick + rank*2*minCampaignTicks
 }
 
 func (replica *replica) postponeCampaign(factor int) {
@@ -243,7 +270,9 @@ func (replica *replica) tickFollower() {
 		}
 		return
 	}
-	replica.campaignIfDue()
+	if replica.hasRequests() || replica.manager.tick >= replica.idleCampaignTick {
+		replica.campaignIfDue()
+	}
 	if replica.silentTicks%peerTimeoutTicks == 0 {
 		replica.requestAllStatuses()
 	}

@@ -115,6 +115,7 @@ func (manager *Manager) handleTick() {
 	manager.tick++
 	manager.tickPeers()
 	manager.expireEarlyMessages()
+	manager.wakeDeferredReplicas()
 	for replica := range manager.awakeReplicas {
 		replica.handleTick()
 	}

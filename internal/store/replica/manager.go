@@ -122,6 +122,7 @@ type loopState struct {
 	syncWaitTickCount int
 	dirtyReplicas     []*replica
 	awakeReplicas     map[*replica]struct{}
+	deferredWakes     []*replica
 	peers             map[uint64]*peer
 	peersWithBatch    []*peer
 	calls             map[uint64]*peerCall

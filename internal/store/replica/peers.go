@@ -135,8 +135,14 @@ func (manager *Manager) handlePeerFailure(target *peer) {
 		}
 	}
 	for _, replica := range manager.replicas {
-		if replica.leaderID != 0 && replica.findStoreID(replica.leaderID) == target.storeID {
+		if replica.leaderID == 0 || replica.findStoreID(replica.leaderID) != target.storeID {
+			continue
+		}
+		if replica.isAwake {
 			replica.forgetLeader()
+		} else {
+			replica.leaderID = 0
+			replica.wakeUpLater()
 		}
 	}
 }
@@ -148,7 +154,7 @@ func (manager *Manager) markPeerAlive(target *peer) {
 	target.isDead = false
 	for _, replica := range manager.replicas {
 		if replica.isLeader.Load() && replica.getDescriptor().FindReplica(target.storeID) != nil {
-			replica.wakeUp()
+			replica.wakeUpLater()
 		}
 	}
 }

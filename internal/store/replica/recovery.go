@@ -214,7 +214,7 @@ func (replica *replica) answerStatusRequest(request receivedMessage) {
 	}
 	if status.IsLeader && request.CommitIndex < record.CommitIndex {
 		replica.quiescedIndex = 0
-		replica.wakeUp()
+		replica.wakeUpLater()
 	}
 	replica.manager.sendReply(request, &pb.RaftMessage{
 		Kind: kindStatusResponse, Term: record.Term, LogTerm: record.LastTerm, Index: record.LastIndex,

@@ -71,6 +71,7 @@ type replica struct {
 	isDestroyed    bool
 	isDirty        bool
 	isAwake        bool
+	isWakeDeferred bool
 	// isReportDue means that the data has changed since the last tick.
 	isReportDue bool
 	// isChanging means that a split, merge, move or transfer of the range runs on this store.
