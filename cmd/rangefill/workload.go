@@ -105,10 +105,11 @@ func runWorkload(command *cobra.Command, client *admin.Client, options workload.
 	if dataset, isKnown := workload.ParseDataset(table.Comment); isKnown {
 		options.Dataset = &dataset
 	}
-	options.CertsDirectory = client.CertsDirectory
-	if options.SQLAddresses, err = client.GetSQLAddresses(command.Context()); err != nil {
+	database, err := client.OpenDatabase(command.Context(), workload.ConfigureDriver)
+	if err != nil {
 		return err
 	}
+	defer database.Close()
 	report := struct {
 		Seed    uint64            `json:"seed"`
 		Total   workload.Summary  `json:"total"`
@@ -126,7 +127,7 @@ func runWorkload(command *cobra.Command, client *admin.Client, options workload.
 		report.Windows = append(report.Windows, window)
 		printTrafficSummary(progress, formatSeconds(window.EndSeconds), window.Summary)
 	}
-	report.Total, err = workload.RunTraffic(command.Context(), options)
+	report.Total, err = workload.RunTraffic(command.Context(), database, options)
 	if report.Windows == nil {
 		return cmp.Or(err, errors.New("no operation was scheduled; raise --rate or --duration"))
 	}

@@ -24,7 +24,6 @@ import (
 	"rangefill/internal/churn"
 	"rangefill/internal/concurrency"
 	"rangefill/internal/localcluster"
-	"rangefill/internal/node"
 	"rangefill/internal/verify"
 	"rangefill/internal/workload"
 )
@@ -90,7 +89,7 @@ type run struct {
 	// mutex guards the fields below while background tasks run, and serializes the callbacks.
 	mutex   sync.Mutex
 	report  Report
-	samples []workload.Sample
+	samples workload.SampleLog
 	// killedNodes holds the nodes that are down on purpose.
 	killedNodes map[string]bool
 }
@@ -227,7 +226,7 @@ func (run *run) measure(ctx context.Context) error {
 	err = run.verifyIndex(ctx)
 	stopTraffic()
 	if run.Scenario.includes(Live) {
-		run.report.addLatencies(run.samples, build, baseline)
+		run.report.addLatencies(&run.samples, build, baseline)
 	}
 	return err
 }
@@ -252,15 +251,19 @@ func (run *run) loadTable(ctx context.Context) error {
 }
 
 func (run *run) sendTraffic(ctx context.Context, onStart func()) error {
-	_, err := workload.RunTraffic(ctx, workload.TrafficOptions{
-		SQLAddresses: run.cluster.GetAddresses(node.RoleGateway), CertsDirectory: run.cluster.CertsDirectory,
+	database, err := run.cluster.OpenDatabase(workload.ConfigureDriver)
+	if err != nil {
+		return err
+	}
+	defer database.Close()
+	_, err = workload.RunTraffic(ctx, database, workload.TrafficOptions{
 		Dataset: &run.Dataset, WriteRate: run.WriteRate, ReadRate: run.ReadRate, Seed: run.Dataset.Seed,
 		OnStart: func() {
 			run.logEvent("sending %g writes/s and %g reads/s", run.WriteRate, run.ReadRate)
 			onStart()
 		},
 		// The samples are read only after RunTraffic has returned.
-		OnSample: func(sample workload.Sample) { run.samples = append(run.samples, sample) },
+		OnSample: run.samples.Add,
 	})
 	return err
 }

@@ -2,7 +2,6 @@ package bench
 
 import (
 	"runtime"
-	"slices"
 	"time"
 
 	"rangefill/internal/backfill/queue"
@@ -105,10 +104,8 @@ func (report *Report) addBuild(job *queue.JobStatus, usage usage, duration time.
 	report.StaleEpochRejectionCount, report.StaleTokenRejectionCount = job.StaleEpochRejectionCount, job.StaleTokenRejectionCount
 }
 
-// addLatencies sorts samples.
-func (report *Report) addLatencies(samples []workload.Sample, build, baseline interval) {
-	slices.SortFunc(samples, func(left, right workload.Sample) int { return left.ScheduledAt.Compare(right.ScheduledAt) })
-	report.BuildTraffic, report.BaselineTraffic = summarizeInterval(samples, build), summarizeInterval(samples, baseline)
+func (report *Report) addLatencies(samples *workload.SampleLog, build, baseline interval) {
+	report.BuildTraffic, report.BaselineTraffic = new(samples.Summarize(build.start, build.end)), new(samples.Summarize(baseline.start, baseline.end))
 	report.BuildP99Milliseconds, report.BaselineP99Milliseconds = report.BuildTraffic.P99Milliseconds, report.BaselineTraffic.P99Milliseconds
 	report.MaxStallMilliseconds = max(report.BuildTraffic.Reads.MaxMilliseconds, report.BuildTraffic.Writes.MaxMilliseconds)
 	report.ServedShare = report.BuildTraffic.ServedShare
@@ -116,19 +113,7 @@ func (report *Report) addLatencies(samples []workload.Sample, build, baseline in
 	for index := range report.Timeline {
 		point := &report.Timeline[index]
 		step = interval{start: step.end, end: build.start.Add(time.Duration(point.Seconds * float64(time.Second)))}
-		summary := summarizeInterval(samples, step)
+		summary := samples.Summarize(step.start, step.end)
 		point.ReadP99Milliseconds, point.WriteP99Milliseconds = summary.Reads.P99Milliseconds, summary.Writes.P99Milliseconds
 	}
-}
-
-// summarizeInterval describes the operations scheduled in an interval.
-func summarizeInterval(sortedSamples []workload.Sample, interval interval) *workload.Summary {
-	index, _ := slices.BinarySearchFunc(sortedSamples, interval.start, func(sample workload.Sample, start time.Time) int {
-		return sample.ScheduledAt.Compare(start)
-	})
-	var statistics workload.Statistics
-	for ; index < len(sortedSamples) && sortedSamples[index].ScheduledAt.Before(interval.end); index++ {
-		statistics.Add(sortedSamples[index])
-	}
-	return new(statistics.Summarize())
 }

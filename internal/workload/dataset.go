@@ -204,6 +204,18 @@ func (generator *generator) makeOrder(rowNumber uint64) order {
 	}
 }
 
+// GenerateIntegerRows yields the standard columns of a dataset with IntegerKeys in id order, with
+// created_at in Unix microseconds. It serves to load the same rows into another database.
+func (dataset Dataset) GenerateIntegerRows(yield func(row [standardColumnCount]int64) bool) {
+	generator := newGenerator(dataset)
+	for rowNumber := uint64(1); rowNumber <= dataset.RowCount; rowNumber++ {
+		order := generator.makeOrder(rowNumber)
+		if !yield([...]int64{int64(rowNumber), int64(order.customerNumber), order.createdAtMicroseconds, order.status, order.amountCents}) {
+			return
+		}
+	}
+}
+
 // appendRowUUID appends the id of a row. The ids of loaded rows are uniform and ascend with rowNumber.
 func (generator *generator) appendRowUUID(destination []byte, rowNumber uint64) []byte {
 	high := generator.getRandom(rowNumber, 3)

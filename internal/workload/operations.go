@@ -133,6 +133,15 @@ func newTarget(database *sql.DB, dataset Dataset, isChecked bool) *target {
 	}
 }
 
+func (target *target) numberParameters() {
+	for kind, statement := range target.statements {
+		for number := 1; strings.Contains(statement, "?"); number++ {
+			statement = strings.Replace(statement, "?", fmt.Sprintf("$%d", number), 1)
+		}
+		target.statements[kind] = statement
+	}
+}
+
 func (target *target) makeIDArgument(rowNumber uint64) any {
 	if target.Keys == UUIDKeys {
 		return string(target.appendRowUUID(nil, rowNumber))

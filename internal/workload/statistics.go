@@ -2,6 +2,7 @@ package workload
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -64,6 +65,31 @@ func (statistics *Statistics) Summarize() Summary {
 		summary.LastError = statistics.lastError.Error()
 	}
 	return summary
+}
+
+// SampleLog keeps samples, so that any interval can be summarized afterwards. The zero value is empty.
+type SampleLog struct {
+	samples  []Sample
+	isSorted bool
+}
+
+// Add records a sample.
+func (log *SampleLog) Add(sample Sample) {
+	log.samples, log.isSorted = append(log.samples, sample), false
+}
+
+// Summarize describes the operations scheduled in [start, end).
+func (log *SampleLog) Summarize(start, end time.Time) Summary {
+	if !log.isSorted {
+		slices.SortFunc(log.samples, func(left, right Sample) int { return left.ScheduledAt.Compare(right.ScheduledAt) })
+		log.isSorted = true
+	}
+	index, _ := slices.BinarySearchFunc(log.samples, start, func(sample Sample, start time.Time) int { return sample.ScheduledAt.Compare(start) })
+	var statistics Statistics
+	for ; index < len(log.samples) && log.samples[index].ScheduledAt.Before(end); index++ {
+		statistics.Add(log.samples[index])
+	}
+	return statistics.Summarize()
 }
 
 // Bucket i holds latencies up to bucketRatio^i microseconds; the last one ends above 7 minutes.

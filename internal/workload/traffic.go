@@ -3,6 +3,7 @@ package workload
 import (
 	"cmp"
 	"context"
+	"database/sql"
 	"errors"
 	"fmt"
 	"math"
@@ -12,8 +13,6 @@ import (
 	"github.com/go-sql-driver/mysql"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
-
-	"rangefill/internal/sqlclient"
 )
 
 const (
@@ -30,8 +29,8 @@ var errBacklog = fmt.Errorf("no connection was free within %s of the scheduled t
 
 // TrafficOptions configures RunTraffic.
 type TrafficOptions struct {
-	SQLAddresses   []string
-	CertsDirectory string
+	// HasNumberedParameters writes $1, $2, ... in place of ?, for PostgreSQL.
+	HasNumberedParameters bool
 	// Dataset describes the loaded rows. If nil, ids from 1 to the greatest are used and reads are unchecked.
 	Dataset *Dataset
 	// WriteRate and ReadRate are operations per second, summed over all shards.
@@ -58,16 +57,14 @@ type Window struct {
 	Summary
 }
 
+// ConfigureDriver sets the MySQL driver options that RunTraffic requires.
+func ConfigureDriver(config *mysql.Config) {
+	config.ParseTime, config.ReadTimeout, config.CheckConnLiveness = true, operationTimeout, false
+}
+
 // RunTraffic sends Poisson arrivals until options.Duration has passed or ctx ends, and waits for the
 // replies. Failed operations are counted; a wrong result stops the run with ErrWrongResult.
-func RunTraffic(ctx context.Context, options TrafficOptions) (Summary, error) {
-	database, err := sqlclient.Open(options.SQLAddresses, options.CertsDirectory, func(config *mysql.Config) {
-		config.ParseTime, config.ReadTimeout, config.CheckConnLiveness = true, operationTimeout, false
-	})
-	if err != nil {
-		return Summary{}, err
-	}
-	defer database.Close()
+func RunTraffic(ctx context.Context, database *sql.DB, options TrafficOptions) (Summary, error) {
 	dataset := Dataset{Keys: IntegerKeys, Seed: options.Seed}
 	if options.Dataset != nil {
 		dataset = *options.Dataset
@@ -81,6 +78,9 @@ func RunTraffic(ctx context.Context, options TrafficOptions) (Summary, error) {
 	options.WriteRate, options.ReadRate = options.WriteRate/shardCount, options.ReadRate/shardCount
 	options.Window = cmp.Or(options.Window, DefaultWindow)
 	traffic := &traffic{options: options, target: newTarget(database, dataset, options.Dataset != nil)}
+	if options.HasNumberedParameters {
+		traffic.target.numberParameters()
+	}
 	return traffic.run(ctx)
 }
 

@@ -1,0 +1,127 @@
+// Command peers times the same index build in PostgreSQL and in rangefill, alternately, on the same
+// rows and cores and under the same traffic. Run it with `make bench-peers`.
+//
+// PostgreSQL keeps one copy and uses no TLS; rangefill keeps three and uses TLS. Both use fsync.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"os/signal"
+	"runtime"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"rangefill/internal/bench"
+	"rangefill/internal/workload"
+)
+
+var (
+	binaryPath       = flag.String("binary", "bin/rangefill", "rangefill binary")
+	postgresqlPath   = flag.String("postgresql", "", "directory with postgres, initdb and psql (default: from PATH, or installed into .tools by micromamba)")
+	rowCount         = flag.Uint64("rows", 100_000_000, "number of rows")
+	runCount         = flag.Int("runs", 3, "builds per system and scenario")
+	scenarioList     = flag.String("scenarios", "calm,live", "calm compares with CREATE INDEX, and live with CREATE INDEX CONCURRENTLY")
+	writeRate        = flag.Float64("write-rate", 5000, "writes per second in live")
+	readRate         = flag.Float64("read-rate", 2000, "reads per second in live")
+	baselineDuration = flag.Duration("baseline-duration", 10*time.Second, "length of the latency baseline in live")
+	seed             = flag.Uint64("seed", rand.Uint64N(1_000_000_000), "seed of the rows and the traffic")
+)
+
+func main() {
+	flag.Parse()
+	log.SetFlags(0)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := compareSystems(ctx)
+	stop()
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+func compareSystems(ctx context.Context) (err error) {
+	dataset := workload.Dataset{RowCount: *rowCount, Seed: *seed, Keys: workload.IntegerKeys}
+	if err := dataset.Validate(); err != nil {
+		return err
+	}
+	scenarios := strings.Split(*scenarioList, ",")
+	if *runCount < 1 || slices.ContainsFunc(scenarios, func(name string) bool { return name != "calm" && name != "live" }) {
+		return fmt.Errorf("expected -runs >= 1 and -scenarios from calm and live; got %d and %q", *runCount, *scenarioList)
+	}
+	server, err := newPostgreSQL(ctx)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, server.destroy()) }()
+	version, err := server.startAndLoad(ctx, dataset)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("%d rows, seed %d, %d cores, PostgreSQL %s\n\n", dataset.RowCount, dataset.Seed, runtime.NumCPU(), version)
+	fmt.Println("| Scenario | System | Seconds | Rows/s | CPU ns/row | Read p99 ms (baseline) | Write p99 ms (baseline) | Served |\n|---|---|---|---|---|---|---|---|")
+	var conclusions []string
+	for _, scenario := range scenarios {
+		var peerSeconds, ownSeconds []float64
+		for range *runCount {
+			peer, err := server.measureBuild(ctx, dataset, scenario == "live")
+			if err != nil {
+				return err
+			}
+			printRow(scenario, "PostgreSQL", peer)
+			own, err := measureRangefill(ctx, scenario)
+			if err != nil {
+				return err
+			}
+			printRow(scenario, "rangefill", own)
+			peerSeconds, ownSeconds = append(peerSeconds, peer.BuildSeconds), append(ownSeconds, own.BuildSeconds)
+		}
+		conclusions = append(conclusions, fmt.Sprintf("%s: rangefill builds at %.1fx PostgreSQL's rate by the medians, and at %.1fx with its slowest run against PostgreSQL's fastest",
+			scenario, getMedian(peerSeconds)/getMedian(ownSeconds), slices.Min(peerSeconds)/slices.Max(ownSeconds)))
+	}
+	fmt.Printf("\n%s\n", strings.Join(conclusions, "\n"))
+	return nil
+}
+
+func measureRangefill(ctx context.Context, scenario string) (report bench.Report, err error) {
+	command := exec.CommandContext(ctx, *binaryPath, "bench", "--json", "--scenario", scenario, "--rows", fmt.Sprint(*rowCount), "--seed", fmt.Sprint(*seed),
+		"--write-rate", fmt.Sprint(*writeRate), "--read-rate", fmt.Sprint(*readRate), "--baseline-duration", baselineDuration.String())
+	// On SIGINT the benchmark removes its cluster.
+	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
+	output, err := runCommand(command)
+	if err != nil {
+		return report, err
+	}
+	return report, json.Unmarshal(output, &report)
+}
+
+// runCommand returns the standard output, or an error that includes the standard error.
+func runCommand(command *exec.Cmd) ([]byte, error) {
+	output, err := command.Output()
+	if exitError, ok := errors.AsType[*exec.ExitError](err); ok {
+		return nil, fmt.Errorf("%s: %w\n%s", command, err, exitError.Stderr)
+	}
+	return output, err
+}
+
+func printRow(scenario, system string, report bench.Report) {
+	rows, latencies := float64(*rowCount), "| |"
+	if build, baseline := report.BuildTraffic, report.BaselineTraffic; build != nil {
+		latencies = fmt.Sprintf("%.2f (%.2f) | %.2f (%.2f) | %.2f%%", build.Reads.P99Milliseconds, baseline.Reads.P99Milliseconds,
+			build.Writes.P99Milliseconds, baseline.Writes.P99Milliseconds, 100*build.ServedShare)
+	}
+	fmt.Printf("| %s | %s | %.2f | %.0f | %.0f | %s |\n", scenario, system, report.BuildSeconds, rows/report.BuildSeconds, report.BuildCPUSeconds*1e9/rows, latencies)
+}
+
+func getMedian(values []float64) float64 {
+	sorted := slices.Sorted(slices.Values(values))
+	return (sorted[(len(sorted)-1)/2] + sorted[len(sorted)/2]) / 2
+}
