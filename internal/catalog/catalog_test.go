@@ -41,11 +41,12 @@ func (cluster *fakeCluster) CreateKeyspace(ctx context.Context, lease metakv.Lea
 	return keyspaceID, err
 }
 
-// faultyStore counts requests, can lose the responses to commits, and can have no watch.
+// faultyStore counts requests, can delay commits or lose their responses, and can have no watch.
 type faultyStore struct {
 	metakv.Store
 	requestCount      atomic.Int64
 	lostResponseCount atomic.Int64
+	commitDelay       atomic.Int64
 	isWatchStalled    bool
 }
 
@@ -56,6 +57,7 @@ func (store *faultyStore) Get(ctx context.Context, key string) (metakv.Entry, er
 
 func (store *faultyStore) Commit(ctx context.Context, conditions []metakv.Condition, operations ...metakv.Operation) (metakv.CommitResult, error) {
 	store.requestCount.Add(1)
+	time.Sleep(time.Duration(store.commitDelay.Load()))
 	result, err := store.Store.Commit(ctx, conditions, operations...)
 	if store.lostResponseCount.Add(-1) >= 0 {
 		return metakv.CommitResult{}, errInjected
@@ -169,6 +171,24 @@ func TestPublishWaitsForTheLastTransactionOfTheOlderVersion(t *testing.T) {
 		synctest.Wait()
 		require.NotNil(t, third.Load())
 		require.Equal(t, startTime, time.Now(), "the transition waited for a timer")
+	})
+}
+
+func TestTransitionDoesNotStallTransactions(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, fixture *fixture) {
+		manager, store := fixture.startGateway(false)
+		fixture.acquireLease(manager, "orders").Release()
+		store.commitDelay.Store(int64(10 * time.Millisecond))
+		second := fixture.publishNext(fixture.orders)
+		for _, expectedVersion := range []uint64{fixture.orders.Version, second.Version} {
+			synctest.Wait()
+			startTime := time.Now()
+			lease := fixture.acquireLease(manager, "orders")
+			require.Equal(t, startTime, time.Now(), "the transaction waited for etcd")
+			require.Equal(t, expectedVersion, lease.Table.Version)
+			lease.Release()
+			require.NoError(t, fixture.WaitForOlderLeases(fixture.ctx, second.TableId, second.Version))
+		}
 	})
 }
 

@@ -26,7 +26,9 @@ const (
 	// maxIdleRenewalCount is the number of renewals without a transaction after which a lease is released.
 	maxIdleRenewalCount = 120
 	renewalParallelism  = 16
-	recoveryInterval    = 5 * time.Second
+	// successorTimeout limits how long a lease stays in use after its version was replaced.
+	successorTimeout = time.Second
+	recoveryInterval = 5 * time.Second
 )
 
 // Lease is a gateway's right to use one version of a table. The transactions that use the version
@@ -45,6 +47,8 @@ type Lease struct {
 	idleRenewalCount int
 	// isSuperseded stops new references. The last reference then releases the lease.
 	isSuperseded bool
+	// hasSuccessor means that the grant for the next version is in progress.
+	hasSuccessor bool
 }
 
 // CheckTimestamp fails with ErrSchemaChanged unless a transaction may commit at timestamp. The
@@ -204,16 +208,35 @@ func (manager *LeaseManager) loadLease(ctx context.Context, name tableName, expi
 		_, err = manager.catalog.waitUntilOnline(ctx, table.TableId)
 		return err
 	}
-	grantTimestamp, err := manager.catalog.cluster.GetTimestamp(ctx)
+	lease, err := manager.newLease(ctx, table)
 	if err != nil {
 		return err
 	}
-	lease := &Lease{Table: table, manager: manager, name: name, grantPrefix: makeGrantPrefix(table.TableId, table.Version, grantTimestamp)}
 	// The lease is registered before its grant, so that the watch cannot miss the next version.
 	manager.condition.Lock()
-	manager.leases[name] = lease
+	manager.registerLease(lease)
 	manager.condition.Unlock()
 	return manager.extendLease(ctx, lease)
+}
+
+// newLease returns a lease that is not granted yet.
+func (manager *LeaseManager) newLease(ctx context.Context, table Table) (*Lease, error) {
+	grantTimestamp, err := manager.catalog.cluster.GetTimestamp(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &Lease{
+		Table: table, manager: manager, name: makeTableName(table.Database, table.Name),
+		grantPrefix: makeGrantPrefix(table.TableId, table.Version, grantTimestamp),
+	}, nil
+}
+
+// registerLease makes new transactions use lease. The caller holds the mutex.
+func (manager *LeaseManager) registerLease(lease *Lease) {
+	if previous := manager.leases[lease.name]; previous != nil {
+		manager.supersedeLease(previous)
+	}
+	manager.leases[lease.name] = lease
 }
 
 // extendLease moves the lease's expiry to one TTL from now, or supersedes it if its version is no
@@ -274,7 +297,7 @@ func (manager *LeaseManager) listLeases() []*Lease {
 	return slices.SortedFunc(maps.Values(manager.leases), func(left, right *Lease) int { return strings.Compare(left.grantPrefix, right.grantPrefix) })
 }
 
-// handleChanges supersedes the leases on tables that have a newer version or are gone.
+// handleChanges replaces or supersedes the leases on tables that have a newer version or are gone.
 func (manager *LeaseManager) handleChanges(changes []metakv.Entry) {
 	changesByKey := make(map[string]metakv.Entry, len(changes))
 	for _, entry := range changes {
@@ -284,9 +307,39 @@ func (manager *LeaseManager) handleChanges(changes []metakv.Entry) {
 	defer manager.condition.Unlock()
 	for _, lease := range manager.listLeases() {
 		entry, isChanged := changesByKey[makeIDKey(tablePrefix, lease.Table.TableId)]
-		if isChanged && (!entry.Exists() || entry.ModRevision > lease.Table.Revision) {
+		if !isChanged || (entry.Exists() && entry.ModRevision <= lease.Table.Revision) {
+			continue
+		}
+		next, err := decodeTable(entry)
+		isBusy := lease.idleRenewalCount <= 1
+		if isBusy && !lease.hasSuccessor && entry.Exists() && err == nil && !next.IsOffline && makeTableName(next.Database, next.Name) == lease.name {
+			lease.hasSuccessor = true
+			manager.catalog.runtime.Go(func() { manager.replaceLease(lease, next) })
+		} else {
 			manager.supersedeLease(lease)
 		}
+	}
+}
+
+// replaceLease obtains the lease on the next version while transactions still use the previous one,
+// so that a schema change stalls none of them.
+func (manager *LeaseManager) replaceLease(previous *Lease, next Table) {
+	ctx, cancel := manager.catalog.runtime.WithTimeout(context.Background(), successorTimeout)
+	defer cancel()
+	successor, err := manager.newLease(ctx, next)
+	if err == nil {
+		err = manager.extendLease(ctx, successor)
+	}
+	manager.condition.Lock()
+	defer manager.condition.Unlock()
+	// If the watch has seen yet another version, it has superseded previous.
+	if err == nil && !successor.isSuperseded && !previous.isSuperseded {
+		manager.registerLease(successor)
+		return
+	}
+	manager.supersedeLease(previous)
+	if successor != nil {
+		manager.supersedeLease(successor)
 	}
 }
 
@@ -296,7 +349,9 @@ func (manager *LeaseManager) supersedeLease(lease *Lease) {
 		return
 	}
 	lease.isSuperseded = true
-	delete(manager.leases, lease.name)
+	if manager.leases[lease.name] == lease {
+		delete(manager.leases, lease.name)
+	}
 	if lease.referenceCount == 0 {
 		manager.startDeletion(lease)
 	}
