@@ -61,14 +61,20 @@ func (target routingKey) makeLookupRequest(limit uint32) *pb.LookupRangesRequest
 	return &pb.LookupRangesRequest{Span: span, Limit: limit, IsReverse: target.isEndKey}
 }
 
+// cacheItem is small because the tree copies two items for each comparison.
+type cacheItem struct {
+	startKey []byte
+	route    *route
+}
+
 // rangeCache holds disjoint routes. For each key, the descriptor with the highest epoch wins.
 type rangeCache struct {
 	mutex  sync.RWMutex
-	routes *btree.BTreeG[route]
+	routes *btree.BTreeG[cacheItem]
 }
 
 func newRangeCache() *rangeCache {
-	return &rangeCache{routes: btree.NewG(16, func(left, right route) bool {
+	return &rangeCache{routes: btree.NewG(16, func(left, right cacheItem) bool {
 		return bytes.Compare(left.startKey, right.startKey) < 0
 	})}
 }
@@ -76,12 +82,12 @@ func newRangeCache() *rangeCache {
 func (cache *rangeCache) findRoute(target routingKey) (result route, isFound bool) {
 	cache.mutex.RLock()
 	defer cache.mutex.RUnlock()
-	cache.routes.DescendLessOrEqual(route{startKey: target.key}, func(candidate route) bool {
+	cache.routes.DescendLessOrEqual(cacheItem{startKey: target.key}, func(candidate cacheItem) bool {
 		if target.isEndKey && bytes.Equal(candidate.startKey, target.key) {
 			return true
 		}
-		order := bytes.Compare(target.key, candidate.endKey)
-		result, isFound = candidate, order < 0 || (target.isEndKey && order == 0)
+		order := bytes.Compare(target.key, candidate.route.endKey)
+		result, isFound = *candidate.route, order < 0 || (target.isEndKey && order == 0)
 		return false
 	})
 	return result, isFound
@@ -120,26 +126,26 @@ func (cache *rangeCache) insertRoute(hint *pb.RangeRoute, rowCount uint64, refre
 		if existing.descriptor.Epoch == hint.Range.Epoch && refreshTime.IsZero() {
 			inserted.refreshTime = existing.refreshTime
 		}
-		cache.routes.Delete(existing)
+		cache.routes.Delete(cacheItem{startKey: existing.startKey})
 		addRoute(existing, existing.startKey, span.StartKey)
 		addRoute(existing, span.EndKey, existing.endKey)
 	}
 	addRoute(inserted, nextKey, span.EndKey)
 	for _, addition := range additions {
-		cache.routes.ReplaceOrInsert(addition)
+		cache.routes.ReplaceOrInsert(cacheItem{startKey: addition.startKey, route: &addition})
 	}
 }
 
 func (cache *rangeCache) listOverlappingRoutes(span *pb.Span) []route {
 	var overlapping []route
-	cache.routes.DescendLessOrEqual(route{startKey: span.StartKey}, func(candidate route) bool {
-		if bytes.Compare(candidate.startKey, span.StartKey) < 0 && bytes.Compare(span.StartKey, candidate.endKey) < 0 {
-			overlapping = append(overlapping, candidate)
+	cache.routes.DescendLessOrEqual(cacheItem{startKey: span.StartKey}, func(candidate cacheItem) bool {
+		if bytes.Compare(candidate.startKey, span.StartKey) < 0 && bytes.Compare(span.StartKey, candidate.route.endKey) < 0 {
+			overlapping = append(overlapping, *candidate.route)
 		}
 		return false
 	})
-	cache.routes.AscendRange(route{startKey: span.StartKey}, route{startKey: span.EndKey}, func(candidate route) bool {
-		overlapping = append(overlapping, candidate)
+	cache.routes.AscendRange(cacheItem{startKey: span.StartKey}, cacheItem{startKey: span.EndKey}, func(candidate cacheItem) bool {
+		overlapping = append(overlapping, *candidate.route)
 		return true
 	})
 	return overlapping
@@ -149,9 +155,8 @@ func (cache *rangeCache) listOverlappingRoutes(span *pb.Span) []route {
 func (cache *rangeCache) updateRoute(previous route, update func(*route)) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if current, isFound := cache.routes.Get(previous); isFound && isSameDescriptor(current, previous) {
-		update(&current)
-		cache.routes.ReplaceOrInsert(current)
+	if current, isFound := cache.routes.Get(cacheItem{startKey: previous.startKey}); isFound && isSameDescriptor(*current.route, previous) {
+		update(current.route)
 	}
 }
 

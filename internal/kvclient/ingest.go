@@ -184,7 +184,7 @@ func (staged stagedPiece) getError() error {
 // stageBatch copies the batch's files to their replicas. It waits for a quorum, and then only
 // briefly for the rest, so that one dead or slow replica does not delay the ingest.
 func (ingest *fileIngest) stageBatch(ctx, uploadContext context.Context, batch Batch) error {
-	runtime, idleTimeout := ingest.client.runtime, batch.GetTimeout(fileIdleTimeout)
+	runtime, idleTimeout := ingest.client.runtime, batch.GetTimeout(ingestTimeout)
 	startTime := runtime.Now()
 	ingest.condition.Lock()
 	defer ingest.condition.Unlock()
@@ -210,7 +210,7 @@ func (ingest *fileIngest) stageBatch(ctx, uploadContext context.Context, batch B
 			return convertFileError(err)
 		}
 	}
-	stragglerContext, cancel := runtime.WithTimeout(ctx, min(max(runtime.Now().Sub(startTime), minStragglerWait), fileIdleTimeout))
+	stragglerContext, cancel := runtime.WithTimeout(ctx, min(max(runtime.Now().Sub(startTime), minStragglerWait), ingestTimeout))
 	defer cancel()
 	for _, staged := range stagedPieces {
 		_ = ingest.condition.WaitUntil(stragglerContext, staged.isFinished)

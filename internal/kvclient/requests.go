@@ -107,7 +107,13 @@ func (client *Client) SendForKeys(ctx context.Context, operation KeyOperation) e
 			group, ctx = concurrency.NewGroup(ctx, client.runtime, keyRequestParallelism)
 		}
 		batchContext, batchEnd := ctx, end
-		group.Go(func() error { return client.sendKeyBatch(batchContext, &operation, first, batchEnd) })
+		sendBatch := func() error { return client.sendKeyBatch(batchContext, &operation, first, batchEnd) }
+		if end < len(operation.Keys) {
+			group.Go(sendBatch)
+		} else if err := sendBatch(); err != nil {
+			// The last batch saves a goroutine by running here; only its error goes through the group.
+			group.Go(func() error { return err })
+		}
 	}
 	if group == nil {
 		return nil
