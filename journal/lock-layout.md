@@ -32,3 +32,24 @@ are whole keys to the Bloom filter, so the check for one usually reads no table 
 Keys are arbitrary bytes and may be prefixes of each other. They are escaped and terminated, which
 keeps Pebble's order bytewise. The default `ImmediateSuccessor` appends a zero byte, which would sort
 before the key's own versions, so the comparer replaces it.
+
+## Cost of apply on a running store
+
+A CPU profile of one of three stores showed a third of its time in memtable skip-list searches, at
+several times the cost per seek of the microbenchmark. The first guess was cache misses. The cause was
+the number of memtables: after a start Pebble doubles its memtable from 256 KiB and flushes nothing
+until half the full size is queued, so each seek searched up to seven skip lists. A lightly loaded
+store, and every short benchmark, stays in that state.
+
+`workload run --rate 700` on 3 million rows with one index, the whole cluster pinned to 3 cores of a
+busy host, 14 s profiles, one run each:
+
+| Change | CPU in `Apply` | Store CPU |
+|---|---|---|
+| None | 1.71 s | 6.41 s |
+| Flush whenever memtables are queued | 0.84 s | 5.97 s |
+| Also skip the marker seek above the range's newest rollback timestamp | 0.59 s | 5.39 s |
+
+Storing rollbacks among the versions would save the same seek without new state. It was rejected
+because a key that only aborts, such as a repeated duplicate insert, would make each read step over
+all its rollbacks until the next collection.

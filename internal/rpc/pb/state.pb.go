@@ -102,7 +102,7 @@ func (x *RangeState) GetDeltaStatistics() *DeltaStatistics {
 	return nil
 }
 
-// DeltaStatistics are estimates. They are local to a replica, like its garbage collection.
+// DeltaStatistics are local to a replica, like its garbage collection. The counts are estimates.
 type DeltaStatistics struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	SizeBytes    uint64                 `protobuf:"varint,1,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
@@ -120,9 +120,11 @@ type DeltaStatistics struct {
 	IsRecountNeeded bool `protobuf:"varint,8,opt,name=is_recount_needed,json=isRecountNeeded,proto3" json:"is_recount_needed,omitempty"`
 	// Random, and replaced by every local rewrite. A collection aborts if it changes, because a
 	// snapshot has then replaced the data that the collection read.
-	RewriteId     uint64 `protobuf:"fixed64,9,opt,name=rewrite_id,json=rewriteId,proto3" json:"rewrite_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RewriteId uint64 `protobuf:"fixed64,9,opt,name=rewrite_id,json=rewriteId,proto3" json:"rewrite_id,omitempty"`
+	// An exact upper bound: no rollback marker of the range has a greater start timestamp.
+	NewestRollbackTimestamp uint64 `protobuf:"varint,10,opt,name=newest_rollback_timestamp,json=newestRollbackTimestamp,proto3" json:"newest_rollback_timestamp,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *DeltaStatistics) Reset() {
@@ -214,6 +216,13 @@ func (x *DeltaStatistics) GetIsRecountNeeded() bool {
 func (x *DeltaStatistics) GetRewriteId() uint64 {
 	if x != nil {
 		return x.RewriteId
+	}
+	return 0
+}
+
+func (x *DeltaStatistics) GetNewestRollbackTimestamp() uint64 {
+	if x != nil {
+		return x.NewestRollbackTimestamp
 	}
 	return 0
 }
@@ -394,7 +403,7 @@ const file_state_proto_rawDesc = "" +
 	"\tis_sealed\x18\x03 \x01(\bR\bisSealed\x12\x1d\n" +
 	"\n" +
 	"safe_point\x18\x04 \x01(\x04R\tsafePoint\x12E\n" +
-	"\x10delta_statistics\x18\x05 \x01(\v2\x1a.rangefill.DeltaStatisticsR\x0fdeltaStatistics\"\xad\x03\n" +
+	"\x10delta_statistics\x18\x05 \x01(\v2\x1a.rangefill.DeltaStatisticsR\x0fdeltaStatistics\"\xe9\x03\n" +
 	"\x0fDeltaStatistics\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\x04R\tsizeBytes\x12#\n" +
@@ -406,7 +415,9 @@ const file_state_proto_rawDesc = "" +
 	"\x14collected_safe_point\x18\a \x01(\x04R\x12collectedSafePoint\x12*\n" +
 	"\x11is_recount_needed\x18\b \x01(\bR\x0fisRecountNeeded\x12\x1d\n" +
 	"\n" +
-	"rewrite_id\x18\t \x01(\x06R\trewriteId\"\xa3\x03\n" +
+	"rewrite_id\x18\t \x01(\x06R\trewriteId\x12:\n" +
+	"\x19newest_rollback_timestamp\x18\n" +
+	" \x01(\x04R\x17newestRollbackTimestamp\"\xa3\x03\n" +
 	"\vDataCommand\x128\n" +
 	"\bprewrite\x18\x01 \x01(\v2\x1a.rangefill.PrewriteRequestH\x00R\bprewrite\x125\n" +
 	"\aresolve\x18\x02 \x01(\v2\x19.rangefill.ResolveRequestH\x00R\aresolve\x12Q\n" +

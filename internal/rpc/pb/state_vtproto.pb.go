@@ -61,6 +61,7 @@ func (m *DeltaStatistics) CloneVT() *DeltaStatistics {
 	r.CollectedSafePoint = m.CollectedSafePoint
 	r.IsRecountNeeded = m.IsRecountNeeded
 	r.RewriteId = m.RewriteId
+	r.NewestRollbackTimestamp = m.NewestRollbackTimestamp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -230,6 +231,9 @@ func (this *DeltaStatistics) EqualVT(that *DeltaStatistics) bool {
 		return false
 	}
 	if this.RewriteId != that.RewriteId {
+		return false
+	}
+	if this.NewestRollbackTimestamp != that.NewestRollbackTimestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -547,6 +551,11 @@ func (m *DeltaStatistics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NewestRollbackTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestRollbackTimestamp))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.RewriteId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RewriteId))
@@ -831,6 +840,9 @@ func (m *DeltaStatistics) SizeVT() (n int) {
 	}
 	if m.RewriteId != 0 {
 		n += 9
+	}
+	if m.NewestRollbackTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewestRollbackTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1320,6 +1332,25 @@ func (m *DeltaStatistics) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RewriteId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestRollbackTimestamp", wireType)
+			}
+			m.NewestRollbackTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewestRollbackTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -107,6 +107,7 @@ func (service *Service) Run(ctx context.Context) error {
 	group.Go(func() { service.runPeriodically(ctx, "sweep of segments failed", service.sweepSegments) })
 	group.Go(func() { service.runPeriodically(ctx, "sweep of runs failed", service.sweepRuns) })
 	group.Go(func() { service.runPeriodically(ctx, "garbage collection failed", service.collectGarbage) })
+	group.Go(func() { service.runPeriodically(ctx, "flush of memtables failed", service.flushQueuedMemTables) })
 	group.Wait()
 	return nil
 }

@@ -128,7 +128,7 @@ func (writer *commandWriter) applyPrewrite(request *pb.PrewriteRequest) error {
 // with nothing recorded, if the transaction has already locked or committed the key.
 func (writer *commandWriter) checkMutation(mutation *pb.Mutation, startTimestamp uint64) (isWritable bool, err error) {
 	cursor, key := writer.cursor, mutation.Key
-	isRolledBack, err := cursor.isRolledBack(key, startTimestamp)
+	isRolledBack, err := cursor.isRolledBack(writer.state, key, startTimestamp)
 	if err != nil {
 		return false, err
 	}
@@ -254,7 +254,7 @@ func evaluateTransaction(state *pb.RangeState, cursor *keyCursor, request *pb.Ch
 			return pending, nil
 		}
 	}
-	isRolledBack, err := cursor.isRolledBack(request.PrimaryKey, request.StartTimestamp)
+	isRolledBack, err := cursor.isRolledBack(state, request.PrimaryKey, request.StartTimestamp)
 	switch {
 	case err != nil:
 		return nil, err
@@ -318,6 +318,7 @@ func (writer *commandWriter) rollBackKey(key []byte, startTimestamp uint64, isLo
 		}
 	}
 	addUncollected(&writer.added, startTimestamp)
+	writer.added.NewestRollbackTimestamp = startTimestamp
 	return writer.writeMarker(key, startTimestamp, markerRolledBack)
 }
 

@@ -250,6 +250,7 @@ func (pass *collection) publishStatistics() error {
 			NewestUncollectedTimestamp: current.NewestUncollectedTimestamp,
 			CollectedSafePoint:         pass.view.State.SafePoint,
 			RewriteId:                  current.RewriteId,
+			NewestRollbackTimestamp:    current.NewestRollbackTimestamp,
 		}, &pass.retained)
 		return state, nil
 	})

@@ -64,9 +64,10 @@ func (cursor *keyCursor) seekTransaction(key []byte, startTimestamp uint64) bool
 	return false
 }
 
-// isRolledBack invalidates the cursor's position.
-func (cursor *keyCursor) isRolledBack(key []byte, startTimestamp uint64) (bool, error) {
-	if cursor.err != nil {
+// isRolledBack invalidates the cursor's position. It seeks only if the range has rolled back a
+// transaction that is at least as new.
+func (cursor *keyCursor) isRolledBack(state *pb.RangeState, key []byte, startTimestamp uint64) (bool, error) {
+	if cursor.err != nil || startTimestamp > state.DeltaStatistics.GetNewestRollbackTimestamp() {
 		return false, cursor.err
 	}
 	cursor.seekKey = appendPhysicalKey(cursor.seekKey[:0], markerPrefix, key, startTimestamp)

@@ -69,6 +69,7 @@ func AddStatistics(current, added *pb.DeltaStatistics) *pb.DeltaStatistics {
 		CollectedSafePoint:         current.GetCollectedSafePoint(),
 		IsRecountNeeded:            current.GetIsRecountNeeded() || added.GetIsRecountNeeded(),
 		RewriteId:                  current.GetRewriteId(),
+		NewestRollbackTimestamp:    max(current.GetNewestRollbackTimestamp(), added.GetNewestRollbackTimestamp()),
 	}
 }
 
