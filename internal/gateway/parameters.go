@@ -53,7 +53,7 @@ func convertParameter(parameter *query.BindVariable, declaredType query.Type, co
 	switch declaredType {
 	case sqltypes.Decimal:
 		value, err := types.InternalDecimalType.ConvertToDecimal(text)
-		return expression.NewLiteral(value, types.ApproximateTypeFromValue(value)), err
+		return expression.NewLiteral(value, types.InternalDecimalType), err
 	case sqltypes.Date, sqltypes.Datetime, sqltypes.Timestamp, sqltypes.Time:
 		// The protocol library prints the microseconds without leading zeros.
 		if seconds, microseconds, hasFraction := strings.Cut(text, "."); hasFraction {

@@ -20,6 +20,7 @@ var protocolTests = map[string]func(*fixture){
 	"logins":              testLogins,
 	"prepared_statements": testPreparedStatements,
 	"cached_plans":        testCachedPlans,
+	"differential":        testDifferential,
 	"disconnects":         testDisconnects,
 	"hot_rows":            testHotRows,
 	"large_results":       testLargeResults,

@@ -3,7 +3,7 @@ package sqlexec
 import (
 	"fmt"
 	"slices"
-	"strconv"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -12,35 +12,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 )
-
-// The engine compares a signed with an unsigned integer, and an integer with a string, as float64.
-// That is wrong from 2^53 on, which has largeDigitCount digits.
-const (
-	largeInteger    = 1 << 53
-	largeDigitCount = 16
-)
-
-// hasLargeInteger reports whether a statement may have a literal that convertLiteral changes.
-func hasLargeInteger(text string, bindings Bindings) bool {
-	for _, binding := range bindings {
-		if isLargeInteger(binding.(*expression.Literal).Value()) {
-			return true
-		}
-	}
-	digitCount := 0
-	for index := 0; index < len(text) && digitCount < largeDigitCount; index++ {
-		if digitCount++; text[index] < '0' || text[index] > '9' {
-			digitCount = 0
-		}
-	}
-	return digitCount == largeDigitCount
-}
-
-func isLargeInteger(value any) bool {
-	text, isText := value.(string)
-	integer, _ := value.(int64)
-	return integer >= largeInteger || isText && len(text) < 2*largeDigitCount && hasLargeInteger(text, nil)
-}
 
 // correctComparisons rewrites the comparisons that the engine would evaluate wrongly.
 func correctComparisons(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
@@ -60,36 +31,89 @@ func correctComparisons(ctx *sql.Context, root sql.Node) (sql.Node, transform.Tr
 		case *plan.Subquery:
 			query, identity, err := correctComparisons(ctx, current.Query)
 			return current.WithQuery(query), identity, err
-		case expression.Comparer, *expression.Between:
-			operands := current.Children()
-			corrected := make([]sql.Expression, len(operands))
-			for position, operand := range operands {
-				corrected[position] = convertLiteral(operand, operands[1-min(position, 1)].Type(ctx))
+		case *expression.Like:
+			// The engine turns a pattern into a range without regard to escapes, unless ESCAPE is given.
+			if pattern, ok := current.RightChild.(*expression.Literal); ok && current.Escape == nil && strings.Contains(fmt.Sprint(pattern.Value()), `\`) {
+				return expression.NewLike(current.LeftChild, pattern, expression.NewLiteral(`\`, types.LongText)), transform.NewTree, nil
 			}
-			result, err := current.WithChildren(ctx, corrected...)
+		case expression.Comparer, *expression.Between:
+			corrected, err := correctOperands(ctx, current)
 			if err != nil {
 				return nil, transform.SameTree, err
 			}
-			return preventUnsoundPlans(ctx, result), transform.NewTree, nil
+			corrected = preventUnsoundPlans(ctx, corrected)
+			return corrected, transform.TreeIdentity(corrected == current), nil
 		}
 		return current, transform.SameTree, nil
 	})
+}
+
+func correctOperands(ctx *sql.Context, comparison sql.Expression) (sql.Expression, error) {
+	isRange := true
+	switch comparison.(type) {
+	case *expression.Equals, *expression.NullSafeEquals:
+		isRange = false
+	case *expression.LessThan, *expression.LessThanOrEqual, *expression.GreaterThan, *expression.GreaterThanOrEqual, *expression.Between:
+	default:
+		return comparison, nil
+	}
+	operands := comparison.Children()
+	corrected, isChanged := slices.Clone(operands), false
+	for position := 1; position < len(operands); position++ {
+		for _, pair := range [][2]int{{0, position}, {position, 0}} {
+			if field, isField := corrected[pair[0]].(*expression.GetField); isField {
+				corrected[pair[0]] = correctOperand(ctx, field, operands[pair[1]], isRange)
+				isChanged = isChanged || corrected[pair[0]] != field
+			}
+		}
+	}
+	if !isChanged {
+		return comparison, nil
+	}
+	return comparison.WithChildren(ctx, corrected...)
+}
+
+// correctOperand returns a column in the type in which MySQL compares it with other.
+func correctOperand(ctx *sql.Context, operand, other sql.Expression, isRange bool) sql.Expression {
+	field, isField := operand.(*expression.GetField)
+	switch {
+	case !isField:
+	case needsDecimal(ctx, field.Type(ctx), other):
+		return expression.NewGetFieldWithTable(field.Index(), int(field.TableId()), types.InternalDecimalType,
+			field.Database(), field.Table(), field.Name(), field.IsNullable(ctx)).WithId(field.Id())
+	case isRange && types.IsEnum(field.Type(ctx)) && types.IsTextOnly(other.Type(ctx)):
+		// The engine would compare positions in the list of members.
+		return expression.NewEnumToString(field)
+	}
+	return operand
+}
+
+// needsDecimal reports whether the engine would lose digits. It rounds to the scale of a DECIMAL
+// column, and compares a BIGINT with a string, or with an integer of the other signedness, as float64.
+func needsDecimal(ctx *sql.Context, columnType sql.Type, other sql.Expression) bool {
+	kind, otherKind := columnType.Type(), other.Type(ctx).Type()
+	switch kind {
+	case sqltypes.Decimal:
+		return !columnType.Equals(other.Type(ctx)) && (otherKind == sqltypes.Decimal || sqltypes.IsFloat(otherKind) || sqltypes.IsText(otherKind))
+	case sqltypes.Int64, sqltypes.Uint64:
+		return otherKind != kind && (otherKind == sqltypes.Int64 || otherKind == sqltypes.Uint64 || sqltypes.IsText(otherKind) && !hasColumn(ctx, other))
+	}
+	return false
 }
 
 // preventUnsoundPlans hides a comparison from the optimizations that would change its result.
 func preventUnsoundPlans(ctx *sql.Context, comparison sql.Expression) sql.Expression {
 	switch comparison := comparison.(type) {
 	case *expression.InTuple:
-		// IN ignores the collation, and a hashed list converts every element to the type of the first.
-		list, isList := comparison.Right().(expression.Tuple)
-		isUnhashable := func(element sql.Expression) bool { return !isHashable(ctx, comparison.Left(), element) }
-		if isList && hasColumn(ctx, comparison.Left()) && slices.ContainsFunc(list, isUnhashable) {
-			return makeDisjunction(comparison.Left(), list)
-		}
+		return correctList(ctx, comparison)
 	case *expression.NullSafeEquals:
-		// The first lookup of a join on <=> returns every row that is not NULL.
-		if hasColumn(ctx, comparison.Left()) && hasColumn(ctx, comparison.Right()) {
-			return expression.WrapExpression(comparison)
+		// <=> ignores the collation, and the first lookup of a join on it returns every row that is not NULL.
+		left, right := comparison.Left(), comparison.Right()
+		if _, isRow := left.(expression.Tuple); !isRow && (hasColumn(ctx, left) && hasColumn(ctx, right) || types.IsTextOnly(left.Type(ctx))) {
+			isEqual := preventUnsoundPlans(ctx, expression.NewEquals(left, right))
+			return expression.NewOr(
+				expression.JoinAnd(isEqual, expression.NewNot(expression.NewIsNull(left)), expression.NewNot(expression.NewIsNull(right))),
+				expression.NewAnd(expression.NewIsNull(left), expression.NewIsNull(right)))
 		}
 	case *expression.Equals:
 		// A lookup or hash join uses the collation of only one side.
@@ -102,12 +126,34 @@ func preventUnsoundPlans(ctx *sql.Context, comparison sql.Expression) sql.Expres
 	return comparison
 }
 
-// makeDisjunction returns a balanced tree of equalities.
-func makeDisjunction(left sql.Expression, list expression.Tuple) sql.Expression {
-	if len(list) == 1 {
-		return expression.NewEquals(left, list[0])
+// correctList keeps an IN list only where it is right. IN ignores the collation, and a hashed list
+// converts every element to the type of the first.
+func correctList(ctx *sql.Context, in *expression.InTuple) sql.Expression {
+	list, isList := in.Right().(expression.Tuple)
+	if !isList || !hasColumn(ctx, in.Left()) {
+		return in
 	}
-	return expression.NewOr(makeDisjunction(left, list[:len(list)/2]), makeDisjunction(left, list[len(list)/2:]))
+	leftType := in.Left().Type(ctx)
+	list = slices.Clone(list)
+	for position, element := range list {
+		if literal, ok := element.(*expression.Literal); ok && types.IsInteger(leftType) && types.IsInteger(literal.Type(ctx)) {
+			if value, inRange, err := leftType.Convert(ctx, literal.Value()); err == nil && inRange == sql.InRange {
+				list[position] = expression.NewLiteral(value, leftType)
+			}
+		}
+	}
+	if slices.ContainsFunc(list, func(element sql.Expression) bool { return !isHashable(ctx, in.Left(), element) }) {
+		return makeDisjunction(ctx, in.Left(), list)
+	}
+	return expression.NewInTuple(in.Left(), list)
+}
+
+// makeDisjunction returns a balanced tree of equalities.
+func makeDisjunction(ctx *sql.Context, left sql.Expression, list expression.Tuple) sql.Expression {
+	if len(list) == 1 {
+		return expression.NewEquals(correctOperand(ctx, left, list[0], false), list[0])
+	}
+	return expression.NewOr(makeDisjunction(ctx, left, list[:len(list)/2]), makeDisjunction(ctx, left, list[len(list)/2:]))
 }
 
 func isHashable(ctx *sql.Context, left, element sql.Expression) bool {
@@ -121,7 +167,7 @@ func isHashable(ctx *sql.Context, left, element sql.Expression) bool {
 	if text, isText := leftType.(sql.StringType); isText {
 		return text.Collation() == sql.Collation_utf8mb4_0900_bin && types.IsTextOnly(elementType)
 	}
-	return types.IsInteger(leftType) && types.IsInteger(elementType)
+	return types.IsInteger(leftType) && types.IsInteger(elementType) && types.IsUnsigned(leftType) == types.IsUnsigned(elementType)
 }
 
 func hasColumn(ctx *sql.Context, operand sql.Expression) bool {
@@ -129,26 +175,4 @@ func hasColumn(ctx *sql.Context, operand sql.Expression) bool {
 		_, isColumn := node.(*expression.GetField)
 		return isColumn
 	})
-}
-
-// convertLiteral gives a literal the type of the BIGINT with which it is compared, if that keeps its
-// value, as MySQL does.
-func convertLiteral(operand sql.Expression, otherType sql.Type) sql.Expression {
-	switch operand := operand.(type) {
-	case expression.Tuple:
-		converted := make(expression.Tuple, len(operand))
-		for position, element := range operand {
-			converted[position] = convertLiteral(element, otherType)
-		}
-		return converted
-	case *expression.Literal:
-		text := fmt.Sprint(operand.Value())
-		if value, err := strconv.ParseUint(text, 10, 64); err == nil && otherType.Type() == sqltypes.Uint64 {
-			return expression.NewLiteral(value, types.Uint64)
-		}
-		if value, err := strconv.ParseInt(text, 10, 64); err == nil && otherType.Type() == sqltypes.Int64 {
-			return expression.NewLiteral(value, types.Int64)
-		}
-	}
-	return operand
 }

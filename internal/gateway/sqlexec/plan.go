@@ -35,16 +35,15 @@ func (session *Session) planStatement(ctx *sql.Context, statement *sqlparse.Stat
 	if err != nil {
 		return nil, nil, err
 	}
-	return session.analyzeStatement(ctx, statement, node, flags, hasLargeInteger(statement.Text, bindings))
+	return session.analyzeStatement(ctx, statement, node, flags)
 }
 
-func (session *Session) analyzeStatement(ctx *sql.Context, statement *sqlparse.Statement, node sql.Node, flags *sql.QueryFlags, hasLargeInteger bool) (_ sql.Node, _ *sql.QueryFlags, err error) {
-	if _, isQuery := statement.Tree.(ast.SelectStatement); !isQuery {
+func (session *Session) analyzeStatement(ctx *sql.Context, statement *sqlparse.Statement, node sql.Node, flags *sql.QueryFlags) (_ sql.Node, _ *sql.QueryFlags, err error) {
+	switch statement.Tree.(type) {
+	case ast.SelectStatement, *ast.Insert, *ast.Update, *ast.Delete, *ast.Explain:
 		if err := checkWriteTargets(ctx, node); err != nil {
 			return nil, nil, err
 		}
-	}
-	if statement.HasListOrJoin || hasLargeInteger {
 		if node, _, err = correctComparisons(ctx, node); err != nil {
 			return nil, nil, err
 		}

@@ -17,7 +17,6 @@ import (
 
 	"rangefill/internal/gateway/sqlparse"
 	"rangefill/internal/gateway/sqltable"
-	"rangefill/internal/rowcodec"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -157,7 +156,7 @@ func (session *Session) buildPlan(ctx *sql.Context, statement *sqlparse.Statemen
 	if cached.schema == nil {
 		return nil, nil //nolint:nilnil // See the function's comment.
 	}
-	cached.node, cached.flags, err = session.analyzeStatement(ctx, statement, node, flags, hasLargeInteger(statement.Text, nil))
+	cached.node, cached.flags, err = session.analyzeStatement(ctx, statement, node, flags)
 	return cached, err
 }
 
@@ -179,20 +178,16 @@ func (session *Session) reusePlan(ctx *sql.Context, cached *cachedPlan, bindings
 	return result, err
 }
 
-// dependsOnValues reports whether planning must see the parameters as literals: a large integer may
-// need convertLiteral, and an INSERT finds its generated AUTO_INCREMENT value by a literal NULL or 0.
+// dependsOnValues reports whether planning must see the parameters as literals. An INSERT finds the
+// row of its first generated AUTO_INCREMENT value by a literal NULL or 0.
 func dependsOnValues(statement *sqltable.Statement, schema *sqltable.Schema, bindings Bindings) bool {
-	mayGenerate := statement.IsInsert && slices.ContainsFunc(schema.Descriptor.Columns, (*pb.Column).GetIsAutoIncrement)
+	if !statement.IsInsert || !slices.ContainsFunc(schema.Descriptor.Columns, (*pb.Column).GetIsAutoIncrement) {
+		return false
+	}
 	for _, binding := range bindings {
-		value := binding.(*expression.Literal).Value()
-		if mayGenerate && (value == nil || value == int64(0) || value == float64(0) || value == "0") {
-			return true
-		}
-		if _, isSigned := value.(int64); isLargeInteger(value) && (!isSigned || slices.ContainsFunc(schema.Codec.Columns, isUnsignedBigint)) {
+		if value := binding.(*expression.Literal).Value(); value == nil || value == int64(0) || value == float64(0) || value == "0" {
 			return true
 		}
 	}
 	return false
 }
-
-func isUnsignedBigint(column *rowcodec.Column) bool { return column.Type.Type() == sqltypes.Uint64 }

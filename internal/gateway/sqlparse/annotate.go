@@ -88,18 +88,25 @@ func (statement *Statement) annotate(tree ast.Statement) error {
 				return false, sqlerror.NewNotSupported("LOAD_FILE: clients cannot read the gateway's files")
 			}
 		case *ast.ComparisonExpr:
-			if node.Operator == ast.InStr || node.Operator == ast.NotInStr {
-				statement.HasListOrJoin = true
-			}
+			node.Left, node.Right = protectDecimal(node.Left), protectDecimal(node.Right)
 		case *ast.AliasedTableExpr:
 			if tableCount++; tableCount > 1 {
-				statement.HasListOrJoin, statement.IsCacheable = true, false
+				statement.IsCacheable = false
 			}
 			return true, annotateTable(node, lockingTables[node])
 		}
 		return true, nil
 	}
 	return ast.Walk(visit, tree)
+}
+
+// protectDecimal turns a decimal literal into a sum, because the engine rounds a literal to the
+// scale of the column with which it is compared.
+func protectDecimal(operand ast.Expr) ast.Expr {
+	if literal, ok := operand.(*ast.SQLVal); ok && literal.Type == ast.FloatVal {
+		return &ast.BinaryExpr{Left: literal, Operator: ast.PlusStr, Right: ast.NewIntVal([]byte("0"))}
+	}
+	return operand
 }
 
 func collectTables(tables map[*ast.AliasedTableExpr]bool, expressions ...ast.TableExpr) {

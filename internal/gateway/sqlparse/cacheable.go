@@ -21,7 +21,7 @@ var (
 func isCacheable(node ast.SQLNode) bool {
 	switch node := node.(type) {
 	case *ast.Select:
-		return node.Into == nil && node.With == nil && len(node.Window) == 0
+		return len(node.Window) == 0
 	case *ast.Insert:
 		_, isQuery := node.Rows.(ast.SelectStatement)
 		return !isQuery
@@ -32,6 +32,8 @@ func isCacheable(node ast.SQLNode) bool {
 	case *ast.ComparisonExpr:
 		return slices.Contains(cacheableComparisons, node.Operator)
 	case *ast.With:
+		return node == nil
+	case *ast.Into:
 		return node == nil
 	case *ast.Over:
 		return node == nil

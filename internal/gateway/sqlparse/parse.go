@@ -18,12 +18,14 @@ import (
 // ErrEmpty is returned for text that holds only comments and white space.
 var ErrEmpty = ast.ErrEmpty
 
+// wildcardEscapes keeps the backslash of \_ and \% in a string, as MySQL does. The parser drops it,
+// which would turn a literal character of a LIKE pattern into a wildcard.
+var wildcardEscapes = strings.NewReplacer(`\\`, `\\`, `\_`, `\\_`, `\%`, `\\%`)
+
 // Statement is one parsed statement.
 type Statement struct {
 	Text string
 	Tree ast.Statement
-	// HasListOrJoin is set if the statement has an IN list or more than one table reference.
-	HasListOrJoin bool
 	// IsCacheable is set if a plan for the statement depends on no values but those of LimitParameters.
 	IsCacheable bool
 	// LimitParameters names the parameters in LIMIT and OFFSET.
@@ -41,6 +43,9 @@ type VisibilityChange struct {
 // Parse parses the first statement of text and returns the text that follows it.
 func Parse(ctx context.Context, text string, options ast.ParserOptions) (statement *Statement, remainder string, err error) {
 	text = sql.RemoveSpaceAndDelimiter(text, ';')
+	if strings.Contains(text, `\_`) || strings.Contains(text, `\%`) {
+		text = wildcardEscapes.Replace(text)
+	}
 	tree, end, err := ast.ParseOneWithOptions(ctx, text, options)
 	if end <= 0 || end > len(text) {
 		end = len(text)
