@@ -1,0 +1,103 @@
+package member
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/quorum"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+func TestDecideAdmission(t *testing.T) {
+	const address = "self:1"
+	makeLocal := func(sequence uint64, isInitialized, isCopy bool) localState {
+		return localState{address: address, isCopy: isCopy, lastLogIndex: 100, identity: identity{
+			Address: address, Sequence: sequence, IsInitialized: isInitialized, PeerSequences: map[string]uint64{"peer:1": 1},
+		}}
+	}
+	makePeer := func(recordedSequence uint64, isInitialized bool) peerStatus {
+		return peerStatus{Address: "peer:1", Identity: identity{IsInitialized: isInitialized, PeerSequences: map[string]uint64{address: recordedSequence}}}
+	}
+	makeLeader := func(recordedSequence, matchIndex uint64) peerStatus {
+		peer := makePeer(recordedSequence, true)
+		peer.IsConfirmedLeader, peer.MatchIndexes = true, map[string]uint64{address: matchIndex}
+		return peer
+	}
+	empty, founding, original, copied := makeLocal(0, false, false), makeLocal(1, false, false), makeLocal(5, true, false), makeLocal(5, true, true)
+	moved := original
+	moved.identity.Address = "previous:1"
+	follower, copiedFollower := makePeer(5, true), makePeer(5, true)
+	copiedFollower.IsCopy = true
+	for name, test := range map[string]struct {
+		local    localState
+		peers    []peerStatus
+		expected action
+	}{
+		"new cluster with a missing node":    {empty, []peerStatus{makePeer(0, false)}, actionWait},
+		"new cluster":                        {empty, []peerStatus{makePeer(0, false), makePeer(0, false)}, actionAnnounce},
+		"founder not yet recorded":           {founding, []peerStatus{makePeer(1, false), makePeer(0, false)}, actionWait},
+		"founder that starts last":           {founding, []peerStatus{makePeer(1, true), makeLeader(1, 0)}, actionBootstrap},
+		"founder that lost its disk":         {empty, []peerStatus{makePeer(1, false), makePeer(1, false)}, actionWait},
+		"empty disk without a leader":        {empty, []peerStatus{follower}, actionWait},
+		"empty disk":                         {empty, []peerStatus{makeLeader(0, 0)}, actionRejoin},
+		"restart alone":                      {original, nil, actionWait},
+		"restart with a majority":            {original, []peerStatus{follower}, actionRestart},
+		"restart with log lag":               {original, []peerStatus{makeLeader(4, 100)}, actionRestart},
+		"new address":                        {moved, []peerStatus{makeLeader(0, 0)}, actionRejoin},
+		"old sequence without a leader":      {original, []peerStatus{makePeer(6, true)}, actionWait},
+		"old sequence":                       {original, []peerStatus{makePeer(6, true), makeLeader(5, 0)}, actionRejoin},
+		"acknowledged entries are missing":   {original, []peerStatus{makeLeader(5, 101)}, actionRejoin},
+		"copy with a majority":               {copied, []peerStatus{follower}, actionWait},
+		"copy before the others have voted":  {copied, []peerStatus{follower, follower}, actionWait},
+		"current copy":                       {copied, []peerStatus{makeLeader(5, 100)}, actionRestart},
+		"whole cluster restored from copies": {copied, []peerStatus{copiedFollower, copiedFollower}, actionRestart},
+	} {
+		actual, reason := decideAdmission(test.local, test.peers, 2)
+		require.Equal(t, test.expected, actual, "%s: %s", name, reason)
+	}
+}
+
+func TestIdentityFileRecognizesACopy(t *testing.T) {
+	directory, copyDirectory := t.TempDir(), t.TempDir()
+	file, err := openIdentityFile(directory)
+	require.NoError(t, err)
+	require.NoError(t, file.markAsOriginal())
+	for range 20 {
+		require.NoError(t, file.update(func(next *identity) { next.Sequence++ }))
+	}
+	time.Sleep(20 * time.Millisecond) // Change times have the resolution of a kernel tick.
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(directory)))
+	for path, expected := range map[string]bool{directory: false, copyDirectory: true} {
+		reopened, err := openIdentityFile(path)
+		require.NoError(t, err)
+		require.EqualValues(t, 20, reopened.get().Sequence)
+		require.Equal(t, expected, reopened.isCopy())
+	}
+}
+
+func TestHasQuorumInTerm(t *testing.T) {
+	const term = 5
+	for name, test := range map[string]struct {
+		voterCount, localTerm, witnessID, witnessTerm uint64
+		expected                                      bool
+	}{
+		"witness in the term":     {3, term, 2, term, true},
+		"witness in a later term": {3, term, 2, term + 1, false},
+		"witness is not a voter":  {3, term, 9, term, false},
+		"witness is the leader":   {3, term, 1, term, false},
+		"elected again":           {3, term + 2, 2, term, false},
+		"five voters":             {5, term, 2, term, false},
+		"one voter":               {1, term, 0, 0, true},
+	} {
+		var status raft.Status
+		status.ID, status.RaftState, status.HardState = 1, raft.StateLeader, &raftpb.HardState{Term: new(test.localTerm)}
+		status.Config.Voters[0] = quorum.MajorityConfig{}
+		for index := range test.voterCount {
+			status.Config.Voters[0][index+1] = struct{}{}
+		}
+		require.Equal(t, test.expected, hasQuorumInTerm(status, term, test.witnessID, test.witnessTerm), name)
+	}
+}

@@ -1,0 +1,129 @@
+package meta_test
+
+import (
+	"context"
+	"database/sql"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/keys"
+	"rangefill/internal/localcluster"
+	"rangefill/internal/localcluster/clustertest"
+	"rangefill/internal/meta/rangeadmin"
+	"rangefill/internal/node"
+	"rangefill/internal/rpc"
+	"rangefill/internal/rpc/pb"
+)
+
+// startProcesses starts a cluster of real processes. The testCluster has only its client.
+func startProcesses(t *testing.T, storeCount int, metaFlags ...string) (*localcluster.Cluster, *testCluster) {
+	processes := clustertest.Start(t, localcluster.Config{
+		StoreCount: storeCount, WorkerCount: 1, GatewayCount: 1, Flags: map[node.Role][]string{node.RoleMeta: metaFlags},
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
+	return processes, &testCluster{t: t, ctx: ctx, client: clustertest.ConnectMeta(t, processes), addresses: processes.GetAddresses(node.RoleMeta)}
+}
+
+func (cluster *testCluster) createTable(database *sql.DB, rowCount int) {
+	rows := make([]string, rowCount)
+	for id := range rows {
+		rows[id] = fmt.Sprintf("(%d, REPEAT('x', 1000))", id)
+	}
+	for _, statement := range []string{
+		"CREATE DATABASE shop", "CREATE TABLE shop.items (id BIGINT PRIMARY KEY, note TEXT)", "INSERT INTO shop.items VALUES " + strings.Join(rows, ","),
+	} {
+		_, err := database.ExecContext(cluster.ctx, statement)
+		require.NoError(cluster.t, err)
+	}
+}
+
+func (cluster *testCluster) requireRowCount(database *sql.DB, expected int) {
+	var actual int
+	require.NoError(cluster.t, database.QueryRowContext(cluster.ctx, "SELECT COUNT(note) FROM shop.items").Scan(&actual))
+	require.Equal(cluster.t, expected, actual)
+}
+
+func TestPausedLeaderGrantsNoStaleTimestamp(t *testing.T) {
+	processes, cluster := startProcesses(t, 3)
+	for range 2 {
+		cluster.getTimestamp()
+		leader := processes.GetNodes(node.RoleMeta)[cluster.findLeader()]
+		connection, err := cluster.client.Pool.Get(leader.Address, rpc.Bulk)
+		require.NoError(t, err)
+		stream, err := pb.NewMetaClient(connection).GetTimestamps(cluster.ctx)
+		require.NoError(t, err)
+		require.NoError(t, processes.PauseNode(leader.Name))
+		floor := cluster.getTimestamp()
+		// The request waits in the socket, so the old leader reads it before it learns of its successor.
+		_ = stream.Send(&pb.TimestampRequest{Count: 1})
+		require.NoError(t, processes.ResumeNode(leader.Name))
+		if response, err := stream.Recv(); err == nil {
+			require.Greater(t, response.FirstTimestamp, floor)
+		}
+	}
+}
+
+func TestSchedulerSplitsRepairsAndDrains(t *testing.T) {
+	t.Parallel()
+	const rowCount = 1000
+	processes, cluster := startProcesses(t, 5, "--range-max-bytes=200000", "--store-lost-timeout=4s")
+	database := clustertest.OpenDatabase(t, processes)
+	cluster.createTable(database, rowCount)
+	listRanges := func() []*pb.RangeReport {
+		reports, err := cluster.client.ListRanges(cluster.ctx, &pb.Span{StartKey: keys.AppendPrefix(nil, 1), EndKey: keys.AppendPrefix(nil, 1000)})
+		require.NoError(t, err)
+		return reports
+	}
+	cluster.waitUntil("the table is split by size", func() bool { return len(listRanges()) >= 5 })
+
+	_, err := cluster.client.GetStores(cluster.ctx)
+	require.NoError(t, err)
+	voters := rangeadmin.ListVoters(listRanges()[0].Route.Range)
+	isOffStore := func(storeID uint64) bool {
+		return !slices.ContainsFunc(listRanges(), func(report *pb.RangeReport) bool {
+			return report.Route.Range.FindReplica(storeID) != nil || len(report.Route.Range.Replicas) != 3
+		})
+	}
+	require.NoError(t, processes.KillNode(cluster.client.FindStore(voters[0]).Name))
+	cluster.waitUntil("the dead store is lost and replaced", func() bool { return cluster.client.FindStore(voters[0]).IsLost && isOffStore(voters[0]) })
+
+	cluster.waitUntil("the store is drained", func() bool {
+		response, err := cluster.client.RemoveStore(cluster.ctx, cluster.client.FindStore(voters[1]).Name)
+		require.NoError(t, err)
+		return response.IsLost
+	})
+	require.True(t, isOffStore(voters[1]))
+	_, err = cluster.client.RemoveStore(cluster.ctx, cluster.client.FindStore(voters[2]).Name)
+	require.ErrorContains(t, err, "add a store first")
+	require.NoError(t, processes.KillNode(cluster.client.FindStore(voters[2]).Name))
+	cluster.requireRowCount(database, rowCount)
+}
+
+func TestStoreThatMissedACreationCatchesUpAndLongOutageLosesNothing(t *testing.T) {
+	t.Parallel()
+	const rowCount, lostTimeout = 10, 10 * time.Second
+	processes, cluster := startProcesses(t, 3, "--store-lost-timeout="+lostTimeout.String())
+	database := clustertest.OpenDatabase(t, processes)
+	require.NoError(t, processes.KillNode("store-1"))
+	cluster.createTable(database, rowCount)
+	require.NoError(t, processes.StartNode(cluster.ctx, "store-1"))
+	cluster.waitUntil("every store has a replica", func() bool {
+		response, err := cluster.client.ListStores(cluster.ctx)
+		require.NoError(t, err)
+		return !slices.ContainsFunc(response.Stores, func(status *pb.StoreStatus) bool {
+			return !status.Store.IsLost && status.Statistics.GetReplicaCount() == 0
+		})
+	})
+
+	require.NoError(t, processes.KillNode("store-2"))
+	require.NoError(t, processes.KillNode("store-3"))
+	time.Sleep(lostTimeout + 3*time.Second)
+	require.NoError(t, processes.StartAll(cluster.ctx))
+	cluster.requireRowCount(database, rowCount)
+}

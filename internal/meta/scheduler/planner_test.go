@@ -1,0 +1,189 @@
+package scheduler
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"rangefill/internal/keys"
+	"rangefill/internal/meta/directory"
+	"rangefill/internal/meta/placement"
+	"rangefill/internal/meta/registry"
+	"rangefill/internal/rpc/pb"
+)
+
+const testRangeMaxBytes = 1000
+
+// model is a cluster in which operations complete at once.
+type model struct {
+	directory  *directory.Directory
+	stores     []registry.Store
+	now        time.Time
+	rangeCount uint64
+}
+
+func newModel(storeCount, zoneCount int) *model {
+	model := &model{directory: directory.New()}
+	for index := range storeCount {
+		model.stores = append(model.stores, registry.Store{
+			StoreAddress: &pb.StoreAddress{StoreId: uint64(index + 1), Zone: strconv.Itoa(index % zoneCount), IsAlive: true},
+			Statistics:   &pb.StoreStatistics{},
+		})
+	}
+	return model
+}
+
+func makeReplicas(storeIDs []uint64) (replicas []*pb.Replica) {
+	for _, storeID := range storeIDs {
+		replicas = append(replicas, &pb.Replica{StoreId: storeID})
+	}
+	return replicas
+}
+
+// addRange adds a range that the first of storeIDs leads.
+func (model *model) addRange(keyspaceID uint32, storeIDs ...uint64) *pb.RangeReport {
+	model.rangeCount++
+	startKey := binary.BigEndian.AppendUint64(keys.AppendPrefix(nil, keyspaceID), model.rangeCount)
+	report := &pb.RangeReport{Route: &pb.RangeRoute{LeaderStoreId: storeIDs[0], Range: &pb.RangeDescriptor{
+		RangeId: model.rangeCount, Span: &pb.Span{StartKey: startKey, EndKey: keys.MakeSuccessor(startKey)}, Replicas: makeReplicas(storeIDs),
+	}}}
+	model.directory.Update([]*pb.RangeReport{report}, model.now)
+	return report
+}
+
+func (model *model) planOperations() []*operation {
+	pass := planner{options: Options{ReplicaCount: 3, RangeMaxBytes: testRangeMaxBytes}, now: model.now, pending: map[uint64]*operation{}, shouldBalance: true}
+	pass.plan(model.directory.TakeSnapshot(), model.stores)
+	return pass.operations
+}
+
+// settle applies operations until there are none, and returns the number of moves.
+func (model *model) settle(t require.TestingT) (moveCount int) {
+	for range 1000 {
+		model.now = model.now.Add(time.Minute)
+		operations := model.planOperations()
+		if len(operations) == 0 {
+			return moveCount
+		}
+		for _, operation := range operations {
+			route := operation.route.CloneVT()
+			route.Range.Epoch++
+			if operation.voters != nil {
+				route.Range.Replicas = makeReplicas(operation.voters)
+				moveCount++
+			}
+			if operation.reason == reasonBalanceLeader || route.Range.FindReplica(route.LeaderStoreId) == nil {
+				route.LeaderStoreId = operation.storeID
+			}
+			model.directory.Update([]*pb.RangeReport{{Route: route}}, model.now)
+		}
+	}
+	require.Fail(t, "the scheduler does not converge")
+	return moveCount
+}
+
+func TestNewStoresReceiveTheirShareWithFewMoves(t *testing.T) {
+	model := newModel(6, 1)
+	for range 600 {
+		model.addRange(1, 1, 2, 3)
+	}
+	require.LessOrEqual(t, model.settle(t), 900)
+	for storeID, load := range model.directory.GetLoads() {
+		require.InDelta(t, 300, load.ReplicaCount, 30, "store_id=%d", storeID)
+		require.InDelta(t, 100, load.LeaderCount, 15, "store_id=%d", storeID)
+	}
+}
+
+func TestAnyLayoutConvergesToRepairedAndZoneDiverse(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		zoneCount := rapid.IntRange(1, 4).Draw(t, "zone_count")
+		model := newModel(rapid.IntRange(zoneCount+4, 12).Draw(t, "store_count"), zoneCount)
+		var storeIDs []uint64
+		for _, store := range model.stores {
+			storeIDs = append(storeIDs, store.StoreId)
+		}
+		for range rapid.IntRange(1, 80).Draw(t, "range_count") {
+			replicaCount := rapid.IntRange(3, 4).Draw(t, "replica_count")
+			model.addRange(rapid.Uint32Range(1, 3).Draw(t, "keyspace"), rapid.Permutation(storeIDs).Draw(t, "stores")[:replicaCount]...)
+		}
+		model.stores[0].IsAlive, model.stores[0].IsLost, model.stores[1].IsDraining = false, true, true
+		model.settle(t)
+		for entry := range model.directory.TakeSnapshot().IterateEntries() {
+			zones := map[string]bool{}
+			for _, replica := range entry.GetRange().Replicas {
+				require.Greater(t, replica.StoreId, uint64(2))
+				zones[model.stores[replica.StoreId-1].Zone] = true
+			}
+			require.Len(t, entry.GetRange().Replicas, 3)
+			require.Len(t, zones, min(3, zoneCount))
+		}
+	})
+}
+
+func TestNothingMovesWithoutNeedOrQuorum(t *testing.T) {
+	for name, prepare := range map[string]func(stores []registry.Store){
+		"dead but not lost": func(stores []registry.Store) { stores[0].IsAlive = false },
+		"no quorum": func(stores []registry.Store) {
+			stores[0].IsAlive, stores[0].IsLost, stores[1].IsAlive = false, true, false
+		},
+		"target is full": func(stores []registry.Store) {
+			stores[0].IsDraining, stores[3].Statistics.IsDiskFull = true, true
+		},
+	} {
+		model := newModel(4, 1)
+		for range 20 {
+			model.addRange(1, 1, 2, 3)
+		}
+		prepare(model.stores)
+		require.Zero(t, model.settle(t), name)
+	}
+}
+
+func TestLargeRangeIsSplitAndAbandonedMoveIsSettled(t *testing.T) {
+	model := newModel(4, 1)
+	model.addRange(1, 1, 2, 3).SizeBytes = 3*testRangeMaxBytes + 100
+	model.addRange(1, 2, 3, 4, 1).Route.Range.Replicas[3].Role = pb.ReplicaRole_REPLICA_ROLE_LEARNER
+	operations := model.planOperations()
+	require.Len(t, operations, 1)
+	require.Equal(t, 6, operations[0].partCount)
+	model.now = model.now.Add(abandonedMoveAge)
+	require.Equal(t, []uint64{2, 3, 4}, model.planOperations()[1].voters)
+}
+
+func TestStoreIsNotLostWhileARangeNeedsIt(t *testing.T) {
+	model := newModel(5, 1)
+	model.addRange(1, 1, 2, 3)
+	isAlive := func(store registry.Store) bool { return store.IsAlive }
+	snapshot := model.directory.TakeSnapshot()
+	model.stores[0].IsAlive, model.stores[4].IsAlive = false, false
+	require.NoError(t, findEndangeredRange(snapshot, model.stores, 1, isAlive))
+	model.stores[1].IsAlive = false
+	require.Error(t, findEndangeredRange(snapshot, model.stores, 1, isAlive))
+	require.NoError(t, findEndangeredRange(snapshot, model.stores, 5, isAlive))
+	require.Error(t, findHole(snapshot, []uint32{2}))
+}
+
+func BenchmarkPassOverBalancedCluster(b *testing.B) {
+	model := newModel(300, 3)
+	var candidates []placement.Candidate
+	for _, store := range model.stores {
+		candidates = append(candidates, placement.Candidate{StoreID: store.StoreId, Zone: store.Zone, IsAvailable: true})
+	}
+	assigner := placement.NewAssigner(candidates, 3, rand.NewPCG(1, 2))
+	for range 400_000 {
+		storeIDs, leaderStoreID := assigner.AssignRange()
+		leaderIndex := slices.Index(storeIDs, leaderStoreID)
+		storeIDs[0], storeIDs[leaderIndex] = leaderStoreID, storeIDs[0]
+		model.addRange(1, storeIDs...)
+	}
+	model.now = model.now.Add(time.Minute)
+	for b.Loop() {
+		require.Empty(b, model.planOperations())
+	}
+}
