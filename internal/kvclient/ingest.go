@@ -50,7 +50,7 @@ func (client *Client) IngestFiles(ctx context.Context, options IngestOptions, fi
 	uploadContext, cancelUploads := context.WithCancel(ctx)
 	ingest := &fileIngest{
 		client: client, options: options, condition: concurrency.NewCondition(client.runtime),
-		requests: make([]*pb.PutFileRequest, len(files)), uploads: map[uploadKey]*upload{}, uploadCounts: map[uint64]int{},
+		requests: make([]*pb.PutFileRequest, len(files)), uploads: map[uploadKey]*upload{}, queues: map[uint64]*uploadQueue{},
 	}
 	ingest.uploadGroup, uploadContext = concurrency.NewGroup(uploadContext, client.runtime, 0)
 	spans := make([]*pb.Span, len(files))
@@ -92,9 +92,16 @@ type uploadKey struct {
 	storeID   uint64
 }
 
+type uploadQueue struct {
+	uploads     []*upload
+	senderCount int
+}
+
 type upload struct {
-	isDone bool
-	err    error
+	fileIndex   int
+	idleTimeout time.Duration
+	isDone      bool
+	err         error
 }
 
 type fileIngest struct {
@@ -105,9 +112,9 @@ type fileIngest struct {
 	uploadGroup *concurrency.Group
 
 	// condition guards the fields below.
-	condition    *concurrency.Condition
-	uploads      map[uploadKey]*upload
-	uploadCounts map[uint64]int
+	condition *concurrency.Condition
+	uploads   map[uploadKey]*upload
+	queues    map[uint64]*uploadQueue
 }
 
 // startUpload returns the running or successful upload of a file to a store, or starts one. The
@@ -116,28 +123,44 @@ func (ingest *fileIngest) startUpload(ctx context.Context, key uploadKey, idleTi
 	if existing := ingest.uploads[key]; existing != nil && existing.err == nil {
 		return existing
 	}
-	started := &upload{}
+	started := &upload{fileIndex: key.fileIndex, idleTimeout: idleTimeout}
 	ingest.uploads[key] = started
-	ingest.uploadGroup.Go(func() error {
-		ingest.condition.Lock()
-		defer ingest.condition.Unlock()
-		wasQueued := ingest.uploadCounts[key.storeID] >= maxUploadsPerStore
-		err := ingest.condition.WaitUntil(ctx, func() bool { return ingest.uploadCounts[key.storeID] < maxUploadsPerStore })
-		if err == nil && wasQueued && ingest.client.IsStoreSuspect(key.storeID) {
-			err = fmt.Errorf("store_id=%d is unreachable", key.storeID)
-		}
-		if err == nil {
-			ingest.uploadCounts[key.storeID]++
-			ingest.condition.Unlock()
-			err = ingest.client.putFile(ctx, key.storeID, ingest.requests[key.fileIndex], idleTimeout)
-			ingest.condition.Lock()
-			ingest.uploadCounts[key.storeID]--
-		}
-		started.isDone, started.err = true, err
-		ingest.condition.Broadcast()
-		return nil
-	})
+	queue := ingest.queues[key.storeID]
+	if queue == nil {
+		queue = new(uploadQueue)
+		ingest.queues[key.storeID] = queue
+	}
+	queue.uploads = append(queue.uploads, started)
+	if queue.senderCount < maxUploadsPerStore {
+		queue.senderCount++
+		ingest.uploadGroup.Go(func() error {
+			ingest.sendUploads(ctx, key.storeID, queue)
+			return nil
+		})
+	}
 	return started
+}
+
+// sendUploads empties a store's queue. If the store is unreachable, the queued uploads fail at once.
+func (ingest *fileIngest) sendUploads(ctx context.Context, storeID uint64, queue *uploadQueue) {
+	ingest.condition.Lock()
+	defer ingest.condition.Unlock()
+	for len(queue.uploads) > 0 {
+		current := queue.uploads[0]
+		queue.uploads = queue.uploads[1:]
+		ingest.condition.Unlock()
+		err := ingest.client.putFile(ctx, storeID, ingest.requests[current.fileIndex], current.idleTimeout)
+		ingest.condition.Lock()
+		current.isDone, current.err = true, err
+		if err != nil && pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_UNSPECIFIED {
+			for _, queued := range queue.uploads {
+				queued.isDone, queued.err = true, err
+			}
+			queue.uploads = nil
+		}
+		ingest.condition.Broadcast()
+	}
+	queue.senderCount--
 }
 
 // stagedPiece holds the uploads of one piece's file to its range's replicas.

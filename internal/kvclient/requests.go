@@ -90,7 +90,8 @@ type KeyOperation struct {
 // function of operation is running.
 func (client *Client) SendForKeys(ctx context.Context, operation KeyOperation) error {
 	var group *concurrency.Group
-	for first, end := 0, 0; first < len(operation.Keys); first = end {
+	for nextIndex := 0; nextIndex < len(operation.Keys); {
+		first := nextIndex
 		current, err := client.locateRange(ctx, routingKey{key: operation.Keys[first]}, pointLookupLimit)
 		if err != nil && group == nil {
 			return err
@@ -99,15 +100,15 @@ func (client *Client) SendForKeys(ctx context.Context, operation KeyOperation) e
 			group.Go(func() error { return err })
 			break
 		}
-		end = operation.findBatchEnd(current, first, len(operation.Keys))
+		end := operation.findBatchEnd(current, first, len(operation.Keys))
+		nextIndex = end
 		if group == nil {
 			if end == len(operation.Keys) {
 				return client.sendKeyBatch(ctx, &operation, first, end)
 			}
 			group, ctx = concurrency.NewGroup(ctx, client.runtime, keyRequestParallelism)
 		}
-		batchContext, batchEnd := ctx, end
-		sendBatch := func() error { return client.sendKeyBatch(batchContext, &operation, first, batchEnd) }
+		sendBatch := func() error { return client.sendKeyBatch(ctx, &operation, first, end) }
 		if end < len(operation.Keys) {
 			group.Go(sendBatch)
 		} else if err := sendBatch(); err != nil {
@@ -178,10 +179,26 @@ func (client *Client) Get(ctx context.Context, timestamp uint64, sortedKeys [][]
 			return true, nil
 		},
 	})
+	if pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_INVALID_REQUEST && len(sortedKeys) > 1 {
+		// A store limits the size of a response, which is unknown until it has read the values.
+		return client.getInHalves(ctx, timestamp, sortedKeys)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return slices.Concat(pairsByFirstIndex...), nil
+}
+
+func (client *Client) getInHalves(ctx context.Context, timestamp uint64, sortedKeys [][]byte) ([]*pb.KeyValue, error) {
+	firstPairs, err := client.Get(ctx, timestamp, sortedKeys[:len(sortedKeys)/2])
+	if err != nil {
+		return nil, err
+	}
+	secondPairs, err := client.Get(ctx, timestamp, sortedKeys[len(sortedKeys)/2:])
+	if err != nil {
+		return nil, err
+	}
+	return append(firstPairs, secondPairs...), nil
 }
 
 // ScanPage reads the first pairs of request.Span in scan order, from one range, and resolves locks.

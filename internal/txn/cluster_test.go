@@ -1,6 +1,7 @@
 package txn_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"maps"
@@ -141,6 +142,7 @@ func TestTransactionsOnACluster(t *testing.T) {
 		{"abandoned locks are resolved", testAbandonedLocks},
 		{"slow commit keeps its locks", testSlowCommit},
 		{"large transaction", testLargeTransaction},
+		{"large rows", testLargeRows},
 		{"hot rows lose no update", testHotRows},
 		{"garbage collection", testGarbageCollection},
 	} {
@@ -254,6 +256,22 @@ func testLargeTransaction(t *testing.T, fixture *fixture) {
 		})
 	require.NoError(t, err)
 	require.EqualValues(t, entryCount+1, rowCount)
+}
+
+func testLargeRows(t *testing.T, fixture *fixture) {
+	transaction, tuple := fixture.begin(), keys.AppendField(nil, make([]byte, keys.MaxValueBytes-8))
+	rowKeys := [][]byte{fixture.makeKey("a1"), fixture.makeKey("a2"), fixture.makeKey("a3"), fixture.makeKey("a4")}
+	for _, key := range rowKeys {
+		require.NoError(t, transaction.Put(key, tuple))
+	}
+	require.NoError(t, transaction.Commit(fixture.ctx, nil))
+	reader := fixture.begin()
+	defer reader.Rollback()
+	values, err := reader.BatchGet(fixture.ctx, rowKeys)
+	require.NoError(t, err)
+	for _, value := range values {
+		require.True(t, bytes.Equal(tuple, value))
+	}
 }
 
 // runWithRetries commits the writes of write, retrying conflicts as an autocommit statement does.
