@@ -29,13 +29,17 @@ import (
 const DefaultMemoryBytes = 1 << 30
 
 const (
-	minMemoryBytes = 32 << 20
+	minMemoryBytes = 64 << 20
+	// The program's code and the idle process take about this much of the budget.
+	codeBytes, idleHeapBytes = 40 << 20, 24 << 20
 	// A core has two slots, so that it sorts or merges for one while the other waits for a store.
 	slotsPerCore        = 2
 	minDefaultSlotCount = 4
 	// Fewer, larger slots give larger runs and slices than many small ones.
 	preferredSlotBytes = 64 << 20
-	storeListLifetime  = time.Second
+
+	storeListRefreshAge = 500 * time.Millisecond
+	storeListMaxAge     = 3 * time.Second
 )
 
 // Options are the settings of the worker role. The zero value selects the defaults. The sizes of a
@@ -53,13 +57,13 @@ type Options struct {
 	MaxMergeWidth int
 }
 
-// makeRegistration divides three quarters of the memory among the slots. The rest is for network
+// makeRegistration divides four fifths of the free memory among the slots. The rest is for network
 // buffers and garbage.
 func (options Options) makeRegistration(name string) (*pb.WorkerRegistration, error) {
 	if options.MemoryBytes < minMemoryBytes || options.SlotCount < 0 {
 		return nil, fmt.Errorf("memory_bytes=%d (expected at least %d), slots=%d (expected at least 0)", options.MemoryBytes, minMemoryBytes, options.SlotCount)
 	}
-	bufferBytes := options.MemoryBytes / 4 * 3
+	bufferBytes := max((options.MemoryBytes-codeBytes-idleHeapBytes)/5*4, options.MemoryBytes/8)
 	slotCount := uint64(options.SlotCount)
 	if slotCount == 0 {
 		slotCount = max(min(uint64(slotsPerCore*runtime.GOMAXPROCS(0)), bufferBytes/preferredSlotBytes), minDefaultSlotCount)
@@ -77,7 +81,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	if err != nil {
 		return err
 	}
-	debug.SetMemoryLimit(int64(options.MemoryBytes / 16 * 15))
+	debug.SetMemoryLimit(int64(options.MemoryBytes - codeBytes))
 	if err := lowerPriority(); err != nil {
 		environment.Logger.Warn("the worker runs at normal CPU priority", "error", err)
 	}
@@ -119,7 +123,7 @@ func EstimateBuild(ctx context.Context, meta *metaclient.Client, table *pb.Table
 	return owner.EstimateBuild(ctx, kvclient.Connect(meta), table, indexes, resources)
 }
 
-// cluster implements owner.Cluster with a briefly cached store list.
+// cluster implements owner.Cluster with a cached store list.
 type cluster struct {
 	*metaclient.Client
 	mutex    sync.Mutex
@@ -127,14 +131,28 @@ type cluster struct {
 	listTime time.Time
 }
 
-// ListStores implements owner.Cluster.
+// ListStores implements owner.Cluster. A list in steady use is refreshed in the background, so that
+// no subtask waits for the meta leader.
 func (cluster *cluster) ListStores(ctx context.Context) ([]*pb.StoreStatus, error) {
 	cluster.mutex.Lock()
-	stores, isFresh := cluster.stores, time.Since(cluster.listTime) < storeListLifetime
+	stores, age := cluster.stores, time.Since(cluster.listTime)
+	if age >= storeListRefreshAge && age < storeListMaxAge {
+		cluster.listTime = time.Now()
+		go func() {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), storeListRefreshAge)
+			defer cancel()
+			// After a failure, a later call tries again.
+			_, _ = cluster.refreshStores(ctx)
+		}()
+	}
 	cluster.mutex.Unlock()
-	if isFresh {
+	if age < storeListMaxAge {
 		return stores, nil
 	}
+	return cluster.refreshStores(ctx)
+}
+
+func (cluster *cluster) refreshStores(ctx context.Context) ([]*pb.StoreStatus, error) {
 	response, err := cluster.Client.ListStores(ctx)
 	if err != nil {
 		return nil, err

@@ -83,13 +83,12 @@ func DecodeRowBlock(rows *block.Rows, rowBlock *pb.RowBlock) error {
 	return nil
 }
 
-// GetSortBytes returns the part of a slot's memory in which a scan sorts. The rest holds the encoded
-// run and the scanned blocks.
-func GetSortBytes(slotBytes uint64) uint64 { return slotBytes / 4 * 3 }
-
-// GetRunRowCapacity returns the number of rows, at least 1, whose entries a slot can sort.
-func GetRunRowCapacity(slotBytes, entryBytesPerRow uint64, indexCount int) uint64 {
-	return max(GetSortBytes(slotBytes)/(entryBytesPerRow+uint64(indexCount)*sortrun.OverheadBytesPerKey), 1)
+// GetRunCapacity returns how many rows, at least 1, a slot can sort and encode as one run, and the
+// memory of the sort. An eighth of the slot is left for scanned blocks.
+func GetRunCapacity(slotBytes uint64, plan *pb.JobPlan, indexCount int) (rowCount, sortBytes uint64) {
+	sortBytesPerRow := plan.EntryBytesPerRow + uint64(indexCount)*sortrun.OverheadBytesPerKey
+	rowCount = max(slotBytes/8*7/(sortBytesPerRow+plan.RunBytesPerRow), 1)
+	return rowCount, rowCount * sortBytesPerRow
 }
 
 // GetMergeBytes returns the part of a slot's memory that holds the input of a merge. The output may

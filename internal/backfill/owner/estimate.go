@@ -18,6 +18,11 @@ const (
 	fixedSeconds            = 0.2
 	entriesPerSecondPerSlot = 700_000
 	diskBytesPerSecond      = 150 << 20
+
+	// estimateSampleRowCount is the sample for a size that a user sees. Planning needs far fewer rows.
+	estimateSampleRowCount = 256 << 10
+	thinningFactor         = 4
+	minExtrapolationFactor = 0.4
 )
 
 // Estimate predicts the cost of a build from a sample of the table.
@@ -47,7 +52,7 @@ func EstimateBuild(ctx context.Context, client *kvclient.Client, table *pb.Table
 	if len(resources.Workers) == 0 {
 		return nil, errors.New("no worker is running; start one to estimate or build an index")
 	}
-	layout, err := computeLayout(ctx, client, table, indexes, resources.Workers, Sizing{})
+	layout, err := computeLayout(ctx, client, table, indexes, resources.Workers, Sizing{}, estimateSampleRowCount)
 	if err != nil {
 		return nil, err
 	}
@@ -80,16 +85,38 @@ func (layout *layout) makeEstimate(stores []*pb.StoreStatus, rowLimit uint64) *E
 	return estimate
 }
 
-// estimateEncodedBytes predicts the encoded bytes per entry in a sorted file of entryCount entries.
+// compressionModel predicts the encoded bytes per entry of a sorted file from a sample of its entries.
 //
-// Neighbors in a sample are further apart than in the file, and so compress less. Each doubling of
-// the density saves about one bit per entry.
-func estimateEncodedBytes(sorted *block.Vector, entryCount uint64) float64 {
+// Neighbors in a sample share shorter prefixes than in the file, and so compress less. The model
+// measures how much a denser sample saves, and extrapolates geometrically.
+type compressionModel struct {
+	sampleCount int
+	sampleBytes float64
+	// densityFactor multiplies the bytes per entry each time the density grows by thinningFactor.
+	densityFactor float64
+}
+
+func newCompressionModel(sorted *block.Vector) compressionModel {
+	model := compressionModel{sampleCount: sorted.Len(), sampleBytes: measureEncodedBytes(sorted), densityFactor: 1}
+	if sorted.Len() >= firstSampleRowCount/2 {
+		var thinned block.Vector
+		for index := 0; index < sorted.Len(); index += thinningFactor {
+			thinned.Append(sorted.At(index))
+		}
+		model.densityFactor = min(model.sampleBytes/measureEncodedBytes(&thinned), 1)
+	}
+	return model
+}
+
+func measureEncodedBytes(sorted *block.Vector) float64 {
 	var writer segment.Writer
 	if sorted.Len() == 0 || writer.AddKeys(sorted) != nil {
 		return 0
 	}
-	sampleBytes := float64(len(writer.Finish())) / float64(sorted.Len())
-	savedBytes := math.Log2(max(float64(entryCount)/float64(sorted.Len()), 1)) / 8
-	return max(sampleBytes-savedBytes, sampleBytes/2)
+	return float64(len(writer.Finish())) / float64(sorted.Len())
+}
+
+func (model compressionModel) predictBytesPerEntry(entryCount uint64) float64 {
+	densityRatio := max(float64(entryCount)/float64(max(model.sampleCount, 1)), 1)
+	return model.sampleBytes * max(math.Pow(model.densityFactor, math.Log(densityRatio)/math.Log(thinningFactor)), minExtrapolationFactor)
 }

@@ -22,12 +22,16 @@ const (
 	// A phase has several subtasks per slot, so that the slots finish at about the same time.
 	minSubtasksPerSlot = 3
 	maxSubtasksPerSlot = 8
+	// A small cluster may have more per slot, up to this many in all.
+	smallClusterSubtaskCount = 2048
 	// Below minSubtaskRowCount, a subtask's round trips would cost more than its rows.
 	minSubtaskRowCount = 50_000
 	maxSubtaskCount    = 8192
 	maxPartitionCount  = 32 << 10
 	// Planned sizes leave room for the error of the sample.
 	fillFactor = 0.8
+	// Slices are as dense as their runs, not as the index.
+	typicalRunRowCount = 1 << 18
 
 	// 64 sampled rows per partition give its size a standard deviation of at most an eighth.
 	sampleRowsPerPartition = 64
@@ -38,7 +42,7 @@ const (
 	// A merge holds one decoded block of about 32 KiB per run.
 	slotBytesPerMergedRun = 64 << 10
 	minMergeWidth         = 8
-	maxMergeWidth         = 1024
+	maxMergeWidth         = 4096
 )
 
 // Sizing overrides how a build is divided. The zero value derives everything from the table and the
@@ -141,12 +145,15 @@ func chooseSubtaskCount(rowCount, slotCount, preferredRowCount uint64, sizing Si
 	if sizing.SubtaskRowCount > 0 {
 		return min(max(divideRoundingUp(rowCount, sizing.SubtaskRowCount), 1), maxSubtaskCount)
 	}
-	subtasksPerSlot := min(max(divideRoundingUp(rowCount, slotCount*preferredRowCount), minSubtasksPerSlot), maxSubtasksPerSlot)
+	subtasksPerSlot := min(max(divideRoundingUp(rowCount, slotCount*preferredRowCount), minSubtasksPerSlot),
+		max(maxSubtasksPerSlot, smallClusterSubtaskCount/slotCount))
 	return max(min(subtasksPerSlot*slotCount, rowCount/min(minSubtaskRowCount, preferredRowCount), maxSubtaskCount), 1)
 }
 
-// computeLayout samples the table and divides the build among the workers' slots.
-func computeLayout(ctx context.Context, client *kvclient.Client, table *pb.Table, indexes []*pb.Index, workers []*pb.WorkerRegistration, sizing Sizing) (*layout, error) {
+// computeLayout samples at least minSampleRowCount rows and divides the build among the workers' slots.
+func computeLayout(ctx context.Context, client *kvclient.Client, table *pb.Table, indexes []*pb.Index,
+	workers []*pb.WorkerRegistration, sizing Sizing, minSampleRowCount uint64,
+) (*layout, error) {
 	span := keys.MakeKeyspaceSpan(table.KeyspaceId)
 	sample, err := sampleTable(ctx, client, span, table, indexes, firstSampleRowCount)
 	if err != nil {
@@ -167,11 +174,14 @@ func computeLayout(ctx context.Context, client *kvclient.Client, table *pb.Table
 	maxEncodedBytes := 1.0
 	for _, sorted := range sample.entries {
 		plan.EntryBytesPerRow += divideRoundingUp(uint64(sorted.GetSizeBytes()), uint64(max(sorted.Len(), 1)))
-		maxEncodedBytes = max(maxEncodedBytes, estimateEncodedBytes(sorted, rowCount))
+		model := newCompressionModel(sorted)
+		plan.RunBytesPerRow += uint64(math.Ceil(model.sampleBytes))
+		maxEncodedBytes = max(maxEncodedBytes, model.predictBytesPerEntry(min(rowCount, typicalRunRowCount)))
 	}
 
 	// A scan subtask preferably yields one run, and a partition's slices preferably fit in memory.
-	runRowCount := max(uint64(fillFactor*float64(entries.GetRunRowCapacity(slotBytes, plan.EntryBytesPerRow, len(indexes)))), 1)
+	runRowCount, _ := entries.GetRunCapacity(slotBytes, plan, len(indexes))
+	runRowCount = max(uint64(fillFactor*float64(runRowCount)), 1)
 	scanCount := chooseSubtaskCount(rowCount, result.slotCount, runRowCount, sizing)
 	partitionRowCount := max(uint64(fillFactor*min(float64(entries.GetMergeBytes(slotBytes))/maxEncodedBytes, DefaultCheckpointRowLimit)), 1)
 	ingestCount := divideRoundingUp(chooseSubtaskCount(rowCount*indexCount, result.slotCount, partitionRowCount, sizing), indexCount)
@@ -179,7 +189,8 @@ func computeLayout(ctx context.Context, client *kvclient.Client, table *pb.Table
 	plan.PartitionsPerSubtask = uint32(partitionsPerSubtask)
 	partitionCount := ingestCount * partitionsPerSubtask
 
-	sampleRowCount := min(sampleRowsPerPartition*max(partitionCount, scanCount), rowCount, maxSampleRowCount, maxSampleBytes/max(plan.EntryBytesPerRow, 1))
+	sampleRowCount := min(max(sampleRowsPerPartition*max(partitionCount, scanCount), minSampleRowCount),
+		rowCount, maxSampleRowCount, maxSampleBytes/max(plan.EntryBytesPerRow, 1))
 	if sampleRowCount > 2*firstSampleRowCount {
 		if sample, err = sampleTable(ctx, client, span, table, indexes, int(sampleRowCount)); err != nil {
 			return nil, err
@@ -192,8 +203,9 @@ func computeLayout(ctx context.Context, client *kvclient.Client, table *pb.Table
 			suffixes[position] = key[keys.PrefixLength:]
 		}
 		result.partitionSuffixes = append(result.partitionSuffixes, suffixes)
-		result.indexBytes += uint64(float64(rowCount) * estimateEncodedBytes(sorted, rowCount))
-		result.runBytes += uint64(float64(rowCount) * estimateEncodedBytes(sorted, min(rowCount/scanCount, runRowCount)))
+		model := newCompressionModel(sorted)
+		result.indexBytes += uint64(float64(rowCount) * model.predictBytesPerEntry(rowCount))
+		result.runBytes += uint64(float64(rowCount) * model.predictBytesPerEntry(min(rowCount/scanCount, runRowCount)))
 	}
 	return result, nil
 }

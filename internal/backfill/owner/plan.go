@@ -120,20 +120,24 @@ func (driver *driver) chooseLayout(ctx context.Context, table *pb.Table, indexes
 	if err != nil {
 		return nil, err
 	}
-	layout, err := computeLayout(ctx, driver.KV, table, indexes, workers, driver.Sizing)
-	if err != nil {
-		return nil, err
-	}
 	stores, err := driver.Cluster.ListStores(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if estimate := layout.makeEstimate(stores, 0); !estimate.HasEnoughSpace {
-		return nil, pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INSUFFICIENT_SPACE,
-			"the build needs about %d bytes (%d per index replica and %d of temporary runs), but the stores have %d available; free space or add stores",
-			estimate.RequiredBytes, estimate.IndexBytes, estimate.TemporaryBytes, estimate.AvailableBytes)
+	// A small sample overestimates the size, so a refusal rests on a large one.
+	var estimate *Estimate
+	for _, minSampleRowCount := range []uint64{0, estimateSampleRowCount} {
+		layout, err := computeLayout(ctx, driver.KV, table, indexes, workers, driver.Sizing, minSampleRowCount)
+		if err != nil {
+			return nil, err
+		}
+		if estimate = layout.makeEstimate(stores, 0); estimate.HasEnoughSpace {
+			return layout, nil
+		}
 	}
-	return layout, nil
+	return nil, pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INSUFFICIENT_SPACE,
+		"the build needs about %d bytes (%d per index replica and %d of temporary runs), but the stores have %d available; free space or add stores",
+		estimate.RequiredBytes, estimate.IndexBytes, estimate.TemporaryBytes, estimate.AvailableBytes)
 }
 
 // createKeyspaces creates the ranges of each index, and sets the indexes' keyspace ids.

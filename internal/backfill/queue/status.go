@@ -207,7 +207,7 @@ func (job *Job) makeStatus(environment statusEnvironment) *JobStatus {
 			status.ActiveSubtasks = append(status.ActiveSubtasks, subtask.makeStatus())
 		}
 	}
-	job.fillForecast(status, environment, uniqueCount > 0)
+	job.fillForecast(status, environment.rowLimit, uniqueCount > 0)
 	status.WaitReason = job.getWaitReason(status, environment)
 	return status
 }
@@ -252,39 +252,6 @@ func (job *Job) getPhase() string {
 	default:
 		return "plan"
 	}
-}
-
-// fillForecast sets the progress, the rate and the remaining time. It assumes that later phases run
-// at the rate of the current one, and compares no clocks of different nodes.
-func (job *Job) fillForecast(status *JobStatus, environment statusEnvironment, hasValidation bool) {
-	totalWork := 2 * float64(status.RowsTotal)
-	if hasValidation {
-		totalWork += float64(status.RowsTotal)
-	}
-	doneWork := min(float64(status.RowsScanned+status.RowsIngested+status.RowsValidated), totalWork)
-	if job.Record.State == pb.JobState_JOB_STATE_PUBLIC {
-		status.Progress = 1
-	} else if totalWork > 0 {
-		status.Progress = doneWork / totalWork
-	}
-	// The rate of a claim is the mean over the latest checkpoints.
-	measured := slices.DeleteFunc(slices.Clone(job.GetSubtasks()), func(subtask Subtask) bool {
-		return subtask.Record.LastCheckpointMicroseconds == 0
-	})
-	slices.SortFunc(measured, func(left, right Subtask) int { return cmp.Compare(right.ModRevision, left.ModRevision) })
-	var rowCount, microseconds uint64
-	for _, subtask := range measured[:min(len(measured), 2*len(status.ActiveSubtasks))] {
-		rowCount += subtask.Record.LastCheckpointRowCount
-		microseconds += subtask.Record.LastCheckpointMicroseconds
-	}
-	if rowCount == 0 {
-		return
-	}
-	status.RowsPerSecond = float64(len(status.ActiveSubtasks)) * float64(rowCount) * 1e6 / float64(microseconds)
-	if environment.rowLimit > 0 && status.Phase != "validate" {
-		status.RowsPerSecond = min(status.RowsPerSecond, float64(environment.rowLimit))
-	}
-	status.ETASeconds = (totalWork - doneWork) / status.RowsPerSecond
 }
 
 func (job *Job) getWaitReason(status *JobStatus, environment statusEnvironment) string {

@@ -63,15 +63,16 @@ func (buffers *slotBuffers) prepare(kind pb.SubtaskKind) {
 
 // execution is the work under one claim. The fields above subtask are constant.
 type execution struct {
-	worker  *worker
-	id      subtaskID
-	kind    pb.SubtaskKind
-	claim   *pb.Claim
-	job     *pb.Job
-	plan    *queue.Plan
-	context context.Context
-	cancel  context.CancelFunc
-	buffers *slotBuffers
+	worker *worker
+	id     subtaskID
+	kind   pb.SubtaskKind
+	claim  *pb.Claim
+	job    *pb.Job
+	plan   *queue.Plan
+	// context ends with the claim, and sessionContext with the lease.
+	context, sessionContext context.Context
+	cancel                  context.CancelFunc
+	buffers                 *slotBuffers
 
 	// subtask is the last committed record, written at modRevision.
 	subtask     *pb.Subtask
@@ -217,7 +218,11 @@ func (task *execution) release(ctx context.Context, update func(*pb.Subtask), op
 // commitSubtask writes the updated subtask record, conditional on the claim. It releases the claim
 // if asked to or if the subtask is done.
 func (task *execution) commitSubtask(ctx context.Context, shouldRelease bool, work checkpoint, update func(*pb.Subtask)) (isReleased bool, err error) {
-	worker := task.worker
+	if ctx.Err() != nil {
+		return false, ctx.Err()
+	}
+	// The write that releases the claim must not be cancelled by its own effect.
+	ctx, worker := task.sessionContext, task.worker
 	subtaskKey := queue.MakeSubtaskKey(task.id.jobID, task.id.subtaskID)
 	staleEpochCount := task.retryCounters.StaleEpochCount.Load()
 	for {

@@ -61,13 +61,18 @@ func (task *execution) fetchExtents(ctx context.Context, extents []*extent, buff
 	lossDeadline := runtime.Now().Add(runLossTimeout)
 	var backoff concurrency.Backoff
 	for len(extents) > 0 {
-		batches, failing, lost := task.routeExtents(extents, failureCounts)
+		stores, err := task.worker.Stores.ListStores(ctx)
+		if err != nil {
+			return err
+		}
+		deadStoreIDs, areMostStoresAlive := findDeadStores(stores)
+		batches, failing, lost := task.routeExtents(extents, failureCounts, deadStoreIDs)
 		if len(failing) > 0 {
 			if err := backoff.Wait(ctx, runtime); err != nil {
 				return err
 			}
 			// An outage of most stores loses no run, and a new scan could not proceed either.
-			if !task.worker.areMostStoresAlive(ctx) {
+			if !areMostStoresAlive {
 				lossDeadline = runtime.Now().Add(runLossTimeout)
 			} else if runtime.Now().After(lossDeadline) {
 				lost = append(lost, failing...)
@@ -108,10 +113,10 @@ func (task *execution) fetchExtents(ctx context.Context, extents []*extent, buff
 
 // routeExtents assigns each extent to its copy with the fewest failures. failing holds the runs
 // whose copies have all failed at least once, and lost those without a copy.
-func (task *execution) routeExtents(extents []*extent, failureCounts map[uint64]int) (batches map[uint64][]*extent, failing, lost []string) {
+func (task *execution) routeExtents(extents []*extent, failureCounts map[uint64]int, deadStoreIDs map[uint64]bool) (batches map[uint64][]*extent, failing, lost []string) {
 	batches = map[uint64][]*extent{}
 	getPenalty := func(storeID uint64) int {
-		if task.worker.KV.IsStoreSuspect(storeID) {
+		if deadStoreIDs[storeID] || task.worker.KV.IsStoreSuspect(storeID) {
 			return 2*failureCounts[storeID] + 1
 		}
 		return 2 * failureCounts[storeID]
@@ -167,17 +172,18 @@ func (task *execution) fetchBatch(ctx context.Context, storeID uint64, batch []*
 	return nil
 }
 
-func (worker *worker) areMostStoresAlive(ctx context.Context) bool {
-	stores, err := worker.Stores.ListStores(ctx)
-	aliveCount, deadCount := 0, 0
+// findDeadStores also reports whether most of the stores that are not lost are alive.
+func findDeadStores(stores []*pb.StoreStatus) (deadStoreIDs map[uint64]bool, areMostAlive bool) {
+	deadStoreIDs = map[uint64]bool{}
+	aliveMargin := 0
 	for _, status := range stores {
 		if status.Store.IsAlive {
-			aliveCount++
-		} else if !status.Store.IsLost {
-			deadCount++
+			aliveMargin++
+		} else if deadStoreIDs[status.Store.StoreId] = true; !status.Store.IsLost {
+			aliveMargin--
 		}
 	}
-	return err == nil && aliveCount > deadCount
+	return deadStoreIDs, aliveMargin > 0
 }
 
 // removeLostRuns deletes the runs' records and releases the claim. The owner then finds their spans

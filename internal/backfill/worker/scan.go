@@ -27,7 +27,9 @@ func (task *execution) runScan(ctx context.Context) error {
 			return err
 		}
 		task.finishStage("read")
+		readDuration := max(task.stageStart.Sub(task.checkpointStart), 0)
 		work := checkpoint{nextKey: nextKey, rowCount: rowCount, update: func(subtask *pb.Subtask) {
+			subtask.LastReadMicroseconds = uint64(readDuration.Microseconds())
 			if subtask.IsRescan {
 				subtask.Counters.RescannedRowCount += rowCount
 			} else {
@@ -55,9 +57,10 @@ func (task *execution) runScan(ctx context.Context) error {
 // barrier has newer versions of its entries in delta, so it does not matter which version is read.
 func (task *execution) readRows(ctx context.Context, encoder *entries.Encoder) (nextKey []byte, rowCount uint64, err error) {
 	worker, sorter, plan := task.worker, &task.buffers.sorter, task.job.Plan
-	slotBytes := worker.Registration.SlotBytes
-	rowLimit := min(plan.CheckpointRowLimit, entries.GetRunRowCapacity(slotBytes, plan.EntryBytesPerRow, len(task.job.Indexes)))
-	isFull := func() bool { return uint64(sorter.GetMemoryBytes()) >= entries.GetSortBytes(slotBytes) }
+	rowLimit, sortBytes := entries.GetRunCapacity(worker.Registration.SlotBytes, plan, len(task.job.Indexes))
+	rowLimit = min(rowLimit, plan.CheckpointRowLimit)
+	// The entries may be longer than those of the sample.
+	isFull := func() bool { return uint64(sorter.GetMemoryBytes()) >= sortBytes }
 	sorter.Reset()
 	expectedRowCount := plan.EstimatedRowCount / uint64(len(task.plan.ScanKeys)+1)
 	sorter.GetKeys().Grow(int(min(expectedRowCount+expectedRowCount/4, rowLimit) * plan.EntryBytesPerRow))
@@ -128,6 +131,11 @@ func (task *execution) sortAndWriteRun(ctx context.Context, name string) ([]*pb.
 		return nil, err
 	}
 	buffers := task.buffers
+	// Growing by appends would leave several times the run's size as garbage.
+	_, manifestBytes := sortrun.LocateManifest(0, len(task.plan.PartitionKeys))
+	if expectedBytes := manifestBytes + uint64(buffers.sorter.Len()/len(task.job.Indexes))*task.job.Plan.RunBytesPerRow; uint64(cap(buffers.file)) < expectedBytes {
+		buffers.file = make([]byte, 0, expectedBytes+expectedBytes/8)
+	}
 	var digest sortrun.Digest
 	buffers.file, digest = buffers.sorter.EncodeRun(buffers.file, task.plan.PartitionKeys[1:])
 	if digest.RowCount != uint64(buffers.sorter.Len()) {

@@ -146,7 +146,7 @@ func (worker *worker) newExecution(ctx context.Context, job *queue.Job, subtask 
 		worker: worker, id: subtaskID{job.Record.Id, subtask.Record.Id}, kind: subtask.Record.Kind,
 		job: job.Record, plan: job.GetPlan(), subtask: subtask.Record, modRevision: subtask.ModRevision,
 		claim:   &pb.Claim{Key: queue.MakeClaimKey(job.Record.Id, subtask.Record.Id), FencingToken: subtask.FencingToken},
-		buffers: &slotBuffers{},
+		buffers: &slotBuffers{}, sessionContext: ctx,
 	}
 	task.context, task.cancel = context.WithCancel(kvclient.WithCounters(ctx, &task.retryCounters))
 	if count := len(worker.freeBuffers); count > 0 {

@@ -394,8 +394,10 @@ type JobPlan struct {
 	PartitionsPerSubtask uint32 `protobuf:"varint,6,opt,name=partitions_per_subtask,json=partitionsPerSubtask,proto3" json:"partitions_per_subtask,omitempty"`
 	// The mean length of one row's entries, summed over the indexes.
 	EntryBytesPerRow uint64 `protobuf:"varint,7,opt,name=entry_bytes_per_row,json=entryBytesPerRow,proto3" json:"entry_bytes_per_row,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// An upper estimate of their encoded length in a run.
+	RunBytesPerRow uint64 `protobuf:"varint,8,opt,name=run_bytes_per_row,json=runBytesPerRow,proto3" json:"run_bytes_per_row,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *JobPlan) Reset() {
@@ -473,6 +475,13 @@ func (x *JobPlan) GetPartitionsPerSubtask() uint32 {
 func (x *JobPlan) GetEntryBytesPerRow() uint64 {
 	if x != nil {
 		return x.EntryBytesPerRow
+	}
+	return 0
+}
+
+func (x *JobPlan) GetRunBytesPerRow() uint64 {
+	if x != nil {
+		return x.RunBytesPerRow
 	}
 	return 0
 }
@@ -919,9 +928,11 @@ type Subtask struct {
 	DefectCount uint32      `protobuf:"varint,14,opt,name=defect_count,json=defectCount,proto3" json:"defect_count,omitempty"`
 	Events      []*JobEvent `protobuf:"bytes,15,rep,name=events,proto3" json:"events,omitempty"`
 	// Identifies the last write by a worker after an unknown commit outcome.
-	WriteId       uint64 `protobuf:"fixed64,16,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WriteId uint64 `protobuf:"fixed64,16,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	// For a scan: the part of last_checkpoint_microseconds before the sort.
+	LastReadMicroseconds uint64 `protobuf:"varint,17,opt,name=last_read_microseconds,json=lastReadMicroseconds,proto3" json:"last_read_microseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Subtask) Reset() {
@@ -1062,6 +1073,13 @@ func (x *Subtask) GetEvents() []*JobEvent {
 func (x *Subtask) GetWriteId() uint64 {
 	if x != nil {
 		return x.WriteId
+	}
+	return 0
+}
+
+func (x *Subtask) GetLastReadMicroseconds() uint64 {
+	if x != nil {
+		return x.LastReadMicroseconds
 	}
 	return 0
 }
@@ -1271,7 +1289,7 @@ const file_job_proto_rawDesc = "" +
 	"\bJobEvent\x12+\n" +
 	"\x11unix_milliseconds\x18\x01 \x01(\x03R\x10unixMilliseconds\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\tR\amessage\"\xbf\x02\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\"\xea\x02\n" +
 	"\aJobPlan\x12&\n" +
 	"\x05table\x18\x01 \x01(\v2\x10.rangefill.TableR\x05table\x12\x1d\n" +
 	"\n" +
@@ -1280,7 +1298,8 @@ const file_job_proto_rawDesc = "" +
 	"\x14checkpoint_row_limit\x18\x04 \x01(\x04R\x12checkpointRowLimit\x12&\n" +
 	"\x0fmax_merge_width\x18\x05 \x01(\rR\rmaxMergeWidth\x124\n" +
 	"\x16partitions_per_subtask\x18\x06 \x01(\rR\x14partitionsPerSubtask\x12-\n" +
-	"\x13entry_bytes_per_row\x18\a \x01(\x04R\x10entryBytesPerRow\"N\n" +
+	"\x13entry_bytes_per_row\x18\a \x01(\x04R\x10entryBytesPerRow\x12)\n" +
+	"\x11run_bytes_per_row\x18\b \x01(\x04R\x0erunBytesPerRow\"N\n" +
 	"\bPlanPage\x12%\n" +
 	"\x0epartition_keys\x18\x01 \x03(\fR\rpartitionKeys\x12\x1b\n" +
 	"\tscan_keys\x18\x02 \x03(\fR\bscanKeys\"\xb0\x03\n" +
@@ -1323,7 +1342,7 @@ const file_job_proto_rawDesc = "" +
 	"\vEntryDigest\x12\x1f\n" +
 	"\ventry_count\x18\x01 \x01(\x04R\n" +
 	"entryCount\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xbd\x05\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xf3\x05\n" +
 	"\aSubtask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x16.rangefill.SubtaskKindR\x04kind\x12#\n" +
@@ -1342,7 +1361,8 @@ const file_job_proto_rawDesc = "" +
 	"\x1clast_checkpoint_microseconds\x18\r \x01(\x04R\x1alastCheckpointMicroseconds\x12!\n" +
 	"\fdefect_count\x18\x0e \x01(\rR\vdefectCount\x12+\n" +
 	"\x06events\x18\x0f \x03(\v2\x13.rangefill.JobEventR\x06events\x12\x19\n" +
-	"\bwrite_id\x18\x10 \x01(\x06R\awriteId\"\x91\x01\n" +
+	"\bwrite_id\x18\x10 \x01(\x06R\awriteId\x124\n" +
+	"\x16last_read_microseconds\x18\x11 \x01(\x04R\x14lastReadMicroseconds\"\x91\x01\n" +
 	"\aRunPart\x12\x1b\n" +
 	"\tfile_name\x18\x01 \x01(\tR\bfileName\x12\x1b\n" +
 	"\tstore_ids\x18\x02 \x03(\x04R\bstoreIds\x12'\n" +

@@ -69,6 +69,7 @@ func (m *JobPlan) CloneVT() *JobPlan {
 	r.MaxMergeWidth = m.MaxMergeWidth
 	r.PartitionsPerSubtask = m.PartitionsPerSubtask
 	r.EntryBytesPerRow = m.EntryBytesPerRow
+	r.RunBytesPerRow = m.RunBytesPerRow
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -222,6 +223,7 @@ func (m *Subtask) CloneVT() *Subtask {
 	r.LastCheckpointMicroseconds = m.LastCheckpointMicroseconds
 	r.DefectCount = m.DefectCount
 	r.WriteId = m.WriteId
+	r.LastReadMicroseconds = m.LastReadMicroseconds
 	if rhs := m.NextKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -392,6 +394,9 @@ func (this *JobPlan) EqualVT(that *JobPlan) bool {
 		return false
 	}
 	if this.EntryBytesPerRow != that.EntryBytesPerRow {
+		return false
+	}
+	if this.RunBytesPerRow != that.RunBytesPerRow {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -686,6 +691,9 @@ func (this *Subtask) EqualVT(that *Subtask) bool {
 	if this.WriteId != that.WriteId {
 		return false
 	}
+	if this.LastReadMicroseconds != that.LastReadMicroseconds {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -920,6 +928,11 @@ func (m *JobPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RunBytesPerRow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunBytesPerRow))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.EntryBytesPerRow != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EntryBytesPerRow))
@@ -1354,6 +1367,13 @@ func (m *Subtask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastReadMicroseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastReadMicroseconds))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.WriteId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WriteId))
@@ -1739,6 +1759,9 @@ func (m *JobPlan) SizeVT() (n int) {
 	if m.EntryBytesPerRow != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EntryBytesPerRow))
 	}
+	if m.RunBytesPerRow != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RunBytesPerRow))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1963,6 +1986,9 @@ func (m *Subtask) SizeVT() (n int) {
 	}
 	if m.WriteId != 0 {
 		n += 10
+	}
+	if m.LastReadMicroseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastReadMicroseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2449,6 +2475,25 @@ func (m *JobPlan) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EntryBytesPerRow |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunBytesPerRow", wireType)
+			}
+			m.RunBytesPerRow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunBytesPerRow |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3889,6 +3934,25 @@ func (m *Subtask) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WriteId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastReadMicroseconds", wireType)
+			}
+			m.LastReadMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastReadMicroseconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,159 @@
+package owner
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/backfill/queue"
+	"rangefill/internal/block"
+	"rangefill/internal/concurrency"
+	"rangefill/internal/keys"
+	"rangefill/internal/kvclient"
+	"rangefill/internal/rowcodec"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	tableKeyspaceID = 1
+	storeCount      = 300
+)
+
+// syntheticTable answers for a table whose rows are computed on demand. Customer 0 owns 40% of them.
+type syntheticTable struct {
+	kvclient.Transport
+	rangeCount, rowsPerRange uint64
+}
+
+func (table *syntheticTable) makeRangeKey(rangeIndex uint64) []byte {
+	switch rangeIndex {
+	case 0:
+		return keys.AppendPrefix(nil, tableKeyspaceID)
+	case table.rangeCount:
+		return keys.AppendPrefix(nil, tableKeyspaceID+1)
+	default:
+		return makeRowKey(rangeIndex * table.rowsPerRange)
+	}
+}
+
+func makeRowKey(id uint64) []byte {
+	return rowcodec.AppendUnsigned(keys.AppendPrefix(nil, tableKeyspaceID), id)
+}
+
+func (table *syntheticTable) LookupRanges(_ context.Context, request *pb.LookupRangesRequest) (*pb.LookupRangesResponse, error) {
+	var first uint64
+	if len(request.Span.StartKey) > keys.PrefixLength {
+		first = binary.BigEndian.Uint64(request.Span.StartKey[keys.PrefixLength:]) / table.rowsPerRange
+	}
+	response := &pb.LookupRangesResponse{}
+	for index := first; index < min(first+uint64(request.Limit), table.rangeCount); index++ {
+		storeID := index%storeCount + 1
+		response.Ranges = append(response.Ranges, &pb.RangeReport{Route: &pb.RangeRoute{LeaderStoreId: storeID, Range: &pb.RangeDescriptor{
+			RangeId: index + 1, Epoch: 1, Replicas: []*pb.Replica{{StoreId: storeID}},
+			Span: &pb.Span{StartKey: table.makeRangeKey(index), EndKey: table.makeRangeKey(index + 1)},
+		}}})
+	}
+	return response, nil
+}
+
+func (table *syntheticTable) SampleRows(_ context.Context, _ uint64, request *pb.SampleRowsRequest) (*pb.SampleRowsResponse, error) {
+	response := &pb.SampleRowsResponse{}
+	for range request.Spans {
+		response.Estimates = append(response.Estimates, &pb.SpanEstimate{RowCount: table.rowsPerRange})
+	}
+	random := rand.New(rand.NewPCG(request.Seed, 0))
+	var rows block.Rows
+	for range request.SampleRowCount {
+		rangeIndex := request.Spans[random.IntN(len(request.Spans))].Header.RangeId - 1
+		var customer uint64
+		if random.Float64() >= 0.4 {
+			customer = random.Uint64N(1 << 24)
+		}
+		rows.AppendRow(makeRowKey(rangeIndex*table.rowsPerRange+random.Uint64N(table.rowsPerRange)), [][]byte{rowcodec.AppendUnsigned(nil, customer)})
+	}
+	if rows.Len() > 0 {
+		response.Blocks = [][]byte{block.Encode(nil, &rows)}
+	}
+	return response, nil
+}
+
+func computeSyntheticLayout(t *testing.T, synthetic *syntheticTable, workerCount int) *layout {
+	table := &pb.Table{KeyspaceId: tableKeyspaceID, PrimaryKey: []*pb.KeyPart{{}}}
+	for _, name := range []string{"id", "customer_id"} {
+		column, err := rowcodec.MakeColumn(name, "bigint unsigned", false)
+		require.NoError(t, err)
+		table.Columns = append(table.Columns, column)
+	}
+	workers := slices.Repeat([]*pb.WorkerRegistration{{SlotCount: 12, SlotBytes: 64 << 20}}, workerCount)
+	indexes := []*pb.Index{{Parts: []*pb.KeyPart{{ColumnIndex: 1}}}}
+	result, err := computeLayout(t.Context(), kvclient.New(concurrency.System, synthetic), table, indexes, workers, Sizing{}, 0)
+	require.NoError(t, err)
+	return result
+}
+
+func TestLayoutOfTwelveBillionRowsIsBounded(t *testing.T) {
+	start := time.Now()
+	result := computeSyntheticLayout(t, &syntheticTable{rangeCount: 400_000, rowsPerRange: 30_000}, 60)
+	suffixes := result.partitionSuffixes[0]
+	pages := (&driver{}).makePages(&queue.Plan{PartitionKeys: suffixes, ScanKeys: result.scanKeys})
+	planBytes := 0
+	for _, page := range pages {
+		planBytes += len(page.Value)
+	}
+	t.Logf("%s: %d scan subtasks, %d partitions, %d plan bytes", time.Since(start), len(result.scanKeys)+1, len(suffixes)+1, planBytes)
+
+	require.EqualValues(t, 12_000_000_000, result.plan.EstimatedRowCount)
+	require.Less(t, len(result.scanKeys), maxSubtaskCount)
+	require.Less(t, result.plan.EstimatedRowCount/uint64(len(suffixes)), uint64(DefaultCheckpointRowLimit))
+	require.Less(t, planBytes, 1<<20)
+	require.True(t, slices.IsSortedFunc(suffixes, bytes.Compare))
+	hotPartitionCount, _ := slices.BinarySearchFunc(suffixes, rowcodec.AppendUnsigned(nil, 1), bytes.Compare)
+	require.InDelta(t, 0.4, float64(hotPartitionCount)/float64(len(suffixes)), 0.02)
+}
+
+func TestLayoutOfSmallTableHasOneSubtaskPerPhase(t *testing.T) {
+	result := computeSyntheticLayout(t, &syntheticTable{rangeCount: 1, rowsPerRange: 1000}, 4)
+	require.Empty(t, result.scanKeys)
+	require.Empty(t, result.partitionSuffixes[0])
+}
+
+func TestEstimateRefusesOnlyWithKnownSpace(t *testing.T) {
+	sized := &layout{plan: &pb.JobPlan{}, slotCount: 1, indexBytes: 100, runBytes: 150}
+	for name, testCase := range map[string]struct {
+		statistics *pb.StoreStatistics
+		expected   bool
+	}{
+		"enough":     {&pb.StoreStatistics{CapacityBytes: 1000, AvailableBytes: 200}, true},
+		"too little": {&pb.StoreStatistics{CapacityBytes: 1000, AvailableBytes: 199}, false},
+		"unreported": {nil, true},
+	} {
+		stores := slices.Repeat([]*pb.StoreStatus{{Store: &pb.StoreAddress{}, Statistics: testCase.statistics}}, 3)
+		require.Equal(t, testCase.expected, sized.makeEstimate(stores, 0).HasEnoughSpace, name)
+	}
+}
+
+func TestCheckTilingRejectsGapsAndOverlaps(t *testing.T) {
+	span := keys.MakeKeyspaceSpan(7)
+	lowKey, highKey := append(keys.AppendPrefix(nil, 7), 1), append(keys.AppendPrefix(nil, 7), 2)
+	for name, testCase := range map[string]struct {
+		firstEnd, secondStart, secondEnd []byte
+		isValid                          bool
+	}{
+		"tiling":     {lowKey, lowKey, span.EndKey, true},
+		"gap":        {lowKey, highKey, span.EndKey, false},
+		"overlap":    {highKey, lowKey, span.EndKey, false},
+		"unfinished": {lowKey, lowKey, highKey, false},
+	} {
+		err := checkTiling([]queue.Subtask{
+			{Record: &pb.Subtask{Span: &pb.Span{StartKey: testCase.secondStart}, NextKey: testCase.secondEnd}},
+			{Record: &pb.Subtask{Span: &pb.Span{StartKey: span.StartKey}, NextKey: testCase.firstEnd}},
+		}, pb.SubtaskKind_SUBTASK_KIND_SCAN, []*pb.Index{{KeyspaceId: 7}})
+		require.Equal(t, testCase.isValid, err == nil, name)
+	}
+}

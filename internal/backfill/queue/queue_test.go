@@ -1,0 +1,178 @@
+package queue
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/concurrency"
+	"rangefill/internal/metakv"
+	"rangefill/internal/rpc/pb"
+)
+
+var (
+	testTable   = &pb.Table{TableId: 1, Database: "shop", Name: "orders"}
+	testIndexes = []*pb.Index{{Name: "idx_customer"}}
+)
+
+// lossyStore applies every transaction and loses the response of every other one.
+type lossyStore struct {
+	metakv.Store
+	commitCount int
+}
+
+func (store *lossyStore) Commit(ctx context.Context, conditions []metakv.Condition, operations ...metakv.Operation) (metakv.CommitResult, error) {
+	result, err := store.Store.Commit(ctx, conditions, operations...)
+	if store.commitCount++; store.commitCount%2 == 1 {
+		return metakv.CommitResult{}, errors.New("the response was lost")
+	}
+	return result, err
+}
+
+func newTestClient() *Client {
+	return NewClient(concurrency.System, metakv.NewMemory(concurrency.System))
+}
+
+func commitOperations(t *testing.T, client *Client, operations ...metakv.Operation) {
+	_, err := client.store.Commit(t.Context(), nil, operations...)
+	require.NoError(t, err)
+}
+
+func getStatus(t *testing.T, client *Client, jobID uint64) *JobStatus {
+	status, err := client.GetStatus(t.Context(), jobID)
+	require.NoError(t, err)
+	return status
+}
+
+// startScan stores a running job of 1,000 rows with one claimed scan subtask and one ingest subtask.
+func startScan(t *testing.T, client *Client, scan *pb.Subtask) uint64 {
+	jobID, err := client.Submit(t.Context(), testTable, testIndexes)
+	require.NoError(t, err)
+	span := &pb.Span{StartKey: []byte("a"), EndKey: []byte("z")}
+	scan.Id, scan.Span, scan.NextKey = 1, span, []byte("m")
+	ingest := &pb.Subtask{Id: 2, Kind: pb.SubtaskKind_SUBTASK_KIND_INGEST, Span: span, NextKey: span.StartKey}
+	commitOperations(t, client,
+		metakv.Put(MakeSubtaskKey(jobID, 1), Encode(scan)), metakv.Put(MakeSubtaskKey(jobID, 2), Encode(ingest)),
+		metakv.Put(MakeClaimKey(jobID, 1), []byte("worker-1")), metakv.Put(MakeWorkerKey("worker-1"), nil))
+	require.NoError(t, client.UpdateJob(t.Context(), jobID, func(job *pb.Job) error {
+		job.State, job.Step, job.SubtaskCount, job.OwnerTerm = pb.JobState_JOB_STATE_RUNNING, pb.JobStep_JOB_STEP_BACKFILL, 2, 1
+		job.Plan = &pb.JobPlan{EstimatedRowCount: 1000, CheckpointRowLimit: 100}
+		return nil
+	}))
+	return jobID
+}
+
+func TestSubmitCreatesOneJobAfterUnknownOutcome(t *testing.T) {
+	client := NewClient(concurrency.System, &lossyStore{Store: metakv.NewMemory(concurrency.System)})
+	for expectedID := uint64(1); expectedID <= 3; expectedID++ {
+		jobID, err := client.Submit(t.Context(), testTable, testIndexes)
+		require.NoError(t, err)
+		require.Equal(t, expectedID, jobID)
+	}
+	statuses, err := client.ListStatuses(t.Context())
+	require.NoError(t, err)
+	require.Len(t, statuses, 3)
+}
+
+func TestControlsEndClaims(t *testing.T) {
+	client := newTestClient()
+	jobID := startScan(t, client, &pb.Subtask{})
+	require.Len(t, getStatus(t, client, jobID).ActiveSubtasks, 1)
+
+	require.NoError(t, client.Pause(t.Context(), jobID))
+	status := getStatus(t, client, jobID)
+	require.Equal(t, "paused", status.State)
+	require.Empty(t, status.ActiveSubtasks)
+
+	require.NoError(t, client.Resume(t.Context(), jobID))
+	require.Equal(t, "running", getStatus(t, client, jobID).State)
+
+	require.NoError(t, client.Cancel(t.Context(), jobID))
+	require.Equal(t, "rolling_back", getStatus(t, client, jobID).State)
+	require.ErrorIs(t, client.Pause(t.Context(), jobID), ErrInvalidState)
+	require.ErrorIs(t, client.Resume(t.Context(), jobID), ErrInvalidState)
+	require.ErrorIs(t, client.Cancel(t.Context(), jobID+1), ErrJobNotFound)
+}
+
+func TestWaitReturnsCauseOfRollback(t *testing.T) {
+	client := newTestClient()
+	jobID := startScan(t, client, &pb.Subtask{})
+	results := make(chan error)
+	go func() { results <- client.Wait(t.Context(), jobID) }()
+	require.NoError(t, client.Cancel(t.Context(), jobID))
+	require.NoError(t, client.UpdateJob(t.Context(), jobID, func(job *pb.Job) error {
+		job.State, job.SubtaskCount = pb.JobState_JOB_STATE_ROLLED_BACK, 0
+		return nil
+	}))
+	failure, _ := errors.AsType[*pb.JobFailure](<-results)
+	require.Equal(t, pb.FailureKind_FAILURE_KIND_CANCELLED, failure.GetKind())
+	entries, _, err := client.store.List(t.Context(), statusPrefix)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+}
+
+func TestStatusHasDocumentedFields(t *testing.T) {
+	client := newTestClient()
+	jobID := startScan(t, client, &pb.Subtask{Counters: &pb.JobCounters{ScannedRowCount: 400, StaleEpochRejectionCount: 3}})
+	data, err := json.Marshal(getStatus(t, client, jobID))
+	require.NoError(t, err)
+	var fields map[string]any
+	require.NoError(t, json.Unmarshal(data, &fields))
+	require.Subset(t, fields, map[string]any{
+		"id": 1.0, "table": "shop.orders", "indexes": []any{"idx_customer"}, "state": "running", "phase": "scan", "error": "",
+		"rows_total": 1000.0, "rows_scanned": 400.0, "rows_ingested": 0.0, "checkpoint_row_limit": 100.0,
+		"stale_epoch_rejection_count": 3.0, "stale_token_rejection_count": 0.0,
+	})
+	require.Subset(t, fields["active_subtasks"].([]any)[0], map[string]any{"id": 1.0, "phase": "scan", "worker": "worker-1"})
+}
+
+func TestStatusForecastsRemainingTime(t *testing.T) {
+	// 600 rows remain to scan and 1,000 to ingest, and the last checkpoint took 1 s for 100 rows.
+	for name, testCase := range map[string]struct {
+		readMicroseconds, rowLimit uint64
+		expectedSeconds            float64
+	}{
+		"narrow rows":           {readMicroseconds: 300_000, expectedSeconds: 16},
+		"reads take most time":  {readMicroseconds: 950_000, expectedSeconds: 6.8},
+		"the limit was lowered": {readMicroseconds: 950_000, rowLimit: 10, expectedSeconds: 160},
+	} {
+		t.Run(name, func(t *testing.T) {
+			client := newTestClient()
+			jobID := startScan(t, client, &pb.Subtask{
+				Counters: &pb.JobCounters{ScannedRowCount: 400}, LastCheckpointRowCount: 100,
+				LastCheckpointMicroseconds: 1_000_000, LastReadMicroseconds: testCase.readMicroseconds,
+			})
+			require.NoError(t, client.SetRowLimit(t.Context(), testCase.rowLimit))
+			status := getStatus(t, client, jobID)
+			require.InDelta(t, testCase.expectedSeconds, status.ETASeconds, 0.01)
+			require.InDelta(t, 0.2, status.Progress, 0.001)
+		})
+	}
+}
+
+func TestSummaryKeepsRareEvents(t *testing.T) {
+	job := &Job{Record: &pb.Job{Counters: &pb.JobCounters{}, SubtaskCount: 1000, Events: []*pb.JobEvent{{Kind: "owner"}}}}
+	for id := range int64(1000) {
+		job.subtasks = append(job.subtasks, Subtask{Record: &pb.Subtask{Events: []*pb.JobEvent{{UnixMilliseconds: id + 1, Kind: ClaimEventKind}}}})
+	}
+	events := job.MakeSummary().Events
+	require.Len(t, events, maxJobEventCount)
+	require.Equal(t, "owner", events[0].Kind)
+}
+
+func TestMirrorHidesUnactivatedSubtasks(t *testing.T) {
+	client := newTestClient()
+	mirror := NewMirror(concurrency.System, client.store, slog.Default())
+	go mirror.Run(t.Context())
+	jobID := startScan(t, client, &pb.Subtask{})
+	commitOperations(t, client, metakv.Put(MakeSubtaskKey(jobID, 3), Encode(&pb.Subtask{Id: 3})), metakv.Put(metakv.OwnerKey, []byte("worker-1")))
+	require.NoError(t, mirror.WaitForState(t.Context(), func(state *State) bool { return state.Owner.Exists() }))
+	mirror.ReadState(func(state *State) {
+		require.Len(t, state.GetJob(jobID).GetSubtasks(), 2)
+		require.Nil(t, state.GetJob(jobID).GetSubtask(3).Record)
+	})
+}
