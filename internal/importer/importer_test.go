@@ -245,3 +245,15 @@ func TestExternalSortOrdersRowsAndFindsDuplicates(t *testing.T) {
 	err = visitImport(t, table, options, writeFiles(t, contents.String()+"x,1\n"+strings.Repeat("y,1\n", 1<<20)), ignoreKey)
 	require.ErrorContains(t, err, fmt.Sprintf("line %d, column 1 (id)", rowCount+1))
 }
+
+// BenchmarkConvertAndSort measures everything before the segment writer, per row.
+func BenchmarkConvertAndSort(b *testing.B) {
+	table := makeTable(b, "id bigint", "customer_id bigint", "created_at datetime(6)", "status int", "amount_cents bigint")
+	var contents strings.Builder
+	for _, id := range rand.Perm(b.N) {
+		fmt.Fprintf(&contents, "%d,%d,2026-03-%02d 10:%02d:00.%06d,%d,%d\n", id, id*7919%1000003, 1+id%28, id%60, id%1000000, id%5, id%99991)
+	}
+	paths := writeFiles(b, contents.String())
+	b.ResetTimer()
+	require.NoError(b, visitImport(b, table, Options{}, paths, func(*sortedInput, []byte, [][]byte) {}))
+}
