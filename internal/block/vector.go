@@ -28,6 +28,11 @@ func (vector *Vector) Len() int { return vector.count }
 // GetSizeBytes returns the summed length of the values.
 func (vector *Vector) GetSizeBytes() int { return len(vector.data) }
 
+// EstimateCount returns how many values of average length fill sizeBytes, and at least 1.
+func (vector *Vector) EstimateCount(sizeBytes int) int {
+	return sizeBytes*vector.count/max(len(vector.data), 1) + 1
+}
+
 // Reset empties the vector and keeps its buffers.
 func (vector *Vector) Reset() {
 	vector.data, vector.ends, vector.count, vector.width = vector.data[:0], vector.ends[:0], 0, 0

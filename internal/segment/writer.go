@@ -117,7 +117,7 @@ func (writer *Writer) AddKeys(keys *block.Vector) error {
 	if err := writer.advance(keys.At(0), previous, keys.Len()); err != nil {
 		return err
 	}
-	rowsPerBlock := min(maxBlockBytes*keys.Len()/max(keys.GetSizeBytes(), 1)+1, maxBlockRowCount)
+	rowsPerBlock := min(keys.EstimateCount(maxBlockBytes), maxBlockRowCount)
 	for from := 0; from < keys.Len(); {
 		to := min(from+max(rowsPerBlock-writer.pending.Len(), 1), keys.Len())
 		writer.pending.Keys.AppendRange(keys, from, to)

@@ -100,7 +100,7 @@ func (writer *RunWriter) AddKeys(keys *block.Vector) {
 	if keys.Len() == 0 {
 		return
 	}
-	rowsPerBlock := min(maxBlockBytes*keys.Len()/max(keys.GetSizeBytes(), 1)+1, maxBlockRowCount)
+	rowsPerBlock := min(keys.EstimateCount(maxBlockBytes), maxBlockRowCount)
 	for from := 0; from < keys.Len(); {
 		end := keys.Len()
 		if writer.partition < len(writer.boundaries) {

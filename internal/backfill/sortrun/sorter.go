@@ -2,8 +2,8 @@ package sortrun
 
 import "rangefill/internal/block"
 
-// gatherRowCount keeps a batch of gathered keys within the L2 cache.
-const gatherRowCount = 4096
+// gatherBytes keeps a batch of gathered keys within the L2 cache.
+const gatherBytes = 128 << 10
 
 // OverheadBytesPerKey is the most memory that a Sorter needs per key beside the key itself.
 const OverheadBytesPerKey = 20
@@ -36,6 +36,7 @@ func (sorter *Sorter) Reset() { sorter.keys.Reset() }
 // VisitSorted calls visit with consecutive batches of the sorted keys, each valid during the call.
 func (sorter *Sorter) VisitSorted(visit func(keys *block.Vector)) {
 	sorter.order.sortKeys(&sorter.keys)
+	gatherRowCount := sorter.keys.EstimateCount(gatherBytes)
 	for from := 0; from < sorter.Len(); from += gatherRowCount {
 		sorter.batch.Reset()
 		sorter.order.gatherKeys(&sorter.batch, from, min(from+gatherRowCount, sorter.Len()))
