@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"sync"
 	"time"
 
@@ -19,13 +20,9 @@ import (
 	"github.com/dolthub/vitess/go/vt/log"
 	"github.com/sirupsen/logrus"
 
-	"rangefill/internal/catalog"
-	"rangefill/internal/concurrency"
 	"rangefill/internal/gateway/sqlexec"
 	"rangefill/internal/gateway/sqltable"
-	"rangefill/internal/kvclient"
 	"rangefill/internal/node"
-	"rangefill/internal/txn"
 )
 
 const (
@@ -44,13 +41,7 @@ type Options struct {
 // Run serves SQL on the node's listen address until ctx ends.
 func Run(ctx context.Context, environment *node.Environment, options Options) error {
 	redirectLibraryLogs()
-	meta := environment.Meta
-	kv := kvclient.Connect(meta)
-	tables := catalog.New(concurrency.System, meta.KV, meta)
-	cluster := &sqltable.Cluster{
-		Catalog: tables, Leases: catalog.NewLeaseManager(tables, environment.Config.LeaseTTL),
-		Transactions: txn.NewClient(kv, meta.KV), Metadata: meta.KV,
-	}
+	cluster := sqltable.NewCluster(environment.Meta, environment.Config.LeaseTTL)
 	executor, err := sqlexec.NewExecutor(cluster, environment.RootPassword)
 	if err != nil {
 		return err
@@ -64,14 +55,18 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	defer stopExecutor()
 
 	connections := newHandler(executor)
-	listener, err := mysql.NewListenerWithConfig(mysql.ListenerConfig{
-		Protocol: "tcp", Address: environment.Config.ListenAddress, AuthServer: executor.GetAccounts(), Handler: connections,
-		ConnReadBufferSize: mysql.DefaultConnBufferSize,
-	})
+	socket, err := new(net.ListenConfig).Listen(ctx, "tcp", environment.Config.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen for SQL on %s: %w", environment.Config.ListenAddress, err)
 	}
-	defer listener.Close()
+	defer socket.Close()
+	listener, err := mysql.NewListenerWithConfig(mysql.ListenerConfig{
+		Listener: coalescingListener{socket}, AuthServer: executor.GetAccounts(), Handler: connections,
+		ConnReadBufferSize: mysql.DefaultConnBufferSize,
+	})
+	if err != nil {
+		return err
+	}
 	listener.ServerVersion, listener.RequireSecureTransport = serverVersion, options.RequiresTLS
 	listener.TLSConfig = &tls.Config{MinVersion: tls.VersionTLS12, Certificates: environment.Credentials.MakeTLSConfig().Certificates}
 

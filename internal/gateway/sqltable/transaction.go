@@ -8,9 +8,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"rangefill/internal/catalog"
+	"rangefill/internal/concurrency"
 	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/kvclient"
+	"rangefill/internal/metaclient"
 	"rangefill/internal/metakv"
 	"rangefill/internal/txn"
 )
@@ -25,6 +29,15 @@ type Cluster struct {
 	schemas schemaCache
 	// sequences maps a sequenceID to its *sequence.
 	sequences sync.Map
+}
+
+// NewCluster returns a Cluster whose schema leases last leaseTTL. The caller runs Leases and Transactions.
+func NewCluster(meta *metaclient.Client, leaseTTL time.Duration) *Cluster {
+	tables := catalog.New(concurrency.System, meta.KV, meta)
+	return &Cluster{
+		Catalog: tables, Leases: catalog.NewLeaseManager(tables, leaseTTL),
+		Transactions: txn.NewClient(kvclient.Connect(meta), meta.KV), Metadata: meta.KV,
+	}
 }
 
 // Transaction is a transaction with its schema leases. It takes its snapshot when it first needs
