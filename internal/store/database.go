@@ -21,9 +21,9 @@ func makePebbleOptions(fileSystem vfs.FS, options Options, logger *slog.Logger) 
 		Logger:             pebbleLogger{logger},
 		FormatMajorVersion: pebble.FormatNewest,
 		CacheSize:          cmp.Or(options.CacheBytes, defaultCacheBytes),
-		MemTableSize:       32 << 20,
+		MemTableSize:       16 << 20,
 		// A write stall would block the event loop of every range, so both limits are generous.
-		MemTableStopWritesThreshold: 6,
+		MemTableStopWritesThreshold: 12,
 		L0StopWritesThreshold:       1000,
 		L0CompactionThreshold:       4,
 		LBaseMaxBytes:               256 << 20,

@@ -32,6 +32,8 @@ const (
 	RaftMessageKind_RAFT_MESSAGE_KIND_STATUS_RESPONSE RaftMessageKind = 3
 	// The sender has no replica, or cannot apply its log.
 	RaftMessageKind_RAFT_MESSAGE_KIND_SNAPSHOT_REQUEST RaftMessageKind = 4
+	// The sender needs a leader and may not campaign itself.
+	RaftMessageKind_RAFT_MESSAGE_KIND_LEADER_REQUEST RaftMessageKind = 5
 )
 
 // Enum value maps for RaftMessageKind.
@@ -42,6 +44,7 @@ var (
 		2: "RAFT_MESSAGE_KIND_STATUS_REQUEST",
 		3: "RAFT_MESSAGE_KIND_STATUS_RESPONSE",
 		4: "RAFT_MESSAGE_KIND_SNAPSHOT_REQUEST",
+		5: "RAFT_MESSAGE_KIND_LEADER_REQUEST",
 	}
 	RaftMessageKind_value = map[string]int32{
 		"RAFT_MESSAGE_KIND_PROTOCOL":         0,
@@ -49,6 +52,7 @@ var (
 		"RAFT_MESSAGE_KIND_STATUS_REQUEST":   2,
 		"RAFT_MESSAGE_KIND_STATUS_RESPONSE":  3,
 		"RAFT_MESSAGE_KIND_SNAPSHOT_REQUEST": 4,
+		"RAFT_MESSAGE_KIND_LEADER_REQUEST":   5,
 	}
 )
 
@@ -1795,13 +1799,14 @@ const file_replication_proto_rawDesc = "" +
 	"\x10SnapshotResponse\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.rangefill.ErrorR\x05error\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
-	"isComplete*\xc5\x01\n" +
+	"isComplete*\xeb\x01\n" +
 	"\x0fRaftMessageKind\x12\x1e\n" +
 	"\x1aRAFT_MESSAGE_KIND_PROTOCOL\x10\x00\x12\x1d\n" +
 	"\x19RAFT_MESSAGE_KIND_QUIESCE\x10\x01\x12$\n" +
 	" RAFT_MESSAGE_KIND_STATUS_REQUEST\x10\x02\x12%\n" +
 	"!RAFT_MESSAGE_KIND_STATUS_RESPONSE\x10\x03\x12&\n" +
-	"\"RAFT_MESSAGE_KIND_SNAPSHOT_REQUEST\x10\x042\x89\x01\n" +
+	"\"RAFT_MESSAGE_KIND_SNAPSHOT_REQUEST\x10\x04\x12$\n" +
+	" RAFT_MESSAGE_KIND_LEADER_REQUEST\x10\x052\x89\x01\n" +
 	"\x04Raft\x123\n" +
 	"\aDeliver\x12\x14.rangefill.RaftBatch\x1a\x10.rangefill.Empty(\x01\x12L\n" +
 	"\x0fInstallSnapshot\x12\x18.rangefill.SnapshotChunk\x1a\x1b.rangefill.SnapshotResponse(\x010\x01B\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"

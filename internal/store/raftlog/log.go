@@ -4,10 +4,11 @@
 // Invariants:
 //   - A Log is used by one goroutine. Its methods write to the caller's batch, which the caller
 //     commits, in order, before Raft reads the written entries back.
-//   - The record and the entries change in the same batch, so a crash leaves them consistent.
+//   - The stored entries are exactly those after truncated_index. An ordinary append does not save
+//     the record, so Load takes the end of the log from the entries.
 //   - truncated_index <= commit_index <= last_index.
-//   - An appended entry is stored with the commit index known at that time. Raft's membership
-//     changes rely on this.
+//   - A membership change is stored with the commit index known at that time. Otherwise a restarted
+//     replica could campaign in a configuration that is two changes old.
 package raftlog
 
 import (
@@ -43,6 +44,10 @@ type Log struct {
 	Record  *pb.LogRecord
 	reader  pebble.Reader
 	rangeID uint64
+	// lastTermIndex is an index from which all entries have the last term.
+	lastTermIndex uint64
+	// isRecordChanged means that the next append must save the record.
+	isRecordChanged bool
 	// cache is a suffix of the log.
 	cache       []*raftpb.Entry
 	cachedBytes int
@@ -50,7 +55,19 @@ type Log struct {
 
 // New returns the log that record describes.
 func New(reader pebble.Reader, rangeID uint64, record *pb.LogRecord) *Log {
-	return &Log{Record: record, reader: reader, rangeID: rangeID}
+	return &Log{Record: record, reader: reader, rangeID: rangeID, lastTermIndex: record.LastIndex}
+}
+
+// Load returns the log of a stored record. It moves the bounds of iterator, which reads from reader.
+func Load(reader pebble.Reader, iterator *pebble.Iterator, rangeID uint64, record *pb.LogRecord) (*Log, error) {
+	iterator.SetBounds(makeEntryKey(rangeID, record.LastIndex+1), makeEntryKey(rangeID+1, 0))
+	if iterator.Last() {
+		key, value := iterator.Key(), iterator.Value()
+		lastIndex := binary.BigEndian.Uint64(key[len(key)-8:])
+		record.SizeBytes += (lastIndex - record.LastIndex) * uint64(len(value))
+		record.LastIndex, record.LastTerm = lastIndex, binary.BigEndian.Uint64(value)
+	}
+	return New(reader, rangeID, record), iterator.Error()
 }
 
 // FirstIndex implements raft.Storage.
@@ -69,7 +86,7 @@ func (log *Log) Term(index uint64) (uint64, error) {
 		return 0, raft.ErrUnavailable
 	case index == record.TruncatedIndex:
 		return record.TruncatedTerm, nil
-	case index == record.LastIndex || record.TruncatedTerm == record.LastTerm:
+	case index >= log.lastTermIndex || record.TruncatedTerm == record.LastTerm:
 		return record.LastTerm, nil
 	}
 	var term uint64
@@ -154,26 +171,31 @@ func (log *Log) SetHardState(term, vote, commitIndex uint64) (isSaveRequired boo
 	record := log.Record
 	isSaveRequired = term != record.Term || vote != record.Vote
 	record.Term, record.Vote, record.CommitIndex = term, vote, commitIndex
+	log.isRecordChanged = log.isRecordChanged || isSaveRequired
 	return isSaveRequired
 }
 
-// AddFile keeps a file referenced until index is truncated. It takes effect with the next Save.
+// AddFile keeps a file referenced until index is truncated. It takes effect with the next Append.
 func (log *Log) AddFile(index uint64, name string) {
 	log.Record.Files = append(log.Record.Files, &pb.LogFile{Index: index, Name: name})
+	log.isRecordChanged = true
 }
 
-// Append writes consecutive entries in place of any at or after the first one's index, and saves
-// the record.
+// Append writes consecutive entries in place of any at or after the first one's index. It also saves
+// a changed term or vote.
 func (log *Log) Append(writer Writer, entries []*raftpb.Entry) error {
 	if len(entries) == 0 {
 		return log.Save(writer)
 	}
 	record := log.Record
-	last := entries[len(entries)-1]
+	first, last := entries[0], entries[len(entries)-1]
+	if first.GetIndex() <= record.LastIndex || last.GetTerm() != record.LastTerm {
+		log.lastTermIndex, log.isRecordChanged = last.GetIndex(), true
+	}
 	if err := log.deleteEntries(writer, last.GetIndex()+1, record.LastIndex); err != nil {
 		return err
 	}
-	for len(log.cache) > 0 && log.cache[len(log.cache)-1].GetIndex() >= entries[0].GetIndex() {
+	for len(log.cache) > 0 && log.cache[len(log.cache)-1].GetIndex() >= first.GetIndex() {
 		log.cachedBytes -= len(log.cache[len(log.cache)-1].Data)
 		log.cache = log.cache[:len(log.cache)-1]
 	}
@@ -187,9 +209,13 @@ func (log *Log) Append(writer Writer, entries []*raftpb.Entry) error {
 		}
 		record.SizeBytes += uint64(len(value))
 		log.cachedBytes += len(entry.Data)
+		log.isRecordChanged = log.isRecordChanged || entry.GetType() != raftpb.EntryNormal
 	}
 	log.cache = append(log.cache, entries...)
 	record.LastIndex, record.LastTerm = last.GetIndex(), last.GetTerm()
+	if !log.isRecordChanged {
+		return nil
+	}
 	return log.Save(writer)
 }
 
@@ -234,7 +260,7 @@ func (log *Log) Restore(writer Writer, index, term uint64) (*Log, error) {
 	}
 	record.CommitIndex, record.TruncatedIndex, record.LastIndex = index, index, index
 	record.TruncatedTerm, record.LastTerm = term, term
-	record.SizeBytes, record.Files = 0, nil
+	record.SizeBytes, record.Files, restored.lastTermIndex = 0, nil, index
 	return restored, restored.Save(writer)
 }
 
@@ -248,6 +274,7 @@ func (log *Log) Destroy(writer Writer) error {
 
 // Save writes the record.
 func (log *Log) Save(writer Writer) error {
+	log.isRecordChanged = false
 	value, err := log.Record.MarshalVT()
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"errors"
 	"math"
 	"testing"
 
@@ -54,9 +55,12 @@ func TestLogMatchesMemoryStorage(t *testing.T) {
 			"reload": func(t *rapid.T) {
 				value, closer, err := db.Get(MakeRecordKey(rangeID, LogRecordKind))
 				require.NoError(t, err)
-				log = New(db, rangeID, &pb.LogRecord{})
-				require.NoError(t, log.Record.UnmarshalVT(value))
-				require.NoError(t, closer.Close())
+				record := &pb.LogRecord{}
+				require.NoError(t, errors.Join(record.UnmarshalVT(value), closer.Close()))
+				iterator, err := db.NewIter(nil)
+				require.NoError(t, err)
+				log, err = Load(db, iterator, rangeID, record)
+				require.NoError(t, errors.Join(err, iterator.Close()))
 			},
 			"": func(t *rapid.T) { requireSameLog(t, db, log, expected) },
 		})

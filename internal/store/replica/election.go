@@ -143,7 +143,7 @@ func (replica *replica) noteLeader(leaderID, storeID uint64) {
 
 // doubtLeader makes a follower check at its next tick that the group has a leader.
 func (replica *replica) doubtLeader() {
-	replica.isLeaderDoubted = true
+	replica.isLeaderDoubted = !replica.isLeader.Load()
 	replica.wakeUp()
 }
 
@@ -177,15 +177,24 @@ func (replica *replica) canCampaign() bool {
 		!replica.isAbstaining && replica.canVoteFor(record.Term+1, logPosition{record.LastTerm, record.LastIndex})
 }
 
-// campaignIfDue starts a pre-vote if the replica knows no leader and has not just tried.
+// campaignIfDue starts a pre-vote if the replica knows no leader and has not just tried. A replica
+// that may not campaign wakes the other members, which could otherwise stay idle for ever.
 func (replica *replica) campaignIfDue() {
-	if replica.leaderID != 0 || replica.manager.tick < replica.nextCampaignTick || !replica.canCampaign() {
+	if replica.leaderID != 0 || replica.manager.tick < replica.nextCampaignTick || replica.isAbstaining {
 		return
 	}
 	replica.postponeCampaign(1)
 	replica.campaignCount++
 	replica.doubtLeader()
-	_ = replica.loadNode().Campaign()
+	if replica.canCampaign() {
+		_ = replica.loadNode().Campaign()
+		return
+	}
+	for _, member := range replica.getDescriptor().Replicas {
+		if member.ReplicaId != replica.replicaID {
+			replica.sendMessage(member.StoreId, member.ReplicaId, &pb.RaftMessage{Kind: kindLeaderRequest})
+		}
+	}
 }
 
 // admitVoteRequest reports whether Raft may decide on a vote or a pre-vote.

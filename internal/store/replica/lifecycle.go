@@ -79,9 +79,13 @@ func (manager *Manager) loadReplicas() error {
 	if err != nil {
 		return err
 	}
+	entries, err := db.NewIter(nil)
+	if err != nil {
+		return err
+	}
 	var logRecord *pb.LogRecord
 	var record *pb.ReplicaRecord
-	return visitPairs(db, makePrefixSpan(raftlog.RecordPrefix), func(key, value []byte) error {
+	err = visitPairs(db, makePrefixSpan(raftlog.RecordPrefix), func(key, value []byte) error {
 		switch raftlog.GetRecordKind(key) {
 		case raftlog.LogRecordKind:
 			logRecord, record = &pb.LogRecord{}, nil
@@ -92,24 +96,31 @@ func (manager *Manager) loadReplicas() error {
 		default:
 		}
 		progress := &pb.AppliedRecord{}
-		if err := progress.UnmarshalVT(value); err != nil {
+		if err := progress.UnmarshalVT(value); err != nil || logRecord == nil || record == nil {
+			return errors.Join(fmt.Errorf("incomplete replica records at key %x", key), err)
+		}
+		log, err := raftlog.Load(db, entries, record.State.Range.RangeId, logRecord)
+		if logRecord = nil; err != nil {
 			return err
 		}
-		if logRecord == nil || record == nil || progress.Index > logRecord.LastIndex || progress.Index < logRecord.TruncatedIndex {
-			return fmt.Errorf("corrupt replica records at key %x: log={%v}, applied={%v}", key, logRecord, progress)
-		}
-		record.State.DeltaStatistics = progress.DeltaStatistics
-		logRecord.CommitIndex = max(logRecord.CommitIndex, progress.Index)
-		loaded := manager.newReplica(raftlog.New(db, record.State.Range.RangeId, logRecord),
-			appliedState{record.State, record.Merge, record.Freeze, progress.Index, progress.Term})
-		logRecord = nil
-		manager.registerReplica(loaded)
-		loaded.startRecovery()
-		if loaded.log.Record.CommitIndex > progress.Index {
-			loaded.loadNode()
-		}
-		return nil
+		return manager.restartReplica(log, record, progress)
 	})
+	return errors.Join(err, entries.Close())
+}
+
+func (manager *Manager) restartReplica(log *raftlog.Log, record *pb.ReplicaRecord, progress *pb.AppliedRecord) error {
+	if progress.Index > log.Record.LastIndex || progress.Index < log.Record.TruncatedIndex {
+		return fmt.Errorf("range_id=%d: applied index=%d is outside the log {%v}", record.State.Range.RangeId, progress.Index, log.Record)
+	}
+	record.State.DeltaStatistics = progress.DeltaStatistics
+	log.SetHardState(log.Record.Term, log.Record.Vote, max(log.Record.CommitIndex, progress.Index))
+	loaded := manager.newReplica(log, appliedState{record.State, record.Merge, record.Freeze, progress.Index, progress.Term})
+	manager.registerReplica(loaded)
+	loaded.startRecovery()
+	if log.Record.CommitIndex > progress.Index {
+		loaded.loadNode()
+	}
+	return nil
 }
 
 // writeNewReplica writes the first state of this store's replica of a new range.

@@ -15,6 +15,7 @@ const (
 	kindStatusRequest   = pb.RaftMessageKind_RAFT_MESSAGE_KIND_STATUS_REQUEST
 	kindStatusResponse  = pb.RaftMessageKind_RAFT_MESSAGE_KIND_STATUS_RESPONSE
 	kindSnapshotRequest = pb.RaftMessageKind_RAFT_MESSAGE_KIND_SNAPSHOT_REQUEST
+	kindLeaderRequest   = pb.RaftMessageKind_RAFT_MESSAGE_KIND_LEADER_REQUEST
 
 	// earlyMessageTicks is how long a missing replica may be about to result from a split or a
 	// snapshot. After that the store asks for a snapshot.
@@ -115,6 +116,9 @@ func (manager *Manager) handleMessage(message receivedMessage) {
 		if member := findMember(replica.getDescriptor(), message.FromReplicaId); member != nil {
 			replica.startSnapshot(member)
 		}
+	case message.Kind == kindLeaderRequest:
+		replica.doubtLeader()
+		replica.answerStatusRequest(message)
 	case replica.isAbstaining:
 		replica.deferUntilRecovered(message)
 	default:

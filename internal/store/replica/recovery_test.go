@@ -123,3 +123,21 @@ func TestRecoveryRepeatsLostStatusRequestWhileLeaderIsKnown(t *testing.T) {
 	cluster.network.blockedLinks.Clear()
 	cluster.requireConsistency()
 }
+
+func TestLaggingReplicaWakesIdleGroupAfterClusterRestart(t *testing.T) {
+	cluster, key := startWithRanges(t, 3), makeKey(0)
+	cluster.crashStore(3)
+	count := cluster.incrementCounter(key)
+	cluster.crashStore(1)
+	cluster.crashStore(2)
+	for _, storeID := range cluster.listStoreIDs() {
+		cluster.startStore(storeID)
+	}
+	cluster.waitUntil("store 3 serves a read", func() error {
+		actualCount, err := cluster.getProcess(3).readCounter(t.Context(), cluster.findRange(key), key, ReadFromAnyReplica)
+		if err == nil {
+			require.Equal(t, count, actualCount)
+		}
+		return err
+	})
+}

@@ -313,16 +313,18 @@ func (replica *replica) runAfterSync(callback func()) {
 	})
 }
 
-// truncateLog deletes applied entries that no member needs, in batches unless none would remain.
+// truncateLog deletes applied entries that no member needs, in batches. An idle log keeps a few
+// small entries, but no file.
 func (replica *replica) truncateLog() {
-	const minTruncatedEntryCount = 64
+	const minTruncatedEntryCount, maxIdleLogBytes = 32, 8 << 10
 	record := replica.log.Record
 	index := min(replica.truncatableIndex, replica.applied.index)
 	if record.SizeBytes > replica.manager.config.MaxLogBytes && len(replica.snapshots) == 0 ||
 		record.SizeBytes > 8*replica.manager.config.MaxLogBytes {
 		// Half of the log remains for followers that are only slightly behind.
 		index = max(index, min(replica.applied.index, (record.TruncatedIndex+record.LastIndex+1)/2))
-	} else if index < record.TruncatedIndex+minTruncatedEntryCount && index < record.LastIndex {
+	} else if index < record.TruncatedIndex+minTruncatedEntryCount &&
+		(index < record.LastIndex || record.SizeBytes <= maxIdleLogBytes && len(record.Files) == 0) {
 		index = 0
 	}
 	requireSuccess(replica.log.Truncate(replica.manager.batch, index))

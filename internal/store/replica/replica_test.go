@@ -21,15 +21,15 @@ func startWithRanges(t *testing.T, storeCount int, splitNumbers ...int) *testClu
 	return cluster
 }
 
-func TestIdleClusterSendsNothingAndKeepsNoLog(t *testing.T) {
+func TestIdleClusterSendsNothingAndTruncatesLogs(t *testing.T) {
 	cluster := startWithRanges(t, 3, 10, 20)
-	for number := range 30 {
-		cluster.incrementCounter(makeKey(number))
+	for number := range 600 {
+		cluster.incrementCounter(makeKey(number % 30))
 	}
 	cluster.requireConsistency()
-	cluster.waitUntil("the logs are empty", func() error {
+	cluster.waitUntil("the logs are short", func() error {
 		for _, storeID := range cluster.listStoreIDs() {
-			if entryCount := cluster.getProcess(storeID).countPairs(raftlog.DroppedKeyspacePrefix-1, raftlog.DroppedKeyspacePrefix); entryCount > 0 {
+			if entryCount := cluster.getProcess(storeID).countPairs(raftlog.DroppedKeyspacePrefix-1, raftlog.DroppedKeyspacePrefix); entryCount >= 3*32 {
 				return fmt.Errorf("store_id=%d has %d entries", storeID, entryCount)
 			}
 		}
