@@ -54,6 +54,9 @@ func (stores *fakeStores) sendHeartbeats(ctx context.Context, cluster *testClust
 			request.Reports = append(request.Reports, &pb.RangeReport{Route: route})
 		}
 		response, err := cluster.client.Heartbeat(ctx, request)
+		if status.Code(err) == codes.ResourceExhausted {
+			continue
+		}
 		if err != nil {
 			return
 		}

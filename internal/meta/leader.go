@@ -35,6 +35,7 @@ type leader struct {
 	registry    *registry.Registry
 	directory   *directory.Directory
 	directoryID uint64
+	reportQueue chan reportPage
 	scheduler   *scheduler.Scheduler
 	keyspaces   *metakv.Mirror
 	safePoint   atomic.Uint64
@@ -80,6 +81,7 @@ func (server *server) lead(ctx context.Context) error {
 		}
 		group.Go(func() error { return leader.oracle.Run(ctx) })
 		group.Go(leader.registry.Run)
+		group.Go(leader.applyQueuedReports)
 		runTask(leader.keyspaces.Run)
 		runTask(metakv.NewMirror(concurrency.System, server.meta.KV, metakv.SafePointKey, leader.applySafePoint).Run)
 		if err := leader.keyspaces.WaitForRevision(ctx, 1); err != nil {
@@ -106,7 +108,7 @@ func (server *server) lead(ctx context.Context) error {
 func (server *server) loadLeader(ctx context.Context) (_ *leader, err error) {
 	leader := &leader{
 		ctx: ctx, options: server.options, meta: server.meta,
-		directory: directory.New(), directoryID: concurrency.System.Uint64() | 1,
+		directory: directory.New(), directoryID: concurrency.System.Uint64() | 1, reportQueue: make(chan reportPage, reportQueueLength),
 	}
 	// This node's etcd calls go to its own member, not to a predecessor that may be paused.
 	server.meta.PreferMember(server.member.GetLeaderAddress())

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -14,7 +12,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"rangefill/internal/keys"
-	"rangefill/internal/meta/directory"
 	"rangefill/internal/metaclient"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
@@ -91,18 +88,10 @@ func (service service) Heartbeat(ctx context.Context, request *pb.HeartbeatReque
 	if response.IsRetired, err = leader.registry.RecordHeartbeat(request); err != nil || response.IsRetired {
 		return response, err
 	}
-	keyspaceIDs := slices.Clone(request.KeyspaceIds)
-	for index, report := range request.Reports {
-		if !directory.IsValid(report) {
-			return nil, status.Errorf(codes.InvalidArgument, "report %d has the invalid span %s", index, report.GetRoute().GetRange().GetSpan().FormatHex())
-		}
-		keyspaceIDs = append(keyspaceIDs, keys.GetKeyspaceID(report.Route.Range.Span.StartKey))
+	if err := leader.acceptReports(request.Reports); err != nil {
+		return nil, err
 	}
-	leader.directory.Update(request.Reports, time.Now())
-	reportCount.Add(float64(len(request.Reports)))
-	directoryRangeCount.Set(float64(leader.directory.GetRangeCount()))
-	slices.Sort(keyspaceIDs)
-	if response.DroppedKeyspaceIds, err = leader.findDroppedKeyspaces(ctx, slices.Compact(keyspaceIDs)); err != nil {
+	if response.DroppedKeyspaceIds, err = leader.findDroppedKeyspaces(ctx, request.KeyspaceIds); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	response.StoreListVersion, response.Stores = leader.registry.GetAddresses(request.StoreListVersion)

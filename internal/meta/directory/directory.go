@@ -9,8 +9,10 @@ package directory
 
 import (
 	"bytes"
+	"encoding/binary"
 	"iter"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,19 +25,45 @@ import (
 // MaxPageLength limits the ranges that one Lookup returns.
 const MaxPageLength = 4096
 
+// updateBatchLength bounds the time for which an update blocks lookups.
+const updateBatchLength = 64
+
 // Entry is one range.
 type Entry struct {
 	Report *pb.RangeReport
 	// ChangeTime is when the directory learned the current epoch and leader.
 	ChangeTime time.Time
-	startKey   []byte
+}
+
+// item orders the tree. Most comparisons need only keyPrefix, which is in the tree's own memory.
+type item struct {
+	keyPrefix [2]uint64
+	startKey  []byte
+	entry     *Entry
+}
+
+func makeItem(startKey []byte, entry *Entry) item {
+	var padded [16]byte
+	copy(padded[:], startKey)
+	return item{[2]uint64{binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:])}, startKey, entry}
+}
+
+func isItemLess(left, right item) bool {
+	switch {
+	case left.keyPrefix[0] != right.keyPrefix[0]:
+		return left.keyPrefix[0] < right.keyPrefix[0]
+	case left.keyPrefix[1] != right.keyPrefix[1]:
+		return left.keyPrefix[1] < right.keyPrefix[1]
+	default:
+		return bytes.Compare(left.startKey, right.startKey) < 0
+	}
 }
 
 // GetRange returns the entry's descriptor.
 func (entry *Entry) GetRange() *pb.RangeDescriptor { return entry.Report.Route.Range }
 
 // GetKeyspaceID returns the keyspace that holds the range.
-func (entry *Entry) GetKeyspaceID() uint32 { return keys.GetKeyspaceID(entry.startKey) }
+func (entry *Entry) GetKeyspaceID() uint32 { return keys.GetKeyspaceID(entry.GetRange().Span.StartKey) }
 
 // StoreLoad counts the ranges on a store.
 type StoreLoad struct {
@@ -45,17 +73,19 @@ type StoreLoad struct {
 
 // Directory is safe for concurrent use.
 type Directory struct {
-	mutex   sync.RWMutex
-	entries *btree.BTreeG[*Entry]
-	loads   map[uint64]StoreLoad
-	version uint64
+	mutex       sync.RWMutex
+	entries     *btree.BTreeG[item]
+	entriesByID map[uint64]*Entry
+	loads       map[uint64]StoreLoad
+	version     uint64
 }
 
 // New returns an empty directory.
 func New() *Directory {
 	return &Directory{
-		entries: btree.NewG(32, func(left, right *Entry) bool { return bytes.Compare(left.startKey, right.startKey) < 0 }),
-		loads:   map[uint64]StoreLoad{},
+		entries:     btree.NewG(16, isItemLess),
+		entriesByID: map[uint64]*Entry{},
+		loads:       map[uint64]StoreLoad{},
 	}
 }
 
@@ -67,43 +97,54 @@ func IsValid(report *pb.RangeReport) bool {
 
 // Update adds the reports that are not outdated, and keeps them. They must satisfy IsValid.
 func (directory *Directory) Update(reports []*pb.RangeReport, now time.Time) {
-	// The lock is released between reports, so that a large batch does not delay lookups.
-	for _, report := range reports {
+	for batch := range slices.Chunk(reports, updateBatchLength) {
 		directory.mutex.Lock()
-		directory.applyReport(report, now)
+		for _, report := range batch {
+			directory.applyReport(report, now)
+		}
 		directory.mutex.Unlock()
 	}
 }
 
+// isNewer reports whether report adds to previous, which is of the same range and epoch.
+func isNewer(report, previous *pb.RangeReport) bool {
+	if report.Term != previous.Term {
+		return report.Term > previous.Term
+	}
+	return report.Route.LeaderStoreId != 0 &&
+		(report.Route.LeaderStoreId != previous.Route.LeaderStoreId || report.SizeBytes != previous.SizeBytes || report.RowCount != previous.RowCount)
+}
+
 func (directory *Directory) applyReport(report *pb.RangeReport, now time.Time) {
 	descriptor := report.Route.Range
-	entry := &Entry{Report: report, ChangeTime: now, startKey: descriptor.Span.StartKey}
-	var buffer [2]*Entry
-	overlaps := buffer[:0]
-	for previous := range iterateForward(directory.entries, descriptor.Span) {
-		if previous.GetRange().Epoch > descriptor.Epoch {
+	// Every replica reports to a new directory, so most reports end here, without a tree search.
+	if previous := directory.entriesByID[descriptor.RangeId]; previous != nil && previous.GetRange().Epoch >= descriptor.Epoch {
+		if previous.GetRange().Epoch > descriptor.Epoch || !isNewer(report, previous.Report) {
 			return
 		}
-		if previous.GetRange().Epoch == descriptor.Epoch && previous.GetRange().RangeId == descriptor.RangeId {
-			previousLeader := previous.Report.Route.LeaderStoreId
-			if report.Term < previous.Report.Term || report.Term == previous.Report.Term && report.Route.LeaderStoreId == 0 {
-				return
-			}
-			if report.Route.LeaderStoreId == previousLeader {
-				entry.ChangeTime = previous.ChangeTime
-			}
+		if report.Route.LeaderStoreId == previous.Report.Route.LeaderStoreId {
+			now = previous.ChangeTime
+		}
+	}
+	var overlaps []*Entry
+	for previous := range iterateBackward(directory.entries, descriptor.Span) {
+		if previous.GetRange().Epoch > descriptor.Epoch {
+			return
 		}
 		overlaps = append(overlaps, previous)
 	}
 	for _, previous := range overlaps {
 		directory.removeEntry(previous)
 	}
-	directory.entries.ReplaceOrInsert(entry)
+	entry := &Entry{Report: report, ChangeTime: now}
+	directory.entries.ReplaceOrInsert(makeItem(descriptor.Span.StartKey, entry))
+	directory.entriesByID[descriptor.RangeId] = entry
 	directory.adjustLoads(entry, 1)
 }
 
 func (directory *Directory) removeEntry(entry *Entry) {
-	directory.entries.Delete(entry)
+	directory.entries.Delete(makeItem(entry.GetRange().Span.StartKey, nil))
+	delete(directory.entriesByID, entry.GetRange().RangeId)
 	directory.adjustLoads(entry, -1)
 }
 
@@ -133,25 +174,24 @@ func (directory *Directory) RemoveKeyspace(keyspaceID uint32) {
 	}
 }
 
-func iterateForward(entries *btree.BTreeG[*Entry], span *pb.Span) iter.Seq[*Entry] {
+func iterateForward(entries *btree.BTreeG[item], span *pb.Span) iter.Seq[*Entry] {
 	return func(yield func(*Entry) bool) {
-		first := &Entry{startKey: span.StartKey}
-		entries.DescendLessOrEqual(first, func(entry *Entry) bool {
-			if entry.GetRange().Span.ContainsKey(span.StartKey) {
-				first = entry
+		first := makeItem(span.StartKey, nil)
+		entries.DescendLessOrEqual(first, func(candidate item) bool {
+			if candidate.entry.GetRange().Span.ContainsKey(span.StartKey) {
+				first = candidate
 			}
 			return false
 		})
-		entries.AscendGreaterOrEqual(first, func(entry *Entry) bool {
-			return bytes.Compare(entry.startKey, span.EndKey) < 0 && yield(entry)
-		})
+		entries.AscendRange(first, makeItem(span.EndKey, nil), func(next item) bool { return yield(next.entry) })
 	}
 }
 
-func iterateBackward(entries *btree.BTreeG[*Entry], span *pb.Span) iter.Seq[*Entry] {
+func iterateBackward(entries *btree.BTreeG[item], span *pb.Span) iter.Seq[*Entry] {
 	return func(yield func(*Entry) bool) {
-		entries.DescendLessOrEqual(&Entry{startKey: span.EndKey}, func(entry *Entry) bool {
-			return bytes.Equal(entry.startKey, span.EndKey) || entry.GetRange().Span.Overlaps(span) && yield(entry)
+		end := makeItem(span.EndKey, nil)
+		entries.DescendLessOrEqual(end, func(next item) bool {
+			return !isItemLess(next, end) || next.entry.GetRange().Span.Overlaps(span) && yield(next.entry)
 		})
 	}
 }
@@ -204,7 +244,7 @@ func (directory *Directory) GetLoads() map[uint64]StoreLoad {
 
 // Snapshot is an immutable copy of a directory.
 type Snapshot struct {
-	entries *btree.BTreeG[*Entry]
+	entries *btree.BTreeG[item]
 	// Version changes with every change of the directory.
 	Version uint64
 }
@@ -218,7 +258,9 @@ func (directory *Directory) TakeSnapshot() Snapshot {
 
 // IterateEntries yields all entries in key order.
 func (snapshot Snapshot) IterateEntries() iter.Seq[*Entry] {
-	return func(yield func(*Entry) bool) { snapshot.entries.Ascend(yield) }
+	return func(yield func(*Entry) bool) {
+		snapshot.entries.Ascend(func(next item) bool { return yield(next.entry) })
+	}
 }
 
 // CoversKeyspace reports whether the entries tile a keyspace without a hole.
@@ -226,7 +268,7 @@ func (snapshot Snapshot) CoversKeyspace(keyspaceID uint32) bool {
 	span := keys.MakeKeyspaceSpan(keyspaceID)
 	nextKey := span.StartKey
 	for entry := range iterateForward(snapshot.entries, span) {
-		if !bytes.Equal(entry.startKey, nextKey) {
+		if !bytes.Equal(entry.GetRange().Span.StartKey, nextKey) {
 			return false
 		}
 		nextKey = entry.GetRange().Span.EndKey

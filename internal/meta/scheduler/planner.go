@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"time"
+	"unique"
 
 	"rangefill/internal/meta/directory"
 	"rangefill/internal/meta/placement"
@@ -46,6 +47,7 @@ type operation struct {
 
 type plannedStore struct {
 	registry.Store
+	zone         unique.Handle[string]
 	isAvailable  bool
 	pendingCount int
 	total        directory.StoreLoad
@@ -64,7 +66,8 @@ type planner struct {
 	pending       map[uint64]*operation
 	shouldBalance bool
 
-	stores          map[uint64]*plannedStore
+	// stores is indexed by store id. Ids are dense and start at 1.
+	stores          []*plannedStore
 	availableStores []*plannedStore
 	hasSeveralZones bool
 	operations      []*operation
@@ -75,9 +78,12 @@ type planner struct {
 }
 
 func (planner *planner) plan(snapshot directory.Snapshot, stores []registry.Store) {
-	planner.stores = map[uint64]*plannedStore{}
+	planner.stores = make([]*plannedStore, len(stores)+1)
 	for _, store := range stores {
-		planned := &plannedStore{Store: store, isAvailable: store.Statistics != nil && placement.CanReceiveReplicas(store.StoreAddress, store.Statistics)}
+		planned := &plannedStore{
+			Store: store, zone: unique.Make(store.Zone),
+			isAvailable: store.Statistics != nil && placement.CanReceiveReplicas(store.StoreAddress, store.Statistics),
+		}
 		planner.stores[store.StoreId] = planned
 		if planned.isAvailable {
 			planner.availableStores = append(planner.availableStores, planned)
@@ -89,7 +95,7 @@ func (planner *planner) plan(snapshot directory.Snapshot, stores []registry.Stor
 	}
 	var keyspaces [][]*directory.Entry
 	for entry := range snapshot.IterateEntries() {
-		if slices.ContainsFunc(entry.GetRange().Replicas, func(replica *pb.Replica) bool { return planner.stores[replica.StoreId] == nil }) {
+		if slices.ContainsFunc(entry.GetRange().Replicas, func(replica *pb.Replica) bool { return planner.findStore(replica.StoreId) == nil }) {
 			continue // The store registered after the list was taken.
 		}
 		if len(keyspaces) == 0 || keyspaces[len(keyspaces)-1][0].GetKeyspaceID() != entry.GetKeyspaceID() {
@@ -111,6 +117,14 @@ func (planner *planner) plan(snapshot directory.Snapshot, stores []registry.Stor
 	}
 }
 
+// findStore returns nil for id 0 and for a store that is not listed.
+func (planner *planner) findStore(storeID uint64) *plannedStore {
+	if storeID >= uint64(len(planner.stores)) {
+		return nil
+	}
+	return planner.stores[storeID]
+}
+
 // addLoad adds sign times the range, as it will be after its pending operation, to the selected loads.
 func (planner *planner) addLoad(entry *directory.Entry, sign int, selectLoad func(*plannedStore) *directory.StoreLoad) {
 	leaderStoreID := entry.Report.Route.LeaderStoreId
@@ -118,7 +132,7 @@ func (planner *planner) addLoad(entry *directory.Entry, sign int, selectLoad fun
 	if operation != nil && operation.reason == reasonBalanceLeader {
 		leaderStoreID = operation.storeID
 	}
-	if leader := planner.stores[leaderStoreID]; leader != nil {
+	if leader := planner.findStore(leaderStoreID); leader != nil {
 		selectLoad(leader).LeaderCount += sign
 	}
 	if operation != nil && operation.voters != nil {
@@ -135,7 +149,7 @@ func (planner *planner) addLoad(entry *directory.Entry, sign int, selectLoad fun
 func (planner *planner) planKeyspace(entries []*directory.Entry, planRange func(*directory.Entry) *operation) {
 	selectTotal := func(store *plannedStore) *directory.StoreLoad { return &store.total }
 	selectKeyspace := func(store *plannedStore) *directory.StoreLoad { return &store.inKeyspace }
-	for _, store := range planner.stores {
+	for _, store := range planner.stores[1:] {
 		store.inKeyspace = directory.StoreLoad{}
 	}
 	for _, entry := range entries {
@@ -222,7 +236,7 @@ func (planner *planner) planRequiredChange(entry *directory.Entry) *operation {
 			return operation
 		}
 	}
-	if leader := planner.stores[entry.Report.Route.LeaderStoreId]; leader != nil && entry.Report.SizeBytes > planner.options.RangeMaxBytes {
+	if leader := planner.findStore(entry.Report.Route.LeaderStoreId); leader != nil && entry.Report.SizeBytes > planner.options.RangeMaxBytes {
 		// Parts are half to three quarters full, so they do not split again at once.
 		partCount := int(min(entry.Report.SizeBytes/(planner.options.RangeMaxBytes/2+1), maxSplitPartCount))
 		return &operation{reason: reasonSplit, partCount: max(partCount, 2), storeID: leader.StoreId}
@@ -263,7 +277,7 @@ func countTrue(value bool) int {
 // countInZone returns the number of storeIDs in the zone of store.
 func (planner *planner) countInZone(store *plannedStore, storeIDs []uint64) (count int) {
 	for _, storeID := range storeIDs {
-		count += countTrue(planner.stores[storeID].Zone == store.Zone)
+		count += countTrue(planner.stores[storeID].zone == store.zone)
 	}
 	return count
 }
@@ -316,7 +330,7 @@ func (planner *planner) planReplicaMove(descriptor *pb.RangeDescriptor) *operati
 	for _, replica := range descriptor.Replicas {
 		store, zoneCount := planner.stores[replica.StoreId], 0
 		for _, other := range descriptor.Replicas {
-			zoneCount += countTrue(other != replica && planner.stores[other.StoreId].Zone == store.Zone)
+			zoneCount += countTrue(other != replica && planner.stores[other.StoreId].zone == store.zone)
 		}
 		if source == nil || cmp.Or(zoneCount-sourceZoneCount, store.inKeyspace.ReplicaCount-source.inKeyspace.ReplicaCount, store.total.ReplicaCount-source.total.ReplicaCount) > 0 {
 			source, sourceZoneCount = store, zoneCount
@@ -343,7 +357,7 @@ func (planner *planner) planReplicaMove(descriptor *pb.RangeDescriptor) *operati
 }
 
 func (planner *planner) planLeaderTransfer(route *pb.RangeRoute) *operation {
-	source := planner.stores[route.LeaderStoreId]
+	source := planner.findStore(route.LeaderStoreId)
 	if source == nil {
 		return nil
 	}

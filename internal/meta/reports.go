@@ -1,0 +1,76 @@
+package meta
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"rangefill/internal/keys"
+	"rangefill/internal/meta/directory"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	// Up to maxInlineReportCount reports are route changes, which do not queue behind full reports.
+	maxInlineReportCount = 100
+	// reportQueueLength is in pages; 300 stores send about 1,200 to a new leader.
+	reportQueueLength = 1024
+	// reportQueueTimeout is how long a queued page delays its heartbeat's response. It slows the
+	// sender down without making the heartbeat time out, which would have the page sent again.
+	reportQueueTimeout = 500 * time.Millisecond
+)
+
+type reportPage struct {
+	reports []*pb.RangeReport
+	applied chan struct{}
+}
+
+// acceptReports adds reports to the directory, or queues them. Errors are gRPC statuses.
+func (leader *leader) acceptReports(reports []*pb.RangeReport) error {
+	if index := slices.IndexFunc(reports, func(report *pb.RangeReport) bool { return !directory.IsValid(report) }); index >= 0 {
+		return status.Errorf(codes.InvalidArgument, "report %d has the invalid span %s", index, reports[index].GetRoute().GetRange().GetSpan().FormatHex())
+	}
+	if len(reports) <= maxInlineReportCount {
+		leader.applyReports(reports)
+		return nil
+	}
+	page, timeout := reportPage{reports: reports, applied: make(chan struct{})}, time.After(reportQueueTimeout)
+	select {
+	case leader.reportQueue <- page:
+	case <-timeout:
+		return status.Error(codes.ResourceExhausted, "the queue of range reports is full")
+	}
+	select {
+	case <-page.applied:
+	case <-timeout:
+	}
+	return nil
+}
+
+// applyQueuedReports applies one page at a time until the leadership ends.
+func (leader *leader) applyQueuedReports() error {
+	for {
+		select {
+		case page := <-leader.reportQueue:
+			leader.applyReports(page.reports)
+			close(page.applied)
+		case <-leader.ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (leader *leader) applyReports(reports []*pb.RangeReport) {
+	leader.directory.Update(reports, time.Now())
+	keyspaceIDs := make([]uint32, len(reports))
+	for index, report := range reports {
+		keyspaceIDs[index] = keys.GetKeyspaceID(report.Route.Range.Span.StartKey)
+	}
+	slices.Sort(keyspaceIDs)
+	// It fails only when the leadership, and with it the directory, has ended.
+	_, _ = leader.findDroppedKeyspaces(leader.ctx, slices.Compact(keyspaceIDs))
+	reportCount.Add(float64(len(reports)))
+	directoryRangeCount.Set(float64(leader.directory.GetRangeCount()))
+}
