@@ -221,6 +221,7 @@ func (controller *Controller) closeWindow(now time.Time, duration time.Duration)
 	defer controller.mutex.Unlock()
 	controller.changeRunningCount(now, 0)
 	observed.usage = controller.busyDuration.Seconds() / duration.Seconds()
+	observed.isLimited = controller.hasWaited
 	controller.policy.update(&observed)
 	controller.share = 1
 	if controller.hasWaited {

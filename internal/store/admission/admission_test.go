@@ -22,7 +22,7 @@ func (model *loadModel) run(windowCount int, hasDemand bool) (meanUsage float64,
 	for range windowCount {
 		var observed window
 		if hasDemand {
-			observed.usage = model.policy.budget
+			observed.usage, observed.isLimited = model.policy.budget, true
 		}
 		observed.latencies[ClassWrite][findBucket(model.computeLatency(observed.usage))] = 100
 		total.accumulate(1, &observed.latencies[ClassWrite])
@@ -54,6 +54,17 @@ func TestPolicyStartsLowUnderLoadAndHighWithout(t *testing.T) {
 		model.policy.update(&window{})
 	}
 	require.InDelta(t, maxBudget, model.policy.budget, 0)
+}
+
+func TestUnusedBudgetDoesNotGrow(t *testing.T) {
+	model := loadModel{newPolicy(), func(float64) time.Duration { return time.Millisecond }}
+	model.run(20, false)
+	observed := window{usage: 0.3}
+	observed.latencies[ClassWrite][findBucket(time.Millisecond)] = 100
+	for range 50 {
+		model.policy.update(&observed)
+	}
+	require.InDelta(t, initialBudget, model.policy.budget, 0)
 }
 
 func TestPolicyRecoversWhenLatencyDoesNotDependOnTheBuild(t *testing.T) {

@@ -43,6 +43,8 @@ type window struct {
 	latencies [classCount]histogram
 	// usage is the mean number of running background units.
 	usage float64
+	// isLimited is set if background work had to wait. Only then is a higher budget put to the test.
+	isLimited bool
 }
 
 // classState tracks one class of requests.
@@ -118,7 +120,7 @@ func (state *policy) update(observed *window) {
 		state.budget = minBudget
 	case isViolated && !isQuiet:
 		state.budget = max(min(state.budget, max(observed.usage, state.budget/4))*decreaseFactor, minBudget)
-	case !hasDebt:
+	case observed.isLimited && !hasDebt:
 		state.budget = min(state.budget*increaseFactor, maxBudget)
 	}
 	state.floorWindowCount = countConsecutive(state.floorWindowCount, state.budget < 2*minBudget)
