@@ -274,3 +274,9 @@ func (transaction *Transaction) Rollback() {
 		transaction.releaseResources()
 	}
 }
+
+// Abort is Rollback for a transaction from BeginRetry that failed with cause. It returns the error to report.
+func (transaction *Transaction) Abort(cause error) error {
+	transaction.Rollback()
+	return cause
+}
