@@ -20,8 +20,8 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("seed", 1, "first seed of TestChaos; 0 = random")
-	seedCount = flag.Uint64("seed-count", 1, "number of consecutive seeds of TestChaos")
+	firstSeed = flag.Uint64("seed", 1, "first seed of TestChaos and TestContinuousFaults; 0 = random")
+	seedCount = flag.Uint64("seed-count", 1, "number of consecutive seeds")
 )
 
 const (
@@ -145,8 +145,9 @@ func injectCrashAtPoint(_ *testCluster, target *nodeController, random *rand.Ran
 		points := crashPoints[target.Role]
 		triggers = append(triggers, faults.Trigger{Point: points[random.IntN(len(points))], Action: faults.ActionCrash, SkipCount: random.IntN(2)})
 	}
-	target.setTriggers(triggers...)
-	return func() { target.setTriggers() }
+	// A node that another fault keeps down misses the change.
+	_ = target.sendTriggers(triggers)
+	return func() { _ = target.sendTriggers(nil) }
 }
 
 func drawDuration(random *rand.Rand, minimum, maximum time.Duration) time.Duration {
@@ -167,10 +168,10 @@ func (cluster *testCluster) drawSides(target *nodeController, random *rand.Rand)
 	return inside, outside
 }
 
-func drawSchedule(random *rand.Rand) []scheduledFault {
+func drawSchedule(random *rand.Rand, count int) []scheduledFault {
 	var schedule []scheduledFault
 	hasLostDisk := map[node.Role]bool{}
-	for len(schedule) < faultCount {
+	for len(schedule) < count {
 		kind := faultKinds[random.IntN(len(faultKinds))]
 		role := kind.roles[random.IntN(len(kind.roles))]
 		if kind.isDiskLoss && hasLostDisk[role] {
@@ -179,8 +180,8 @@ func drawSchedule(random *rand.Rand) []scheduledFault {
 		hasLostDisk[role] = hasLostDisk[role] || kind.isDiskLoss
 		schedule = append(schedule, scheduledFault{
 			kind: kind, role: role, isLeaderPreferred: random.IntN(2) == 0, random: rand.New(rand.NewPCG(random.Uint64(), 0)),
-			// One fault in each seventh of the build. The first may land while the job is planned.
-			progress: max((float64(len(schedule))+random.Float64())/faultCount-0.07, 0),
+			// One fault in each equal share of the build. The first may land while the job is planned.
+			progress: max((float64(len(schedule))+random.Float64())/float64(count)-0.07, 0),
 			duration: drawDuration(random, 500*time.Millisecond, 2*defaultLeaseTTL),
 		})
 	}
@@ -205,8 +206,6 @@ func (cluster *testCluster) drawTarget(fault scheduledFault) *nodeController {
 func (cluster *testCluster) runSchedule(build *build, schedule []scheduledFault) (midBuildCount int) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	// killMutex keeps two faults that each hold several nodes down from waiting for each other.
-	var killMutex sync.Mutex
 	for _, fault := range schedule {
 		status := build.waitUntil(fmt.Sprintf("the progress is %.2f", fault.progress), func(status *queue.JobStatus) bool {
 			return status.Progress >= fault.progress || status.State == "public"
@@ -215,24 +214,28 @@ func (cluster *testCluster) runSchedule(build *build, schedule []scheduledFault)
 			break
 		}
 		midBuildCount++
-		running.Go(func() {
-			target := cluster.drawTarget(fault)
-			cluster.recordEvent("%s: %s starts for %s in phase %s at progress %.2f", target.Name, fault.kind.name, fault.duration, status.Phase, status.Progress)
-			if fault.kind.name == "role_power_loss" {
-				killMutex.Lock()
-				defer killMutex.Unlock()
-			}
-			heal := fault.kind.inject(cluster, target, fault.random)
-			cluster.sleep(fault.duration)
-			heal()
-			cluster.recordEvent("%s: %s ends", target.Name, fault.kind.name)
-		})
+		cluster.recordEvent("job is in phase %s at progress %.2f", status.Phase, status.Progress)
+		running.Go(func() { cluster.runFault(fault) })
 	}
 	return midBuildCount
 }
 
+// runFault returns once the fault has healed.
+func (cluster *testCluster) runFault(fault scheduledFault) {
+	target := cluster.drawTarget(fault)
+	cluster.recordEvent("%s: %s starts for %s", target.Name, fault.kind.name, fault.duration)
+	heal := fault.kind.inject(cluster, target, fault.random)
+	cluster.sleep(fault.duration)
+	heal()
+	cluster.recordEvent("%s: %s ends", target.Name, fault.kind.name)
+}
+
 // TestChaos builds indexes under skewed load, churn and overlapping faults drawn from the seed.
 func TestChaos(t *testing.T) {
+	runSeeds(t, runChaosSeed)
+}
+
+func runSeeds(t *testing.T, runSeed func(t *testing.T, seed uint64)) {
 	first := *firstSeed
 	if first == 0 {
 		first = uint64(rand.Uint32()) + 1
@@ -240,7 +243,8 @@ func TestChaos(t *testing.T) {
 	for seed := first; seed < first+*seedCount; seed++ {
 		t.Run(fmt.Sprintf("seed-%d", seed), func(t *testing.T) {
 			t.Parallel()
-			runChaosSeed(t, seed)
+			runSeed(t, seed)
+			t.Logf("seed %d finished: is_failed=%t", seed, t.Failed())
 		})
 	}
 }
@@ -259,7 +263,7 @@ func runChaosSeed(t *testing.T, seed uint64) {
 	if slices.ContainsFunc(indexes, func(index indexDefinition) bool { return strings.Contains(index.keyParts, "padding") }) {
 		options.rowBytes = 56
 	}
-	schedule := drawSchedule(random)
+	schedule := drawSchedule(random, faultCount)
 	var faultNames []string
 	for _, fault := range schedule {
 		faultNames = append(faultNames, fmt.Sprintf("%s(%s)", fault.kind.name, fault.role))

@@ -77,6 +77,7 @@ type testCluster struct {
 	// background holds the goroutines that end with ctx.
 	background  sync.WaitGroup
 	controllers map[string]*nodeController
+	powerMutex  sync.Mutex
 
 	timelineMutex sync.Mutex
 	timeline      bytes.Buffer

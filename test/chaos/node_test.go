@@ -211,11 +211,17 @@ func (controller *nodeController) replaceDisk(copyPath string) {
 
 // setTriggers replaces the triggers of the current process. With none, it resumes paused goroutines.
 func (controller *nodeController) setTriggers(triggers ...faults.Trigger) {
-	controller.cluster.waitUntil(controller.Name+" accepts triggers", func(ctx context.Context) error {
-		_, err := controller.sendRequest(ctx, http.MethodPut, faults.TriggersPath, triggers)
-		return err
-	})
-	controller.cluster.recordEvent("%s: triggers=%+v", controller.Name, triggers)
+	controller.cluster.waitUntil(controller.Name+" accepts triggers", func(context.Context) error { return controller.sendTriggers(triggers) })
+}
+
+func (controller *nodeController) sendTriggers(triggers []faults.Trigger) error {
+	ctx, cancel := context.WithTimeout(controller.cluster.ctx, 10*controlTimeout)
+	defer cancel()
+	_, err := controller.sendRequest(ctx, http.MethodPut, faults.TriggersPath, triggers)
+	if err == nil {
+		controller.cluster.recordEvent("%s: triggers=%+v", controller.Name, triggers)
+	}
+	return err
 }
 
 // countTriggeredActions reads the log, so it works for a stopped process and across restarts.
@@ -299,6 +305,9 @@ func addFaultToAll(controllers []*nodeController, apply func(*faults.State)) (he
 
 // cutPower kills nodes at the same time, discarding their unsynced writes.
 func cutPower(controllers []*nodeController) (restart func()) {
+	// Two concurrent calls could each hold a node down while waiting for the other's.
+	controllers[0].cluster.powerMutex.Lock()
+	defer controllers[0].cluster.powerMutex.Unlock()
 	restarts := make([]func(), len(controllers))
 	var group sync.WaitGroup
 	for index, controller := range controllers {

@@ -43,10 +43,10 @@ func (cluster *Cluster) FindJob(ctx context.Context, index string) (*queue.JobSt
 	return nil, err
 }
 
-// IsIndexPublic reports whether the job that builds the index has made it public.
+// IsIndexPublic reports whether a job has made the index public.
 func (cluster *Cluster) IsIndexPublic(ctx context.Context, index string) (bool, error) {
-	job, err := cluster.FindJob(ctx, index)
-	return job != nil && job.State == "public", err
+	jobs, err := cluster.Jobs.ListStatuses(ctx)
+	return slices.ContainsFunc(jobs, func(job *queue.JobStatus) bool { return job.State == "public" && slices.Contains(job.Indexes, index) }), err
 }
 
 // ListLiveVoters returns the stores of a range's voters, without those that are dead or lost.

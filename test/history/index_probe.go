@@ -38,12 +38,14 @@ type indexProber struct {
 }
 
 // ProbeIndex starts clients that query through the index, which need not exist yet.
-func (recorder *Recorder) ProbeIndex(probe IndexProbe) {
+// They end with the recording, or earlier if stop is called.
+func (recorder *Recorder) ProbeIndex(probe IndexProbe) (stop func()) {
+	probeContext, stop := context.WithCancel(recorder.clientContext)
 	prober := &indexProber{IndexProbe: probe, client: newClient(recorder, rand.New(rand.NewPCG(recorder.config.Seed, probeRandomState)))}
-	recorder.startClient(probeInterval, false, prober.compareQueries)
+	recorder.startClient(probeContext, probeInterval, false, prober.compareQueries)
 	recorder.clients.Go(func() {
-		for isPublic := false; !isPublic && sleep(recorder.clientContext, jobPollInterval) == nil; {
-			ctx, cancel := context.WithTimeout(recorder.clientContext, time.Second)
+		for isPublic := false; !isPublic && sleep(probeContext, jobPollInterval) == nil; {
+			ctx, cancel := context.WithTimeout(probeContext, time.Second)
 			call := recorder.GetElapsedTime()
 			var err error
 			if isPublic, err = recorder.config.IsIndexPublic(ctx, probe.Name); err == nil && !isPublic {
@@ -52,6 +54,7 @@ func (recorder *Recorder) ProbeIndex(probe IndexProbe) {
 			cancel()
 		}
 	})
+	return stop
 }
 
 // RecordIndexEvent records an observation whose request was sent at call and has just been answered.

@@ -85,23 +85,23 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 	for index := range config.ClientCount {
 		client := newClient(recorder, rand.New(rand.NewPCG(config.Seed, uint64(index))))
 		if index%4 == 3 {
-			recorder.startClient(config.RequestInterval, index%8 == 3, client.runTransaction)
+			recorder.startClient(recorder.clientContext, config.RequestInterval, index%8 == 3, client.runTransaction)
 		} else {
-			recorder.startClient(config.RequestInterval, index%2 == 0, client.runStatement)
+			recorder.startClient(recorder.clientContext, config.RequestInterval, index%2 == 0, client.runStatement)
 		}
 	}
 	return recorder, nil
 }
 
 // startClient calls sendRequest once per interval, and reconnects after it returns an error.
-func (recorder *Recorder) startClient(interval time.Duration, isPrepared bool, sendRequest func(context.Context, *Session) error) {
+func (recorder *Recorder) startClient(clientContext context.Context, interval time.Duration, isPrepared bool, sendRequest func(context.Context, *Session) error) {
 	recorder.clients.Go(func() {
-		for sleep(recorder.clientContext, 50*time.Millisecond) == nil {
-			session, err := recorder.config.openRandomSession(recorder.clientContext, isPrepared)
+		for sleep(clientContext, 50*time.Millisecond) == nil {
+			session, err := recorder.config.openRandomSession(clientContext, isPrepared)
 			if err != nil {
 				continue
 			}
-			for err == nil && sleep(recorder.clientContext, rand.N(2*interval+1)) == nil {
+			for err == nil && sleep(clientContext, rand.N(2*interval+1)) == nil {
 				ctx, cancel := context.WithTimeout(context.Background(), requestTimeouts[rand.N(len(requestTimeouts))])
 				err = sendRequest(ctx, session)
 				cancel()

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -92,12 +91,16 @@ func (scanner *replicaScanner) holdTimestamp(ctx context.Context) (release func(
 	if err != nil {
 		return nil, err
 	}
-	if scanner.timestamp, err = scanner.Meta.GetTimestamp(ctx); err != nil {
-		return nil, err
+	release = func() { _ = scanner.Meta.KV.RevokeLease(ctx, lease) }
+	// The hold precedes the timestamp, so no safe point can pass it in between.
+	hold := metakv.PutWithLease(fmt.Sprint(metakv.ReaderHoldPrefix, "history-", lease), metakv.EncodeNumber(1), lease)
+	if _, err = scanner.Meta.KV.Commit(ctx, nil, hold); err == nil {
+		scanner.timestamp, err = scanner.Meta.GetTimestamp(ctx)
 	}
-	text := strconv.FormatUint(scanner.timestamp, 10)
-	_, err = scanner.Meta.KV.Commit(ctx, nil, metakv.PutWithLease(metakv.ReaderHoldPrefix+"history-"+text, []byte(text), lease))
-	return func() { _ = scanner.Meta.KV.RevokeLease(ctx, lease) }, err
+	if err != nil {
+		release()
+	}
+	return release, err
 }
 
 func (scanner *replicaScanner) checkIndex(ctx context.Context, encoder *rowcodec.IndexEncoder, expectedEntries [][]byte) error {
