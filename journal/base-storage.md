@@ -81,6 +81,24 @@ and log truncation. A sweep asks replication which names are needed and deletes 
 grace period: 30 s for a staged file, 3 s for one that was referenced. The period also counts sweeps,
 so a process pause cannot use it up. A staged file that is swept too early is only staged again.
 
+## What a build costs a store
+
+Stores do no per-row work in a build, so their CPU was expected to be near 60 ns per row. Eight calm
+builds of 5 million rows on three stores (3 cores of a busy host) cost 263 ns per row in all stores
+together, which moved 42 bytes per row. The profile of one store:
+
+| Part | Share |
+|---|---|
+| gRPC's transport goroutines: TLS, framing, socket calls | 32% |
+| Writing, syncing and renaming files, with their CRC | 12% |
+| Creating files, mostly ext4 without a journal skipping recently deleted inodes | 9% |
+| Receiving and decoding `PutFile` messages | 8% |
+| Scans, mostly `pread` | 7% |
+
+The guess was page faults and allocation; page faults are 1.5% and the garbage collector 0.5%. `memmove` is 13% in all, and a
+decoder that passes gRPC's frames straight to the file buffer would remove about 5%. It was not
+built. A larger gain needs a bulk transport without 16 KiB HTTP/2 frames.
+
 ## Limit
 
 A damaged segment is replaced by name from a peer. A file that a snapshot or a fold produced may
