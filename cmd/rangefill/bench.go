@@ -89,7 +89,8 @@ func printBenchReport(output io.Writer, report *bench.Report) {
 		const format = "%s\tp50 %.2f ms, p99 %.2f ms (with the index public: p50 %.2f ms, p99 %.2f ms)\n"
 		fmt.Fprintf(output, format, "Reads", build.Reads.P50Milliseconds, build.Reads.P99Milliseconds, baseline.Reads.P50Milliseconds, baseline.Reads.P99Milliseconds)
 		fmt.Fprintf(output, format, "Writes", build.Writes.P50Milliseconds, build.Writes.P99Milliseconds, baseline.Writes.P50Milliseconds, baseline.Writes.P99Milliseconds)
-		fmt.Fprintf(output, "Served\t%.2f%%, longest wait %.0f ms\n", 100*report.ServedShare, report.MaxStallMilliseconds)
+		fmt.Fprintf(output, "Served\t%.2f%%, longest wait %.0f ms; the client's send delay had a p99 of %.2f ms\n",
+			100*report.ServedShare, report.MaxStallMilliseconds, build.SendDelayP99Milliseconds)
 	}
 	if report.ChurnOperationCount > 0 {
 		fmt.Fprintf(output, "Churn\t%s operations, %s stale-epoch rejections\n", formatCount(report.ChurnOperationCount), formatCount(report.StaleEpochRejectionCount))

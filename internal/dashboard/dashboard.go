@@ -1,4 +1,5 @@
-// Package dashboard serves a read-only web page about builds, workers and stores.
+// Package dashboard serves a read-only web page about builds, workers and stores, and exports
+// cluster-wide metrics.
 //
 // Invariants:
 //   - The page loads nothing from another origin, and inserts all data as text.
@@ -21,7 +22,7 @@ import (
 
 const (
 	viewedInterval = time.Second
-	// unviewedInterval keeps a history for the next viewer.
+	// unviewedInterval keeps the metrics current and a history for the next viewer.
 	unviewedInterval = 15 * time.Second
 	refreshTimeout   = 5 * time.Second
 )
@@ -58,28 +59,29 @@ func (dashboard *Dashboard) RegisterHandlers(mux *http.ServeMux) {
 	mux.HandleFunc("GET /api/view", func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Content-Type", "application/json")
 		writer.Header().Set("Cache-Control", "no-store")
-		_, _ = writer.Write(dashboard.getView(context.WithoutCancel(request.Context()), viewedInterval))
+		_, _ = writer.Write(dashboard.getView(context.WithoutCancel(request.Context())))
 	})
 }
 
 // Run records the history until ctx ends.
 func (dashboard *Dashboard) Run(ctx context.Context) {
 	for concurrency.Sleep(ctx, concurrency.System, unviewedInterval) == nil {
-		dashboard.getView(ctx, unviewedInterval)
+		dashboard.getView(ctx)
 	}
 }
 
-// getView returns the JSON of a view that is at most maxAge old.
-func (dashboard *Dashboard) getView(ctx context.Context, maxAge time.Duration) []byte {
+// getView returns the JSON of a view that is at most viewedInterval old.
+func (dashboard *Dashboard) getView(ctx context.Context) []byte {
 	dashboard.mutex.Lock()
 	defer dashboard.mutex.Unlock()
-	if time.Since(dashboard.refreshedAt) >= maxAge {
+	if time.Since(dashboard.refreshedAt) >= viewedInterval {
 		ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 		defer cancel()
 		result, err := dashboard.collectView(ctx)
 		if err != nil {
 			result = &view{Error: err.Error()}
 		}
+		updateMetrics(result)
 		dashboard.encodedView, _ = json.Marshal(result) // A view has no NaN and no unsupported type.
 		dashboard.refreshedAt = time.Now()
 	}

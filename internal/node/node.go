@@ -67,6 +67,9 @@ func (environment *Environment) open() (err error) {
 	if err := config.applyDefaults(); err != nil {
 		return err
 	}
+	if config.Role == RoleGateway {
+		environment.addCleanup(reserveHeap())
+	}
 	if environment.Credentials, err = rpc.LoadCredentials(config.CertsDirectory); err != nil {
 		return err
 	}

@@ -111,6 +111,8 @@ type target struct {
 	isChecked     bool
 	paddingWidths []int
 	statements    [operationKindCount]string
+	// lostConnectionCount tells the other sessions that their gateway may have died too.
+	lostConnectionCount atomic.Uint64
 	// acknowledgedIncrementCounts counts, by rank, the increments of status that this process has committed.
 	acknowledgedIncrementCounts [trackedRankCount]atomic.Int64
 }
@@ -181,9 +183,17 @@ type session struct {
 	isWriter   bool
 	connection *sql.Conn
 	prepared   [operationKindCount]*sql.Stmt
+	// checkedAt is the value of lostConnectionCount at which connection was known to work.
+	checkedAt uint64
 }
 
 func (session *session) connect(ctx context.Context) (err error) {
+	if lostCount := session.lostConnectionCount.Load(); session.checkedAt != lostCount {
+		session.checkedAt = lostCount
+		if session.connection != nil && session.connection.PingContext(ctx) != nil {
+			session.disconnect()
+		}
+	}
 	if session.connection != nil {
 		return nil
 	}
@@ -225,6 +235,7 @@ func (session *session) execute(ctx context.Context, operation operation) (err e
 			return err
 		}
 		session.disconnect()
+		session.lostConnectionCount.Add(1)
 		if operation.kind != readOrder && !errors.Is(err, driver.ErrBadConn) {
 			break
 		}

@@ -11,7 +11,9 @@ type Sample struct {
 	ScheduledAt time.Time
 	// Latency runs from ScheduledAt to the reply or the failure.
 	Latency time.Duration
-	IsWrite bool
+	// SendDelay is the part of Latency before a connection took the operation.
+	SendDelay time.Duration
+	IsWrite   bool
 	// Err is nil if the operation was served.
 	Err error
 }
@@ -32,6 +34,8 @@ type Summary struct {
 	Writes LatencySummary `json:"writes"`
 	// P99Milliseconds covers reads and writes together.
 	P99Milliseconds float64 `json:"p99_ms"`
+	// SendDelayP99Milliseconds is near 0 unless the client lacks CPU or all its connections are busy.
+	SendDelayP99Milliseconds float64 `json:"send_delay_p99_ms"`
 	// ServedShare is 1 if no operation failed.
 	ServedShare float64 `json:"served_share"`
 	LastError   string  `json:"last_error,omitempty"`
@@ -39,8 +43,8 @@ type Summary struct {
 
 // Statistics accumulates samples in constant memory. The zero value is empty.
 type Statistics struct {
-	reads, writes, all histogram
-	lastError          error
+	reads, writes, all, sendDelays histogram
+	lastError                      error
 }
 
 // Add records a sample.
@@ -51,6 +55,7 @@ func (statistics *Statistics) Add(sample Sample) {
 		statistics.reads.add(sample)
 	}
 	statistics.all.add(sample)
+	statistics.sendDelays.add(Sample{Latency: sample.SendDelay})
 	if sample.Err != nil {
 		statistics.lastError = sample.Err
 	}
@@ -60,6 +65,7 @@ func (statistics *Statistics) Add(sample Sample) {
 func (statistics *Statistics) Summarize() Summary {
 	all := statistics.all.summarize()
 	summary := Summary{Reads: statistics.reads.summarize(), Writes: statistics.writes.summarize(), P99Milliseconds: all.P99Milliseconds, ServedShare: 1}
+	summary.SendDelayP99Milliseconds = statistics.sendDelays.getQuantileMilliseconds(0.99)
 	if statistics.lastError != nil {
 		summary.ServedShare = float64(all.ServedCount) / float64(all.ServedCount+all.FailedCount)
 		summary.LastError = statistics.lastError.Error()

@@ -20,9 +20,10 @@ const (
 	operationTimeout = 15 * time.Second
 	// DefaultWindow is the default of TrafficOptions.Window.
 	DefaultWindow = 10 * time.Second
-	// operationsPerConnection sizes the pools for a mean latency of 25 ms.
-	operationsPerConnection = 40
-	maxQueueLength          = 1 << 20
+	// operationsPerConnection sizes the pools for a mean latency of 100 ms.
+	operationsPerConnection = 10
+	minConnectionCount      = 32
+	maxConnectionCount      = 1024
 )
 
 var errBacklog = fmt.Errorf("no connection was free within %s of the scheduled time", operationTimeout)
@@ -88,8 +89,8 @@ type traffic struct {
 	options TrafficOptions
 	target  *target
 	// Reads and writes have separate pools, so that stalled writes do not delay reads.
-	readQueue, writeQueue chan operation
-	startedAt             time.Time
+	readPool, writePool pool
+	startedAt           time.Time
 
 	mutex sync.Mutex
 	total Statistics
@@ -118,18 +119,17 @@ func (traffic *traffic) run(ctx context.Context) (Summary, error) {
 	if err := connecting.Wait(); err != nil {
 		return Summary{}, err
 	}
-	traffic.readQueue, traffic.writeQueue = makeQueue(traffic.options.ReadRate), makeQueue(traffic.options.WriteRate)
 	var serving sync.WaitGroup
 	for _, session := range sessions {
-		serving.Go(func() { traffic.serveQueue(context.WithoutCancel(ctx), session, cancel) })
+		serving.Go(func() { traffic.servePool(context.WithoutCancel(ctx), session, cancel) })
 	}
 	traffic.startedAt = time.Now()
 	if traffic.options.OnStart != nil {
 		traffic.options.OnStart()
 	}
 	traffic.scheduleOperations(ctx)
-	close(traffic.readQueue)
-	close(traffic.writeQueue)
+	traffic.readPool.close()
+	traffic.writePool.close()
 	serving.Wait()
 	traffic.reportWindows(true)
 	if err := context.Cause(ctx); errors.Is(err, ErrWrongResult) {
@@ -138,22 +138,18 @@ func (traffic *traffic) run(ctx context.Context) (Summary, error) {
 	return traffic.total.Summarize(), nil
 }
 
-func makeQueue(rate float64) chan operation {
-	return make(chan operation, int(min(rate*operationTimeout.Seconds(), maxQueueLength))+1)
-}
-
-func (traffic *traffic) getQueue(isWrite bool) chan operation {
+func (traffic *traffic) getPool(isWrite bool) *pool {
 	if isWrite {
-		return traffic.writeQueue
+		return &traffic.writePool
 	}
-	return traffic.readQueue
+	return &traffic.readPool
 }
 
 func (traffic *traffic) makeSessions(isWriter bool, rate float64) []*session {
 	if rate == 0 {
 		return nil
 	}
-	sessions := make([]*session, cmp.Or(traffic.options.ConnectionCount, min(max(int(rate/operationsPerConnection), 32), 256)))
+	sessions := make([]*session, cmp.Or(traffic.options.ConnectionCount, min(max(int(rate/operationsPerConnection), minConnectionCount), maxConnectionCount)))
 	for index := range sessions {
 		sessions[index] = &session{target: traffic.target, isWriter: isWriter}
 	}
@@ -181,10 +177,8 @@ func (traffic *traffic) scheduleOperations(ctx context.Context) {
 		traffic.mutex.Unlock()
 		isWrite := planner.random.Float64()*rate < options.WriteRate
 		operation := planner.chooseOperation(isWrite, scheduledAt)
-		select {
-		case traffic.getQueue(isWrite) <- operation:
-		default:
-			traffic.recordOutcome(operation, errBacklog)
+		if !traffic.getPool(isWrite).submit(operation) {
+			traffic.recordOutcome(operation, 0, errBacklog)
 		}
 	}
 }
@@ -203,16 +197,21 @@ func sleepUntil(ctx context.Context, deadline time.Time) bool {
 	return false
 }
 
-func (traffic *traffic) serveQueue(ctx context.Context, session *session, stop context.CancelCauseFunc) {
-	for operation := range traffic.getQueue(session.isWriter) {
-		err := errBacklog
-		if time.Since(operation.scheduledAt) < operationTimeout {
+func (traffic *traffic) servePool(ctx context.Context, session *session, stop context.CancelCauseFunc) {
+	inbox := make(chan operation, 1)
+	for {
+		operation, ok := traffic.getPool(session.isWriter).takeOperation(inbox)
+		if !ok {
+			return
+		}
+		err, sendDelay := errBacklog, time.Since(operation.scheduledAt)
+		if sendDelay < operationTimeout {
 			err = session.execute(ctx, operation)
 		}
 		if errors.Is(err, ErrWrongResult) {
 			stop(err)
 		}
-		traffic.recordOutcome(operation, err)
+		traffic.recordOutcome(operation, sendDelay, err)
 	}
 }
 
@@ -225,8 +224,8 @@ func (traffic *traffic) getWindow(scheduledAt time.Time) *openWindow {
 	return traffic.openWindows[index]
 }
 
-func (traffic *traffic) recordOutcome(operation operation, err error) {
-	sample := Sample{ScheduledAt: operation.scheduledAt, Latency: time.Since(operation.scheduledAt), IsWrite: operation.kind != readOrder, Err: err}
+func (traffic *traffic) recordOutcome(operation operation, sendDelay time.Duration, err error) {
+	sample := Sample{ScheduledAt: operation.scheduledAt, Latency: time.Since(operation.scheduledAt), SendDelay: sendDelay, IsWrite: operation.kind != readOrder, Err: err}
 	traffic.mutex.Lock()
 	defer traffic.mutex.Unlock()
 	traffic.total.Add(sample)

@@ -83,8 +83,8 @@ func TestOperationMix(t *testing.T) {
 
 func TestPercentilesOmitFailuresButTheMaximumDoesNot(t *testing.T) {
 	var statistics Statistics
-	for milliseconds := range time.Duration(999) {
-		statistics.Add(Sample{Latency: (milliseconds + 1) * time.Millisecond})
+	for milliseconds := range 999 {
+		statistics.Add(Sample{Latency: time.Duration(milliseconds+1) * time.Millisecond})
 	}
 	statistics.Add(Sample{Latency: 5 * time.Second, Err: errBacklog})
 	summary := statistics.Summarize()
@@ -102,9 +102,9 @@ func TestWindowWaitsForItsSlowestOperation(t *testing.T) {
 	first, second := operation{scheduledAt: traffic.startedAt}, operation{scheduledAt: traffic.startedAt.Add(time.Second)}
 	traffic.getWindow(first.scheduledAt).pendingCount++
 	traffic.getWindow(second.scheduledAt).pendingCount++
-	traffic.recordOutcome(second, nil)
+	traffic.recordOutcome(second, 0, nil)
 	require.Empty(t, windows)
-	traffic.recordOutcome(first, errBacklog)
+	traffic.recordOutcome(first, 0, errBacklog)
 	require.Len(t, windows, 2)
 	require.Equal(t, []float64{0, 1}, []float64{windows[0].ServedShare, windows[1].ServedShare})
 }

@@ -125,7 +125,7 @@ func (server *postgreSQL) start(ctx context.Context) error {
 	coreCount := runtime.NumCPU()
 	arguments := []string{"-D", "data"}
 	for name, value := range map[string]any{
-		"listen_addresses": "", "unix_socket_directories": server.directory, "max_connections": 600,
+		"listen_addresses": "", "unix_socket_directories": server.directory, "max_connections": 2100,
 		"shared_buffers": fmt.Sprint(*memory.MemTotal/8, "kB"), "maintenance_work_mem": fmt.Sprint(*memory.MemTotal/16, "kB"),
 		"max_worker_processes": coreCount + 8, "max_parallel_workers": coreCount, "max_parallel_maintenance_workers": coreCount - 1,
 		"fsync": "on", "synchronous_commit": "on", "wal_compression": "lz4", "wal_buffers": "256MB",

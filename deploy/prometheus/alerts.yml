@@ -1,0 +1,56 @@
+# Example alert rules. docs/operations.md says what to do about each.
+# Every gateway reports the same rangefill_cluster_* values.
+groups:
+  - name: rangefill
+    rules:
+      - alert: RangefillNodeDown
+        expr: up{job="rangefill"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+
+      - alert: RangefillNoMetaLeader
+        expr: max(rangefill_meta_is_leader) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The meta nodes have no leader, so no transaction can start.
+
+      - alert: RangefillStoreUnhealthy
+        expr: max(rangefill_cluster_unhealthy_nodes{role="store"}) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} stores are dead or draining, or have a full or stalled disk."
+
+      - alert: RangefillDiskSpaceLow
+        expr: min(rangefill_cluster_min_disk_available_ratio and rangefill_cluster_is_available == 1) < 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The fullest store has {{ $value | humanizePercentage }} of its disk free."
+
+      - alert: RangefillBuildStalled
+        expr: max(rangefill_cluster_jobs{state=~"queued|running|rolling_back"}) > 0 and max(changes(rangefill_cluster_build_committed_rows[5m])) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: An index build commits no checkpoints. `rangefill job watch` names the reason.
+
+      - alert: RangefillBuildPaused
+        expr: max(rangefill_cluster_jobs{state="paused"}) > 0
+        for: 1h
+        labels: {severity: info}
+        annotations:
+          summary: An index build has been paused for an hour and still holds its disk space.
+
+      - alert: RangefillForegroundSlowDuringBuild
+        # Set the threshold, in seconds, to 1.5 times your usual p99.
+        expr: |
+          histogram_quantile(0.99, sum by (kind, le) (rate(rangefill_gateway_statement_seconds_bucket{kind=~"read|write"}[2m]))) > 0.05
+          and on () max(rangefill_cluster_jobs{state="running"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.kind }} p99 is {{ $value | humanizeDuration }} while an index is being built."

@@ -1,0 +1,23 @@
+package node
+
+import (
+	"os"
+	"runtime"
+)
+
+const (
+	heapReservePerThreadBytes = 24 << 20
+	maxHeapReserveBytes       = 256 << 20
+)
+
+// reserveHeap raises the heap size at which garbage collection starts by a constant, until release
+// is called. A gateway has a small live heap and a high allocation rate, so it would otherwise
+// collect about every 1,000 statements. The reserve is never written and takes no physical memory.
+// It is omitted if GOGC or GOMEMLIMIT is set. See journal/local-clusters.md.
+func reserveHeap() (release func()) {
+	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+		return func() {}
+	}
+	reserve := make([]byte, min(runtime.GOMAXPROCS(0)*heapReservePerThreadBytes, maxHeapReserveBytes))
+	return func() { runtime.KeepAlive(reserve) }
+}
