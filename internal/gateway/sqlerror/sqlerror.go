@@ -25,7 +25,6 @@ const (
 	DuplicateEntry       Code = 1062
 	WrongColumnSpecifier Code = 1063
 	Syntax               Code = 1064
-	EmptyQuery           Code = 1065
 	TooManyKeys          Code = 1069
 	TooManyKeyParts      Code = 1070
 	KeyTooLong           Code = 1071
@@ -35,7 +34,6 @@ const (
 	KeyNotDropped        Code = 1091
 	TableNotWritable     Code = 1099
 	TableNotLocked       Code = 1100
-	Unknown              Code = 1105
 	RowTooLarge          Code = 1118
 	NoSuchTable          Code = 1146
 	NullablePrimaryKey   Code = 1171
@@ -50,10 +48,10 @@ const (
 	WrongIndexName       Code = 1280
 	UnknownSavepoint     Code = 1305
 	Interrupted          Code = 1317
+	EmptyKeyPart         Code = 1391
 	AutoIncrementFailed  Code = 1467
-
-	ReadOnlyTransaction Code = 1792
-	InvalidKey          Code = 3758
+	ReadOnlyTransaction  Code = 1792
+	InvalidKey           Code = 3758
 )
 
 var sqlStates = map[Code]string{

@@ -14,6 +14,7 @@ import (
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/gateway/sqlerror"
 	"rangefill/internal/gateway/sqlparse"
+	"rangefill/internal/rowcodec"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -21,7 +22,7 @@ import (
 const (
 	maxIndexCount   = 64
 	maxKeyPartCount = 16
-	maxPrefixLength = 3072
+	maxPrefixBytes  = 3072
 )
 
 var errUnsupportedIndexType = sqlerror.NewNotSupported("FULLTEXT, SPATIAL, VECTOR, HASH and partial indexes")
@@ -232,12 +233,22 @@ func makeKeyPart(table *pb.Table, field *ast.IndexField) (*pb.KeyPart, error) {
 		return nil, sqlerror.UnknownKeyColumn.New("Key column '%s' doesn't exist in table", field.Column)
 	}
 	part.ColumnIndex = uint32(columnIndex)
-	if field.Length != nil {
-		length, err := strconv.ParseUint(string(field.Length.Val), 10, 32)
-		if err != nil || length == 0 || length > maxPrefixLength {
-			return nil, sqlerror.WrongPrefix.New("Incorrect prefix length %s for column '%s', expected 1 to %d", field.Length.Val, field.Column, maxPrefixLength)
-		}
-		part.PrefixLength = uint32(length)
+	if field.Length == nil {
+		return part, nil
 	}
+	column, err := rowcodec.NewColumn(table.Columns[columnIndex])
+	if err != nil {
+		return nil, err
+	}
+	length, err := strconv.ParseInt(string(field.Length.Val), 10, 32)
+	switch stringType, isString := column.Type.(sql.StringType); {
+	case err == nil && length == 0:
+		return nil, sqlerror.EmptyKeyPart.New("Key part '%s' length cannot be 0", field.Column)
+	case err != nil || !isString || length > stringType.MaxCharacterLength():
+		return nil, sqlerror.WrongPrefix.New("Incorrect prefix key: column '%s' is not a string, or is shorter than %s", field.Column, field.Length.Val)
+	case length*stringType.CharacterSet().MaxLength() > maxPrefixBytes:
+		return nil, sqlerror.KeyTooLong.New("Specified key was too long; max prefix length is %d bytes", maxPrefixBytes)
+	}
+	part.PrefixLength = uint32(length)
 	return part, nil
 }

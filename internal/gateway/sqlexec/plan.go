@@ -40,7 +40,7 @@ func (session *Session) planStatement(ctx *sql.Context, statement *sqlparse.Stat
 
 func (session *Session) analyzeStatement(ctx *sql.Context, statement *sqlparse.Statement, node sql.Node, flags *sql.QueryFlags) (_ sql.Node, _ *sql.QueryFlags, err error) {
 	switch statement.Tree.(type) {
-	case ast.SelectStatement, *ast.Insert, *ast.Update, *ast.Delete, *ast.Explain:
+	case ast.SelectStatement, *ast.Insert, *ast.Update, *ast.Delete, *ast.Explain, *ast.Show:
 		if err := checkWriteTargets(ctx, node); err != nil {
 			return nil, nil, err
 		}
@@ -99,7 +99,7 @@ func (session *Session) runPlan(ctx *sql.Context, node sql.Node, flags *sql.Quer
 	for {
 		row, err := rows.Next(ctx)
 		switch {
-		case err == io.EOF: //nolint:errorlint // A wrapped io.EOF is a failed connection.
+		case err == io.EOF:
 			return result, nil
 		case err != nil:
 			return result, err
@@ -109,6 +109,10 @@ func (session *Session) runPlan(ctx *sql.Context, node sql.Node, flags *sql.Quer
 			}
 		case types.IsOkResult(row):
 			result = types.GetOkResult(row)
+			if session.statement.IsInsert && !session.statement.UsesAutoIncrement {
+				// For REPLACE, the engine reports the value of an earlier statement.
+				result.InsertID = 0
+			}
 		}
 	}
 }

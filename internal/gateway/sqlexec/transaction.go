@@ -204,10 +204,10 @@ func (session *Session) tryAutocommit(ctx *sql.Context, kind sqltable.StatementK
 	transaction := session.executor.cluster.NewTransaction(true, cause)
 	defer transaction.Rollback()
 	result, err := session.runStatement(ctx, transaction, kind, run)
-	if err == nil {
-		err = transaction.Commit(ctx)
+	if err != nil {
+		return result, transaction.Abort(err)
 	}
-	return result, err
+	return result, transaction.Commit(ctx)
 }
 
 // runStatement adds all of a statement's changes to transaction, or none.

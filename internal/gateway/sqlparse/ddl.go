@@ -21,7 +21,7 @@ func checkDDL(ddl *ast.DDL, source *source) error {
 	case ddl.ViewSpec != nil || len(ddl.FromViews) > 0:
 		return sqlerror.NewNotSupported("views")
 	case ddl.TriggerSpec != nil || ddl.ProcedureSpec != nil || ddl.EventSpec != nil:
-		return sqlerror.NewNotSupported("triggers, stored procedures and events")
+		return sqlerror.NewNotSupported("triggers, stored routines and events")
 	case ddl.Temporary:
 		return sqlerror.NewNotSupported("temporary tables")
 	case ddl.OptSelect != nil:

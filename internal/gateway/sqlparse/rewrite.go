@@ -101,6 +101,7 @@ var (
 	primaryPattern    = regexp.MustCompile(`(?i)(^|,)\s*PRIMARY\s*(,|$)`)
 	sharePattern      = regexp.MustCompile(`(?i)\bFOR\s+SHARE\b`)
 	chainPattern      = regexp.MustCompile(`(?i)\bAND\s+CHAIN\b|(COMMIT|ROLLBACK|WORK|CHAIN)\s+RELEASE\b`)
+	routinePattern    = regexp.MustCompile(`(?i)^\s*(CREATE|ALTER)\s+(DEFINER\s*=\s*\S+\s+)?(TRIGGER|PROCEDURE|FUNCTION|EVENT)\b`)
 	checkTablePattern = regexp.MustCompile(`(?i)^\s*CHECK\s+TABLE\b`)
 	invisiblePattern  = regexp.MustCompile(`(?i)\bINVISIBLE\b`)
 	partitionPattern  = regexp.MustCompile(`(?i)\bPARTITION\s+BY\b`)
@@ -116,6 +117,9 @@ func rewriteSource(source *source, statement *Statement) (optionCount int, err e
 	isAlterTable := alterTablePattern.MatchString(source.masked)
 	if checkTablePattern.MatchString(source.masked) {
 		return 0, sqlerror.NewNotSupported("CHECK TABLE; run `rangefill index verify`")
+	}
+	if routinePattern.MatchString(source.masked) {
+		return 0, sqlerror.NewNotSupported("triggers, stored routines and events")
 	}
 	if !isAlterTable && !indexDDLPattern.MatchString(source.masked) {
 		source.replace(hintPattern, func(groups []string) string {

@@ -163,7 +163,7 @@ func (reader *rowReader) lookUpNextRow(ctx context.Context) (rowKey, tuple []byt
 func (reader *rowReader) fetchBatch(ctx context.Context) (err error) {
 	for len(reader.rowKeys) < reader.batchSize {
 		rowKey, err := reader.getNextRowKey(ctx)
-		if err == io.EOF && len(reader.rowKeys) > 0 { //nolint:errorlint // io.EOF is never wrapped.
+		if err == io.EOF && len(reader.rowKeys) > 0 {
 			break
 		}
 		if err != nil {

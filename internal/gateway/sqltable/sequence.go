@@ -194,6 +194,7 @@ func (statement *Statement) DiscardGeneratedValues() bool {
 // GetNextAutoIncrementValue implements sql.AutoIncrementTable.
 func (table *Table) GetNextAutoIncrementValue(ctx *sql.Context, given any) (value uint64, err error) {
 	schema, cluster := table.schema, table.session.GetStatement().transaction.cluster
+	table.session.GetStatement().UsesAutoIncrement = true
 	if given == nil {
 		table.session.GetStatement().generatingSchema = schema
 		value, err = cluster.generateValue(ctx, schema.Descriptor, schema.generatedColumn)

@@ -117,7 +117,7 @@ func (transaction *Transaction) getSchema(ctx context.Context, database, name st
 // transaction be committed.
 func (transaction *Transaction) Commit(ctx context.Context) error {
 	defer transaction.Rollback()
-	if transaction.started == nil || !transaction.started.HasWrites() {
+	if transaction.started == nil {
 		return nil
 	}
 	// A killed statement must not interrupt the commit, whose outcome would then be unknown.
@@ -137,6 +137,16 @@ func (transaction *Transaction) Commit(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// Abort ends the transaction after its statement has failed with cause, and returns the error to
+// report. That is a conflict if cause may rest on the uncommitted writes of a hot row's other users.
+func (transaction *Transaction) Abort(cause error) error {
+	defer transaction.Rollback()
+	if transaction.started == nil {
+		return cause
+	}
+	return transaction.started.Abort(cause)
 }
 
 // Rollback ends the transaction and releases its leases. Further calls have no effect.
@@ -207,6 +217,8 @@ type Statement struct {
 	// IsReusingPlan is set if the statement runs a plan that was built for other parameters.
 	IsReusingPlan   bool
 	hasScannedTable bool
+	// UsesAutoIncrement is set once a row has had a value for an AUTO_INCREMENT column.
+	UsesAutoIncrement bool
 	// permitted lists the accesses for which the table locks have been checked.
 	permitted   []tableAccess
 	transaction *Transaction
@@ -251,7 +263,7 @@ func (statement *Statement) IsCurrent(ctx context.Context, schema *Schema) bool 
 func (statement *Statement) GetStorageError() error { return statement.storageError }
 
 func (statement *Statement) recordError(err error) error {
-	if statement.storageError == nil && err != nil && err != io.EOF { //nolint:errorlint // Only a bare io.EOF ends a read.
+	if statement.storageError == nil && err != nil && err != io.EOF {
 		statement.storageError = err
 	}
 	return err

@@ -42,7 +42,7 @@ CREATE INDEX i USING HASH ON t (v) => error 1235
 CREATE INDEX i ON t (document) ~> error .*JSON
 CREATE INDEX i ON t (missing) => error 1072
 CREATE INDEX i ON t (v, v) => error 1060
-CREATE INDEX i ON t (v(2)) ~> error .*prefix
+CREATE INDEX i ON t (v(2)) => error 1089
 CREATE INDEX i ON t ((v + RAND())) ~> error .*deterministic
 SHOW TABLES => t
 SHOW INDEX FROM t WHERE Key_name <> 'PRIMARY' =>

@@ -1,0 +1,159 @@
+package sqlexec
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/dolthub/go-mysql-server/enginetest"
+	"github.com/dolthub/go-mysql-server/enginetest/queries"
+	"github.com/dolthub/go-mysql-server/enginetest/scriptgen/setup"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/gateway/sqlparse"
+)
+
+// foreignKeyPattern removes foreign keys from the suites' shared tables.
+var foreignKeyPattern = regexp.MustCompile(`(?i),\s*(constraint \w+ )?foreign key \([^)]*\) references \w+ ?\([^)]*\)( on delete cascade)?`)
+
+// skipIfUnsupported skips a test that has a statement which the parser rejects as not supported, or
+// whose name or statements match skipReasons.
+func skipIfUnsupported(t *testing.T, name string, statements ...string) {
+	for _, statement := range statements {
+		if _, _, err := sqlparse.Parse(t.Context(), statement, ast.ParserOptions{}); isNotSupported(err) {
+			t.Skip(err)
+		}
+	}
+	text := name + "\n" + strings.Join(statements, "\n")
+	for _, skip := range skipReasons {
+		if skip.pattern.MatchString(text) {
+			t.Skip(skip.reason)
+		}
+	}
+}
+
+func TestEngineQuerySuites(t *testing.T) {
+	t.Parallel()
+	harness := newHarness(t)
+	t.Run("queries", func(t *testing.T) {
+		harness.resetData(t, setup.SimpleSetup...)
+		harness.runQueries(t, slices.Concat(queries.QueryTests, queries.FunctionQueryTests, queries.KeylessQueries))
+	})
+	t.Run("joins and indexes", func(t *testing.T) {
+		harness.resetData(t, slices.Concat(setup.ComplexIndexSetup, [][]setup.SetupScript{
+			setup.MytableData, setup.Pk_tablesData, setup.OthertableData, setup.NiltableData, setup.XyData, setup.FooData, setup.EmptytableData,
+		})...)
+		harness.runQueries(t, slices.Concat(queries.ComplexIndexQueries, queries.JoinQueryTests))
+	})
+}
+
+func TestEngineWriteSuites(t *testing.T) {
+	t.Parallel()
+	harness := newHarness(t)
+	t.Run("writes", func(t *testing.T) {
+		harness.runWrites(t, slices.Concat(queries.InsertQueries, queries.ReplaceQueries, queries.UpdateWriteQueryTests, queries.UpdateIgnoreTests, queries.DeleteTests))
+	})
+	t.Run("scripts", func(t *testing.T) {
+		harness.runScripts(t, slices.Concat(queries.InsertScripts, queries.InsertIgnoreScripts, queries.InsertDuplicateKeyKeyless,
+			queries.UpdateScriptTests, queries.UpdateIgnoreScripts, queries.IndexQueries, queries.IndexPrefixQueries))
+	})
+	t.Run("transactions", harness.runTransactions)
+}
+
+func (harness *harness) runQueries(t *testing.T, tests []queries.QueryTest) {
+	for _, test := range tests {
+		t.Run(test.Query, func(t *testing.T) {
+			if test.Skip || test.Dialect == "postgres" || len(test.Bindings) > 0 {
+				t.Skip("skipped by the engine itself, or needs its named bindings")
+			}
+			skipIfUnsupported(t, "", test.Query)
+			if test.ExpectedErr != nil || test.ExpectedErrStr != "" {
+				enginetest.AssertErr(t, harness, harness, test.Query, nil, test.ExpectedErr)
+				return
+			}
+			enginetest.TestQueryWithContext(t, harness.NewContext(), harness, harness, test.Query, test.Expected, test.ExpectedColumns, nil, nil)
+		})
+	}
+}
+
+// runWrites rolls each write back instead of loading the tables again.
+func (harness *harness) runWrites(t *testing.T, tests []queries.WriteQueryTest) {
+	harness.resetData(t, setup.MydbData, setup.MytableData, setup.Mytable_del_idxData, setup.KeylessData, setup.Keyless_idxData,
+		setup.NiltableData, setup.TypestableData, setup.EmptytableData, setup.OthertableData, setup.Othertable_del_idxData,
+		setup.FloattableData, setup.Pk_tablesData, setup.TabletestData)
+	for _, test := range tests {
+		t.Run(test.WriteQuery, func(t *testing.T) {
+			if test.Skip || test.Dialect == "postgres" || len(test.Bindings) > 0 {
+				t.Skip("skipped by the engine itself, or needs its named bindings")
+			}
+			skipIfUnsupported(t, "", test.WriteQuery, test.SelectQuery)
+			if strings.Contains(test.WriteQuery, "auto_increment_tbl") {
+				// A rollback does not return AUTO_INCREMENT values.
+				for _, statement := range slices.Concat([]string{"DROP TABLE IF EXISTS auto_increment_tbl"}, slices.Concat(setup.AutoincrementData...)) {
+					enginetest.RunQueryWithContext(t, harness, harness, nil, statement)
+				}
+			}
+			enginetest.RunQueryWithContext(t, harness, harness, nil, "BEGIN")
+			defer enginetest.RunQueryWithContext(t, harness, harness, nil, "ROLLBACK")
+			enginetest.RunWriteQueryTestWithEngine(t, harness, harness, test)
+		})
+	}
+}
+
+func (harness *harness) runScripts(t *testing.T, scripts []queries.ScriptTest) {
+	for _, script := range scripts {
+		t.Run(script.Name, func(t *testing.T) {
+			statements := append(slices.Clone(script.SetUpScript), script.Query)
+			// The gateway chooses its own access paths, so only results are compared.
+			script.ExpectedIndexes, script.Assertions = nil, slices.Clone(script.Assertions)
+			for position := range script.Assertions {
+				assertion := &script.Assertions[position]
+				assertion.ExpectedIndexes, assertion.JoinTypes, assertion.ExpectedPlan, assertion.CheckIndexedAccess = nil, nil, "", false
+				statements = append(statements, assertion.Query)
+			}
+			skipIfUnsupported(t, script.Name, statements...)
+			harness.resetData(t, setup.MydbData)
+			enginetest.TestScriptWithEngine(t, harness, harness, script)
+		})
+	}
+}
+
+func (harness *harness) runTransactions(t *testing.T) {
+	for _, script := range queries.TransactionTests {
+		t.Run(script.Name, func(t *testing.T) {
+			statements := slices.Clone(script.SetUpScript)
+			for _, assertion := range script.Assertions {
+				statements = append(statements, assertion.Query)
+			}
+			skipIfUnsupported(t, script.Name, statements...)
+			harness.resetData(t, setup.MydbData)
+			enginetest.TestTransactionScriptWithEngine(t, harness, harness, script, false)
+		})
+	}
+}
+
+type skipReason struct {
+	pattern *regexp.Regexp
+	reason  string
+}
+
+func makeSkip(pattern, reason string) skipReason {
+	return skipReason{regexp.MustCompile("(?is)" + pattern), reason}
+}
+
+var skipReasons = []skipReason{
+	makeSkip(`myview|_view\b`, "views are not supported"),
+	makeSkip(`vector`, "vector columns and indexes are not supported"),
+	makeSkip(`\nflush \w+ logs`, "there are no logs to flush, so the statement is rejected"),
+	makeSkip(`add primary key`, "the primary key cannot be changed"),
+	makeSkip(`\nshow (databases|schemas)$|information_schema.schemata`, "the result includes the database rangefill"),
+	makeSkip(`show full processlist`, "the suite's own harness has an empty process list"),
+	makeSkip(`version\(\)|variable_name > 'version'`, "the version names rangefill"),
+	makeSkip(`\nexplain (plan select count|select 1$)`, "COUNT(*) reads the rows, and EXPLAIN prints the plan instead of a placeholder"),
+	makeSkip(`^Insert into unique key that overlaps with primary key\n`, "uniqueness is checked at the end of a statement, so shifting values succeeds"),
+	makeSkip(`^multiple indexes over same set of columns\n`, "there is no warning for a redundant index"),
+	makeSkip(`^\w+ primary key prefix\n`, "the suite expects an error, but a primary key may have a prefix, as in MySQL"),
+	makeSkip(`^[^\n]*TEXT[^\n]* with no prefix length[^\n]*(strict|\n.*_ci)`, "TEXT and BLOB columns may be indexed in full"),
+	makeSkip(`^create database queries are implicitly committed`, "CREATE DATABASE reports 0 affected rows"),
+}

@@ -1,0 +1,163 @@
+package sqlexec
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/dolthub/go-mysql-server/enginetest"
+	"github.com/dolthub/go-mysql-server/enginetest/queries"
+	"github.com/dolthub/go-mysql-server/enginetest/scriptgen/setup"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+	"github.com/stretchr/testify/require"
+	kinds "gopkg.in/src-d/go-errors.v1"
+
+	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/gateway/sqlparse"
+	"rangefill/internal/gateway/sqltable"
+	"rangefill/internal/localcluster"
+	"rangefill/internal/localcluster/clustertest"
+	"rangefill/internal/node"
+)
+
+// harness runs the SQL engine's test suites through sessions of an Executor on a real cluster.
+type harness struct {
+	// The suites' methods that are not defined below are not called.
+	enginetest.QueryEngine
+	executor *Executor
+	sessions []*Session
+	test     *testing.T
+}
+
+func newHarness(t *testing.T) *harness {
+	cluster := clustertest.Start(t, localcluster.Config{MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 1})
+	executor, err := NewExecutor(sqltable.NewCluster(clustertest.ConnectMeta(t, cluster), 0), "unused")
+	require.NoError(t, err)
+	var background sync.WaitGroup
+	background.Go(func() { executor.Run(t.Context()) })
+	t.Cleanup(background.Wait)
+	return &harness{executor: executor, test: t}
+}
+
+// resetData closes all sessions, drops all databases and runs the scripts, except for the statements
+// that the gateway rejects.
+func (harness *harness) resetData(t *testing.T, scripts ...[]setup.SetupScript) {
+	for _, session := range harness.sessions {
+		session.Close()
+	}
+	harness.sessions = nil
+	databases, err := harness.executor.cluster.Catalog.ListDatabases(t.Context())
+	require.NoError(t, err)
+	for _, database := range databases {
+		require.NoError(t, harness.executor.cluster.Catalog.DropDatabase(t.Context(), database.Name))
+	}
+	ctx := harness.NewSession()
+	for _, group := range scripts {
+		for _, script := range group {
+			for _, statement := range script {
+				if strings.Contains(statement, "comp_vector_index") {
+					continue
+				}
+				if _, _, _, err := harness.Query(ctx, foreignKeyPattern.ReplaceAllString(statement, "")); !isNotSupported(err) {
+					require.NoError(t, err, statement)
+				}
+			}
+		}
+	}
+	harness.sessions[0].SetCurrentDatabase("mydb")
+}
+
+func isNotSupported(err error) bool {
+	sqlError, ok := errors.AsType[*mysql.SQLError](err)
+	return ok && sqlError.Num == int(sqlerror.NotSupported)
+}
+
+func (harness *harness) Setup(...[]setup.SetupScript) { panic("use resetData") }
+
+func (harness *harness) NewEngine(*testing.T) (enginetest.QueryEngine, error) { return harness, nil }
+
+func (harness *harness) Close() error { return nil }
+
+func (harness *harness) NewContext() *sql.Context {
+	return sql.NewContext(harness.test.Context(), sql.WithSession(harness.sessions[0]))
+}
+
+func (harness *harness) NewSession() *sql.Context {
+	session := harness.executor.NewSession(uint32(len(harness.sessions)+1), sql.Client{User: node.RootUser, Address: "localhost"}, "", sql.Services{})
+	harness.sessions = append(harness.sessions, session)
+	return sql.NewContext(harness.test.Context(), sql.WithSession(session))
+}
+
+func (harness *harness) QueryWithBindings(ctx *sql.Context, text string, _ ast.Statement, _ map[string]ast.Expr, _ *sql.QueryFlags) (sql.Schema, sql.RowIter, *sql.QueryFlags, error) {
+	return harness.Query(ctx, text)
+}
+
+func (harness *harness) Query(ctx *sql.Context, text string) (sql.Schema, sql.RowIter, *sql.QueryFlags, error) {
+	session := ctx.Session.(*Session)
+	statement, _, err := sqlparse.Parse(ctx, text, session.GetParserOptions())
+	if errors.Is(err, sqlparse.ErrEmpty) {
+		return nil, sql.RowsToRowIter(), nil, nil
+	} else if err != nil {
+		return nil, nil, nil, err
+	}
+	var result collectingWriter
+	// Empty bindings make the statement use the plan cache, as a prepared one does.
+	if err := session.Execute(ctx, statement, Bindings{}, &result); err != nil {
+		return nil, nil, nil, err
+	}
+	switch statement.Tree.(type) {
+	case *ast.Begin, *ast.Commit, *ast.Rollback, *ast.Savepoint, *ast.RollbackSavepoint, *ast.ReleaseSavepoint, *ast.Use:
+		// The suites expect no OK row of these.
+		result = collectingWriter{}
+	}
+	return result.columns, sql.RowsToRowIter(result.rows...), nil, nil
+}
+
+// EvaluateQueryResults is the suites' default check, which CheckResults applies for a nil harness.
+func (harness *harness) EvaluateQueryResults(t *testing.T, expected []sql.Row, expectedColumns []*sql.Column, columns sql.Schema, rows []sql.Row, text string, _ queries.WrapBehavior) {
+	enginetest.CheckResults(harness.NewContext(), t, nil, expected, expectedColumns, columns, rows, text, harness)
+}
+
+// EvaluateExpectedError accepts any message but that of a panic, because the gateway words its own errors.
+func (harness *harness) EvaluateExpectedError(t *testing.T, _ string, err error) {
+	require.NotContains(t, err.Error(), "internal error")
+}
+
+// EvaluateExpectedErrorKind compares the MySQL error number, if the engine has one for the kind.
+func (harness *harness) EvaluateExpectedErrorKind(t *testing.T, expected *kinds.Kind, err error) {
+	harness.EvaluateExpectedError(t, "", err)
+	if number := sql.CastSQLError(expected.New()).Num; number != mysql.ERUnknownError {
+		require.Equal(t, number, sql.CastSQLError(err).Num, fmt.Sprint(err))
+	}
+}
+
+type collectingWriter struct {
+	columns sql.Schema
+	rows    []sql.Row
+}
+
+func (writer *collectingWriter) WriteOK(result types.OkResult) error {
+	if writer.columns == nil {
+		writer.columns, writer.rows = types.OkResultSchema, []sql.Row{{result}}
+	}
+	return nil
+}
+
+func (writer *collectingWriter) StartRows(_ *sql.Context, columns sql.Schema) {
+	writer.columns = columns
+}
+
+func (writer *collectingWriter) WriteRow(_ *sql.Context, row sql.Row) error {
+	writer.rows = append(writer.rows, row.Copy())
+	return nil
+}
+
+func (writer *collectingWriter) Reset() bool {
+	*writer = collectingWriter{}
+	return true
+}
