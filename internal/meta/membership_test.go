@@ -143,3 +143,21 @@ func TestOldDiskDoesNotFormQuorumWithLaggingMember(t *testing.T) {
 	cluster.stopNode(1)
 	cluster.requireValue("key", "new")
 }
+
+func TestDeadNodeIsReplacedUnderANewName(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, meta.Options{})
+	cluster.putValue("key", "saved")
+	cluster.stopNode(0)
+	require.ErrorContains(t, cluster.client.RemoveMember(cluster.ctx, cluster.findMember(1).ID), "no majority")
+	cluster.requireValue("key", "saved")
+	require.NoError(t, cluster.client.RemoveMember(cluster.ctx, cluster.findMember(0).ID))
+
+	cluster.addresses = append(cluster.addresses, reserveAddress(t))
+	cluster.directories, cluster.stopFuncs = append(cluster.directories, t.TempDir()), append(cluster.stopFuncs, nil)
+	cluster.startNode(3)
+	cluster.waitForNewVoter(3, 0)
+	cluster.stopNode(1)
+	cluster.requireValue("key", "saved")
+	cluster.getTimestamp()
+}

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"rangefill/internal/concurrency"
+	"rangefill/internal/rpc"
 )
 
 const discoveryInterval = 30 * time.Second
@@ -48,8 +49,39 @@ func (client *Client) ListMembers(ctx context.Context) (members []Member, err er
 	return members, err
 }
 
-// RemoveMember removes a meta node from etcd's membership.
+// checkRemovalKeepsQuorum returns an error unless a majority of the other voters answers.
+func (client *Client) checkRemovalKeepsQuorum(ctx context.Context, memberID uint64) error {
+	members, err := client.ListMembers(ctx)
+	if err != nil {
+		return err
+	}
+	voterCount, liveCount := 0, 0
+	for _, member := range members {
+		if member.ID == memberID || member.IsLearner {
+			continue
+		}
+		voterCount++
+		connection, err := client.Pool.Get(member.Address, rpc.Foreground)
+		if err != nil {
+			return err
+		}
+		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+		if _, err := etcdserverpb.NewMaintenanceClient(connection).Status(attemptContext, &etcdserverpb.StatusRequest{}); err == nil {
+			liveCount++
+		}
+		cancel()
+	}
+	if liveCount <= voterCount/2 {
+		return fmt.Errorf("only %d of the other %d meta nodes answer, which is no majority; restart or remove the dead ones first", liveCount, voterCount)
+	}
+	return nil
+}
+
+// RemoveMember removes a meta node from etcd's membership, unless the rest would have no quorum.
 func (client *Client) RemoveMember(ctx context.Context, memberID uint64) error {
+	if err := client.checkRemovalKeepsQuorum(ctx, memberID); err != nil {
+		return fmt.Errorf("remove etcd member %x: %w", memberID, err)
+	}
 	err := client.members.Call(ctx, 2*attemptTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
 		_, err := etcdserverpb.NewClusterClient(connection).MemberRemove(ctx, &etcdserverpb.MemberRemoveRequest{ID: memberID})
 		return err

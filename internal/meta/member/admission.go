@@ -73,6 +73,8 @@ func findReasonToRejoin(local localState, peers []peerStatus) string {
 			return "the disk is empty and the cluster exists"
 		case sequence < recordedSequence:
 			return fmt.Sprintf("the disk is old: sequence=%d, but %s recorded %d", sequence, peer.Name, recordedSequence)
+		case local.identity.IsInitialized && peer.MemberIDs[local.address] != 0 && peer.MemberIDs[local.address] != local.identity.MemberID:
+			return "an earlier attempt to rejoin was interrupted"
 		case local.lastLogIndex < peer.MatchIndexes[local.address]:
 			return fmt.Sprintf("the disk is old: last_log_index=%d, but it acknowledged %d", local.lastLogIndex, peer.MatchIndexes[local.address])
 		}

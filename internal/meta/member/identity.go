@@ -25,6 +25,8 @@ const (
 // identity is the durable state of a member outside etcd.
 type identity struct {
 	Address string `json:"address"`
+	// MemberID is the id in etcd's log.
+	MemberID uint64 `json:"member_id"`
 	// Sequence is 0 for an empty disk, and rises while the member runs. It never decreases for one
 	// address, even when the member rejoins with a new disk.
 	Sequence uint64 `json:"sequence"`

@@ -31,6 +31,8 @@ func TestDecideAdmission(t *testing.T) {
 	moved.identity.Address = "previous:1"
 	follower, copiedFollower := makePeer(5, true), makePeer(5, true)
 	copiedFollower.IsCopy = true
+	replacingLeader := makeLeader(5, 0)
+	replacingLeader.MemberIDs = map[string]uint64{address: 77}
 	for name, test := range map[string]struct {
 		local    localState
 		peers    []peerStatus
@@ -50,6 +52,7 @@ func TestDecideAdmission(t *testing.T) {
 		"old sequence without a leader":      {original, []peerStatus{makePeer(6, true)}, actionWait},
 		"old sequence":                       {original, []peerStatus{makePeer(6, true), makeLeader(5, 0)}, actionRejoin},
 		"acknowledged entries are missing":   {original, []peerStatus{makeLeader(5, 101)}, actionRejoin},
+		"interrupted rejoin":                 {original, []peerStatus{replacingLeader}, actionRejoin},
 		"copy with a majority":               {copied, []peerStatus{follower}, actionWait},
 		"copy before the others have voted":  {copied, []peerStatus{follower, follower}, actionWait},
 		"current copy":                       {copied, []peerStatus{makeLeader(5, 100)}, actionRestart},

@@ -43,6 +43,8 @@ type peerStatus struct {
 	IsConfirmedLeader bool `json:"is_confirmed_leader"`
 	// MatchIndexes holds, on the leader, the last log index that each address has acknowledged.
 	MatchIndexes map[string]uint64 `json:"match_indexes"`
+	// MemberIDs holds, on the leader, the member id at each address.
+	MemberIDs map[string]uint64 `json:"member_ids"`
 }
 
 // memberAddress names one member in a rejoin request and its response.
@@ -185,21 +187,18 @@ func (member *Member) makeStatus(ctx context.Context, shouldConfirm bool) peerSt
 		ctx, cancel := context.WithTimeout(ctx, statusTimeout/2)
 		defer cancel()
 		status.IsConfirmedLeader = server.LinearizableReadNotify(ctx) == nil
-		status.MatchIndexes = getMatchIndexes(server)
+		status.MatchIndexes, status.MemberIDs = map[string]uint64{}, map[string]uint64{}
+		raftStatus, isAvailable := getRaftStatus(server)
+		for _, peer := range server.Cluster().Members() {
+			if status.IsConfirmedLeader {
+				status.MemberIDs[getAddress(peer)] = uint64(peer.ID)
+			}
+			if isAvailable {
+				status.MatchIndexes[getAddress(peer)] = raftStatus.Progress[uint64(peer.ID)].Match
+			}
+		}
 	}
 	return status
-}
-
-func getMatchIndexes(server *etcdserver.EtcdServer) map[string]uint64 {
-	status, isAvailable := getRaftStatus(server)
-	if !isAvailable {
-		return nil
-	}
-	matchIndexes := map[string]uint64{}
-	for _, peer := range server.Cluster().Members() {
-		matchIndexes[getAddress(peer)] = status.Progress[uint64(peer.ID)].Match
-	}
-	return matchIndexes
 }
 
 // addLearner replaces any member with the requester's name or address by a learner with a new id.

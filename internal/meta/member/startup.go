@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/url"
 	"os"
 	"slices"
@@ -32,7 +33,9 @@ func (member *Member) loadLocalState() (local localState, err error) {
 		return local, member.discardDisk()
 	}
 	if local.lastLogIndex, err = member.readLastLogIndex(); err != nil {
-		return local, fmt.Errorf("read etcd's log: %w (empty the data directory to rejoin the cluster)", err)
+		// etcd repairs a torn last record and refuses other damage, so the decision is left to it.
+		member.config.Logger.Warn("cannot read the last index of etcd's log", "error", err)
+		local.lastLogIndex = math.MaxUint64
 	}
 	return local, nil
 }
@@ -164,10 +167,10 @@ func (member *Member) rejoin(ctx context.Context, peers []peerStatus) (*etcdserv
 func (member *Member) openEtcd(initialMembers []memberAddress, isNewCluster bool, minSequence uint64) (*etcdserver.EtcdServer, error) {
 	server, err := etcdserver.NewServer(member.makeEtcdConfig(initialMembers, isNewCluster))
 	if err != nil {
-		return nil, fmt.Errorf("open etcd in %s: %w", member.getEtcdDirectory(), err)
+		return nil, fmt.Errorf("open etcd in %s: %w (if its files are damaged, empty the data directory to rejoin the cluster)", member.getEtcdDirectory(), err)
 	}
 	err = member.identity.update(func(next *identity) {
-		next.Address, next.IsInitialized = member.config.AdvertiseAddress, true
+		next.Address, next.MemberID, next.IsInitialized = member.config.AdvertiseAddress, uint64(server.MemberID()), true
 		next.Sequence = max(next.Sequence+1, minSequence)
 		if initialMembers != nil {
 			next.VoterAddresses = listAddresses(initialMembers)

@@ -17,6 +17,7 @@ import (
 
 const (
 	lossCheckInterval   = time.Second
+	holeTimeout         = 30 * time.Second
 	refusalLogInterval  = time.Minute
 	contactPollInterval = 50 * time.Millisecond
 )
@@ -109,10 +110,19 @@ func (scheduler *Scheduler) RemoveStore(ctx context.Context, name string) (*pb.R
 	if err := findEndangeredRange(snapshot, stores, store.StoreId, func(other registry.Store) bool { return !other.IsLost }); err != nil {
 		return nil, status.Errorf(codes.FailedPrecondition, "cannot remove store %q: %v; restart the store instead", name, err)
 	}
-	if findHole(snapshot, scheduler.config.ListKeyspaces()) == nil {
-		response.IsLost, err = true, scheduler.markLost(store, "removed")
+	// Holes are normal for a moment after a split, and for some seconds after a failover.
+	if err := findHole(snapshot, scheduler.config.ListKeyspaces()); err != nil {
+		if scheduler.firstHoleTime.IsZero() {
+			scheduler.firstHoleTime = time.Now()
+		}
+		if time.Since(scheduler.firstHoleTime) < holeTimeout {
+			return response, nil
+		}
+		scheduler.firstHoleTime = time.Time{}
+		return nil, status.Errorf(codes.FailedPrecondition, "cannot remove store %q: %v; restart the dead stores first", name, err)
 	}
-	return response, err
+	response.IsLost, scheduler.firstHoleTime = true, time.Time{}
+	return response, scheduler.markLost(store, "removed")
 }
 
 // waitForCurrentLiveness returns the newest store with the name, once it is draining or dead or has

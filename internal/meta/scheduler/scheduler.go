@@ -75,6 +75,8 @@ type Scheduler struct {
 
 	// removalMutex makes the check and the change of one removal step atomic.
 	removalMutex sync.Mutex
+	// firstHoleTime is when a removal began to wait for a hole in the directory.
+	firstHoleTime time.Time
 
 	mutex   sync.Mutex
 	pending map[uint64]*operation

@@ -1,0 +1,63 @@
+# The timestamp oracle
+
+## Problem
+
+A transaction takes up to two timestamps, so the oracle is on the path of every SQL statement. A
+timestamp must exceed every one that was returned before it was requested, even if the old leader was
+paused and does not know that it was replaced. A leader lease would make a grant free, but it needs a
+bound on clock drift, which the design rules out. So every batch needs a round trip to another member.
+
+## Confirming leadership
+
+**First version: etcd's ReadIndex**, then a local read of the key that a new oracle overwrites. I
+guessed 300 to 400 us of CPU per batch. It cost over 1,000 us: the request passes through the read
+loop, the Raft node, the Ready loop and the stream writers, on both followers, and each hand-over wakes
+a thread.
+
+**Chosen: ask one follower for its Raft term** on a dedicated TLS connection, from the goroutine that
+serves the request (`internal/meta/member/witness.go`). If the leader and one other voter of three are
+still in the leader's term, nobody else has been elected. This is the argument of ReadIndex, with the
+leader's own Raft configuration deciding what a majority is. When the follower does not answer in
+about 50 ms, or with more than three voters, the oracle uses ReadIndex.
+
+Measured with closed-loop clients that call `GetTimestamp`, each with its own stream, for 3 s. CPU is
+the sum over the three meta processes. The 32-core AMD EPYC host had a load average of 92 to 129 from
+other work, so only the ratios mean something. Two runs each, alternating:
+
+| Clients | ReadIndex: CPU us per batch | p50 us | One follower: CPU us per batch | p50 us |
+|---|---|---|---|---|
+| 1 | 1,138 / 1,147 | 772 / 814 | 582 / 311 | 539 / 320 |
+| 2 | 1,025 / 1,018 | 1,199 / 1,284 | 377 / 287 | 507 / 472 |
+| 16 | 279 / 236 | 2,657 / 3,138 | 185 / 174 | 2,147 / 2,794 |
+
+In the leader's profile, 43% is now system calls and 13% futex. What remains is the four messages per
+batch, so further gains need fewer batches, not a cheaper handler.
+
+Considered and not built:
+
+- *The follower reports its applied revision* instead of its term. That needs no access to Raft's
+  state, but a new oracle must then wait until a majority has applied its takeover, and I could not make
+  that safe across two membership changes without a second durable protocol.
+- *The follower reports etcd's cached leader id.* It saves one hand-over, but cannot tell "still the
+  leader" from "the leader again".
+
+etcd exposes the term only through the process-wide `expvar` `raft.status`. If an etcd upgrade removes
+it, the oracle stays correct and `rangefill_meta_timestamp_slow_confirmations_total` rises.
+
+## The high-water mark
+
+The mark is written 2 s ahead, every 0.5 s. A plain put is wrong: a write that timed out can apply
+after a later one and lower the mark. `metakv.ExclusiveWriter` makes each write a compare-and-swap on
+one key, which also tells the writer whether a timed-out write applied. The store registry uses it too.
+
+## Clocks
+
+Locks and schema leases expire by the physical part. With `max(wall clock, last)`, a backward jump of
+an hour would stop all expiry for an hour, and a forward jump would expire everything at once. The
+oracle instead advances by the monotonic clock and corrects towards the wall clock by at most 10%. Only
+a new leader adopts its wall clock, and only forwards.
+
+## Failover
+
+At 200 writes/s, the slowest write took 1.3 s when the leader was killed and 2.3 s when it was paused
+(one run each, six cores). etcd's election takes 1 to 2 s of that.
