@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"sync"
@@ -32,11 +33,14 @@ const (
 	minMemoryBytes = 64 << 20
 	// The program's code and the idle process take about this much of the budget.
 	codeBytes, idleHeapBytes = 40 << 20, 24 << 20
-	// A core has two slots, so that it sorts or merges for one while the other waits for a store.
-	slotsPerCore        = 2
+	// A subtask waits for stores and etcd about half of the time, so a core needs several.
+	slotsPerCore        = 3
 	minDefaultSlotCount = 4
-	// Fewer, larger slots give larger runs and slices than many small ones.
-	preferredSlotBytes = 64 << 20
+	minDefaultSlotBytes = 32 << 20
+	maxSlotBytes        = 256 << 20
+	// The heap is mostly reused buffers without pointers, so a collection costs less than the page
+	// faults of letting the heap double.
+	garbageCollectionPercent = 50
 
 	storeListRefreshAge = 500 * time.Millisecond
 	storeListMaxAge     = 3 * time.Second
@@ -66,11 +70,11 @@ func (options Options) makeRegistration(name string) (*pb.WorkerRegistration, er
 	bufferBytes := max((options.MemoryBytes-codeBytes-idleHeapBytes)/5*4, options.MemoryBytes/8)
 	slotCount := uint64(options.SlotCount)
 	if slotCount == 0 {
-		slotCount = max(min(uint64(slotsPerCore*runtime.GOMAXPROCS(0)), bufferBytes/preferredSlotBytes), minDefaultSlotCount)
+		slotCount = max(min(uint64(slotsPerCore*runtime.GOMAXPROCS(0)), bufferBytes/minDefaultSlotBytes), minDefaultSlotCount)
 	}
 	return &pb.WorkerRegistration{
 		Name: name, SlotCount: uint32(slotCount), IsSlotCountFixed: options.SlotCount > 0,
-		SlotBytes: min(bufferBytes/slotCount, 4*preferredSlotBytes),
+		SlotBytes: min(bufferBytes/slotCount, maxSlotBytes),
 	}, nil
 }
 
@@ -82,6 +86,9 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		return err
 	}
 	debug.SetMemoryLimit(int64(options.MemoryBytes - codeBytes))
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(garbageCollectionPercent)
+	}
 	if err := lowerPriority(); err != nil {
 		environment.Logger.Warn("the worker runs at normal CPU priority", "error", err)
 	}

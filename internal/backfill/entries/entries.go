@@ -83,6 +83,22 @@ func DecodeRowBlock(rows *block.Rows, rowBlock *pb.RowBlock) error {
 	return nil
 }
 
+// GetMaxSlotBytes returns the most memory that a worker gives one subtask, by using half its slots.
+func GetMaxSlotBytes(worker *pb.WorkerRegistration) uint64 {
+	if worker.IsSlotCountFixed || worker.SlotCount < 4 {
+		return worker.SlotBytes
+	}
+	return 2 * worker.SlotBytes
+}
+
+// GetSlotCount returns how many subtasks a worker runs at once if they ask for slotBytes each.
+func GetSlotCount(worker *pb.WorkerRegistration, slotBytes uint64) uint64 {
+	if slotBytes = min(slotBytes, GetMaxSlotBytes(worker)); slotBytes > worker.SlotBytes {
+		return uint64(worker.SlotCount) * worker.SlotBytes / slotBytes
+	}
+	return uint64(worker.SlotCount)
+}
+
 // GetRunCapacity returns how many rows, at least 1, a slot can sort and encode as one run, and the
 // memory of the sort. An eighth of the slot is left for scanned blocks.
 func GetRunCapacity(slotBytes uint64, plan *pb.JobPlan, indexCount int) (rowCount, sortBytes uint64) {
@@ -92,5 +108,5 @@ func GetRunCapacity(slotBytes uint64, plan *pb.JobPlan, indexCount int) (rowCoun
 }
 
 // GetMergeBytes returns the part of a slot's memory that holds the input of a merge. The output may
-// take as much again, and the merger's decoded blocks take the rest.
+// take as much again, and the merger's decoded blocks take the other half.
 func GetMergeBytes(slotBytes uint64) uint64 { return slotBytes / 4 }

@@ -20,7 +20,7 @@ const DefaultCheckpointRowLimit = 4_000_000
 
 const (
 	// A phase has several subtasks per slot, so that the slots finish at about the same time.
-	minSubtasksPerSlot = 3
+	minSubtasksPerSlot = 2
 	maxSubtasksPerSlot = 8
 	// A small cluster may have more per slot, up to this many in all.
 	smallClusterSubtaskCount = 2048
@@ -39,8 +39,9 @@ const (
 	maxSampleRowCount      = 1 << 20
 	maxSampleBytes         = 64 << 20
 
-	// A merge holds one decoded block of about 32 KiB per run.
-	slotBytesPerMergedRun = 64 << 10
+	// A merge holds at most one decoded block of about 32 KiB per run.
+	slotBytesPerMergedRun = 32 << 10
+	minSlotBytes          = 16 << 20
 	minMergeWidth         = 8
 	maxMergeWidth         = 4096
 )
@@ -60,6 +61,8 @@ type Sizing struct {
 type layout struct {
 	plan      *pb.JobPlan
 	slotCount uint64
+	// storeCount is set only when a job is planned.
+	storeCount int
 	// tableBytes is the stored size of one replica of the table.
 	tableBytes uint64
 	// indexBytes and runBytes estimate one copy of all indexes and of all runs.
@@ -150,6 +153,25 @@ func chooseSubtaskCount(rowCount, slotCount, preferredRowCount uint64, sizing Si
 	return max(min(subtasksPerSlot*slotCount, rowCount/min(minSubtaskRowCount, preferredRowCount), maxSubtaskCount), 1)
 }
 
+func getMergeWidth(slotBytes uint64) uint64 {
+	return min(max(slotBytes/slotBytesPerMergedRun, minMergeWidth), maxMergeWidth)
+}
+
+// chooseSlotBytes returns the least memory per subtask with which the runs are well below the merge
+// width, or else the most that all workers allow. Small runs sort faster and touch less memory.
+func chooseSlotBytes(plan *pb.JobPlan, indexCount int, workers []*pb.WorkerRegistration) uint64 {
+	maxSlotBytes := uint64(math.MaxUint64)
+	for _, worker := range workers {
+		maxSlotBytes = min(maxSlotBytes, entries.GetMaxSlotBytes(worker))
+	}
+	for slotBytes := uint64(minSlotBytes); slotBytes < maxSlotBytes; slotBytes += slotBytes / 8 {
+		if runRowCount, _ := entries.GetRunCapacity(slotBytes, plan, indexCount); 3*plan.EstimatedRowCount <= runRowCount*getMergeWidth(slotBytes) {
+			return slotBytes
+		}
+	}
+	return maxSlotBytes
+}
+
 // computeLayout samples at least minSampleRowCount rows and divides the build among the workers' slots.
 func computeLayout(ctx context.Context, client *kvclient.Client, table *pb.Table, indexes []*pb.Index,
 	workers []*pb.WorkerRegistration, sizing Sizing, minSampleRowCount uint64,
@@ -163,14 +185,6 @@ func computeLayout(ctx context.Context, client *kvclient.Client, table *pb.Table
 		EstimatedRowCount: sample.rowCount, CheckpointRowLimit: cmp.Or(sizing.CheckpointRowLimit, DefaultCheckpointRowLimit),
 	}}
 	plan, rowCount, indexCount := result.plan, sample.rowCount, uint64(len(indexes))
-	slotBytes := uint64(math.MaxUint64)
-	for _, worker := range workers {
-		result.slotCount, slotBytes = result.slotCount+uint64(worker.SlotCount), min(slotBytes, worker.SlotBytes)
-	}
-	plan.MaxMergeWidth = uint32(min(max(slotBytes/slotBytesPerMergedRun, minMergeWidth), maxMergeWidth))
-	if sizing.MaxMergeWidth > 0 {
-		plan.MaxMergeWidth = uint32(max(sizing.MaxMergeWidth, 2))
-	}
 	maxEncodedBytes := 1.0
 	for _, sorted := range sample.entries {
 		plan.EntryBytesPerRow += divideRoundingUp(uint64(sorted.GetSizeBytes()), uint64(max(sorted.Len(), 1)))
@@ -179,11 +193,22 @@ func computeLayout(ctx context.Context, client *kvclient.Client, table *pb.Table
 		maxEncodedBytes = max(maxEncodedBytes, model.predictBytesPerEntry(min(rowCount, typicalRunRowCount)))
 	}
 
+	plan.SlotBytes = chooseSlotBytes(plan, len(indexes), workers)
+	slotBytes := plan.SlotBytes
+	for _, worker := range workers {
+		result.slotCount += entries.GetSlotCount(worker, slotBytes)
+	}
+	plan.MaxMergeWidth = uint32(getMergeWidth(slotBytes))
+	if sizing.MaxMergeWidth > 0 {
+		plan.MaxMergeWidth = uint32(max(sizing.MaxMergeWidth, 2))
+	}
+
 	// A scan subtask preferably yields one run, and a partition's slices preferably fit in memory.
 	runRowCount, _ := entries.GetRunCapacity(slotBytes, plan, len(indexes))
 	runRowCount = max(uint64(fillFactor*float64(runRowCount)), 1)
 	scanCount := chooseSubtaskCount(rowCount, result.slotCount, runRowCount, sizing)
-	partitionRowCount := max(uint64(fillFactor*min(float64(entries.GetMergeBytes(slotBytes))/maxEncodedBytes, DefaultCheckpointRowLimit)), 1)
+	mergeBytes, decodedBytes := float64(entries.GetMergeBytes(slotBytes)), float64(plan.EntryBytesPerRow/indexCount+1)
+	partitionRowCount := max(uint64(min(fillFactor*mergeBytes/maxEncodedBytes, 2*mergeBytes/decodedBytes, fillFactor*DefaultCheckpointRowLimit)), 1)
 	ingestCount := divideRoundingUp(chooseSubtaskCount(rowCount*indexCount, result.slotCount, partitionRowCount, sizing), indexCount)
 	partitionsPerSubtask := max(min(divideRoundingUp(rowCount, ingestCount*partitionRowCount), maxPartitionCount/indexCount/ingestCount), 1)
 	plan.PartitionsPerSubtask = uint32(partitionsPerSubtask)

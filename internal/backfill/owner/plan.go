@@ -23,6 +23,8 @@ const (
 	leaseCloseTimeout = 2 * time.Second
 	// maxPartitionsPerRange keeps a new index range well below the size at which it would be split.
 	maxPartitionsPerRange = 4
+	// Up to minRangesPerStore ranges per store, each partition has its own, which spreads the ingest.
+	minRangesPerStore = 8
 )
 
 // planJob samples the table, creates the index keyspaces and publishes delete_only with the plan.
@@ -41,6 +43,7 @@ func (driver *driver) planJob(ctx context.Context) error {
 		return err
 	}
 	indexes := driver.job.CloneVT().Indexes
+	startTime := driver.Runtime.Now()
 	var layout *layout
 	err = driver.runWithWaitReason(ctx, "sampling the table", func() (err error) {
 		layout, err = driver.chooseLayout(ctx, table.Table, indexes)
@@ -50,6 +53,7 @@ func (driver *driver) planJob(ctx context.Context) error {
 		return err
 	}
 
+	sampleEndTime := driver.Runtime.Now()
 	session, err := metakv.NewSession(ctx, driver.Runtime, driver.Metadata, planLeaseTTL)
 	if err != nil {
 		return err
@@ -68,6 +72,8 @@ func (driver *driver) planJob(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	driver.logger.Info("planned", "row_count", layout.plan.EstimatedRowCount, "slot_count", layout.slotCount, "slot_bytes", layout.plan.SlotBytes,
+		"sample_duration", sampleEndTime.Sub(startTime), "range_creation_duration", driver.Runtime.Now().Sub(sampleEndTime))
 	pages := driver.makePages(plan)
 	lastPage, err := driver.writePages(ctx, pages)
 	if err != nil {
@@ -132,6 +138,7 @@ func (driver *driver) chooseLayout(ctx context.Context, table *pb.Table, indexes
 			return nil, err
 		}
 		if estimate = layout.makeEstimate(stores, 0); estimate.HasEnoughSpace {
+			layout.storeCount = len(stores)
 			return layout, nil
 		}
 	}
@@ -143,9 +150,9 @@ func (driver *driver) chooseLayout(ctx context.Context, table *pb.Table, indexes
 // createKeyspaces creates the ranges of each index, and sets the indexes' keyspace ids.
 func (driver *driver) createKeyspaces(ctx context.Context, lease metakv.LeaseID, indexes []*pb.Index, layout *layout) (*queue.Plan, error) {
 	plan := &queue.Plan{ScanKeys: layout.scanKeys}
-	partitionsPerRange := min(int(layout.plan.PartitionsPerSubtask), maxPartitionsPerRange)
 	for position, index := range indexes {
 		suffixes := layout.partitionSuffixes[position]
+		partitionsPerRange := min(max((len(suffixes)+1)/(minRangesPerStore*max(layout.storeCount, 1)), 1), maxPartitionsPerRange)
 		var splitSuffixes [][]byte
 		for suffix := partitionsPerRange - 1; suffix < len(suffixes); suffix += partitionsPerRange {
 			splitSuffixes = append(splitSuffixes, suffixes[suffix])

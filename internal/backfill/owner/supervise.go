@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"rangefill/internal/backfill/entries"
 	"rangefill/internal/backfill/queue"
 	"rangefill/internal/concurrency"
 	"rangefill/internal/metakv"
@@ -91,10 +92,9 @@ func (driver *driver) waitForSnapshot(ctx context.Context) (*snapshot, error) {
 }
 
 func countIdleSlots(state *queue.State) (count int) {
-	for _, worker := range state.ListWorkers() {
-		count += int(worker.SlotCount)
-	}
+	var slotBytes uint64
 	for _, job := range state.ListJobs() {
+		slotBytes = max(slotBytes, job.Record.Plan.GetSlotBytes())
 		isReadyToIngest := job.Record.SubtaskCount > 0 && job.IsReadyToIngest()
 		for _, subtask := range job.GetSubtasks() {
 			isClaimable := job.Record.State == pb.JobState_JOB_STATE_RUNNING && subtask.IsPending() &&
@@ -103,6 +103,9 @@ func countIdleSlots(state *queue.State) (count int) {
 				count--
 			}
 		}
+	}
+	for _, worker := range state.ListWorkers() {
+		count += int(entries.GetSlotCount(worker, slotBytes))
 	}
 	return count
 }

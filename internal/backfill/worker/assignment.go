@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"rangefill/internal/backfill/entries"
 	"rangefill/internal/backfill/queue"
 	"rangefill/internal/rpc/pb"
 )
@@ -27,8 +28,10 @@ const (
 
 // clusterLoad summarizes the claims of all workers.
 type clusterLoad struct {
-	workers        []*pb.WorkerRegistration
-	rowLimit       uint64
+	workers  []*pb.WorkerRegistration
+	rowLimit uint64
+	// slotBytes is the most memory that a running job asks for per subtask.
+	slotBytes      uint64
 	claimCount     int
 	claimsByWorker map[string]int
 	// jobs holds the running jobs, oldest first.
@@ -48,10 +51,11 @@ func isRowLimited(kind pb.SubtaskKind) bool {
 
 // getSlotCount returns how many claims a worker may hold when it claims a subtask of the kind.
 func (load *clusterLoad) getSlotCount(registration *pb.WorkerRegistration, kind pb.SubtaskKind) int {
+	slotCount := entries.GetSlotCount(registration, load.slotBytes)
 	if load.rowLimit == 0 || registration.IsSlotCountFixed || !isRowLimited(kind) {
-		return int(registration.SlotCount)
+		return int(slotCount)
 	}
-	return int(min(load.rowLimit/uint64(max(len(load.workers), 1))/rowsPerSecondPerSlot+1, uint64(registration.SlotCount)))
+	return int(min(load.rowLimit/uint64(max(len(load.workers), 1))/rowsPerSecondPerSlot+1, slotCount))
 }
 
 func (load *clusterLoad) getCheckpointInterval() time.Duration {
@@ -81,6 +85,7 @@ func (worker *worker) updateLoad(state *queue.State) {
 			}
 		}
 		load.claimCount += current.claimCount
+		load.slotBytes = max(load.slotBytes, job.Record.Plan.GetSlotBytes())
 		load.jobs = append(load.jobs, current)
 	}
 	worker.load = load

@@ -38,6 +38,7 @@ var (
 
 // slotBuffers is the memory of one slot, reused from one subtask to the next.
 type slotBuffers struct {
+	slotBytes uint64
 	// file holds an encoded run, or the slices that a merge reads.
 	file    []byte
 	rows    block.Rows
@@ -72,6 +73,7 @@ type execution struct {
 	// context ends with the claim, and sessionContext with the lease.
 	context, sessionContext context.Context
 	cancel                  context.CancelFunc
+	slotBytes               uint64
 	buffers                 *slotBuffers
 
 	// subtask is the last committed record, written at modRevision.

@@ -155,7 +155,7 @@ func (merge *merge) chooseWindowEnd(first int) int {
 }
 
 func (merge *merge) getMemoryLimit() uint64 {
-	return entries.GetMergeBytes(merge.worker.Registration.SlotBytes)
+	return entries.GetMergeBytes(merge.slotBytes)
 }
 
 // openWindow fetches the slices of the partitions [first, end), or as much of each as fits in memory.
@@ -185,7 +185,10 @@ func (merge *merge) openWindow(ctx context.Context, first, end int) error {
 		}
 	}
 	buffers, sizeBytes := merge.buffers, int(sumLengths(extents))
-	buffers.file = slices.Grow(buffers.file[:0], sizeBytes)[:sizeBytes]
+	if cap(buffers.file) < sizeBytes {
+		buffers.file = make([]byte, sizeBytes+sizeBytes/4)
+	}
+	buffers.file = buffers.file[:sizeBytes]
 	if err := merge.fetchExtents(ctx, extents, buffers.file); err != nil {
 		return err
 	}

@@ -57,7 +57,7 @@ func (task *execution) runScan(ctx context.Context) error {
 // barrier has newer versions of its entries in delta, so it does not matter which version is read.
 func (task *execution) readRows(ctx context.Context, encoder *entries.Encoder) (nextKey []byte, rowCount uint64, err error) {
 	worker, sorter, plan := task.worker, &task.buffers.sorter, task.job.Plan
-	rowLimit, sortBytes := entries.GetRunCapacity(worker.Registration.SlotBytes, plan, len(task.job.Indexes))
+	rowLimit, sortBytes := entries.GetRunCapacity(task.slotBytes, plan, len(task.job.Indexes))
 	rowLimit = min(rowLimit, plan.CheckpointRowLimit)
 	// The entries may be longer than those of the sample.
 	isFull := func() bool { return uint64(sorter.GetMemoryBytes()) >= sortBytes }

@@ -6,7 +6,7 @@
 //     next checkpoint until the previous one has committed.
 //   - A checkpoint commits only after its output is durable, and only while its claim is live.
 //   - An ingest replaces its whole span, so a successor erases what a predecessor left uncommitted.
-//   - A subtask uses about Registration.SlotBytes of memory, whatever the table or key size.
+//   - A subtask uses a bounded share of the worker's memory, whatever the table or key size.
 package worker
 
 import (
@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"rangefill/internal/backfill/entries"
 	"rangefill/internal/backfill/queue"
 	"rangefill/internal/concurrency"
 	"rangefill/internal/faults"
@@ -146,12 +147,15 @@ func (worker *worker) newExecution(ctx context.Context, job *queue.Job, subtask 
 		worker: worker, id: subtaskID{job.Record.Id, subtask.Record.Id}, kind: subtask.Record.Kind,
 		job: job.Record, plan: job.GetPlan(), subtask: subtask.Record, modRevision: subtask.ModRevision,
 		claim:   &pb.Claim{Key: queue.MakeClaimKey(job.Record.Id, subtask.Record.Id), FencingToken: subtask.FencingToken},
-		buffers: &slotBuffers{}, sessionContext: ctx,
+		buffers: &slotBuffers{}, sessionContext: ctx, slotBytes: min(job.Record.Plan.SlotBytes, entries.GetMaxSlotBytes(worker.Registration)),
 	}
 	task.context, task.cancel = context.WithCancel(kvclient.WithCounters(ctx, &task.retryCounters))
+	// Buffers that have grown for another slot size would break the budget.
+	worker.freeBuffers = slices.DeleteFunc(worker.freeBuffers, func(buffers *slotBuffers) bool { return buffers.slotBytes != task.slotBytes })
 	if count := len(worker.freeBuffers); count > 0 {
 		task.buffers, worker.freeBuffers = worker.freeBuffers[count-1], worker.freeBuffers[:count-1]
 	}
+	task.buffers.slotBytes = task.slotBytes
 	worker.executions = append(worker.executions, task)
 	return task
 }

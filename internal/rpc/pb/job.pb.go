@@ -396,8 +396,10 @@ type JobPlan struct {
 	EntryBytesPerRow uint64 `protobuf:"varint,7,opt,name=entry_bytes_per_row,json=entryBytesPerRow,proto3" json:"entry_bytes_per_row,omitempty"`
 	// An upper estimate of their encoded length in a run.
 	RunBytesPerRow uint64 `protobuf:"varint,8,opt,name=run_bytes_per_row,json=runBytesPerRow,proto3" json:"run_bytes_per_row,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The memory that one subtask should use. Workers run fewer subtasks if it exceeds their slots'.
+	SlotBytes     uint64 `protobuf:"varint,9,opt,name=slot_bytes,json=slotBytes,proto3" json:"slot_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobPlan) Reset() {
@@ -482,6 +484,13 @@ func (x *JobPlan) GetEntryBytesPerRow() uint64 {
 func (x *JobPlan) GetRunBytesPerRow() uint64 {
 	if x != nil {
 		return x.RunBytesPerRow
+	}
+	return 0
+}
+
+func (x *JobPlan) GetSlotBytes() uint64 {
+	if x != nil {
+		return x.SlotBytes
 	}
 	return 0
 }
@@ -1211,7 +1220,7 @@ type WorkerRegistration struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	SlotCount uint32                 `protobuf:"varint,2,opt,name=slot_count,json=slotCount,proto3" json:"slot_count,omitempty"`
-	// The memory that one subtask may use.
+	// The memory per subtask when all slots are in use.
 	SlotBytes uint64 `protobuf:"varint,3,opt,name=slot_bytes,json=slotBytes,proto3" json:"slot_bytes,omitempty"`
 	// If false, the worker uses fewer slots under a low row limit.
 	IsSlotCountFixed bool `protobuf:"varint,4,opt,name=is_slot_count_fixed,json=isSlotCountFixed,proto3" json:"is_slot_count_fixed,omitempty"`
@@ -1289,7 +1298,7 @@ const file_job_proto_rawDesc = "" +
 	"\bJobEvent\x12+\n" +
 	"\x11unix_milliseconds\x18\x01 \x01(\x03R\x10unixMilliseconds\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\tR\amessage\"\xea\x02\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\"\x89\x03\n" +
 	"\aJobPlan\x12&\n" +
 	"\x05table\x18\x01 \x01(\v2\x10.rangefill.TableR\x05table\x12\x1d\n" +
 	"\n" +
@@ -1299,7 +1308,9 @@ const file_job_proto_rawDesc = "" +
 	"\x0fmax_merge_width\x18\x05 \x01(\rR\rmaxMergeWidth\x124\n" +
 	"\x16partitions_per_subtask\x18\x06 \x01(\rR\x14partitionsPerSubtask\x12-\n" +
 	"\x13entry_bytes_per_row\x18\a \x01(\x04R\x10entryBytesPerRow\x12)\n" +
-	"\x11run_bytes_per_row\x18\b \x01(\x04R\x0erunBytesPerRow\"N\n" +
+	"\x11run_bytes_per_row\x18\b \x01(\x04R\x0erunBytesPerRow\x12\x1d\n" +
+	"\n" +
+	"slot_bytes\x18\t \x01(\x04R\tslotBytes\"N\n" +
 	"\bPlanPage\x12%\n" +
 	"\x0epartition_keys\x18\x01 \x03(\fR\rpartitionKeys\x12\x1b\n" +
 	"\tscan_keys\x18\x02 \x03(\fR\bscanKeys\"\xb0\x03\n" +

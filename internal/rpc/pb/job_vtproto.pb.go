@@ -70,6 +70,7 @@ func (m *JobPlan) CloneVT() *JobPlan {
 	r.PartitionsPerSubtask = m.PartitionsPerSubtask
 	r.EntryBytesPerRow = m.EntryBytesPerRow
 	r.RunBytesPerRow = m.RunBytesPerRow
+	r.SlotBytes = m.SlotBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -397,6 +398,9 @@ func (this *JobPlan) EqualVT(that *JobPlan) bool {
 		return false
 	}
 	if this.RunBytesPerRow != that.RunBytesPerRow {
+		return false
+	}
+	if this.SlotBytes != that.SlotBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -928,6 +932,11 @@ func (m *JobPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SlotBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlotBytes))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.RunBytesPerRow != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunBytesPerRow))
@@ -1762,6 +1771,9 @@ func (m *JobPlan) SizeVT() (n int) {
 	if m.RunBytesPerRow != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RunBytesPerRow))
 	}
+	if m.SlotBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SlotBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2494,6 +2506,25 @@ func (m *JobPlan) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RunBytesPerRow |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlotBytes", wireType)
+			}
+			m.SlotBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SlotBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
