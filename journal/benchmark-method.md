@@ -1,0 +1,25 @@
+# Benchmark method: open-loop traffic, and faults that take effect
+
+## Open loop with a connection pool
+
+Arrivals are Poisson and latency runs from the scheduled time, so a stall is charged to every operation that should have been sent during it. The scheduler sleeps in `select(2)`, because the Go runtime's timers can fire up to 1 ms late.
+
+The first version had one connection per 40 operations/s, at least 8, fed from a shared channel. In the first demo run, on 2 cores of an overloaded host, reads had a p50 of 28 ms with the index public while writes had one of 15 s, and 21% of the operations during the build were never served: 8 connections could not carry 200 writes/s. On a busy host, 2,140 writes/s over 53 connections likewise backed up to a p50 of 3.3 s. Keys are Zipf-distributed, so updates of the hottest row queue behind each other, occupy the connections, and delay writes to unrelated rows in the client. That measures the pool, not the database.
+
+Now there is one connection per 10 operations/s, opened before the run. The most recently idle connection is reused, so spare ones cost nothing. Growing the pool on demand was rejected without a measurement: it would add TLS handshakes exactly when the server is slow. The report includes the p99 of the delay before sending; if that is not near 0, the run was not open loop. A hot row that cannot keep up still shows, in its own latency first.
+
+A large pool has a cost: after a gateway dies, each idle connection to it would lose one write. The first lost connection therefore makes every session ping before its next operation. Killing one of two gateways under 200 operations/s failed 8 of 1,166 writes and no read.
+
+## Checked reads
+
+A loaded row is a function of the seed and its id, and the table's comment records the parameters. Traffic leaves `created_at` and `amount_cents` alone and only increments `status`. A read must return the generated values, and a `status` that includes every increment acknowledged before it was sent. All statements go by primary key, so the traffic is the same before and after the index is public.
+
+## Faults in a 3-second build
+
+Faults on a timer miss a short build, and a worker seen with a claim may have finished it when the signal arrives. The injector polls the job every 20 ms. When a quarter of a phase is committed, or its last subtask is claimed, it pauses a claim holder, reads the queue again, and goes on only if the paused worker still holds a claim in that phase; otherwise it resumes it and retries. The owner is killed right after the scanning worker, and the store right after the ingesting worker is paused, while the build cannot finish. The paused worker is resumed once its lease has expired in etcd. A run in which a fault did not take effect fails.
+
+Killed nodes are restarted after 1 s, as a service manager would. A restarted worker revokes its previous lease, so only the pause costs a full lease TTL. Below 10 million rows the chaos scenario sets a row limit of one second per phase, and reports it.
+
+## PostgreSQL
+
+`make bench-peers` feeds PostgreSQL from the same row generator, through binary `COPY`, and drives it with the same traffic code through `database/sql`. Using pgbench would have compared two clients and two key distributions as well as two databases.
