@@ -1,0 +1,69 @@
+# The job queue, claims and checkpoints
+
+## Problem
+
+Up to 60 workers and one owner coordinate thousands of subtasks through etcd. Any write can time out
+and apply later, any process can pause between a decision and its write, and a build of 1,000 rows
+must still finish in a few round trips.
+
+## Decisions
+
+**One watched prefix.** Every worker mirrors jobs, subtasks, claims, runs and the election from one
+watch, so each decision rests on one consistent revision. The alternative, an owner that assigns
+work by RPC, would put the owner on the data path. The price is that every worker receives every
+checkpoint. To bound that, the checkpoint interval grows with the number of claims (100 ms each,
+from 1 s to 8 s). Final records move to a prefix that nobody mirrors.
+
+**Every owner write rewrites the job record, conditional on its revision.** The first sketch made
+plan pages conditional only on the election key. That is wrong for one owner and one term: a page
+whose commit timed out can apply after the owner has planned again, and overwrite a page of the new
+plan. With the job revision as a condition, a delayed write is void. The same rule makes pause and
+cancel safe without the owner: the client's transaction changes the record and deletes the claims,
+so neither a checkpoint nor a publication can follow it.
+
+**A worker starts from the mirror, not from the claim's response.** A claim whose outcome is unknown
+needs no special case: if it applied, it appears under the worker's lease and is executed. A
+checkpoint does need one, so it carries a random `write_id` that the worker reads back.
+
+**Ingest subtasks are created with the scan subtasks.** Workers decide from the queue when the runs
+tile the table. This saves an owner round trip between the phases, and the ingest starts even while
+there is no owner.
+
+**No claim stampede.** All workers compute the same assignment (subtask id modulo the workers, then
+among those with a free slot) and leave a subtask to its assignee for 200 ms, in case that worker is
+dead and its lease is not. In `TestWorkersRequestDisjointSubtasks`, 60 workers request 720 subtasks
+with no collision. On a cluster of two workers, eight builds had 2 failed claim transactions.
+
+**Lost runs are gaps.** A worker that finds no readable copy deletes the run's record. The owner
+derives rescans from the part of the table that no run or unfinished scan covers, so it needs no
+list of losses. Unreachable copies count as lost only after 5 s, and only while most stores are
+alive; otherwise a restart of the whole cluster would discard every run.
+
+**A checkpoint may end inside a partition.** The design called for whole partitions. That cannot hold for
+a partition that sampling underestimated, nor under a limit of a few rows per second. Such a
+checkpoint stores the digest of the entries so far. A successor merges from the partition's start,
+skips up to `next_key`, and compares the digest unless a run was recomputed in between. The sum over
+the slices is checked at the partition's end.
+
+**Combining is an ingest with another output.** Combining 19 runs of a million rows into one file
+would break both the checkpoint bound and the memory budget. A combined run is a list of parts, one
+per checkpoint, each with a span of partitions.
+
+**Validation looks one entry past each checkpoint.** Aligning subtask boundaries to unique prefixes
+would need whole entries as boundaries (up to 32 KiB each) instead of shortest separators. Reading
+on to the end of the last entry's prefix, at the same timestamp, is independent of the boundaries.
+
+**A straggler is split without revoking its claim.** The owner lowers the span's end. The holder's
+next checkpoint fails its revision condition, reloads the record, and commits if its work lies
+below the new end.
+
+## Bugs found
+
+- The look-ahead of the validation took a scan that stopped at its row limit without a row for proof
+  that there was no duplicate. Found by reading the range client; it now repeats until it has a row
+  or the span is exhausted.
+- Executions were matched to claims by subtask id. A goroutine that hung under a revoked claim would
+  have kept its worker from executing a new claim on the same subtask. They now match by token.
+- The checkpoint that releases a claim was cancelled by its own effect, when the watch event came
+  before the response. The data was committed, but the worker's metrics showed 3.4 of 5 million
+  ingested rows. The commit now runs under the lease's context.

@@ -1,0 +1,63 @@
+# Sizing subtasks, runs and estimates
+
+All figures are measured on 3 or 4 cores of a shared host under heavy other load, unless stated.
+There, CPU times of identical runs differed by up to 50%, so only sizes are reliable.
+
+## Memory per subtask
+
+The first version gave every subtask 64 MiB and ran 2 per core, at most 12. Two measurements were
+against it:
+
+- At 100 million rows on 32 idle cores, workers reached 1 GB each, and the phases kept about 20
+  cores busy.
+- `rangefill_worker_stage_seconds_total` showed that a subtask spends about 45% of its time writing,
+  fetching and committing. Twelve slots therefore cannot keep eight cores busy.
+
+Now a worker has 3 slots per core, and the plan chooses the least memory per subtask (from 16 MiB)
+that keeps the number of runs below a third of the merge width. A large build may take twice a
+slot's memory, and workers then use half their slots.
+
+| 5 million rows, one worker, three runs each | Peak RSS (MB) | Minor page faults |
+|---|---|---|
+| 4 slots, runs of 700,000 rows, `GOGC=100` | 293, 382, 299 | 60,000-81,000 |
+| 9 slots, 16 MiB each, `GOGC=100` | 300, 300, 308 | 61,000-64,000 |
+| 9 slots, 16 MiB each, `GOGC=30` | 216, 218, 216 | 42,000-47,000 |
+
+The guess that smaller runs alone would save memory was wrong: more slots use what they save. With
+`GOGC=30`, collection took 6% of the worker's CPU, so the default is 50.
+
+## Long keys
+
+300,000 incompressible keys of 1,900 bytes under a budget of 128 MiB reached 290 MB. The budget
+counted the keys but not the encoded run, which is then as large, nor the 55 MB of an idle process.
+Counting both gave 177 MB. The heap profile attributed most of the rest to the sorter's batch of
+4,096 keys, whatever their length.
+
+## Size estimates
+
+Neighbors in a sample share shorter prefixes than in the index, so a sample compresses less.
+Estimated against actual bytes for 3 million rows:
+
+| Keys | At most 2,048 rows, minus one bit per doubling of density | 256,000 rows, geometric extrapolation |
+|---|---|---|
+| Integers, index | +16% (5 million rows) | +9% |
+| Email addresses, index | +305% | -19% |
+| UUIDs, index | +58% | -12% |
+| Integers, runs | +14% (5 million rows) | +20% |
+| Email addresses, runs | +140% | +1% |
+| UUIDs, runs | +40% | -2% |
+
+The model now encodes the sample and every fourth row of it, and extrapolates the ratio. Planning
+keeps the small sample, and takes the large one only before it would refuse a build. The accuracy at
+billions of rows is not measured.
+
+## Remaining time
+
+The rate is the mean of the latest checkpoints times the number of claims, which needs no common
+clock. Under a limit of 500,000 rows/s, a build of 5 million rows took 20.5 s; the forecasts at 6.9,
+11.7 and 16.8 s were 15.1, 8.8 and 4.1 s, against 13.6, 8.8 and 3.7 s.
+
+Assuming that the ingest runs at the scan's rate would double the forecast for wide rows. Per row,
+an ingest took 1.6 times as long as the sort, write and checkpoint of a scan, so the forecast uses
+that, and at most the scan's whole time. The factor of 0.3 for a validation is a rough figure: a
+unique build of 5 million rows took 1.5 s, and plain ones 1.2 and 1.5 s.
