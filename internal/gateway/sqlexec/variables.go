@@ -45,6 +45,13 @@ func defineVariables(jobs *queue.Client) error {
 			Type: types.NewSystemEnumType(name, snapshotIsolation), Default: snapshotIsolation,
 		})
 	}
+	// The engine would accept other values for these, and ignore them.
+	for name, value := range map[string]int64{"auto_increment_increment": 1, "auto_increment_offset": 1, "sql_safe_updates": 0, "max_execution_time": 0} {
+		variables = append(variables, &sql.MysqlSystemVariable{
+			Name: name, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Both), Dynamic: true,
+			Type: types.NewSystemIntType(name, value, value, false), Default: value,
+		})
+	}
 	sql.SystemVariables.AddSystemVariables(variables)
 	return sql.SystemVariables.AssignValues(map[string]any{
 		// No path lies under this one. The parser also rejects every clause that names a file.

@@ -95,11 +95,11 @@ func (editor *editor) Update(ctx *sql.Context, oldRow, newRow sql.Row) error {
 			return err
 		}
 	}
-	oldKey, oldFields, err := editor.encodeRow(ctx, oldRow)
+	oldKey, oldFields, err := editor.encodeRow(ctx, oldRow, editor.schema.Codec.RestoreFields)
 	if err != nil {
 		return err
 	}
-	newKey, newFields, err := editor.encodeRow(ctx, newRow)
+	newKey, newFields, err := editor.encodeRow(ctx, newRow, editor.schema.Codec.EncodeFields)
 	if err != nil {
 		return err
 	}
@@ -133,11 +133,11 @@ func (editor *editor) Update(ctx *sql.Context, oldRow, newRow sql.Row) error {
 	return nil
 }
 
-func (editor *editor) encodeRow(ctx context.Context, row sql.Row) (rowKey []byte, fields [][]byte, err error) {
+func (editor *editor) encodeRow(ctx context.Context, row sql.Row, encodeFields func(context.Context, []any) ([][]byte, error)) (rowKey []byte, fields [][]byte, err error) {
 	if row == nil {
 		return nil, nil, nil
 	}
-	if fields, err = editor.schema.Codec.EncodeFields(ctx, row); err != nil {
+	if fields, err = encodeFields(ctx, row); err != nil {
 		return nil, nil, err
 	}
 	editor.statement.sizeBytes += rowOverheadBytes
