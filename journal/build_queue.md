@@ -36,8 +36,9 @@ with no collision. On a cluster of two workers, eight builds had 2 failed claim 
 
 **Lost runs are gaps.** A worker that finds no readable copy deletes the run's record. The owner
 derives rescans from the part of the table that no run or unfinished scan covers, so it needs no
-list of losses. Unreachable copies count as lost only after 5 s, and only while most stores are
-alive; otherwise a restart of the whole cluster would discard every run.
+list of losses. Unreachable copies count as lost only after 5 s, if meta also finds their stores
+dead or stalled, and while most stores are healthy; otherwise a restart of the whole cluster would
+discard every run.
 
 **A checkpoint may end inside a partition.** The design called for whole partitions. That cannot hold for
 a partition that sampling underestimated, nor under a limit of a few rows per second. Such a
@@ -67,3 +68,7 @@ below the new end.
 - The checkpoint that releases a claim was cancelled by its own effect, when the watch event came
   before the response. The data was committed, but the worker's metrics showed 3.4 of 5 million
   ingested rows. The commit now runs under the lease's context.
+- A worker that reached etcd but no store declared every run lost, and the table was scanned again.
+  The simulation had no such fault and no check for needless rescans; with both, seed 3 of the new
+  scenario failed. A worker's own view is no longer enough, and the owner revokes its claim after
+  30 s instead. The cost: if two stores answer meta but no worker, the build waits for them.

@@ -194,6 +194,14 @@ func (world *world) checkFinalRecord(job *pb.Job) {
 		return
 	}
 	world.finishedJobIDs[job.Id] = true
+	for _, event := range job.Events {
+		if event.Kind == "revocation" {
+			world.statistics.RevocationCount++
+		}
+	}
+	if job.Counters.RescannedRowCount > 0 && world.config.StoreFaultWeight == 0 {
+		world.reportViolation("G4: job %d scanned %d rows again, although no store failed", job.Id, job.Counters.RescannedRowCount)
+	}
 	if job.State == pb.JobState_JOB_STATE_PUBLIC {
 		world.statistics.PublicCount++
 		for _, index := range job.Indexes {

@@ -76,7 +76,7 @@ func (world *world) injectWorkerFault(position int) {
 	if node.stop == nil {
 		return
 	}
-	switch choice := world.random.IntN(10); {
+	switch choice := world.random.IntN(11); {
 	case choice < 3:
 		// A crash, or a graceful stop.
 		node.isCrashed = choice > 0
@@ -91,6 +91,10 @@ func (world *world) injectWorkerFault(position int) {
 		_ = world.metadata.RevokeLease(context.Background(), world.getEntry(queue.MakeWorkerKey(node.name)).Lease)
 	case choice < 9:
 		world.holdFault(&node.isPartitioned, 2*leaseTTL)
+	case choice < 10:
+		if world.config.MaxStoreCutDuration > 0 {
+			world.holdFault(&node.isCutOffFromStores, world.config.MaxStoreCutDuration)
+		}
 	default:
 		node.clockOffset += world.drawDuration(-time.Hour, time.Hour)
 	}

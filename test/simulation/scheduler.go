@@ -215,6 +215,8 @@ type process struct {
 	// A crashed process sends nothing, so its tasks can end without any effect.
 	isCrashed     bool
 	isPartitioned bool
+	// A process that is cut off from the stores still renews its lease.
+	isCutOffFromStores bool
 }
 
 // Now implements concurrency.Runtime.

@@ -67,6 +67,8 @@ type Config struct {
 	StaleDirectoryProbability float64
 	// StallProbability keeps a transaction open for up to two leases.
 	StallProbability float64
+	// MaxStoreCutDuration limits how long a worker reaches etcd but no store. 0 = never.
+	MaxStoreCutDuration time.Duration
 }
 
 // NewConfig derives the sizes and a mix of faults from seed. Each kind of fault is absent from some
@@ -89,6 +91,7 @@ func NewConfig(seed uint64) Config {
 		WorkerFaultWeight:      int(choose(0, 10, 10)), StoreFaultWeight: int(choose(0, 5)), ControlWeight: int(choose(0, 3)),
 		LossProbability: choose(0, 0, 0.003, 0.02), DuplicateProbability: choose(0, 0.05), LongDelayProbability: choose(0, 0, 0.003),
 		LateApplyProbability: choose(0, 0.1), StaleDirectoryProbability: choose(0, 0.3), StallProbability: choose(0, 0.05),
+		MaxStoreCutDuration: chooseMilliseconds(0, 0, 10_000, 60_000),
 	}
 }
 
@@ -98,7 +101,7 @@ type Statistics struct {
 	CheckpointCount, CombineCheckpointCount, RescanCheckpointCount, SplitCount  int
 	FaultCount, RestartCount, PauseCount, ElectionCount, OwnerReturnCount       int
 	StaleEpochCount, StaleTokenCount, StaleLookupCount                          int
-	ZombieIngestCount, UnknownOutcomeCount                                      int
+	ZombieIngestCount, UnknownOutcomeCount, RevocationCount                     int
 }
 
 // Add adds the counts of other.

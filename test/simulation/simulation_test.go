@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -21,6 +22,8 @@ var (
 func TestMain(m *testing.M) {
 	// The catalog logs through the default logger.
 	slog.SetDefault(slog.New(slog.DiscardHandler))
+	// A run's heap is a few megabytes, so by default most of the time would go to collecting it.
+	debug.SetGCPercent(800)
 	os.Exit(m.Run())
 }
 
@@ -144,6 +147,10 @@ func TestSimulationScenarios(t *testing.T) {
 			addWorkerFaults(config)
 			config.DuplicateCodeProbability, config.CommitFaultProbability = 0.01, 0.01
 		}, func(total Statistics) []int { return []int{total.DuplicateKeyCount} }},
+		"a worker that reaches etcd but no store": {func(config *Config) {
+			addWorkerFaults(config)
+			config.MaxStoreCutDuration = time.Minute
+		}, func(total Statistics) []int { return []int{total.RevocationCount} }},
 		"stragglers": {func(config *Config) {
 			removeFaults(config)
 			config.Sizing.CheckpointRowLimit, config.Sizing.SubtaskRowCount, config.LossProbability = 3, 80, 0.03

@@ -32,7 +32,7 @@ type clusterClient struct {
 
 func callStore[Response any](ctx context.Context, client *clusterClient, storeID uint64, handle func(target *store) Response) (Response, error) {
 	return call(ctx, client.world, client.process, storeTimeout, true, func() (response Response, err error) {
-		if target := client.world.getStore(storeID); !target.isDown {
+		if target := client.world.getStore(storeID); !target.isDown && !client.process.isCutOffFromStores {
 			return handle(target), nil
 		}
 		if client.world.drawChance(0.2) {

@@ -18,8 +18,10 @@ import (
 )
 
 const (
-	// runLossTimeout is how long both copies of a run must be unreachable before it is recomputed.
-	runLossTimeout      = 5 * time.Second
+	// runLossTimeout is how long all copies of a run must be on failed stores before it is recomputed.
+	runLossTimeout = 5 * time.Second
+	// maxRejectionCount is the number of other errors in a row after which a store counts as failed.
+	maxRejectionCount   = 8
 	maxParallelFetches  = 32
 	maxLostRunsPerWrite = 512
 )
@@ -57,7 +59,7 @@ func (task *execution) markCopyBad(fileName string, storeID uint64, cause error)
 // no readable copy, it removes the run from the queue, which ends the claim.
 func (task *execution) fetchExtents(ctx context.Context, extents []*extent, buffer []byte) error {
 	runtime := task.worker.Runtime
-	failureCounts := map[uint64]int{}
+	failureCounts, rejectionCounts := map[uint64]int{}, map[uint64]int{}
 	lossDeadline := runtime.Now().Add(runLossTimeout)
 	var backoff concurrency.Backoff
 	for len(extents) > 0 {
@@ -65,17 +67,24 @@ func (task *execution) fetchExtents(ctx context.Context, extents []*extent, buff
 		if err != nil {
 			return err
 		}
-		deadStoreIDs, areMostStoresAlive := findDeadStores(stores)
-		batches, failing, lost := task.routeExtents(extents, failureCounts, deadStoreIDs)
-		if len(failing) > 0 {
+		failedStoreIDs, areMostStoresHealthy := findFailedStores(stores)
+		batches, failing, lost := task.routeExtents(extents, failureCounts, failedStoreIDs)
+		// An outage of most stores loses no run, and a new scan could not proceed either.
+		if !areMostStoresHealthy {
+			lossDeadline = runtime.Now().Add(runLossTimeout)
+		}
+		for _, file := range failing {
+			// If a store works for meta but not for this worker, the worker may be the one that is cut off.
+			mayBeReadable := slices.ContainsFunc(task.listCopies(file), func(storeID uint64) bool {
+				return !failedStoreIDs[storeID] && rejectionCounts[storeID] < maxRejectionCount
+			})
+			if !mayBeReadable && runtime.Now().After(lossDeadline) {
+				lost = append(lost, file.runKey)
+			}
+		}
+		if len(failing) > 0 && len(lost) == 0 {
 			if err := backoff.Wait(ctx, runtime); err != nil {
 				return err
-			}
-			// An outage of most stores loses no run, and a new scan could not proceed either.
-			if !areMostStoresAlive {
-				lossDeadline = runtime.Now().Add(runLossTimeout)
-			} else if runtime.Now().After(lossDeadline) {
-				lost = append(lost, failing...)
 			}
 		}
 		if len(lost) > 0 {
@@ -105,26 +114,32 @@ func (task *execution) fetchExtents(ctx context.Context, extents []*extent, buff
 			if isRejection && rejection.ExtentIndex < len(batches[storeID]) &&
 				(code == pb.ErrorCode_ERROR_CODE_FILE_NOT_FOUND || code == pb.ErrorCode_ERROR_CODE_FILE_CORRUPT) {
 				task.markCopyBad(batches[storeID][rejection.ExtentIndex].file.FileName, storeID, rejection)
+			} else if isRejection {
+				rejectionCounts[storeID]++
 			}
 		}
 	}
 	return nil
 }
 
-// routeExtents assigns each extent to its copy with the fewest failures. failing holds the runs
-// whose copies have all failed at least once, and lost those without a copy.
-func (task *execution) routeExtents(extents []*extent, failureCounts map[uint64]int, deadStoreIDs map[uint64]bool) (batches map[uint64][]*extent, failing, lost []string) {
+// listCopies returns the stores whose copies of file are not known to be missing or corrupt.
+func (task *execution) listCopies(file runFile) []uint64 {
+	return slices.DeleteFunc(slices.Clone(file.StoreIds), func(storeID uint64) bool { return task.badCopies[runCopy{file.FileName, storeID}] })
+}
+
+// routeExtents assigns each extent to its copy with the fewest failures. failing holds the files
+// whose copies have all failed at least once, and lost the keys of the runs without a copy.
+func (task *execution) routeExtents(extents []*extent, failureCounts map[uint64]int, failedStoreIDs map[uint64]bool,
+) (batches map[uint64][]*extent, failing []runFile, lost []string) {
 	batches = map[uint64][]*extent{}
 	getPenalty := func(storeID uint64) int {
-		if deadStoreIDs[storeID] || task.worker.KV.IsStoreSuspect(storeID) {
+		if failedStoreIDs[storeID] || task.worker.KV.IsStoreSuspect(storeID) {
 			return 2*failureCounts[storeID] + 1
 		}
 		return 2 * failureCounts[storeID]
 	}
 	for _, current := range extents {
-		storeIDs := slices.DeleteFunc(slices.Clone(current.file.StoreIds), func(storeID uint64) bool {
-			return task.badCopies[runCopy{current.file.FileName, storeID}]
-		})
+		storeIDs := task.listCopies(current.file)
 		if len(storeIDs) == 0 {
 			lost = append(lost, current.file.runKey)
 			continue
@@ -135,7 +150,7 @@ func (task *execution) routeExtents(extents []*extent, failureCounts map[uint64]
 		}
 		storeID := slices.MinFunc(storeIDs, func(left, right uint64) int { return cmp.Compare(getPenalty(left), getPenalty(right)) })
 		if failureCounts[storeID] > 0 {
-			failing = append(failing, current.file.runKey)
+			failing = append(failing, current.file)
 		}
 		batches[storeID] = append(batches[storeID], current)
 	}
@@ -172,18 +187,22 @@ func (task *execution) fetchBatch(ctx context.Context, storeID uint64, batch []*
 	return nil
 }
 
-// findDeadStores also reports whether most of the stores that are not lost are alive.
-func findDeadStores(stores []*pb.StoreStatus) (deadStoreIDs map[uint64]bool, areMostAlive bool) {
-	deadStoreIDs = map[uint64]bool{}
-	aliveMargin := 0
+// findFailedStores returns the stores that are dead or have a stalled disk, and whether most of those
+// that are not lost are healthy.
+func findFailedStores(stores []*pb.StoreStatus) (failedStoreIDs map[uint64]bool, areMostHealthy bool) {
+	failedStoreIDs = map[uint64]bool{}
+	healthyMargin := 0
 	for _, status := range stores {
-		if status.Store.IsAlive {
-			aliveMargin++
-		} else if deadStoreIDs[status.Store.StoreId] = true; !status.Store.IsLost {
-			aliveMargin--
+		if status.Store.IsAlive && !status.Store.IsLost && !status.Statistics.GetIsDiskStalled() {
+			healthyMargin++
+			continue
+		}
+		failedStoreIDs[status.Store.StoreId] = true
+		if !status.Store.IsLost {
+			healthyMargin--
 		}
 	}
-	return deadStoreIDs, aliveMargin > 0
+	return failedStoreIDs, healthyMargin > 0
 }
 
 // removeLostRuns deletes the runs' records and releases the claim. The owner then finds their spans
