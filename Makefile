@@ -32,8 +32,8 @@ test-unit:
 	$(RACE) -tags $(TAGS) -timeout 15m $(UNIT_TESTS)
 	CGO_ENABLED=0 go test -tags $(TAGS),faultinject ./internal/faults ./test/simulation
 
-test-process:
-	CGO_ENABLED=0 go test -tags $(TAGS) -p 1 -timeout 15m $(PROCESS_TESTS)
+test-process: build
+	RANGEFILL_TEST_BINARY=$(CURDIR)/bin/rangefill CGO_ENABLED=0 go test -tags $(TAGS) -count=1 -p 1 -timeout 15m $(PROCESS_TESTS)
 
 # The full fault suite. Example: make chaos SEED=1 SEEDS=200 PARALLEL=4
 chaos:

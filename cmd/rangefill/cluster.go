@@ -124,7 +124,7 @@ func formatNodeDetails(member admin.NodeStatus) string {
 		return "leader"
 	case member.IsOwner:
 		return "owner"
-	case store == nil:
+	case store == nil || store.CapacityBytes == 0:
 		return "-"
 	case store.GetProblem() != "":
 		return store.GetProblem()

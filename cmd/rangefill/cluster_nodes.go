@@ -51,11 +51,11 @@ func newRemoveNodeCommand() *cobra.Command {
 	return makeClientCommand(&cobra.Command{
 		Use:   "remove-node NAME",
 		Short: "Drain a live node, or declare a dead one lost",
-		Long: `Remove a node for good.
+		Long: `Remove a node from the cluster.
 
 A live store is drained: the command returns once its replicas have moved. A dead store is declared
 lost, and its replicas are rebuilt in the background. A meta node leaves the quorum.
-A local node is then stopped and its data is deleted; any other node is yours to stop.`,
+A local node is then stopped; any other node is yours to stop. The node's data directory is kept.`,
 		Example: "  rangefill cluster remove-node --dir /tmp/shop store-4",
 		Args:    cobra.ExactArgs(1),
 	}, func(command *cobra.Command, client *admin.Client, arguments []string) error {
@@ -66,7 +66,7 @@ A local node is then stopped and its data is deleted; any other node is yours to
 		if err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "Removed %s.\n", name)
+		_, err = fmt.Fprintf(command.OutOrStdout(), "Removed %s. Its data directory can be deleted once `rangefill range check` passes.\n", name)
 		return err
 	})
 }
@@ -75,10 +75,13 @@ func newRestartNodeCommand() *cobra.Command {
 	return addJSONFlag(makeLocalCommand(&cobra.Command{
 		Use:     "restart-node --dir DIR NAME",
 		Short:   "Start a local node again from whatever its data directory holds",
-		Long:    "Start a local node again from whatever its data directory holds. A running node is first stopped gracefully.",
+		Long:    "Start a local node again from whatever its data directory holds.\nA running node is first stopped gracefully. A removed node joins again.",
 		Example: "  rangefill cluster restart-node --dir /tmp/shop store-2",
 		Args:    cobra.ExactArgs(1),
 	}, func(command *cobra.Command, cluster *localcluster.Cluster, arguments []string) error {
+		if err := cluster.ReinstateNode(command.Context(), arguments[0]); err != nil {
+			return err
+		}
 		member, err := cluster.GetNode(arguments[0])
 		if err != nil {
 			return err

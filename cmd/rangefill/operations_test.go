@@ -92,6 +92,8 @@ func TestNodesCanBeAddedDrainedAndReplaced(t *testing.T) {
 	require.Equal(t, "n\n50000\n", runner.run("sql", "-e", "SELECT COUNT(*) n FROM shop.orders"))
 	require.NoError(t, cluster.KillNode("meta-2"))
 	runner.run("cluster", "restart-node", "meta-2")
+	runner.run("cluster", "restart-node", "store-2")
+	require.Equal(t, "alive", runner.getStatus().FindNode("store-2").State, "a lost store rejoins under a new id")
 	runner.run("range", "check")
 }
 

@@ -17,9 +17,9 @@ import (
 
 const drainPollInterval = 250 * time.Millisecond
 
-// RemoveNode removes a node for good. It drains a live store, calling onProgress whenever the
-// number of its replicas changes, and declares a dead one lost. A local node is then stopped and
-// its data is deleted. It can be repeated after an interruption.
+// RemoveNode removes a node. It drains a live store, calling onProgress whenever the
+// number of its replicas changes, and declares a dead one lost. A local node is then stopped.
+// It can be repeated after an interruption.
 func (client *Client) RemoveNode(ctx context.Context, name string, onProgress func(replicaCount uint64)) error {
 	status, err := client.GetStatus(ctx)
 	if err != nil {
@@ -45,7 +45,7 @@ func (client *Client) RemoveNode(ctx context.Context, name string, onProgress fu
 		return err
 	}
 	if isLocal {
-		if err := client.Local.DeleteNode(ctx, name); err != nil {
+		if err := client.Local.RemoveNode(ctx, name); err != nil {
 			return err
 		}
 	}

@@ -209,7 +209,8 @@ func (run *run) measure(ctx context.Context) error {
 		stopChurn = run.startTask(ctx, run.churnRanges)
 		defer stopChurn()
 	}
-	build, err := run.buildIndex(ctx)
+	injector := newInjector(run)
+	build, err := run.buildIndex(ctx, injector)
 	if err != nil {
 		return err
 	}
@@ -223,7 +224,7 @@ func (run *run) measure(ctx context.Context) error {
 			return err
 		}
 	}
-	err = run.verifyIndex(ctx)
+	err = errors.Join(run.verifyIndex(ctx), injector.checkComplete())
 	stopTraffic()
 	if run.Scenario.includes(Live) {
 		run.report.addLatencies(&run.samples, build, baseline)

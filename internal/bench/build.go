@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -19,7 +20,7 @@ const (
 type interval struct{ start, end time.Time }
 
 // buildIndex times CREATE INDEX, and returns once the faults have been undone too.
-func (run *run) buildIndex(ctx context.Context) (build interval, err error) {
+func (run *run) buildIndex(ctx context.Context, injector *injector) (build interval, err error) {
 	database, err := run.cluster.OpenDatabase()
 	if err != nil {
 		return build, err
@@ -28,7 +29,6 @@ func (run *run) buildIndex(ctx context.Context) (build interval, err error) {
 	if err := database.PingContext(ctx); err != nil {
 		return build, err
 	}
-	injector := newInjector(run)
 	defer injector.recovering.Wait()
 	run.logEvent("%s", workload.CreateIndexStatement)
 	run.usage = newUsageTracker(run.cluster)
@@ -52,7 +52,7 @@ func (run *run) buildIndex(ctx context.Context) (build interval, err error) {
 		return build, err
 	}
 	if job == nil {
-		return build, fmt.Errorf("CREATE INDEX returned, but there is no job")
+		return build, errors.New("CREATE INDEX returned, but there is no job")
 	}
 	monitor.recordPhase("", build.end)
 	monitor.recordPoint(job, usage, build.end)
@@ -61,7 +61,7 @@ func (run *run) buildIndex(ctx context.Context) (build interval, err error) {
 	run.report.BuildStartSeconds, run.report.ChurnOperationCount = build.start.Sub(run.startedAt).Seconds(), churnCount
 	run.mutex.Unlock()
 	run.logEvent("the index is public after %.2f s", run.report.BuildSeconds)
-	return build, injector.checkComplete()
+	return build, nil
 }
 
 // getJob returns nil until the build has been submitted.

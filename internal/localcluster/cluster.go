@@ -190,24 +190,31 @@ func (cluster *Cluster) AddNode(ctx context.Context, role node.Role, zone string
 	return added[0], cluster.StartNode(ctx, added[0].Name)
 }
 
-// DeleteNode stops a node, removes it from the directory and deletes its data. The caller has
-// drained it or declared it lost.
-func (cluster *Cluster) DeleteNode(ctx context.Context, name string) error {
-	member, err := cluster.GetNode(name)
-	if err != nil {
-		return err
-	}
+// RemoveNode stops a node that the caller has drained or declared lost, and leaves it out of the
+// cluster until ReinstateNode. Its data stays, because a lost store may hold a range's last copy.
+func (cluster *Cluster) RemoveNode(ctx context.Context, name string) error {
 	if err := cluster.StopNode(ctx, name); err != nil {
 		return err
 	}
-	err = cluster.updateManifest(ctx, func(manifest *manifest) error {
-		manifest.Nodes = slices.DeleteFunc(manifest.Nodes, func(other Node) bool { return other.Name == name })
+	return cluster.updateManifest(ctx, func(manifest *manifest) error {
+		moveNode(name, &manifest.Nodes, &manifest.RemovedNodes)
 		return nil
 	})
-	if err != nil {
-		return err
+}
+
+// ReinstateNode makes a removed node a stopped member again. It has no effect on any other name.
+func (cluster *Cluster) ReinstateNode(ctx context.Context, name string) error {
+	return cluster.updateManifest(ctx, func(manifest *manifest) error {
+		moveNode(name, &manifest.RemovedNodes, &manifest.Nodes)
+		return nil
+	})
+}
+
+func moveNode(name string, source, destination *[]Node) {
+	if index := slices.IndexFunc(*source, func(member Node) bool { return member.Name == name }); index >= 0 {
+		*destination = append(*destination, (*source)[index])
+		*source = slices.Delete(*source, index, index+1)
 	}
-	return os.RemoveAll(member.DataDirectory)
 }
 
 func (cluster *Cluster) getManifest() manifest {

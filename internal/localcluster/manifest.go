@@ -27,8 +27,9 @@ type manifest struct {
 	CoreCount int                    `json:"core_count"`
 	Flags     map[node.Role][]string `json:"flags"`
 	// LastNumbers holds the highest node number per role, so that names are never reused.
-	LastNumbers map[node.Role]int `json:"last_numbers"`
-	Nodes       []Node            `json:"nodes"`
+	LastNumbers  map[node.Role]int `json:"last_numbers"`
+	Nodes        []Node            `json:"nodes"`
+	RemovedNodes []Node            `json:"removed_nodes,omitempty"`
 }
 
 func (manifest manifest) getNodes(roles ...node.Role) []Node {
@@ -47,8 +48,10 @@ func (cluster *Cluster) readManifest() (manifest, error) {
 	if err := json.Unmarshal(contents, &result); err != nil {
 		return result, fmt.Errorf("decode %s: %w", path, err)
 	}
-	for index := range result.Nodes {
-		cluster.setPaths(&result.Nodes[index])
+	for _, members := range [][]Node{result.Nodes, result.RemovedNodes} {
+		for index := range members {
+			cluster.setPaths(&members[index])
+		}
 	}
 	return result, nil
 }

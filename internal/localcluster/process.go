@@ -96,6 +96,8 @@ func (cluster *Cluster) LaunchNode(ctx context.Context, name string, extraEnviro
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, killTimeout)
+	defer cancel()
 	for cluster.GetPID(name) == 0 {
 		pidFile, err := node.LockFile(cluster.getPIDPath(name))
 		if err == nil {
@@ -107,7 +109,7 @@ func (cluster *Cluster) LaunchNode(ctx context.Context, name string, extraEnviro
 		}
 		// Another process is reading the pid file or starting the node.
 		if err := concurrency.Sleep(ctx, concurrency.System, time.Millisecond); err != nil {
-			return err
+			return fmt.Errorf("wait for the lock on %s: %w", cluster.getPIDPath(name), err)
 		}
 	}
 	return nil
