@@ -78,7 +78,7 @@ func (leader *leader) createRanges(request *pb.CreateKeyspaceRequest) error {
 	if err != nil {
 		return status.Error(codes.Aborted, err.Error())
 	}
-	assigner := placement.NewAssigner(candidates, leader.options.ReplicaCount, concurrency.System)
+	assigner := placement.NewAssigner(candidates, replicaCount, concurrency.System)
 	reports := make([]*pb.RangeReport, len(spans))
 	for index, span := range spans {
 		storeIDs, leaderStoreID := assigner.AssignRange()
@@ -121,7 +121,6 @@ func (leader *leader) markCreationStarted(keyspaceID uint32) error {
 func (leader *leader) waitForCandidates() ([]placement.Candidate, error) {
 	ctx, cancel := context.WithTimeout(leader.ctx, storeWaitTimeout)
 	defer cancel()
-	replicaCount := leader.options.ReplicaCount
 	for {
 		version, _ := leader.registry.GetAddresses(0)
 		stores, loads := leader.registry.ListStores(), leader.directory.GetLoads()

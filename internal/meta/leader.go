@@ -27,9 +27,8 @@ const takeoverRetryInterval = 100 * time.Millisecond
 // leader is the state of one period of leadership. Nothing in it outlives the period.
 type leader struct {
 	// ctx ends with the period.
-	ctx     context.Context
-	options Options
-	meta    *metaclient.Client
+	ctx  context.Context
+	meta *metaclient.Client
 
 	oracle      *timestamp.Oracle
 	registry    *registry.Registry
@@ -107,7 +106,7 @@ func (server *server) lead(ctx context.Context) error {
 
 func (server *server) loadLeader(ctx context.Context) (_ *leader, err error) {
 	leader := &leader{
-		ctx: ctx, options: server.options, meta: server.meta,
+		ctx: ctx, meta: server.meta,
 		directory: directory.New(), directoryID: concurrency.System.Uint64() | 1, reportQueue: make(chan reportPage, reportQueueLength),
 	}
 	// This node's etcd calls go to its own member, not to a predecessor that may be paused.
@@ -124,7 +123,7 @@ func (server *server) loadLeader(ctx context.Context) (_ *leader, err error) {
 	leader.keyspaces = metakv.NewMirror(concurrency.System, server.meta.KV, metakv.KeyspacePrefix, leader.applyKeyspaceChanges)
 	leader.scheduler = scheduler.New(scheduler.Config{
 		Options: scheduler.Options{
-			ReplicaCount: server.options.ReplicaCount, RangeMaxBytes: server.options.RangeMaxBytes, StoreLostTimeout: server.options.StoreLostTimeout,
+			ReplicaCount: replicaCount, RangeMaxBytes: server.options.RangeMaxBytes, StoreLostTimeout: server.options.StoreLostTimeout,
 		},
 		Directory: leader.directory, Registry: leader.registry, Admin: rangeadmin.New(server.meta),
 		ListKeyspaces: leader.listAdoptedKeyspaces, Logger: server.logger,

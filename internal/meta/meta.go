@@ -25,17 +25,17 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
+// replicaCount is the number of voters per range.
+const replicaCount = 3
+
 // The defaults of Options.
 const (
-	DefaultReplicaCount     = 3
 	DefaultRangeMaxBytes    = 96 << 20
 	DefaultStoreLostTimeout = 5 * time.Minute
 )
 
 // Options configures a meta node. Zero values select the defaults. All meta nodes should have the same.
 type Options struct {
-	// ReplicaCount is the number of voters per range.
-	ReplicaCount int
 	// RangeMaxBytes is the size above which a range is split.
 	RangeMaxBytes uint64
 	// StoreLostTimeout is the time without a heartbeat after which a store's replicas are replaced.
@@ -46,10 +46,9 @@ type Options struct {
 
 // Run serves until ctx ends, and hands over any leadership before it returns.
 func Run(ctx context.Context, environment *node.Environment, options Options) error {
-	if options.ReplicaCount < 0 || options.StoreLostTimeout < 0 || options.GCRetention < 0 {
+	if options.StoreLostTimeout < 0 || options.GCRetention < 0 {
 		return fmt.Errorf("invalid meta options %+v: expected no negative value", options)
 	}
-	options.ReplicaCount = cmp.Or(options.ReplicaCount, DefaultReplicaCount)
 	options.RangeMaxBytes = cmp.Or(options.RangeMaxBytes, DefaultRangeMaxBytes)
 	options.StoreLostTimeout = cmp.Or(options.StoreLostTimeout, DefaultStoreLostTimeout)
 	config := environment.Config

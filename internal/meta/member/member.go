@@ -133,20 +133,25 @@ func (member *Member) Run(ctx context.Context, registerServices func(grpc.Servic
 	}
 }
 
+// becomeVoter returns once this member is a ready voter. Promotion does not wait for readiness, which
+// takes etcd's 7 s request timeout if a snapshot overtakes the member's first proposal.
 func becomeVoter(ctx context.Context, server *etcdserver.EtcdServer) error {
-	select {
-	case <-server.ReadyNotify():
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	for server.IsMemberExist(server.MemberID()) && server.IsLearner() {
-		// The leader refuses until this member has caught up.
-		_, _ = server.PromoteMember(ctx, uint64(server.MemberID()))
+	for {
+		// Readiness is read first: while etcd replays its log, the membership may lack this member.
+		wasReady := isReady(server)
+		self := server.Cluster().Member(server.MemberID())
+		isLearner := self != nil && self.IsLearner
+		if wasReady && !isLearner {
+			return nil
+		}
 		if err := concurrency.Sleep(ctx, concurrency.System, promotionInterval); err != nil {
 			return err
 		}
+		if isLearner {
+			// The leader refuses until this member has caught up.
+			_, _ = server.PromoteMember(ctx, uint64(server.MemberID()))
+		}
 	}
-	return nil
 }
 
 func (member *Member) maintainSequences(ctx context.Context, server *etcdserver.EtcdServer) {
