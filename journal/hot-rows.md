@@ -25,9 +25,38 @@ Its waiters also slept up to 50 ms after a lock was gone. Version 2 changed both
 separate gains are not known.
 
 In version 2 a statement that lost to another gateway went to the back of its own queue, so each loss
-cost a whole cycle. Version 3, the current one, keeps its position. A queue also pauses after every 16
-holders, because the gateway that just won starts its next transaction first; that pause was not
+cost a whole cycle. Version 3 keeps its position. A queue also pauses after consecutive
+commits, because the gateway that just won starts its next transaction first; that pause was not
 measured by itself.
+
+## Commit groups
+
+Version 3 still commits one statement per two Raft rounds and three other round trips, about 85 a
+second under load. The hottest of 100 million Zipf-distributed rows gets 3.8% of the updates, so its
+queue grew without bound and took every connection of the benchmark's pool.
+
+Version 4, the current one, lets a holder pass its uncommitted write buffer and its snapshot to the
+next waiter instead of committing. The last member commits for all. Three rules keep this equivalent
+to serial execution:
+
+- A waiter joins only if its first attempt began before the group's snapshot was taken.
+- No member returns before the group's outcome is known. That includes errors, which may rest on a
+  predecessor's uncommitted write: they become retries if the group fails.
+- A member reads no key other than the hot row. The first draft lacked this rule. A member could then
+  see its predecessor's write but miss an earlier commit to another row, which is not a snapshot. It
+  was found by review, and `testCommitGroups` covers it.
+
+`-benchtime 600x` on 3 cores, alternating runs, same cell format. Version 4 also pauses after 2
+consecutive commits instead of 16.
+
+| Version | 1 client | 2 clients | 4 clients |
+|---|---|---|---|
+| 3 | 11.3 / 497, 13.7 / 553 | 18.2 / 1,345, 15.9 / 1,283 | 20.5 / 2,639, 19.8 / 2,056 |
+| 4 | 1.8 / 162, 0.9 / 71 | 2.6 / 442, 1.8 / 141 | 6.2 / 888, 5.6 / 749 |
+
+Through SQL (`workload run --rate 1200 --duration 8s`, 1 million rows, 3 stores and 2 gateways, all on
+3 cores, which that rate saturates), write p99 fell from 2,296 and 3,702 ms to 1,215 and 776 ms, and
+the stores' write system calls from 44,619 and 45,265 to 36,326 and 37,613.
 
 ## Deadlock
 
@@ -35,7 +64,7 @@ A prewrite that meets a running transaction waits only if that one is older. The
 opposite rule. But a younger holder that commits always conflicts with the waiter, whereas an older one
 may commit below the waiter's snapshot, so only waiting for the older one can pay.
 
-## Limit
+## Limits
 
-One row commits at most once per two Raft rounds and three oracle or read round trips. With G
-gateways, each commit still costs about G+1 attempts, of which one sends no prewrite.
+Gateways still abort each other: with G of them, about one group in G commits. Statements that write
+several rows, or find the hot row through an index, are queued but not grouped.

@@ -53,6 +53,10 @@ queue per store with at most 8 senders replaced it.
 
 In a gateway profile at 700 statements/s, cache lookups were 5.3% of the CPU: the B-tree held whole
 routes by value and copied two of them per comparison. It now holds a key and a pointer. Sending and
-receiving on gRPC connections was about 30%, mostly system calls. Delaying the commits of secondary
-keys so that they share a message with later requests was considered and not built: a client that
-reads its own index entry next would wait for the whole delay.
+receiving on gRPC connections was about 30%, mostly system calls.
+
+Letting the commit of secondary keys wait up to 3 ms on a busy stream, to share a message with the next
+request, was tried and not kept. With `workload run --rate 1200 --duration 8s` on 3 saturated cores, the
+gateways' write system calls fell from 28,795 and 29,011 to 28,120 and 28,284, and the stores' from
+36,326 and 37,613 to 36,109 in both runs. CPU time did not fall, and a reader of the new index entry
+would wait for the delay. A busy process already batches; a lightly loaded large host was not measured.

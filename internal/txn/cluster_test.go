@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -144,6 +146,7 @@ func TestTransactionsOnACluster(t *testing.T) {
 		{"large transaction", testLargeTransaction},
 		{"large rows", testLargeRows},
 		{"hot rows lose no update", testHotRows},
+		{"commit groups are serial", testCommitGroups},
 		{"garbage collection", testGarbageCollection},
 	} {
 		t.Run(testCase.name, func(t *testing.T) { testCase.run(t, newFixture(t, meta)) })
@@ -283,10 +286,11 @@ func runWithRetries(ctx context.Context, client *txn.Client, write func(*txn.Tra
 		}
 		transaction.MarkRetryable()
 		if err = write(transaction); err != nil {
-			transaction.Rollback()
-			return err
+			err = transaction.Abort(err)
+		} else {
+			err = transaction.Commit(ctx, nil)
 		}
-		if err = transaction.Commit(ctx, nil); !errors.As(err, new(*txn.ConflictError)) {
+		if !errors.As(err, new(*txn.ConflictError)) {
 			return err
 		}
 	}
@@ -323,6 +327,81 @@ func testHotRows(t *testing.T, fixture *fixture) {
 	}
 	require.NoError(t, group.Wait())
 	require.Equal(t, clientCount*sessionCount*incrementCount, fixture.readValue("f"))
+}
+
+// testCommitGroups increments one row from many sessions, of which some fail or read a second key.
+func testCommitGroups(t *testing.T, fixture *fixture) {
+	const clientCount, sessionCount, statementCount = 2, 16, 12
+	errStatement := errors.New("the statement failed")
+	var mutex sync.Mutex
+	var writtenValues []int
+	startTimestamps := map[uint64]bool{}
+	runStatement := func(ctx context.Context, client *txn.Client, isFailing bool) error {
+		before, attemptCount := fixture.readValue("a"), 0
+		var value int
+		var startTimestamp uint64
+		var isSnapshot bool
+		err := runWithRetries(ctx, client, func(transaction *txn.Transaction) error {
+			isSnapshot = true
+			tuple, _, err := transaction.Get(ctx, fixture.makeKey("a"))
+			value, startTimestamp = decodeValue(tuple), transaction.GetStartTimestamp()
+			err = errors.Join(err, transaction.Put(fixture.makeKey("a"), encodeValue(value+1)),
+				transaction.DeleteEntry(fixture.makeKey("f"+strconv.Itoa(value))), transaction.PutEntry(fixture.makeKey("f"+strconv.Itoa(value+1))))
+			if attemptCount++; err == nil && isFailing && attemptCount > 1 {
+				return errStatement
+			}
+			if err == nil && attemptCount > 1 && value%16 == 0 {
+				// The entry of the row's value exists in every snapshot, but a group's is uncommitted.
+				var entries []*pb.KeyValue
+				_, _, err = transaction.Get(ctx, fixture.makeKey("b"))
+				if err == nil {
+					entries, err = fixture.kv.Get(ctx, startTimestamp, [][]byte{fixture.makeKey("f" + strconv.Itoa(value))})
+				}
+				isSnapshot = len(entries) == 1 || value == 0
+			}
+			return err
+		})
+		if after := fixture.readValue("a"); value < before || value > after || (err == nil && value == after) {
+			return fmt.Errorf("a statement read value=%d and ended with err=%v, between committed values %d and %d", value, err, before, after) //nolint:errorlint // err may be nil.
+		}
+		if !isSnapshot {
+			return errors.New("a statement that read a second key committed as a member of a group")
+		}
+		if errors.Is(err, errStatement) {
+			return nil
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		writtenValues, startTimestamps[startTimestamp] = append(writtenValues, value+1), true
+		return err
+	}
+	group, ctx := errgroup.WithContext(fixture.ctx)
+	for range clientCount {
+		client := startClient(t, fixture.meta, kvclient.New(concurrency.System, &lossyTransport{Transport: kvclient.NewGRPCTransport(fixture.meta), lossPeriod: 7}))
+		for session := range sessionCount {
+			group.Go(func() (err error) {
+				for count := 0; count < statementCount && err == nil; count++ {
+					err = runStatement(ctx, client, (session+count)%4 == 0)
+				}
+				return err
+			})
+		}
+	}
+	require.NoError(t, group.Wait())
+	slices.Sort(writtenValues)
+	for index, value := range writtenValues {
+		require.Equal(t, index+1, value)
+	}
+	require.Equal(t, len(writtenValues), fixture.readValue("a"))
+	require.Less(t, len(startTimestamps), len(writtenValues), "no statements shared a commit")
+	reader := fixture.begin()
+	defer reader.Rollback()
+	entries := reader.Scan(&pb.Span{StartKey: fixture.makeKey("f"), EndKey: fixture.makeKey("g")}, txn.ScanOptions{})
+	for _, expectedKey := range [][]byte{fixture.makeKey("f" + strconv.Itoa(len(writtenValues))), nil} {
+		key, _, err := entries.Next(fixture.ctx)
+		require.NoError(t, err)
+		require.Equal(t, expectedKey, key)
+	}
 }
 
 func testGarbageCollection(t *testing.T, fixture *fixture) {

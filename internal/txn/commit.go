@@ -24,8 +24,7 @@ const (
 	// lockTTL is how long the locks of a dead gateway block other transactions.
 	lockTTL = 3 * time.Second
 	// pageKeyCount is the number of keys of a large transaction that one timeout covers.
-	pageKeyCount     = 16384
-	maxRetryKeyCount = 16
+	pageKeyCount = 16384
 )
 
 var commitCounter = promauto.NewCounterVec(prometheus.CounterOpts{
@@ -43,36 +42,24 @@ func (transaction *Transaction) Commit(ctx context.Context, checkTimestamp func(
 	if !wasRunning {
 		return ErrFinished
 	}
-	defer transaction.releaseResources()
-	if writes == nil || writes.Len() == 0 {
-		return nil
+	if transaction.group != nil && !transaction.hasReadNoOtherKey(transaction.retry.keys[0]) {
+		return transaction.leaveGroup()
 	}
-	commit, err := newCommitter(transaction, writes)
-	if err == nil {
-		err = commit.runProtocol(ctx, checkTimestamp)
+	var err error
+	if writes.sizeBytes > 0 {
+		err = transaction.finishWrites(ctx, writes, checkTimestamp)
+		commitCounter.WithLabelValues(getOutcomeLabel(err)).Inc()
 	}
-	if conflict, isConflict := errors.AsType[*ConflictError](err); isConflict && conflict.Key != nil {
-		conflict.retryKeys = selectRetryKeys(writes, conflict.Key)
-		conflict.firstTimestamp = cmp.Or(transaction.firstTimestamp, transaction.startTimestamp)
-	}
-	commitCounter.WithLabelValues(getOutcomeLabel(err)).Inc()
+	transaction.releaseResources(err == nil)
 	return err
 }
 
-// selectRetryKeys returns all rows of a small transaction, and otherwise the conflicting key. That
-// key alone is a poor choice: it may be an index entry, which differs with each version of its row.
-func selectRetryKeys(writes *btree.BTreeG[write], conflictingKey []byte) [][]byte {
-	var rowKeys [][]byte
-	writes.Ascend(func(buffered write) bool {
-		if buffered.isRow {
-			rowKeys = append(rowKeys, buffered.key)
-		}
-		return len(rowKeys) <= maxRetryKeyCount
-	})
-	if len(rowKeys) > maxRetryKeyCount {
-		return [][]byte{conflictingKey}
+func (transaction *Transaction) commitWrites(ctx context.Context, writes *btree.BTreeG[write], checkTimestamp func(uint64) error) error {
+	commit, err := newCommitter(transaction, writes)
+	if err != nil {
+		return err
 	}
-	return rowKeys
+	return commit.runProtocol(ctx, checkTimestamp)
 }
 
 func getOutcomeLabel(err error) string {
@@ -111,7 +98,7 @@ func newCommitter(transaction *Transaction, writes *btree.BTreeG[write]) (*commi
 		if buffered.isRow && commit.primaryIndex < 0 {
 			commit.primaryIndex = len(commit.keys)
 		}
-		if transaction.isRetryable && transaction.queuedKeys == nil && transaction.client.queues.isHeld(buffered.key) {
+		if transaction.isRetryable && transaction.retry.keys == nil && transaction.client.queues.isHeld(buffered.key) {
 			err = &ConflictError{Key: buffered.key, Reason: "earlier transactions are queued for the key"}
 		}
 		commit.keys = append(commit.keys, buffered.key)

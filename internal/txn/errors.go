@@ -19,10 +19,7 @@ type ConflictError struct {
 	// Key is the key that another transaction wrote; nil for other causes.
 	Key    []byte
 	Reason string
-	// retryKeys are the ascending rows for which a retry queues.
-	retryKeys [][]byte
-	// firstTimestamp is the start timestamp of the first attempt, which orders the queue.
-	firstTimestamp uint64
+	retry  retryPlan
 }
 
 func (err *ConflictError) Error() string {

@@ -44,6 +44,9 @@ type Iterator struct {
 
 // Scan returns an iterator over span. It reads nothing until Next is called.
 func (transaction *Transaction) Scan(span *pb.Span, options ScanOptions) *Iterator {
+	transaction.mutex.Lock()
+	transaction.hasOtherReads = true
+	transaction.mutex.Unlock()
 	iterator := &Iterator{
 		transaction: transaction, options: options, pageRowCount: min(options.FirstPageRowCount, maxPageRowCount),
 		unreadSpan: span, writes: transaction.CreateSavepoint().writes,

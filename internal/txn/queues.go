@@ -11,28 +11,40 @@ import (
 )
 
 const (
-	// After maxConsecutiveGrantCount holders, a queue pauses for about as long as a holder takes. The
+	// After maxConsecutiveCommitCount commits, a queue pauses for half the time that one takes. The
 	// gateway that wins a hot row starts its next transaction first, and would otherwise always win.
-	maxConsecutiveGrantCount = 16
-	maxYieldDuration         = 20 * time.Millisecond
+	maxConsecutiveCommitCount = 2
+	maxYieldDuration          = 20 * time.Millisecond
 )
 
-type keyWaiter struct {
+// retryPlan says how to repeat a transaction after a conflict.
+type retryPlan struct {
+	// keys are the ascending rows for which the retry queues.
+	keys [][]byte
+	// firstTimestamp is the start timestamp of the first attempt, which orders the queues.
 	firstTimestamp uint64
-	granted        concurrency.Event
+	// isGroupable marks a short transaction that changes the row keys[0], and reads or writes no other.
+	isGroupable bool
+}
+
+type keyWaiter struct {
+	plan    retryPlan
+	granted concurrency.Event
+	// group is set before granted if the waiter is to join one.
+	group *commitGroup
 }
 
 type keyQueue struct {
 	// waiters ascend by firstTimestamp.
-	waiters     []keyWaiter
-	grantCount  int
-	acquireTime time.Time
+	waiters                []*keyWaiter
+	consecutiveCommitCount int
+	acquireTime            time.Time
 	// holdDuration is how long the last holder held the key.
 	holdDuration time.Duration
 }
 
 // keyQueues are mutexes by key that serve the oldest statement first, so that one which loses to
-// another gateway keeps its position. They affect only progress.
+// another gateway keeps its position.
 type keyQueues struct {
 	runtime concurrency.Runtime
 	mutex   sync.Mutex
@@ -40,48 +52,47 @@ type keyQueues struct {
 	queues map[string]*keyQueue
 }
 
-// acquireKeys acquires all keys or none. Every caller passes ascending keys, which prevents deadlock.
-func (set *keyQueues) acquireKeys(ctx context.Context, sortedKeys [][]byte, firstTimestamp uint64) error {
-	for index, key := range sortedKeys {
-		if err := set.acquireKey(ctx, key, firstTimestamp); err != nil {
-			set.releaseKeys(sortedKeys[:index])
-			return err
+// acquireKeys acquires all keys of plan or none, in ascending order, which prevents deadlock. If it
+// returns a group, the caller is that group's newest member.
+func (set *keyQueues) acquireKeys(ctx context.Context, plan retryPlan) (group *commitGroup, err error) {
+	for index, key := range plan.keys {
+		if group, err = set.acquireKey(ctx, key, plan); err != nil {
+			set.releaseKeys(plan.keys[:index], false)
+			return nil, err
 		}
 	}
-	return nil
+	return group, nil
 }
 
-func (set *keyQueues) releaseKeys(heldKeys [][]byte) {
-	for _, key := range heldKeys {
-		set.releaseKey(key)
-	}
-}
-
-func (set *keyQueues) acquireKey(ctx context.Context, key []byte, firstTimestamp uint64) error {
+func (set *keyQueues) acquireKey(ctx context.Context, key []byte, plan retryPlan) (*commitGroup, error) {
 	set.mutex.Lock()
 	queue := set.queues[string(key)]
 	if queue == nil {
 		set.queues[string(key)] = &keyQueue{acquireTime: set.runtime.Now()}
 		set.mutex.Unlock()
-		return nil
+		return nil, nil
 	}
-	waiter := keyWaiter{firstTimestamp: firstTimestamp, granted: set.runtime.NewEvent()}
-	position, _ := slices.BinarySearchFunc(queue.waiters, firstTimestamp, func(other keyWaiter, timestamp uint64) int {
-		return cmp.Compare(other.firstTimestamp, timestamp)
+	waiter := &keyWaiter{plan: plan, granted: set.runtime.NewEvent()}
+	position, _ := slices.BinarySearchFunc(queue.waiters, plan.firstTimestamp, func(other *keyWaiter, timestamp uint64) int {
+		return cmp.Compare(other.plan.firstTimestamp, timestamp)
 	})
 	queue.waiters = slices.Insert(queue.waiters, position, waiter)
 	set.mutex.Unlock()
 	err := waiter.granted.Wait(ctx)
 	set.mutex.Lock()
-	if index := slices.Index(queue.waiters, waiter); index >= 0 {
-		queue.waiters = slices.Delete(queue.waiters, index, index+1)
+	if waiter.group != nil {
+		// The group depends on this member even if ctx has ended.
 		set.mutex.Unlock()
-		return err
+		return waiter.group, nil
 	}
-	queue.grantCount++
+	if err != nil && slices.Contains(queue.waiters, waiter) {
+		queue.waiters = slices.DeleteFunc(queue.waiters, func(other *keyWaiter) bool { return other == waiter })
+		set.mutex.Unlock()
+		return nil, err
+	}
 	var yieldDuration time.Duration
-	if queue.grantCount%maxConsecutiveGrantCount == 0 {
-		yieldDuration = min(queue.holdDuration, maxYieldDuration)
+	if queue.consecutiveCommitCount >= maxConsecutiveCommitCount {
+		queue.consecutiveCommitCount, yieldDuration = 0, min(queue.holdDuration/2, maxYieldDuration)
 	}
 	queue.acquireTime = set.runtime.Now().Add(yieldDuration)
 	set.mutex.Unlock()
@@ -89,22 +100,48 @@ func (set *keyQueues) acquireKey(ctx context.Context, key []byte, firstTimestamp
 		err = concurrency.Sleep(ctx, set.runtime, yieldDuration)
 	}
 	if err != nil {
-		set.releaseKey(key)
+		set.releaseKeys([][]byte{key}, false)
 	}
-	return err
+	return nil, err
 }
 
-func (set *keyQueues) releaseKey(key []byte) {
+func (set *keyQueues) releaseKeys(heldKeys [][]byte, hasCommitted bool) {
+	if len(heldKeys) == 0 {
+		return
+	}
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	for _, key := range heldKeys {
+		queue := set.queues[string(key)]
+		if len(queue.waiters) == 0 {
+			delete(set.queues, string(key))
+			continue
+		}
+		if queue.consecutiveCommitCount++; !hasCommitted {
+			queue.consecutiveCommitCount = 0
+		}
+		queue.holdDuration = set.runtime.Now().Sub(queue.acquireTime)
+		queue.waiters[0].granted.Set()
+		queue.waiters = queue.waiters[1:]
+	}
+}
+
+// passKey gives a held key, with group, to the next waiter if that one can join it. A waiter can if
+// it began before the group's snapshot was taken, which is then recent enough for it.
+func (set *keyQueues) passKey(key []byte, group *commitGroup) bool {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	queue := set.queues[string(key)]
 	if len(queue.waiters) == 0 {
-		delete(set.queues, string(key))
-		return
+		return false
 	}
-	queue.holdDuration = set.runtime.Now().Sub(queue.acquireTime)
-	queue.waiters[0].granted.Set()
-	queue.waiters = queue.waiters[1:]
+	next := queue.waiters[0]
+	if !next.plan.isGroupable || next.plan.firstTimestamp > group.startTimestamp {
+		return false
+	}
+	queue.waiters, next.group = queue.waiters[1:], group
+	next.granted.Set()
+	return true
 }
 
 func (set *keyQueues) isHeld(key []byte) bool {

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -41,11 +42,11 @@ type Transaction struct {
 	client         *Client
 	startTimestamp uint64
 	beginTime      time.Time
-	// queuedKeys are the keys that BeginRetry acquired.
-	queuedKeys [][]byte
-	// firstTimestamp is the start timestamp of the first attempt; 0 in that attempt.
-	firstTimestamp uint64
-	isRetryable    bool
+	// retry is the plan of BeginRetry. The transaction holds its keys.
+	retry retryPlan
+	// group is set if the transaction has inherited the writes of earlier members.
+	group       *commitGroup
+	isRetryable bool
 	// lockedPrimaryKey is set while the transaction's locks need extension.
 	lockedPrimaryKey atomic.Pointer[[]byte]
 
@@ -54,6 +55,9 @@ type Transaction struct {
 	writes     *btree.BTreeG[write]
 	sizeBytes  int
 	isFinished bool
+	// readKey is the first key that was read from the snapshot; hasOtherReads covers all other keys.
+	readKey       []byte
+	hasOtherReads bool
 }
 
 // GetStartTimestamp returns the timestamp of the snapshot.
@@ -147,7 +151,7 @@ var bufferFreeList = btree.NewFreeListG[write](0)
 
 func isWriteBefore(left, right write) bool { return bytes.Compare(left.key, right.key) < 0 }
 
-// Savepoint is a state of a transaction's writes. Taking one costs O(1). The zero value has no writes.
+// Savepoint is a state of a transaction's writes. Taking one costs O(1). The zero value is its beginning.
 type Savepoint struct {
 	writes    *btree.BTreeG[write]
 	sizeBytes int
@@ -167,6 +171,9 @@ func (transaction *Transaction) CreateSavepoint() Savepoint {
 func (transaction *Transaction) RollbackTo(savepoint Savepoint) {
 	transaction.mutex.Lock()
 	defer transaction.mutex.Unlock()
+	if savepoint.writes == nil && transaction.group != nil {
+		savepoint = transaction.group.inherited
+	}
 	transaction.writes, transaction.sizeBytes = nil, savepoint.sizeBytes
 	if savepoint.writes != nil {
 		transaction.writes = savepoint.writes.Clone()
@@ -233,6 +240,17 @@ func makeNonNil(value []byte) []byte {
 }
 
 func (transaction *Transaction) readKeys(ctx context.Context, sortedKeys [][]byte) ([]*pb.KeyValue, error) {
+	if len(sortedKeys) == 0 {
+		return nil, nil
+	}
+	transaction.mutex.Lock()
+	if transaction.readKey == nil {
+		transaction.readKey = bytes.Clone(sortedKeys[0])
+	}
+	if len(sortedKeys) > 1 || !bytes.Equal(sortedKeys[0], transaction.readKey) {
+		transaction.hasOtherReads = true
+	}
+	transaction.mutex.Unlock()
 	ctx, cancel := transaction.client.runtime.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	pairs, err := transaction.client.kv.Get(ctx, transaction.startTimestamp, sortedKeys)
@@ -252,31 +270,36 @@ func convertError(err error) error {
 }
 
 // markFinished returns the buffered writes, or false if the transaction was already finished.
-func (transaction *Transaction) markFinished() (*btree.BTreeG[write], bool) {
+func (transaction *Transaction) markFinished() (Savepoint, bool) {
 	transaction.mutex.Lock()
 	defer transaction.mutex.Unlock()
-	writes, wasFinished := transaction.writes, transaction.isFinished
+	writes, wasFinished := Savepoint{writes: transaction.writes, sizeBytes: transaction.sizeBytes}, transaction.isFinished
 	transaction.writes, transaction.sizeBytes, transaction.isFinished = nil, 0, true
 	return writes, !wasFinished
 }
 
-func (transaction *Transaction) releaseResources() {
+func (transaction *Transaction) releaseResources(hasCommitted bool) {
 	client := transaction.client
 	client.mutex.Lock()
 	delete(client.active, transaction)
 	client.mutex.Unlock()
-	client.queues.releaseKeys(transaction.queuedKeys)
+	client.queues.releaseKeys(transaction.retry.keys, hasCommitted)
 }
 
 // Rollback discards the writes and releases the snapshot. After Commit it has no effect.
 func (transaction *Transaction) Rollback() {
-	if _, wasRunning := transaction.markFinished(); wasRunning {
-		transaction.releaseResources()
-	}
+	_ = transaction.Abort(nil)
 }
 
-// Abort is Rollback for a transaction from BeginRetry that failed with cause. It returns the error to report.
+// Abort is Rollback for a transaction that failed with cause. It returns cause, or a *ConflictError
+// if the transaction is in a commit group and what it has read turns out to be invalid.
 func (transaction *Transaction) Abort(cause error) error {
-	transaction.Rollback()
+	if _, wasRunning := transaction.markFinished(); !wasRunning {
+		return cause
+	}
+	if transaction.group != nil {
+		return cmp.Or(transaction.leaveGroup(), cause)
+	}
+	transaction.releaseResources(false)
 	return cause
 }

@@ -1,0 +1,134 @@
+package txn
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/google/btree"
+
+	"rangefill/internal/concurrency"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	maxRetryKeyCount = 16
+	// maxGroupDuration limits the execution time of a groupable transaction, and how long a group accepts members.
+	maxGroupDuration = 250 * time.Millisecond
+	maxGroupBytes    = 32 << 20
+)
+
+// commitGroup merges queued retries of one hot row into one transaction. Its members run one after
+// another at the same snapshot, each on top of its predecessor's writes, and the last one commits
+// them all. No member returns from Commit or Abort before that, so the group is equivalent to a serial
+// execution of its members at its commit timestamp.
+//
+// A member reads only the hot row. Any other key would be older than the writes it has inherited,
+// and the two would not form a snapshot.
+//
+// Only the newest member accesses the fields until finished is set.
+type commitGroup struct {
+	startTimestamp uint64
+	beginTime      time.Time
+	// inherited holds the writes of the earlier members, and checks their timestamp checks.
+	inherited Savepoint
+	checks    []func(uint64) error
+
+	finished concurrency.Event
+	err      error
+}
+
+// finishWrites commits writes, or has a later member of the transaction's group commit them.
+func (transaction *Transaction) finishWrites(ctx context.Context, writes Savepoint, checkTimestamp func(uint64) error) error {
+	client, group := transaction.client, transaction.group
+	plan := transaction.planRetry(writes.writes)
+	canPass := plan.isGroupable && len(transaction.retry.keys) == 1 && bytes.Equal(plan.keys[0], transaction.retry.keys[0]) && writes.sizeBytes < maxGroupBytes
+	if group == nil && canPass {
+		group = &commitGroup{startTimestamp: transaction.startTimestamp, beginTime: transaction.beginTime, finished: client.runtime.NewEvent()}
+	}
+	if group == nil {
+		return attachRetryPlan(transaction.commitWrites(ctx, writes.writes, checkTimestamp), plan)
+	}
+	if group.inherited = writes; checkTimestamp != nil {
+		group.checks = append(group.checks, checkTimestamp)
+	}
+	if canPass && client.queues.passKey(plan.keys[0], group) {
+		transaction.retry.keys = nil
+		_ = group.finished.Wait(context.WithoutCancel(ctx))
+		if group.err == nil || errors.Is(group.err, ErrOutcomeUnknown) {
+			return group.err
+		}
+		return &ConflictError{Key: plan.keys[0], Reason: "the commit of its group failed: " + group.err.Error(), retry: plan}
+	}
+	if transaction.group != nil {
+		// One member's cancellation must not fail the others.
+		ctx = context.WithoutCancel(ctx)
+	}
+	group.err = attachRetryPlan(transaction.commitWrites(ctx, writes.writes, group.checkTimestamp), plan)
+	group.finished.Set()
+	return group.err
+}
+
+// leaveGroup finishes a member without its own writes. It returns a *ConflictError unless what the
+// member has read was a snapshot and is committed.
+func (transaction *Transaction) leaveGroup() error {
+	plan := transaction.retry
+	plan.isGroupable = transaction.hasReadNoOtherKey(plan.keys[0])
+	err := transaction.finishWrites(context.Background(), transaction.group.inherited, nil)
+	transaction.releaseResources(err == nil)
+	if err == nil && plan.isGroupable {
+		return nil
+	}
+	return &ConflictError{Key: plan.keys[0], Reason: "the transaction read uncommitted writes of its group", retry: plan}
+}
+
+// hasReadNoOtherKey reports whether the transaction has read no key other than key.
+func (transaction *Transaction) hasReadNoOtherKey(key []byte) bool {
+	transaction.mutex.Lock()
+	defer transaction.mutex.Unlock()
+	return !transaction.hasOtherReads && (transaction.readKey == nil || bytes.Equal(transaction.readKey, key))
+}
+
+func (group *commitGroup) checkTimestamp(commitTimestamp uint64) error {
+	for _, check := range group.checks {
+		if err := check(commitTimestamp); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// planRetry queues a small transaction for all its rows. The conflicting key alone is a poor choice:
+// it may be an index entry, which differs with each version of its row.
+func (transaction *Transaction) planRetry(writes *btree.BTreeG[write]) retryPlan {
+	plan := retryPlan{firstTimestamp: transaction.retry.firstTimestamp}
+	if plan.firstTimestamp == 0 {
+		plan.firstTimestamp = transaction.startTimestamp
+	}
+	var lastRow write
+	writes.Ascend(func(buffered write) bool {
+		if buffered.isRow {
+			plan.keys, lastRow = append(plan.keys, buffered.key), buffered
+		}
+		return len(plan.keys) <= maxRetryKeyCount
+	})
+	// A transaction that only locks a row returns rows before it commits, and the failure of an
+	// insert could not be attributed to one member.
+	age := transaction.client.runtime.Now().Sub(transaction.beginTime)
+	plan.isGroupable = transaction.isRetryable && len(plan.keys) == 1 && age < maxGroupDuration && transaction.hasReadNoOtherKey(lastRow.key) &&
+		lastRow.operation != pb.Operation_OPERATION_LOCK && !lastRow.isExpectedAbsent
+	return plan
+}
+
+// attachRetryPlan returns err, or for a conflict on a key a copy that BeginRetry queues by plan.
+func attachRetryPlan(err error, plan retryPlan) error {
+	conflict, isConflict := errors.AsType[*ConflictError](err)
+	if !isConflict || conflict.Key == nil {
+		return err
+	}
+	if len(plan.keys) > maxRetryKeyCount {
+		plan.keys = [][]byte{conflict.Key}
+	}
+	return &ConflictError{Key: conflict.Key, Reason: conflict.Reason, retry: plan}
+}
