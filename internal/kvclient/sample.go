@@ -53,21 +53,35 @@ func (client *Client) Sample(ctx context.Context, span *pb.Span, fieldIndexes []
 			}
 		}
 	})
-	if err != nil || sampleRowCount == 0 || sample.RowCount == 0 {
-		return sample, err
+	if err == nil {
+		sample.Blocks, err = client.SampleEstimated(ctx, sample.Estimates, fieldIndexes, sampleRowCount)
+	}
+	return sample, err
+}
+
+// SampleEstimated returns blocks with about sampleRowCount rows of any subset of a Sample's Estimates.
+func (client *Client) SampleEstimated(ctx context.Context, estimates []SpanEstimate, fieldIndexes []uint32, sampleRowCount int) (blocks [][]byte, err error) {
+	spans := make([]*pb.Span, len(estimates))
+	var totalRowCount uint64
+	for index, estimate := range estimates {
+		spans[index] = estimate.Span
+		totalRowCount += estimate.RowCount
+	}
+	if sampleRowCount == 0 || totalRowCount == 0 {
+		return nil, nil
 	}
 	// Each request samples in proportion to the rows of its ranges.
 	getSampleRowCount := func(batch Batch) uint32 {
 		var rowCount uint64
 		for _, piece := range batch.Pieces {
-			rowCount += sample.Estimates[piece.SpanIndex].RowCount
+			rowCount += estimates[piece.SpanIndex].RowCount
 		}
-		return uint32(math.Ceil(float64(sampleRowCount) * float64(rowCount) / float64(sample.RowCount)))
+		return uint32(math.Ceil(float64(sampleRowCount) * float64(rowCount) / float64(totalRowCount)))
 	}
 	err = client.sampleSpans(ctx, spans, fieldIndexes, getSampleRowCount, func(_ Batch, response *pb.SampleRowsResponse) {
-		sample.Blocks = append(sample.Blocks, response.Blocks...)
+		blocks = append(blocks, response.Blocks...)
 	})
-	return sample, err
+	return blocks, err
 }
 
 // sampleSpans calls onResponse under a mutex.
