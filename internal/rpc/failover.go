@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
@@ -96,7 +97,9 @@ func IsTransient(err error) bool {
 	case codes.Unavailable, codes.DeadlineExceeded, codes.Canceled:
 		return true
 	default:
-		return errors.Is(err, context.DeadlineExceeded)
+		// etcd's interceptors also guard the Meta service. Their other rejections are codes.Unavailable.
+		return errors.Is(err, context.DeadlineExceeded) ||
+			errors.Is(err, rpctypes.ErrGRPCNotSupportedForLearner) || errors.Is(err, rpctypes.ErrGRPCNotCapable)
 	}
 }
 

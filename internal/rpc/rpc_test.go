@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -22,15 +23,15 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// echoServer returns the span of a lookup, or redirects.
+// echoServer returns the span of a lookup, or rejects it.
 type echoServer struct {
 	pb.UnimplementedMetaServer
-	leaderAddress string
+	rejection error
 }
 
 func (server echoServer) LookupRanges(_ context.Context, request *pb.LookupRangesRequest) (*pb.LookupRangesResponse, error) {
-	if server.leaderAddress != "" {
-		return nil, rpc.NewRedirectError(server.leaderAddress)
+	if server.rejection != nil {
+		return nil, server.rejection
 	}
 	return &pb.LookupRangesResponse{Ranges: []*pb.RangeReport{{Route: &pb.RangeRoute{Range: &pb.RangeDescriptor{Span: request.Span}}}}}, nil
 }
@@ -82,9 +83,9 @@ func listenOnLoopback(t *testing.T) *pausableListener {
 	return &pausableListener{Listener: listener}
 }
 
-func startServer(t *testing.T, credentials *rpc.Credentials, leaderAddress string) *pausableListener {
+func startServer(t *testing.T, credentials *rpc.Credentials, rejection error) *pausableListener {
 	listener, server := listenOnLoopback(t), rpc.NewServer(credentials)
-	pb.RegisterMetaServer(server, echoServer{leaderAddress: leaderAddress})
+	pb.RegisterMetaServer(server, echoServer{rejection: rejection})
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() {
 		listener.isPaused.Store(false)
@@ -113,7 +114,7 @@ func TestCreateCertificatesProtectsTheKeyAndKeepsExistingFiles(t *testing.T) {
 
 func TestMessagesOfAllSizesArriveIntact(t *testing.T) {
 	credentials := createCredentials(t)
-	connection := connect(t, credentials, startServer(t, credentials, ""))
+	connection := connect(t, credentials, startServer(t, credentials, nil))
 	for _, length := range []int{1, 1023, 1024, 1025, 16 << 10, 16<<10 + 1, 1 << 20, 20 << 20, 3000} {
 		expected := make([]byte, length)
 		_, _ = rand.Read(expected)
@@ -125,7 +126,7 @@ func TestMessagesOfAllSizesArriveIntact(t *testing.T) {
 
 func TestCertificatesOfAnotherClusterAreRejected(t *testing.T) {
 	credentials, otherCredentials := createCredentials(t), createCredentials(t)
-	listener := startServer(t, credentials, "")
+	listener := startServer(t, credentials, nil)
 	_, err := echoBytes(t.Context(), connect(t, otherCredentials, listener), nil)
 	require.ErrorContains(t, err, "--certs-dir")
 
@@ -156,7 +157,7 @@ func TestPlaintextPortIsExplained(t *testing.T) {
 
 func TestCallToPausedPeerFailsAndConnectionRecovers(t *testing.T) {
 	credentials := createCredentials(t)
-	listener := startServer(t, credentials, "")
+	listener := startServer(t, credentials, nil)
 	connection := connect(t, credentials, listener)
 	ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
 	defer cancel()
@@ -174,15 +175,19 @@ func TestCallToPausedPeerFailsAndConnectionRecovers(t *testing.T) {
 	}
 }
 
-func TestFailoverSkipsDeadAndPausedMembersAndFollowsRedirects(t *testing.T) {
+func TestFailoverSkipsUnusableMembersAndFollowsRedirects(t *testing.T) {
 	credentials := createCredentials(t)
-	leader, paused, dead := startServer(t, credentials, ""), startServer(t, credentials, ""), listenOnLoopback(t)
-	follower := startServer(t, credentials, leader.Addr().String())
+	leader, paused, dead := startServer(t, credentials, nil), startServer(t, credentials, nil), listenOnLoopback(t)
+	follower := startServer(t, credentials, rpc.NewRedirectError(leader.Addr().String()))
+	learner := startServer(t, credentials, rpctypes.ErrGRPCNotSupportedForLearner)
+	starting := startServer(t, credentials, rpctypes.ErrGRPCNotCapable)
 	paused.isPaused.Store(true)
 	require.NoError(t, dead.Close())
 	pool := rpc.NewPool(credentials)
 	defer pool.Close()
-	failover := rpc.NewFailover(pool, []string{dead.Addr().String(), paused.Addr().String(), follower.Addr().String()})
+	failover := rpc.NewFailover(pool, []string{
+		learner.Addr().String(), starting.Addr().String(), dead.Addr().String(), paused.Addr().String(), follower.Addr().String(),
+	})
 	var servingAddress string
 	require.NoError(t, failover.Call(t.Context(), 200*time.Millisecond, func(ctx context.Context, connection *grpc.ClientConn) error {
 		servingAddress = rpc.GetAddress(connection)
