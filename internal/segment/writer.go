@@ -14,6 +14,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"rangefill/internal/block"
 )
@@ -64,6 +65,9 @@ func (writer *Writer) Reset() {
 	writer.pending.Reset()
 	writer.pendingBytes, writer.rowCount = 0, 0
 }
+
+// Grow reserves room for sizeBytes more bytes of the file.
+func (writer *Writer) Grow(sizeBytes int) { writer.inline = slices.Grow(writer.inline, sizeBytes) }
 
 // GetRowCount returns the number of rows added.
 func (writer *Writer) GetRowCount() int { return writer.rowCount }
