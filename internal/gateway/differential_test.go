@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"os/user"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -27,9 +28,11 @@ type columnType struct {
 	hasPrefix, isText bool
 }
 
-// MariaDB has none of MySQL's 0900 collations, and the gateway compares trailing spaces under every
-// collation, so no value here ends in a space or continues another with a control character.
-var texts = strings.Fields(`'' 'a' 'A' 'ä' 'ab' 'AB' 'a_b' 'abc' 'abd' 'b' 'B' 'z' 'é' 'E' '0' '10' '9' '€'`)
+// MariaDB has none of MySQL's 0900 collations, so these values are tested under PAD SPACE ones.
+var (
+	texts       = splitLiterals("''|'a'|'A'|'ä'|'ab'|'AB'|'a b'|'a_b'|'abc'|'abd'|'b'|'B'|'z'|'é'|'E'|'0'|'10'|'9'|'€'")
+	paddedTexts = slices.Concat(texts, splitLiterals("' '|'a '|'a  '|'AB '"))
+)
 
 func splitLiterals(list string) []string { return strings.Split(list, "|") }
 
@@ -65,9 +68,9 @@ var columnTypes = []columnType{
 		operands: splitLiterals("'2000-01-01 00:00:00.4'|'2000-01-01 00:00:00.6'"),
 	},
 	{definition: "TIME(6)", values: splitLiterals("'-838:59:59'|'-00:00:01'|'00:00:00'|'09:00:00.5'|'100:00:00'"), operands: splitLiterals("'10:00:00'")},
-	{definition: "VARCHAR(5) COLLATE utf8mb4_bin", values: texts, operands: splitLiterals("'abcdefgh'|'aa'|'😀'"), hasPrefix: true, isText: true},
-	{definition: "VARCHAR(5) COLLATE utf8mb4_general_ci", values: texts, operands: splitLiterals("'abcdefgh'|'Á'"), hasPrefix: true, isText: true},
-	{definition: "CHAR(5) COLLATE utf8mb4_unicode_ci", values: texts, operands: splitLiterals("'ABC'|'aa'"), hasPrefix: true, isText: true},
+	{definition: "VARCHAR(5) COLLATE utf8mb4_bin", values: paddedTexts, operands: splitLiterals("'abcdefgh'|'aa'|'😀'"), hasPrefix: true, isText: true},
+	{definition: "VARCHAR(5) COLLATE utf8mb4_general_ci", values: paddedTexts, operands: splitLiterals("'abcdefgh'|'Á'"), hasPrefix: true, isText: true},
+	{definition: "CHAR(5) COLLATE utf8mb4_unicode_ci", values: texts, operands: splitLiterals("'ABC'|'aa'|'b '"), hasPrefix: true, isText: true},
 	{definition: "VARBINARY(5)", values: splitLiterals("''|X'00'|X'0000'|X'0001'|X'01'|X'02'|'a'|X'6100'|X'FF'|X'FFFF'"), operands: splitLiterals("'A'|X'FE'"), hasPrefix: true},
 	{definition: "ENUM('z','a','m')", values: splitLiterals("'z'|'a'|'m'"), operands: splitLiterals("'a'")},
 }
@@ -208,7 +211,8 @@ func (table *randomTable) makePredicate(depth int) string {
 }
 
 func (table *randomTable) makeQuery() string {
-	if table.IntN(10) == 0 {
+	// A join sees trailing spaces; see docs/sql.md.
+	if table.IntN(10) == 0 && !slices.Contains(table.types[0].values, "' '") {
 		return fmt.Sprintf("SELECT x.id, COUNT(y.id) FROM %[1]s x LEFT JOIN %[1]s y HINT ON y.c0 = x.c0 WHERE x.id %s GROUP BY x.id ORDER BY x.id",
 			table.name, pickOne(table.Rand, "< 9", "+ 0 < 9"))
 	}

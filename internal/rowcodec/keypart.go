@@ -1,12 +1,14 @@
 package rowcodec
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"rangefill/internal/rpc/pb"
 )
@@ -41,6 +43,7 @@ type KeyPart struct {
 	// getWeight is nil if the part is ordered by its bytes.
 	getWeight    sql.CollationSorter
 	asciiWeights *[utf8.RuneSelf]uint32
+	isPadded bool
 	expression   *compiledExpression
 }
 
@@ -73,10 +76,11 @@ func newKeyPart(table *Table, descriptor *pb.KeyPart) (*KeyPart, error) {
 
 func (part *KeyPart) loadWeights() error {
 	collation := part.Column.Type.(sql.StringType).Collation()
-	if collation == sql.Collation_utf8mb4_0900_bin || collation == sql.Collation_utf8mb4_bin {
-		// UTF-8 bytes are ordered by code point, as these collations are.
+	if collation == sql.Collation_utf8mb4_0900_bin {
+		// UTF-8 bytes are ordered by code point, as this collation is.
 		return nil
 	}
+	part.isPadded = IsPadded(part.Column.Type)
 	if part.getWeight = collation.Sorter(); part.getWeight == nil {
 		return fmt.Errorf("column %s: collation %s is not supported", part.Column.Descriptor.Name, collation)
 	}
@@ -85,6 +89,12 @@ func (part *KeyPart) loadWeights() error {
 		part.asciiWeights[character] = uint32(part.getWeight(rune(character)))
 	}
 	return nil
+}
+
+// IsPadded reports whether a type is text whose collation ignores trailing spaces.
+func IsPadded(valueType sql.Type) bool {
+	text, isText := valueType.(sql.StringType)
+	return isText && types.IsTextOnly(valueType) && text.Collation().PadAttribute() == "PAD SPACE"
 }
 
 // IsExpression reports whether the part indexes an expression instead of a column.
@@ -135,6 +145,8 @@ func (part *KeyPart) Append(destination, field []byte) []byte {
 		switch {
 		case part.Column.width != 0:
 			destination = append(destination, field...)
+		case part.isPadded:
+			destination = part.appendWeights(destination, part.truncateField(bytes.TrimRight(field, " ")))
 		case part.getWeight != nil:
 			destination = part.appendWeights(destination, part.truncateField(field))
 		default:

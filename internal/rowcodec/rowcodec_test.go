@@ -118,13 +118,16 @@ func compareValues(t require.TestingT, column *Column, left, right any) int {
 		isPresent := map[bool]int{true: 1}
 		return cmp.Compare(isPresent[left != nil], isPresent[right != nil])
 	}
+	if IsPadded(column.Type) {
+		left, right = strings.TrimRight(left.(string), " "), strings.TrimRight(right.(string), " ")
+	}
 	order, err := column.Type.Compare(sql.NewEmptyContext(), left, right)
 	require.NoError(t, err)
 	return order
 }
 
 func TestCollationsMeetTheEncodingAssumptions(t *testing.T) {
-	for _, collation := range []sql.CollationID{sql.Collation_utf8mb4_bin, sql.Collation_utf8mb4_0900_bin} {
+	for _, collation := range []sql.CollationID{sql.Collation_utf8mb4_0900_bin} {
 		previous := int32(-1)
 		for character := range rune(utf8.MaxRune + 1) {
 			if weight := collation.Sorter()(character); utf8.ValidRune(character) {

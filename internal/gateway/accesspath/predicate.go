@@ -74,6 +74,9 @@ func (analysis partAnalysis) restrictOne(predicate sql.Expression) restriction {
 
 // isPart reports whether candidate computes the key part from this table's row.
 func (analysis partAnalysis) isPart(candidate sql.Expression) bool {
+	if trimmed, ok := candidate.(*Trimmed); ok {
+		candidate = trimmed.Child
+	}
 	return analysis.part.IsComputedBy(analysis.ctx, candidate) && (analysis.columnIDs.Empty() ||
 		!transform.InspectExpr(analysis.ctx, candidate, func(_ *sql.Context, node sql.Expression) bool {
 			field, ok := node.(*expression.GetField)
@@ -96,6 +99,10 @@ func (analysis partAnalysis) restrictList(left, list sql.Expression) restriction
 func (analysis partAnalysis) restrictComparison(left sql.Expression, comparison operator, right sql.Expression) restriction {
 	if leftRow, ok := left.(expression.Tuple); ok {
 		return analysis.restrictRowComparison(leftRow, comparison, right)
+	}
+	if _, isTrimmed := left.(*Trimmed); !isTrimmed && rowcodec.IsPadded(analysis.part.Column.Type) {
+		// This comparison sees the trailing spaces that the key omits.
+		comparison.allowsEqual = true
 	}
 	if !analysis.isPart(left) {
 		if !analysis.isPart(right) {

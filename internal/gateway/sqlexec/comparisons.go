@@ -11,6 +11,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
+
+	"rangefill/internal/gateway/accesspath"
+	"rangefill/internal/rowcodec"
 )
 
 // correctComparisons rewrites the comparisons that the engine would evaluate wrongly.
@@ -26,7 +29,11 @@ func correctComparisons(ctx *sql.Context, root sql.Node) (sql.Node, transform.Tr
 		query, identity, err := correctComparisons(ctx, node.Query())
 		return node.WithQuery(query), identity, err
 	}
-	return transform.NodeExprsWithOpaque(ctx, root, func(ctx *sql.Context, current sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	root, sortIdentity, err := transform.NodeWithOpaque(ctx, root, trimSortKeys)
+	if err != nil {
+		return nil, transform.SameTree, err
+	}
+	root, identity, err := transform.NodeExprsWithOpaque(ctx, root, func(ctx *sql.Context, current sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 		switch current := current.(type) {
 		case *plan.Subquery:
 			query, identity, err := correctComparisons(ctx, current.Query)
@@ -46,6 +53,42 @@ func correctComparisons(ctx *sql.Context, root sql.Node) (sql.Node, transform.Tr
 		}
 		return current, transform.SameTree, nil
 	})
+	return root, identity && sortIdentity, err
+}
+
+func trimSortKeys(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	sort, isSort := node.(*plan.Sort)
+	if !isSort || !slices.ContainsFunc(sort.Expressions(), func(key sql.Expression) bool { return rowcodec.IsPadded(key.Type(ctx)) }) {
+		return node, transform.SameTree, nil
+	}
+	keys := sort.Expressions()
+	for position, key := range keys {
+		if rowcodec.IsPadded(key.Type(ctx)) {
+			keys[position] = accesspath.NewTrimmed(key)
+		}
+	}
+	trimmed, err := sort.WithExpressions(ctx, keys...)
+	return trimmed, transform.NewTree, err
+}
+
+// trimOperands removes the trailing spaces of strings that are compared with a PAD SPACE column. It
+// leaves an equality of two columns, which a join must recognize.
+func trimOperands(ctx *sql.Context, operands []sql.Expression, isRange bool) bool {
+	isPaddedColumn := func(operand sql.Expression) bool {
+		return rowcodec.IsPadded(operand.Type(ctx)) && hasColumn(ctx, operand)
+	}
+	isUntrimmable := func(operand sql.Expression) bool {
+		_, isCollated := operand.(*expression.CollatedExpression)
+		return isCollated || !types.IsTextOnly(operand.Type(ctx)) && operand.Type(ctx) != types.Null
+	}
+	if !slices.ContainsFunc(operands, isPaddedColumn) || slices.ContainsFunc(operands, isUntrimmable) ||
+		!isRange && hasColumn(ctx, operands[0]) && hasColumn(ctx, operands[1]) {
+		return false
+	}
+	for position, operand := range operands {
+		operands[position] = accesspath.NewTrimmed(operand)
+	}
+	return true
 }
 
 func correctOperands(ctx *sql.Context, comparison sql.Expression) (sql.Expression, error) {
@@ -67,7 +110,7 @@ func correctOperands(ctx *sql.Context, comparison sql.Expression) (sql.Expressio
 			}
 		}
 	}
-	if !isChanged {
+	if !trimOperands(ctx, corrected, isRange) && !isChanged {
 		return comparison, nil
 	}
 	return comparison.WithChildren(ctx, corrected...)
@@ -119,8 +162,13 @@ func preventUnsoundPlans(ctx *sql.Context, comparison sql.Expression) sql.Expres
 		// A lookup or hash join uses the collation of only one side.
 		leftType, isLeftText := comparison.Left().Type(ctx).(sql.StringType)
 		rightType, isRightText := comparison.Right().Type(ctx).(sql.StringType)
-		if isLeftText && isRightText && leftType.Collation() != rightType.Collation() && hasColumn(ctx, comparison.Left()) && hasColumn(ctx, comparison.Right()) {
+		switch {
+		case !isLeftText || !isRightText || !hasColumn(ctx, comparison.Left()) || !hasColumn(ctx, comparison.Right()):
+		case leftType.Collation() != rightType.Collation():
 			return expression.WrapExpression(comparison)
+		case rowcodec.IsPadded(leftType):
+			// A lookup ignores trailing spaces and a hash join does not, so the lookup's rows are checked again.
+			return expression.NewAnd(comparison, expression.WrapExpression(comparison))
 		}
 	}
 	return comparison
@@ -151,7 +199,9 @@ func correctList(ctx *sql.Context, in *expression.InTuple) sql.Expression {
 // makeDisjunction returns a balanced tree of equalities.
 func makeDisjunction(ctx *sql.Context, left sql.Expression, list expression.Tuple) sql.Expression {
 	if len(list) == 1 {
-		return expression.NewEquals(correctOperand(ctx, left, list[0], false), list[0])
+		operands := []sql.Expression{correctOperand(ctx, left, list[0], false), list[0]}
+		trimOperands(ctx, operands, false)
+		return expression.NewEquals(operands[0], operands[1])
 	}
 	return expression.NewOr(makeDisjunction(ctx, left, list[:len(list)/2]), makeDisjunction(ctx, left, list[len(list)/2:]))
 }

@@ -87,6 +87,9 @@ func (statement *Statement) annotate(tree ast.Statement) error {
 			if node.Name.EqualString("load_file") {
 				return false, sqlerror.NewNotSupported("LOAD_FILE: clients cannot read the gateway's files")
 			}
+			if node.Name.EqualString("get_lock") {
+				return false, sqlerror.NewNotSupported("GET_LOCK")
+			}
 		case *ast.ComparisonExpr:
 			node.Left, node.Right = protectDecimal(node.Left), protectDecimal(node.Right)
 		case *ast.AliasedTableExpr:

@@ -82,6 +82,10 @@ func parseRewritten(ctx context.Context, text string, options ast.ParserOptions)
 	case *ast.DDL:
 		err = checkDDL(tree, source)
 	case *ast.AlterTable:
+		if len(tree.Statements) == 1 && len(tree.Statements[0].ToTables) == 1 {
+			statement.Tree = &ast.DDL{Action: ast.RenameStr, FromTables: ast.TableNames{tree.Table}, ToTables: tree.Statements[0].ToTables}
+			break
+		}
 		err = checkAlterTable(tree, optionCount)
 	case *ast.Explain:
 		if tree.ExplainFormat != "" && !strings.EqualFold(tree.ExplainFormat, ast.TreeStr) {

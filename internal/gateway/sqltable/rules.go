@@ -13,6 +13,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"rangefill/internal/gateway/accesspath"
+	"rangefill/internal/rowcodec"
 )
 
 // InstallRules replaces the engine's rules that depend on its own model of indexes. It panics if
@@ -224,6 +225,9 @@ func limitExtremumScans(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _
 		field, ok := condition.Expr.(*expression.GetField)
 		if !ok || types.IsEnum(field.Type(ctx)) || types.IsSet(field.Type(ctx)) {
 			return node, transform.SameTree, nil
+		}
+		if rowcodec.IsPadded(field.Type(ctx)) {
+			condition.Expr = accesspath.NewTrimmed(field)
 		}
 		ordered, same, err := replanTables(ctx, group.Child, requirements{order: sql.SortConditions{condition}, rowLimit: 1})
 		if err != nil || same {

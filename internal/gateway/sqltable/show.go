@@ -48,8 +48,10 @@ func (table *Table) FormatCreateTable(ctx *sql.Context) (string, error) {
 	var clauses []string
 	for columnIndex, column := range schema.Descriptor.Columns {
 		if !column.IsHidden {
-			clauses = append(clauses, formatter.GenerateCreateTableColumnDefinition(
-				schema.Columns.Schema[columnIndex], column.DefaultExpression, column.OnUpdateExpression, schema.Collation))
+			clause := formatter.GenerateCreateTableColumnDefinition(
+				schema.Columns.Schema[columnIndex], column.DefaultExpression, column.OnUpdateExpression, schema.Collation)
+			// The engine prints the members of an ENUM or SET without escaping backslashes.
+			clauses = append(clauses, strings.Replace(clause, column.SqlType, strings.ReplaceAll(column.SqlType, `\`, `\\`), 1))
 		}
 	}
 	for _, key := range schema.GetDeclaredKeys() {

@@ -17,6 +17,12 @@ SELECT name FROM collated.t =>  | ä | Ab | b | Z
 SELECT name FROM collated.t FORCE INDEX (exact) =>  | Ab | Z | b | ä
 SELECT name FROM collated.t WHERE name LIKE 'a%' => ä | Ab
 SELECT name FROM collated.t WHERE name IN ('z', 'A', 'a') => ä | Z
+-- Trailing spaces count only under a NO PAD collation.
+INSERT INTO collated.t VALUES ('b ', 'b  ')
+SELECT name FROM collated.t WHERE name = 'b' => b
+SELECT CONCAT(exact, '.') FROM collated.t WHERE exact = 'b ' => b. | b  .
+SELECT COUNT(*) FROM collated.t x JOIN collated.t y ON y.exact = x.exact WHERE x.name = 'b' => 1
+CREATE UNIQUE INDEX duplicated ON collated.t (exact) => error 1062
 DROP DATABASE collated
 b> SELECT * FROM collated.t ~> error 1(146|049)
 DROP DATABASE collated => error 1008
@@ -37,7 +43,8 @@ INSERT INTO copied (label) SELECT label FROM copied
 SELECT MIN(id), MAX(id) FROM copied => 1,12
 TRUNCATE TABLE copied
 b> SELECT MAX(id) FROM copied => NULL
-RENAME TABLE copied TO moved
+RENAME TABLE copied TO interim
+ALTER TABLE interim RENAME TO moved
 b> INSERT INTO moved () VALUES ()
 SELECT id FROM moved => 1
 CREATE TABLE moved (id INT) => error 1050
