@@ -6,7 +6,7 @@
 
 ## Ports
 
-Binding port 0 and closing the socket has two faults. The kernel hands out ports from the ephemeral range, so an outgoing connection can take the port of a node that is down, and a second cluster can pick the same port before the first has bound it. We draw ports at random from 11000-31999 and reserve each with a symbolic link to the cluster's lock file, in one directory per user. A reservation ends when the link dangles, so deleting a cluster directory is all the cleanup there is. Clusters with different `TMPDIR` values do not see each other's reservations and rely on the bind check alone.
+Binding port 0 and closing the socket has two faults. The kernel hands out ports from the ephemeral range, so an outgoing connection can take the port of a node that is down, and a second cluster can pick the same port before the first has bound it. We first drew ports from 11000-31999, assuming that the ephemeral range starts at 32768. On virtual machines where it is 16384-32767, 20 of 250 starts and restarts failed with "address already in use". We now read the range from the kernel, draw ports at random outside it, and reserve each with a symbolic link to the cluster's lock file, in one directory per user. A reservation ends when the link dangles, so deleting a cluster directory is all the cleanup there is. Clusters with different `TMPDIR` values do not see each other's reservations and rely on the bind check alone.
 
 ## Process identity
 

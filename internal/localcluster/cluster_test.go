@@ -51,6 +51,13 @@ func TestConcurrentClustersGetDistinctStablePorts(t *testing.T) {
 	require.Len(t, addresses, len(clusters)*2*(300+60+DefaultMetaCount+DefaultGatewayCount))
 }
 
+func TestPortsAvoidTheEphemeralRange(t *testing.T) {
+	for _, firstPort := range listPortBlocks(16384, 32767)[:10*MaxNodeCount] {
+		require.True(t, firstPort+portBlockSize <= 16384 || firstPort > 32767, firstPort)
+	}
+	require.NotEmpty(t, listPortBlocks(1024, 65535))
+}
+
 func TestOnlyTheLockHolderIsSignalled(t *testing.T) {
 	cluster, err := createStoppedCluster(t, Config{BinaryPath: writeScript(t, "exec sleep 600")})
 	require.NoError(t, err)

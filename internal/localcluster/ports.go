@@ -11,13 +11,35 @@ import (
 	"time"
 )
 
-// Ports lie below the ephemeral ranges of Linux (32768) and macOS (49152), so that no outgoing
-// connection takes the port of a stopped node.
 const (
-	minPort       = 11000
-	endPort       = 32000
+	minPort       = 10000
+	endPort       = 65536
 	portBlockSize = 2
 )
+
+// getEphemeralPortRange returns the first and the last port of outgoing connections.
+func getEphemeralPortRange() (firstPort, lastPort int) {
+	contents, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // Absent except on Linux.
+	if _, err := fmt.Sscan(string(contents), &firstPort, &lastPort); err != nil {
+		return 32768, endPort - 1
+	}
+	return firstPort, lastPort
+}
+
+// listPortBlocks returns the first ports of all blocks in random order, with the ephemeral ones
+// last: an outgoing connection could take one of those while its node is stopped.
+func listPortBlocks(firstEphemeralPort, lastEphemeralPort int) []int {
+	var preferred, ephemeral []int
+	for _, blockIndex := range rand.Perm((endPort - minPort) / portBlockSize) {
+		firstPort := minPort + blockIndex*portBlockSize
+		if firstPort+portBlockSize <= firstEphemeralPort || firstPort > lastEphemeralPort {
+			preferred = append(preferred, firstPort)
+		} else {
+			ephemeral = append(ephemeral, firstPort)
+		}
+	}
+	return append(preferred, ephemeral...)
+}
 
 func formatAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
 
@@ -37,8 +59,7 @@ func reservePortBlocks(ownerPath string, count int) ([]int, error) {
 	}
 	defer lock.Close()
 	var firstPorts []int
-	for _, blockIndex := range rand.Perm((endPort - minPort) / portBlockSize) {
-		firstPort := minPort + blockIndex*portBlockSize
+	for _, firstPort := range listPortBlocks(getEphemeralPortRange()) {
 		path := filepath.Join(directory, strconv.Itoa(firstPort))
 		if _, err := os.Stat(path); err == nil || !isPortBlockFree(firstPort) {
 			continue
