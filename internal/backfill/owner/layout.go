@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 
 	"rangefill/internal/backfill/entries"
 	"rangefill/internal/backfill/sortrun"
@@ -34,10 +35,11 @@ const (
 	typicalRunRowCount = 1 << 18
 
 	// 64 sampled rows per partition give its size a standard deviation of at most an eighth.
-	sampleRowsPerPartition = 64
-	firstSampleRowCount    = 1024
-	maxSampleRowCount      = 1 << 20
-	maxSampleBytes         = 64 << 20
+	sampleRowsPerPartition   = 64
+	firstSampleRowCount      = 1024
+	maxFirstSampleRangeCount = 128
+	maxSampleRowCount        = 1 << 20
+	maxSampleBytes           = 64 << 20
 
 	// A merge holds at most one decoded block of about 32 KiB per run.
 	slotBytesPerMergedRun = 32 << 10
@@ -75,25 +77,25 @@ type layout struct {
 
 // tableSample holds the sorted row keys and entries of sampled rows.
 type tableSample struct {
-	rowCount, sizeBytes uint64
-	rowKeys             *block.Vector
+	rowKeys *block.Vector
 	// entries has one element per index.
 	entries []*block.Vector
 }
 
-func sampleTable(ctx context.Context, client *kvclient.Client, span *pb.Span, table *pb.Table, indexes []*pb.Index, sampleRowCount int) (*tableSample, error) {
+func sampleTable(ctx context.Context, client *kvclient.Client, ranges []kvclient.SpanEstimate, table *pb.Table, indexes []*pb.Index, sampleRowCount int,
+) (*tableSample, error) {
 	encoder, err := entries.NewEncoder(table, indexes)
 	if err != nil {
 		return nil, err
 	}
-	sample, err := client.Sample(ctx, span, encoder.GetFieldIndexes(), sampleRowCount)
+	blocks, err := client.SampleEstimated(ctx, ranges, encoder.GetFieldIndexes(), sampleRowCount)
 	if err != nil {
 		return nil, err
 	}
 	var rowKeys sortrun.Sorter
 	var rows block.Rows
 	sorters := make([]sortrun.Sorter, len(indexes))
-	for _, data := range sample.Blocks {
+	for _, data := range blocks {
 		if err := block.Decode(&rows, data); err != nil {
 			return nil, fmt.Errorf("decode sampled rows: %w", err)
 		}
@@ -103,7 +105,7 @@ func sampleTable(ctx context.Context, client *kvclient.Client, span *pb.Span, ta
 			_ = encoder.AppendIndexEntries(position, sorters[position].GetKeys(), &rows)
 		}
 	}
-	result := &tableSample{rowCount: sample.RowCount, sizeBytes: sample.SizeBytes, rowKeys: collectSorted(&rowKeys)}
+	result := &tableSample{rowKeys: collectSorted(&rowKeys)}
 	for position := range sorters {
 		result.entries = append(result.entries, collectSorted(&sorters[position]))
 	}
@@ -176,15 +178,24 @@ func chooseSlotBytes(plan *pb.JobPlan, indexCount int, workers []*pb.WorkerRegis
 func computeLayout(ctx context.Context, client *kvclient.Client, table *pb.Table, indexes []*pb.Index,
 	workers []*pb.WorkerRegistration, sizing Sizing, minSampleRowCount uint64,
 ) (*layout, error) {
-	span := keys.MakeKeyspaceSpan(table.KeyspaceId)
-	sample, err := sampleTable(ctx, client, span, table, indexes, firstSampleRowCount)
+	size, err := client.Sample(ctx, keys.MakeKeyspaceSpan(table.KeyspaceId), nil, 0)
 	if err != nil {
 		return nil, err
 	}
-	result := &layout{tableBytes: sample.sizeBytes, plan: &pb.JobPlan{
-		EstimatedRowCount: sample.rowCount, CheckpointRowLimit: cmp.Or(sizing.CheckpointRowLimit, DefaultCheckpointRowLimit),
+	// The first sample only measures the entries, for which some of the ranges are enough.
+	ranges := slices.DeleteFunc(size.Estimates, func(estimate kvclient.SpanEstimate) bool { return estimate.RowCount == 0 })
+	var someRanges []kvclient.SpanEstimate
+	for position := 0; position < len(ranges); position += len(ranges)/maxFirstSampleRangeCount + 1 {
+		someRanges = append(someRanges, ranges[position])
+	}
+	sample, err := sampleTable(ctx, client, someRanges, table, indexes, firstSampleRowCount)
+	if err != nil {
+		return nil, err
+	}
+	result := &layout{tableBytes: size.SizeBytes, plan: &pb.JobPlan{
+		EstimatedRowCount: size.RowCount, CheckpointRowLimit: cmp.Or(sizing.CheckpointRowLimit, DefaultCheckpointRowLimit),
 	}}
-	plan, rowCount, indexCount := result.plan, sample.rowCount, uint64(len(indexes))
+	plan, rowCount, indexCount := result.plan, size.RowCount, uint64(len(indexes))
 	maxEncodedBytes := 1.0
 	for _, sorted := range sample.entries {
 		plan.EntryBytesPerRow += divideRoundingUp(uint64(sorted.GetSizeBytes()), uint64(max(sorted.Len(), 1)))
@@ -216,8 +227,8 @@ func computeLayout(ctx context.Context, client *kvclient.Client, table *pb.Table
 
 	sampleRowCount := min(max(sampleRowsPerPartition*max(partitionCount, scanCount), minSampleRowCount),
 		rowCount, maxSampleRowCount, maxSampleBytes/max(plan.EntryBytesPerRow, 1))
-	if sampleRowCount > 2*firstSampleRowCount {
-		if sample, err = sampleTable(ctx, client, span, table, indexes, int(sampleRowCount)); err != nil {
+	if sampleRowCount > 2*firstSampleRowCount || len(someRanges) < len(ranges) {
+		if sample, err = sampleTable(ctx, client, ranges, table, indexes, int(sampleRowCount)); err != nil {
 			return nil, err
 		}
 	}

@@ -66,11 +66,15 @@ func (driver *driver) chooseStragglerCut(ctx context.Context, subtask queue.Subt
 	var cutKeys [][]byte
 	var remainingRowCount uint64
 	if record.Kind == pb.SubtaskKind_SUBTASK_KIND_SCAN {
-		sample, err := sampleTable(ctx, driver.KV, record.GetRemainingSpan(), driver.job.Plan.Table, nil, stragglerSampleRowCount)
+		size, err := driver.KV.Sample(ctx, record.GetRemainingSpan(), nil, 0)
+		if err != nil || size.RowCount <= minStragglerCheckpoints*record.LastCheckpointRowCount {
+			return nil
+		}
+		sample, err := sampleTable(ctx, driver.KV, size.Estimates, driver.job.Plan.Table, nil, stragglerSampleRowCount)
 		if err != nil {
 			return nil
 		}
-		cutKeys, remainingRowCount = selectInteriorKeys(chooseCutKeys(sample.rowKeys, 2), record.GetRemainingSpan()), sample.rowCount
+		cutKeys, remainingRowCount = selectInteriorKeys(chooseCutKeys(sample.rowKeys, 2), record.GetRemainingSpan()), size.RowCount
 	} else {
 		// A cut between partitions keeps the digest of each partition in one subtask.
 		cutKeys = selectInteriorKeys(driver.plan.PartitionKeys, record.GetRemainingSpan())

@@ -33,7 +33,12 @@ func (task *execution) getRuns() []queue.Run {
 // ingestOutput writes one segment file per checkpoint.
 type ingestOutput struct{ task *execution }
 
-func (output ingestOutput) reset(int, int) { output.task.buffers.segment.Reset() }
+func (output ingestOutput) reset(int, int) {
+	buffers := output.task.buffers
+	buffers.segment.Reset()
+	// A segment is denser than the slices that it is merged from.
+	buffers.segment.Grow(len(buffers.file))
+}
 
 func (output ingestOutput) addKeys(keys *block.Vector) error {
 	return output.task.buffers.segment.AddKeys(keys)
