@@ -43,7 +43,7 @@ type KeyPart struct {
 	// getWeight is nil if the part is ordered by its bytes.
 	getWeight    sql.CollationSorter
 	asciiWeights *[utf8.RuneSelf]uint32
-	isPadded bool
+	isPadded     bool
 	expression   *compiledExpression
 }
 

@@ -145,6 +145,7 @@ func makeSkip(pattern, reason string) skipReason {
 var skipReasons = []skipReason{
 	makeSkip(`myview|_view\b`, "views are not supported"),
 	makeSkip(`vector`, "vector columns and indexes are not supported"),
+	makeSkip(`(is_free|is_used|release)_lock`, "these depend on an earlier GET_LOCK, which is not supported"),
 	makeSkip(`\nflush \w+ logs`, "there are no logs to flush, so the statement is rejected"),
 	makeSkip(`add primary key`, "the primary key cannot be changed"),
 	makeSkip(`\nshow (databases|schemas)$|information_schema.schemata`, "the result includes the database rangefill"),
