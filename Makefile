@@ -8,12 +8,17 @@ TOOLS := $(CURDIR)/.tools
 LINT_VERSION := v2.13.2
 LINT := $(TOOLS)/golangci-lint-$(LINT_VERSION)/golangci-lint
 
-# These packages start clusters of processes, so they run one at a time and without the race detector.
+# The linter runs all of go vet's analyzers, so go test need not.
+TEST := go test -vet=off -timeout 15m
+RACE_TEST = $(if $(shell command -v $$(go env CC)),CGO_ENABLED=1 $(TEST) -race,CGO_ENABLED=0 $(TEST))
+
+# Packages that start clusters of processes run one at a time.
 PROCESS_TESTS = $(shell go list -tags $(TAGS) -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/localcluster/ {print $$1}')
 UNIT_TESTS = $(filter-out $(PROCESS_TESTS),$(shell go list -tags $(TAGS) ./...))
-RACE = $(if $(shell command -v $$(go env CC)),CGO_ENABLED=1 go test -race,CGO_ENABLED=0 go test)
+# Compiling the SQL engine a second time takes minutes, so only `make test-race` does.
+SQL_ENGINE_USERS = $(shell go list -tags $(TAGS) -test -f '{{.ImportPath}} {{.Deps}}' ./... | awk '/go-mysql-server/ {sub(/\.test$$/, "", $$1); print $$1}')
 
-.PHONY: build demo test lint test-unit test-process chaos simulate bench-peers generate clean
+.PHONY: build demo test lint test-unit test-process test-race chaos simulate bench-peers generate clean
 
 build:
 	$(BUILD) -tags $(TAGS) -o bin/rangefill ./cmd/rangefill
@@ -25,15 +30,18 @@ test: lint test-unit test-process
 
 lint: $(LINT)
 	@unformatted=$$(gofmt -l cmd internal test); [ -z "$$unformatted" ] || { echo "gofmt would change: $$unformatted"; exit 1; }
-	CGO_ENABLED=0 go vet -tags $(TAGS) ./...
 	CGO_ENABLED=0 $(LINT) run --allow-parallel-runners ./...
 
 test-unit:
-	$(RACE) -tags $(TAGS) -timeout 15m $(UNIT_TESTS)
-	CGO_ENABLED=0 go test -tags $(TAGS),faultinject ./internal/faults ./test/simulation
+	@$(RACE_TEST) -tags $(TAGS) $(filter-out $(SQL_ENGINE_USERS),$(UNIT_TESTS))
+	@CGO_ENABLED=0 $(TEST) -tags $(TAGS) $(filter $(SQL_ENGINE_USERS),$(UNIT_TESTS))
+	CGO_ENABLED=0 $(TEST) -tags $(TAGS),faultinject ./internal/faults ./test/simulation
 
 test-process: build
-	RANGEFILL_TEST_BINARY=$(CURDIR)/bin/rangefill CGO_ENABLED=0 go test -tags $(TAGS) -count=1 -p 1 -timeout 15m $(PROCESS_TESTS)
+	@RANGEFILL_TEST_BINARY=$(CURDIR)/bin/rangefill CGO_ENABLED=0 $(TEST) -tags $(TAGS) -count=1 -p 1 $(PROCESS_TESTS)
+
+test-race:
+	@$(RACE_TEST) -tags $(TAGS) $(UNIT_TESTS)
 
 # The full fault suite. Example: make chaos SEED=1 SEEDS=200 PARALLEL=4
 chaos:
