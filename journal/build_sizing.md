@@ -61,3 +61,19 @@ Assuming that the ingest runs at the scan's rate would double the forecast for w
 an ingest took 1.6 times as long as the sort, write and checkpoint of a scan, so the forecast uses
 that, and at most the scan's whole time. The factor of 0.3 for a validation is a rough figure: a
 unique build of 5 million rows took 1.5 s, and plain ones 1.2 and 1.5 s.
+
+## Merging many small runs
+
+Smaller runs mean more sources per merge. A round of the merger took all keys up to the smallest last
+key of the decoded blocks. With one block per slice, that was nearly the whole partition, sorted
+outside the cache and held twice in memory, followed by one nearly empty round per source. A round
+now takes an adaptive quota from each source, and a source is refilled before it runs out.
+
+`BenchmarkMergeIntoSegment`, ns per key, two alternating runs:
+
+| Sources | Integers, before | Integers, after | Text, before | Text, after |
+|---|---|---|---|---|
+| 8 | 72, 69 | 75, 63 | 152, 159 | 169, 186 |
+| 128 | 101, 86 | 88, 76 | 357, 227 | 215, 327 |
+| 512 | 119, 126 | 106, 98 | 416, 288 | 252, 287 |
+| 2,048 | 164, 172 | 133, 114 | 615, 523 | 318, 368 |

@@ -57,7 +57,7 @@ func BenchmarkEncodeRun(b *testing.B) {
 func BenchmarkMergeIntoSegment(b *testing.B) {
 	const keyCount = 1 << 21
 	for shape := range keyShapes {
-		for _, runCount := range []uint64{8, 128, 2048} {
+		for _, runCount := range []uint64{8, 128, 512, 2048} {
 			b.Run(fmt.Sprintf("%s/%d", shape, runCount), func(b *testing.B) {
 				var sorter Sorter
 				runs := make([][]byte, runCount)
