@@ -8,7 +8,9 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -64,11 +66,21 @@ func RegisterHandlers(mux *http.ServeMux) {
 }
 
 func makeJSONHandler[Body any](apply func(Body)) http.HandlerFunc {
+	var mutex sync.Mutex
+	var lastSequence uint64
 	return func(writer http.ResponseWriter, request *http.Request) {
 		var body Body
 		if err := json.NewDecoder(request.Body).Decode(&body); err != nil {
 			http.Error(writer, err.Error(), http.StatusBadRequest)
 			return
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if sequence, err := strconv.ParseUint(request.Header.Get(SequenceHeader), 10, 64); err == nil {
+			if sequence < lastSequence {
+				return
+			}
+			lastSequence = sequence
 		}
 		slog.Info("fault injection changed", "path", request.URL.Path, "value", fmt.Sprintf("%+v", body))
 		apply(body)

@@ -6,9 +6,12 @@ import (
 	"context"
 	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -146,4 +149,16 @@ func TestTriggerHonoursSkipCountAndMaxCount(t *testing.T) {
 	}
 	require.Equal(t, []bool{false, true, true, false}, isFailed)
 	require.NoError(t, Reach(context.Background(), "other.point"))
+}
+
+func TestLateControlRequestIsIgnored(t *testing.T) {
+	t.Cleanup(func() { SetState(State{}) })
+	mux := http.NewServeMux()
+	RegisterHandlers(mux)
+	for _, sequence := range []string{"2", "1"} {
+		request := httptest.NewRequest(http.MethodPut, StatePath, strings.NewReader(`{"clock_offset":`+sequence+`}`))
+		request.Header.Set(SequenceHeader, sequence)
+		mux.ServeHTTP(httptest.NewRecorder(), request)
+	}
+	require.EqualValues(t, 2, currentState.Load().ClockOffset)
 }

@@ -15,6 +15,10 @@ const (
 	PowerLossPath = "/faults/power-loss"
 )
 
+// SequenceHeader numbers the PUT requests to one path. A request is ignored if one with a higher number
+// was applied: those that queue up while the process is stopped are handled in any order.
+const SequenceHeader = "Fault-Sequence"
+
 // The environment variables that a process reads at startup.
 const (
 	// DisabledSafeguardsVariable holds comma-separated Safeguard names.

@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -31,7 +32,8 @@ var controlClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: t
 // active faults applied to its current process. Faults may overlap.
 type nodeController struct {
 	localcluster.Node
-	cluster *testCluster
+	cluster      *testCluster
+	lastSequence atomic.Uint64
 
 	// processMutex is held while the process is launched, signalled or kept down.
 	processMutex sync.Mutex
@@ -96,6 +98,7 @@ func (controller *nodeController) sendRequest(ctx context.Context, method, path 
 		return nil, err
 	}
 	request.SetBasicAuth(node.RootUser, controller.cluster.gateways.Password)
+	request.Header.Set(faults.SequenceHeader, fmt.Sprint(controller.lastSequence.Add(1)))
 	response, err := controlClient.Do(request)
 	if err != nil {
 		return nil, err
