@@ -12,6 +12,10 @@ import (
 	"rangefill/test/history"
 )
 
+// wrongEntryPattern matches a wrong entry on all replicas or on some. Each replica collects garbage
+// on its own schedule.
+var wrongEntryPattern = history.ErrIndexMismatch.Error() + "|" + history.ErrReplicaMismatch.Error()
+
 // safeguardTests maps each safeguard to the test that fails without it, and to a regular expression
 // for that failure. Each of these tests passes with the safeguard in the same `make chaos` run.
 var safeguardTests = map[faults.Safeguard]struct{ name, expectedFailure string }{
@@ -22,7 +26,7 @@ var safeguardTests = map[faults.Safeguard]struct{ name, expectedFailure string }
 	faults.Seal:                  {"TestZombieIngestAfterPublicIsRejected", history.ErrIndexMismatch.Error()},
 	faults.SchemaLeaseWait:       {"TestOpenTransactionAcrossBuildMaintainsIndexOrFails", history.ErrIndexMismatch.Error()},
 	faults.ActivationTimestamp:   {"TestSnapshotOlderThanIndexDoesNotUseIt", "an old snapshot read the index"},
-	faults.GarbageCollectionHold: {"TestGarbageCollectionBetweenScanAndIngestResurrectsNothing", history.ErrIndexMismatch.Error()},
+	faults.GarbageCollectionHold: {"TestGarbageCollectionBetweenScanAndIngestResurrectsNothing", wrongEntryPattern},
 	faults.IngestSync:            {"TestPublicIndexSurvivesPowerLossAndDestroyedStore", "FILE_NOT_FOUND|FILE_CORRUPT|file_not_found|file_corrupt"},
 	faults.OldDiskCheck:          {"TestOldOrEmptyDiskDoesNotFormQuorum/store/old", "an acknowledged write is lost"},
 }
