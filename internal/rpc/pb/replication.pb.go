@@ -225,8 +225,10 @@ type RaftMessage struct {
 	Status *ReplicaStatus `protobuf:"bytes,15,opt,name=status,proto3" json:"status,omitempty"`
 	// STATUS_RESPONSE only: the session of the requester.
 	RequesterSessionId uint64 `protobuf:"fixed64,16,opt,name=requester_session_id,json=requesterSessionId,proto3" json:"requester_session_id,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The leader expects another follower to complete the quorum, so the sync and the response may wait.
+	IsDeferrable  bool `protobuf:"varint,17,opt,name=is_deferrable,json=isDeferrable,proto3" json:"is_deferrable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -369,6 +371,13 @@ func (x *RaftMessage) GetRequesterSessionId() uint64 {
 		return x.RequesterSessionId
 	}
 	return 0
+}
+
+func (x *RaftMessage) GetIsDeferrable() bool {
+	if x != nil {
+		return x.IsDeferrable
+	}
+	return false
 }
 
 type RaftEntry struct {
@@ -1678,7 +1687,7 @@ const file_replication_proto_rawDesc = "" +
 	"\tresponses\x18\t \x03(\v2\x17.rangefill.PeerResponseR\tresponses\x12 \n" +
 	"\fis_disk_full\x18\n" +
 	" \x01(\bR\n" +
-	"isDiskFull\"\xce\x04\n" +
+	"isDiskFull\"\xf3\x04\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +
@@ -1696,7 +1705,8 @@ const file_replication_proto_rawDesc = "" +
 	"\aentries\x18\r \x03(\v2\x14.rangefill.RaftEntryR\aentries\x12+\n" +
 	"\x11truncatable_index\x18\x0e \x01(\x04R\x10truncatableIndex\x120\n" +
 	"\x06status\x18\x0f \x01(\v2\x18.rangefill.ReplicaStatusR\x06status\x120\n" +
-	"\x14requester_session_id\x18\x10 \x01(\x06R\x12requesterSessionId\"]\n" +
+	"\x14requester_session_id\x18\x10 \x01(\x06R\x12requesterSessionId\x12#\n" +
+	"\ris_deferrable\x18\x11 \x01(\bR\fisDeferrable\"]\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

@@ -83,6 +83,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.TruncatableIndex = m.TruncatableIndex
 	r.Status = m.Status.CloneVT()
 	r.RequesterSessionId = m.RequesterSessionId
+	r.IsDeferrable = m.IsDeferrable
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -716,6 +717,9 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 		return false
 	}
 	if this.RequesterSessionId != that.RequesterSessionId {
+		return false
+	}
+	if this.IsDeferrable != that.IsDeferrable {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1622,6 +1626,18 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDeferrable {
+		i--
+		if m.IsDeferrable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.RequesterSessionId != 0 {
 		i -= 8
@@ -2983,6 +2999,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	if m.RequesterSessionId != 0 {
 		n += 10
 	}
+	if m.IsDeferrable {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4133,6 +4152,26 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RequesterSessionId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDeferrable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDeferrable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -16,6 +16,9 @@ import (
 // applyCommittedEntries applies administrative entries in place, and hands each run of data
 // entries to an applier.
 func (replica *replica) applyCommittedEntries() {
+	if replica.deferApply() {
+		return
+	}
 	for len(replica.committedEntries) > 0 && !replica.isBusy && replica.isActive() {
 		dataCount := slices.IndexFunc(replica.committedEntries, func(entry *raftpb.Entry) bool {
 			return getEntryClass(entry.GetType(), entry.Data) == classAdmin

@@ -56,6 +56,7 @@ type electionState struct {
 	// Appends without entries are sent only while isProbingFollower or until eagerCommitEndTick.
 	isProbingFollower  bool
 	eagerCommitEndTick uint64
+	lastProbeTick      uint64
 	abandonedTicks     int
 }
 
@@ -79,6 +80,9 @@ func (manager *Manager) wakeDeferredReplicas() {
 	for _, replica := range manager.deferredWakes[:wakeCount] {
 		replica.isWakeDeferred = false
 		if replica.isLeader.Load() {
+			// The announcement is repeated even to followers that were up to date, because a
+			// restored disk may have lost the replica.
+			replica.quiescedIndex = 0
 			replica.wakeUp()
 		} else if replica.leaderID == 0 && !replica.isLeaderDoubted {
 			replica.forgetLeader()
@@ -101,6 +105,7 @@ func (replica *replica) sendCommitsEagerly() {
 func (replica *replica) handleRoleChange(state *raft.SoftState) {
 	wasLeader, isLeader := replica.role == raft.StateLeader, state.RaftState == raft.StateLeader
 	replica.role = state.RaftState
+	replica.coalescingState = coalescingState{}
 	if state.Lead == raft.None {
 		replica.leaderID = 0
 	} else {
@@ -253,6 +258,7 @@ func (replica *replica) handleTick() {
 	replica.processRaftOutput()
 	replica.markDirty()
 	replica.silentTicks++
+	replica.isApplyDue = true
 	replica.expireRequests()
 	replica.cancelSnapshotsToDeadStores()
 	if replica.isLeader.Load() {

@@ -42,6 +42,8 @@ func (manager *Manager) runEventLoop() {
 	}()
 	ticker := time.NewTicker(manager.config.TickInterval)
 	defer ticker.Stop()
+	manager.deferralTimer = time.NewTimer(0)
+	defer manager.deferralTimer.Stop()
 	var events []func()
 	for isTickDue := true; ; {
 		// Events come before the tick, so that a process that was starved of CPU reads its peers'
@@ -59,6 +61,9 @@ func (manager *Manager) runEventLoop() {
 			return
 		case <-manager.events.isReady:
 			isTickDue = false
+		case <-manager.deferralTimer.C:
+			isTickDue = false
+			manager.endDeferral()
 		case <-ticker.C:
 			isTickDue = true
 		}
@@ -73,8 +78,8 @@ func (manager *Manager) finishIteration() {
 	manager.dirtyReplicas = manager.dirtyReplicas[:0]
 	manager.flushPeers()
 	manager.commitBatch()
-	if callbacks := manager.afterSync; len(callbacks) > 0 {
-		manager.afterSync = nil
+	if callbacks := manager.afterSync; len(callbacks) > 0 && (manager.isSyncUrgent || manager.isDeferralOver) {
+		manager.afterSync, manager.isSyncUrgent = nil, false
 		manager.pendingSyncCount++
 		manager.syncQueue.putItems(func() {
 			manager.pendingSyncCount--
@@ -87,6 +92,13 @@ func (manager *Manager) finishIteration() {
 	}
 	manager.urgentApplies.dispatchTasks()
 	manager.backgroundApplies.dispatchTasks()
+	manager.scheduleDeferredWork()
+}
+
+// runAfterSync calls callback in the event loop once all writes so far are durable. Callbacks run in order.
+func (manager *Manager) runAfterSync(isUrgent bool, callback func()) {
+	manager.afterSync = append(manager.afterSync, callback)
+	manager.isSyncUrgent = manager.isSyncUrgent || isUrgent
 }
 
 // commitBatch makes the event loop's writes visible, without waiting for the disk.
@@ -236,7 +248,7 @@ func (manager *Manager) Sync(ctx context.Context) error {
 
 func (manager *Manager) syncDatabase(ctx context.Context) *pb.Error {
 	return manager.waitInLoop(ctx, func(finish func(*pb.Error)) {
-		manager.afterSync = append(manager.afterSync, func() { finish(nil) })
+		manager.runAfterSync(true, func() { finish(nil) })
 	})
 }
 

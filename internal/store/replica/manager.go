@@ -111,6 +111,7 @@ type Manager struct {
 
 // loopState is the part of a Manager that only the event loop accesses.
 type loopState struct {
+	deferralState
 	tick uint64
 	// nextID numbers proposals, reads and peer requests. It starts at a random value, so that a
 	// response from before a restart matches nothing.

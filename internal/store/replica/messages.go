@@ -61,23 +61,37 @@ func (replica *replica) sendMessage(storeID, replicaID uint64, message *pb.RaftM
 		return
 	}
 	message.RangeId, message.FromReplicaId, message.ToReplicaId = replica.rangeID, replica.replicaID, replicaID
-	batch := manager.getOutgoingBatch(target)
+	batch := manager.getDeferredBatch(target)
+	target.isBatchUrgent = target.isBatchUrgent || !message.IsDeferrable
 	batch.Messages = append(batch.Messages, message)
 }
 
 func (replica *replica) sendRaftMessage(message *raftpb.Message) {
-	if message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 &&
-		!replica.isProbingFollower && replica.manager.tick > replica.eagerCommitEndTick {
-		// The next append or tick carries the commit index. This halves the messages per proposal.
-		return
-	}
-	if message.GetType() == raftpb.MsgHeartbeatResp && replica.isQuiescing {
-		return
+	manager, isDeferrable := replica.manager, false
+	switch message.GetType() {
+	case raftpb.MsgApp:
+		if len(message.Entries) == 0 && !replica.isProbingFollower && manager.tick > replica.eagerCommitEndTick {
+			return // The next append or tick carries the commit index. This halves the messages per proposal.
+		}
+		isDeferrable = replica.isDeferrable(message.GetTo())
+	case raftpb.MsgAppResp:
+		isDeferrable = replica.isFollowingLazily
+	case raftpb.MsgHeartbeat:
+		if replica.isStartingRead && replica.isDeferrable(message.GetTo()) {
+			manager.recentReaders = append(manager.recentReaders, withheldRead{replica, replica.readRounds[len(replica.readRounds)-1].roundID})
+			return
+		}
+	case raftpb.MsgHeartbeatResp:
+		if replica.isQuiescing {
+			return
+		}
+	default:
 	}
 	encoded := &pb.RaftMessage{
 		RaftType: int32(message.GetType()), Term: message.GetTerm(), LogTerm: message.GetLogTerm(),
 		Index: message.GetIndex(), CommitIndex: message.GetCommit(), IsRejection: message.GetReject(),
 		RejectionHint: message.GetRejectHint(), Context: message.Context, TruncatableIndex: replica.truncatableIndex,
+		IsDeferrable: isDeferrable,
 	}
 	for _, entry := range message.Entries {
 		encoded.Entries = append(encoded.Entries, &pb.RaftEntry{
@@ -178,11 +192,13 @@ func (replica *replica) handleProtocolMessage(message receivedMessage) {
 		}
 		if messageType == raftpb.MsgApp {
 			entryCount = replica.countAppendableEntries(message)
+			replica.isFollowingLazily = message.IsDeferrable
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		if !replica.admitVoteRequest(message) {
 			return
 		}
+		replica.isFollowingLazily = false
 	case raftpb.MsgTimeoutNow:
 		if replica.processRaftOutput(); !replica.canCampaign() {
 			return
@@ -197,9 +213,14 @@ func (replica *replica) handleProtocolMessage(message receivedMessage) {
 		replica.confirmReads(message.Entries[0].Data, message.Index)
 		return
 	case raftpb.MsgHeartbeatResp:
-		replica.isProbingFollower = true
+		// An empty append detects lost entries. Reads, whose heartbeats have a context, cause one per tick.
+		if len(message.Context) == 0 || replica.lastProbeTick != replica.manager.tick {
+			replica.isProbingFollower, replica.lastProbeTick = true, replica.manager.tick
+		}
+		replica.noteFollowerResponse(message)
 	case raftpb.MsgAppResp:
 		replica.isProbingFollower = replica.isProbingFollower || message.IsRejection
+		replica.noteFollowerResponse(message)
 	default:
 	}
 	replica.stepMessage(decodeRaftMessage(message.RaftMessage, entryCount))
@@ -227,7 +248,7 @@ func (replica *replica) handleLeaderMessage(message receivedMessage) bool {
 	if message.Kind != kindQuiesce {
 		return true
 	}
-	replica.quiescedIndex = message.CommitIndex
+	replica.quiescedIndex, replica.isApplyDue = message.CommitIndex, true
 	replica.markDirty()
 	if message.Term > record.Term || message.CommitIndex > record.CommitIndex {
 		replica.stepMessage(decodeRaftMessage(message.RaftMessage, 0))

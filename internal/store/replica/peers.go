@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"log/slog"
+	"slices"
 
 	"rangefill/internal/rpc/pb"
 )
@@ -30,6 +31,8 @@ type peer struct {
 	isLost     bool
 	isDiskFull bool
 	batch      *pb.RaftBatch
+	// isBatchUrgent is false while batch holds only deferrable messages.
+	isBatchUrgent bool
 }
 
 // peerCall is a request that waits for its response.
@@ -67,6 +70,12 @@ func (manager *Manager) expectReply(target *peer) {
 
 // getOutgoingBatch returns the batch that is sent to a store at the end of the iteration.
 func (manager *Manager) getOutgoingBatch(target *peer) *pb.RaftBatch {
+	target.isBatchUrgent = true
+	return manager.getDeferredBatch(target)
+}
+
+// getDeferredBatch returns the batch that is sent to a store next, at the latest when the deferral timer fires.
+func (manager *Manager) getDeferredBatch(target *peer) *pb.RaftBatch {
 	if target.batch == nil {
 		target.batch = &pb.RaftBatch{FromStoreId: manager.config.StoreID, ToStoreId: target.storeID, SessionId: manager.sessionID}
 		manager.peersWithBatch = append(manager.peersWithBatch, target)
@@ -75,15 +84,18 @@ func (manager *Manager) getOutgoingBatch(target *peer) *pb.RaftBatch {
 }
 
 func (manager *Manager) flushPeers() {
-	for _, target := range manager.peersWithBatch {
+	manager.peersWithBatch = slices.DeleteFunc(manager.peersWithBatch, func(target *peer) bool {
+		if !target.isBatchUrgent && !manager.isDeferralOver {
+			return false
+		}
 		if !manager.isDiskStalled.Load() && !target.isLost {
 			target.batch.Tick, target.batch.EchoedTick = manager.tick, target.receivedTick
 			target.batch.IsDiskFull = manager.isDiskFull.Load()
 			manager.config.Transport.Send(target.batch)
 		}
-		target.batch = nil
-	}
-	manager.peersWithBatch = manager.peersWithBatch[:0]
+		target.batch, target.isBatchUrgent = nil, false
+		return true
+	})
 }
 
 func (manager *Manager) tickPeers() {

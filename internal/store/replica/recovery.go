@@ -15,7 +15,7 @@ import (
 
 const (
 	// auditIntervalTicks separates the checks, one replica at a time, for replicas that were removed
-	// without being told.
+	// without being told and for members that lack their replica.
 	auditIntervalTicks     = 10
 	abstentionWarningTicks = 100
 )
@@ -201,8 +201,13 @@ func (manager *Manager) auditNextReplica() {
 		return
 	}
 	manager.auditKey = next.startKey
-	if next.leaderID != 0 && !next.isLeader.Load() {
+	switch {
+	case next.isLeader.Load():
+		next.wakeUpLater()
+	case next.leaderID != 0:
 		next.doubtLeader()
+	default:
+		next.requestAllStatuses()
 	}
 }
 
@@ -213,7 +218,6 @@ func (replica *replica) answerStatusRequest(request receivedMessage) {
 		Range: replica.getDescriptor(), IsLeader: replica.isLeader.Load(), MatchIndex: replica.getMatchIndex(request.FromReplicaId),
 	}
 	if status.IsLeader && request.CommitIndex < record.CommitIndex {
-		replica.quiescedIndex = 0
 		replica.wakeUpLater()
 	}
 	replica.manager.sendReply(request, &pb.RaftMessage{
@@ -263,6 +267,8 @@ func (replica *replica) handleStatusResponse(message receivedMessage) {
 		replica.noteLeader(message.FromReplicaId, message.sender.storeID)
 	} else if message.FromReplicaId == replica.leaderID && !replica.isLeader.Load() {
 		replica.forgetLeader()
+	} else if replica.leaderID == 0 && message.Term == 0 {
+		replica.wakeUpLater() // A member has no replica, so the group needs a leader even without requests.
 	}
 	replica.recordVoterStatus(message)
 }

@@ -141,3 +141,29 @@ func TestLaggingReplicaWakesIdleGroupAfterClusterRestart(t *testing.T) {
 		return err
 	})
 }
+
+func TestOldDiskGetsBackReplicaOfIdleRange(t *testing.T) {
+	cluster, key := startWithRanges(t, 4), makeKey(0)
+	oldDisk := cluster.copyDisk(4)
+	cluster.changeRange(key, cluster.makeMove(1, 2, 4))
+	cluster.changeRange(key, cluster.makeTransfer(1))
+	cluster.requireConsistency()
+	cluster.waitUntilQuiescent()
+	cluster.crashStore(4)
+	cluster.getStore(4).disk = oldDisk
+	cluster.startStore(4)
+	cluster.waitUntil("store 4 has the replica", func() error {
+		if cluster.getProcess(4).manager.findReplicaByKey(key) == nil {
+			return errors.New("no replica")
+		}
+		return nil
+	})
+}
+
+func TestRemovedReplicaThatNeverHadLeaderIsDestroyed(t *testing.T) {
+	cluster, key := startWithRanges(t, 4), makeKey(0)
+	cluster.isolateStore(3)
+	cluster.changeRange(key, cluster.makeMove(1, 2, 4))
+	cluster.network.blockedLinks.Clear()
+	cluster.requireConsistency()
+}

@@ -78,6 +78,7 @@ type replica struct {
 	isChanging bool
 
 	electionState
+	coalescingState
 	recoveryState
 	requestQueues
 	// snapshots holds the snapshots being sent, by the receiver's replica id.
@@ -307,7 +308,7 @@ func (replica *replica) deliverAfterSync(responses []*raftpb.Message, hasWrites 
 // runAfterSync also holds back every response that the replica produces until then.
 func (replica *replica) runAfterSync(callback func()) {
 	replica.pendingSyncCount++
-	replica.manager.afterSync = append(replica.manager.afterSync, func() {
+	replica.manager.runAfterSync(!replica.isFollowingLazily, func() {
 		replica.pendingSyncCount--
 		callback()
 	})

@@ -316,3 +316,19 @@ func TestFullReportIsPagedAndRequeued(t *testing.T) {
 	require.Len(t, reports, 3)
 	require.Equal(t, uint64(1), reports[0].Route.LeaderStoreId)
 }
+
+func TestLeaderTurnsToOtherFollowerWhenUrgentOneIsSilent(t *testing.T) {
+	cluster, key := startWithRanges(t, 3), makeKey(0)
+	for _, silentStoreID := range []uint64{2, 3, 2} {
+		cluster.network.blockedLinks.Clear()
+		cluster.changeRange(key, cluster.makeTransfer(1))
+		cluster.requireConsistency()
+		count := cluster.incrementCounter(key)
+		cluster.waitUntilQuiescent()
+		cluster.isolateStore(silentStoreID)
+		actualCount, err := cluster.getProcess(1).readCounter(t.Context(), cluster.findRange(key), key, ReadFromLeader)
+		require.NoError(t, err)
+		require.Equal(t, count, actualCount)
+		require.Greater(t, cluster.incrementCounter(key), count)
+	}
+}

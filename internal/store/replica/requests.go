@@ -454,7 +454,11 @@ func (replica *replica) startReadRound(reads []*request) {
 	readIndexCounter.Inc()
 	token := binary.BigEndian.AppendUint64(nil, round.roundID)
 	if replica.isLeader.Load() {
+		replica.processRaftOutput()
 		replica.loadNode().ReadIndex(token)
+		replica.isStartingRead = true
+		replica.processRaftOutput()
+		replica.isStartingRead = false
 		return
 	}
 	replica.sendMessage(replica.findStoreID(replica.leaderID), replica.leaderID,

@@ -71,6 +71,7 @@ func (replica *replica) finishSnapshot(target *pb.Replica, index uint64, err err
 	replica.markDirty()
 	if err != nil {
 		replica.snapshotFailureCount++
+		replica.quiescedIndex = 0 // The next announcement makes the target ask again.
 		if replica.snapshotError, _ = errors.AsType[*pb.Error](err); replica.snapshotError == nil {
 			replica.snapshotError = replica.manager.makeUnavailableError(err)
 		}

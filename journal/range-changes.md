@@ -1,0 +1,55 @@
+# Merges, moves and snapshots
+
+These are design arguments, not measurements. `TestChurnWithFaults` checks them with counters that
+must stay linearizable under all range changes, crashes, partitions, hung disks and old disks.
+
+Two facts carry most proofs. A range keeps its start key for life, and the epoch of the range that
+holds a key only rises. So an applied descriptor of another range that covers a replica's start key,
+at a higher epoch, proves that the replica's range has been merged away.
+
+## Merge
+
+The hard part is the abort: the frozen right range may resume only if the merge can never commit.
+
+The first design let the right range decide. It would unfreeze if its left neighbour on the same store
+had passed the merge's epoch without absorbing it. That is wrong. The left range can merge, split
+again at the same key and reach this store by snapshot, which looks exactly like an abort. Two such
+stores are a quorum, and would revive keys that another range serves.
+
+The record of the merge is therefore in the left range's log, and only that range decides:
+
+1. `begin_merge` on the left excludes every other change of its descriptor.
+2. `freeze` on the right. Every replica of the right range applies and syncs it.
+3. `commit_merge` on the left. Each store absorbs its own right replica in one batch.
+
+A leader that finds a record without a coordinator proposes `abort_merge`, `unfreeze` and `end_merge`.
+`unfreeze` raises the right epoch, which also rejects a delayed `freeze`. The cost is one more round
+than the first design, and that a merge needs all three stores.
+
+Only a restored disk can reach `commit_merge` without the frozen replica. It stops applying and asks
+for a snapshot.
+
+## Snapshots bypass Raft
+
+With `MsgSnap`, a store needs Raft state for replicas that have no data yet, and a split must then not
+overwrite the votes in it. Here no such replica exists. A snapshot is committed state, so it is valid
+from any sender in any term. The receiver keeps its term and vote, and keeps its log if that contains
+the snapshot's entry. The leader treats the confirmation as an acknowledgement of that index. A
+candidate can thus restore a missing replica whose vote it needs.
+
+Nothing changes until the whole snapshot has arrived. Up to 2 MiB of pairs are then written in one
+batch with the records, the log and the tombstones of subsumed replicas. Larger snapshots are spooled
+to tables and ingested together with a table of those records. Always using tables would force a
+memtable flush per move, because the records overlap it. The write-ahead log is synced before an
+ingest, which would otherwise survive a crash that loses earlier batches. Excise is not used: it
+removes data from open Pebble snapshots, and reads use those.
+
+A snapshot that overlaps a replica which it does not prove obsolete is refused, and that replica is
+made to ask its group.
+
+## Moves
+
+A move adds a learner, enters and leaves a joint configuration, and removes a learner. The outgoing
+voter is demoted first. If it destroyed itself on leaving the joint configuration, members that had not
+learned of that commit would still need its vote, and one more failure would block the range. A leader
+that is leaving transfers leadership inside the joint configuration and forwards the request.
