@@ -11,6 +11,7 @@ import (
 	"rangefill/internal/backfill/entries"
 	"rangefill/internal/backfill/sortrun"
 	"rangefill/internal/block"
+	"rangefill/internal/concurrency"
 	"rangefill/internal/keys"
 	"rangefill/internal/kvclient"
 	"rangefill/internal/rpc/pb"
@@ -21,7 +22,7 @@ const DefaultCheckpointRowLimit = 4_000_000
 
 const (
 	// A phase has several subtasks per slot, so that the slots finish at about the same time.
-	minSubtasksPerSlot = 2
+	minSubtasksPerSlot = 3
 	maxSubtasksPerSlot = 8
 	// A small cluster may have more per slot, up to this many in all.
 	smallClusterSubtaskCount = 2048
@@ -38,12 +39,13 @@ const (
 	sampleRowsPerPartition   = 64
 	firstSampleRowCount      = 1024
 	maxFirstSampleRangeCount = 128
+	sampleParallelism        = 6
 	maxSampleRowCount        = 1 << 20
 	maxSampleBytes           = 64 << 20
 
 	// A merge holds at most one decoded block of about 32 KiB per run.
 	slotBytesPerMergedRun = 32 << 10
-	minSlotBytes          = 16 << 20
+	minSlotBytes          = 64 << 20
 	minMergeWidth         = 8
 	maxMergeWidth         = 4096
 )
@@ -82,13 +84,39 @@ type tableSample struct {
 	entries []*block.Vector
 }
 
+// sampleInParallel divides a large sample among several requests per store, because a store serves
+// each request on one core.
+func sampleInParallel(ctx context.Context, client *kvclient.Client, ranges []kvclient.SpanEstimate, fieldIndexes []uint32, sampleRowCount int) ([][]byte, error) {
+	groups := make([][]kvclient.SpanEstimate, min(sampleRowCount/firstSampleRowCount+1, sampleParallelism))
+	rowCounts, totalRowCount := make([]uint64, len(groups)), uint64(0)
+	for position, estimate := range ranges {
+		index := position * len(groups) / len(ranges)
+		groups[index] = append(groups[index], estimate)
+		rowCounts[index] += estimate.RowCount
+		totalRowCount += estimate.RowCount
+	}
+	blocks := make([][][]byte, len(groups))
+	tasks, ctx := concurrency.NewGroup(ctx, client.GetRuntime(), 0)
+	for index, rowCount := range rowCounts {
+		if rowCount > 0 {
+			tasks.Go(func() (err error) {
+				share := float64(rowCount) / float64(totalRowCount)
+				blocks[index], err = client.SampleEstimated(ctx, groups[index], fieldIndexes, int(math.Ceil(share*float64(sampleRowCount))))
+				return err
+			})
+		}
+	}
+	err := tasks.Wait()
+	return slices.Concat(blocks...), err
+}
+
 func sampleTable(ctx context.Context, client *kvclient.Client, ranges []kvclient.SpanEstimate, table *pb.Table, indexes []*pb.Index, sampleRowCount int,
 ) (*tableSample, error) {
 	encoder, err := entries.NewEncoder(table, indexes)
 	if err != nil {
 		return nil, err
 	}
-	blocks, err := client.SampleEstimated(ctx, ranges, encoder.GetFieldIndexes(), sampleRowCount)
+	blocks, err := sampleInParallel(ctx, client, ranges, encoder.GetFieldIndexes(), sampleRowCount)
 	if err != nil {
 		return nil, err
 	}
@@ -160,7 +188,7 @@ func getMergeWidth(slotBytes uint64) uint64 {
 }
 
 // chooseSlotBytes returns the least memory per subtask with which the runs are well below the merge
-// width, or else the most that all workers allow. Small runs sort faster and touch less memory.
+// width, or else the most that all workers allow. Less memory per subtask lets more run at once.
 func chooseSlotBytes(plan *pb.JobPlan, indexCount int, workers []*pb.WorkerRegistration) uint64 {
 	maxSlotBytes := uint64(math.MaxUint64)
 	for _, worker := range workers {

@@ -2,6 +2,7 @@ package sortrun
 
 import (
 	"bytes"
+	"container/heap"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -18,6 +19,7 @@ const (
 	mergeBatchBytes    = 1 << 20
 	// A round of many sources takes about this many keys from each.
 	roundKeysPerSource = 32
+	minRoundKeyCount   = 128
 	// maxEncodedBlockBytes bounds the allocation that a corrupt length can cause.
 	maxEncodedBlockBytes = 2*keys.MaxValueBytes + maxBlockRowCount*keys.MaxKeyBytes
 )
@@ -55,6 +57,8 @@ type Merger struct {
 	active          []*mergeSource
 	encoded         []byte
 	decoded, unread block.Vector
+	// waiting holds the sources that gave nothing to their last round.
+	waiting sourceHeap
 	// quota limits the keys that one source gives to a round.
 	quota int
 	batch block.Vector
@@ -73,7 +77,7 @@ func NewMerger(sources []io.Reader) *Merger {
 // Reset starts a new merge and keeps the buffers.
 func (merger *Merger) Reset(sources []io.Reader) {
 	merger.sources = slices.Grow(merger.sources[:0], len(sources))[:len(sources)]
-	merger.active = merger.active[:0]
+	merger.active, merger.waiting = merger.active[:0], merger.waiting[:0]
 	for index, reader := range sources {
 		source := &merger.sources[index]
 		source.keys.Reset()
@@ -102,24 +106,12 @@ func (merger *Merger) Next(destination *block.Vector, maxCount int) error {
 func (merger *Merger) fillBatch() error {
 	merger.batch.Reset()
 	merger.position = 0
-	for merger.batch.Len() < mergeBatchRowCount && merger.batch.GetSizeBytes() < mergeBatchBytes && len(merger.active) > 0 {
-		bound, isBounded, err := merger.refillSources()
-		if err != nil {
+	for merger.batch.Len() < mergeBatchRowCount && merger.batch.GetSizeBytes() < mergeBatchBytes && len(merger.active)+len(merger.waiting) > 0 {
+		if err := merger.refillSources(); err != nil {
 			merger.batch.Reset()
 			return err
 		}
-		previousCount, previousBytes := merger.batch.Len(), merger.batch.GetSizeBytes()
-		for _, source := range merger.active {
-			end := source.keys.Len()
-			if isBounded {
-				end = source.findEnd(bound)
-			}
-			if end > source.position {
-				merger.batch.AppendRange(&source.keys, source.position, end)
-				source.position = end
-			}
-		}
-		merger.adjustQuota(merger.batch.Len()-previousCount, merger.batch.GetSizeBytes()-previousBytes)
+		merger.collectRound(merger.chooseBound())
 	}
 	if merger.batch.Len() == 0 {
 		return io.EOF
@@ -128,42 +120,71 @@ func (merger *Merger) fillBatch() error {
 	return nil
 }
 
-// adjustQuota keeps a round large enough to pay for its visit to every source, and small enough to
-// be sorted in the cache.
-func (merger *Merger) adjustQuota(roundCount, roundBytes int) {
-	targetCount := max(mergeBatchRowCount, roundKeysPerSource*len(merger.active))
-	if roundCount > 2*targetCount || roundBytes > 2*mergeBatchBytes {
-		merger.quota = max(merger.quota/2, 1)
-	} else if roundCount < targetCount/2 && roundBytes < mergeBatchBytes/2 {
-		merger.quota = min(2*merger.quota, maxBlockRowCount)
-	}
-}
-
-// refillSources reads a block for every source that is short of keys and drops the exhausted sources.
-// It returns a bound below which no source has an undecoded key or more than quota unread keys.
-func (merger *Merger) refillSources() (bound []byte, isBounded bool, err error) {
+// refillSources reads a block for every active source that is short of keys, and drops the
+// exhausted sources.
+func (merger *Merger) refillSources() error {
 	active := merger.active[:0]
 	for _, source := range merger.active {
 		// Half a block is enough, which bounds the memory of a source.
-		if unreadCount := source.keys.Len() - source.position; !source.isEnded && unreadCount <= min(merger.quota, source.blockRowCount/2) {
+		if !source.isEnded && source.countUnread() <= min(merger.quota, source.blockRowCount/2) {
 			if err := merger.appendBlock(source); err != nil {
-				return nil, false, &SourceError{SourceIndex: source.index, Err: err}
+				return &SourceError{SourceIndex: source.index, Err: err}
 			}
 		}
-		unreadCount := source.keys.Len() - source.position
-		if unreadCount == 0 {
-			continue
-		}
-		active = append(active, source)
-		if source.isEnded && unreadCount <= merger.quota {
-			continue
-		}
-		if key := source.keys.At(source.position + min(unreadCount, merger.quota) - 1); !isBounded || bytes.Compare(key, bound) < 0 {
-			bound, isBounded = key, true
+		if source.countUnread() > 0 {
+			active = append(active, source)
 		}
 	}
 	merger.active = active
-	return bound, isBounded, nil
+	return nil
+}
+
+// chooseBound returns a key below which no source has an undecoded key or more than quota unread
+// keys, and activates the waiting sources with keys up to it.
+func (merger *Merger) chooseBound() (bound []byte, isBounded bool) {
+	for position := 0; ; position++ {
+		if position == len(merger.active) {
+			if len(merger.waiting) == 0 || (isBounded && bytes.Compare(merger.waiting[0].getHead(), bound) > 0) {
+				return bound, isBounded
+			}
+			merger.active = append(merger.active, heap.Pop(&merger.waiting).(*mergeSource))
+		}
+		source := merger.active[position]
+		if source.isEnded && source.countUnread() <= merger.quota {
+			continue
+		}
+		if key := source.keys.At(source.position + min(source.countUnread(), merger.quota) - 1); !isBounded || bytes.Compare(key, bound) < 0 {
+			bound, isBounded = key, true
+		}
+	}
+}
+
+// collectRound moves the keys up to bound to the batch. A source that has none waits until the bound
+// reaches it, so sources with disjoint keys cost a round nothing.
+func (merger *Merger) collectRound(bound []byte, isBounded bool) {
+	previousCount, previousBytes, visitCount := merger.batch.Len(), merger.batch.GetSizeBytes(), len(merger.active)
+	active := merger.active[:0]
+	for _, source := range merger.active {
+		end := source.keys.Len()
+		if isBounded {
+			end = source.findEnd(bound)
+		}
+		if end == source.position {
+			heap.Push(&merger.waiting, source)
+			continue
+		}
+		merger.batch.AppendRange(&source.keys, source.position, end)
+		source.position, active = end, append(active, source)
+	}
+	merger.active = active
+
+	// A round must be large enough to pay for its visits, and small enough to be sorted in the cache.
+	roundCount, roundBytes := merger.batch.Len()-previousCount, merger.batch.GetSizeBytes()-previousBytes
+	if roundCount > 2*max(mergeBatchRowCount, roundKeysPerSource*visitCount) || roundBytes > 2*mergeBatchBytes {
+		merger.quota = max(merger.quota/2, 1)
+	} else if roundCount < max(minRoundKeyCount, roundKeysPerSource*visitCount/2) && roundBytes < mergeBatchBytes/2 {
+		merger.quota = min(2*merger.quota, maxBlockRowCount)
+	}
 }
 
 // appendBlock adds the next block to the source's unread keys, or finds that the source has ended.
@@ -227,4 +248,29 @@ func (source *mergeSource) findEnd(bound []byte) int {
 		low, step = low+step, 2*step
 	}
 	return low + sort.Search(min(step-1, source.keys.Len()-low), func(offset int) bool { return isAbove(low + offset) })
+}
+
+func (source *mergeSource) countUnread() int { return source.keys.Len() - source.position }
+
+func (source *mergeSource) getHead() []byte { return source.keys.At(source.position) }
+
+// sourceHeap orders sources by their first unread key. It implements heap.Interface.
+type sourceHeap []*mergeSource
+
+func (sources sourceHeap) Len() int { return len(sources) }
+
+func (sources sourceHeap) Less(left, right int) bool {
+	return bytes.Compare(sources[left].getHead(), sources[right].getHead()) < 0
+}
+
+func (sources sourceHeap) Swap(left, right int) {
+	sources[left], sources[right] = sources[right], sources[left]
+}
+
+func (sources *sourceHeap) Push(source any) { *sources = append(*sources, source.(*mergeSource)) }
+
+func (sources *sourceHeap) Pop() any {
+	last := (*sources)[len(*sources)-1]
+	*sources = (*sources)[:len(*sources)-1]
+	return last
 }
