@@ -147,7 +147,9 @@ func (transport *grpcTransport) PutFile(ctx context.Context, storeID uint64, req
 	if err != nil {
 		return nil, convertTransportError(ctx, storeID, err)
 	}
-	message := &pb.PutFileRequest{File: request.File, Kind: request.Kind, JobId: request.JobId, Claim: request.Claim, RowCount: request.RowCount}
+	message := &pb.PutFileRequest{
+		File: request.File, Kind: request.Kind, JobId: request.JobId, Claim: request.Claim, RowCount: request.RowCount, IsReadSoon: request.IsReadSoon,
+	}
 	for data := request.Data; ; message = new(pb.PutFileRequest) {
 		length := min(len(data), putFileMessageBytes)
 		message.Data, data = data[:length], data[length:]

@@ -144,10 +144,7 @@ func (task *execution) routeExtents(extents []*extent, failureCounts map[uint64]
 			lost = append(lost, current.file.runKey)
 			continue
 		}
-		// Subtasks start with different copies, which spreads the reads over both.
-		if task.id.subtaskID%2 == 1 {
-			slices.Reverse(storeIDs)
-		}
+		// A tie goes to the first copy, which its store keeps cached.
 		storeID := slices.MinFunc(storeIDs, func(left, right uint64) int { return cmp.Compare(getPenalty(left), getPenalty(right)) })
 		if failureCounts[storeID] > 0 {
 			failing = append(failing, current.file)

@@ -29,10 +29,7 @@ func (task *execution) writeRun(ctx context.Context, part *pb.RunPart, data []by
 	if err := faults.Reach(ctx, "worker."+queue.FormatKind(task.kind)+".before_write_run"); err != nil {
 		return err
 	}
-	request := &pb.PutFileRequest{
-		File: &pb.FileReference{Name: part.FileName, SizeBytes: uint64(len(data)), Checksum: segment.Checksum(data)},
-		Kind: pb.FileKind_FILE_KIND_RUN, JobId: task.id.jobID, Claim: task.claim, RowCount: entryCount, Data: data,
-	}
+	file := &pb.FileReference{Name: part.FileName, SizeBytes: uint64(len(data)), Checksum: segment.Checksum(data)}
 	failureCounts := map[uint64]int{}
 	var backoff concurrency.Backoff
 	for {
@@ -57,6 +54,11 @@ func (task *execution) writeRun(ctx context.Context, part *pb.RunPart, data []by
 		errs := make([]error, len(targets))
 		group, _ := concurrency.NewGroup(ctx, worker.Runtime, 0)
 		for index, storeID := range targets {
+			// A merge reads the first copy while that works.
+			request := &pb.PutFileRequest{
+				File: file, Kind: pb.FileKind_FILE_KIND_RUN, JobId: task.id.jobID, Claim: task.claim, RowCount: entryCount, Data: data,
+				IsReadSoon: len(part.StoreIds)+index == 0,
+			}
 			group.Go(func() error { errs[index] = worker.KV.PutFile(ctx, storeID, request); return nil })
 		}
 		_ = group.Wait()

@@ -675,8 +675,10 @@ type PutFileRequest struct {
 	// Required for a run.
 	Claim *Claim `protobuf:"bytes,4,opt,name=claim,proto3" json:"claim,omitempty"`
 	// The number of entries in the file, for the store's received-row counter.
-	RowCount      uint64 `protobuf:"varint,5,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
-	Data          []byte `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
+	RowCount uint64 `protobuf:"varint,5,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	Data     []byte `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
+	// A hint that this copy will soon be read in small extents, so the store should keep it cached.
+	IsReadSoon    bool `protobuf:"varint,7,opt,name=is_read_soon,json=isReadSoon,proto3" json:"is_read_soon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -751,6 +753,13 @@ func (x *PutFileRequest) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *PutFileRequest) GetIsReadSoon() bool {
+	if x != nil {
+		return x.IsReadSoon
+	}
+	return false
 }
 
 type FileExtent struct {
@@ -1451,14 +1460,16 @@ const file_bulk_proto_rawDesc = "" +
 	"\x05error\x18\x01 \x01(\v2\x10.rangefill.ErrorR\x05error\x12\x1b\n" +
 	"\trow_count\x18\x02 \x01(\x04R\browCount\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xd7\x01\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xf9\x01\n" +
 	"\x0ePutFileRequest\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.rangefill.FileReferenceR\x04file\x12'\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x13.rangefill.FileKindR\x04kind\x12\x15\n" +
 	"\x06job_id\x18\x03 \x01(\x04R\x05jobId\x12&\n" +
 	"\x05claim\x18\x04 \x01(\v2\x10.rangefill.ClaimR\x05claim\x12\x1b\n" +
 	"\trow_count\x18\x05 \x01(\x04R\browCount\x12\x12\n" +
-	"\x04data\x18\x06 \x01(\fR\x04data\"P\n" +
+	"\x04data\x18\x06 \x01(\fR\x04data\x12 \n" +
+	"\fis_read_soon\x18\a \x01(\bR\n" +
+	"isReadSoon\"P\n" +
 	"\n" +
 	"FileExtent\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +

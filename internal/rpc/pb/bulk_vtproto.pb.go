@@ -288,6 +288,7 @@ func (m *PutFileRequest) CloneVT() *PutFileRequest {
 	r.JobId = m.JobId
 	r.Claim = m.Claim.CloneVT()
 	r.RowCount = m.RowCount
+	r.IsReadSoon = m.IsReadSoon
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -943,6 +944,9 @@ func (this *PutFileRequest) EqualVT(that *PutFileRequest) bool {
 		return false
 	}
 	if string(this.Data) != string(that.Data) {
+		return false
+	}
+	if this.IsReadSoon != that.IsReadSoon {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1946,6 +1950,16 @@ func (m *PutFileRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsReadSoon {
+		i--
+		if m.IsReadSoon {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.Data) > 0 {
 		i -= len(m.Data)
 		copy(dAtA[i:], m.Data)
@@ -2859,6 +2873,9 @@ func (m *PutFileRequest) SizeVT() (n int) {
 	l = len(m.Data)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsReadSoon {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4754,6 +4771,26 @@ func (m *PutFileRequest) UnmarshalVT(dAtA []byte) error {
 				m.Data = []byte{}
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReadSoon", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReadSoon = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

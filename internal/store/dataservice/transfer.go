@@ -41,6 +41,9 @@ func (service *Service) receiveFile(stream pb.Bulk_PutFileServer) error {
 		return err
 	}
 	defer writer.Close()
+	if request.IsReadSoon {
+		writer.UsePageCache()
+	}
 	for err == nil {
 		receivedBytes.Add(float64(len(request.Data)))
 		if err := service.admission.RunUnit(ctx, func() error { return writer.Append(request.Data) }); err != nil {

@@ -31,7 +31,8 @@ type Writer struct {
 	pooledBuffer  *[alignedBufferBytes]byte
 	temporaryPath string
 	file          vfs.File
-	isDirect      bool
+	// isDirectRequested holds until the first write, which sets isDirect if the file system allows it.
+	isDirectRequested, isDirect bool
 }
 
 // Create starts to write a file. If the file exists, the new copy replaces it on Commit.
@@ -57,7 +58,7 @@ func (store *Store) Create(jobID uint64, reference *pb.FileReference) (*Writer, 
 	writer.file, writer.temporaryPath = file, path
 	writer.pooledBuffer = alignedBufferPool.Get().(*[alignedBufferBytes]byte)
 	writer.buffer = writer.pooledBuffer[:0:writeBufferBytes]
-	writer.isDirect = target.sizeBytes >= minDirectBytes && enableDirect(file) == nil
+	writer.isDirectRequested = target.sizeBytes >= minDirectBytes
 	return writer, nil
 }
 
@@ -86,6 +87,9 @@ func makeConflictError(existing *entry) error {
 // IsInline reports whether the file is small enough to be stored in Pebble.
 func (writer *Writer) IsInline() bool { return writer.target.isInline() }
 
+// UsePageCache writes the file through the page cache, whatever its size. Call it before Append.
+func (writer *Writer) UsePageCache() { writer.isDirectRequested = false }
+
 // Append adds the next bytes of the file. It does not retain data.
 func (writer *Writer) Append(data []byte) error {
 	if writer.writtenBytes += uint64(len(data)); writer.writtenBytes > writer.target.sizeBytes {
@@ -109,6 +113,9 @@ func (writer *Writer) flushBuffer() error {
 	data := writer.buffer
 	if len(data) == 0 {
 		return nil
+	}
+	if writer.isDirectRequested {
+		writer.isDirectRequested, writer.isDirect = false, enableDirect(writer.file) == nil
 	}
 	if writer.isDirect {
 		data = data[:alignUp(len(data))]
