@@ -52,7 +52,7 @@ already sent to it.
 
 ## Bugs found
 
-`TestChurnWithFaults` found all of these, as failures to converge. They share a cause: with no
+`TestChurnWithFaults` and the chaos suite found these, as failures to converge. Most share a cause: with no
 periodic traffic, every state that needs repair must have someone who stays awake for it.
 
 | Bug | Test |
@@ -61,5 +61,7 @@ periodic traffic, every state that needs repair must have someone who stays awak
 | After a cluster restart, a lagging replica with a request might not campaign, and the others had no reason to. | `TestLaggingReplicaWakesIdleGroupAfterClusterRestart` |
 | A restored disk lacked a replica of an idle range. The leader's match index said that it was up to date, so nothing was sent. | `TestOldDiskGetsBackReplicaOfIdleRange` |
 | A replica that had never heard from a leader was removed unnoticed, and the audit skipped it. | `TestRemovedReplicaThatNeverHadLeaderIsDestroyed` |
+| Only the leader reported a split's children. If every replica applied the split as a follower, the directory kept a hole, so no request could reach the child and wake it. | `TestFollowerReportsSplitChild` |
+| A delayed batch from an ended session of a store displaced the running session, whose batches were then dropped as old. | `TestDelayedBatchOfEndedSessionDoesNotSilenceStore` |
 
-As a last resort, each store audits one replica per second.
+As a last resort, each store audits and reports one replica per second.

@@ -176,12 +176,14 @@ func (replica *replica) applySplit(next appliedState, split *pb.SplitRequest) {
 			child.startRecovery() // An earlier life of this store may have had the child.
 		}
 		manager.replayEarlyMessages(child.rangeID)
+		// Every replica reports the child, because all of them may apply the split as followers.
+		manager.reports.addReplica(child, true)
 		if replica.isLeader.Load() {
-			manager.reports.addReplica(child, true)
 			child.doubtLeader()
 			child.campaignIfDue()
-		} else if replica.leaderID != 0 {
+		} else {
 			child.postponeCampaign(1)
+			child.wakeUpLater()
 		}
 	}
 	rangeEventCounter.WithLabelValues("split").Inc()

@@ -23,7 +23,9 @@ type peer struct {
 	storeID           uint64
 	sessionID         uint64
 	previousSessionID uint64
-	receivedTick      uint64
+	// sessionTick is the tick at which sessionID was first seen.
+	sessionTick  uint64
+	receivedTick uint64
 	// expectedEchoTick is the tick of the oldest message that the peer has not echoed. 0 = none.
 	expectedEchoTick uint64
 	isDead           bool
@@ -222,12 +224,19 @@ func (manager *Manager) DeliverBatch(batch *pb.RaftBatch) {
 
 func (manager *Manager) handleBatch(batch *pb.RaftBatch) {
 	sender := manager.getPeer(batch.FromStoreId)
-	if sender.isLost || batch.SessionId == sender.previousSessionID {
+	if sender.isLost {
+		return
+	}
+	sender.receivedTick = batch.Tick
+	// Session ids have no order, so a delayed batch can displace the running session. Unlike an
+	// ended session, that one can echo a later tick.
+	if batch.SessionId == sender.previousSessionID && (batch.EchoedTick <= sender.sessionTick || batch.EchoedTick > manager.tick) {
+		manager.expectReply(sender)
 		return
 	}
 	if batch.SessionId != sender.sessionID {
 		sender.previousSessionID, sender.sessionID = sender.sessionID, batch.SessionId
-		sender.expectedEchoTick = 0
+		sender.sessionTick, sender.expectedEchoTick = manager.tick, 0
 		if sender.previousSessionID != 0 {
 			manager.handlePeerFailure(sender)
 		}
@@ -235,7 +244,7 @@ func (manager *Manager) handleBatch(batch *pb.RaftBatch) {
 			manager.markPeerAlive(sender)
 		}
 	}
-	sender.receivedTick, sender.isDiskFull = batch.Tick, batch.IsDiskFull
+	sender.isDiskFull = batch.IsDiskFull
 	// A dead peer must echo a recent tick: under a one-way partition it repeats an old one.
 	if batch.EchoedTick >= sender.expectedEchoTick && batch.EchoedTick <= manager.tick &&
 		(!sender.isDead || batch.EchoedTick+peerTimeoutTicks >= manager.tick) {

@@ -15,7 +15,7 @@ import (
 
 const (
 	// auditIntervalTicks separates the checks, one replica at a time, for replicas that were removed
-	// without being told and for members that lack their replica.
+	// without being told, members that lack their replica, and ranges that meta's directory lacks.
 	auditIntervalTicks     = 10
 	abstentionWarningTicks = 100
 )
@@ -201,6 +201,7 @@ func (manager *Manager) auditNextReplica() {
 		return
 	}
 	manager.auditKey = next.startKey
+	manager.reports.addReplica(next, true)
 	switch {
 	case next.isLeader.Load():
 		next.wakeUpLater()

@@ -167,3 +167,13 @@ func TestRemovedReplicaThatNeverHadLeaderIsDestroyed(t *testing.T) {
 	cluster.network.blockedLinks.Clear()
 	cluster.requireConsistency()
 }
+
+func TestDelayedBatchOfEndedSessionDoesNotSilenceStore(t *testing.T) {
+	cluster, key := startWithRanges(t, 3), makeKey(0)
+	cluster.requireConsistency()
+	cluster.crashStore(3)
+	for _, delayed := range []link{{1, 2}, {2, 1}} {
+		cluster.getProcess(delayed.toStoreID).manager.DeliverBatch(&pb.RaftBatch{FromStoreId: delayed.fromStoreID, ToStoreId: delayed.toStoreID, SessionId: 2})
+	}
+	cluster.incrementCounter(key)
+}

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -331,4 +332,20 @@ func TestLeaderTurnsToOtherFollowerWhenUrgentOneIsSilent(t *testing.T) {
 		require.Equal(t, count, actualCount)
 		require.Greater(t, cluster.incrementCounter(key), count)
 	}
+}
+
+func TestFollowerReportsSplitChild(t *testing.T) {
+	cluster, key := startWithRanges(t, 3), makeKey(0)
+	cluster.changeRange(key, cluster.makeTransfer(1))
+	cluster.changeRange(key, cluster.makeSplit(makeKey(10)))
+	cluster.waitUntil("store 2 applies the split", func() (err error) {
+		cluster.inspectStore(2, func(manager *Manager) {
+			if len(manager.replicas) < 2 {
+				err = errors.New("no child")
+			}
+		})
+		return err
+	})
+	reports, _ := cluster.getProcess(2).manager.CollectReports(10)
+	require.True(t, slices.ContainsFunc(reports, func(report *pb.RangeReport) bool { return report.Route.Range.Span.ContainsKey(makeKey(10)) }))
 }

@@ -229,6 +229,7 @@ func (manager *Manager) finishInstall(header *pb.SnapshotHeader, plan *installPl
 	for _, replaced := range plan.listReplicas() {
 		replaced.markIdle()
 	}
+	manager.reports.addReplica(installed, true)
 	rangeEventCounter.WithLabelValues("snapshot_installed").Inc()
 	if !manager.isKeyspaceDropped(installed.startKey) {
 		manager.replayEarlyMessages(installed.rangeID)
