@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -54,8 +55,9 @@ type connectionKey struct {
 }
 
 // Pool holds lazily dialled connections. A connection reconnects by itself; while it is down, calls
-// fail at once with codes.Unavailable. One that receives nothing for 3.5 s (Bulk: 6 s) despite a
-// probe is reset, which fails its calls and streams.
+// fail at once with codes.Unavailable. One that is in use and receives nothing for 3.5 s (Bulk: 6 s)
+// despite a probe is reset, which fails its calls and streams. An idle connection is not probed,
+// because a cluster has a number of them that is quadratic in its size.
 type Pool struct {
 	credentials *Credentials
 	cancel      context.CancelFunc
@@ -67,17 +69,26 @@ type Pool struct {
 type pooledConnection struct {
 	client *grpc.ClientConn
 	socket atomic.Pointer[monitoredSocket]
+	// callCount is the number of unfinished calls and streams. It is kept only for the Bulk class.
+	callCount atomic.Int64
 }
 
 type monitoredSocket struct {
 	net.Conn
-	silentTickCount atomic.Int32
+	silentTickCount    atomic.Int32
+	hasUnansweredWrite atomic.Bool
+}
+
+func (socket *monitoredSocket) Write(data []byte) (int, error) {
+	socket.hasUnansweredWrite.Store(true)
+	return socket.Conn.Write(data)
 }
 
 func (socket *monitoredSocket) Read(buffer []byte) (int, error) {
 	count, err := socket.Conn.Read(buffer)
 	if count > 0 {
 		socket.silentTickCount.Store(0)
+		socket.hasUnansweredWrite.Store(false)
 	}
 	return count, err
 }
@@ -114,7 +125,7 @@ func (pool *Pool) Get(address string, class TrafficClass) (*grpc.ClientConn, err
 	}
 	if connection = pool.connections[key]; connection == nil {
 		var err error
-		if connection, err = pool.newConnection(address); err != nil {
+		if connection, err = pool.newConnection(address, class); err != nil {
 			return nil, err
 		}
 		pool.connections[key] = connection
@@ -122,7 +133,7 @@ func (pool *Pool) Get(address string, class TrafficClass) (*grpc.ClientConn, err
 	return connection.client, nil
 }
 
-func (pool *Pool) newConnection(address string) (*pooledConnection, error) {
+func (pool *Pool) newConnection(address string, class TrafficClass) (*pooledConnection, error) {
 	if err := ValidateAddress(address); err != nil {
 		return nil, err
 	}
@@ -151,11 +162,52 @@ func (pool *Pool) newConnection(address string) (*pooledConnection, error) {
 		}),
 		grpc.WithDisableRetry(),
 	}, faults.GetDialOptions()...)
+	switch class {
+	case Raft:
+		// gRPC keeps a stream's messages for a retry until the first response, which a Raft stream never gets.
+		options = append(options, grpc.WithDefaultCallOptions(grpc.MaxRetryRPCBufferSize(0)))
+	case Bulk:
+		options = append(options, grpc.WithChainUnaryInterceptor(connection.countCall), grpc.WithChainStreamInterceptor(connection.countStream))
+	case Foreground:
+	}
 	var err error
 	if connection.client, err = grpc.NewClient(targetScheme+address, options...); err != nil {
 		return nil, fmt.Errorf("create connection to %s: %w", address, err)
 	}
 	return connection, nil
+}
+
+func (connection *pooledConnection) countCall(ctx context.Context, method string, request, response any, client *grpc.ClientConn,
+	invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+) error {
+	connection.callCount.Add(1)
+	defer connection.callCount.Add(-1)
+	return invoke(ctx, method, request, response, client, options...)
+}
+
+func (connection *pooledConnection) countStream(ctx context.Context, description *grpc.StreamDesc, client *grpc.ClientConn, method string,
+	openStream grpc.Streamer, options ...grpc.CallOption,
+) (grpc.ClientStream, error) {
+	connection.callCount.Add(1)
+	finishStream := sync.OnceFunc(func() { connection.callCount.Add(-1) })
+	stream, err := openStream(ctx, description, client, method, append(slices.Clip(options), grpc.OnFinish(func(error) { finishStream() }))...)
+	if err != nil {
+		finishStream()
+	}
+	return stream, err
+}
+
+// isInUse reports whether a caller may be waiting for the peer.
+func (connection *pooledConnection) isInUse(socket *monitoredSocket, class TrafficClass) bool {
+	switch class {
+	case Raft:
+		// The stream never ends, but a store keeps writing to a peer from which it expects a reply.
+		return socket.hasUnansweredWrite.Load()
+	case Bulk:
+		return connection.callCount.Load() > 0 || socket.hasUnansweredWrite.Load()
+	default:
+		return true
+	}
 }
 
 func (pool *Pool) monitorConnections(ctx context.Context) {
@@ -177,7 +229,7 @@ func (pool *Pool) monitorConnections(ctx context.Context) {
 
 func (connection *pooledConnection) checkLiveness(ctx context.Context, class TrafficClass) {
 	socket := connection.socket.Load()
-	if socket == nil || connection.client.GetState() != connectivity.Ready {
+	if socket == nil || !connection.isInUse(socket, class) || connection.client.GetState() != connectivity.Ready {
 		return
 	}
 	tickLimit := int32(closeTickCount)

@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
 	"rangefill/internal/rpc"
@@ -55,7 +56,8 @@ func createCredentials(t *testing.T) *rpc.Credentials {
 // pausableListener stops the reads of its connections while isPaused is set, like a stopped process.
 type pausableListener struct {
 	net.Listener
-	isPaused atomic.Bool
+	isPaused  atomic.Bool
+	readCount atomic.Int64
 }
 
 type pausableConn struct {
@@ -70,6 +72,7 @@ func (listener *pausableListener) Accept() (net.Conn, error) {
 
 func (connection pausableConn) Read(buffer []byte) (int, error) {
 	count, err := connection.Conn.Read(buffer)
+	connection.listener.readCount.Add(1)
 	for connection.listener.isPaused.Load() {
 		time.Sleep(10 * time.Millisecond)
 	}
@@ -95,9 +98,13 @@ func startServer(t *testing.T, credentials *rpc.Credentials, rejection error) *p
 }
 
 func connect(t *testing.T, credentials *rpc.Credentials, listener net.Listener) *grpc.ClientConn {
+	return connectWithClass(t, credentials, listener, rpc.Foreground)
+}
+
+func connectWithClass(t *testing.T, credentials *rpc.Credentials, listener net.Listener, class rpc.TrafficClass) *grpc.ClientConn {
 	pool := rpc.NewPool(credentials)
 	t.Cleanup(pool.Close)
-	connection, err := pool.Get(listener.Addr().String(), rpc.Foreground)
+	connection, err := pool.Get(listener.Addr().String(), class)
 	require.NoError(t, err)
 	return connection
 }
@@ -155,10 +162,51 @@ func TestPlaintextPortIsExplained(t *testing.T) {
 	require.ErrorContains(t, err, "--join")
 }
 
-func TestCallToPausedPeerFailsAndConnectionRecovers(t *testing.T) {
+func TestIdleConnectionsAreNotProbed(t *testing.T) {
+	t.Parallel()
 	credentials := createCredentials(t)
 	listener := startServer(t, credentials, nil)
-	connection := connect(t, credentials, listener)
+	for _, class := range []rpc.TrafficClass{rpc.Raft, rpc.Bulk} {
+		_, err := echoBytes(t.Context(), connectWithClass(t, credentials, listener, class), nil)
+		require.NoError(t, err)
+	}
+	// Probes would arrive every 2 s.
+	require.Eventually(t, func() bool {
+		readCount := listener.readCount.Load()
+		time.Sleep(3 * time.Second)
+		return listener.readCount.Load() == readCount
+	}, 30*time.Second, time.Millisecond)
+}
+
+func TestStreamFromPausedPeerFails(t *testing.T) {
+	t.Parallel()
+	credentials := createCredentials(t)
+	listener := startServer(t, credentials, nil)
+	ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
+	defer cancel()
+	stream, err := grpc_health_v1.NewHealthClient(connectWithClass(t, credentials, listener, rpc.Bulk)).Watch(ctx, &grpc_health_v1.HealthCheckRequest{})
+	require.NoError(t, err)
+	_, err = stream.Recv()
+	require.NoError(t, err)
+	listener.isPaused.Store(true)
+	_, err = stream.Recv()
+	require.Equal(t, codes.Unavailable, status.Code(err), "err=%v", err)
+}
+
+func TestCallToPausedPeerFailsAndConnectionRecovers(t *testing.T) {
+	t.Parallel()
+	for name, class := range map[string]rpc.TrafficClass{"foreground": rpc.Foreground, "raft": rpc.Raft, "bulk": rpc.Bulk} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkRecoveryFromPausedPeer(t, class)
+		})
+	}
+}
+
+func checkRecoveryFromPausedPeer(t *testing.T, class rpc.TrafficClass) {
+	credentials := createCredentials(t)
+	listener := startServer(t, credentials, nil)
+	connection := connectWithClass(t, credentials, listener, class)
 	ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
 	defer cancel()
 	_, err := echoBytes(ctx, connection, nil)
