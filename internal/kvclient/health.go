@@ -83,9 +83,16 @@ func (health *storeHealth) selectLeader(target route, state *retryState) uint64 
 	return health.selectVoterLocked(target.descriptor, state)
 }
 
+// selectVoter returns the least loaded replica, or the leader of a small range, where a follower's
+// extra round trip for the read index would cost more than the rows.
 func (health *storeHealth) selectVoter(target route, state *retryState) uint64 {
+	const maxSmallRangeRowCount = 4096
 	health.mutex.Lock()
 	defer health.mutex.Unlock()
+	if leaderStoreID := target.leaderStoreID; target.rowCount > 0 && target.rowCount <= maxSmallRangeRowCount &&
+		state.failureCount == 0 && leaderStoreID != 0 && leaderStoreID != state.avoidedStoreID && !health.isSuspectLocked(leaderStoreID) {
+		return leaderStoreID
+	}
 	return health.selectVoterLocked(target.descriptor, state)
 }
 

@@ -26,8 +26,9 @@ const (
 	RetiredKeyspacePrefix = "gc/retired-keyspaces/"
 
 	minCollectionInterval = 500 * time.Millisecond
-	// intervalPerRange limits the average rate of lock scans in a cluster with many ranges.
+	// A sweep wakes every range, so it pauses for intervalPerRange each, once per pacedRangeCount.
 	intervalPerRange    = 2 * time.Millisecond
+	pacedRangeCount     = 64
 	lockScanParallelism = 16
 	lockScanTimeout     = time.Minute
 )
@@ -57,7 +58,7 @@ func RunGarbageCollector(ctx context.Context, kv *kvclient.Client, metadata meta
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("garbage collection failed and will be repeated", "error", err)
 		}
-		interval = max(baseInterval, time.Duration(rangeCount)*intervalPerRange)
+		interval = max(baseInterval-time.Duration(rangeCount)*intervalPerRange, minCollectionInterval)
 	}
 }
 
@@ -121,7 +122,7 @@ func (collector *garbageCollector) collectOnce(ctx context.Context) (rangeCount 
 	for _, timestamp := range retirementTimestamps {
 		sweep.maxTimestamp = max(sweep.maxTimestamp, timestamp)
 	}
-	if rangeCount, err = collector.sweepKeyspaces(ctx, sweep); err != nil {
+	if rangeCount, err = collector.sweepKeyspaces(ctx, sweep, len(retired) == 0); err != nil {
 		return rangeCount, err
 	}
 	if err := faults.Reach(ctx, "txn.before_safe_point"); err != nil {
@@ -139,8 +140,9 @@ func (collector *garbageCollector) collectOnce(ctx context.Context) (rangeCount 
 	return rangeCount, collector.publishSafePoint(ctx, sweep.safePoint)
 }
 
-// sweepKeyspaces resolves the locks of every table and index, public or not.
-func (collector *garbageCollector) sweepKeyspaces(ctx context.Context, sweep *lockSweep) (rangeCount int, err error) {
+// sweepKeyspaces resolves the locks of every table and index, public or not. It is not paced
+// if a dropped table waits for it.
+func (collector *garbageCollector) sweepKeyspaces(ctx context.Context, sweep *lockSweep, isPaced bool) (rangeCount int, err error) {
 	records, _, err := collector.metadata.List(ctx, metakv.KeyspacePrefix)
 	if err != nil {
 		return 0, err
@@ -160,8 +162,11 @@ func (collector *garbageCollector) sweepKeyspaces(ctx context.Context, sweep *lo
 			group.Go(func() error { return err })
 			break
 		}
-		rangeCount += len(pieces)
 		for _, piece := range pieces {
+			if rangeCount++; isPaced && rangeCount%pacedRangeCount == 0 {
+				// If ctx has ended, resolveSpan reports it.
+				_ = concurrency.Sleep(ctx, collector.kv.GetRuntime(), pacedRangeCount*intervalPerRange)
+			}
 			group.Go(func() error { return ignoreDroppedKeyspace(sweep.resolveSpan(ctx, piece.Span)) })
 		}
 	}

@@ -220,11 +220,13 @@ func (server *bulkServer) SampleRows(ctx context.Context, request *pb.SampleRows
 	// The random order spreads a truncated sample over all spans.
 	for _, index := range sampler.Random.Perm(len(request.Spans)) {
 		span, estimate := request.Spans[index], response.Estimates[index]
-		if estimate.RowCount == 0 || sizeBytes > maxSampleBytes {
+		// A span that is expected to yield less than one row is opened only with that probability.
+		visitProbability := min(probability*float64(estimate.RowCount), 1)
+		if sampler.Random.Float64() >= visitProbability || sizeBytes > maxSampleBytes {
 			continue
 		}
 		estimate.Error = server.makeRejection(server.useView(ctx, span.Header, replica.ReadStale, func(view mvcc.View) error {
-			return server.admission.RunUnit(ctx, func() error { return server.engine.SampleSpan(view, span.Span, probability, sampler) })
+			return server.admission.RunUnit(ctx, func() error { return server.engine.SampleSpan(view, span.Span, probability/visitProbability, sampler) })
 		}))
 	}
 	encodeSample()
