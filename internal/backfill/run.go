@@ -108,7 +108,9 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	RunNode(ctx, NodeConfig{
 		Runtime: concurrency.System, Metadata: environment.Meta.KV, KV: client, Cluster: &cluster{Client: environment.Meta},
 		Logger: environment.Logger, Registration: registration, LeaseTTL: environment.Config.LeaseTTL, OnReady: environment.MarkReady,
-		Sizing: owner.Sizing{CheckpointRowLimit: options.CheckpointRowLimit, SubtaskRowCount: options.SubtaskRowCount, MaxMergeWidth: options.MaxMergeWidth},
+		// A quarter of the cores is left for decoding and for the network.
+		ComputeCount: runtime.GOMAXPROCS(0) - runtime.GOMAXPROCS(0)/4,
+		Sizing:       owner.Sizing{CheckpointRowLimit: options.CheckpointRowLimit, SubtaskRowCount: options.SubtaskRowCount, MaxMergeWidth: options.MaxMergeWidth},
 	})
 	return nil
 }

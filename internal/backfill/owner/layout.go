@@ -45,7 +45,7 @@ const (
 
 	// A merge holds at most one decoded block of about 32 KiB per run.
 	slotBytesPerMergedRun = 32 << 10
-	minSlotBytes          = 64 << 20
+	minMergeSlotBytes     = 32 << 20
 	minMergeWidth         = 8
 	maxMergeWidth         = 4096
 )
@@ -188,18 +188,20 @@ func getMergeWidth(slotBytes uint64) uint64 {
 }
 
 // chooseSlotBytes returns the least memory per subtask with which the runs are well below the merge
-// width, or else the most that all workers allow. Less memory per subtask lets more run at once.
-func chooseSlotBytes(plan *pb.JobPlan, indexCount int, workers []*pb.WorkerRegistration) uint64 {
+// width, or else the most that all workers allow. Less memory per subtask lets more run at once, and a
+// merge needs half as much as the sort of a run.
+func chooseSlotBytes(plan *pb.JobPlan, indexCount int, workers []*pb.WorkerRegistration) (scanBytes, mergeBytes uint64) {
 	maxSlotBytes := uint64(math.MaxUint64)
 	for _, worker := range workers {
 		maxSlotBytes = min(maxSlotBytes, entries.GetMaxSlotBytes(worker))
 	}
-	for slotBytes := uint64(minSlotBytes); slotBytes < maxSlotBytes; slotBytes += slotBytes / 8 {
-		if runRowCount, _ := entries.GetRunCapacity(slotBytes, plan, indexCount); 3*plan.EstimatedRowCount <= runRowCount*getMergeWidth(slotBytes) {
-			return slotBytes
+	for mergeBytes = minMergeSlotBytes; mergeBytes < maxSlotBytes; mergeBytes += mergeBytes / 8 {
+		scanBytes = min(2*mergeBytes, maxSlotBytes)
+		if runRowCount, _ := entries.GetRunCapacity(scanBytes, plan, indexCount); 2*plan.EstimatedRowCount <= runRowCount*getMergeWidth(mergeBytes) {
+			return scanBytes, mergeBytes
 		}
 	}
-	return maxSlotBytes
+	return maxSlotBytes, maxSlotBytes
 }
 
 // computeLayout samples at least minSampleRowCount rows and divides the build among the workers' slots.
@@ -232,23 +234,24 @@ func computeLayout(ctx context.Context, client *kvclient.Client, table *pb.Table
 		maxEncodedBytes = max(maxEncodedBytes, model.predictBytesPerEntry(min(rowCount, typicalRunRowCount)))
 	}
 
-	plan.SlotBytes = chooseSlotBytes(plan, len(indexes), workers)
-	slotBytes := plan.SlotBytes
+	plan.ScanSlotBytes, plan.MergeSlotBytes = chooseSlotBytes(plan, len(indexes), workers)
+	var mergeSlotCount uint64
 	for _, worker := range workers {
-		result.slotCount += entries.GetSlotCount(worker, slotBytes)
+		result.slotCount += entries.GetSlotCount(worker, plan.ScanSlotBytes)
+		mergeSlotCount += entries.GetSlotCount(worker, plan.MergeSlotBytes)
 	}
-	plan.MaxMergeWidth = uint32(getMergeWidth(slotBytes))
+	plan.MaxMergeWidth = uint32(getMergeWidth(plan.MergeSlotBytes))
 	if sizing.MaxMergeWidth > 0 {
 		plan.MaxMergeWidth = uint32(max(sizing.MaxMergeWidth, 2))
 	}
 
 	// A scan subtask preferably yields one run, and a partition's slices preferably fit in memory.
-	runRowCount, _ := entries.GetRunCapacity(slotBytes, plan, len(indexes))
+	runRowCount, _ := entries.GetRunCapacity(plan.ScanSlotBytes, plan, len(indexes))
 	runRowCount = max(uint64(fillFactor*float64(runRowCount)), 1)
 	scanCount := chooseSubtaskCount(rowCount, result.slotCount, runRowCount, sizing)
-	mergeBytes, decodedBytes := float64(entries.GetMergeBytes(slotBytes)), float64(plan.EntryBytesPerRow/indexCount+1)
+	mergeBytes, decodedBytes := float64(entries.GetMergeBytes(plan.MergeSlotBytes)), float64(plan.EntryBytesPerRow/indexCount+1)
 	partitionRowCount := max(uint64(min(fillFactor*mergeBytes/maxEncodedBytes, 2*mergeBytes/decodedBytes, fillFactor*DefaultCheckpointRowLimit)), 1)
-	ingestCount := divideRoundingUp(chooseSubtaskCount(rowCount*indexCount, result.slotCount, partitionRowCount, sizing), indexCount)
+	ingestCount := divideRoundingUp(chooseSubtaskCount(rowCount*indexCount, mergeSlotCount, partitionRowCount, sizing), indexCount)
 	partitionsPerSubtask := max(min(divideRoundingUp(rowCount, ingestCount*partitionRowCount), maxPartitionCount/indexCount/ingestCount), 1)
 	plan.PartitionsPerSubtask = uint32(partitionsPerSubtask)
 	partitionCount := ingestCount * partitionsPerSubtask

@@ -72,7 +72,7 @@ func (driver *driver) planJob(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	driver.logger.Info("planned", "row_count", layout.plan.EstimatedRowCount, "slot_count", layout.slotCount, "slot_bytes", layout.plan.SlotBytes,
+	driver.logger.Info("planned", "row_count", layout.plan.EstimatedRowCount, "slot_count", layout.slotCount, "slot_bytes", layout.plan.ScanSlotBytes,
 		"sample_duration", sampleEndTime.Sub(startTime), "range_creation_duration", driver.Runtime.Now().Sub(sampleEndTime))
 	pages := driver.makePages(plan)
 	lastPage, err := driver.writePages(ctx, pages)

@@ -94,13 +94,13 @@ func (driver *driver) waitForSnapshot(ctx context.Context) (*snapshot, error) {
 func countIdleSlots(state *queue.State) (count int) {
 	var slotBytes uint64
 	for _, job := range state.ListJobs() {
-		slotBytes = max(slotBytes, job.Record.Plan.GetSlotBytes())
 		isReadyToIngest := job.Record.SubtaskCount > 0 && job.IsReadyToIngest()
 		for _, subtask := range job.GetSubtasks() {
 			isClaimable := job.Record.State == pb.JobState_JOB_STATE_RUNNING && subtask.IsPending() &&
 				(isReadyToIngest || subtask.Record.Kind != pb.SubtaskKind_SUBTASK_KIND_INGEST)
 			if subtask.FencingToken != 0 || isClaimable {
 				count--
+				slotBytes = max(slotBytes, job.Record.Plan.GetSlotBytes(subtask.Record.Kind))
 			}
 		}
 	}

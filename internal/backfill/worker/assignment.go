@@ -30,7 +30,7 @@ const (
 type clusterLoad struct {
 	workers  []*pb.WorkerRegistration
 	rowLimit uint64
-	// slotBytes is the most memory that a running job asks for per subtask.
+	// slotBytes is the most memory that a claimed or claimable subtask asks for.
 	slotBytes      uint64
 	claimCount     int
 	claimsByWorker map[string]int
@@ -82,10 +82,12 @@ func (worker *worker) updateLoad(state *queue.State) {
 				}
 			} else if subtask.IsPending() && (kind != pb.SubtaskKind_SUBTASK_KIND_INGEST || isReadyToIngest) {
 				current.claimable = append(current.claimable, subtask)
+			} else {
+				continue
 			}
+			load.slotBytes = max(load.slotBytes, job.Record.Plan.GetSlotBytes(kind))
 		}
 		load.claimCount += current.claimCount
-		load.slotBytes = max(load.slotBytes, job.Record.Plan.GetSlotBytes())
 		load.jobs = append(load.jobs, current)
 	}
 	worker.load = load

@@ -84,3 +84,9 @@ func (task *execution) returnRows(rowCount uint64) {
 		limiter.availableRows += float64(rowCount)
 	}
 }
+
+func (task *execution) isRowLimited() bool {
+	task.worker.Mirror.Lock()
+	defer task.worker.Mirror.Unlock()
+	return task.worker.limiters[task.kind].isLimited
+}

@@ -48,6 +48,8 @@ type merge struct {
 
 	// The fields below describe the current window.
 	readers []*sliceReader
+	// isStreaming is true if the slices do not fit in memory.
+	isStreaming bool
 	// expected is the sum over the manifests; merged covers the entries that the merger has returned.
 	expected, merged sortrun.Digest
 }
@@ -179,7 +181,8 @@ func (merge *merge) openWindow(ctx context.Context, first, end int) error {
 			merge.readers, extents, sources = append(merge.readers, reader), append(extents, &reader.extent), append(sources, reader)
 		}
 	}
-	if share := float64(merge.getMemoryLimit()) / float64(sumLengths(extents)); share < 1 {
+	share := float64(merge.getMemoryLimit()) / float64(sumLengths(extents))
+	if merge.isStreaming = share < 1; merge.isStreaming {
 		for _, current := range extents {
 			current.length = min(current.length, max(uint64(share*float64(current.length)), minExtentBytes))
 		}
@@ -271,7 +274,17 @@ func (merge *merge) commitNextEntries(ctx context.Context, first, end int) (isWi
 	merge.output.reset(first, end)
 	span := &pb.Span{StartKey: merge.subtask.NextKey}
 	previousCount := merge.merged.RowCount
-	if span.EndKey, err = merge.fillOutput(ctx, end-first == 1); err != nil {
+	fill := func() (err error) {
+		span.EndKey, err = merge.fillOutput(ctx, end-first == 1)
+		return err
+	}
+	// A merge that may wait for the row limit or for a store must not keep others from computing.
+	if merge.isStreaming || merge.isRowLimited() {
+		err = fill()
+	} else {
+		err = merge.worker.computeLimit.runLimited(ctx, fill)
+	}
+	if err != nil {
 		return false, err
 	}
 	merge.finishStage("merge")

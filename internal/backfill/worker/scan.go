@@ -137,7 +137,13 @@ func (task *execution) sortAndWriteRun(ctx context.Context, name string) ([]*pb.
 		buffers.file = make([]byte, 0, expectedBytes+expectedBytes/8)
 	}
 	var digest sortrun.Digest
-	buffers.file, digest = buffers.sorter.EncodeRun(buffers.file, task.plan.PartitionKeys[1:])
+	err := task.worker.computeLimit.runLimited(ctx, func() error {
+		buffers.file, digest = buffers.sorter.EncodeRun(buffers.file, task.plan.PartitionKeys[1:])
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
 	if digest.RowCount != uint64(buffers.sorter.Len()) {
 		return nil, fmt.Errorf("%w: a run has %d entries (expected %d)", errDefect, digest.RowCount, buffers.sorter.Len())
 	}

@@ -38,14 +38,17 @@ type Config struct {
 	Stores       StoreLister
 	Logger       *slog.Logger
 	Registration *pb.WorkerRegistration
+	// ComputeCount limits the subtasks that sort or merge at once. It is at least 1.
+	ComputeCount int
 	// OnRegistered, if set, is called once the owner can plan with this worker.
 	OnRegistered func()
 }
 
 type worker struct {
 	Config
-	lease metakv.LeaseID
-	jobs  *queue.Client
+	lease        metakv.LeaseID
+	jobs         *queue.Client
+	computeLimit *semaphore
 
 	// The mirror's mutex guards the fields below.
 	executions  []*execution
@@ -68,6 +71,7 @@ type subtaskID struct{ jobID, subtaskID uint64 }
 func Run(ctx context.Context, config Config, lease metakv.LeaseID) error {
 	worker := &worker{
 		Config: config, lease: lease, jobs: queue.NewClient(config.Runtime, config.Metadata),
+		computeLimit:    &semaphore{condition: concurrency.NewCondition(config.Runtime), freeCount: config.ComputeCount},
 		requestedClaims: map[subtaskID]bool{}, isChanged: true,
 	}
 	// This replaces the registration of an earlier process with the same name.
@@ -147,15 +151,21 @@ func (worker *worker) newExecution(ctx context.Context, job *queue.Job, subtask 
 		worker: worker, id: subtaskID{job.Record.Id, subtask.Record.Id}, kind: subtask.Record.Kind,
 		job: job.Record, plan: job.GetPlan(), subtask: subtask.Record, modRevision: subtask.ModRevision,
 		claim:   &pb.Claim{Key: queue.MakeClaimKey(job.Record.Id, subtask.Record.Id), FencingToken: subtask.FencingToken},
-		buffers: &slotBuffers{}, sessionContext: ctx, slotBytes: min(job.Record.Plan.SlotBytes, entries.GetMaxSlotBytes(worker.Registration)),
+		buffers: &slotBuffers{}, sessionContext: ctx, slotBytes: min(job.Record.Plan.GetSlotBytes(subtask.Record.Kind), entries.GetMaxSlotBytes(worker.Registration)),
 	}
 	task.context, task.cancel = context.WithCancel(kvclient.WithCounters(ctx, &task.retryCounters))
-	// Buffers that have grown for another slot size would break the budget.
-	worker.freeBuffers = slices.DeleteFunc(worker.freeBuffers, func(buffers *slotBuffers) bool { return buffers.slotBytes != task.slotBytes })
+	// Buffers that have grown for a larger slot would break the budget.
+	for _, buffers := range worker.freeBuffers {
+		if buffers.slotBytes > task.slotBytes {
+			*buffers = slotBuffers{}
+		}
+	}
 	if count := len(worker.freeBuffers); count > 0 {
 		task.buffers, worker.freeBuffers = worker.freeBuffers[count-1], worker.freeBuffers[:count-1]
 	}
 	task.buffers.slotBytes = task.slotBytes
+	spareCount := max(int(entries.GetSlotCount(worker.Registration, task.slotBytes))-len(worker.executions)-1, 0)
+	worker.freeBuffers = slices.Delete(worker.freeBuffers, min(spareCount, len(worker.freeBuffers)), len(worker.freeBuffers))
 	worker.executions = append(worker.executions, task)
 	return task
 }

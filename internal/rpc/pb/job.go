@@ -39,3 +39,11 @@ func (counters *JobCounters) Add(other *JobCounters) {
 	counters.InterruptedClaimCount += other.GetInterruptedClaimCount()
 	counters.RescannedRowCount += other.GetRescannedRowCount()
 }
+
+// GetSlotBytes returns the memory that a subtask of the kind should use.
+func (plan *JobPlan) GetSlotBytes(kind SubtaskKind) uint64 {
+	if kind == SubtaskKind_SUBTASK_KIND_SCAN {
+		return plan.GetScanSlotBytes()
+	}
+	return plan.GetMergeSlotBytes()
+}

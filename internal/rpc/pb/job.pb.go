@@ -397,9 +397,11 @@ type JobPlan struct {
 	// An upper estimate of their encoded length in a run.
 	RunBytesPerRow uint64 `protobuf:"varint,8,opt,name=run_bytes_per_row,json=runBytesPerRow,proto3" json:"run_bytes_per_row,omitempty"`
 	// The memory that one subtask should use. Workers run fewer subtasks if it exceeds their slots'.
-	SlotBytes     uint64 `protobuf:"varint,9,opt,name=slot_bytes,json=slotBytes,proto3" json:"slot_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ScanSlotBytes uint64 `protobuf:"varint,9,opt,name=scan_slot_bytes,json=scanSlotBytes,proto3" json:"scan_slot_bytes,omitempty"`
+	// The same for the other kinds of subtask.
+	MergeSlotBytes uint64 `protobuf:"varint,10,opt,name=merge_slot_bytes,json=mergeSlotBytes,proto3" json:"merge_slot_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *JobPlan) Reset() {
@@ -488,9 +490,16 @@ func (x *JobPlan) GetRunBytesPerRow() uint64 {
 	return 0
 }
 
-func (x *JobPlan) GetSlotBytes() uint64 {
+func (x *JobPlan) GetScanSlotBytes() uint64 {
 	if x != nil {
-		return x.SlotBytes
+		return x.ScanSlotBytes
+	}
+	return 0
+}
+
+func (x *JobPlan) GetMergeSlotBytes() uint64 {
+	if x != nil {
+		return x.MergeSlotBytes
 	}
 	return 0
 }
@@ -1298,7 +1307,7 @@ const file_job_proto_rawDesc = "" +
 	"\bJobEvent\x12+\n" +
 	"\x11unix_milliseconds\x18\x01 \x01(\x03R\x10unixMilliseconds\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\tR\amessage\"\x89\x03\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\"\xbc\x03\n" +
 	"\aJobPlan\x12&\n" +
 	"\x05table\x18\x01 \x01(\v2\x10.rangefill.TableR\x05table\x12\x1d\n" +
 	"\n" +
@@ -1308,9 +1317,10 @@ const file_job_proto_rawDesc = "" +
 	"\x0fmax_merge_width\x18\x05 \x01(\rR\rmaxMergeWidth\x124\n" +
 	"\x16partitions_per_subtask\x18\x06 \x01(\rR\x14partitionsPerSubtask\x12-\n" +
 	"\x13entry_bytes_per_row\x18\a \x01(\x04R\x10entryBytesPerRow\x12)\n" +
-	"\x11run_bytes_per_row\x18\b \x01(\x04R\x0erunBytesPerRow\x12\x1d\n" +
-	"\n" +
-	"slot_bytes\x18\t \x01(\x04R\tslotBytes\"N\n" +
+	"\x11run_bytes_per_row\x18\b \x01(\x04R\x0erunBytesPerRow\x12&\n" +
+	"\x0fscan_slot_bytes\x18\t \x01(\x04R\rscanSlotBytes\x12(\n" +
+	"\x10merge_slot_bytes\x18\n" +
+	" \x01(\x04R\x0emergeSlotBytes\"N\n" +
 	"\bPlanPage\x12%\n" +
 	"\x0epartition_keys\x18\x01 \x03(\fR\rpartitionKeys\x12\x1b\n" +
 	"\tscan_keys\x18\x02 \x03(\fR\bscanKeys\"\xb0\x03\n" +

@@ -70,7 +70,8 @@ func (m *JobPlan) CloneVT() *JobPlan {
 	r.PartitionsPerSubtask = m.PartitionsPerSubtask
 	r.EntryBytesPerRow = m.EntryBytesPerRow
 	r.RunBytesPerRow = m.RunBytesPerRow
-	r.SlotBytes = m.SlotBytes
+	r.ScanSlotBytes = m.ScanSlotBytes
+	r.MergeSlotBytes = m.MergeSlotBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -400,7 +401,10 @@ func (this *JobPlan) EqualVT(that *JobPlan) bool {
 	if this.RunBytesPerRow != that.RunBytesPerRow {
 		return false
 	}
-	if this.SlotBytes != that.SlotBytes {
+	if this.ScanSlotBytes != that.ScanSlotBytes {
+		return false
+	}
+	if this.MergeSlotBytes != that.MergeSlotBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -933,8 +937,13 @@ func (m *JobPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.SlotBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlotBytes))
+	if m.MergeSlotBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MergeSlotBytes))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.ScanSlotBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScanSlotBytes))
 		i--
 		dAtA[i] = 0x48
 	}
@@ -1771,8 +1780,11 @@ func (m *JobPlan) SizeVT() (n int) {
 	if m.RunBytesPerRow != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RunBytesPerRow))
 	}
-	if m.SlotBytes != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SlotBytes))
+	if m.ScanSlotBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ScanSlotBytes))
+	}
+	if m.MergeSlotBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MergeSlotBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2512,9 +2524,9 @@ func (m *JobPlan) UnmarshalVT(dAtA []byte) error {
 			}
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SlotBytes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ScanSlotBytes", wireType)
 			}
-			m.SlotBytes = 0
+			m.ScanSlotBytes = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2524,7 +2536,26 @@ func (m *JobPlan) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.SlotBytes |= uint64(b&0x7F) << shift
+				m.ScanSlotBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MergeSlotBytes", wireType)
+			}
+			m.MergeSlotBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MergeSlotBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
