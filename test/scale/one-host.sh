@@ -30,7 +30,7 @@ report_idle_usage() {
 
 # build_with_faults kills a store during the scan, and then the meta leader.
 build_with_faults() {
-	rangefill workload run --json --rate 2800 --window 1s > "$directory/traffic" &
+	rangefill workload run --json --rate 2800 --window 1s > "$directory/traffic" 2> /dev/null &
 	local traffic_pid=$!
 	rangefill churn --rate 50 > "$directory/churn" 2>&1 &
 	local churn_pid=$!
@@ -47,8 +47,8 @@ build_with_faults() {
 	kill "$traffic_pid" "$churn_pid"
 	wait "$traffic_pid"
 	tail -n 1 "$directory/churn"
-	echo "maximum read latency per second (ms): $(jq -j 'select(.end_seconds) | "\(.reads.max_ms | round) "' "$directory/traffic")"
-	tail -n 1 "$directory/traffic"
+	echo "maximum read latency per second (ms): $(jq -j '.windows[] | "\(.reads.max_ms | round) "' "$directory/traffic")"
+	jq -c 'del(.windows)' "$directory/traffic"
 	rangefill index verify shop.orders idx_faults
 }
 
