@@ -49,6 +49,8 @@ func makeBenchCommand(command *cobra.Command, options bench.Options) *cobra.Comm
 	flags.Float64Var(&options.ChurnRate, "churn-rate", options.ChurnRate, "churn operations per second")
 	flags.DurationVar(&options.BaselineDuration, "baseline-duration", options.BaselineDuration, "length of the latency baseline")
 	flags.Uint64Var(&options.RowLimit, "row-limit", options.RowLimit, "index_build_max_rows_per_second; 0 = none")
+	flags.StringArrayVar(&options.IndexDefinitions, "index", nil, "build this instead of idx_customer, such as 'UNIQUE (status, id)'; repeat it for several in one statement")
+	flags.IntVar(&options.RewriteCount, "rewrites", 0, "update every row this often through SQL before the build")
 	flags.BoolVar(&options.IsDataKept, "keep", false, "keep the stopped cluster's directory")
 	command.Args = cobra.NoArgs
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -84,6 +86,9 @@ func printBenchReport(output io.Writer, report *bench.Report) {
 	fmt.Fprintf(output, "\nPhases\tplan %.2f s, scan %.2f s, ingest %.2f s, finalize %.2f s\n", phases["plan"], phases["scan"], phases["ingest"], phases["finalize"])
 	fmt.Fprintf(output, "CPU\t%.1f s, %.0f ns/row (workers %.1f s, stores %.1f s, gateways %.1f s, meta %.1f s)\n",
 		report.BuildCPUSeconds, report.CPUNanosecondsPerRow, cpu[node.RoleWorker], cpu[node.RoleStore], cpu[node.RoleGateway], cpu[node.RoleMeta])
+	if report.ServedRowCount > 0 {
+		fmt.Fprintf(output, "Scan\tthe stores served %s rows\n", formatCount(report.ServedRowCount))
+	}
 	fmt.Fprintf(output, "Memory\tlargest process %s, all processes %s\n", humanize.IBytes(report.PeakRSSBytes), humanize.IBytes(report.PeakTotalRSSBytes))
 	if build, baseline := report.BuildTraffic, report.BaselineTraffic; build != nil {
 		const format = "%s\tp50 %.2f ms, p99 %.2f ms (with the index public: p50 %.2f ms, p99 %.2f ms)\n"

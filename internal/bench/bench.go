@@ -63,6 +63,10 @@ type Options struct {
 	Scenario   Scenario
 	Dataset    workload.Dataset
 	RangeCount int
+	// RewriteCount is how often every row is updated through SQL before the build.
+	RewriteCount int
+	// IndexDefinitions, such as "UNIQUE (status, id)", replace the standard index.
+	IndexDefinitions []string
 	// Cluster.Directory is the parent of the temporary cluster directory. Empty = the system's.
 	Cluster                        localcluster.Config
 	WriteRate, ReadRate, ChurnRate float64
@@ -215,6 +219,11 @@ func (run *run) measure(ctx context.Context) error {
 		return err
 	}
 	stopChurn()
+	if run.Scenario != Chaos {
+		if run.report.ServedRowCount, err = countServedRows(ctx, run.cluster); err != nil {
+			return err
+		}
+	}
 	var baseline interval
 	if run.Scenario.includes(Live) {
 		run.logEvent("measuring the baseline latency for %s, with the index public", run.BaselineDuration)
@@ -224,7 +233,7 @@ func (run *run) measure(ctx context.Context) error {
 			return err
 		}
 	}
-	err = errors.Join(run.verifyIndex(ctx), injector.checkComplete())
+	err = errors.Join(run.verifyIndexes(ctx), injector.checkComplete())
 	stopTraffic()
 	if run.Scenario.includes(Live) {
 		run.report.addLatencies(&run.samples, build, baseline)
@@ -244,11 +253,27 @@ func (run *run) loadTable(ctx context.Context) error {
 	}
 	run.report.RangeCount = len(ranges)
 	run.logEvent("loaded %d rows into %d ranges in %.1f s", run.Dataset.RowCount, len(ranges), run.report.LoadSeconds)
-	if run.RowLimit == 0 {
-		return nil
+	if err := run.rewriteRows(ctx); err != nil || run.RowLimit == 0 {
+		return err
 	}
 	run.logEvent("limiting the build to %d rows/s per phase", run.RowLimit)
 	return run.client.Jobs.SetRowLimit(ctx, run.RowLimit)
+}
+
+func (run *run) rewriteRows(ctx context.Context) error {
+	database, err := run.cluster.OpenDatabase()
+	if err != nil {
+		return err
+	}
+	defer database.Close()
+	for range run.RewriteCount {
+		startTime := time.Now()
+		if err := workload.RewriteRows(ctx, database, run.Dataset); err != nil {
+			return fmt.Errorf("rewrite the rows: %w", err)
+		}
+		run.logEvent("updated every row through SQL in %.1f s", time.Since(startTime).Seconds())
+	}
+	return nil
 }
 
 func (run *run) sendTraffic(ctx context.Context, onStart func()) error {
@@ -279,20 +304,29 @@ func (run *run) churnRanges(ctx context.Context) error {
 	return err
 }
 
-func (run *run) verifyIndex(ctx context.Context) error {
+func (run *run) verifyIndexes(ctx context.Context) error {
+	for _, name := range run.getIndexNames() {
+		if err := run.verifyIndex(ctx, name); err != nil {
+			return err
+		}
+	}
+	run.report.IsVerified = true
+	return nil
+}
+
+func (run *run) verifyIndex(ctx context.Context, name string) error {
 	verificationStart := time.Now()
-	result, err := verify.CheckIndex(ctx, run.client.Meta, workload.DatabaseName, workload.TableName, workload.IndexName)
+	result, err := verify.CheckIndex(ctx, run.client.Meta, workload.DatabaseName, workload.TableName, name)
 	if err != nil {
 		return fmt.Errorf("verify the index: %w", err)
 	}
-	run.report.VerifySeconds = time.Since(verificationStart).Seconds()
+	run.report.VerifySeconds += time.Since(verificationStart).Seconds()
 	switch {
 	case !result.IsVerified:
 		return fmt.Errorf("the index differs from the table: %+v", result)
 	case run.Scenario == Calm && result.RowCount != run.Dataset.RowCount:
 		return fmt.Errorf("the table has %d rows, expected %d", result.RowCount, run.Dataset.RowCount)
 	}
-	run.report.IsVerified = true
 	run.logEvent("verified: the index matches all %d rows", result.RowCount)
 	return nil
 }

@@ -8,7 +8,6 @@ import (
 
 	"rangefill/internal/backfill/queue"
 	"rangefill/internal/concurrency"
-	"rangefill/internal/workload"
 )
 
 const (
@@ -30,14 +29,14 @@ func (run *run) buildIndex(ctx context.Context, injector *injector) (build inter
 		return build, err
 	}
 	defer injector.recovering.Wait()
-	run.logEvent("%s", workload.CreateIndexStatement)
+	run.logEvent("%s", run.formatStatement())
 	run.usage = newUsageTracker(run.cluster)
 	initialChurnCount := run.churnOperationCount.Load()
 	build.start = time.Now()
 	monitor := &monitor{run: run, injector: injector, buildStart: build.start, phase: "plan", phaseStart: build.start}
 	runContext := ctx
 	stopMonitor := run.startTask(ctx, func(ctx context.Context) error { return monitor.pollJob(ctx, runContext) })
-	_, err = database.ExecContext(ctx, workload.CreateIndexStatement)
+	_, err = database.ExecContext(ctx, run.formatStatement())
 	build.end = time.Now()
 	usage := run.usage.measureUsage()
 	churnCount := run.churnOperationCount.Load() - initialChurnCount

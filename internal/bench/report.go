@@ -23,7 +23,12 @@ type Report struct {
 	RowLimit     uint64           `json:"row_limit"`
 	RowCount     uint64           `json:"row_count"`
 	// RangeCount is the number of ranges of the loaded table.
-	RangeCount int `json:"range_count"`
+	RangeCount   int    `json:"range_count"`
+	Statement    string `json:"statement"`
+	RewriteCount int    `json:"rewrite_count"`
+	// ServedRowCount is the number of rows that the stores sent to the build. Chaos omits it, because
+	// a crash resets a store's counter.
+	ServedRowCount uint64 `json:"served_row_count,omitempty"`
 
 	IsVerified    bool    `json:"is_verified"`
 	LoadSeconds   float64 `json:"load_seconds"`
@@ -88,6 +93,7 @@ func makeReport(options Options) Report {
 		Scenario: options.Scenario, Version: node.GetVersion(), Seed: options.Dataset.Seed, Dataset: options.Dataset, CoreCount: runtime.GOMAXPROCS(0),
 		StoreCount: options.Cluster.StoreCount, WorkerCount: options.Cluster.WorkerCount, GatewayCount: options.Cluster.GatewayCount,
 		RowLimit: options.RowLimit, RowCount: options.Dataset.RowCount, PhaseSeconds: map[string]float64{}, ServedShare: 1,
+		Statement: options.formatStatement(), RewriteCount: options.RewriteCount,
 	}
 }
 
