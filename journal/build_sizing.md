@@ -13,9 +13,8 @@ against it:
 - `rangefill_worker_stage_seconds_total` showed that a subtask spends about 45% of its time writing,
   fetching and committing. Twelve slots therefore cannot keep eight cores busy.
 
-Now a worker has 3 slots per core, and the plan chooses the least memory per subtask (from 16 MiB)
-that keeps the number of runs below a third of the merge width. A large build may take twice a
-slot's memory, and workers then use half their slots.
+Commit e6f5c81 tried 3 slots per core with the least memory per subtask (from 16 MiB) that kept the
+runs below a third of the merge width.
 
 | 5 million rows, one worker, three runs each | Peak RSS (MB) | Minor page faults |
 |---|---|---|
@@ -25,6 +24,31 @@ slot's memory, and workers then use half their slots.
 
 The guess that smaller runs alone would save memory was wrong: more slots use what they save. With
 `GOGC=30`, collection took 6% of the worker's CPU, so the default is 50.
+
+At 100 million rows on 32 idle cores (6 stores, 4 workers, three alternating runs, all verified), the
+small runs were no faster, and their 384 runs and 288 partitions cost the stores more than 144 of each:
+
+| | Build (s) | Workers (CPU s) | Stores (CPU s) |
+|---|---|---|---|
+| 48 slots of 64 MiB | 5.01 (first, cold), 3.82, 3.64 | 58, 46, 44 | 24, 19, 19 |
+| 96 slots of 26 MiB | 4.14, 3.81, 3.87 | 51, 46, 45 | 24, 22, 22 |
+
+So scans are back at 64 MiB. What remains of the experiment is that the plan chooses the memory per
+subtask, and that a very large build may take twice a slot's, with half the slots.
+
+## The critical path at 100 million rows
+
+The same host and cluster; `/proc/stat` was sampled every 0.2 s.
+
+- **Sampling** took 0.24 s with 3 cores busy, because a store serves a request on one core. With up
+  to six requests per store, planning takes 0.10 s instead of 0.21 s.
+- **Runs were read from disk.** Stores write large files past the page cache, so every slice was a
+  cold read of about 28 KB. The first copy now goes through the cache, and merges read that one.
+  Fetching fell from 18-23 to 5 slot-seconds and the stores' CPU from 16.9-19.1 to 15.6-17.5 s. The
+  build did not get measurably faster (3.82, 3.26, 3.27 s against 3.40, 3.35, 3.16 s): the ingest
+  waited for its writes instead.
+- **Cores and disks alternated.** Busy and I/O-waiting cores in one ingest were 27/0, 8/16, 29/0,
+  10/18, 21/5, 24/6, 5/19. Subtasks that share the cores equally finish computing together.
 
 ## Long keys
 
@@ -77,3 +101,7 @@ now takes an adaptive quota from each source, and a source is refilled before it
 | 128 | 101, 86 | 88, 76 | 357, 227 | 215, 327 |
 | 512 | 119, 126 | 106, 98 | 416, 288 | 252, 287 |
 | 2,048 | 164, 172 | 133, 114 | 615, 523 | 318, 368 |
+
+At 384 sources, key comparisons were then 10% of a worker's profile. The runs of one large customer
+are disjoint, so a round visited every source to take keys from one. A source that gives a round
+nothing now waits in a heap. The gain of that was not measured by itself.
