@@ -41,11 +41,12 @@ Halving the frames saved 11%. A profile of B with 1 ms between syncs is flat:
 |---|---|
 | Event loop, including the Raft library and log writes | 22% |
 | Applying commands | 19% |
-| Sending and receiving gRPC | about 25% |
+| Sending and receiving gRPC | 27% |
 | Go scheduler | 12% |
 | Request handlers | 6% |
 | Write-ahead log writes and syncs | 6% |
 
 Across these, system calls are 19%, allocation 10% and memtable searches 7%. Memory is slow on this
 kind of machine: on a loaded one, a dependent load cost about 200 ns even within 2 MiB, with or without
-huge pages. A large gain needs fewer proposals per write, now 3.9, not cheaper ones.
+huge pages. Pinning each store to two cores did not help either (4.5-5.1 cores against 4.0-4.8, three
+alternating samples at 2,500 operations/s on a loaded host). A large gain needs fewer proposals per write, now 3.9, not cheaper ones.
