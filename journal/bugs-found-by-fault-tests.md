@@ -8,6 +8,21 @@ Every failure of `test/chaos`, with its cause. Seeds refer to the schedule at th
 | `TestChaos` seed 170 and `TestContinuousFaults` seed 30, among others, at be889c0 | A store exited at startup: `rpc not supported for learner`. | A meta node with an empty or old disk rejoins as a learner, and etcd's interceptor then rejects our own Meta RPCs on that port. Only the etcd store knew that error as transient. | 6f2354e: every call through `rpc.Failover` skips a learner. |
 | The same run, the first on other machines | Nodes failed to start or restart: `address already in use`. | Local clusters assumed that ephemeral ports start at 32768. Those machines use 16384 to 32767, so outgoing connections took reserved ports. | 25a5a38: the range is read from the kernel. |
 | `TestChaos` seed 82 at 25a5a38 (hung, then slow disk under churn) | The scan stopped for good at 99%. The range directory had a permanent hole. | Inferred from the source: only a replica that led at apply reported a split's child. If all applied the split as followers, the shrunk parent evicted the old entry, and the idle child elects a leader only on a request, which nobody could route. | 906ff7c: every replica reports the child, and the audit reports every replica again in turn. |
+| `TestWorkersDestroyedBetweenPhases` at 906ff7c, in one of three runs | Stores served 103,244 rows for a crash-free scan of 100,000. The index was correct. | Inferred from the source: without a directory estimate, a scan sizes its next window from the short tail of the previous range. Each store in the window gets the whole row limit, and the surplus is discarded. | Open. |
+
+## Seed runs
+
+On 8-core VMs, three seeds at a time.
+
+| Commit | `TestChaos` | `TestContinuousFaults` |
+|---|---|---|
+| be889c0 | 190 of 207 passed | 36 of 42 passed |
+| 25a5a38 | 205 of 207 passed | 42 of 42 passed |
+| 906ff7c | 208 of 208 passed (seeds 1 to 208) | 12 of 12 passed |
+
+No run violated a safety check. At 25a5a38, `TestWritesResumeAfterNodeDeath` measured these longest
+write outages, once each: store killed 0.18 s, store stopped 3.57 s, meta leader killed 1.45 s, meta
+leader stopped 1.14 s.
 
 ## Bugs in the tests
 
