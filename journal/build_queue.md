@@ -72,3 +72,8 @@ below the new end.
   The simulation had no such fault and no check for needless rescans; with both, seed 3 of the new
   scenario failed. A worker's own view is no longer enough, and the owner revokes its claim after
   30 s instead. The cost: if two stores answer meta but no worker, the build waits for them.
+- Without any crash, stores served 103,244 rows for a scan of 100,000. The range client took the few
+  rows at the end of one range for the size of the next ranges, whose sizes the directory did not
+  know yet, requested several at once and discarded the surplus. It now widens its window only after
+  a whole range. `TestScanBlocksLearnsNoRangeSizeFromTheEndOfARange` reproduces that cause. Ranges
+  that are much larger than both their estimate and their predecessor can still be read in vain.

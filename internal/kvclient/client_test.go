@@ -97,6 +97,30 @@ func TestScanBlocksRequestsFewRowsBeyondItsLimit(t *testing.T) {
 	require.LessOrEqual(t, cluster.servedRowCount, fakeRowCount*21/20)
 }
 
+// firstEstimateCluster has a directory that knows the size of only the first range, as after a load.
+type firstEstimateCluster struct{ *fakeCluster }
+
+func (cluster firstEstimateCluster) LookupRanges(ctx context.Context, request *pb.LookupRangesRequest) (*pb.LookupRangesResponse, error) {
+	response, err := cluster.fakeCluster.LookupRanges(ctx, request)
+	for _, report := range response.Ranges {
+		if findRow(report.Route.Range.Span.StartKey) > 0 {
+			report.RowCount = 0
+		}
+	}
+	return response, err
+}
+
+func TestScanBlocksLearnsNoRangeSizeFromTheEndOfARange(t *testing.T) {
+	const rangeCount, rowLimit = 20, 150
+	cluster := newFakeCluster(1, rangeCount)
+	span := keys.MakeKeyspaceSpan(fakeKeyspaceID)
+	span.StartKey = makeRowKey(fakeRowCount/rangeCount - 2)
+	_, err := New(concurrency.System, firstEstimateCluster{cluster}).ScanBlocks(t.Context(), ScanOptions{Span: span, RowLimit: rowLimit},
+		func(*pb.ScanChunk) error { return nil })
+	require.NoError(t, err)
+	require.Equal(t, rowLimit, cluster.servedRowCount)
+}
+
 func TestKeyRequestsFollowSplitsAndMerges(t *testing.T) {
 	runSeeds(t, func(t *testing.T, _ *fakeCluster, client *Client) {
 		counters := new(Counters)

@@ -94,7 +94,7 @@ func (scan *blockScan) selectWindow(ctx context.Context) (*pb.Span, error) {
 		}
 		expectedRowCount += max(current.rowCount, scan.rangeRowCount)
 		if rangeCount == 0 {
-			startsWithinRange = current.rowCount == 0 && !bytes.Equal(current.startKey, window.StartKey)
+			startsWithinRange = !bytes.Equal(current.startKey, window.StartKey)
 		} else if expectedRowCount > min(scan.remainingRowCount, windowRowCount) {
 			break
 		}
