@@ -164,7 +164,7 @@ func (writer *commandWriter) checkMutation(mutation *pb.Mutation, startTimestamp
 	case !mutation.IsExpectedAbsent:
 		return true, nil
 	}
-	_, exists, err := writer.engine.readValue(writer.state, cursor, isValid, key, math.MaxUint64)
+	_, exists, err := readValue(writer.state, &baseLookup{engine: writer.engine}, cursor, isValid, key, math.MaxUint64)
 	if exists {
 		writer.response.ExistingKey = key
 	}

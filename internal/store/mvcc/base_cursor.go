@@ -116,6 +116,66 @@ func (cursor *baseCursor) loadNextBlock(reader *segment.Reader) error {
 	return nil
 }
 
+// baseLookup reads base rows by key. It decodes a block once for consecutive keys that fall into it.
+type baseLookup struct {
+	engine *Engine
+	// nextKey is the key of the following call, or the current key if there is none.
+	nextKey []byte
+	// rows holds a block of file, unless file is nil.
+	file *pb.FileReference
+	rows *block.Rows
+}
+
+func (lookup *baseLookup) close() {
+	if lookup.rows != nil {
+		rowsPool.Put(lookup.rows)
+	}
+}
+
+func (lookup *baseLookup) getTuple(file *pb.FileReference, key []byte) (tuple []byte, isFound bool, err error) {
+	if lookup.file != file || !isKeyWithin(key, lookup.rows.Keys.At(0), lookup.rows.Keys.At(lookup.rows.Len()-1)) {
+		lookup.file = nil
+		err = lookup.engine.useFile(file, func(reader *segment.Reader) (err error) {
+			if index, isShared := lookup.findSharedBlock(reader, key); isShared {
+				return lookup.loadBlock(file, reader, index)
+			}
+			tuple, isFound, err = reader.Get(key)
+			return err
+		})
+		if err != nil || lookup.file == nil {
+			return tuple, isFound, err
+		}
+	}
+	if row, isFound := lookup.rows.Keys.Search(key); isFound {
+		return lookup.rows.AppendTuple([]byte{}, row), true, nil
+	}
+	return nil, false, nil
+}
+
+// findSharedBlock returns the block that holds both key and a greater nextKey.
+func (lookup *baseLookup) findSharedBlock(reader *segment.Reader, key []byte) (index int, isShared bool) {
+	if bytes.Compare(key, lookup.nextKey) >= 0 {
+		return 0, false
+	}
+	first, end := reader.FindBlocks(&pb.Span{StartKey: key, EndKey: lookup.nextKey})
+	return first, first < end && isKeyWithin(lookup.nextKey, key, reader.GetBlock(first).LastKey)
+}
+
+func (lookup *baseLookup) loadBlock(file *pb.FileReference, reader *segment.Reader, index int) error {
+	if lookup.rows == nil {
+		lookup.rows = rowsPool.Get().(*block.Rows)
+	}
+	err := decodeBlock(reader, index, false, lookup.rows)
+	if err == nil && lookup.rows.Len() > 0 {
+		lookup.file = file
+	}
+	return err
+}
+
+func isKeyWithin(key, firstKey, lastKey []byte) bool {
+	return bytes.Compare(key, firstKey) >= 0 && bytes.Compare(key, lastKey) <= 0
+}
+
 // baseProbe tests keys for presence in base. It keeps the keys of the last block that it read.
 type baseProbe struct {
 	engine *Engine
@@ -129,7 +189,7 @@ func (probe *baseProbe) containsKey(part *pb.Segment, key []byte) (bool, error) 
 		return false, nil
 	}
 	keys := &probe.rows.Keys
-	if probe.file != part.File || bytes.Compare(key, keys.At(0)) < 0 || bytes.Compare(key, keys.At(keys.Len()-1)) > 0 {
+	if probe.file != part.File || !isKeyWithin(key, keys.At(0), keys.At(keys.Len()-1)) {
 		probe.file = nil
 		err := probe.engine.useFile(part.File, func(reader *segment.Reader) error {
 			first, end := reader.FindBlocks(&pb.Span{StartKey: key, EndKey: append(key[:len(key):len(key)], 0)})

@@ -6,7 +6,6 @@ import (
 
 	"rangefill/internal/keys"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/segment"
 	"rangefill/internal/store/rangestate"
 )
 
@@ -29,7 +28,10 @@ func (engine *Engine) Get(view View, request *pb.GetRequest) (_ *pb.KVResponse, 
 	}
 	defer func() { err = errors.Join(err, cursor.close()) }()
 	response, sizeBytes := &pb.KVResponse{}, 0
-	for _, key := range request.Keys {
+	base := baseLookup{engine: engine}
+	defer base.close()
+	for position, key := range request.Keys {
+		base.nextKey = request.Keys[min(position+1, len(request.Keys)-1)]
 		if rejection := rangestate.CheckKey(view.State, key); rejection != nil {
 			return nil, rejection
 		}
@@ -40,7 +42,7 @@ func (engine *Engine) Get(view View, request *pb.GetRequest) (_ *pb.KVResponse, 
 		if len(response.Locks) > 0 {
 			continue
 		}
-		value, exists, err := engine.readValue(view.State, cursor, isValid, key, request.Timestamp)
+		value, exists, err := readValue(view.State, &base, cursor, isValid, key, request.Timestamp)
 		if err != nil {
 			return nil, err
 		}
@@ -57,7 +59,7 @@ func (engine *Engine) Get(view View, request *pb.GetRequest) (_ *pb.KVResponse, 
 
 // readValue merges base with the key's delta. If isValid, the cursor is at the key's newest record
 // at or below timestamp, which is not a lock that changes the value.
-func (engine *Engine) readValue(state *pb.RangeState, cursor *keyCursor, isValid bool, key []byte, timestamp uint64) (value []byte, exists bool, err error) {
+func readValue(state *pb.RangeState, base *baseLookup, cursor *keyCursor, isValid bool, key []byte, timestamp uint64) (value []byte, exists bool, err error) {
 	for isValid && !cursor.record.changesValue() {
 		isValid = cursor.next()
 	}
@@ -65,11 +67,7 @@ func (engine *Engine) readValue(state *pb.RangeState, cursor *keyCursor, isValid
 		return nil, false, cursor.err
 	}
 	if part := rangestate.FindSegment(state, key); isVisible(part, timestamp) && (!isValid || cursor.timestamp <= part.Timestamp) {
-		err = engine.useFile(part.File, func(reader *segment.Reader) (err error) {
-			value, exists, err = reader.Get(key)
-			return err
-		})
-		if exists || err != nil {
+		if value, exists, err = base.getTuple(part.File, key); exists || err != nil {
 			return value, exists, err
 		}
 	}
