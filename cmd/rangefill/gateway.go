@@ -28,5 +28,6 @@ func newGatewayCommand() *cobra.Command {
 		return gateway.Run(ctx, environment, options)
 	})
 	command.Flags().BoolVar(&options.RequiresTLS, "require-tls", false, "refuse SQL connections without TLS")
+	addByteSizeFlag(command, &options.MaxHeapBytes, "max-heap-bytes", "live memory above which large statements fail; the process may take twice as much (default 4GiB)")
 	return command
 }

@@ -211,8 +211,15 @@ func (table *randomTable) makePredicate(depth int) string {
 }
 
 func (table *randomTable) makeQuery() string {
-	// A join sees trailing spaces; see docs/sql.md.
-	if table.IntN(10) == 0 && !slices.Contains(table.types[0].values, "' '") {
+	if table.IntN(8) == 0 {
+		return fmt.Sprintf(pickOne(table.Rand,
+			"SELECT MIN(id), COUNT(*), COUNT(DISTINCT c1) FROM %s HINT GROUP BY c0 ORDER BY 1",
+			"SELECT COUNT(*) FROM (SELECT DISTINCT c0, c1 FROM %s HINT) AS pairs",
+			"SELECT COUNT(*) FROM (SELECT c0 FROM %[1]s HINT WHERE id < 9 UNION SELECT c0 FROM %[1]s WHERE id > 44) AS merged",
+			"SELECT COUNT(*) FROM (SELECT c0 FROM %[1]s HINT EXCEPT SELECT c0 FROM %[1]s WHERE id < 9) AS remaining",
+		), table.name)
+	}
+	if table.IntN(10) == 0 {
 		return fmt.Sprintf("SELECT x.id, COUNT(y.id) FROM %[1]s x LEFT JOIN %[1]s y HINT ON y.c0 = x.c0 WHERE x.id %s GROUP BY x.id ORDER BY x.id",
 			table.name, pickOne(table.Rand, "< 9", "+ 0 < 9"))
 	}

@@ -7,6 +7,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -25,6 +26,9 @@ import (
 	"rangefill/internal/node"
 )
 
+// DefaultMaxHeapBytes leaves room for a transaction of the maximum size.
+const DefaultMaxHeapBytes = 4 << 30
+
 const (
 	// serverVersion is what clients use to choose their SQL dialect.
 	serverVersion = "8.0.33-rangefill"
@@ -36,6 +40,8 @@ const (
 type Options struct {
 	// RequiresTLS refuses connections without TLS, which is otherwise offered.
 	RequiresTLS bool
+	// MaxHeapBytes is the live heap above which statements are interrupted. 0 = DefaultMaxHeapBytes.
+	MaxHeapBytes uint64
 }
 
 // Run serves SQL on the node's listen address until ctx ends.
@@ -55,6 +61,9 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	defer stopExecutor()
 
 	connections := newHandler(executor)
+	background.Go(func() {
+		connections.watchConnections(executorContext, cmp.Or(options.MaxHeapBytes, DefaultMaxHeapBytes))
+	})
 	socket, err := new(net.ListenConfig).Listen(ctx, "tcp", environment.Config.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen for SQL on %s: %w", environment.Config.ListenAddress, err)

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -56,12 +57,17 @@ var _ mysql.Handler = (*handler)(nil)
 // connection is the ClientData of a protocol connection.
 type connection struct {
 	protocol *mysql.Conn
+	socket   syscall.RawConn
 	ctx      context.Context
 	cancel   context.CancelFunc
 	// session is nil until the client has authenticated.
 	session *sqlexec.Session
 	// isBusy is set during a statement or an open transaction.
 	isBusy atomic.Bool
+	// clientDeadline is set while a snapshot is held and the client must act. computingSince is the
+	// time of the start or the last output of a running query or write. See watchConnections.
+	clientDeadline, computingSince atomic.Int64
+	isOverMemoryLimit              atomic.Bool
 	// prepared also outlives COM_STMT_CLOSE, because many drivers prepare before every execution.
 	prepared      map[preparedKey]*preparedStatement
 	preparedBytes int
@@ -105,7 +111,7 @@ func (handler *handler) drain(timeout time.Duration) {
 }
 
 func (handler *handler) NewConnection(protocol *mysql.Conn) {
-	created := &connection{protocol: protocol, prepared: map[preparedKey]*preparedStatement{}}
+	created := &connection{protocol: protocol, socket: protocol.Conn.(*coalescingConn).socket, prepared: map[preparedKey]*preparedStatement{}}
 	created.ctx, created.cancel = context.WithCancel(context.Background())
 	protocol.ClientData = created
 	protocol.StatusFlags |= mysql.ServerStatusAutocommit
@@ -151,7 +157,7 @@ func (handler *handler) ComResetConnection(protocol *mysql.Conn) error {
 	}
 	current.session.SetCurrentDatabase(database)
 	current.updateStatus()
-	current.isBusy.Store(false)
+	current.markIdle()
 	return nil
 }
 
@@ -253,14 +259,23 @@ func (connection *connection) getPrepared(text string) (*preparedStatement, erro
 
 func (handler *handler) execute(current *connection, statement *sqlparse.Statement, bindings sqlexec.Bindings, send func(*sqltypes.Result) error) error {
 	current.isBusy.Store(true)
-	defer func() { current.isBusy.Store(current.session.IsInTransaction()) }()
+	defer current.markIdle()
 	if handler.isDraining.Load() && !current.session.IsInTransaction() {
 		return sqlerror.ServerShutdown.New("Server shutdown in progress")
 	}
 	startTime := time.Now()
-	writer := &resultWriter{send: send}
+	durationMetric := getDurationMetric(statement)
+	// Schema changes and commands run to their end.
+	isInterruptible := durationMetric != otherSeconds
+	current.markComputing(isInterruptible)
+	writer := &resultWriter{send: func(result *sqltypes.Result) error {
+		current.computingSince.Store(0)
+		current.clientDeadline.Store(getUptime() + int64(sendTimeout))
+		defer current.markComputing(isInterruptible)
+		return send(result)
+	}}
 	err := current.session.Execute(current.ctx, statement, bindings, writer)
-	getDurationMetric(statement).Observe(time.Since(startTime).Seconds())
+	durationMetric.Observe(time.Since(startTime).Seconds())
 	current.updateStatus()
 	if err == nil {
 		return writer.finish()
@@ -269,8 +284,28 @@ func (handler *handler) execute(current *connection, statement *sqlparse.Stateme
 	if errors.Is(err, sqlexec.ErrOutcomeUnknown) {
 		slog.Warn("closing a connection whose statement has an unknown outcome", "connection_id", current.protocol.ConnectionID, "error", err)
 		current.close()
+	} else if sqlError, ok := errors.AsType[*mysql.SQLError](err); ok && sqlError.Num == int(sqlerror.Interrupted) && current.isOverMemoryLimit.Load() {
+		return sqlerror.OutOfMemory.New("Out of memory for sorts, groups and joins; read fewer rows, add an index, or raise the gateway's --max-heap-bytes")
 	}
 	return err
+}
+
+func (connection *connection) markComputing(isInterruptible bool) {
+	connection.clientDeadline.Store(0)
+	if isInterruptible {
+		connection.isOverMemoryLimit.Store(false)
+		connection.computingSince.Store(getUptime())
+	}
+}
+
+func (connection *connection) markIdle() {
+	var deadline int64
+	if connection.session.IsInTransaction() {
+		deadline = getUptime() + int64(connection.session.GetIdleTimeout())
+	}
+	connection.computingSince.Store(0)
+	connection.clientDeadline.Store(deadline)
+	connection.isBusy.Store(deadline != 0)
 }
 
 func getDurationMetric(statement *sqlparse.Statement) prometheus.Observer {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"net"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -23,12 +24,14 @@ func (listener coalescingListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &coalescingConn{Conn: accepted}, nil
+	socket, err := accepted.(*net.TCPConn).SyscallConn()
+	return &coalescingConn{Conn: accepted, socket: socket}, err
 }
 
 // coalescingConn holds output back until the server reads or closes, which it does after every reply.
 type coalescingConn struct {
 	net.Conn
+	socket syscall.RawConn
 	// mutex guards pending, because KILL closes a connection from another goroutine.
 	mutex   sync.Mutex
 	pending []byte

@@ -15,7 +15,6 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"slices"
 	"sync/atomic"
 
 	"rangefill/internal/bulkload"
@@ -121,9 +120,6 @@ func Import(ctx context.Context, meta *metaclient.Client, table catalog.Table, p
 func newSortedInput(table *pb.Table, paths []string, options Options) (*sortedInput, error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
-	}
-	if position := slices.IndexFunc(table.Checks, (*pb.Check).GetIsEnforced); position >= 0 {
-		return nil, fmt.Errorf("import cannot enforce CHECK constraint %s; use INSERT", table.Checks[position].Name)
 	}
 	if len(paths) > maxFileCount {
 		return nil, fmt.Errorf("file_count=%d (expected at most %d)", len(paths), maxFileCount)

@@ -218,6 +218,22 @@ func TestMissingColumnsGetDefaultsAndGeneratedValues(t *testing.T) {
 	require.ErrorContains(t, err, "neither a constant")
 }
 
+func TestCheckConstraintsAreEnforced(t *testing.T) {
+	table := makeTable(t, "id int", "price decimal(6,2)?", "state varchar(9)")
+	table.Checks = []*pb.Check{
+		{Name: "is_positive", Expression: "(`price` > 0)", IsEnforced: true},
+		{Name: "is_known", Expression: "(`state` IN ('new', 'paid'))", IsEnforced: true},
+		{Name: "is_ignored", Expression: "(`id` > 5)"},
+	}
+	rows, err := importRows(t, table, Options{}, "id,price,state\n1,0.01,new\n2,,paid\n")
+	require.NoError(t, err)
+	require.Equal(t, []string{"1|0.01|new", "2|NULL|paid"}, rows)
+	_, err = importRows(t, table, Options{}, "id,price,state\n1,1,new\n2,0,paid\n")
+	require.ErrorContains(t, err, "line 3: the row violates CHECK constraint is_positive")
+	_, err = importRows(t, table, Options{}, "id,price,state\n1,1,old\n")
+	require.ErrorContains(t, err, "line 2: the row violates CHECK constraint is_known")
+}
+
 func TestExternalSortOrdersRowsAndFindsDuplicates(t *testing.T) {
 	const rowCount = 200_000
 	table := makeTable(t, "id bigint", "code bigint?")

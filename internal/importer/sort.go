@@ -66,6 +66,7 @@ type sortedInput struct {
 	options     Options
 	parallelism int
 	codec       *rowcodec.Table
+	checks      []*rowcodec.Check
 	streams     []*stream
 	// partitionReaders holds *partitionReader values.
 	partitionReaders sync.Pool
@@ -82,6 +83,9 @@ type sortedInput struct {
 func (input *sortedInput) createStreams(table *pb.Table) (err error) {
 	if input.codec, err = rowcodec.NewTable(table); err != nil {
 		return err
+	}
+	if input.checks, err = input.codec.CompileChecks(); err != nil {
+		return fmt.Errorf("import cannot evaluate a constraint; use INSERT: %w", err)
 	}
 	input.streams = []*stream{{keyspaceID: table.KeyspaceId}}
 	for _, index := range table.Indexes {
@@ -208,6 +212,11 @@ func (worker *sortWorker) addRow(ordinal int64, position uint64) (err error) {
 			return fmt.Errorf("generate column %s: %w", codec.Columns[columnIndex].Descriptor.Name, err)
 		}
 		fields[columnIndex] = worker.number
+	}
+	for _, check := range worker.input.checks {
+		if err := check.CheckRow(fields); err != nil {
+			return err
+		}
 	}
 	if worker.row, err = codec.AppendRowKey(worker.row[:0], fields); err != nil {
 		return err

@@ -23,8 +23,8 @@ import (
 // or the machine. Gateways and workers must compute the same entry for a row.
 var indexableFunctions = strings.Fields(`abs ascii bin bit_count bit_length ceil ceiling char_length character_length
 	coalesce concat concat_ws crc32 date datediff day dayofmonth dayofweek dayofyear floor greatest hex hour if ifnull
-	instr isnull json_extract json_length json_type json_unquote lcase least left length locate lower lpad ltrim md5
-	microsecond mid minute mod month nullif octet_length ord quarter replace reverse right round rpad rtrim second sha
+	instr isnull json_extract json_length json_type json_unquote json_valid lcase least left length locate lower lpad ltrim md5
+	microsecond mid minute mod month nullif octet_length ord quarter regexp_like replace reverse right round rpad rtrim second sha
 	sha1 sha2 sign substr substring substring_index to_days truncate ucase unhex upper weekday year`)
 
 var getFunctionCatalog = sync.OnceValue(func() sql.Catalog {
@@ -32,6 +32,9 @@ var getFunctionCatalog = sync.OnceValue(func() sql.Catalog {
 	for _, builtIn := range function.BuiltIns {
 		if slices.Contains(indexableFunctions, builtIn.FunctionName()) {
 			catalog.Funcs[builtIn.FunctionName()] = builtIn
+			if corrected, ok := FindCorrectedFunction(builtIn.FunctionName()); ok {
+				catalog.Funcs[builtIn.FunctionName()] = corrected
+			}
 		}
 	}
 	return catalog

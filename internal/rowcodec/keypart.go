@@ -2,7 +2,6 @@ package rowcodec
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"unicode/utf8"
@@ -26,12 +25,8 @@ const (
 	escapeByte = 1
 )
 
-// A weight is written in 1, 2, 3 or 5 bytes. Its first byte gives the length and is never 0.
-const (
-	twoByteTag   = 0x80
-	threeByteTag = 0xe0
-	fiveByteTag  = 0xff
-)
+// DefaultCollation is that of a database that names none, as in MySQL 8.
+const DefaultCollation = sql.Collation_utf8mb4_0900_ai_ci
 
 var errTruncatedKey = errors.New("corrupt key: a key part is truncated")
 
@@ -41,10 +36,10 @@ type KeyPart struct {
 	// Column gives the type of the part's values. For an expression it is not a column of the table.
 	Column *Column
 	// getWeight is nil if the part is ordered by its bytes.
-	getWeight    sql.CollationSorter
-	asciiWeights *[utf8.RuneSelf]uint32
-	isPadded     bool
-	expression   *compiledExpression
+	getWeight  sql.CollationSorter
+	weights    *weightEncoder
+	isPadded   bool
+	expression *compiledExpression
 }
 
 func newKeyPart(table *Table, descriptor *pb.KeyPart) (*KeyPart, error) {
@@ -84,10 +79,7 @@ func (part *KeyPart) loadWeights() error {
 	if part.getWeight = collation.Sorter(); part.getWeight == nil {
 		return fmt.Errorf("column %s: collation %s is not supported", part.Column.Descriptor.Name, collation)
 	}
-	part.asciiWeights = new([utf8.RuneSelf]uint32)
-	for character := range part.asciiWeights {
-		part.asciiWeights[character] = uint32(part.getWeight(rune(character)))
-	}
+	part.weights = newWeightEncoder(part.getWeight)
 	return nil
 }
 
@@ -146,9 +138,9 @@ func (part *KeyPart) Append(destination, field []byte) []byte {
 		case part.Column.width != 0:
 			destination = append(destination, field...)
 		case part.isPadded:
-			destination = part.appendWeights(destination, part.truncateField(bytes.TrimRight(field, " ")))
+			destination = part.weights.appendText(destination, part.truncateField(bytes.TrimRight(field, " ")))
 		case part.getWeight != nil:
-			destination = part.appendWeights(destination, part.truncateField(field))
+			destination = part.weights.appendText(destination, part.truncateField(field))
 		default:
 			destination = appendEscaped(destination, part.truncateField(field))
 		}
@@ -170,31 +162,6 @@ func appendEscaped(destination, field []byte) []byte {
 	return append(append(destination, field[start:]...), terminator)
 }
 
-func (part *KeyPart) appendWeights(destination, text []byte) []byte {
-	for offset := 0; offset < len(text); {
-		var weight uint32
-		if text[offset] < utf8.RuneSelf {
-			weight = part.asciiWeights[text[offset]]
-			offset++
-		} else {
-			character, size := utf8.DecodeRune(text[offset:])
-			weight = uint32(part.getWeight(character))
-			offset += size
-		}
-		switch {
-		case weight < twoByteTag-1:
-			destination = append(destination, byte(weight+1))
-		case weight < (threeByteTag-twoByteTag)<<8:
-			destination = append(destination, twoByteTag+byte(weight>>8), byte(weight))
-		case weight < (fiveByteTag-threeByteTag)<<16:
-			destination = append(destination, threeByteTag+byte(weight>>16), byte(weight>>8), byte(weight))
-		default:
-			destination = binary.BigEndian.AppendUint32(append(destination, fiveByteTag), weight)
-		}
-	}
-	return append(destination, terminator)
-}
-
 func (part *KeyPart) getMask() byte {
 	if part.Descriptor.IsDescending {
 		return 0xff
@@ -212,7 +179,11 @@ func (part *KeyPart) measureEncoding(data []byte) (length int, isNull bool, err 
 		length += part.Column.width
 	} else {
 		for length < len(data) && data[length]^mask != terminator {
-			length += part.getSymbolLength(data[length] ^ mask)
+			if part.weights == nil {
+				length++
+			} else {
+				length += measureSymbol(data[length:], mask)
+			}
 		}
 		length++
 	}
@@ -220,19 +191,6 @@ func (part *KeyPart) measureEncoding(data []byte) (length int, isNull bool, err 
 		return 0, false, errTruncatedKey
 	}
 	return length, isNull, nil
-}
-
-func (part *KeyPart) getSymbolLength(firstByte byte) int {
-	switch {
-	case part.getWeight == nil || firstByte < twoByteTag:
-		return 1
-	case firstByte < threeByteTag:
-		return 2
-	case firstByte < fiveByteTag:
-		return 3
-	default:
-		return 5
-	}
 }
 
 // decodeEncoding returns the field of a non-NULL encoding that is not a weight string. It may

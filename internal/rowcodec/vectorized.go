@@ -37,24 +37,24 @@ func (encoder *IndexEncoder) AppendEntries(entries *block.Vector, rows *block.Ro
 }
 
 // appendUniformEntries fills the entries column by column. It applies, and reports true, if all
-// row keys have one length and every part is a fixed-width column without a NULL in rows.
+// row keys have one length and every part is a fixed-width column.
 func (encoder *IndexEncoder) appendUniformEntries(entries *block.Vector, rows *block.Rows) bool {
 	rowKeys, rowKeyWidth, isUniform := rows.Keys.GetUniform()
 	if !isUniform || slices.ContainsFunc(encoder.entryParts, func(part *KeyPart) bool { return part.getWeight != nil }) {
 		return false
 	}
-	var sourceBuffer [8][]byte
+	var sourceBuffer [8]*block.Vector
 	sources, entryWidth := sourceBuffer[:0], rowKeyWidth
 	for _, part := range encoder.Parts {
 		if part.expression != nil || part.Column.width == 0 {
 			return false
 		}
 		position, _ := slices.BinarySearch(encoder.fieldIndexes, part.Descriptor.ColumnIndex)
-		source, width, isUniform := rows.Fields[position].GetUniform()
-		if !isUniform || width != part.Column.width {
+		source := &rows.Fields[position]
+		if !part.hasValidFields(source) {
 			return false
 		}
-		sources, entryWidth = append(sources, source), entryWidth+width
+		sources, entryWidth = append(sources, source), entryWidth+part.Column.width
 		if part.Column.Descriptor.IsNullable {
 			entryWidth++
 		}
@@ -69,18 +69,60 @@ func (encoder *IndexEncoder) appendUniformEntries(entries *block.Vector, rows *b
 	}
 	partOffset := keys.PrefixLength
 	for partIndex, part := range encoder.Parts {
+		source, width, isUniform := sources[partIndex].GetUniform()
+		if !isUniform {
+			part.copyFields(output[partOffset:], entryWidth, sources[partIndex])
+			if partOffset += part.Column.width; part.Column.Descriptor.IsNullable {
+				partOffset++
+			}
+			continue
+		}
 		if part.Column.Descriptor.IsNullable {
 			for offset := partOffset; offset < len(output); offset += entryWidth {
 				output[offset] = valueMarker ^ part.getMask()
 			}
 			partOffset++
 		}
-		width := part.Column.width
-		copyStrided(output[partOffset:], entryWidth, sources[partIndex], width, width, part.getMask())
+		copyStrided(output[partOffset:], entryWidth, source, width, width, part.getMask())
 		partOffset += width
 	}
 	copyStrided(output[partOffset:], entryWidth, rowKeys[keys.PrefixLength:], rowKeyWidth, rowKeyWidth-keys.PrefixLength, 0)
 	return true
+}
+
+// hasValidFields reports whether checkField accepts every value of a fixed-width column.
+func (part *KeyPart) hasValidFields(source *block.Vector) bool {
+	if _, width, isUniform := source.GetUniform(); isUniform {
+		return width == part.Column.width
+	}
+	width, isNullable := part.Column.width, part.Column.Descriptor.IsNullable
+	for row := range source.Len() {
+		if field := source.At(row); len(field) != width && (field != nil || !isNullable) {
+			return false
+		}
+	}
+	return true
+}
+
+// copyFields writes the encoding of each value of source, which may be NULL, to one stride of destination.
+func (part *KeyPart) copyFields(destination []byte, stride int, source *block.Vector) {
+	if part.Column.width != FixedFieldBytes || !part.Column.Descriptor.IsNullable {
+		for row := range source.Len() {
+			part.Append(destination[row*stride:row*stride], source.At(row))
+		}
+		return
+	}
+	mask := part.getMask()
+	wordMask := uint64(mask) * 0x0101010101010101
+	for row := range source.Len() {
+		marker, word := byte(nullMarker), uint64(0)
+		if field := source.At(row); field != nil {
+			marker, word = valueMarker, binary.LittleEndian.Uint64(field)
+		}
+		output := destination[row*stride:][:1+FixedFieldBytes]
+		output[0] = marker ^ mask
+		binary.LittleEndian.PutUint64(output[1:], word^wordMask)
+	}
 }
 
 // copyStrided copies width bytes, XORed with mask, from each stride of source to each stride of

@@ -75,10 +75,14 @@ type loader struct {
 
 func newLoader(dataset Dataset, partitionCount uint64) (*loader, error) {
 	definition := &pb.Table{Database: DatabaseName, Name: TableName, Comment: dataset.formatComment(), PrimaryKey: []*pb.KeyPart{{ColumnIndex: 0}}}
+	definition.Collation = rowcodec.DefaultCollation.Name()
 	for _, column := range dataset.getColumns() {
 		descriptor, err := rowcodec.MakeColumn(column.name, column.sqlType, false)
 		if err != nil {
 			return nil, err
+		}
+		if descriptor.Kind == pb.ColumnKind_COLUMN_KIND_TEXT {
+			descriptor.Collation = definition.Collation
 		}
 		definition.Columns = append(definition.Columns, descriptor)
 	}

@@ -16,6 +16,7 @@ const (
 	DatabaseExists       Code = 1007
 	DatabaseNotDropped   Code = 1008
 	IllegalOption        Code = 1031
+	OutOfMemory          Code = 1038
 	TableExists          Code = 1050
 	UnknownTable         Code = 1051
 	ServerShutdown       Code = 1053

@@ -39,10 +39,8 @@ func correctComparisons(ctx *sql.Context, root sql.Node) (sql.Node, transform.Tr
 			query, identity, err := correctComparisons(ctx, current.Query)
 			return current.WithQuery(query), identity, err
 		case *expression.Like:
-			// The engine turns a pattern into a range without regard to escapes, unless ESCAPE is given.
-			if pattern, ok := current.RightChild.(*expression.Literal); ok && current.Escape == nil && strings.Contains(fmt.Sprint(pattern.Value()), `\`) {
-				return expression.NewLike(current.LeftChild, pattern, expression.NewLiteral(`\`, types.LongText)), transform.NewTree, nil
-			}
+			corrected := correctLike(ctx, current)
+			return corrected, transform.TreeIdentity(corrected == current), nil
 		case expression.Comparer, *expression.Between:
 			corrected, err := correctOperands(ctx, current)
 			if err != nil {
@@ -54,6 +52,22 @@ func correctComparisons(ctx *sql.Context, root sql.Node) (sql.Node, transform.Tr
 		return current, transform.SameTree, nil
 	})
 	return root, identity && sortIdentity, err
+}
+
+func correctLike(ctx *sql.Context, like *expression.Like) sql.Expression {
+	switch pattern := like.RightChild.(type) {
+	case *expression.Literal:
+		// The engine turns a pattern into a range without regard to escapes, unless ESCAPE is given.
+		if like.Escape == nil && strings.Contains(fmt.Sprint(pattern.Value()), `\`) {
+			return expression.NewLike(like.LeftChild, pattern, expression.NewLiteral(`\`, types.LongText))
+		}
+	case *expression.Binary:
+		// LIKE BINARY would use the collation of the left side.
+		if types.IsTextOnly(like.LeftChild.Type(ctx)) {
+			return expression.NewLike(expression.NewBinary(like.LeftChild), pattern, like.Escape)
+		}
+	}
+	return like
 }
 
 func trimSortKeys(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
@@ -72,7 +86,7 @@ func trimSortKeys(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIden
 }
 
 // trimOperands removes the trailing spaces of strings that are compared with a PAD SPACE column. It
-// leaves an equality of two columns, which a join must recognize.
+// leaves an equality of two columns to trimEqualities.
 func trimOperands(ctx *sql.Context, operands []sql.Expression, isRange bool) bool {
 	isPaddedColumn := func(operand sql.Expression) bool {
 		return rowcodec.IsPadded(operand.Type(ctx)) && hasColumn(ctx, operand)
@@ -162,13 +176,8 @@ func preventUnsoundPlans(ctx *sql.Context, comparison sql.Expression) sql.Expres
 		// A lookup or hash join uses the collation of only one side.
 		leftType, isLeftText := comparison.Left().Type(ctx).(sql.StringType)
 		rightType, isRightText := comparison.Right().Type(ctx).(sql.StringType)
-		switch {
-		case !isLeftText || !isRightText || !hasColumn(ctx, comparison.Left()) || !hasColumn(ctx, comparison.Right()):
-		case leftType.Collation() != rightType.Collation():
+		if isLeftText && isRightText && leftType.Collation() != rightType.Collation() && hasColumn(ctx, comparison.Left()) && hasColumn(ctx, comparison.Right()) {
 			return expression.WrapExpression(comparison)
-		case rowcodec.IsPadded(leftType):
-			// A lookup ignores trailing spaces and a hash join does not, so the lookup's rows are checked again.
-			return expression.NewAnd(comparison, expression.WrapExpression(comparison))
 		}
 	}
 	return comparison
@@ -225,4 +234,9 @@ func hasColumn(ctx *sql.Context, operand sql.Expression) bool {
 		_, isColumn := node.(*expression.GetField)
 		return isColumn
 	})
+}
+
+// Function implements sql.FunctionProvider, which takes precedence over the engine's functions.
+func (*provider) Function(_ *sql.Context, _, name string) (sql.Function, bool) {
+	return rowcodec.FindCorrectedFunction(name)
 }

@@ -130,7 +130,7 @@ func (session *Session) changeDatabase(ctx *sql.Context, change *ast.DBDDL) erro
 	tables := session.executor.cluster.Catalog
 	switch strings.ToLower(change.Action) {
 	case ast.CreateStr:
-		collation, err := parseDatabaseOptions(change.CharsetCollate)
+		collation, err := parseDatabaseOptions(ctx, change.CharsetCollate)
 		if err = cmp.Or(err, checkIdentifier(change.DBName)); err != nil {
 			return err
 		}
@@ -149,7 +149,7 @@ func (session *Session) changeDatabase(ctx *sql.Context, change *ast.DBDDL) erro
 	return sqlerror.NewNotSupported("ALTER DATABASE")
 }
 
-func parseDatabaseOptions(options []*ast.CharsetAndCollate) (sql.CollationID, error) {
+func parseDatabaseOptions(ctx *sql.Context, options []*ast.CharsetAndCollate) (sql.CollationID, error) {
 	var characterSet, collationName string
 	for _, option := range options {
 		switch strings.ToLower(option.Type) {
@@ -163,11 +163,14 @@ func parseDatabaseOptions(options []*ast.CharsetAndCollate) (sql.CollationID, er
 			}
 		}
 	}
-	collation, err := sql.ParseCollation(characterSet, collationName, false)
-	if err == nil && collation == sql.Collation_Unspecified {
-		collation = sql.Collation_Default
+	if characterSet == "" && collationName == "" {
+		value, err := ctx.GetSessionVariable(ctx, "collation_server")
+		if err != nil {
+			return 0, err
+		}
+		collationName = fmt.Sprint(value)
 	}
-	return collation, err
+	return sql.ParseCollation(characterSet, collationName, false)
 }
 
 func (session *Session) renameTable(ctx *sql.Context, rename *ast.DDL) error {

@@ -90,7 +90,10 @@ func (harness *harness) NewContext() *sql.Context {
 func (harness *harness) NewSession() *sql.Context {
 	session := harness.executor.NewSession(uint32(len(harness.sessions)+1), sql.Client{User: node.RootUser, Address: "localhost"}, "", sql.Services{})
 	harness.sessions = append(harness.sessions, session)
-	return sql.NewContext(harness.test.Context(), sql.WithSession(session))
+	ctx := sql.NewContext(harness.test.Context(), sql.WithSession(session))
+	// The suites expect the engine's default collation, which is not MySQL's.
+	require.NoError(harness.test, ctx.SetSessionVariable(ctx, "collation_server", sql.Collation_Default.Name()))
+	return ctx
 }
 
 func (harness *harness) QueryWithBindings(ctx *sql.Context, text string, _ ast.Statement, _ map[string]ast.Expr, _ *sql.QueryFlags) (sql.Schema, sql.RowIter, *sql.QueryFlags, error) {

@@ -49,6 +49,9 @@ func (session *Session) analyzeStatement(ctx *sql.Context, statement *sqlparse.S
 		}
 	}
 	node, err = session.executor.engine.Analyzer.Analyze(ctx, node, nil, flags)
+	if err == nil {
+		node, _, err = trimEqualities(ctx, node)
+	}
 	if explain, ok := node.(*plan.DescribeQuery); ok && err == nil {
 		node, err = sqltable.ExposeIndexScans(ctx, explain)
 	}

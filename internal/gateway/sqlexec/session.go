@@ -68,6 +68,11 @@ func (session *Session) Close() {
 	session.executor.engine.ProcessList.RemoveConnection(session.ID())
 }
 
+// InterruptStatement is KILL QUERY.
+func (executor *Executor) InterruptStatement(connectionID uint32) {
+	executor.engine.ProcessList.Kill(connectionID)
+}
+
 // GetStatement implements sqltable.Session.
 func (session *Session) GetStatement() *sqltable.Statement { return session.statement }
 

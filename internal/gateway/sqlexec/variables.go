@@ -18,12 +18,19 @@ import (
 	"rangefill/internal/gateway/sqlparse"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/keys"
+	"rangefill/internal/rowcodec"
 )
 
 const (
 	// snapshotIsolation is MySQL's closest name for the only isolation level.
 	snapshotIsolation  = "REPEATABLE-READ"
 	settingReadTimeout = 10 * time.Second
+	// idleTimeoutVariable has MariaDB's name and unit, seconds.
+	idleTimeoutVariable = "idle_transaction_timeout"
+	defaultIdleTimeout  = 10 * time.Minute
+	maxIdleTimeout      = 24 * time.Hour
+	// utcTimeZone is the zone of every session, because TIMESTAMP values are not converted.
+	utcTimeZone = "+00:00"
 )
 
 var rowLimitType = types.NewSystemUintType(queue.RowLimitSetting, 0, math.MaxInt64)
@@ -38,6 +45,12 @@ func defineVariables(jobs *queue.Client) error {
 			defer cancel()
 			return jobs.GetRowLimit(ctx)
 		},
+	}, &sql.MysqlSystemVariable{
+		Name: "time_zone", Scope: sql.GetMysqlScope(sql.SystemVariableScope_Both), Dynamic: true,
+		Type: types.NewSystemEnumType("time_zone", utcTimeZone, "UTC"), Default: utcTimeZone,
+	}, &sql.MysqlSystemVariable{
+		Name: idleTimeoutVariable, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Both), Dynamic: true,
+		Type: types.NewSystemIntType(idleTimeoutVariable, 1, int64(maxIdleTimeout.Seconds()), false), Default: int64(defaultIdleTimeout.Seconds()),
 	}}
 	for _, name := range []string{"transaction_isolation", "tx_isolation"} {
 		variables = append(variables, &sql.MysqlSystemVariable{
@@ -56,8 +69,15 @@ func defineVariables(jobs *queue.Client) error {
 	return sql.SystemVariables.AssignValues(map[string]any{
 		// No path lies under this one. The parser also rejects every clause that names a file.
 		"secure_file_priv": os.DevNull, "max_allowed_packet": int64(4 * keys.MaxValueBytes), "version_comment": "rangefill",
-		"lower_case_table_names": int64(2),
+		"lower_case_table_names": int64(2), "collation_server": rowcodec.DefaultCollation.Name(),
 	})
+}
+
+// GetIdleTimeout returns how long the client may leave a transaction open without a statement.
+func (session *Session) GetIdleTimeout() time.Duration {
+	value, _ := session.GetSessionVariable(nil, idleTimeoutVariable)
+	seconds, _ := value.(int64)
+	return time.Duration(seconds) * time.Second
 }
 
 // GetAllSessionVariables implements sql.Session for SHOW VARIABLES, which would otherwise report the

@@ -13,7 +13,7 @@ import (
 // acceptedTableOptions maps an option to its accepted values; nil accepts any.
 var acceptedTableOptions = map[string][]string{
 	"character set": nil, "collate": nil, "comment": nil, "auto_increment": nil,
-	"engine": {"innodb"}, "row_format": {"default", "dynamic"},
+	"engine": {"innodb"}, "row_format": {"default", "dynamic", "compact"},
 }
 
 func checkDDL(ddl *ast.DDL, source *source) error {
@@ -43,7 +43,7 @@ func checkTableSpec(spec *ast.TableSpec, source *source) error {
 	}
 	for _, constraint := range spec.Constraints {
 		if _, isCheck := constraint.Details.(*ast.CheckConstraintDefinition); !isCheck {
-			return sqlerror.NewNotSupported("foreign keys")
+			return sqlerror.NewNotSupported("foreign keys; remove the constraint and keep an index on its columns")
 		}
 	}
 	// The parser drops INVISIBLE from a column, so every occurrence must be accounted for.
@@ -93,7 +93,7 @@ func checkAlterTable(alter *ast.AlterTable, optionCount int) error {
 	})
 	if len(alter.PartitionSpecs) > 0 || clauseCount-len(alter.Statements) != optionCount ||
 		slices.ContainsFunc(alter.Statements, func(clause *ast.DDL) bool { return clause.IndexSpec == nil }) {
-		return sqlerror.NewNotSupported("this ALTER TABLE clause; it supports ADD, DROP, RENAME and ALTER INDEX")
+		return sqlerror.NewNotSupported("this ALTER TABLE clause; it supports ADD INDEX, DROP INDEX, RENAME INDEX and ALTER INDEX")
 	}
 	return nil
 }

@@ -21,7 +21,7 @@ SELECT name FROM collated.t WHERE name IN ('z', 'A', 'a') => ä | Z
 INSERT INTO collated.t VALUES ('b ', 'b  ')
 SELECT name FROM collated.t WHERE name = 'b' => b
 SELECT CONCAT(exact, '.') FROM collated.t WHERE exact = 'b ' => b. | b  .
-SELECT COUNT(*) FROM collated.t x JOIN collated.t y ON y.exact = x.exact WHERE x.name = 'b' => 1
+SELECT COUNT(*) FROM collated.t x JOIN collated.t y ON y.exact = x.exact WHERE x.name = 'b' => 2
 CREATE UNIQUE INDEX duplicated ON collated.t (exact) => error 1062
 DROP DATABASE collated
 b> SELECT * FROM collated.t ~> error 1(146|049)

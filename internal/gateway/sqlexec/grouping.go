@@ -1,0 +1,268 @@
+package sqlexec
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
+	"github.com/dolthub/go-mysql-server/sql/hash"
+	"github.com/dolthub/go-mysql-server/sql/iters"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/rowexec"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/zeebo/xxh3"
+
+	"rangefill/internal/rowcodec"
+)
+
+// groupingBuilder executes the operators that look for equal rows. The engine's own DISTINCT and set
+// operations compare bytes whatever the collation, and its GROUP BY counts trailing spaces.
+type groupingBuilder struct {
+	engine *rowexec.BaseBuilder
+}
+
+// newGroupingEngine returns the engine's execution with groupingBuilder in front.
+func newGroupingEngine() *rowexec.BaseBuilder {
+	engine := rowexec.NewBuilder(nil, sql.EngineOverrides{})
+	engine.PriorityBuilder = groupingBuilder{engine}
+	return engine
+}
+
+func (builder groupingBuilder) Build(ctx *sql.Context, node sql.Node, outerRow sql.Row) (sql.RowIter, error) {
+	switch node := node.(type) {
+	case *plan.Distinct, *plan.OrderedDistinct:
+		child := node.Children()[0]
+		rows, err := builder.engine.Build(ctx, child, outerRow)
+		if err != nil {
+			return nil, err
+		}
+		if distinct, ok := node.(*plan.Distinct); ok && len(distinct.DistinctOn()) > 0 {
+			return iters.NewDistinctIter(ctx, rows, distinct.Hasher()), nil
+		}
+		return iters.NewDistinctIter(ctx, rows, rowHasher(child.Schema(ctx))), nil
+	case *plan.GroupBy:
+		return builder.buildGroupBy(ctx, node, outerRow)
+	case *plan.SetOp:
+		return builder.buildSetOperation(ctx, node, outerRow)
+	}
+	return nil, nil //nolint:nilnil // The engine then builds the node.
+}
+
+func (builder groupingBuilder) buildGroupBy(ctx *sql.Context, node *plan.GroupBy, outerRow sql.Row) (_ sql.RowIter, err error) {
+	corrected := *node
+	var isChanged bool
+	corrected.GroupByExprs, isChanged = digestOperands(ctx, node.GroupByExprs)
+	corrected.SelectDeps = slices.Clone(node.SelectDeps)
+	for position, selected := range node.SelectDeps {
+		if count, ok := selected.(*aggregation.CountDistinct); ok {
+			if operands, hasText := digestOperands(ctx, count.Children()); hasText {
+				corrected.SelectDeps[position], isChanged = aggregation.NewCountDistinct(operands...), true
+			}
+		}
+	}
+	if !isChanged {
+		return nil, nil //nolint:nilnil // The engine then builds the node.
+	}
+	return builder.engine.Build(ctx, &corrected, outerRow)
+}
+
+// buildSetOperation also applies OFFSET after ORDER BY, which the engine does the other way round.
+func (builder groupingBuilder) buildSetOperation(ctx *sql.Context, node *plan.SetOp, outerRow sql.Row) (sql.RowIter, error) {
+	var limit, offset int64
+	var err error
+	if node.Limit != nil {
+		limit, err = iters.GetInt64Value(ctx, node.Limit)
+	}
+	if node.Offset != nil && err == nil {
+		offset, err = iters.GetInt64Value(ctx, node.Offset)
+	}
+	if err != nil {
+		return nil, err
+	}
+	rows, err := builder.engine.Build(ctx, node.Left(), outerRow)
+	if err != nil {
+		return nil, err
+	}
+	hasher := rowHasher(node.Left().Schema(ctx))
+	buildRight := func(ctx *sql.Context) (sql.RowIter, error) { return builder.engine.Build(ctx, node.Right(), outerRow) }
+	if node.SetOpType == plan.UnionType {
+		rows = &iters.UnionIter{Cur: rows, NextIter: buildRight}
+	}
+	if node.Distinct {
+		rows = iters.NewDistinctIter(ctx, rows, hasher)
+	}
+	if node.SetOpType != plan.UnionType {
+		rows = &matchingRows{RowIter: rows, buildRight: buildRight, hasher: hasher, keepsMatches: node.SetOpType == plan.IntersectType}
+	}
+	if isBounded := node.Limit != nil && limit+offset > 0; len(node.SortConditions) > 0 && isBounded {
+		rows = iters.NewTopRowsIter(node.SortConditions, limit+offset, false, rows)
+	} else if len(node.SortConditions) > 0 {
+		rows = iters.NewSortIter(node.SortConditions, rows)
+	}
+	rows = &offsetRows{RowIter: rows, skipCount: offset}
+	if node.Limit != nil {
+		rows = &iters.LimitIter{Limit: limit, ChildIter: rows}
+	}
+	return rows, nil
+}
+
+// matchingRows is INTERSECT ALL if keepsMatches is set, and otherwise EXCEPT ALL.
+type matchingRows struct {
+	sql.RowIter
+	buildRight   func(*sql.Context) (sql.RowIter, error)
+	hasher       rowHasher
+	keepsMatches bool
+	// rightCounts counts the unmatched rows of the right side by hash. It is nil until the first row.
+	rightCounts map[uint64]int
+}
+
+func (rows *matchingRows) countRightRows(ctx *sql.Context) (err error) {
+	right, err := rows.buildRight(ctx)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if closeError := right.Close(ctx); err == nil {
+			err = closeError
+		}
+	}()
+	rows.rightCounts = map[uint64]int{}
+	for {
+		_, key, err := rows.hasher.readRow(ctx, right)
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		rows.rightCounts[key]++
+	}
+}
+
+func (rows *matchingRows) Next(ctx *sql.Context) (sql.Row, error) {
+	if rows.rightCounts == nil {
+		if err := rows.countRightRows(ctx); err != nil {
+			return nil, err
+		}
+	}
+	for {
+		row, key, err := rows.hasher.readRow(ctx, rows.RowIter)
+		if err != nil {
+			return nil, err
+		}
+		isMatched := rows.rightCounts[key] > 0
+		if isMatched {
+			rows.rightCounts[key]--
+		}
+		if isMatched == rows.keepsMatches {
+			return row, nil
+		}
+	}
+}
+
+type offsetRows struct {
+	sql.RowIter
+	skipCount int64
+}
+
+func (rows *offsetRows) Next(ctx *sql.Context) (sql.Row, error) {
+	for ; rows.skipCount > 0; rows.skipCount-- {
+		if _, err := rows.RowIter.Next(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return rows.RowIter.Next(ctx)
+}
+
+// rowHasher gives equal hashes to rows that are equal under the collations of its columns.
+type rowHasher sql.Schema
+
+func (columns rowHasher) HashOf(ctx *sql.Context, row sql.Row) (_ uint64, err error) {
+	digests := slices.Clone(row)
+	// In a subquery, the columns of the outer row come first.
+	for position := max(len(row)-len(columns), 0); position < len(row) && err == nil; position++ {
+		digests[position], err = digestValue(row[position], columns[position+len(columns)-len(row)].Type)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return hash.HashOf(ctx, nil, digests)
+}
+
+func (columns rowHasher) readRow(ctx *sql.Context, rows sql.RowIter) (row sql.Row, key uint64, err error) {
+	if row, err = rows.Next(ctx); err == nil {
+		key, err = columns.HashOf(ctx, row)
+	}
+	return row, key, err
+}
+
+// digestValue replaces a string with a fixed-length hash of its weights. The engine joins a row's
+// values with a separator and prints NULL, so it would also confuse strings that contain those.
+func digestValue(value any, valueType sql.Type) (any, error) {
+	var text string
+	switch value := value.(type) {
+	case string:
+		text = value
+	case []byte:
+		text = string(value)
+	default:
+		return value, nil
+	}
+	if collated, ok := valueType.(sql.StringType); ok && types.IsTextOnly(valueType) && collated.Collation() != sql.Collation_utf8mb4_0900_bin {
+		if rowcodec.IsPadded(valueType) {
+			text = strings.TrimRight(text, " ")
+		}
+		var weights strings.Builder
+		if err := collated.Collation().WriteWeightString(&weights, text); err != nil {
+			return nil, err
+		}
+		text = weights.String()
+	}
+	digest := xxh3.HashString128(text).Bytes()
+	return hex.EncodeToString(digest[:]), nil
+}
+
+// digestOperands wraps the operands that are strings in stringDigest.
+func digestOperands(ctx *sql.Context, operands []sql.Expression) (_ []sql.Expression, isChanged bool) {
+	operands = slices.Clone(operands)
+	for position, operand := range operands {
+		switch operand.(type) {
+		case *stringDigest, *expression.Star:
+		default:
+			if valueType, isString := operand.Type(ctx).(sql.StringType); isString {
+				operands[position], isChanged = &stringDigest{operand, valueType}, true
+			}
+		}
+	}
+	return operands, isChanged
+}
+
+// stringDigest is digestValue as an expression.
+type stringDigest struct {
+	sql.Expression
+	valueType sql.Type
+}
+
+func (digest *stringDigest) Type(*sql.Context) sql.Type { return types.LongText }
+
+func (digest *stringDigest) Children() []sql.Expression { return []sql.Expression{digest.Expression} }
+
+func (digest *stringDigest) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	if len(children) != 1 {
+		return nil, fmt.Errorf("child_count=%d, expected 1", len(children))
+	}
+	return &stringDigest{children[0], digest.valueType}, nil
+}
+
+func (digest *stringDigest) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	value, err := digest.Expression.Eval(ctx, row)
+	if err != nil {
+		return nil, err
+	}
+	return digestValue(value, digest.valueType)
+}

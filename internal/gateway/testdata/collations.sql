@@ -1,0 +1,57 @@
+-- The default collation ignores case and accents, and counts trailing spaces.
+CREATE TABLE people (id INT PRIMARY KEY, name VARCHAR(9), city VARCHAR(9), KEY (name))
+SHOW CREATE TABLE people ~> COLLATE=utf8mb4_0900_ai_ci
+INSERT INTO people VALUES (1, 'Zoë', 'a,'), (2, 'zoe', 'A,'), (3, 'zoe ', 'b'), (4, NULL, 'b'), (5, '<nil>', 'b')
+SELECT id FROM people WHERE name = 'ZOE' => 1 | 2
+SELECT DISTINCT name FROM people IGNORE INDEX (name) => Zoë | zoe  | NULL | <nil>
+SELECT COUNT(*) FROM (SELECT DISTINCT name FROM people) AS names => 4
+SELECT COUNT(DISTINCT name), COUNT(DISTINCT city), COUNT(DISTINCT name, city) FROM people => 3,2,3
+SELECT COUNT(DISTINCT a, b) FROM (SELECT 'x,' a, 'y' b UNION ALL SELECT 'x', ',y') AS pairs => 2
+SELECT COUNT(*) FROM people GROUP BY name ORDER BY MIN(id) => 2 | 1 | 1 | 1
+SELECT (SELECT COUNT(*) FROM (SELECT DISTINCT city FROM people WHERE id <= p.id) AS cities) FROM people p ORDER BY id => 1 | 1 | 2 | 2 | 2
+SELECT name FROM people WHERE id = 1 UNION SELECT name FROM people WHERE id = 2 => Zoë
+SELECT name FROM people WHERE id = 1 INTERSECT SELECT name FROM people WHERE id = 2 => Zoë
+SELECT city FROM people EXCEPT SELECT city FROM people WHERE id = 2 => b
+SELECT city FROM people EXCEPT ALL SELECT city FROM people WHERE id IN (2, 3) => A, | b | b
+SELECT '' EXCEPT SELECT 'a' FROM people ~> ^ <nil>$
+SELECT 1 a UNION SELECT 3 UNION SELECT 2 UNION SELECT 0 ORDER BY a LIMIT 2 OFFSET 1 => 1 | 2
+
+-- A PAD SPACE collation ignores trailing spaces everywhere.
+CREATE TABLE l (id INT PRIMARY KEY, a VARCHAR(9), b VARCHAR(9)) COLLATE utf8mb4_general_ci
+CREATE TABLE r (id INT PRIMARY KEY, a VARCHAR(9), b VARCHAR(9), KEY (a)) COLLATE utf8mb4_general_ci
+INSERT INTO l VALUES (1, 'x', 'X '), (2, 'x  ', 'y'), (3, 'y', NULL)
+INSERT INTO r VALUES (1, 'X ', 'x'), (2, 'y ', 'z'), (3, 'z', 'z')
+SELECT id FROM l WHERE a = b => 1
+SELECT id FROM l WHERE a <> b => 2
+SELECT id FROM l WHERE a <=> b => 1
+SELECT COUNT(*) FROM l GROUP BY a ORDER BY 1 => 1 | 2
+SELECT DISTINCT a FROM l => x | y
+SELECT COUNT(DISTINCT a) FROM l => 2
+SELECT /*+ JOIN_ORDER(l, r) LOOKUP_JOIN(l, r) */ l.id, r.id FROM l JOIN r ON l.a = r.a ORDER BY 1 => 1,1 | 2,1 | 3,2
+EXPLAIN SELECT l.id, r.id FROM l JOIN r ON l.a = r.a WHERE l.id = 2 ~> LookupJoin
+SELECT /*+ HASH_JOIN(l, r) */ l.id, r.id FROM l JOIN r ON l.a = r.a ORDER BY 1 => 1,1 | 2,1 | 3,2
+SELECT /*+ HASH_JOIN(l, r) */ l.id, r.id FROM l LEFT JOIN r ON l.a = r.a AND l.b = r.b ORDER BY 1 => 1,1 | 2,NULL | 3,NULL
+SELECT id FROM l WHERE a IN (SELECT a FROM r) ORDER BY 1 => 1 | 2 | 3
+SELECT id FROM r WHERE a NOT IN (SELECT a FROM l) => 3
+SELECT (SELECT COUNT(*) FROM l WHERE l.a = r.a) FROM r ORDER BY id => 2 | 1 | 0
+
+-- Times are UTC.
+SELECT @@time_zone, TIMESTAMPDIFF(MINUTE, NOW(), UTC_TIMESTAMP()) => +00:00,0
+SET time_zone = 'UTC'
+SELECT FROM_UNIXTIME(0) ~> ^1970-01-01 00:00:00
+SET time_zone = '+02:00' => error 1231
+
+-- A function keeps the collation of its arguments, in a query and in an index alike.
+CREATE TABLE f (id INT PRIMARY KEY, a VARCHAR(9), b VARCHAR(9), j JSON, KEY k1 ((CONCAT(a, b))), KEY k2 ((LEFT(a, 2))), KEY k3 ((JSON_UNQUOTE(j))))
+INSERT INTO f VALUES (1, 'Ab', 'c', '"x"'), (2, 'ab', 'C', '"X"'), (3, 'B', 'a', NULL)
+b> SET NAMES utf8mb4
+b> SELECT id FROM f FORCE INDEX (k1) WHERE CONCAT(a, b) = 'ABC' => 1 | 2
+b> SELECT id FROM f IGNORE INDEX (k1) WHERE CONCAT(a, b) = 'ABC' => 1 | 2
+b> SELECT id FROM f FORCE INDEX (k3) WHERE JSON_UNQUOTE(j) = 'x' => 1
+b> SELECT id FROM f IGNORE INDEX (k3) WHERE JSON_UNQUOTE(j) = 'x' => 1
+EXPLAIN SELECT id FROM f WHERE LEFT(a, 2) = 'AB' ~> k2
+SELECT id FROM f WHERE LEFT(a, 2) = 'AB' => 1 | 2
+SELECT id FROM f WHERE COALESCE(a, '') IN ('AB', 'z') AND IF(id, a, b) LIKE 'AB%' => 1 | 2
+SELECT id FROM f ORDER BY CONCAT(a, ''), id => 1 | 2 | 3
+SELECT CONCAT(a, b) AS joined, COUNT(*) FROM f GROUP BY joined ORDER BY joined => Abc,2 | Ba,1
+SELECT id FROM f WHERE a LIKE BINARY 'A%' => 1

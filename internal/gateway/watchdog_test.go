@@ -1,0 +1,88 @@
+package gateway_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/go-sql-driver/mysql"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"rangefill/internal/localcluster"
+	"rangefill/internal/localcluster/clustertest"
+	"rangefill/internal/sqlclient"
+)
+
+// findConnection returns the id of the connection to the first gateway that runs statement, or "".
+func (fixture *fixture) findConnection(statement string) string {
+	return fixture.query("SELECT id FROM information_schema.processlist WHERE info = ?", statement)
+}
+
+func testDisconnectCancelsQuery(fixture *fixture) {
+	const statement = "SELECT SLEEP(3600)"
+	ctx, disconnect := context.WithCancel(fixture.Context())
+	pool := fixture.openPool(0)
+	var client errgroup.Group
+	client.Go(func() error {
+		_, err := pool.ExecContext(ctx, statement)
+		return err
+	})
+	waitUntil(fixture, func() bool { return fixture.findConnection(statement) != "" })
+	disconnect()
+	require.ErrorIs(fixture, client.Wait(), context.Canceled)
+	waitUntil(fixture, func() bool { return fixture.findConnection(statement) == "" })
+}
+
+func testIdleTransactionIsRolledBack(fixture *fixture) {
+	fixture.execute("CREATE TABLE t (id INT PRIMARY KEY)", "SET idle_transaction_timeout = 1", "SELECT SLEEP(1.5)")
+	idle, err := fixture.openPool(0).Conn(fixture.Context())
+	require.NoError(fixture, err)
+	defer idle.Close()
+	connectionID, err := queryText(fixture.Context(), idle, "SELECT CONNECTION_ID()")
+	require.NoError(fixture, err)
+	for _, statement := range []string{"BEGIN", "INSERT INTO t VALUES (1)", "SET idle_transaction_timeout = 1"} {
+		_, err := idle.ExecContext(fixture.Context(), statement)
+		require.NoError(fixture, err)
+	}
+	waitUntil(fixture, func() bool {
+		return fixture.query("SELECT id FROM information_schema.processlist WHERE id = "+connectionID) == ""
+	})
+	_, err = idle.ExecContext(fixture.Context(), "COMMIT")
+	require.Error(fixture, err)
+	require.Equal(fixture, "0", fixture.query("SELECT COUNT(*) FROM t"))
+}
+
+// testUnknownOutcomeClosesConnection kills a CREATE INDEX whose job goes on, so that no SQL error would be true.
+func testUnknownOutcomeClosesConnection(fixture *fixture) {
+	const statement = "CREATE INDEX by_unknown ON t (v)"
+	fixture.execute("CREATE TABLE t (id INT PRIMARY KEY, v INT)", "BEGIN", "INSERT INTO t VALUES (1, 1)")
+	pool := fixture.openPool(0)
+	var client errgroup.Group
+	client.Go(func() error {
+		_, err := pool.ExecContext(fixture.Context(), statement)
+		return err
+	})
+	// The open transaction holds the job up. Its snapshot does not apply to the job list.
+	getJobState := func() string {
+		return fixture.query(fmt.Sprintf("SELECT state FROM rangefill.jobs WHERE table_name = '%s.t'", fixture.database))
+	}
+	waitUntil(fixture, func() bool { return getJobState() != "" })
+	fixture.execute("KILL QUERY "+fixture.findConnection(statement), "ROLLBACK")
+	require.ErrorIs(fixture, client.Wait(), mysql.ErrInvalidConn)
+	waitUntil(fixture, func() bool { return getJobState() == "public" })
+}
+
+func TestLargeSortFailsWithoutHarmToTheGateway(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Config{
+		MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 1, Environment: []string{"RANGEFILL_MAX_HEAP_BYTES=256MiB"},
+	})
+	fixture := newFixture(t, cluster, "large_sort")
+	fixture.execute("CREATE TABLE t (id INT PRIMARY KEY)",
+		"INSERT INTO t WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 900) SELECT i FROM n")
+	// 810,000 rows of 4 kB.
+	_, err := fixture.getSession("a").ExecContext(t.Context(),
+		"SELECT * FROM (SELECT a.id, CONCAT(b.id, REPEAT('x', 4000)) AS padding FROM t a, t b LIMIT 1000000) AS pairs ORDER BY id DESC")
+	require.EqualValues(t, 1038, sqlclient.GetErrorNumber(err), "err=%v", err)
+	require.Equal(t, "900", fixture.query("SELECT COUNT(*) FROM t"))
+}

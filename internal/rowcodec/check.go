@@ -1,0 +1,39 @@
+package rowcodec
+
+import "fmt"
+
+// Check is a CHECK constraint, for rows that do not pass through the SQL engine. It is safe for
+// concurrent use.
+type Check struct {
+	name, text string
+	violation  *compiledExpression
+	result     *Column
+}
+
+// CompileChecks returns the table's enforced constraints. They may use the functions of an index expression.
+func (table *Table) CompileChecks() ([]*Check, error) {
+	var checks []*Check
+	for _, descriptor := range table.Descriptor.Checks {
+		if !descriptor.IsEnforced {
+			continue
+		}
+		violation, result, err := compileExpression(table, "IF(("+descriptor.Expression+") IS FALSE, 1, NULL)")
+		if err != nil {
+			return nil, fmt.Errorf("CHECK constraint %s: %w", descriptor.Name, err)
+		}
+		checks = append(checks, &Check{name: descriptor.Name, text: descriptor.Expression, violation: violation, result: result})
+	}
+	return checks, nil
+}
+
+// CheckRow fails if the constraint is false for fields, which is indexed by column. NULL passes.
+func (check *Check) CheckRow(fields [][]byte) error {
+	violation, err := check.violation.evaluate(fields, check.result)
+	if err != nil {
+		return fmt.Errorf("CHECK constraint %s: %w", check.name, err)
+	}
+	if violation != nil {
+		return fmt.Errorf("the row violates CHECK constraint %s: %s", check.name, check.text)
+	}
+	return nil
+}
