@@ -49,6 +49,12 @@ The same host and cluster; `/proc/stat` was sampled every 0.2 s.
   waited for its writes instead.
 - **Cores and disks alternated.** Busy and I/O-waiting cores in one ingest were 27/0, 8/16, 29/0,
   10/18, 21/5, 24/6, 5/19. Subtasks that share the cores equally finish computing together.
+  Now at most three quarters of a worker's cores sort or merge at once, so the first subtasks write
+  while the rest compute, and merges get half the memory and twice the slots. The two changes were
+  measured only together: 3.04, 3.11, 3.03, 3.20 s became 2.93, 2.89, 2.97, 3.16 s, for 3% more CPU.
+
+The build now costs about 620 CPU ns per row: workers 430, stores 170, meta 20. Most of the workers'
+share is in the sort, the gather and the block codec, so reaching 450 needs faster kernels.
 
 ## Long keys
 
