@@ -22,6 +22,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/rowexec"
 	"golang.org/x/sync/errgroup"
 
 	"rangefill/internal/backfill/queue"
@@ -46,7 +47,7 @@ func NewExecutor(cluster *sqltable.Cluster, rootPassword string) (*Executor, err
 	executor := &Executor{cluster: cluster, jobs: queue.NewClient(concurrency.System, cluster.Metadata)}
 	engineAnalyzer := analyzer.NewDefault(newProvider(executor))
 	sqltable.InstallRules(engineAnalyzer)
-	engineAnalyzer.ExecBuilder.PriorityBuilder = nodeBuilder{}
+	engineAnalyzer.ExecBuilder.PriorityBuilder = nodeBuilder{newGroupingEngine()}
 	executor.engine = sqle.New(engineAnalyzer, &sqle.Config{VersionPostfix: "rangefill"})
 	executor.processList = planProcessList{executor.engine.ProcessList}
 	executor.accounts = newAccounts(engineAnalyzer.Catalog.MySQLDb, cluster.Metadata, rootPassword)
@@ -91,16 +92,26 @@ func (planProcessList) UpdatePartitionProgress(uint64, string, string, int64) {}
 func (planProcessList) RemovePartitionProgress(uint64, string, string)        {}
 
 // nodeBuilder replaces the engine's execution of some plan nodes.
-type nodeBuilder struct{}
+type nodeBuilder struct {
+	// base executes the nodes that Build wraps.
+	base *rowexec.BaseBuilder
+}
 
-func (nodeBuilder) Build(ctx *sql.Context, node sql.Node, _ sql.Row) (sql.RowIter, error) {
+func (builder nodeBuilder) Build(ctx *sql.Context, node sql.Node, outerRow sql.Row) (sql.RowIter, error) {
+	if source, ok := node.(*plan.UpdateSource); ok {
+		rows, err := builder.base.Build(ctx, source, outerRow)
+		if err != nil {
+			return nil, err
+		}
+		return sqltable.LockUnchangedRows(ctx, source, rows)
+	}
 	if show, ok := node.(*plan.ShowCreateTable); ok && !show.IsView {
 		if table := findTable(show.Child); table != nil {
 			text, err := table.FormatCreateTable(ctx)
 			return sql.RowsToRowIter(sql.Row{table.Name(), text}), err
 		}
 	}
-	return nil, nil //nolint:nilnil // The engine then builds the node.
+	return builder.base.PriorityBuilder.Build(ctx, node, outerRow)
 }
 
 // findTable returns the stored table that node is, or nil.

@@ -20,6 +20,7 @@ func TestIndexes(t *testing.T) {
 		"maintenance":      harness.testMaintenance,
 		"unique histories": harness.testUniqueHistories,
 		"stale entries":    harness.testStaleEntries,
+		"respelled entry":  harness.testRespelledEntry,
 		"read counts":      harness.testReadCounts,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -124,6 +125,24 @@ func (harness *harness) testStaleEntries(t *testing.T) {
 	require.Empty(t, harness.run(ctx, "UPDATE t SET v = 8"))
 	harness.setIndexState(t, pb.IndexState_INDEX_STATE_WRITE_ONLY)
 	require.Empty(t, harness.run(ctx, "INSERT INTO t VALUES (2, 7)"))
+}
+
+// testRespelledEntry changes the entry of a duplicate but not its unique value. The entry could move
+// from a span that validation has yet to read to one that it has read.
+func (harness *harness) testRespelledEntry(t *testing.T) {
+	ctx := harness.NewContext()
+	require.Empty(t, harness.run(ctx, "CREATE TABLE t (id INT PRIMARY KEY, v CHAR(1) COLLATE utf8mb4_0900_ai_ci, KEY i (v))",
+		"INSERT INTO t VALUES (1, 'b'), (2, 'b'), (3, 'c')"))
+	tables := harness.executor.cluster.Catalog
+	table, err := tables.GetTable(t.Context(), "mydb", "t")
+	require.NoError(t, err)
+	_, err = tables.UpdateTable(t.Context(), table.TableId, func(next *pb.Table) error {
+		next.Indexes[0].IsUnique, next.Indexes[0].State = true, pb.IndexState_INDEX_STATE_VALIDATING
+		return nil
+	})
+	require.NoError(t, err)
+	require.Equal(t, "error 1062", harness.run(ctx, "UPDATE t SET v = 'B' WHERE id = 1"))
+	require.Empty(t, harness.run(ctx, "UPDATE t SET v = 'C' WHERE id = 3"))
 }
 
 func getReadCounts(t *testing.T) map[string]float64 {

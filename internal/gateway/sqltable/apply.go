@@ -127,7 +127,8 @@ func (editor *editor) writeEntries(checks []uniqueCheck, key *accesspath.Key, ch
 		return checks, err
 	}
 	prefix, hasNull := key.Encoder.GetUniquePrefix(newEntry)
-	if hasNull || bytes.HasPrefix(oldEntry, prefix) {
+	// An entry that keeps its unique value still moves, which could hide a duplicate from validation.
+	if hasNull || isPublic(key) && bytes.HasPrefix(oldEntry, prefix) {
 		return checks, nil
 	}
 	if !change.isChecked || !isPublic(key) {

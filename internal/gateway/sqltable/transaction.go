@@ -312,6 +312,10 @@ func (statement *Statement) Apply(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	// An autocommit statement that changes nothing is a read of its snapshot.
+	if statement.transaction.isAutocommit && !started.HasWrites() {
+		return nil
+	}
 	for _, rowKey := range statement.lockedRowKeys {
 		if err := started.Lock(rowKey); err != nil {
 			return err

@@ -1,0 +1,84 @@
+package sqltable
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+)
+
+// updateTarget is a table that an UPDATE assigns to, whose columns start at offset in the source's rows.
+type updateTarget struct {
+	table  *Table
+	offset int
+}
+
+// unchangedRowLocker records the rows that an UPDATE matches and leaves as they are. The engine
+// does not pass those to the editor, so they would not conflict with a concurrent writer.
+type unchangedRowLocker struct {
+	sql.RowIter
+	columns sql.Schema
+	targets []updateTarget
+}
+
+// LockUnchangedRows wraps the rows of source, each of which is an old row followed by a new one.
+func LockUnchangedRows(ctx *sql.Context, source *plan.UpdateSource, rows sql.RowIter) (sql.RowIter, error) {
+	columns, err := source.GetChildSchema(ctx)
+	if err != nil {
+		return nil, err
+	}
+	locker := &unchangedRowLocker{RowIter: rows, columns: columns}
+	isAssigned := func(name string) bool {
+		return slices.ContainsFunc(source.UpdateExprs.ExplicitUpdateExprs(), func(assignment sql.Expression) bool {
+			field, isField := assignment.Children()[0].(*expression.GetField)
+			return isField && strings.EqualFold(field.Table(), name)
+		})
+	}
+	transform.InspectWithOpaque(ctx, source.Child, func(_ *sql.Context, node sql.Node) bool {
+		named, isLeaf := node.(plan.TableIdNode)
+		if !isLeaf || !isAssigned(named.Name()) {
+			return !isLeaf
+		}
+		updatable, _ := plan.GetUpdatable(node)
+		if table, isStored := updatable.(*Table); isStored {
+			// Without a join, the columns have the table's name and not its alias.
+			offset := slices.IndexFunc(columns, func(column *sql.Column) bool { return strings.EqualFold(column.Source, named.Name()) })
+			locker.targets = append(locker.targets, updateTarget{table, max(offset, 0)})
+		}
+		return false
+	})
+	return locker, nil
+}
+
+func (locker *unchangedRowLocker) Next(ctx *sql.Context) (sql.Row, error) {
+	row, err := locker.RowIter.Next(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, target := range locker.targets {
+		schema := target.table.schema
+		start, end := target.offset, target.offset+len(schema.columnIndexes)
+		oldRow, newRow := row[start:end], row[len(row)/2:][start:end]
+		isUnchanged, err := oldRow.Equals(ctx, newRow, locker.columns[start:end])
+		if err != nil {
+			return nil, err
+		}
+		// An outer join supplies a row of NULLs where the table has no match.
+		if !isUnchanged || oldRow[schema.Descriptor.PrimaryKey[0].ColumnIndex] == nil {
+			continue
+		}
+		statement := target.table.session.GetStatement()
+		rowKey, _, err := statement.getEditor(schema).encodeRow(ctx, oldRow, schema.Codec.RestoreFields)
+		if err == nil {
+			err = statement.requireLease(ctx, schema, true)
+		}
+		if err != nil {
+			return nil, err
+		}
+		statement.lockedRowKeys = append(statement.lockedRowKeys, rowKey)
+	}
+	return row, nil
+}
