@@ -147,6 +147,7 @@ func TestTransactionsOnACluster(t *testing.T) {
 		{"large rows", testLargeRows},
 		{"hot rows lose no update", testHotRows},
 		{"commit groups are serial", testCommitGroups},
+		{"failed group reveals nothing", testFailedGroup},
 		{"garbage collection", testGarbageCollection},
 	} {
 		t.Run(testCase.name, func(t *testing.T) { testCase.run(t, newFixture(t, meta)) })
@@ -440,4 +441,37 @@ func testGarbageCollection(t *testing.T, fixture *fixture) {
 		safePoint, _ := getNumber(metakv.SafePointKey)
 		return safePoint > timestamp
 	}, waitTimeout, pollInterval, "the safe point did not pass the finished reader")
+}
+
+// testFailedGroup has the last member of a group insert an existing row. It may have chosen that row
+// by its predecessor's write, which is never committed, so it must not report the duplicate.
+func testFailedGroup(t *testing.T, fixture *fixture) {
+	ctx, client := fixture.ctx, fixture.client
+	require.NoError(t, fixture.beginWriting(0, "a", "b").Commit(ctx, nil))
+	// The second retry joins the first only if it is queued in time.
+	for hasJoined := false; !hasJoined; {
+		losers := []*txn.Transaction{fixture.beginWriting(1, "a"), fixture.beginWriting(1, "a")}
+		require.NoError(t, fixture.beginWriting(2, "a").Commit(ctx, nil))
+		var conflicts []error
+		for _, loser := range losers {
+			loser.MarkRetryable()
+			conflicts = append(conflicts, loser.Commit(ctx, nil))
+		}
+		first, err := client.BeginRetry(ctx, conflicts[0])
+		require.NoError(t, err)
+		first.MarkRetryable()
+		require.NoError(t, first.Put(fixture.makeKey("a"), encodeValue(3)))
+		firstResult := make(chan error, 1)
+		time.AfterFunc(20*time.Millisecond, func() { firstResult <- first.Commit(ctx, nil) })
+
+		last, err := client.BeginRetry(ctx, conflicts[1])
+		require.NoError(t, err)
+		require.NoError(t, last.Insert(fixture.makeKey("b"), encodeValue(3)))
+		err = last.Commit(ctx, nil)
+		firstErr := <-firstResult
+		if hasJoined = last.GetStartTimestamp() == first.GetStartTimestamp(); hasJoined {
+			require.ErrorAs(t, firstErr, new(*txn.ConflictError))
+			require.ErrorAs(t, err, new(*txn.ConflictError))
+		}
+	}
 }

@@ -56,18 +56,25 @@ func (transaction *Transaction) finishWrites(ctx context.Context, writes Savepoi
 	if canPass && client.queues.passKey(plan.keys[0], group) {
 		transaction.retry.keys = nil
 		_ = group.finished.Wait(context.WithoutCancel(ctx))
-		if group.err == nil || errors.Is(group.err, ErrOutcomeUnknown) {
-			return group.err
-		}
-		return &ConflictError{Key: plan.keys[0], Reason: "the commit of its group failed: " + group.err.Error(), retry: plan}
+		return group.getMemberError(plan)
 	}
-	if transaction.group != nil {
-		// One member's cancellation must not fail the others.
-		ctx = context.WithoutCancel(ctx)
+	if transaction.group == nil {
+		// No other transaction has joined.
+		return attachRetryPlan(transaction.commitWrites(ctx, writes.writes, checkTimestamp), plan)
 	}
-	group.err = attachRetryPlan(transaction.commitWrites(ctx, writes.writes, group.checkTimestamp), plan)
+	// One member's cancellation must not fail the others.
+	group.err = transaction.commitWrites(context.WithoutCancel(ctx), writes.writes, group.checkTimestamp)
 	group.finished.Set()
-	return group.err
+	return group.getMemberError(plan)
+}
+
+// getMemberError turns a failure into a conflict, even for the member that caused it: what that
+// member wrote may depend on inherited writes, which are now never committed.
+func (group *commitGroup) getMemberError(plan retryPlan) error {
+	if group.err == nil || errors.Is(group.err, ErrOutcomeUnknown) {
+		return group.err
+	}
+	return attachRetryPlan(&ConflictError{Key: plan.keys[0], Reason: "the commit of its group failed: " + group.err.Error()}, plan)
 }
 
 // leaveGroup finishes a member without its own writes. It returns a *ConflictError unless what the
