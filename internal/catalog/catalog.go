@@ -105,7 +105,7 @@ func (catalog *Catalog) commit(ctx context.Context, conditions []metakv.Conditio
 		attemptContext, cancel := catalog.runtime.WithTimeout(ctx, commitTimeout)
 		result, err = catalog.store.Commit(attemptContext, conditions, operations...)
 		cancel()
-		if err == nil || errors.Is(err, metakv.ErrLeaseNotFound) {
+		if err == nil || errors.Is(err, metakv.ErrLeaseNotFound) || errors.Is(err, metakv.ErrInvalidTransaction) {
 			return result, isAmbiguous, err
 		}
 		if backoff.Wait(ctx, catalog.runtime) != nil {

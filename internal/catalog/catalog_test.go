@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -137,6 +138,16 @@ func TestNamesAreUniqueAndCaseInsensitive(t *testing.T) {
 		require.ErrorIs(t, err, ErrDatabaseNotFound)
 		require.Equal(t, "shop.orders", fixture.orders.GetQualifiedName())
 		require.Equal(t, 2, fixture.countKeys(metakv.KeyspacePrefix), "only the keyspaces of the table remain")
+	})
+}
+
+func TestOversizedDefinitionIsRefusedAtOnce(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, fixture *fixture) {
+		ctx, cancel := context.WithTimeout(fixture.ctx, time.Minute)
+		defer cancel()
+		_, err := fixture.CreateTable(ctx, &pb.Table{Database: "shop", Name: "large", Comment: strings.Repeat("x", metakv.MaxTransactionBytes)})
+		require.ErrorIs(t, err, metakv.ErrInvalidTransaction)
+		require.NoError(t, ctx.Err())
 	})
 }
 

@@ -292,7 +292,7 @@ func CommitUntilKnown(ctx context.Context, runtime concurrency.Runtime, store me
 	var backoff concurrency.Backoff
 	for {
 		result, err := store.Commit(ctx, conditions, operations...)
-		if err == nil || errors.Is(err, metakv.ErrLeaseNotFound) {
+		if err == nil || errors.Is(err, metakv.ErrLeaseNotFound) || errors.Is(err, metakv.ErrInvalidTransaction) {
 			return result, err
 		}
 		if waitErr := backoff.Wait(ctx, runtime); waitErr != nil {
