@@ -99,8 +99,8 @@ The guess was page faults and allocation; page faults are 1.5% and the garbage c
 decoder that passes gRPC's frames straight to the file buffer would remove about 5%. It was not
 built. A larger gain needs a bulk transport without 16 KiB HTTP/2 frames.
 
-## Limit
+## Damage
 
 A damaged segment is replaced by name from a peer. A file that a snapshot or a fold produced may
-have no namesake on any peer. Its blocks then fail their checksums and are never served, but the
-replica must be moved by hand.
+have no namesake on any peer. The replica is then replaced in place by a snapshot; see
+[dependency-and-safety-review.md](dependency-and-safety-review.md).

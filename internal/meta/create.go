@@ -164,8 +164,11 @@ func (leader *leader) createReplicas(reports []*pb.RangeReport, isSealed bool) e
 		err     error
 	}
 	results := make(chan storeResult, len(routesByStore))
-	for storeID, routes := range routesByStore {
-		go func() { results <- storeResult{storeID, leader.sendRanges(storeID, routes, isSealed)} }()
+	// The list is taken before the first request, as CreateRangesRequest.process_id requires.
+	for _, store := range leader.registry.ListStores() {
+		if routes := routesByStore[store.StoreId]; routes != nil {
+			go func() { results <- storeResult{store.StoreId, leader.sendRanges(store, routes, isSealed)} }()
+		}
 	}
 	firstRangeID, quorum := reports[0].Route.Range.RangeId, len(reports[0].Route.Range.Replicas)/2+1
 	createdCounts, missingCount := make([]int, len(reports)), len(reports)
@@ -199,14 +202,14 @@ func (leader *leader) createReplicas(reports []*pb.RangeReport, isSealed bool) e
 	return nil
 }
 
-func (leader *leader) sendRanges(storeID uint64, routes []*pb.RangeRoute, isSealed bool) error {
-	client, err := leader.meta.GetRangeAdminClient(leader.ctx, storeID)
+func (leader *leader) sendRanges(store registry.Store, routes []*pb.RangeRoute, isSealed bool) error {
+	client, err := leader.meta.GetRangeAdminClient(leader.ctx, store.StoreId)
 	if err != nil {
 		return err
 	}
 	for batch := range slices.Chunk(routes, createBatchLength) {
 		ctx, cancel := context.WithTimeout(leader.ctx, createBatchTimeout)
-		response, err := client.CreateRanges(ctx, &pb.CreateRangesRequest{StoreId: storeID, Routes: batch, IsSealed: isSealed})
+		response, err := client.CreateRanges(ctx, &pb.CreateRangesRequest{StoreId: store.StoreId, ProcessId: store.ProcessID, Routes: batch, IsSealed: isSealed})
 		cancel()
 		if err := errors.Join(err, response.GetError().AsError()); err != nil {
 			return err

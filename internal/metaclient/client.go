@@ -97,6 +97,11 @@ func removeStatusPrefix(err error) error {
 	return err
 }
 
+// GetProcessID returns the id under which RegisterStore registers this process.
+func (client *Client) GetProcessID() uint64 {
+	return client.processID
+}
+
 // RegisterStore registers a starting store. It sets request.RegistrationId and request.ProcessId.
 func (client *Client) RegisterStore(ctx context.Context, request *pb.RegisterStoreRequest) (*pb.RegisterStoreResponse, error) {
 	request.RegistrationId, request.ProcessId = rand.Uint64(), client.processID

@@ -148,7 +148,7 @@ func (store *storeNode) openAndServe(ctx context.Context, options Options) (err 
 	transport := rafttransport.New(environment.Meta.GetStoreConnection)
 	defer transport.Close()
 	store.manager, err = replica.Open(replica.Config{
-		StoreID: store.identity.storeID, IsNewDisk: store.identity.isNew, DB: store.db, PebbleOptions: pebbleOptions, FS: fileSystem,
+		StoreID: store.identity.storeID, ProcessID: environment.Meta.GetProcessID(), IsNewDisk: store.identity.isNew, DB: store.db, PebbleOptions: pebbleOptions, FS: fileSystem,
 		ScratchDirectory: fileSystem.PathJoin(store.directory, "snapshots"), StateMachine: store.service.GetStateMachine(),
 		Transport: transport, LocateStores: store.locateStores, Logger: environment.Logger,
 	})

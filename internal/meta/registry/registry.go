@@ -62,6 +62,8 @@ type Store struct {
 	Statistics *pb.StoreStatistics
 	// LastContactTime is the later of the last request from the store and the registry's start.
 	LastContactTime time.Time
+	// ProcessID identifies the process that registered last.
+	ProcessID uint64
 }
 
 type storeState struct {
@@ -375,7 +377,7 @@ func (registry *Registry) ListStores() []Store {
 	stores := make([]Store, len(registry.addresses))
 	for index, address := range registry.addresses {
 		state := registry.stores[address.StoreId]
-		stores[index] = Store{StoreAddress: address, Statistics: state.statistics, LastContactTime: state.lastContactTime}
+		stores[index] = Store{StoreAddress: address, Statistics: state.statistics, LastContactTime: state.lastContactTime, ProcessID: state.record.ProcessID}
 	}
 	return stores
 }

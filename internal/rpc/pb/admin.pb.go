@@ -78,8 +78,11 @@ type CreateRangesRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StoreId uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	// leader_store_id is the preferred first leader.
-	Routes        []*RangeRoute `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
-	IsSealed      bool          `protobuf:"varint,3,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
+	Routes   []*RangeRoute `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
+	IsSealed bool          `protobuf:"varint,3,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
+	// process_id is the store's registered process before any of the ranges existed. That process
+	// cannot have forgotten anything about them, so its replicas vote at once.
+	ProcessId     uint64 `protobuf:"varint,4,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,6 +136,13 @@ func (x *CreateRangesRequest) GetIsSealed() bool {
 		return x.IsSealed
 	}
 	return false
+}
+
+func (x *CreateRangesRequest) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
 }
 
 type DropKeyspacesRequest struct {
@@ -404,11 +414,13 @@ const file_admin_proto_rawDesc = "" +
 	"\vadmin.proto\x12\trangefill\x1a\fcommon.proto\"f\n" +
 	"\rAdminResponse\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.rangefill.ErrorR\x05error\x12-\n" +
-	"\x06routes\x18\x02 \x03(\v2\x15.rangefill.RangeRouteR\x06routes\"|\n" +
+	"\x06routes\x18\x02 \x03(\v2\x15.rangefill.RangeRouteR\x06routes\"\x9b\x01\n" +
 	"\x13CreateRangesRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12-\n" +
 	"\x06routes\x18\x02 \x03(\v2\x15.rangefill.RangeRouteR\x06routes\x12\x1b\n" +
-	"\tis_sealed\x18\x03 \x01(\bR\bisSealed\"9\n" +
+	"\tis_sealed\x18\x03 \x01(\bR\bisSealed\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x04 \x01(\x04R\tprocessId\"9\n" +
 	"\x14DropKeyspacesRequest\x12!\n" +
 	"\fkeyspace_ids\x18\x01 \x03(\rR\vkeyspaceIds\"\x81\x01\n" +
 	"\fSplitRequest\x12.\n" +

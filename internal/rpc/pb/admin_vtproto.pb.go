@@ -50,6 +50,7 @@ func (m *CreateRangesRequest) CloneVT() *CreateRangesRequest {
 	r := new(CreateRangesRequest)
 	r.StoreId = m.StoreId
 	r.IsSealed = m.IsSealed
+	r.ProcessId = m.ProcessId
 	if rhs := m.Routes; rhs != nil {
 		tmpContainer := make([]*RangeRoute, len(rhs))
 		for k, v := range rhs {
@@ -241,6 +242,9 @@ func (this *CreateRangesRequest) EqualVT(that *CreateRangesRequest) bool {
 		}
 	}
 	if this.IsSealed != that.IsSealed {
+		return false
+	}
+	if this.ProcessId != that.ProcessId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -471,6 +475,11 @@ func (m *CreateRangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ProcessId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProcessId))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.IsSealed {
 		i--
@@ -829,6 +838,9 @@ func (m *CreateRangesRequest) SizeVT() (n int) {
 	if m.IsSealed {
 		n += 2
 	}
+	if m.ProcessId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProcessId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1156,6 +1168,25 @@ func (m *CreateRangesRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSealed = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProcessId", wireType)
+			}
+			m.ProcessId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProcessId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

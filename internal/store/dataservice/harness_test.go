@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -43,7 +44,11 @@ type singleRange struct {
 	machine  replica.StateMachine
 	mutex    sync.Mutex
 	state    *pb.RangeState
+	// isDamaged is set by ReportDamage.
+	isDamaged atomic.Bool
 }
+
+func (ranges *singleRange) ReportDamage(uint64, *pb.FileReference) { ranges.isDamaged.Store(true) }
 
 func (ranges *singleRange) Propose(ctx context.Context, header *pb.RangeHeader, command *pb.DataCommand) (response *pb.KVResponse, err error) {
 	err = ranges.RewriteLocally(ctx, header.RangeId, func(batch *pebble.Batch, state *pb.RangeState) (_ *pb.RangeState, err error) {
@@ -99,6 +104,20 @@ func (ranges *singleRange) ListReferencedFiles() (map[string]struct{}, error) {
 type limitedFS struct {
 	vfs.FS
 	availableBytes atomic.Uint64
+	// isUnreadable makes segment files that are opened from now on fail like a bad sector.
+	isUnreadable atomic.Bool
+}
+
+type unreadableFile struct{ vfs.File }
+
+func (unreadableFile) ReadAt([]byte, int64) (int, error) { return 0, syscall.EIO }
+
+func (fileSystem *limitedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fileSystem.FS.Open(name, options...)
+	if err == nil && fileSystem.isUnreadable.Load() && fileSystem.PathDir(name) == "files" {
+		file = unreadableFile{file}
+	}
+	return file, err
 }
 
 func (fileSystem *limitedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {

@@ -15,6 +15,7 @@ import (
 	"rangefill/internal/metakv"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/segment"
+	"rangefill/internal/store/replica"
 )
 
 func TestBatchAnswersEveryRequest(t *testing.T) {
@@ -217,6 +218,20 @@ func TestCorruptSegmentIsNotServedAndIsReplacedFromAPeer(t *testing.T) {
 		_, rowCount := store.scanBlocks(request)
 		return rowCount == 10_000
 	})
+}
+
+func TestUnreadableSegmentWithoutNamesakeIsReportedAsDamage(t *testing.T) {
+	store := startStores(t)[0]
+	file := store.loadTable(10_000)
+	store.fileSystem.isUnreadable.Store(true)
+	// Writing the file again closes its cached handle.
+	_, data := makeSegmentFile(t, 10_000)
+	require.Zero(t, store.putFile(&pb.PutFileRequest{File: file}, data))
+
+	prewrite := makePrewrite(10, &pb.Mutation{Key: makeRowKey(1), IsExpectedAbsent: true}).GetPrewrite()
+	_, err := store.ranges.Propose(t.Context(), testHeader, &pb.DataCommand{Command: &pb.DataCommand_Prewrite{Prewrite: prewrite}})
+	require.ErrorIs(t, err, replica.ErrDamaged)
+	require.True(t, store.ranges.(*singleRange).isDamaged.Load())
 }
 
 func TestBackgroundWorkDeletesOrphanedRunsAndOldVersions(t *testing.T) {

@@ -15,8 +15,8 @@ import (
 
 const (
 	repairRetryInterval = time.Second
-	// applyRepairTimeout is how long Apply tries to replace a damaged file before it stops the store.
-	applyRepairTimeout = 30 * time.Second
+	// applyRepairTimeout is how long Apply tries to replace a damaged file before it gives up the replica.
+	applyRepairTimeout = 5 * time.Second
 )
 
 // stateMachine implements replica.StateMachine.
@@ -28,16 +28,22 @@ type stateMachine struct {
 func (machine stateMachine) Apply(batch *pebble.Batch, state *pb.RangeState, command *pb.DataCommand) (*pb.RangeState, *pb.KVResponse, error) {
 	service := machine.service
 	next, response, err := service.engine.Apply(batch, state, command)
-	if err == nil {
-		return next, response, nil
+	if request := makeRepairRequest(state, err); request.file != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), applyRepairTimeout)
+		defer cancel()
+		if service.repairFile(ctx, request) {
+			next, response, err = service.engine.Apply(batch, state, command)
+		}
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), applyRepairTimeout)
-	defer cancel()
-	for request := makeRepairRequest(state, err); request.file != nil && ctx.Err() == nil; request = makeRepairRequest(state, err) {
-		service.repairFile(ctx, request)
-		next, response, err = service.engine.Apply(batch, state, command)
+	return next, response, markDamage(err)
+}
+
+// markDamage tells replication about an error that a snapshot would remove.
+func markDamage(err error) error {
+	if _, isDamage := errors.AsType[*mvcc.DamagedFileError](err); isDamage {
+		return errors.Join(replica.ErrDamaged, err)
 	}
-	return next, response, err
+	return err
 }
 
 func (machine stateMachine) GetPhysicalSpans(span *pb.Span) []pebble.KeyRange {
@@ -69,7 +75,8 @@ func (machine stateMachine) FetchFile(ctx context.Context, file *pb.FileReferenc
 }
 
 func (machine stateMachine) ExportSegment(segment *pb.Segment) ([]byte, error) {
-	return machine.service.engine.ExportSegment(segment)
+	data, err := machine.service.engine.ExportSegment(segment)
+	return data, markDamage(err)
 }
 
 func (machine stateMachine) ImportSegment(data []byte) (*pb.FileReference, error) {
@@ -78,6 +85,7 @@ func (machine stateMachine) ImportSegment(data []byte) (*pb.FileReference, error
 
 // repairRequest names a damaged segment file and the stores that may have a copy.
 type repairRequest struct {
+	rangeID  uint64
 	file     *pb.FileReference
 	storeIDs []uint64
 }
@@ -88,7 +96,7 @@ func makeRepairRequest(state *pb.RangeState, err error) repairRequest {
 	if !isDamage {
 		return repairRequest{}
 	}
-	request := repairRequest{file: damage.File}
+	request := repairRequest{rangeID: state.Range.RangeId, file: damage.File}
 	for _, member := range state.Range.Replicas {
 		request.storeIDs = append(request.storeIDs, member.StoreId)
 	}
@@ -110,20 +118,24 @@ func (service *Service) runRepairs(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case request := <-service.repairs:
-			service.repairFile(ctx, request)
+			if !service.repairFile(ctx, request) {
+				_ = concurrency.Sleep(ctx, concurrency.System, repairRetryInterval)
+			}
 		}
 	}
 }
 
-// repairFile sleeps for repairRetryInterval after a failure.
-func (service *Service) repairFile(ctx context.Context, request repairRequest) {
+// repairFile copies the file from a peer. A fold or a snapshot writes files that no peer may have,
+// and then the whole replica is replaced.
+func (service *Service) repairFile(ctx context.Context, request repairRequest) (isRepaired bool) {
 	err := service.fetchFile(ctx, request.file, request.storeIDs)
 	if err == nil {
 		damagedFileCounts.WithLabelValues("repaired").Inc()
 		service.config.Logger.Warn("replaced a damaged segment file from a peer", "name", request.file.Name)
-		return
+		return true
 	}
 	damagedFileCounts.WithLabelValues("failed").Inc()
-	service.logWarning("cannot repair a damaged segment file; move its ranges to another store", err)
-	_ = concurrency.Sleep(ctx, concurrency.System, repairRetryInterval)
+	service.logWarning("no peer supplied a copy of a damaged segment file", err)
+	service.ranges.ReportDamage(request.rangeID, request.file)
+	return false
 }

@@ -19,6 +19,7 @@ package mvcc
 import (
 	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -58,7 +59,7 @@ func (*Engine) GetPhysicalSpans(span *pb.Span) []pebble.KeyRange {
 	return []pebble.KeyRange{makePhysicalSpan(markerPrefix, span), makePhysicalSpan(versionPrefix, span)}
 }
 
-// DamagedFileError reports a segment file that is missing or fails a checksum.
+// DamagedFileError reports a segment file that is missing, is unreadable or fails a checksum.
 type DamagedFileError struct {
 	File  *pb.FileReference
 	Cause error
@@ -79,7 +80,8 @@ func (engine *Engine) useFile(file *pb.FileReference, use func(*segment.Reader) 
 		return nil
 	}
 	code := pb.GetErrorCode(err)
-	if errors.Is(err, block.ErrCorrupt) || code == pb.ErrorCode_ERROR_CODE_FILE_NOT_FOUND || code == pb.ErrorCode_ERROR_CODE_FILE_CORRUPT {
+	if errors.Is(err, block.ErrCorrupt) || errors.Is(err, syscall.EIO) ||
+		code == pb.ErrorCode_ERROR_CODE_FILE_NOT_FOUND || code == pb.ErrorCode_ERROR_CODE_FILE_CORRUPT {
 		return &DamagedFileError{File: file, Cause: err}
 	}
 	return err

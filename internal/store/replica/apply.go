@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -16,7 +17,7 @@ import (
 // applyCommittedEntries applies administrative entries in place, and hands each run of data
 // entries to an applier.
 func (replica *replica) applyCommittedEntries() {
-	if replica.deferApply() {
+	if replica.isApplyPausedForRepair() || replica.deferApply() {
 		return
 	}
 	for len(replica.committedEntries) > 0 && !replica.isBusy && replica.isActive() {
@@ -58,7 +59,10 @@ func (replica *replica) startDataApply(entries []*raftpb.Entry) {
 	replica.isBusy = true
 	applied := replica.applied
 	pool.pendingTasks = append(pool.pendingTasks, func() {
-		if err := replica.applyDataEntries(&applied, entries, proposals); err != nil {
+		if err := replica.applyDataEntries(&applied, entries, proposals); errors.Is(err, ErrDamaged) {
+			manager.events.putItems(func() { replica.blockApply(entries, proposals, err) })
+			return
+		} else if err != nil {
 			manager.stop(fmt.Errorf("apply range_id=%d after index=%d: %w", replica.rangeID, applied.index, err))
 			return
 		}

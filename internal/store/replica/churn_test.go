@@ -157,6 +157,18 @@ func (run *churnRun) injectFault() {
 	sleepRandomTicks(30)
 }
 
+// repairRandomReplica has an intact replica replaced as if it were damaged.
+func (run *churnRun) repairRandomReplica() {
+	if process := run.getProcess(1 + rand.Uint64N(churnStoreCount)); process != nil {
+		process.manager.events.putItems(func() {
+			if replica := process.manager.findReplicaByKey(makeKey(rand.IntN(churnKeyCount))); replica != nil {
+				replica.startRepair(ErrDamaged)
+			}
+		})
+	}
+	sleepRandomTicks(20)
+}
+
 // restoreOldDisk restarts a store from a copy that meta would not recognize as old.
 func (run *churnRun) restoreOldDisk(storeID uint64) {
 	disk := run.copyDisk(storeID)
@@ -178,7 +190,7 @@ func TestChurnWithFaults(t *testing.T) {
 	var workers sync.WaitGroup
 	for _, step := range []func(){
 		run.runClientOperation, run.runClientOperation, run.runClientOperation, run.runClientOperation,
-		run.runRangeChange, run.runRangeChange, run.runRangeChange, run.injectFault,
+		run.runRangeChange, run.runRangeChange, run.runRangeChange, run.injectFault, run.repairRandomReplica,
 	} {
 		workers.Go(func() {
 			for ctx.Err() == nil && !t.Failed() {

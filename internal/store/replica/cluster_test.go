@@ -209,7 +209,7 @@ func (cluster *testCluster) createRanges(splitNumbers []int, creatingStoreIDs ..
 		}})
 	}
 	for _, storeID := range creatingStoreIDs {
-		request := &pb.CreateRangesRequest{StoreId: storeID, Routes: routes}
+		request := &pb.CreateRangesRequest{StoreId: storeID, ProcessId: cluster.getProcess(storeID).manager.config.ProcessID, Routes: routes}
 		require.Nil(cluster.t, cluster.getProcess(storeID).manager.createRanges(cluster.t.Context(), request.CloneVT()))
 	}
 }

@@ -248,7 +248,7 @@ func (replica *replica) admitVoteRequest(message receivedMessage) bool {
 
 // hasUnfinishedChange reports whether the range needs a leader even without requests.
 func (replica *replica) hasUnfinishedChange() bool {
-	return replica.applied.merge != nil || replica.applied.freeze != nil || isMoving(replica.getDescriptor())
+	return replica.applied.merge != nil || replica.applied.freeze != nil || isMoving(replica.getDescriptor()) || replica.isDamaged()
 }
 
 func (replica *replica) handleTick() {
@@ -261,6 +261,7 @@ func (replica *replica) handleTick() {
 	replica.isApplyDue = true
 	replica.expireRequests()
 	replica.cancelSnapshotsToDeadStores()
+	replica.tickRepair()
 	if replica.isLeader.Load() {
 		replica.tickLeader()
 	} else {

@@ -16,8 +16,8 @@ const KeyPrefixLimit = 0x10
 // A *pb.RangeState is immutable: methods return a new value, or the argument if nothing changed.
 type StateMachine interface {
 	// Apply applies a committed command whose epoch matches state. It is deterministic, reads and
-	// writes through the indexed batch, and reports a rejection in the response. An error is a
-	// local failure that stops the store. A transactional command changes only DeltaStatistics.
+	// writes through the indexed batch, and reports a rejection in the response. An error other
+	// than ErrDamaged stops the store. A transactional command changes only DeltaStatistics.
 	Apply(batch *pebble.Batch, state *pb.RangeState, command *pb.DataCommand) (*pb.RangeState, *pb.KVResponse, error)
 	// GetPhysicalSpans returns the Pebble key spans of the locks and the delta in a logical span.
 	GetPhysicalSpans(span *pb.Span) []pebble.KeyRange
@@ -80,6 +80,8 @@ type Ranges interface {
 	// RewriteLocally runs a change that leaves the logical contents at and above the safe point
 	// unchanged, serialized with Apply and committed atomically with the state that it returns.
 	RewriteLocally(ctx context.Context, rangeID uint64, rewrite func(*pebble.Batch, *pb.RangeState) (*pb.RangeState, error)) error
+	// ReportDamage has the local replica of a range replaced by a snapshot, if it still uses file.
+	ReportDamage(rangeID uint64, file *pb.FileReference)
 	// VisitStates calls visit for every initialized replica.
 	VisitStates(visit func(state *pb.RangeState, isLeader bool))
 	// ListReferencedFiles returns the names of the segment files that a range state, a Raft log, an

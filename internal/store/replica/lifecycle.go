@@ -163,7 +163,7 @@ func (manager *Manager) createRanges(ctx context.Context, request *pb.CreateRang
 	for routes := range slices.Chunk(request.Routes, maxCreatedRangesPerEvent) {
 		rejection := manager.runInLoop(ctx, func() *pb.Error {
 			for _, route := range routes {
-				manager.createRange(route, request.IsSealed)
+				manager.createRange(route, request)
 			}
 			return nil
 		})
@@ -174,16 +174,18 @@ func (manager *Manager) createRanges(ctx context.Context, request *pb.CreateRang
 	return manager.syncDatabase(ctx)
 }
 
-func (manager *Manager) createRange(route *pb.RangeRoute, isSealed bool) {
+func (manager *Manager) createRange(route *pb.RangeRoute, request *pb.CreateRangesRequest) {
 	descriptor := route.Range
 	if manager.replicas[descriptor.RangeId] != nil || manager.isKeyspaceDropped(descriptor.Span.StartKey) ||
 		manager.isBeingInstalled(descriptor) || len(manager.listOverlappingReplicas(descriptor.Span, 1)) > 0 ||
 		manager.readTombstone(descriptor.RangeId) != nil {
 		return
 	}
-	created := manager.writeNewReplica(&pb.RangeState{Range: descriptor, IsSealed: isSealed}, descriptor.FindReplica(route.LeaderStoreId).GetReplicaId())
+	created := manager.writeNewReplica(&pb.RangeState{Range: descriptor, IsSealed: request.IsSealed}, descriptor.FindReplica(route.LeaderStoreId).GetReplicaId())
 	manager.registerReplica(created)
-	created.startRecovery() // The request may be a duplicate of one that an earlier life of this store served.
+	if request.ProcessId == 0 || request.ProcessId != manager.config.ProcessID {
+		created.startRecovery() // The range may be older than this process, whose predecessor may have had it.
+	}
 	manager.replayEarlyMessages(descriptor.RangeId)
 }
 
@@ -236,7 +238,7 @@ func (replica *replica) unloadNode() {
 		replica.manager.leaderCount.Add(-1)
 	}
 	replica.node, replica.role, replica.committedEntries = nil, 0, nil
-	replica.electionState, replica.isApplyBlocked = electionState{}, false
+	replica.electionState, replica.isApplyBlocked, replica.repairEndTick = electionState{}, false, 0
 }
 
 // finishRemoval ends a replica whose removal has been committed.

@@ -24,6 +24,9 @@ type counterMachine struct {
 	files *sync.Map
 }
 
+// damagedContents replaces the contents of a file that fails its checksum.
+const damagedContents = "damaged"
+
 var physicalPrefixes = []byte{KeyPrefixLimit, KeyPrefixLimit + 1}
 
 func makeIncrement(key []byte) *pb.DataCommand {
@@ -56,6 +59,11 @@ func (machine counterMachine) Apply(batch *pebble.Batch, state *pb.RangeState, c
 	key := command.GetPrewrite().PrimaryKey
 	if !state.Range.Span.ContainsKey(key) {
 		return nil, nil, fmt.Errorf("key %x applied to span %s", key, state.Range.Span.FormatHex())
+	}
+	if segment := rangestate.FindSegment(state, key); segment != nil {
+		if _, err := machine.ExportSegment(segment); errors.Is(err, ErrDamaged) {
+			return nil, nil, err
+		}
 	}
 	count, err := readCounter(batch, key)
 	value := binary.BigEndian.AppendUint64(nil, count+1)
@@ -105,6 +113,9 @@ func (machine counterMachine) ExportSegment(segment *pb.Segment) ([]byte, error)
 	data, isPresent := machine.files.Load(segment.File.Name)
 	if !isPresent {
 		return nil, fmt.Errorf("missing file %q", segment.File.Name)
+	}
+	if data == damagedContents {
+		return nil, ErrDamaged
 	}
 	return []byte(fmt.Sprint(data)), nil
 }

@@ -49,6 +49,8 @@ type Transport interface {
 // Config holds the dependencies of a Manager.
 type Config struct {
 	StoreID uint64
+	// ProcessID is the id under which this process has registered with meta. 0 = unknown.
+	ProcessID uint64
 	// IsNewDisk means that the store has never run before, and so cannot have forgotten anything.
 	IsNewDisk bool
 	DB        *pebble.DB

@@ -177,3 +177,24 @@ func TestDelayedBatchOfEndedSessionDoesNotSilenceStore(t *testing.T) {
 	}
 	cluster.incrementCounter(key)
 }
+
+func TestNewRangeOnRestartedStoresNeedsOnlyQuorum(t *testing.T) {
+	var lastProcessID uint64
+	cluster := startCluster(t, 3, func(config *Config) {
+		lastProcessID++
+		config.IsNewDisk, config.ProcessID = false, lastProcessID
+	})
+	cluster.crashStore(3)
+	cluster.createRanges(nil, 1, 2)
+	require.EqualValues(t, 1, cluster.incrementCounter(makeKey(1)))
+}
+
+func TestNewRangeAbstainsIfRequestedOfEarlierProcess(t *testing.T) {
+	cluster := startCluster(t, 3, func(config *Config) { config.IsNewDisk, config.ProcessID = false, 7 })
+	cluster.crashStore(3)
+	cluster.createRanges(nil, 1)
+	manager := cluster.getProcess(2).manager
+	request := &pb.CreateRangesRequest{StoreId: 2, ProcessId: 6, Routes: []*pb.RangeRoute{{Range: cluster.findRange(makeKey(1))}}}
+	require.Nil(t, manager.createRanges(t.Context(), request))
+	cluster.requireNoQuorum(makeKey(1))
+}

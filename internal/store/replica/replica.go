@@ -66,7 +66,8 @@ type replica struct {
 	idleCallbacks []func()
 	// isInstalling suspends the replica while a snapshot replaces it.
 	isInstalling bool
-	// isApplyBlocked means that the log holds a merge whose right replica is missing.
+	// isApplyBlocked means that the log holds a merge whose right replica is missing, or a
+	// command that needs damaged data.
 	isApplyBlocked bool
 	isDestroyed    bool
 	isDirty        bool
@@ -74,6 +75,8 @@ type replica struct {
 	isWakeDeferred bool
 	// isReportDue means that the data has changed since the last tick.
 	isReportDue bool
+	// repairEndTick is 0 unless the replica is damaged and asks for a snapshot.
+	repairEndTick uint64
 	// isChanging means that a split, merge, move or transfer of the range runs on this store.
 	isChanging bool
 

@@ -128,7 +128,8 @@ func (manager *Manager) planInstall(header *pb.SnapshotHeader) *installPlan {
 		own.processRaftOutput()
 		hasEntry, err := own.log.HasEntry(header.Index, header.Term)
 		requireSuccess(err)
-		if own.applied.index >= header.Index || hasEntry && !own.isApplyBlocked {
+		isRepair := own.isDamaged() && own.applied.index <= header.Index
+		if !isRepair && (own.applied.index >= header.Index || hasEntry && !own.isApplyBlocked) {
 			return &installPlan{response: &pb.SnapshotResponse{IsComplete: true}}
 		}
 		plan.own = own

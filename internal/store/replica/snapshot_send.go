@@ -69,6 +69,9 @@ func (replica *replica) finishSnapshot(target *pb.Replica, index uint64, err err
 		return
 	}
 	replica.markDirty()
+	if errors.Is(err, ErrDamaged) {
+		replica.startRepair(err)
+	}
 	if err != nil {
 		replica.snapshotFailureCount++
 		replica.quiescedIndex = 0 // The next announcement makes the target ask again.
