@@ -33,25 +33,55 @@ func correctComparisons(ctx *sql.Context, root sql.Node) (sql.Node, transform.Tr
 	if err != nil {
 		return nil, transform.SameTree, err
 	}
-	root, identity, err := transform.NodeExprsWithOpaque(ctx, root, func(ctx *sql.Context, current sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-		switch current := current.(type) {
-		case *plan.Subquery:
-			query, identity, err := correctComparisons(ctx, current.Query)
-			return current.WithQuery(query), identity, err
-		case *expression.Like:
-			corrected := correctLike(ctx, current)
-			return corrected, transform.TreeIdentity(corrected == current), nil
-		case expression.Comparer, *expression.Between:
-			corrected, err := correctOperands(ctx, current)
-			if err != nil {
-				return nil, transform.SameTree, err
+	root, identity, err := transform.NodeExprsWithNodeWithOpaque(ctx, root,
+		func(ctx *sql.Context, owner sql.Node, current sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+			corrected, identity, err := correctComparison(ctx, current)
+			switch owner.(type) {
+			case *plan.GroupBy, *plan.Project, *plan.Having, *plan.Sort:
+				if _, isSubquery := current.(*plan.Subquery); identity == transform.NewTree && err == nil && !isSubquery {
+					corrected = &namedComparison{corrected, current.String()}
+				}
 			}
-			corrected = preventUnsoundPlans(ctx, corrected)
-			return corrected, transform.TreeIdentity(corrected == current), nil
-		}
-		return current, transform.SameTree, nil
-	})
+			return corrected, identity, err
+		})
 	return root, identity && sortIdentity, err
+}
+
+// namedComparison prints as the comparison that it corrects. The engine matches the expressions of
+// a SELECT with those of its GROUP BY and its aggregates by their text.
+type namedComparison struct {
+	sql.Expression
+	text string
+}
+
+func (named *namedComparison) String() string { return named.text }
+
+func (named *namedComparison) Children() []sql.Expression { return []sql.Expression{named.Expression} }
+
+func (named *namedComparison) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &namedComparison{children[0], named.text}, nil
+}
+
+func correctComparison(ctx *sql.Context, current sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	switch current := current.(type) {
+	case *plan.Subquery:
+		query, identity, err := correctComparisons(ctx, current.Query)
+		return current.WithQuery(query), identity, err
+	case *expression.Like:
+		corrected := correctLike(ctx, current)
+		return corrected, transform.TreeIdentity(corrected == current), nil
+	case expression.Comparer, *expression.Between:
+		if expanded, err := expandRowComparison(ctx, current); expanded != nil || err != nil {
+			return expanded, transform.NewTree, err
+		}
+		corrected, err := correctOperands(ctx, current)
+		if err != nil {
+			return nil, transform.SameTree, err
+		}
+		corrected = preventUnsoundPlans(ctx, corrected)
+		return corrected, transform.TreeIdentity(corrected == current), nil
+	}
+	return current, transform.SameTree, nil
 }
 
 func correctLike(ctx *sql.Context, like *expression.Like) sql.Expression {
@@ -208,6 +238,9 @@ func correctList(ctx *sql.Context, in *expression.InTuple) sql.Expression {
 // makeDisjunction returns a balanced tree of equalities.
 func makeDisjunction(ctx *sql.Context, left sql.Expression, list expression.Tuple) sql.Expression {
 	if len(list) == 1 {
+		if expanded, err := expandRowComparison(ctx, expression.NewEquals(left, list[0])); expanded != nil && err == nil {
+			return expanded
+		}
 		operands := []sql.Expression{correctOperand(ctx, left, list[0], false), list[0]}
 		trimOperands(ctx, operands, false)
 		return expression.NewEquals(operands[0], operands[1])

@@ -18,11 +18,13 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/zeebo/xxh3"
 
+	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/rowcodec"
 )
 
 // groupingBuilder executes the operators that look for equal rows. The engine's own DISTINCT and set
-// operations compare bytes whatever the collation, and its GROUP BY counts trailing spaces.
+// operations compare bytes whatever the collation, and its GROUP BY counts trailing spaces. Its
+// INSERT would wait for the search of each duplicate in turn.
 type groupingBuilder struct {
 	engine *rowexec.BaseBuilder
 }
@@ -50,6 +52,16 @@ func (builder groupingBuilder) Build(ctx *sql.Context, node sql.Node, outerRow s
 		return builder.buildGroupBy(ctx, node, outerRow)
 	case *plan.SetOp:
 		return builder.buildSetOperation(ctx, node, outerRow)
+	case *plan.InsertInto:
+		if insert := sqltable.AddPrefetching(ctx, node); insert != nil {
+			return builder.engine.Build(ctx, insert, outerRow)
+		}
+	case *sqltable.PrefetchingSource:
+		rows, err := builder.engine.Build(ctx, node.Node, outerRow)
+		if err != nil {
+			return nil, err
+		}
+		return node.WrapRows(rows), nil
 	}
 	return nil, nil //nolint:nilnil // The engine then builds the node.
 }
@@ -210,6 +222,9 @@ func digestValue(value any, valueType sql.Type) (any, error) {
 		text = value
 	case []byte:
 		text = string(value)
+	case types.Timespan:
+		// COUNT(DISTINCT) cannot print this type.
+		return int64(value), nil
 	default:
 		return value, nil
 	}
@@ -227,14 +242,15 @@ func digestValue(value any, valueType sql.Type) (any, error) {
 	return hex.EncodeToString(digest[:]), nil
 }
 
-// digestOperands wraps the operands that are strings in stringDigest.
+// digestOperands wraps the operands that are strings or times in stringDigest.
 func digestOperands(ctx *sql.Context, operands []sql.Expression) (_ []sql.Expression, isChanged bool) {
 	operands = slices.Clone(operands)
 	for position, operand := range operands {
 		switch operand.(type) {
 		case *stringDigest, *expression.Star:
 		default:
-			if valueType, isString := operand.Type(ctx).(sql.StringType); isString {
+			valueType := operand.Type(ctx)
+			if _, isString := valueType.(sql.StringType); isString || types.IsTimespan(valueType) {
 				operands[position], isChanged = &stringDigest{operand, valueType}, true
 			}
 		}

@@ -1,6 +1,7 @@
 package sqlexec
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"time"
@@ -215,7 +216,8 @@ func (session *Session) runStatement(ctx *sql.Context, transaction *sqltable.Tra
 	session.statement = transaction.NewStatement(kind)
 	session.statement.Locks = session.tableLocks
 	result, err := run()
-	if storageError := session.statement.GetStorageError(); storageError != nil {
+	// A failing GROUP BY cancels the read of its input.
+	if storageError := session.statement.GetStorageError(); storageError != nil && (err == nil || !errors.Is(storageError, context.Canceled)) {
 		return result, storageError
 	}
 	if err == nil {

@@ -33,6 +33,9 @@ type editor struct {
 	byRowKey  map[string]*rowChange
 	// byUniquePrefix holds the unique values of the checked changes.
 	byUniquePrefix map[string]*rowChange
+	// prefetched maps a row key or a unique value to the row that the transaction held for it before
+	// the statement, which is nil if there was none.
+	prefetched map[string][][]byte
 }
 
 var (
@@ -224,6 +227,9 @@ func (editor *editor) findConflictingRow(ctx context.Context, key *accesspath.Ke
 		if change := editor.byRowKey[string(newKey)]; change != nil {
 			return change.after, nil
 		}
+		if stored, isPrefetched := editor.prefetched[string(newKey)]; isPrefetched {
+			return stored, nil
+		}
 		return editor.readRow(ctx, newKey)
 	}
 	prefix := getUniquePrefix(key, newKey, fields)
@@ -233,9 +239,21 @@ func (editor *editor) findConflictingRow(ctx context.Context, key *accesspath.Ke
 	if owner := editor.byUniquePrefix[string(prefix)]; owner != nil && string(owner.rowKey) != string(oldKey) {
 		return owner.after, nil
 	}
-	return editor.findStoredRow(ctx, key, prefix, func(rowKey []byte) bool {
+	isExcluded := func(rowKey []byte) bool {
 		return string(rowKey) == string(oldKey) || editor.byRowKey[string(rowKey)] != nil
-	})
+	}
+	stored, isPrefetched := editor.prefetched[string(prefix)]
+	if !isPrefetched {
+		return editor.findStoredRow(ctx, key, prefix, isExcluded)
+	}
+	if stored == nil {
+		return nil, nil
+	}
+	rowKey, err := editor.schema.Codec.AppendRowKey(nil, stored)
+	if err != nil || isExcluded(rowKey) {
+		return nil, err
+	}
+	return stored, nil
 }
 
 // readRow returns the fields of a row in the transaction, or nil.

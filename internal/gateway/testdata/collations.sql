@@ -54,4 +54,13 @@ SELECT id FROM f WHERE LEFT(a, 2) = 'AB' => 1 | 2
 SELECT id FROM f WHERE COALESCE(a, '') IN ('AB', 'z') AND IF(id, a, b) LIKE 'AB%' => 1 | 2
 SELECT id FROM f ORDER BY CONCAT(a, ''), id => 1 | 2 | 3
 SELECT CONCAT(a, b) AS joined, COUNT(*) FROM f GROUP BY joined ORDER BY joined => Abc,2 | Ba,1
+SELECT SUM(a IN ('AB', 'z')), SUM(a LIKE BINARY 'A%') FROM f => 2,1
+SELECT a IN ('AB', 'z'), COUNT(*) FROM f GROUP BY a IN ('AB', 'z') HAVING SUM(b IN ('C', 'z')) > 0 => 1,2
+SELECT SUM(a = 'X'), SUM(a = b) FROM l => 2,1
+SELECT id FROM f WHERE (a, b) = ('AB', 'c') => 1 | 2
+SELECT id FROM f WHERE (a, id) IN (('AB', 2), ('b', 3)) => 2 | 3
+SELECT id FROM f WHERE (a, id) NOT IN (('AB', 2), ('b', 3)) => 1
+SELECT id FROM f WHERE (a, id) <= ('AB', 1) => 1
+SELECT id FROM people WHERE (name, id) > ('ZOE', 1) ORDER BY name, id LIMIT 2 => 2 | 3
+EXPLAIN SELECT id FROM people WHERE (name, id) > ('ZOE', 1) ORDER BY name, id LIMIT 2 !~> Sort|TopN
 SELECT id FROM f WHERE a LIKE BINARY 'A%' => 1

@@ -40,6 +40,20 @@ UPDATE IGNORE t SET email = 'c' WHERE id = 8
 SELECT * FROM t WHERE email IS NOT NULL => 2,b,0 | 6,c,0 | 8,e,1 | 11,f,1 | 14,H,0
 SELECT id FROM t FORCE INDEX (by_email) => 4 | 5 | 2 | 6 | 8 | 11 | 14
 
+-- The duplicates of many rows are searched ahead, in batches, and must still reflect the earlier rows.
+CREATE TABLE counts (id INT AUTO_INCREMENT PRIMARY KEY, word VARCHAR(9) NOT NULL UNIQUE, n INT NOT NULL)
+CREATE TABLE numbers (i INT PRIMARY KEY)
+INSERT INTO numbers WITH RECURSIVE r (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r WHERE i < 900) SELECT i FROM r
+INSERT INTO counts (word, n) SELECT CONCAT('w', i), 0 FROM numbers WHERE i < 100
+INSERT INTO counts (word, n) SELECT CONCAT('W', i % 300), 1 FROM numbers ON DUPLICATE KEY UPDATE n = n + 1
+SELECT COUNT(*), MIN(n), MAX(n) FROM counts => 300,3,3
+INSERT INTO counts (word, n) VALUES ('w1', 7), ('w1', 8) ON DUPLICATE KEY UPDATE word = 'moved'
+SELECT word, n FROM counts WHERE word IN ('w1', 'moved') ORDER BY word => moved,3 | w1,8
+REPLACE INTO counts VALUES (2, 'w3', 0), (3, 'w2', 0), (2, 'w4', 0)
+SELECT * FROM counts WHERE id BETWEEN 2 AND 4 => 2,w4,0 | 3,w2,0
+INSERT IGNORE INTO counts VALUES (2, 'x', 1), (NULL, NULL, 1), (NULL, 'y', 'text'), (NULL, 'Y', 1)
+SELECT word, n FROM counts WHERE word IN ('', 'x', 'y') ORDER BY word => ,1 | y,0
+
 -- Several indexes become public together or not at all.
 ALTER TABLE t ADD INDEX plain (n), ADD UNIQUE duplicated (n), ALGORITHM=INPLACE, LOCK=NONE => error 1062
 SHOW INDEX FROM t WHERE Column_name = 'n' =>
