@@ -13,7 +13,9 @@ import (
 const (
 	kvAttemptTimeout = time.Second
 	// kvBackoffLimit bounds the delay between the end of a failover and the next attempt.
-	kvBackoffLimit        = 200 * time.Millisecond
+	kvBackoffLimit = 200 * time.Millisecond
+	// overloadBackoffLimit keeps thousands of waiting sessions from saturating a store with retries.
+	overloadBackoffLimit  = 2 * time.Second
 	maxRequestKeyCount    = 2048
 	maxRequestBytes       = 1 << 20
 	keyRequestParallelism = 32
@@ -22,7 +24,7 @@ const (
 // sendRequest sends the request that buildRequest makes for the current route of target to the
 // range's leader, and returns the first response that is not a rejection.
 func (client *Client) sendRequest(ctx context.Context, target routingKey, buildRequest func(route) *pb.KVRequest) (*pb.KVResponse, error) {
-	state := retryState{backoff: concurrency.Backoff{Limit: kvBackoffLimit}}
+	var state retryState
 	for {
 		current, err := client.locateRange(ctx, target, pointLookupLimit)
 		if err != nil {
@@ -47,6 +49,10 @@ func (client *Client) sendRequest(ctx context.Context, target routingKey, buildR
 			return nil, err
 		}
 		if needsBackoff {
+			state.backoff.Limit = kvBackoffLimit
+			if pb.GetErrorCode(state.cause) == pb.ErrorCode_ERROR_CODE_OVERLOADED {
+				state.backoff.Limit = overloadBackoffLimit
+			}
 			// If ctx ends, the next attempt fails and reports it together with the range.
 			_ = client.sleep(ctx, &state.backoff, state.cause)
 		}

@@ -17,6 +17,8 @@ const (
 	maxParkedTicks = 6
 	// readRetryTicks is the time after which an unconfirmed read index is requested again.
 	readRetryTicks = 3
+	// maxBacklogCount unapplied commands take a fraction of a client's timeout to apply.
+	maxBacklogCount = 1024
 )
 
 // readRound is a batch of reads that share one confirmation of leadership.
@@ -135,6 +137,8 @@ func (replica *replica) admitRequest(pending *request) (isReady bool, rejection 
 		return !replica.isAbstaining, nil
 	case replica.transferEndTick != 0:
 		return false, nil
+	case replica.isOverloaded(command.GetData()):
+		return false, pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "range_id=%d has at least %d unapplied commands", replica.rangeID, maxBacklogCount)
 	case replica.manager.isDiskFull.Load() && (command.GetData().GetPrewrite() != nil || command.GetData().GetIngest() != nil):
 		return false, replica.handOverFromFullDisk(pending)
 	case command.GetChangeReplicas() != nil:
@@ -144,6 +148,20 @@ func (replica *replica) admitRequest(pending *request) (isReady bool, rejection 
 		return true, checkExactEpoch(applied.state.Range, command.Epoch)
 	default:
 		return true, nil
+	}
+}
+
+// isOverloaded bounds the unapplied log. Without it, clients time out and resend commands that are
+// still queued, and the range never catches up. Commands that release locks are refused last.
+func (replica *replica) isOverloaded(command *pb.DataCommand) bool {
+	backlogCount := max(uint64(len(replica.proposals)), replica.log.Record.LastIndex-replica.applied.index)
+	switch command.GetCommand().(type) {
+	case *pb.DataCommand_Prewrite, *pb.DataCommand_ExtendLock:
+		return backlogCount >= maxBacklogCount
+	case *pb.DataCommand_Resolve, *pb.DataCommand_CheckTransaction:
+		return backlogCount >= 2*maxBacklogCount
+	default:
+		return false
 	}
 }
 

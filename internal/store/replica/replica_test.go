@@ -349,3 +349,30 @@ func TestFollowerReportsSplitChild(t *testing.T) {
 	reports, _ := cluster.getProcess(2).manager.CollectReports(10)
 	require.True(t, slices.ContainsFunc(reports, func(report *pb.RangeReport) bool { return report.Route.Range.Span.ContainsKey(makeKey(10)) }))
 }
+
+func TestLeaderRefusesWritesBeyondItsBacklog(t *testing.T) {
+	cluster, key := startWithRanges(t, 3), makeKey(1)
+	cluster.incrementCounter(key)
+	cluster.changeRange(key, cluster.makeTransfer(1))
+	expectedCount, descriptor := cluster.incrementCounter(key), cluster.findRange(key)
+	results := make(chan requestResult, 3*maxBacklogCount)
+	cluster.inspectStore(1, func(manager *Manager) {
+		for range cap(results) {
+			command := &pb.RaftCommand{Epoch: descriptor.Epoch, Command: &pb.RaftCommand_Data{Data: makeIncrement(key)}}
+			data, _ := encodeCommand(command)
+			manager.replicas[descriptor.RangeId].parkRequest(&request{epoch: descriptor.Epoch, mode: ReadFromLeader, command: command, data: data, results: results})
+		}
+	})
+	overloadCount := 0
+	for range cap(results) {
+		if result := <-results; result.rejection.GetCode() == pb.ErrorCode_ERROR_CODE_OVERLOADED {
+			overloadCount++
+		} else {
+			require.Nil(t, result.rejection)
+			expectedCount++
+		}
+	}
+	require.GreaterOrEqual(t, overloadCount, maxBacklogCount)
+	require.Less(t, overloadCount, cap(results))
+	cluster.requireCounter(key, expectedCount)
+}
