@@ -16,6 +16,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlnumeric"
 )
 
 // Column converts the values of one column to and from fields.
@@ -108,6 +109,12 @@ func NewColumn(descriptor *pb.Column) (*Column, error) {
 // be of any Go type that the SQL engine converts, such as a string read from a file. The result is
 // never nil.
 func (column *Column) AppendField(ctx context.Context, destination []byte, value any) ([]byte, error) {
+	if text, isText := value.(string); isText && column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_JSON {
+		var err error
+		if value, err = sqlnumeric.ParseJSON(ctx, []byte(text)); err != nil {
+			return nil, err
+		}
+	}
 	converted, inRange, err := column.Type.Convert(ctx, value)
 	if err != nil {
 		return nil, err
@@ -227,8 +234,7 @@ func (column *Column) DecodeField(field []byte) (any, error) {
 	case pb.ColumnKind_COLUMN_KIND_TEXT:
 		return string(field), nil
 	case pb.ColumnKind_COLUMN_KIND_JSON:
-		document, _, err := column.Type.Convert(context.Background(), field)
-		return document, err
+		return sqlnumeric.ParseJSON(context.Background(), field)
 	default:
 		return bytes.Clone(field), nil
 	}

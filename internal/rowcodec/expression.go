@@ -17,6 +17,8 @@ import (
 
 	// Defines the system variables that expressions read.
 	_ "github.com/dolthub/go-mysql-server/sql/variables"
+
+	"rangefill/internal/sqlnumeric"
 )
 
 // indexableFunctions depend only on their arguments: not on the clock, the time zone, the session
@@ -117,7 +119,7 @@ func newEvaluator(table *Table, text string) (created *evaluator, err error) {
 			case *expression.UserVar, *expression.SystemVar, *expression.BindVar, *plan.Subquery, sql.Aggregation:
 			default:
 				if volatile, ok := node.(sql.NonDeterministicExpression); !ok || !volatile.IsNonDeterministic() {
-					return node, transform.SameTree, nil
+					return sqlnumeric.CheckOverflow(ctx, node)
 				}
 			}
 			return nil, transform.SameTree, fmt.Errorf("invalid index expression %s: %s is not deterministic", text, node)

@@ -8,6 +8,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"rangefill/internal/sqlnumeric"
 )
 
 // implicitCoercibility is that of a column. Only a COLLATE clause has a lower one.
@@ -24,6 +26,7 @@ var getCorrectedFunctions = sync.OnceValue(func() map[string]sql.Function {
 			functions[builtIn.FunctionName()] = collatingFunction{builtIn}
 		}
 	}
+	functions[sqlnumeric.Sum.Name] = sqlnumeric.Sum
 	return functions
 })
 

@@ -48,7 +48,13 @@ func (session *Session) analyzeStatement(ctx *sql.Context, statement *sqlparse.S
 			return nil, nil, err
 		}
 	}
+	if node, _, err = checkOverflows(ctx, node); err != nil {
+		return nil, nil, err
+	}
 	node, err = session.executor.engine.Analyzer.Analyze(ctx, node, nil, flags)
+	if err == nil && session.statement.IsWrite {
+		node, err = sqltable.CheckAssignments(ctx, node)
+	}
 	if err == nil {
 		node, _, err = trimEqualities(ctx, node)
 	}

@@ -11,12 +11,16 @@
 package sqltable
 
 import (
+	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/rowcodec"
@@ -33,7 +37,7 @@ type Schema struct {
 	Collation  sql.CollationID
 	// Columns is the engine's description of the columns.
 	Columns sql.PrimaryKeySchema
-	// exactColumns is Columns with binary collations; see Table.Schema.
+	// exactColumns is Columns with types that tell all values apart; see Table.Schema.
 	exactColumns sql.Schema
 	// columnIndexes lists all columns.
 	columnIndexes []int
@@ -122,7 +126,8 @@ func (schema *Schema) describeColumns() error {
 
 	schema.exactColumns = slices.Clone(columns)
 	for index, column := range columns {
-		if table.Columns[index].Kind == pb.ColumnKind_COLUMN_KIND_TEXT {
+		switch table.Columns[index].Kind {
+		case pb.ColumnKind_COLUMN_KIND_TEXT:
 			collated := column.Type.(sql.TypeWithCollation)
 			exact := *column
 			var err error
@@ -130,9 +135,28 @@ func (schema *Schema) describeColumns() error {
 				return err
 			}
 			schema.exactColumns[index] = &exact
+		case pb.ColumnKind_COLUMN_KIND_JSON:
+			exact := *column
+			exact.Type, schema.exactColumns[index] = exactJSONType{}, &exact
+		default:
 		}
 	}
 	return nil
+}
+
+// exactJSONType compares documents by their text. The engine compares their numbers as float64 values.
+type exactJSONType struct{ types.JsonType }
+
+func (exact exactJSONType) Compare(ctx context.Context, left, right any) (int, error) {
+	order, err := exact.JsonType.Compare(ctx, left, right)
+	leftDocument, isLeftDocument := left.(sql.JSONWrapper)
+	rightDocument, isRightDocument := right.(sql.JSONWrapper)
+	if order != 0 || err != nil || !isLeftDocument || !isRightDocument {
+		return order, err
+	}
+	leftText, leftErr := types.MarshallJson(ctx, leftDocument)
+	rightText, rightErr := types.MarshallJson(ctx, rightDocument)
+	return bytes.Compare(leftText, rightText), errors.Join(leftErr, rightErr)
 }
 
 // GetDeclaredKeys returns the declared primary key, if any, and the public indexes.

@@ -1,7 +1,26 @@
-CREATE TABLE t (id INT PRIMARY KEY)
+-- An update that changes only the spelling of a value is stored, although the collation sees no difference.
+CREATE TABLE t (id INT PRIMARY KEY, name VARCHAR(9) COLLATE utf8mb4_0900_ai_ci, changed_at DATETIME ON UPDATE CURRENT_TIMESTAMP, document JSON, KEY by_name (name))
 CREATE TABLE other (id INT PRIMARY KEY, v INT)
-INSERT INTO t VALUES (1), (2)
+INSERT INTO t VALUES (1, 'rene', NULL, '1'), (2, 'b', NULL, '1')
 INSERT INTO other VALUES (1, 0), (2, 0)
+UPDATE t SET name = 'René' WHERE id = 1
+SELECT ROW_COUNT() => 1
+SELECT name, changed_at IS NULL FROM t WHERE id = 1 => René,0
+SELECT name FROM t FORCE INDEX (by_name) WHERE name = 'rene' => René
+UPDATE t JOIN other USING (id) SET name = UPPER(name)
+SELECT ROW_COUNT() => 2
+SELECT name FROM t ORDER BY id => RENÉ | B
+UPDATE t SET changed_at = NULL
+INSERT INTO t (id) VALUES (2) ON DUPLICATE KEY UPDATE name = 'b'
+SELECT ROW_COUNT() => 2
+SELECT name, changed_at IS NULL FROM t WHERE id = 2 => b,0
+UPDATE t SET changed_at = NULL
+UPDATE t SET name = name
+SELECT ROW_COUNT() => 0
+SELECT COUNT(changed_at) FROM t => 0
+UPDATE t SET document = '9007199254740992' WHERE id = 1
+UPDATE t SET document = '9007199254740993' WHERE id = 1
+SELECT document FROM t WHERE id = 1 => 9007199254740993
 
 -- A row that an update matches conflicts with concurrent writers, even if its value stays the same.
 BEGIN

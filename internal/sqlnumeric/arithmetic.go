@@ -1,0 +1,183 @@
+// Package sqlnumeric replaces the SQL engine's numeric evaluation where that silently wraps around
+// or loses digits.
+//
+// Invariants:
+//   - The result of an operation on integers is exact or an out-of-range error.
+//   - A replacement prints like the expression that it replaces, because the engine matches
+//     expressions by their text.
+package sqlnumeric
+
+import (
+	"math"
+	"math/bits"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+// integer holds any signed or unsigned 64-bit value.
+type integer struct {
+	magnitude  uint64
+	isNegative bool
+}
+
+func makeInteger(value int64) integer {
+	if value < 0 {
+		return integer{-uint64(value), true}
+	}
+	return integer{magnitude: uint64(value)}
+}
+
+// convertToInteger returns false unless value has an integer Go type. The engine's declared types are not always right.
+func convertToInteger(value any) (integer, bool) {
+	switch value := value.(type) {
+	case int64:
+		return makeInteger(value), true
+	case int32:
+		return makeInteger(int64(value)), true
+	case int16:
+		return makeInteger(int64(value)), true
+	case int8:
+		return makeInteger(int64(value)), true
+	case int:
+		return makeInteger(int64(value)), true
+	case uint64:
+		return integer{magnitude: value}, true
+	case uint32:
+		return integer{magnitude: uint64(value)}, true
+	case uint16:
+		return integer{magnitude: uint64(value)}, true
+	case uint8:
+		return integer{magnitude: uint64(value)}, true
+	}
+	return integer{}, false
+}
+
+func addIntegers(left, right integer) (sum integer, hasOverflowed bool) {
+	if left.isNegative == right.isNegative {
+		magnitude, carry := bits.Add64(left.magnitude, right.magnitude, 0)
+		return integer{magnitude, left.isNegative}, carry != 0
+	}
+	if left.magnitude < right.magnitude {
+		left, right = right, left
+	}
+	return integer{left.magnitude - right.magnitude, left.isNegative}, false
+}
+
+// narrow returns the value as resultType, which is Int64 or Uint64, or nil if it does not fit.
+func (value integer) narrow(resultType sql.Type) any {
+	isNegative := value.isNegative && value.magnitude != 0
+	switch {
+	case resultType == types.Uint64 && !isNegative:
+		return value.magnitude
+	case resultType == types.Int64 && !isNegative && value.magnitude <= math.MaxInt64:
+		return int64(value.magnitude)
+	case resultType == types.Int64 && isNegative && value.magnitude <= -math.MinInt64:
+		return int64(-value.magnitude)
+	}
+	return nil
+}
+
+// CheckOverflow is a transform.ExprFunc that replaces +, - and * on integers, and the negation of
+// an unsigned integer.
+func CheckOverflow(ctx *sql.Context, node sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	switch node := node.(type) {
+	case *expression.Arithmetic:
+		// An INTERVAL operand has an integer type too, but the sum is a date.
+		if !node.Resolved() || !types.IsInteger(node.Type(ctx)) {
+			break
+		}
+		leftType, rightType := node.LeftChild.Type(ctx), node.RightChild.Type(ctx)
+		if !types.IsInteger(leftType) || !types.IsInteger(rightType) {
+			break
+		}
+		// The engine gives a literal such as 200 an unsigned type, so a difference is unsigned
+		// only if an operand needs all 64 bits.
+		resultType := sql.Type(types.Int64)
+		if leftType == types.Uint64 || rightType == types.Uint64 || node.Op != "-" && node.Type(ctx) == types.Uint64 {
+			resultType = types.Uint64
+		}
+		return &checkedArithmetic{node, resultType}, transform.NewTree, nil
+	case *expression.UnaryMinus:
+		if node.Resolved() && types.IsUnsigned(node.Child.Type(ctx)) {
+			return &checkedNegation{node}, transform.NewTree, nil
+		}
+	}
+	return node, transform.SameTree, nil
+}
+
+func replaceChildren(ctx *sql.Context, original sql.Expression, children []sql.Expression) (sql.Expression, error) {
+	replaced, err := original.WithChildren(ctx, children...)
+	if err == nil {
+		replaced, _, err = CheckOverflow(ctx, replaced)
+	}
+	return replaced, err
+}
+
+type checkedArithmetic struct {
+	*expression.Arithmetic
+	resultType sql.Type
+}
+
+func (operation *checkedArithmetic) Type(*sql.Context) sql.Type { return operation.resultType }
+
+func (operation *checkedArithmetic) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return replaceChildren(ctx, operation.Arithmetic, children)
+}
+
+func (operation *checkedArithmetic) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	leftValue, err := operation.LeftChild.Eval(ctx, row)
+	if err != nil {
+		return nil, err
+	}
+	rightValue, err := operation.RightChild.Eval(ctx, row)
+	if err != nil {
+		return nil, err
+	}
+	left, isLeftInteger := convertToInteger(leftValue)
+	right, isRightInteger := convertToInteger(rightValue)
+	if !isLeftInteger || !isRightInteger {
+		return expression.NewArithmetic(expression.NewLiteral(leftValue, operation.resultType), expression.NewLiteral(rightValue, operation.resultType),
+			operation.Op).Eval(ctx, row)
+	}
+	var result integer
+	var hasOverflowed bool
+	if operation.Op == "*" {
+		high, low := bits.Mul64(left.magnitude, right.magnitude)
+		result, hasOverflowed = integer{low, left.isNegative != right.isNegative}, high != 0
+	} else {
+		right.isNegative = right.isNegative != (operation.Op == "-")
+		result, hasOverflowed = addIntegers(left, right)
+	}
+	if value := result.narrow(operation.resultType); value != nil && !hasOverflowed {
+		return value, nil
+	}
+	return nil, sql.ErrValueOutOfRange.New(operation, operation.resultType)
+}
+
+type checkedNegation struct {
+	*expression.UnaryMinus
+}
+
+func (*checkedNegation) Type(*sql.Context) sql.Type { return types.Int64 }
+
+func (negation *checkedNegation) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return replaceChildren(ctx, negation.UnaryMinus, children)
+}
+
+func (negation *checkedNegation) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	value, err := negation.Child.Eval(ctx, row)
+	if err != nil {
+		return nil, err
+	}
+	operand, isInteger := convertToInteger(value)
+	if !isInteger {
+		return expression.NewUnaryMinus(expression.NewLiteral(value, types.Int64)).Eval(ctx, row)
+	}
+	if result := (integer{operand.magnitude, !operand.isNegative}).narrow(types.Int64); result != nil {
+		return result, nil
+	}
+	return nil, sql.ErrValueOutOfRange.New(negation, types.Int64)
+}
