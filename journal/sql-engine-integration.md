@@ -60,3 +60,20 @@ alternating, three runs each, 3 cores of a busy 32-core AMD EPYC host:
 The alternative was a second executor for simple statements that bypasses the engine. It was not built: it could save at most what is left in
 the third column, while system calls for the client and the stores were 23% of the gateway's profile by then, and it would duplicate the engine's
 conversion and default rules.
+
+## Round trips inside one statement
+
+Timing statements that no benchmark had used showed that the engine asks for one row at a time. Measured with the `mariadb` client on a local
+cluster on 3 cores of a busy AMD EPYC host. The first four rows are single runs.
+
+| Statement | Before, s | After, s | Change |
+|---|---|---|---|
+| Plain `INSERT` of 2,000 rows with a unique key, for comparison | 0.50 | 0.33 | None; this is the noise |
+| The same with `IGNORE` | 4.8 | 0.31 | Duplicates are searched 256 rows ahead |
+| The same with `ON DUPLICATE KEY UPDATE` | 9.6 | 0.34 | The same |
+| `REPLACE` of 2,000 rows | 1.7 | 0.08 | The same |
+| `IN` with 2,000 values on an index | 1.13, 1.02, 2.03 | 0.17, 0.17, 0.20 | Up to 32 spans are started at once |
+| `SUM` over 1.9 million rows | 1.72, 1.35, 2.54 | 1.67, 1.82, 2.11 | Requesting the next page ahead. No gain here, so it was dropped. |
+
+A store also decoded a whole block for each key of a batch, 87% of its profile while an index lookup fetched the rows of the largest customer. It now
+decodes a block once for consecutive keys. A lookup join still waits for each row: 1.3 s for 2,000 rows.

@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
 
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/rpc/pb"
@@ -19,6 +20,8 @@ const (
 	firstBatchSize = 32
 	maxBatchSize   = 1024
 )
+
+const maxConcurrentScans = 32
 
 var (
 	readKeyCount = promauto.NewCounterVec(prometheus.CounterOpts{
@@ -37,9 +40,10 @@ type rowReader struct {
 	isCovering  bool
 	isLocking   bool
 
-	// spans have not been started; scanner reads the current one.
-	spans   []*pb.Span
-	scanner *txn.Iterator
+	// spans have not been started; scans have, and the first of them is being returned.
+	spans         []*pb.Span
+	scans         []*spanScan
+	scanBatchSize int
 
 	// rowKeys and tuples are the rest of the current batch of row lookups.
 	rowKeys, tuples [][]byte
@@ -116,30 +120,60 @@ func (reader *rowReader) takeSpan() (span *pb.Span) {
 	return span
 }
 
+// spanScan is an iterator and the pair at which it stands. key is nil at the end.
+type spanScan struct {
+	iterator   *txn.Iterator
+	key, value []byte
+	isReturned bool
+}
+
+func (scan *spanScan) advance(ctx context.Context) (err error) {
+	scan.key, scan.value, err = scan.iterator.Next(ctx)
+	scan.isReturned = false
+	return err
+}
+
+// startScans reads the first page of the next spans at once, such as those of an IN list. The
+// number of spans doubles with each call, so that a LIMIT wastes at most half of the reads.
+func (reader *rowReader) startScans(ctx context.Context) error {
+	reader.scanBatchSize = min(max(2*reader.scanBatchSize, 1), maxConcurrentScans)
+	for len(reader.scans) < reader.scanBatchSize && len(reader.spans) > 0 {
+		reader.scans = append(reader.scans, &spanScan{iterator: reader.transaction.Scan(reader.takeSpan(), txn.ScanOptions{
+			IsReverse: reader.path.IsReverse, FirstPageRowCount: min(reader.table.rowLimit, maxBatchSize),
+			IsKeysOnly: reader.path.Key.Encoder != nil || len(reader.table.columnIndexes) == 0,
+		})})
+	}
+	if len(reader.scans) == 1 {
+		return reader.scans[0].advance(ctx)
+	}
+	var group errgroup.Group
+	for _, scan := range reader.scans {
+		group.Go(func() error { return scan.advance(ctx) })
+	}
+	return group.Wait()
+}
+
 // scanNextKey returns the next pair of the spans, or io.EOF.
 func (reader *rowReader) scanNextKey(ctx context.Context) (key, value []byte, err error) {
-	for key == nil {
-		if reader.scanner == nil {
-			span := reader.takeSpan()
-			if span == nil {
-				return nil, nil, io.EOF
+	for err == nil {
+		switch {
+		case len(reader.scans) == 0 && len(reader.spans) == 0:
+			return nil, nil, io.EOF
+		case len(reader.scans) == 0:
+			err = reader.startScans(ctx)
+		case reader.scans[0].isReturned:
+			err = reader.scans[0].advance(ctx)
+		case reader.scans[0].key == nil:
+			reader.scans = reader.scans[1:]
+		default:
+			if reader.path.Key.Encoder != nil {
+				readEntryCount.Inc()
 			}
-			reader.scanner = reader.transaction.Scan(span, txn.ScanOptions{
-				IsReverse: reader.path.IsReverse, FirstPageRowCount: min(reader.table.rowLimit, maxBatchSize),
-				IsKeysOnly: reader.path.Key.Encoder != nil || len(reader.table.columnIndexes) == 0,
-			})
-		}
-		if key, value, err = reader.scanner.Next(ctx); err != nil {
-			return nil, nil, err
-		}
-		if key == nil {
-			reader.scanner = nil
+			reader.scans[0].isReturned = true
+			return reader.scans[0].key, reader.scans[0].value, nil
 		}
 	}
-	if reader.path.Key.Encoder != nil {
-		readEntryCount.Inc()
-	}
-	return key, value, nil
+	return nil, nil, err
 }
 
 // lookUpNextRow returns the next existing row that the path or its index entries name, or io.EOF.
