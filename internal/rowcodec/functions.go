@@ -16,7 +16,7 @@ import (
 const implicitCoercibility = 2
 
 // collatingFunctions return text in the collation of their arguments, but the engine gives it its default.
-var collatingFunctions = strings.Fields(`coalesce concat concat_ws elt greatest if ifnull insert least left lpad ltrim mid
+var collatingFunctions = strings.Fields(`coalesce concat concat_ws elt if ifnull insert left lpad ltrim mid
 	nullif regexp_replace repeat replace reverse right rpad rtrim substr substring substring_index`)
 
 var getCorrectedFunctions = sync.OnceValue(func() map[string]sql.Function {
@@ -26,7 +26,7 @@ var getCorrectedFunctions = sync.OnceValue(func() map[string]sql.Function {
 			functions[builtIn.FunctionName()] = collatingFunction{builtIn}
 		}
 	}
-	functions[sqlnumeric.Sum.Name] = sqlnumeric.Sum
+	functions["sum"], functions["greatest"], functions["least"] = sqlnumeric.Sum, collatingFunction{sqlnumeric.Greatest}, collatingFunction{sqlnumeric.Least}
 	return functions
 })
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
@@ -80,8 +81,8 @@ func (value integer) narrow(resultType sql.Type) any {
 	return nil
 }
 
-// CheckOverflow is a transform.ExprFunc that replaces +, - and * on integers, and the negation of
-// an unsigned integer.
+// CheckOverflow is a transform.ExprFunc that replaces +, - and * on integers, the negation of
+// an unsigned integer and ABS of a signed one.
 func CheckOverflow(ctx *sql.Context, node sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 	switch node := node.(type) {
 	case *expression.Arithmetic:
@@ -102,7 +103,11 @@ func CheckOverflow(ctx *sql.Context, node sql.Expression) (sql.Expression, trans
 		return &checkedArithmetic{node, resultType}, transform.NewTree, nil
 	case *expression.UnaryMinus:
 		if node.Resolved() && types.IsUnsigned(node.Child.Type(ctx)) {
-			return &checkedNegation{node}, transform.NewTree, nil
+			return &checkedSign{Expression: node, operand: node.Child}, transform.NewTree, nil
+		}
+	case *function.AbsVal:
+		if node.Resolved() && types.IsSigned(node.Child.Type(ctx)) {
+			return &checkedSign{Expression: node, operand: node.Child, isAbsolute: true}, transform.NewTree, nil
 		}
 	}
 	return node, transform.SameTree, nil
@@ -157,27 +162,34 @@ func (operation *checkedArithmetic) Eval(ctx *sql.Context, row sql.Row) (any, er
 	return nil, sql.ErrValueOutOfRange.New(operation, operation.resultType)
 }
 
-type checkedNegation struct {
-	*expression.UnaryMinus
+// checkedSign is a negation or an absolute value.
+type checkedSign struct {
+	sql.Expression
+	operand    sql.Expression
+	isAbsolute bool
 }
 
-func (*checkedNegation) Type(*sql.Context) sql.Type { return types.Int64 }
+func (*checkedSign) Type(*sql.Context) sql.Type { return types.Int64 }
 
-func (negation *checkedNegation) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return replaceChildren(ctx, negation.UnaryMinus, children)
+func (operation *checkedSign) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return replaceChildren(ctx, operation.Expression, children)
 }
 
-func (negation *checkedNegation) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	value, err := negation.Child.Eval(ctx, row)
+func (operation *checkedSign) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	value, err := operation.operand.Eval(ctx, row)
 	if err != nil {
 		return nil, err
 	}
 	operand, isInteger := convertToInteger(value)
 	if !isInteger {
-		return expression.NewUnaryMinus(expression.NewLiteral(value, types.Int64)).Eval(ctx, row)
+		unchecked, err := operation.Expression.WithChildren(ctx, expression.NewLiteral(value, types.Int64))
+		if err != nil {
+			return nil, err
+		}
+		return unchecked.Eval(ctx, row)
 	}
-	if result := (integer{operand.magnitude, !operand.isNegative}).narrow(types.Int64); result != nil {
+	if result := (integer{operand.magnitude, !operation.isAbsolute && !operand.isNegative}).narrow(types.Int64); result != nil {
 		return result, nil
 	}
-	return nil, sql.ErrValueOutOfRange.New(negation, types.Int64)
+	return nil, sql.ErrValueOutOfRange.New(operation, types.Int64)
 }
