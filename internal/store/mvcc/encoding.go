@@ -162,11 +162,16 @@ func appendRecord(destination []byte, entry *record) []byte {
 
 // read decodes the record at the iterator's position. It is valid until the iterator moves.
 func (entry *record) read(iterator *pebble.Iterator) error {
-	const versionHeaderLength, lockHeaderLength = 9, 21
 	data, err := iterator.ValueAndErr()
-	if err != nil {
-		return err
+	if err == nil && !entry.decode(data) {
+		return fmt.Errorf("corrupt MVCC record: pebble_key=%x, length=%d", iterator.Key(), len(data))
 	}
+	return err
+}
+
+// decode is the inverse of appendRecord.
+func (entry *record) decode(data []byte) (isValid bool) {
+	const versionHeaderLength, lockHeaderLength = 9, 21
 	if len(data) >= versionHeaderLength {
 		*entry = record{
 			operation:      pb.Operation(data[0] & operationMask),
@@ -176,17 +181,17 @@ func (entry *record) read(iterator *pebble.Iterator) error {
 			value:          data[versionHeaderLength:],
 		}
 		if !entry.isLock {
-			return nil
+			return true
 		}
 	}
 	if len(data) >= lockHeaderLength {
 		if end := lockHeaderLength + int(binary.BigEndian.Uint32(data[17:])); end <= len(data) {
 			entry.expiryTimestamp = binary.BigEndian.Uint64(data[versionHeaderLength:])
 			entry.primaryKey, entry.value = data[lockHeaderLength:end], data[end:]
-			return nil
+			return true
 		}
 	}
-	return fmt.Errorf("corrupt MVCC record: pebble_key=%x, length=%d", iterator.Key(), len(data))
+	return false
 }
 
 // changesValue is false for OPERATION_LOCK, which readers skip.
