@@ -1,0 +1,85 @@
+# Dependency and safety review
+
+A reading of the code, by someone who wrote none of it, for wrong answers, lost data and stuck states
+that random fault tests are unlikely to reach.
+
+## What was checked
+
+| Dependency | Evidence | Result |
+|---|---|---|
+| etcd v3.7.4 | Its source | The `raft.status` expvar is computed on each read, so the timestamp oracle does not confirm leadership from a cached value. `ErrNoLeader` is not returned after a `Txn` is proposed, so a retry cannot apply it twice. Our gRPC options override the message limit in `v3rpc/grpc.go`. |
+| go-mysql-server | Its source: `rowexec/{update,insert,dml_iters}.go`, `expression/{arithmetic,set}.go`, the aggregations, `greatest_least.go`, `types/json.go` | Defects 1 and 7 to 9. |
+| Raft: asynchronous storage, ReadIndex, joint consensus | Our code against the known API contract; **its source was not read** | No defect. |
+| Pebble: comparer, `LogData` sync, ingestion | The same | No defect. |
+| gRPC message sizes; etcd watch compaction and leases | The same | No defect. |
+
+Read without finding a defect: two-phase commit, the determinism of MVCC garbage collection and folding
+across replicas, schema leases, `DROP` and `TRUNCATE`, `kvclient`, the timestamp oracle, meta membership,
+keyspace drop, `store/files`, the build owner, and range split, merge and snapshot.
+
+## Defects fixed
+
+| | Defect | Test |
+|---|---|---|
+| 1 | The engine skips a row that an `UPDATE` does not change, so the row did not conflict. Two autocommit updates of several rows could leave a mix of both. | `gateway/testdata/updates.sql` |
+| 2 | An entry of a `UNIQUE` index under construction was not checked when only its spelling changed. It could move past the validation scan. | `TestIndexes/respelled_entry` |
+| 3 | When a commit group failed, its last member did not get a conflict, although it had read the other members' uncommitted writes. | `TestTransactionsOnACluster/failed_group_reveals_nothing` |
+| 4 | The catalog and the build queue retried a transaction that etcd rejects as invalid, such as an oversized one, for ever. | `TestOversizedDefinitionIsRefusedAtOnce` (not run before the fix) |
+| 5 | A new range on a store that had ever restarted abstained while another store was down. On three stores with one down, `CREATE TABLE`, `INSERT` and `SELECT` did not return in 20 s; they now take 0.16 s. | `TestNewRangeOnRestartedStoresNeedsOnlyQuorum`, `TestNewRangeAbstainsIfRequestedOfEarlierProcess` |
+| 6 | A damaged segment with no file of the same name on a peer needed an operator. | `TestDamagedReplicasAreReplacedInPlace`, `TestDamagedLeaderDoesNotBlockSnapshots`, `TestUnreadableSegmentWithoutNamesakeIsReportedAsDamage` |
+| 7 | Integer arithmetic wrapped: `200-250` returned 18446744073709551566. `UPDATE` stored 127 for a `TINYINT` of 300, and 255 for an unsigned one of -1. | `TestArithmeticIsExactOrOutOfRange`, `gateway/testdata/numbers.sql` |
+| 8 | `SUM`, `GREATEST`, `LEAST` and JSON integers went through `float64`. `GREATEST` of a `DATETIME` and a string returned 0. `ABS` of a `TINYINT` of -128 returned -128. | `gateway/testdata/numbers.sql` |
+| 9 | An upsert that changed only the case of a string reported no affected rows and skipped `ON UPDATE`. | `gateway/testdata/updates.sql` |
+
+Defect 8 changed the engine's own suite: the harness converts a decimal `SUM` to a float before it
+compares, and two queries that expect the type `DOUBLE` are skipped.
+
+## Replacing a damaged replica
+
+The replica is replaced in place by a snapshot (`store/replica/repair.go`). It keeps its log and its
+vote, and discards nothing until the whole snapshot has arrived. A damaged leader transfers its
+leadership first. `TestChurnWithFaults` now repairs random replicas. Rejected:
+
+- Removing the replica and adding it again lowers redundancy in the meantime.
+- Rebuilding the segment from a peer's base is invalid, because replicas collect garbage independently.
+
+`TestCorruptRunsAreRecomputed` and `TestCorruptSegmentsWithoutCopiesAreReplaced` damage files under real
+processes.
+
+## Fuzzing
+
+Each target ran once for 10 s on a busy host, which is a smoke test only. None failed.
+
+| Package | Target | Executions |
+|---|---|---|
+| `keys` | `FuzzSplitTuple` | 74,675 |
+| `segment` | `FuzzDamagedFile`, `FuzzOpen` | 50,555; 10,591 |
+| `backfill/sortrun` | `FuzzDamagedRun` | 12,598 |
+| `store/mvcc` | `FuzzDecodeRecord`, `FuzzPhysicalKey` | 10,540; 13,534 |
+| `rowcodec` | `FuzzDecodeKey` | 36,724 |
+
+## Changes to fault tests
+
+- 9e1d800 is as strict as before. It changes no limit, timing or seed.
+- 4cba9c6 accepts "replicas of a range differ" as a reason to fail without `garbage_collection_hold`.
+  That is a real effect, because replicas collect independently, and the test must still fail. The
+  check is now slightly less specific about the cause.
+
+## Not fixed
+
+Storage and membership:
+
+- An empty disk under a known store name marks the old store as lost without a quorum check. An unmounted
+  volume on two stores can therefore make ranges unavailable. The data is set aside, not deleted. A
+  delayed registration that was never applied could likewise retire a store.
+- Damage is found only when it is read; there is no background scrub. If all replicas are damaged at one
+  key, the range blocks. Corruption inside Pebble stops the store.
+- A voter that a snapshot creates on a restarted store still needs the status of all voters.
+- `TRUNCATE` and `CREATE DATABASE` may report the wrong outcome after an ambiguous etcd commit.
+
+SQL results that differ from MySQL:
+
+- `AVG` and a windowed `SUM` are `DOUBLE`. JSON text passed to a function is parsed with `float64` numbers.
+- `ROUND` clamps the largest `BIGINT UNSIGNED`, and the smallest `BIGINT` `DIV -1` wraps.
+- `GREATEST` and `LEAST` compare text as bytes.
+- A multi-table `UPDATE` removes duplicate rows by hash. It skips one of `('a\0', 'b')` and `('a', '\0b')`.
