@@ -18,6 +18,15 @@ A database that names no collation gets `collation_server`, which is `utf8mb4_09
 The ranks are the even bytes. Any other weight is the odd byte between two ranks, followed by the weight, so other scripts pay one more byte per
 character. The times are from `BenchmarkAppendEntries` on a busy AMD EPYC host, in alternating runs.
 
+An original that is all lowercase ASCII, such as an email address or a UUID, is then left out, because the ranks give it. CPU ns per row of
+`bench --rows 3000000 --ranges 30 --stores 3 --workers 2 --keys text`, alternating, on 3 contended cores:
+
+| Variant | Runs |
+|---|---|
+| Binary collation, on an earlier commit | 2273, 2463, 2460 |
+| Ranks and the original | 4127, 4867, 4560 |
+| **Ranks, and the original only if needed** | 3047, 2867, 3633 |
+
 ## What the new default exposed
 
 I expected only the known gap, trailing spaces in `GROUP BY`, `DISTINCT` and joins. Reading the engine's hashing and probing it showed that most of

@@ -4,7 +4,8 @@
 // A row is a tuple (keys.AppendField) with one field per column. A row key is the table's keyspace
 // id and the encoded primary key. An index entry has no value; its key is the index's keyspace id,
 // the encoded key parts, the encoded primary key, and a tuple with the original of every part whose
-// encoding is a collation weight string.
+// encoding is a collation weight string. An original is NULL if the weights give it, as they do for
+// lowercase ASCII.
 //
 // Invariants:
 //   - Integer, float, enum and time fields are FixedFieldBytes long, and ordered like their values.

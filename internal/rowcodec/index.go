@@ -71,7 +71,7 @@ func (encoder *IndexEncoder) AppendEntry(destination, rowKey []byte, fields [][]
 		}
 		destination = part.Append(destination, field)
 		if part.getWeight != nil {
-			originals = append(originals, part.truncateField(field))
+			originals = append(originals, part.getOriginal(field))
 		}
 	}
 	destination = append(destination, rowKey[keys.PrefixLength:]...)
@@ -80,7 +80,7 @@ func (encoder *IndexEncoder) AppendEntry(destination, rowKey []byte, fields [][]
 	}
 	for _, part := range encoder.table.PrimaryKey {
 		if part.getWeight != nil {
-			destination = keys.AppendField(destination, part.truncateField(fields[part.Descriptor.ColumnIndex]))
+			destination = keys.AppendField(destination, part.getOriginal(fields[part.Descriptor.ColumnIndex]))
 		}
 	}
 	if size := len(destination) - start; size > keys.MaxKeyBytes {
@@ -162,7 +162,7 @@ func (encoder *IndexEncoder) decodeParts(partFields [][]byte, entry []byte) ([][
 			return nil, err
 		}
 		var field []byte
-		if !isNull && part.getWeight == nil {
+		if !isNull {
 			field = part.decodeEncoding(remainder[:length])
 		}
 		partFields, remainder = append(partFields, field), remainder[length:]
@@ -176,7 +176,10 @@ func (encoder *IndexEncoder) decodeParts(partFields [][]byte, entry []byte) ([][
 			if len(originals) == 0 {
 				return nil, errTruncatedKey
 			}
-			partFields[partIndex], originals = originals[0], originals[1:]
+			if originals[0] != nil {
+				partFields[partIndex] = originals[0]
+			}
+			originals = originals[1:]
 		}
 	}
 	return partFields, nil

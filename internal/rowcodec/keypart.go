@@ -125,6 +125,14 @@ func (part *KeyPart) truncateField(field []byte) []byte {
 	return field[:end]
 }
 
+// getOriginal returns what an entry stores besides the weights of field: nil if they suffice.
+func (part *KeyPart) getOriginal(field []byte) []byte {
+	if field = part.truncateField(field); part.weights.isDecodable(field) {
+		return nil
+	}
+	return field
+}
+
 // Append appends the part's encoding of field. field may be nil only if the column is nullable.
 func (part *KeyPart) Append(destination, field []byte) []byte {
 	start := len(destination)
@@ -193,13 +201,16 @@ func (part *KeyPart) measureEncoding(data []byte) (length int, isNull bool, err 
 	return length, isNull, nil
 }
 
-// decodeEncoding returns the field of a non-NULL encoding that is not a weight string. It may
-// alias encoding.
+// decodeEncoding returns the field of a non-NULL encoding for which getOriginal, if it
+// applies, returned nil. It may alias encoding.
 func (part *KeyPart) decodeEncoding(encoding []byte) []byte {
 	if part.Column.Descriptor.IsNullable {
 		encoding = encoding[1:]
 	}
 	mask := part.getMask()
+	if part.weights != nil {
+		return part.weights.decodeText(encoding[:len(encoding)-1], mask)
+	}
 	if part.Column.width != 0 && mask == 0 {
 		return encoding
 	}

@@ -270,3 +270,20 @@ func BenchmarkAppendEntries(b *testing.B) {
 		})
 	}
 }
+
+func TestLowercaseTextIsStoredOnce(t *testing.T) {
+	table := makeTable(t, "bigint", "varchar(40)", "varchar(40) collate utf8mb4_0900_ai_ci", "varchar(40) collate utf8mb4_general_ci")
+	for _, text := range []string{"", "ann.lee+7@example.com", "a b", "Ann", "ann ", "zoë", "a\tb"} {
+		_, _, binaryEntry := encodeRow(t, makeEncoder(t, table, &pb.KeyPart{ColumnIndex: 1}), 1, text, text, text)
+		for _, part := range []*pb.KeyPart{{ColumnIndex: 2}, {ColumnIndex: 3, IsDescending: true}} {
+			encoder := makeEncoder(t, table, part)
+			_, _, entry := encodeRow(t, encoder, 1, text, text, text)
+			fields := make([][]byte, 4)
+			require.NoError(t, encoder.DecodeEntry(fields, entry))
+			require.Equal(t, []byte(text), fields[part.ColumnIndex])
+			if text == "ann.lee+7@example.com" {
+				require.Len(t, entry, len(binaryEntry)+1)
+			}
+		}
+	}
+}

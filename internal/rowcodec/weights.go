@@ -23,6 +23,9 @@ type weightEncoder struct {
 	printableWeights []uint32
 	// shortSymbols maps a byte to its one-byte symbol, or to 0.
 	shortSymbols [256]byte
+	// canonicalCharacters maps a one-byte symbol to the last character that has it, so to lowercase.
+	canonicalCharacters [256]byte
+	isCanonical         [256]bool
 }
 
 func newWeightEncoder(getWeight sql.CollationSorter) *weightEncoder {
@@ -34,6 +37,10 @@ func newWeightEncoder(getWeight sql.CollationSorter) *weightEncoder {
 	encoder.printableWeights = slices.Compact(encoder.printableWeights)
 	for character := ' '; character <= '~'; character++ {
 		encoder.shortSymbols[character] = encoder.appendSymbol(nil, character)[0]
+		encoder.canonicalCharacters[encoder.shortSymbols[character]] = byte(character)
+	}
+	for character := byte(' '); character <= '~'; character++ {
+		encoder.isCanonical[character] = encoder.canonicalCharacters[encoder.shortSymbols[character]] == character
 	}
 	return encoder
 }
@@ -51,6 +58,25 @@ func (encoder *weightEncoder) appendText(destination, text []byte) []byte {
 		}
 	}
 	return append(destination, terminator)
+}
+
+// isDecodable reports whether decodeText recovers text. Trailing spaces may have no symbols.
+func (encoder *weightEncoder) isDecodable(text []byte) bool {
+	for _, character := range text {
+		if !encoder.isCanonical[character] {
+			return false
+		}
+	}
+	return len(text) == 0 || text[len(text)-1] != ' '
+}
+
+// decodeText returns the text of one-byte symbols that are XORed with mask. The result is never nil.
+func (encoder *weightEncoder) decodeText(symbols []byte, mask byte) []byte {
+	text := make([]byte, len(symbols))
+	for index, symbol := range symbols {
+		text[index] = encoder.canonicalCharacters[symbol^mask]
+	}
+	return text
 }
 
 func (encoder *weightEncoder) appendSymbol(destination []byte, character rune) []byte {
