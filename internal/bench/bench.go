@@ -51,7 +51,8 @@ func (scenario Scenario) includes(other Scenario) bool {
 }
 
 const (
-	warmupDuration = 2 * time.Second
+	// warmupDuration lets the traffic elect the leaders and fill the caches, as it has by the baseline.
+	warmupDuration = 8 * time.Second
 	// settleDuration separates the build and the churn from the baseline.
 	settleDuration = 2 * time.Second
 	// A Chaos build of fewer rows is slowed to one second per phase, so that the faults can hit it.

@@ -30,6 +30,8 @@ const (
 type clusterLoad struct {
 	workers  []*pb.WorkerRegistration
 	rowLimit uint64
+	// pacedSlotCount limits the claims of all workers together. 0 = no limit.
+	pacedSlotCount float64
 	// slotBytes is the most memory that a claimed or claimable subtask asks for.
 	slotBytes      uint64
 	claimCount     int
@@ -52,10 +54,17 @@ func isRowLimited(kind pb.SubtaskKind) bool {
 // getSlotCount returns how many claims a worker may hold when it claims a subtask of the kind.
 func (load *clusterLoad) getSlotCount(registration *pb.WorkerRegistration, kind pb.SubtaskKind) int {
 	slotCount := entries.GetSlotCount(registration, load.slotBytes)
-	if load.rowLimit == 0 || registration.IsSlotCountFixed || !isRowLimited(kind) {
+	if registration.IsSlotCountFixed {
 		return int(slotCount)
 	}
-	return int(min(load.rowLimit/uint64(max(len(load.workers), 1))/rowsPerSecondPerSlot+1, slotCount))
+	workerCount := uint64(max(len(load.workers), 1))
+	if load.pacedSlotCount > 0 {
+		slotCount = min(uint64(load.pacedSlotCount)/workerCount+1, slotCount)
+	}
+	if load.rowLimit > 0 && isRowLimited(kind) {
+		slotCount = min(load.rowLimit/workerCount/rowsPerSecondPerSlot+1, slotCount)
+	}
+	return int(slotCount)
 }
 
 func (load *clusterLoad) getCheckpointInterval() time.Duration {
@@ -64,7 +73,7 @@ func (load *clusterLoad) getCheckpointInterval() time.Duration {
 
 // updateLoad recomputes the load and this worker's share of the row limit.
 func (worker *worker) updateLoad(state *queue.State) {
-	load := clusterLoad{workers: state.ListWorkers(), rowLimit: state.RowLimit, claimsByWorker: map[string]int{}}
+	load := clusterLoad{workers: state.ListWorkers(), rowLimit: state.RowLimit, pacedSlotCount: worker.pacedSlotCount, claimsByWorker: map[string]int{}}
 	var ownClaimCounts, claimCounts [kindCount]int
 	for _, job := range state.ListJobs() {
 		if job.Record.State != pb.JobState_JOB_STATE_RUNNING || job.Record.SubtaskCount == 0 {

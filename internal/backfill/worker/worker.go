@@ -60,8 +60,10 @@ type worker struct {
 	lastJobID    uint64
 	// isChanged is set when the fields above need another scheduling pass.
 	isChanged bool
-	load      clusterLoad
-	limiters  [kindCount]rateLimiter
+	// pacedSlotCount is the latest result of computePacedSlotCount.
+	pacedSlotCount float64
+	load           clusterLoad
+	limiters       [kindCount]rateLimiter
 }
 
 type subtaskID struct{ jobID, subtaskID uint64 }
@@ -83,6 +85,7 @@ func Run(ctx context.Context, config Config, lease metakv.LeaseID) error {
 		config.OnRegistered()
 	}
 	group, ctx := concurrency.NewGroup(ctx, config.Runtime, 0)
+	group.Go(func() error { worker.followStoreBudgets(ctx); return nil })
 	worker.scheduleUntilDone(ctx, group)
 	return group.Wait()
 }

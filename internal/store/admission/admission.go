@@ -33,7 +33,7 @@ const (
 var (
 	shareGauge = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "rangefill_store_build_share",
-		Help: "Share of its demand that background work is admitted, from 0 to 1.",
+		Help: "Share of the full budget that background work may use, from 0 to 1.",
 	})
 	waitSeconds = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "rangefill_store_admission_wait_seconds_total",
@@ -65,12 +65,11 @@ type Controller struct {
 	busyDuration time.Duration
 	busySince    time.Time
 	hasWaited    bool
-	share        float64
 }
 
 // NewController returns a controller with the full budget. Run adapts it.
 func NewController() *Controller {
-	return &Controller{policy: newPolicy(), share: 1}
+	return &Controller{policy: newPolicy()}
 }
 
 // RecordLatency records the service time of one foreground request.
@@ -223,19 +222,14 @@ func (controller *Controller) closeWindow(now time.Time, duration time.Duration)
 	observed.usage = controller.busyDuration.Seconds() / duration.Seconds()
 	observed.isLimited = controller.hasWaited
 	controller.policy.update(&observed)
-	controller.share = 1
-	if controller.hasWaited {
-		controller.share = controller.policy.budget / maxBudget
-	}
-	shareGauge.Set(controller.share)
+	shareGauge.Set(controller.policy.budget / maxBudget)
 	controller.busyDuration, controller.hasWaited = 0, len(controller.waiters) > 0
 	controller.grantSlots()
 }
 
-// GetStatistics returns the share of the full budget while background work is waiting, otherwise 1,
-// and the recent p99 latency of foreground requests.
+// GetStatistics returns the share of the full budget, and the recent p99 latency of foreground requests.
 func (controller *Controller) GetStatistics() (buildShare float64, foregroundP99 time.Duration) {
 	controller.mutex.Lock()
 	defer controller.mutex.Unlock()
-	return controller.share, controller.policy.recent.getP99()
+	return controller.policy.budget / maxBudget, controller.policy.recent.getP99()
 }

@@ -56,15 +56,15 @@ func TestPolicyStartsLowUnderLoadAndHighWithout(t *testing.T) {
 	require.InDelta(t, maxBudget, model.policy.budget, 0)
 }
 
-func TestUnusedBudgetDoesNotGrow(t *testing.T) {
+func TestBudgetGrowsSlowlyWhileNothingWaits(t *testing.T) {
 	model := loadModel{newPolicy(), func(float64) time.Duration { return time.Millisecond }}
 	model.run(20, false)
 	observed := window{usage: 0.3}
 	observed.latencies[ClassWrite][findBucket(time.Millisecond)] = 100
-	for range 50 {
+	for range 10 {
 		model.policy.update(&observed)
 	}
-	require.InDelta(t, initialBudget, model.policy.budget, 0)
+	require.InEpsilon(t, 1.5*initialBudget, model.policy.budget, 0.05)
 }
 
 func TestPolicyRecoversWhenLatencyDoesNotDependOnTheBuild(t *testing.T) {

@@ -5,15 +5,18 @@ import "time"
 const (
 	// A budget is the mean number of background units that may run at once.
 	maxBudget = 16.0
-	minBudget = 0.125
+	minBudget = 0.1
 	// initialBudget is where a build starts on a loaded store. A build may last only seconds, so a
 	// single window at maxBudget could hold its slowest percent of requests.
-	initialBudget = 1.0
+	initialBudget = 0.125
 
 	decreaseFactor = 0.6
 	increaseFactor = 1.25
+	// slowIncreaseFactor applies while background work runs without waiting here. It is then limited
+	// by the workers, which follow the budget with a delay of about a second.
+	slowIncreaseFactor = 1.04
 	// targetRatio is below the guard of 1.5, because the controller reacts only after a violation.
-	targetRatio = 1.4
+	targetRatio = 1.25
 	// minTarget keeps scheduling noise on very fast requests from counting as a violation.
 	minTarget = 500 * time.Microsecond
 	// slowShare of the requests may exceed the target.
@@ -34,7 +37,7 @@ const (
 	minLoadedRequestCount = 5
 	// After this many consecutive windows near minBudget, latency is attributed to the foreground
 	// load itself and starts to replace the baseline.
-	rebaseWindowCount = 50
+	rebaseWindowCount = 10
 	recentRetention   = 0.9
 )
 
@@ -43,7 +46,7 @@ type window struct {
 	latencies [classCount]histogram
 	// usage is the mean number of running background units.
 	usage float64
-	// isLimited is set if background work had to wait. Only then is a higher budget put to the test.
+	// isLimited is set if background work had to wait, so that a higher budget takes effect at once.
 	isLimited bool
 }
 
@@ -122,6 +125,8 @@ func (state *policy) update(observed *window) {
 		state.budget = max(min(state.budget, max(observed.usage, state.budget/4))*decreaseFactor, minBudget)
 	case observed.isLimited && !hasDebt:
 		state.budget = min(state.budget*increaseFactor, maxBudget)
+	case !isQuiet && !hasDebt:
+		state.budget = min(state.budget*slowIncreaseFactor, maxBudget)
 	}
 	state.floorWindowCount = countConsecutive(state.floorWindowCount, state.budget < 2*minBudget)
 }
