@@ -10,7 +10,6 @@ import (
 	"os"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -27,17 +26,6 @@ func IsDisabled(safeguard Safeguard) bool {
 func DisableSafeguard(safeguard Safeguard) (restore func()) {
 	disabledSafeguards.Store(safeguard, true)
 	return func() { disabledSafeguards.Delete(safeguard) }
-}
-
-// ReachHook replaces the triggers, so that a simulation can schedule the points itself.
-type ReachHook func(ctx context.Context, point string) error
-
-var reachHook atomic.Pointer[ReachHook]
-
-// SetReachHook makes Reach call hook in this process until restore is called.
-func SetReachHook(hook ReachHook) (restore func()) {
-	previous := reachHook.Swap(&hook)
-	return func() { reachHook.Store(previous) }
 }
 
 type pointRegistry struct {
@@ -89,9 +77,6 @@ func (registry *pointRegistry) recordVisit(point string) (due Trigger, replaced 
 
 // Reach marks a named point, at which a test can pause, crash, panic or return an error.
 func Reach(ctx context.Context, point string) error {
-	if hook := reachHook.Load(); hook != nil {
-		return (*hook)(ctx, point)
-	}
 	trigger, replaced := points.recordVisit(point)
 	if trigger.Action == "" {
 		return nil

@@ -247,9 +247,6 @@ func (cluster *Cluster) GetAddresses(role node.Role) []string {
 	return addresses
 }
 
-// GetLeaseTTL returns the lease TTL with which nodes start.
-func (cluster *Cluster) GetLeaseTTL() time.Duration { return cluster.getManifest().LeaseTTL }
-
 // OpenDatabase returns a pool of root connections to all gateways. For one gateway, use sqlclient.Open.
 func (cluster *Cluster) OpenDatabase(adjustments ...func(*mysql.Config)) (*sql.DB, error) {
 	return sqlclient.Open(cluster.GetAddresses(node.RoleGateway), cluster.CertsDirectory, adjustments...)

@@ -18,7 +18,7 @@ type generatedMessage interface {
 
 // codec encodes generated messages into pooled buffers, and others (etcd's) with gRPC's codec.
 // Decoding merges into the message, so a caller that passes the same message to RecvMsg again reuses
-// the capacity of its bytes fields, and must clear the fields that it does not want to keep.
+// the capacity of its bytes fields, and must clear the fields that it does not retain.
 type codec struct{}
 
 var fallbackCodec = encoding.GetCodecV2(proto.Name)

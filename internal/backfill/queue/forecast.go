@@ -7,7 +7,7 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// The approximate costs of a row in later phases, relative to earlier ones (journal/build_sizing.md).
+// The approximate costs of a row in later phases, relative to earlier ones (journal/build-sizing.md).
 const (
 	// ingestCostFactor is relative to a scan without its reads, which wide rows can make much longer.
 	ingestCostFactor = 1.6

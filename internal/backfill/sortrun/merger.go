@@ -67,14 +67,8 @@ type Merger struct {
 	position int
 }
 
-// NewMerger returns a merger of sources, each a slice or a sequence of adjacent slices of one run.
-func NewMerger(sources []io.Reader) *Merger {
-	merger := new(Merger)
-	merger.Reset(sources)
-	return merger
-}
-
-// Reset starts a new merge and keeps the buffers.
+// Reset starts a merge of sources, each a slice or a sequence of adjacent slices of one run, and
+// keeps the buffers.
 func (merger *Merger) Reset(sources []io.Reader) {
 	merger.sources = slices.Grow(merger.sources[:0], len(sources))[:len(sources)]
 	merger.active, merger.waiting = merger.active[:0], merger.waiting[:0]

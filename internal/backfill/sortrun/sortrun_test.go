@@ -38,7 +38,8 @@ func makeKeys(random *rand.Rand, count int) [][]byte {
 }
 
 func mergeAll(sources []io.Reader) (merged [][]byte, digest Digest, err error) {
-	merger := NewMerger(sources)
+	var merger Merger
+	merger.Reset(sources)
 	var batch block.Vector
 	for {
 		if err := merger.Next(&batch, 777); errors.Is(err, io.EOF) {

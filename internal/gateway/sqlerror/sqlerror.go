@@ -30,7 +30,6 @@ const (
 	TooManyKeyParts      Code = 1070
 	KeyTooLong           Code = 1071
 	UnknownKeyColumn     Code = 1072
-	WrongAutoKey         Code = 1075
 	WrongPrefix          Code = 1089
 	KeyNotDropped        Code = 1091
 	TableNotWritable     Code = 1099
