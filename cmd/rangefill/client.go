@@ -41,7 +41,7 @@ func makeUncheckedClientCommand(command *cobra.Command, action clientAction) *co
 		command.Args = cobra.NoArgs
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		client, err := flags.connect()
+		client, err := flags.connectClient()
 		if err != nil {
 			return err
 		}
@@ -51,7 +51,7 @@ func makeUncheckedClientCommand(command *cobra.Command, action clientAction) *co
 	return command
 }
 
-func (flags clientFlags) connect() (*admin.Client, error) {
+func (flags clientFlags) connectClient() (*admin.Client, error) {
 	switch {
 	case (flags.directory == "") == (len(flags.joinAddresses) == 0):
 		return nil, newUsageError("name the cluster with either --dir DIR or --join HOST:PORT --certs-dir DIR")

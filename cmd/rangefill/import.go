@@ -91,7 +91,7 @@ func startImportProgress(ctx context.Context, output io.Writer, progress *import
 		for ticks := time.Tick(interval); ; {
 			select {
 			case <-ctx.Done():
-				display.redraw(nil, nil)
+				display.redrawLines(nil, nil)
 				return
 			case <-ticks:
 			}
@@ -101,7 +101,7 @@ func startImportProgress(ctx context.Context, output io.Writer, progress *import
 				line = formatProgressBar("ingest", uint64(progress.WrittenKeyCount.Load()), uint64(keyCount)) + " rows and index entries"
 			}
 			if display.isTerminal {
-				display.redraw(nil, []string{line})
+				display.redrawLines(nil, []string{line})
 			} else {
 				display.printLine(line)
 			}

@@ -34,23 +34,23 @@ func newProgressDisplay(output io.Writer) *progressDisplay {
 }
 
 func (display *progressDisplay) printLine(line string) {
-	display.redraw([]string{escapeText(line)}, display.liveLines)
+	display.redrawLines([]string{escapeText(line)}, display.liveLines)
 }
 
 func (display *progressDisplay) showJob(job *queue.JobStatus) {
 	step := job.State + job.Phase
 	switch {
 	case display.isTerminal && job.IsFinished():
-		display.redraw(formatJobProgress(job), nil)
+		display.redrawLines(formatJobProgress(job), nil)
 	case display.isTerminal:
-		display.redraw(nil, formatJobProgress(job))
+		display.redrawLines(nil, formatJobProgress(job))
 	case step != display.lastPlainStep || time.Since(display.lastPlainTime) >= plainLineInterval:
 		display.lastPlainStep, display.lastPlainTime = step, time.Now()
 		display.printLine(formatJobLine(job))
 	}
 }
 
-func (display *progressDisplay) redraw(permanentLines, liveLines []string) {
+func (display *progressDisplay) redrawLines(permanentLines, liveLines []string) {
 	var frame strings.Builder
 	if len(display.liveLines) > 0 {
 		fmt.Fprintf(&frame, "\x1b[%dF\x1b[J", len(display.liveLines))

@@ -43,9 +43,9 @@ result is an array of objects on one line. Except on a terminal, the first error
 		shell := &sqlShell{command: command, connection: connection, isInteractive: isTerminal(command.InOrStdin())}
 		if command.Flags().Changed("execute") {
 			shell.isInteractive = false
-			return shell.run(strings.NewReader(statements))
+			return shell.runShell(strings.NewReader(statements))
 		}
-		return shell.run(command.InOrStdin())
+		return shell.runShell(command.InOrStdin())
 	})
 	command.Flags().StringVarP(&statements, "execute", "e", "", "statements to run, separated by ';'")
 	command.Flags().StringVarP(&databaseName, "database", "D", "", "default database")
@@ -63,7 +63,7 @@ type sqlShell struct {
 	isInteractive bool
 }
 
-func (shell *sqlShell) run(input io.Reader) error {
+func (shell *sqlShell) runShell(input io.Reader) error {
 	// A read of standard input cannot be interrupted, so it happens on another goroutine.
 	ctx := shell.command.Context()
 	result := make(chan error, 1)
@@ -169,5 +169,5 @@ func (shell *sqlShell) executeStatement(ctx context.Context, statement string) e
 		}
 		printer.printValues(values)
 	}
-	return errors.Join(rows.Err(), printer.finish())
+	return errors.Join(rows.Err(), printer.finishResult())
 }

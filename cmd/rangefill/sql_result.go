@@ -83,7 +83,7 @@ func formatJSONMember(column *sql.ColumnType, value sql.RawBytes) string {
 	return string(name) + ":" + string(encoded)
 }
 
-func (printer *resultPrinter) finish() error {
+func (printer *resultPrinter) finishResult() error {
 	if printer.isJSON {
 		fmt.Fprintln(printer.output, "]")
 	}

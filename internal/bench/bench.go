@@ -46,7 +46,7 @@ const (
 // Scenarios lists the scenarios in ascending order.
 var Scenarios = []Scenario{Calm, Live, Churn, Chaos}
 
-func (scenario Scenario) includes(other Scenario) bool {
+func (scenario Scenario) includesScenario(other Scenario) bool {
 	return slices.Index(Scenarios, scenario) >= slices.Index(Scenarios, other)
 }
 
@@ -130,7 +130,7 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 	defer fail(nil)
 	run.fail = fail
 	stopWatching := run.startTask(runContext, run.watchProcesses)
-	err = run.measure(runContext)
+	err = run.measureScenario(runContext)
 	stopWatching()
 	if err = cmp.Or(context.Cause(runContext), err); run.report.BuildSeconds == 0 {
 		return nil, err
@@ -197,12 +197,12 @@ func (run *run) logEvent(format string, arguments ...any) {
 	}
 }
 
-func (run *run) measure(ctx context.Context) error {
+func (run *run) measureScenario(ctx context.Context) error {
 	if err := run.loadTable(ctx); err != nil {
 		return err
 	}
 	stopTraffic, stopChurn := func() {}, func() {}
-	if run.Scenario.includes(Live) {
+	if run.Scenario.includesScenario(Live) {
 		started := concurrency.System.NewEvent()
 		stopTraffic = run.startTask(ctx, func(ctx context.Context) error { return run.sendTraffic(ctx, started.Set) })
 		defer stopTraffic()
@@ -210,7 +210,7 @@ func (run *run) measure(ctx context.Context) error {
 			return err
 		}
 	}
-	if run.Scenario.includes(Churn) {
+	if run.Scenario.includesScenario(Churn) {
 		stopChurn = run.startTask(ctx, run.churnRanges)
 		defer stopChurn()
 	}
@@ -226,7 +226,7 @@ func (run *run) measure(ctx context.Context) error {
 		}
 	}
 	var baseline interval
-	if run.Scenario.includes(Live) {
+	if run.Scenario.includesScenario(Live) {
 		run.logEvent("measuring the baseline latency for %s, with the index public", run.BaselineDuration)
 		baseline.start = time.Now().Add(settleDuration)
 		baseline.end = baseline.start.Add(run.BaselineDuration)
@@ -236,7 +236,7 @@ func (run *run) measure(ctx context.Context) error {
 	}
 	err = errors.Join(run.verifyIndexes(ctx), injector.checkComplete())
 	stopTraffic()
-	if run.Scenario.includes(Live) {
+	if run.Scenario.includesScenario(Live) {
 		run.report.addLatencies(&run.samples, build, baseline)
 	}
 	return err

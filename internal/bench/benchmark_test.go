@@ -36,7 +36,7 @@ func startCluster(b *testing.B) *localcluster.Cluster {
 	return clustertest.Start(b, localcluster.Config{StoreCount: 6, WorkerCount: 4, GatewayCount: 2, CoreCount: runtime.GOMAXPROCS(0)})
 }
 
-func execute(b *testing.B, database *sql.DB, statement string) {
+func executeStatement(b *testing.B, database *sql.DB, statement string) {
 	_, err := database.ExecContext(b.Context(), statement)
 	require.NoError(b, err, statement)
 }
@@ -84,7 +84,7 @@ func BenchmarkStatements(b *testing.B) {
 	require.NoError(b, err)
 	defer database.Close()
 	database.SetMaxIdleConns(*clientCountFlag)
-	execute(b, database, workload.CreateIndexStatement)
+	executeStatement(b, database, workload.CreateIndexStatement)
 	for _, statement := range makeStatementCases(*rowCountFlag) {
 		for _, protocol := range []string{"prepared", "text"} {
 			b.Run(statement.name+"/"+protocol, func(b *testing.B) { runClosedLoop(b, cluster, database, statement, protocol == "prepared") })
@@ -165,8 +165,8 @@ func BenchmarkImport(b *testing.B) {
 	require.NoError(b, file.Close())
 	cluster := startCluster(b)
 	database := clustertest.OpenDatabase(b, cluster)
-	execute(b, database, "CREATE DATABASE shop")
-	execute(b, database, `CREATE TABLE shop.orders (id BIGINT PRIMARY KEY, customer_id BIGINT NOT NULL,
+	executeStatement(b, database, "CREATE DATABASE shop")
+	executeStatement(b, database, `CREATE TABLE shop.orders (id BIGINT PRIMARY KEY, customer_id BIGINT NOT NULL,
 		created_at DATETIME(6) NOT NULL, status INT NOT NULL, amount_cents BIGINT NOT NULL)`)
 	for b.Loop() {
 		output, err := exec.CommandContext(b.Context(), clustertest.BuildBinary(b), "import", "--dir", cluster.Directory, "--table", "shop.orders", path).CombinedOutput()
@@ -175,7 +175,7 @@ func BenchmarkImport(b *testing.B) {
 		var rowCount int64
 		require.NoError(b, database.QueryRowContext(b.Context(), "SELECT COUNT(*) FROM shop.orders").Scan(&rowCount))
 		require.Equal(b, *rowCountFlag, rowCount)
-		execute(b, database, "TRUNCATE TABLE shop.orders")
+		executeStatement(b, database, "TRUNCATE TABLE shop.orders")
 		b.StartTimer()
 	}
 	b.ReportMetric(float64(b.N)*float64(*rowCountFlag)/b.Elapsed().Seconds(), "rows/s")

@@ -36,7 +36,7 @@ type injector struct {
 
 func newInjector(run *run) *injector {
 	injector := &injector{run: run}
-	if run.Scenario.includes(Chaos) {
+	if run.Scenario.includesScenario(Chaos) {
 		injector.pendingFaults = []fault{
 			{"kill a worker in the scan", injector.killScanningWorker},
 			{"kill the owner", injector.killOwner},

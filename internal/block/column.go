@@ -36,7 +36,7 @@ type columnCodec struct {
 	payload  []byte
 }
 
-func resize(values *[]uint64, count int) []uint64 {
+func resizeValues(values *[]uint64, count int) []uint64 {
 	*values = slices.Grow((*values)[:0], count)[:count]
 	return *values
 }
@@ -80,7 +80,7 @@ func (codec *columnCodec) decodeColumn(vector *Vector, input *cursor, count int)
 }
 
 func (codec *columnCodec) encodeNullable(destination []byte, vector *Vector) []byte {
-	flags := resize(&codec.flags, vector.Len())
+	flags := resizeValues(&codec.flags, vector.Len())
 	codec.nonNull.Reset()
 	for index := range flags {
 		flags[index] = 1
@@ -94,10 +94,10 @@ func (codec *columnCodec) encodeNullable(destination []byte, vector *Vector) []b
 
 func (codec *columnCodec) decodeNullable(vector *Vector, input *cursor, count int) {
 	if vector == &codec.nonNull {
-		input.fail()
+		input.markFailed()
 		return
 	}
-	flags := resize(&codec.flags, count)
+	flags := resizeValues(&codec.flags, count)
 	codec.frame.readIntegers(flags, input)
 	nonNullCount := 0
 	for _, flag := range flags {
@@ -160,7 +160,7 @@ func (codec *columnCodec) encodePacked(destination, data []byte, width int) []by
 			destination = append(destination, value)
 		}
 	}
-	values := resize(&codec.integers, len(data)/width)
+	values := resizeValues(&codec.integers, len(data)/width)
 	for varyingBytes != 0 {
 		field := takeWindow(&varyingBytes)
 		position := field.offset
@@ -178,7 +178,7 @@ func (codec *columnCodec) decodePacked(vector *Vector, input *cursor, count int)
 	varyingBytes := input.readUvarint()
 	sharedBytes := input.readBytes(max(width-bits.OnesCount64(varyingBytes), 0))
 	if input.hasFailed || width < wordBytes || bits.Len64(varyingBytes) > width || count == 0 {
-		input.fail()
+		input.markFailed()
 		return
 	}
 	data := vector.ExtendUniform(count, width)
@@ -191,7 +191,7 @@ func (codec *columnCodec) decodePacked(vector *Vector, input *cursor, count int)
 	for filled := width; filled < len(data); filled *= 2 {
 		copy(data[filled:], data[:filled])
 	}
-	values := resize(&codec.integers, count)
+	values := resizeValues(&codec.integers, count)
 	for varyingBytes != 0 {
 		field := takeWindow(&varyingBytes)
 		codec.frame.readIntegers(values, input)
@@ -225,7 +225,7 @@ func (codec *columnCodec) encodePrefixed(destination []byte, vector *Vector) []b
 			break
 		}
 	}
-	integers := resize(&codec.integers, 3*count)
+	integers := resizeValues(&codec.integers, 3*count)
 	prefixLengths, suffixLengths, tails := integers[:count], integers[count:2*count], integers[2*count:]
 	destination = append(destination, encodingPrefixed, byte(tailLength), 0, 0, 0, 0)
 	suffixStart := len(destination)
@@ -249,11 +249,11 @@ func (codec *columnCodec) decodePrefixed(vector *Vector, input *cursor, count in
 	tailLength := input.readCount(wordBytes)
 	header := input.readBytes(4)
 	if header == nil || tailLength%wordBytes != 0 {
-		input.fail()
+		input.markFailed()
 		return
 	}
 	suffixes := input.readBytes(int(binary.LittleEndian.Uint32(header)))
-	integers := resize(&codec.integers, 3*count)
+	integers := resizeValues(&codec.integers, 3*count)
 	prefixLengths, suffixLengths, tails := integers[:count], integers[count:2*count], integers[2*count:]
 	codec.frame.readIntegers(prefixLengths, input)
 	codec.frame.readIntegers(suffixLengths, input)
@@ -262,7 +262,7 @@ func (codec *columnCodec) decodePrefixed(vector *Vector, input *cursor, count in
 	for index := 0; index < count && !input.hasFailed; index++ {
 		prefixLength, suffixLength := prefixLengths[index], suffixLengths[index]
 		if prefixLength > uint64(len(previous)) || suffixLength > uint64(len(suffixes)) || vector.GetSizeBytes() > maxColumnBytes {
-			input.fail()
+			input.markFailed()
 			return
 		}
 		headLength := int(prefixLength + suffixLength)

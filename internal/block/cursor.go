@@ -8,7 +8,7 @@ type cursor struct {
 	hasFailed bool
 }
 
-func (input *cursor) fail() {
+func (input *cursor) markFailed() {
 	input.data, input.hasFailed = nil, true
 }
 
@@ -20,7 +20,7 @@ func (input *cursor) isComplete() bool {
 func (input *cursor) readUvarint() uint64 {
 	value, length := binary.Uvarint(input.data)
 	if length <= 0 {
-		input.fail()
+		input.markFailed()
 		return 0
 	}
 	input.data = input.data[length:]
@@ -36,7 +36,7 @@ func (input *cursor) readVarint() int64 {
 func (input *cursor) readCount(limit int) int {
 	value := input.readUvarint()
 	if limit < 0 || value > uint64(limit) {
-		input.fail()
+		input.markFailed()
 		return 0
 	}
 	return int(value)
@@ -45,7 +45,7 @@ func (input *cursor) readCount(limit int) int {
 // readBytes returns nil on failure.
 func (input *cursor) readBytes(length int) []byte {
 	if length > len(input.data) {
-		input.fail()
+		input.markFailed()
 		return nil
 	}
 	result := input.data[:length]

@@ -47,18 +47,18 @@ func (buffer *frameBuffer) appendIntegers(destination []byte, values []uint64) [
 			for index := range len(frame) - 1 {
 				frame[index] = frame[index+1] - frame[index]
 			}
-			destination = append(destination, buffer.pack(frame[:len(frame)-1], uint64(minDelta), deltaWidth)...)
+			destination = append(destination, buffer.packFrame(frame[:len(frame)-1], uint64(minDelta), deltaWidth)...)
 			previousBase = base
 		} else {
 			destination = binary.AppendVarint(binary.AppendUvarint(destination, uint64(2*width)), int64(lowest-previousBase))
-			destination = append(destination, buffer.pack(frame, lowest, width)...)
+			destination = append(destination, buffer.packFrame(frame, lowest, width)...)
 			previousBase = lowest
 		}
 	}
 	return destination
 }
 
-func (buffer *frameBuffer) pack(values []uint64, base uint64, width uint) []byte {
+func (buffer *frameBuffer) packFrame(values []uint64, base uint64, width uint) []byte {
 	if width == 0 {
 		return nil
 	}
@@ -84,10 +84,10 @@ func (buffer *frameBuffer) readIntegers(values []uint64, input *cursor) {
 		header := uint(input.readCount(2 * 64))
 		base += uint64(input.readVarint())
 		if header%2 == 0 {
-			buffer.unpack(frame, input, base, header/2)
+			buffer.unpackFrame(frame, input, base, header/2)
 			continue
 		}
-		buffer.unpack(frame[1:], input, uint64(input.readVarint()), header/2)
+		buffer.unpackFrame(frame[1:], input, uint64(input.readVarint()), header/2)
 		frame[0] = base
 		sum := uint64(0)
 		for index, delta := range frame {
@@ -97,7 +97,7 @@ func (buffer *frameBuffer) readIntegers(values []uint64, input *cursor) {
 	}
 }
 
-func (buffer *frameBuffer) unpack(values []uint64, input *cursor, base uint64, width uint) {
+func (buffer *frameBuffer) unpackFrame(values []uint64, input *cursor, base uint64, width uint) {
 	copy(buffer[:], input.readBytes((len(values)*int(width)+7)/8))
 	mask := uint64(1)<<width - 1
 	bitOffset := uint(0)

@@ -130,7 +130,7 @@ func Run(ctx context.Context, meta *metaclient.Client, options Options) (Counts,
 	operationContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	var tasks sync.WaitGroup
-	generator.topology.refresh(ctx)
+	generator.topology.refreshState(ctx)
 	tasks.Go(func() { generator.topology.refreshPeriodically(ctx) })
 
 	seeds := rand.New(rand.NewPCG(options.Seed, uint64(options.ShardIndex)))

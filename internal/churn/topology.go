@@ -49,12 +49,12 @@ func newTopology(meta *metaclient.Client, options Options) *topology {
 
 func (topology *topology) refreshPeriodically(ctx context.Context) {
 	for concurrency.Sleep(ctx, concurrency.System, catalogInterval) == nil {
-		topology.refresh(ctx)
+		topology.refreshState(ctx)
 	}
 }
 
-// refresh keeps the previous state of whatever it cannot read.
-func (topology *topology) refresh(ctx context.Context) {
+// refreshState keeps the previous state of whatever it cannot read.
+func (topology *topology) refreshState(ctx context.Context) {
 	tables, err := topology.catalog.ListTables(ctx, "")
 	if err != nil {
 		return

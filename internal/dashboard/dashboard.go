@@ -98,6 +98,6 @@ func (dashboard *Dashboard) collectView(ctx context.Context) (*view, error) {
 		return nil, err
 	}
 	latency := dashboard.scraper.measureLatency(ctx, status.Nodes)
-	dashboard.history.record(time.Now(), status.Nodes, jobs, latency)
+	dashboard.history.recordSample(time.Now(), status.Nodes, jobs, latency)
 	return makeView(status, jobs, &dashboard.history), nil
 }

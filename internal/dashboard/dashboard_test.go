@@ -39,8 +39,8 @@ func TestViewOfALargeClusterStaysSmall(t *testing.T) {
 func TestHistoryRecordsRatesAndNodeChanges(t *testing.T) {
 	var history history
 	now := time.Now()
-	history.record(now, []admin.NodeStatus{{Name: "store-1", State: "alive"}}, []*queue.JobStatus{{ID: 1, RowsScanned: 100}}, latency{})
-	history.record(now.Add(2*time.Second), []admin.NodeStatus{{Name: "store-1", State: "dead"}}, []*queue.JobStatus{{ID: 1, RowsScanned: 500}}, latency{})
+	history.recordSample(now, []admin.NodeStatus{{Name: "store-1", State: "alive"}}, []*queue.JobStatus{{ID: 1, RowsScanned: 100}}, latency{})
+	history.recordSample(now.Add(2*time.Second), []admin.NodeStatus{{Name: "store-1", State: "dead"}}, []*queue.JobStatus{{ID: 1, RowsScanned: 500}}, latency{})
 	require.Len(t, history.points, 1)
 	require.Equal(t, 200.0, history.points[0].ScanRowsPerSecond)
 	require.Len(t, history.nodeEvents, 1)

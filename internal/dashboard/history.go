@@ -37,7 +37,7 @@ func keepLast[Element any](elements []Element, count int) []Element {
 	return elements[max(len(elements)-count, 0):]
 }
 
-func (history *history) record(now time.Time, nodes []admin.NodeStatus, jobs []*queue.JobStatus, latency latency) {
+func (history *history) recordSample(now time.Time, nodes []admin.NodeStatus, jobs []*queue.JobStatus, latency latency) {
 	seconds := now.Sub(history.recordedAt).Seconds()
 	next := point{
 		UnixMilliseconds: now.UnixMilli(), StatementsPerSecond: latency.statementCount / seconds,

@@ -89,7 +89,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	environment.MarkReady()
 	<-ctx.Done()
 	listener.Close()
-	connections.drain(drainTimeout)
+	connections.drainConnections(drainTimeout)
 	return nil
 }
 

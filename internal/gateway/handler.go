@@ -95,8 +95,8 @@ func (connection *connection) close() {
 	connection.cancel()
 }
 
-// drain closes each connection once it is idle, and all of them after timeout.
-func (handler *handler) drain(timeout time.Duration) {
+// drainConnections closes each connection once it is idle, and all of them after timeout.
+func (handler *handler) drainConnections(timeout time.Duration) {
 	handler.isDraining.Store(true)
 	deadline := time.Now().Add(timeout)
 	for isEmpty := false; !isEmpty && time.Since(deadline) < timeout; time.Sleep(drainPollInterval) {
@@ -185,7 +185,7 @@ func (handler *handler) ComQuery(_ context.Context, protocol *mysql.Conn, text s
 	} else if err != nil {
 		return err
 	}
-	return handler.execute(current, statement, nil, func(result *sqltypes.Result) error { return send(result, false) })
+	return handler.executeStatement(current, statement, nil, func(result *sqltypes.Result) error { return send(result, false) })
 }
 
 func (handler *handler) ComMultiQuery(_ context.Context, protocol *mysql.Conn, text string, send mysql.ResultSpoolFn) (string, error) {
@@ -196,7 +196,7 @@ func (handler *handler) ComMultiQuery(_ context.Context, protocol *mysql.Conn, t
 	} else if err != nil {
 		return "", err
 	}
-	if err := handler.execute(current, statement, nil, func(result *sqltypes.Result) error { return send(result, remainder != "") }); err != nil {
+	if err := handler.executeStatement(current, statement, nil, func(result *sqltypes.Result) error { return send(result, remainder != "") }); err != nil {
 		// The protocol library would run the remainder.
 		return "", err
 	}
@@ -229,7 +229,7 @@ func (handler *handler) ComStmtExecute(_ context.Context, protocol *mysql.Conn, 
 	if err != nil {
 		return err
 	}
-	return handler.execute(current, prepared.statement, bindings, send)
+	return handler.executeStatement(current, prepared.statement, bindings, send)
 }
 
 func (connection *connection) parseSingle(text string) (*sqlparse.Statement, error) {
@@ -257,7 +257,7 @@ func (connection *connection) getPrepared(text string) (*preparedStatement, erro
 	return connection.prepared[key], nil
 }
 
-func (handler *handler) execute(current *connection, statement *sqlparse.Statement, bindings sqlexec.Bindings, send func(*sqltypes.Result) error) error {
+func (handler *handler) executeStatement(current *connection, statement *sqlparse.Statement, bindings sqlexec.Bindings, send func(*sqltypes.Result) error) error {
 	current.isBusy.Store(true)
 	defer current.markIdle()
 	if handler.isDraining.Load() && !current.session.IsInTransaction() {
@@ -278,7 +278,7 @@ func (handler *handler) execute(current *connection, statement *sqlparse.Stateme
 	durationMetric.Observe(time.Since(startTime).Seconds())
 	current.updateStatus()
 	if err == nil {
-		return writer.finish()
+		return writer.finishResult()
 	}
 	failureCount.Inc()
 	if errors.Is(err, sqlexec.ErrOutcomeUnknown) {

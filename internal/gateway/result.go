@@ -68,7 +68,7 @@ func (writer *resultWriter) Reset() bool {
 	return !writer.isFlushed
 }
 
-func (writer *resultWriter) finish() error {
+func (writer *resultWriter) finishResult() error {
 	if writer.isFlushed && len(writer.batch.Rows) == 0 {
 		return nil
 	}

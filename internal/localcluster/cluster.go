@@ -127,7 +127,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := cluster.configure(ctx, config); err != nil {
+	if err := cluster.configureNodes(ctx, config); err != nil {
 		return nil, err
 	}
 	stoppedNodes := slices.DeleteFunc(cluster.GetNodes(), func(member Node) bool { return cluster.GetPID(member.Name) != 0 })
@@ -137,7 +137,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	return cluster, nil
 }
 
-func (cluster *Cluster) configure(ctx context.Context, config Config) error {
+func (cluster *Cluster) configureNodes(ctx context.Context, config Config) error {
 	for _, name := range []string{"data", "logs", "run"} {
 		if err := os.MkdirAll(filepath.Join(cluster.Directory, name), 0o700); err != nil {
 			return err

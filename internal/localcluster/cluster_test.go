@@ -26,7 +26,7 @@ func createStoppedCluster(t *testing.T, config Config) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	return cluster, cluster.configure(t.Context(), config)
+	return cluster, cluster.configureNodes(t.Context(), config)
 }
 
 func TestConcurrentClustersGetDistinctStablePorts(t *testing.T) {

@@ -64,12 +64,12 @@ func startCluster(t testing.TB, nodeCount int, options meta.Options) *testCluste
 	for index := range nodeCount {
 		cluster.startNode(index)
 	}
-	cluster.client = cluster.connect()
+	cluster.client = cluster.connectClient()
 	cluster.getTimestamp()
 	return cluster
 }
 
-func (cluster *testCluster) connect() *metaclient.Client {
+func (cluster *testCluster) connectClient() *metaclient.Client {
 	client, err := metaclient.Connect(cluster.addresses, cluster.credentials)
 	require.NoError(cluster.t, err)
 	cluster.t.Cleanup(client.Close)

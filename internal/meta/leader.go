@@ -58,14 +58,14 @@ type server struct {
 // followLeadership runs the leader's duties whenever this node's etcd member leads.
 func (server *server) followLeadership(ctx context.Context) {
 	for server.member.WaitForLeadership(ctx, true) == nil {
-		if err := server.lead(ctx); ctx.Err() == nil {
+		if err := server.serveAsLeader(ctx); ctx.Err() == nil {
 			server.logger.Info("stopped leading", "cause", err)
 		}
 		_ = concurrency.Sleep(ctx, concurrency.System, takeoverRetryInterval)
 	}
 }
 
-func (server *server) lead(ctx context.Context) error {
+func (server *server) serveAsLeader(ctx context.Context) error {
 	group, ctx := concurrency.NewGroup(ctx, concurrency.System, 0)
 	runTask := func(task func(context.Context)) {
 		group.Go(func() error { task(ctx); return nil })

@@ -45,7 +45,7 @@ func TestTimestampsFollowRealTimeOrderAcrossFailovers(t *testing.T) {
 	defer callers.Wait()
 	defer cancel()
 	for range 2 {
-		client := cluster.connect()
+		client := cluster.connectClient()
 		for range 3 {
 			callers.Go(func() {
 				for {

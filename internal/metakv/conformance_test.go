@@ -76,14 +76,14 @@ func runOnBothStores(t *testing.T, test func(*testing.T, fixture)) {
 	}
 }
 
-func (store fixture) apply(operations ...metakv.Operation) int64 {
+func (store fixture) applyOperations(operations ...metakv.Operation) int64 {
 	result, err := store.Commit(store.ctx, nil, operations...)
 	require.NoError(store.t, err)
 	require.True(store.t, result.IsApplied)
 	return result.Revision
 }
 
-func (store fixture) read(key string) metakv.Entry {
+func (store fixture) readEntry(key string) metakv.Entry {
 	entry, err := store.Get(store.ctx, key)
 	require.NoError(store.t, err)
 	return entry
@@ -91,12 +91,12 @@ func (store fixture) read(key string) metakv.Entry {
 
 func TestRevisionsAndConditions(t *testing.T) {
 	runOnBothStores(t, func(t *testing.T, store fixture) {
-		require.Equal(t, metakv.Entry{Key: "a/1"}, store.read("a/1"))
-		created := store.apply(metakv.Put("a/1", []byte("x")), metakv.Put("a/2", nil))
-		modified := store.apply(metakv.Put("a/1", []byte("y")))
+		require.Equal(t, metakv.Entry{Key: "a/1"}, store.readEntry("a/1"))
+		created := store.applyOperations(metakv.Put("a/1", []byte("x")), metakv.Put("a/2", nil))
+		modified := store.applyOperations(metakv.Put("a/1", []byte("y")))
 		require.Equal(t, created+1, modified)
-		require.Equal(t, metakv.Entry{Key: "a/1", Value: []byte("y"), CreateRevision: created, ModRevision: modified}, store.read("a/1"))
-		require.Equal(t, modified, store.apply(metakv.Delete("missing")), "a transaction without effect uses no revision")
+		require.Equal(t, metakv.Entry{Key: "a/1", Value: []byte("y"), CreateRevision: created, ModRevision: modified}, store.readEntry("a/1"))
+		require.Equal(t, modified, store.applyOperations(metakv.Delete("missing")), "a transaction without effect uses no revision")
 
 		for condition, expected := range map[metakv.Condition]bool{
 			metakv.RequireAbsent("a/"):                     true,
@@ -114,11 +114,11 @@ func TestRevisionsAndConditions(t *testing.T) {
 			result, err := store.Commit(store.ctx, []metakv.Condition{condition}, metakv.Put("marker", nil))
 			require.NoError(t, err)
 			require.Equal(t, expected, result.IsApplied, "%+v", condition)
-			require.Equal(t, expected, store.read("marker").Exists())
-			store.apply(metakv.Delete("marker"))
+			require.Equal(t, expected, store.readEntry("marker").Exists())
+			store.applyOperations(metakv.Delete("marker"))
 		}
-		store.apply(metakv.DeletePrefix("a/"), metakv.Delete("a/1"))
-		require.False(t, store.read("a/2").Exists())
+		store.applyOperations(metakv.DeletePrefix("a/"), metakv.Delete("a/1"))
+		require.False(t, store.readEntry("a/2").Exists())
 	})
 }
 
@@ -133,20 +133,20 @@ func TestTransactionLimits(t *testing.T) {
 			_, err := store.Commit(store.ctx, nil, operations...)
 			require.ErrorIs(t, err, metakv.ErrInvalidTransaction, name)
 		}
-		store.apply(metakv.Put("a", make([]byte, metakv.MaxTransactionBytes-1)))
+		store.applyOperations(metakv.Put("a", make([]byte, metakv.MaxTransactionBytes-1)))
 	})
 }
 
 func TestListReturnsAllPagesInOrder(t *testing.T) {
 	runOnBothStores(t, func(t *testing.T, store fixture) {
 		const batchCount = 5
-		lastRevision := store.apply(metakv.Put("list0", nil))
+		lastRevision := store.applyOperations(metakv.Put("list0", nil))
 		for batch := range batchCount {
 			operations := make([]metakv.Operation, metakv.MaxOperationCount)
 			for index := range operations {
 				operations[index] = metakv.Put(fmt.Sprintf("list/%05d", index*batchCount+batch), nil)
 			}
-			lastRevision = store.apply(operations...)
+			lastRevision = store.applyOperations(operations...)
 		}
 		entries, revision, err := store.List(store.ctx, "list/")
 		require.NoError(t, err)
@@ -160,9 +160,9 @@ func TestListReturnsAllPagesInOrder(t *testing.T) {
 
 func TestWatchReplaysHistoryUntilCompaction(t *testing.T) {
 	runOnBothStores(t, func(t *testing.T, store fixture) {
-		first := store.apply(metakv.Put("a/0", nil))
-		second := store.apply(metakv.Put("a/1", []byte("x")), metakv.Put("b", nil))
-		third := store.apply(metakv.Delete("a/0"))
+		first := store.applyOperations(metakv.Put("a/0", nil))
+		second := store.applyOperations(metakv.Put("a/1", []byte("x")), metakv.Put("b", nil))
+		third := store.applyOperations(metakv.Delete("a/0"))
 		var actual []metakv.Entry
 		require.NoError(t, store.Watch(store.ctx, "a/", first, func(changes []metakv.Entry) bool {
 			actual = append(actual, changes...)
@@ -180,16 +180,16 @@ func TestLeaseExpiryDeletesOnlyAttachedKeys(t *testing.T) {
 	runOnBothStores(t, func(t *testing.T, store fixture) {
 		lease, err := store.GrantLease(store.ctx, 3*time.Second)
 		require.NoError(t, err)
-		store.apply(metakv.PutWithLease("attached", nil, lease), metakv.PutWithLease("detached", nil, lease))
-		revision := store.apply(metakv.Put("detached", nil))
+		store.applyOperations(metakv.PutWithLease("attached", nil, lease), metakv.PutWithLease("detached", nil, lease))
+		revision := store.applyOperations(metakv.Put("detached", nil))
 		require.NoError(t, store.Watch(store.ctx, "attached", revision, func([]metakv.Entry) bool { return false }))
-		require.False(t, store.read("attached").Exists())
-		require.True(t, store.read("detached").Exists())
+		require.False(t, store.readEntry("attached").Exists())
+		require.True(t, store.readEntry("detached").Exists())
 		require.ErrorIs(t, store.RenewLease(store.ctx, lease), metakv.ErrLeaseNotFound)
 		require.NoError(t, store.RevokeLease(store.ctx, lease))
 		_, err = store.Commit(store.ctx, nil, metakv.Put("other", nil), metakv.PutWithLease("attached", nil, lease))
 		require.ErrorIs(t, err, metakv.ErrLeaseNotFound)
-		require.False(t, store.read("other").Exists())
+		require.False(t, store.readEntry("other").Exists())
 	})
 }
 
@@ -198,9 +198,9 @@ func TestSessionOutlivesItsTTLAndEndsWithItsLease(t *testing.T) {
 		const ttl = 3 * time.Second
 		session, err := metakv.NewSession(store.ctx, concurrency.System, store, ttl)
 		require.NoError(t, err)
-		store.apply(metakv.PutWithLease("key", nil, session.GetLease()))
+		store.applyOperations(metakv.PutWithLease("key", nil, session.GetLease()))
 		time.Sleep(ttl + time.Second)
-		require.True(t, store.read("key").Exists())
+		require.True(t, store.readEntry("key").Exists())
 		require.NoError(t, store.RevokeLease(store.ctx, session.GetLease()))
 		<-session.GetContext().Done()
 		require.ErrorIs(t, context.Cause(session.GetContext()), metakv.ErrLeaseNotFound)
@@ -237,11 +237,11 @@ func (store interceptingStore) Watch(ctx context.Context, prefix string, afterRe
 
 func TestMirrorReportsChangesThatCompactionHid(t *testing.T) {
 	runOnBothStores(t, func(t *testing.T, store fixture) {
-		store.apply(metakv.Put("a/deleted", nil), metakv.Put("a/kept", nil))
+		store.applyOperations(metakv.Put("a/deleted", nil), metakv.Put("a/kept", nil))
 		batches := make(chan []string, 3)
 		mirror := metakv.NewMirror(concurrency.System, interceptingStore{Store: store, beforeWatch: sync.OnceFunc(func() {
-			store.apply(metakv.Delete("a/deleted"))
-			store.apply(metakv.Put("a/added", nil))
+			store.applyOperations(metakv.Delete("a/deleted"))
+			store.applyOperations(metakv.Put("a/added", nil))
 			store.compact()
 		})}, "a/", func(changes []metakv.Entry) {
 			var batch []string
@@ -253,9 +253,9 @@ func TestMirrorReportsChangesThatCompactionHid(t *testing.T) {
 		go mirror.Run(store.ctx)
 		require.Equal(t, []string{"a/deleted true", "a/kept true"}, <-batches)
 		require.Equal(t, []string{"a/added true", "a/deleted false"}, <-batches)
-		require.NoError(t, mirror.WaitForRevision(store.ctx, store.apply(metakv.Delete("a/kept"))))
+		require.NoError(t, mirror.WaitForRevision(store.ctx, store.applyOperations(metakv.Delete("a/kept"))))
 		entries, _ := mirror.List()
-		require.Equal(t, []metakv.Entry{store.read("a/added")}, entries)
+		require.Equal(t, []metakv.Entry{store.readEntry("a/added")}, entries)
 	})
 }
 
@@ -281,11 +281,11 @@ func TestExclusiveWriterResolvesUnknownOutcomesAndIsFenced(t *testing.T) {
 			require.NoError(t, err)
 			require.False(t, result.IsApplied)
 		}
-		require.True(t, writer.IsOwner(store.read("writer").Value))
+		require.True(t, writer.IsOwner(store.readEntry("writer").Value))
 
 		_, err = metakv.AcquireExclusiveWriter(store.ctx, concurrency.System, store, "writer")
 		require.NoError(t, err)
 		require.ErrorIs(t, writer.Commit(store.ctx, metakv.Put("key", []byte("third"))), metakv.ErrFenced)
-		require.Equal(t, "second", string(store.read("key").Value))
+		require.Equal(t, "second", string(store.readEntry("key").Value))
 	})
 }

@@ -36,8 +36,8 @@ func NewEtcd(members *rpc.Failover) Store {
 	return &etcdStore{members: members}
 }
 
-// call retries attempt. A member without a leader rejects it at once instead of blocking.
-func (store *etcdStore) call(ctx context.Context, timeout time.Duration, attempt func(context.Context, *grpc.ClientConn) error) error {
+// callEtcd retries attempt. A member without a leader rejects it at once instead of blocking.
+func (store *etcdStore) callEtcd(ctx context.Context, timeout time.Duration, attempt func(context.Context, *grpc.ClientConn) error) error {
 	return store.members.Call(clientv3.WithRequireLeader(ctx), timeout, func(ctx context.Context, connection *grpc.ClientConn) error {
 		return convertError(attempt(ctx, connection))
 	})
@@ -81,7 +81,7 @@ func makeKeyRange(key string, isPrefix bool) (start, end []byte) {
 }
 
 func (store *etcdStore) readRange(ctx context.Context, request *etcdserverpb.RangeRequest) (response *etcdserverpb.RangeResponse, err error) {
-	err = store.call(ctx, readTimeout, func(ctx context.Context, connection *grpc.ClientConn) (err error) {
+	err = store.callEtcd(ctx, readTimeout, func(ctx context.Context, connection *grpc.ClientConn) (err error) {
 		response, err = etcdserverpb.NewKVClient(connection).Range(ctx, request)
 		return err
 	})
@@ -170,7 +170,7 @@ func (store *etcdStore) Commit(ctx context.Context, conditions []Condition, oper
 	request := makeTransaction(conditions, operations)
 	var response *etcdserverpb.TxnResponse
 	var commitError error
-	err := store.call(ctx, commitTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
+	err := store.callEtcd(ctx, commitTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
 		connectContext, cancel := context.WithTimeout(ctx, readTimeout)
 		defer cancel()
 		if err := rpc.WaitUntilConnected(connectContext, connection); err != nil {
@@ -200,7 +200,7 @@ func (store *etcdStore) Watch(ctx context.Context, prefix string, afterRevision 
 	// A watch has no timeout: the pool resets the connection to a paused member, and a member that
 	// loses its leader ends the stream. It then resumes on another member.
 	const noTimeout = 365 * 24 * time.Hour
-	return store.call(ctx, noTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
+	return store.callEtcd(ctx, noTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
 		stream, err := etcdserverpb.NewWatchClient(connection).Watch(ctx)
 		if err != nil {
 			return err
@@ -236,7 +236,7 @@ func (store *etcdStore) Watch(ctx context.Context, prefix string, afterRevision 
 
 func (store *etcdStore) GrantLease(ctx context.Context, ttl time.Duration) (lease LeaseID, err error) {
 	// A lease granted by a failed attempt is unused and expires.
-	err = store.call(ctx, readTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
+	err = store.callEtcd(ctx, readTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
 		response, err := etcdserverpb.NewLeaseClient(connection).LeaseGrant(ctx, &etcdserverpb.LeaseGrantRequest{TTL: int64(math.Ceil(ttl.Seconds()))})
 		lease = LeaseID(response.GetID())
 		return err
@@ -245,7 +245,7 @@ func (store *etcdStore) GrantLease(ctx context.Context, ttl time.Duration) (leas
 }
 
 func (store *etcdStore) RenewLease(ctx context.Context, lease LeaseID) error {
-	return store.call(ctx, readTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
+	return store.callEtcd(ctx, readTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
 		stream, err := etcdserverpb.NewLeaseClient(connection).LeaseKeepAlive(ctx)
 		if err != nil {
 			return err
@@ -262,7 +262,7 @@ func (store *etcdStore) RenewLease(ctx context.Context, lease LeaseID) error {
 }
 
 func (store *etcdStore) RevokeLease(ctx context.Context, lease LeaseID) error {
-	err := store.call(ctx, readTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
+	err := store.callEtcd(ctx, readTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
 		_, err := etcdserverpb.NewLeaseClient(connection).LeaseRevoke(ctx, &etcdserverpb.LeaseRevokeRequest{ID: int64(lease)})
 		return err
 	})

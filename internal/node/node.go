@@ -48,13 +48,13 @@ type Environment struct {
 // liveness; everything else works until Close, so that the role can stop gracefully.
 func Start(ctx context.Context, config Config) (*Environment, error) {
 	environment := &Environment{Config: config, Mux: http.NewServeMux(), ready: make(chan struct{})}
-	if err := environment.open(); err != nil {
+	if err := environment.openResources(); err != nil {
 		environment.Close()
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var registration sync.WaitGroup
-	registration.Go(func() { environment.register(ctx) })
+	registration.Go(func() { environment.registerNode(ctx) })
 	environment.addCleanup(func() {
 		cancel()
 		registration.Wait()
@@ -62,7 +62,7 @@ func Start(ctx context.Context, config Config) (*Environment, error) {
 	return environment, nil
 }
 
-func (environment *Environment) open() (err error) {
+func (environment *Environment) openResources() (err error) {
 	config := &environment.Config
 	if err := config.applyDefaults(); err != nil {
 		return err
@@ -105,7 +105,7 @@ func (environment *Environment) MarkReady() {
 	environment.readyOnce.Do(func() { close(environment.ready) })
 }
 
-func (environment *Environment) register(ctx context.Context) {
+func (environment *Environment) registerNode(ctx context.Context) {
 	config := environment.Config
 	record := Record{
 		Name: config.Name, Role: config.Role, Zone: config.Zone, Address: config.AdvertiseAddress,

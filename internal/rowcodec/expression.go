@@ -127,8 +127,8 @@ func newEvaluator(table *Table, text string) (created *evaluator, err error) {
 	return &evaluator{ctx: ctx, root: root, row: make(sql.Row, len(table.Columns))}, err
 }
 
-// evaluate returns the expression's value for a row as a field of result.
-func (compiled *compiledExpression) evaluate(fields [][]byte, result *Column) (field []byte, err error) {
+// evaluateRow returns the expression's value for a row as a field of result.
+func (compiled *compiledExpression) evaluateRow(fields [][]byte, result *Column) (field []byte, err error) {
 	current, ok := compiled.evaluators.Get().(*evaluator)
 	if !ok {
 		if current, err = newEvaluator(compiled.table, compiled.text); err != nil {

@@ -103,7 +103,7 @@ func (part *KeyPart) IsWholeColumn() bool {
 // getField returns the part's field for a row, before truncation. fields is indexed by column.
 func (part *KeyPart) getField(fields [][]byte) ([]byte, error) {
 	if part.expression != nil {
-		return part.expression.evaluate(fields, part.Column)
+		return part.expression.evaluateRow(fields, part.Column)
 	}
 	return fields[part.Descriptor.ColumnIndex], nil
 }

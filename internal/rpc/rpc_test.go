@@ -97,7 +97,7 @@ func startServer(t *testing.T, credentials *rpc.Credentials, rejection error) *p
 	return listener
 }
 
-func connect(t *testing.T, credentials *rpc.Credentials, listener net.Listener) *grpc.ClientConn {
+func connectClient(t *testing.T, credentials *rpc.Credentials, listener net.Listener) *grpc.ClientConn {
 	return connectWithClass(t, credentials, listener, rpc.Foreground)
 }
 
@@ -121,7 +121,7 @@ func TestCreateCertificatesProtectsTheKeyAndKeepsExistingFiles(t *testing.T) {
 
 func TestMessagesOfAllSizesArriveIntact(t *testing.T) {
 	credentials := createCredentials(t)
-	connection := connect(t, credentials, startServer(t, credentials, nil))
+	connection := connectClient(t, credentials, startServer(t, credentials, nil))
 	for _, length := range []int{1, 1023, 1024, 1025, 16 << 10, 16<<10 + 1, 1 << 20, 20 << 20, 3000} {
 		expected := make([]byte, length)
 		_, _ = rand.Read(expected)
@@ -134,7 +134,7 @@ func TestMessagesOfAllSizesArriveIntact(t *testing.T) {
 func TestCertificatesOfAnotherClusterAreRejected(t *testing.T) {
 	credentials, otherCredentials := createCredentials(t), createCredentials(t)
 	listener := startServer(t, credentials, nil)
-	_, err := echoBytes(t.Context(), connect(t, otherCredentials, listener), nil)
+	_, err := echoBytes(t.Context(), connectClient(t, otherCredentials, listener), nil)
 	require.ErrorContains(t, err, "--certs-dir")
 
 	for name, certificates := range map[string][]tls.Certificate{"none": nil, "foreign": otherCredentials.MakeTLSConfig().Certificates} {
@@ -158,7 +158,7 @@ func TestPlaintextPortIsExplained(t *testing.T) {
 			_ = connection.Close()
 		}
 	}()
-	_, err := echoBytes(t.Context(), connect(t, createCredentials(t), listener), nil)
+	_, err := echoBytes(t.Context(), connectClient(t, createCredentials(t), listener), nil)
 	require.ErrorContains(t, err, "--join")
 }
 

@@ -77,8 +77,8 @@ func (writer *Writer) GetSizeBytes() int {
 	return len(writer.inline) + len(writer.outOfLine) + writer.pendingBytes
 }
 
-// advance checks that a batch of rowCount rows starts after the previous row, and records it.
-func (writer *Writer) advance(firstKey, lastKey []byte, rowCount int) error {
+// recordBatch checks that a batch of rowCount rows starts after the previous row, and records it.
+func (writer *Writer) recordBatch(firstKey, lastKey []byte, rowCount int) error {
 	if writer.rowCount > 0 && bytes.Compare(writer.lastKey, firstKey) >= 0 {
 		return newOrderError(writer.lastKey, firstKey)
 	}
@@ -93,7 +93,7 @@ func newOrderError(previousKey, key []byte) error {
 
 // Add copies one row.
 func (writer *Writer) Add(key []byte, fields [][]byte) error {
-	if err := writer.advance(key, key, 1); err != nil {
+	if err := writer.recordBatch(key, key, 1); err != nil {
 		return err
 	}
 	writer.pending.AppendRow(key, fields)
@@ -118,7 +118,7 @@ func (writer *Writer) AddKeys(keys *block.Vector) error {
 		}
 		previous = key
 	}
-	if err := writer.advance(keys.At(0), previous, keys.Len()); err != nil {
+	if err := writer.recordBatch(keys.At(0), previous, keys.Len()); err != nil {
 		return err
 	}
 	rowsPerBlock := min(keys.EstimateCount(maxBlockBytes), maxBlockRowCount)
@@ -134,10 +134,10 @@ func (writer *Writer) AddKeys(keys *block.Vector) error {
 
 // AddBlock copies an encoded block that a Reader returned, with that reader's info for it.
 func (writer *Writer) AddBlock(info BlockInfo, encoded []byte) error {
-	if err := writer.advance(info.FirstKey, info.LastKey, info.RowCount); err != nil {
+	if err := writer.recordBatch(info.FirstKey, info.LastKey, info.RowCount); err != nil {
 		return err
 	}
-	writer.flush()
+	writer.flushBlock()
 	if err := writer.layout.Parse(encoded); err != nil {
 		return err
 	}
@@ -147,11 +147,11 @@ func (writer *Writer) AddBlock(info BlockInfo, encoded []byte) error {
 
 func (writer *Writer) flushIfFull() {
 	if writer.pending.Len() >= maxBlockRowCount || writer.pendingBytes >= maxBlockBytes {
-		writer.flush()
+		writer.flushBlock()
 	}
 }
 
-func (writer *Writer) flush() {
+func (writer *Writer) flushBlock() {
 	keys := &writer.pending.Keys
 	if keys.Len() == 0 {
 		return
@@ -193,7 +193,7 @@ func (writer *Writer) appendLayout(firstKey, lastKey []byte) {
 
 // Finish returns the file. It is valid until Reset, which must precede any further use.
 func (writer *Writer) Finish() []byte {
-	writer.flush()
+	writer.flushBlock()
 	file := append(writer.inline, writer.outOfLine...)
 	indexStart := len(file)
 	file = block.Encode(file, &writer.index)

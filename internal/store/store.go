@@ -65,7 +65,7 @@ type storeNode struct {
 func Run(ctx context.Context, environment *node.Environment, options Options) error {
 	// The port is only tested here. Until the store serves, a refused connection makes clients
 	// fail over faster than an unanswered one.
-	listener, err := listen(ctx, environment)
+	listener, err := openListener(ctx, environment)
 	if err != nil {
 		return err
 	}
@@ -89,7 +89,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	}
 }
 
-func listen(ctx context.Context, environment *node.Environment) (net.Listener, error) {
+func openListener(ctx context.Context, environment *node.Environment) (net.Listener, error) {
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", environment.Config.ListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("--listen %s: %w", environment.Config.ListenAddress, err)
@@ -161,11 +161,11 @@ func (store *storeNode) openAndServe(ctx context.Context, options Options) (err 
 	pb.RegisterRaftServer(server, transport)
 	pb.RegisterRangeAdminServer(server, replica.AdminServer{Manager: store.manager})
 	store.service.Register(server)
-	return store.serve(ctx, server)
+	return store.serveRequests(ctx, server)
 }
 
-func (store *storeNode) serve(ctx context.Context, server *grpc.Server) error {
-	listener, err := listen(ctx, store.environment)
+func (store *storeNode) serveRequests(ctx context.Context, server *grpc.Server) error {
+	listener, err := openListener(ctx, store.environment)
 	if err != nil {
 		return err
 	}

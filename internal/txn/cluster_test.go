@@ -87,14 +87,14 @@ func decodeValue(tuple []byte) int {
 	return value
 }
 
-func (fixture *fixture) begin() *txn.Transaction {
+func (fixture *fixture) beginTransaction() *txn.Transaction {
 	transaction, err := fixture.client.Begin(fixture.ctx)
 	require.NoError(fixture.t, err)
 	return transaction
 }
 
 func (fixture *fixture) beginWriting(value int, suffixes ...string) *txn.Transaction {
-	transaction := fixture.begin()
+	transaction := fixture.beginTransaction()
 	for _, suffix := range suffixes {
 		require.NoError(fixture.t, transaction.Put(fixture.makeKey(suffix), encodeValue(value)))
 	}
@@ -102,7 +102,7 @@ func (fixture *fixture) beginWriting(value int, suffixes ...string) *txn.Transac
 }
 
 func (fixture *fixture) readValue(suffix string) int {
-	transaction := fixture.begin()
+	transaction := fixture.beginTransaction()
 	defer transaction.Rollback()
 	value, _, err := transaction.Get(fixture.ctx, fixture.makeKey(suffix))
 	require.NoError(fixture.t, err)
@@ -158,7 +158,7 @@ func testReadsMatchModel(t *testing.T, fixture *fixture) {
 	suffixes := []string{"", "a", "a\x00", "b", "c", "cc", "d", "e", "f", "g"}
 	committed := map[string]int{}
 	rapid.Check(t, func(t *rapid.T) {
-		transaction, model := fixture.begin(), maps.Clone(committed)
+		transaction, model := fixture.beginTransaction(), maps.Clone(committed)
 		savepoint, savedModel := transaction.CreateSavepoint(), maps.Clone(model)
 		for range 12 {
 			suffix, value := rapid.SampledFrom(suffixes).Draw(t, "suffix"), rapid.IntRange(1, 99).Draw(t, "value")
@@ -203,7 +203,7 @@ func testReadsMatchModel(t *testing.T, fixture *fixture) {
 }
 
 func testFirstCommitterWins(t *testing.T, fixture *fixture) {
-	loser, locker := fixture.beginWriting(2, "a", "f"), fixture.begin()
+	loser, locker := fixture.beginWriting(2, "a", "f"), fixture.beginTransaction()
 	require.NoError(t, locker.Lock(fixture.makeKey("f")))
 	require.NoError(t, fixture.beginWriting(1, "d", "f").Commit(fixture.ctx, nil))
 	require.ErrorAs(t, loser.Commit(fixture.ctx, nil), new(*txn.ConflictError))
@@ -230,7 +230,7 @@ func testAbandonedLocks(t *testing.T, fixture *fixture) {
 
 func testSlowCommit(t *testing.T, fixture *fixture) {
 	require.NoError(t, fixture.beginWriting(1, "a", "f").Commit(fixture.ctx, func(uint64) error {
-		reader := fixture.begin()
+		reader := fixture.beginTransaction()
 		defer reader.Rollback()
 		// The reader outlasts the locks' first expiry.
 		ctx, cancel := context.WithTimeout(fixture.ctx, 5*time.Second)
@@ -263,13 +263,13 @@ func testLargeTransaction(t *testing.T, fixture *fixture) {
 }
 
 func testLargeRows(t *testing.T, fixture *fixture) {
-	transaction, tuple := fixture.begin(), keys.AppendField(nil, make([]byte, keys.MaxValueBytes-8))
+	transaction, tuple := fixture.beginTransaction(), keys.AppendField(nil, make([]byte, keys.MaxValueBytes-8))
 	rowKeys := [][]byte{fixture.makeKey("a1"), fixture.makeKey("a2"), fixture.makeKey("a3"), fixture.makeKey("a4")}
 	for _, key := range rowKeys {
 		require.NoError(t, transaction.Put(key, tuple))
 	}
 	require.NoError(t, transaction.Commit(fixture.ctx, nil))
-	reader := fixture.begin()
+	reader := fixture.beginTransaction()
 	defer reader.Rollback()
 	values, err := reader.BatchGet(fixture.ctx, rowKeys)
 	require.NoError(t, err)
@@ -395,7 +395,7 @@ func testCommitGroups(t *testing.T, fixture *fixture) {
 	}
 	require.Equal(t, len(writtenValues), fixture.readValue("a"))
 	require.Less(t, len(startTimestamps), len(writtenValues), "no statements shared a commit")
-	reader := fixture.begin()
+	reader := fixture.beginTransaction()
 	defer reader.Rollback()
 	entries := reader.Scan(&pb.Span{StartKey: fixture.makeKey("f"), EndKey: fixture.makeKey("g")}, txn.ScanOptions{})
 	for _, expectedKey := range [][]byte{fixture.makeKey("f" + strconv.Itoa(len(writtenValues))), nil} {
@@ -412,7 +412,7 @@ func testGarbageCollection(t *testing.T, fixture *fixture) {
 		return number, err == nil && entry.Exists()
 	}
 	require.NoError(t, fixture.beginWriting(1, "a").Commit(fixture.ctx, nil))
-	reader := fixture.begin()
+	reader := fixture.beginTransaction()
 	require.NoError(t, fixture.beginWriting(2, "a").Commit(fixture.ctx, nil))
 	go txn.RunGarbageCollector(fixture.ctx, fixture.kv, fixture.meta.KV, txn.GarbageCollectorOptions{Retention: time.Millisecond})
 	require.Eventually(t, func() bool {

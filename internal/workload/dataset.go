@@ -133,8 +133,8 @@ func (dataset Dataset) getPaddingWidths() []int {
 	return widths
 }
 
-// mix is the finalizer of SplitMix64, a bijection whose outputs pass as independent.
-func mix(value uint64) uint64 {
+// mixBits is the finalizer of SplitMix64, a bijection whose outputs pass as independent.
+func mixBits(value uint64) uint64 {
 	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
 	value = (value ^ value>>27) * 0x94d049bb133111eb
 	return value ^ value>>31
@@ -173,16 +173,16 @@ type generator struct {
 }
 
 func newGenerator(dataset Dataset) *generator {
-	return &generator{Dataset: dataset, mixedSeed: mix(dataset.Seed), customers: makeZipfDistribution(max(dataset.RowCount/rowsPerCustomer, 10))}
+	return &generator{Dataset: dataset, mixedSeed: mixBits(dataset.Seed), customers: makeZipfDistribution(max(dataset.RowCount/rowsPerCustomer, 10))}
 }
 
 // getRandom returns random number streamIndex (below 8) of a row or a customer.
 func (generator *generator) getRandom(number, streamIndex uint64) uint64 {
-	return mix(generator.mixedSeed + (number*8+streamIndex)*goldenGamma)
+	return mixBits(generator.mixedSeed + (number*8+streamIndex)*goldenGamma)
 }
 
 func (generator *generator) drawCustomerNumber(random uint64) uint64 {
-	if generator.HotCustomerShare > 0 && toUnitInterval(mix(random)) < generator.HotCustomerShare {
+	if generator.HotCustomerShare > 0 && toUnitInterval(mixBits(random)) < generator.HotCustomerShare {
 		return 1
 	}
 	return generator.customers.drawRank(random)
@@ -193,7 +193,7 @@ func (generator *generator) makeOrder(rowNumber uint64) order {
 	timePosition := rowNumber
 	if generator.Keys == UUIDKeys {
 		// UUID order is unrelated to the order of creation.
-		timePosition = mix(timeRandom) % generator.RowCount
+		timePosition = mixBits(timeRandom) % generator.RowCount
 	}
 	offset := timePosition*uint64(rowInterval/time.Microsecond) + timeRandom%uint64(createdAtJitter/time.Microsecond)
 	return order{
@@ -232,9 +232,9 @@ var emailDomains = []string{"example.com", "mail.example.org", "example.net", "p
 func (generator *generator) appendCustomerText(destination []byte, customerNumber uint64) []byte {
 	random := generator.getRandom(customerNumber, 5)
 	if generator.Keys == UUIDKeys {
-		return appendUUID(destination, random, mix(random))
+		return appendUUID(destination, random, mixBits(random))
 	}
-	letters := mix(random)
+	letters := mixBits(random)
 	for range 5 + random%9 {
 		destination = append(destination, 'a'+byte(letters%26))
 		letters /= 26
@@ -259,10 +259,10 @@ func (generator *generator) fillPadding(padding []byte, rowNumber uint64) {
 	state := generator.getRandom(rowNumber, 6)
 	for ; len(padding) >= 8; padding = padding[8:] {
 		state += goldenGamma
-		binary.LittleEndian.PutUint64(padding, mix(state))
+		binary.LittleEndian.PutUint64(padding, mixBits(state))
 	}
 	var tail [8]byte
-	binary.LittleEndian.PutUint64(tail[:], mix(state+goldenGamma))
+	binary.LittleEndian.PutUint64(tail[:], mixBits(state+goldenGamma))
 	copy(padding, tail[:])
 }
 

@@ -187,11 +187,11 @@ type session struct {
 	checkedAt uint64
 }
 
-func (session *session) connect(ctx context.Context) (err error) {
+func (session *session) openConnection(ctx context.Context) (err error) {
 	if lostCount := session.lostConnectionCount.Load(); session.checkedAt != lostCount {
 		session.checkedAt = lostCount
 		if session.connection != nil && session.connection.PingContext(ctx) != nil {
-			session.disconnect()
+			session.closeConnection()
 		}
 	}
 	if session.connection != nil {
@@ -205,14 +205,14 @@ func (session *session) connect(ctx context.Context) (err error) {
 			continue
 		}
 		if session.prepared[kind], err = session.connection.PrepareContext(ctx, session.statements[kind]); err != nil {
-			session.disconnect()
+			session.closeConnection()
 			return fmt.Errorf("prepare %q: %w", session.statements[kind], err)
 		}
 	}
 	return nil
 }
 
-func (session *session) disconnect() {
+func (session *session) closeConnection() {
 	if session.connection != nil {
 		// ErrBadConn makes the pool close the connection, and its statements with it.
 		_ = session.connection.Raw(func(any) error { return driver.ErrBadConn })
@@ -220,10 +220,10 @@ func (session *session) disconnect() {
 	}
 }
 
-// execute runs an operation. After a lost connection it repeats a read, or a write that was not sent.
-func (session *session) execute(ctx context.Context, operation operation) (err error) {
+// executeOperation runs an operation. After a lost connection it repeats a read, or a write that was not sent.
+func (session *session) executeOperation(ctx context.Context, operation operation) (err error) {
 	for range 2 {
-		if err := session.connect(ctx); err != nil {
+		if err := session.openConnection(ctx); err != nil {
 			return err
 		}
 		if operation.kind == readOrder {
@@ -234,7 +234,7 @@ func (session *session) execute(ctx context.Context, operation operation) (err e
 		if err == nil || errors.Is(err, ErrWrongResult) || sqlclient.GetErrorNumber(err) != 0 {
 			return err
 		}
-		session.disconnect()
+		session.closeConnection()
 		session.lostConnectionCount.Add(1)
 		if operation.kind != readOrder && !errors.Is(err, driver.ErrBadConn) {
 			break

@@ -14,8 +14,8 @@ type pool struct {
 	isClosed    bool
 }
 
-// submit returns false if no session is idle and the backlog is full.
-func (pool *pool) submit(operation operation) bool {
+// submitOperation returns false if no session is idle and the backlog is full.
+func (pool *pool) submitOperation(operation operation) bool {
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
 	switch lastIndex := len(pool.idleInboxes) - 1; {

@@ -50,12 +50,12 @@ type Statistics struct {
 // Add records a sample.
 func (statistics *Statistics) Add(sample Sample) {
 	if sample.IsWrite {
-		statistics.writes.add(sample)
+		statistics.writes.addSample(sample)
 	} else {
-		statistics.reads.add(sample)
+		statistics.reads.addSample(sample)
 	}
-	statistics.all.add(sample)
-	statistics.sendDelays.add(Sample{Latency: sample.SendDelay})
+	statistics.all.addSample(sample)
+	statistics.sendDelays.addSample(Sample{Latency: sample.SendDelay})
 	if sample.Err != nil {
 		statistics.lastError = sample.Err
 	}
@@ -63,8 +63,8 @@ func (statistics *Statistics) Add(sample Sample) {
 
 // Summarize returns the figures of the samples so far. Percentiles are at most 1% too high.
 func (statistics *Statistics) Summarize() Summary {
-	all := statistics.all.summarize()
-	summary := Summary{Reads: statistics.reads.summarize(), Writes: statistics.writes.summarize(), P99Milliseconds: all.P99Milliseconds, ServedShare: 1}
+	all := statistics.all.summarizeLatency()
+	summary := Summary{Reads: statistics.reads.summarizeLatency(), Writes: statistics.writes.summarizeLatency(), P99Milliseconds: all.P99Milliseconds, ServedShare: 1}
 	summary.SendDelayP99Milliseconds = statistics.sendDelays.getQuantileMilliseconds(0.99)
 	if statistics.lastError != nil {
 		summary.ServedShare = float64(all.ServedCount) / float64(all.ServedCount+all.FailedCount)
@@ -110,7 +110,7 @@ type histogram struct {
 	maxLatency               time.Duration
 }
 
-func (histogram *histogram) add(sample Sample) {
+func (histogram *histogram) addSample(sample Sample) {
 	histogram.maxLatency = max(histogram.maxLatency, sample.Latency)
 	if sample.Err != nil {
 		histogram.failedCount++
@@ -132,7 +132,7 @@ func (histogram *histogram) getQuantileMilliseconds(quantile float64) float64 {
 	return 0
 }
 
-func (histogram *histogram) summarize() LatencySummary {
+func (histogram *histogram) summarizeLatency() LatencySummary {
 	return LatencySummary{
 		ServedCount: histogram.servedCount, FailedCount: histogram.failedCount,
 		P50Milliseconds: histogram.getQuantileMilliseconds(0.5), P99Milliseconds: histogram.getQuantileMilliseconds(0.99),

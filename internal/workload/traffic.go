@@ -82,7 +82,7 @@ func RunTraffic(ctx context.Context, database *sql.DB, options TrafficOptions) (
 	if options.HasNumberedParameters {
 		traffic.target.numberParameters()
 	}
-	return traffic.run(ctx)
+	return traffic.runTraffic(ctx)
 }
 
 type traffic struct {
@@ -106,15 +106,15 @@ type openWindow struct {
 	pendingCount int
 }
 
-func (traffic *traffic) run(ctx context.Context) (Summary, error) {
+func (traffic *traffic) runTraffic(ctx context.Context) (Summary, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	sessions := append(traffic.makeSessions(false, traffic.options.ReadRate), traffic.makeSessions(true, traffic.options.WriteRate)...)
 	var connecting errgroup.Group
 	connecting.SetLimit(8)
 	for _, session := range sessions {
-		defer session.disconnect()
-		connecting.Go(func() error { return session.connect(ctx) })
+		defer session.closeConnection()
+		connecting.Go(func() error { return session.openConnection(ctx) })
 	}
 	if err := connecting.Wait(); err != nil {
 		return Summary{}, err
@@ -177,7 +177,7 @@ func (traffic *traffic) scheduleOperations(ctx context.Context) {
 		traffic.mutex.Unlock()
 		isWrite := planner.random.Float64()*rate < options.WriteRate
 		operation := planner.chooseOperation(isWrite, scheduledAt)
-		if !traffic.getPool(isWrite).submit(operation) {
+		if !traffic.getPool(isWrite).submitOperation(operation) {
 			traffic.recordOutcome(operation, 0, errBacklog)
 		}
 	}
@@ -206,7 +206,7 @@ func (traffic *traffic) servePool(ctx context.Context, session *session, stop co
 		}
 		err, sendDelay := errBacklog, time.Since(operation.scheduledAt)
 		if sendDelay < operationTimeout {
-			err = session.execute(ctx, operation)
+			err = session.executeOperation(ctx, operation)
 		}
 		if errors.Is(err, ErrWrongResult) {
 			stop(err)

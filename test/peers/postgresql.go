@@ -105,7 +105,7 @@ func (server *postgreSQL) startAndLoad(ctx context.Context, dataset workload.Dat
 	if _, err := runCommand(load); err != nil {
 		return "", err
 	}
-	err = server.execute(ctx, "ALTER TABLE shop.orders ADD PRIMARY KEY (id)", "ANALYZE shop.orders", "CREATE EXTENSION pg_prewarm",
+	err = server.executeStatements(ctx, "ALTER TABLE shop.orders ADD PRIMARY KEY (id)", "ANALYZE shop.orders", "CREATE EXTENSION pg_prewarm",
 		"SELECT pg_prewarm('shop.orders'), pg_prewarm('shop.orders_pkey')", "CHECKPOINT")
 	if err != nil {
 		return "", err
@@ -161,7 +161,7 @@ func (server *postgreSQL) destroy() error {
 	return errors.Join(err, os.RemoveAll(server.directory))
 }
 
-func (server *postgreSQL) execute(ctx context.Context, statements ...string) error {
+func (server *postgreSQL) executeStatements(ctx context.Context, statements ...string) error {
 	for _, statement := range statements {
 		if _, err := server.database.ExecContext(ctx, statement); err != nil {
 			return fmt.Errorf("%s: %w", statement, err)
@@ -230,7 +230,7 @@ func (server *postgreSQL) measureBuild(ctx context.Context, dataset workload.Dat
 		}
 	}
 	initialCPUSeconds, start := server.measureCPUSeconds(), time.Now()
-	if err := server.execute(ctx, "CREATE INDEX "+option+" idx_customer ON shop.orders (customer_id, created_at)"); err != nil {
+	if err := server.executeStatements(ctx, "CREATE INDEX "+option+" idx_customer ON shop.orders (customer_id, created_at)"); err != nil {
 		return report, err
 	}
 	end := time.Now()
@@ -243,5 +243,5 @@ func (server *postgreSQL) measureBuild(ctx context.Context, dataset workload.Dat
 		}
 		report.BuildTraffic, report.BaselineTraffic = new(samples.Summarize(start, end)), new(samples.Summarize(end.Add(settleDuration), time.Now()))
 	}
-	return report, server.execute(ctx, "DROP INDEX shop.idx_customer", "CHECKPOINT")
+	return report, server.executeStatements(ctx, "DROP INDEX shop.idx_customer", "CHECKPOINT")
 }

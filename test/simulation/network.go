@@ -24,9 +24,9 @@ func (world *world) drawDelay() time.Duration {
 	return world.drawDuration(200*time.Microsecond, 4*time.Millisecond)
 }
 
-// call delivers a request to handle, which runs as a server task, and waits for the response. Either
+// callRemote delivers a request to handle, which runs as a server task, and waits for the response. Either
 // may be delayed or lost, and the request is handled even if the caller has given up.
-func call[Response any](ctx context.Context, world *world, caller *process, timeout time.Duration, isIdempotent bool,
+func callRemote[Response any](ctx context.Context, world *world, caller *process, timeout time.Duration, isIdempotent bool,
 	handle func() (Response, error),
 ) (response Response, err error) {
 	if caller.isCrashed {
@@ -72,7 +72,7 @@ var errNoResponse = errors.New("no response")
 // callUntilAnswered retries a request to the meta nodes, as the real clients do.
 func callUntilAnswered[Response any](ctx context.Context, world *world, caller *process, handle func() (Response, error)) (Response, error) {
 	for {
-		response, err := call(ctx, world, caller, metadataTimeout, false, handle)
+		response, err := callRemote(ctx, world, caller, metadataTimeout, false, handle)
 		if ctx.Err() != nil || caller.isCrashed || !errors.Is(err, context.DeadlineExceeded) {
 			return response, err
 		}
@@ -111,7 +111,7 @@ func (client *metadataClient) Commit(ctx context.Context, conditions []metakv.Co
 		client.onCommit(ctx)
 		defer client.onCommit(ctx)
 	}
-	result, err := call(ctx, client.world, client.process, metadataTimeout, false, func() (metakv.CommitResult, error) {
+	result, err := callRemote(ctx, client.world, client.process, metadataTimeout, false, func() (metakv.CommitResult, error) {
 		return client.world.commit(conditions, operations)
 	})
 	if errors.Is(err, context.DeadlineExceeded) {
@@ -146,7 +146,7 @@ func (client *metadataClient) GrantLease(ctx context.Context, ttl time.Duration)
 
 // RenewLease implements metakv.Store.
 func (client *metadataClient) RenewLease(ctx context.Context, lease metakv.LeaseID) error {
-	_, err := call(ctx, client.world, client.process, metadataTimeout, true, func() (struct{}, error) {
+	_, err := callRemote(ctx, client.world, client.process, metadataTimeout, true, func() (struct{}, error) {
 		return struct{}{}, client.world.metadata.RenewLease(context.Background(), lease)
 	})
 	return err
@@ -154,7 +154,7 @@ func (client *metadataClient) RenewLease(ctx context.Context, lease metakv.Lease
 
 // RevokeLease implements metakv.Store.
 func (client *metadataClient) RevokeLease(ctx context.Context, lease metakv.LeaseID) error {
-	_, err := call(ctx, client.world, client.process, metadataTimeout, true, func() (struct{}, error) {
+	_, err := callRemote(ctx, client.world, client.process, metadataTimeout, true, func() (struct{}, error) {
 		return struct{}{}, client.world.metadata.RevokeLease(context.Background(), lease)
 	})
 	return err

@@ -31,7 +31,7 @@ type clusterClient struct {
 }
 
 func callStore[Response any](ctx context.Context, client *clusterClient, storeID uint64, handle func(target *store) Response) (Response, error) {
-	return call(ctx, client.world, client.process, storeTimeout, true, func() (response Response, err error) {
+	return callRemote(ctx, client.world, client.process, storeTimeout, true, func() (response Response, err error) {
 		if target := client.world.getStore(storeID); !target.isDown && !client.process.isCutOffFromStores {
 			return handle(target), nil
 		}

@@ -47,7 +47,7 @@ type driver struct {
 	panicCount  int
 }
 
-func (driver *driver) run(ctx context.Context) {
+func (driver *driver) runJob(ctx context.Context) {
 	var backoff concurrency.Backoff
 	stepStart := driver.Runtime.Now()
 	for {

@@ -105,7 +105,7 @@ func (term *term) driveJobs(ctx context.Context) {
 			break
 		}
 		for _, current := range started {
-			group.Go(func() error { current.run(ctx); return nil })
+			group.Go(func() error { current.runJob(ctx); return nil })
 		}
 	}
 	cancel()

@@ -219,7 +219,7 @@ func (client *Client) readJob(ctx context.Context, jobID uint64) (*pb.Job, metak
 		}
 		if entry.Exists() {
 			job := &pb.Job{}
-			return job, entry, decode(entry, job)
+			return job, entry, decodeRecord(entry, job)
 		}
 	}
 	return nil, metakv.Entry{}, fmt.Errorf("%w: id=%d", ErrJobNotFound, jobID)
@@ -242,7 +242,7 @@ func (client *Client) readState(ctx context.Context, prefix string) (*State, err
 	}
 	state := newState()
 	for _, entry := range entries {
-		if err := state.apply(entry); err != nil {
+		if err := state.applyEntry(entry); err != nil {
 			return nil, err
 		}
 	}

@@ -93,7 +93,7 @@ func Encode(record Record) []byte {
 	return data
 }
 
-func decode(entry metakv.Entry, record Record) error {
+func decodeRecord(entry metakv.Entry, record Record) error {
 	if err := record.UnmarshalVT(entry.Value); err != nil {
 		return fmt.Errorf("decode key %q: %w", entry.Key, err)
 	}

@@ -44,7 +44,7 @@ func (mirror *Mirror) applyChanges(changes []metakv.Entry) {
 	mirror.Lock()
 	defer mirror.Unlock()
 	for _, change := range changes {
-		if err := mirror.state.apply(change); err != nil {
+		if err := mirror.state.applyEntry(change); err != nil {
 			mirror.logger.Error("the job queue has an invalid record", "error", err)
 		}
 		mirror.state.Revision = max(mirror.state.Revision, change.ModRevision)

@@ -86,8 +86,8 @@ func (state *State) ListWorkers() []*pb.WorkerRegistration {
 	})
 }
 
-// apply updates the state from a put or a delete. It ignores unknown keys.
-func (state *State) apply(entry metakv.Entry) error {
+// applyEntry updates the state from a put or a delete. It ignores unknown keys.
+func (state *State) applyEntry(entry metakv.Entry) error {
 	if entry.Key == metakv.OwnerKey {
 		state.Owner = entry
 		return nil
@@ -115,15 +115,15 @@ func (state *State) apply(entry metakv.Entry) error {
 		job = &Job{pages: map[uint32]*pb.PlanPage{}, runs: map[string]Run{}, obsolete: map[string]Run{}}
 		state.jobs[jobID] = job
 	}
-	return job.apply(path, entry)
+	return job.applyEntry(path, entry)
 }
 
-func (job *Job) apply(path string, entry metakv.Entry) error {
+func (job *Job) applyEntry(path string, entry metakv.Entry) error {
 	kind, name, _ := strings.Cut(path, "/")
 	switch kind {
 	case "job":
 		job.Record, job.ModRevision = &pb.Job{}, entry.ModRevision
-		return decode(entry, job.Record)
+		return decodeRecord(entry, job.Record)
 	case "runs":
 		job.sortedRuns = nil
 		return applyRun(job.runs, entry)
@@ -146,7 +146,7 @@ func (job *Job) apply(path string, entry metakv.Entry) error {
 		return nil
 	}
 	subtask.Record, subtask.ModRevision = &pb.Subtask{}, entry.ModRevision
-	return decode(entry, subtask.Record)
+	return decodeRecord(entry, subtask.Record)
 }
 
 func applyToMap[Key comparable, Value Record](records map[Key]Value, key Key, entry metakv.Entry, record Value) error {
@@ -155,7 +155,7 @@ func applyToMap[Key comparable, Value Record](records map[Key]Value, key Key, en
 		return nil
 	}
 	records[key] = record
-	return decode(entry, record)
+	return decodeRecord(entry, record)
 }
 
 func applyRun(runs map[string]Run, entry metakv.Entry) error {
@@ -164,7 +164,7 @@ func applyRun(runs map[string]Run, entry metakv.Entry) error {
 		return nil
 	}
 	runs[entry.Key] = Run{Record: &pb.Run{}, Key: entry.Key, ModRevision: entry.ModRevision}
-	return decode(entry, runs[entry.Key].Record)
+	return decodeRecord(entry, runs[entry.Key].Record)
 }
 
 // GetSubtasks returns the active subtasks; element i has id i+1. The slice is valid only while the

@@ -112,7 +112,7 @@ func (client *Client) listStatuses(ctx context.Context, activePrefix, finishedPr
 	var jobs []*Job
 	for _, entry := range entries {
 		jobs = append(jobs, &Job{Record: &pb.Job{}})
-		if err := decode(entry, jobs[len(jobs)-1].Record); err != nil {
+		if err := decodeRecord(entry, jobs[len(jobs)-1].Record); err != nil {
 			return nil, err
 		}
 	}

@@ -80,7 +80,7 @@ func TestLimitersOfAllWorkersSumToRowLimit(t *testing.T) {
 			start := time.Unix(0, 0)
 			limiter.setShare(start, rowLimit, claimCount, 10)
 			for now := start; now.Sub(start) < duration; {
-				grant, delay := limiter.take(now, 1<<20)
+				grant, delay := limiter.acquireRows(now, 1<<20)
 				totalRowCount, now = totalRowCount+grant, now.Add(delay)
 			}
 		}
@@ -94,8 +94,8 @@ func TestLimiterIgnoresClockJumps(t *testing.T) {
 	var limiter rateLimiter
 	now := time.Unix(0, 0)
 	limiter.setShare(now, 1000, 1, 1)
-	limiter.refill(now.Add(time.Hour))
+	limiter.refillTokens(now.Add(time.Hour))
 	require.LessOrEqual(t, limiter.availableRows, 501.0)
-	limiter.refill(now)
+	limiter.refillTokens(now)
 	require.Positive(t, limiter.availableRows)
 }

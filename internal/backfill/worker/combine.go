@@ -17,7 +17,7 @@ func (task *execution) runCombine(ctx context.Context) error {
 	inputSpan := task.subtask.InputSpan
 	inputs := slices.DeleteFunc(slices.Clone(task.getRuns()), func(run queue.Run) bool { return !run.Record.Span.Overlaps(inputSpan) })
 	if len(inputs) <= queue.MaxCombineWidth && queue.AreRunsTiling(inputs, inputSpan) {
-		return task.newMerge(inputs, &combineOutput{task: task, inputs: inputs}).run(ctx)
+		return task.newMerge(inputs, &combineOutput{task: task, inputs: inputs}).runMerge(ctx)
 	}
 	// An input was lost. The subtask ends without output, and the owner plans again after the rescan.
 	return task.commitCheckpoint(ctx, checkpoint{

@@ -50,8 +50,8 @@ type slotBuffers struct {
 	segment segment.Writer
 }
 
-// prepare frees the buffers that a subtask of the kind does not use.
-func (buffers *slotBuffers) prepare(kind pb.SubtaskKind) {
+// freeUnusedBuffers frees the buffers that a subtask of the kind does not use.
+func (buffers *slotBuffers) freeUnusedBuffers(kind pb.SubtaskKind) {
 	switch kind {
 	case pb.SubtaskKind_SUBTASK_KIND_INGEST:
 		buffers.sorter, buffers.runFile = sortrun.Sorter{}, nil
@@ -113,7 +113,7 @@ func (task *execution) run() {
 		case code == pb.ErrorCode_ERROR_CODE_DISK_FULL:
 			err = task.pauseJob(ctx, err)
 		case errors.Is(err, errInputChanged) || code == pb.ErrorCode_ERROR_CODE_STALE_TOKEN || code == pb.ErrorCode_ERROR_CODE_SEALED:
-			err = task.release(ctx, func(*pb.Subtask) {})
+			err = task.releaseClaim(ctx, func(*pb.Subtask) {})
 		case errors.Is(err, errDefect) || code == pb.ErrorCode_ERROR_CODE_INVALID_REQUEST:
 			logger.Error("subtask failed", "error", err)
 			err = task.reportDefect(ctx, err)
@@ -134,7 +134,7 @@ func (task *execution) runAttempt(ctx context.Context) (err error) {
 			err = fmt.Errorf("%w: panic: %v", errDefect, value)
 		}
 	}()
-	task.buffers.prepare(task.kind)
+	task.buffers.freeUnusedBuffers(task.kind)
 	task.startCheckpoint()
 	switch task.kind {
 	case pb.SubtaskKind_SUBTASK_KIND_SCAN:
@@ -211,8 +211,8 @@ func (task *execution) commitCheckpoint(ctx context.Context, work checkpoint) er
 	return faults.Reach(ctx, "worker."+phase+".after_checkpoint")
 }
 
-// release ends the claim without a checkpoint.
-func (task *execution) release(ctx context.Context, update func(*pb.Subtask), operations ...metakv.Operation) error {
+// releaseClaim ends the claim without a checkpoint.
+func (task *execution) releaseClaim(ctx context.Context, update func(*pb.Subtask), operations ...metakv.Operation) error {
 	_, err := task.commitSubtask(ctx, true, checkpoint{operations: operations}, update)
 	return err
 }
@@ -321,7 +321,7 @@ func (task *execution) reportDefect(ctx context.Context, cause error) error {
 		return task.failJob(ctx, pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INTERNAL,
 			"%s subtask %d failed %d times: %v", queue.FormatKind(task.kind), task.id.subtaskID, maxDefectCount, cause))
 	}
-	return task.release(ctx, func(subtask *pb.Subtask) {
+	return task.releaseClaim(ctx, func(subtask *pb.Subtask) {
 		subtask.DefectCount++
 		queue.AddSubtaskEvent(subtask, task.worker.Runtime.Now(), "error", "subtask %d on %s: %v", subtask.Id, task.worker.Registration.Name, cause)
 	})

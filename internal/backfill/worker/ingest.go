@@ -16,7 +16,7 @@ func (task *execution) runIngest(ctx context.Context) error {
 	if !queue.AreRunsTiling(runs, task.job.TableSpan) {
 		return errInputChanged
 	}
-	return task.newMerge(runs, ingestOutput{task}).run(ctx)
+	return task.newMerge(runs, ingestOutput{task}).runMerge(ctx)
 }
 
 // getRuns returns the job's current runs in row key order.

@@ -25,12 +25,12 @@ type rateLimiter struct {
 }
 
 func (limiter *rateLimiter) setShare(now time.Time, rowLimit uint64, ownClaimCount, totalClaimCount int) {
-	limiter.refill(now)
+	limiter.refillTokens(now)
 	limiter.isLimited, limiter.claimCount = rowLimit > 0, ownClaimCount
 	limiter.rowsPerSecond = float64(rowLimit) * float64(ownClaimCount) / float64(max(totalClaimCount, 1))
 }
 
-func (limiter *rateLimiter) refill(now time.Time) {
+func (limiter *rateLimiter) refillTokens(now time.Time) {
 	elapsed := max(now.Sub(limiter.refillTime), 0)
 	limiter.refillTime = now
 	// Between two claims the rate is 0, and the balance is kept.
@@ -39,12 +39,12 @@ func (limiter *rateLimiter) refill(now time.Time) {
 	}
 }
 
-// take grants 1 to maxRowCount rows, or returns 0 and the time after which to call it again.
-func (limiter *rateLimiter) take(now time.Time, maxRowCount uint64) (uint64, time.Duration) {
+// acquireRows grants 1 to maxRowCount rows, or returns 0 and the time after which to call it again.
+func (limiter *rateLimiter) acquireRows(now time.Time, maxRowCount uint64) (uint64, time.Duration) {
 	if !limiter.isLimited {
 		return maxRowCount, 0
 	}
-	limiter.refill(now)
+	limiter.refillTokens(now)
 	grant := uint64(min(max(limiter.rowsPerSecond*grantDuration.Seconds()/float64(max(limiter.claimCount, 1)), 1), float64(maxRowCount)))
 	missingRows := float64(grant) - limiter.availableRows
 	if missingRows <= 0 {
@@ -64,7 +64,7 @@ func (task *execution) acquireRows(ctx context.Context, maxRowCount uint64) (uin
 	worker := task.worker
 	for !task.isCheckpointDue() {
 		worker.Mirror.Lock()
-		grant, delay := worker.limiters[task.kind].take(worker.Runtime.Now(), maxRowCount)
+		grant, delay := worker.limiters[task.kind].acquireRows(worker.Runtime.Now(), maxRowCount)
 		worker.Mirror.Unlock()
 		if grant > 0 {
 			return grant, ctx.Err()

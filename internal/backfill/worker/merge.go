@@ -64,8 +64,8 @@ func (task *execution) newMerge(runs []queue.Run, output mergeOutput) *merge {
 	return result
 }
 
-// run merges until the claim ends.
-func (merge *merge) run(ctx context.Context) error {
+// runMerge merges until the claim ends.
+func (merge *merge) runMerge(ctx context.Context) error {
 	for {
 		first := merge.plan.FindPartition(merge.subtask.NextKey)
 		if err := merge.loadManifests(ctx, first); err != nil {

@@ -212,7 +212,7 @@ func (task *execution) removeLostRuns(ctx context.Context, runKeys []string) err
 		operations = append(operations, metakv.Delete(key))
 	}
 	task.worker.Logger.Warn("runs have no readable copy and will be recomputed", "job_id", task.id.jobID, "run_count", len(operations))
-	err := task.release(ctx, func(subtask *pb.Subtask) {
+	err := task.releaseClaim(ctx, func(subtask *pb.Subtask) {
 		queue.AddSubtaskEvent(subtask, task.worker.Runtime.Now(), "lost_run", "subtask %d found no readable copy of %d runs", subtask.Id, len(operations))
 	}, operations...)
 	return cmp.Or(err, errClaimEnded)

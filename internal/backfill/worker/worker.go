@@ -103,7 +103,7 @@ func (worker *worker) scheduleUntilDone(ctx context.Context, group *concurrency.
 		mirror.Unlock()
 
 		for _, task := range tasks {
-			group.Go(func() error { worker.execute(task); return nil })
+			group.Go(func() error { worker.executeSubtask(task); return nil })
 		}
 		for _, request := range requests {
 			group.Go(func() error { worker.requestClaims(ctx, request); return nil })
@@ -173,8 +173,8 @@ func (worker *worker) newExecution(ctx context.Context, job *queue.Job, subtask 
 	return task
 }
 
-// execute runs one claim, and frees its slot once the mirror shows that the claim has ended.
-func (worker *worker) execute(task *execution) {
+// executeSubtask runs one claim, and frees its slot once the mirror shows that the claim has ended.
+func (worker *worker) executeSubtask(task *execution) {
 	task.run()
 	mirror := worker.Mirror
 	mirror.Lock()

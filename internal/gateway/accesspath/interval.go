@@ -86,7 +86,7 @@ func intersectRestrictions(left, right restriction) restriction {
 	return result
 }
 
-func uniteRestrictions(restrictions ...restriction) restriction {
+func mergeRestrictions(restrictions ...restriction) restriction {
 	var intervals []interval
 	for _, current := range restrictions {
 		if !current.isRestricted {

@@ -42,7 +42,7 @@ func (analysis partAnalysis) restrictOne(predicate sql.Expression) restriction {
 		for _, disjunct := range expression.SplitDisjunction(predicate) {
 			alternatives = append(alternatives, analysis.restrictOne(disjunct))
 		}
-		return uniteRestrictions(alternatives...)
+		return mergeRestrictions(alternatives...)
 	case *expression.Equals:
 		return analysis.restrictComparison(predicate.Left(), operator{allowsEqual: true}, predicate.Right())
 	case *expression.NullSafeEquals:
@@ -93,7 +93,7 @@ func (analysis partAnalysis) restrictList(left, list sql.Expression) restriction
 	for index, element := range elements {
 		alternatives[index] = analysis.restrictComparison(left, operator{allowsEqual: true}, element)
 	}
-	return uniteRestrictions(alternatives...)
+	return mergeRestrictions(alternatives...)
 }
 
 func (analysis partAnalysis) restrictComparison(left sql.Expression, comparison operator, right sql.Expression) restriction {

@@ -70,8 +70,8 @@ func (accounts *accounts) Persist(_ *sql.Context, value []byte) error {
 	return nil
 }
 
-// refresh loads the current accounts.
-func (accounts *accounts) refresh(ctx context.Context) error {
+// reloadAccounts loads the current accounts.
+func (accounts *accounts) reloadAccounts(ctx context.Context) error {
 	entry, err := accounts.metadata.Get(ctx, accountsKey)
 	if err != nil {
 		return err
@@ -103,7 +103,7 @@ func (accounts *accounts) loadEntry(entry metakv.Entry) error {
 // applyChange runs an account statement, again if another gateway has changed the accounts meanwhile.
 func (accounts *accounts) applyChange(ctx context.Context, runStatement func() error) error {
 	for {
-		if err := accounts.refresh(ctx); err != nil {
+		if err := accounts.reloadAccounts(ctx); err != nil {
 			return err
 		}
 		if isApplied, err := accounts.tryChange(ctx, runStatement); err != nil || isApplied {

@@ -30,7 +30,7 @@ func (session *Session) executeDDL(ctx *sql.Context, statement *sqlparse.Stateme
 	if session.transaction != nil && session.isReadOnly {
 		return errReadOnly
 	}
-	if err := session.commit(ctx); err != nil {
+	if err := session.commitTransaction(ctx); err != nil {
 		return err
 	}
 	err := session.changeSchema(ctx, statement)

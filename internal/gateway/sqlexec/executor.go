@@ -71,7 +71,7 @@ func (executor *Executor) Run(ctx context.Context) {
 
 // WaitUntilReady returns once the cluster's accounts are loaded.
 func (executor *Executor) WaitUntilReady(ctx context.Context) error {
-	return executor.accounts.refresh(ctx)
+	return executor.accounts.reloadAccounts(ctx)
 }
 
 // GetAccounts returns the accounts against which connections authenticate.

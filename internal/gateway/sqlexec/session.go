@@ -63,7 +63,7 @@ func (executor *Executor) NewSession(connectionID uint32, client sql.Client, rem
 
 // Close rolls back the open transaction. Index builds that the session has started continue.
 func (session *Session) Close() {
-	session.rollback()
+	session.rollBackTransaction()
 	session.releaseTableLocks()
 	session.executor.engine.ProcessList.RemoveConnection(session.ID())
 }
@@ -154,11 +154,11 @@ func (session *Session) Execute(parent context.Context, statement *sqlparse.Stat
 		if show, ok := statement.Tree.(*ast.Show); !ok || !strings.EqualFold(show.Type, "warnings") && !strings.EqualFold(show.Type, "errors") {
 			session.ClearWarnings()
 		}
-		return session.dispatch(ctx, statement, bindings, writer)
+		return session.dispatchStatement(ctx, statement, bindings, writer)
 	})
 }
 
-func (session *Session) dispatch(ctx *sql.Context, statement *sqlparse.Statement, bindings Bindings, writer ResultWriter) error {
+func (session *Session) dispatchStatement(ctx *sql.Context, statement *sqlparse.Statement, bindings Bindings, writer ResultWriter) error {
 	var kind sqltable.StatementKind
 	switch tree := statement.Tree.(type) {
 	case ast.SelectStatement:
@@ -200,11 +200,11 @@ func (session *Session) dispatch(ctx *sql.Context, statement *sqlparse.Statement
 func (session *Session) executeCommand(ctx *sql.Context, statement *sqlparse.Statement) error {
 	switch tree := statement.Tree.(type) {
 	case *ast.Begin:
-		return session.begin(ctx, tree, statement.Text)
+		return session.beginTransaction(ctx, tree, statement.Text)
 	case *ast.Commit:
-		return session.commit(ctx)
+		return session.commitTransaction(ctx)
 	case *ast.Rollback:
-		session.rollback()
+		session.rollBackTransaction()
 		return nil
 	case *ast.Savepoint:
 		session.getSavepointTarget().CreateSavepoint(tree.Identifier)
@@ -228,7 +228,7 @@ func (session *Session) executeCommand(ctx *sql.Context, statement *sqlparse.Sta
 		return session.changeAccounts(ctx, statement)
 	case *ast.Flush:
 		if strings.EqualFold(tree.Option.Name, "privileges") {
-			return session.executor.accounts.refresh(ctx)
+			return session.executor.accounts.reloadAccounts(ctx)
 		}
 	case *ast.UnlockTables:
 		return session.unlockTables(ctx)
@@ -242,7 +242,7 @@ func (session *Session) executeCommand(ctx *sql.Context, statement *sqlparse.Sta
 }
 
 func (session *Session) changeAccounts(ctx *sql.Context, statement *sqlparse.Statement) error {
-	if err := session.commit(ctx); err != nil {
+	if err := session.commitTransaction(ctx); err != nil {
 		return err
 	}
 	return session.executor.accounts.applyChange(ctx, func() error {
@@ -292,7 +292,7 @@ func (session *Session) executeNamed(ctx *sql.Context, execute *ast.Execute, wri
 		}
 		bindings[fmt.Sprint("v", position+1)] = expression.NewLiteral(value, valueType)
 	}
-	return session.dispatch(ctx, statement, bindings, writer)
+	return session.dispatchStatement(ctx, statement, bindings, writer)
 }
 
 // discardingWriter drops a result.

@@ -28,8 +28,8 @@ var retryCount = promauto.NewCounter(prometheus.CounterOpts{
 	Name: "rangefill_gateway_retries_total", Help: "Autocommit statements that ran again after a conflict or a schema change.",
 })
 
-func (session *Session) begin(ctx *sql.Context, begin *ast.Begin, text string) error {
-	if err := session.commit(ctx); err != nil {
+func (session *Session) beginTransaction(ctx *sql.Context, begin *ast.Begin, text string) error {
+	if err := session.commitTransaction(ctx); err != nil {
 		return err
 	}
 	session.releaseTableLocks()
@@ -40,7 +40,7 @@ func (session *Session) begin(ctx *sql.Context, begin *ast.Begin, text string) e
 	// The parser drops WITH CONSISTENT SNAPSHOT. Otherwise the first read takes the snapshot.
 	if strings.Contains(strings.ToUpper(text), "SNAPSHOT") {
 		if _, err := session.transaction.Start(ctx); err != nil {
-			session.rollback()
+			session.rollBackTransaction()
 			return err
 		}
 	}
@@ -60,8 +60,8 @@ func (session *Session) takeReadOnlyMode() bool {
 	return session.isEnabled("transaction_read_only") || session.isEnabled("tx_read_only")
 }
 
-// commit ends the open transaction, if any, whatever it returns.
-func (session *Session) commit(ctx *sql.Context) error {
+// commitTransaction ends the open transaction, if any, whatever it returns.
+func (session *Session) commitTransaction(ctx *sql.Context) error {
 	transaction := session.transaction
 	if transaction == nil {
 		return nil
@@ -70,7 +70,7 @@ func (session *Session) commit(ctx *sql.Context) error {
 	return transaction.Commit(ctx)
 }
 
-func (session *Session) rollback() {
+func (session *Session) rollBackTransaction() {
 	if session.transaction != nil {
 		session.transaction.Rollback()
 		session.transaction = nil
@@ -89,7 +89,7 @@ func (session *Session) getSavepointTarget() *sqltable.Transaction {
 }
 
 func (session *Session) lockTables(ctx *sql.Context, lock *ast.LockTables) error {
-	if err := session.commit(ctx); err != nil {
+	if err := session.commitTransaction(ctx); err != nil {
 		return err
 	}
 	session.releaseTableLocks()
@@ -120,7 +120,7 @@ func (session *Session) unlockTables(ctx *sql.Context) error {
 		return nil
 	}
 	defer session.releaseTableLocks()
-	return session.commit(ctx)
+	return session.commitTransaction(ctx)
 }
 
 func (session *Session) releaseTableLocks() {
@@ -165,7 +165,7 @@ func (session *Session) runInOpenTransaction(ctx *sql.Context, kind sqltable.Sta
 	result, err := session.runStatement(ctx, session.transaction, kind, run)
 	if sqltable.IsRetryable(err) {
 		// Error 1213 tells the client that its whole transaction was rolled back.
-		session.rollback()
+		session.rollBackTransaction()
 	}
 	return result, err
 }

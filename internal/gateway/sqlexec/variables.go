@@ -108,7 +108,7 @@ func (session *Session) executeSet(ctx *sql.Context, statement *sqlparse.Stateme
 		return session.runPlan(ctx, node, flags, discardingWriter{})
 	})
 	if err == nil && !wasAutocommit && session.IsAutocommit() {
-		err = session.commit(ctx)
+		err = session.commitTransaction(ctx)
 	}
 	if err != nil {
 		return err

@@ -46,8 +46,8 @@ func DecodeTableOptions(asOf any) (TableOptions, error) {
 	return options, nil
 }
 
-// annotate attaches TableOptions to table references and rejects unsupported clauses.
-func (statement *Statement) annotate(tree ast.Statement) error {
+// annotateTree attaches TableOptions to table references and rejects unsupported clauses.
+func (statement *Statement) annotateTree(tree ast.Statement) error {
 	var lockingTables map[*ast.AliasedTableExpr]bool
 	var visit ast.Visit
 	tableCount := 0

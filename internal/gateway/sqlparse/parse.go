@@ -54,7 +54,7 @@ func Parse(ctx context.Context, text string, options ast.ParserOptions) (stateme
 	case ast.SelectStatement, *ast.Insert, *ast.Update, *ast.Delete:
 		if err == nil {
 			statement = &Statement{Text: sql.RemoveSpaceAndDelimiter(text[:end], ';'), Tree: tree}
-			return statement, strings.TrimSpace(text[end:]), statement.annotate(tree)
+			return statement, strings.TrimSpace(text[end:]), statement.annotateTree(tree)
 		}
 	}
 	return parseRewritten(ctx, text, options)
@@ -93,7 +93,7 @@ func parseRewritten(ctx context.Context, text string, options ast.ParserOptions)
 		}
 		// Without PLAN the engine returns a placeholder row.
 		tree.Plan = true
-		err = statement.annotate(tree.Statement)
+		err = statement.annotateTree(tree.Statement)
 	case *ast.Show:
 		if tree.ShowTablesOpt != nil && tree.ShowTablesOpt.AsOf != nil {
 			err = sqlerror.NewNotSupported("AS OF")
@@ -101,7 +101,7 @@ func parseRewritten(ctx context.Context, text string, options ast.ParserOptions)
 			statement.Tree, err = convertShowIndex(tree)
 		}
 	default:
-		err = statement.annotate(tree)
+		err = statement.annotateTree(tree)
 	}
 	return statement, remainder, err
 }

@@ -65,9 +65,9 @@ func measureThrough(text, delimiter string) int {
 	return len(text)
 }
 
-// replace substitutes every match of pattern. getReplacement receives the original text of the
+// replaceMatches substitutes every match of pattern. getReplacement receives the original text of the
 // match and of its groups.
-func (source *source) replace(pattern *regexp.Regexp, getReplacement func(groups []string) string) {
+func (source *source) replaceMatches(pattern *regexp.Regexp, getReplacement func(groups []string) string) {
 	for _, match := range slices.Backward(pattern.FindAllStringSubmatchIndex(source.masked, -1)) {
 		groups := make([]string, len(match)/2)
 		for index := range groups {
@@ -122,16 +122,16 @@ func rewriteSource(source *source, statement *Statement) (optionCount int, err e
 		return 0, sqlerror.NewNotSupported("triggers, stored routines and events")
 	}
 	if !isAlterTable && !indexDDLPattern.MatchString(source.masked) {
-		source.replace(hintPattern, func(groups []string) string {
+		source.replaceMatches(hintPattern, func(groups []string) string {
 			if strings.TrimSpace(groups[2]) == "" && strings.EqualFold(groups[1], "USE") {
 				groups[2] = "PRIMARY"
 			}
 			return groups[1] + " INDEX (" + primaryPattern.ReplaceAllString(groups[2], "$1`PRIMARY`$2") + ")"
 		})
-		source.replace(sharePattern, func([]string) string { return "LOCK IN SHARE MODE" })
+		source.replaceMatches(sharePattern, func([]string) string { return "LOCK IN SHARE MODE" })
 		return 0, nil
 	}
-	source.replace(optionPattern, func(groups []string) string {
+	source.replaceMatches(optionPattern, func(groups []string) string {
 		if !slices.Contains([]string{"DEFAULT", "INPLACE", "NONE"}, strings.ToUpper(groups[2])) {
 			err = sqlerror.NewNotSupported("%s=%s; every index is built online", groups[1], groups[2])
 		}
@@ -141,7 +141,7 @@ func rewriteSource(source *source, statement *Statement) (optionCount int, err e
 		optionCount++
 		return acceptedOption
 	})
-	source.replace(visibilityPattern, func(groups []string) string {
+	source.replaceMatches(visibilityPattern, func(groups []string) string {
 		name := groups[1]
 		if name[0] == '`' {
 			name = strings.ReplaceAll(name[1:len(name)-1], "``", "`")

@@ -127,7 +127,7 @@ type spanScan struct {
 	isReturned bool
 }
 
-func (scan *spanScan) advance(ctx context.Context) (err error) {
+func (scan *spanScan) fetchNextRow(ctx context.Context) (err error) {
 	scan.key, scan.value, err = scan.iterator.Next(ctx)
 	scan.isReturned = false
 	return err
@@ -144,11 +144,11 @@ func (reader *rowReader) startScans(ctx context.Context) error {
 		})})
 	}
 	if len(reader.scans) == 1 {
-		return reader.scans[0].advance(ctx)
+		return reader.scans[0].fetchNextRow(ctx)
 	}
 	var group errgroup.Group
 	for _, scan := range reader.scans {
-		group.Go(func() error { return scan.advance(ctx) })
+		group.Go(func() error { return scan.fetchNextRow(ctx) })
 	}
 	return group.Wait()
 }
@@ -162,7 +162,7 @@ func (reader *rowReader) scanNextKey(ctx context.Context) (key, value []byte, er
 		case len(reader.scans) == 0:
 			err = reader.startScans(ctx)
 		case reader.scans[0].isReturned:
-			err = reader.scans[0].advance(ctx)
+			err = reader.scans[0].fetchNextRow(ctx)
 		case reader.scans[0].key == nil:
 			reader.scans = reader.scans[1:]
 		default:

@@ -64,18 +64,18 @@ func openIdentityFile(directory string) (*identityFile, error) {
 	return file, nil
 }
 
-// get returns the current value, which the caller must not modify.
-func (file *identityFile) get() identity {
+// getIdentity returns the current value, which the caller must not modify.
+func (file *identityFile) getIdentity() identity {
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
 	return file.current
 }
 
-// update applies change and syncs the result.
-func (file *identityFile) update(change func(*identity)) error {
+// updateIdentity applies change and syncs the result.
+func (file *identityFile) updateIdentity(change func(*identity)) error {
 	file.updateMutex.Lock()
 	defer file.updateMutex.Unlock()
-	next := file.get()
+	next := file.getIdentity()
 	peerSequences := map[string]uint64{}
 	maps.Copy(peerSequences, next.PeerSequences)
 	next.PeerSequences = peerSequences
@@ -104,7 +104,7 @@ func (file *identityFile) readMarkerChangeTime() int64 {
 
 // isCopy reports whether the directory was restored from a file-level copy since markAsOriginal.
 func (file *identityFile) isCopy() bool {
-	return file.readMarkerChangeTime() != file.get().MarkerChangeTime
+	return file.readMarkerChangeTime() != file.getIdentity().MarkerChangeTime
 }
 
 func (file *identityFile) markAsOriginal() error {
@@ -114,5 +114,5 @@ func (file *identityFile) markAsOriginal() error {
 	if err := node.WriteFileAtomically(filepath.Join(file.directory, markerFileName), nil); err != nil {
 		return err
 	}
-	return file.update(func(next *identity) { next.MarkerChangeTime = file.readMarkerChangeTime() })
+	return file.updateIdentity(func(next *identity) { next.MarkerChangeTime = file.readMarkerChangeTime() })
 }

@@ -37,11 +37,11 @@ func (member *Member) acceptConnections(listener net.Listener, httpListener, grp
 			err := connection.HandshakeContext(ctx)
 			switch running, protocol := member.running.Load(), connection.ConnectionState().NegotiatedProtocol; {
 			case err == nil && protocol == "":
-				httpListener.deliver(connection)
+				httpListener.deliverConnection(connection)
 			case err != nil || running == nil:
 				_ = socket.Close()
 			case protocol == grpcProtocol:
-				grpcListener.deliver(connection)
+				grpcListener.deliverConnection(connection)
 			default:
 				serveWitness(connection, running.server)
 			}
@@ -61,7 +61,7 @@ func newChannelListener(address net.Addr) *channelListener {
 	return &channelListener{address: address, connections: make(chan net.Conn), closed: make(chan struct{})}
 }
 
-func (listener *channelListener) deliver(connection net.Conn) {
+func (listener *channelListener) deliverConnection(connection net.Conn) {
 	select {
 	case listener.connections <- connection:
 	case <-listener.closed:

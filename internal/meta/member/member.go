@@ -75,7 +75,7 @@ func New(config Config) (*Member, error) {
 	}
 	return &Member{
 		config: config, identity: identity, peerClient: newPeerClient(config.Credentials),
-		wasCopy: identity.get().IsInitialized && identity.isCopy(),
+		wasCopy: identity.getIdentity().IsInitialized && identity.isCopy(),
 	}, nil
 }
 
@@ -105,7 +105,7 @@ func (member *Member) Run(ctx context.Context, registerServices func(grpc.Servic
 		return err
 	}
 	// Any copy of the disk from before this start is old from now on, however short the run is.
-	member.probePeers(ctx, member.identity.get().VoterAddresses, recordParameter)
+	member.probePeers(ctx, member.identity.getIdentity().VoterAddresses, recordParameter)
 	server.Start()
 	defer server.HardStop()
 	grpcServer := v3rpc.Server(server, nil, nil, rpc.GetServerOptions()...)
@@ -126,7 +126,7 @@ func (member *Member) Run(ctx context.Context, registerServices func(grpc.Servic
 	})
 	select {
 	case <-ctx.Done():
-		member.handOverLeadership(server)
+		member.transferLeadership(server)
 		return nil
 	case <-server.StopNotify():
 		return ErrStopped
@@ -165,7 +165,7 @@ func (member *Member) maintainSequences(ctx context.Context, server *etcdserver.
 		}
 		slices.Sort(voterAddresses)
 		peers, _ := member.probePeers(ctx, addresses, "")
-		if err := member.identity.update(func(next *identity) {
+		if err := member.identity.updateIdentity(func(next *identity) {
 			next.Sequence++
 			recordPeerSequences(next, peers)
 			// While etcd replays its log, its membership may be an old one.
@@ -187,8 +187,8 @@ func isReady(server *etcdserver.EtcdServer) bool {
 	}
 }
 
-// handOverLeadership spares the cluster an election timeout.
-func (member *Member) handOverLeadership(server *etcdserver.EtcdServer) {
+// transferLeadership spares the cluster an election timeout.
+func (member *Member) transferLeadership(server *etcdserver.EtcdServer) {
 	for _, peer := range server.Cluster().Members() {
 		if member.IsLeader() && !peer.IsLearner && peer.ID != server.MemberID() {
 			ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)

@@ -69,14 +69,14 @@ func TestIdentityFileRecognizesACopy(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, file.markAsOriginal())
 	for range 20 {
-		require.NoError(t, file.update(func(next *identity) { next.Sequence++ }))
+		require.NoError(t, file.updateIdentity(func(next *identity) { next.Sequence++ }))
 	}
 	time.Sleep(20 * time.Millisecond) // Change times have the resolution of a kernel tick.
 	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(directory)))
 	for path, expected := range map[string]bool{directory: false, copyDirectory: true} {
 		reopened, err := openIdentityFile(path)
 		require.NoError(t, err)
-		require.EqualValues(t, 20, reopened.get().Sequence)
+		require.EqualValues(t, 20, reopened.getIdentity().Sequence)
 		require.Equal(t, expected, reopened.isCopy())
 	}
 }

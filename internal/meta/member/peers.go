@@ -169,10 +169,10 @@ func (member *Member) serveHTTP(writer http.ResponseWriter, request *http.Reques
 
 func (member *Member) recordRequester(request *http.Request) {
 	var peer peerStatus
-	if json.NewDecoder(request.Body).Decode(&peer) != nil || !member.identity.get().IsInitialized {
+	if json.NewDecoder(request.Body).Decode(&peer) != nil || !member.identity.getIdentity().IsInitialized {
 		return
 	}
-	if err := member.identity.update(func(next *identity) { recordPeerSequences(next, []peerStatus{peer}) }); err != nil {
+	if err := member.identity.updateIdentity(func(next *identity) { recordPeerSequences(next, []peerStatus{peer}) }); err != nil {
 		member.config.Logger.Error("cannot record a peer's disk sequence", "peer", peer.Name, "error", err)
 	}
 }
@@ -180,7 +180,7 @@ func (member *Member) recordRequester(request *http.Request) {
 func (member *Member) makeStatus(ctx context.Context, shouldConfirm bool) peerStatus {
 	status := peerStatus{
 		Name: member.config.Name, Address: member.config.AdvertiseAddress,
-		Identity: member.identity.get(), IsCopy: member.wasCopy,
+		Identity: member.identity.getIdentity(), IsCopy: member.wasCopy,
 	}
 	if shouldConfirm && member.IsLeader() {
 		server := member.running.Load().server

@@ -26,7 +26,7 @@ const (
 // loadLocalState reads the disk. An initialized member whose log is missing counts as empty.
 func (member *Member) loadLocalState() (local localState, err error) {
 	local = localState{address: member.config.AdvertiseAddress, isCopy: member.wasCopy}
-	if !member.identity.get().IsInitialized {
+	if !member.identity.getIdentity().IsInitialized {
 		return local, nil
 	}
 	if !wal.Exist(datadir.ToWALDir(member.getEtcdDirectory())) {
@@ -41,7 +41,7 @@ func (member *Member) loadLocalState() (local localState, err error) {
 }
 
 func (member *Member) discardDisk() error {
-	if err := member.identity.update(func(next *identity) { next.Sequence, next.IsInitialized = 0, false }); err != nil {
+	if err := member.identity.updateIdentity(func(next *identity) { next.Sequence, next.IsInitialized = 0, false }); err != nil {
 		return err
 	}
 	return os.RemoveAll(member.getEtcdDirectory())
@@ -53,20 +53,20 @@ func (member *Member) createServer(ctx context.Context) (*etcdserver.EtcdServer,
 	if err != nil {
 		return nil, err
 	}
-	if member.identity.get().IsInitialized && faults.IsDisabled(faults.OldDiskCheck) {
+	if member.identity.getIdentity().IsInitialized && faults.IsDisabled(faults.OldDiskCheck) {
 		return member.openEtcd(nil, false, 0)
 	}
 	backoff := concurrency.Backoff{Limit: maxAdmissionInterval}
 	for lastLogTime := time.Now(); ; {
 		addresses := member.config.JoinAddresses
-		if current := member.identity.get(); current.IsInitialized {
+		if current := member.identity.getIdentity(); current.IsInitialized {
 			addresses = slices.DeleteFunc(slices.Clone(current.VoterAddresses), func(address string) bool { return address == current.Address })
 		}
 		peers, failures := member.probePeers(ctx, addresses, confirmParameter)
 		if err := member.recordFoundingPeers(peers); err != nil {
 			return nil, err
 		}
-		local.identity = member.identity.get()
+		local.identity = member.identity.getIdentity()
 		next, reason := decideAdmission(local, peers, len(peers)+len(failures))
 		switch next {
 		case actionRestart:
@@ -79,7 +79,7 @@ func (member *Member) createServer(ctx context.Context) (*etcdserver.EtcdServer,
 			}
 		case actionRejoin:
 			member.config.Logger.Warn("rejoining the meta cluster as a learner", "reason", reason)
-			server, err := member.rejoin(ctx, peers)
+			server, err := member.rejoinAsLearner(ctx, peers)
 			if err == nil {
 				return server, nil
 			}
@@ -99,14 +99,14 @@ func (member *Member) createServer(ctx context.Context) (*etcdserver.EtcdServer,
 
 // recordFoundingPeers records the peers' sequences while the cluster is being founded.
 func (member *Member) recordFoundingPeers(peers []peerStatus) error {
-	current := member.identity.get()
+	current := member.identity.getIdentity()
 	hasNewPeer := slices.ContainsFunc(peers, func(peer peerStatus) bool {
 		return peer.Identity.Sequence > 0 && current.PeerSequences[peer.Address] == 0
 	})
 	if current.Sequence == 0 || current.IsInitialized || !hasNewPeer {
 		return nil
 	}
-	return member.identity.update(func(next *identity) { recordPeerSequences(next, peers) })
+	return member.identity.updateIdentity(func(next *identity) { recordPeerSequences(next, peers) })
 }
 
 func recordPeerSequences(next *identity, peers []peerStatus) {
@@ -132,15 +132,15 @@ func listAddresses(members []memberAddress) (addresses []string) {
 }
 
 func (member *Member) announceFoundation(peers []peerStatus) error {
-	return member.identity.update(func(next *identity) {
+	return member.identity.updateIdentity(func(next *identity) {
 		next.Address, next.Sequence = member.config.AdvertiseAddress, 1
 		next.VoterAddresses = listAddresses(member.listFoundingMembers(peers))
 	})
 }
 
-// rejoin replaces this member by a learner with an empty log. The disk is discarded only after a
+// rejoinAsLearner replaces this member by a learner with an empty log. The disk is discarded only after a
 // quorum of the others has committed the change.
-func (member *Member) rejoin(ctx context.Context, peers []peerStatus) (*etcdserver.EtcdServer, error) {
+func (member *Member) rejoinAsLearner(ctx context.Context, peers []peerStatus) (*etcdserver.EtcdServer, error) {
 	leader := peers[slices.IndexFunc(peers, func(peer peerStatus) bool { return peer.IsConfirmedLeader })]
 	self := memberAddress{Name: member.config.Name, Address: member.config.AdvertiseAddress}
 	var members []memberAddress
@@ -169,7 +169,7 @@ func (member *Member) openEtcd(initialMembers []memberAddress, isNewCluster bool
 	if err != nil {
 		return nil, fmt.Errorf("open etcd in %s: %w (if its files are damaged, empty the data directory to rejoin the cluster)", member.getEtcdDirectory(), err)
 	}
-	err = member.identity.update(func(next *identity) {
+	err = member.identity.updateIdentity(func(next *identity) {
 		next.Address, next.MemberID, next.IsInitialized = member.config.AdvertiseAddress, uint64(server.MemberID()), true
 		next.Sequence = max(next.Sequence+1, minSequence)
 		if initialMembers != nil {

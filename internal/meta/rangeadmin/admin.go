@@ -137,15 +137,15 @@ func isRetryable(err error) bool {
 
 // Split cuts a range at the ascending splitKeys and returns the parts.
 func (admin *Admin) Split(ctx context.Context, route *pb.RangeRoute, splitKeys [][]byte) ([]*pb.RangeRoute, error) {
-	return admin.split(ctx, route, splitKeys, len(splitKeys))
+	return admin.splitRange(ctx, route, splitKeys, len(splitKeys))
 }
 
 // SplitEvenly cuts a range into partCount parts of about equal size and returns them.
 func (admin *Admin) SplitEvenly(ctx context.Context, route *pb.RangeRoute, partCount int) ([]*pb.RangeRoute, error) {
-	return admin.split(ctx, route, nil, partCount-1)
+	return admin.splitRange(ctx, route, nil, partCount-1)
 }
 
-func (admin *Admin) split(ctx context.Context, route *pb.RangeRoute, splitKeys [][]byte, newRangeCount int) ([]*pb.RangeRoute, error) {
+func (admin *Admin) splitRange(ctx context.Context, route *pb.RangeRoute, splitKeys [][]byte, newRangeCount int) ([]*pb.RangeRoute, error) {
 	firstID, err := admin.meta.AllocateRangeIDs(ctx, newRangeCount)
 	if err != nil {
 		return nil, err

@@ -156,7 +156,7 @@ func (registry *Registry) Run() error {
 	group.Go(func() error {
 		for concurrency.Sleep(ctx, concurrency.System, sequenceFlushInterval) == nil {
 			registry.writeMutex.Lock()
-			err := registry.persist()
+			err := registry.persistRecords()
 			registry.writeMutex.Unlock()
 			if err != nil {
 				return err
@@ -203,9 +203,9 @@ func (registry *Registry) publishAddresses() {
 	registry.condition.Broadcast()
 }
 
-// persist writes the records and any changed sequences, then publishes the records. The caller
+// persistRecords writes the records and any changed sequences, then publishes the records. The caller
 // holds writeMutex.
-func (registry *Registry) persist(records ...record) error {
+func (registry *Registry) persistRecords(records ...record) error {
 	var operations []metakv.Operation
 	registry.condition.Lock()
 	if registry.hasUnflushedSequences {
@@ -285,7 +285,7 @@ func (registry *Registry) Register(request *pb.RegisterStoreRequest) (*pb.Regist
 	if err != nil {
 		return nil, err
 	}
-	return response, registry.persist(records...)
+	return response, registry.persistRecords(records...)
 }
 
 // planRestart does not mark an old disk's id as lost, because the request may be a delayed one from
@@ -367,7 +367,7 @@ func (registry *Registry) updateRecord(storeID uint64, change func(*record)) err
 	next := registry.stores[storeID].record
 	registry.condition.Unlock()
 	change(&next)
-	return registry.persist(next)
+	return registry.persistRecords(next)
 }
 
 // ListStores returns all stores, ordered by id.

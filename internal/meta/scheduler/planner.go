@@ -77,7 +77,7 @@ type planner struct {
 	minReplicaCount, minKeyspaceReplicaCount int
 }
 
-func (planner *planner) plan(snapshot directory.Snapshot, stores []registry.Store) {
+func (planner *planner) planOperations(snapshot directory.Snapshot, stores []registry.Store) {
 	planner.stores = make([]*plannedStore, len(stores)+1)
 	for _, store := range stores {
 		planned := &plannedStore{

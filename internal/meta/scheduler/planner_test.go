@@ -59,12 +59,12 @@ func (model *model) addRange(keyspaceID uint32, storeIDs ...uint64) *pb.RangeRep
 
 func (model *model) planOperations() []*operation {
 	pass := planner{options: Options{ReplicaCount: 3, RangeMaxBytes: testRangeMaxBytes}, now: model.now, pending: map[uint64]*operation{}, shouldBalance: true}
-	pass.plan(model.directory.TakeSnapshot(), model.stores)
+	pass.planOperations(model.directory.TakeSnapshot(), model.stores)
 	return pass.operations
 }
 
-// settle applies operations until there are none, and returns the number of moves.
-func (model *model) settle(t require.TestingT) (moveCount int) {
+// applyUntilConverged applies operations until there are none, and returns the number of moves.
+func (model *model) applyUntilConverged(t require.TestingT) (moveCount int) {
 	for range 1000 {
 		model.now = model.now.Add(time.Minute)
 		operations := model.planOperations()
@@ -93,7 +93,7 @@ func TestNewStoresReceiveTheirShareWithFewMoves(t *testing.T) {
 	for range 600 {
 		model.addRange(1, 1, 2, 3)
 	}
-	require.LessOrEqual(t, model.settle(t), 900)
+	require.LessOrEqual(t, model.applyUntilConverged(t), 900)
 	for storeID, load := range model.directory.GetLoads() {
 		require.InDelta(t, 300, load.ReplicaCount, 30, "store_id=%d", storeID)
 		require.InDelta(t, 100, load.LeaderCount, 15, "store_id=%d", storeID)
@@ -113,7 +113,7 @@ func TestAnyLayoutConvergesToRepairedAndZoneDiverse(t *testing.T) {
 			model.addRange(rapid.Uint32Range(1, 3).Draw(t, "keyspace"), rapid.Permutation(storeIDs).Draw(t, "stores")[:replicaCount]...)
 		}
 		model.stores[0].IsAlive, model.stores[0].IsLost, model.stores[1].IsDraining = false, true, true
-		model.settle(t)
+		model.applyUntilConverged(t)
 		for entry := range model.directory.TakeSnapshot().IterateEntries() {
 			zones := map[string]bool{}
 			for _, replica := range entry.GetRange().Replicas {
@@ -141,7 +141,7 @@ func TestNothingMovesWithoutNeedOrQuorum(t *testing.T) {
 			model.addRange(1, 1, 2, 3)
 		}
 		prepare(model.stores)
-		require.Zero(t, model.settle(t), name)
+		require.Zero(t, model.applyUntilConverged(t), name)
 	}
 }
 

@@ -109,7 +109,7 @@ func (scheduler *Scheduler) Run(ctx context.Context) {
 		}
 		directoryVersion, storeVersion, lastPassTime = snapshot.Version, currentStoreVersion, time.Now()
 		pass := planner{options: scheduler.config.Options, now: lastPassTime, pending: pending, shouldBalance: time.Since(startTime) > warmUpDuration}
-		pass.plan(snapshot, scheduler.config.Registry.ListStores())
+		pass.planOperations(snapshot, scheduler.config.Registry.ListStores())
 		passSeconds.Observe(time.Since(lastPassTime).Seconds())
 		interval = max(minPassInterval, passDutyDivisor*time.Since(lastPassTime))
 		hasWork = pass.hasDeferredWork || len(pass.pending) > 0

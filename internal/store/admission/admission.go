@@ -74,7 +74,7 @@ func NewController() *Controller {
 
 // RecordLatency records the service time of one foreground request.
 func (controller *Controller) RecordLatency(class Class, latency time.Duration) {
-	controller.latencies[class].record(latency)
+	controller.latencies[class].recordLatency(latency)
 }
 
 // RunUnit waits for a slot and runs unit, which should take a few milliseconds and must not wait
@@ -214,14 +214,14 @@ func (controller *Controller) Run(ctx context.Context) {
 func (controller *Controller) closeWindow(now time.Time, duration time.Duration) {
 	var observed window
 	for class := range observed.latencies {
-		controller.latencies[class].drain(&observed.latencies[class])
+		controller.latencies[class].drainCounts(&observed.latencies[class])
 	}
 	controller.mutex.Lock()
 	defer controller.mutex.Unlock()
 	controller.changeRunningCount(now, 0)
 	observed.usage = controller.busyDuration.Seconds() / duration.Seconds()
 	observed.isLimited = controller.hasWaited
-	controller.policy.update(&observed)
+	controller.policy.applyWindow(&observed)
 	shareGauge.Set(controller.policy.budget / maxBudget)
 	controller.busyDuration, controller.hasWaited = 0, len(controller.waiters) > 0
 	controller.grantSlots()

@@ -25,9 +25,9 @@ func (model *loadModel) run(windowCount int, hasDemand bool) (meanUsage float64,
 			observed.usage, observed.isLimited = model.policy.budget, true
 		}
 		observed.latencies[ClassWrite][findBucket(model.computeLatency(observed.usage))] = 100
-		total.accumulate(1, &observed.latencies[ClassWrite])
+		total.accumulateSamples(1, &observed.latencies[ClassWrite])
 		meanUsage += observed.usage / float64(windowCount)
-		model.policy.update(&observed)
+		model.policy.applyWindow(&observed)
 	}
 	return meanUsage, total.getP99()
 }
@@ -51,7 +51,7 @@ func TestPolicyStartsLowUnderLoadAndHighWithout(t *testing.T) {
 	model.run(20, false)
 	require.InDelta(t, initialBudget, model.policy.budget, 0)
 	for range 50 {
-		model.policy.update(&window{})
+		model.policy.applyWindow(&window{})
 	}
 	require.InDelta(t, maxBudget, model.policy.budget, 0)
 }
@@ -62,7 +62,7 @@ func TestBudgetGrowsSlowlyWhileNothingWaits(t *testing.T) {
 	observed := window{usage: 0.3}
 	observed.latencies[ClassWrite][findBucket(time.Millisecond)] = 100
 	for range 10 {
-		model.policy.update(&observed)
+		model.policy.applyWindow(&observed)
 	}
 	require.InEpsilon(t, 1.5*initialBudget, model.policy.budget, 0.05)
 }

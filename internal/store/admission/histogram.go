@@ -28,11 +28,11 @@ func getBucketEnd(bucket int) time.Duration {
 // recorder counts latencies without a lock.
 type recorder [bucketCount]atomic.Uint32
 
-func (counts *recorder) record(latency time.Duration) {
+func (counts *recorder) recordLatency(latency time.Duration) {
 	counts[findBucket(latency)].Add(1)
 }
 
-func (counts *recorder) drain(destination *histogram) {
+func (counts *recorder) drainCounts(destination *histogram) {
 	for bucket := range counts {
 		if counts[bucket].Load() > 0 {
 			destination[bucket] = float64(counts[bucket].Swap(0))
@@ -43,8 +43,8 @@ func (counts *recorder) drain(destination *histogram) {
 // histogram holds fractional counts, so that old samples can decay.
 type histogram [bucketCount]float64
 
-// accumulate multiplies the counts by retention and adds those of samples.
-func (counts *histogram) accumulate(retention float64, samples *histogram) {
+// accumulateSamples multiplies the counts by retention and adds those of samples.
+func (counts *histogram) accumulateSamples(retention float64, samples *histogram) {
 	const negligibleCount = 1e-3
 	for bucket := range counts {
 		counts[bucket] = counts[bucket]*retention + samples[bucket]

@@ -62,8 +62,8 @@ func (class *classState) hasBaseline() bool {
 	return class.baseline.countFrom(0) >= minBaselineSampleCount
 }
 
-// chargeSlowRequests reports whether samples raised the debt above zero.
-func (class *classState) chargeSlowRequests(samples *histogram) (isViolated bool) {
+// countSlowRequests reports whether samples raised the debt above zero.
+func (class *classState) countSlowRequests(samples *histogram) (isViolated bool) {
 	target := max(time.Duration(float64(class.baseline.getP99())*targetRatio), minTarget)
 	allowedCount := samples.countFrom(0) * slowShare
 	excessCount := samples.countFrom(findBucket(target)) - allowedCount
@@ -92,24 +92,24 @@ func countConsecutive(count int, isContinued bool) int {
 	return 0
 }
 
-func (state *policy) update(observed *window) {
+func (state *policy) applyWindow(observed *window) {
 	isQuiet := observed.usage <= quietUsage
 	state.quietWindowCount = countConsecutive(state.quietWindowCount, isQuiet)
 	isSettled := state.quietWindowCount >= settleWindowCount
 	var isViolated, hasDebt, isBaselineMissing bool
-	state.recent.accumulate(recentRetention, &histogram{})
+	state.recent.accumulateSamples(recentRetention, &histogram{})
 	for index := range state.classes {
 		class, samples := &state.classes[index], &observed.latencies[index]
-		state.recent.accumulate(1, samples)
+		state.recent.accumulateSamples(1, samples)
 		sampleCount, hasBaseline := samples.countFrom(0), class.hasBaseline()
 		if hasBaseline {
-			isViolated = class.chargeSlowRequests(samples) || isViolated
+			isViolated = class.countSlowRequests(samples) || isViolated
 			hasDebt = hasDebt || class.debt > 0
 		} else if sampleCount >= minLoadedRequestCount {
 			isBaselineMissing = true
 		}
 		if isSettled || state.floorWindowCount > rebaseWindowCount || (!hasBaseline && state.budget == minBudget) {
-			class.baseline.accumulate(max(1-sampleCount/baselineSampleCount, 0), samples)
+			class.baseline.accumulateSamples(max(1-sampleCount/baselineSampleCount, 0), samples)
 		}
 	}
 

@@ -72,7 +72,7 @@ func (server *bulkServer) Ingest(ctx context.Context, request *pb.IngestRequest)
 		if err := server.checkSegmentIndex(ingest.Segment.File); err != nil {
 			return err
 		}
-		_, err := server.propose(ctx, ingest.Header, &pb.DataCommand{Command: &pb.DataCommand_Ingest{Ingest: ingest.Segment}})
+		_, err := server.proposeCommand(ctx, ingest.Header, &pb.DataCommand{Command: &pb.DataCommand_Ingest{Ingest: ingest.Segment}})
 		return err
 	})
 	countIngestRejection(response.Error)
@@ -101,7 +101,7 @@ func (service *Service) checkSegmentIndex(file *pb.FileReference) error {
 func (server *bulkServer) Seal(ctx context.Context, request *pb.SealRequest) (*pb.BulkResponse, error) {
 	response := server.runPerRange(ctx, request.Claim, len(request.Ranges), func(index int) error {
 		header := request.Ranges[index]
-		if _, err := server.propose(ctx, header, &pb.DataCommand{Command: &pb.DataCommand_Seal{Seal: &pb.Empty{}}}); err != nil {
+		if _, err := server.proposeCommand(ctx, header, &pb.DataCommand{Command: &pb.DataCommand_Seal{Seal: &pb.Empty{}}}); err != nil {
 			return err
 		}
 		waitContext, cancel := context.WithTimeout(ctx, requestTimeout)

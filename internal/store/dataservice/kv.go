@@ -29,11 +29,11 @@ func (service *Service) dispatchRequest(ctx context.Context, request *pb.KVReque
 	switch body := request.Request.(type) {
 	case *pb.KVRequest_Get:
 		return service.retryWhileLocked(ctx, body.Get.Timestamp, func() (*pb.KVResponse, error) {
-			return service.read(ctx, header, func(view mvcc.View) (*pb.KVResponse, error) { return engine.Get(view, body.Get) })
+			return service.executeRead(ctx, header, func(view mvcc.View) (*pb.KVResponse, error) { return engine.Get(view, body.Get) })
 		})
 	case *pb.KVRequest_Scan:
 		return service.retryWhileLocked(ctx, body.Scan.Timestamp, func() (*pb.KVResponse, error) {
-			return service.read(ctx, header, func(view mvcc.View) (*pb.KVResponse, error) { return engine.Scan(view, body.Scan) })
+			return service.executeRead(ctx, header, func(view mvcc.View) (*pb.KVResponse, error) { return engine.Scan(view, body.Scan) })
 		})
 	case *pb.KVRequest_ScanLocks:
 		var response *pb.KVResponse
@@ -45,21 +45,21 @@ func (service *Service) dispatchRequest(ctx context.Context, request *pb.KVReque
 	case *pb.KVRequest_Prewrite:
 		return service.prewrite(ctx, header, body.Prewrite)
 	case *pb.KVRequest_Resolve:
-		return service.resolve(ctx, header, body.Resolve)
+		return service.resolveLocks(ctx, header, body.Resolve)
 	case *pb.KVRequest_CheckTransaction:
 		return service.checkTransaction(ctx, header, body.CheckTransaction)
 	case *pb.KVRequest_ExtendLock:
 		if err := validateTransaction(body.ExtendLock.PrimaryKey, body.ExtendLock.StartTimestamp); err != nil {
 			return nil, err
 		}
-		return service.write(ctx, header, &pb.DataCommand{Command: &pb.DataCommand_ExtendLock{ExtendLock: body.ExtendLock}})
+		return service.executeWrite(ctx, header, &pb.DataCommand{Command: &pb.DataCommand_ExtendLock{ExtendLock: body.ExtendLock}})
 	default:
 		return nil, makeInvalidRequestError("request_id=%d has no request", request.RequestId)
 	}
 }
 
-// read evaluates a foreground read on the leader.
-func (service *Service) read(ctx context.Context, header *pb.RangeHeader, evaluate func(mvcc.View) (*pb.KVResponse, error)) (response *pb.KVResponse, err error) {
+// executeRead evaluates a foreground read on the leader.
+func (service *Service) executeRead(ctx context.Context, header *pb.RangeHeader, evaluate func(mvcc.View) (*pb.KVResponse, error)) (response *pb.KVResponse, err error) {
 	start := time.Now()
 	err = service.useView(ctx, header, replica.ReadFromLeader, func(view mvcc.View) (err error) {
 		response, err = evaluate(view)
@@ -73,10 +73,10 @@ func (service *Service) read(ctx context.Context, header *pb.RangeHeader, evalua
 	return response, err
 }
 
-// write replicates a foreground command.
-func (service *Service) write(ctx context.Context, header *pb.RangeHeader, command *pb.DataCommand) (*pb.KVResponse, error) {
+// executeWrite replicates a foreground command.
+func (service *Service) executeWrite(ctx context.Context, header *pb.RangeHeader, command *pb.DataCommand) (*pb.KVResponse, error) {
 	start := time.Now()
-	response, err := service.propose(ctx, header, command)
+	response, err := service.proposeCommand(ctx, header, command)
 	if err == nil {
 		latency := time.Since(start)
 		service.admission.RecordLatency(admission.ClassWrite, latency)
@@ -109,15 +109,15 @@ func (service *Service) prewrite(ctx context.Context, header *pb.RangeHeader, re
 		return nil, err
 	}
 	return service.retryWhileLocked(ctx, request.StartTimestamp, func() (*pb.KVResponse, error) {
-		return service.write(ctx, header, &pb.DataCommand{Command: &pb.DataCommand_Prewrite{Prewrite: request}})
+		return service.executeWrite(ctx, header, &pb.DataCommand{Command: &pb.DataCommand_Prewrite{Prewrite: request}})
 	})
 }
 
-func (service *Service) resolve(ctx context.Context, header *pb.RangeHeader, request *pb.ResolveRequest) (*pb.KVResponse, error) {
+func (service *Service) resolveLocks(ctx context.Context, header *pb.RangeHeader, request *pb.ResolveRequest) (*pb.KVResponse, error) {
 	if err := validateResolve(request); err != nil {
 		return nil, err
 	}
-	response, err := service.write(ctx, header, &pb.DataCommand{Command: &pb.DataCommand_Resolve{Resolve: request}})
+	response, err := service.executeWrite(ctx, header, &pb.DataCommand{Command: &pb.DataCommand_Resolve{Resolve: request}})
 	if err == nil {
 		service.lockWaits.notifyResolved(request.StartTimestamp, request.Keys...)
 	}
@@ -129,14 +129,14 @@ func (service *Service) checkTransaction(ctx context.Context, header *pb.RangeHe
 	if err := validateTransaction(request.PrimaryKey, request.StartTimestamp); err != nil {
 		return nil, err
 	}
-	response, err := service.read(ctx, header, func(view mvcc.View) (*pb.KVResponse, error) {
+	response, err := service.executeRead(ctx, header, func(view mvcc.View) (*pb.KVResponse, error) {
 		status, err := service.engine.ReadTransactionStatus(view, request)
 		return &pb.KVResponse{TransactionStatus: status}, err
 	})
 	if err != nil || response.TransactionStatus != nil {
 		return response, err
 	}
-	response, err = service.write(ctx, header, &pb.DataCommand{Command: &pb.DataCommand_CheckTransaction{CheckTransaction: request}})
+	response, err = service.executeWrite(ctx, header, &pb.DataCommand{Command: &pb.DataCommand_CheckTransaction{CheckTransaction: request}})
 	if response.GetTransactionStatus().GetState() == pb.TransactionState_TRANSACTION_STATE_ROLLED_BACK {
 		service.lockWaits.notifyResolved(request.StartTimestamp, request.PrimaryKey)
 	}

@@ -103,7 +103,7 @@ func (service *Service) collectGarbage(ctx context.Context) (time.Duration, erro
 	for _, estimate := range estimates[:min(len(estimates), maxSafePointAdvanceCount)] {
 		group.Go(func() error {
 			// After a rejection, a later round tries again.
-			_, _ = service.propose(ctx, estimate.header, &pb.DataCommand{Command: &pb.DataCommand_AdvanceSafePoint{AdvanceSafePoint: safePoint}})
+			_, _ = service.proposeCommand(ctx, estimate.header, &pb.DataCommand{Command: &pb.DataCommand_AdvanceSafePoint{AdvanceSafePoint: safePoint}})
 			return nil
 		})
 	}

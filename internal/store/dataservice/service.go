@@ -170,8 +170,8 @@ func (service *Service) logWarning(message string, err error) {
 	service.warningLimit.Do(func() { service.config.Logger.Warn(message, "error", err) })
 }
 
-// propose returns the response, or the rejection at proposal or at apply as an error.
-func (service *Service) propose(ctx context.Context, header *pb.RangeHeader, command *pb.DataCommand) (*pb.KVResponse, error) {
+// proposeCommand returns the response, or the rejection at proposal or at apply as an error.
+func (service *Service) proposeCommand(ctx context.Context, header *pb.RangeHeader, command *pb.DataCommand) (*pb.KVResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	response, err := service.ranges.Propose(ctx, header, command)

@@ -93,11 +93,11 @@ func (file *entry) makeInlineKey() []byte {
 	return append([]byte{inlinePrefix}, file.formatFileName()...)
 }
 
-func (file *entry) matches(reference *pb.FileReference) bool {
+func (file *entry) matchesReference(reference *pb.FileReference) bool {
 	return file.sizeBytes == reference.SizeBytes && file.checksum == reference.Checksum
 }
 
-func (file *entry) touch() {
+func (file *entry) updateLastUse() {
 	file.touchTime, file.idleSweepCount = time.Now(), 0
 }
 
@@ -196,7 +196,7 @@ func (store *Store) setEntry(id ID, file *entry) {
 		fileBytes.WithLabelValues(kind).Sub(float64(previous.sizeBytes))
 	}
 	if file != nil {
-		file.touch()
+		file.updateLastUse()
 		store.entries[id] = file
 		fileCounts.WithLabelValues(kind).Inc()
 		fileBytes.WithLabelValues(kind).Add(float64(file.sizeBytes))
@@ -210,7 +210,7 @@ func (store *Store) makePath(fileName string) string {
 // Close closes the cached handles. No call may be in progress.
 func (store *Store) Close() error {
 	store.mutex.Lock()
-	evicted := store.cache.shrink(0)
+	evicted := store.cache.evictToCapacity(0)
 	store.mutex.Unlock()
 	closeHandles(evicted)
 	if store.directoryFile == nil {
@@ -224,10 +224,10 @@ func (store *Store) HasFile(jobID uint64, reference *pb.FileReference) bool {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
 	file := store.entries[ID{JobID: jobID, Name: reference.GetName()}]
-	if file == nil || !file.matches(reference) {
+	if file == nil || !file.matchesReference(reference) {
 		return false
 	}
-	file.touch()
+	file.updateLastUse()
 	return true
 }
 

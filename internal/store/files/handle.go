@@ -64,7 +64,7 @@ func (store *Store) Acquire(id ID) (*Handle, error) {
 	var evicted []*Handle
 	store.mutex.Lock()
 	if store.entries[id] == source && source.handle == nil {
-		evicted = store.cache.insert(handle)
+		evicted = store.cache.insertHandle(handle)
 	}
 	store.mutex.Unlock()
 	closeHandles(evicted)
@@ -144,14 +144,14 @@ type handleCache struct {
 	costBytes int
 }
 
-func (cache *handleCache) insert(handle *Handle) (unused []*Handle) {
+func (cache *handleCache) insertHandle(handle *Handle) (unused []*Handle) {
 	handle.referenceCount++
 	handle.source.handle, handle.element = handle, cache.handles.PushFront(handle)
 	cache.costBytes += handle.costBytes
-	return cache.shrink(cacheCapacityBytes)
+	return cache.evictToCapacity(cacheCapacityBytes)
 }
 
-func (cache *handleCache) shrink(capacityBytes int) (unused []*Handle) {
+func (cache *handleCache) evictToCapacity(capacityBytes int) (unused []*Handle) {
 	for cache.costBytes > capacityBytes {
 		unused = append(unused, cache.evictEntry(cache.handles.Back().Value.(*Handle).source)...)
 	}

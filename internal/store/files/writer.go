@@ -72,7 +72,7 @@ func (store *Store) registerWriter(id ID, reference *pb.FileReference) error {
 		<-deleted
 		store.mutex.Lock()
 	}
-	if existing := store.entries[id]; existing != nil && !existing.matches(reference) {
+	if existing := store.entries[id]; existing != nil && !existing.matchesReference(reference) {
 		return makeConflictError(existing)
 	}
 	store.writerCounts[id]++
@@ -141,7 +141,7 @@ func (writer *Writer) Commit() error {
 	if writer.writtenBytes != target.sizeBytes || writer.checksum != target.checksum {
 		return writer.makeCorruptionError()
 	}
-	if err := writer.persist(); err != nil {
+	if err := writer.persistFile(); err != nil {
 		return fmt.Errorf("write file name=%s: %w", target.id.Name, err)
 	}
 	store.mutex.Lock()
@@ -157,7 +157,7 @@ func (writer *Writer) Commit() error {
 	return nil
 }
 
-func (writer *Writer) persist() error {
+func (writer *Writer) persistFile() error {
 	store := writer.store
 	isSyncRequired := !faults.IsDisabled(faults.IngestSync)
 	if writer.target.isInline() {

@@ -38,7 +38,7 @@ type interval struct{ first, end int }
 
 func (indexes *interval) isEmpty() bool { return indexes.first >= indexes.end }
 
-func (indexes *interval) take(isReverse bool) int {
+func (indexes *interval) popIndex(isReverse bool) int {
 	if isReverse {
 		indexes.end--
 		return indexes.end
@@ -90,7 +90,7 @@ func (cursor *baseCursor) next() {
 	for cursor.err == nil {
 		switch {
 		case !cursor.pendingRows.isEmpty():
-			cursor.isValid, cursor.row = true, cursor.pendingRows.take(cursor.isReverse)
+			cursor.isValid, cursor.row = true, cursor.pendingRows.popIndex(cursor.isReverse)
 			return
 		case !cursor.pendingBlocks.isEmpty():
 			cursor.err = cursor.engine.useFile(cursor.segment.File, cursor.loadNextBlock)
@@ -109,7 +109,7 @@ func (cursor *baseCursor) next() {
 }
 
 func (cursor *baseCursor) loadNextBlock(reader *segment.Reader) error {
-	if err := decodeBlock(reader, cursor.pendingBlocks.take(cursor.isReverse), cursor.isKeysOnly, cursor.rows); err != nil {
+	if err := decodeBlock(reader, cursor.pendingBlocks.popIndex(cursor.isReverse), cursor.isKeysOnly, cursor.rows); err != nil {
 		return err
 	}
 	cursor.pendingRows.first, cursor.pendingRows.end = findRows(&cursor.rows.Keys, cursor.segment.Span)

@@ -238,7 +238,7 @@ func (scanner *BlockScanner) listExcludedRows(span *pb.Span, info segment.BlockI
 		excluded = append(excluded, uint32(row))
 	}
 	for scanner.hasShadowedKey(*shadowed, info) {
-		if row, isFound := scanner.blockKeys.Search(scanner.shadowedKeys.At(shadowed.take(false))); isFound {
+		if row, isFound := scanner.blockKeys.Search(scanner.shadowedKeys.At(shadowed.popIndex(false))); isFound {
 			excluded = append(excluded, uint32(row))
 		}
 	}

@@ -86,9 +86,9 @@ func (engine *Engine) Collect(view View, options CollectionOptions) (deletedCoun
 	return pass.deletedCount, nil
 }
 
-// commit applies the pending deletions and then change, if the range still has the data that the
+// commitChange applies the pending deletions and then change, if the range still has the data that the
 // view showed. change receives a state whose statistics it may modify.
-func (pass *collection) commit(change func(*pb.RangeState) (*pb.RangeState, error)) error {
+func (pass *collection) commitChange(change func(*pb.RangeState) (*pb.RangeState, error)) error {
 	var next *pb.RangeState
 	err := pass.options.Rewrite(func(batch *pebble.Batch, current *pb.RangeState) (_ *pb.RangeState, err error) {
 		if current.Range.Epoch != pass.state.Range.Epoch || current.DeltaStatistics.GetRewriteId() != pass.state.DeltaStatistics.GetRewriteId() {
@@ -121,7 +121,7 @@ func (pass *collection) deleteKey(physicalKey []byte) error {
 	if pass.deletions.Append(physicalKey); pass.deletions.Len() < pass.engine.maxDeletionCount {
 		return nil
 	}
-	return pass.commit(nil)
+	return pass.commitChange(nil)
 }
 
 // visitRecords calls visit at every Pebble key of the range under prefix.
@@ -164,7 +164,7 @@ func (pass *collection) deleteVersions() error {
 				return err
 			}
 		}
-		if err := version.read(iterator); err != nil || version.isLock {
+		if err := version.readValue(iterator); err != nil || version.isLock {
 			return err
 		}
 		return pass.collectVersion(&history, physicalKey, &version)
@@ -239,7 +239,7 @@ func (pass *collection) deleteMarkers() error {
 // publishStatistics adds the recount to what commands have added since the view was opened.
 func (pass *collection) publishStatistics() error {
 	subtract := func(left, right uint64) uint64 { return left - min(left, right) }
-	return pass.commit(func(state *pb.RangeState) (*pb.RangeState, error) {
+	return pass.commitChange(func(state *pb.RangeState) (*pb.RangeState, error) {
 		current, initial := state.DeltaStatistics, pass.view.State.DeltaStatistics
 		state.DeltaStatistics = rangestate.AddStatistics(&pb.DeltaStatistics{
 			SizeBytes:                  subtract(current.SizeBytes, initial.GetSizeBytes()),

@@ -37,20 +37,20 @@ func (cursor *keyCursor) close() error {
 // seek moves to the newest record of key at or below timestamp.
 func (cursor *keyCursor) seek(key []byte, timestamp uint64) bool {
 	cursor.seekKey = appendPhysicalKey(cursor.seekKey[:0], versionPrefix, key, timestamp)
-	return cursor.err == nil && cursor.load(cursor.iterator.SeekPrefixGE(cursor.seekKey))
+	return cursor.err == nil && cursor.loadKey(cursor.iterator.SeekPrefixGE(cursor.seekKey))
 }
 
 func (cursor *keyCursor) next() bool {
-	return cursor.load(cursor.iterator.Next())
+	return cursor.loadKey(cursor.iterator.Next())
 }
 
-func (cursor *keyCursor) load(isValid bool) bool {
+func (cursor *keyCursor) loadKey(isValid bool) bool {
 	if !isValid {
 		cursor.err = cursor.iterator.Error()
 		return false
 	}
 	cursor.timestamp = getTimestamp(cursor.iterator.Key())
-	cursor.err = cursor.record.read(cursor.iterator)
+	cursor.err = cursor.record.readValue(cursor.iterator)
 	return cursor.err == nil
 }
 
@@ -154,7 +154,7 @@ func (cursor *deltaCursor) findForward(isValid bool) {
 		}
 		isValid = cursor.err == nil && cursor.iterator.Valid()
 	}
-	cursor.finish()
+	cursor.markExhausted()
 }
 
 // findBackward starts at the oldest record of a key.
@@ -166,10 +166,10 @@ func (cursor *deltaCursor) findBackward(isValid bool) {
 		}
 		isValid = cursor.err == nil && cursor.iterator.Error() == nil && cursor.iterator.SeekLT(cursor.prefix)
 	}
-	cursor.finish()
+	cursor.markExhausted()
 }
 
-func (cursor *deltaCursor) finish() {
+func (cursor *deltaCursor) markExhausted() {
 	cursor.isValid, cursor.err = false, errors.Join(cursor.err, cursor.iterator.Error())
 }
 
@@ -180,7 +180,7 @@ func (cursor *deltaCursor) findVisibleRecord() bool {
 	for stepCount := 1; ; stepCount++ {
 		cursor.timestamp = getTimestamp(iterator.Key())
 		if cursor.timestamp <= cursor.readTimestamp {
-			if cursor.err = cursor.record.read(iterator); cursor.err != nil {
+			if cursor.err = cursor.record.readValue(iterator); cursor.err != nil {
 				return false
 			}
 			if cursor.record.changesValue() {

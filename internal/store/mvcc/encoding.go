@@ -160,17 +160,17 @@ func appendRecord(destination []byte, entry *record) []byte {
 	return append(destination, entry.value...)
 }
 
-// read decodes the record at the iterator's position. It is valid until the iterator moves.
-func (entry *record) read(iterator *pebble.Iterator) error {
+// readValue decodes the record at the iterator's position. It is valid until the iterator moves.
+func (entry *record) readValue(iterator *pebble.Iterator) error {
 	data, err := iterator.ValueAndErr()
-	if err == nil && !entry.decode(data) {
+	if err == nil && !entry.decodeValue(data) {
 		return fmt.Errorf("corrupt MVCC record: pebble_key=%x, length=%d", iterator.Key(), len(data))
 	}
 	return err
 }
 
-// decode is the inverse of appendRecord.
-func (entry *record) decode(data []byte) (isValid bool) {
+// decodeValue is the inverse of appendRecord.
+func (entry *record) decodeValue(data []byte) (isValid bool) {
 	const versionHeaderLength, lockHeaderLength = 9, 21
 	if len(data) >= versionHeaderLength {
 		*entry = record{

@@ -46,7 +46,7 @@ func openMemoryStore(t *testing.T) *testStore {
 
 func (store *testStore) collectAt(state **pb.RangeState, safePoint uint64) {
 	store.apply(state, makeSafePointAdvance(safePoint))
-	require.NoError(store.t, store.collect(state, func() error { return nil }))
+	require.NoError(store.t, store.collectGarbage(state, func() error { return nil }))
 }
 
 func (store *testStore) countPebbleKeys(state *pb.RangeState) (count int) {
@@ -114,7 +114,7 @@ func TestCollectionStopsWhenASnapshotReplacesTheReplica(t *testing.T) {
 	store := openMemoryStore(t)
 	state := store.loadTable(10, 1000)
 	store.apply(&state, makeSafePointAdvance(30))
-	err := store.collect(&state, func() error {
+	err := store.collectGarbage(&state, func() error {
 		state = state.CloneVT()
 		state.DeltaStatistics.RewriteId++
 		return nil

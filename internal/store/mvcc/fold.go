@@ -30,12 +30,12 @@ func (pass *collection) foldIfLarge() error {
 	if err != nil || oldCount < base.RowCount/foldDivisor {
 		return err
 	}
-	return pass.fold()
+	return pass.foldDelta()
 }
 
-// fold replaces base with the rows that are visible just below the safe point. Every older version
+// foldDelta replaces base with the rows that are visible just below the safe point. Every older version
 // in delta is then redundant. It stops at a lock below the safe point, whose outcome is unknown.
-func (pass *collection) fold() error {
+func (pass *collection) foldDelta() error {
 	span, timestamp := pass.view.State.Range.Span, pass.view.State.SafePoint-1
 	cursor, err := pass.engine.openUncheckedRowCursor(pass.view, &pb.ScanRequest{Span: span, Timestamp: timestamp})
 	if err != nil {
@@ -83,7 +83,7 @@ func (pass *collection) replaceSegment(part *pb.Segment, writer *segment.Writer)
 			return err
 		}
 	}
-	return pass.commit(func(state *pb.RangeState) (*pb.RangeState, error) {
+	return pass.commitChange(func(state *pb.RangeState) (*pb.RangeState, error) {
 		if part.File != nil && !pass.engine.files.HasFile(0, part.File) {
 			// The sweep deleted the file while the rewrite was waiting.
 			return nil, ErrRangeChanged

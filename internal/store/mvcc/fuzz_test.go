@@ -12,7 +12,7 @@ func FuzzDecodeRecord(f *testing.F) {
 	f.Add(appendRecord(nil, &record{startTimestamp: 5, isInsert: true, value: []byte("value")}))
 	f.Add(appendRecord(nil, &record{isLock: true, startTimestamp: 5, expiryTimestamp: 9, primaryKey: []byte("key"), value: []byte("value")}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if decoded := new(record); decoded.decode(data) {
+		if decoded := new(record); decoded.decodeValue(data) {
 			// The header's unused bits are not kept.
 			require.Equal(t, data[1:], appendRecord(nil, decoded)[1:])
 		}

@@ -63,8 +63,8 @@ func (store *testStore) apply(state **pb.RangeState, command *pb.DataCommand) *p
 	return response
 }
 
-// collect calls beforeRewrite, whose error stops the collection, before each batch.
-func (store *testStore) collect(state **pb.RangeState, beforeRewrite func() error) error {
+// collectGarbage calls beforeRewrite, whose error stops the collection, before each batch.
+func (store *testStore) collectGarbage(state **pb.RangeState, beforeRewrite func() error) error {
 	snapshot := store.database.NewSnapshot()
 	defer snapshot.Close()
 	rewriteRange := func(rewrite func(*pebble.Batch, *pb.RangeState) (*pb.RangeState, error)) error {

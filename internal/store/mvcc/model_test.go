@@ -52,8 +52,8 @@ func TestEngineMatchesReference(t *testing.T) {
 		machine.store.engine.maxDeletionCount = rapid.SampledFrom([]int{1, 1000}).Draw(t, "max_deletion_count")
 		actions := []func(*rapid.T){
 			machine.runTransaction, machine.runTransaction, machine.runTransaction, machine.sendAnyCommand, machine.sendAnyCommand,
-			machine.ingest, machine.seal, machine.split, machine.merge, machine.flush, machine.transferSegments,
-			machine.advanceSafePoint, machine.collect, machine.collect,
+			machine.ingest, machine.sealRange, machine.split, machine.merge, machine.flush, machine.transferSegments,
+			machine.advanceSafePoint, machine.collectGarbage, machine.collectGarbage,
 		}
 		for range 150 {
 			rapid.SampledFrom(actions).Draw(t, "action")(t)
@@ -98,7 +98,7 @@ func (machine *modelMachine) runTransaction(t *rapid.T) {
 		if index := step - len(transaction.mutations); index < 0 {
 			machine.prewrite(t, transaction, transaction.mutations[step].Key)
 		} else {
-			machine.resolve(t, transaction, transaction.mutations[index].Key, true)
+			machine.resolveLock(t, transaction, transaction.mutations[index].Key, true)
 		}
 	}
 }
@@ -114,7 +114,7 @@ func (machine *modelMachine) sendAnyCommand(t *rapid.T) {
 	case 0:
 		machine.prewrite(t, transaction, key)
 	case 1:
-		machine.resolve(t, transaction, key, rapid.Bool().Draw(t, "is_commit"))
+		machine.resolveLock(t, transaction, key, rapid.Bool().Draw(t, "is_commit"))
 	default:
 		machine.checkTransaction(t, transaction)
 	}
@@ -147,8 +147,8 @@ func (machine *modelMachine) prewrite(t *rapid.T, transaction *modelTransaction,
 	require.Equal(t, machine.model.prewrite(request), outcome)
 }
 
-// resolve follows the protocol: the primary commits only with all locks held, and decides the others.
-func (machine *modelMachine) resolve(t *rapid.T, transaction *modelTransaction, key []byte, isCommit bool) {
+// resolveLock follows the protocol: the primary commits only with all locks held, and decides the others.
+func (machine *modelMachine) resolveLock(t *rapid.T, transaction *modelTransaction, key []byte, isCommit bool) {
 	start, primaryKey := transaction.startTimestamp, transaction.mutations[0].Key
 	primary, isPrimary := machine.model.getKey(primaryKey), bytes.Equal(key, primaryKey)
 	commitTimestamp := primary.findCommit(start)
@@ -161,14 +161,14 @@ func (machine *modelMachine) resolve(t *rapid.T, transaction *modelTransaction, 
 	case isPrimary && !isCommit:
 		commitTimestamp = 0
 	case !isPrimary && commitTimestamp == 0 && !slices.Contains(primary.rollbacks, start):
-		machine.resolve(t, transaction, primaryKey, false)
+		machine.resolveLock(t, transaction, primaryKey, false)
 	}
 	state := machine.findState(key)
 	isUnknown := start < (*state).SafePoint && !machine.model.getKey(key).isLockedBy(start)
 	response := machine.store.apply(state, makeResolve(&pb.ResolveRequest{
 		StartTimestamp: start, CommitTimestamp: commitTimestamp, PrimaryKey: primaryKey, Keys: [][]byte{key},
 	}))
-	expectedTimestamp := machine.model.getKey(key).resolve(start, commitTimestamp, isPrimary)
+	expectedTimestamp := machine.model.getKey(key).resolveLock(start, commitTimestamp, isPrimary)
 	if isPrimary && isUnknown {
 		require.Equal(t, pb.ErrorCode_ERROR_CODE_BELOW_SAFE_POINT, response.Error.GetCode())
 	} else if isPrimary {
@@ -194,7 +194,7 @@ func (machine *modelMachine) checkTransaction(t *rapid.T, transaction *modelTran
 	}
 	expected := &pb.TransactionStatus{}
 	if isDecided {
-		expected = makeStatus(primary.resolve(start, 0, true))
+		expected = makeStatus(primary.resolveLock(start, 0, true))
 	}
 	response := machine.store.apply(state, &pb.DataCommand{Command: &pb.DataCommand_CheckTransaction{CheckTransaction: request}})
 	require.Equal(t, expected, response.TransactionStatus)
@@ -228,7 +228,7 @@ func (machine *modelMachine) ingest(t *rapid.T) {
 	}
 }
 
-func (machine *modelMachine) seal(t *rapid.T) {
+func (machine *modelMachine) sealRange(t *rapid.T) {
 	if machine.now > 20 {
 		machine.store.apply(machine.drawState(t), &pb.DataCommand{Command: &pb.DataCommand_Seal{Seal: &pb.Empty{}}})
 	}
@@ -299,16 +299,16 @@ func (machine *modelMachine) advanceSafePoint(t *rapid.T) {
 	for _, lock := range response.Locks {
 		if actualKeys = append(actualKeys, lock.Key); isResolved {
 			index := slices.IndexFunc(machine.transactions, func(other *modelTransaction) bool { return other.startTimestamp == lock.StartTimestamp })
-			machine.resolve(t, machine.transactions[index], lock.Key, false)
+			machine.resolveLock(t, machine.transactions[index], lock.Key, false)
 		}
 	}
 	require.Equal(t, expectedKeys, actualKeys)
 	machine.store.apply(state, makeSafePointAdvance(request.MaxTimestamp))
 }
 
-// collect interleaves transactions and reads with the collection's batches, and may stop it as a crash would.
-func (machine *modelMachine) collect(t *rapid.T) {
-	err := machine.store.collect(machine.drawState(t), func() error {
+// collectGarbage interleaves transactions and reads with the collection's batches, and may stop it as a crash would.
+func (machine *modelMachine) collectGarbage(t *rapid.T) {
+	err := machine.store.collectGarbage(machine.drawState(t), func() error {
 		machine.checkReads(t)
 		switch rapid.IntRange(0, 9).Draw(t, "interruption") {
 		case 5, 6:

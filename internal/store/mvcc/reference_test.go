@@ -99,8 +99,8 @@ func (model reference) prewrite(request *pb.PrewriteRequest) string {
 	return outcome
 }
 
-// resolve returns the key's commit timestamp, or 0 if it is rolled back.
-func (history *referenceKey) resolve(startTimestamp, commitTimestamp uint64, isPrimary bool) uint64 {
+// resolveLock returns the key's commit timestamp, or 0 if it is rolled back.
+func (history *referenceKey) resolveLock(startTimestamp, commitTimestamp uint64, isPrimary bool) uint64 {
 	if committed := history.findCommit(startTimestamp); committed != 0 {
 		return committed
 	}
