@@ -13,6 +13,9 @@ that random fault tests are unlikely to reach.
 | Pebble: comparer, `LogData` sync, ingestion | The same | No defect. |
 | gRPC message sizes; etcd watch compaction and leases | The same | No defect. |
 
+The last three rows were later checked against the source, which found one defect:
+[raft-pebble-grpc-review.md](raft-pebble-grpc-review.md).
+
 Read without finding a defect: two-phase commit, the determinism of MVCC garbage collection and folding
 across replicas, schema leases, `DROP` and `TRUNCATE`, `kvclient`, the timestamp oracle, meta membership,
 keyspace drop, `store/files`, the build owner, and range split, merge and snapshot.

@@ -85,6 +85,8 @@ func (replica *replica) sendRaftMessage(message *raftpb.Message) {
 		if replica.isQuiescing {
 			return
 		}
+	case raftpb.MsgReadIndexResp:
+		message.Index = new(replica.clampReadIndex(message.GetIndex()))
 	default:
 	}
 	encoded := &pb.RaftMessage{

@@ -258,8 +258,7 @@ func (replica *replica) processRaftOutput() {
 			replica.handleRoleChange(ready.SoftState)
 		}
 		for _, read := range ready.ReadStates {
-			// A single voter answers without a round trip, from a commit index that a restart may have lowered.
-			replica.confirmReads(read.RequestCtx, max(read.Index, replica.termStartIndex))
+			replica.confirmReads(read.RequestCtx, replica.clampReadIndex(read.Index))
 		}
 		for _, message := range ready.Messages {
 			switch message.GetTo() {
@@ -272,6 +271,12 @@ func (replica *replica) processRaftOutput() {
 			}
 		}
 	}
+}
+
+// clampReadIndex raises a leader's readIndex to termStartIndex. With a single voter, Raft answers
+// before the term's first entry commits, from a commit index that a restart may have lowered.
+func (replica *replica) clampReadIndex(readIndex uint64) uint64 {
+	return max(readIndex, replica.termStartIndex)
 }
 
 func (replica *replica) appendEntries(entries []*raftpb.Entry) {
