@@ -22,6 +22,7 @@ import (
 	"rangefill/internal/concurrency"
 	"rangefill/internal/metakv"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/txn"
 )
 
 // The errors below are wrapped with the object's name.
@@ -46,6 +47,8 @@ const (
 	tablePrefix    = catalogPrefix + "tables/"
 	// namePrefix maps DATABASE/TABLE to a table id.
 	namePrefix = "table-names/"
+	// creationTokenPrefix maps a database to a random token that identifies the call that created it.
+	creationTokenPrefix = "database-creation-tokens/"
 	// formerNamePrefix maps the old name of a renamed table to "TABLE VERSION" while gateways may use it.
 	formerNamePrefix = "former-table-names/"
 	// offlinePrefix marks the offline tables, so that anybody can finish a drop or
@@ -65,6 +68,8 @@ const (
 func escapeName(name string) string { return url.PathEscape(strings.ToLower(name)) }
 
 func makeDatabaseKey(database string) string { return databasePrefix + escapeName(database) }
+
+func makeCreationTokenKey(database string) string { return creationTokenPrefix + escapeName(database) }
 
 func makeNamePrefix(database string) string { return namePrefix + escapeName(database) + "/" }
 
@@ -114,18 +119,34 @@ func (catalog *Catalog) commit(ctx context.Context, conditions []metakv.Conditio
 	}
 }
 
-// CreateDatabase fails with ErrDatabaseExists.
+// CreateDatabase fails with ErrDatabaseExists, or with txn.ErrOutcomeUnknown if it may have been applied.
 func (catalog *Catalog) CreateDatabase(ctx context.Context, database *pb.Database) error {
 	value, err := database.MarshalVT()
 	if err != nil {
 		return err
 	}
 	key := makeDatabaseKey(database.Name)
-	result, isAmbiguous, err := catalog.commit(ctx, []metakv.Condition{metakv.RequireAbsent(key)}, metakv.Put(key, value))
-	if err == nil && !result.IsApplied && !isAmbiguous {
-		return fmt.Errorf("%w: %s", ErrDatabaseExists, database.Name)
+	existing, err := catalog.store.Get(ctx, key)
+	if err != nil {
+		return err
 	}
-	return err
+	existsError := fmt.Errorf("%w: %s", ErrDatabaseExists, database.Name)
+	if existing.Exists() {
+		return existsError
+	}
+	tokenKey, token := makeCreationTokenKey(database.Name), fmt.Sprintf("%016x", catalog.runtime.Uint64())
+	result, isAmbiguous, err := catalog.commit(ctx, []metakv.Condition{metakv.RequireAbsent(key)}, metakv.Put(key, value), metakv.Put(tokenKey, []byte(token)))
+	if err != nil || result.IsApplied {
+		return err
+	}
+	if !isAmbiguous {
+		return existsError
+	}
+	// Another token does not prove failure: the database may have been dropped and created again.
+	if stored, err := catalog.store.Get(ctx, tokenKey); err != nil || string(stored.Value) != token {
+		return errors.Join(fmt.Errorf("%w: create database %s", txn.ErrOutcomeUnknown, database.Name), err)
+	}
+	return nil
 }
 
 // DropDatabase drops a database and its tables. An interrupted call leaves some of the tables.
@@ -148,7 +169,7 @@ func (catalog *Catalog) DropDatabase(ctx context.Context, database string) error
 			}
 		}
 		result, _, err := catalog.commit(ctx, []metakv.Condition{metakv.RequireEmptyPrefix(makeNamePrefix(database))},
-			metakv.Delete(makeDatabaseKey(database)))
+			metakv.Delete(makeDatabaseKey(database)), metakv.Delete(makeCreationTokenKey(database)))
 		if err != nil || result.IsApplied {
 			return err
 		}

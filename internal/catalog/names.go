@@ -103,7 +103,7 @@ func (catalog *Catalog) RenameTable(ctx context.Context, tableID uint64, databas
 		formerNameKey := makeFormerNameKey(current.Database, current.Name)
 		renamed, err := catalog.PublishTable(ctx, current, next, pending.conditions, append(pending.operations,
 			metakv.Delete(oldNameKey), metakv.Put(formerNameKey, fmt.Append(nil, tableID, current.Version+1)))...)
-		if errors.Is(err, ErrConflict) {
+		if isUnappliedConflict(err) {
 			continue
 		}
 		if err == nil {

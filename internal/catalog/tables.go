@@ -178,7 +178,7 @@ func (catalog *Catalog) addKeyspaceChanges(ctx context.Context, pending *change,
 }
 
 // commitVersion writes next, with a new activation timestamp, in place of current (nil for a new
-// table). It fails with ErrConflict.
+// table). It fails with ErrConflict. The error also wraps txn.ErrOutcomeUnknown if next may have been written.
 func (catalog *Catalog) commitVersion(ctx context.Context, current, next *pb.Table, pending change) (Table, error) {
 	var err error
 	if next.ActivationTimestamp, err = catalog.cluster.GetTimestamp(ctx); err != nil {
@@ -202,15 +202,24 @@ func (catalog *Catalog) commitVersion(ctx context.Context, current, next *pb.Tab
 	if isAmbiguous {
 		stored, err := catalog.readTable(ctx, next.TableId)
 		if err != nil && !errors.Is(err, ErrTableNotFound) {
-			return Table{}, err
+			return Table{}, fmt.Errorf("%w: %w", txn.ErrOutcomeUnknown, err)
 		}
 		// Only this call can have introduced the activation timestamp, or a new keyspace of rows.
 		if stored.GetActivationTimestamp() == next.ActivationTimestamp ||
 			(next.KeyspaceId != current.GetKeyspaceId() && stored.GetKeyspaceId() == next.KeyspaceId) {
 			return stored, nil
 		}
+		if err != nil || stored.Version > next.Version {
+			return Table{}, fmt.Errorf("%w: %w: version %d of %s.%s may have been published and superseded",
+				ErrConflict, txn.ErrOutcomeUnknown, next.Version, next.Database, next.Name)
+		}
 	}
 	return Table{}, fmt.Errorf("%w: version %d of %s.%s was not published", ErrConflict, next.Version, next.Database, next.Name)
+}
+
+// isUnappliedConflict reports whether err is a conflict after which the publication is known not to be applied.
+func isUnappliedConflict(err error) bool {
+	return errors.Is(err, ErrConflict) && !errors.Is(err, txn.ErrOutcomeUnknown)
 }
 
 // PublishTable makes next the version after current, in one etcd transaction with the caller's
@@ -255,7 +264,7 @@ func (catalog *Catalog) UpdateTable(ctx context.Context, tableID uint64, update 
 		if err == nil {
 			return published, catalog.WaitForOlderLeases(ctx, tableID, published.Version)
 		}
-		if !errors.Is(err, ErrConflict) {
+		if !isUnappliedConflict(err) {
 			return Table{}, err
 		}
 	}
@@ -310,7 +319,7 @@ func (catalog *Catalog) AddTable(ctx context.Context, definition *pb.Table) (Tab
 		return Table{}, err
 	}
 	created, err := catalog.commitVersion(ctx, nil, table, pending)
-	if errors.Is(err, ErrConflict) {
+	if isUnappliedConflict(err) {
 		if _, cause := catalog.prepareName(ctx, table); cause != nil {
 			return Table{}, cause
 		}
