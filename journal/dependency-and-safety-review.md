@@ -33,9 +33,13 @@ keyspace drop, `store/files`, the build owner, and range split, merge and snapsh
 | 7 | Integer arithmetic wrapped: `200-250` returned 18446744073709551566. `UPDATE` stored 127 for a `TINYINT` of 300, and 255 for an unsigned one of -1. | `TestArithmeticIsExactOrOutOfRange`, `gateway/testdata/numbers.sql` |
 | 8 | `SUM`, `GREATEST`, `LEAST` and JSON integers went through `float64`. `GREATEST` of a `DATETIME` and a string returned 0. `ABS` of a `TINYINT` of -128 returned -128. | `gateway/testdata/numbers.sql` |
 | 9 | An upsert that changed only the case of a string reported no affected rows and skipped `ON UPDATE`. | `gateway/testdata/updates.sql` |
+| 10 | A multi-table `UPDATE` removes duplicate rows by hash, and skipped one of `('a\0', 'b')` and `('a', '\0b')`. It now fails with error 1235; the engine's iterator cannot be replaced without losing its row counts. | `gateway/testdata/updates.sql` |
+| 11 | After an ambiguous etcd commit, `TRUNCATE` reported an error if its version had been applied and superseded, and `CREATE DATABASE` reported success for a database that existed. A random token now identifies the creator. An outcome that cannot be proved closes the connection. | `catalog/ambiguous_test.go` |
+| 12 | `ROUND` clamped a large `BIGINT UNSIGNED`, and the smallest `BIGINT` `DIV -1` wrapped. `GREATEST` and `LEAST` compared text as bytes. `AVG`, a windowed `SUM` and JSON text passed to a function went through `float64`. | `gateway/testdata/numbers.sql` |
 
 Defect 8 changed the engine's own suite: the harness converts a decimal `SUM` to a float before it
-compares, and two queries that expect the type `DOUBLE` are skipped.
+compares, and two queries that expect the type `DOUBLE` are skipped. Defect 12 added the same conversion
+for `AVG`, and a skip for a query that expects more than 4 fractional digits.
 
 ## Replacing a damaged replica
 
@@ -78,11 +82,9 @@ Storage and membership:
 - Damage is found only when it is read; there is no background scrub. If all replicas are damaged at one
   key, the range blocks. Corruption inside Pebble stops the store.
 - A voter that a snapshot creates on a restarted store still needs the status of all voters.
-- `TRUNCATE` and `CREATE DATABASE` may report the wrong outcome after an ambiguous etcd commit.
 
 SQL results that differ from MySQL:
 
-- `AVG` and a windowed `SUM` are `DOUBLE`. JSON text passed to a function is parsed with `float64` numbers.
-- `ROUND` clamps the largest `BIGINT UNSIGNED`, and the smallest `BIGINT` `DIV -1` wraps.
-- `GREATEST` and `LEAST` compare text as bytes.
-- A multi-table `UPDATE` removes duplicate rows by hash. It skips one of `('a\0', 'b')` and `('a', '\0b')`.
+- The collation differences that [docs/sql.md](../docs/sql.md#types) lists.
+- `JSON_CONTAINS` fails on an integer of 16 or more digits in its target, and rounds one in its candidate
+  to compare it with a floating-point number.

@@ -19,14 +19,19 @@ const implicitCoercibility = 2
 var collatingFunctions = strings.Fields(`coalesce concat concat_ws elt if ifnull insert left lpad ltrim mid
 	nullif regexp_replace repeat replace reverse right rpad rtrim substr substring substring_index`)
 
+var roundingFunctions = strings.Fields("ceil ceiling floor round truncate")
+
 var getCorrectedFunctions = sync.OnceValue(func() map[string]sql.Function {
 	functions := map[string]sql.Function{}
 	for _, builtIn := range function.BuiltIns {
 		if slices.Contains(collatingFunctions, builtIn.FunctionName()) {
 			functions[builtIn.FunctionName()] = collatingFunction{builtIn}
+		} else if slices.Contains(roundingFunctions, builtIn.FunctionName()) {
+			functions[builtIn.FunctionName()] = sqlnumeric.RoundingFunction{Function: builtIn}
 		}
 	}
-	functions["sum"], functions["greatest"], functions["least"] = sqlnumeric.Sum, collatingFunction{sqlnumeric.Greatest}, collatingFunction{sqlnumeric.Least}
+	functions["sum"], functions["avg"] = sqlnumeric.Sum, sqlnumeric.Average
+	functions["greatest"], functions["least"] = collatingFunction{sqlnumeric.Greatest}, collatingFunction{sqlnumeric.Least}
 	return functions
 })
 

@@ -81,8 +81,8 @@ func (value integer) narrow(resultType sql.Type) any {
 	return nil
 }
 
-// CheckOverflow is a transform.ExprFunc that replaces +, - and * on integers, the negation of
-// an unsigned integer and ABS of a signed one.
+// CheckOverflow is a transform.ExprFunc that replaces +, - and * on integers, DIV, the negation of
+// an unsigned integer, ABS of a signed one, and the parsing of JSON text by a function or a cast.
 func CheckOverflow(ctx *sql.Context, node sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 	switch node := node.(type) {
 	case *expression.Arithmetic:
@@ -101,6 +101,10 @@ func CheckOverflow(ctx *sql.Context, node sql.Expression) (sql.Expression, trans
 			resultType = types.Uint64
 		}
 		return &checkedArithmetic{node, resultType}, transform.NewTree, nil
+	case *expression.IntDiv:
+		if node.Resolved() {
+			return newCheckedDivision(ctx, node), transform.NewTree, nil
+		}
 	case *expression.UnaryMinus:
 		if node.Resolved() && types.IsUnsigned(node.Child.Type(ctx)) {
 			return &checkedSign{Expression: node, operand: node.Child}, transform.NewTree, nil
@@ -110,7 +114,7 @@ func CheckOverflow(ctx *sql.Context, node sql.Expression) (sql.Expression, trans
 			return &checkedSign{Expression: node, operand: node.Child, isAbsolute: true}, transform.NewTree, nil
 		}
 	}
-	return node, transform.SameTree, nil
+	return wrapJSONArguments(ctx, node)
 }
 
 func replaceChildren(ctx *sql.Context, original sql.Expression, children []sql.Expression) (sql.Expression, error) {

@@ -8,8 +8,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
-// Greatest and Least compare integers, decimals and times in their own types. The engine's
-// functions pass them through a float64, and return 0 for a time and a string.
+// Greatest and Least compare integers, decimals and times in their own types, and text under its collation.
+// The engine's functions pass numbers through a float64, compare text as bytes, and return 0 for a time and a string.
 var (
 	Greatest = makeExtremum("greatest", function.NewGreatest, 1)
 	Least    = makeExtremum("least", function.NewLeast, -1)
@@ -48,8 +48,19 @@ func chooseExtremumType(ctx *sql.Context, arguments []sql.Expression) sql.Type {
 		return types.MustCreateColumnDecimalType(types.DecimalTypeMaxPrecision, scale)
 	case slices.ContainsFunc(argumentTypes, types.IsTime) && areAll(func(current sql.Type) bool { return types.IsTime(current) || types.IsTextOnly(current) }):
 		return types.DatetimeMaxPrecision
+	case areAll(types.IsTextOnly):
+		return types.CreateLongText(resolveCollation(ctx, arguments))
 	}
 	return nil
+}
+
+func resolveCollation(ctx *sql.Context, arguments []sql.Expression) sql.CollationID {
+	collation, coercibility := sql.GetCoercibility(ctx, arguments[0])
+	for _, argument := range arguments[1:] {
+		nextCollation, nextCoercibility := sql.GetCoercibility(ctx, argument)
+		collation, coercibility = sql.ResolveCoercibility(collation, coercibility, nextCollation, nextCoercibility)
+	}
+	return collation
 }
 
 type exactExtremum struct {
@@ -59,6 +70,10 @@ type exactExtremum struct {
 }
 
 func (call *exactExtremum) Type(*sql.Context) sql.Type { return call.resultType }
+
+func (call *exactExtremum) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
+	return sql.GetCoercibility(ctx, call.Expression)
+}
 
 func (call *exactExtremum) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
 	changed, err := call.Expression.WithChildren(ctx, children...)

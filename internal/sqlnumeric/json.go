@@ -4,8 +4,13 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"math"
+	"slices"
 	"strconv"
 
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
@@ -60,4 +65,56 @@ func convertNumbers(value any) any {
 		return approximation
 	}
 	return value
+}
+
+// documentArgumentCounts is the number of leading arguments that each function parses as JSON.
+var documentArgumentCounts = map[string]int{
+	"json_array_append": 1, "json_array_insert": 1, "json_extract": 1, "json_insert": 1, "json_pretty": 1, "json_remove": 1,
+	"json_replace": 1, "json_set": 1, "json_type": 1, "json_value": 1, "json_contains": 2, "json_overlaps": 2,
+	"json_merge": math.MaxInt, "json_merge_patch": math.MaxInt, "json_merge_preserve": math.MaxInt,
+}
+
+// wrapJSONArguments wraps in jsonArgument the text that node would parse as JSON.
+func wrapJSONArguments(ctx *sql.Context, node sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	documentCount := 0
+	if call, isCall := node.(sql.FunctionExpression); isCall {
+		documentCount = documentArgumentCounts[call.FunctionName()]
+	} else if cast, isCast := node.(*expression.Convert); isCast && types.IsJSON(cast.Type(ctx)) {
+		documentCount = 1
+	}
+	if documentCount == 0 || !node.Resolved() {
+		return node, transform.SameTree, nil
+	}
+	arguments, identity := slices.Clone(node.Children()), transform.SameTree
+	for index, argument := range arguments[:min(documentCount, len(arguments))] {
+		if _, isWrapped := argument.(*jsonArgument); !isWrapped && !types.IsJSON(argument.Type(ctx)) {
+			arguments[index], identity = &jsonArgument{argument}, transform.NewTree
+		}
+	}
+	if identity == transform.SameTree {
+		return node, identity, nil
+	}
+	node, err := node.WithChildren(ctx, arguments...)
+	return node, identity, err
+}
+
+// jsonArgument parses a JSON text that has a long number. It leaves other values, and invalid text, to the engine.
+type jsonArgument struct {
+	sql.Expression
+}
+
+func (argument *jsonArgument) Children() []sql.Expression {
+	return []sql.Expression{argument.Expression}
+}
+
+func (*jsonArgument) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &jsonArgument{children[0]}, nil
+}
+
+func (argument *jsonArgument) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	value, err := argument.Expression.Eval(ctx, row)
+	if text, isText := value.(string); isText && err == nil && hasLongNumber([]byte(text)) && json.Valid([]byte(text)) {
+		return ParseJSON(ctx, []byte(text))
+	}
+	return value, err
 }

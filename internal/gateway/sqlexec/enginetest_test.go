@@ -148,6 +148,7 @@ var skipReasons = []skipReason{
 	makeSkip(`(is_free|is_used|release)_lock`, "these depend on an earlier GET_LOCK, which is not supported"),
 	makeSkip(`\nflush \w+ logs`, "there are no logs to flush, so the statement is rejected"),
 	makeSkip(`sum\(.?c3.?\) \+ +min\(`, "the suite expects SUM of integers to have the type DOUBLE"),
+	makeSkip(`first_value\(pk\).*avg\(v2\) over \(partition by v1 order by pk\)`, "the suite expects AVG of integers to have more than 4 fractional digits"),
 	makeSkip(`add primary key`, "the primary key cannot be changed"),
 	makeSkip(`\nshow (databases|schemas)$|information_schema.schemata`, "the result includes the database rangefill"),
 	makeSkip(`show full processlist`, "the suite's own harness has an empty process list"),

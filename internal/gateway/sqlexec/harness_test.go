@@ -125,8 +125,8 @@ func (harness *harness) Query(ctx *sql.Context, text string) (sql.Schema, sql.Ro
 
 // EvaluateQueryResults is the suites' default check, which CheckResults applies for a nil harness.
 func (harness *harness) EvaluateQueryResults(t *testing.T, expected []sql.Row, expectedColumns []*sql.Column, columns sql.Schema, rows []sql.Row, text string, _ queries.WrapBehavior) {
-	// The suites expect the engine's SUM, which is a DOUBLE.
-	if strings.Contains(strings.ToLower(text), "sum(") && len(expected) > 0 {
+	// The suites expect the engine's SUM and AVG, which are DOUBLE.
+	if lowercase := strings.ToLower(text); (strings.Contains(lowercase, "sum(") || strings.Contains(lowercase, "avg(")) && len(expected) > 0 {
 		for _, row := range rows {
 			for index, value := range row {
 				isFloat := func(expectedRow sql.Row) bool { _, ok := expectedRow[index].(float64); return ok }

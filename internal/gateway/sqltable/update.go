@@ -6,14 +6,33 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/hash"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+
+	"rangefill/internal/gateway/sqlerror"
 )
 
 // updateTarget is a table that an UPDATE assigns to, whose columns start at offset in the source's rows.
 type updateTarget struct {
 	table  *Table
 	offset int
+	// rowKeysByHash holds the matched rows by the engine's hash. It is nil without a join.
+	rowKeysByHash map[uint64]string
+}
+
+// checkHashCollision fails if oldRow has the hash of another matched row. The engine updates a joined
+// row once per hash, so it would skip oldRow. ('a\0', 'b') and ('a', '\0b') have the same hash.
+func (target updateTarget) checkHashCollision(ctx *sql.Context, oldRow sql.Row, rowKey []byte) error {
+	rowHash, err := hash.HashOf(ctx, nil, oldRow)
+	if err != nil {
+		return err
+	}
+	if otherKey, isPresent := target.rowKeysByHash[rowHash]; isPresent && otherKey != string(rowKey) {
+		return sqlerror.NewNotSupported("a multi-table UPDATE of two rows of %s with the same hash, such as rows that differ only in the position of a NUL byte; use a single-table UPDATE", target.table.Name())
+	}
+	target.rowKeysByHash[rowHash] = string(rowKey)
+	return nil
 }
 
 // unchangedRowLocker records the rows that an UPDATE matches and leaves as they are. The engine
@@ -46,7 +65,11 @@ func LockUnchangedRows(ctx *sql.Context, source *plan.UpdateSource, rows sql.Row
 		if table, isStored := updatable.(*Table); isStored {
 			// Without a join, the columns have the table's name and not its alias.
 			offset := slices.IndexFunc(columns, func(column *sql.Column) bool { return strings.EqualFold(column.Source, named.Name()) })
-			locker.targets = append(locker.targets, updateTarget{table, max(offset, 0)})
+			target := updateTarget{table: table, offset: max(offset, 0)}
+			if len(columns) > len(table.schema.columnIndexes) {
+				target.rowKeysByHash = map[uint64]string{}
+			}
+			locker.targets = append(locker.targets, target)
 		}
 		return false
 	})
@@ -67,18 +90,23 @@ func (locker *unchangedRowLocker) Next(ctx *sql.Context) (sql.Row, error) {
 			return nil, err
 		}
 		// An outer join supplies a row of NULLs where the table has no match.
-		if !isUnchanged || oldRow[schema.Descriptor.PrimaryKey[0].ColumnIndex] == nil {
+		if !isUnchanged && target.rowKeysByHash == nil || oldRow[schema.Descriptor.PrimaryKey[0].ColumnIndex] == nil {
 			continue
 		}
 		statement := target.table.session.GetStatement()
 		rowKey, _, err := statement.getEditor(schema).encodeRow(ctx, oldRow, schema.Codec.RestoreFields)
-		if err == nil {
+		if err == nil && target.rowKeysByHash != nil {
+			err = target.checkHashCollision(ctx, oldRow, rowKey)
+		}
+		if err == nil && isUnchanged {
 			err = statement.requireLease(ctx, schema, true)
 		}
 		if err != nil {
 			return nil, err
 		}
-		statement.lockedRowKeys = append(statement.lockedRowKeys, rowKey)
+		if isUnchanged {
+			statement.lockedRowKeys = append(statement.lockedRowKeys, rowKey)
+		}
 	}
 	return row, nil
 }
