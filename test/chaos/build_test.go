@@ -23,8 +23,8 @@ import (
 // indexDefinition is an index on history.Table.
 type indexDefinition struct {
 	history.IndexProbe
-	keyParts string
-	isUnique bool
+	keyParts              string
+	isUnique, isInvisible bool
 }
 
 func makeCustomerIndex(name string) indexDefinition {
@@ -46,14 +46,17 @@ var (
 func formatCreateStatement(indexes []indexDefinition) string {
 	var clauses []string
 	for _, index := range indexes {
-		kind := "INDEX"
+		kind, option := "INDEX", ""
+		if index.isInvisible {
+			option = " INVISIBLE"
+		}
 		if index.isUnique {
 			kind = "UNIQUE INDEX"
 		}
 		if len(indexes) == 1 {
-			return fmt.Sprintf("CREATE %s %s ON %s (%s)", kind, index.Name, history.Table, index.keyParts)
+			return fmt.Sprintf("CREATE %s %s ON %s (%s)%s", kind, index.Name, history.Table, index.keyParts, option)
 		}
-		clauses = append(clauses, fmt.Sprintf("ADD %s %s (%s)", kind, index.Name, index.keyParts))
+		clauses = append(clauses, fmt.Sprintf("ADD %s %s (%s)%s", kind, index.Name, index.keyParts, option))
 	}
 	return "ALTER TABLE " + history.Table + " " + strings.Join(clauses, ", ")
 }

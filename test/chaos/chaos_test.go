@@ -33,12 +33,21 @@ const (
 	minMidBuildFaultCount = 5
 )
 
+// collatedExpression yields text in which different statuses are equal under the collation.
+const collatedExpression = "(CONCAT(SUBSTRING('aAéEZ', status % 5 + 1, 1), customer_id) COLLATE utf8mb4_0900_ai_ci)"
+
 var indexChoices = []indexDefinition{
 	customerIndex,
 	{IndexProbe: history.IndexProbe{Name: "idx_descending", Expression: "customer_id", Columns: "id, customer_id, status"}, keyParts: "customer_id DESC, status DESC"},
 	uniqueIndex,
 	{IndexProbe: history.IndexProbe{Name: "idx_expression", Expression: "(customer_id + status)", Columns: "id"}, keyParts: "(customer_id + status)"},
 	{IndexProbe: history.IndexProbe{Name: "idx_prefix", Expression: "customer_id", Columns: "id, customer_id"}, keyParts: "customer_id, padding_1(4)"},
+	{IndexProbe: history.IndexProbe{Name: "idx_collated", Expression: collatedExpression, Columns: "id, " + collatedExpression}, keyParts: collatedExpression},
+	{
+		IndexProbe: history.IndexProbe{Name: "idx_unique_collated", Expression: collatedExpression, Columns: "id, created_at, amount_cents"},
+		keyParts:   collatedExpression + ", created_at, amount_cents", isUnique: true,
+	},
+	{IndexProbe: history.IndexProbe{Name: "idx_invisible", Expression: "customer_id", Columns: "id, customer_id"}, keyParts: "customer_id, status", isInvisible: true},
 }
 
 // scheduledFault is one entry of a seed's schedule.
@@ -293,6 +302,29 @@ func runChaosSeed(t *testing.T, seed uint64) {
 	cluster.executeIdempotent("UPDATE " + history.Table + " SET customer_id = customer_id + 1 WHERE id IN (" + strings.Join(rowIDs, ",") + ")")
 	for _, index := range indexes {
 		cluster.runCommand("index", "verify", history.Table, index.Name)
+		cluster.checkIndexAnswersProbe(index)
 	}
 	cluster.runCommand("range", "check")
+}
+
+// checkIndexAnswersProbe runs the probe's query once without faults. The recorded probes discard
+// errors, so they would accept an index through which every query fails.
+func (cluster *testCluster) checkIndexAnswersProbe(index indexDefinition) {
+	t, ctx, session := cluster.t, cluster.makeStepContext(), cluster.openSession(0, false)
+	queryLines := func(query string, arguments ...any) []string {
+		lines, err := session.QueryLines(ctx, query, arguments...)
+		require.NoError(t, err, query)
+		require.NotEmpty(t, lines, query)
+		return lines
+	}
+	value := queryLines("SELECT " + index.Expression + " FROM " + history.Table + " WHERE id = 1000")[0]
+	formatQuery := func(indexName string) string {
+		return "SELECT " + index.Columns + " FROM " + history.Table + " FORCE INDEX (`" + indexName + "`) WHERE " + index.Expression + " = ? AND id <= 50000"
+	}
+	if index.isInvisible {
+		_, err := session.Query(ctx, formatQuery(index.Name), value)
+		require.EqualValues(t, history.UnknownIndexErrorNumber, history.GetErrorNumber(err), "error=%v", err)
+		cluster.executeAll(session, "ALTER TABLE "+history.Table+" ALTER INDEX "+index.Name+" VISIBLE")
+	}
+	require.ElementsMatch(t, queryLines(formatQuery("PRIMARY"), value), queryLines(formatQuery(index.Name), value))
 }

@@ -103,7 +103,7 @@ func (prober *indexProber) compareQueries(ctx context.Context, session *Session)
 	}
 	for _, hint := range []string{"FORCE INDEX (`PRIMARY`)", "", "FORCE INDEX (" + prober.Name + ")", "IGNORE INDEX (" + prober.Name + ")"} {
 		lines, err := session.QueryLines(ctx, formatQuery(hint), sample.value)
-		if strings.Contains(hint, prober.Name) && GetErrorNumber(err) == unknownIndexErrorNumber {
+		if strings.Contains(hint, prober.Name) && GetErrorNumber(err) == UnknownIndexErrorNumber {
 			break
 		}
 		if err != nil {

@@ -16,7 +16,7 @@ import (
 const (
 	DuplicateKeyErrorNumber = 1062
 	InterruptedErrorNumber  = 1317
-	unknownIndexErrorNumber = 1176
+	UnknownIndexErrorNumber = 1176
 )
 
 const dialTimeout = 2 * time.Second
