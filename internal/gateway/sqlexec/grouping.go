@@ -50,6 +50,8 @@ func (builder groupingBuilder) Build(ctx *sql.Context, node sql.Node, outerRow s
 		return iters.NewDistinctIter(ctx, rows, rowHasher(child.Schema(ctx))), nil
 	case *plan.GroupBy:
 		return builder.buildGroupBy(ctx, node, outerRow)
+	case *plan.Window:
+		return builder.buildWindow(ctx, node, outerRow)
 	case *plan.SetOp:
 		return builder.buildSetOperation(ctx, node, outerRow)
 	case *plan.InsertInto:
@@ -75,6 +77,27 @@ func (builder groupingBuilder) buildGroupBy(ctx *sql.Context, node *plan.GroupBy
 		if count, ok := selected.(*aggregation.CountDistinct); ok {
 			if operands, hasText := digestOperands(ctx, count.Children()); hasText {
 				corrected.SelectDeps[position], isChanged = aggregation.NewCountDistinct(operands...), true
+			}
+		} else if concatenation, ok := selected.(*aggregation.GroupConcat); ok {
+			corrected.SelectDeps[position], isChanged = correctedGroupConcat{concatenation}, true
+		}
+	}
+	if !isChanged {
+		return nil, nil //nolint:nilnil // The engine then builds the node.
+	}
+	return builder.engine.Build(ctx, &corrected, outerRow)
+}
+
+// buildWindow makes PARTITION BY ignore the trailing spaces of PAD SPACE operands.
+func (builder groupingBuilder) buildWindow(ctx *sql.Context, node *plan.Window, outerRow sql.Row) (sql.RowIter, error) {
+	corrected, isChanged := *node, false
+	corrected.SelectExprs = slices.Clone(node.SelectExprs)
+	for position, selected := range node.SelectExprs {
+		if call, ok := selected.(sql.WindowAdaptableExpression); ok && call.Window() != nil {
+			if operands, hasPadded := trimPaddedOperands(ctx, call.Window().PartitionBy); hasPadded {
+				window := *call.Window()
+				window.PartitionBy = operands
+				corrected.SelectExprs[position], isChanged = call.WithWindow(ctx, &window), true
 			}
 		}
 	}
