@@ -102,9 +102,9 @@ func New(runtime concurrency.Runtime, store metakv.Store, cluster Cluster) *Cata
 	return &Catalog{runtime: runtime, store: store, cluster: cluster}
 }
 
-// commit repeats an etcd transaction until it gets an answer. If isAmbiguous, an earlier attempt may
+// commitOperations repeats an etcd transaction until it gets an answer. If isAmbiguous, an earlier attempt may
 // be the reason why the conditions failed.
-func (catalog *Catalog) commit(ctx context.Context, conditions []metakv.Condition, operations ...metakv.Operation) (result metakv.CommitResult, isAmbiguous bool, err error) {
+func (catalog *Catalog) commitOperations(ctx context.Context, conditions []metakv.Condition, operations ...metakv.Operation) (result metakv.CommitResult, isAmbiguous bool, err error) {
 	var backoff concurrency.Backoff
 	for ; ; isAmbiguous = true {
 		attemptContext, cancel := catalog.runtime.WithTimeout(ctx, commitTimeout)
@@ -135,7 +135,7 @@ func (catalog *Catalog) CreateDatabase(ctx context.Context, database *pb.Databas
 		return existsError
 	}
 	tokenKey, token := makeCreationTokenKey(database.Name), fmt.Sprintf("%016x", catalog.runtime.Uint64())
-	result, isAmbiguous, err := catalog.commit(ctx, []metakv.Condition{metakv.RequireAbsent(key)}, metakv.Put(key, value), metakv.Put(tokenKey, []byte(token)))
+	result, isAmbiguous, err := catalog.commitOperations(ctx, []metakv.Condition{metakv.RequireAbsent(key)}, metakv.Put(key, value), metakv.Put(tokenKey, []byte(token)))
 	if err != nil || result.IsApplied {
 		return err
 	}
@@ -168,7 +168,7 @@ func (catalog *Catalog) DropDatabase(ctx context.Context, database string) error
 				return err
 			}
 		}
-		result, _, err := catalog.commit(ctx, []metakv.Condition{metakv.RequireEmptyPrefix(makeNamePrefix(database))},
+		result, _, err := catalog.commitOperations(ctx, []metakv.Condition{metakv.RequireEmptyPrefix(makeNamePrefix(database))},
 			metakv.Delete(makeDatabaseKey(database)), metakv.Delete(makeCreationTokenKey(database)))
 		if err != nil || result.IsApplied {
 			return err

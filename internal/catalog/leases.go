@@ -255,7 +255,7 @@ func (manager *LeaseManager) extendLease(ctx context.Context, lease *Lease) erro
 	if expiry <= previousExpiry {
 		return nil
 	}
-	result, _, err := manager.catalog.commit(ctx, []metakv.Condition{lease.Table.RequireCurrent()},
+	result, _, err := manager.catalog.commitOperations(ctx, []metakv.Condition{lease.Table.RequireCurrent()},
 		metakv.Put(lease.grantPrefix+strconv.FormatUint(expiry, 10), nil), metakv.Delete(lease.grantPrefix+strconv.FormatUint(previousExpiry, 10)))
 	if err != nil {
 		return err
@@ -364,7 +364,7 @@ func (manager *LeaseManager) startDeletion(lease *Lease) {
 		// After one TTL the lease has expired, and the next schema change deletes it.
 		ctx, cancel := manager.catalog.runtime.WithTimeout(context.Background(), manager.ttl)
 		defer cancel()
-		_, _, _ = manager.catalog.commit(ctx, nil, metakv.DeletePrefix(lease.grantPrefix))
+		_, _, _ = manager.catalog.commitOperations(ctx, nil, metakv.DeletePrefix(lease.grantPrefix))
 		manager.condition.Lock()
 		defer manager.condition.Unlock()
 		manager.deletionCount--

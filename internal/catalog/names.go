@@ -110,7 +110,7 @@ func (catalog *Catalog) RenameTable(ctx context.Context, tableID uint64, databas
 			err = catalog.WaitForOlderLeases(ctx, tableID, renamed.Version)
 		}
 		if err == nil {
-			_, _, err = catalog.commit(ctx, []metakv.Condition{metakv.RequireModifiedAt(formerNameKey, renamed.Revision)}, metakv.Delete(formerNameKey))
+			_, _, err = catalog.commitOperations(ctx, []metakv.Condition{metakv.RequireModifiedAt(formerNameKey, renamed.Revision)}, metakv.Delete(formerNameKey))
 		}
 		return renamed, err
 	}

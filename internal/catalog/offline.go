@@ -80,7 +80,7 @@ func (catalog *Catalog) finishDrop(ctx context.Context, tableID uint64) error {
 		return err
 	}
 	// A dropping table has no next version, so the condition fails only if the drop is finished.
-	_, _, err = catalog.commit(ctx, pending.conditions, pending.operations...)
+	_, _, err = catalog.commitOperations(ctx, pending.conditions, pending.operations...)
 	return err
 }
 

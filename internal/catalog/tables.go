@@ -192,7 +192,7 @@ func (catalog *Catalog) commitVersion(ctx context.Context, current, next *pb.Tab
 		return Table{}, err
 	}
 	operations := append(pending.operations, metakv.Put(makeIDKey(tablePrefix, next.TableId), value))
-	result, isAmbiguous, err := catalog.commit(ctx, pending.conditions, operations...)
+	result, isAmbiguous, err := catalog.commitOperations(ctx, pending.conditions, operations...)
 	if err != nil {
 		return Table{}, err
 	}

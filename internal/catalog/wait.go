@@ -66,7 +66,7 @@ func (catalog *Catalog) WaitForOlderLeases(ctx context.Context, tableID, version
 			return err
 		}
 		if currentTimestamp >= lastExpiry {
-			_, _, err := catalog.commit(ctx, nil, deletions[:min(len(deletions), metakv.MaxOperationCount)]...)
+			_, _, err := catalog.commitOperations(ctx, nil, deletions[:min(len(deletions), metakv.MaxOperationCount)]...)
 			return err
 		}
 		remaining := keys.GetWallTime(lastExpiry).Sub(keys.GetWallTime(currentTimestamp)) + time.Millisecond

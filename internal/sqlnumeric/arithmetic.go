@@ -67,8 +67,8 @@ func addIntegers(left, right integer) (sum integer, hasOverflowed bool) {
 	return integer{left.magnitude - right.magnitude, left.isNegative}, false
 }
 
-// narrow returns the value as resultType, which is Int64 or Uint64, or nil if it does not fit.
-func (value integer) narrow(resultType sql.Type) any {
+// convertToType returns the value as resultType, which is Int64 or Uint64, or nil if it does not fit.
+func (value integer) convertToType(resultType sql.Type) any {
 	isNegative := value.isNegative && value.magnitude != 0
 	switch {
 	case resultType == types.Uint64 && !isNegative:
@@ -160,7 +160,7 @@ func (operation *checkedArithmetic) Eval(ctx *sql.Context, row sql.Row) (any, er
 		right.isNegative = right.isNegative != (operation.Op == "-")
 		result, hasOverflowed = addIntegers(left, right)
 	}
-	if value := result.narrow(operation.resultType); value != nil && !hasOverflowed {
+	if value := result.convertToType(operation.resultType); value != nil && !hasOverflowed {
 		return value, nil
 	}
 	return nil, sql.ErrValueOutOfRange.New(operation, operation.resultType)
@@ -192,7 +192,7 @@ func (operation *checkedSign) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		}
 		return unchecked.Eval(ctx, row)
 	}
-	if result := (integer{operand.magnitude, !operation.isAbsolute && !operand.isNegative}).narrow(types.Int64); result != nil {
+	if result := (integer{operand.magnitude, !operation.isAbsolute && !operand.isNegative}).convertToType(types.Int64); result != nil {
 		return result, nil
 	}
 	return nil, sql.ErrValueOutOfRange.New(operation, types.Int64)

@@ -54,7 +54,7 @@ func (division *checkedDivision) Eval(ctx *sql.Context, row sql.Row) (any, error
 		}
 		quotient, _ = convertToInteger(value)
 	}
-	if value := quotient.narrow(division.resultType); value != nil {
+	if value := quotient.convertToType(division.resultType); value != nil {
 		return value, nil
 	}
 	return nil, sql.ErrValueOutOfRange.New(division, division.resultType)
@@ -123,7 +123,7 @@ func (call *checkedRounding) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if result := (integer{whole.Coeff.Uint64(), whole.Negative}).narrow(call.resultType); result != nil && whole.Coeff.IsUint64() {
+	if result := (integer{whole.Coeff.Uint64(), whole.Negative}).convertToType(call.resultType); result != nil && whole.Coeff.IsUint64() {
 		return result, nil
 	}
 	return nil, sql.ErrValueOutOfRange.New(call, call.resultType)

@@ -179,7 +179,7 @@ func (replica *replica) applySplit(next appliedState, split *pb.SplitRequest) {
 		// Every replica reports the child, because all of them may apply the split as followers.
 		manager.reports.addReplica(child, true)
 		if replica.isLeader.Load() {
-			child.doubtLeader()
+			child.suspectLeader()
 			child.campaignIfDue()
 		} else {
 			child.postponeCampaign(1)

@@ -56,8 +56,8 @@ func (replica *replica) isDeferrable(followerID uint64) bool {
 		replica.manager.tick > replica.eagerCommitEndTick && replica.transferEndTick == 0
 }
 
-// noteFollowerResponse makes the first follower to answer the urgent one.
-func (replica *replica) noteFollowerResponse(message receivedMessage) {
+// recordFollowerResponse makes the first follower to answer the urgent one.
+func (replica *replica) recordFollowerResponse(message receivedMessage) {
 	if message.getRaftType() == raftpb.MsgHeartbeatResp {
 		if replica.urgentFollowerID == 0 {
 			replica.urgentFollowerID = message.FromReplicaId

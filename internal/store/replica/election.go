@@ -109,12 +109,12 @@ func (replica *replica) handleRoleChange(state *raft.SoftState) {
 	if state.Lead == raft.None {
 		replica.leaderID = 0
 	} else {
-		replica.noteLeader(state.Lead, replica.findStoreID(state.Lead))
+		replica.recordLeader(state.Lead, replica.findStoreID(state.Lead))
 	}
 	if state.RaftState == raft.StateCandidate {
 		// A real vote needs two syncs, so it gets more time than a pre-vote.
 		replica.postponeCampaign(2)
-		replica.doubtLeader()
+		replica.suspectLeader()
 	}
 	if wasLeader == isLeader {
 		return
@@ -131,13 +131,13 @@ func (replica *replica) handleRoleChange(state *raft.SoftState) {
 		replica.manager.leaderCount.Add(-1)
 		if replica.leaderID == 0 {
 			replica.postponeCampaign(2)
-			replica.doubtLeader()
+			replica.suspectLeader()
 		}
 	}
 }
 
-// noteLeader records a sign of life from a leader.
-func (replica *replica) noteLeader(leaderID, storeID uint64) {
+// recordLeader records a sign of life from a leader.
+func (replica *replica) recordLeader(leaderID, storeID uint64) {
 	if replica.leaderID != leaderID {
 		replica.leaderID = leaderID
 		replica.leaderStoreHint.Store(storeID)
@@ -146,8 +146,8 @@ func (replica *replica) noteLeader(leaderID, storeID uint64) {
 	replica.silentTicks, replica.campaignCount, replica.nextCampaignTick, replica.isLeaderDoubted = 0, 0, 0, false
 }
 
-// doubtLeader makes a follower check at its next tick that the group has a leader.
-func (replica *replica) doubtLeader() {
+// suspectLeader makes a follower check at its next tick that the group has a leader.
+func (replica *replica) suspectLeader() {
 	replica.isLeaderDoubted = !replica.isLeader.Load()
 	replica.wakeUp()
 }
@@ -155,7 +155,7 @@ func (replica *replica) doubtLeader() {
 // forgetLeader schedules a campaign. The survivors of a failure start at different ticks.
 func (replica *replica) forgetLeader() {
 	replica.leaderID = 0
-	replica.doubtLeader()
+	replica.suspectLeader()
 	members := replica.getDescriptor().Replicas
 	var rank uint64
 	for offset := range uint64(len(members)) {
@@ -190,7 +190,7 @@ func (replica *replica) campaignIfDue() {
 	}
 	replica.postponeCampaign(1)
 	replica.campaignCount++
-	replica.doubtLeader()
+	replica.suspectLeader()
 	if replica.canCampaign() {
 		_ = replica.loadNode().Campaign()
 		return
@@ -210,9 +210,9 @@ func (replica *replica) admitVoteRequest(message receivedMessage) bool {
 	if isPreVote && replica.leaderID != 0 && replica.leaderID != message.FromReplicaId {
 		// A working leader is not disturbed. The candidate learns of it, or a follower checks on it.
 		if replica.isLeader.Load() {
-			replica.answerStatusRequest(message)
+			replica.handleStatusRequest(message)
 		} else {
-			replica.doubtLeader()
+			replica.suspectLeader()
 			replica.requestStatus(replica.findStoreID(replica.leaderID), replica.leaderID)
 		}
 		return false
@@ -224,7 +224,7 @@ func (replica *replica) admitVoteRequest(message receivedMessage) bool {
 			responseType = raftpb.MsgPreVoteResp
 		}
 		replica.manager.sendReply(message, &pb.RaftMessage{RaftType: int32(responseType), Term: record.Term, IsRejection: true})
-		replica.doubtLeader()
+		replica.suspectLeader()
 		return false
 	}
 	if isPreVote && replica.role == raft.StatePreCandidate && replica.campaignCount == 1 &&
@@ -235,7 +235,7 @@ func (replica *replica) admitVoteRequest(message receivedMessage) bool {
 		return true
 	}
 	replica.leaderID = 0
-	replica.doubtLeader()
+	replica.suspectLeader()
 	if !candidate.isBefore(own) {
 		if isPreVote {
 			replica.nextCampaignTick = max(replica.nextCampaignTick, replica.manager.tick+minCampaignTicks)

@@ -51,7 +51,7 @@ type View struct {
 func (view *View) Close() {
 	_ = view.Reader.Close()
 	if view.manager != nil {
-		view.manager.pins.release(view.State)
+		view.manager.pins.unpinState(view.State)
 	}
 }
 

@@ -127,14 +127,14 @@ func (manager *Manager) handleMessage(message receivedMessage) {
 	case message.Kind == kindStatusResponse:
 		replica.handleStatusResponse(message)
 	case message.Kind == kindStatusRequest || isRemoved(replica.getDescriptor(), message.FromReplicaId):
-		replica.answerStatusRequest(message)
+		replica.handleStatusRequest(message)
 	case message.Kind == kindSnapshotRequest:
 		if member := findMember(replica.getDescriptor(), message.FromReplicaId); member != nil {
 			replica.startSnapshot(member)
 		}
 	case message.Kind == kindLeaderRequest:
-		replica.doubtLeader()
-		replica.answerStatusRequest(message)
+		replica.suspectLeader()
+		replica.handleStatusRequest(message)
 	case replica.isAbstaining:
 		replica.deferUntilRecovered(message)
 	default:
@@ -207,7 +207,7 @@ func (replica *replica) handleProtocolMessage(message receivedMessage) {
 		}
 	case raftpb.MsgReadIndex:
 		if !replica.isLeader.Load() {
-			replica.answerStatusRequest(message)
+			replica.handleStatusRequest(message)
 			return
 		}
 		replica.sendCommitsEagerly()
@@ -219,10 +219,10 @@ func (replica *replica) handleProtocolMessage(message receivedMessage) {
 		if len(message.Context) == 0 || replica.lastProbeTick != replica.manager.tick {
 			replica.isProbingFollower, replica.lastProbeTick = true, replica.manager.tick
 		}
-		replica.noteFollowerResponse(message)
+		replica.recordFollowerResponse(message)
 	case raftpb.MsgAppResp:
 		replica.isProbingFollower = replica.isProbingFollower || message.IsRejection
-		replica.noteFollowerResponse(message)
+		replica.recordFollowerResponse(message)
 	default:
 	}
 	replica.stepMessage(decodeRaftMessage(message.RaftMessage, entryCount))
@@ -242,7 +242,7 @@ func (replica *replica) handleLeaderMessage(message receivedMessage) bool {
 		replica.rejectLeaderAfterLogLoss(message.Term)
 		return false
 	}
-	replica.noteLeader(message.FromReplicaId, message.sender.storeID)
+	replica.recordLeader(message.FromReplicaId, message.sender.storeID)
 	if replica.isApplyBlocked {
 		replica.manager.sendReply(message, &pb.RaftMessage{Kind: kindSnapshotRequest})
 	}

@@ -260,7 +260,7 @@ func (manager *Manager) handleBatch(batch *pb.RaftBatch) {
 		manager.handleMessage(receivedMessage{message, sender, batch.SessionId})
 	}
 	for _, request := range batch.Requests {
-		manager.tasks.Go(func() { manager.answerPeerRequest(sender, request) })
+		manager.tasks.Go(func() { manager.handlePeerRequest(sender, request) })
 	}
 	for _, response := range batch.Responses {
 		if call := manager.calls[response.RequestId]; call != nil {
@@ -296,7 +296,7 @@ func (manager *Manager) callPeer(ctx context.Context, storeID uint64, request *p
 	return response
 }
 
-func (manager *Manager) answerPeerRequest(sender *peer, request *pb.PeerRequest) {
+func (manager *Manager) handlePeerRequest(sender *peer, request *pb.PeerRequest) {
 	ctx, cancel := manager.withTickTimeout(manager.lifetime, requestTimeoutTicks)
 	defer cancel()
 	response := manager.executePeerRequest(ctx, request)

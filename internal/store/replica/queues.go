@@ -50,7 +50,7 @@ func (queues *requestQueues) hasRequests() bool {
 	return len(queues.parkedRequests)+len(queues.proposals)+len(queues.readRounds)+len(queues.watchers) > 0
 }
 
-func (replica *replica) parkRequest(pending *request) {
+func (replica *replica) deferRequest(pending *request) {
 	manager := replica.manager
 	switch {
 	case replica.isDestroyed:

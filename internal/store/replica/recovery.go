@@ -206,13 +206,13 @@ func (manager *Manager) auditNextReplica() {
 	case next.isLeader.Load():
 		next.wakeUpLater()
 	case next.leaderID != 0:
-		next.doubtLeader()
+		next.suspectLeader()
 	default:
 		next.requestAllStatuses()
 	}
 }
 
-func (replica *replica) answerStatusRequest(request receivedMessage) {
+func (replica *replica) handleStatusRequest(request receivedMessage) {
 	replica.processRaftOutput()
 	record := replica.log.Record
 	status := &pb.ReplicaStatus{
@@ -265,7 +265,7 @@ func (replica *replica) handleStatusResponse(message receivedMessage) {
 	} else if isCurrentLeader && !replica.isLeader.Load() {
 		replica.raiseTerm(message.Term)
 		replica.lastSender.replicaID, replica.lastSender.storeID = message.FromReplicaId, message.sender.storeID
-		replica.noteLeader(message.FromReplicaId, message.sender.storeID)
+		replica.recordLeader(message.FromReplicaId, message.sender.storeID)
 	} else if message.FromReplicaId == replica.leaderID && !replica.isLeader.Load() {
 		replica.forgetLeader()
 	} else if replica.leaderID == 0 && message.Term == 0 {
@@ -320,7 +320,7 @@ func (replica *replica) collectAsGarbage(evidence *pb.RangeDescriptor) {
 			return
 		}
 		if replica.isNeededByMerge() {
-			replica.manager.findLeftNeighbour(replica.startKey).doubtLeader()
+			replica.manager.findLeftNeighbour(replica.startKey).suspectLeader()
 			return
 		}
 		replica.destroy(evidence)

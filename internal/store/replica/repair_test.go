@@ -9,8 +9,8 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// damageBase makes the base of a key unreadable on one store, and returns its file.
-func (cluster *testCluster) damageBase(storeID uint64, key []byte) (file *pb.FileReference) {
+// corruptBase makes the base of a key unreadable on one store, and returns its file.
+func (cluster *testCluster) corruptBase(storeID uint64, key []byte) (file *pb.FileReference) {
 	cluster.inspectStore(storeID, func(manager *Manager) { file = manager.findReplicaByKey(key).applied.state.Segments[0].File })
 	cluster.getStore(storeID).files.Store(file.Name, damagedContents)
 	return file
@@ -30,7 +30,7 @@ func TestDamagedReplicasAreReplacedInPlace(t *testing.T) {
 		t.Run("found by a read on "+name, func(t *testing.T) {
 			cluster := startWithBase(t, key)
 			for _, storeID := range storeIDs {
-				cluster.getProcess(storeID).manager.ReportDamage(cluster.findRange(key).RangeId, cluster.damageBase(storeID, key))
+				cluster.getProcess(storeID).manager.ReportDamage(cluster.findRange(key).RangeId, cluster.corruptBase(storeID, key))
 			}
 			// Writes to another key keep raising the applied index.
 			cluster.waitUntil("repair", func() (err error) {
@@ -47,7 +47,7 @@ func TestDamagedReplicasAreReplacedInPlace(t *testing.T) {
 		t.Run("found by a command on "+name, func(t *testing.T) {
 			cluster := startWithBase(t, key)
 			for _, storeID := range storeIDs {
-				cluster.damageBase(storeID, key)
+				cluster.corruptBase(storeID, key)
 			}
 			count := cluster.incrementCounter(key)
 			cluster.requireConsistency()
@@ -61,7 +61,7 @@ func TestDamagedLeaderDoesNotBlockSnapshots(t *testing.T) {
 	cluster := startWithRanges(t, 4)
 	cluster.waitUntil("ingest", func() error { return cluster.tryIngest(key, 1) })
 	cluster.changeRange(key, cluster.makeTransfer(1))
-	cluster.damageBase(1, key)
+	cluster.corruptBase(1, key)
 	cluster.changeRange(key, cluster.makeMove(1, 2, 4))
 	cluster.requireConsistency()
 }

@@ -360,7 +360,7 @@ func TestLeaderRefusesWritesBeyondItsBacklog(t *testing.T) {
 		for range cap(results) {
 			command := &pb.RaftCommand{Epoch: descriptor.Epoch, Command: &pb.RaftCommand_Data{Data: makeIncrement(key)}}
 			data, _ := encodeCommand(command)
-			manager.replicas[descriptor.RangeId].parkRequest(&request{epoch: descriptor.Epoch, mode: ReadFromLeader, command: command, data: data, results: results})
+			manager.replicas[descriptor.RangeId].deferRequest(&request{epoch: descriptor.Epoch, mode: ReadFromLeader, command: command, data: data, results: results})
 		}
 	})
 	overloadCount := 0

@@ -83,13 +83,13 @@ type statePins struct {
 	counts map[*pb.RangeState]int
 }
 
-func (pins *statePins) acquire(state *pb.RangeState) {
+func (pins *statePins) pinState(state *pb.RangeState) {
 	pins.mutex.Lock()
 	defer pins.mutex.Unlock()
 	pins.counts[state]++
 }
 
-func (pins *statePins) release(state *pb.RangeState) {
+func (pins *statePins) unpinState(state *pb.RangeState) {
 	pins.mutex.Lock()
 	defer pins.mutex.Unlock()
 	if pins.counts[state]--; pins.counts[state] == 0 {

@@ -55,7 +55,7 @@ func (manager *Manager) submitRequest(ctx context.Context, rangeID uint64, pendi
 	}
 	defer func() { durations.Observe(time.Since(startTime).Seconds()) }()
 	pending.results = make(chan requestResult, 1)
-	manager.events.putItems(func() { replica.parkRequest(pending) })
+	manager.events.putItems(func() { replica.deferRequest(pending) })
 	timer := time.NewTimer(requestTimeoutTicks * manager.config.TickInterval)
 	defer timer.Stop()
 	var cause error
@@ -178,7 +178,7 @@ func (replica *replica) openView() (*View, appliedState, *pb.Error) {
 		return nil, appliedState{}, pb.NewError(pb.ErrorCode_ERROR_CODE_RANGE_NOT_FOUND,
 			"store_id=%d is replacing or removing its replica of range_id=%d", manager.config.StoreID, replica.rangeID)
 	}
-	manager.pins.acquire(replica.published.state)
+	manager.pins.pinState(replica.published.state)
 	return &View{State: replica.published.state, Reader: manager.config.DB.NewSnapshot(), manager: manager}, replica.published, nil
 }
 

@@ -144,7 +144,7 @@ func (manager *Manager) planInstall(header *pb.SnapshotHeader) *installPlan {
 			if isNeeded || !other.isObsolete(descriptor) {
 				// It will split, merge or turn out to be obsolete once it hears from its group.
 				other.requestAllStatuses()
-				other.doubtLeader()
+				other.suspectLeader()
 				return refuseSnapshot("range_id=%d at epoch=%d overlaps %s", other.rangeID, other.getDescriptor().Epoch, descriptor.Span.FormatHex())
 			}
 			plan.subsumed = append(plan.subsumed, other)
@@ -224,7 +224,7 @@ func (manager *Manager) finishInstall(header *pb.SnapshotHeader, plan *installPl
 		installed.viewMutex.Unlock()
 		installed.log, installed.applied, installed.isInstalling = plan.log, applied, false
 		installed.loadNode()
-		installed.doubtLeader()
+		installed.suspectLeader()
 		installed.postponeCampaign(1)
 	}
 	for _, replaced := range plan.listReplicas() {

@@ -123,7 +123,7 @@ func (staging *snapshotStaging) importSegment() (err error) {
 	}
 	staging.segmentData = nil
 	pinned := &pb.RangeState{Segments: []*pb.Segment{segment}}
-	staging.manager.pins.acquire(pinned)
+	staging.manager.pins.pinState(pinned)
 	staging.pinnedStates = append(staging.pinnedStates, pinned)
 	return err
 }
@@ -202,6 +202,6 @@ func (staging *snapshotStaging) release() {
 		_ = staging.manager.config.FS.Remove(path)
 	}
 	for _, pinned := range staging.pinnedStates {
-		staging.manager.pins.release(pinned)
+		staging.manager.pins.unpinState(pinned)
 	}
 }
