@@ -1,0 +1,53 @@
+# Journal
+
+Design decisions, with the options that lost, and records of checks. An entry describes the code when
+it was written; [docs/](../docs/) describes the current product.
+
+## Storage
+
+- [keyspaces](keyspaces.md): why each table and index has its own ranges.
+- [base-storage](base-storage.md): segment files outside Pebble.
+- [column-blocks](column-blocks.md): one bit-packed format for base, scans and runs.
+- [lock-layout](lock-layout.md): where locks are stored among the versions.
+- [garbage-collection](garbage-collection.md): removing old versions and folding delta into base.
+- [admission](admission.md): pacing background work by foreground latency.
+
+## Replication and meta
+
+- [raft-scheduling](raft-scheduling.md): driving 20,000 Raft groups per store.
+- [raft-coalescing](raft-coalescing.md): the CPU cost of replication.
+- [range-changes](range-changes.md): the safety of merges, moves and snapshots.
+- [old-disks](old-disks.md): a replica that restarts from an old disk.
+- [meta-membership](meta-membership.md): meta members with empty or old disks.
+- [timestamp-oracle](timestamp-oracle.md): serving timestamps from the meta leader.
+- [directory-and-scheduler](directory-and-scheduler.md): the directory and the scheduler at 400,000 ranges.
+- [transport](transport.md): detecting paused peers.
+- [routing-and-retries](routing-and-retries.md): the range cache and the retry loop.
+
+## Transactions and SQL
+
+- [schema-leases](schema-leases.md): schema versions, their leases, and dropping tables.
+- [hot-rows](hot-rows.md): commit groups for contended rows.
+- [sql-engine-integration](sql-engine-integration.md): how much of go-mysql-server to use.
+- [key-encoding](key-encoding.md): the encoding of index entries.
+- [collations](collations.md): the default collation and the defects that it exposed.
+- [gateway-limits](gateway-limits.md): bounds on what one client can hold in a gateway.
+
+## The build
+
+- [build-queue](build-queue.md): jobs, claims and checkpoints in etcd.
+- [build-sizing](build-sizing.md): subtask memory, run sizes, size estimates and the ETA.
+- [sort-and-merge](sort-and-merge.md): sorting by distinguishing bits, and merging by sorting.
+- [stale-epoch-retry](stale-epoch-retry.md): retrying a rejected ingest without backoff.
+- [index-verification](index-verification.md): comparing an index with its table in bounded memory.
+
+## Tests, reviews and measurements
+
+- [baseline](baseline.md): the first complete version, against which later ones are measured.
+- [benchmark-method](benchmark-method.md): open-loop traffic, faults in short builds, and PostgreSQL.
+- [local-clusters](local-clusters.md): ports, process identity and sizing on one host.
+- [scale](scale.md): what failed at 400,000 ranges and 300 stores.
+- [simulation](simulation.md): the deterministic simulation.
+- [bugs-found-by-fault-tests](bugs-found-by-fault-tests.md): every failure of the chaos suite, with its cause.
+- [dependency-and-safety-review](dependency-and-safety-review.md): defects found by reading the code.
+- [raft-pebble-grpc-review](raft-pebble-grpc-review.md): assumptions about dependencies, checked against their source.
