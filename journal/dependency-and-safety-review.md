@@ -36,6 +36,7 @@ keyspace drop, `store/files`, the build owner, and range split, merge and snapsh
 | 10 | A multi-table `UPDATE` removes duplicate rows by hash, and skipped one of `('a\0', 'b')` and `('a', '\0b')`. It now fails with error 1235; the engine's iterator cannot be replaced without losing its row counts. | `gateway/testdata/updates.sql` |
 | 11 | After an ambiguous etcd commit, `TRUNCATE` reported an error if its version had been applied and superseded, and `CREATE DATABASE` reported success for a database that existed. A random token now identifies the creator. An outcome that cannot be proved closes the connection. | `catalog/ambiguous_test.go` |
 | 12 | `ROUND` clamped a large `BIGINT UNSIGNED`, and the smallest `BIGINT` `DIV -1` wrapped. `GREATEST` and `LEAST` compared text as bytes. `AVG`, a windowed `SUM` and JSON text passed to a function went through `float64`. | `gateway/testdata/numbers.sql` |
+| 13 | `GROUP_CONCAT` used only its first operand, omitted empty strings and applied `DISTINCT` to bytes. A recursive `UNION` and a tuple `IN (SELECT ...)` compared bytes. `PARTITION BY` and `IN (SELECT ...)` counted trailing spaces under `PAD SPACE`. | `gateway/testdata/concatenation.sql`, `collations.sql` |
 
 Defect 8 changed the engine's own suite: the harness converts a decimal `SUM` to a float before it
 compares, and two queries that expect the type `DOUBLE` are skipped. Defect 12 added the same conversion

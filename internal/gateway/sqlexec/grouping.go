@@ -52,6 +52,16 @@ func (builder groupingBuilder) Build(ctx *sql.Context, node sql.Node, outerRow s
 		return builder.buildGroupBy(ctx, node, outerRow)
 	case *plan.Window:
 		return builder.buildWindow(ctx, node, outerRow)
+	case *plan.RecursiveCte:
+		if node.Union().Distinct {
+			return builder.buildRecursiveUnion(ctx, node, outerRow)
+		}
+	case *mappingNode:
+		rows, err := builder.engine.Build(ctx, node.Node, outerRow)
+		if err != nil {
+			return nil, err
+		}
+		return mappedRows{rows, node.mapRow}, nil
 	case *plan.SetOp:
 		return builder.buildSetOperation(ctx, node, outerRow)
 	case *plan.InsertInto:

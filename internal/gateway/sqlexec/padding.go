@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/rowcodec"
@@ -45,6 +46,10 @@ func trimEquality(ctx *sql.Context, current sql.Expression) (sql.Expression, tra
 		if query, isSame, err := trimEqualities(ctx, current.Query); err != nil || !isSame {
 			return current.WithQuery(query), transform.NewTree, err
 		}
+	case *plan.InSubquery:
+		if subquery, isSubquery := current.RightChild.(*plan.Subquery); isSubquery {
+			return digestMembershipTest(ctx, current, subquery)
+		}
 	case *expression.Equals:
 		operands, _ := trimPaddedOperands(ctx, current.Children())
 		if isTrimmed(operands[0]) && isTrimmed(operands[1]) && hasColumn(ctx, operands[0]) && hasColumn(ctx, operands[1]) {
@@ -52,6 +57,47 @@ func trimEquality(ctx *sql.Context, current sql.Expression) (sql.Expression, tra
 		}
 	}
 	return current, transform.SameTree, nil
+}
+
+// digestMembershipTest makes IN (SELECT ...) compare digests where the engine would not apply the
+// collation: for a PAD SPACE column, and for any text in a tuple.
+func digestMembershipTest(ctx *sql.Context, test *plan.InSubquery, subquery *plan.Subquery) (sql.Expression, transform.TreeIdentity, error) {
+	columns, operands := subquery.Query.Schema(ctx), expression.Tuple{test.LeftChild}
+	if tuple, isTuple := test.LeftChild.(expression.Tuple); isTuple {
+		operands = slices.Clone(tuple)
+	}
+	if _, isDigested := subquery.Query.(*mappingNode); isDigested || len(operands) != len(columns) {
+		return test, transform.SameTree, nil
+	}
+	var digestedIndexes []int
+	digestedColumns := columns.Copy()
+	for index, operand := range operands {
+		columnType := columns[index].Type
+		if types.IsTextOnly(operand.Type(ctx)) && (rowcodec.IsPadded(columnType) || len(columns) > 1 && types.IsTextOnly(columnType)) {
+			operands[index], digestedColumns[index].Type = &stringDigest{operand, columnType}, types.LongText
+			digestedIndexes = append(digestedIndexes, index)
+		}
+	}
+	if len(digestedIndexes) == 0 {
+		return test, transform.SameTree, nil
+	}
+	digestRow := func(_ *sql.Context, row sql.Row) (_ sql.Row, err error) {
+		row = slices.Clone(row)
+		// The columns of the outer row come first.
+		values := row[len(row)-len(columns):]
+		for _, index := range digestedIndexes {
+			if values[index], err = digestValue(values[index], columns[index].Type); err != nil {
+				return nil, err
+			}
+		}
+		return row, nil
+	}
+	left := operands[0]
+	if len(operands) > 1 {
+		left = operands
+	}
+	digested, err := test.WithChildren(ctx, left, subquery.WithQuery(&mappingNode{subquery.Query, digestedColumns, digestRow}))
+	return digested, transform.NewTree, err
 }
 
 func isTrimmed(operand sql.Expression) bool {

@@ -64,3 +64,14 @@ SELECT id FROM f WHERE (a, id) <= ('AB', 1) => 1
 SELECT id FROM people WHERE (name, id) > ('ZOE', 1) ORDER BY name, id LIMIT 2 => 2 | 3
 EXPLAIN SELECT id FROM people WHERE (name, id) > ('ZOE', 1) ORDER BY name, id LIMIT 2 !~> Sort|TopN
 SELECT id FROM f WHERE a LIKE BINARY 'A%' => 1
+
+-- IN (SELECT ...) ignores trailing spaces under PAD SPACE, and a recursive UNION compares under the collation.
+CREATE TABLE spellings (id INT PRIMARY KEY, padded VARCHAR(9) COLLATE utf8mb4_general_ci, unpadded VARCHAR(9) COLLATE utf8mb4_0900_ai_ci)
+INSERT INTO spellings VALUES (1, 'x', 'x'), (2, 'X ', 'X'), (3, 'y', 'x ')
+SELECT padded IN (SELECT padded FROM spellings WHERE id = 2), padded NOT IN (SELECT padded FROM spellings WHERE id = 1) FROM spellings ORDER BY id => 1,0 | 1,0 | 0,1
+SELECT padded IN (SELECT other.padded FROM spellings other WHERE other.id <> spellings.id) FROM spellings ORDER BY id => 1 | 1 | 0
+SELECT (1, padded) IN (SELECT id, padded FROM spellings) FROM spellings WHERE id = 2 => 1
+SELECT unpadded IN (SELECT unpadded FROM spellings WHERE id = 3) FROM spellings ORDER BY id => 0 | 0 | 1
+WITH RECURSIVE closure (name) AS (SELECT unpadded FROM spellings WHERE id = 1 UNION SELECT unpadded FROM closure, spellings) SELECT COUNT(*) FROM closure => 2
+WITH RECURSIVE closure (head, tail) AS (SELECT 'a\0', 'b' UNION SELECT 'a', '\0b' FROM closure) SELECT COUNT(*) FROM closure => 2
+SELECT (1, unpadded) IN (SELECT id, unpadded FROM spellings) FROM spellings ORDER BY id => 1 | 1 | 0
