@@ -47,6 +47,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [benchmark-method](benchmark-method.md): open-loop traffic, faults in short builds, and PostgreSQL.
 - [local-clusters](local-clusters.md): ports, process identity and sizing on one host.
 - [scale](scale.md): what failed at 400,000 ranges and 300 stores.
+- [operations-checks](operations-checks.md): the accuracy of the ETA and of estimates, and the documented commands.
 - [simulation](simulation.md): the deterministic simulation.
 - [bugs-found-by-fault-tests](bugs-found-by-fault-tests.md): every failure of the chaos suite, with its cause.
 - [dependency-and-safety-review](dependency-and-safety-review.md): defects found by reading the code.
