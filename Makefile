@@ -30,6 +30,7 @@ test: lint test-unit test-process
 
 lint: $(LINT)
 	@unformatted=$$(gofmt -l cmd internal test); [ -z "$$unformatted" ] || { echo "gofmt would change: $$unformatted"; exit 1; }
+	CGO_ENABLED=0 go vet -tags $(TAGS) ./...
 	CGO_ENABLED=0 $(LINT) run --allow-parallel-runners ./...
 
 test-unit:

@@ -57,3 +57,10 @@ table matched all three indexes on 1,005 replicas.
   Two requests in three now time out after 1 s.
 - **etcd's peer connections cannot be wrapped.** They are dialled inside etcd. A proxy would not know
   which member dialled it, so the fault build attaches a drop-all socket filter to them instead.
+
+## Found by `make test`
+
+`TestDeadNodeIsReplacedUnderANewName` failed once at 43c3b3d: the removal of a dead meta node was refused
+because a live one "did not answer". The quorum check made one fail-fast call per member, which fails at
+once while the connection is backing off from an earlier attempt. It now waits for the connection. The
+cause is inferred from the source: 48 repetitions passed both before and after the change.

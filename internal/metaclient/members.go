@@ -66,7 +66,8 @@ func (client *Client) checkRemovalKeepsQuorum(ctx context.Context, memberID uint
 			return err
 		}
 		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
-		if _, err := etcdserverpb.NewMaintenanceClient(connection).Status(attemptContext, &etcdserverpb.StatusRequest{}); err == nil {
+		// Without WaitForReady, a connection that is backing off from an earlier failure counts as a dead member.
+		if _, err := etcdserverpb.NewMaintenanceClient(connection).Status(attemptContext, &etcdserverpb.StatusRequest{}, grpc.WaitForReady(true)); err == nil {
 			liveCount++
 		}
 		cancel()
