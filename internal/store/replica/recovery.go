@@ -109,11 +109,18 @@ func (replica *replica) finishRecoveryIfComplete() {
 		replica.warnOfLongAbstention()
 		return
 	}
+	descriptor := replica.newestDescriptor
 	replica.endAbstention()
 	for _, status := range replica.voterStatuses {
 		replica.raiseTerm(status.term)
 		replica.recoveredIndex = max(replica.recoveredIndex, status.position.index)
 	}
+	// A learner can hold an entry that every voter lost before syncing it. No quorum counted that
+	// entry and the learner cannot campaign, so requiring it of a candidate would block every election.
+	replica.voterStatuses = slices.DeleteFunc(replica.voterStatuses, func(status voterStatus) bool {
+		member := findMember(descriptor, status.replicaID)
+		return member == nil || member.Role == roleLearner
+	})
 	replica.minVoteTerm = replica.log.Record.Term + 1
 	replica.dropSatisfiedStatuses()
 	replica.markDirty()

@@ -92,6 +92,51 @@ func TestRestartedReplicasIgnoreLostStore(t *testing.T) {
 	cluster.requireConsistency()
 }
 
+// A leader sends an entry before it has synced it, so a power loss can leave the entry on a learner alone.
+func TestRestartedVotersElectLeaderDespiteLongerLogOfLearner(t *testing.T) {
+	cluster, key := startWithRanges(t, 4), makeKey(0)
+	cluster.changeRange(key, cluster.makeTransfer(1))
+	count := cluster.incrementCounter(key)
+	current, leader := cluster.findRange(key), cluster.getProcess(1).manager
+	// isChanging keeps the leader from undoing the move.
+	cluster.inspectStore(1, func(manager *Manager) { manager.replicas[current.RangeId].isChanging = true })
+	addLearner := &pb.RaftCommand_ChangeReplicas{ChangeReplicas: planMembershipStep(current, []uint64{1, 2, 4})}
+	result := leader.proposeCommand(t.Context(), current.RangeId, &pb.RaftCommand{Epoch: current.Epoch, Command: addLearner})
+	require.Nil(t, result.rejection)
+	require.Empty(t, leader.waitOnVoters(t.Context(), current, result.index))
+	getLastIndex := func(storeID uint64) (lastIndex uint64) {
+		cluster.inspectStore(storeID, func(manager *Manager) {
+			if member := manager.replicas[current.RangeId]; member != nil && member.pendingSyncCount == 0 {
+				lastIndex = member.log.Record.LastIndex
+			}
+		})
+		return lastIndex
+	}
+	waitForLearner := func() {
+		cluster.waitUntil("the learner has synced the leader's log", func() error {
+			if lastIndex := getLastIndex(4); lastIndex == 0 || lastIndex != getLastIndex(1) {
+				return errors.New("the last indexes differ")
+			}
+			return nil
+		})
+	}
+	waitForLearner()
+	oldDisk, oldLastIndex := cluster.copyDisk(1), getLastIndex(1)
+	cluster.crashStore(2)
+	cluster.crashStore(3)
+	cluster.inspectStore(1, func(manager *Manager) { require.NoError(t, manager.replicas[current.RangeId].loadNode().Propose(nil)) })
+	waitForLearner()
+	require.Greater(t, getLastIndex(4), oldLastIndex)
+	cluster.crashStore(1)
+	cluster.getStore(1).disk = oldDisk
+	cluster.startStore(1)
+	cluster.startStore(2)
+	cluster.requireNoQuorum(key)
+	cluster.startStore(3)
+	cluster.requireCounter(key, count)
+	cluster.requireConsistency()
+}
+
 func TestOldDiskCatchesUpAcrossMerge(t *testing.T) {
 	cluster := startWithRanges(t, 3, 10)
 	cluster.requireConsistency()
