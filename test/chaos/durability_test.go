@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -32,7 +34,22 @@ func TestPublicIndexSurvivesPowerLossAndDestroyedStore(t *testing.T) {
 	require.NoError(t, build.statementErr)
 	cluster.controllers["store-1"].replaceDisk("")
 	restart()
+	defer cluster.checkNoSegmentWasDamaged()
 	cluster.checkCluster(1)
+}
+
+const damagedSegmentMessage = "a store lost segment data"
+
+// checkNoSegmentWasDamaged reads the store logs, because a repair from a peer hides a lost file from
+// clients, and a read of a file that no replica has ends in a timeout that does not name it.
+func (cluster *testCluster) checkNoSegmentWasDamaged() {
+	for _, store := range cluster.getControllers(node.RoleStore) {
+		contents, err := os.ReadFile(store.LogPath)
+		require.NoError(cluster.t, err)
+		if line := regexp.MustCompile(`.*a damaged (replica|segment).*`).Find(contents); line != nil {
+			cluster.t.Errorf("%s: %s", damagedSegmentMessage, line)
+		}
+	}
 }
 
 func TestBuildSurvivesPowerLossInEachPhase(t *testing.T) {

@@ -27,7 +27,7 @@ var safeguardTests = map[faults.Safeguard]struct{ name, expectedFailure string }
 	faults.SchemaLeaseWait:       {"TestOpenTransactionAcrossBuildMaintainsIndexOrFails", history.ErrIndexMismatch.Error()},
 	faults.ActivationTimestamp:   {"TestSnapshotOlderThanIndexDoesNotUseIt", "an old snapshot read the index"},
 	faults.GarbageCollectionHold: {"TestGarbageCollectionBetweenScanAndIngestResurrectsNothing", wrongEntryPattern},
-	faults.IngestSync:            {"TestPublicIndexSurvivesPowerLossAndDestroyedStore", "FILE_NOT_FOUND|FILE_CORRUPT|file_not_found|file_corrupt"},
+	faults.IngestSync:            {"TestPublicIndexSurvivesPowerLossAndDestroyedStore", damagedSegmentMessage},
 	faults.OldDiskCheck:          {"TestOldOrEmptyDiskDoesNotFormQuorum/store/old", "an acknowledged write is lost"},
 }
 
