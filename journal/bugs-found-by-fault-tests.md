@@ -8,7 +8,8 @@ Every failure of `test/chaos`, with its cause. Seeds refer to the schedule at th
 | `TestChaos` seed 170 and `TestContinuousFaults` seed 30, among others, at be889c0 | A store exited at startup: `rpc not supported for learner`. | A meta node with an empty or old disk rejoins as a learner, and etcd's interceptor then rejects our own Meta RPCs on that port. Only the etcd store knew that error as transient. | 6f2354e: every call through `rpc.Failover` skips a learner. |
 | The same run, the first on other machines | Nodes failed to start or restart: `address already in use`. | Local clusters assumed that ephemeral ports start at 32768. Those machines use 16384 to 32767, so outgoing connections took reserved ports. | 25a5a38: the range is read from the kernel. |
 | `TestChaos` seed 82 at 25a5a38 (hung, then slow disk under churn) | The scan stopped for good at 99%. The range directory had a permanent hole. | Inferred from the source: only a replica that led at apply reported a split's child. If all applied the split as followers, the shrunk parent evicted the old entry, and the idle child elects a leader only on a request, which nobody could route. | 906ff7c: every replica reports the child, and the audit reports every replica again in turn. |
-| `TestWorkersDestroyedBetweenPhases` at 906ff7c, in one of three runs | Stores served 103,244 rows for a crash-free scan of 100,000. The index was correct. | Inferred from the source: without a directory estimate, a scan sizes its next window from the short tail of the previous range. Each store in the window gets the whole row limit, and the surplus is discarded. | Open. |
+| `TestWorkersDestroyedBetweenPhases` at 906ff7c, in one of three runs | Stores served 103,244 rows for a crash-free scan of 100,000. The index was correct. | Inferred from the source: without a directory estimate, a scan sizes its next window from the short tail of the previous range. Each store in the window gets the whole row limit, and the surplus is discarded. | 35600fb. The test then passed 50 of 50 runs at 43c3b3d. |
+| `TestChaos` seed 1348 at 43c3b3d (power loss of all stores during a move) | One range never elected a leader again. | Restarted voters required a learner's longer log of every candidate. See [promise-audit.md](promise-audit.md). | dea1374 |
 
 ## Seed runs
 
