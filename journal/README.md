@@ -52,3 +52,4 @@ it was written; [docs/](../docs/) describes the current product.
 - [bugs-found-by-fault-tests](bugs-found-by-fault-tests.md): every failure of the chaos suite, with its cause.
 - [dependency-and-safety-review](dependency-and-safety-review.md): defects found by reading the code.
 - [raft-pebble-grpc-review](raft-pebble-grpc-review.md): assumptions about dependencies, checked against their source.
+- [promise-audit](promise-audit.md): every promise, how it was checked, and the result.
