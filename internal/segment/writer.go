@@ -17,6 +17,7 @@ import (
 	"slices"
 
 	"rangefill/internal/block"
+	"rangefill/internal/experiment"
 )
 
 const (
@@ -170,7 +171,7 @@ func (writer *Writer) appendLayout(firstKey, lastKey []byte) {
 	layout, wide := &writer.layout, &writer.wide
 	wide.RowCount, wide.Columns = layout.RowCount, wide.Columns[:0]
 	for index := 1; index < len(layout.Columns); index++ {
-		if len(layout.Columns[index].Payload) > maxInlineBytesPerRow*layout.RowCount {
+		if !experiment.HasWholeRows && len(layout.Columns[index].Payload) > maxInlineBytesPerRow*layout.RowCount {
 			wide.Columns = append(wide.Columns, layout.Columns[index])
 			layout.Columns[index] = block.Column{}
 		}

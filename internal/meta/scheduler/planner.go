@@ -6,6 +6,7 @@ import (
 	"time"
 	"unique"
 
+	"rangefill/internal/experiment"
 	"rangefill/internal/meta/directory"
 	"rangefill/internal/meta/placement"
 	"rangefill/internal/meta/rangeadmin"
@@ -357,6 +358,9 @@ func (planner *planner) planReplicaMove(descriptor *pb.RangeDescriptor) *operati
 }
 
 func (planner *planner) planLeaderTransfer(route *pb.RangeRoute) *operation {
+	if experiment.HasUnevenLeaders {
+		return nil
+	}
 	source := planner.findStore(route.LeaderStoreId)
 	if source == nil {
 		return nil
