@@ -23,7 +23,6 @@ import (
 	"rangefill/internal/backfill/queue"
 	"rangefill/internal/churn"
 	"rangefill/internal/concurrency"
-	"rangefill/internal/experiment"
 	"rangefill/internal/localcluster"
 	"rangefill/internal/verify"
 	"rangefill/internal/workload"
@@ -254,11 +253,6 @@ func (run *run) loadTable(ctx context.Context) error {
 		return err
 	}
 	run.report.RangeCount = len(ranges)
-	if experiment.HasUnevenLeaders {
-		if err := run.concentrateLeaders(ctx); err != nil {
-			return err
-		}
-	}
 	run.logEvent("loaded %d rows into %d ranges in %.1f s", run.Dataset.RowCount, len(ranges), run.report.LoadSeconds)
 	if err := run.rewriteRows(ctx); err != nil || run.RowLimit == 0 {
 		return err

@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
-
-	"rangefill/internal/experiment"
 )
 
 // The first byte of a column's payload selects its encoding.
@@ -52,7 +50,7 @@ func (codec *columnCodec) encodeColumn(destination []byte, vector *Vector) []byt
 		return codec.encodePrefixed(destination, vector)
 	}
 	start := len(destination)
-	if vector.Len() > 1 && width >= wordBytes && !experiment.HasPlainRows {
+	if vector.Len() > 1 && width >= wordBytes {
 		if width <= maxPackedWidth {
 			destination = codec.encodePacked(destination, data, width)
 		} else {

@@ -149,7 +149,6 @@ func (transport *grpcTransport) PutFile(ctx context.Context, storeID uint64, req
 	}
 	message := &pb.PutFileRequest{
 		File: request.File, Kind: request.Kind, JobId: request.JobId, Claim: request.Claim, RowCount: request.RowCount, IsReadSoon: request.IsReadSoon,
-		ForwardStoreIds: request.ForwardStoreIds,
 	}
 	for data := request.Data; ; message = new(pb.PutFileRequest) {
 		length := min(len(data), putFileMessageBytes)

@@ -9,7 +9,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"rangefill/internal/concurrency"
-	"rangefill/internal/experiment"
 	"rangefill/internal/faults"
 	"rangefill/internal/keys"
 	"rangefill/internal/rpc/pb"
@@ -99,11 +98,10 @@ type uploadQueue struct {
 }
 
 type upload struct {
-	fileIndex       int
-	idleTimeout     time.Duration
-	isDone          bool
-	forwardStoreIDs []uint64
-	err             error
+	fileIndex   int
+	idleTimeout time.Duration
+	isDone      bool
+	err         error
 }
 
 type fileIngest struct {
@@ -150,13 +148,8 @@ func (ingest *fileIngest) sendUploads(ctx context.Context, storeID uint64, queue
 	for len(queue.uploads) > 0 {
 		current := queue.uploads[0]
 		queue.uploads = queue.uploads[1:]
-		shared := ingest.requests[current.fileIndex]
-		request := &pb.PutFileRequest{
-			File: shared.File, Kind: shared.Kind, JobId: shared.JobId, Claim: shared.Claim, RowCount: shared.RowCount, Data: shared.Data,
-			ForwardStoreIds: current.forwardStoreIDs,
-		}
 		ingest.condition.Unlock()
-		err := ingest.client.putFile(ctx, storeID, request, current.idleTimeout)
+		err := ingest.client.putFile(ctx, storeID, ingest.requests[current.fileIndex], current.idleTimeout)
 		ingest.condition.Lock()
 		current.isDone, current.err = true, err
 		if err != nil && pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_UNSPECIFIED {
@@ -224,18 +217,12 @@ func (ingest *fileIngest) stageBatch(ctx, uploadContext context.Context, batch B
 			continue
 		}
 		staged := stagedPiece{followerQuorum: len(piece.Range.Replicas) / 2}
-		var forwardStoreIDs []uint64
 		for _, replica := range piece.Range.Replicas {
 			if replica.StoreId != batch.StoreID && !ingest.client.IsStoreSuspect(replica.StoreId) {
-				if experiment.HasForwarding && ingest.options.JobID != 0 {
-					forwardStoreIDs = append(forwardStoreIDs, replica.StoreId)
-					continue
-				}
 				staged.followers = append(staged.followers, ingest.startUpload(uploadContext, uploadKey{piece.SpanIndex, replica.StoreId}, idleTimeout))
 			}
 		}
 		staged.leader = ingest.startUpload(uploadContext, uploadKey{piece.SpanIndex, batch.StoreID}, idleTimeout)
-		staged.leader.forwardStoreIDs = forwardStoreIDs
 		stagedPieces = append(stagedPieces, staged)
 	}
 	for _, staged := range stagedPieces {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"rangefill/internal/concurrency"
-	"rangefill/internal/experiment"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -122,7 +121,7 @@ func (scan *blockScan) readWindow(ctx context.Context) error {
 	windowContext, cancel := context.WithCancel(ctx)
 	scan.client.runtime.Go(func() {
 		err := scan.client.RunOnRanges(windowContext, RangeOperation{
-			Spans: []*pb.Span{window}, IsFollowerAllowed: !scan.options.IsLeaderOnly && !experiment.HasLeaderScans, MaxPieceCount: maxWindowRangeCount,
+			Spans: []*pb.Span{window}, IsFollowerAllowed: !scan.options.IsLeaderOnly, MaxPieceCount: maxWindowRangeCount,
 			// A stream that waits for buffer space must never keep the next chunk's stream from starting.
 			Parallelism: math.MaxInt,
 			HandleBatch: func(ctx context.Context, batch Batch) error { return scan.receiveBatch(ctx, batch, rowLimit) },

@@ -17,7 +17,6 @@ import (
 	"slices"
 
 	"rangefill/internal/block"
-	"rangefill/internal/experiment"
 )
 
 const (
@@ -171,7 +170,7 @@ func (writer *Writer) appendLayout(firstKey, lastKey []byte) {
 	layout, wide := &writer.layout, &writer.wide
 	wide.RowCount, wide.Columns = layout.RowCount, wide.Columns[:0]
 	for index := 1; index < len(layout.Columns); index++ {
-		if !experiment.HasWholeRows && len(layout.Columns[index].Payload) > maxInlineBytesPerRow*layout.RowCount {
+		if len(layout.Columns[index].Payload) > maxInlineBytesPerRow*layout.RowCount {
 			wide.Columns = append(wide.Columns, layout.Columns[index])
 			layout.Columns[index] = block.Column{}
 		}

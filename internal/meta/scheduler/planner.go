@@ -6,7 +6,6 @@ import (
 	"time"
 	"unique"
 
-	"rangefill/internal/experiment"
 	"rangefill/internal/meta/directory"
 	"rangefill/internal/meta/placement"
 	"rangefill/internal/meta/rangeadmin"
@@ -358,9 +357,6 @@ func (planner *planner) planReplicaMove(descriptor *pb.RangeDescriptor) *operati
 }
 
 func (planner *planner) planLeaderTransfer(route *pb.RangeRoute) *operation {
-	if experiment.HasUnevenLeaders {
-		return nil
-	}
 	source := planner.findStore(route.LeaderStoreId)
 	if source == nil {
 		return nil

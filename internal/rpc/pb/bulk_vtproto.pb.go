@@ -294,11 +294,6 @@ func (m *PutFileRequest) CloneVT() *PutFileRequest {
 		copy(tmpBytes, rhs)
 		r.Data = tmpBytes
 	}
-	if rhs := m.ForwardStoreIds; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.ForwardStoreIds = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -953,15 +948,6 @@ func (this *PutFileRequest) EqualVT(that *PutFileRequest) bool {
 	}
 	if this.IsReadSoon != that.IsReadSoon {
 		return false
-	}
-	if len(this.ForwardStoreIds) != len(that.ForwardStoreIds) {
-		return false
-	}
-	for i, vx := range this.ForwardStoreIds {
-		vy := that.ForwardStoreIds[i]
-		if vx != vy {
-			return false
-		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1964,26 +1950,6 @@ func (m *PutFileRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.ForwardStoreIds) > 0 {
-		var pksize2 int
-		for _, num := range m.ForwardStoreIds {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.ForwardStoreIds {
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
-			}
-			dAtA[j1] = uint8(num)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
-		i--
-		dAtA[i] = 0x42
-	}
 	if m.IsReadSoon {
 		i--
 		if m.IsReadSoon {
@@ -2910,13 +2876,6 @@ func (m *PutFileRequest) SizeVT() (n int) {
 	}
 	if m.IsReadSoon {
 		n += 2
-	}
-	if len(m.ForwardStoreIds) > 0 {
-		l = 0
-		for _, e := range m.ForwardStoreIds {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4832,82 +4791,6 @@ func (m *PutFileRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReadSoon = bool(v != 0)
-		case 8:
-			if wireType == 0 {
-				var v uint64
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint64(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				m.ForwardStoreIds = append(m.ForwardStoreIds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.ForwardStoreIds) == 0 {
-					m.ForwardStoreIds = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint64(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.ForwardStoreIds = append(m.ForwardStoreIds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field ForwardStoreIds", wireType)
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -44,21 +44,8 @@ func (service *Service) receiveFile(stream pb.Bulk_PutFileServer) error {
 	if request.IsReadSoon {
 		writer.UsePageCache()
 	}
-	var forwards []pb.Bulk_PutFileClient
-	for _, storeID := range request.ForwardStoreIds {
-		if client, err := service.config.GetBulkClient(ctx, storeID); err == nil {
-			if forward, err := client.PutFile(ctx); err == nil {
-				forwards = append(forwards, forward)
-			}
-		}
-	}
-	request.ForwardStoreIds = nil
 	for err == nil {
 		receivedBytes.Add(float64(len(request.Data)))
-		for _, forward := range forwards {
-			// A follower that lacks the file fetches it when it receives the ingest.
-			_ = forward.Send(request)
-		}
 		if err := service.admission.RunUnit(ctx, func() error { return writer.Append(request.Data) }); err != nil {
 			return err
 		}
@@ -73,14 +60,8 @@ func (service *Service) receiveFile(stream pb.Bulk_PutFileServer) error {
 			return err
 		}
 	}
-	for _, forward := range forwards {
-		_ = forward.CloseSend()
-	}
 	if err := service.commitFile(ctx, writer); err != nil {
 		return err
-	}
-	for _, forward := range forwards {
-		_ = forward.RecvMsg(new(pb.BulkResponse))
 	}
 	if request.JobId != 0 {
 		kind := formatEnumLabel(request.Kind.String(), "FILE_KIND_")

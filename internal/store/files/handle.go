@@ -7,16 +7,12 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"rangefill/internal/block"
-	"rangefill/internal/experiment"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/segment"
-
-	"golang.org/x/time/rate"
 )
 
 const (
@@ -116,9 +112,6 @@ func (handle *Handle) ReadExtent(buffer []byte, offset uint64) error {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_REQUEST, "file name=%s: offset=%d and length=%d exceed size_bytes=%d",
 			source.id.Name, offset, len(buffer), source.sizeBytes)
 	}
-	if experiment.HasReadLimit && len(buffer) >= 128<<10 {
-		time.Sleep(readLimiter.ReserveN(time.Now(), len(buffer)).Delay())
-	}
 	if readCount, err := handle.reader.ReadAt(buffer, int64(offset)); readCount < len(buffer) {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_FILE_CORRUPT, "file name=%s: read at offset=%d: %v", source.id.Name, offset, err)
 	}
@@ -179,5 +172,3 @@ func (cache *handleCache) evictEntry(source *entry) (unused []*Handle) {
 	}
 	return []*Handle{handle}
 }
-
-var readLimiter = rate.NewLimiter(150e6, 8<<20)
