@@ -12,59 +12,76 @@ import (
 const (
 	sampleTimeout       = 3 * time.Second
 	maxSamplePieceCount = 1024
+	sampleParallelism   = 512
 )
 
-// SpanEstimate is the approximate size of a span.
+// SpanEstimate is the approximate size of a span that is about one range.
 type SpanEstimate struct {
-	Span      *pb.Span
-	RowCount  uint64
-	SizeBytes uint64
+	Span *pb.Span
+	// RowCount and SizeBytes include the factor Scale.
+	RowCount, SizeBytes uint64
+	// Scale is the number of similar spans that this one stands for.
+	Scale float64
 }
 
-// Sample is a uniform sample of a span's rows. It ignores locks and snapshots.
-type Sample struct {
-	// Blocks are encoded blocks (package block) with the key and the requested fields, in no order.
-	Blocks [][]byte
-	// RowCount and SizeBytes estimate the whole span.
-	RowCount  uint64
-	SizeBytes uint64
-	// Estimates tile the span in key order, about one per range.
-	Estimates []SpanEstimate
+// SizeEstimate is the approximate size of a span. It ignores locks and snapshots.
+type SizeEstimate struct {
+	RowCount, SizeBytes uint64
+	// Parts are in key order. They tile the span unless IsSampled is set.
+	Parts     []SpanEstimate
+	IsSampled bool
 }
 
-// Sample returns about sampleRowCount rows of span. With 0 it returns only the estimates.
-func (client *Client) Sample(ctx context.Context, span *pb.Span, fieldIndexes []uint32, sampleRowCount int) (*Sample, error) {
-	pieces, err := client.CutSpan(ctx, span)
+// EstimateSize asks the stores about the ranges of span. If there are more than rangeLimit, it asks
+// about a sample of that many, which the directory draws. 0 = no limit.
+func (client *Client) EstimateSize(ctx context.Context, span *pb.Span, rangeLimit int) (*SizeEstimate, error) {
+	parts, err := client.drawRanges(ctx, span, rangeLimit)
 	if err != nil {
 		return nil, err
 	}
-	sample := &Sample{Estimates: make([]SpanEstimate, len(pieces))}
-	spans := make([]*pb.Span, len(pieces))
-	for index, piece := range pieces {
-		spans[index], sample.Estimates[index].Span = piece.Span, piece.Span
+	size := &SizeEstimate{Parts: parts, IsSampled: len(parts) > 0}
+	if !size.IsSampled {
+		pieces, err := client.CutSpan(ctx, span)
+		if err != nil {
+			return nil, err
+		}
+		for _, piece := range pieces {
+			size.Parts = append(size.Parts, SpanEstimate{Span: piece.Span, Scale: 1})
+		}
 	}
-	err = client.sampleSpans(ctx, spans, nil, func(Batch) uint32 { return 0 }, func(batch Batch, response *pb.SampleRowsResponse) {
+	return size, client.sampleSpans(ctx, size.Parts, nil, func(Batch) uint32 { return 0 }, func(batch Batch, response *pb.SampleRowsResponse) {
 		for index, piece := range batch.Pieces {
-			if estimate := response.Estimates[index]; piece.Err == nil {
-				sample.Estimates[piece.SpanIndex].RowCount += estimate.RowCount
-				sample.Estimates[piece.SpanIndex].SizeBytes += estimate.SizeBytes
-				sample.RowCount += estimate.RowCount
-				sample.SizeBytes += estimate.SizeBytes
+			if estimate, part := response.Estimates[index], &size.Parts[piece.SpanIndex]; piece.Err == nil {
+				rowCount, sizeBytes := uint64(math.Round(part.Scale*float64(estimate.RowCount))), uint64(part.Scale*float64(estimate.SizeBytes))
+				part.RowCount, part.SizeBytes = part.RowCount+rowCount, part.SizeBytes+sizeBytes
+				size.RowCount, size.SizeBytes = size.RowCount+rowCount, size.SizeBytes+sizeBytes
 			}
 		}
 	})
-	if err == nil {
-		sample.Blocks, err = client.SampleEstimated(ctx, sample.Estimates, fieldIndexes, sampleRowCount)
-	}
-	return sample, err
 }
 
-// SampleEstimated returns blocks with about sampleRowCount rows of any subset of a Sample's Estimates.
-func (client *Client) SampleEstimated(ctx context.Context, estimates []SpanEstimate, fieldIndexes []uint32, sampleRowCount int) (blocks [][]byte, err error) {
-	spans := make([]*pb.Span, len(estimates))
+// drawRanges returns the directory's sample of span, without sizes, or nothing if it has none.
+func (client *Client) drawRanges(ctx context.Context, span *pb.Span, rangeLimit int) (parts []SpanEstimate, err error) {
+	if rangeLimit == 0 {
+		return nil, nil
+	}
+	response, err := client.transport.LookupRanges(ctx, &pb.LookupRangesRequest{Span: span, Limit: uint32(rangeLimit), SampleSeed: client.runtime.Uint64() | 1})
+	if err != nil || len(response.Scales) != len(response.Ranges) {
+		return nil, err
+	}
+	now := client.runtime.Now()
+	for index, report := range response.Ranges {
+		client.cache.insertRoute(report.Route, report.RowCount, now)
+		parts = append(parts, SpanEstimate{Span: span.Intersect(report.Route.Range.Span), Scale: response.Scales[index]})
+	}
+	return parts, nil
+}
+
+// SampleRows returns about sampleRowCount rows of any subset of a SizeEstimate's Parts, as encoded
+// blocks (package block) with the key and the requested fields, in no order.
+func (client *Client) SampleRows(ctx context.Context, estimates []SpanEstimate, fieldIndexes []uint32, sampleRowCount int) (blocks [][]byte, err error) {
 	var totalRowCount uint64
-	for index, estimate := range estimates {
-		spans[index] = estimate.Span
+	for _, estimate := range estimates {
 		totalRowCount += estimate.RowCount
 	}
 	if sampleRowCount == 0 || totalRowCount == 0 {
@@ -78,26 +95,33 @@ func (client *Client) SampleEstimated(ctx context.Context, estimates []SpanEstim
 		}
 		return uint32(math.Ceil(float64(sampleRowCount) * float64(rowCount) / float64(totalRowCount)))
 	}
-	err = client.sampleSpans(ctx, spans, fieldIndexes, getSampleRowCount, func(_ Batch, response *pb.SampleRowsResponse) {
+	err = client.sampleSpans(ctx, estimates, fieldIndexes, getSampleRowCount, func(_ Batch, response *pb.SampleRowsResponse) {
 		blocks = append(blocks, response.Blocks...)
 	})
 	return blocks, err
 }
 
 // sampleSpans calls onResponse under a mutex.
-func (client *Client) sampleSpans(ctx context.Context, spans []*pb.Span, fieldIndexes []uint32,
+func (client *Client) sampleSpans(ctx context.Context, estimates []SpanEstimate, fieldIndexes []uint32,
 	getSampleRowCount func(Batch) uint32, onResponse func(Batch, *pb.SampleRowsResponse),
 ) error {
+	spans := make([]*pb.Span, len(estimates))
+	for index, estimate := range estimates {
+		spans[index] = estimate.Span
+	}
 	var mutex sync.Mutex
 	return client.RunOnRanges(ctx, RangeOperation{
-		Spans: spans, MaxPieceCount: maxSamplePieceCount,
+		Spans: spans, MaxPieceCount: maxSamplePieceCount, Parallelism: sampleParallelism,
 		HandleBatch: func(ctx context.Context, batch Batch) error {
 			ctx, cancel := client.runtime.WithTimeout(ctx, batch.GetTimeout(sampleTimeout))
 			defer cancel()
-			response, err := client.transport.SampleRows(ctx, batch.StoreID, &pb.SampleRowsRequest{
-				Spans: batch.MakeRangeSpans(), FieldIndexes: fieldIndexes,
-				SampleRowCount: getSampleRowCount(batch), Seed: client.runtime.Uint64(),
-			})
+			request := &pb.SampleRowsRequest{
+				Spans: batch.MakeRangeSpans(), FieldIndexes: fieldIndexes, SampleRowCount: getSampleRowCount(batch), Seed: client.runtime.Uint64(),
+			}
+			for _, piece := range batch.Pieces {
+				request.Scales = append(request.Scales, estimates[piece.SpanIndex].Scale)
+			}
+			response, err := client.transport.SampleRows(ctx, batch.StoreID, request)
 			if err != nil {
 				return err
 			}

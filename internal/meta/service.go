@@ -136,7 +136,12 @@ func (service service) LookupRanges(ctx context.Context, request *pb.LookupRange
 	if err != nil {
 		return nil, err
 	}
-	response := &pb.LookupRangesResponse{Ranges: leader.directory.Lookup(request.Span, int(request.Limit), request.IsReverse)}
+	response := &pb.LookupRangesResponse{}
+	if request.SampleSeed != 0 {
+		response.Ranges, response.Scales = leader.directory.TakeSnapshot().SampleRanges(request.Span, int(request.Limit), request.SampleSeed)
+	} else {
+		response.Ranges = leader.directory.Lookup(request.Span, int(request.Limit), request.IsReverse)
+	}
 	lookupRangeCount.Add(float64(len(response.Ranges)))
 	if startKey := request.Span.GetStartKey(); len(response.Ranges) == 0 && len(startKey) >= keys.PrefixLength {
 		if response.IsKeyspaceDropped, err = leader.isKeyspaceDropped(ctx, keys.GetKeyspaceID(startKey)); err != nil {

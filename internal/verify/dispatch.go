@@ -25,14 +25,14 @@ const (
 
 // planSpans divides a keyspace into spans of about taskRowCount rows.
 func planSpans(ctx context.Context, kv *kvclient.Client, keyspaceID uint32) ([]*pb.Span, error) {
-	sample, err := kv.Sample(ctx, keys.MakeKeyspaceSpan(keyspaceID), nil, 0)
+	size, err := kv.EstimateSize(ctx, keys.MakeKeyspaceSpan(keyspaceID), 0)
 	if err != nil {
 		return nil, err
 	}
 	var spans []*pb.Span
 	var rowCount uint64
 	var rangeCount int
-	for _, estimate := range sample.Estimates {
+	for _, estimate := range size.Parts {
 		if len(spans) == 0 || rowCount >= taskRowCount || rangeCount >= maxTaskRangeCount {
 			spans, rowCount, rangeCount = append(spans, &pb.Span{StartKey: estimate.Span.StartKey}), 0, 0
 		}

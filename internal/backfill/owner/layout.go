@@ -36,9 +36,11 @@ const (
 	typicalRunRowCount = 1 << 18
 
 	// 64 sampled rows per partition give its size a standard deviation of at most an eighth.
-	sampleRowsPerPartition   = 64
-	firstSampleRowCount      = 1024
-	maxFirstSampleRangeCount = 128
+	sampleRowsPerPartition = 64
+	firstSampleRowCount    = 1024
+	// The rows of a range may be adjacent in the index too, so a partition is sampled from several.
+	sampleRangesPerPartition = 8
+	firstSampleRangeCount    = 256
 	sampleParallelism        = 6
 	maxSampleRowCount        = 1 << 20
 	maxSampleBytes           = 64 << 20
@@ -101,7 +103,7 @@ func sampleInParallel(ctx context.Context, client *kvclient.Client, ranges []kvc
 		if rowCount > 0 {
 			tasks.Go(func() (err error) {
 				share := float64(rowCount) / float64(totalRowCount)
-				blocks[index], err = client.SampleEstimated(ctx, groups[index], fieldIndexes, int(math.Ceil(share*float64(sampleRowCount))))
+				blocks[index], err = client.SampleRows(ctx, groups[index], fieldIndexes, int(math.Ceil(share*float64(sampleRowCount))))
 				return err
 			})
 		}
@@ -208,17 +210,13 @@ func chooseSlotBytes(plan *pb.JobPlan, indexCount int, workers []*pb.WorkerRegis
 func computeLayout(ctx context.Context, client *kvclient.Client, table *pb.Table, indexes []*pb.Index,
 	workers []*pb.WorkerRegistration, sizing Sizing, minSampleRowCount uint64,
 ) (*layout, error) {
-	size, err := client.Sample(ctx, keys.MakeKeyspaceSpan(table.KeyspaceId), nil, 0)
+	tableSpan := keys.MakeKeyspaceSpan(table.KeyspaceId)
+	size, err := client.EstimateSize(ctx, tableSpan, firstSampleRangeCount)
 	if err != nil {
 		return nil, err
 	}
-	// The first sample only measures the entries, for which some of the ranges are enough.
-	ranges := slices.DeleteFunc(size.Estimates, func(estimate kvclient.SpanEstimate) bool { return estimate.RowCount == 0 })
-	var someRanges []kvclient.SpanEstimate
-	for position := 0; position < len(ranges); position += len(ranges)/maxFirstSampleRangeCount + 1 {
-		someRanges = append(someRanges, ranges[position])
-	}
-	sample, err := sampleTable(ctx, client, someRanges, table, indexes, firstSampleRowCount)
+	// The first sample only measures the entries.
+	sample, err := sampleTable(ctx, client, size.Parts, table, indexes, firstSampleRowCount)
 	if err != nil {
 		return nil, err
 	}
@@ -258,8 +256,14 @@ func computeLayout(ctx context.Context, client *kvclient.Client, table *pb.Table
 
 	sampleRowCount := min(max(sampleRowsPerPartition*max(partitionCount, scanCount), minSampleRowCount),
 		rowCount, maxSampleRowCount, maxSampleBytes/max(plan.EntryBytesPerRow, 1))
-	if sampleRowCount > 2*firstSampleRowCount || len(someRanges) < len(ranges) {
-		if sample, err = sampleTable(ctx, client, ranges, table, indexes, int(sampleRowCount)); err != nil {
+	if size.IsSampled {
+		if size, err = client.EstimateSize(ctx, tableSpan, max(int(sampleRowCount/sampleRowsPerPartition*sampleRangesPerPartition), firstSampleRangeCount)); err != nil {
+			return nil, err
+		}
+		rowCount, plan.EstimatedRowCount, result.tableBytes = size.RowCount, size.RowCount, size.SizeBytes
+	}
+	if sampleRowCount > 2*firstSampleRowCount {
+		if sample, err = sampleTable(ctx, client, size.Parts, table, indexes, int(sampleRowCount)); err != nil {
 			return nil, err
 		}
 	}

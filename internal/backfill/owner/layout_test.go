@@ -3,9 +3,9 @@ package owner
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,6 +16,7 @@ import (
 	"rangefill/internal/concurrency"
 	"rangefill/internal/keys"
 	"rangefill/internal/kvclient"
+	"rangefill/internal/meta/directory"
 	"rangefill/internal/rowcodec"
 	"rangefill/internal/rpc/pb"
 )
@@ -29,6 +30,8 @@ const (
 type syntheticTable struct {
 	kvclient.Transport
 	rangeCount, rowsPerRange uint64
+	directory                *directory.Directory
+	visitCount               atomic.Int64
 }
 
 func (table *syntheticTable) makeRangeKey(rangeIndex uint64) []byte {
@@ -46,23 +49,28 @@ func makeRowKey(id uint64) []byte {
 	return rowcodec.AppendUnsigned(keys.AppendPrefix(nil, tableKeyspaceID), id)
 }
 
-func (table *syntheticTable) LookupRanges(_ context.Context, request *pb.LookupRangesRequest) (*pb.LookupRangesResponse, error) {
-	var first uint64
-	if len(request.Span.StartKey) > keys.PrefixLength {
-		first = binary.BigEndian.Uint64(request.Span.StartKey[keys.PrefixLength:]) / table.rowsPerRange
-	}
-	response := &pb.LookupRangesResponse{}
-	for index := first; index < min(first+uint64(request.Limit), table.rangeCount); index++ {
+func newSyntheticTable(rangeCount, rowsPerRange uint64) *syntheticTable {
+	table := &syntheticTable{rangeCount: rangeCount, rowsPerRange: rowsPerRange, directory: directory.New()}
+	for index := range rangeCount {
 		storeID := index%storeCount + 1
-		response.Ranges = append(response.Ranges, &pb.RangeReport{Route: &pb.RangeRoute{LeaderStoreId: storeID, Range: &pb.RangeDescriptor{
+		table.directory.Update([]*pb.RangeReport{{RowCount: rowsPerRange, Route: &pb.RangeRoute{LeaderStoreId: storeID, Range: &pb.RangeDescriptor{
 			RangeId: index + 1, Epoch: 1, Replicas: []*pb.Replica{{StoreId: storeID}},
 			Span: &pb.Span{StartKey: table.makeRangeKey(index), EndKey: table.makeRangeKey(index + 1)},
-		}}})
+		}}}}, time.Time{})
 	}
-	return response, nil
+	return table
+}
+
+func (table *syntheticTable) LookupRanges(_ context.Context, request *pb.LookupRangesRequest) (*pb.LookupRangesResponse, error) {
+	if request.SampleSeed == 0 {
+		return &pb.LookupRangesResponse{Ranges: table.directory.Lookup(request.Span, int(request.Limit), false)}, nil
+	}
+	reports, scales := table.directory.TakeSnapshot().SampleRanges(request.Span, int(request.Limit), request.SampleSeed)
+	return &pb.LookupRangesResponse{Ranges: reports, Scales: scales}, nil
 }
 
 func (table *syntheticTable) SampleRows(_ context.Context, _ uint64, request *pb.SampleRowsRequest) (*pb.SampleRowsResponse, error) {
+	table.visitCount.Add(int64(len(request.Spans)))
 	response := &pb.SampleRowsResponse{}
 	for range request.Spans {
 		response.Estimates = append(response.Estimates, &pb.SpanEstimate{RowCount: table.rowsPerRange})
@@ -98,8 +106,9 @@ func computeSyntheticLayout(t *testing.T, synthetic *syntheticTable, workerCount
 }
 
 func TestLayoutOfTwelveBillionRowsIsBounded(t *testing.T) {
+	table := newSyntheticTable(400_000, 30_000)
 	start := time.Now()
-	result := computeSyntheticLayout(t, &syntheticTable{rangeCount: 400_000, rowsPerRange: 30_000}, 60)
+	result := computeSyntheticLayout(t, table, 60)
 	suffixes := result.partitionSuffixes[0]
 	pages := (&driver{}).makePages(&queue.Plan{PartitionKeys: suffixes, ScanKeys: result.scanKeys})
 	planBytes := 0
@@ -108,7 +117,8 @@ func TestLayoutOfTwelveBillionRowsIsBounded(t *testing.T) {
 	}
 	t.Logf("%s: %d scan subtasks, %d partitions, %d plan bytes", time.Since(start), len(result.scanKeys)+1, len(suffixes)+1, planBytes)
 
-	require.EqualValues(t, 12_000_000_000, result.plan.EstimatedRowCount)
+	require.InEpsilon(t, 12_000_000_000, result.plan.EstimatedRowCount, 0.001)
+	require.Less(t, table.visitCount.Load(), int64(70_000))
 	require.Less(t, len(result.scanKeys), maxSubtaskCount)
 	require.Less(t, result.plan.EstimatedRowCount/uint64(len(suffixes)), uint64(DefaultCheckpointRowLimit))
 	require.Less(t, planBytes, 1<<20)
@@ -118,7 +128,7 @@ func TestLayoutOfTwelveBillionRowsIsBounded(t *testing.T) {
 }
 
 func TestLayoutOfSmallTableHasOneSubtaskPerPhase(t *testing.T) {
-	result := computeSyntheticLayout(t, &syntheticTable{rangeCount: 1, rowsPerRange: 1000}, 4)
+	result := computeSyntheticLayout(t, newSyntheticTable(1, 1000), 4)
 	require.Empty(t, result.scanKeys)
 	require.Empty(t, result.partitionSuffixes[0])
 }

@@ -66,11 +66,11 @@ func (driver *driver) chooseStragglerCut(ctx context.Context, subtask queue.Subt
 	var cutKeys [][]byte
 	var remainingRowCount uint64
 	if record.Kind == pb.SubtaskKind_SUBTASK_KIND_SCAN {
-		size, err := driver.KV.Sample(ctx, record.GetRemainingSpan(), nil, 0)
+		size, err := driver.KV.EstimateSize(ctx, record.GetRemainingSpan(), firstSampleRangeCount)
 		if err != nil || size.RowCount <= minStragglerCheckpoints*record.LastCheckpointRowCount {
 			return nil
 		}
-		sample, err := sampleTable(ctx, driver.KV, size.Estimates, driver.job.Plan.Table, nil, stragglerSampleRowCount)
+		sample, err := sampleTable(ctx, driver.KV, size.Parts, driver.job.Plan.Table, nil, stragglerSampleRowCount)
 		if err != nil {
 			return nil
 		}

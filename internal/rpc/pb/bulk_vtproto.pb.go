@@ -11,6 +11,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	math "math"
 )
 
 const (
@@ -215,6 +216,11 @@ func (m *SampleRowsRequest) CloneVT() *SampleRowsRequest {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.FieldIndexes = tmpContainer
+	}
+	if rhs := m.Scales; rhs != nil {
+		tmpContainer := make([]float64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Scales = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -844,6 +850,15 @@ func (this *SampleRowsRequest) EqualVT(that *SampleRowsRequest) bool {
 	}
 	if this.Seed != that.Seed {
 		return false
+	}
+	if len(this.Scales) != len(that.Scales) {
+		return false
+	}
+	for i, vx := range this.Scales {
+		vy := that.Scales[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1768,6 +1783,16 @@ func (m *SampleRowsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Scales) > 0 {
+		for iNdEx := len(m.Scales) - 1; iNdEx >= 0; iNdEx-- {
+			f1 := math.Float64bits(float64(m.Scales[iNdEx]))
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(f1))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Scales)*8))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.Seed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Seed))
 		i--
@@ -1779,22 +1804,22 @@ func (m *SampleRowsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x18
 	}
 	if len(m.FieldIndexes) > 0 {
-		var pksize2 int
+		var pksize3 int
 		for _, num := range m.FieldIndexes {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+			pksize3 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize2
-		j1 := i
+		i -= pksize3
+		j2 := i
 		for _, num := range m.FieldIndexes {
 			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j2] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j1++
+				j2++
 			}
-			dAtA[j1] = uint8(num)
-			j1++
+			dAtA[j2] = uint8(num)
+			j2++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize3))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -2800,6 +2825,9 @@ func (m *SampleRowsRequest) SizeVT() (n int) {
 	}
 	if m.Seed != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Seed))
+	}
+	if len(m.Scales) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Scales)*8)) + len(m.Scales)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4314,6 +4342,60 @@ func (m *SampleRowsRequest) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 5:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				v2 := float64(math.Float64frombits(v))
+				m.Scales = append(m.Scales, v2)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.Scales) == 0 {
+					m.Scales = make([]float64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					v2 := float64(math.Float64frombits(v))
+					m.Scales = append(m.Scales, v2)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Scales", wireType)
 			}
 		default:
 			iNdEx = preIndex

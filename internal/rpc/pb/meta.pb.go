@@ -735,10 +735,12 @@ func (x *ListStoresResponse) GetRangeCount() uint64 {
 }
 
 type LookupRangesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Span          *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
-	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
-	IsReverse     bool                   `protobuf:"varint,3,opt,name=is_reverse,json=isReverse,proto3" json:"is_reverse,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Span      *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	Limit     uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	IsReverse bool                   `protobuf:"varint,3,opt,name=is_reverse,json=isReverse,proto3" json:"is_reverse,omitempty"`
+	// If not 0, the response is a random sample of at most limit ranges, or empty if there are no more.
+	SampleSeed    uint64 `protobuf:"varint,4,opt,name=sample_seed,json=sampleSeed,proto3" json:"sample_seed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -794,12 +796,21 @@ func (x *LookupRangesRequest) GetIsReverse() bool {
 	return false
 }
 
+func (x *LookupRangesRequest) GetSampleSeed() uint64 {
+	if x != nil {
+		return x.SampleSeed
+	}
+	return 0
+}
+
 type LookupRangesResponse struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Ranges            []*RangeReport         `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	IsKeyspaceDropped bool                   `protobuf:"varint,2,opt,name=is_keyspace_dropped,json=isKeyspaceDropped,proto3" json:"is_keyspace_dropped,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// In a sample, the number of similar ranges that each one stands for.
+	Scales        []float64 `protobuf:"fixed64,3,rep,packed,name=scales,proto3" json:"scales,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupRangesResponse) Reset() {
@@ -844,6 +855,13 @@ func (x *LookupRangesResponse) GetIsKeyspaceDropped() bool {
 		return x.IsKeyspaceDropped
 	}
 	return false
+}
+
+func (x *LookupRangesResponse) GetScales() []float64 {
+	if x != nil {
+		return x.Scales
+	}
+	return nil
 }
 
 type CreateKeyspaceRequest struct {
@@ -1175,15 +1193,18 @@ const file_meta_proto_rawDesc = "" +
 	"\x12ListStoresResponse\x12.\n" +
 	"\x06stores\x18\x01 \x03(\v2\x16.rangefill.StoreStatusR\x06stores\x12\x1f\n" +
 	"\vrange_count\x18\x02 \x01(\x04R\n" +
-	"rangeCount\"o\n" +
+	"rangeCount\"\x90\x01\n" +
 	"\x13LookupRangesRequest\x12#\n" +
 	"\x04span\x18\x01 \x01(\v2\x0f.rangefill.SpanR\x04span\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"is_reverse\x18\x03 \x01(\bR\tisReverse\"v\n" +
+	"is_reverse\x18\x03 \x01(\bR\tisReverse\x12\x1f\n" +
+	"\vsample_seed\x18\x04 \x01(\x04R\n" +
+	"sampleSeed\"\x8e\x01\n" +
 	"\x14LookupRangesResponse\x12.\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x16.rangefill.RangeReportR\x06ranges\x12.\n" +
-	"\x13is_keyspace_dropped\x18\x02 \x01(\bR\x11isKeyspaceDropped\"|\n" +
+	"\x13is_keyspace_dropped\x18\x02 \x01(\bR\x11isKeyspaceDropped\x12\x16\n" +
+	"\x06scales\x18\x03 \x03(\x01R\x06scales\"|\n" +
 	"\x15CreateKeyspaceRequest\x12\x1f\n" +
 	"\vkeyspace_id\x18\x01 \x01(\rR\n" +
 	"keyspaceId\x12%\n" +

@@ -257,6 +257,7 @@ func (m *LookupRangesRequest) CloneVT() *LookupRangesRequest {
 	r.Span = m.Span.CloneVT()
 	r.Limit = m.Limit
 	r.IsReverse = m.IsReverse
+	r.SampleSeed = m.SampleSeed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -280,6 +281,11 @@ func (m *LookupRangesResponse) CloneVT() *LookupRangesResponse {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Ranges = tmpContainer
+	}
+	if rhs := m.Scales; rhs != nil {
+		tmpContainer := make([]float64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Scales = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -750,6 +756,9 @@ func (this *LookupRangesRequest) EqualVT(that *LookupRangesRequest) bool {
 	if this.IsReverse != that.IsReverse {
 		return false
 	}
+	if this.SampleSeed != that.SampleSeed {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -785,6 +794,15 @@ func (this *LookupRangesResponse) EqualVT(that *LookupRangesResponse) bool {
 	}
 	if this.IsKeyspaceDropped != that.IsKeyspaceDropped {
 		return false
+	}
+	if len(this.Scales) != len(that.Scales) {
+		return false
+	}
+	for i, vx := range this.Scales {
+		vy := that.Scales[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1597,6 +1615,11 @@ func (m *LookupRangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SampleSeed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SampleSeed))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IsReverse {
 		i--
 		if m.IsReverse {
@@ -1654,6 +1677,16 @@ func (m *LookupRangesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Scales) > 0 {
+		for iNdEx := len(m.Scales) - 1; iNdEx >= 0; iNdEx-- {
+			f1 := math.Float64bits(float64(m.Scales[iNdEx]))
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(f1))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Scales)*8))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if m.IsKeyspaceDropped {
 		i--
@@ -2182,6 +2215,9 @@ func (m *LookupRangesRequest) SizeVT() (n int) {
 	if m.IsReverse {
 		n += 2
 	}
+	if m.SampleSeed != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SampleSeed))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2200,6 +2236,9 @@ func (m *LookupRangesResponse) SizeVT() (n int) {
 	}
 	if m.IsKeyspaceDropped {
 		n += 2
+	}
+	if len(m.Scales) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Scales)*8)) + len(m.Scales)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4002,6 +4041,25 @@ func (m *LookupRangesRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReverse = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SampleSeed", wireType)
+			}
+			m.SampleSeed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SampleSeed |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4107,6 +4165,60 @@ func (m *LookupRangesResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsKeyspaceDropped = bool(v != 0)
+		case 3:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				v2 := float64(math.Float64frombits(v))
+				m.Scales = append(m.Scales, v2)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.Scales) == 0 {
+					m.Scales = make([]float64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					v2 := float64(math.Float64frombits(v))
+					m.Scales = append(m.Scales, v2)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Scales", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

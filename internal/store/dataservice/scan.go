@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,6 +25,8 @@ const (
 	scanResponseChunkCount = 512
 	scanResponseInterval   = 50 * time.Millisecond
 	sampleBlockBytes       = 1 << 20
+	// A sample of a range with at most this many versions in delta does not wait for admission.
+	maxUnadmittedVersionCount = 32 << 10
 )
 
 var scannerPool = sync.Pool{New: func() any { return new(mvcc.BlockScanner) }}
@@ -191,16 +194,17 @@ func (server *bulkServer) ChecksumRanges(ctx context.Context, request *pb.Checks
 // SampleRows implements pb.BulkServer. The sample is smaller than requested if its rows are very large.
 func (server *bulkServer) SampleRows(ctx context.Context, request *pb.SampleRowsRequest) (*pb.SampleRowsResponse, error) {
 	response := &pb.SampleRowsResponse{Estimates: make([]*pb.SpanEstimate, len(request.Spans))}
-	rowCount := uint64(0)
+	scales, rowCount := slices.Repeat([]float64{1}, len(request.Spans)), 0.0
+	copy(scales, request.Scales)
 	for index, span := range request.Spans {
 		response.Estimates[index] = server.estimateSpan(ctx, request, span)
-		rowCount += response.Estimates[index].RowCount
+		rowCount += scales[index] * float64(response.Estimates[index].RowCount)
 	}
-	if rowCount == 0 || request.SampleRowCount == 0 {
+	if !(rowCount > 0) || request.SampleRowCount == 0 {
 		return response, nil
 	}
 
-	probability := min(float64(min(request.SampleRowCount, maxSampleRowCount))/float64(rowCount), 1)
+	probability := float64(min(request.SampleRowCount, maxSampleRowCount)) / rowCount
 	sampler := &mvcc.Sampler{FieldIndexes: request.FieldIndexes, Random: rand.New(rand.NewPCG(request.Seed, server.config.StoreID))}
 	sizeBytes := 0
 	encodeSample := func() {
@@ -220,13 +224,18 @@ func (server *bulkServer) SampleRows(ctx context.Context, request *pb.SampleRows
 	// The random order spreads a truncated sample over all spans.
 	for _, index := range sampler.Random.Perm(len(request.Spans)) {
 		span, estimate := request.Spans[index], response.Estimates[index]
-		// A span that is expected to yield less than one row is opened only with that probability.
-		visitProbability := min(probability*float64(estimate.RowCount), 1)
-		if sampler.Random.Float64() >= visitProbability || sizeBytes > maxSampleBytes {
+		if estimate.RowCount == 0 || sizeBytes > maxSampleBytes {
 			continue
 		}
 		estimate.Error = server.makeRejection(server.useView(ctx, span.Header, replica.ReadStale, func(view mvcc.View) error {
-			return server.admission.RunUnit(ctx, func() error { return server.engine.SampleSpan(view, span.Span, probability/visitProbability, sampler) })
+			sampleSpan := func() error {
+				return server.engine.SampleSpan(view, span.Span, min(probability*scales[index], 1), sampler)
+			}
+			// The sample size bounds the work on base, but all of delta may be read.
+			if view.State.DeltaStatistics.GetVersionCount() > maxUnadmittedVersionCount {
+				return server.admission.RunUnit(ctx, sampleSpan)
+			}
+			return sampleSpan()
 		}))
 	}
 	encodeSample()

@@ -6,7 +6,7 @@
 //     read from meta has shown that the request's claim is live.
 //   - A command is validated before it is proposed, so that no input can fail on every replica.
 //   - A rejection is a pb.Error in the response. A gRPC status means a transport failure.
-//   - Bulk and background work passes admission control; KV requests do not.
+//   - Bulk and background work passes admission control; KV requests and small samples do not.
 package dataservice
 
 import (

@@ -14,7 +14,7 @@ import (
 const (
 	// A sample takes about sampleRowsPerBlock rows from each block that it reads, and more if it
 	// would otherwise read over 1/sampleBlockDivisor of a segment's blocks.
-	sampleRowsPerBlock  = 4
+	sampleRowsPerBlock  = 8
 	sampleBlockDivisor  = 16
 	minSampleBlockLimit = 4
 	// splitResolution is the number of candidate keys per part of a split.
