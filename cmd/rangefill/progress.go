@@ -88,7 +88,10 @@ func formatJobState(job *queue.JobStatus) string {
 func formatJobForecast(job *queue.JobStatus) string {
 	parts := []string{fmt.Sprintf("%.0f%%", 100*job.Progress), "elapsed " + formatSeconds(job.ElapsedSeconds)}
 	if job.RowsPerSecond > 0 {
-		parts = append(parts, formatCount(int64(job.RowsPerSecond))+" rows/s", "ETA "+formatSeconds(job.ETASeconds))
+		parts = append(parts, formatCount(int64(job.RowsPerSecond))+" rows/s")
+	}
+	if job.ETASeconds > 0 {
+		parts = append(parts, "ETA "+formatSeconds(job.ETASeconds))
 	}
 	return strings.Join(parts, ", ")
 }

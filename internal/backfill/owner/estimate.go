@@ -5,7 +5,10 @@ import (
 	"errors"
 	"math"
 
+	"rangefill/internal/backfill/entries"
+	"rangefill/internal/backfill/sortrun"
 	"rangefill/internal/block"
+	"rangefill/internal/keys"
 	"rangefill/internal/kvclient"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/segment"
@@ -23,6 +26,9 @@ const (
 	estimateSampleRowCount = 256 << 10
 	thinningFactor         = 4
 	minExtrapolationFactor = 0.4
+	// The size of the runs is measured on trialRunCount real ones, each from at most maxTrialRunBytes of the table.
+	trialRunCount    = 3
+	maxTrialRunBytes = 128 << 20
 )
 
 // Estimate predicts the cost of a build from a sample of the table.
@@ -83,6 +89,64 @@ func (layout *layout) makeEstimate(stores []*pb.StoreStatus, rowLimit uint64) *E
 	}
 	estimate.DurationSeconds = fixedSeconds + seconds
 	return estimate
+}
+
+// measureRunBytes returns the size of one copy of all runs. It encodes a few as a scan would, because
+// a run holds adjacent rows, which compress better than a sample of the whole table.
+func (layout *layout) measureRunBytes(ctx context.Context, client *kvclient.Client, table *pb.Table, indexes []*pb.Index, runRowCount uint64) (uint64, error) {
+	encoder, err := entries.NewEncoder(table, indexes)
+	if err != nil {
+		return 0, err
+	}
+	tableRowCount, tableSpan := layout.plan.EstimatedRowCount, keys.MakeKeyspaceSpan(table.KeyspaceId)
+	options := kvclient.ScanOptions{
+		FieldIndexes: encoder.GetFieldIndexes(),
+		RowLimit:     max(min(runRowCount, maxTrialRunBytes/(layout.tableBytes/max(tableRowCount, 1)+1)), 1),
+	}
+	startKeys := append([][]byte{tableSpan.StartKey}, layout.scanKeys...)
+	sorters := make([]sortrun.Sorter, len(indexes))
+	var rows block.Rows
+	var rowCount, sizeBytes uint64
+	addChunk := func(chunk *pb.ScanChunk) error {
+		rowCount += chunk.RowCount
+		for _, rowBlock := range chunk.Blocks {
+			if err := appendEntriesByIndex(encoder, sorters, &rows, rowBlock); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	for trial, trialCount := 0, min(trialRunCount, len(startKeys)); trial < trialCount; trial++ {
+		options.Span = &pb.Span{StartKey: startKeys[(2*trial+1)*len(startKeys)/(2*trialCount)], EndKey: tableSpan.EndKey}
+		if options.Timestamp, err = client.GetTimestamp(ctx); err != nil {
+			return 0, err
+		}
+		if _, err := client.ScanBlocks(ctx, options, addChunk); err != nil {
+			return 0, err
+		}
+		for position, suffixes := range layout.partitionSuffixes {
+			var boundaries [][]byte
+			for _, suffix := range suffixes {
+				boundaries = append(boundaries, append(keys.AppendPrefix(nil, indexes[position].KeyspaceId), suffix...))
+			}
+			run, _ := sorters[position].EncodeRun(nil, boundaries)
+			sizeBytes += uint64(len(run))
+			sorters[position].Reset()
+		}
+	}
+	return uint64(float64(sizeBytes) / float64(max(rowCount, 1)) * float64(tableRowCount)), nil
+}
+
+// appendEntriesByIndex decodes a block into rows, and adds each index's entries to its sorter.
+func appendEntriesByIndex(encoder *entries.Encoder, sorters []sortrun.Sorter, rows *block.Rows, rowBlock *pb.RowBlock) error {
+	if err := entries.DecodeRowBlock(rows, rowBlock); err != nil {
+		return err
+	}
+	for position := range sorters {
+		// A sampled row may be an old version, so only the scan decides that an entry is invalid.
+		_ = encoder.AppendIndexEntries(position, sorters[position].GetKeys(), rows)
+	}
+	return nil
 }
 
 // compressionModel predicts the encoded bytes per entry of a sorted file from a sample of its entries.

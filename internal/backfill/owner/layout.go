@@ -126,14 +126,10 @@ func sampleTable(ctx context.Context, client *kvclient.Client, ranges []kvclient
 	var rows block.Rows
 	sorters := make([]sortrun.Sorter, len(indexes))
 	for _, data := range blocks {
-		if err := block.Decode(&rows, data); err != nil {
+		if err := appendEntriesByIndex(encoder, sorters, &rows, &pb.RowBlock{Data: data}); err != nil {
 			return nil, fmt.Errorf("decode sampled rows: %w", err)
 		}
 		rowKeys.Add(&rows.Keys)
-		for position := range indexes {
-			// A sampled row may be an old version, so only the scan decides that an entry is invalid.
-			_ = encoder.AppendIndexEntries(position, sorters[position].GetKeys(), &rows)
-		}
 	}
 	result := &tableSample{rowKeys: collectSorted(&rowKeys)}
 	for position := range sorters {
@@ -278,5 +274,8 @@ func computeLayout(ctx context.Context, client *kvclient.Client, table *pb.Table
 		result.indexBytes += uint64(float64(rowCount) * model.predictBytesPerEntry(rowCount))
 		result.runBytes += uint64(float64(rowCount) * model.predictBytesPerEntry(min(rowCount/scanCount, runRowCount)))
 	}
-	return result, nil
+	if minSampleRowCount >= estimateSampleRowCount {
+		result.runBytes, err = result.measureRunBytes(ctx, client, table, indexes, min(rowCount/scanCount, runRowCount))
+	}
+	return result, err
 }

@@ -1,47 +1,97 @@
 package queue
 
 import (
-	"cmp"
-	"slices"
+	"time"
 
 	"rangefill/internal/rpc/pb"
 )
 
-// The approximate costs of a row in later phases, relative to earlier ones (journal/build-sizing.md).
 const (
-	// ingestCostFactor is relative to a scan without its reads, which wide rows can make much longer.
-	ingestCostFactor = 1.6
+	// A rate is the mean over the latest quarter of its phase, and over at least minRateWindow.
+	minRateWindow     = 20 * time.Second
+	rateWindowDivisor = 4
+
+	// An ingest repeats a scan's work per row: it reads, sorts, encodes and writes. It is predicted to
+	// take as long, but at most maxIngestCostFactor times a scan without its reads, which wide rows
+	// can make much longer (journal/build-sizing.md).
+	maxIngestCostFactor = 1.6
 	// validateCostFactor is relative to an ingest.
 	validateCostFactor = 0.3
+	// predictionWeight is the share of a phase's rows at which its own measurement weighs as much as
+	// the prediction from the previous phase.
+	predictionWeight = 0.03
 )
 
-// measureCheckpoints returns the seconds per row of the whole cluster over the latest checkpoints,
-// and the share of that time in which scans did not read. It returns 0 if there is no measurement.
-// It uses only durations, so it compares no clocks of different nodes.
-func (job *Job) measureCheckpoints(claimCount int) (secondsPerRow, processingShare float64) {
-	measured := slices.DeleteFunc(slices.Clone(job.GetSubtasks()), func(subtask Subtask) bool {
-		return subtask.Record.LastCheckpointMicroseconds == 0
-	})
-	slices.SortFunc(measured, func(left, right Subtask) int { return cmp.Compare(right.ModRevision, left.ModRevision) })
-	var rowCount, microseconds, readMicroseconds float64
-	for _, subtask := range measured[:min(len(measured), 2*claimCount)] {
-		if subtask.Record.Kind == measured[0].Record.Kind {
-			rowCount += float64(subtask.Record.LastCheckpointRowCount)
-			microseconds += float64(subtask.Record.LastCheckpointMicroseconds)
-			readMicroseconds += float64(subtask.Record.LastReadMicroseconds)
+// phaseMeasurement holds the rows that all workers processed within a window of time.
+type phaseMeasurement struct {
+	rowCount, seconds float64
+	// lagSeconds is the time from the end of the window until now, and laterRowCount the rows of that
+	// time that are committed.
+	lagSeconds, laterRowCount float64
+	// readShare is the share of a scan's time before its sorts.
+	readShare float64
+}
+
+// measurePhase spreads the committed rows of each subtask evenly over the time in which it ran. The
+// window starts no earlier than resumeTime, and ends one checkpoint before now, because later rows
+// are only partly committed. The times come from the workers' clocks, and affect only the forecast.
+func (job *Job) measurePhase(kind pb.SubtaskKind, indexCount int, resumeTime, now time.Time) (result phaseMeasurement) {
+	var records []*pb.Subtask
+	startTime, lastTime := now.UnixMicro(), int64(0)
+	for _, subtask := range job.GetSubtasks() {
+		if record := subtask.Record; record.Kind == kind && record.LastCheckpointUnixMicroseconds > resumeTime.UnixMicro() && !record.IsRescan {
+			records = append(records, record)
+			startTime, lastTime = min(startTime, record.StartUnixMicroseconds), max(lastTime, record.LastCheckpointUnixMicroseconds)
 		}
 	}
-	if rowCount == 0 {
-		return 0, 0
+	if len(records) == 0 {
+		return result
 	}
-	return microseconds / 1e6 / rowCount / float64(claimCount), max(1-readMicroseconds/microseconds, 0)
+	var checkpointMicroseconds, readMicroseconds uint64
+	for _, record := range records {
+		checkpointMicroseconds += record.LastCheckpointMicroseconds
+		readMicroseconds += record.LastReadMicroseconds
+	}
+	result.readShare = float64(readMicroseconds) / float64(max(checkpointMicroseconds, 1))
+	endTime := lastTime
+	if job.HasUnfinished(kind) {
+		lagMicroseconds := int64(checkpointMicroseconds) / int64(len(records))
+		endTime, result.lagSeconds = max(now.UnixMicro(), lastTime)-lagMicroseconds, float64(lagMicroseconds)/1e6
+	}
+	startTime = max(startTime, resumeTime.UnixMicro(), endTime-max(minRateWindow.Microseconds(), (endTime-startTime)/rateWindowDivisor))
+	for _, record := range records {
+		from, to := record.StartUnixMicroseconds, record.LastCheckpointUnixMicroseconds
+		rowsPerMicrosecond := float64(countEntries(record)) / float64(indexCount) / float64(max(to-from, 1))
+		result.rowCount += rowsPerMicrosecond * float64(max(min(to, endTime)-max(from, startTime), 0))
+		result.laterRowCount += rowsPerMicrosecond * float64(max(to-max(from, endTime), 0))
+	}
+	result.seconds = float64(max(endTime-startTime, 0)) / 1e6
+	return result
+}
+
+// countEntries returns the rows or entries that a subtask has committed.
+func countEntries(record *pb.Subtask) uint64 {
+	counters := record.Counters
+	return counters.GetScannedRowCount() + counters.GetRescannedRowCount() + counters.GetIngestedEntryCount() + counters.GetValidatedEntryCount()
+}
+
+// getCost returns the seconds per row. The first checkpoints of a phase are few and vary, so they
+// are averaged with predictedRowCount rows at predictedCost.
+func (phase phaseMeasurement) getCost(predictedCost, predictedRowCount float64) float64 {
+	return (phase.seconds + predictedCost*predictedRowCount) / (phase.rowCount + predictedRowCount)
+}
+
+// getRemainingSeconds allows for the uncommitted rows that workers have already processed.
+func (phase phaseMeasurement) getRemainingSeconds(uncommittedRowCount, cost float64) float64 {
+	seconds := uncommittedRowCount * cost
+	return seconds - min(max(phase.lagSeconds-phase.laterRowCount*cost, 0), 0.9*seconds)
 }
 
 // fillForecast sets the progress, the rate and the remaining time.
-func (job *Job) fillForecast(status *JobStatus, rowLimit uint64, hasValidation bool) {
+func (job *Job) fillForecast(status *JobStatus, environment statusEnvironment, uniqueCount int) {
 	countRemaining := func(doneCount uint64) float64 { return float64(status.RowsTotal - min(doneCount, status.RowsTotal)) }
 	scanRows, ingestRows, validateRows, phaseCount := countRemaining(status.RowsScanned), countRemaining(status.RowsIngested), 0.0, 2.0
-	if hasValidation {
+	if uniqueCount > 0 {
 		validateRows, phaseCount = countRemaining(status.RowsValidated), 3
 	}
 	if job.Record.State == pb.JobState_JOB_STATE_PUBLIC {
@@ -49,22 +99,40 @@ func (job *Job) fillForecast(status *JobStatus, rowLimit uint64, hasValidation b
 	} else if status.RowsTotal > 0 {
 		status.Progress = 1 - (scanRows+ingestRows+validateRows)/(phaseCount*float64(status.RowsTotal))
 	}
-	currentCost, processingShare := job.measureCheckpoints(len(status.ActiveSubtasks))
-	if currentCost == 0 {
+	if job.Record.State != pb.JobState_JOB_STATE_RUNNING || status.RowsTotal == 0 || environment.workerCount == 0 {
 		return
 	}
-	ingestCost := currentCost * min(ingestCostFactor*processingShare, 1)
-	validateCost := ingestCost * validateCostFactor
-	if status.Phase == "validate" {
-		validateCost = currentCost
-	} else if rowLimit > 0 {
-		limitCost := 1 / float64(rowLimit)
-		if currentCost < 1.25*limitCost {
-			// The limit sets the pace, and it does not apply to validation.
-			currentCost, validateCost = limitCost, 0
+	resumeTime := time.Unix(0, 0)
+	for _, event := range status.Events {
+		if event.Kind == resumeEventKind {
+			resumeTime = event.Time
 		}
-		ingestCost = max(min(ingestCost, currentCost), limitCost)
 	}
-	status.RowsPerSecond = 1 / currentCost
-	status.ETASeconds = scanRows*currentCost + ingestRows*ingestCost + validateRows*validateCost
+	scan := job.measurePhase(pb.SubtaskKind_SUBTASK_KIND_SCAN, 1, resumeTime, environment.now)
+	ingest := job.measurePhase(pb.SubtaskKind_SUBTASK_KIND_INGEST, len(status.Indexes), resumeTime, environment.now)
+	validate := job.measurePhase(pb.SubtaskKind_SUBTASK_KIND_VALIDATE, uniqueCount, resumeTime, environment.now)
+	if scan.rowCount+ingest.rowCount+validate.rowCount == 0 {
+		return
+	}
+	var limitCost float64
+	if environment.rowLimit > 0 {
+		limitCost = 1 / float64(environment.rowLimit)
+	}
+	// getWeight gives a prediction almost no weight if the previous phase has no measurement.
+	getWeight := func(previous phaseMeasurement) float64 {
+		return max(min(predictionWeight*float64(status.RowsTotal), previous.rowCount/rateWindowDivisor), 1e-9)
+	}
+	scanCost := max(scan.getCost(0, 1e-9), limitCost)
+	ingestCost := max(ingest.getCost(max(scanCost*min(maxIngestCostFactor*(1-scan.readShare), 1), limitCost), getWeight(scan)), limitCost)
+	validateCost := ingestCost * validateCostFactor
+	if ingestCost < 1.25*limitCost {
+		// The limit sets the pace, and it does not apply to validation.
+		validateCost = 0
+	}
+	validateCost = validate.getCost(validateCost, getWeight(ingest))
+	if current := map[string]phaseMeasurement{"scan": scan, "ingest": ingest, "validate": validate}[status.Phase]; current.seconds > 0 {
+		status.RowsPerSecond = current.rowCount / current.seconds
+	}
+	status.ETASeconds = scan.getRemainingSeconds(scanRows, scanCost) + ingest.getRemainingSeconds(ingestRows, ingestCost) +
+		validate.getRemainingSeconds(validateRows, validateCost)
 }

@@ -156,5 +156,5 @@ func ResumeJob(job *pb.Job, now time.Time, reason string) {
 		job.State = pb.JobState_JOB_STATE_QUEUED
 	}
 	job.IsPausedByFullDisk, job.WaitReason = false, ""
-	AddJobEvent(job, now, "resume", "%s", reason)
+	AddJobEvent(job, now, resumeEventKind, "%s", reason)
 }

@@ -130,30 +130,6 @@ func TestStatusHasDocumentedFields(t *testing.T) {
 	require.Subset(t, fields["active_subtasks"].([]any)[0], map[string]any{"id": 1.0, "phase": "scan", "worker": "worker-1"})
 }
 
-func TestStatusForecastsRemainingTime(t *testing.T) {
-	// 600 rows remain to scan and 1,000 to ingest, and the last checkpoint took 1 s for 100 rows.
-	for name, testCase := range map[string]struct {
-		readMicroseconds, rowLimit uint64
-		expectedSeconds            float64
-	}{
-		"narrow rows":           {readMicroseconds: 300_000, expectedSeconds: 16},
-		"reads take most time":  {readMicroseconds: 950_000, expectedSeconds: 6.8},
-		"the limit was lowered": {readMicroseconds: 950_000, rowLimit: 10, expectedSeconds: 160},
-	} {
-		t.Run(name, func(t *testing.T) {
-			client := newTestClient()
-			jobID := startScan(t, client, &pb.Subtask{
-				Counters: &pb.JobCounters{ScannedRowCount: 400}, LastCheckpointRowCount: 100,
-				LastCheckpointMicroseconds: 1_000_000, LastReadMicroseconds: testCase.readMicroseconds,
-			})
-			require.NoError(t, client.SetRowLimit(t.Context(), testCase.rowLimit))
-			status := getStatus(t, client, jobID)
-			require.InDelta(t, testCase.expectedSeconds, status.ETASeconds, 0.01)
-			require.InDelta(t, 0.2, status.Progress, 0.001)
-		})
-	}
-}
-
 func TestSummaryKeepsRareEvents(t *testing.T) {
 	job := &Job{Record: &pb.Job{Counters: &pb.JobCounters{}, SubtaskCount: 1000, Events: []*pb.JobEvent{{Kind: "owner"}}}}
 	for id := range int64(1000) {

@@ -15,6 +15,8 @@ import (
 // ClaimEventKind is the kind of the most frequent event, which a full timeline drops first.
 const ClaimEventKind = "claim"
 
+const resumeEventKind = "resume"
+
 // JobStatus is the report of one build.
 type JobStatus struct {
 	ID      uint64   `json:"id"`
@@ -38,7 +40,7 @@ type JobStatus struct {
 	StaleTokenRejectionCount uint64 `json:"stale_token_rejection_count"`
 	// Progress is the committed share of the rows of all phases, from 0 to 1.
 	Progress float64 `json:"progress"`
-	// RowsPerSecond is the current rate of the current phase.
+	// RowsPerSecond is the recent mean rate of the current phase.
 	RowsPerSecond float64 `json:"rows_per_second"`
 	// ETASeconds is 0 if it is unknown.
 	ETASeconds     float64 `json:"eta_seconds"`
@@ -207,7 +209,7 @@ func (job *Job) makeStatus(environment statusEnvironment) *JobStatus {
 			status.ActiveSubtasks = append(status.ActiveSubtasks, subtask.makeStatus())
 		}
 	}
-	job.fillForecast(status, environment.rowLimit, uniqueCount > 0)
+	job.fillForecast(status, environment, int(uniqueCount))
 	status.WaitReason = job.getWaitReason(status, environment)
 	return status
 }
@@ -216,12 +218,11 @@ func (subtask Subtask) makeStatus() SubtaskStatus {
 	const maxKeyBytes = 32
 	formatKey := func(key []byte) string { return hex.EncodeToString(key[:min(len(key), maxKeyBytes)]) }
 	record := subtask.Record
-	counters := record.Counters
 	status := SubtaskStatus{
 		ID: record.Id, Phase: FormatKind(record.Kind), State: "pending", Worker: subtask.Holder, FencingToken: subtask.FencingToken,
 		StartKey: formatKey(record.Span.StartKey), NextKey: formatKey(record.NextKey), EndKey: formatKey(record.Span.EndKey),
-		RowCount:        counters.GetScannedRowCount() + counters.GetRescannedRowCount() + counters.GetIngestedEntryCount() + counters.GetValidatedEntryCount(),
-		CheckpointCount: counters.GetCheckpointCount(),
+		RowCount:        countEntries(record),
+		CheckpointCount: record.Counters.GetCheckpointCount(),
 	}
 	if record.IsDone() {
 		status.State = "done"

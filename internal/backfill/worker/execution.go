@@ -2,6 +2,7 @@ package worker
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -195,6 +196,8 @@ func (task *execution) commitCheckpoint(ctx context.Context, work checkpoint) er
 		}
 		subtask.LastCheckpointRowCount = work.rowCount
 		subtask.LastCheckpointMicroseconds = uint64(max(task.worker.Runtime.Now().Sub(task.checkpointStart).Microseconds(), 1))
+		subtask.StartUnixMicroseconds = cmp.Or(subtask.StartUnixMicroseconds, task.checkpointStart.UnixMicro())
+		subtask.LastCheckpointUnixMicroseconds = task.checkpointStart.UnixMicro() + int64(subtask.LastCheckpointMicroseconds)
 		if work.update != nil {
 			work.update(subtask)
 		}

@@ -949,8 +949,11 @@ type Subtask struct {
 	WriteId uint64 `protobuf:"fixed64,16,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	// For a scan: the part of last_checkpoint_microseconds before the sort.
 	LastReadMicroseconds uint64 `protobuf:"varint,17,opt,name=last_read_microseconds,json=lastReadMicroseconds,proto3" json:"last_read_microseconds,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// When the first checkpoint began and the last one ended, by the workers' clocks. Only for the forecast.
+	StartUnixMicroseconds          int64 `protobuf:"varint,18,opt,name=start_unix_microseconds,json=startUnixMicroseconds,proto3" json:"start_unix_microseconds,omitempty"`
+	LastCheckpointUnixMicroseconds int64 `protobuf:"varint,19,opt,name=last_checkpoint_unix_microseconds,json=lastCheckpointUnixMicroseconds,proto3" json:"last_checkpoint_unix_microseconds,omitempty"`
+	unknownFields                  protoimpl.UnknownFields
+	sizeCache                      protoimpl.SizeCache
 }
 
 func (x *Subtask) Reset() {
@@ -1098,6 +1101,20 @@ func (x *Subtask) GetWriteId() uint64 {
 func (x *Subtask) GetLastReadMicroseconds() uint64 {
 	if x != nil {
 		return x.LastReadMicroseconds
+	}
+	return 0
+}
+
+func (x *Subtask) GetStartUnixMicroseconds() int64 {
+	if x != nil {
+		return x.StartUnixMicroseconds
+	}
+	return 0
+}
+
+func (x *Subtask) GetLastCheckpointUnixMicroseconds() int64 {
+	if x != nil {
+		return x.LastCheckpointUnixMicroseconds
 	}
 	return 0
 }
@@ -1363,7 +1380,7 @@ const file_job_proto_rawDesc = "" +
 	"\vEntryDigest\x12\x1f\n" +
 	"\ventry_count\x18\x01 \x01(\x04R\n" +
 	"entryCount\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xf3\x05\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xf6\x06\n" +
 	"\aSubtask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x16.rangefill.SubtaskKindR\x04kind\x12#\n" +
@@ -1383,7 +1400,9 @@ const file_job_proto_rawDesc = "" +
 	"\fdefect_count\x18\x0e \x01(\rR\vdefectCount\x12+\n" +
 	"\x06events\x18\x0f \x03(\v2\x13.rangefill.JobEventR\x06events\x12\x19\n" +
 	"\bwrite_id\x18\x10 \x01(\x06R\awriteId\x124\n" +
-	"\x16last_read_microseconds\x18\x11 \x01(\x04R\x14lastReadMicroseconds\"\x91\x01\n" +
+	"\x16last_read_microseconds\x18\x11 \x01(\x04R\x14lastReadMicroseconds\x126\n" +
+	"\x17start_unix_microseconds\x18\x12 \x01(\x03R\x15startUnixMicroseconds\x12I\n" +
+	"!last_checkpoint_unix_microseconds\x18\x13 \x01(\x03R\x1elastCheckpointUnixMicroseconds\"\x91\x01\n" +
 	"\aRunPart\x12\x1b\n" +
 	"\tfile_name\x18\x01 \x01(\tR\bfileName\x12\x1b\n" +
 	"\tstore_ids\x18\x02 \x03(\x04R\bstoreIds\x12'\n" +

@@ -226,6 +226,8 @@ func (m *Subtask) CloneVT() *Subtask {
 	r.DefectCount = m.DefectCount
 	r.WriteId = m.WriteId
 	r.LastReadMicroseconds = m.LastReadMicroseconds
+	r.StartUnixMicroseconds = m.StartUnixMicroseconds
+	r.LastCheckpointUnixMicroseconds = m.LastCheckpointUnixMicroseconds
 	if rhs := m.NextKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -700,6 +702,12 @@ func (this *Subtask) EqualVT(that *Subtask) bool {
 		return false
 	}
 	if this.LastReadMicroseconds != that.LastReadMicroseconds {
+		return false
+	}
+	if this.StartUnixMicroseconds != that.StartUnixMicroseconds {
+		return false
+	}
+	if this.LastCheckpointUnixMicroseconds != that.LastCheckpointUnixMicroseconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1385,6 +1393,20 @@ func (m *Subtask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastCheckpointUnixMicroseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastCheckpointUnixMicroseconds))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.StartUnixMicroseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartUnixMicroseconds))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.LastReadMicroseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastReadMicroseconds))
 		i--
@@ -2013,6 +2035,12 @@ func (m *Subtask) SizeVT() (n int) {
 	}
 	if m.LastReadMicroseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastReadMicroseconds))
+	}
+	if m.StartUnixMicroseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StartUnixMicroseconds))
+	}
+	if m.LastCheckpointUnixMicroseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastCheckpointUnixMicroseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4011,6 +4039,44 @@ func (m *Subtask) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastReadMicroseconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartUnixMicroseconds", wireType)
+			}
+			m.StartUnixMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartUnixMicroseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastCheckpointUnixMicroseconds", wireType)
+			}
+			m.LastCheckpointUnixMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastCheckpointUnixMicroseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

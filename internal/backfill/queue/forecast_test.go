@@ -1,0 +1,84 @@
+package queue
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	modelSubtaskCount    = 80
+	modelSlotCount       = 4
+	modelSubtaskRowCount = 1000
+)
+
+// buildModel is a build whose subtasks run in waves of modelSlotCount, with one checkpoint each.
+type buildModel struct {
+	scanDuration, readDuration, ingestDuration time.Duration
+	rowLimit                                   uint64
+	// The build is paused for pauseDuration after its fifth wave.
+	pauseDuration time.Duration
+}
+
+// getStatusAt returns the status after elapsed, and the time that really remains.
+func (model buildModel) getStatusAt(elapsed time.Duration) (*JobStatus, time.Duration) {
+	startTime := time.Unix(1_000_000, 0)
+	now, waveEnd := startTime.Add(elapsed), startTime
+	job := &Job{Record: &pb.Job{
+		State: pb.JobState_JOB_STATE_RUNNING, Step: pb.JobStep_JOB_STEP_BACKFILL, Indexes: []*pb.Index{{}}, Counters: &pb.JobCounters{},
+		Plan: &pb.JobPlan{EstimatedRowCount: modelSubtaskCount * modelSubtaskRowCount}, SubtaskCount: 2 * modelSubtaskCount,
+	}}
+	for index := range 2 * modelSubtaskCount {
+		record := &pb.Subtask{Span: &pb.Span{StartKey: []byte{1}, EndKey: []byte{2}}, NextKey: []byte{1}}
+		duration, readDuration, counters := model.scanDuration, model.readDuration, &pb.JobCounters{ScannedRowCount: modelSubtaskRowCount}
+		if index >= modelSubtaskCount {
+			record.Kind = pb.SubtaskKind_SUBTASK_KIND_INGEST
+			duration, readDuration, counters = model.ingestDuration, 0, &pb.JobCounters{IngestedEntryCount: modelSubtaskRowCount}
+		}
+		if index == 5*modelSlotCount && model.pauseDuration > 0 {
+			waveEnd = waveEnd.Add(model.pauseDuration)
+			AddJobEvent(job.Record, waveEnd, resumeEventKind, "resumed")
+		}
+		if index%modelSlotCount == 0 {
+			waveEnd = waveEnd.Add(duration)
+		}
+		if record.Counters = (&pb.JobCounters{}); !waveEnd.After(now) {
+			record.NextKey, record.Counters = record.Span.EndKey, counters
+			record.StartUnixMicroseconds, record.LastCheckpointUnixMicroseconds = waveEnd.Add(-duration).UnixMicro(), waveEnd.UnixMicro()
+			record.LastCheckpointMicroseconds, record.LastReadMicroseconds = uint64(duration.Microseconds()), uint64(readDuration.Microseconds())
+		}
+		job.subtasks = append(job.subtasks, Subtask{Record: record})
+	}
+	return job.makeStatus(statusEnvironment{now: now, rowLimit: model.rowLimit, workerCount: 1}), waveEnd.Sub(now)
+}
+
+func TestForecastOfASteadyBuildIsWithinTwentyPercent(t *testing.T) {
+	for name, model := range map[string]buildModel{
+		"narrow rows": {scanDuration: time.Second, readDuration: 300 * time.Millisecond, ingestDuration: 1100 * time.Millisecond},
+		"wide rows":   {scanDuration: 10 * time.Second, readDuration: 9400 * time.Millisecond, ingestDuration: time.Second},
+		"row limit":   {scanDuration: 2 * time.Second, readDuration: 1990 * time.Millisecond, ingestDuration: 2 * time.Second, rowLimit: 2000},
+		"paused once": {scanDuration: time.Second, ingestDuration: time.Second, pauseDuration: 10 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for elapsed := time.Duration(0); ; elapsed += 130 * time.Millisecond {
+				status, remaining := model.getStatusAt(elapsed)
+				if remaining < model.ingestDuration {
+					break
+				}
+				if status.Progress >= 0.25 {
+					require.InEpsilon(t, remaining.Seconds(), status.ETASeconds, 0.2, "elapsed=%s", elapsed)
+				}
+			}
+		})
+	}
+}
+
+func TestForecastFollowsALoweredRowLimitAtOnce(t *testing.T) {
+	status, _ := buildModel{scanDuration: time.Second, ingestDuration: time.Second, rowLimit: 100}.getStatusAt(10 * time.Second)
+	require.InEpsilon(t, 4000, status.RowsPerSecond, 0.01)
+	require.InEpsilon(t, 1200, status.ETASeconds, 0.01)
+	require.InDelta(t, 0.25, status.Progress, 0.001)
+}
