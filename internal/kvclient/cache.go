@@ -45,6 +45,8 @@ func (route route) clipSpan(span *pb.Span) *pb.Span {
 type routingKey struct {
 	key      []byte
 	isEndKey bool
+	// prefetchEndKey, if set, ends the following routes that a lookup also fetches.
+	prefetchEndKey []byte
 }
 
 func (target routingKey) makeLookupRequest(limit uint32) *pb.LookupRangesRequest {
@@ -57,6 +59,9 @@ func (target routingKey) makeLookupRequest(limit uint32) *pb.LookupRangesRequest
 		span.EndKey = target.key
 	} else {
 		span.StartKey = target.key
+	}
+	if target.prefetchEndKey != nil {
+		span.EndKey = target.prefetchEndKey
 	}
 	return &pb.LookupRangesRequest{Span: span, Limit: limit, IsReverse: target.isEndKey}
 }

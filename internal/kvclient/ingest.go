@@ -290,7 +290,7 @@ func (ingest *fileIngest) proposeBatch(ctx context.Context, batch Batch) error {
 // SealKeyspace returns nil once ranges that tile the keyspace have applied and synced a seal.
 func (client *Client) SealKeyspace(ctx context.Context, claim *pb.Claim, keyspaceID uint32) error {
 	return client.RunOnRanges(ctx, RangeOperation{
-		Spans: []*pb.Span{keys.MakeKeyspaceSpan(keyspaceID)},
+		Spans: []*pb.Span{keys.MakeKeyspaceSpan(keyspaceID)}, Parallelism: broadcastParallelism,
 		HandleBatch: func(ctx context.Context, batch Batch) error {
 			request := &pb.SealRequest{Claim: claim}
 			for _, piece := range batch.Pieces {

@@ -13,6 +13,8 @@ import (
 const (
 	defaultMaxPieceCount = 256
 	defaultParallelism   = 64
+	// broadcastParallelism lets an operation of small requests reach all stores at once.
+	broadcastParallelism = 1024
 )
 
 // Piece is the part of a span that lies within one range.

@@ -12,7 +12,6 @@ import (
 const (
 	sampleTimeout       = 3 * time.Second
 	maxSamplePieceCount = 1024
-	sampleParallelism   = 512
 )
 
 // SpanEstimate is the approximate size of a span that is about one range.
@@ -111,7 +110,7 @@ func (client *Client) sampleSpans(ctx context.Context, estimates []SpanEstimate,
 	}
 	var mutex sync.Mutex
 	return client.RunOnRanges(ctx, RangeOperation{
-		Spans: spans, MaxPieceCount: maxSamplePieceCount, Parallelism: sampleParallelism,
+		Spans: spans, MaxPieceCount: maxSamplePieceCount, Parallelism: broadcastParallelism,
 		HandleBatch: func(ctx context.Context, batch Batch) error {
 			ctx, cancel := client.runtime.WithTimeout(ctx, batch.GetTimeout(sampleTimeout))
 			defer cancel()

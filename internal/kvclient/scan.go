@@ -88,7 +88,7 @@ func (scan *blockScan) selectWindow(ctx context.Context) (*pb.Span, error) {
 	var expectedRowCount uint64
 	startsWithinRange := false
 	for rangeCount := 0; rangeCount < scan.rangeCountLimit && bytes.Compare(window.EndKey, scan.options.Span.EndKey) < 0; rangeCount++ {
-		current, err := scan.client.locateRange(ctx, routingKey{key: window.EndKey}, spanLookupLimit)
+		current, err := scan.client.locateRange(ctx, routingKey{key: window.EndKey, prefetchEndKey: scan.options.Span.EndKey}, spanLookupLimit)
 		if err != nil {
 			return nil, err
 		}

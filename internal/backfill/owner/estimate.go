@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"net"
 
 	"rangefill/internal/backfill/entries"
 	"rangefill/internal/backfill/sortrun"
@@ -68,10 +69,15 @@ func EstimateBuild(ctx context.Context, client *kvclient.Client, table *pb.Table
 func (layout *layout) makeEstimate(stores []*pb.StoreStatus, rowLimit uint64) *Estimate {
 	estimate := &Estimate{RowCount: layout.plan.EstimatedRowCount, IndexBytes: layout.indexBytes}
 	storeCount, isSpaceKnown := uint64(0), true
+	countedFileSystems := map[[2]string]bool{}
 	for _, status := range stores {
 		if !status.Store.IsLost && !status.Store.IsDraining {
 			storeCount++
-			estimate.AvailableBytes += status.Statistics.GetAvailableBytes()
+			host, _, _ := net.SplitHostPort(status.Store.Address)
+			if fileSystem := [2]string{host, status.Statistics.GetDeviceId()}; !countedFileSystems[fileSystem] {
+				countedFileSystems[fileSystem] = true
+				estimate.AvailableBytes += status.Statistics.GetAvailableBytes()
+			}
 			isSpaceKnown = isSpaceKnown && status.Statistics.GetCapacityBytes() > 0
 		}
 	}

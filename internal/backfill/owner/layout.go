@@ -49,7 +49,7 @@ const (
 	slotBytesPerMergedRun = 32 << 10
 	minMergeSlotBytes     = 32 << 20
 	minMergeWidth         = 8
-	maxMergeWidth         = 4096
+	maxMergeWidth         = 16 << 10
 )
 
 // Sizing overrides how a build is divided. The zero value derives everything from the table and the
@@ -193,9 +193,14 @@ func chooseSlotBytes(plan *pb.JobPlan, indexCount int, workers []*pb.WorkerRegis
 	for _, worker := range workers {
 		maxSlotBytes = min(maxSlotBytes, entries.GetMaxSlotBytes(worker))
 	}
+	var runRowCount uint64
 	for mergeBytes = minMergeSlotBytes; mergeBytes < maxSlotBytes; mergeBytes += mergeBytes / 8 {
-		scanBytes = min(2*mergeBytes, maxSlotBytes)
-		if runRowCount, _ := entries.GetRunCapacity(scanBytes, plan, indexCount); 2*plan.EstimatedRowCount <= runRowCount*getMergeWidth(mergeBytes) {
+		// More memory would not make a run larger once it has a whole checkpoint.
+		if runRowCount < DefaultCheckpointRowLimit {
+			scanBytes = min(2*mergeBytes, maxSlotBytes)
+			runRowCount, _ = entries.GetRunCapacity(scanBytes, plan, indexCount)
+		}
+		if 2*plan.EstimatedRowCount <= runRowCount*getMergeWidth(mergeBytes) {
 			return scanBytes, mergeBytes
 		}
 	}

@@ -3,6 +3,7 @@ package owner
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -136,14 +137,22 @@ func TestLayoutOfSmallTableHasOneSubtaskPerPhase(t *testing.T) {
 func TestEstimateRefusesOnlyWithKnownSpace(t *testing.T) {
 	sized := &layout{plan: &pb.JobPlan{}, slotCount: 1, indexBytes: 100, runBytes: 150}
 	for name, testCase := range map[string]struct {
-		statistics *pb.StoreStatistics
-		expected   bool
+		capacityBytes, availableBytes uint64
+		hosts, deviceIDs              string
+		expected                      bool
 	}{
-		"enough":     {&pb.StoreStatistics{CapacityBytes: 1000, AvailableBytes: 200}, true},
-		"too little": {&pb.StoreStatistics{CapacityBytes: 1000, AvailableBytes: 199}, false},
-		"unreported": {nil, true},
+		"enough":             {1000, 200, "abc", "111", true},
+		"too little":         {1000, 199, "abc", "111", false},
+		"unreported":         {0, 0, "abc", "111", true},
+		"separate devices":   {1000, 200, "aaa", "123", true},
+		"shared file system": {1000, 299, "aab", "111", false},
 	} {
-		stores := slices.Repeat([]*pb.StoreStatus{{Store: &pb.StoreAddress{}, Statistics: testCase.statistics}}, 3)
+		var stores []*pb.StoreStatus
+		for index := range 3 {
+			stores = append(stores, &pb.StoreStatus{Store: &pb.StoreAddress{Address: fmt.Sprintf("%c:%d", testCase.hosts[index], index)}, Statistics: &pb.StoreStatistics{
+				CapacityBytes: testCase.capacityBytes, AvailableBytes: testCase.availableBytes, DeviceId: testCase.deviceIDs[index : index+1],
+			}})
+		}
 		require.Equal(t, testCase.expected, sized.makeEstimate(stores, 0).HasEnoughSpace, name)
 	}
 }

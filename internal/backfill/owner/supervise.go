@@ -126,6 +126,9 @@ func (driver *driver) superviseSubtasks(ctx context.Context) error {
 		if current.needsRunWork {
 			return driver.createCombineSubtasks(ctx, current.runs)
 		}
+		if combines := planEarlyCombines(driver.plan, current, uint64(driver.job.Plan.MaxMergeWidth)); len(combines) > 0 {
+			return driver.addSubtasks(ctx, combines, func(*pb.Job) {})
+		}
 	}
 	driver.supervision.nextInspection = time.Time{}
 	if _, err := driver.catalog.GetTableByID(ctx, driver.job.TableId); err != nil {
@@ -210,29 +213,6 @@ func (driver *driver) createRescanSubtasks(ctx context.Context, gaps []*pb.Span)
 	}
 	return driver.addSubtasks(ctx, subtasks, func(next *pb.Job) {
 		queue.AddJobEvent(next, driver.Runtime.Now(), "lost_run", "%d new scan subtasks recompute lost runs", len(subtasks))
-	})
-}
-
-// createCombineSubtasks groups just enough adjacent runs to get well below the merge width.
-func (driver *driver) createCombineSubtasks(ctx context.Context, runs []queue.Run) error {
-	if !queue.AreRunsTiling(runs, driver.job.TableSpan) {
-		return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INTERNAL, "the %d runs of job %d overlap", len(runs), driver.jobID)
-	}
-	targetCount := max(int(driver.job.Plan.MaxMergeWidth)*3/4, 1)
-	groupSize := min((len(runs)+targetCount-1)/targetCount, queue.MaxCombineWidth)
-	excessCount := len(runs) - targetCount
-	var subtasks []*pb.Subtask
-	for group := range slices.Chunk(runs, groupSize) {
-		if excessCount > 0 && len(group) > 1 {
-			excessCount -= len(group) - 1
-			subtasks = append(subtasks, &pb.Subtask{
-				Kind: pb.SubtaskKind_SUBTASK_KIND_COMBINE, Span: driver.plan.GetEntrySpan(),
-				InputSpan: &pb.Span{StartKey: group[0].Record.Span.StartKey, EndKey: group[len(group)-1].Record.Span.EndKey},
-			})
-		}
-	}
-	return driver.addSubtasks(ctx, subtasks, func(next *pb.Job) {
-		queue.AddJobEvent(next, driver.Runtime.Now(), "phase", "%d subtasks combine %d runs in groups of %d", len(subtasks), len(runs), groupSize)
 	})
 }
 

@@ -89,6 +89,9 @@ func (worker *worker) updateLoad(state *queue.State) {
 				if subtask.Lease == worker.lease {
 					ownClaimCounts[kind]++
 				}
+			} else if subtask.IsPending() && kind == pb.SubtaskKind_SUBTASK_KIND_COMBINE {
+				// A combine precedes the pending scans, so that it overlaps the running ones.
+				current.claimable = slices.Insert(current.claimable, 0, subtask)
 			} else if subtask.IsPending() && (kind != pb.SubtaskKind_SUBTASK_KIND_INGEST || isReadyToIngest) {
 				current.claimable = append(current.claimable, subtask)
 			} else {

@@ -357,8 +357,10 @@ type StoreStatistics struct {
 	// The share of time in which admission control admits build work, from 0 to 1.
 	BuildShare                float64 `protobuf:"fixed64,7,opt,name=build_share,json=buildShare,proto3" json:"build_share,omitempty"`
 	ForegroundP99Microseconds uint64  `protobuf:"varint,8,opt,name=foreground_p99_microseconds,json=foregroundP99Microseconds,proto3" json:"foreground_p99_microseconds,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// Stores on one host with the same device share their available bytes.
+	DeviceId      string `protobuf:"bytes,15,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreStatistics) Reset() {
@@ -445,6 +447,13 @@ func (x *StoreStatistics) GetForegroundP99Microseconds() uint64 {
 		return x.ForegroundP99Microseconds
 	}
 	return 0
+}
+
+func (x *StoreStatistics) GetDeviceId() string {
+	if x != nil {
+		return x.DeviceId
+	}
+	return ""
 }
 
 type HeartbeatRequest struct {
@@ -1153,7 +1162,7 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x1b\n" +
 	"\trow_count\x18\x03 \x01(\x04R\browCount\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\"\xd4\x02\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\"\xf1\x02\n" +
 	"\x0fStoreStatistics\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\x12#\n" +
@@ -1164,7 +1173,8 @@ const file_meta_proto_rawDesc = "" +
 	"isDiskFull\x12\x1f\n" +
 	"\vbuild_share\x18\a \x01(\x01R\n" +
 	"buildShare\x12>\n" +
-	"\x1bforeground_p99_microseconds\x18\b \x01(\x04R\x19foregroundP99Microseconds\"\xb0\x02\n" +
+	"\x1bforeground_p99_microseconds\x18\b \x01(\x04R\x19foregroundP99Microseconds\x12\x1b\n" +
+	"\tdevice_id\x18\x0f \x01(\tR\bdeviceId\"\xb0\x02\n" +
 	"\x10HeartbeatRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12#\n" +
 	"\rdisk_sequence\x18\x02 \x01(\x04R\fdiskSequence\x12:\n" +

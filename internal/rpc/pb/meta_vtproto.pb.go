@@ -131,6 +131,7 @@ func (m *StoreStatistics) CloneVT() *StoreStatistics {
 	r.IsDiskFull = m.IsDiskFull
 	r.BuildShare = m.BuildShare
 	r.ForegroundP99Microseconds = m.ForegroundP99Microseconds
+	r.DeviceId = m.DeviceId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -560,6 +561,9 @@ func (this *StoreStatistics) EqualVT(that *StoreStatistics) bool {
 		return false
 	}
 	if this.ForegroundP99Microseconds != that.ForegroundP99Microseconds {
+		return false
+	}
+	if this.DeviceId != that.DeviceId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1240,6 +1244,13 @@ func (m *StoreStatistics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DeviceId) > 0 {
+		i -= len(m.DeviceId)
+		copy(dAtA[i:], m.DeviceId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DeviceId)))
+		i--
+		dAtA[i] = 0x7a
 	}
 	if m.ForegroundP99Microseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForegroundP99Microseconds))
@@ -2082,6 +2093,10 @@ func (m *StoreStatistics) SizeVT() (n int) {
 	}
 	if m.ForegroundP99Microseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForegroundP99Microseconds))
+	}
+	l = len(m.DeviceId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3164,6 +3179,38 @@ func (m *StoreStatistics) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeviceId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeviceId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

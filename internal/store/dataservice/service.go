@@ -127,6 +127,9 @@ func (service *Service) SetSafePoint(safePoint uint64) {
 func (service *Service) FillStatistics(statistics *pb.StoreStatistics) {
 	buildShare, foregroundP99 := service.admission.GetStatistics()
 	statistics.BuildShare, statistics.ForegroundP99Microseconds = buildShare, uint64(foregroundP99.Microseconds())
+	if info, err := service.config.FS.Stat(service.config.Directory); err == nil {
+		statistics.DeviceId = info.DeviceID().String()
+	}
 	if usage, err := service.config.FS.GetDiskUsage(service.config.Directory); err == nil {
 		statistics.CapacityBytes, statistics.AvailableBytes = usage.TotalBytes, usage.AvailBytes
 		statistics.IsDiskFull = statistics.IsDiskFull || usage.AvailBytes < computeReserveBytes(usage)
