@@ -125,7 +125,7 @@ func (handler *handler) ConnectionAuthenticated(protocol *mysql.Conn) error {
 		return mysql.NewSQLError(mysql.ERAccessDeniedError, mysql.SSAccessDeniedError, "Access denied for user '%s'", protocol.User)
 	}
 	client := sql.Client{User: user.User, Address: user.Host, Capabilities: protocol.Capabilities}
-	getConnection(protocol).session = handler.executor.NewSession(protocol.ConnectionID, client, protocol.RemoteAddr().String(), sql.Services{
+	getConnection(protocol).session = handler.executor.NewSession(protocol.ConnectionID, client, sql.Services{
 		KillConnection: func(connectionID uint32) error {
 			if target, ok := handler.connections.Load(connectionID); ok {
 				target.(*connection).close()

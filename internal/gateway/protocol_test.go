@@ -25,6 +25,7 @@ var protocolTests = map[string]func(*fixture){
 	"cancelled_query":     testDisconnectCancelsQuery,
 	"idle_transaction":    testIdleTransactionIsRolledBack,
 	"unknown_outcome":     testUnknownOutcomeClosesConnection,
+	"killed_query":        testKillQuery,
 	"hot_rows":            testHotRows,
 	"large_results":       testLargeResults,
 	"multi_statements":    testMultiStatements,
@@ -139,6 +140,29 @@ func testDisconnects(fixture *fixture) {
 	waitUntil(fixture, func() bool { return getJobStates() == "public" })
 	fixture.execute("CREATE INDEX second ON t (v)")
 	require.Equal(fixture, "1", fixture.query("SELECT id FROM t FORCE INDEX (by_v)"))
+}
+
+// testKillQuery checks that KILL QUERY ends only a statement that is running.
+func testKillQuery(fixture *fixture) {
+	connectionID, killer := fixture.query("SELECT CONNECTION_ID()"), fixture.openPool(0)
+	killQuery := func() {
+		_, err := killer.ExecContext(fixture.Context(), "KILL QUERY "+connectionID)
+		require.NoError(fixture, err)
+	}
+	killQuery()
+	require.Equal(fixture, "0", fixture.query("SELECT SLEEP(0.01)"))
+	var sleeper errgroup.Group
+	sleeper.Go(func() error {
+		_, err := queryText(fixture.Context(), fixture.getSession("a"), "SELECT SLEEP(600)")
+		return err
+	})
+	waitUntil(fixture, func() bool {
+		description, err := queryText(fixture.Context(), killer, "SELECT db, info FROM information_schema.processlist WHERE id = "+connectionID)
+		return err == nil && description == "killed_query,SELECT SLEEP(600)"
+	})
+	killQuery()
+	require.EqualValues(fixture, 1317, sqlclient.GetErrorNumber(sleeper.Wait()))
+	require.Equal(fixture, "0", fixture.query("SELECT SLEEP(0.01)"))
 }
 
 func testHotRows(fixture *fixture) {

@@ -32,13 +32,12 @@ import (
 
 // Executor holds what the sessions of one gateway share. It is safe for concurrent use.
 type Executor struct {
-	cluster  *sqltable.Cluster
-	jobs     *queue.Client
-	engine   *sqle.Engine
-	accounts *accounts
-	// processList is what plans see of the engine's process list.
-	processList sql.ProcessList
-	// processID numbers statements for the process list.
+	cluster     *sqltable.Cluster
+	jobs        *queue.Client
+	engine      *sqle.Engine
+	accounts    *accounts
+	processList processList
+	// processID numbers statements.
 	processID atomic.Uint64
 }
 
@@ -49,7 +48,6 @@ func NewExecutor(cluster *sqltable.Cluster, rootPassword string) (*Executor, err
 	sqltable.InstallRules(engineAnalyzer)
 	engineAnalyzer.ExecBuilder.PriorityBuilder = nodeBuilder{newGroupingEngine()}
 	executor.engine = sqle.New(engineAnalyzer, &sqle.Config{VersionPostfix: "rangefill"})
-	executor.processList = planProcessList{executor.engine.ProcessList}
 	executor.accounts = newAccounts(engineAnalyzer.Catalog.MySQLDb, cluster.Metadata, rootPassword)
 	if err := defineVariables(executor.jobs); err != nil {
 		return nil, fmt.Errorf("define system variables: %w", err)
@@ -76,20 +74,6 @@ func (executor *Executor) WaitUntilReady(ctx context.Context) error {
 
 // GetAccounts returns the accounts against which connections authenticate.
 func (executor *Executor) GetAccounts() *mysql_db.MySQLDb { return executor.accounts.database }
-
-// planProcessList keeps a plan from ending its statement, which would cancel the context before
-// the commit, and from taking the list's mutex to report progress.
-type planProcessList struct {
-	sql.ProcessList
-}
-
-func (planProcessList) EndQuery(*sql.Context)                                 {}
-func (planProcessList) AddTableProgress(uint64, string, int64)                {}
-func (planProcessList) UpdateTableProgress(uint64, string, int64)             {}
-func (planProcessList) RemoveTableProgress(uint64, string)                    {}
-func (planProcessList) AddPartitionProgress(uint64, string, string, int64)    {}
-func (planProcessList) UpdatePartitionProgress(uint64, string, string, int64) {}
-func (planProcessList) RemovePartitionProgress(uint64, string, string)        {}
 
 // nodeBuilder replaces the engine's execution of some plan nodes.
 type nodeBuilder struct {

@@ -33,10 +33,10 @@ type harness struct {
 	enginetest.QueryEngine
 	executor *Executor
 	sessions []*Session
-	test     *testing.T
+	test     testing.TB
 }
 
-func newHarness(t *testing.T) *harness {
+func newHarness(t testing.TB) *harness {
 	cluster := clustertest.Start(t, localcluster.Config{MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 1})
 	executor, err := NewExecutor(sqltable.NewCluster(clustertest.ConnectMeta(t, cluster), 0), "unused")
 	require.NoError(t, err)
@@ -90,7 +90,7 @@ func (harness *harness) NewContext() *sql.Context {
 }
 
 func (harness *harness) NewSession() *sql.Context {
-	session := harness.executor.NewSession(uint32(len(harness.sessions)+1), sql.Client{User: node.RootUser, Address: "localhost"}, "", sql.Services{})
+	session := harness.executor.NewSession(uint32(len(harness.sessions)+1), sql.Client{User: node.RootUser, Address: "localhost"}, sql.Services{})
 	harness.sessions = append(harness.sessions, session)
 	ctx := sql.NewContext(harness.test.Context(), sql.WithSession(session))
 	// The suites expect the engine's default collation, which is not MySQL's.

@@ -52,7 +52,7 @@ func (session *Session) analyzeStatement(ctx *sql.Context, statement *sqlparse.S
 		return nil, nil, err
 	}
 	node, err = session.executor.engine.Analyzer.Analyze(ctx, node, nil, flags)
-	if err == nil && session.statement.IsWrite {
+	if err == nil && session.GetStatement().IsWrite {
 		node, err = sqltable.CheckAssignments(ctx, node)
 	}
 	if err == nil {
@@ -83,24 +83,29 @@ func checkWriteTargets(ctx *sql.Context, node sql.Node) (err error) {
 }
 
 // runPlan writes the rows of a plan, or returns its result if it has no columns.
-func (session *Session) runPlan(ctx *sql.Context, node sql.Node, flags *sql.QueryFlags, writer ResultWriter) (result types.OkResult, err error) {
-	session.statement.MarkExecuting()
+func (session *Session) runPlan(ctx *sql.Context, node sql.Node, flags *sql.QueryFlags, writer ResultWriter) (types.OkResult, error) {
+	session.GetStatement().MarkExecuting()
 	rows, err := session.executor.engine.Analyzer.ExecBuilder.Build(ctx, node, nil)
 	if err != nil {
-		return result, err
+		return types.OkResult{}, err
 	}
 	rows, columns, err := rowexec.FinalizeIters(ctx, node, flags, rows)
 	if err != nil {
-		return result, err
+		return types.OkResult{}, err
 	}
+	if columns == nil {
+		columns = node.Schema(ctx)
+	}
+	return session.writeResult(ctx, rows, columns, writer)
+}
+
+// writeResult closes rows.
+func (session *Session) writeResult(ctx *sql.Context, rows sql.RowIter, columns sql.Schema, writer ResultWriter) (result types.OkResult, err error) {
 	defer func() {
 		if closeError := rows.Close(ctx); err == nil {
 			err = closeError
 		}
 	}()
-	if columns == nil {
-		columns = node.Schema(ctx)
-	}
 	hasRows := len(columns) > 0 && !types.IsOkResultSchema(columns)
 	if hasRows {
 		writer.StartRows(ctx, columns)
@@ -118,7 +123,7 @@ func (session *Session) runPlan(ctx *sql.Context, node sql.Node, flags *sql.Quer
 			}
 		case types.IsOkResult(row):
 			result = types.GetOkResult(row)
-			if session.statement.IsInsert && !session.statement.UsesAutoIncrement {
+			if session.GetStatement().IsInsert && !session.GetStatement().UsesAutoIncrement {
 				// For REPLACE, the engine reports the value of an earlier statement.
 				result.InsertID = 0
 			}

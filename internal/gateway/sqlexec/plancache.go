@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/rowexec"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
@@ -50,9 +51,12 @@ type planKey struct {
 
 type cachedPlan struct {
 	node       sql.Node
-	flags      *sql.QueryFlags
 	schema     *sqltable.Schema
 	parameters []*parameter
+	// columns is nil until the first execution.
+	columns sql.Schema
+	// tracker is the model of the iterator that sets ROW_COUNT() and FOUND_ROWS().
+	tracker *plan.TrackedRowIter
 }
 
 // parameter stands in a cached plan for the literal of the current execution.
@@ -122,7 +126,7 @@ func (session *Session) runCached(ctx *sql.Context, statement *sqlparse.Statemen
 	if dependsOnValues(session.statement, cached.schema, bindings) {
 		return types.OkResult{}, sqltable.ErrPlanUnsuitable
 	}
-	result, err := session.runPlan(ctx, cached.node, cached.flags, writer)
+	result, err := session.runCachedPlan(ctx, cached, writer)
 	// Other values might not need the full scan.
 	if err == nil && !session.statement.HasScannedTable() {
 		session.plans[key] = cached
@@ -156,7 +160,7 @@ func (session *Session) buildPlan(ctx *sql.Context, statement *sqlparse.Statemen
 	if cached.schema == nil {
 		return nil, nil //nolint:nilnil // See the function's comment.
 	}
-	cached.node, cached.flags, err = session.analyzeStatement(ctx, statement, node, flags)
+	cached.node, _, err = session.analyzeStatement(ctx, statement, node, flags)
 	return cached, err
 }
 
@@ -168,7 +172,7 @@ func (session *Session) reusePlan(ctx *sql.Context, cached *cachedPlan, bindings
 		placeholder.Literal = bindings[parameterNames[position]].(*expression.Literal)
 	}
 	session.statement.IsReusingPlan = true
-	result, err := session.runPlan(ctx, cached.node, cached.flags, writer)
+	result, err := session.runCachedPlan(ctx, cached, writer)
 	if errors.Is(err, sqltable.ErrPlanUnsuitable) {
 		writer.Reset()
 		session.statement.RestartPlanning()
@@ -176,6 +180,25 @@ func (session *Session) reusePlan(ctx *sql.Context, cached *cachedPlan, bindings
 		planReuseCount.Inc()
 	}
 	return result, err
+}
+
+// runCachedPlan is runPlan without the six traversals of the plan that rowexec.FinalizeIters makes.
+func (session *Session) runCachedPlan(ctx *sql.Context, cached *cachedPlan, writer ResultWriter) (types.OkResult, error) {
+	session.statement.MarkExecuting()
+	rows, err := session.executor.engine.Analyzer.ExecBuilder.Build(ctx, cached.node, nil)
+	if err != nil {
+		return types.OkResult{}, err
+	}
+	rows, columns := rowexec.AddAccumulatorIter(ctx, rows)
+	if cached.tracker == nil {
+		if cached.columns = columns; columns == nil {
+			cached.columns = cached.node.Schema(ctx)
+		}
+		cached.tracker = plan.AddTrackedRowIter(ctx, cached.node, nil).(*plan.TrackedRowIter)
+	}
+	tracked := plan.NewTrackedRowIter(nil, rows, nil, nil)
+	tracked.QueryType, tracked.ShouldSetFoundRows = cached.tracker.QueryType, cached.tracker.ShouldSetFoundRows
+	return session.writeResult(ctx, tracked, cached.columns, writer)
 }
 
 // dependsOnValues reports whether planning must see the parameters as literals. An INSERT finds the

@@ -36,6 +36,8 @@ type Session struct {
 	*sql.BaseSession
 	executor *Executor
 	services sql.Services
+	process  *process
+	settings settings
 
 	// transaction is nil unless a multi-statement transaction is open.
 	transaction *sqltable.Transaction
@@ -51,13 +53,13 @@ type Session struct {
 }
 
 // NewSession returns the session of an authenticated connection. It must be closed.
-func (executor *Executor) NewSession(connectionID uint32, client sql.Client, remoteAddress string, services sql.Services) *Session {
+func (executor *Executor) NewSession(connectionID uint32, client sql.Client, services sql.Services) *Session {
 	session := &Session{
 		BaseSession: sql.NewBaseSessionWithClientServer("", client, connectionID), executor: executor, services: services,
 		plans: map[planKey]*cachedPlan{}, namedStatements: map[string]*sqlparse.Statement{},
 	}
-	executor.engine.ProcessList.AddConnection(connectionID, remoteAddress)
-	executor.engine.ProcessList.ConnectionReady(session)
+	session.process = executor.processList.addProcess(connectionID, client)
+	session.loadSettings()
 	return session
 }
 
@@ -65,61 +67,48 @@ func (executor *Executor) NewSession(connectionID uint32, client sql.Client, rem
 func (session *Session) Close() {
 	session.rollBackTransaction()
 	session.releaseTableLocks()
-	session.executor.engine.ProcessList.RemoveConnection(session.ID())
+	session.executor.processList.removeProcess(session.process)
 }
 
 // InterruptStatement is KILL QUERY.
 func (executor *Executor) InterruptStatement(connectionID uint32) {
-	executor.engine.ProcessList.Kill(connectionID)
+	executor.processList.Kill(connectionID)
 }
 
-// GetStatement implements sqltable.Session.
-func (session *Session) GetStatement() *sqltable.Statement { return session.statement }
+// GetStatement implements sqltable.Session. Outside a transaction, a command sees only metadata.
+func (session *Session) GetStatement() *sqltable.Statement {
+	if session.statement == nil {
+		session.beginMetadataStatement(false)
+	}
+	return session.statement
+}
 
 // IsInTransaction reports whether a multi-statement transaction is open.
 func (session *Session) IsInTransaction() bool { return session.transaction != nil }
 
-// IsAutocommit returns the value of the autocommit variable.
-func (session *Session) IsAutocommit() bool { return session.isEnabled(sql.AutoCommitSessionVar) }
-
-func (session *Session) isEnabled(variable string) bool {
-	value, _ := session.GetSessionVariable(nil, variable)
-	return value == int8(1) || value == true
-}
-
-// GetParserOptions returns the options that the session's sql_mode implies.
-func (session *Session) GetParserOptions() ast.ParserOptions {
-	return sql.LoadSqlMode(&sql.Context{Session: session}).ParserOptions()
-}
-
 // runCommand calls run with a context that KILL cancels, and converts its error or panic.
 func (session *Session) runCommand(parent context.Context, text string, run func(ctx *sql.Context) error) (err error) {
-	engine := session.executor.engine
-	ctx := sql.NewContext(parent, sql.WithSession(session), sql.WithPid(session.executor.processID.Add(1)), sql.WithQuery(text),
-		sql.WithMemoryManager(engine.MemoryManager), sql.WithProcessList(session.executor.processList), sql.WithServices(session.services))
-	if ctx, err = engine.ProcessList.BeginQuery(ctx, text); err != nil {
-		return err
-	}
+	executor := session.executor
+	ctx := sql.NewContext(session.process.beginStatement(parent, text), sql.WithSession(session), sql.WithPid(executor.processID.Add(1)), sql.WithQuery(text),
+		sql.WithMemoryManager(executor.engine.MemoryManager), sql.WithProcessList(&executor.processList), sql.WithServices(session.services))
 	defer func() {
 		if cause := recover(); cause != nil {
 			slog.Error("statement panicked", "panic", cause, "stack", string(debug.Stack()))
 			err = fmt.Errorf("internal error: %v", cause)
 		}
 		err = convertError(ctx, err)
-		engine.ProcessList.EndQuery(ctx)
+		session.process.endStatement(ctx)
 		session.statement = nil
 	}()
-	session.beginMetadataStatement()
 	return run(ctx)
 }
 
-func (session *Session) beginMetadataStatement() {
-	session.statement = session.executor.cluster.NewTransaction(true, nil).NewStatement(sqltable.StatementKind{IsMetadataOnly: true})
+func (session *Session) beginMetadataStatement(allowsCachedSchema bool) {
+	session.statement = session.executor.cluster.NewTransaction(true, nil).NewStatement(sqltable.StatementKind{IsMetadataOnly: true, AllowsCachedSchema: allowsCachedSchema})
 }
 
 // SelectDatabase is USE.
 func (session *Session) SelectDatabase(parent context.Context, name string) error {
-	defer session.executor.engine.ProcessList.ConnectionReady(session)
 	return session.runCommand(parent, "", func(ctx *sql.Context) error {
 		database, err := session.executor.engine.Analyzer.Catalog.Database(ctx, name)
 		if err == nil {
@@ -134,15 +123,24 @@ func (session *Session) SelectDatabase(parent context.Context, name string) erro
 func (session *Session) DescribeResult(parent context.Context, statement *sqlparse.Statement, describe func(*sql.Context, sql.Schema)) error {
 	return session.runCommand(parent, statement.Text, func(ctx *sql.Context) error {
 		switch statement.Tree.(type) {
+		case ast.SelectStatement, *ast.Show, *ast.Explain, *ast.Insert, *ast.Update, *ast.Delete:
+		default:
+			return nil
+		}
+		session.beginMetadataStatement(true)
+		node, _, err := session.bindStatement(ctx, statement, nil)
+		if err != nil {
+			// The cached version of a table may be outdated.
+			session.beginMetadataStatement(false)
+			if node, _, err = session.bindStatement(ctx, statement, nil); err != nil {
+				return err
+			}
+		}
+		switch statement.Tree.(type) {
 		case ast.SelectStatement, *ast.Show, *ast.Explain:
-			node, _, err := session.bindStatement(ctx, statement, nil)
-			if err == nil && !types.IsOkResultSchema(node.Schema(ctx)) {
+			if !types.IsOkResultSchema(node.Schema(ctx)) {
 				describe(ctx, node.Schema(ctx))
 			}
-			return err
-		case *ast.Insert, *ast.Update, *ast.Delete:
-			_, _, err := session.bindStatement(ctx, statement, nil)
-			return err
 		}
 		return nil
 	})
@@ -173,8 +171,6 @@ func (session *Session) dispatchStatement(ctx *sql.Context, statement *sqlparse.
 	case *ast.Show, *ast.ShowGrants, *ast.ShowPrivileges, *ast.Use, *ast.Kill, *ast.Call:
 		kind.IsMetadataOnly = true
 	case *ast.Set:
-		// Plans depend on variables such as sql_mode.
-		clear(session.plans)
 		return session.executeSet(ctx, statement, tree, bindings, writer)
 	case *ast.Execute:
 		return session.executeNamed(ctx, tree, writer)

@@ -57,7 +57,7 @@ func (session *Session) takeReadOnlyMode() bool {
 		session.nextTransactionIsReadOnly = nil
 		return *isReadOnly
 	}
-	return session.isEnabled("transaction_read_only") || session.isEnabled("tx_read_only")
+	return session.settings.isReadOnly
 }
 
 // commitTransaction ends the open transaction, if any, whatever it returns.

@@ -73,13 +73,6 @@ func defineVariables(jobs *queue.Client) error {
 	})
 }
 
-// GetIdleTimeout returns how long the client may leave a transaction open without a statement.
-func (session *Session) GetIdleTimeout() time.Duration {
-	value, _ := session.GetSessionVariable(nil, idleTimeoutVariable)
-	seconds, _ := value.(int64)
-	return time.Duration(seconds) * time.Second
-}
-
 // GetAllSessionVariables implements sql.Session for SHOW VARIABLES, which would otherwise report the
 // cluster-wide setting's default.
 func (session *Session) GetAllSessionVariables() map[string]any {

@@ -16,7 +16,7 @@ var (
 	}
 )
 
-// isCacheable lists the syntax whose plan keeps no state and folds no value that can change, such
+// isCacheable lists the syntax whose plan keeps no state, needs no disposal and folds no value that can change, such
 // as NOW() or a variable.
 func isCacheable(node ast.SQLNode) bool {
 	switch node := node.(type) {
@@ -28,7 +28,7 @@ func isCacheable(node ast.SQLNode) bool {
 	case *ast.ColName:
 		return !strings.HasPrefix(node.Name.String(), "@")
 	case *ast.FuncExpr:
-		return node.Over == nil && slices.Contains(cacheableAggregates, node.Name.Lowered())
+		return node.Over == nil && !node.Distinct && slices.Contains(cacheableAggregates, node.Name.Lowered())
 	case *ast.ComparisonExpr:
 		return slices.Contains(cacheableComparisons, node.Operator)
 	case *ast.With:

@@ -102,8 +102,9 @@ func (database *database) getTable(ctx *sql.Context, name string, options sqlpar
 	var schema *Schema
 	var err error
 	if statement.IsMetadataOnly || statement.isListingTables || options.IsIndexListing {
+		getTable := selectValue(statement.AllowsCachedSchema, database.cluster.Leases.GetTable, database.cluster.Catalog.GetTable)
 		var current catalog.Table
-		if current, err = database.cluster.Catalog.GetTable(ctx, database.Name(), name); err == nil {
+		if current, err = getTable(ctx, database.Name(), name); err == nil {
 			schema, err = database.cluster.schemas.getSchema(current.Table)
 		}
 	} else {

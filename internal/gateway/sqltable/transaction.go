@@ -204,6 +204,8 @@ func (transaction *Transaction) ReleaseSavepoint(name string) error {
 type StatementKind struct {
 	// IsMetadataOnly statements read no rows, so they use the current schema without a lease.
 	IsMetadataOnly bool
+	// AllowsCachedSchema lets such a statement use the version that the gateway last leased.
+	AllowsCachedSchema bool
 	// HandlesDuplicates is set for IGNORE, REPLACE and ON DUPLICATE KEY UPDATE.
 	HandlesDuplicates                      bool
 	IsWrite, IsInsert, IsUpdate, IsExplain bool

@@ -1,0 +1,60 @@
+package sqlexec
+
+import (
+	"strings"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// settings are the session variables that every statement reads. The engine keeps them in a map of
+// several hundred entries per session, which is seldom in the processor's cache.
+type settings struct {
+	isAutocommit, isReadOnly bool
+	idleTimeout              time.Duration
+	parserOptions            ast.ParserOptions
+	collation                sql.CollationID
+	resultCharacterSet       sql.CharacterSetID
+}
+
+func (session *Session) loadSettings() {
+	isEnabled := func(name string) bool {
+		value, _ := session.GetSessionVariable(nil, name)
+		return value == int8(1) || value == true
+	}
+	idleTimeout, _ := session.GetSessionVariable(nil, idleTimeoutVariable)
+	idleSeconds, _ := idleTimeout.(int64)
+	session.settings = settings{
+		isAutocommit: isEnabled(sql.AutoCommitSessionVar), isReadOnly: isEnabled("transaction_read_only") || isEnabled("tx_read_only"),
+		idleTimeout: time.Duration(idleSeconds) * time.Second, parserOptions: sql.LoadSqlMode(&sql.Context{Session: session}).ParserOptions(),
+		collation: session.BaseSession.GetCollation(), resultCharacterSet: session.BaseSession.GetCharacterSetResults(),
+	}
+}
+
+// SetSessionVariable implements sql.Session.
+func (session *Session) SetSessionVariable(ctx *sql.Context, name string, value any) error {
+	defer session.loadSettings()
+	// Plans depend on variables such as sql_mode. Connection pools set autocommit for each transaction.
+	if !strings.EqualFold(name, sql.AutoCommitSessionVar) {
+		clear(session.plans)
+	}
+	return session.BaseSession.SetSessionVariable(ctx, name, value)
+}
+
+// IsAutocommit returns the value of the autocommit variable.
+func (session *Session) IsAutocommit() bool { return session.settings.isAutocommit }
+
+// GetIdleTimeout returns how long the client may leave a transaction open without a statement.
+func (session *Session) GetIdleTimeout() time.Duration { return session.settings.idleTimeout }
+
+// GetParserOptions returns the options that the session's sql_mode implies.
+func (session *Session) GetParserOptions() ast.ParserOptions { return session.settings.parserOptions }
+
+// GetCollation implements sql.Session.
+func (session *Session) GetCollation() sql.CollationID { return session.settings.collation }
+
+// GetCharacterSetResults implements sql.Session.
+func (session *Session) GetCharacterSetResults() sql.CharacterSetID {
+	return session.settings.resultCharacterSet
+}
