@@ -4,8 +4,6 @@ import (
 	"crypto/tls"
 	"io"
 	"net/http"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -15,6 +13,7 @@ import (
 
 	"rangefill/internal/admin"
 	"rangefill/internal/backfill/queue"
+	"rangefill/internal/dashboard/browsertest"
 	"rangefill/internal/localcluster"
 	"rangefill/internal/localcluster/clustertest"
 	"rangefill/internal/node"
@@ -136,10 +135,7 @@ func TestCredentialsAreRequired(t *testing.T) {
 }
 
 func TestDashboardInBrowser(t *testing.T) {
-	browserPath, err := exec.LookPath("chromium")
-	if err != nil {
-		t.Skip("chromium is not on PATH")
-	}
+	browser := browsertest.FindBrowser(t)
 	cluster := clustertest.Start(t, localcluster.Config{})
 	runner := newLocalRunner(t, cluster)
 	runner.run("workload", "init", "--rows", "500000")
@@ -151,18 +147,7 @@ func TestDashboardInBrowser(t *testing.T) {
 		return !runForJSON[*admin.Status](runner, "cluster", "status", "--join", cluster.GetAddresses(node.RoleMeta)[0], "--certs-dir", cluster.CertsDirectory).FindNode("store-1").IsAlive
 	})
 
-	renderPage := func(userInfo string) string {
-		command := exec.CommandContext(t.Context(), browserPath, "--headless", "--disable-gpu", "--disable-quic", "--no-first-run",
-			"--disable-background-networking", "--disable-component-update", "--disable-sync", "--user-data-dir="+t.TempDir(),
-			"--virtual-time-budget=3000", "--dump-dom", "http://"+userInfo+cluster.GetNodes(node.RoleGateway)[0].HTTPAddress+"/")
-		if os.Geteuid() == 0 {
-			command.Args = append(command.Args, "--no-sandbox")
-		}
-		page, err := command.Output()
-		require.NoError(t, err)
-		return string(page)
-	}
-	page := renderPage("root:" + runner.getStatus().SQLPassword + "@")
+	page := browser.RenderPage("http://root:" + runner.getStatus().SQLPassword + "@" + cluster.GetNodes(node.RoleGateway)[0].HTTPAddress + "/")
 	for _, expected := range []string{"idx_customer on shop.orders", "row limit", `class="running"`, "owner", "1 of 9 nodes need attention", "shop.&lt;img src=x&gt;", "'&lt;b&gt;'"} {
 		require.Contains(t, page, expected)
 	}

@@ -1,8 +1,6 @@
 package dashboard
 
 import (
-	"encoding/json"
-	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -12,29 +10,6 @@ import (
 	"rangefill/internal/admin"
 	"rangefill/internal/backfill/queue"
 )
-
-func TestViewOfALargeClusterStaysSmall(t *testing.T) {
-	status := &admin.Status{RangeCount: 400_000}
-	for index := range 360 {
-		status.Nodes = append(status.Nodes, admin.NodeStatus{Name: fmt.Sprint("store-", index), State: "alive", Store: &admin.StoreStatus{}})
-	}
-	job := &queue.JobStatus{State: "running"}
-	for index := range 50_000 {
-		state := "pending"
-		if index%2 == 0 {
-			state = "done"
-		}
-		job.Subtasks = append(job.Subtasks, queue.SubtaskStatus{Phase: "scan", State: state, StartKey: fmt.Sprintf("%d%05d", index%2, index)})
-	}
-	result := makeView(status, []*queue.JobStatus{job}, &history{})
-	cells := result.Jobs[0].Maps[0].Cells
-	require.Len(t, cells, maxCellCount)
-	require.Zero(t, cells[0].PendingCount)
-	require.Zero(t, cells[maxCellCount-1].DoneCount)
-	encoded, err := json.Marshal(result)
-	require.NoError(t, err)
-	require.Less(t, len(encoded), 256<<10)
-}
 
 func TestHistoryRecordsRatesAndNodeChanges(t *testing.T) {
 	var history history

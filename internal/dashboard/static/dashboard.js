@@ -3,6 +3,7 @@
 
 const REFRESH_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 10000;
+const MAX_LISTED_CLAIM_COUNT = 2;
 const SVG_TAGS = new Set(["svg", "line", "polyline", "text"]);
 
 function createElement(tag, attributes, ...children) {
@@ -13,7 +14,12 @@ function createElement(tag, attributes, ...children) {
 }
 
 const createText = (className, text) => createElement("span", { class: className }, text);
-const replaceContent = (id, ...children) => document.getElementById(id).replaceChildren(...children.flat());
+
+// replaceContent leaves an element unchanged while text in it is selected, so that it can be copied.
+function replaceContent(id, ...children) {
+  const element = document.getElementById(id), selection = getSelection();
+  if (selection.isCollapsed || !element.contains(selection.anchorNode)) element.replaceChildren(...children.flat());
+}
 
 const formatCount = (count) => Math.round(count).toLocaleString("en-US");
 const formatCompact = new Intl.NumberFormat("en-US", { notation: "compact", maximumSignificantDigits: 3 }).format;
@@ -108,11 +114,14 @@ function renderChart(id, points, series) {
 }
 
 function renderNodes(nodes) {
-  // Nodes with a problem come first, so that they are visible among hundreds.
-  const selectNodes = (...roles) => nodes.filter((node) => roles.includes(node.role)).sort((left, right) => !left.problem - !right.problem);
+  // Among hundreds of nodes, the first are those with a problem, the leaders and the stores that slow a build.
+  const getRank = (node) => node.problem ? -2 : node.is_owner || node.is_meta_leader ? -1 : node.store?.build_share ?? 1;
+  const selectNodes = (...roles) => nodes.filter((node) => roles.includes(node.role)).sort((left, right) => getRank(left) - getRank(right));
+  const createClaims = (claims) => createElement("span", { title: claims.join("\n") },
+    claims.length > MAX_LISTED_CLAIM_COUNT ? `${claims.length} claims: ${claims[0]}, …` : claims.join(", "));
   const createState = (node) => node.problem ? createText("bad", node.problem) : createText("good", "alive");
   replaceContent("workers", createTable(["Name", "State", "Role", "Claims under its lease"], selectNodes("worker").map((node) => [
-    node.name, createState(node), node.is_owner ? "owner" : "", (node.claims ?? []).join(", "),
+    node.name, createState(node), node.is_owner ? "owner" : "", createClaims(node.claims ?? []),
   ])));
   replaceContent("stores", createTable(["Name", "State", "Zone", "Replicas", "Leaders", "Free", "Build share", "p99 ms"], selectNodes("store").map((node) => [
     node.name, createState(node), node.zone, ...(node.store ? [
