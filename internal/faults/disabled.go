@@ -30,6 +30,15 @@ func WrapFS(fileSystem vfs.FS) vfs.FS { return fileSystem }
 // WrapConn adds injected partitions and delays to a connection dialled to address.
 func WrapConn(connection net.Conn, _ string) net.Conn { return connection }
 
+// IsSendImpaired reports whether a write to address must pass through WrapConn's result.
+func IsSendImpaired(string) bool { return false }
+
+// Duplicator resends the messages of one frame connection.
+type Duplicator struct{}
+
+// ScheduleDuplicate may call its last argument later with a copy of the message.
+func (*Duplicator) ScheduleDuplicate(string, any, func(any)) {}
+
 // GetDialOptions returns the interceptors that delay and duplicate requests.
 func GetDialOptions() []grpc.DialOption { return nil }
 

@@ -18,6 +18,12 @@ func WrapConn(connection net.Conn, address string) net.Conn {
 	return &faultyConn{Conn: connection, address: address, closed: make(chan struct{})}
 }
 
+// IsSendImpaired reports whether a write to address must pass through WrapConn's result.
+func IsSendImpaired(address string) bool {
+	link := currentState.Load().Links[address]
+	return link.IsSendBlocked || link.SendDelay > 0
+}
+
 type faultyConn struct {
 	net.Conn
 	address       string

@@ -46,7 +46,7 @@ type Link struct {
 	SendDelay        time.Duration `json:"send_delay"`
 }
 
-// RequestFault delays and duplicates outgoing gRPC requests of rangefill's own services.
+// RequestFault delays and duplicates outgoing gRPC requests, and duplicates frames, of rangefill's own services.
 type RequestFault struct {
 	// MethodSuffix restricts the fault to matching methods, such as "Bulk/Ingest".
 	MethodSuffix string `json:"method_suffix"`

@@ -6,6 +6,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -14,13 +15,13 @@ import (
 )
 
 const (
-	lateRequestTimeout = 10 * time.Second
-	maxHeldBatchCount  = 64
+	lateRequestTimeout  = 10 * time.Second
+	maxHeldMessageCount = 64
 )
 
 // GetDialOptions returns the interceptors that delay and duplicate requests.
 func GetDialOptions() []grpc.DialOption {
-	return []grpc.DialOption{grpc.WithChainUnaryInterceptor(interceptUnary), grpc.WithChainStreamInterceptor(interceptStream)}
+	return []grpc.DialOption{grpc.WithChainUnaryInterceptor(interceptUnary)}
 }
 
 func getRequestFault(method string) RequestFault {
@@ -64,42 +65,21 @@ func interceptUnary(ctx context.Context, method string, request, reply any, conn
 	}
 }
 
-func interceptStream(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
-	stream, err := open(ctx, description, connection, method, options...)
-	if err != nil {
-		return nil, err
-	}
-	return &duplicatingStream{ClientStream: stream, method: method}, nil
+// Duplicator resends the messages of one frame connection. The zero value is ready to use.
+type Duplicator struct {
+	heldCount atomic.Int32
 }
 
-type heldBatch struct {
-	message proto.Message
-	dueTime time.Time
-}
-
-// duplicatingStream resends earlier batches of independent requests, which are the messages whose
-// type name ends in "Batch". Other streams are byte sequences, which TCP never duplicates.
-type duplicatingStream struct {
-	grpc.ClientStream
-	method string
-	held   []heldBatch
-}
-
-func (stream *duplicatingStream) SendMsg(value any) error {
-	if rand.Float64() < getRequestFault(stream.method).DuplicateProbability && len(stream.held) < maxHeldBatchCount {
-		if message := value.(proto.Message); strings.HasSuffix(string(proto.MessageName(message)), "Batch") {
-			stream.held = append(stream.held, heldBatch{proto.Clone(message), time.Now().Add(getRequestFault(stream.method).drawDelay())})
-		}
+// ScheduleDuplicate may call send later with a copy of message, which is a proto.Message.
+func (duplicator *Duplicator) ScheduleDuplicate(protocol string, message any, send func(duplicate any)) {
+	fault := getRequestFault("/" + protocol)
+	if rand.Float64() >= fault.DuplicateProbability || duplicator.heldCount.Load() >= maxHeldMessageCount {
+		return
 	}
-	err := stream.ClientStream.SendMsg(value)
-	remaining := stream.held[:0]
-	for _, batch := range stream.held {
-		if err != nil || time.Now().Before(batch.dueTime) {
-			remaining = append(remaining, batch)
-			continue
-		}
-		err = stream.ClientStream.SendMsg(batch.message)
-	}
-	stream.held = remaining
-	return err
+	duplicator.heldCount.Add(1)
+	duplicate := proto.Clone(message.(proto.Message))
+	time.AfterFunc(fault.drawDelay(), func() {
+		duplicator.heldCount.Add(-1)
+		send(duplicate)
+	})
 }

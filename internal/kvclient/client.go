@@ -26,7 +26,8 @@ import (
 type Transport interface {
 	GetTimestamp(ctx context.Context) (uint64, error)
 	LookupRanges(ctx context.Context, request *pb.LookupRangesRequest) (*pb.LookupRangesResponse, error)
-	// SendKV takes ownership of request and assigns its request_id.
+	// SendKV takes ownership of request and assigns its request_id. A lazy request gets an empty
+	// response at once.
 	SendKV(ctx context.Context, storeID uint64, request *pb.KVRequest) (*pb.KVResponse, error)
 	// ScanBlocks returns nil at the end of the stream. Like every streaming method, it fails if the
 	// store makes no progress for idleTimeout, not counting the time spent in the callback.

@@ -30,13 +30,13 @@ func Connect(meta *metaclient.Client) *Client {
 
 // NewGRPCTransport returns the Transport that Connect uses.
 func NewGRPCTransport(meta *metaclient.Client) Transport {
-	return &grpcTransport{Client: meta, streams: map[uint64]*kvStream{}}
+	return &grpcTransport{Client: meta}
 }
 
 type grpcTransport struct {
 	*metaclient.Client
-	mutex   sync.RWMutex
-	streams map[uint64]*kvStream
+	// streams maps a store id to its *kvStream.
+	streams sync.Map
 }
 
 // convertTransportError keeps timeouts recognizable, and keeps other failures distinct from the

@@ -5,29 +5,28 @@ import (
 	"fmt"
 	"sync"
 
+	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 )
 
-const maxBatchBytes = 2 << 20
-
-// kvCall is a request whose caller is waiting.
-type kvCall struct {
-	request *pb.KVRequest
-	// result receives the response, or nil if the stream failed.
-	result chan *pb.KVResponse
+// kvResult is the outcome of one request.
+type kvResult struct {
+	response *pb.KVResponse
+	err      error
 }
 
-// kvStream carries all KV requests to one store. Requests that arrive while a batch is being sent
-// form the next batch. A failed stream fails its calls and is replaced.
-type kvStream struct {
-	// hasQueued is signalled when queuedIDs becomes non-empty.
-	hasQueued chan struct{}
+// resultChannels holds empty channels with a capacity of 1.
+var resultChannels = sync.Pool{New: func() any { return make(chan kvResult, 1) }}
 
-	mutex     sync.Mutex
-	lastID    uint64
-	calls     map[uint64]kvCall
-	queuedIDs []uint64
-	err       error
+// kvStream carries all KV requests to one store. A failed connection fails the waiting calls.
+type kvStream struct {
+	storeID uint64
+	frames  *rpc.FrameClient
+
+	mutex  sync.Mutex
+	lastID uint64
+	// calls holds the waiting callers by request id. Whoever removes one sends its only result.
+	calls map[uint64]chan kvResult
 }
 
 func (transport *grpcTransport) SendKV(ctx context.Context, storeID uint64, request *pb.KVRequest) (*pb.KVResponse, error) {
@@ -35,137 +34,77 @@ func (transport *grpcTransport) SendKV(ctx context.Context, storeID uint64, requ
 		return nil, err
 	}
 	stream := transport.getStream(storeID)
-	call := kvCall{request: request, result: make(chan *pb.KVResponse, 1)}
-	requestID, err := stream.enqueueCall(call)
-	if err != nil {
-		return nil, err
+	if request.IsLazy {
+		// A lazy request may be lost.
+		_ = stream.frames.Queue(request)
+		stream.frames.FlushLazily()
+		return new(pb.KVResponse), nil
 	}
+	results := resultChannels.Get().(chan kvResult)
+	defer resultChannels.Put(results)
+	stream.mutex.Lock()
+	stream.lastID++
+	request.RequestId, stream.calls[stream.lastID] = stream.lastID, results
+	stream.mutex.Unlock()
+	if err := stream.frames.Queue(request); err != nil {
+		stream.finishCall(request.RequestId, kvResult{err: stream.describeFailure(err)})
+	}
+	stream.frames.Flush()
+	var result kvResult
 	select {
-	case response := <-call.result:
-		if response == nil {
-			return nil, stream.err
-		}
-		return response, nil
+	case result = <-results:
 	case <-ctx.Done():
-		stream.mutex.Lock()
-		defer stream.mutex.Unlock()
-		delete(stream.calls, requestID)
-		return nil, ctx.Err()
+		stream.finishCall(request.RequestId, kvResult{err: ctx.Err()})
+		result = <-results
 	}
+	return result.response, result.err
 }
 
 func (transport *grpcTransport) getStream(storeID uint64) *kvStream {
-	transport.mutex.RLock()
-	stream := transport.streams[storeID]
-	transport.mutex.RUnlock()
-	if stream != nil {
-		return stream
+	if stream, isPresent := transport.streams.Load(storeID); isPresent {
+		return stream.(*kvStream)
 	}
-	transport.mutex.Lock()
-	defer transport.mutex.Unlock()
-	if stream = transport.streams[storeID]; stream == nil {
-		stream = &kvStream{hasQueued: make(chan struct{}, 1), calls: map[uint64]kvCall{}}
-		transport.streams[storeID] = stream
-		go func() {
-			err := transport.runStream(storeID, stream)
-			transport.mutex.Lock()
-			delete(transport.streams, storeID)
-			transport.mutex.Unlock()
-			stream.failCalls(fmt.Errorf("KV stream to store_id=%d: %s", storeID, err.Error()))
-		}()
-	}
-	return stream
+	stream := &kvStream{storeID: storeID, calls: map[uint64]chan kvResult{}}
+	stream.frames = transport.Pool.NewFrameClient(rpc.FrameClientConfig{
+		Protocol:       rpc.KVProtocol,
+		ResolveAddress: func(ctx context.Context) (string, error) { return transport.GetStoreAddress(ctx, storeID) },
+		OnFrame:        stream.handleResponse,
+		OnFailure:      stream.failCalls,
+	})
+	actual, _ := transport.streams.LoadOrStore(storeID, stream)
+	return actual.(*kvStream)
 }
 
-// runStream returns the error that ended the stream.
-func (transport *grpcTransport) runStream(storeID uint64, stream *kvStream) error {
-	ctx, timer, cancel := withIdleTimer(context.Background(), fileIdleTimeout)
-	defer cancel()
-	service, err := transport.GetKVClient(ctx, storeID)
-	if err != nil {
+func (stream *kvStream) handleResponse(frame []byte) error {
+	response := new(pb.KVResponse)
+	if err := response.UnmarshalVT(frame); err != nil {
 		return err
 	}
-	connection, err := service.Batch(ctx)
-	if err != nil {
-		return err
-	}
-	timer.Stop()
-	go stream.sendBatches(ctx, connection)
-	for {
-		batch, err := connection.Recv()
-		if err != nil {
-			return err
-		}
-		stream.completeCalls(batch.Responses)
+	stream.finishCall(response.RequestId, kvResult{response: response})
+	return nil
+}
+
+// finishCall does nothing if the call has finished.
+func (stream *kvStream) finishCall(requestID uint64, result kvResult) {
+	stream.mutex.Lock()
+	results := stream.calls[requestID]
+	delete(stream.calls, requestID)
+	stream.mutex.Unlock()
+	if results != nil {
+		results <- result
 	}
 }
 
-func (stream *kvStream) enqueueCall(call kvCall) (requestID uint64, err error) {
+// describeFailure drops the type of err, which would otherwise pass for the store's rejection.
+func (stream *kvStream) describeFailure(err error) error {
+	return fmt.Errorf("KV connection to store_id=%d: %s", stream.storeID, err.Error())
+}
+
+func (stream *kvStream) failCalls(err error, _ bool) {
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()
-	if stream.err != nil {
-		return 0, stream.err
-	}
-	stream.lastID++
-	call.request.RequestId = stream.lastID
-	stream.calls[stream.lastID] = call
-	stream.queuedIDs = append(stream.queuedIDs, stream.lastID)
-	select {
-	case stream.hasQueued <- struct{}{}:
-	default:
-	}
-	return stream.lastID, nil
-}
-
-// sendBatches ends when the stream fails, which Recv then reports.
-func (stream *kvStream) sendBatches(ctx context.Context, connection pb.KV_BatchClient) {
-	for {
-		select {
-		case <-stream.hasQueued:
-		case <-ctx.Done():
-			return
-		}
-		for batch := stream.takeBatch(); len(batch) > 0; batch = stream.takeBatch() {
-			if connection.Send(&pb.KVRequestBatch{Requests: batch}) != nil {
-				return
-			}
-		}
-	}
-}
-
-// takeBatch dequeues the next requests, skipping those whose callers have given up.
-func (stream *kvStream) takeBatch() []*pb.KVRequest {
-	stream.mutex.Lock()
-	defer stream.mutex.Unlock()
-	var batch []*pb.KVRequest
-	takenCount := 0
-	for sizeBytes := 0; takenCount < len(stream.queuedIDs) && sizeBytes < maxBatchBytes; takenCount++ {
-		if call, isWaiting := stream.calls[stream.queuedIDs[takenCount]]; isWaiting {
-			batch = append(batch, call.request)
-			sizeBytes += call.request.SizeVT()
-		}
-	}
-	stream.queuedIDs = stream.queuedIDs[:copy(stream.queuedIDs, stream.queuedIDs[takenCount:])]
-	return batch
-}
-
-func (stream *kvStream) completeCalls(responses []*pb.KVResponse) {
-	stream.mutex.Lock()
-	defer stream.mutex.Unlock()
-	for _, response := range responses {
-		if call, isWaiting := stream.calls[response.RequestId]; isWaiting {
-			delete(stream.calls, response.RequestId)
-			call.result <- response
-		}
-	}
-}
-
-func (stream *kvStream) failCalls(err error) {
-	stream.mutex.Lock()
-	defer stream.mutex.Unlock()
-	stream.err = err
-	for _, call := range stream.calls {
-		close(call.result)
+	for _, results := range stream.calls {
+		results <- kvResult{err: stream.describeFailure(err)}
 	}
 	clear(stream.calls)
 }

@@ -22,6 +22,7 @@ import (
 	"rangefill/internal/kvclient"
 	"rangefill/internal/meta/member"
 	"rangefill/internal/node"
+	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -67,7 +68,9 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	duties.Go(func() { server.followLeadership(ctx) })
-	return etcdMember.Run(ctx, func(registrar grpc.ServiceRegistrar) {
+	frames := rpc.NewFrameServer(map[string]rpc.FrameHandler{rpc.TimestampProtocol: service{server: server}.serveTimestamps})
+	defer frames.Stop()
+	return etcdMember.Run(ctx, frames, func(registrar grpc.ServiceRegistrar) {
 		pb.RegisterMetaServer(registrar, service{server: server})
 	}, environment.MarkReady)
 }

@@ -18,6 +18,7 @@ import (
 	"rangefill/internal/node"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/rpc/rpctest"
 )
 
 // startProcesses starts a cluster of real processes. The testCluster has only its client.
@@ -51,19 +52,25 @@ func (cluster *testCluster) requireRowCount(database *sql.DB, expected int) {
 
 func TestPausedLeaderGrantsNoStaleTimestamp(t *testing.T) {
 	processes, cluster := startProcesses(t, 3)
+	credentials, err := rpc.LoadCredentials(processes.CertsDirectory)
+	require.NoError(t, err)
 	for range 2 {
 		cluster.getTimestamp()
 		leader := processes.GetNodes(node.RoleMeta)[cluster.findLeader()]
-		connection, err := cluster.client.Pool.Get(leader.Address, rpc.Bulk)
+		connection, err := rpc.DialTLS(cluster.ctx, credentials, leader.Address, rpc.TimestampProtocol)
 		require.NoError(t, err)
-		stream, err := pb.NewMetaClient(connection).GetTimestamps(cluster.ctx)
-		require.NoError(t, err)
+		client := rpctest.WrapConn(t, connection)
+		var response pb.TimestampResponse
+		require.NoError(t, client.Send(&pb.TimestampRequest{Count: 1}))
+		require.NoError(t, client.Receive(&response))
+		require.Empty(t, response.Error)
 		require.NoError(t, processes.PauseNode(leader.Name))
 		floor := cluster.getTimestamp()
 		// The request waits in the socket, so the old leader reads it before it learns of its successor.
-		_ = stream.Send(&pb.TimestampRequest{Count: 1})
+		require.NoError(t, client.Send(&pb.TimestampRequest{Count: 1}))
 		require.NoError(t, processes.ResumeNode(leader.Name))
-		if response, err := stream.Recv(); err == nil {
+		require.NoError(t, client.Receive(&response))
+		if response.Error == "" {
 			require.Greater(t, response.FirstTimestamp, floor)
 		}
 	}

@@ -2,12 +2,9 @@ package meta
 
 import (
 	"context"
-	"errors"
-	"io"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -45,27 +42,23 @@ func (service service) getLeader() (*leader, error) {
 	return nil, rpc.NewRedirectError(service.server.member.GetLeaderAddress())
 }
 
-func (service service) GetTimestamps(stream grpc.BidiStreamingServer[pb.TimestampRequest, pb.TimestampResponse]) error {
-	for {
-		request, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		if err != nil {
+// serveTimestamps is the rpc.FrameHandler of rpc.TimestampProtocol.
+func (service service) serveTimestamps(ctx context.Context, connection *rpc.FrameConn) {
+	_ = connection.Receive(func(frame []byte) error {
+		var request pb.TimestampRequest
+		if err := request.UnmarshalVT(frame); err != nil {
 			return err
 		}
+		response := &pb.TimestampResponse{RequestId: request.RequestId}
 		leader, err := service.getLeader()
+		if err == nil {
+			response.FirstTimestamp, err = leader.oracle.Grant(ctx, request.Count)
+		}
 		if err != nil {
-			return err
+			response.Error = status.Convert(err).Message()
 		}
-		firstTimestamp, err := leader.oracle.Grant(stream.Context(), request.Count)
-		if err != nil {
-			return status.Error(codes.Unavailable, err.Error())
-		}
-		if err := stream.Send(&pb.TimestampResponse{FirstTimestamp: firstTimestamp}); err != nil {
-			return err
-		}
-	}
+		return connection.Send(response)
+	}, nil)
 }
 
 func (service service) RegisterStore(_ context.Context, request *pb.RegisterStoreRequest) (*pb.RegisterStoreResponse, error) {

@@ -39,7 +39,7 @@ type Client struct {
 	cancel     context.CancelFunc
 	processID  uint64
 	clusterID  atomic.Pointer[string]
-	timestamps timestampBatcher
+	timestamps *timestampBatcher
 	stores     storeCache
 	rangeIDs   rangeIDCache
 	// startDiscovery learns the members that the join list lacks.
@@ -61,6 +61,7 @@ func Connect(joinAddresses []string, credentials *rpc.Credentials) (*Client, err
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	client.members = rpc.NewFailover(client.Pool, joinAddresses)
 	client.KV = metakv.NewEtcd(client.members)
+	client.timestamps = newTimestampBatcher(client)
 	client.stores.condition = concurrency.NewCondition(concurrency.System)
 	client.startDiscovery = sync.OnceFunc(func() { go client.discoverMembers() })
 	return client, nil

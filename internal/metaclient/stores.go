@@ -82,28 +82,31 @@ func (client *Client) FindStore(storeID uint64) *pb.StoreAddress {
 	return nil
 }
 
-// GetStoreConnection returns a connection to a store. It blocks only while the store is not cached.
+// GetStoreAddress returns the address of a store. It blocks only while the store is not cached.
 // A lost or unknown store fails with ERROR_CODE_UNAVAILABLE.
-func (client *Client) GetStoreConnection(ctx context.Context, storeID uint64, class rpc.TrafficClass) (*grpc.ClientConn, error) {
+func (client *Client) GetStoreAddress(ctx context.Context, storeID uint64) (string, error) {
 	store := client.FindStore(storeID)
 	if store == nil {
 		waitContext, cancel := context.WithTimeout(ctx, unknownStoreTimeout)
 		defer cancel()
 		if client.waitForStoreList(waitContext, func() bool { store = client.FindStore(storeID); return store != nil }) != nil {
-			return nil, cmp.Or(ctx.Err(), pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "address of store %d is unknown", storeID).AsError())
+			return "", cmp.Or(ctx.Err(), pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "address of store %d is unknown", storeID).AsError())
 		}
 	}
 	if store.IsLost {
 		// Its address may now belong to another store.
-		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "store %d (%s) is lost", storeID, store.Name)
+		return "", pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "store %d (%s) is lost", storeID, store.Name)
 	}
-	return client.Pool.Get(store.Address, class)
+	return store.Address, nil
 }
 
-// GetKVClient returns the KV service of a store, on the foreground connection.
-func (client *Client) GetKVClient(ctx context.Context, storeID uint64) (pb.KVClient, error) {
-	connection, err := client.GetStoreConnection(ctx, storeID, rpc.Foreground)
-	return pb.NewKVClient(connection), err
+// GetStoreConnection returns a gRPC connection to the address from GetStoreAddress.
+func (client *Client) GetStoreConnection(ctx context.Context, storeID uint64, class rpc.TrafficClass) (*grpc.ClientConn, error) {
+	address, err := client.GetStoreAddress(ctx, storeID)
+	if err != nil {
+		return nil, err
+	}
+	return client.Pool.Get(address, class)
 }
 
 // GetBulkClient returns the Bulk service of a store, on the bulk connection.

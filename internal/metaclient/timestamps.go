@@ -6,24 +6,43 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"rangefill/internal/concurrency"
+	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 )
 
-// timestampTimeout exceeds the time in which a healthy leader answers, and is below the time in
-// which a paused one is replaced.
-const timestampTimeout = time.Second
+const (
+	// timestampTimeout exceeds the time in which a healthy leader answers, and is below the time in
+	// which a paused one is replaced.
+	timestampTimeout = time.Second
+	// maxTimestampRetryDelay limits the delay after consecutive failures, which starts at 0.
+	maxTimestampRetryDelay = 50 * time.Millisecond
+)
 
 // timestampBatcher keeps one request in flight. Callers that arrive meanwhile form the next batch,
-// so no timestamp is requested before its caller asked for it.
+// so no timestamp is requested before its caller asked for it. It has no goroutine: a caller sends
+// the first request, and the reader of a response sends the next.
 type timestampBatcher struct {
-	mutex     sync.Mutex
-	next      *timestampBatch
-	wakeUp    chan struct{}
-	lastError error
+	client *Client
+
+	mutex         sync.Mutex
+	current, next *timestampBatch
+	connections   map[string]*rpc.FrameClient
+	// requestID names the latest attempt, and address is its member until it ends. Only the response
+	// with that id counts, because an earlier attempt may predate the callers of current.
+	requestID uint64
+	address   string
+	// timer starts the next attempt at dueTime. It is not reset for a later dueTime, which makes
+	// an attempt cost no timer operation.
+	timer          *time.Timer
+	isTimerRunning bool
+	dueTime        time.Time
+	// timeout grows while requests time out, so that a very slow network still makes progress.
+	timeout    time.Duration
+	retryDelay time.Duration
+	lastError  error
 }
 
 type timestampBatch struct {
@@ -32,22 +51,29 @@ type timestampBatch struct {
 	done           chan struct{}
 }
 
+func newTimestampBatcher(client *Client) *timestampBatcher {
+	batcher := &timestampBatcher{client: client, connections: map[string]*rpc.FrameClient{}, timeout: timestampTimeout}
+	batcher.timer = time.AfterFunc(timestampTimeout, batcher.handleTimer)
+	return batcher
+}
+
 // GetTimestamp returns a new timestamp from the oracle.
 func (client *Client) GetTimestamp(ctx context.Context) (uint64, error) {
-	batcher := &client.timestamps
+	client.startDiscovery()
+	batcher := client.timestamps
 	batcher.mutex.Lock()
-	if batcher.wakeUp == nil {
-		batcher.wakeUp = make(chan struct{}, 1)
-		go client.fetchTimestamps()
-	}
 	if batcher.next == nil {
 		batcher.next = &timestampBatch{done: make(chan struct{})}
-		batcher.wakeUp <- struct{}{}
 	}
 	batch := batcher.next
 	offset := batch.count
 	batch.count++
-	batcher.mutex.Unlock()
+	if batcher.current == nil {
+		batcher.current, batcher.next = batch, nil
+		batcher.sendAndUnlock()
+	} else {
+		batcher.mutex.Unlock()
+	}
 
 	var err error
 	select {
@@ -66,82 +92,93 @@ func (client *Client) GetTimestamp(ctx context.Context) (uint64, error) {
 	return 0, fmt.Errorf("get timestamp: %w", err)
 }
 
-func (client *Client) fetchTimestamps() {
-	client.startDiscovery()
-	batcher := &client.timestamps
-	stream := timestampStream{client: client, timeout: timestampTimeout}
-	for {
-		select {
-		case <-batcher.wakeUp:
-		case <-client.ctx.Done():
-			return
-		}
-		batcher.mutex.Lock()
-		batch := batcher.next
-		batcher.next, batcher.lastError = nil, nil
+// sendAndUnlock starts an attempt for the current batch, if there is one, and releases mutex.
+func (batcher *timestampBatcher) sendAndUnlock() {
+	if batcher.current == nil || batcher.client.ctx.Err() != nil {
 		batcher.mutex.Unlock()
-
-		for backoff := (concurrency.Backoff{Limit: 50 * time.Millisecond}); ; {
-			var err error
-			if batch.firstTimestamp, err = stream.requestTimestamps(batch.count); err == nil {
-				break
-			}
-			batcher.mutex.Lock()
-			batcher.lastError = err
-			batcher.mutex.Unlock()
-			if backoff.Wait(client.ctx, concurrency.System) != nil {
-				return
-			}
-		}
-		close(batch.done)
+		return
 	}
+	batcher.requestID++
+	batcher.address, batcher.dueTime = batcher.client.members.GetCurrentAddress(), time.Now().Add(batcher.timeout)
+	if !batcher.isTimerRunning {
+		batcher.isTimerRunning = true
+		batcher.timer.Reset(batcher.timeout)
+	}
+	connection := batcher.getConnection(batcher.address)
+	// A failure is reported by OnFailure or by the timer.
+	_ = connection.Queue(&pb.TimestampRequest{RequestId: batcher.requestID, Count: batcher.current.count})
+	batcher.mutex.Unlock()
+	connection.Flush()
 }
 
-// timestampStream is a stream to the current member, opened on demand.
-type timestampStream struct {
-	client *Client
-	// timeout grows while requests time out, so that a very slow network still makes progress.
-	timeout time.Duration
-	address string
-	stream  grpc.BidiStreamingClient[pb.TimestampRequest, pb.TimestampResponse]
-	ctx     context.Context
-	cancel  context.CancelFunc
+// getConnection requires mutex.
+func (batcher *timestampBatcher) getConnection(address string) *rpc.FrameClient {
+	connection := batcher.connections[address]
+	if connection == nil {
+		connection = batcher.client.Pool.NewFrameClient(rpc.FrameClientConfig{
+			Protocol:       rpc.TimestampProtocol,
+			ResolveAddress: func(context.Context) (string, error) { return address, nil },
+			OnFrame:        batcher.handleResponse,
+			OnFailure: func(err error, _ bool) {
+				batcher.mutex.Lock()
+				defer batcher.mutex.Unlock()
+				if batcher.address == address {
+					batcher.failAttempt(err.Error())
+				}
+			},
+		})
+		batcher.connections[address] = connection
+	}
+	return connection
 }
 
-func (stream *timestampStream) requestTimestamps(count uint32) (uint64, error) {
-	if stream.stream == nil {
-		stream.ctx, stream.cancel = context.WithCancel(stream.client.ctx)
+func (batcher *timestampBatcher) handleResponse(frame []byte) error {
+	var response pb.TimestampResponse
+	if err := response.UnmarshalVT(frame); err != nil {
+		return err
 	}
-	timer := time.AfterFunc(stream.timeout, stream.cancel)
-	response, err := stream.exchangeMessages(count)
-	hasTimedOut := !timer.Stop()
-	if err != nil || hasTimedOut {
-		stream.cancel()
-		stream.stream = nil
+	batcher.mutex.Lock()
+	if response.RequestId != batcher.requestID || batcher.address == "" {
+		batcher.mutex.Unlock()
+		return nil
 	}
-	if err == nil {
-		stream.timeout = timestampTimeout
-		return response.FirstTimestamp, nil
+	if response.Error != "" {
+		batcher.failAttempt(response.Error)
+		batcher.mutex.Unlock()
+		return nil
 	}
-	stream.client.members.ReportFailure(stream.address, err)
-	if hasTimedOut {
-		stream.timeout = min(stream.timeout*5/4, 10*timestampTimeout)
-		return 0, fmt.Errorf("meta node %s did not answer in time", stream.address)
-	}
-	return 0, fmt.Errorf("meta node %s: %s", stream.address, status.Convert(err).Message())
+	batch := batcher.current
+	batch.firstTimestamp = response.FirstTimestamp
+	batcher.current, batcher.next = batcher.next, nil
+	batcher.address, batcher.timeout, batcher.retryDelay, batcher.lastError = "", timestampTimeout, 0, nil
+	batcher.sendAndUnlock()
+	close(batch.done)
+	return nil
 }
 
-func (stream *timestampStream) exchangeMessages(count uint32) (*pb.TimestampResponse, error) {
-	if stream.stream == nil {
-		address, connection, err := stream.client.members.GetConnection()
-		if stream.address = address; err != nil {
-			return nil, err
-		}
-		if stream.stream, err = pb.NewMetaClient(connection).GetTimestamps(stream.ctx); err != nil {
-			return nil, err
-		}
+// failAttempt ends the attempt in flight and schedules the next one. It requires mutex.
+func (batcher *timestampBatcher) failAttempt(message string) {
+	batcher.client.members.ReportFailure(batcher.address, status.Error(codes.Unavailable, message))
+	batcher.lastError = fmt.Errorf("meta node %s: %s", batcher.address, message)
+	batcher.address, batcher.dueTime, batcher.isTimerRunning = "", time.Now().Add(batcher.retryDelay), true
+	batcher.timer.Reset(batcher.retryDelay)
+	batcher.retryDelay = min(2*batcher.retryDelay+time.Millisecond, maxTimestampRetryDelay)
+}
+
+func (batcher *timestampBatcher) handleTimer() {
+	batcher.mutex.Lock()
+	batcher.isTimerRunning = false
+	switch delay := time.Until(batcher.dueTime); {
+	case batcher.current == nil:
+	case delay > 0:
+		batcher.isTimerRunning = true
+		batcher.timer.Reset(delay)
+	case batcher.address != "":
+		batcher.timeout = min(batcher.timeout*5/4, 10*timestampTimeout)
+		batcher.failAttempt("no answer in time")
+	default:
+		batcher.sendAndUnlock()
+		return
 	}
-	// If Send fails, Recv returns the cause.
-	_ = stream.stream.Send(&pb.TimestampRequest{Count: count})
-	return stream.stream.Recv()
+	batcher.mutex.Unlock()
 }

@@ -43,7 +43,7 @@ func startEtcd(ctx context.Context, t *testing.T) fixture {
 	})
 	require.NoError(t, err)
 	var server sync.WaitGroup
-	server.Go(func() { assert.NoError(t, etcdMember.Run(ctx, func(grpc.ServiceRegistrar) {}, func() {})) })
+	server.Go(func() { assert.NoError(t, etcdMember.Run(ctx, nil, func(grpc.ServiceRegistrar) {}, func() {})) })
 	t.Cleanup(server.Wait)
 	pool := rpc.NewPool(credentials)
 	t.Cleanup(pool.Close)

@@ -11,8 +11,7 @@ import (
 
 // generatedMessage is a message with vtprotobuf's reflection-free methods.
 type generatedMessage interface {
-	SizeVT() int
-	MarshalToSizedBufferVT(buffer []byte) (int, error)
+	Message
 	UnmarshalVT(data []byte) error
 }
 

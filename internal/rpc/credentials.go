@@ -1,9 +1,10 @@
-// Package rpc is the transport between nodes: certificates, mutual TLS, the protobuf codec, and
-// tuned gRPC servers and connections.
+// Package rpc is the transport between nodes: certificates, mutual TLS, frame connections for the
+// small and frequent messages, and tuned gRPC servers and connections for the rest.
 //
 // Invariants:
 //   - Both ends of every connection present a certificate signed by the cluster's authority.
 //   - A call to a dead, paused or partitioned peer fails within a few seconds, even without a deadline.
+//   - Sending a frame never waits for the peer, and the unwritten bytes of a connection are bounded.
 package rpc
 
 import (

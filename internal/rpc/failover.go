@@ -68,11 +68,16 @@ func (failover *Failover) findOrAddAddress(address string) int {
 	return len(failover.addresses) - 1
 }
 
+// GetCurrentAddress returns the address of the current member.
+func (failover *Failover) GetCurrentAddress() string {
+	failover.mutex.Lock()
+	defer failover.mutex.Unlock()
+	return failover.addresses[failover.currentIndex]
+}
+
 // GetConnection returns the current member. It does not block.
 func (failover *Failover) GetConnection() (address string, connection *grpc.ClientConn, err error) {
-	failover.mutex.Lock()
-	address = failover.addresses[failover.currentIndex]
-	failover.mutex.Unlock()
+	address = failover.GetCurrentAddress()
 	connection, err = failover.pool.Get(address, Foreground)
 	return address, connection, err
 }

@@ -27,7 +27,6 @@ type TrafficClass int
 // The traffic classes.
 const (
 	Foreground TrafficClass = iota
-	Raft
 	Bulk
 )
 
@@ -60,6 +59,7 @@ type connectionKey struct {
 // because a cluster has a number of them that is quadratic in its size.
 type Pool struct {
 	credentials *Credentials
+	lifetime    context.Context //nolint:containedctx // Bounds the monitor and the frame connections.
 	cancel      context.CancelFunc
 
 	mutex       sync.RWMutex
@@ -96,9 +96,7 @@ func (socket *monitoredSocket) Read(buffer []byte) (int, error) {
 // NewPool returns an empty pool.
 func NewPool(credentials *Credentials) *Pool {
 	ctx, cancel := context.WithCancel(context.Background())
-	pool := &Pool{credentials: credentials, cancel: cancel, connections: map[connectionKey]*pooledConnection{}}
-	go pool.monitorConnections(ctx)
-	return pool
+	return &Pool{credentials: credentials, lifetime: ctx, cancel: cancel, connections: map[connectionKey]*pooledConnection{}}
 }
 
 // ValidateAddress checks that address has the form HOST:PORT.
@@ -128,7 +126,9 @@ func (pool *Pool) Get(address string, class TrafficClass) (*grpc.ClientConn, err
 		if connection, err = pool.newConnection(address, class); err != nil {
 			return nil, err
 		}
-		pool.connections[key] = connection
+		if pool.connections[key] = connection; len(pool.connections) == 1 {
+			go pool.monitorConnections(pool.lifetime)
+		}
 	}
 	return connection.client, nil
 }
@@ -139,9 +139,9 @@ func (pool *Pool) newConnection(address string, class TrafficClass) (*pooledConn
 	}
 	connection := &pooledConnection{}
 	options := append([]grpc.DialOption{
-		grpc.WithTransportCredentials(newTransportCredentials(pool.credentials)),
+		grpc.WithTransportCredentials(newTransportCredentials(pool.credentials, nil)),
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
-			socket, err := DialTCP(ctx, address)
+			socket, _, err := dialTCP(ctx, address)
 			if err != nil {
 				return nil, err
 			}
@@ -162,13 +162,8 @@ func (pool *Pool) newConnection(address string, class TrafficClass) (*pooledConn
 		}),
 		grpc.WithDisableRetry(),
 	}, faults.GetDialOptions()...)
-	switch class {
-	case Raft:
-		// gRPC keeps a stream's messages for a retry until the first response, which a Raft stream never gets.
-		options = append(options, grpc.WithDefaultCallOptions(grpc.MaxRetryRPCBufferSize(0)))
-	case Bulk:
+	if class == Bulk {
 		options = append(options, grpc.WithChainUnaryInterceptor(connection.countCall), grpc.WithChainStreamInterceptor(connection.countStream))
-	case Foreground:
 	}
 	var err error
 	if connection.client, err = grpc.NewClient(targetScheme+address, options...); err != nil {
@@ -199,15 +194,7 @@ func (connection *pooledConnection) countStream(ctx context.Context, description
 
 // isInUse reports whether a caller may be waiting for the peer.
 func (connection *pooledConnection) isInUse(socket *monitoredSocket, class TrafficClass) bool {
-	switch class {
-	case Raft:
-		// The stream never ends, but a store keeps writing to a peer from which it expects a reply.
-		return socket.hasUnansweredWrite.Load()
-	case Bulk:
-		return connection.callCount.Load() > 0 || socket.hasUnansweredWrite.Load()
-	default:
-		return true
-	}
+	return class == Foreground || connection.callCount.Load() > 0 || socket.hasUnansweredWrite.Load()
 }
 
 func (pool *Pool) monitorConnections(ctx context.Context) {

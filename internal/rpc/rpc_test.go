@@ -45,7 +45,7 @@ func echoBytes(ctx context.Context, connection *grpc.ClientConn, data []byte) ([
 	return response.Ranges[0].Route.Range.Span.StartKey, nil
 }
 
-func createCredentials(t *testing.T) *rpc.Credentials {
+func createCredentials(t testing.TB) *rpc.Credentials {
 	directory := t.TempDir()
 	require.NoError(t, rpc.CreateCertificates(directory))
 	credentials, err := rpc.LoadCredentials(directory)
@@ -79,29 +79,31 @@ func (connection pausableConn) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func listenOnLoopback(t *testing.T) *pausableListener {
+func listenOnLoopback(t testing.TB) *pausableListener {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	return &pausableListener{Listener: listener}
 }
 
-func startServer(t *testing.T, credentials *rpc.Credentials, rejection error) *pausableListener {
-	listener, server := listenOnLoopback(t), rpc.NewServer(credentials)
+func startServer(t testing.TB, credentials *rpc.Credentials, rejection error) *pausableListener {
+	frames := rpc.NewFrameServer(map[string]rpc.FrameHandler{rpc.KVProtocol: echoFrames})
+	listener, server := listenOnLoopback(t), rpc.NewServer(credentials, frames.MakeServerOption(credentials))
 	pb.RegisterMetaServer(server, echoServer{rejection: rejection})
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() {
 		listener.isPaused.Store(false)
+		frames.Stop()
 		server.Stop()
 	})
 	return listener
 }
 
-func connectClient(t *testing.T, credentials *rpc.Credentials, listener net.Listener) *grpc.ClientConn {
+func connectClient(t testing.TB, credentials *rpc.Credentials, listener net.Listener) *grpc.ClientConn {
 	return connectWithClass(t, credentials, listener, rpc.Foreground)
 }
 
-func connectWithClass(t *testing.T, credentials *rpc.Credentials, listener net.Listener, class rpc.TrafficClass) *grpc.ClientConn {
+func connectWithClass(t testing.TB, credentials *rpc.Credentials, listener net.Listener, class rpc.TrafficClass) *grpc.ClientConn {
 	pool := rpc.NewPool(credentials)
 	t.Cleanup(pool.Close)
 	connection, err := pool.Get(listener.Addr().String(), class)
@@ -138,14 +140,18 @@ func TestCertificatesOfAnotherClusterAreRejected(t *testing.T) {
 	require.ErrorContains(t, err, "--certs-dir")
 
 	for name, certificates := range map[string][]tls.Certificate{"none": nil, "foreign": otherCredentials.MakeTLSConfig().Certificates} {
-		config := credentials.MakeTLSConfig()
-		config.Certificates, config.NextProtos = certificates, []string{"h2"}
-		connection, err := (&tls.Dialer{Config: config}).DialContext(t.Context(), "tcp", listener.Addr().String())
-		if err == nil {
-			_, err = connection.Read(make([]byte, 1))
-			_ = connection.Close()
+		for _, protocol := range []string{rpc.GRPCProtocol, rpc.KVProtocol} {
+			config := credentials.MakeTLSConfig()
+			config.Certificates, config.NextProtos = certificates, []string{protocol}
+			connection, err := (&tls.Dialer{Config: config}).DialContext(t.Context(), "tcp", listener.Addr().String())
+			if err == nil {
+				// An empty frame would be echoed.
+				_, _ = connection.Write(make([]byte, 4))
+				_, err = connection.Read(make([]byte, 1))
+				_ = connection.Close()
+			}
+			require.Error(t, err, "client certificate: %s, protocol: %s", name, protocol)
 		}
-		require.Error(t, err, "client certificate: %s", name)
 	}
 }
 
@@ -166,10 +172,9 @@ func TestIdleConnectionsAreNotProbed(t *testing.T) {
 	t.Parallel()
 	credentials := createCredentials(t)
 	listener := startServer(t, credentials, nil)
-	for _, class := range []rpc.TrafficClass{rpc.Raft, rpc.Bulk} {
-		_, err := echoBytes(t.Context(), connectWithClass(t, credentials, listener, class), nil)
-		require.NoError(t, err)
-	}
+	_, err := echoBytes(t.Context(), connectWithClass(t, credentials, listener, rpc.Bulk), nil)
+	require.NoError(t, err)
+	require.NoError(t, connectFrameClient(t, credentials, listener).exchangeBytes(nil))
 	// Probes would arrive every 2 s.
 	require.Eventually(t, func() bool {
 		readCount := listener.readCount.Load()
@@ -195,7 +200,7 @@ func TestStreamFromPausedPeerFails(t *testing.T) {
 
 func TestCallToPausedPeerFailsAndConnectionRecovers(t *testing.T) {
 	t.Parallel()
-	for name, class := range map[string]rpc.TrafficClass{"foreground": rpc.Foreground, "raft": rpc.Raft, "bulk": rpc.Bulk} {
+	for name, class := range map[string]rpc.TrafficClass{"foreground": rpc.Foreground, "bulk": rpc.Bulk} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			checkRecoveryFromPausedPeer(t, class)

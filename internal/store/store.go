@@ -145,7 +145,7 @@ func (store *storeNode) openAndServe(ctx context.Context, options Options) (err 
 		return err
 	}
 	defer func() { err = errors.Join(err, store.service.Close()) }()
-	transport := rafttransport.New(environment.Meta.GetStoreConnection)
+	transport := rafttransport.New(environment.Meta, environment.Credentials)
 	defer transport.Close()
 	store.manager, err = replica.Open(replica.Config{
 		StoreID: store.identity.storeID, ProcessID: environment.Meta.GetProcessID(), IsNewDisk: store.identity.isNew, DB: store.db, PebbleOptions: pebbleOptions, FS: fileSystem,
@@ -157,14 +157,15 @@ func (store *storeNode) openAndServe(ctx context.Context, options Options) (err 
 	}
 	transport.SetManager(store.manager)
 	store.service.SetRanges(store.manager)
-	server := rpc.NewServer(environment.Credentials, grpc.WaitForHandlers(true))
+	frames := rpc.NewFrameServer(map[string]rpc.FrameHandler{rpc.RaftProtocol: transport.ReceiveBatches, rpc.KVProtocol: store.service.ServeKV})
+	server := rpc.NewServer(environment.Credentials, frames.MakeServerOption(environment.Credentials), grpc.WaitForHandlers(true))
 	pb.RegisterRaftServer(server, transport)
 	pb.RegisterRangeAdminServer(server, replica.AdminServer{Manager: store.manager})
 	store.service.Register(server)
-	return store.serveRequests(ctx, server)
+	return store.serveRequests(ctx, server, frames)
 }
 
-func (store *storeNode) serveRequests(ctx context.Context, server *grpc.Server) error {
+func (store *storeNode) serveRequests(ctx context.Context, server *grpc.Server, frames *rpc.FrameServer) error {
 	listener, err := openListener(ctx, store.environment)
 	if err != nil {
 		return err
@@ -197,6 +198,7 @@ func (store *storeNode) serveRequests(ctx context.Context, server *grpc.Server) 
 	case <-taskContext.Done():
 	}
 	stopTasks()
+	frames.Stop()
 	server.Stop()
 	return group.Wait()
 }

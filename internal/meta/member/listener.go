@@ -1,25 +1,18 @@
 package member
 
 import (
-	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"sync"
 	"time"
-)
 
-const (
-	handshakeTimeout = 5 * time.Second
-	// grpcProtocol is the ALPN protocol that gRPC clients offer. etcd's peers offer none.
-	grpcProtocol = "h2"
+	"rangefill/internal/rpc"
 )
 
 // acceptConnections terminates TLS and hands each connection to the server of its ALPN protocol,
-// until the listener is closed.
-func (member *Member) acceptConnections(listener net.Listener, httpListener, grpcListener *channelListener) {
-	config := member.config.Credentials.MakeTLSConfig()
-	config.NextProtos = []string{grpcProtocol, witnessProtocol}
+// until the listener is closed. etcd's peers offer no protocol.
+func (member *Member) acceptConnections(listener net.Listener, frames *rpc.FrameServer, httpListener, grpcListener *channelListener) {
+	protocols := append(frames.ListProtocols(), rpc.GRPCProtocol, witnessProtocol)
 	for {
 		socket, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -31,19 +24,21 @@ func (member *Member) acceptConnections(listener net.Listener, httpListener, grp
 			continue
 		}
 		go func() {
-			ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
-			defer cancel()
-			connection := tls.Server(socket, config)
-			err := connection.HandshakeContext(ctx)
-			switch running, protocol := member.running.Load(), connection.ConnectionState().NegotiatedProtocol; {
-			case err == nil && protocol == "":
-				httpListener.deliverConnection(connection)
-			case err != nil || running == nil:
+			connection, err := rpc.AcceptTLS(member.config.Credentials, socket, protocols...)
+			if err != nil {
+				return
+			}
+			switch running, protocol := member.running.Load(), connection.GetProtocol(); {
+			case protocol == "":
+				httpListener.deliverConnection(connection.Conn)
+			case running == nil:
 				_ = socket.Close()
-			case protocol == grpcProtocol:
+			case protocol == rpc.GRPCProtocol:
 				grpcListener.deliverConnection(connection)
-			default:
+			case protocol == witnessProtocol:
 				serveWitness(connection, running.server)
+			default:
+				frames.ServeConn(connection)
 			}
 		}()
 	}

@@ -1,5 +1,5 @@
 // Package member runs one embedded etcd member, with its peer protocol, its client API and the
-// caller's gRPC services on a single mutual-TLS port.
+// caller's gRPC and frame services on a single mutual-TLS port.
 //
 // Invariants:
 //   - A new cluster starts only after all founding members have recorded each other.
@@ -81,7 +81,7 @@ func New(config Config) (*Member, error) {
 
 // Run serves until ctx ends, and then hands over any leadership. It calls registerServices before
 // it serves gRPC, and onReady once this member is a voter in a cluster with a quorum.
-func (member *Member) Run(ctx context.Context, registerServices func(grpc.ServiceRegistrar), onReady func()) error {
+func (member *Member) Run(ctx context.Context, frames *rpc.FrameServer, registerServices func(grpc.ServiceRegistrar), onReady func()) error {
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", member.config.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen on --listen=%s: %w", member.config.ListenAddress, err)
@@ -95,7 +95,7 @@ func (member *Member) Run(ctx context.Context, registerServices func(grpc.Servic
 	}
 	defer httpServer.Close()
 	go func() { _ = httpServer.Serve(httpListener) }()
-	go member.acceptConnections(listener, httpListener, grpcListener)
+	go member.acceptConnections(listener, frames, httpListener, grpcListener)
 
 	server, err := member.createServer(ctx)
 	if err != nil {

@@ -3,7 +3,6 @@ package member
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -59,31 +58,14 @@ func getAddress(peer *membership.Member) string {
 	return strings.TrimPrefix(peer.PeerURLs[0], "https://")
 }
 
-func dialPeer(ctx context.Context, credentials *rpc.Credentials, address string, protocols ...string) (*tls.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	socket, err := rpc.DialTCP(ctx, address)
-	if err != nil {
-		return nil, err
-	}
-	config := credentials.MakeTLSConfig()
-	config.NextProtos = protocols
-	connection := tls.Client(socket, config)
-	if err := connection.HandshakeContext(ctx); err != nil {
-		_ = socket.Close()
-		return nil, rpc.ExplainHandshakeError(err)
-	}
-	return connection, nil
-}
-
 func newPeerClient(credentials *rpc.Credentials) *http.Client {
 	return &http.Client{Transport: &http.Transport{
 		DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-			connection, err := dialPeer(ctx, credentials, address)
+			connection, err := rpc.DialTLS(ctx, credentials, address)
 			if err != nil {
 				return nil, err
 			}
-			return connection, nil
+			return connection.Conn, nil
 		},
 	}}
 }

@@ -2,7 +2,6 @@ package member
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/binary"
 	"expvar"
 	"io"
@@ -15,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/quorum"
 
 	"rangefill/internal/concurrency"
+	"rangefill/internal/rpc"
 )
 
 const (
@@ -75,7 +75,7 @@ type Leadership struct {
 }
 
 type witnessConnection struct {
-	*tls.Conn
+	*rpc.SecureConn
 	timeout time.Duration
 	// markFailed has the connection closed and replaced.
 	markFailed context.CancelFunc
@@ -129,15 +129,15 @@ func (leadership *Leadership) dialFastestFollower(ctx context.Context) (fastest 
 			continue
 		}
 		dials.Go(func() {
-			connection, err := dialPeer(ctx, leadership.member.config.Credentials, getAddress(peer), witnessProtocol)
+			connection, err := rpc.DialTLS(ctx, leadership.member.config.Credentials, getAddress(peer), witnessProtocol)
 			if err != nil {
 				return
 			}
 			selection.Do(func() {
-				fastest = &witnessConnection{Conn: connection, timeout: minWitnessTimeout + time.Since(startTime)}
+				fastest = &witnessConnection{SecureConn: connection, timeout: minWitnessTimeout + time.Since(startTime)}
 				cancel()
 			})
-			if fastest.Conn != connection {
+			if fastest.SecureConn != connection {
 				_ = connection.Close()
 			}
 		})

@@ -21,9 +21,11 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// TimestampRequest is a frame of the protocol rangefill.Timestamp.
 type TimestampRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Count         uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	RequestId     uint64                 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -65,12 +67,22 @@ func (x *TimestampRequest) GetCount() uint32 {
 	return 0
 }
 
-// TimestampResponse grants [first_timestamp, first_timestamp + count).
+func (x *TimestampRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+// TimestampResponse grants [first_timestamp, first_timestamp + count), unless it has an error.
 type TimestampResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	FirstTimestamp uint64                 `protobuf:"varint,1,opt,name=first_timestamp,json=firstTimestamp,proto3" json:"first_timestamp,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	RequestId      uint64                 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// A follower's error names the leader.
+	Error         string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TimestampResponse) Reset() {
@@ -108,6 +120,20 @@ func (x *TimestampResponse) GetFirstTimestamp() uint64 {
 		return x.FirstTimestamp
 	}
 	return 0
+}
+
+func (x *TimestampResponse) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *TimestampResponse) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
 }
 
 type RegisterStoreRequest struct {
@@ -1135,11 +1161,16 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\trangefill\x1a\fcommon.proto\"(\n" +
+	"meta.proto\x12\trangefill\x1a\fcommon.proto\"G\n" +
 	"\x10TimestampRequest\x12\x14\n" +
-	"\x05count\x18\x01 \x01(\rR\x05count\"<\n" +
+	"\x05count\x18\x01 \x01(\rR\x05count\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\x04R\trequestId\"q\n" +
 	"\x11TimestampResponse\x12'\n" +
-	"\x0ffirst_timestamp\x18\x01 \x01(\x04R\x0efirstTimestamp\"\xff\x01\n" +
+	"\x0ffirst_timestamp\x18\x01 \x01(\x04R\x0efirstTimestamp\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\x04R\trequestId\x12\x14\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\"\xff\x01\n" +
 	"\x14RegisterStoreRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1229,9 +1260,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"S\n" +
 	"\x13RemoveStoreResponse\x12\x17\n" +
 	"\ais_lost\x18\x01 \x01(\bR\x06isLost\x12#\n" +
-	"\rreplica_count\x18\x02 \x01(\x04R\freplicaCount2\xe1\x04\n" +
-	"\x04Meta\x12N\n" +
-	"\rGetTimestamps\x12\x1b.rangefill.TimestampRequest\x1a\x1c.rangefill.TimestampResponse(\x010\x01\x12R\n" +
+	"\rreplica_count\x18\x02 \x01(\x04R\freplicaCount2\x91\x04\n" +
+	"\x04Meta\x12R\n" +
 	"\rRegisterStore\x12\x1f.rangefill.RegisterStoreRequest\x1a .rangefill.RegisterStoreResponse\x12F\n" +
 	"\tHeartbeat\x12\x1b.rangefill.HeartbeatRequest\x1a\x1c.rangefill.HeartbeatResponse\x12=\n" +
 	"\n" +
@@ -1289,24 +1319,22 @@ var file_meta_proto_depIdxs = []int32{
 	19, // 7: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
 	4,  // 8: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
 	18, // 9: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
-	0,  // 10: rangefill.Meta.GetTimestamps:input_type -> rangefill.TimestampRequest
-	2,  // 11: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
-	6,  // 12: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
-	20, // 13: rangefill.Meta.ListStores:input_type -> rangefill.Empty
-	10, // 14: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
-	12, // 15: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
-	13, // 16: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
-	15, // 17: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
-	1,  // 18: rangefill.Meta.GetTimestamps:output_type -> rangefill.TimestampResponse
-	3,  // 19: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
-	7,  // 20: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
-	9,  // 21: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
-	11, // 22: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
-	20, // 23: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
-	14, // 24: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
-	16, // 25: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
-	18, // [18:26] is the sub-list for method output_type
-	10, // [10:18] is the sub-list for method input_type
+	2,  // 10: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
+	6,  // 11: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
+	20, // 12: rangefill.Meta.ListStores:input_type -> rangefill.Empty
+	10, // 13: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
+	12, // 14: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
+	13, // 15: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
+	15, // 16: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
+	3,  // 17: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
+	7,  // 18: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
+	9,  // 19: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
+	11, // 20: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
+	20, // 21: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
+	14, // 22: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
+	16, // 23: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
+	17, // [17:24] is the sub-list for method output_type
+	10, // [10:17] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name

@@ -19,7 +19,6 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Meta_GetTimestamps_FullMethodName  = "/rangefill.Meta/GetTimestamps"
 	Meta_RegisterStore_FullMethodName  = "/rangefill.Meta/RegisterStore"
 	Meta_Heartbeat_FullMethodName      = "/rangefill.Meta/Heartbeat"
 	Meta_ListStores_FullMethodName     = "/rangefill.Meta/ListStores"
@@ -35,7 +34,6 @@ const (
 //
 // Meta is served by the meta leader.
 type MetaClient interface {
-	GetTimestamps(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[TimestampRequest, TimestampResponse], error)
 	RegisterStore(ctx context.Context, in *RegisterStoreRequest, opts ...grpc.CallOption) (*RegisterStoreResponse, error)
 	Heartbeat(ctx context.Context, in *HeartbeatRequest, opts ...grpc.CallOption) (*HeartbeatResponse, error)
 	ListStores(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ListStoresResponse, error)
@@ -57,19 +55,6 @@ type metaClient struct {
 func NewMetaClient(cc grpc.ClientConnInterface) MetaClient {
 	return &metaClient{cc}
 }
-
-func (c *metaClient) GetTimestamps(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[TimestampRequest, TimestampResponse], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Meta_ServiceDesc.Streams[0], Meta_GetTimestamps_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[TimestampRequest, TimestampResponse]{ClientStream: stream}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Meta_GetTimestampsClient = grpc.BidiStreamingClient[TimestampRequest, TimestampResponse]
 
 func (c *metaClient) RegisterStore(ctx context.Context, in *RegisterStoreRequest, opts ...grpc.CallOption) (*RegisterStoreResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -147,7 +132,6 @@ func (c *metaClient) RemoveStore(ctx context.Context, in *RemoveStoreRequest, op
 //
 // Meta is served by the meta leader.
 type MetaServer interface {
-	GetTimestamps(grpc.BidiStreamingServer[TimestampRequest, TimestampResponse]) error
 	RegisterStore(context.Context, *RegisterStoreRequest) (*RegisterStoreResponse, error)
 	Heartbeat(context.Context, *HeartbeatRequest) (*HeartbeatResponse, error)
 	ListStores(context.Context, *Empty) (*ListStoresResponse, error)
@@ -170,9 +154,6 @@ type MetaServer interface {
 // pointer dereference when methods are called.
 type UnimplementedMetaServer struct{}
 
-func (UnimplementedMetaServer) GetTimestamps(grpc.BidiStreamingServer[TimestampRequest, TimestampResponse]) error {
-	return status.Error(codes.Unimplemented, "method GetTimestamps not implemented")
-}
 func (UnimplementedMetaServer) RegisterStore(context.Context, *RegisterStoreRequest) (*RegisterStoreResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RegisterStore not implemented")
 }
@@ -214,13 +195,6 @@ func RegisterMetaServer(s grpc.ServiceRegistrar, srv MetaServer) {
 	}
 	s.RegisterService(&Meta_ServiceDesc, srv)
 }
-
-func _Meta_GetTimestamps_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(MetaServer).GetTimestamps(&grpc.GenericServerStream[TimestampRequest, TimestampResponse]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Meta_GetTimestampsServer = grpc.BidiStreamingServer[TimestampRequest, TimestampResponse]
 
 func _Meta_RegisterStore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RegisterStoreRequest)
@@ -384,13 +358,6 @@ var Meta_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Meta_RemoveStore_Handler,
 		},
 	},
-	Streams: []grpc.StreamDesc{
-		{
-			StreamName:    "GetTimestamps",
-			Handler:       _Meta_GetTimestamps_Handler,
-			ServerStreams: true,
-			ClientStreams: true,
-		},
-	},
+	Streams:  []grpc.StreamDesc{},
 	Metadata: "meta.proto",
 }

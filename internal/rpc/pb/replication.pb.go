@@ -83,6 +83,7 @@ func (RaftMessageKind) EnumDescriptor() ([]byte, []int) {
 	return file_replication_proto_rawDescGZIP(), []int{0}
 }
 
+// RaftBatch is a frame of the protocol rangefill.Raft, which has no responses. Batches may be lost.
 type RaftBatch struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	FromStoreId uint64                 `protobuf:"varint,1,opt,name=from_store_id,json=fromStoreId,proto3" json:"from_store_id,omitempty"`
@@ -1816,9 +1817,8 @@ const file_replication_proto_rawDesc = "" +
 	" RAFT_MESSAGE_KIND_STATUS_REQUEST\x10\x02\x12%\n" +
 	"!RAFT_MESSAGE_KIND_STATUS_RESPONSE\x10\x03\x12&\n" +
 	"\"RAFT_MESSAGE_KIND_SNAPSHOT_REQUEST\x10\x04\x12$\n" +
-	" RAFT_MESSAGE_KIND_LEADER_REQUEST\x10\x052\x89\x01\n" +
-	"\x04Raft\x123\n" +
-	"\aDeliver\x12\x14.rangefill.RaftBatch\x1a\x10.rangefill.Empty(\x01\x12L\n" +
+	" RAFT_MESSAGE_KIND_LEADER_REQUEST\x10\x052T\n" +
+	"\x04Raft\x12L\n" +
 	"\x0fInstallSnapshot\x12\x18.rangefill.SnapshotChunk\x1a\x1b.rangefill.SnapshotResponse(\x010\x01B\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
 
 var (
@@ -1893,12 +1893,10 @@ var file_replication_proto_depIdxs = []int32{
 	10, // 24: rangefill.SnapshotHeader.record:type_name -> rangefill.ReplicaRecord
 	16, // 25: rangefill.SnapshotChunk.header:type_name -> rangefill.SnapshotHeader
 	21, // 26: rangefill.SnapshotResponse.error:type_name -> rangefill.Error
-	1,  // 27: rangefill.Raft.Deliver:input_type -> rangefill.RaftBatch
-	17, // 28: rangefill.Raft.InstallSnapshot:input_type -> rangefill.SnapshotChunk
-	25, // 29: rangefill.Raft.Deliver:output_type -> rangefill.Empty
-	18, // 30: rangefill.Raft.InstallSnapshot:output_type -> rangefill.SnapshotResponse
-	29, // [29:31] is the sub-list for method output_type
-	27, // [27:29] is the sub-list for method input_type
+	17, // 27: rangefill.Raft.InstallSnapshot:input_type -> rangefill.SnapshotChunk
+	18, // 28: rangefill.Raft.InstallSnapshot:output_type -> rangefill.SnapshotResponse
+	28, // [28:29] is the sub-list for method output_type
+	27, // [27:28] is the sub-list for method input_type
 	27, // [27:27] is the sub-list for extension type_name
 	27, // [27:27] is the sub-list for extension extendee
 	0,  // [0:27] is the sub-list for field type_name

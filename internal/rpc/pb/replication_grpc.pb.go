@@ -19,7 +19,6 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Raft_Deliver_FullMethodName         = "/rangefill.Raft/Deliver"
 	Raft_InstallSnapshot_FullMethodName = "/rangefill.Raft/InstallSnapshot"
 )
 
@@ -27,10 +26,8 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Raft carries the traffic between the replicas of all ranges.
+// Raft carries the snapshots of all ranges.
 type RaftClient interface {
-	// Deliver is one store's stream of batches to another. Batches may be lost.
-	Deliver(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RaftBatch, Empty], error)
 	// InstallSnapshot answers the first chunk, which has only the header, and the last chunk.
 	InstallSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SnapshotChunk, SnapshotResponse], error)
 }
@@ -43,22 +40,9 @@ func NewRaftClient(cc grpc.ClientConnInterface) RaftClient {
 	return &raftClient{cc}
 }
 
-func (c *raftClient) Deliver(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RaftBatch, Empty], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Raft_ServiceDesc.Streams[0], Raft_Deliver_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[RaftBatch, Empty]{ClientStream: stream}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Raft_DeliverClient = grpc.ClientStreamingClient[RaftBatch, Empty]
-
 func (c *raftClient) InstallSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SnapshotChunk, SnapshotResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Raft_ServiceDesc.Streams[1], Raft_InstallSnapshot_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Raft_ServiceDesc.Streams[0], Raft_InstallSnapshot_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -73,10 +57,8 @@ type Raft_InstallSnapshotClient = grpc.BidiStreamingClient[SnapshotChunk, Snapsh
 // All implementations must embed UnimplementedRaftServer
 // for forward compatibility.
 //
-// Raft carries the traffic between the replicas of all ranges.
+// Raft carries the snapshots of all ranges.
 type RaftServer interface {
-	// Deliver is one store's stream of batches to another. Batches may be lost.
-	Deliver(grpc.ClientStreamingServer[RaftBatch, Empty]) error
 	// InstallSnapshot answers the first chunk, which has only the header, and the last chunk.
 	InstallSnapshot(grpc.BidiStreamingServer[SnapshotChunk, SnapshotResponse]) error
 	mustEmbedUnimplementedRaftServer()
@@ -89,9 +71,6 @@ type RaftServer interface {
 // pointer dereference when methods are called.
 type UnimplementedRaftServer struct{}
 
-func (UnimplementedRaftServer) Deliver(grpc.ClientStreamingServer[RaftBatch, Empty]) error {
-	return status.Error(codes.Unimplemented, "method Deliver not implemented")
-}
 func (UnimplementedRaftServer) InstallSnapshot(grpc.BidiStreamingServer[SnapshotChunk, SnapshotResponse]) error {
 	return status.Error(codes.Unimplemented, "method InstallSnapshot not implemented")
 }
@@ -116,13 +95,6 @@ func RegisterRaftServer(s grpc.ServiceRegistrar, srv RaftServer) {
 	s.RegisterService(&Raft_ServiceDesc, srv)
 }
 
-func _Raft_Deliver_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(RaftServer).Deliver(&grpc.GenericServerStream[RaftBatch, Empty]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Raft_DeliverServer = grpc.ClientStreamingServer[RaftBatch, Empty]
-
 func _Raft_InstallSnapshot_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(RaftServer).InstallSnapshot(&grpc.GenericServerStream[SnapshotChunk, SnapshotResponse]{ServerStream: stream})
 }
@@ -138,11 +110,6 @@ var Raft_ServiceDesc = grpc.ServiceDesc{
 	HandlerType: (*RaftServer)(nil),
 	Methods:     []grpc.MethodDesc{},
 	Streams: []grpc.StreamDesc{
-		{
-			StreamName:    "Deliver",
-			Handler:       _Raft_Deliver_Handler,
-			ClientStreams: true,
-		},
 		{
 			StreamName:    "InstallSnapshot",
 			Handler:       _Raft_InstallSnapshot_Handler,

@@ -120,94 +120,8 @@ func (TransactionState) EnumDescriptor() ([]byte, []int) {
 	return file_transaction_proto_rawDescGZIP(), []int{1}
 }
 
-type KVRequestBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Requests      []*KVRequest           `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *KVRequestBatch) Reset() {
-	*x = KVRequestBatch{}
-	mi := &file_transaction_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *KVRequestBatch) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*KVRequestBatch) ProtoMessage() {}
-
-func (x *KVRequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use KVRequestBatch.ProtoReflect.Descriptor instead.
-func (*KVRequestBatch) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *KVRequestBatch) GetRequests() []*KVRequest {
-	if x != nil {
-		return x.Requests
-	}
-	return nil
-}
-
-type KVResponseBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Responses     []*KVResponse          `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *KVResponseBatch) Reset() {
-	*x = KVResponseBatch{}
-	mi := &file_transaction_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *KVResponseBatch) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*KVResponseBatch) ProtoMessage() {}
-
-func (x *KVResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use KVResponseBatch.ProtoReflect.Descriptor instead.
-func (*KVResponseBatch) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *KVResponseBatch) GetResponses() []*KVResponse {
-	if x != nil {
-		return x.Responses
-	}
-	return nil
-}
-
+// KVRequest is a frame of the protocol rangefill.KV. Many callers share one connection per store,
+// and the KVResponse frames arrive in any order. Every write is idempotent.
 type KVRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -221,14 +135,16 @@ type KVRequest struct {
 	//	*KVRequest_CheckTransaction
 	//	*KVRequest_ScanLocks
 	//	*KVRequest_ExtendLock
-	Request       isKVRequest_Request `protobuf_oneof:"request"`
+	Request isKVRequest_Request `protobuf_oneof:"request"`
+	// The request is sent with the next one or after a short delay, has no response, and may be lost.
+	IsLazy        bool `protobuf:"varint,15,opt,name=is_lazy,json=isLazy,proto3" json:"is_lazy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KVRequest) Reset() {
 	*x = KVRequest{}
-	mi := &file_transaction_proto_msgTypes[2]
+	mi := &file_transaction_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +156,7 @@ func (x *KVRequest) String() string {
 func (*KVRequest) ProtoMessage() {}
 
 func (x *KVRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[2]
+	mi := &file_transaction_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +169,7 @@ func (x *KVRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KVRequest.ProtoReflect.Descriptor instead.
 func (*KVRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{2}
+	return file_transaction_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *KVRequest) GetRequestId() uint64 {
@@ -340,6 +256,13 @@ func (x *KVRequest) GetExtendLock() *ExtendLockRequest {
 	return nil
 }
 
+func (x *KVRequest) GetIsLazy() bool {
+	if x != nil {
+		return x.IsLazy
+	}
+	return false
+}
+
 type isKVRequest_Request interface {
 	isKVRequest_Request()
 }
@@ -409,7 +332,7 @@ type KVResponse struct {
 
 func (x *KVResponse) Reset() {
 	*x = KVResponse{}
-	mi := &file_transaction_proto_msgTypes[3]
+	mi := &file_transaction_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +344,7 @@ func (x *KVResponse) String() string {
 func (*KVResponse) ProtoMessage() {}
 
 func (x *KVResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[3]
+	mi := &file_transaction_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +357,7 @@ func (x *KVResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KVResponse.ProtoReflect.Descriptor instead.
 func (*KVResponse) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{3}
+	return file_transaction_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *KVResponse) GetRequestId() uint64 {
@@ -503,7 +426,7 @@ type KeyValue struct {
 
 func (x *KeyValue) Reset() {
 	*x = KeyValue{}
-	mi := &file_transaction_proto_msgTypes[4]
+	mi := &file_transaction_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +438,7 @@ func (x *KeyValue) String() string {
 func (*KeyValue) ProtoMessage() {}
 
 func (x *KeyValue) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[4]
+	mi := &file_transaction_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +451,7 @@ func (x *KeyValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyValue.ProtoReflect.Descriptor instead.
 func (*KeyValue) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{4}
+	return file_transaction_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *KeyValue) GetKey() []byte {
@@ -555,7 +478,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_transaction_proto_msgTypes[5]
+	mi := &file_transaction_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +490,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[5]
+	mi := &file_transaction_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +503,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{5}
+	return file_transaction_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetRequest) GetTimestamp() uint64 {
@@ -611,7 +534,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_transaction_proto_msgTypes[6]
+	mi := &file_transaction_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +546,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[6]
+	mi := &file_transaction_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +559,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{6}
+	return file_transaction_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ScanRequest) GetTimestamp() uint64 {
@@ -687,7 +610,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_transaction_proto_msgTypes[7]
+	mi := &file_transaction_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +622,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[7]
+	mi := &file_transaction_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +635,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{7}
+	return file_transaction_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Mutation) GetOperation() Operation {
@@ -756,7 +679,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_transaction_proto_msgTypes[8]
+	mi := &file_transaction_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +691,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[8]
+	mi := &file_transaction_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +704,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{8}
+	return file_transaction_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Lock) GetKey() []byte {
@@ -825,7 +748,7 @@ type PrewriteRequest struct {
 
 func (x *PrewriteRequest) Reset() {
 	*x = PrewriteRequest{}
-	mi := &file_transaction_proto_msgTypes[9]
+	mi := &file_transaction_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +760,7 @@ func (x *PrewriteRequest) String() string {
 func (*PrewriteRequest) ProtoMessage() {}
 
 func (x *PrewriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[9]
+	mi := &file_transaction_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +773,7 @@ func (x *PrewriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewriteRequest.ProtoReflect.Descriptor instead.
 func (*PrewriteRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{9}
+	return file_transaction_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PrewriteRequest) GetStartTimestamp() uint64 {
@@ -895,7 +818,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_transaction_proto_msgTypes[10]
+	mi := &file_transaction_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +830,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[10]
+	mi := &file_transaction_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +843,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{10}
+	return file_transaction_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ResolveRequest) GetStartTimestamp() uint64 {
@@ -965,7 +888,7 @@ type CheckTransactionRequest struct {
 
 func (x *CheckTransactionRequest) Reset() {
 	*x = CheckTransactionRequest{}
-	mi := &file_transaction_proto_msgTypes[11]
+	mi := &file_transaction_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +900,7 @@ func (x *CheckTransactionRequest) String() string {
 func (*CheckTransactionRequest) ProtoMessage() {}
 
 func (x *CheckTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[11]
+	mi := &file_transaction_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +913,7 @@ func (x *CheckTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTransactionRequest.ProtoReflect.Descriptor instead.
 func (*CheckTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{11}
+	return file_transaction_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CheckTransactionRequest) GetPrimaryKey() []byte {
@@ -1032,7 +955,7 @@ type ExtendLockRequest struct {
 
 func (x *ExtendLockRequest) Reset() {
 	*x = ExtendLockRequest{}
-	mi := &file_transaction_proto_msgTypes[12]
+	mi := &file_transaction_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +967,7 @@ func (x *ExtendLockRequest) String() string {
 func (*ExtendLockRequest) ProtoMessage() {}
 
 func (x *ExtendLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[12]
+	mi := &file_transaction_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +980,7 @@ func (x *ExtendLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendLockRequest.ProtoReflect.Descriptor instead.
 func (*ExtendLockRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{12}
+	return file_transaction_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExtendLockRequest) GetPrimaryKey() []byte {
@@ -1092,7 +1015,7 @@ type ScanLocksRequest struct {
 
 func (x *ScanLocksRequest) Reset() {
 	*x = ScanLocksRequest{}
-	mi := &file_transaction_proto_msgTypes[13]
+	mi := &file_transaction_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1027,7 @@ func (x *ScanLocksRequest) String() string {
 func (*ScanLocksRequest) ProtoMessage() {}
 
 func (x *ScanLocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[13]
+	mi := &file_transaction_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1040,7 @@ func (x *ScanLocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanLocksRequest.ProtoReflect.Descriptor instead.
 func (*ScanLocksRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{13}
+	return file_transaction_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ScanLocksRequest) GetSpan() *Span {
@@ -1144,7 +1067,7 @@ type TransactionStatus struct {
 
 func (x *TransactionStatus) Reset() {
 	*x = TransactionStatus{}
-	mi := &file_transaction_proto_msgTypes[14]
+	mi := &file_transaction_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1079,7 @@ func (x *TransactionStatus) String() string {
 func (*TransactionStatus) ProtoMessage() {}
 
 func (x *TransactionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[14]
+	mi := &file_transaction_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1092,7 @@ func (x *TransactionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionStatus.ProtoReflect.Descriptor instead.
 func (*TransactionStatus) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{14}
+	return file_transaction_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TransactionStatus) GetState() TransactionState {
@@ -1190,11 +1113,7 @@ var File_transaction_proto protoreflect.FileDescriptor
 
 const file_transaction_proto_rawDesc = "" +
 	"\n" +
-	"\x11transaction.proto\x12\trangefill\x1a\fcommon.proto\"B\n" +
-	"\x0eKVRequestBatch\x120\n" +
-	"\brequests\x18\x01 \x03(\v2\x14.rangefill.KVRequestR\brequests\"F\n" +
-	"\x0fKVResponseBatch\x123\n" +
-	"\tresponses\x18\x01 \x03(\v2\x15.rangefill.KVResponseR\tresponses\"\x81\x04\n" +
+	"\x11transaction.proto\x12\trangefill\x1a\fcommon.proto\"\x9a\x04\n" +
 	"\tKVRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12.\n" +
@@ -1207,7 +1126,8 @@ const file_transaction_proto_rawDesc = "" +
 	"\n" +
 	"scan_locks\x18\b \x01(\v2\x1b.rangefill.ScanLocksRequestH\x00R\tscanLocks\x12?\n" +
 	"\vextend_lock\x18\t \x01(\v2\x1c.rangefill.ExtendLockRequestH\x00R\n" +
-	"extendLockB\t\n" +
+	"extendLock\x12\x17\n" +
+	"\ais_lazy\x18\x0f \x01(\bR\x06isLazyB\t\n" +
 	"\arequest\"\xf6\x02\n" +
 	"\n" +
 	"KVResponse\x12\x1d\n" +
@@ -1282,9 +1202,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\x10TransactionState\x12\x1d\n" +
 	"\x19TRANSACTION_STATE_PENDING\x10\x00\x12\x1f\n" +
 	"\x1bTRANSACTION_STATE_COMMITTED\x10\x01\x12!\n" +
-	"\x1dTRANSACTION_STATE_ROLLED_BACK\x10\x022H\n" +
-	"\x02KV\x12B\n" +
-	"\x05Batch\x12\x19.rangefill.KVRequestBatch\x1a\x1a.rangefill.KVResponseBatch(\x010\x01B\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
+	"\x1dTRANSACTION_STATE_ROLLED_BACK\x10\x02B\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
 
 var (
 	file_transaction_proto_rawDescOnce sync.Once
@@ -1299,57 +1217,51 @@ func file_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_transaction_proto_goTypes = []any{
 	(Operation)(0),                  // 0: rangefill.Operation
 	(TransactionState)(0),           // 1: rangefill.TransactionState
-	(*KVRequestBatch)(nil),          // 2: rangefill.KVRequestBatch
-	(*KVResponseBatch)(nil),         // 3: rangefill.KVResponseBatch
-	(*KVRequest)(nil),               // 4: rangefill.KVRequest
-	(*KVResponse)(nil),              // 5: rangefill.KVResponse
-	(*KeyValue)(nil),                // 6: rangefill.KeyValue
-	(*GetRequest)(nil),              // 7: rangefill.GetRequest
-	(*ScanRequest)(nil),             // 8: rangefill.ScanRequest
-	(*Mutation)(nil),                // 9: rangefill.Mutation
-	(*Lock)(nil),                    // 10: rangefill.Lock
-	(*PrewriteRequest)(nil),         // 11: rangefill.PrewriteRequest
-	(*ResolveRequest)(nil),          // 12: rangefill.ResolveRequest
-	(*CheckTransactionRequest)(nil), // 13: rangefill.CheckTransactionRequest
-	(*ExtendLockRequest)(nil),       // 14: rangefill.ExtendLockRequest
-	(*ScanLocksRequest)(nil),        // 15: rangefill.ScanLocksRequest
-	(*TransactionStatus)(nil),       // 16: rangefill.TransactionStatus
-	(*RangeHeader)(nil),             // 17: rangefill.RangeHeader
-	(*Error)(nil),                   // 18: rangefill.Error
-	(*Span)(nil),                    // 19: rangefill.Span
+	(*KVRequest)(nil),               // 2: rangefill.KVRequest
+	(*KVResponse)(nil),              // 3: rangefill.KVResponse
+	(*KeyValue)(nil),                // 4: rangefill.KeyValue
+	(*GetRequest)(nil),              // 5: rangefill.GetRequest
+	(*ScanRequest)(nil),             // 6: rangefill.ScanRequest
+	(*Mutation)(nil),                // 7: rangefill.Mutation
+	(*Lock)(nil),                    // 8: rangefill.Lock
+	(*PrewriteRequest)(nil),         // 9: rangefill.PrewriteRequest
+	(*ResolveRequest)(nil),          // 10: rangefill.ResolveRequest
+	(*CheckTransactionRequest)(nil), // 11: rangefill.CheckTransactionRequest
+	(*ExtendLockRequest)(nil),       // 12: rangefill.ExtendLockRequest
+	(*ScanLocksRequest)(nil),        // 13: rangefill.ScanLocksRequest
+	(*TransactionStatus)(nil),       // 14: rangefill.TransactionStatus
+	(*RangeHeader)(nil),             // 15: rangefill.RangeHeader
+	(*Error)(nil),                   // 16: rangefill.Error
+	(*Span)(nil),                    // 17: rangefill.Span
 }
 var file_transaction_proto_depIdxs = []int32{
-	4,  // 0: rangefill.KVRequestBatch.requests:type_name -> rangefill.KVRequest
-	5,  // 1: rangefill.KVResponseBatch.responses:type_name -> rangefill.KVResponse
-	17, // 2: rangefill.KVRequest.header:type_name -> rangefill.RangeHeader
-	7,  // 3: rangefill.KVRequest.get:type_name -> rangefill.GetRequest
-	8,  // 4: rangefill.KVRequest.scan:type_name -> rangefill.ScanRequest
-	11, // 5: rangefill.KVRequest.prewrite:type_name -> rangefill.PrewriteRequest
-	12, // 6: rangefill.KVRequest.resolve:type_name -> rangefill.ResolveRequest
-	13, // 7: rangefill.KVRequest.check_transaction:type_name -> rangefill.CheckTransactionRequest
-	15, // 8: rangefill.KVRequest.scan_locks:type_name -> rangefill.ScanLocksRequest
-	14, // 9: rangefill.KVRequest.extend_lock:type_name -> rangefill.ExtendLockRequest
-	18, // 10: rangefill.KVResponse.error:type_name -> rangefill.Error
-	10, // 11: rangefill.KVResponse.locks:type_name -> rangefill.Lock
-	6,  // 12: rangefill.KVResponse.pairs:type_name -> rangefill.KeyValue
-	19, // 13: rangefill.KVResponse.remaining_span:type_name -> rangefill.Span
-	16, // 14: rangefill.KVResponse.transaction_status:type_name -> rangefill.TransactionStatus
-	19, // 15: rangefill.ScanRequest.span:type_name -> rangefill.Span
-	0,  // 16: rangefill.Mutation.operation:type_name -> rangefill.Operation
-	9,  // 17: rangefill.PrewriteRequest.mutations:type_name -> rangefill.Mutation
-	19, // 18: rangefill.ScanLocksRequest.span:type_name -> rangefill.Span
-	1,  // 19: rangefill.TransactionStatus.state:type_name -> rangefill.TransactionState
-	2,  // 20: rangefill.KV.Batch:input_type -> rangefill.KVRequestBatch
-	3,  // 21: rangefill.KV.Batch:output_type -> rangefill.KVResponseBatch
-	21, // [21:22] is the sub-list for method output_type
-	20, // [20:21] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	15, // 0: rangefill.KVRequest.header:type_name -> rangefill.RangeHeader
+	5,  // 1: rangefill.KVRequest.get:type_name -> rangefill.GetRequest
+	6,  // 2: rangefill.KVRequest.scan:type_name -> rangefill.ScanRequest
+	9,  // 3: rangefill.KVRequest.prewrite:type_name -> rangefill.PrewriteRequest
+	10, // 4: rangefill.KVRequest.resolve:type_name -> rangefill.ResolveRequest
+	11, // 5: rangefill.KVRequest.check_transaction:type_name -> rangefill.CheckTransactionRequest
+	13, // 6: rangefill.KVRequest.scan_locks:type_name -> rangefill.ScanLocksRequest
+	12, // 7: rangefill.KVRequest.extend_lock:type_name -> rangefill.ExtendLockRequest
+	16, // 8: rangefill.KVResponse.error:type_name -> rangefill.Error
+	8,  // 9: rangefill.KVResponse.locks:type_name -> rangefill.Lock
+	4,  // 10: rangefill.KVResponse.pairs:type_name -> rangefill.KeyValue
+	17, // 11: rangefill.KVResponse.remaining_span:type_name -> rangefill.Span
+	14, // 12: rangefill.KVResponse.transaction_status:type_name -> rangefill.TransactionStatus
+	17, // 13: rangefill.ScanRequest.span:type_name -> rangefill.Span
+	0,  // 14: rangefill.Mutation.operation:type_name -> rangefill.Operation
+	7,  // 15: rangefill.PrewriteRequest.mutations:type_name -> rangefill.Mutation
+	17, // 16: rangefill.ScanLocksRequest.span:type_name -> rangefill.Span
+	1,  // 17: rangefill.TransactionStatus.state:type_name -> rangefill.TransactionState
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_transaction_proto_init() }
@@ -1358,7 +1270,7 @@ func file_transaction_proto_init() {
 		return
 	}
 	file_common_proto_init()
-	file_transaction_proto_msgTypes[2].OneofWrappers = []any{
+	file_transaction_proto_msgTypes[0].OneofWrappers = []any{
 		(*KVRequest_Get)(nil),
 		(*KVRequest_Scan)(nil),
 		(*KVRequest_Prewrite)(nil),
@@ -1373,9 +1285,9 @@ func file_transaction_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_transaction_proto_rawDesc), len(file_transaction_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   13,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   0,
 		},
 		GoTypes:           file_transaction_proto_goTypes,
 		DependencyIndexes: file_transaction_proto_depIdxs,

@@ -24,7 +24,9 @@ import (
 	"rangefill/internal/concurrency"
 	"rangefill/internal/keys"
 	"rangefill/internal/metakv"
+	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/rpc/rpctest"
 	"rangefill/internal/segment"
 	"rangefill/internal/store/mvcc"
 	"rangefill/internal/store/rangestate"
@@ -129,7 +131,7 @@ type testStore struct {
 	t          *testing.T
 	fileSystem *limitedFS
 	bulk       pb.BulkClient
-	kv         pb.KVClient
+	kv         *rpctest.Server
 }
 
 // startStores returns two stores that list each other as replicas of their range but share only meta.
@@ -164,7 +166,7 @@ func (store *testStore) serve() {
 	connection, err := grpc.NewClient("passthrough:store", grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }))
 	require.NoError(store.t, err)
-	store.bulk, store.kv = pb.NewBulkClient(connection), pb.NewKVClient(connection)
+	store.bulk, store.kv = pb.NewBulkClient(connection), rpctest.StartServer(store.t, rpc.KVProtocol, store.ServeKV)
 	store.t.Cleanup(func() {
 		_ = connection.Close()
 		server.Stop()
@@ -262,17 +264,17 @@ func (store *testStore) scanBlocks(request *pb.ScanBlocksRequest) (chunks []*pb.
 
 // sendBatch returns the responses in request order.
 func (store *testStore) sendBatch(requests ...*pb.KVRequest) []*pb.KVResponse {
-	stream, err := store.kv.Batch(store.t.Context())
-	require.NoError(store.t, err)
+	client := store.kv.Connect(store.t)
 	for index, request := range requests {
 		request.RequestId = uint64(index)
+		require.NoError(store.t, client.Queue(request))
 	}
-	require.NoError(store.t, errors.Join(stream.Send(&pb.KVRequestBatch{Requests: requests}), stream.CloseSend()))
+	client.Flush()
 	responses := make([]*pb.KVResponse, len(requests))
-	for _, batch := range receiveAll(store.t, stream) {
-		for _, response := range batch.Responses {
-			responses[response.RequestId] = response
-		}
+	for range requests {
+		response := new(pb.KVResponse)
+		require.NoError(store.t, client.Receive(response))
+		responses[response.RequestId] = response
 	}
 	return responses
 }

@@ -2,10 +2,9 @@ package dataservice
 
 import (
 	"context"
-	"errors"
-	"io"
 	"sync"
 
+	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -14,52 +13,40 @@ const (
 	maxStreamWorkerCount = 8192
 	// maxIdleWorkerCount workers stay to reuse their grown stacks.
 	maxIdleWorkerCount = 32
-	// A response batch ends before it exceeds maxResponseBatchBytes, unless it would be empty.
-	maxResponseBatchBytes = 1 << 20
 )
-
-type kvServer struct {
-	pb.UnimplementedKVServer
-	*Service
-}
 
 // kvStream executes the requests of one stream concurrently.
 type kvStream struct {
-	service *Service
-	stream  pb.KV_BatchServer
-	workers sync.WaitGroup
+	service    *Service
+	connection *rpc.FrameConn
+	workers    sync.WaitGroup
 	// workerSlots and idleSlots are counting semaphores.
 	workerSlots, idleSlots chan struct{}
 	// handOff is unbuffered: a send succeeds only to an idle worker.
 	handOff chan *pb.KVRequest
-
-	mutex     sync.Mutex
-	pending   []*pb.KVResponse
-	isSending bool
 }
 
-// Batch implements pb.KVServer.
-func (server *kvServer) Batch(stream pb.KV_BatchServer) error {
+// ServeKV is the rpc.FrameHandler of rpc.KVProtocol.
+func (service *Service) ServeKV(ctx context.Context, connection *rpc.FrameConn) {
 	session := &kvStream{
-		service: server.Service, stream: stream, handOff: make(chan *pb.KVRequest),
+		service: service, connection: connection, handOff: make(chan *pb.KVRequest),
 		workerSlots: make(chan struct{}, maxStreamWorkerCount), idleSlots: make(chan struct{}, maxIdleWorkerCount),
 	}
 	defer session.workers.Wait()
 	defer close(session.handOff)
-	for {
-		batch, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
-			return nil
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	_ = connection.Receive(func(frame []byte) error {
+		request := new(pb.KVRequest)
+		err := request.UnmarshalVT(frame)
+		if err == nil {
+			session.startRequest(ctx, request)
 		}
-		if err != nil {
-			return err
-		}
-		for _, request := range batch.Requests {
-			session.startRequest(stream.Context(), request)
-		}
-	}
+		return err
+	}, nil)
 }
 
+// startRequest runs on the connection's reader, so it must not wait for another request.
 func (session *kvStream) startRequest(ctx context.Context, request *pb.KVRequest) {
 	select {
 	case session.handOff <- request:
@@ -70,9 +57,8 @@ func (session *kvStream) startRequest(ctx context.Context, request *pb.KVRequest
 	case session.workerSlots <- struct{}{}:
 		session.workers.Go(func() { session.runWorker(ctx, request) })
 	default:
-		session.sendResponse(&pb.KVResponse{
-			RequestId: request.RequestId,
-			Error:     pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "the stream has %d requests in progress", maxStreamWorkerCount),
+		session.sendResponse(request, &pb.KVResponse{
+			Error: pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "the stream has %d requests in progress", maxStreamWorkerCount),
 		})
 	}
 }
@@ -80,7 +66,7 @@ func (session *kvStream) startRequest(ctx context.Context, request *pb.KVRequest
 func (session *kvStream) runWorker(ctx context.Context, request *pb.KVRequest) {
 	defer func() { <-session.workerSlots }()
 	for request != nil {
-		session.sendResponse(session.service.executeRequest(ctx, request))
+		session.sendResponse(request, session.service.executeRequest(ctx, request))
 		select {
 		case session.idleSlots <- struct{}{}:
 			request = <-session.handOff
@@ -91,39 +77,10 @@ func (session *kvStream) runWorker(ctx context.Context, request *pb.KVRequest) {
 	}
 }
 
-// sendResponse queues response. A caller that finds no send in progress sends the queue, including
-// what others add meanwhile. A failed send ends the stream, which Recv then reports.
-func (session *kvStream) sendResponse(response *pb.KVResponse) {
-	session.mutex.Lock()
-	defer session.mutex.Unlock()
-	session.pending = append(session.pending, response)
-	if session.isSending {
-		return
+// sendResponse does not block. A client that misses a response repeats its request.
+func (session *kvStream) sendResponse(request *pb.KVRequest, response *pb.KVResponse) {
+	if !request.IsLazy {
+		response.RequestId = request.RequestId
+		_ = session.connection.Send(response)
 	}
-	session.isSending = true
-	for len(session.pending) > 0 {
-		responses := session.pending
-		session.pending = nil
-		session.mutex.Unlock()
-		for len(responses) > 0 {
-			count := countBatchResponses(responses)
-			_ = session.stream.Send(&pb.KVResponseBatch{Responses: responses[:count]})
-			responses = responses[count:]
-		}
-		session.mutex.Lock()
-	}
-	session.isSending = false
-}
-
-func countBatchResponses(responses []*pb.KVResponse) int {
-	if len(responses) == 1 {
-		return 1
-	}
-	sizeBytes := 0
-	for index, response := range responses {
-		if sizeBytes += response.SizeVT(); sizeBytes > maxResponseBatchBytes && index > 0 {
-			return index
-		}
-	}
-	return len(responses)
 }

@@ -93,9 +93,8 @@ func (service *Service) SetRanges(ranges replica.Ranges) {
 	service.ranges = ranges
 }
 
-// Register adds the KV and Bulk services to a gRPC server.
+// Register adds the Bulk service to a gRPC server.
 func (service *Service) Register(server grpc.ServiceRegistrar) {
-	pb.RegisterKVServer(server, &kvServer{Service: service})
 	pb.RegisterBulkServer(server, &bulkServer{Service: service})
 }
 

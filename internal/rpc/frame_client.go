@@ -1,0 +1,124 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"rangefill/internal/concurrency"
+	"rangefill/internal/faults"
+)
+
+// FrameClientConfig describes the peer of a FrameClient.
+type FrameClientConfig struct {
+	Protocol string
+	// ResolveAddress is called before each dial.
+	ResolveAddress func(ctx context.Context) (string, error)
+	// OnFrame is as in FrameConn.Receive. nil rejects all frames.
+	OnFrame func(body []byte) error
+	// OnFailure is called when a connection has ended, or a dial has failed. Any message queued until
+	// then may or may not have arrived.
+	OnFailure func(err error, wasConnected bool)
+}
+
+// FrameClient holds one frame connection to a peer, and dials it when a message needs it. Messages
+// wait in memory during the dial. The connection fails if a write is followed by 3.5 s of silence
+// despite a ping; an idle one has no timer. It is safe for concurrent use, and no method blocks.
+type FrameClient struct {
+	pool       *Pool
+	config     FrameClientConfig
+	duplicator faults.Duplicator
+	// current is nil while there is neither a connection nor a dial. mutex guards its changes.
+	current atomic.Pointer[FrameConn]
+	mutex   sync.Mutex
+	// dialDelay separates a dial from a failed one.
+	dialDelay time.Duration
+}
+
+// NewFrameClient returns a client whose connections end with the pool.
+func (pool *Pool) NewFrameClient(config FrameClientConfig) *FrameClient {
+	if config.OnFrame == nil {
+		config.OnFrame = func([]byte) error { return fmt.Errorf("unexpected response in protocol %s", config.Protocol) }
+	}
+	return &FrameClient{pool: pool, config: config}
+}
+
+// Queue is FrameConn.Queue.
+func (client *FrameClient) Queue(message Message) error {
+	if faults.IsEnabled {
+		client.duplicator.ScheduleDuplicate(client.config.Protocol, message, func(duplicate any) {
+			_ = client.getConnection().Send(duplicate.(Message))
+		})
+	}
+	return client.getConnection().Queue(message)
+}
+
+// Flush is FrameConn.Flush.
+func (client *FrameClient) Flush() {
+	if connection := client.current.Load(); connection != nil {
+		connection.Flush()
+	}
+}
+
+// FlushLazily is FrameConn.FlushLazily.
+func (client *FrameClient) FlushLazily() {
+	if connection := client.current.Load(); connection != nil {
+		connection.FlushLazily()
+	}
+}
+
+func (client *FrameClient) getConnection() *FrameConn {
+	if connection := client.current.Load(); connection != nil {
+		return connection
+	}
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	if client.current.Load() == nil {
+		connection := &FrameConn{isClient: true}
+		client.current.Store(connection)
+		go client.runConnection(connection, client.dialDelay)
+	}
+	return client.current.Load()
+}
+
+func (client *FrameClient) runConnection(connection *FrameConn, dialDelay time.Duration) {
+	ctx := client.pool.lifetime
+	secure, err := client.dialPeer(ctx, dialDelay)
+	dialDelay = minReconnectionBackoff
+	if err == nil {
+		dialDelay = 0
+		connection.mutex.Lock()
+		connection.secure = secure
+		connection.mutex.Unlock()
+		defer context.AfterFunc(ctx, func() { connection.Close(ErrPoolClosed) })()
+		connection.Flush()
+		err = connection.Receive(client.config.OnFrame, nil)
+	}
+	client.mutex.Lock()
+	client.current.Store(nil)
+	client.dialDelay = dialDelay
+	client.mutex.Unlock()
+	connection.Close(err)
+	client.config.OnFailure(err, secure != nil)
+}
+
+func (client *FrameClient) dialPeer(ctx context.Context, delay time.Duration) (*SecureConn, error) {
+	if delay > 0 && concurrency.Sleep(ctx, concurrency.System, delay) != nil {
+		return nil, ErrPoolClosed
+	}
+	address, err := client.config.ResolveAddress(ctx)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	secure, err := DialTLS(ctx, client.pool.credentials, address, client.config.Protocol)
+	if err != nil {
+		// The caller's context has not expired, so the error must not match context.DeadlineExceeded.
+		return nil, errors.New("connect to " + address + ": " + err.Error())
+	}
+	return secure, nil
+}

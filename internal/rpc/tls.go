@@ -1,0 +1,182 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	grpccredentials "google.golang.org/grpc/credentials"
+
+	"rangefill/internal/faults"
+)
+
+const (
+	// GRPCProtocol is the ALPN protocol that gRPC clients offer.
+	GRPCProtocol = "h2"
+	// tlsRecordBytes is the largest plaintext of a TLS record.
+	tlsRecordBytes   = 16 << 10
+	handshakeTimeout = 5 * time.Second
+)
+
+// SecureConn is a TLS connection with one system call per Write instead of one per TLS record.
+// Write must not be called concurrently.
+type SecureConn struct {
+	*tls.Conn
+	records *recordWriter
+	// socket is nil if the connection has no file descriptor.
+	socket *tcpSocket
+}
+
+// dialTCP returns a connection that is subject to injected faults, and the socket below it.
+func dialTCP(ctx context.Context, address string) (net.Conn, *tcpSocket, error) {
+	connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, nil, err
+	}
+	connection = wrapSocket(connection, address)
+	socket, _ := connection.(*tcpSocket)
+	return faults.WrapConn(connection, address), socket, nil
+}
+
+// DialTLS opens a connection that offers the ALPN protocols.
+func DialTLS(ctx context.Context, credentials *Credentials, address string, protocols ...string) (*SecureConn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	connection, socket, err := dialTCP(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return runHandshake(ctx, credentials, tls.Client, connection, socket, protocols)
+}
+
+// AcceptTLS runs the server's handshake with the ALPN protocols. It closes connection on failure.
+func AcceptTLS(credentials *Credentials, connection net.Conn, protocols ...string) (*SecureConn, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
+	defer cancel()
+	connection = wrapSocket(connection, "")
+	socket, _ := connection.(*tcpSocket)
+	return runHandshake(ctx, credentials, tls.Server, connection, socket, protocols)
+}
+
+func runHandshake(ctx context.Context, credentials *Credentials, newConn func(net.Conn, *tls.Config) *tls.Conn,
+	connection net.Conn, socket *tcpSocket, protocols []string,
+) (*SecureConn, error) {
+	config := credentials.MakeTLSConfig()
+	config.NextProtos = protocols
+	records := &recordWriter{Conn: connection}
+	secure := newConn(records, config)
+	if err := secure.HandshakeContext(ctx); err != nil {
+		_ = connection.Close()
+		return nil, ExplainHandshakeError(err)
+	}
+	return &SecureConn{Conn: secure, records: records, socket: socket}, nil
+}
+
+// ExplainHandshakeError adds the remedy to a TLS error that a configuration mistake causes.
+func ExplainHandshakeError(err error) error {
+	if _, isMatch := errors.AsType[*tls.CertificateVerificationError](err); isMatch {
+		return fmt.Errorf("%w (the peer uses other certificates; give every node and client a copy of the same --certs-dir)", err)
+	}
+	if _, isMatch := errors.AsType[tls.RecordHeaderError](err); isMatch {
+		return fmt.Errorf("%w (this is not the --listen address of a meta or store node; check --join and --advertise)", err)
+	}
+	return err
+}
+
+// GetProtocol returns the negotiated ALPN protocol, or "" if the client offered none.
+func (connection *SecureConn) GetProtocol() string {
+	return connection.ConnectionState().NegotiatedProtocol
+}
+
+func (connection *SecureConn) Write(plaintext []byte) (int, error) {
+	if len(plaintext) <= tlsRecordBytes {
+		return connection.Conn.Write(plaintext)
+	}
+	ciphertext, err := connection.encryptRecords(plaintext)
+	defer buffers.Put(ciphertext)
+	if err == nil {
+		_, err = connection.records.Write(*ciphertext)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return len(plaintext), nil
+}
+
+// encryptRecords returns the TLS records of plaintext in a pooled buffer, and does not block.
+func (connection *SecureConn) encryptRecords(plaintext []byte) (*[]byte, error) {
+	const maxRecordOverheadBytes = 64
+	ciphertext := buffers.Get(len(plaintext) + (len(plaintext)/tlsRecordBytes+1)*maxRecordOverheadBytes)
+	*ciphertext = (*ciphertext)[:0]
+	connection.records.setBatch(ciphertext)
+	defer connection.records.setBatch(nil)
+	_, err := connection.Conn.Write(plaintext)
+	return ciphertext, err
+}
+
+// recordWriter lies between TLS and the socket. While batch is set, it collects the records. Its
+// mutex also orders the alerts that TLS sends from Read and Close with all other writes.
+type recordWriter struct {
+	net.Conn
+	mutex sync.Mutex
+	batch *[]byte
+}
+
+func (writer *recordWriter) Write(record []byte) (int, error) {
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	if writer.batch == nil {
+		return writer.Conn.Write(record)
+	}
+	*writer.batch = append(*writer.batch, record...)
+	return len(record), nil
+}
+
+func (writer *recordWriter) setBatch(batch *[]byte) {
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	writer.batch = batch
+}
+
+// transportCredentials gives gRPC a SecureConn.
+type transportCredentials struct {
+	// The embedded value only describes the protocol.
+	grpccredentials.TransportCredentials
+	credentials *Credentials
+	// frames, if set, takes the accepted connections of its protocols.
+	frames *FrameServer
+}
+
+func newTransportCredentials(credentials *Credentials, frames *FrameServer) transportCredentials {
+	return transportCredentials{grpccredentials.NewTLS(credentials.MakeTLSConfig()), credentials, frames}
+}
+
+func (transport transportCredentials) Clone() grpccredentials.TransportCredentials {
+	return transport
+}
+
+func (transport transportCredentials) ClientHandshake(ctx context.Context, _ string, socket net.Conn) (net.Conn, grpccredentials.AuthInfo, error) {
+	return addAuthInfo(runHandshake(ctx, transport.credentials, tls.Client, socket, nil, []string{GRPCProtocol}))
+}
+
+func (transport transportCredentials) ServerHandshake(socket net.Conn) (net.Conn, grpccredentials.AuthInfo, error) {
+	connection, err := AcceptTLS(transport.credentials, socket, append(transport.frames.ListProtocols(), GRPCProtocol)...)
+	if err == nil && transport.frames.ServeConn(connection) {
+		err = grpccredentials.ErrConnDispatched
+	}
+	return addAuthInfo(connection, err)
+}
+
+func addAuthInfo(connection *SecureConn, err error) (net.Conn, grpccredentials.AuthInfo, error) {
+	if err != nil {
+		return nil, nil, err
+	}
+	return connection, grpccredentials.TLSInfo{
+		State:          connection.ConnectionState(),
+		CommonAuthInfo: grpccredentials.CommonAuthInfo{SecurityLevel: grpccredentials.PrivacyAndIntegrity},
+	}, nil
+}
