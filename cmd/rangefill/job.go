@@ -20,6 +20,9 @@ import (
 
 const watchInterval = 500 * time.Millisecond
 
+// recentEventCount is the number of latest events among which `job show` prints claims too.
+const recentEventCount = 10
+
 func newJobCommand() *cobra.Command {
 	command := newParentCommand("job", "Observe and control index builds",
 		newJobListCommand(), newJobShowCommand(), newJobWatchCommand(),
@@ -116,8 +119,16 @@ func printJob(output io.Writer, job *queue.JobStatus) {
 	}
 	fmt.Fprintln(output)
 	printRow(output, "TIME", "EVENT", "DETAILS")
-	for _, event := range job.Events {
+	omittedCount := 0
+	for index, event := range job.Events {
+		if event.Kind == queue.ClaimEventKind && index < len(job.Events)-recentEventCount {
+			omittedCount++
+			continue
+		}
 		printRow(output, event.Time.Local().Format(time.DateTime+".000"), event.Kind, event.Message)
+	}
+	if omittedCount > 0 {
+		fmt.Fprintf(output, "--json also lists %d earlier claims.\n", omittedCount)
 	}
 }
 

@@ -204,7 +204,7 @@ func (worker *worker) requestClaims(ctx context.Context, request *claimRequest) 
 		record := subtask.Record.CloneVT()
 		if record.Worker != "" {
 			record.Counters.InterruptedClaimCount++
-			queue.AddSubtaskEvent(record, now, "expiry", "the claim of %s on %s subtask %d expired or was revoked; %s redoes the work since the last checkpoint",
+			queue.AddSubtaskEvent(record, now, "expiry", "the claim of %s on %s subtask %d ended by expiry, revocation or a pause; %s redoes the work since the last checkpoint",
 				record.Worker, queue.FormatKind(record.Kind), record.Id, name)
 		} else {
 			queue.AddSubtaskEvent(record, now, queue.ClaimEventKind, "%s claimed %s subtask %d", name, queue.FormatKind(record.Kind), record.Id)
