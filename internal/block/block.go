@@ -99,12 +99,16 @@ func (layout *Layout) VerifyColumn(index int) error {
 
 // DecodeColumn replaces the contents of vector with one column.
 func (layout *Layout) DecodeColumn(vector *Vector, index int) error {
+	vector.Reset()
+	return layout.appendColumnValues(vector, index)
+}
+
+func (layout *Layout) appendColumnValues(vector *Vector, index int) error {
 	if err := layout.VerifyColumn(index); err != nil {
 		return err
 	}
 	codec := codecPool.Get().(*columnCodec)
 	defer codecPool.Put(codec)
-	vector.Reset()
 	input := cursor{data: layout.Columns[index].Payload}
 	codec.decodeColumn(vector, &input, layout.RowCount)
 	if !input.isComplete() {
@@ -178,7 +182,13 @@ func Decode(rows *Rows, data []byte) error {
 
 // DecodeKeys replaces the contents of vector with the block's keys.
 func DecodeKeys(vector *Vector, data []byte) error {
-	return useLayout(data, func(layout *Layout) error { return layout.DecodeColumn(vector, 0) })
+	vector.Reset()
+	return AppendKeys(vector, data)
+}
+
+// AppendKeys appends the block's keys to vector. After an error, vector must be reset.
+func AppendKeys(vector *Vector, data []byte) error {
+	return useLayout(data, func(layout *Layout) error { return layout.appendColumnValues(vector, 0) })
 }
 
 // Project appends a block with the keys and the given fields of data to destination.

@@ -79,14 +79,6 @@ func (vector *Vector) Append(value []byte) {
 // ExtendUniform appends count values of width bytes each, and returns their uninitialized bytes.
 func (vector *Vector) ExtendUniform(count, width int) []byte {
 	start := len(vector.data)
-	end := start + count*width
-	if end > cap(vector.data) || vector.data == nil {
-		if end > MaxVectorBytes {
-			panic("block: vector exceeds MaxVectorBytes")
-		}
-		// A non-nil buffer keeps an empty value distinct from NULL.
-		vector.data = append(make([]byte, 0, max(end, 2*cap(vector.data))), vector.data...)
-	}
 	if vector.count == 0 {
 		vector.width = width
 	} else if count > 0 && (len(vector.ends) > 0 || width != vector.width) {
@@ -95,9 +87,48 @@ func (vector *Vector) ExtendUniform(count, width int) []byte {
 			vector.ends = append(vector.ends, uint32(start+index*width))
 		}
 	}
-	vector.data = vector.data[:end]
 	vector.count += count
+	return vector.extendData(count * width)
+}
+
+// extendData appends byteCount uninitialized bytes to data and returns them.
+func (vector *Vector) extendData(byteCount int) []byte {
+	start := len(vector.data)
+	end := start + byteCount
+	if end > cap(vector.data) || vector.data == nil {
+		if end > MaxVectorBytes {
+			panic("block: vector exceeds MaxVectorBytes")
+		}
+		// A non-nil buffer keeps an empty value distinct from NULL.
+		vector.data = append(make([]byte, 0, max(end, 2*cap(vector.data))), vector.data...)
+	}
+	vector.data = vector.data[:end]
 	return vector.data[start:]
+}
+
+// extendEnds returns the ends of count new values, which the caller sets before it calls finishEnds.
+func (vector *Vector) extendEnds(count int) []uint32 {
+	vector.materializeEnds()
+	vector.ends = slices.Grow(vector.ends, count)[:vector.count+count]
+	return vector.ends[vector.count:]
+}
+
+// finishEnds counts the new values. If they are the only ones and have one length, it drops ends.
+func (vector *Vector) finishEnds(count int) {
+	if vector.count += count; vector.count == count && count > 0 && areEvenlySpaced(0, vector.ends) {
+		vector.ends, vector.width = vector.ends[:0], int(vector.ends[0])
+	}
+}
+
+// areEvenlySpaced reports whether the values from start to ends, at least one, have one length and none is NULL.
+func areEvenlySpaced(start uint32, ends []uint32) bool {
+	width := ends[0] - start
+	for _, end := range ends {
+		if start += width; end != start || end >= nullFlag {
+			return false
+		}
+	}
+	return true
 }
 
 func (vector *Vector) materializeEnds() {
@@ -108,19 +139,95 @@ func (vector *Vector) materializeEnds() {
 
 // AppendRange appends the values [from, to) of another vector.
 func (vector *Vector) AppendRange(source *Vector, from, to int) {
-	if data, width, isUniform := source.GetUniform(); isUniform {
-		copy(vector.ExtendUniform(to-from, width), data[from*width:to*width])
+	if from == to {
 		return
 	}
-	for index := from; index < to; index++ {
-		vector.Append(source.At(index))
+	start, end := source.getStart(from), source.getStart(to)
+	if len(source.ends) == 0 || areEvenlySpaced(uint32(start), source.ends[from:to]) {
+		copy(vector.ExtendUniform(to-from, source.getStart(from+1)-start), source.data[start:end])
+		return
 	}
+	previousBytes := len(vector.data)
+	copy(vector.extendData(end-start), source.data[start:end])
+	ends, distance := vector.extendEnds(to-from), uint32(previousBytes-start)
+	for index, end := range source.ends[from:to] {
+		ends[index] = end + distance
+	}
+	vector.count += to - from
+}
+
+// AppendSelected appends the values of source, none of them NULL, at the indexes selector&indexMask.
+func (vector *Vector) AppendSelected(source *Vector, selectors []uint64, indexMask uint64) {
+	data, width, isUniform := source.GetUniform()
+	if isUniform {
+		copySelected(vector.ExtendUniform(len(selectors), width), data, selectors, indexMask, width)
+		return
+	}
+	start := len(vector.data)
+	ends, end := vector.extendEnds(len(selectors)), uint32(start)
+	for position, selector := range selectors {
+		index := int(selector & indexMask)
+		end += source.ends[index] - uint32(source.getStart(index))
+		ends[position] = end
+	}
+	vector.extendData(int(end) - start)
+	for position, selector := range selectors {
+		sourceEnd, end := int(source.ends[selector&indexMask]), int(ends[position])
+		copy(vector.data[start:end], data[sourceEnd-(end-start):])
+		start = end
+	}
+	vector.finishEnds(len(selectors))
+}
+
+func copySelected(output, data []byte, selectors []uint64, indexMask uint64, width int) {
+	if width < 16 || width > 32 {
+		for position, selector := range selectors {
+			copy(output[position*width:][:width], data[int(selector&indexMask)*width:])
+		}
+		return
+	}
+	// Two overlapping moves cost less than a call.
+	for position, selector := range selectors {
+		source, target := data[int(selector&indexMask)*width:][:width], output[position*width:][:width]
+		head, tail := [16]byte(source), [16]byte(source[width-16:])
+		*(*[16]byte)(target), *(*[16]byte)(target[width-16:]) = head, tail
+	}
+}
+
+// GetPaddedData returns the concatenated values, followed by paddingBytes arbitrary bytes.
+func (vector *Vector) GetPaddedData(paddingBytes int) []byte {
+	vector.Grow(paddingBytes)
+	return vector.data[:len(vector.data)+paddingBytes]
+}
+
+// AppendOffsets appends the start of every value in the concatenation, and the end of the last.
+func (vector *Vector) AppendOffsets(offsets []uint32) []uint32 {
+	offsets = append(slices.Grow(offsets, vector.count+1), 0)
+	for _, end := range vector.ends {
+		offsets = append(offsets, end&^nullFlag)
+	}
+	for index := len(vector.ends); index < vector.count; index++ {
+		offsets = append(offsets, uint32((index+1)*vector.width))
+	}
+	return offsets
 }
 
 // Search returns the index of the first value that is at least key, in a sorted vector, and whether
 // that value equals key.
 func (vector *Vector) Search(key []byte) (index int, isFound bool) {
 	return sort.Find(vector.count, func(index int) int { return bytes.Compare(key, vector.At(index)) })
+}
+
+// RemovePrefix deletes the first count values.
+func (vector *Vector) RemovePrefix(count int) {
+	start := vector.getStart(count)
+	vector.data, vector.count = vector.data[:copy(vector.data, vector.data[start:])], vector.count-count
+	if len(vector.ends) > 0 {
+		for index, end := range vector.ends[count:] {
+			vector.ends[index] = end - uint32(start)
+		}
+		vector.ends = vector.ends[:vector.count]
+	}
 }
 
 // removeValues deletes the values at the ascending indexes, in place.

@@ -45,6 +45,9 @@ func makeFailure(index *pb.Index, err error) *pb.JobFailure {
 // GetFieldIndexes returns the projection that AppendEntries expects.
 func (encoder *Encoder) GetFieldIndexes() []uint32 { return encoder.fieldIndexes }
 
+// GetIndexCount returns the number of indexes.
+func (encoder *Encoder) GetIndexCount() int { return len(encoder.encoders) }
+
 // AppendEntries appends one entry per row and index, in no particular order.
 func (encoder *Encoder) AppendEntries(entries *block.Vector, rows *block.Rows) error {
 	for position := range encoder.encoders {
@@ -100,11 +103,11 @@ func GetSlotCount(worker *pb.WorkerRegistration, slotBytes uint64) uint64 {
 }
 
 // GetRunCapacity returns how many rows, at least 1, a slot can sort and encode as one run, and the
-// memory of the sort. An eighth of the slot is left for scanned blocks.
-func GetRunCapacity(slotBytes uint64, plan *pb.JobPlan, indexCount int) (rowCount, sortBytes uint64) {
-	sortBytesPerRow := plan.EntryBytesPerRow + uint64(indexCount)*sortrun.OverheadBytesPerKey
-	rowCount = max(slotBytes/8*7/(sortBytesPerRow+plan.RunBytesPerRow), 1)
-	return rowCount, rowCount * sortBytesPerRow
+// memory for them. A quarter of the slot is left for scanned blocks and for the batch being sorted.
+func GetRunCapacity(slotBytes uint64, plan *pb.JobPlan) (rowCount, sortBytes uint64) {
+	sortBytes = slotBytes / 4 * 3
+	bytesPerRow := sortrun.EstimateMemoryBytes(int(plan.EntryBytesPerRow), int(plan.RunBytesPerRow))
+	return max(sortBytes/uint64(max(bytesPerRow, 1)), 1), sortBytes
 }
 
 // GetMergeBytes returns the part of a slot's memory that holds the input of a merge. The output may

@@ -110,13 +110,15 @@ func (layout *layout) measureRunBytes(ctx context.Context, client *kvclient.Clie
 		RowLimit:     max(min(runRowCount, maxTrialRunBytes/(layout.tableBytes/max(tableRowCount, 1)+1)), 1),
 	}
 	startKeys := append([][]byte{tableSpan.StartKey}, layout.scanKeys...)
-	sorters := make([]sortrun.Sorter, len(indexes))
+	builders := make([]sortrun.RunBuilder, len(indexes))
+	var merger sortrun.Merger
 	var rows block.Rows
 	var rowCount, sizeBytes uint64
+	getKeys := func(position int) *block.Vector { return builders[position].GetKeys() }
 	addChunk := func(chunk *pb.ScanChunk) error {
 		rowCount += chunk.RowCount
 		for _, rowBlock := range chunk.Blocks {
-			if err := appendEntriesByIndex(encoder, sorters, &rows, rowBlock); err != nil {
+			if err := appendEntriesByIndex(encoder, getKeys, &rows, rowBlock); err != nil {
 				return err
 			}
 		}
@@ -135,22 +137,22 @@ func (layout *layout) measureRunBytes(ctx context.Context, client *kvclient.Clie
 			for _, suffix := range suffixes {
 				boundaries = append(boundaries, append(keys.AppendPrefix(nil, indexes[position].KeyspaceId), suffix...))
 			}
-			run, _ := sorters[position].EncodeRun(nil, boundaries)
+			run, _ := builders[position].EncodeRun(nil, boundaries, &merger)
 			sizeBytes += uint64(len(run))
-			sorters[position].Reset()
+			builders[position].Reset()
 		}
 	}
 	return uint64(float64(sizeBytes) / float64(max(rowCount, 1)) * float64(tableRowCount)), nil
 }
 
-// appendEntriesByIndex decodes a block into rows, and adds each index's entries to its sorter.
-func appendEntriesByIndex(encoder *entries.Encoder, sorters []sortrun.Sorter, rows *block.Rows, rowBlock *pb.RowBlock) error {
+// appendEntriesByIndex decodes a block into rows, and adds each index's entries to its vector.
+func appendEntriesByIndex(encoder *entries.Encoder, getKeys func(position int) *block.Vector, rows *block.Rows, rowBlock *pb.RowBlock) error {
 	if err := entries.DecodeRowBlock(rows, rowBlock); err != nil {
 		return err
 	}
-	for position := range sorters {
+	for position := range encoder.GetIndexCount() {
 		// A sampled row may be an old version, so only the scan decides that an entry is invalid.
-		_ = encoder.AppendIndexEntries(position, sorters[position].GetKeys(), rows)
+		_ = encoder.AppendIndexEntries(position, getKeys(position), rows)
 	}
 	return nil
 }

@@ -125,8 +125,9 @@ func sampleTable(ctx context.Context, client *kvclient.Client, ranges []kvclient
 	var rowKeys sortrun.Sorter
 	var rows block.Rows
 	sorters := make([]sortrun.Sorter, len(indexes))
+	getKeys := func(position int) *block.Vector { return sorters[position].GetKeys() }
 	for _, data := range blocks {
-		if err := appendEntriesByIndex(encoder, sorters, &rows, &pb.RowBlock{Data: data}); err != nil {
+		if err := appendEntriesByIndex(encoder, getKeys, &rows, &pb.RowBlock{Data: data}); err != nil {
 			return nil, fmt.Errorf("decode sampled rows: %w", err)
 		}
 		rowKeys.Add(&rows.Keys)
@@ -188,7 +189,7 @@ func getMergeWidth(slotBytes uint64) uint64 {
 // chooseSlotBytes returns the least memory per subtask with which the runs are well below the merge
 // width, or else the most that all workers allow. Less memory per subtask lets more run at once, and a
 // merge needs half as much as the sort of a run.
-func chooseSlotBytes(plan *pb.JobPlan, indexCount int, workers []*pb.WorkerRegistration) (scanBytes, mergeBytes uint64) {
+func chooseSlotBytes(plan *pb.JobPlan, workers []*pb.WorkerRegistration) (scanBytes, mergeBytes uint64) {
 	maxSlotBytes := uint64(math.MaxUint64)
 	for _, worker := range workers {
 		maxSlotBytes = min(maxSlotBytes, entries.GetMaxSlotBytes(worker))
@@ -198,7 +199,7 @@ func chooseSlotBytes(plan *pb.JobPlan, indexCount int, workers []*pb.WorkerRegis
 		// More memory would not make a run larger once it has a whole checkpoint.
 		if runRowCount < DefaultCheckpointRowLimit {
 			scanBytes = min(2*mergeBytes, maxSlotBytes)
-			runRowCount, _ = entries.GetRunCapacity(scanBytes, plan, indexCount)
+			runRowCount, _ = entries.GetRunCapacity(scanBytes, plan)
 		}
 		if 2*plan.EstimatedRowCount <= runRowCount*getMergeWidth(mergeBytes) {
 			return scanBytes, mergeBytes
@@ -233,7 +234,7 @@ func computeLayout(ctx context.Context, client *kvclient.Client, table *pb.Table
 		maxEncodedBytes = max(maxEncodedBytes, model.predictBytesPerEntry(min(rowCount, typicalRunRowCount)))
 	}
 
-	plan.ScanSlotBytes, plan.MergeSlotBytes = chooseSlotBytes(plan, len(indexes), workers)
+	plan.ScanSlotBytes, plan.MergeSlotBytes = chooseSlotBytes(plan, workers)
 	var mergeSlotCount uint64
 	for _, worker := range workers {
 		result.slotCount += entries.GetSlotCount(worker, plan.ScanSlotBytes)
@@ -245,7 +246,7 @@ func computeLayout(ctx context.Context, client *kvclient.Client, table *pb.Table
 	}
 
 	// A scan subtask preferably yields one run, and a partition's slices preferably fit in memory.
-	runRowCount, _ := entries.GetRunCapacity(plan.ScanSlotBytes, plan, len(indexes))
+	runRowCount, _ := entries.GetRunCapacity(plan.ScanSlotBytes, plan)
 	runRowCount = max(uint64(fillFactor*float64(runRowCount)), 1)
 	scanCount := chooseSubtaskCount(rowCount, result.slotCount, runRowCount, sizing)
 	mergeBytes, decodedBytes := float64(entries.GetMergeBytes(plan.MergeSlotBytes)), float64(plan.EntryBytesPerRow/indexCount+1)

@@ -15,22 +15,51 @@ import (
 	"rangefill/internal/segment"
 )
 
-var keyShapes = map[string]func(key []byte, customerID uint64) []byte{
-	"integer": binary.BigEndian.AppendUint64,
-	"text":    func(key []byte, id uint64) []byte { return fmt.Appendf(key, "customer%d@example.com\x00\x01", id) },
-	"uuid": func(key []byte, _ uint64) []byte {
-		return fmt.Appendf(key, "%016x%016x\x00\x01", rand.Uint64(), rand.Uint64())
-	},
+const tableRowCount = 100_000_000
+
+var keyShapes = []string{"integer", "text", "uuid"}
+
+func appendUUID(key []byte, high, low uint64) []byte {
+	return fmt.Appendf(key, "%08x-%04x-%04x-%04x-%012x\x00", high>>32, high>>16&0xffff, high&0xffff, low>>48, low&(1<<48-1))
 }
 
-// addOrders adds entries on (customer, created_at) for consecutive orders of Zipf-distributed customers.
-func addOrders(sorter *Sorter, shape string, firstID, count uint64) {
+// makeOrders returns entries on (customer, created_at) for consecutive orders of Zipf-distributed customers.
+func makeOrders(shape string, firstID, count uint64) *block.Vector {
+	var keys block.Vector
 	var key []byte
 	for id := firstID; id < firstID+count; id++ {
-		key = keyShapes[shape](append(key[:0], 0, 0, 0, 7), uint64(math.Pow(1e6, rand.Float64())))
-		key = binary.BigEndian.AppendUint64(key, 1.7e15+id*10_000+rand.Uint64N(5_000_000))
-		sorter.GetKeys().Append(binary.BigEndian.AppendUint64(key, 1<<63+id))
+		customerID := uint64(math.Pow(tableRowCount/100, rand.Float64()))
+		customerRandom := rand.NewPCG(customerID, 0)
+		createdAt := 1.7e15 + id*10_000 + rand.Uint64N(5_000_000)
+		switch key = append(key[:0], 0, 0, 0, 7); shape {
+		case "integer":
+			key = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, customerID), createdAt)
+			key = binary.BigEndian.AppendUint64(key, 1<<63+id)
+		case "text":
+			for range 5 + customerRandom.Uint64()%9 {
+				key = append(key, 'a'+byte(customerRandom.Uint64()%26))
+			}
+			key = fmt.Appendf(key, ".%d@%s\x00", customerID, []string{"example.com", "mail.example.org"}[customerRandom.Uint64()%2])
+			key = append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, createdAt), 1<<63+id), 0)
+		default:
+			key = appendUUID(key, customerRandom.Uint64(), customerRandom.Uint64())
+			key = binary.BigEndian.AppendUint64(key, 1.7e15+rand.Uint64N(tableRowCount*10_000))
+			key = append(appendUUID(key, id*(math.MaxUint64/tableRowCount)+rand.Uint64N(1<<37), rand.Uint64()), 0, 0)
+		}
+		keys.Append(key)
 	}
+	return &keys
+}
+
+// encodeRun adds the keys in blocks, as a scan does.
+func encodeRun(builder *RunBuilder, merger *Merger, buffer []byte, keys *block.Vector) []byte {
+	builder.Reset()
+	for from := 0; from < keys.Len(); from += 512 {
+		builder.GetKeys().AppendRange(keys, from, min(from+512, keys.Len()))
+		builder.EncodeFullBatch()
+	}
+	run, _ := builder.EncodeRun(buffer, nil, merger)
+	return run
 }
 
 func reportPerKey(b *testing.B, keyCount, sizeBytes int) {
@@ -39,16 +68,17 @@ func reportPerKey(b *testing.B, keyCount, sizeBytes int) {
 }
 
 func BenchmarkEncodeRun(b *testing.B) {
-	for shape := range keyShapes {
+	for _, shape := range keyShapes {
 		for _, keyCount := range []uint64{1 << 18, 1 << 20, 1 << 22} {
 			b.Run(fmt.Sprintf("%s/%d", shape, keyCount), func(b *testing.B) {
-				var sorter Sorter
-				addOrders(&sorter, shape, 0, keyCount)
-				run, _ := sorter.EncodeRun(nil, nil)
+				var builder RunBuilder
+				var merger Merger
+				keys := makeOrders(shape, 0, keyCount)
+				run := encodeRun(&builder, &merger, nil, keys)
 				for b.Loop() {
-					run, _ = sorter.EncodeRun(run, nil)
+					run = encodeRun(&builder, &merger, run, keys)
 				}
-				reportPerKey(b, sorter.Len(), len(run))
+				reportPerKey(b, keys.Len(), len(run))
 			})
 		}
 	}
@@ -56,17 +86,15 @@ func BenchmarkEncodeRun(b *testing.B) {
 
 func BenchmarkMergeIntoSegment(b *testing.B) {
 	const keyCount = 1 << 21
-	for shape := range keyShapes {
+	for _, shape := range keyShapes {
 		for _, runCount := range []uint64{8, 128, 512, 2048} {
 			b.Run(fmt.Sprintf("%s/%d", shape, runCount), func(b *testing.B) {
-				var sorter Sorter
+				var builder RunBuilder
+				var merger Merger
 				runs := make([][]byte, runCount)
 				for index := range runCount {
-					sorter.Reset()
-					addOrders(&sorter, shape, index*1e8/runCount, keyCount/runCount)
-					runs[index], _ = sorter.EncodeRun(nil, nil)
+					runs[index] = encodeRun(&builder, &merger, nil, makeOrders(shape, index*tableRowCount/runCount, keyCount/runCount))
 				}
-				var merger Merger
 				var writer segment.Writer
 				var batch block.Vector
 				var file []byte

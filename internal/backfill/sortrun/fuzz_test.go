@@ -15,11 +15,11 @@ import (
 // FuzzDamagedRun overwrites part of a run. Each partition must fail as corrupt or have its own keys.
 func FuzzDamagedRun(f *testing.F) {
 	const keyCount = 3000
-	var sorter Sorter
+	var builder RunBuilder
 	for number := range uint64(keyCount) {
-		sorter.GetKeys().Append(binary.BigEndian.AppendUint64(nil, number*number))
+		builder.GetKeys().Append(binary.BigEndian.AppendUint64(nil, number*number))
 	}
-	run, _ := sorter.EncodeRun(nil, [][]byte{binary.BigEndian.AppendUint64(nil, 2500*2500)})
+	run, _ := builder.EncodeRun(nil, [][]byte{binary.BigEndian.AppendUint64(nil, 2500*2500)}, new(Merger))
 	_, manifestBytes := LocateManifest(0, 2)
 	intactSlices, err := DecodeManifest(run[:manifestBytes])
 	require.NoError(f, err)

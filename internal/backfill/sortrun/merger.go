@@ -16,7 +16,9 @@ import (
 const (
 	// A merge sorts about this many keys at a time, within the L2 cache.
 	mergeBatchRowCount = 8192
-	mergeBatchBytes    = 1 << 20
+	mergeBatchBytes    = 256 << 10
+	// maxRoundBytes lets a round of many sources exceed a batch.
+	maxRoundBytes = 2 << 20
 	// A round of many sources takes about this many keys from each.
 	roundKeysPerSource = 32
 	minRoundKeyCount   = 128
@@ -53,10 +55,9 @@ type mergeSource struct {
 // to it from all sources, and radix-sorts them, at a cost per key that hardly grows with the number
 // of sources.
 type Merger struct {
-	sources         []mergeSource
-	active          []*mergeSource
-	encoded         []byte
-	decoded, unread block.Vector
+	sources []mergeSource
+	active  []*mergeSource
+	encoded []byte
 	// waiting holds the sources that gave nothing to their last round.
 	waiting sourceHeap
 	// quota limits the keys that one source gives to a round.
@@ -174,9 +175,9 @@ func (merger *Merger) collectRound(bound []byte, isBounded bool) {
 
 	// A round must be large enough to pay for its visits, and small enough to be sorted in the cache.
 	roundCount, roundBytes := merger.batch.Len()-previousCount, merger.batch.GetSizeBytes()-previousBytes
-	if roundCount > 2*max(mergeBatchRowCount, roundKeysPerSource*visitCount) || roundBytes > 2*mergeBatchBytes {
+	if roundCount > 2*max(mergeBatchRowCount, roundKeysPerSource*visitCount) || roundBytes > maxRoundBytes {
 		merger.quota = max(merger.quota/2, 1)
-	} else if roundCount < max(minRoundKeyCount, roundKeysPerSource*visitCount/2) && roundBytes < mergeBatchBytes/2 {
+	} else if roundCount < max(minRoundKeyCount, roundKeysPerSource*visitCount/2) && roundBytes < maxRoundBytes/4 {
 		merger.quota = min(2*merger.quota, maxBlockRowCount)
 	}
 }
@@ -186,22 +187,14 @@ func (merger *Merger) appendBlock(source *mergeSource) error {
 	if err := merger.readBlock(source); err != nil || source.isEnded {
 		return err
 	}
-	merger.unread.Reset()
-	merger.unread.AppendRange(&source.keys, source.position, source.keys.Len())
+	source.keys.RemovePrefix(source.position)
 	source.position = 0
-	decoded := &source.keys
-	if merger.unread.Len() > 0 {
-		decoded = &merger.decoded
-	}
-	if err := block.DecodeKeys(decoded, merger.encoded); err != nil {
+	unreadCount := source.keys.Len()
+	if err := block.AppendKeys(&source.keys, merger.encoded); err != nil {
 		return err
 	}
-	if source.blockRowCount = decoded.Len(); decoded.Len() == 0 {
+	if source.blockRowCount = source.keys.Len() - unreadCount; source.blockRowCount == 0 {
 		return fmt.Errorf("%w: empty block in a run", block.ErrCorrupt)
-	}
-	if merger.unread.Len() > 0 {
-		merger.unread.AppendRange(decoded, 0, decoded.Len())
-		source.keys, merger.unread = merger.unread, source.keys
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package sortrun
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -10,18 +11,16 @@ import (
 )
 
 const (
-	digitBits    = 11
-	maxPassCount = 4
-	// A group of at most this many keys is sorted by comparing whole keys.
-	maxComparedCount = 12
-	// Below this count, clearing the histograms costs more than a comparison sort of the records.
-	minRadixCount = 384
-	// maskWordCount is how many 8-byte words of each key one round examines.
-	maskWordCount = 4
-	// A round uses this many more bits than the group's size needs, which leaves few ties.
-	spareBitCount = 19
-	// prefetchCount keys fit in the L1 cache.
-	prefetchCount = 256
+	wordBytes = 8
+	// A digit has about as many values as the group has keys, within these limits.
+	minDigitBits, maxDigitBits = 6, 11
+	maxPassCount               = 4
+	// A round uses at least this many more bits than the group's size needs, which leaves few ties.
+	spareBitCount = 12
+	// A group of at most maxComparedCount keys is sorted by comparing whole keys, and one of at most
+	// maxInsertedCount by inserting its records.
+	maxComparedCount = 4
+	maxInsertedCount = 32
 )
 
 // keyOrder sorts keys without moving them. A record is one uint64: the key's index in the low bits,
@@ -29,254 +28,197 @@ const (
 // as the keyspace prefix and the high bytes of integers, cost nothing. Records that tie form a new
 // group, sorted by the following bits.
 type keyOrder struct {
-	keys       *block.Vector
-	indexBits  uint
-	records    []uint64
-	scratch    []uint64
-	histograms [maxPassCount][1 << digitBits]uint32
-	// prefetchSink keeps the compiler from removing the loads of prefetchKeys.
-	prefetchSink byte
-}
-
-// bitField is a run of bits of the big-endian word at a key's offset.
-type bitField struct {
-	offset       int
-	shift, width uint
+	keys *block.Vector
+	// data holds key i at [offsets[i], offsets[i+1]), and a word of padding after the last key.
+	data             []byte
+	offsets          []uint32
+	indexBits        uint
+	indexMask        uint64
+	records, scratch []uint64
+	positions        [1 << maxDigitBits]uint32
 }
 
 func (order *keyOrder) sortKeys(keys *block.Vector) {
 	count := keys.Len()
-	order.keys, order.indexBits = keys, uint(bits.Len(uint(count)))
-	order.records = slices.Grow(order.records[:0], count)[:count]
-	order.scratch = slices.Grow(order.scratch[:0], count)[:count]
-	for index := range order.records {
-		order.records[index] = uint64(index)
+	order.keys, order.indexBits = keys, uint(bits.Len(uint(max(count, 1)-1)))
+	order.indexMask = 1<<order.indexBits - 1
+	order.data, order.offsets = keys.GetPaddedData(wordBytes), keys.AppendOffsets(order.offsets[:0])
+	records := slices.Grow(order.records[:0], count)[:count]
+	for index := range records {
+		records[index] = uint64(index)
 	}
-	order.sortGroup(order.records, 0)
-}
-
-func (order *keyOrder) getKey(record uint64) []byte {
-	return order.keys.At(int(record & (1<<order.indexBits - 1)))
-}
-
-// prefetchKeys loads the first and last byte of each key. The loop is short enough for the
-// processor to overlap the cache misses of many keys, which the loops that use the keys are not.
-func (order *keyOrder) prefetchKeys(records []uint64) {
-	if order.keys.GetSizeBytes() <= mergeBatchBytes {
-		return
-	}
-	sum, indexMask := byte(0), uint64(1)<<order.indexBits-1
-	if data, width, isUniform := order.keys.GetUniform(); isUniform {
-		for _, record := range records {
-			start := int(record&indexMask) * width
-			sum += data[start] + data[start+width-1]
-		}
-	} else {
-		var keys [prefetchCount][]byte
-		for index, record := range records {
-			keys[index] = order.keys.At(int(record & indexMask))
-		}
-		for _, key := range keys[:len(records)] {
-			if len(key) > 0 {
-				sum += key[0] + key[len(key)-1]
-			}
-		}
-	}
-	order.prefetchSink = sum
+	order.records, order.scratch = records, slices.Grow(order.scratch[:0], count)[:count]
+	order.sortGroup(records, 0)
 }
 
 // gatherKeys appends the keys of sorted positions [from, to) to destination.
 func (order *keyOrder) gatherKeys(destination *block.Vector, from, to int) {
-	data, width, isUniform := order.keys.GetUniform()
-	indexMask := uint64(1)<<order.indexBits - 1
-	for chunk := range slices.Chunk(order.records[from:to], prefetchCount) {
-		order.prefetchKeys(chunk)
-		if isUniform && width >= 16 && width <= 32 {
-			copyShortKeys(destination.ExtendUniform(len(chunk), width), data, chunk, indexMask, width)
-			continue
-		}
-		for _, record := range chunk {
-			destination.Append(order.getKey(record))
-		}
-	}
+	destination.AppendSelected(order.keys, order.records[from:to], order.indexMask)
 }
 
-// copyShortKeys copies keys of 16 to 32 bytes with two overlapping moves each.
-func copyShortKeys(output, data []byte, records []uint64, indexMask uint64, width int) {
-	for index, record := range records {
-		source, target := int(record&indexMask)*width, index*width
-		head, tail := [16]byte(data[source:source+16]), [16]byte(data[source+width-16:source+width])
-		*(*[16]byte)(output[target : target+16]) = head
-		*(*[16]byte)(output[target+width-16 : target+width]) = tail
-	}
+// getSuffix returns the record's key without its first depth bytes.
+func (order *keyOrder) getSuffix(record uint64, depth int) []byte {
+	index := record & order.indexMask
+	return order.data[int(order.offsets[index])+depth : order.offsets[index+1]]
 }
 
-// loadWord returns the big-endian word at offset, padded with zeros past the key's end.
-func loadWord(key []byte, offset int) uint64 {
-	if offset+8 <= len(key) {
-		return binary.BigEndian.Uint64(key[offset:])
-	}
-	return loadPartialWord(key, offset)
-}
-
-func loadPartialWord(key []byte, offset int) uint64 {
-	if len(key) >= 8 {
-		return binary.BigEndian.Uint64(key[len(key)-8:]) << (8 * uint(offset+8-len(key)))
-	}
-	var word [8]byte
-	copy(word[:], key[min(offset, len(key)):])
-	return binary.BigEndian.Uint64(word[:])
-}
-
-// sortGroup sorts records whose zero-padded keys are equal in their first depth bytes.
+// sortGroup sorts records whose keys share their first depth bytes.
 func (order *keyOrder) sortGroup(records []uint64, depth int) {
-	var fieldBuffer [32]bitField
-	var fields []bitField
-	bitLimit := min(64-order.indexBits, maxPassCount*digitBits, uint(bits.Len(uint(len(records)))+spareBitCount+digitBits/2)/digitBits*digitBits)
-	for len(fields) == 0 {
-		var masks [maskWordCount]uint64
-		if len(records) <= maxComparedCount || order.findVaryingBits(&masks, records, depth) <= depth {
-			slices.SortFunc(records, func(left, right uint64) int { return bytes.Compare(order.getKey(left), order.getKey(right)) })
+	for len(records) > maxComparedCount {
+		digitBits := min(max(uint(bits.Len(uint(len(records)))), minDigitBits), maxDigitBits)
+		bitLimit := 64 - order.indexBits
+		if len(records) > maxInsertedCount {
+			bitLimit = min(bitLimit, min((uint(bits.Len(uint(len(records))))+spareBitCount)/digitBits+1, maxPassCount)*digitBits)
+		}
+		var bitCount uint
+		if bitCount, depth = order.extractBits(records, depth, bitLimit); bitCount > 0 {
+			order.sortRecords(records, bitCount, digitBits)
+			order.sortTies(records, depth)
 			return
 		}
-		fields, depth = chooseFields(fieldBuffer[:0], &masks, depth, bitLimit)
+		records = order.skipEndedKeys(records, depth)
 	}
-	order.sortRecords(records, order.extractFields(records, fields))
-	for start := 0; start < len(records); {
-		end := start + 1
-		for end < len(records) && (records[end]^records[start])>>(order.indexBits&63) == 0 {
-			end++
+	for end := 1; end < len(records); end++ {
+		for index := end; index > 0 && bytes.Compare(order.getSuffix(records[index-1], depth), order.getSuffix(records[index], depth)) > 0; index-- {
+			records[index-1], records[index] = records[index], records[index-1]
 		}
-		if end-start > 1 {
+	}
+}
+
+func (order *keyOrder) sortTies(records []uint64, depth int) {
+	indexMask := order.indexMask
+	for end := 1; end < len(records); end++ {
+		if start := end - 1; records[start]^records[end] <= indexMask {
+			for end < len(records) && records[start]^records[end] <= indexMask {
+				end++
+			}
 			order.sortGroup(records[start:end], depth)
 		}
-		start = end
 	}
 }
 
-// findVaryingBits sets masks to the bits after depth in which the keys differ, and returns the
-// length of the longest key.
-func (order *keyOrder) findVaryingBits(masks *[maskWordCount]uint64, records []uint64, depth int) int {
-	firstKey := order.getKey(records[0])
-	data, width, isUniform := order.keys.GetUniform()
-	if isUniform && width >= 8 {
-		indexMask := uint64(1)<<order.indexBits - 1
-		for chunk := range slices.Chunk(records, prefetchCount) {
-			for word := 0; word < maskWordCount && depth+8*word < width; word++ {
-				offset := min(depth+8*word, width-8)
-				first, difference := binary.BigEndian.Uint64(firstKey[offset:]), uint64(0)
-				for _, record := range chunk {
-					position := int(record&indexMask)*width + offset
-					difference |= first ^ binary.BigEndian.Uint64(data[position:position+8])
-				}
-				masks[word] |= difference << (8 * uint(depth+8*word-offset))
-			}
+// skipEndedKeys moves the keys of length depth to the front, and returns the other records.
+func (order *keyOrder) skipEndedKeys(records []uint64, depth int) []uint64 {
+	endedCount := 0
+	for index, record := range records {
+		if len(order.getSuffix(record, depth)) == 0 {
+			records[endedCount], records[index] = record, records[endedCount]
+			endedCount++
 		}
+	}
+	return records[endedCount:]
+}
+
+func (order *keyOrder) findMinLength(records []uint64) int {
+	if _, width, isUniform := order.keys.GetUniform(); isUniform {
 		return width
 	}
-	var firstWords [maskWordCount]uint64
-	for word := range firstWords {
-		firstWords[word] = loadWord(firstKey, depth+8*word)
+	minLength, offsets, indexMask := uint32(math.MaxUint32), order.offsets, order.indexMask
+	for _, record := range records {
+		minLength = min(minLength, offsets[record&indexMask+1]-offsets[record&indexMask])
 	}
-	maxLength := 0
-	for chunk := range slices.Chunk(records, prefetchCount) {
-		order.prefetchKeys(chunk)
-		for _, record := range chunk {
-			key := order.getKey(record)
-			maxLength = max(maxLength, len(key))
-			for word := range firstWords {
-				masks[word] |= firstWords[word] ^ loadWord(key, depth+8*word)
-			}
-		}
-	}
-	return maxLength
+	return int(minLength)
 }
 
-// chooseFields appends the first runs of set bits in masks, at most bitLimit bits in all, and returns
-// the depth up to which keys that agree in those fields are equal.
-func chooseFields(fields []bitField, masks *[maskWordCount]uint64, depth int, bitLimit uint) ([]bitField, int) {
-	for word, mask := range masks {
-		offset := depth + 8*word
-		for mask != 0 {
-			start := uint(bits.LeadingZeros64(mask))
-			if bitLimit == 0 {
-				return fields, offset + int(start/8)
+// extractBits stores in the records the first bits, at most bitLimit, in which the keys differ between
+// depth and the end of the shortest key. Keys with equal bits share their first nextDepth bytes.
+func (order *keyOrder) extractBits(records []uint64, depth int, bitLimit uint) (bitCount uint, nextDepth int) {
+	minLength, words := order.findMinLength(records), order.scratch[:len(records)]
+	keepMask := order.indexMask
+	for ; depth < minLength && bitCount < bitLimit; depth = min(depth+wordBytes, minLength) {
+		varyingBits := loadWords(words, records, order.data[depth:], order.offsets, order.indexMask)
+		varyingBits &^= math.MaxUint64 >> (8 * uint(minLength-depth))
+		for varyingBits != 0 {
+			start := uint(bits.LeadingZeros64(varyingBits))
+			if bitCount == bitLimit {
+				return bitCount, depth + int(start/8)
 			}
-			width := min(uint(bits.LeadingZeros64(^(mask << start))), bitLimit)
-			fields = append(fields, bitField{offset: offset, shift: 64 - start - width, width: width})
-			mask &= 1<<(64-start-width) - 1
-			bitLimit -= width
+			width := min(uint(bits.LeadingZeros64(^(varyingBits << start))), bitLimit-bitCount)
+			bitCount += width
+			// The bits fill the record from its top.
+			copyField(records, words, keepMask, int(start)-int(bitCount-width), (1<<width-1)<<(64-bitCount))
+			varyingBits &= 1<<(64-start-width) - 1
+			keepMask = math.MaxUint64
 		}
 	}
-	return fields, depth + 8*maskWordCount
+	return bitCount, depth
 }
 
-// extractFields replaces the sort bits of records with the fields of their keys, and returns the bit count.
-func (order *keyOrder) extractFields(records []uint64, fields []bitField) uint {
-	bitCount := uint(0)
-	for _, field := range fields {
-		bitCount += field.width
+// loadWords sets words to the first word of each record's key in data, and returns the bits in which
+// they differ. Like the other inner loops, it stays a function so that its variables get registers.
+//
+//go:noinline
+func loadWords(words, records []uint64, data []byte, offsets []uint32, indexMask uint64) (varyingBits uint64) {
+	words = words[:len(records)]
+	first := binary.BigEndian.Uint64(data[offsets[records[0]&indexMask]:])
+	for index, record := range records {
+		offset := int(offsets[record&indexMask])
+		word := binary.BigEndian.Uint64(data[offset : offset+wordBytes : offset+wordBytes])
+		words[index] = word
+		varyingBits |= word ^ first
 	}
-	data, width, isUniform := order.keys.GetUniform()
-	indexMask := uint64(1)<<order.indexBits - 1
-	for chunk := range slices.Chunk(records, prefetchCount) {
-		if len(records) < len(order.records) {
-			order.prefetchKeys(chunk)
-		}
-		keepMask, target := indexMask, order.indexBits+bitCount
-		for _, field := range fields {
-			target -= field.width
-			mask := uint64(1)<<field.width - 1
-			if isUniform && width >= 8 {
-				offset := min(field.offset, width-8)
-				shift := field.shift - 8*uint(field.offset-offset)
-				for index, record := range chunk {
-					position := int(record&indexMask)*width + offset
-					chunk[index] = record&keepMask | binary.BigEndian.Uint64(data[position:position+8])>>(shift&63)&mask<<(target&63)
-				}
-			} else {
-				for index, record := range chunk {
-					chunk[index] = record&keepMask | loadWord(order.getKey(record), field.offset)>>(field.shift&63)&mask<<(target&63)
-				}
-			}
-			keepMask = ^uint64(0)
-		}
-	}
-	return bitCount
+	return varyingBits
 }
 
-// sortRecords sorts by the bitCount bits above the index, least significant digit first.
-func (order *keyOrder) sortRecords(records []uint64, bitCount uint) {
-	if len(records) < minRadixCount {
-		slices.Sort(records)
+//go:noinline
+func copyField(records, words []uint64, keepMask uint64, rotation int, fieldMask uint64) {
+	words = words[:len(records)]
+	for index, record := range records {
+		records[index] = record&keepMask | bits.RotateLeft64(words[index], rotation)&fieldMask
+	}
+}
+
+// sortRecords sorts by the top bitCount bits, least significant digit first.
+func (order *keyOrder) sortRecords(records []uint64, bitCount, digitBits uint) {
+	if len(records) <= maxInsertedCount {
+		insertRecords(records)
 		return
 	}
-	const digitMask = 1<<digitBits - 1
-	histograms := &order.histograms
-	clear(histograms[:])
-	for _, record := range records {
-		digits := record >> (order.indexBits & 63)
-		histograms[0][digits&digitMask]++
-		histograms[1][digits>>digitBits&digitMask]++
-		histograms[2][digits>>(2*digitBits)&digitMask]++
-		histograms[3][digits>>(3*digitBits)&digitMask]++
+	if slices.IsSorted(records) {
+		return
 	}
+	passCount := (bitCount + digitBits - 1) / digitBits
+	digitBits = (bitCount + passCount - 1) / passCount
 	source, destination := records, order.scratch[:len(records)]
-	for pass := range (bitCount + digitBits - 1) / digitBits {
-		positions, total := &histograms[pass], uint32(0)
-		for digit, count := range positions {
+	positions, digitMask := &order.positions, uint64(1)<<digitBits-1
+	for shift := 64 - passCount*digitBits; shift < 64; shift += digitBits {
+		clear(positions[:1<<digitBits])
+		countDigits(positions, source, shift, digitMask)
+		total := uint32(0)
+		for digit, count := range positions[:1<<digitBits] {
 			positions[digit] = total
 			total += count
 		}
-		shift := (order.indexBits + pass*digitBits) & 63
-		for _, record := range source {
-			position := &positions[record>>shift&digitMask]
-			destination[*position] = record
-			*position++
-		}
+		scatterRecords(destination, source, positions, shift, digitMask)
 		source, destination = destination, source
 	}
-	if &source[0] != &records[0] {
+	if passCount%2 == 1 {
 		copy(records, source)
+	}
+}
+
+func insertRecords(records []uint64) {
+	for end, record := range records {
+		for ; end > 0 && records[end-1] > record; end-- {
+			records[end] = records[end-1]
+		}
+		records[end] = record
+	}
+}
+
+//go:noinline
+func countDigits(counts *[1 << maxDigitBits]uint32, records []uint64, shift uint, digitMask uint64) {
+	for _, record := range records {
+		counts[record>>(shift&63)&digitMask%(1<<maxDigitBits)]++
+	}
+}
+
+//go:noinline
+func scatterRecords(destination, source []uint64, positions *[1 << maxDigitBits]uint32, shift uint, digitMask uint64) {
+	for _, record := range source {
+		digit := record >> (shift & 63) & digitMask % (1 << maxDigitBits)
+		position := positions[digit]
+		positions[digit] = position + 1
+		destination[position] = record
 	}
 }

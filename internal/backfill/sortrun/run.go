@@ -22,8 +22,10 @@ import (
 const (
 	// An entry is offset, length, row count and checksum (8 bytes each), and a CRC-32 of those.
 	manifestEntryBytes = 36
+	// A slice takes about this much beside its keys: its manifest entry and the header of one more block.
+	sliceOverheadBytes = manifestEntryBytes + 64
 	// A merge holds one decoded block per source.
-	maxBlockRowCount = 1024
+	maxBlockRowCount = 256
 	maxBlockBytes    = 32 << 10
 )
 
@@ -100,7 +102,7 @@ func (writer *RunWriter) AddKeys(keys *block.Vector) {
 	if keys.Len() == 0 {
 		return
 	}
-	rowsPerBlock := min(keys.EstimateCount(maxBlockBytes), maxBlockRowCount)
+	rowsPerBlock := getRowsPerBlock(keys)
 	for from := 0; from < keys.Len(); {
 		end := keys.Len()
 		if writer.partition < len(writer.boundaries) {
@@ -124,10 +126,20 @@ func (writer *RunWriter) flushBlock() {
 		return
 	}
 	writer.slice.AddKeys(&writer.pending.Keys)
-	start := len(writer.data) + 4
-	writer.data = block.Encode(append(writer.data, 0, 0, 0, 0), &writer.pending)
-	binary.LittleEndian.PutUint32(writer.data[start-4:], uint32(len(writer.data)-start))
+	writer.data = appendBlock(writer.data, &writer.pending)
 	writer.pending.Reset()
+}
+
+// appendBlock appends rows to a slice.
+func appendBlock(slice []byte, rows *block.Rows) []byte {
+	start := len(slice) + 4
+	slice = block.Encode(append(slice, 0, 0, 0, 0), rows)
+	binary.LittleEndian.PutUint32(slice[start-4:], uint32(len(slice)-start))
+	return slice
+}
+
+func getRowsPerBlock(keys *block.Vector) int {
+	return min(keys.EstimateCount(maxBlockBytes), maxBlockRowCount)
 }
 
 func (writer *RunWriter) finishSlice() {

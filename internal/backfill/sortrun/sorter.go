@@ -3,17 +3,16 @@ package sortrun
 import "rangefill/internal/block"
 
 // gatherBytes keeps a batch of gathered keys within the L2 cache.
-const gatherBytes = 128 << 10
+const gatherBytes = 32 << 10
 
 // OverheadBytesPerKey is the most memory that a Sorter needs per key beside the key itself.
-const OverheadBytesPerKey = 20
+const OverheadBytesPerKey = 24
 
 // Sorter collects keys in memory and sorts them. The zero value is empty. Reset keeps all buffers.
 type Sorter struct {
-	keys   block.Vector
-	order  keyOrder
-	batch  block.Vector
-	writer RunWriter
+	keys  block.Vector
+	order keyOrder
+	batch block.Vector
 }
 
 // Add copies keys.
@@ -25,7 +24,7 @@ func (sorter *Sorter) GetKeys() *block.Vector { return &sorter.keys }
 // Len returns the number of keys.
 func (sorter *Sorter) Len() int { return sorter.keys.Len() }
 
-// GetMemoryBytes returns the memory needed to hold and sort the keys, without the encoded run.
+// GetMemoryBytes returns the memory needed to hold and sort the keys.
 func (sorter *Sorter) GetMemoryBytes() int {
 	return sorter.keys.GetSizeBytes() + OverheadBytesPerKey*sorter.Len()
 }
@@ -42,11 +41,4 @@ func (sorter *Sorter) VisitSorted(visit func(keys *block.Vector)) {
 		sorter.order.gatherKeys(&sorter.batch, from, min(from+gatherRowCount, sorter.Len()))
 		visit(&sorter.batch)
 	}
-}
-
-// EncodeRun sorts the keys and returns them as a run, overwriting buffer.
-func (sorter *Sorter) EncodeRun(buffer []byte, boundaries [][]byte) ([]byte, Digest) {
-	sorter.writer.Reset(buffer, boundaries)
-	sorter.VisitSorted(sorter.writer.AddKeys)
-	return sorter.writer.Finish()
 }

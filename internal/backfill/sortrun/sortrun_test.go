@@ -55,18 +55,19 @@ func mergeAll(sources []io.Reader) (merged [][]byte, digest Digest, err error) {
 }
 
 func TestMergedPartitionsEqualSortedInput(t *testing.T) {
-	var sorter Sorter
+	var builder RunBuilder
 	rapid.Check(t, func(t *rapid.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
-		input := makeKeys(random, 10+random.IntN(1<<random.IntN(16)))
+		input := makeKeys(random, 10+random.IntN(1<<random.IntN(17)))
 		boundaries := slices.SortedFunc(slices.Values(input[:random.IntN(10)]), bytes.Compare)
 		var runs [][]byte
-		for keys := range slices.Chunk(input, 1+len(input)/(1+random.IntN(20))) {
-			sorter.Reset()
+		for keys := range slices.Chunk(input, 1+len(input)/(1+random.IntN(1<<random.IntN(6)))) {
+			builder.Reset()
 			for _, key := range keys {
-				sorter.GetKeys().Append(key)
+				builder.GetKeys().Append(key)
+				builder.EncodeFullBatch()
 			}
-			run, digest := sorter.EncodeRun(nil, boundaries)
+			run, digest := builder.EncodeRun(nil, boundaries, new(Merger))
 			require.EqualValues(t, len(keys), digest.RowCount)
 			runs = append(runs, run)
 		}
@@ -96,11 +97,11 @@ func TestMergedPartitionsEqualSortedInput(t *testing.T) {
 }
 
 func TestMergerNamesCorruptSource(t *testing.T) {
-	var sorter Sorter
+	var builder RunBuilder
 	for _, key := range makeKeys(rand.New(rand.NewPCG(1, 1)), 50) {
-		sorter.GetKeys().Append(key)
+		builder.GetKeys().Append(key)
 	}
-	run, _ := sorter.EncodeRun(nil, nil)
+	run, _ := builder.EncodeRun(nil, nil, new(Merger))
 	slice := run[manifestEntryBytes:]
 	for offset := 1; offset < len(slice); offset++ {
 		flipped := slices.Clone(slice)

@@ -45,6 +45,7 @@ type slotBuffers struct {
 	rows    block.Rows
 	keys    block.Vector
 	sorter  sortrun.Sorter
+	builder sortrun.RunBuilder
 	merger  sortrun.Merger
 	run     sortrun.RunWriter
 	runFile []byte
@@ -55,11 +56,11 @@ type slotBuffers struct {
 func (buffers *slotBuffers) freeUnusedBuffers(kind pb.SubtaskKind) {
 	switch kind {
 	case pb.SubtaskKind_SUBTASK_KIND_INGEST:
-		buffers.sorter, buffers.runFile = sortrun.Sorter{}, nil
+		buffers.builder, buffers.runFile = sortrun.RunBuilder{}, nil
 	case pb.SubtaskKind_SUBTASK_KIND_COMBINE:
-		buffers.sorter, buffers.segment = sortrun.Sorter{}, segment.Writer{}
+		buffers.builder, buffers.segment = sortrun.RunBuilder{}, segment.Writer{}
 	default:
-		buffers.merger, buffers.segment, buffers.runFile = sortrun.Merger{}, segment.Writer{}, nil
+		buffers.segment, buffers.runFile = segment.Writer{}, nil
 	}
 }
 

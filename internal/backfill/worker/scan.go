@@ -51,19 +51,17 @@ func (task *execution) runScan(ctx context.Context) error {
 	}
 }
 
-// readRows fills the sorter with the entries of one checkpoint's rows, which end before nextKey.
+// readRows fills the builder with the entries of one checkpoint's rows, which end before nextKey.
 //
 // Each read has its own timestamp, above the barrier timestamp. Any row that changed since the
 // barrier has newer versions of its entries in delta, so it does not matter which version is read.
 func (task *execution) readRows(ctx context.Context, encoder *entries.Encoder) (nextKey []byte, rowCount uint64, err error) {
-	worker, sorter, plan := task.worker, &task.buffers.sorter, task.job.Plan
-	rowLimit, sortBytes := entries.GetRunCapacity(task.slotBytes, plan, len(task.job.Indexes))
+	worker, builder, plan := task.worker, &task.buffers.builder, task.job.Plan
+	rowLimit, sortBytes := entries.GetRunCapacity(task.slotBytes, plan)
 	rowLimit = min(rowLimit, plan.CheckpointRowLimit)
 	// The entries may be longer than those of the sample.
-	isFull := func() bool { return uint64(sorter.GetMemoryBytes()) >= sortBytes }
-	sorter.Reset()
-	expectedRowCount := plan.EstimatedRowCount / uint64(len(task.plan.ScanKeys)+1)
-	sorter.GetKeys().Grow(int(min(expectedRowCount+expectedRowCount/4, rowLimit) * plan.EntryBytesPerRow))
+	isFull := func() bool { return uint64(builder.GetMemoryBytes()) >= sortBytes }
+	builder.Reset()
 
 	span := task.subtask.GetRemainingSpan()
 	for !span.IsEmpty() && rowCount < rowLimit && !isFull() {
@@ -115,9 +113,10 @@ func (task *execution) encodeChunk(encoder *entries.Encoder, chunk *pb.ScanChunk
 		if err := entries.DecodeRowBlock(rows, rowBlock); err != nil {
 			return 0, err
 		}
-		if err := encoder.AppendEntries(task.buffers.sorter.GetKeys(), rows); err != nil {
+		if err := encoder.AppendEntries(task.buffers.builder.GetKeys(), rows); err != nil {
 			return 0, err
 		}
+		task.buffers.builder.EncodeFullBatch()
 		rowCount += uint64(rows.Len())
 	}
 	if rowCount != chunk.RowCount {
@@ -131,21 +130,16 @@ func (task *execution) sortAndWriteRun(ctx context.Context, name string) ([]*pb.
 		return nil, err
 	}
 	buffers := task.buffers
-	// Growing by appends would leave several times the run's size as garbage.
-	_, manifestBytes := sortrun.LocateManifest(0, len(task.plan.PartitionKeys))
-	if expectedBytes := manifestBytes + uint64(buffers.sorter.Len()/len(task.job.Indexes))*task.job.Plan.RunBytesPerRow; uint64(cap(buffers.file)) < expectedBytes {
-		buffers.file = make([]byte, 0, expectedBytes+expectedBytes/8)
-	}
 	var digest sortrun.Digest
 	err := task.worker.computeLimit.runLimited(ctx, func() error {
-		buffers.file, digest = buffers.sorter.EncodeRun(buffers.file, task.plan.PartitionKeys[1:])
+		buffers.file, digest = buffers.builder.EncodeRun(buffers.file, task.plan.PartitionKeys[1:], &buffers.merger)
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	if digest.RowCount != uint64(buffers.sorter.Len()) {
-		return nil, fmt.Errorf("%w: a run has %d entries (expected %d)", errDefect, digest.RowCount, buffers.sorter.Len())
+	if digest.RowCount != uint64(buffers.builder.Len()) {
+		return nil, fmt.Errorf("%w: a run has %d entries (expected %d)", errDefect, digest.RowCount, buffers.builder.Len())
 	}
 	task.finishStage("sort")
 	part := &pb.RunPart{FileName: name, EndPartition: uint32(len(task.plan.PartitionKeys))}
