@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"cmp"
 	"database/sql"
 	"flag"
 	"fmt"
@@ -13,12 +14,15 @@ import (
 	"strings"
 	"testing"
 
+	engine "github.com/dolthub/go-mysql-server/sql"
 	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/rowcodec"
 )
 
 var (
 	differentialSeed       = flag.Uint64("differential-seed", 1, "first seed of the differential test")
-	differentialTableCount = flag.Uint64("differential-tables", 18, "number of random tables in the differential test")
+	differentialTableCount = flag.Uint64("differential-tables", 19, "number of random tables in the differential test")
 )
 
 // columnType gives literals that a column stores, and others with which it is only compared.
@@ -28,10 +32,13 @@ type columnType struct {
 	hasPrefix, isText bool
 }
 
-// MariaDB has none of MySQL's 0900 collations, so these values are tested under PAD SPACE ones.
+// MariaDB has none of MySQL's 0900 collations. referenceCollation follows a later version of the same standard.
+const defaultCollation, referenceCollation = "utf8mb4_0900_ai_ci", "utf8mb4_uca1400_nopad_ai_ci"
+
 var (
-	texts       = splitLiterals("''|'a'|'A'|'ä'|'ab'|'AB'|'a b'|'a_b'|'abc'|'abd'|'b'|'B'|'z'|'é'|'E'|'0'|'10'|'9'|'€'")
-	paddedTexts = slices.Concat(texts, splitLiterals("' '|'a '|'a  '|'AB '"))
+	texts         = splitLiterals("''|'a'|'A'|'ä'|'ab'|'AB'|'a b'|'a_b'|'abc'|'abd'|'b'|'B'|'z'|'é'|'E'|'0'|'10'|'9'|'€'")
+	paddedTexts   = slices.Concat(texts, splitLiterals("' '|'a '|'a  '|'AB '"))
+	expandedTexts = slices.Concat(texts[:9], splitLiterals("'é'|'ß'|'ss'|'SSa'|'ßb'|'st'|'œ'|'oe'|'ﬁ'|'fi'|'…'|'...'"))
 )
 
 func splitLiterals(list string) []string { return strings.Split(list, "|") }
@@ -70,7 +77,11 @@ var columnTypes = []columnType{
 	{definition: "TIME(6)", values: splitLiterals("'-838:59:59'|'-00:00:01'|'00:00:00'|'09:00:00.5'|'100:00:00'"), operands: splitLiterals("'10:00:00'")},
 	{definition: "VARCHAR(5) COLLATE utf8mb4_bin", values: paddedTexts, operands: splitLiterals("'abcdefgh'|'aa'|'😀'"), hasPrefix: true, isText: true},
 	{definition: "VARCHAR(5) COLLATE utf8mb4_general_ci", values: paddedTexts, operands: splitLiterals("'abcdefgh'|'Á'"), hasPrefix: true, isText: true},
-	{definition: "CHAR(5) COLLATE utf8mb4_unicode_ci", values: texts, operands: splitLiterals("'ABC'|'aa'|'b '"), hasPrefix: true, isText: true},
+	{definition: "CHAR(5) COLLATE utf8mb4_unicode_ci", values: expandedTexts, operands: splitLiterals("'ABC'|'aa'|'b '|'sz'"), hasPrefix: true, isText: true},
+	{
+		definition: "VARCHAR(5) COLLATE " + defaultCollation, values: slices.Concat(expandedTexts, splitLiterals("'a '|'æ'|'ae'|'af'|'e\u0301'|'\u200b'|'a\u00adb'")),
+		operands: splitLiterals("'ABC'|'aez'|'b '|'sz'"), hasPrefix: true, isText: true,
+	},
 	{definition: "VARBINARY(5)", values: splitLiterals("''|X'00'|X'0000'|X'0001'|X'01'|X'02'|'a'|X'6100'|X'FF'|X'FFFF'"), operands: splitLiterals("'A'|X'FE'"), hasPrefix: true},
 	{definition: "ENUM('z','a','m')", values: splitLiterals("'z'|'a'|'m'"), operands: splitLiterals("'a'")},
 }
@@ -110,11 +121,12 @@ func startMariaDB(t *testing.T) *sql.DB {
 // testDifferential compares queries through a built index with MariaDB's table scans.
 func testDifferential(fixture *fixture) {
 	reference := startMariaDB(fixture.T)
+	checkNormalization(fixture, reference)
 	for seed := *differentialSeed; seed < *differentialSeed+*differentialTableCount; seed++ {
 		table := newRandomTable(seed)
 		for _, statement := range table.makeSetup() {
 			fixture.execute(statement)
-			_, err := reference.ExecContext(fixture.Context(), statement)
+			_, err := reference.ExecContext(fixture.Context(), strings.ReplaceAll(statement, defaultCollation, referenceCollation))
 			require.NoError(fixture, err, statement)
 		}
 		for range 40 {
@@ -126,6 +138,23 @@ func testDifferential(fixture *fixture) {
 				if actual, err := queryText(fixture.Context(), fixture.getSession("b"), hinted); actual != expected || err != nil {
 					fixture.Errorf("seed %d, columns %s, %s, index (%s)\n%s\nexpected: %q\nactual:   %q, error %v",
 						seed, table.types[0].definition, table.types[1].definition, table.key, hinted, expected, actual, err)
+				}
+			}
+		}
+	}
+}
+
+// checkNormalization checks that MariaDB considers each character equal to its replacement.
+func checkNormalization(fixture *fixture, reference *sql.DB) {
+	for name, referenceName := range map[string]string{defaultCollation: referenceCollation, "utf8mb4_unicode_ci": "", "utf8mb4_unicode_520_ci": ""} {
+		collation, err := engine.ParseCollation("", name, false)
+		require.NoError(fixture, err)
+		query := "SELECT CONCAT(?, '|') = CONCAT(?, '|') COLLATE " + cmp.Or(referenceName, name)
+		for character := range rune(0xffff) {
+			text := string(character)
+			if normalized := rowcodec.NormalizeText(collation, text); normalized != text && text != " " {
+				if isEqual, err := queryText(fixture.Context(), reference, query, text, normalized); isEqual != "1" {
+					fixture.Errorf("%s: %+q is normalized to %+q, which MariaDB considers different; error %v", name, text, normalized, err)
 				}
 			}
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	_ "github.com/dolthub/go-mysql-server/sql/variables" // Defines collation_connection.
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	// Defines the system variables that expressions read.
@@ -78,7 +79,12 @@ func compileExpression(table *Table, text string) (*compiledExpression, *Column,
 	switch {
 	// A result can be longer or wider than the type that the engine infers.
 	case types.IsTextOnly(valueType):
-		valueType = types.CreateLongText(valueType.(sql.StringType).Collation())
+		// A comparison uses this collation, which for many functions is not that of their type.
+		collation, _ := sql.GetCoercibility(first.ctx, first.root)
+		if collation == sql.Collation_binary || collation == sql.Collation_Unspecified {
+			collation = GetTextCollation(valueType)
+		}
+		valueType = types.CreateLongText(collation)
 	case sqltypes.IsBinary(valueType.Type()):
 		valueType = types.LongBlob
 	case sqltypes.IsIntegral(valueType.Type()) && valueType.Type() != sqltypes.Year:
@@ -94,6 +100,11 @@ func compileExpression(table *Table, text string) (*compiledExpression, *Column,
 	return compiled, column, err
 }
 
+// SetLiteralCollation gives a session's literals DefaultCollation. The engine would compare them as bytes.
+func SetLiteralCollation(ctx *sql.Context) error {
+	return ctx.SetSessionVariable(ctx, "collation_connection", DefaultCollation.Name())
+}
+
 func newEvaluator(table *Table, text string) (created *evaluator, err error) {
 	// The plan builder reports errors by panicking.
 	defer func() {
@@ -102,6 +113,9 @@ func newEvaluator(table *Table, text string) (created *evaluator, err error) {
 		}
 	}()
 	ctx := sql.NewEmptyContext()
+	if err := SetLiteralCollation(ctx); err != nil {
+		return nil, err
+	}
 	schema := make(sql.Schema, 0, len(table.Columns)+1)
 	for _, column := range table.Columns {
 		schema = append(schema, &sql.Column{Name: column.Descriptor.Name, Type: column.Type, Nullable: column.Descriptor.IsNullable})

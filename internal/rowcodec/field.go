@@ -10,7 +10,7 @@
 // Invariants:
 //   - Integer, float, enum and time fields are FixedFieldBytes long, and ordered like their values.
 //   - A key part's encoding is prefix-free and ordered as the SQL engine orders the values, with
-//     NULL first and without the trailing spaces of a PAD SPACE collation. Values that are equal
+//     NULL first and text in the form that NormalizeText gives it. Values that are equal
 //     under the collation have equal encodings.
 //   - Table, Column, KeyPart and IndexEncoder are immutable and safe for concurrent use.
 package rowcodec

@@ -7,7 +7,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"rangefill/internal/rpc/pb"
 )
@@ -38,7 +37,7 @@ type KeyPart struct {
 	// getWeight is nil if the part is ordered by its bytes.
 	getWeight  sql.CollationSorter
 	weights    *weightEncoder
-	isPadded   bool
+	collation  sql.CollationID
 	expression *compiledExpression
 }
 
@@ -75,18 +74,12 @@ func (part *KeyPart) loadWeights() error {
 		// UTF-8 bytes are ordered by code point, as this collation is.
 		return nil
 	}
-	part.isPadded = IsPadded(part.Column.Type)
+	part.collation = collation
 	if part.getWeight = collation.Sorter(); part.getWeight == nil {
 		return fmt.Errorf("column %s: collation %s is not supported", part.Column.Descriptor.Name, collation)
 	}
 	part.weights = newWeightEncoder(part.getWeight)
 	return nil
-}
-
-// IsPadded reports whether a type is text whose collation ignores trailing spaces.
-func IsPadded(valueType sql.Type) bool {
-	text, isText := valueType.(sql.StringType)
-	return isText && types.IsTextOnly(valueType) && text.Collation().PadAttribute() == "PAD SPACE"
 }
 
 // IsExpression reports whether the part indexes an expression instead of a column.
@@ -145,9 +138,10 @@ func (part *KeyPart) Append(destination, field []byte) []byte {
 		switch {
 		case part.Column.width != 0:
 			destination = append(destination, field...)
-		case part.isPadded:
-			destination = part.weights.appendText(destination, part.truncateField(bytes.TrimRight(field, " ")))
 		case part.getWeight != nil:
+			if !isPrintableASCII(field) || bytes.HasSuffix(field, []byte{' '}) {
+				field = []byte(NormalizeText(part.collation, string(field)))
+			}
 			destination = part.weights.appendText(destination, part.truncateField(field))
 		default:
 			destination = appendEscaped(destination, part.truncateField(field))

@@ -118,8 +118,8 @@ func compareValues(t require.TestingT, column *Column, left, right any) int {
 		isPresent := map[bool]int{true: 1}
 		return cmp.Compare(isPresent[left != nil], isPresent[right != nil])
 	}
-	if IsPadded(column.Type) {
-		left, right = strings.TrimRight(left.(string), " "), strings.TrimRight(right.(string), " ")
+	if collation := GetTextCollation(column.Type); NeedsNormalization(collation) {
+		left, right = NormalizeText(collation, left.(string)), NormalizeText(collation, right.(string))
 	}
 	order, err := column.Type.Compare(sql.NewEmptyContext(), left, right)
 	require.NoError(t, err)

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
 	"math"
 	"slices"
 	"strconv"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	jsonfunction "github.com/dolthub/go-mysql-server/sql/expression/function/json"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
@@ -86,9 +88,10 @@ func wrapJSONArguments(ctx *sql.Context, node sql.Expression) (sql.Expression, t
 		return node, transform.SameTree, nil
 	}
 	arguments, identity := slices.Clone(node.Children()), transform.SameTree
+	_, isContainment := node.(*jsonfunction.JSONContains)
 	for index, argument := range arguments[:min(documentCount, len(arguments))] {
-		if _, isWrapped := argument.(*jsonArgument); !isWrapped && !types.IsJSON(argument.Type(ctx)) {
-			arguments[index], identity = &jsonArgument{argument}, transform.NewTree
+		if _, isWrapped := argument.(*jsonArgument); !isWrapped && (isContainment || !types.IsJSON(argument.Type(ctx))) {
+			arguments[index], identity = &jsonArgument{argument, isContainment}, transform.NewTree
 		}
 	}
 	if identity == transform.SameTree {
@@ -101,20 +104,59 @@ func wrapJSONArguments(ctx *sql.Context, node sql.Expression) (sql.Expression, t
 // jsonArgument parses a JSON text that has a long number. It leaves other values, and invalid text, to the engine.
 type jsonArgument struct {
 	sql.Expression
+	// isContainment is set for JSON_CONTAINS, which compares only float64 numbers.
+	isContainment bool
 }
 
 func (argument *jsonArgument) Children() []sql.Expression {
 	return []sql.Expression{argument.Expression}
 }
 
-func (*jsonArgument) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return &jsonArgument{children[0]}, nil
+func (argument *jsonArgument) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &jsonArgument{children[0], argument.isContainment}, nil
 }
 
 func (argument *jsonArgument) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	value, err := argument.Expression.Eval(ctx, row)
-	if text, isText := value.(string); isText && err == nil && hasLongNumber([]byte(text)) && json.Valid([]byte(text)) {
-		return ParseJSON(ctx, []byte(text))
+	if text, isText := value.(string); isText && err == nil && (argument.isContainment || hasLongNumber([]byte(text))) && json.Valid([]byte(text)) {
+		value, err = ParseJSON(ctx, []byte(text))
+	}
+	if document, isDocument := value.(sql.JSONWrapper); isDocument && argument.isContainment && err == nil {
+		value, err = document.ToInterface(ctx)
+		return types.JSONDocument{Val: tagLongIntegers(value)}, err
 	}
 	return value, err
+}
+
+// integerTag is not valid UTF-8, so it starts no string of a document.
+const integerTag = "\xff"
+
+// tagLongIntegers returns a copy of value in which each integer of more than maxExactFloatDigits is a string.
+func tagLongIntegers(value any) any {
+	switch value := value.(type) {
+	case map[string]any:
+		members := make(map[string]any, len(value))
+		for key, member := range value {
+			members[key] = tagLongIntegers(member)
+		}
+		return members
+	case []any:
+		elements := make([]any, len(value))
+		for index, element := range value {
+			elements[index] = tagLongIntegers(element)
+		}
+		return elements
+	case float64:
+		if math.Abs(value) >= math.Pow10(maxExactFloatDigits) && value == math.Trunc(value) {
+			return integerTag + strconv.FormatFloat(value, 'f', 0, 64)
+		}
+	case int8, int16, int32, int64, uint8, uint16, uint32, uint64:
+		digits := fmt.Sprint(value)
+		if hasLongNumber([]byte(digits)) {
+			return integerTag + digits
+		}
+		number, _ := strconv.ParseFloat(digits, 64)
+		return number
+	}
+	return value
 }

@@ -189,9 +189,7 @@ func matchOrder(ctx *sql.Context, query Query, key *Key, restrictions []restrict
 	partIndex, hasDirection := 0, false
 	for _, condition := range query.Order {
 		isSortedBy := func(part *rowcodec.KeyPart) bool {
-			// A sort that sees trailing spaces differs from the key's order.
-			_, isTrimmed := condition.Expr.(*Trimmed)
-			return part.Descriptor.PrefixLength == 0 && isTrimmed == rowcodec.IsPadded(part.Column.Type) && partAnalysis{ctx, part, query.ColumnIDs}.isPart(condition.Expr)
+			return part.Descriptor.PrefixLength == 0 && isInKeyOrder(condition.Expr, part) && partAnalysis{ctx, part, query.ColumnIDs}.isPart(condition.Expr)
 		}
 		if index := slices.IndexFunc(key.Parts, isSortedBy); index >= 0 && (index < partIndex || isConstant(index)) {
 			continue

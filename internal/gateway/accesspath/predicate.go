@@ -74,8 +74,8 @@ func (analysis partAnalysis) restrictOne(predicate sql.Expression) restriction {
 
 // isPart reports whether candidate computes the key part from this table's row.
 func (analysis partAnalysis) isPart(candidate sql.Expression) bool {
-	if trimmed, ok := candidate.(*Trimmed); ok {
-		candidate = trimmed.Child
+	if normalized, ok := candidate.(*Normalized); ok && normalized.collation == rowcodec.GetTextCollation(analysis.part.Column.Type) {
+		candidate = normalized.Child
 	}
 	return analysis.part.IsComputedBy(analysis.ctx, candidate) && (analysis.columnIDs.Empty() ||
 		!transform.InspectExpr(analysis.ctx, candidate, func(_ *sql.Context, node sql.Expression) bool {
@@ -100,15 +100,14 @@ func (analysis partAnalysis) restrictComparison(left sql.Expression, comparison 
 	if leftRow, ok := left.(expression.Tuple); ok {
 		return analysis.restrictRowComparison(leftRow, comparison, right)
 	}
-	if _, isTrimmed := left.(*Trimmed); !isTrimmed && rowcodec.IsPadded(analysis.part.Column.Type) {
-		// This comparison sees the trailing spaces that the key omits.
-		comparison.allowsEqual = true
-	}
 	if !analysis.isPart(left) {
 		if !analysis.isPart(right) {
 			return restriction{}
 		}
-		right, comparison.allowsLess, comparison.allowsGreater = left, comparison.allowsGreater, comparison.allowsLess
+		left, right, comparison.allowsLess, comparison.allowsGreater = right, left, comparison.allowsGreater, comparison.allowsLess
+	}
+	if (comparison.allowsLess || comparison.allowsGreater) && !isInKeyOrder(left, analysis.part) {
+		return restriction{}
 	}
 	value, ok := analysis.evaluateConstant(right)
 	if !ok {

@@ -12,7 +12,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 
-	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/rowcodec"
 )
 
@@ -29,7 +28,7 @@ func correctComparisons(ctx *sql.Context, root sql.Node) (sql.Node, transform.Tr
 		query, identity, err := correctComparisons(ctx, node.Query())
 		return node.WithQuery(query), identity, err
 	}
-	root, sortIdentity, err := transform.NodeWithOpaque(ctx, root, trimSortKeys)
+	root, sortIdentity, err := transform.NodeWithOpaque(ctx, root, normalizeSortKeys)
 	if err != nil {
 		return nil, transform.SameTree, err
 	}
@@ -100,39 +99,17 @@ func correctLike(ctx *sql.Context, like *expression.Like) sql.Expression {
 	return like
 }
 
-func trimSortKeys(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-	sort, isSort := node.(*plan.Sort)
-	if !isSort || !slices.ContainsFunc(sort.Expressions(), func(key sql.Expression) bool { return rowcodec.IsPadded(key.Type(ctx)) }) {
-		return node, transform.SameTree, nil
+func normalizeSortKeys(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	if sort, isSort := node.(*plan.Sort); isSort {
+		return normalizeNodeKeys(ctx, sort)
 	}
-	keys := sort.Expressions()
-	for position, key := range keys {
-		if rowcodec.IsPadded(key.Type(ctx)) {
-			keys[position] = accesspath.NewTrimmed(key)
-		}
-	}
-	trimmed, err := sort.WithExpressions(ctx, keys...)
-	return trimmed, transform.NewTree, err
+	return node, transform.SameTree, nil
 }
 
-// trimOperands removes the trailing spaces of strings that are compared with a PAD SPACE column. It
-// leaves an equality of two columns to trimEqualities.
-func trimOperands(ctx *sql.Context, operands []sql.Expression, isRange bool) bool {
-	isPaddedColumn := func(operand sql.Expression) bool {
-		return rowcodec.IsPadded(operand.Type(ctx)) && hasColumn(ctx, operand)
-	}
-	isUntrimmable := func(operand sql.Expression) bool {
-		_, isCollated := operand.(*expression.CollatedExpression)
-		return isCollated || !types.IsTextOnly(operand.Type(ctx)) && operand.Type(ctx) != types.Null
-	}
-	if !slices.ContainsFunc(operands, isPaddedColumn) || slices.ContainsFunc(operands, isUntrimmable) ||
-		!isRange && hasColumn(ctx, operands[0]) && hasColumn(ctx, operands[1]) {
-		return false
-	}
-	for position, operand := range operands {
-		operands[position] = accesspath.NewTrimmed(operand)
-	}
-	return true
+// normalizeOperands normalizes the strings of one comparison under its collation. It leaves an
+// equality of two columns to normalizeEqualities.
+func normalizeOperands(ctx *sql.Context, operands []sql.Expression, isRange bool) bool {
+	return (isRange || !hasColumn(ctx, operands[0]) || !hasColumn(ctx, operands[1])) && normalizeStrings(ctx, operands)
 }
 
 func correctOperands(ctx *sql.Context, comparison sql.Expression) (sql.Expression, error) {
@@ -154,7 +131,7 @@ func correctOperands(ctx *sql.Context, comparison sql.Expression) (sql.Expressio
 			}
 		}
 	}
-	if !trimOperands(ctx, corrected, isRange) && !isChanged {
+	if !normalizeOperands(ctx, corrected, isRange) && !isChanged {
 		return comparison, nil
 	}
 	return comparison.WithChildren(ctx, corrected...)
@@ -242,7 +219,7 @@ func makeDisjunction(ctx *sql.Context, left sql.Expression, list expression.Tupl
 			return expanded
 		}
 		operands := []sql.Expression{correctOperand(ctx, left, list[0], false), list[0]}
-		trimOperands(ctx, operands, false)
+		normalizeOperands(ctx, operands, false)
 		return expression.NewEquals(operands[0], operands[1])
 	}
 	return expression.NewOr(makeDisjunction(ctx, left, list[:len(list)/2]), makeDisjunction(ctx, left, list[len(list)/2:]))

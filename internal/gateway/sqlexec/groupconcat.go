@@ -1,7 +1,6 @@
 package sqlexec
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -28,7 +27,8 @@ func (call correctedGroupConcat) NewBuffer(ctx *sql.Context) (sql.AggregationBuf
 	}
 	children := call.Children()
 	element := &currentElement{expression.NewLiteral("", types.LongBlob), buffer}
-	joiner, err := call.WithChildren(ctx, append(slices.Clone(children[:len(children)-len(buffer.operands)]), element)...)
+	order, _ := normalizeKeys(ctx, children[:len(children)-len(buffer.operands)])
+	joiner, err := call.WithChildren(ctx, append(order, element)...)
 	if err == nil {
 		buffer.AggregationBuffer, err = joiner.(sql.Aggregation).NewBuffer(ctx)
 	}

@@ -23,7 +23,7 @@ import (
 )
 
 // groupingBuilder executes the operators that look for equal rows. The engine's own DISTINCT and set
-// operations compare bytes whatever the collation, and its GROUP BY counts trailing spaces. Its
+// operations compare bytes whatever the collation, and its GROUP BY does not normalize text. Its
 // INSERT would wait for the search of each duplicate in turn.
 type groupingBuilder struct {
 	engine *rowexec.BaseBuilder
@@ -90,6 +90,8 @@ func (builder groupingBuilder) buildGroupBy(ctx *sql.Context, node *plan.GroupBy
 			}
 		} else if concatenation, ok := selected.(*aggregation.GroupConcat); ok {
 			corrected.SelectDeps[position], isChanged = correctedGroupConcat{concatenation}, true
+		} else if extremum := correctExtremum(ctx, selected); extremum != nil {
+			corrected.SelectDeps[position], isChanged = extremum, true
 		}
 	}
 	if !isChanged {
@@ -98,15 +100,19 @@ func (builder groupingBuilder) buildGroupBy(ctx *sql.Context, node *plan.GroupBy
 	return builder.engine.Build(ctx, &corrected, outerRow)
 }
 
-// buildWindow makes PARTITION BY ignore the trailing spaces of PAD SPACE operands.
+// buildWindow normalizes the text in PARTITION BY, ORDER BY, MIN and MAX.
 func (builder groupingBuilder) buildWindow(ctx *sql.Context, node *plan.Window, outerRow sql.Row) (sql.RowIter, error) {
 	corrected, isChanged := *node, false
 	corrected.SelectExprs = slices.Clone(node.SelectExprs)
 	for position, selected := range node.SelectExprs {
+		if extremum := correctExtremum(ctx, selected); extremum != nil {
+			selected, corrected.SelectExprs[position], isChanged = extremum, extremum, true
+		}
 		if call, ok := selected.(sql.WindowAdaptableExpression); ok && call.Window() != nil {
-			if operands, hasPadded := trimPaddedOperands(ctx, call.Window().PartitionBy); hasPadded {
-				window := *call.Window()
-				window.PartitionBy = operands
+			window := *call.Window()
+			var isPartitionChanged, isOrderChanged bool
+			window.PartitionBy, isPartitionChanged = normalizeKeys(ctx, window.PartitionBy)
+			if window.OrderBy, isOrderChanged = normalizeOrder(ctx, window.OrderBy); isPartitionChanged || isOrderChanged {
 				corrected.SelectExprs[position], isChanged = call.WithWindow(ctx, &window), true
 			}
 		}
@@ -145,10 +151,11 @@ func (builder groupingBuilder) buildSetOperation(ctx *sql.Context, node *plan.Se
 	if node.SetOpType != plan.UnionType {
 		rows = &matchingRows{RowIter: rows, buildRight: buildRight, hasher: hasher, keepsMatches: node.SetOpType == plan.IntersectType}
 	}
-	if isBounded := node.Limit != nil && limit+offset > 0; len(node.SortConditions) > 0 && isBounded {
-		rows = iters.NewTopRowsIter(node.SortConditions, limit+offset, false, rows)
-	} else if len(node.SortConditions) > 0 {
-		rows = iters.NewSortIter(node.SortConditions, rows)
+	order, _ := normalizeOrder(ctx, node.SortConditions)
+	if isBounded := node.Limit != nil && limit+offset > 0; len(order) > 0 && isBounded {
+		rows = iters.NewTopRowsIter(order, limit+offset, false, rows)
+	} else if len(order) > 0 {
+		rows = iters.NewSortIter(order, rows)
 	}
 	rows = &offsetRows{RowIter: rows, skipCount: offset}
 	if node.Limit != nil {
@@ -262,11 +269,8 @@ func digestValue(value any, valueType sql.Type) (any, error) {
 		return value, nil
 	}
 	if collated, ok := valueType.(sql.StringType); ok && types.IsTextOnly(valueType) && collated.Collation() != sql.Collation_utf8mb4_0900_bin {
-		if rowcodec.IsPadded(valueType) {
-			text = strings.TrimRight(text, " ")
-		}
 		var weights strings.Builder
-		if err := collated.Collation().WriteWeightString(&weights, text); err != nil {
+		if err := collated.Collation().WriteWeightString(&weights, rowcodec.NormalizeText(collated.Collation(), text)); err != nil {
 			return nil, err
 		}
 		text = weights.String()

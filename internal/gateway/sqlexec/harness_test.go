@@ -94,7 +94,9 @@ func (harness *harness) NewSession() *sql.Context {
 	harness.sessions = append(harness.sessions, session)
 	ctx := sql.NewContext(harness.test.Context(), sql.WithSession(session))
 	// The suites expect the engine's default collation, which is not MySQL's.
-	require.NoError(harness.test, ctx.SetSessionVariable(ctx, "collation_server", sql.Collation_Default.Name()))
+	for _, name := range []string{"collation_server", "collation_connection"} {
+		require.NoError(harness.test, ctx.SetSessionVariable(ctx, name, sql.Collation_Default.Name()))
+	}
 	return ctx
 }
 

@@ -56,7 +56,7 @@ func (session *Session) analyzeStatement(ctx *sql.Context, statement *sqlparse.S
 		node, err = sqltable.CheckAssignments(ctx, node)
 	}
 	if err == nil {
-		node, _, err = trimEqualities(ctx, node)
+		node, _, err = normalizeEqualities(ctx, node)
 	}
 	if explain, ok := node.(*plan.DescribeQuery); ok && err == nil {
 		node, err = sqltable.ExposeIndexScans(ctx, explain)

@@ -16,6 +16,7 @@ import (
 	"rangefill/internal/gateway/sqlerror"
 	"rangefill/internal/gateway/sqlparse"
 	"rangefill/internal/gateway/sqltable"
+	"rangefill/internal/rowcodec"
 )
 
 // Bindings are the parameters of a prepared statement, named v1, v2 and so on.
@@ -59,7 +60,8 @@ func (executor *Executor) NewSession(connectionID uint32, client sql.Client, ser
 		plans: map[planKey]*cachedPlan{}, namedStatements: map[string]*sqlparse.Statement{},
 	}
 	session.process = executor.processList.addProcess(connectionID, client)
-	session.loadSettings()
+	// This cannot fail, and it loads the settings.
+	_ = rowcodec.SetLiteralCollation(&sql.Context{Session: session})
 	return session
 }
 

@@ -13,7 +13,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"rangefill/internal/gateway/accesspath"
-	"rangefill/internal/rowcodec"
 )
 
 // InstallRules replaces the engine's rules that depend on its own model of indexes. It panics if
@@ -226,9 +225,7 @@ func limitExtremumScans(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _
 		if !ok || types.IsEnum(field.Type(ctx)) || types.IsSet(field.Type(ctx)) {
 			return node, transform.SameTree, nil
 		}
-		if rowcodec.IsPadded(field.Type(ctx)) {
-			condition.Expr = accesspath.NewTrimmed(field)
-		}
+		condition.Expr = accesspath.NormalizeKey(ctx, field)
 		ordered, same, err := replanTables(ctx, group.Child, requirements{order: sql.SortConditions{condition}, rowLimit: 1})
 		if err != nil || same {
 			return node, transform.SameTree, err

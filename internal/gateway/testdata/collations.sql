@@ -42,13 +42,17 @@ SELECT FROM_UNIXTIME(0) ~> ^1970-01-01 00:00:00
 SET time_zone = '+02:00' => error 1231
 
 -- A function keeps the collation of its arguments, in a query and in an index alike.
-CREATE TABLE f (id INT PRIMARY KEY, a VARCHAR(9), b VARCHAR(9), j JSON, KEY k1 ((CONCAT(a, b))), KEY k2 ((LEFT(a, 2))), KEY k3 ((JSON_UNQUOTE(j))))
+CREATE TABLE f (id INT PRIMARY KEY, a VARCHAR(9), b VARCHAR(9), j JSON, KEY k1 ((CONCAT(a, b))), KEY k2 ((LEFT(a, 2))), KEY k3 ((JSON_UNQUOTE(j))), KEY k4 ((HEX(a))))
 INSERT INTO f VALUES (1, 'Ab', 'c', '"x"'), (2, 'ab', 'C', '"X"'), (3, 'B', 'a', NULL)
 b> SET NAMES utf8mb4
 b> SELECT id FROM f FORCE INDEX (k1) WHERE CONCAT(a, b) = 'ABC' => 1 | 2
 b> SELECT id FROM f IGNORE INDEX (k1) WHERE CONCAT(a, b) = 'ABC' => 1 | 2
 b> SELECT id FROM f FORCE INDEX (k3) WHERE JSON_UNQUOTE(j) = 'x' => 1
 b> SELECT id FROM f IGNORE INDEX (k3) WHERE JSON_UNQUOTE(j) = 'x' => 1
+EXPLAIN SELECT id FROM f WHERE JSON_UNQUOTE(j) = 'x' ~> k3.*1 key spans
+EXPLAIN SELECT id FROM f WHERE CONCAT(a, b) > 'x' ~> k1.*1 key spans
+EXPLAIN SELECT id FROM f WHERE HEX(a) = '4a' ~> k4.*1 key spans
+SELECT id FROM f WHERE a = 'ab ' COLLATE utf8mb4_bin => 2
 EXPLAIN SELECT id FROM f WHERE LEFT(a, 2) = 'AB' ~> k2
 SELECT id FROM f WHERE LEFT(a, 2) = 'AB' => 1 | 2
 SELECT id FROM f WHERE COALESCE(a, '') IN ('AB', 'z') AND IF(id, a, b) LIKE 'AB%' => 1 | 2
@@ -73,5 +77,32 @@ SELECT padded IN (SELECT other.padded FROM spellings other WHERE other.id <> spe
 SELECT (1, padded) IN (SELECT id, padded FROM spellings) FROM spellings WHERE id = 2 => 1
 SELECT unpadded IN (SELECT unpadded FROM spellings WHERE id = 3) FROM spellings ORDER BY id => 0 | 0 | 1
 WITH RECURSIVE closure (name) AS (SELECT unpadded FROM spellings WHERE id = 1 UNION SELECT unpadded FROM closure, spellings) SELECT COUNT(*) FROM closure => 2
-WITH RECURSIVE closure (head, tail) AS (SELECT 'a\0', 'b' UNION SELECT 'a', '\0b' FROM closure) SELECT COUNT(*) FROM closure => 2
+WITH RECURSIVE closure (head, tail) AS (SELECT 'a\0' COLLATE utf8mb4_0900_bin, 'b' COLLATE utf8mb4_0900_bin UNION SELECT 'a', '\0b' FROM closure) SELECT COUNT(*) FROM closure => 2
 SELECT (1, unpadded) IN (SELECT id, unpadded FROM spellings) FROM spellings ORDER BY id => 1 | 1 | 0
+
+-- The default collation gives some characters several weights, and others none.
+CREATE TABLE streets (id INT PRIMARY KEY, name VARCHAR(9), alias VARCHAR(9), KEY (name), KEY (alias(5)))
+INSERT INTO streets (id, name) VALUES (1, 'Straße'), (2, 'STRASSE'), (3, 'strast'), (4, CONCAT('e', CONVERT(X'CC81' USING utf8mb4))), (5, 'Æ')
+UPDATE streets SET alias = name
+SELECT 'a' = 'A', 'ß' = 'ss', 'ß' < 'st', 'ß' LIKE 'ss', 'ß' = 'ss' COLLATE utf8mb4_0900_bin, 'a' = 'a ', 'a' IN ('A', 'b') => 1,1,1,0,0,0,1
+SELECT id FROM streets FORCE INDEX (name) WHERE name IN ('strasse', 'É', 'ae') ORDER BY id => 1 | 2 | 4 | 5
+SELECT id FROM streets FORCE INDEX (alias) WHERE alias = 'straße' ORDER BY id => 1 | 2
+SELECT id FROM streets IGNORE INDEX (name) WHERE name = 'straße' => 1 | 2
+SELECT id FROM streets FORCE INDEX (name) WHERE name LIKE 'straß%' => 1
+SELECT id FROM streets FORCE INDEX (name) WHERE name LIKE 'stras%' => 2 | 3
+EXPLAIN SELECT id FROM streets WHERE name LIKE 'stras%' ~> 1 key spans
+SELECT id FROM streets ORDER BY alias DESC, id => 3 | 1 | 2 | 4 | 5
+SELECT MAX(name), MAX(alias), COUNT(DISTINCT alias), GROUP_CONCAT(id ORDER BY alias, id) FROM streets => strast,strast,4,5,4,1,2,3
+SELECT RANK() OVER (ORDER BY alias), MAX(alias) OVER () FROM streets WHERE id < 4 ORDER BY id => 1,strast | 1,strast | 3,strast
+SELECT alias FROM streets WHERE id = 3 UNION SELECT alias FROM streets WHERE id < 3 ORDER BY alias => Straße | strast
+SELECT /*+ HASH_JOIN(x, y) */ COUNT(*) FROM streets x JOIN streets y ON x.alias = y.alias => 7
+SELECT /*+ LOOKUP_JOIN(x, y) */ COUNT(*) FROM streets x JOIN streets y ON x.alias = y.name => 7
+SELECT alias IN (SELECT alias FROM streets WHERE id = 2) FROM streets WHERE id = 1 => 1
+CREATE UNIQUE INDEX one_name ON streets (name) => error 1062
+CREATE TABLE words (word VARCHAR(9) PRIMARY KEY)
+INSERT INTO words VALUES ('Maße')
+INSERT INTO words VALUES ('Masse') => error 1062
+SELECT word FROM words WHERE word = 'masse' => Maße
+CREATE INDEX by_hex ON words ((HEX(word)))
+SELECT word FROM words FORCE INDEX (by_hex) WHERE HEX(word) = '4d61c39f65' => Maße
+SELECT word FROM words IGNORE INDEX (by_hex) WHERE HEX(word) = '4d61c39f65' => Maße

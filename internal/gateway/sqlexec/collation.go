@@ -1,0 +1,198 @@
+package sqlexec
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"rangefill/internal/gateway/accesspath"
+	"rangefill/internal/rowcodec"
+)
+
+// normalizeEqualities normalizes the operands of equalities of text columns, and the keys of hash
+// joins on them. It runs on the finished plan, because a join finds its index only by bare columns.
+func normalizeEqualities(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	switch node := root.(type) {
+	case *plan.InsertInto:
+		if node.LiteralValueSource {
+			return node, transform.SameTree, nil
+		}
+		source, identity, err := normalizeEqualities(ctx, node.Source)
+		return node.WithSource(source), identity, err
+	case *plan.DescribeQuery:
+		return node, transform.SameTree, nil
+	}
+	return transform.NodeWithOpaque(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		lookup, isLookup := node.(*plan.HashLookup)
+		if !isLookup {
+			return transform.OneNodeExpressions(ctx, node, normalizeEquality)
+		}
+		return normalizeNodeKeys(ctx, lookup)
+	})
+}
+
+func normalizeEquality(ctx *sql.Context, current sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	switch current := current.(type) {
+	case *plan.Subquery:
+		if query, isSame, err := normalizeEqualities(ctx, current.Query); err != nil || !isSame {
+			return current.WithQuery(query), transform.NewTree, err
+		}
+	case *plan.InSubquery:
+		if subquery, isSubquery := current.RightChild.(*plan.Subquery); isSubquery {
+			return digestMembershipTest(ctx, current, subquery)
+		}
+	case *expression.Equals:
+		if operands := current.Children(); normalizeStrings(ctx, operands) {
+			return expression.NewEquals(operands[0], operands[1]), transform.NewTree, nil
+		}
+	}
+	return current, transform.SameTree, nil
+}
+
+// digestMembershipTest makes IN (SELECT ...) compare digests where the engine would not apply the
+// collation: for a column that needs normalization, and for any text in a tuple.
+func digestMembershipTest(ctx *sql.Context, test *plan.InSubquery, subquery *plan.Subquery) (sql.Expression, transform.TreeIdentity, error) {
+	columns, operands := subquery.Query.Schema(ctx), expression.Tuple{test.LeftChild}
+	if tuple, isTuple := test.LeftChild.(expression.Tuple); isTuple {
+		operands = slices.Clone(tuple)
+	}
+	if _, isDigested := subquery.Query.(*mappingNode); isDigested || len(operands) != len(columns) {
+		return test, transform.SameTree, nil
+	}
+	var digestedIndexes []int
+	digestedColumns := columns.Copy()
+	for index, operand := range operands {
+		columnType := columns[index].Type
+		if types.IsTextOnly(operand.Type(ctx)) && (rowcodec.NeedsNormalization(rowcodec.GetTextCollation(columnType)) || len(columns) > 1 && types.IsTextOnly(columnType)) {
+			operands[index], digestedColumns[index].Type = &stringDigest{operand, columnType}, types.LongText
+			digestedIndexes = append(digestedIndexes, index)
+		}
+	}
+	if len(digestedIndexes) == 0 {
+		return test, transform.SameTree, nil
+	}
+	digestRow := func(_ *sql.Context, row sql.Row) (_ sql.Row, err error) {
+		row = slices.Clone(row)
+		// The columns of the outer row come first.
+		values := row[len(row)-len(columns):]
+		for _, index := range digestedIndexes {
+			if values[index], err = digestValue(values[index], columns[index].Type); err != nil {
+				return nil, err
+			}
+		}
+		return row, nil
+	}
+	left := operands[0]
+	if len(operands) > 1 {
+		left = operands
+	}
+	digested, err := test.WithChildren(ctx, left, subquery.WithQuery(&mappingNode{subquery.Query, digestedColumns, digestRow}))
+	return digested, transform.NewTree, err
+}
+
+// normalizeStrings replaces the operands of one comparison if all are strings and its collation
+// needs normalization.
+func normalizeStrings(ctx *sql.Context, operands []sql.Expression) bool {
+	collation, coercibility := sql.Collation_binary, byte(math.MaxUint8)
+	for _, operand := range operands {
+		if operandType := operand.Type(ctx); types.IsTextOnly(operandType) {
+			nextCollation, nextCoercibility := sql.GetCoercibility(ctx, operand)
+			collation, coercibility = sql.ResolveCoercibility(collation, coercibility, nextCollation, nextCoercibility)
+		} else if operandType != types.Null {
+			return false
+		}
+	}
+	// The engine compares operands of one type under that type's collation.
+	if firstType := operands[0].Type(ctx); types.TypesEqual(firstType, operands[1].Type(ctx)) {
+		collation = rowcodec.GetTextCollation(firstType)
+	}
+	if _, isNormalized := operands[0].(*accesspath.Normalized); isNormalized || !rowcodec.NeedsNormalization(collation) {
+		return false
+	}
+	for index, operand := range operands {
+		operands[index] = accesspath.Normalize(operand, collation)
+	}
+	return true
+}
+
+// normalizeKeys normalizes each operand under its own collation. It also descends into tuples.
+func normalizeKeys(ctx *sql.Context, operands []sql.Expression) (_ []sql.Expression, isChanged bool) {
+	operands = slices.Clone(operands)
+	for index, operand := range operands {
+		if tuple, isTuple := operand.(expression.Tuple); isTuple {
+			elements, hasChangedElement := normalizeKeys(ctx, tuple)
+			operands[index], isChanged = expression.Tuple(elements), isChanged || hasChangedElement
+		} else if _, isNormalized := operand.(*accesspath.Normalized); !isNormalized && rowcodec.NeedsNormalization(rowcodec.GetTextCollation(operand.Type(ctx))) {
+			operands[index], isChanged = accesspath.NormalizeKey(ctx, operand), true
+		}
+	}
+	return operands, isChanged
+}
+
+func normalizeNodeKeys(ctx *sql.Context, node interface {
+	sql.Node
+	sql.Expressioner
+},
+) (sql.Node, transform.TreeIdentity, error) {
+	keys, isChanged := normalizeKeys(ctx, node.Expressions())
+	if !isChanged {
+		return node, transform.SameTree, nil
+	}
+	normalized, err := node.WithExpressions(ctx, keys...)
+	return normalized, transform.NewTree, err
+}
+
+func normalizeOrder(ctx *sql.Context, conditions sql.SortConditions) (_ sql.SortConditions, isChanged bool) {
+	keys, isChanged := normalizeKeys(ctx, conditions.ToExpressions())
+	return conditions.FromExpressions(ctx, keys...), isChanged
+}
+
+// correctExtremum returns MIN or MAX of text with an operand that compares normalized values, or nil.
+func correctExtremum(ctx *sql.Context, call sql.Expression) sql.Expression {
+	switch call.(type) {
+	case *aggregation.Min, *aggregation.Max:
+		operands := call.Children()
+		if text, isText := operands[0].Type(ctx).(sql.StringType); isText && rowcodec.NeedsNormalization(rowcodec.GetTextCollation(text)) {
+			if _, isCorrected := text.(normalizingType); !isCorrected {
+				operands[0] = &extremumOperand{operands[0], normalizingType{text}}
+				corrected, _ := call.WithChildren(ctx, operands...)
+				return corrected
+			}
+		}
+	}
+	return nil
+}
+
+// extremumOperand changes only the type of the embedded expression.
+type extremumOperand struct {
+	sql.Expression
+	valueType normalizingType
+}
+
+func (operand *extremumOperand) Type(*sql.Context) sql.Type { return operand.valueType }
+
+func (operand *extremumOperand) Children() []sql.Expression {
+	return []sql.Expression{operand.Expression}
+}
+
+func (operand *extremumOperand) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &extremumOperand{children[0], operand.valueType}, nil
+}
+
+type normalizingType struct{ sql.StringType }
+
+func (text normalizingType) Compare(ctx context.Context, left, right any) (int, error) {
+	leftText, isLeftText := left.(string)
+	rightText, isRightText := right.(string)
+	if isLeftText && isRightText {
+		left, right = rowcodec.NormalizeText(text.Collation(), leftText), rowcodec.NormalizeText(text.Collation(), rightText)
+	}
+	return text.StringType.Compare(ctx, left, right)
+}
