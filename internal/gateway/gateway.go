@@ -21,6 +21,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/log"
 	"github.com/sirupsen/logrus"
 
+	"rangefill/internal/gateway/forwarding"
 	"rangefill/internal/gateway/sqlexec"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/node"
@@ -60,6 +61,10 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	defer background.Wait()
 	defer stopExecutor()
 
+	router := forwarding.NewRouter(environment)
+	executor.EnableForwarding(router)
+	background.Go(func() { router.Run(executorContext) })
+
 	connections := newHandler(executor)
 	background.Go(func() {
 		connections.watchConnections(executorContext, cmp.Or(options.MaxHeapBytes, DefaultMaxHeapBytes))
@@ -86,9 +91,13 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		return fmt.Errorf("load the SQL accounts: %w", err)
 	}
 	background.Go(listener.Accept)
+	stopForwarding := forwarding.StartServer(environment.PeerListener, executor.ExecuteForwarded)
 	environment.MarkReady()
 	<-ctx.Done()
 	listener.Close()
+	var draining sync.WaitGroup
+	draining.Go(func() { stopForwarding(drainTimeout) })
+	defer draining.Wait()
 	connections.drainConnections(drainTimeout)
 	return nil
 }

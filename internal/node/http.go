@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"crypto/sha256"
 	"crypto/subtle"
 	"crypto/tls"
@@ -11,12 +12,14 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/soheilhy/cmux"
 
 	"rangefill/internal/faults"
+	"rangefill/internal/rpc"
 )
 
 // HealthPath is the only path that is served without credentials. It answers 200 while the node is
@@ -32,7 +35,7 @@ type Health struct {
 	PID int `json:"pid"`
 }
 
-// startHTTPServer serves HTTPS and plain HTTP on one port.
+// startHTTPServer serves HTTPS and plain HTTP on one port, at which a gateway also accepts gRPC.
 func (environment *Environment) startHTTPServer(tlsConfig *tls.Config) error {
 	listener, err := net.Listen("tcp", environment.Config.HTTPListenAddress)
 	if err != nil {
@@ -58,19 +61,42 @@ func (environment *Environment) startHTTPServer(tlsConfig *tls.Config) error {
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(environment.Logger.Handler(), slog.LevelDebug),
 	}
+	httpsListener := rpc.NewChannelListener(listener.Addr())
+	environment.PeerListener = rpc.NewChannelListener(listener.Addr())
+	peerConfig := tlsConfig.Clone()
+	peerConfig.NextProtos = []string{rpc.GRPCProtocol}
+	tlsConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if environment.Config.Role == RoleGateway && slices.Equal(hello.SupportedProtos, peerConfig.NextProtos) {
+			return peerConfig, nil
+		}
+		return tlsConfig, nil
+	}
 	tlsConfig.ClientAuth = tls.VerifyClientCertIfGiven
 	tlsConfig.NextProtos = []string{"http/1.1"}
 	multiplexer := cmux.New(listener)
 	multiplexer.SetReadTimeout(httpHeaderTimeout)
-	tlsListener := tls.NewListener(multiplexer.Match(cmux.TLS()), tlsConfig)
+	tlsListener := multiplexer.Match(cmux.TLS())
 	plainListener := multiplexer.Match(cmux.Any())
-	// All three return only when the listener is closed.
-	go func() { _ = server.Serve(tlsListener) }()
+	// These return only when the listener and the server are closed.
+	go rpc.AcceptConnections(tlsListener, func(socket net.Conn) {
+		ctx, cancel := context.WithTimeout(context.Background(), httpHeaderTimeout)
+		defer cancel()
+		switch connection := tls.Server(socket, tlsConfig); {
+		case connection.HandshakeContext(ctx) != nil:
+			socket.Close()
+		case connection.ConnectionState().NegotiatedProtocol == rpc.GRPCProtocol:
+			environment.PeerListener.DeliverConnection(connection)
+		default:
+			httpsListener.DeliverConnection(connection)
+		}
+	})
+	go func() { _ = server.Serve(httpsListener) }()
 	go func() { _ = server.Serve(plainListener) }()
 	go func() { _ = multiplexer.Serve() }()
 	environment.addCleanup(func() {
 		listener.Close()
 		server.Close()
+		environment.PeerListener.Close()
 	})
 	return nil
 }

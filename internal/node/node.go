@@ -37,6 +37,8 @@ type Environment struct {
 	Mux *http.ServeMux
 	// HTTPAddress is the address at which clients reach Mux.
 	HTTPAddress string
+	// PeerListener yields the gRPC connections to a gateway's HTTPAddress, after mutual TLS.
+	PeerListener *rpc.ChannelListener
 
 	isReady   atomic.Bool
 	ready     chan struct{}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"strings"
 	"time"
 
@@ -15,7 +16,7 @@ const (
 	registryPrefix = "nodes/"
 	recordPrefix   = registryPrefix + "records/"
 	livenessPrefix = registryPrefix + "live/"
-	// Liveness in the registry is only displayed; no protocol depends on it.
+	// Liveness in the registry is a hint; no guarantee depends on it.
 	livenessTTL = 5 * time.Second
 )
 
@@ -41,6 +42,24 @@ func ListRecords(ctx context.Context, store metakv.Store) ([]Record, error) {
 	if err != nil {
 		return nil, fmt.Errorf("list the nodes: %w", err)
 	}
+	return decodeRecords(entries)
+}
+
+// WatchRecords calls onChange with all records, at first and after each change, until ctx ends.
+func WatchRecords(ctx context.Context, store metakv.Store, onChange func([]Record)) {
+	var mirror *metakv.Mirror
+	mirror = metakv.NewMirror(concurrency.System, store, registryPrefix, func([]metakv.Entry) {
+		entries, _ := mirror.List()
+		if records, err := decodeRecords(entries); err != nil {
+			slog.Error("failed to read the node registry", "error", err)
+		} else {
+			onChange(records)
+		}
+	})
+	mirror.Run(ctx)
+}
+
+func decodeRecords(entries []metakv.Entry) ([]Record, error) {
 	var records []Record
 	isAlive := map[string]bool{}
 	// livenessPrefix sorts before recordPrefix.

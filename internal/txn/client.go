@@ -36,7 +36,7 @@ type Client struct {
 	kv       *kvclient.Client
 	metadata metakv.Store
 	runtime  concurrency.Runtime
-	queues   keyQueues
+	queues   *keyQueues
 	// cleanups counts the asynchronous commits and rollbacks of secondary keys.
 	cleanups *taskCounter
 
@@ -52,7 +52,7 @@ func NewClient(kv *kvclient.Client, metadata metakv.Store) *Client {
 	runtime := kv.GetRuntime()
 	return &Client{
 		kv: kv, metadata: metadata, runtime: runtime, active: map[*Transaction]uint64{},
-		queues: keyQueues{runtime: runtime, queues: map[string]*keyQueue{}}, cleanups: &taskCounter{condition: concurrency.NewCondition(runtime)},
+		queues: newKeyQueues(runtime), cleanups: &taskCounter{condition: concurrency.NewCondition(runtime)},
 	}
 }
 
@@ -73,41 +73,6 @@ func (client *Client) Begin(ctx context.Context) (*Transaction, error) {
 	client.mutex.Lock()
 	client.active[transaction] = startTimestamp
 	client.mutex.Unlock()
-	return transaction, nil
-}
-
-// BeginRetry starts a transaction that repeats one that failed with cause. After a ConflictError it
-// first queues behind this client's other retries for the same rows, so that a hot row serves them in
-// order and they do not abort each other. The transaction should be short, like an autocommit statement.
-//
-// The retry of a transaction that called MarkRetryable and changed one row may join a commit group,
-// and then reads uncommitted writes. The caller must reveal nothing that it has read, not even
-// through an error, before Commit or Abort has returned, and must report their result.
-func (client *Client) BeginRetry(ctx context.Context, cause error) (*Transaction, error) {
-	conflict, isConflict := errors.AsType[*ConflictError](cause)
-	if !isConflict {
-		return client.Begin(ctx)
-	}
-	group, err := client.queues.acquireKeys(ctx, conflict.retry)
-	if err != nil {
-		return nil, err
-	}
-	if group != nil {
-		transaction := &Transaction{
-			client: client, startTimestamp: group.startTimestamp, beginTime: group.beginTime, retry: conflict.retry, group: group,
-		}
-		transaction.RollbackTo(group.inherited)
-		client.mutex.Lock()
-		defer client.mutex.Unlock()
-		client.active[transaction] = group.startTimestamp
-		return transaction, nil
-	}
-	transaction, err := client.Begin(ctx)
-	if err != nil {
-		client.queues.releaseKeys(conflict.retry.keys, false)
-		return nil, err
-	}
-	transaction.retry = conflict.retry
 	return transaction, nil
 }
 

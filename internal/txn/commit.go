@@ -42,7 +42,7 @@ func (transaction *Transaction) Commit(ctx context.Context, checkTimestamp func(
 	if !wasRunning {
 		return ErrFinished
 	}
-	if transaction.group != nil && !transaction.hasReadNoOtherKey(transaction.retry.keys[0]) {
+	if transaction.group != nil && !transaction.hasReadNoOtherKey(transaction.retry.RowKeys[0]) {
 		return transaction.leaveGroup()
 	}
 	var err error
@@ -98,7 +98,7 @@ func newCommitter(transaction *Transaction, writes *btree.BTreeG[write]) (*commi
 		if buffered.isRow && commit.primaryIndex < 0 {
 			commit.primaryIndex = len(commit.keys)
 		}
-		if transaction.isRetryable && transaction.retry.keys == nil && transaction.client.queues.isHeld(buffered.key) {
+		if transaction.isRetryable && transaction.retry.RowKeys == nil && transaction.client.queues.isHeld(buffered.key) {
 			err = &ConflictError{Key: buffered.key, Reason: "earlier transactions are queued for the key"}
 		}
 		commit.keys = append(commit.keys, buffered.key)

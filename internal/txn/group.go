@@ -25,7 +25,8 @@ const (
 // execution of its members at its commit timestamp.
 //
 // A member reads only the hot row. Any other key would be older than the writes it has inherited,
-// and the two would not form a snapshot.
+// and the two would not form a snapshot. A member may have begun after the snapshot was taken: the
+// commit fails if the row has changed since, and its timestamp is taken after the last member joined.
 //
 // Only the newest member accesses the fields until finished is set.
 type commitGroup struct {
@@ -42,8 +43,9 @@ type commitGroup struct {
 // finishWrites commits writes, or has a later member of the transaction's group commit them.
 func (transaction *Transaction) finishWrites(ctx context.Context, writes Savepoint, checkTimestamp func(uint64) error) error {
 	client, group := transaction.client, transaction.group
+	transaction.rowSnapshot = nil
 	plan := transaction.planRetry(writes.writes)
-	canPass := plan.isGroupable && len(transaction.retry.keys) == 1 && bytes.Equal(plan.keys[0], transaction.retry.keys[0]) && writes.sizeBytes < maxGroupBytes
+	canPass := plan.IsGroupable && len(transaction.retry.RowKeys) == 1 && bytes.Equal(plan.RowKeys[0], transaction.retry.RowKeys[0]) && writes.sizeBytes < maxGroupBytes
 	if group == nil && canPass {
 		group = &commitGroup{startTimestamp: transaction.startTimestamp, beginTime: transaction.beginTime, finished: client.runtime.NewEvent()}
 	}
@@ -53,8 +55,8 @@ func (transaction *Transaction) finishWrites(ctx context.Context, writes Savepoi
 	if group.inherited = writes; checkTimestamp != nil {
 		group.checks = append(group.checks, checkTimestamp)
 	}
-	if canPass && client.queues.passKey(plan.keys[0], group) {
-		transaction.retry.keys = nil
+	if canPass && client.queues.passKey(plan.RowKeys[0], group) {
+		transaction.retry.RowKeys = nil
 		_ = group.finished.Wait(context.WithoutCancel(ctx))
 		return group.getMemberError(plan)
 	}
@@ -74,20 +76,20 @@ func (group *commitGroup) getMemberError(plan retryPlan) error {
 	if group.err == nil || errors.Is(group.err, ErrOutcomeUnknown) {
 		return group.err
 	}
-	return attachRetryPlan(&ConflictError{Key: plan.keys[0], Reason: "the commit of its group failed: " + group.err.Error()}, plan)
+	return attachRetryPlan(&ConflictError{Key: plan.RowKeys[0], Reason: "the commit of its group failed: " + group.err.Error()}, plan)
 }
 
 // leaveGroup finishes a member without its own writes. It returns a *ConflictError unless what the
 // member has read was a snapshot and is committed.
 func (transaction *Transaction) leaveGroup() error {
 	plan := transaction.retry
-	plan.isGroupable = transaction.hasReadNoOtherKey(plan.keys[0])
+	plan.IsGroupable = transaction.hasReadNoOtherKey(plan.RowKeys[0])
 	err := transaction.finishWrites(context.Background(), transaction.group.inherited, nil)
 	transaction.releaseResources(err == nil)
-	if err == nil && plan.isGroupable {
+	if err == nil && plan.IsGroupable {
 		return nil
 	}
-	return &ConflictError{Key: plan.keys[0], Reason: "the transaction read uncommitted writes of its group", retry: plan}
+	return &ConflictError{Key: plan.RowKeys[0], Reason: "the transaction read uncommitted writes of its group", retry: plan}
 }
 
 // hasReadNoOtherKey reports whether the transaction has read no key other than key.
@@ -109,21 +111,18 @@ func (group *commitGroup) checkTimestamp(commitTimestamp uint64) error {
 // planRetry queues a small transaction for all its rows. The conflicting key alone is a poor choice:
 // it may be an index entry, which differs with each version of its row.
 func (transaction *Transaction) planRetry(writes *btree.BTreeG[write]) retryPlan {
-	plan := retryPlan{firstTimestamp: transaction.retry.firstTimestamp}
-	if plan.firstTimestamp == 0 {
-		plan.firstTimestamp = transaction.startTimestamp
-	}
+	plan := retryPlan{sequence: transaction.retry.sequence}
 	var lastRow write
 	writes.Ascend(func(buffered write) bool {
 		if buffered.isRow {
-			plan.keys, lastRow = append(plan.keys, buffered.key), buffered
+			plan.RowKeys, lastRow = append(plan.RowKeys, buffered.key), buffered
 		}
-		return len(plan.keys) <= maxRetryKeyCount
+		return len(plan.RowKeys) <= maxRetryKeyCount
 	})
 	// A transaction that only locks a row returns rows before it commits, and the failure of an
 	// insert could not be attributed to one member.
 	age := transaction.client.runtime.Now().Sub(transaction.beginTime)
-	plan.isGroupable = transaction.isRetryable && len(plan.keys) == 1 && age < maxGroupDuration && transaction.hasReadNoOtherKey(lastRow.key) &&
+	plan.IsGroupable = transaction.isRetryable && len(plan.RowKeys) == 1 && age < maxGroupDuration && transaction.hasReadNoOtherKey(lastRow.key) &&
 		lastRow.operation != pb.Operation_OPERATION_LOCK && !lastRow.isExpectedAbsent
 	return plan
 }
@@ -134,8 +133,8 @@ func attachRetryPlan(err error, plan retryPlan) error {
 	if !isConflict || conflict.Key == nil {
 		return err
 	}
-	if len(plan.keys) > maxRetryKeyCount {
-		plan.keys = [][]byte{conflict.Key}
+	if len(plan.RowKeys) > maxRetryKeyCount {
+		plan.RowKeys = [][]byte{conflict.Key}
 	}
 	return &ConflictError{Key: conflict.Key, Reason: conflict.Reason, retry: plan}
 }

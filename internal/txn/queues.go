@@ -5,37 +5,42 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rangefill/internal/concurrency"
 )
 
 const (
-	// After maxConsecutiveCommitCount commits, a queue pauses for half the time that one takes. The
-	// gateway that wins a hot row starts its next transaction first, and would otherwise always win.
-	maxConsecutiveCommitCount = 2
-	maxYieldDuration          = 20 * time.Millisecond
+	// After maxConsecutiveCommitCount commits, a queue pauses for the time that one takes. It starts its
+	// next transaction first, and would otherwise always win against writers that do not queue here.
+	maxConsecutiveCommitCount = 16
+	maxYieldDuration          = 40 * time.Millisecond
 )
 
 // retryPlan says how to repeat a transaction after a conflict.
 type retryPlan struct {
-	// keys are the ascending rows for which the retry queues.
-	keys [][]byte
-	// firstTimestamp is the start timestamp of the first attempt, which orders the queues.
-	firstTimestamp uint64
-	// isGroupable marks a short transaction that changes the row keys[0], and reads or writes no other.
-	isGroupable bool
+	Contention
+	// sequence orders the queues. It is 0 until the first retry, and later retries keep it.
+	sequence uint64
+}
+
+// grant is what a waiter receives with its key. At most one field is set.
+type grant struct {
+	// group is joined by the waiter.
+	group *commitGroup
+	// snapshot saves the waiter a timestamp and a read.
+	snapshot *rowSnapshot
 }
 
 type keyWaiter struct {
 	plan    retryPlan
 	granted concurrency.Event
-	// group is set before granted if the waiter is to join one.
-	group *commitGroup
+	grant   grant
 }
 
 type keyQueue struct {
-	// waiters ascend by firstTimestamp.
+	// waiters ascend by sequence.
 	waiters                []*keyWaiter
 	consecutiveCommitCount int
 	acquireTime            time.Time
@@ -46,53 +51,60 @@ type keyQueue struct {
 // keyQueues are mutexes by key that serve the oldest statement first, so that one which loses to
 // another gateway keeps its position.
 type keyQueues struct {
-	runtime concurrency.Runtime
-	mutex   sync.Mutex
+	runtime      concurrency.Runtime
+	hotRows      *HotRows
+	lastSequence atomic.Uint64
+
+	mutex sync.Mutex
 	// queues has an entry for each key that is held.
 	queues map[string]*keyQueue
 }
 
-// acquireKeys acquires all keys of plan or none, in ascending order, which prevents deadlock. If it
-// returns a group, the caller is that group's newest member.
-func (set *keyQueues) acquireKeys(ctx context.Context, plan retryPlan) (group *commitGroup, err error) {
-	for index, key := range plan.keys {
-		if group, err = set.acquireKey(ctx, key, plan); err != nil {
-			set.releaseKeys(plan.keys[:index], false)
-			return nil, err
-		}
-	}
-	return group, nil
+func newKeyQueues(runtime concurrency.Runtime) *keyQueues {
+	return &keyQueues{runtime: runtime, hotRows: &HotRows{runtime: runtime, creationTime: runtime.Now()}, queues: map[string]*keyQueue{}}
 }
 
-func (set *keyQueues) acquireKey(ctx context.Context, key []byte, plan retryPlan) (*commitGroup, error) {
+// acquireKeys acquires all keys of plan or none, in ascending order, which prevents deadlock.
+func (set *keyQueues) acquireKeys(ctx context.Context, plan retryPlan) (granted grant, err error) {
+	for index, key := range plan.RowKeys {
+		if granted, err = set.acquireKey(ctx, key, plan); err != nil {
+			set.releaseKeys(plan.RowKeys[:index], false, nil)
+			return grant{}, err
+		}
+	}
+	return granted, nil
+}
+
+func (set *keyQueues) acquireKey(ctx context.Context, key []byte, plan retryPlan) (grant, error) {
 	set.mutex.Lock()
 	queue := set.queues[string(key)]
 	if queue == nil {
 		set.queues[string(key)] = &keyQueue{acquireTime: set.runtime.Now()}
 		set.mutex.Unlock()
-		return nil, nil
+		return grant{}, nil
 	}
 	waiter := &keyWaiter{plan: plan, granted: set.runtime.NewEvent()}
-	position, _ := slices.BinarySearchFunc(queue.waiters, plan.firstTimestamp, func(other *keyWaiter, timestamp uint64) int {
-		return cmp.Compare(other.plan.firstTimestamp, timestamp)
+	position, _ := slices.BinarySearchFunc(queue.waiters, plan.sequence, func(other *keyWaiter, sequence uint64) int {
+		return cmp.Compare(other.plan.sequence, sequence)
 	})
 	queue.waiters = slices.Insert(queue.waiters, position, waiter)
 	set.mutex.Unlock()
+	set.hotRows.SetHot(key, true)
 	err := waiter.granted.Wait(ctx)
 	set.mutex.Lock()
-	if waiter.group != nil {
-		// The group depends on this member even if ctx has ended.
+	if waiter.grant != (grant{}) {
+		// A group depends on this member even if ctx has ended.
 		set.mutex.Unlock()
-		return waiter.group, nil
+		return waiter.grant, nil
 	}
 	if err != nil && slices.Contains(queue.waiters, waiter) {
 		queue.waiters = slices.DeleteFunc(queue.waiters, func(other *keyWaiter) bool { return other == waiter })
 		set.mutex.Unlock()
-		return nil, err
+		return grant{}, err
 	}
 	var yieldDuration time.Duration
 	if queue.consecutiveCommitCount >= maxConsecutiveCommitCount {
-		queue.consecutiveCommitCount, yieldDuration = 0, min(queue.holdDuration/2, maxYieldDuration)
+		queue.consecutiveCommitCount, yieldDuration = 0, min(queue.holdDuration, maxYieldDuration)
 	}
 	queue.acquireTime = set.runtime.Now().Add(yieldDuration)
 	set.mutex.Unlock()
@@ -100,12 +112,14 @@ func (set *keyQueues) acquireKey(ctx context.Context, key []byte, plan retryPlan
 		err = concurrency.Sleep(ctx, set.runtime, yieldDuration)
 	}
 	if err != nil {
-		set.releaseKeys([][]byte{key}, false)
+		set.releaseKeys([][]byte{key}, false, nil)
 	}
-	return nil, err
+	return grant{}, err
 }
 
-func (set *keyQueues) releaseKeys(heldKeys [][]byte, hasCommitted bool) {
+// releaseKeys gives each key to its next waiter. unusedSnapshot, if not nil, is that of a holder of
+// one key who wrote nothing.
+func (set *keyQueues) releaseKeys(heldKeys [][]byte, hasCommitted bool, unusedSnapshot *rowSnapshot) {
 	if len(heldKeys) == 0 {
 		return
 	}
@@ -117,29 +131,28 @@ func (set *keyQueues) releaseKeys(heldKeys [][]byte, hasCommitted bool) {
 			delete(set.queues, string(key))
 			continue
 		}
-		if queue.consecutiveCommitCount++; !hasCommitted {
+		next := queue.waiters[0]
+		queue.waiters = queue.waiters[1:]
+		if unusedSnapshot != nil && next.plan.IsGroupable && next.plan.sequence <= unusedSnapshot.lastSequence {
+			next.grant.snapshot = unusedSnapshot
+		} else if queue.consecutiveCommitCount++; !hasCommitted || unusedSnapshot != nil {
 			queue.consecutiveCommitCount = 0
 		}
 		queue.holdDuration = set.runtime.Now().Sub(queue.acquireTime)
-		queue.waiters[0].granted.Set()
-		queue.waiters = queue.waiters[1:]
+		next.granted.Set()
 	}
 }
 
-// passKey gives a held key, with group, to the next waiter if that one can join it. A waiter can if
-// it began before the group's snapshot was taken, which is then recent enough for it.
+// passKey gives a held key, with group, to the next waiter if that one can join it.
 func (set *keyQueues) passKey(key []byte, group *commitGroup) bool {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	queue := set.queues[string(key)]
-	if len(queue.waiters) == 0 {
+	if len(queue.waiters) == 0 || !queue.waiters[0].plan.IsGroupable {
 		return false
 	}
 	next := queue.waiters[0]
-	if !next.plan.isGroupable || next.plan.firstTimestamp > group.startTimestamp {
-		return false
-	}
-	queue.waiters, next.group = queue.waiters[1:], group
+	queue.waiters, next.grant.group = queue.waiters[1:], group
 	next.granted.Set()
 	return true
 }

@@ -30,6 +30,8 @@ type write struct {
 	operation        pb.Operation
 	isExpectedAbsent bool
 	isRow            bool
+	// isNewEntry marks an index entry that the transaction has added, and that did not exist before it.
+	isNewEntry bool
 }
 
 func (buffered write) getSizeBytes() int {
@@ -45,7 +47,9 @@ type Transaction struct {
 	// retry is the plan of BeginRetry. The transaction holds its keys.
 	retry retryPlan
 	// group is set if the transaction has inherited the writes of earlier members.
-	group       *commitGroup
+	group *commitGroup
+	// rowSnapshot is set for a groupable retry outside a group, until it commits writes.
+	rowSnapshot *rowSnapshot
 	isRetryable bool
 	// lockedPrimaryKey is set while the transaction's locks need extension.
 	lockedPrimaryKey atomic.Pointer[[]byte]
@@ -63,8 +67,9 @@ type Transaction struct {
 // GetStartTimestamp returns the timestamp of the snapshot.
 func (transaction *Transaction) GetStartTimestamp() uint64 { return transaction.startTimestamp }
 
-// MarkRetryable declares that the caller retries a conflict with BeginRetry. Commit then yields to
-// the retries that are queued for one of its rows, without a request to any store.
+// MarkRetryable declares that the transaction writes, and that the caller retries a conflict with
+// BeginRetry. A first attempt then fails without a request to any store if it reads a hot row, or
+// commits a row for which retries are queued.
 func (transaction *Transaction) MarkRetryable() { transaction.isRetryable = true }
 
 // HasWrites reports whether Commit has anything to do.
@@ -95,9 +100,9 @@ func (transaction *Transaction) Lock(key []byte) error {
 	return transaction.addWrite(write{key: key, operation: pb.Operation_OPERATION_LOCK, isRow: true})
 }
 
-// PutEntry writes an index entry. A transaction that writes to an index must also write a row.
+// PutEntry adds an index entry that its row did not have. The transaction must also write that row.
 func (transaction *Transaction) PutEntry(key []byte) error {
-	return transaction.addWrite(write{key: key, operation: pb.Operation_OPERATION_PUT})
+	return transaction.addWrite(write{key: key, operation: pb.Operation_OPERATION_PUT, isNewEntry: true})
 }
 
 // DeleteEntry writes the tombstone of an index entry, whether or not the entry exists.
@@ -130,11 +135,16 @@ func (transaction *Transaction) addWrite(added write) error {
 		switch {
 		case added.operation == pb.Operation_OPERATION_LOCK:
 			return nil
+		case previous.isNewEntry && added.operation == pb.Operation_OPERATION_DELETE:
+			// No snapshot has the entry, so it needs no tombstone. A hot row's group then writes two entries.
+			transaction.writes.Delete(previous)
+			transaction.sizeBytes -= previous.getSizeBytes()
+			return nil
 		case added.isExpectedAbsent && previous.operation == pb.Operation_OPERATION_PUT:
 			return &KeyExistsError{Key: added.key}
 		case previous.operation != pb.Operation_OPERATION_LOCK:
 			// The expectation concerns the store, so only the first write of a key decides it.
-			added.isExpectedAbsent = previous.isExpectedAbsent
+			added.isExpectedAbsent, added.isNewEntry = previous.isExpectedAbsent, previous.isNewEntry
 		}
 		sizeBytes -= previous.getSizeBytes()
 	}
@@ -251,6 +261,13 @@ func (transaction *Transaction) readKeys(ctx context.Context, sortedKeys [][]byt
 		transaction.hasOtherReads = true
 	}
 	transaction.mutex.Unlock()
+	if len(sortedKeys) == 1 {
+		return transaction.readRow(sortedKeys[0], func() ([]*pb.KeyValue, error) { return transaction.fetchKeys(ctx, sortedKeys) })
+	}
+	return transaction.fetchKeys(ctx, sortedKeys)
+}
+
+func (transaction *Transaction) fetchKeys(ctx context.Context, sortedKeys [][]byte) ([]*pb.KeyValue, error) {
 	ctx, cancel := transaction.client.runtime.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	pairs, err := transaction.client.kv.Get(ctx, transaction.startTimestamp, sortedKeys)
@@ -283,7 +300,7 @@ func (transaction *Transaction) releaseResources(hasCommitted bool) {
 	client.mutex.Lock()
 	delete(client.active, transaction)
 	client.mutex.Unlock()
-	client.queues.releaseKeys(transaction.retry.keys, hasCommitted)
+	client.queues.releaseKeys(transaction.retry.RowKeys, hasCommitted, transaction.rowSnapshot)
 }
 
 // Rollback discards the writes and releases the snapshot. After Commit it has no effect.

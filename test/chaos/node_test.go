@@ -340,6 +340,8 @@ func blockTraffic(senders, receivers []*nodeController) (heal func()) {
 					link := state.Links[listener.Address]
 					link.IsSendBlocked, link.IsReceiveBlocked = link.IsSendBlocked || isSend, link.IsReceiveBlocked || !isSend
 					state.Links[listener.Address] = link
+					// Gateways forward statements to each other's HTTP port.
+					state.Links[listener.HTTPAddress] = link
 					// etcd's peer connections bypass faults.WrapConn.
 					if dialer.Role == node.RoleMeta && listener.Role == node.RoleMeta && !isSend {
 						state.PacketLossAddresses = append(state.PacketLossAddresses, listener.Address)

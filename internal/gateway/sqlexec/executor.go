@@ -39,6 +39,9 @@ type Executor struct {
 	processList processList
 	// processID numbers statements.
 	processID atomic.Uint64
+	// router is nil until EnableForwarding.
+	router        Router
+	proxySessions proxySessionPool
 }
 
 // NewExecutor returns an executor whose only account is root. The caller runs Run.

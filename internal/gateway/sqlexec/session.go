@@ -51,6 +51,7 @@ type Session struct {
 	plans      map[planKey]*cachedPlan
 	// namedStatements holds the statements of PREPARE by lowercase name.
 	namedStatements map[string]*sqlparse.Statement
+	forwarding      forwardingState
 }
 
 // NewSession returns the session of an authenticated connection. It must be closed.
@@ -159,6 +160,8 @@ func (session *Session) Execute(parent context.Context, statement *sqlparse.Stat
 }
 
 func (session *Session) dispatchStatement(ctx *sql.Context, statement *sqlparse.Statement, bindings Bindings, writer ResultWriter) error {
+	session.forwarding.statement, session.forwarding.bindings = statement, bindings
+	defer func() { session.forwarding.statement, session.forwarding.bindings = nil, nil }()
 	var kind sqltable.StatementKind
 	switch tree := statement.Tree.(type) {
 	case ast.SelectStatement:

@@ -6,6 +6,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/rpc/pb"
 )
 
 // settings are the session variables that every statement reads. The engine keeps them in a map of
@@ -16,6 +18,8 @@ type settings struct {
 	parserOptions            ast.ParserOptions
 	collation                sql.CollationID
 	resultCharacterSet       sql.CharacterSetID
+	// changedVariables is nil until a statement is forwarded.
+	changedVariables []*pb.NamedValue
 }
 
 func (session *Session) loadSettings() {

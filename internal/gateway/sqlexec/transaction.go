@@ -174,13 +174,17 @@ func (session *Session) runAutocommit(ctx *sql.Context, kind sqltable.StatementK
 	if kind.IsWrite && session.takeReadOnlyMode() {
 		return types.OkResult{}, errReadOnly
 	}
-	var cause error
+	cause := session.forwarding.firstCause
 	hasDiscardedValues := false
 	for attempt, startTime := 0, time.Now(); ; attempt++ {
-		result, err := session.tryAutocommit(ctx, kind, cause, run)
+		result, err := session.forwardRetry(ctx, cause)
+		if errors.Is(err, errNotForwarded) {
+			result, err = session.tryAutocommit(ctx, kind, cause, run)
+		}
 		switch {
 		case err == nil || ctx.Err() != nil:
 			return result, err
+		case errors.Is(err, errFailedRemotely):
 		case sqltable.IsRetryable(err) && (attempt < minRetryCount || time.Since(startTime) < retryTimeout):
 		case isPrimaryKeyDuplicate(err) && !hasDiscardedValues && session.statement.DiscardGeneratedValues():
 			hasDiscardedValues = true

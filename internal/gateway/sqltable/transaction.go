@@ -82,7 +82,7 @@ func (transaction *Transaction) IsStarted() bool { return transaction.started !=
 // Start takes the snapshot unless there is one.
 func (transaction *Transaction) Start(ctx context.Context) (_ *txn.Transaction, err error) {
 	if transaction.started == nil {
-		if transaction.started, err = transaction.cluster.Transactions.BeginRetry(ctx, transaction.retryCause); err == nil && transaction.isAutocommit {
+		if transaction.started, err = transaction.cluster.Transactions.BeginRetry(ctx, transaction.retryCause); err == nil && transaction.isAutocommit && transaction.statement != nil && transaction.statement.IsWrite {
 			transaction.started.MarkRetryable()
 		}
 	}

@@ -88,7 +88,7 @@ func (member *Member) Run(ctx context.Context, frames *rpc.FrameServer, register
 	}
 	defer listener.Close()
 	defer member.peerClient.CloseIdleConnections()
-	httpListener, grpcListener := newChannelListener(listener.Addr()), newChannelListener(listener.Addr())
+	httpListener, grpcListener := rpc.NewChannelListener(listener.Addr()), rpc.NewChannelListener(listener.Addr())
 	httpServer := &http.Server{
 		Handler: http.HandlerFunc(member.serveHTTP), ReadHeaderTimeout: time.Minute, IdleTimeout: 5 * time.Minute,
 		ErrorLog: slog.NewLogLogger(member.config.Logger.Handler(), slog.LevelDebug),

@@ -1,0 +1,140 @@
+package gateway_test
+
+import (
+	"database/sql"
+	"fmt"
+	"io"
+	"net/http"
+	"regexp"
+	"strconv"
+	"sync/atomic"
+	"testing"
+
+	"github.com/go-sql-driver/mysql"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"rangefill/internal/localcluster"
+	"rangefill/internal/localcluster/clustertest"
+	"rangefill/internal/node"
+	"rangefill/internal/sqlclient"
+)
+
+// countForwards returns the number of statements that a gateway has forwarded.
+func (fixture *fixture) countForwards(gatewayIndex int) (count int) {
+	password, err := node.ReadRootPassword(fixture.cluster.CertsDirectory)
+	require.NoError(fixture, err)
+	request, err := http.NewRequestWithContext(fixture.Context(), http.MethodGet,
+		"http://"+fixture.cluster.GetNodes(node.RoleGateway)[gatewayIndex].HTTPAddress+"/metrics", nil)
+	require.NoError(fixture, err)
+	request.SetBasicAuth(node.RootUser, password)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(fixture, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(fixture, err)
+	for _, match := range regexp.MustCompile(`(?m)^rangefill_gateway_forwards_total\S+ (\d+)$`).FindAllSubmatch(body, -1) {
+		value, _ := strconv.Atoi(string(match[1]))
+		count += value
+	}
+	return count
+}
+
+// heatRow has the home gateway of row 1 contend for it until the test ends, and returns the other gateway.
+func (fixture *fixture) heatRow() (originIndex int) {
+	var isStopped atomic.Bool
+	var clients errgroup.Group
+	var excludedIndex atomic.Int64
+	excludedIndex.Store(-1)
+	var runningCount atomic.Int64
+	for client := range 8 {
+		pool := fixture.openPool(client)
+		runningCount.Add(1)
+		clients.Go(func() (err error) {
+			defer runningCount.Add(-1)
+			for err == nil && !isStopped.Load() && excludedIndex.Load() != int64(client%2) {
+				_, err = pool.Exec("UPDATE t SET n = n + 1 WHERE id = 1")
+			}
+			return err
+		})
+	}
+	fixture.Cleanup(func() {
+		isStopped.Store(true)
+		require.NoError(fixture, clients.Wait())
+	})
+	// Until its connection is ready, the origin forwards nothing.
+	waitUntil(fixture, func() bool {
+		originIndex = min(fixture.countForwards(1), 1)
+		return fixture.countForwards(originIndex) > 10
+	})
+	excludedIndex.Store(int64(originIndex))
+	waitUntil(fixture, func() bool { return runningCount.Load() == 4 })
+	return originIndex
+}
+
+// TestForwardedStatementsKeepTheirSession expects the results that the statements have on a cold row.
+func TestForwardedStatementsKeepTheirSession(t *testing.T) {
+	fixture := newFixture(t, clustertest.Start(t, localcluster.Config{StoreCount: 3, WorkerCount: 1, GatewayCount: 2}), "hot")
+	fixture.execute("CREATE TABLE t (id INT PRIMARY KEY, n BIGINT, k INT CHECK (k >= 0), v VARBINARY(99))", "INSERT INTO t VALUES (1, 0, 0, '')",
+		"CREATE USER writer IDENTIFIED BY 'writer'", "GRANT SELECT, UPDATE ON hot.* TO writer")
+	originIndex := fixture.heatRow()
+	openSession := func(adjustments ...func(*mysql.Config)) *sql.Conn {
+		session, err := fixture.openPool(originIndex, adjustments...).Conn(t.Context())
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = session.Close() })
+		return session
+	}
+	root, counter := openSession(), openSession(func(config *mysql.Config) { config.ClientFoundRows = true })
+	writer := openSession(func(config *mysql.Config) { config.User, config.Passwd = "writer", "writer" })
+	const selectValue = "SELECT v FROM t WHERE id = 1"
+	for _, step := range []struct {
+		session     *sql.Conn
+		statement   string
+		arguments   []any
+		isForwarded bool
+		// result is the affected row count or the error number; expected is the result of query.
+		result          int
+		query, expected string
+	}{
+		{root, "UPDATE t SET k = LAST_INSERT_ID(k + 7) WHERE id = 1", nil, true, 1, "SELECT LAST_INSERT_ID(), ROW_COUNT()", "7,1"},
+		{root, "UPDATE t SET v = LAST_INSERT_ID() WHERE id = 1", nil, true, 1, selectValue, "7"},
+		{root, "UPDATE t SET k = 7 WHERE id = 1", nil, true, 0, "SELECT ROW_COUNT()", "0"},
+		{counter, "UPDATE t SET k = 7 WHERE id = 1", nil, true, 1, "", ""},
+		{root, "UPDATE t SET k = 9 WHERE id = 1 AND k = 8", nil, true, 0, "", ""},
+		{root, "UPDATE t SET k = k - 8 WHERE id = 1", nil, true, 3819, "SELECT k FROM t", "7"},
+		{root, "INSERT INTO t VALUES (1, 0, 0, '') ON DUPLICATE KEY UPDATE k = k + ?", []any{1}, true, 2, "SELECT k FROM t", "8"},
+		{root, "UPDATE t SET v = ? WHERE id = ?", []any{[]byte{0, 0xff, '@'}, 1}, true, 1, selectValue, "\x00\xff@"},
+		{root, "UPDATE t SET v = CONCAT_WS('@', ?, ?, ?, ?) WHERE id = 1", []any{-1, uint64(1 << 63), nil, 0.5}, true, 1, selectValue, "-1@9223372036854775808@0.5"},
+		{root, "UPDATE t SET v = 'a' || 'b' WHERE id = 1", nil, true, 1, selectValue, "0"},
+		{root, "SET sql_mode = 'PIPES_AS_CONCAT'", nil, false, 0, "", ""},
+		{root, "UPDATE t SET v = 'a' || 'b' WHERE id = 1", nil, true, 1, selectValue, "ab"},
+		{root, "UPDATE t SET v = 1 / (k - k) WHERE id = 1", nil, true, 1, "SHOW WARNINGS", "Warning,1365,Division by 0"},
+		{root, "SET @name = 'local'", nil, false, 0, "", ""},
+		{root, "UPDATE t SET v = @name WHERE id = 1", nil, false, 1, selectValue, "local"},
+		{root, "UPDATE t SET v = CONNECTION_ID() WHERE id = 1", nil, false, 1, "SELECT v = CONNECTION_ID() FROM t", "1"},
+		{writer, "UPDATE t SET v = CONCAT(CURRENT_USER(), DATABASE()) WHERE id = 1", nil, true, 1, selectValue, "writer@%hot"},
+		{writer, "DELETE FROM t WHERE id = 1", nil, false, 1142, "SELECT COUNT(*) FROM t", "1"},
+	} {
+		// A statement that is not forwarded may outlast the row's mark.
+		waitUntil(t, func() bool {
+			forwardCount := fixture.countForwards(originIndex)
+			_, err := counter.ExecContext(t.Context(), "UPDATE t SET n = n + 1 WHERE id = 1")
+			require.NoError(t, err)
+			return fixture.countForwards(originIndex) > forwardCount
+		})
+		forwardCount := fixture.countForwards(originIndex)
+		result, err := step.session.ExecContext(t.Context(), step.statement, step.arguments...)
+		actual := int64(sqlclient.GetErrorNumber(err))
+		if actual == 0 {
+			require.NoError(t, err, step.statement)
+			actual, _ = result.RowsAffected()
+		}
+		require.EqualValues(t, step.result, actual, "%s: %v", step.statement, err)
+		require.Equal(t, step.isForwarded, fixture.countForwards(originIndex) > forwardCount, step.statement)
+		if step.query != "" {
+			text, err := queryText(t.Context(), step.session, step.query)
+			require.NoError(t, err)
+			require.Equal(t, step.expected, text, fmt.Sprint(step.statement, step.arguments))
+		}
+	}
+}

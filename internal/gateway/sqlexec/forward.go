@@ -1,0 +1,202 @@
+package sqlexec
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/apd/v3"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"rangefill/internal/gateway/sqlparse"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/txn"
+)
+
+// maxForwardedBytes keeps a request far below the transport's limit.
+const maxForwardedBytes = 32 << 20
+
+var (
+	errNotForwarded = errors.New("the statement was not forwarded")
+	// errFailedRemotely is followed by a local attempt, which finds the error that the client is to see.
+	// The home gateway may also have failed because its copy of the accounts or the catalog lags.
+	errFailedRemotely = errors.New("the statement failed on the home gateway of its row")
+)
+
+// Router is implemented by forwarding.Router.
+type Router interface {
+	Forward(ctx context.Context, rowKey []byte, makeRequest func() *pb.ForwardRequest) *pb.ForwardResponse
+}
+
+// EnableForwarding makes the retries of autocommit writes run on the home gateway of their row. It
+// must be called before the first session is created.
+func (executor *Executor) EnableForwarding(router Router) { executor.router = router }
+
+// forwardingState is the part of a session that serves forwarding.
+type forwardingState struct {
+	// statement and bindings are those being executed.
+	statement *sqlparse.Statement
+	bindings  Bindings
+	// firstCause is set while the session runs another gateway's statement, which is not forwarded again.
+	firstCause error
+}
+
+// forwardRetry runs the retry of the current statement on the home gateway of the row that caused
+// it, or returns errNotForwarded.
+func (session *Session) forwardRetry(ctx *sql.Context, cause error) (types.OkResult, error) {
+	conflict, isConflict := errors.AsType[*txn.ConflictError](cause)
+	if !isConflict || session.executor.router == nil || session.forwarding.firstCause != nil || session.tableLocks != nil {
+		return types.OkResult{}, errNotForwarded
+	}
+	contention, hotKey := conflict.GetContention()
+	if hotKey == nil {
+		return types.OkResult{}, errNotForwarded
+	}
+	response := session.executor.router.Forward(ctx, hotKey, func() *pb.ForwardRequest { return session.makeForwardRequest(contention) })
+	switch {
+	case response == nil:
+		return types.OkResult{}, errNotForwarded
+	case response.Outcome == pb.ForwardOutcome_FORWARD_OUTCOME_FAILED:
+		return types.OkResult{}, errFailedRemotely
+	case response.Outcome != pb.ForwardOutcome_FORWARD_OUTCOME_SUCCEEDED:
+		return types.OkResult{}, fmt.Errorf("%w: the statement was forwarded to the home gateway of key %x", ErrOutcomeUnknown, hotKey)
+	}
+	session.executor.cluster.Transactions.GetHotRows().SetHot(contention.RowKeys[0], response.IsHot)
+	session.setLastQueryInfo(response.LastQueryInfo)
+	for _, warning := range response.Warnings {
+		session.Warn(&sql.Warning{Level: warning.Level, Code: int(warning.Code), Message: string(warning.Message)})
+	}
+	result := types.OkResult{RowsAffected: response.AffectedRowCount, InsertID: response.InsertId}
+	if response.Info != "" {
+		result.Info = resultInfo(response.Info)
+	}
+	return result, nil
+}
+
+type resultInfo string
+
+func (info resultInfo) String() string { return string(info) }
+
+// makeForwardRequest returns nil if the statement must run on this gateway.
+func (session *Session) makeForwardRequest(contention txn.Contention) *pb.ForwardRequest {
+	state, client := &session.forwarding, session.Client()
+	if !state.statement.IsForwardable() || session.settings.changedVariables == nil && !session.computeChangedVariables() {
+		return nil
+	}
+	request := &pb.ForwardRequest{
+		Text: []byte(state.statement.Text), IsPrepared: state.bindings != nil, LastQueryInfo: session.encodeLastQueryInfo(),
+		RowKeys: contention.RowKeys, IsGroupable: contention.IsGroupable,
+		Settings: &pb.SessionSettings{
+			User: client.User, Host: client.Address, Capabilities: client.Capabilities,
+			Database: session.GetCurrentDatabase(), Variables: session.settings.changedVariables,
+		},
+	}
+	for name, binding := range state.bindings {
+		value, isEncoded := encodeParameter(binding)
+		if !isEncoded {
+			return nil
+		}
+		request.Parameters = append(request.Parameters, &pb.NamedValue{Name: name, Value: value})
+	}
+	if request.SizeVT() > maxForwardedBytes {
+		return nil
+	}
+	return request
+}
+
+// computeChangedVariables returns false if a variable cannot be encoded.
+func (session *Session) computeChangedVariables() bool {
+	current, defaults := session.BaseSession.GetAllSessionVariables(), getDefaultVariables()
+	changed := []*pb.NamedValue{}
+	for _, name := range slices.Sorted(maps.Keys(current)) {
+		if current[name] == defaults[name] {
+			continue
+		}
+		value, isEncoded := encodeValue(current[name])
+		if !isEncoded {
+			return false
+		}
+		changed = append(changed, &pb.NamedValue{Name: name, Value: value})
+	}
+	session.settings.changedVariables = changed
+	return true
+}
+
+// getDefaultVariables is the same on all gateways, because SET GLOBAL changes no session variable.
+var getDefaultVariables = sync.OnceValue(func() map[string]any { return sql.NewBaseSession().GetAllSessionVariables() })
+
+func (session *Session) encodeLastQueryInfo() *pb.LastQueryInfo {
+	info := session.GetLastQueryInfo()
+	insertUUID, _ := info.LastInsertUUID.Load().(string)
+	return &pb.LastQueryInfo{RowCount: info.RowCount.Load(), FoundRowCount: info.FoundRows.Load(), InsertId: info.LastInsertId.Load(), InsertUuid: insertUUID}
+}
+
+func (session *Session) setLastQueryInfo(encoded *pb.LastQueryInfo) {
+	info := session.GetLastQueryInfo()
+	info.RowCount.Store(encoded.GetRowCount())
+	info.FoundRows.Store(encoded.GetFoundRowCount())
+	info.LastInsertId.Store(encoded.GetInsertId())
+	info.LastInsertUUID.Store(encoded.GetInsertUuid())
+}
+
+func encodeValue(value any) (_ *pb.SQLValue, isEncoded bool) {
+	encoded := &pb.SQLValue{}
+	switch value := value.(type) {
+	case nil:
+	case int8:
+		encoded.Value = &pb.SQLValue_Signed{Signed: int64(value)}
+	case int64:
+		encoded.Value = &pb.SQLValue_Signed{Signed: value}
+	case uint64:
+		encoded.Value = &pb.SQLValue_Unsigned{Unsigned: value}
+	case float64:
+		encoded.Value = &pb.SQLValue_Real{Real: value}
+	case *apd.Decimal:
+		encoded.Value = &pb.SQLValue_Decimal{Decimal: value.String()}
+	case string:
+		encoded.Value = &pb.SQLValue_Text{Text: []byte(value)}
+	default:
+		return nil, false
+	}
+	return encoded, true
+}
+
+// decodeValue returns a value with the type that it has as a parameter.
+func decodeValue(encoded *pb.SQLValue) (any, sql.Type, error) {
+	switch value := encoded.GetValue().(type) {
+	case *pb.SQLValue_Signed:
+		return value.Signed, types.Int64, nil
+	case *pb.SQLValue_Unsigned:
+		return value.Unsigned, types.Uint64, nil
+	case *pb.SQLValue_Real:
+		return value.Real, types.Float64, nil
+	case *pb.SQLValue_Decimal:
+		number, _, err := apd.NewFromString(value.Decimal)
+		return number, types.InternalDecimalType, err
+	case *pb.SQLValue_Text:
+		return string(value.Text), types.CreateLongText(sql.CollationID(encoded.CollationId)), nil
+	}
+	return nil, types.Null, nil
+}
+
+// encodeParameter accepts a literal whose type decodeValue restores.
+func encodeParameter(binding sql.Expression) (_ *pb.SQLValue, isEncoded bool) {
+	literal, isLiteral := binding.(*expression.Literal)
+	if !isLiteral {
+		return nil, false
+	}
+	encoded, isEncoded := encodeValue(literal.Value())
+	if !isEncoded {
+		return nil, false
+	}
+	if collated, isText := literal.Type(nil).(sql.TypeWithCollation); isText {
+		encoded.CollationId = uint32(collated.Collation())
+	}
+	_, decodedType, err := decodeValue(encoded)
+	return encoded, err == nil && decodedType.Equals(literal.Type(nil))
+}

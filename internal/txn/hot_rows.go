@@ -1,0 +1,78 @@
+package txn
+
+import (
+	"bytes"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"rangefill/internal/concurrency"
+)
+
+const (
+	// hotDuration is how long a row stays hot after its last conflict or wait.
+	hotDuration     = 5 * time.Second
+	hotRowSlotCount = 1 << 14
+)
+
+// HotRows is a direct-mapped set of the rows that are contended. It is a hint: the first attempt of a
+// retryable transaction that reads a hot row fails at once, so that its retry queues for the row.
+type HotRows struct {
+	runtime      concurrency.Runtime
+	creationTime time.Time
+	slots        [hotRowSlotCount]struct {
+		hash atomic.Uint64
+		// expiry is a duration since creationTime.
+		expiry atomic.Int64
+	}
+}
+
+// GetHotRows returns the client's set.
+func (client *Client) GetHotRows() *HotRows { return client.queues.hotRows }
+
+// IsHot reports whether rowKey was marked within hotDuration.
+func (rows *HotRows) IsHot(rowKey []byte) bool {
+	hash := xxh3.Hash(rowKey)
+	slot := &rows.slots[hash%hotRowSlotCount]
+	return slot.hash.Load() == hash && rows.runtime.Now().Sub(rows.creationTime) < time.Duration(slot.expiry.Load())
+}
+
+// SetHot marks or unmarks rowKey.
+func (rows *HotRows) SetHot(rowKey []byte, isHot bool) {
+	hash := xxh3.Hash(rowKey)
+	slot := &rows.slots[hash%hotRowSlotCount]
+	if !isHot {
+		slot.hash.CompareAndSwap(hash, 0)
+		return
+	}
+	slot.expiry.Store(int64(rows.runtime.Now().Sub(rows.creationTime) + hotDuration))
+	slot.hash.Store(hash)
+}
+
+// Contention names the rows for which the retry of a conflict queues.
+type Contention struct {
+	// RowKeys ascend.
+	RowKeys [][]byte
+	// IsGroupable marks a short transaction that changes the row RowKeys[0], and reads or writes no other.
+	IsGroupable bool
+}
+
+// GetContention returns the rows for which BeginRetry would queue, and the one among them that is
+// most likely hot. hotKey is nil if there are none.
+func (err *ConflictError) GetContention() (contention Contention, hotKey []byte) {
+	contention = err.retry.Contention
+	if slices.ContainsFunc(contention.RowKeys, func(key []byte) bool { return bytes.Equal(key, err.Key) }) {
+		return contention, err.Key
+	}
+	if len(contention.RowKeys) == 0 {
+		return contention, nil
+	}
+	return contention, contention.RowKeys[0]
+}
+
+// MakeConflict returns a cause with which BeginRetry queues for the rows, of which there is at least one.
+func (contention Contention) MakeConflict() error {
+	return &ConflictError{Key: contention.RowKeys[0], Reason: "the row is hot", retry: retryPlan{Contention: contention}}
+}
