@@ -84,6 +84,16 @@ func (ranges *singleRange) OpenView(_ context.Context, header *pb.RangeHeader, _
 	return &replica.View{State: ranges.state, Reader: ranges.database.NewSnapshot()}, nil
 }
 
+func (ranges *singleRange) StartProposal(header *pb.RangeHeader, command *pb.DataCommand, finish func(*pb.KVResponse, error)) {
+	finish(ranges.Propose(context.Background(), header, command))
+}
+
+func (ranges *singleRange) StartRead(header *pb.RangeHeader, finish func(*replica.View, error)) {
+	finish(ranges.OpenView(context.Background(), header, replica.ReadFromLeader))
+}
+
+func (*singleRange) ProcessEvents() {}
+
 func (*singleRange) WaitUntilReplicated(context.Context, *pb.RangeHeader) error { return nil }
 
 func (ranges *singleRange) VisitStates(visit func(*pb.RangeState, bool)) {

@@ -63,7 +63,6 @@ func (transport *Transport) Close() {
 
 // Send implements replica.Transport.
 func (transport *Transport) Send(batch *pb.RaftBatch) {
-	defer transport.Flush()
 	transport.mutex.Lock()
 	defer transport.mutex.Unlock()
 	connection := transport.getConnection(batch.ToStoreId)

@@ -15,7 +15,7 @@ import (
 )
 
 // applyCommittedEntries applies administrative entries in place, and hands each run of data
-// entries to an applier.
+// entries to a task.
 func (replica *replica) applyCommittedEntries() {
 	if replica.isApplyPausedForRepair() || replica.deferApply() {
 		return
@@ -43,11 +43,22 @@ func (replica *replica) takeCommittedEntries(count int) []*raftpb.Entry {
 	return entries
 }
 
+// isShortRun reports whether entries are at most maxCount small transactional commands.
+func isShortRun(entries []*raftpb.Entry, maxCount int) bool {
+	const maxEntryBytes = 4 << 10
+	return len(entries) <= maxCount && !slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool {
+		return len(entry.Data) > maxEntryBytes || getEntryClass(entry.GetType(), entry.Data) != classTransactional
+	})
+}
+
 func (replica *replica) startDataApply(entries []*raftpb.Entry) {
 	manager := replica.manager
-	pool := &manager.backgroundApplies
+	tasks := &manager.backgroundWorkers.pendingTasks
 	if replica.hasRequests() || replica.isLeader.Load() {
-		pool = &manager.urgentApplies
+		tasks = &manager.urgentWorkers.pendingTasks
+		if isShortRun(entries, maxInlineTaskCount) {
+			tasks = &manager.shortTasks
+		}
 	}
 	var proposals []*request
 	if len(replica.proposals) > 0 {
@@ -58,15 +69,15 @@ func (replica *replica) startDataApply(entries []*raftpb.Entry) {
 	}
 	replica.isBusy = true
 	applied := replica.applied
-	pool.pendingTasks = append(pool.pendingTasks, func() {
+	*tasks = append(*tasks, func() {
 		if err := replica.applyDataEntries(&applied, entries, proposals); errors.Is(err, ErrDamaged) {
-			manager.events.putItems(func() { replica.blockApply(entries, proposals, err) })
+			manager.events.addEvents(func() { replica.blockApply(entries, proposals, err) })
 			return
 		} else if err != nil {
 			manager.stop(fmt.Errorf("apply range_id=%d after index=%d: %w", replica.rangeID, applied.index, err))
 			return
 		}
-		manager.events.putItems(func() {
+		manager.events.addEvents(func() {
 			replica.applied, replica.isReportDue = applied, true
 			replica.acknowledgeApply(entries)
 			replica.markIdle()
@@ -78,7 +89,7 @@ func (replica *replica) acknowledgeApply(entries []*raftpb.Entry) {
 	replica.stepMessage(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: entries})
 }
 
-// applyDataEntries runs on an applier. proposals is nil or has one, possibly nil, element per entry.
+// applyDataEntries runs outside the event loop. proposals is nil or has one, possibly nil, element per entry.
 func (replica *replica) applyDataEntries(applied *appliedState, entries []*raftpb.Entry, proposals []*request) error {
 	manager := replica.manager
 	batch := manager.config.DB.NewIndexedBatch()
@@ -113,7 +124,7 @@ func (replica *replica) applyDataEntries(applied *appliedState, entries []*raftp
 	}
 	for position, pending := range proposals {
 		if pending != nil {
-			pending.results <- results[position]
+			pending.runCallback(results[position])
 		}
 	}
 	return nil

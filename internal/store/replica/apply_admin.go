@@ -29,7 +29,7 @@ func (replica *replica) applyAdminEntry() (isApplied bool) {
 		replica.publishAdminState(next)
 	}
 	if pending != nil {
-		pending.results <- requestResult{index: next.index, rejection: rejection}
+		pending.finishRequest(requestResult{index: next.index, rejection: rejection})
 	}
 	if !replica.isDestroyed {
 		replica.acknowledgeApply(entries)

@@ -47,6 +47,8 @@ type testProcess struct {
 	// users is read-locked by everything that needs the database to stay open.
 	users sync.RWMutex
 	stop  func()
+	// outboxes belongs to the event loop.
+	outboxes map[uint64]*mailbox[func()]
 }
 
 func (process *testProcess) acquire() bool {
@@ -113,7 +115,7 @@ func (cluster *testCluster) startStore(storeID uint64) {
 	options.EnsureDefaults()
 	db, err := pebble.Open("db", options)
 	require.NoError(cluster.t, err)
-	process := &testProcess{machine: counterMachine{cluster, &store.files}}
+	process := &testProcess{machine: counterMachine{cluster, &store.files}, outboxes: map[uint64]*mailbox[func()]{}}
 	config := Config{
 		StoreID: storeID, IsNewDisk: !store.hasRun, DB: db, PebbleOptions: options, FS: fileSystem, ScratchDirectory: "scratch",
 		StateMachine: process.machine, Transport: testTransport{cluster, process}, TickInterval: testTickInterval,
@@ -242,9 +244,38 @@ func (cluster *testCluster) callRange(key []byte, call func(*testProcess, *pb.Ra
 	return errors.Join(append(failures, errStoreDown)...)
 }
 
+// awaitCallback starts a request and returns the arguments of its callback.
+func awaitCallback[Result any](manager *Manager, start func(finish func(Result, error))) (result Result, err error) {
+	type arguments struct {
+		result Result
+		err    error
+	}
+	calls := make(chan arguments, 1)
+	start(func(result Result, err error) { calls <- arguments{result, err} })
+	manager.ProcessEvents()
+	select {
+	case call := <-calls:
+		return call.result, call.err
+	case <-time.After(requestTimeoutTicks * manager.config.TickInterval):
+		return result, makeUnknownOutcomeError(context.DeadlineExceeded)
+	case <-manager.lifetime.Done():
+		return result, makeUnknownOutcomeError(ErrStopped)
+	}
+}
+
+// proposeIncrement chooses between the blocking and the callback interface at random.
+func (process *testProcess) proposeIncrement(ctx context.Context, descriptor *pb.RangeDescriptor, key []byte) (*pb.KVResponse, error) {
+	if rand.IntN(2) == 0 {
+		return process.manager.Propose(ctx, descriptor.MakeHeader(), makeIncrement(key))
+	}
+	return awaitCallback(process.manager, func(finish func(*pb.KVResponse, error)) {
+		process.manager.StartProposal(descriptor.MakeHeader(), makeIncrement(key), finish)
+	})
+}
+
 func (cluster *testCluster) tryIncrement(key []byte) (count uint64, err error) {
 	err = cluster.callRange(key, func(process *testProcess, descriptor *pb.RangeDescriptor) error {
-		response, err := process.manager.Propose(cluster.t.Context(), descriptor.MakeHeader(), makeIncrement(key))
+		response, err := process.proposeIncrement(cluster.t.Context(), descriptor, key)
 		if err == nil {
 			count = binary.BigEndian.Uint64(response.Pairs[0].Value)
 		}
@@ -263,12 +294,19 @@ func (cluster *testCluster) incrementCounter(key []byte) (count uint64) {
 }
 
 func (process *testProcess) readCounter(ctx context.Context, descriptor *pb.RangeDescriptor, key []byte, mode ReadMode) (uint64, error) {
-	view, err := process.manager.OpenView(ctx, descriptor.MakeHeader(), mode)
-	if err != nil {
-		return 0, err
+	readView := func(view *View, err error) (uint64, error) {
+		if err != nil {
+			return 0, err
+		}
+		defer view.Close()
+		return readCounter(view.Reader, key)
 	}
-	defer view.Close()
-	return readCounter(view.Reader, key)
+	if mode != ReadFromLeader || rand.IntN(2) == 0 {
+		return readView(process.manager.OpenView(ctx, descriptor.MakeHeader(), mode))
+	}
+	return awaitCallback(process.manager, func(finish func(uint64, error)) {
+		process.manager.StartRead(descriptor.MakeHeader(), func(view *View, err error) { finish(readView(view, err)) })
+	})
 }
 
 func (cluster *testCluster) tryRead(key []byte, mode ReadMode) (count uint64, err error) {

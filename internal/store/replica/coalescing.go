@@ -6,7 +6,6 @@ package replica
 // the second follower only if the first has not answered by then. See journal/raft-coalescing.md.
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -17,7 +16,6 @@ const (
 	deferralsPerTick = 25
 	// A follower that nobody waits for applies once per tick, unless it has more or larger entries.
 	maxDeferredEntryCount = 64
-	maxDeferredEntryBytes = 4 << 10
 )
 
 // coalescingState belongs to a replica.
@@ -98,10 +96,7 @@ func (replica *replica) deferApply() bool {
 	if len(replica.committedEntries) == 0 {
 		replica.isApplyDue = false
 	}
-	if replica.isApplyDue || replica.isLeader.Load() || replica.hasRequests() || len(replica.committedEntries) > maxDeferredEntryCount ||
-		slices.ContainsFunc(replica.committedEntries, func(entry *raftpb.Entry) bool {
-			return len(entry.Data) > maxDeferredEntryBytes || getEntryClass(entry.GetType(), entry.Data) != classTransactional
-		}) {
+	if replica.isApplyDue || replica.isLeader.Load() || replica.hasRequests() || !isShortRun(replica.committedEntries, maxDeferredEntryCount) {
 		return false
 	}
 	if len(replica.committedEntries) > 0 {

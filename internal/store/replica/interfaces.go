@@ -74,6 +74,15 @@ type Ranges interface {
 	Propose(ctx context.Context, header *pb.RangeHeader, command *pb.DataCommand) (*pb.KVResponse, error)
 	// OpenView returns a view at the header's epoch.
 	OpenView(ctx context.Context, header *pb.RangeHeader, mode ReadMode) (*View, error)
+	// StartProposal is Propose for a transactional command, without a waiting goroutine. The request
+	// starts at the caller's next ProcessEvents. finish is called once, on any goroutine, unless the
+	// manager stops or its disk hangs. It may read the disk briefly, but must not wait for another request.
+	StartProposal(header *pb.RangeHeader, command *pb.DataCommand, finish func(*pb.KVResponse, error))
+	// StartRead is to OpenView with ReadFromLeader what StartProposal is to Propose.
+	StartRead(header *pb.RangeHeader, finish func(*View, error))
+	// ProcessEvents has the started requests handled. It may run Raft and any request's finish on
+	// the calling goroutine, which must hold no lock that those need.
+	ProcessEvents()
 	// WaitUntilReplicated returns, on the leader, once everything that it has applied is applied
 	// and synced on every live voter and on a quorum.
 	WaitUntilReplicated(ctx context.Context, header *pb.RangeHeader) error

@@ -30,7 +30,8 @@ func requireSuccess(err error) {
 	}
 }
 
-func (manager *Manager) runEventLoop() {
+// runIteration returns false after a storage failure. The caller then keeps the role of the event loop for ever.
+func (manager *Manager) runIteration(events []func()) (isSuccessful bool) {
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
@@ -40,34 +41,19 @@ func (manager *Manager) runEventLoop() {
 			panic(cause)
 		}
 	}()
-	ticker := time.NewTicker(manager.config.TickInterval)
-	defer ticker.Stop()
-	manager.deferralTimer = time.NewTimer(0)
-	defer manager.deferralTimer.Stop()
-	var events []func()
-	for isTickDue := true; ; {
-		// Events come before the tick, so that a process that was starved of CPU reads its peers'
-		// messages before it counts their silence.
-		events = manager.events.takeItems(events, math.MaxInt)
-		for _, handleEvent := range events {
-			handleEvent()
-		}
-		if isTickDue {
-			manager.handleTick()
-		}
-		manager.finishIteration()
-		select {
-		case <-manager.lifetime.Done():
-			return
-		case <-manager.events.isReady:
-			isTickDue = false
-		case <-manager.deferralTimer.C:
-			isTickDue = false
-			manager.endDeferral()
-		case <-ticker.C:
-			isTickDue = true
-		}
+	startTime := time.Now()
+	for _, handleEvent := range events {
+		handleEvent()
 	}
+	// Events come before the tick, so that a process that was starved of CPU reads its peers'
+	// messages before it counts their silence.
+	if manager.isTickDue {
+		manager.isTickDue = false
+		manager.handleTick()
+	}
+	manager.finishIteration()
+	loopBusyCounter.Add(time.Since(startTime).Seconds())
+	return true
 }
 
 func (manager *Manager) finishIteration() {
@@ -90,8 +76,6 @@ func (manager *Manager) finishIteration() {
 			}
 		})
 	}
-	manager.urgentApplies.dispatchTasks()
-	manager.backgroundApplies.dispatchTasks()
 	manager.scheduleDeferredWork()
 }
 
@@ -126,6 +110,7 @@ func (manager *Manager) handleTick() {
 	}
 	manager.tick++
 	manager.tickPeers()
+	manager.tickTasks()
 	manager.expireEarlyMessages()
 	manager.wakeDeferredReplicas()
 	for replica := range manager.awakeReplicas {
@@ -153,39 +138,8 @@ func (manager *Manager) runSyncer() {
 			return
 		}
 		syncDurationHistogram.Observe(time.Since(startTime).Seconds())
-		manager.events.putItems(callbacks...)
-	}
-}
-
-// applierPool runs the tasks that apply data commands, which may wait for disk reads.
-type applierPool struct {
-	queue        *mailbox[func()]
-	applierCount int
-	// maxTaskCount is the backlog above which another applier is woken.
-	maxTaskCount int
-	// pendingTasks belongs to the event loop.
-	pendingTasks []func()
-}
-
-func (pool *applierPool) dispatchTasks() {
-	if len(pool.pendingTasks) > 0 {
-		pool.queue.putItems(pool.pendingTasks...)
-		clear(pool.pendingTasks)
-		pool.pendingTasks = pool.pendingTasks[:0]
-	}
-}
-
-func (manager *Manager) startAppliers(pool *applierPool) {
-	for range pool.applierCount {
-		manager.tasks.Go(func() {
-			var tasks []func()
-			for manager.waitForItems(pool.queue) {
-				tasks = pool.queue.takeItems(tasks, pool.maxTaskCount)
-				for _, runTask := range tasks {
-					runTask()
-				}
-			}
-		})
+		manager.events.addEvents(callbacks...)
+		manager.ProcessEvents()
 	}
 }
 

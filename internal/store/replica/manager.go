@@ -1,8 +1,8 @@
 // Package replica replicates the ranges of one store with one etcd-Raft group per range.
 //
-// One goroutine, the event loop, owns all Raft state. It writes the logs of all groups in one
-// Pebble batch per iteration and never waits for a sync. A second goroutine syncs the write-ahead
-// log, and a few more apply data commands. An idle group has no timer and sends no message;
+// The event loop, which one goroutine at a time runs, owns all Raft state. It writes the logs of all
+// groups in one Pebble batch per iteration and never waits for a sync. Another goroutine syncs the
+// write-ahead log. Data commands are applied outside the loop. An idle group has no timer and sends no message;
 // failures are detected per store, and only while something is expected from that store.
 //
 // Invariants:
@@ -42,6 +42,8 @@ const DefaultTickInterval = 100 * time.Millisecond
 type Transport interface {
 	// Send queues a batch without blocking. The batch may be lost, delayed or duplicated.
 	Send(batch *pb.RaftBatch)
+	// Flush transmits the queued batches without blocking. It is called outside the event loop, concurrently.
+	Flush()
 	// OpenSnapshotStream connects to ReceiveSnapshot on a store. The stream ends with ctx.
 	OpenSnapshotStream(ctx context.Context, storeID uint64) (SnapshotSender, error)
 }
@@ -82,13 +84,11 @@ type Manager struct {
 	stop     context.CancelCauseFunc
 	tasks    sync.WaitGroup
 
-	events    *mailbox[func()]
+	events    eventQueue
 	syncQueue *mailbox[func()]
-	// Followers apply in bursts at every tick. Work that a caller waits for does not queue behind those.
-	urgentApplies     applierPool
-	backgroundApplies applierPool
-	pins              statePins
-	reports           reportQueue
+	taskState
+	pins    statePins
+	reports reportQueue
 	// The slots are semaphores that bound the memory and the disk traffic of snapshots.
 	outgoingSnapshotSlots chan struct{}
 	incomingSnapshotSlots chan struct{}
@@ -114,7 +114,8 @@ type Manager struct {
 // loopState is the part of a Manager that only the event loop accesses.
 type loopState struct {
 	deferralState
-	tick uint64
+	tick      uint64
+	isTickDue bool
 	// nextID numbers proposals, reads and peer requests. It starts at a random value, so that a
 	// response from before a restart matches nothing.
 	nextID uint64
@@ -150,12 +151,14 @@ func Open(config Config) (*Manager, error) {
 	config.MaxSnapshotBatchBytes = cmp.Or(config.MaxSnapshotBatchBytes, 2<<20)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	manager := &Manager{
-		config:                config,
-		sessionID:             rand.Uint64() | 1,
-		events:                newMailbox[func()](),
-		syncQueue:             newMailbox[func()](),
-		urgentApplies:         applierPool{queue: newMailbox[func()](), applierCount: 8, maxTaskCount: 4},
-		backgroundApplies:     applierPool{queue: newMailbox[func()](), applierCount: 4, maxTaskCount: 64},
+		config:    config,
+		sessionID: rand.Uint64() | 1,
+		events:    eventQueue{standbySignal: make(chan struct{}, 1)},
+		syncQueue: newMailbox[func()](),
+		taskState: taskState{
+			urgentWorkers:     workerPool{queue: newMailbox[func()](), workerCount: 8, maxTaskCount: 4},
+			backgroundWorkers: workerPool{queue: newMailbox[func()](), workerCount: 4, maxTaskCount: 64},
+		},
 		pins:                  statePins{counts: map[*pb.RangeState]int{}},
 		reports:               reportQueue{changed: map[*replica]bool{}, urgent: make(chan struct{}, 1)},
 		outgoingSnapshotSlots: make(chan struct{}, maxOutgoingSnapshotCount),
@@ -166,6 +169,7 @@ func Open(config Config) (*Manager, error) {
 			return bytes.Compare(first.startKey, second.startKey) < 0
 		}),
 		loopState: loopState{
+			deferralState:    deferralState{deferralTimer: time.NewTimer(0)},
 			tick:             1,
 			nextID:           rand.Uint64() >> 1,
 			batch:            config.DB.NewBatch(),
@@ -195,9 +199,9 @@ func Open(config Config) (*Manager, error) {
 func (manager *Manager) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { manager.stop(ErrStopped) })()
 	manager.tasks.Go(manager.runSyncer)
-	manager.startAppliers(&manager.urgentApplies)
-	manager.startAppliers(&manager.backgroundApplies)
-	manager.runEventLoop()
+	manager.startWorkers(&manager.urgentWorkers)
+	manager.startWorkers(&manager.backgroundWorkers)
+	manager.runStandby()
 	manager.tasks.Wait()
 	_ = manager.batch.Close()
 	if cause := context.Cause(manager.lifetime); !errors.Is(cause, ErrStopped) {

@@ -18,6 +18,9 @@ var (
 	readIndexCounter = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "rangefill_raft_read_index_rounds_total", Help: "Leadership confirmations started for batches of reads.",
 	})
+	loopBusyCounter = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "rangefill_raft_event_loop_busy_seconds_total", Help: "Time spent in the event loop. A rate near 1 means that the store is saturated.",
+	})
 	electionCounter = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "rangefill_raft_elections_won_total", Help: "Elections won by this store's replicas.",
 	})

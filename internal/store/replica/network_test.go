@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -53,8 +54,27 @@ func (transport testTransport) Send(batch *pb.RaftBatch) {
 		time.AfterFunc(rand.N(5*testTickInterval), deliverBatch)
 	}
 	if !network.drawFault() {
-		deliverBatch()
+		transport.process.getOutbox(batch.ToStoreId).putItems(deliverBatch)
 	}
+}
+
+func (testTransport) Flush() {}
+
+// getOutbox returns the queue of a goroutine that, like a connection's reader, delivers batches in order.
+func (process *testProcess) getOutbox(storeID uint64) *mailbox[func()] {
+	outbox := process.outboxes[storeID]
+	if outbox == nil {
+		outbox = newMailbox[func()]()
+		process.outboxes[storeID] = outbox
+		go func() {
+			for process.manager.waitForItems(outbox) {
+				for _, deliverBatch := range outbox.takeItems(nil, math.MaxInt) {
+					deliverBatch()
+				}
+			}
+		}()
+	}
+	return outbox
 }
 
 // testStream is one end of a snapshot stream.

@@ -209,17 +209,18 @@ func (manager *Manager) UpdateStores(stores []*pb.StoreAddress) {
 	})
 }
 
-// DeliverBatch accepts a batch from another store without blocking.
+// DeliverBatch accepts a batch from another store, keeps it, and calls ProcessEvents.
 func (manager *Manager) DeliverBatch(batch *pb.RaftBatch) {
 	if batch.ToStoreId != manager.config.StoreID || manager.isDiskStalled.Load() ||
 		manager.pendingBatchCount.Load() >= maxPendingBatchCount {
 		return
 	}
 	manager.pendingBatchCount.Add(1)
-	manager.events.putItems(func() {
+	manager.events.addEvents(func() {
 		manager.pendingBatchCount.Add(-1)
 		manager.handleBatch(batch)
 	})
+	manager.ProcessEvents()
 }
 
 func (manager *Manager) handleBatch(batch *pb.RaftBatch) {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"encoding/binary"
 	"slices"
 
@@ -52,6 +53,7 @@ func (queues *requestQueues) hasRequests() bool {
 
 func (replica *replica) deferRequest(pending *request) {
 	manager := replica.manager
+	pending.replica = replica
 	switch {
 	case replica.isDestroyed:
 		pending.rejectRequest(manager.makeMissingRangeError(replica.rangeID))
@@ -95,7 +97,7 @@ func (replica *replica) advanceRequests() {
 			return false
 		}
 		for _, read := range round.reads {
-			read.results <- requestResult{}
+			read.finishRequest(requestResult{})
 		}
 		return true
 	})
@@ -278,7 +280,13 @@ func (replica *replica) restartReads() {
 func (replica *replica) expireRequests() {
 	tick := replica.manager.tick
 	replica.readRounds = slices.DeleteFunc(replica.readRounds, func(round *readRound) bool {
-		return tick > round.sentTick+requestTimeoutTicks // The callers have timed out.
+		if tick <= round.sentTick+requestTimeoutTicks {
+			return false
+		}
+		for _, read := range round.reads {
+			read.rejectRequest(replica.manager.makeUnavailableError(context.DeadlineExceeded))
+		}
+		return true
 	})
 	// A leader's heartbeats repeat its unconfirmed rounds.
 	if !replica.isLeader.Load() && slices.ContainsFunc(replica.readRounds, func(round *readRound) bool {

@@ -60,9 +60,13 @@ func TestOldDiskDoesNotFollowDeposedLeader(t *testing.T) {
 	cluster.waitUntilQuiescent()
 	oldDisk := cluster.copyDisk(2)
 	// Store 1 is paused while 2 and 3 elect its successor, so it still believes that it leads.
-	resume := make(chan struct{})
+	paused, resume := make(chan struct{}), make(chan struct{})
 	cluster.isolateStore(1)
-	cluster.getProcess(1).manager.events.putItems(func() { <-resume })
+	cluster.getProcess(1).manager.events.putItems(func() {
+		close(paused)
+		<-resume
+	})
+	<-paused
 	count := cluster.incrementCounter(key)
 	cluster.crashStore(2)
 	cluster.crashStore(3)

@@ -355,20 +355,19 @@ func TestLeaderRefusesWritesBeyondItsBacklog(t *testing.T) {
 	cluster.incrementCounter(key)
 	cluster.changeRange(key, cluster.makeTransfer(1))
 	expectedCount, descriptor := cluster.incrementCounter(key), cluster.findRange(key)
-	results := make(chan requestResult, 3*maxBacklogCount)
-	cluster.inspectStore(1, func(manager *Manager) {
+	results, manager := make(chan error, 3*maxBacklogCount), cluster.getProcess(1).manager
+	// Requests that start during an iteration all arrive in the next one.
+	cluster.inspectStore(1, func(*Manager) {
 		for range cap(results) {
-			command := &pb.RaftCommand{Epoch: descriptor.Epoch, Command: &pb.RaftCommand_Data{Data: makeIncrement(key)}}
-			data, _ := encodeCommand(command)
-			manager.replicas[descriptor.RangeId].deferRequest(&request{epoch: descriptor.Epoch, mode: ReadFromLeader, command: command, data: data, results: results})
+			manager.StartProposal(descriptor.MakeHeader(), makeIncrement(key), func(_ *pb.KVResponse, err error) { results <- err })
 		}
 	})
 	overloadCount := 0
 	for range cap(results) {
-		if result := <-results; result.rejection.GetCode() == pb.ErrorCode_ERROR_CODE_OVERLOADED {
+		if err := <-results; pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_OVERLOADED {
 			overloadCount++
 		} else {
-			require.Nil(t, result.rejection)
+			require.NoError(t, err)
 			expectedCount++
 		}
 	}

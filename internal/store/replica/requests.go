@@ -16,8 +16,13 @@ type request struct {
 	mode    ReadMode
 	command *pb.RaftCommand
 	data    []byte
-	results chan requestResult
+	// finish receives the only result, outside the event loop unless isAwaited.
+	finish func(requestResult)
+	// isAwaited means that finish only wakes a goroutine.
+	isAwaited bool
 
+	replica   *replica
+	startTime time.Time
 	startTick uint64
 	// proposalID and term identify a proposal's log entry.
 	proposalID uint64
@@ -31,39 +36,80 @@ type requestResult struct {
 	rejection *pb.Error
 }
 
-// rejectRequest must be the only result of the request.
+// rejectRequest is finishRequest with a rejection.
 func (pending *request) rejectRequest(rejection *pb.Error) {
-	pending.results <- requestResult{rejection: rejection}
+	pending.finishRequest(requestResult{rejection: rejection})
+}
+
+// finishRequest supplies, in the event loop, the only result of the request.
+func (pending *request) finishRequest(result requestResult) {
+	if pending.isAwaited {
+		pending.finish(result)
+		return
+	}
+	manager := pending.replica.manager
+	manager.shortTasks = append(manager.shortTasks, func() { pending.runCallback(result) })
+}
+
+// runCallback is finishRequest outside the event loop.
+func (pending *request) runCallback(result requestResult) {
+	if !pending.isAwaited {
+		result = pending.completeResult(result)
+	}
+	pending.finish(result)
+}
+
+func (pending *request) completeResult(result requestResult) requestResult {
+	durations := proposalDurationHistogram
+	if pending.command == nil {
+		durations = readDurationHistogram
+	}
+	durations.Observe(time.Since(pending.startTime).Seconds())
+	result.replica, result.rejection = pending.replica, pending.replica.addRoutes(result.rejection)
+	return result
 }
 
 func makeUnknownOutcomeError(cause any) *pb.Error {
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "the command may still be applied: %v", cause)
 }
 
-// submitRequest returns within requestTimeoutTicks even if the event loop is blocked.
-func (manager *Manager) submitRequest(ctx context.Context, rangeID uint64, pending *request) requestResult {
+// makeRequestEvent returns the event that submits a request.
+func (manager *Manager) makeRequestEvent(rangeID uint64, pending *request) (event func(), rejection *pb.Error) {
 	replica := manager.findReplica(rangeID)
 	if replica == nil {
-		return requestResult{rejection: manager.makeMissingRangeError(rangeID)}
+		return nil, manager.makeMissingRangeError(rangeID)
 	}
 	if manager.isDiskStalled.Load() {
-		return requestResult{rejection: manager.makeStallError()}
+		return nil, manager.makeStallError()
 	}
-	startTime, durations := time.Now(), proposalDurationHistogram
-	if pending.command == nil {
-		durations = readDurationHistogram
+	pending.startTime = time.Now()
+	return func() { replica.deferRequest(pending) }, nil
+}
+
+// startRequest queues a request for the caller's next ProcessEvents.
+func (manager *Manager) startRequest(rangeID uint64, pending *request) {
+	if event, rejection := manager.makeRequestEvent(rangeID, pending); rejection != nil {
+		pending.finish(requestResult{rejection: rejection})
+	} else {
+		manager.events.addEvents(event)
 	}
-	defer func() { durations.Observe(time.Since(startTime).Seconds()) }()
-	pending.results = make(chan requestResult, 1)
-	manager.events.putItems(func() { replica.deferRequest(pending) })
+}
+
+// submitRequest returns within requestTimeoutTicks even if the event loop is blocked.
+func (manager *Manager) submitRequest(ctx context.Context, rangeID uint64, pending *request) requestResult {
+	event, rejection := manager.makeRequestEvent(rangeID, pending)
+	if rejection != nil {
+		return requestResult{rejection: rejection}
+	}
+	results := make(chan requestResult, 1)
+	pending.finish, pending.isAwaited = func(result requestResult) { results <- result }, true
+	manager.events.putItems(event)
 	timer := time.NewTimer(requestTimeoutTicks * manager.config.TickInterval)
 	defer timer.Stop()
 	var cause error
 	select {
-	case result := <-pending.results:
-		result.replica = replica
-		result.rejection = replica.addRoutes(result.rejection)
-		return result
+	case result := <-results:
+		return pending.completeResult(result)
 	case <-ctx.Done():
 		cause = ctx.Err()
 	case <-timer.C:
@@ -89,6 +135,20 @@ func (manager *Manager) Propose(ctx context.Context, header *pb.RangeHeader, com
 	return result.response, result.rejection.AsError()
 }
 
+// StartProposal implements Ranges.
+func (manager *Manager) StartProposal(header *pb.RangeHeader, command *pb.DataCommand, finish func(*pb.KVResponse, error)) {
+	pending, rejection := makeProposal(&pb.RaftCommand{Epoch: header.GetEpoch(), Command: &pb.RaftCommand_Data{Data: command}})
+	if rejection == nil && commandClass(pending.data[0]) != classTransactional {
+		rejection = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_REQUEST, "command type=%T for range_id=%d is not transactional", command.GetCommand(), header.GetRangeId())
+	}
+	if rejection != nil {
+		finish(nil, rejection)
+		return
+	}
+	pending.finish = func(result requestResult) { finish(result.response, result.rejection.AsError()) }
+	manager.startRequest(header.GetRangeId(), pending)
+}
+
 func (manager *Manager) makeDiskFullError() *pb.Error {
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_DISK_FULL, "the disk of store_id=%d is full", manager.config.StoreID)
 }
@@ -109,12 +169,20 @@ func (manager *Manager) obtainFile(ctx context.Context, header *pb.RangeHeader, 
 	return nil
 }
 
-func (manager *Manager) proposeCommand(ctx context.Context, rangeID uint64, command *pb.RaftCommand) requestResult {
+func makeProposal(command *pb.RaftCommand) (*request, *pb.Error) {
 	data, err := encodeCommand(command)
 	if err != nil {
-		return requestResult{rejection: pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_REQUEST, "encode command: %v", err)}
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_REQUEST, "encode command: %v", err)
 	}
-	return manager.submitRequest(ctx, rangeID, &request{epoch: command.Epoch, mode: ReadFromLeader, command: command, data: data})
+	return &request{epoch: command.Epoch, mode: ReadFromLeader, command: command, data: data}, nil
+}
+
+func (manager *Manager) proposeCommand(ctx context.Context, rangeID uint64, command *pb.RaftCommand) requestResult {
+	pending, rejection := makeProposal(command)
+	if rejection != nil {
+		return requestResult{rejection: rejection}
+	}
+	return manager.submitRequest(ctx, rangeID, pending)
 }
 
 // confirmLeadership returns the local replica and a state that was current during the call, if the
@@ -154,11 +222,26 @@ func (manager *Manager) OpenView(ctx context.Context, header *pb.RangeHeader, mo
 		}
 		replica = result.replica
 	}
+	return replica.openViewAtEpoch(header.GetEpoch(), mode)
+}
+
+// StartRead implements Ranges.
+func (manager *Manager) StartRead(header *pb.RangeHeader, finish func(*View, error)) {
+	manager.startRequest(header.GetRangeId(), &request{epoch: header.GetEpoch(), mode: ReadFromLeader, finish: func(result requestResult) {
+		if result.rejection != nil {
+			finish(nil, result.rejection)
+		} else {
+			finish(result.replica.openViewAtEpoch(header.GetEpoch(), ReadFromLeader))
+		}
+	}})
+}
+
+func (replica *replica) openViewAtEpoch(epoch uint64, mode ReadMode) (*View, error) {
 	view, applied, rejection := replica.openView()
 	if rejection != nil {
 		return nil, rejection
 	}
-	rejection = rangestate.CheckEpoch(applied.state, header.GetEpoch())
+	rejection = rangestate.CheckEpoch(applied.state, epoch)
 	if rejection == nil && applied.freeze != nil && mode != ReadStale {
 		rejection = makeFrozenError(replica.rangeID)
 	}
