@@ -101,7 +101,7 @@ func (machine counterMachine) HasFile(file *pb.FileReference) bool {
 
 func (machine counterMachine) FetchFile(_ context.Context, file *pb.FileReference, storeIDs []uint64) error {
 	for _, storeID := range storeIDs {
-		if data, isPresent := machine.cluster.getStore(storeID).files.Load(file.Name); isPresent && !machine.cluster.isFetchBlocked.Load() {
+		if data, isPresent := machine.cluster.getStore(storeID).files.Load(file.Name); isPresent && data != damagedContents && !machine.cluster.isFetchBlocked.Load() {
 			machine.files.Store(file.Name, data)
 			return nil
 		}
