@@ -27,8 +27,8 @@ type NodeConfig struct {
 	Registration *pb.WorkerRegistration
 	Sizing       owner.Sizing
 	LeaseTTL     time.Duration
-	// ComputeCount is worker.Config.ComputeCount.
-	ComputeCount int
+	// LimitCPU is worker.Config.LimitCPU.
+	LimitCPU func(coreCount float64) (computeCount int)
 	// OnReady, if set, is called whenever the worker has registered under a new lease.
 	OnReady func()
 }
@@ -75,7 +75,7 @@ func runSession(ctx context.Context, config NodeConfig, mirror *queue.Mirror) er
 		return worker.Run(ctx, worker.Config{
 			Runtime: config.Runtime, Metadata: config.Metadata, Mirror: mirror, KV: config.KV,
 			Stores: config.Cluster, Logger: config.Logger, Registration: config.Registration, OnRegistered: config.OnReady,
-			ComputeCount: config.ComputeCount,
+			LimitCPU: config.LimitCPU,
 		}, session.GetLease())
 	})
 	group.Go(func() error {

@@ -5,17 +5,88 @@ import (
 	"fmt"
 	"os"
 	"strconv"
+	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
-// workerNiceness gives a worker about a tenth of the CPU weight of a store or gateway on its host:
-// little enough not to delay them, and enough to renew its lease.
-const workerNiceness = 10
+const (
+	// From Linux 6.12, a waking thread preempts one that has asked for a longer time slice.
+	workerTimeSlice = 30 * time.Millisecond
+	// minSpareShare is the share of the CPU time that must be left over for SCHED_IDLE to be safe.
+	minSpareShare = 0.2
+)
 
-// lowerPriority sets the niceness of the process. Linux keeps one per thread, and a new thread
-// inherits its creator's, so the second pass covers the threads created during the first.
-func lowerPriority() error {
+// priorityController keeps the worker from delaying the stores and gateways on its host.
+//
+// Under SCHED_IDLE, their threads preempt the worker at once. But it then gets almost no time on a
+// saturated host, and could lose its lease. So it is used only while CPU time is left over, and only
+// if the process may leave it again, which takes CAP_SYS_NICE or RLIMIT_NICE.
+type priorityController struct {
+	niceness             int32
+	canLeaveIdle, isIdle bool
+	// The CPU times are those of the previous call of hasSpareCPU.
+	spareSeconds, totalSeconds float64
+}
+
+// lowerPriority must be called first.
+func (controller *priorityController) lowerPriority() error {
+	current, err := unix.SchedGetAttr(0, 0)
+	if err != nil {
+		return fmt.Errorf("get the scheduling policy: %w", err)
+	}
+	controller.niceness = max(current.Nice, workerNiceness)
+	if err := controller.setProcessPolicy(unix.SCHED_NORMAL); err != nil {
+		return err
+	}
+	// Lowering the niceness takes the same privilege as leaving SCHED_IDLE.
+	controller.canLeaveIdle = unix.Setpriority(unix.PRIO_PROCESS, os.Getpid(), int(controller.niceness)-1) == nil
+	return controller.setProcessPolicy(unix.SCHED_NORMAL)
+}
+
+// updatePolicy is called periodically while hasForegroundTraffic, and once afterwards.
+func (controller *priorityController) updatePolicy(hasForegroundTraffic bool) {
+	isIdle := hasForegroundTraffic && controller.canLeaveIdle && controller.hasSpareCPU()
+	if isIdle == controller.isIdle {
+		return
+	}
+	policy := uint32(unix.SCHED_NORMAL)
+	if isIdle {
+		policy = unix.SCHED_IDLE
+	}
+	// After an error some threads may be idle, so the next call without spare CPU must try again.
+	controller.isIdle = controller.setProcessPolicy(policy) != nil || isIdle
+}
+
+// hasSpareCPU examines the CPUs that the process may use, since its previous call. The time of
+// threads with a positive niceness, which include the workers', is spare.
+func (controller *priorityController) hasSpareCPU() bool {
+	var allowed unix.CPUSet
+	fileSystem, err := procfs.NewDefaultFS()
+	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {
+		return false
+	}
+	statistics, err := fileSystem.Stat()
+	if err != nil {
+		return false
+	}
+	var spareSeconds, busySeconds float64
+	for index, times := range statistics.CPU {
+		if allowed.IsSet(int(index)) {
+			spareSeconds += times.Idle + times.Iowait + times.Nice
+			busySeconds += times.User + times.System + times.IRQ + times.SoftIRQ
+		}
+	}
+	totalSeconds := spareSeconds + busySeconds
+	hasSpare := spareSeconds-controller.spareSeconds > minSpareShare*(totalSeconds-controller.totalSeconds)
+	controller.spareSeconds, controller.totalSeconds = spareSeconds, totalSeconds
+	return hasSpare
+}
+
+// setProcessPolicy sets the policy of every thread. A new thread inherits its creator's, so the
+// second pass covers the threads created during the first.
+func (controller *priorityController) setProcessPolicy(policy uint32) error {
 	for range 2 {
 		threads, err := os.ReadDir("/proc/self/task")
 		if err != nil {
@@ -23,11 +94,14 @@ func lowerPriority() error {
 		}
 		for _, thread := range threads {
 			threadID, _ := strconv.Atoi(thread.Name())
-			// EACCES means that the thread is already nicer.
-			if err := unix.Setpriority(unix.PRIO_PROCESS, threadID, workerNiceness); err != nil && !errors.Is(err, unix.ESRCH) && !errors.Is(err, unix.EACCES) {
-				return fmt.Errorf("set the niceness of thread %d: %w", threadID, err)
+			if err := controller.setThreadPolicy(threadID, policy); err != nil && !errors.Is(err, unix.ESRCH) {
+				return fmt.Errorf("set policy=%d and niceness=%d for thread_id=%d: %w", policy, controller.niceness, threadID, err)
 			}
 		}
 	}
 	return nil
+}
+
+func (controller *priorityController) setThreadPolicy(threadID int, policy uint32) error {
+	return unix.SchedSetAttr(threadID, &unix.SchedAttr{Policy: policy, Nice: controller.niceness, Runtime: uint64(workerTimeSlice)}, 0)
 }

@@ -4,7 +4,11 @@ package backfill
 
 import "syscall"
 
-const workerNiceness = 10
+type priorityController struct{}
 
 // lowerPriority sets the niceness of the process.
-func lowerPriority() error { return syscall.Setpriority(syscall.PRIO_PROCESS, 0, workerNiceness) }
+func (*priorityController) lowerPriority() error {
+	return syscall.Setpriority(syscall.PRIO_PROCESS, 0, workerNiceness)
+}
+
+func (*priorityController) updatePolicy(bool) {}

@@ -42,7 +42,7 @@ const (
 	// faults of letting the heap double.
 	garbageCollectionPercent = 50
 
-	storeListRefreshAge = 500 * time.Millisecond
+	storeListRefreshAge = 200 * time.Millisecond
 	storeListMaxAge     = 3 * time.Second
 )
 
@@ -89,7 +89,8 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(garbageCollectionPercent)
 	}
-	if err := lowerPriority(); err != nil {
+	cpu := &cpuLimiter{maxThreadCount: runtime.GOMAXPROCS(0)}
+	if err := cpu.priority.lowerPriority(); err != nil {
 		environment.Logger.Warn("the worker runs at normal CPU priority", "error", err)
 	}
 	listener, err := net.Listen("tcp", environment.Config.ListenAddress)
@@ -108,9 +109,8 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	RunNode(ctx, NodeConfig{
 		Runtime: concurrency.System, Metadata: environment.Meta.KV, KV: client, Cluster: &cluster{Client: environment.Meta},
 		Logger: environment.Logger, Registration: registration, LeaseTTL: environment.Config.LeaseTTL, OnReady: environment.MarkReady,
-		// A quarter of the cores is left for decoding and for the network.
-		ComputeCount: runtime.GOMAXPROCS(0) - runtime.GOMAXPROCS(0)/4,
-		Sizing:       owner.Sizing{CheckpointRowLimit: options.CheckpointRowLimit, SubtaskRowCount: options.SubtaskRowCount, MaxMergeWidth: options.MaxMergeWidth},
+		LimitCPU: cpu.limitCores,
+		Sizing:   owner.Sizing{CheckpointRowLimit: options.CheckpointRowLimit, SubtaskRowCount: options.SubtaskRowCount, MaxMergeWidth: options.MaxMergeWidth},
 	})
 	return nil
 }
@@ -148,7 +148,7 @@ func (cluster *cluster) ListStores(ctx context.Context) ([]*pb.StoreStatus, erro
 	if age >= storeListRefreshAge && age < storeListMaxAge {
 		cluster.listTime = time.Now()
 		go func() {
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), storeListRefreshAge)
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), storeListMaxAge)
 			defer cancel()
 			// After a failure, a later call tries again.
 			_, _ = cluster.refreshStores(ctx)

@@ -39,7 +39,7 @@ func (world *world) startWorker(position int, name string) {
 	node.Go(func() {
 		backfill.RunNode(ctx, backfill.NodeConfig{
 			Runtime: node.process, Metadata: metadata, KV: kvclient.New(node.process, cluster), Cluster: cluster,
-			Logger: world.logger.With("worker", name), Sizing: world.config.Sizing, LeaseTTL: leaseTTL, ComputeCount: 1,
+			Logger: world.logger.With("worker", name), Sizing: world.config.Sizing, LeaseTTL: leaseTTL, LimitCPU: func(float64) int { return 1 },
 			Registration: &pb.WorkerRegistration{Name: name, SlotCount: world.config.SlotCount, SlotBytes: world.config.SlotBytes},
 		})
 	})

@@ -5,48 +5,62 @@ import (
 	"slices"
 	"time"
 
+	"rangefill/internal/backfill/queue"
 	"rangefill/internal/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 
 const (
-	pacingInterval = 250 * time.Millisecond
-	// slotsPerFullShare is the number of claims that a store with a build share of 1 justifies: two
-	// for each unit of background work that it admits at once.
-	slotsPerFullShare = 32
+	pacingInterval = 100 * time.Millisecond
+	// unitsPerFullShare is the number of units of background work that a store with a build share of 1
+	// admits at once. Each unit keeps about slotsPerUnit claims and coresPerUnit worker cores busy.
+	unitsPerFullShare = 16
+	slotsPerUnit      = 8
+	coresPerUnit      = 3
 )
 
-// followStoreBudgets limits the claims to what the stores admit, while any job is active.
+// followStoreBudgets limits the claims and the cores to what the stores admit, while a job runs.
 //
 // Back-pressure alone slows all subtasks equally. They then finish reading together, and sort and
 // write in one burst, which sets the foreground p99. See journal/admission.md.
 func (worker *worker) followStoreBudgets(ctx context.Context) {
+	defer worker.applyPacing(0)
 	mirror := worker.Mirror
-	for {
+	hasRunningJob := func() bool {
+		return slices.ContainsFunc(mirror.GetState().ListJobs(), func(job *queue.Job) bool { return job.Record.State != pb.JobState_JOB_STATE_PAUSED })
+	}
+	for ctx.Err() == nil {
 		mirror.Lock()
-		err := mirror.WaitUntil(ctx, func() bool { return len(mirror.GetState().ListJobs()) > 0 })
+		isRunning := hasRunningJob()
 		mirror.Unlock()
-		if err != nil {
-			return
-		}
-		if stores, err := worker.Stores.ListStores(ctx); err == nil {
-			slotCount := computePacedSlotCount(stores)
+		if !isRunning {
+			worker.applyPacing(0)
 			mirror.Lock()
-			if slotCount != worker.pacedSlotCount {
-				worker.pacedSlotCount, worker.isChanged = slotCount, true
-				mirror.Broadcast()
-			}
+			_ = mirror.WaitUntil(ctx, hasRunningJob)
 			mirror.Unlock()
 		}
-		if concurrency.Sleep(ctx, worker.Runtime, pacingInterval) != nil {
-			return
+		if stores, err := worker.Stores.ListStores(ctx); err == nil {
+			worker.applyPacing(computeAdmittedUnitCount(stores))
 		}
+		_ = concurrency.Sleep(ctx, worker.Runtime, pacingInterval)
 	}
 }
 
-// computePacedSlotCount returns how many claims all workers may hold together, or 0 for no limit.
-// It follows the median store; a few busy stores protect themselves by back-pressure.
-func computePacedSlotCount(stores []*pb.StoreStatus) float64 {
+func (worker *worker) applyPacing(unitCount float64) {
+	mirror := worker.Mirror
+	mirror.Lock()
+	workerCount := max(len(worker.load.workers), 1)
+	if slotCount := unitCount * slotsPerUnit; slotCount != worker.pacedSlotCount {
+		worker.pacedSlotCount, worker.isChanged = slotCount, true
+		mirror.Broadcast()
+	}
+	mirror.Unlock()
+	worker.computeLimit.setMaxCount(worker.LimitCPU(unitCount * coresPerUnit / float64(workerCount)))
+}
+
+// computeAdmittedUnitCount returns how many units all stores admit at once, or 0 for no limit. A
+// subtask needs many stores, so the slower ones count. The slowest quarter relies on back-pressure.
+func computeAdmittedUnitCount(stores []*pb.StoreStatus) float64 {
 	var shares []float64
 	for _, status := range stores {
 		if share := status.Statistics.GetBuildShare(); status.Store.IsAlive && share > 0 {
@@ -54,8 +68,8 @@ func computePacedSlotCount(stores []*pb.StoreStatus) float64 {
 		}
 	}
 	slices.Sort(shares)
-	if len(shares) == 0 || shares[len(shares)/2] == 1 {
+	if len(shares) == 0 || shares[len(shares)/4] == 1 {
 		return 0
 	}
-	return shares[len(shares)/2] * slotsPerFullShare * float64(len(shares))
+	return shares[len(shares)/4] * unitsPerFullShare * float64(len(shares))
 }

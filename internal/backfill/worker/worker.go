@@ -38,8 +38,9 @@ type Config struct {
 	Stores       StoreLister
 	Logger       *slog.Logger
 	Registration *pb.WorkerRegistration
-	// ComputeCount limits the subtasks that sort or merge at once. It is at least 1.
-	ComputeCount int
+	// LimitCPU restricts the process to about coreCount cores, or lifts the limit if coreCount is 0. It
+	// returns how many subtasks may sort or merge at once, at least 1. Calls are not concurrent.
+	LimitCPU func(coreCount float64) (computeCount int)
 	// OnRegistered, if set, is called once the owner can plan with this worker.
 	OnRegistered func()
 }
@@ -60,7 +61,7 @@ type worker struct {
 	lastJobID    uint64
 	// isChanged is set when the fields above need another scheduling pass.
 	isChanged bool
-	// pacedSlotCount is the latest result of computePacedSlotCount.
+	// pacedSlotCount limits the claims of all workers together. 0 = no limit.
 	pacedSlotCount float64
 	load           clusterLoad
 	limiters       [kindCount]rateLimiter
@@ -73,7 +74,7 @@ type subtaskID struct{ jobID, subtaskID uint64 }
 func Run(ctx context.Context, config Config, lease metakv.LeaseID) error {
 	worker := &worker{
 		Config: config, lease: lease, jobs: queue.NewClient(config.Runtime, config.Metadata),
-		computeLimit:    &semaphore{condition: concurrency.NewCondition(config.Runtime), freeCount: config.ComputeCount},
+		computeLimit:    &semaphore{condition: concurrency.NewCondition(config.Runtime), maxCount: config.LimitCPU(0)},
 		requestedClaims: map[subtaskID]bool{}, isChanged: true,
 	}
 	// This replaces the registration of an earlier process with the same name.

@@ -231,5 +231,5 @@ func (controller *Controller) closeWindow(now time.Time, duration time.Duration)
 func (controller *Controller) GetStatistics() (buildShare float64, foregroundP99 time.Duration) {
 	controller.mutex.Lock()
 	defer controller.mutex.Unlock()
-	return controller.policy.budget / maxBudget, controller.policy.recent.getP99()
+	return controller.policy.budget / maxBudget, controller.policy.recent.getQuantile(0.99)
 }

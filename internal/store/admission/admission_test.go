@@ -29,7 +29,7 @@ func (model *loadModel) run(windowCount int, hasDemand bool) (meanUsage float64,
 		meanUsage += observed.usage / float64(windowCount)
 		model.policy.applyWindow(&observed)
 	}
-	return meanUsage, total.getP99()
+	return meanUsage, total.getQuantile(0.99)
 }
 
 func TestPolicyHoldsTheLatencyGuard(t *testing.T) {
@@ -50,7 +50,7 @@ func TestPolicyStartsLowUnderLoadAndHighWithout(t *testing.T) {
 	model := loadModel{newPolicy(), func(float64) time.Duration { return time.Millisecond }}
 	model.run(20, false)
 	require.InDelta(t, initialBudget, model.policy.budget, 0)
-	for range 50 {
+	for range 2 * idleWindowCount {
 		model.policy.applyWindow(&window{})
 	}
 	require.InDelta(t, maxBudget, model.policy.budget, 0)
@@ -64,7 +64,7 @@ func TestBudgetGrowsSlowlyWhileNothingWaits(t *testing.T) {
 	for range 10 {
 		model.policy.applyWindow(&observed)
 	}
-	require.InEpsilon(t, 1.5*initialBudget, model.policy.budget, 0.05)
+	require.InEpsilon(t, 2.5*initialBudget, model.policy.budget, 0.05)
 }
 
 func TestPolicyRecoversWhenLatencyDoesNotDependOnTheBuild(t *testing.T) {
@@ -74,7 +74,7 @@ func TestPolicyRecoversWhenLatencyDoesNotDependOnTheBuild(t *testing.T) {
 	latency *= 10
 	meanUsage, _ := model.run(rebaseWindowCount/2, true)
 	require.GreaterOrEqual(t, meanUsage, minBudget)
-	model.run(3*rebaseWindowCount, true)
+	model.run(2*baselineMeasurementCount, true)
 	require.InDelta(t, maxBudget, model.policy.budget, 0)
 }
 

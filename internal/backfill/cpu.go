@@ -1,0 +1,30 @@
+package backfill
+
+import (
+	"math"
+	"runtime"
+)
+
+// workerNiceness gives a worker about a tenth of the CPU weight of a store or gateway on its host:
+// little enough not to delay them, and enough to renew its lease.
+const workerNiceness = 10
+
+// cpuLimiter paces the whole process, so that decoding, TLS and garbage collection are covered too.
+type cpuLimiter struct {
+	maxThreadCount int
+	priority       priorityController
+}
+
+// limitCores implements worker.Config.LimitCPU.
+func (limiter *cpuLimiter) limitCores(coreCount float64) (computeCount int) {
+	threadCount := limiter.maxThreadCount
+	if coreCount > 0 {
+		threadCount = min(int(math.Ceil(coreCount)), threadCount)
+	}
+	if threadCount != runtime.GOMAXPROCS(0) {
+		runtime.GOMAXPROCS(threadCount)
+	}
+	limiter.priority.updatePolicy(coreCount > 0)
+	// A quarter of the threads is left for decoding and for the network.
+	return threadCount - threadCount/4
+}
