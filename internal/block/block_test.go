@@ -2,6 +2,7 @@ package block
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -14,6 +15,8 @@ import (
 func makeColumn(random *rand.Rand, count int) [][]byte {
 	width, isVariable, hasNulls := random.IntN(80), random.IntN(3) == 0, random.IntN(3) == 0
 	spreadBits, step := random.IntN(65), uint64(random.IntN(3))*random.Uint64()>>random.IntN(64)
+	divisor, symbolCount := []int64{0, 0, 1000, -7}[random.IntN(4)], []byte{0, 0, 10, 16, 17}[random.IntN(5)]
+	isLeftAligned := random.IntN(2) == 0
 	values := make([][]byte, count)
 	for row := range values {
 		if hasNulls && random.IntN(4) == 0 {
@@ -23,9 +26,26 @@ func makeColumn(random *rand.Rand, count int) [][]byte {
 		for len(value) < width+8 {
 			value = binary.BigEndian.AppendUint64(value, uint64(row)*step+random.Uint64()>>(64-spreadBits))
 		}
+		if divisor != 0 {
+			// The last integer follows the one before it, up to an error.
+			predictor := binary.BigEndian.Uint64(value[len(value)-8:])
+			value = binary.BigEndian.AppendUint64(value, uint64(int64(predictor)/divisor)+random.Uint64N(1000))
+		}
+		if symbolCount != 0 {
+			for offset := range value[:len(value)/2] {
+				value[offset] = '0' + value[offset]%symbolCount
+			}
+			// A rare byte is missing from the sampled alphabet.
+			if random.IntN(500) == 0 {
+				value[random.IntN(len(value))] = 'z'
+			}
+		}
 		values[row] = value[len(value)-width:]
 		if isVariable {
-			values[row] = value[:width+random.IntN(8)]
+			values[row] = value[len(value)-width-random.IntN(8):]
+			if isLeftAligned {
+				values[row] = value[:len(values[row])]
+			}
 		}
 	}
 	return values
@@ -73,6 +93,53 @@ func TestDecodeReturnsEncodedRows(t *testing.T) {
 		require.NoError(t, Decode(&decoded, projected))
 		require.Equal(t, [][][]byte{expected[0], expected[8], expected[3]}, getColumns(&decoded))
 	})
+}
+
+func TestAppendKeysKeepsEarlierKeys(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		var actual Rows
+		expected := [][]byte{}
+		for range 4 {
+			rows, columns := makeRows(random, random.IntN(100), 0)
+			require.NoError(t, AppendKeys(&actual.Keys, Encode(nil, rows)))
+			from := random.IntN(rows.Len() + 1)
+			actual.Keys.AppendRange(&rows.Keys, from, rows.Len())
+			expected = slices.Concat(expected, columns[0], columns[0][from:])
+			removedCount := random.IntN(len(expected) + 1)
+			actual.Keys.RemovePrefix(removedCount)
+			expected = append([][]byte{}, expected[removedCount:]...)
+			require.Equal(t, expected, getColumns(&actual)[0])
+		}
+	})
+}
+
+func TestEncodedSizeIsNearEntropy(t *testing.T) {
+	const rowCount = 512
+	random := rand.New(rand.NewPCG(5, 6))
+	appendTimeAndID := func(key []byte, timeMask uint64) []byte {
+		id := random.Uint64N(1 << 27)
+		return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, (id<<13+random.Uint64N(1<<21))^timeMask), id)
+	}
+	for name, test := range map[string]struct {
+		makeKey     func(row int) []byte
+		entropyBits int
+	}{
+		"id that follows a time":            {func(int) []byte { return appendTimeAndID(nil, 0) }, 48},
+		"id that follows a descending time": {func(int) []byte { return appendTimeAndID(nil, 1<<64-1) }, 48},
+		"repeated text before integers": {func(row int) []byte {
+			return appendTimeAndID(fmt.Appendf(nil, "%d@example.com\x00", row/40), 0)
+		}, 48},
+		"hexadecimal text": {func(int) []byte { return fmt.Appendf(nil, "%016x-%016x", random.Uint64(), random.Uint64()) }, 128},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var rows Rows
+			for row := range rowCount {
+				rows.Keys.Append(test.makeKey(row))
+			}
+			require.Less(t, 8*len(Encode(nil, &rows))/rowCount, test.entropyBits+12)
+		})
+	}
 }
 
 func TestRemoveRowsKeepsOtherRows(t *testing.T) {

@@ -32,6 +32,13 @@ func (input *cursor) readVarint() int64 {
 	return int64(value>>1) ^ -int64(value&1)
 }
 
+func (input *cursor) readUint32() uint32 {
+	if data := input.readBytes(4); data != nil {
+		return binary.LittleEndian.Uint32(data)
+	}
+	return 0
+}
+
 // readCount reads a uvarint that must not exceed limit.
 func (input *cursor) readCount(limit int) int {
 	value := input.readUvarint()

@@ -1,0 +1,150 @@
+package block
+
+import (
+	"encoding/binary"
+	"math/bits"
+)
+
+// A prefixed column cuts each value into a head and a tail of one length. It is: the tail length, the
+// 4-byte length of the suffixes, the part of each head after its shared prefix, the packed lengths of
+// those prefixes and suffixes and, unless they are empty, the tails as a packed column.
+const (
+	tailSampleCount = 16
+	// A varying byte of a tail is assumed to take this many sixteenths of a byte.
+	varyingTailByteCost = 12
+	// maxColumnBytes bounds the memory that decoding a column can take.
+	maxColumnBytes = 256 << 20
+)
+
+func getSharedPrefixLength(left, right []byte) int {
+	limit := min(len(left), len(right))
+	if limit < wordBytes {
+		length := 0
+		for length < limit && left[length] == right[length] {
+			length++
+		}
+		return length
+	}
+	// The last word overlaps the one before it.
+	for end := wordBytes; ; end = min(end+wordBytes, limit) {
+		if difference := binary.LittleEndian.Uint64(left[end-wordBytes:end:end]) ^ binary.LittleEndian.Uint64(right[end-wordBytes:end:end]); difference != 0 {
+			return end - wordBytes + bits.TrailingZeros64(difference)/8
+		}
+		if end == limit {
+			return limit
+		}
+	}
+}
+
+// chooseTailLength returns the length that saves the most bytes in a sample: 0, or one that can be
+// packed. A tail starts at a byte that all values share, which marks a fixed layout.
+func chooseTailLength(vector *Vector, offsets []uint32) (tailLength int) {
+	count, maxLength := vector.Len(), uint32(maxPackedWidth)
+	if count < 2 {
+		return 0
+	}
+	for index, end := range offsets[1:] {
+		maxLength = min(maxLength, end-offsets[index])
+	}
+	// Both arrays are indexed by the distance from the end of a value.
+	var suffixStartCounts [maxPackedWidth + 1]int
+	var differences [maxPackedWidth + 1]byte
+	first := vector.At(0)
+	for sample := range tailSampleCount {
+		index := count - 1 - sample*(count-1)/tailSampleCount
+		value := vector.At(index)
+		suffixStartCounts[min(len(value)-getSharedPrefixLength(vector.At(index-1), value), maxPackedWidth)]++
+		for distance := 1; distance <= int(maxLength); distance++ {
+			differences[distance] |= value[len(value)-distance] ^ first[len(first)-distance]
+		}
+	}
+	suffixCount, saving, maxSaving := tailSampleCount, 0, 1
+	for length := 1; length <= int(maxLength); length++ {
+		suffixCount -= suffixStartCounts[length-1]
+		if saving += suffixCount; differences[length] != 0 {
+			saving -= varyingTailByteCost
+		}
+		if (differences[length] == 0 || length == maxPackedWidth) && length >= wordBytes && saving >= maxSaving {
+			tailLength, maxSaving = length, saving
+		}
+	}
+	return tailLength
+}
+
+func (codec *columnCodec) encodePrefixed(destination []byte, vector *Vector) []byte {
+	codec.offsets = vector.AppendOffsets(codec.offsets[:0])
+	count, tailLength := vector.Len(), chooseTailLength(vector, codec.offsets)
+	lengths := resizeValues(&codec.lengths, 2*count)
+	destination = append(destination, encodingPrefixed, byte(tailLength), 0, 0, 0, 0)
+	suffixStart := len(destination)
+	destination = appendSuffixes(destination, lengths, vector.data, codec.offsets, tailLength)
+	binary.LittleEndian.PutUint32(destination[suffixStart-4:], uint32(len(destination)-suffixStart))
+	destination = codec.frame.appendIntegers(codec.frame.appendIntegers(destination, lengths[:count], nil), lengths[count:], nil)
+	if tailLength == 0 {
+		return destination
+	}
+	codec.tails.Reset()
+	tails := codec.tails.ExtendUniform(count, tailLength)
+	for index, end := range codec.offsets[1:] {
+		copy(tails[index*tailLength:], vector.data[int(end)-tailLength:end])
+	}
+	return codec.encodePacked(destination, tails, tailLength)
+}
+
+// appendSuffixes sets lengths to those of all prefixes, followed by those of all suffixes.
+func appendSuffixes(destination []byte, lengths []uint64, data []byte, offsets []uint32, tailLength int) []byte {
+	var previous []byte
+	for index, end := range offsets[1:] {
+		head := data[offsets[index] : int(end)-tailLength]
+		prefixLength := getSharedPrefixLength(previous, head)
+		lengths[index], lengths[len(lengths)/2+index] = uint64(prefixLength), uint64(len(head)-prefixLength)
+		if previous = head; prefixLength < len(head) {
+			destination = append(destination, head[prefixLength:]...)
+		}
+	}
+	return destination
+}
+
+func (codec *columnCodec) decodePrefixed(vector *Vector, input *cursor, count int) {
+	tailLength := input.readCount(maxPackedWidth)
+	suffixes := input.readBytes(int(input.readUint32()))
+	lengths := resizeValues(&codec.lengths, 2*count)
+	prefixLengths, suffixLengths := lengths[:count], lengths[count:]
+	codec.frame.readIntegers(prefixLengths, nil, input)
+	codec.frame.readIntegers(suffixLengths, nil, input)
+	if codec.tails.Reset(); tailLength > 0 && input.readCount(encodingPacked) == encodingPacked {
+		codec.decodePacked(&codec.tails, input, count)
+	}
+	start := len(vector.data)
+	ends, end := vector.extendEnds(count), start
+	var headLength, suffixBytes uint64
+	for index, prefixLength := range prefixLengths {
+		suffixLength := suffixLengths[index]
+		if prefixLength > headLength || suffixLength > uint64(len(suffixes))-suffixBytes || end-start > maxColumnBytes {
+			input.markFailed()
+			return
+		}
+		headLength, suffixBytes = prefixLength+suffixLength, suffixBytes+suffixLength
+		end += int(headLength) + tailLength
+		ends[index] = uint32(end)
+	}
+	if input.hasFailed || len(codec.tails.data) != count*tailLength {
+		input.markFailed()
+		return
+	}
+	joinValues(vector.extendData(end-start), prefixLengths, suffixLengths, suffixes, codec.tails.data, tailLength)
+	vector.finishEnds(count)
+}
+
+func joinValues(output []byte, prefixLengths, suffixLengths []uint64, suffixes, tails []byte, tailLength int) {
+	previousStart, position := 0, 0
+	for index, prefixLength := range prefixLengths {
+		copy(output[position:], output[previousStart:previousStart+int(prefixLength)])
+		previousStart, position = position, position+int(prefixLength)
+		if suffixLength := suffixLengths[index]; suffixLength > 0 {
+			position += copy(output[position:], suffixes[:suffixLength])
+			suffixes = suffixes[suffixLength:]
+		}
+		position += copy(output[position:], tails[index*tailLength:][:tailLength])
+	}
+}
