@@ -31,18 +31,31 @@ const (
 	reasonRepair         reason = "repair"
 	reasonZone           reason = "zone"
 	reasonSplit          reason = "split"
+	reasonSplitLoad      reason = "split_load"
+	reasonSpreadLoad     reason = "spread_load"
 	reasonBalanceReplica reason = "balance_replicas"
 	reasonBalanceLeader  reason = "balance_leaders"
 )
 
-// operation is a split (partCount > 0), a leader transfer (reasonBalanceLeader) or a move to voters.
+// operation is a split (partCount or splitKey), a leader transfer or a move to voters.
 type operation struct {
 	reason    reason
 	route     *pb.RangeRoute
 	partCount int
+	splitKey  []byte
 	voters    []uint64
 	// storeID bears the work: the receiver of the replica or leadership, or the leader that splits.
 	storeID uint64
+}
+
+func (operation *operation) isLeaderTransfer() bool {
+	return operation.reason == reasonBalanceLeader || operation.reason == reasonSpreadLoad
+}
+
+type storeLoad struct {
+	directory.StoreLoad
+	// RequestRate is that of the busy ranges that the store leads.
+	RequestRate int
 }
 
 type plannedStore struct {
@@ -50,9 +63,9 @@ type plannedStore struct {
 	zone         unique.Handle[string]
 	isAvailable  bool
 	pendingCount int
-	total        directory.StoreLoad
+	total        storeLoad
 	// inKeyspace is the load from the keyspace being planned.
-	inKeyspace directory.StoreLoad
+	inKeyspace storeLoad
 }
 
 // planner makes one pass over the directory. It performs no I/O and reads no clock.
@@ -65,6 +78,8 @@ type planner struct {
 	// pending holds the operations by range id that the directory may not show yet. They count as done.
 	pending       map[uint64]*operation
 	shouldBalance bool
+	// rangeLoads holds the busy ranges by id.
+	rangeLoads map[uint64]*pb.RangeLoad
 
 	// stores is indexed by store id. Ids are dense and start at 1.
 	stores          []*plannedStore
@@ -78,6 +93,7 @@ type planner struct {
 }
 
 func (planner *planner) planOperations(snapshot directory.Snapshot, stores []registry.Store) {
+	planner.rangeLoads = collectRangeLoads(stores)
 	planner.stores = make([]*plannedStore, len(stores)+1)
 	for _, store := range stores {
 		planned := &plannedStore{
@@ -102,7 +118,7 @@ func (planner *planner) planOperations(snapshot directory.Snapshot, stores []reg
 			keyspaces = append(keyspaces, nil)
 		}
 		keyspaces[len(keyspaces)-1] = append(keyspaces[len(keyspaces)-1], entry)
-		planner.addLoad(entry, 1, func(store *plannedStore) *directory.StoreLoad { return &store.total })
+		planner.addLoad(entry, 1, func(store *plannedStore) *storeLoad { return &store.total })
 	}
 	// Repairs are planned for all keyspaces before balancing may use a store's budget.
 	for _, entries := range keyspaces {
@@ -126,14 +142,15 @@ func (planner *planner) findStore(storeID uint64) *plannedStore {
 }
 
 // addLoad adds sign times the range, as it will be after its pending operation, to the selected loads.
-func (planner *planner) addLoad(entry *directory.Entry, sign int, selectLoad func(*plannedStore) *directory.StoreLoad) {
+func (planner *planner) addLoad(entry *directory.Entry, sign int, selectLoad func(*plannedStore) *storeLoad) {
 	leaderStoreID := entry.Report.Route.LeaderStoreId
 	operation := planner.pending[entry.GetRange().RangeId]
-	if operation != nil && operation.reason == reasonBalanceLeader {
+	if operation != nil && operation.isLeaderTransfer() {
 		leaderStoreID = operation.storeID
 	}
 	if leader := planner.findStore(leaderStoreID); leader != nil {
 		selectLoad(leader).LeaderCount += sign
+		selectLoad(leader).RequestRate += sign * int(planner.rangeLoads[entry.GetRange().RangeId].GetRequestsPerSecond())
 	}
 	if operation != nil && operation.voters != nil {
 		for _, storeID := range operation.voters {
@@ -147,10 +164,10 @@ func (planner *planner) addLoad(entry *directory.Entry, sign int, selectLoad fun
 }
 
 func (planner *planner) planKeyspace(entries []*directory.Entry, planRange func(*directory.Entry) *operation) {
-	selectTotal := func(store *plannedStore) *directory.StoreLoad { return &store.total }
-	selectKeyspace := func(store *plannedStore) *directory.StoreLoad { return &store.inKeyspace }
+	selectTotal := func(store *plannedStore) *storeLoad { return &store.total }
+	selectKeyspace := func(store *plannedStore) *storeLoad { return &store.inKeyspace }
 	for _, store := range planner.stores[1:] {
-		store.inKeyspace = directory.StoreLoad{}
+		store.inKeyspace = storeLoad{}
 	}
 	for _, entry := range entries {
 		planner.addLoad(entry, 1, selectKeyspace)
@@ -304,8 +321,8 @@ func isImbalanced(sourceInKeyspace, targetInKeyspace, sourceTotal, targetTotal i
 		sourceInKeyspace > targetInKeyspace && sourceTotal-targetTotal >= max(3, sourceTotal/10)
 }
 
-// planBalancing spreads a healthy range over zones, or moves a replica or its leadership to a store
-// with fewer.
+// planBalancing relieves a healthy range that is busy, spreads it over zones, or moves a replica or
+// its leadership to a store with fewer.
 func (planner *planner) planBalancing(entry *directory.Entry) *operation {
 	descriptor := entry.GetRange()
 	if rangeadmin.IsMoving(descriptor) || slices.ContainsFunc(descriptor.Replicas, func(replica *pb.Replica) bool {
@@ -313,8 +330,14 @@ func (planner *planner) planBalancing(entry *directory.Entry) *operation {
 	}) {
 		return nil
 	}
+	load := planner.rangeLoads[descriptor.RangeId]
+	if load != nil {
+		if operation := planner.planBusyRange(entry, load); operation != nil {
+			return operation
+		}
+	}
 	operation := planner.planReplicaMove(descriptor)
-	if operation == nil {
+	if operation == nil && load == nil {
 		operation = planner.planLeaderTransfer(entry.Report.Route)
 	}
 	if operation != nil && planner.now.Sub(entry.ChangeTime) < balanceCooldown {

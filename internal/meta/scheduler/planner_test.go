@@ -78,7 +78,7 @@ func (model *model) applyUntilConverged(t require.TestingT) (moveCount int) {
 				route.Range.Replicas = makeReplicas(operation.voters)
 				moveCount++
 			}
-			if operation.reason == reasonBalanceLeader || route.Range.FindReplica(route.LeaderStoreId) == nil {
+			if operation.isLeaderTransfer() || route.Range.FindReplica(route.LeaderStoreId) == nil {
 				route.LeaderStoreId = operation.storeID
 			}
 			model.directory.Update([]*pb.RangeReport{{Route: route}}, model.now)

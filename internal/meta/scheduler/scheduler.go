@@ -1,4 +1,4 @@
-// Package scheduler keeps ranges small, fully replicated, spread over zones and balanced, and
+// Package scheduler keeps ranges small, fully replicated, spread over zones and balanced by count and load, and
 // decides when a store is lost.
 //
 // Invariants:
@@ -104,12 +104,15 @@ func (scheduler *Scheduler) Run(ctx context.Context) {
 		scheduler.mutex.Unlock()
 		snapshot := scheduler.config.Directory.TakeSnapshot()
 		currentStoreVersion, _ := scheduler.config.Registry.GetAddresses(storeVersion)
+		stores := scheduler.config.Registry.ListStores()
+		// Loads have no version.
+		hasWork = hasWork || len(collectRangeLoads(stores)) > 0 && time.Since(lastPassTime) > loadCooldown/4
 		if !hasWork && snapshot.Version == directoryVersion && currentStoreVersion == storeVersion && time.Since(lastPassTime) < idlePassInterval {
 			continue
 		}
 		directoryVersion, storeVersion, lastPassTime = snapshot.Version, currentStoreVersion, time.Now()
 		pass := planner{options: scheduler.config.Options, now: lastPassTime, pending: pending, shouldBalance: time.Since(startTime) > warmUpDuration}
-		pass.planOperations(snapshot, scheduler.config.Registry.ListStores())
+		pass.planOperations(snapshot, stores)
 		passSeconds.Observe(time.Since(lastPassTime).Seconds())
 		interval = max(minPassInterval, passDutyDivisor*time.Since(lastPassTime))
 		hasWork = pass.hasDeferredWork || len(pass.pending) > 0
@@ -156,7 +159,9 @@ func (scheduler *Scheduler) executeOperation(ctx context.Context, operation *ope
 	switch admin, route := scheduler.config.Admin, current[0].Route; operation.reason {
 	case reasonSplit:
 		_, err = admin.SplitEvenly(ctx, route, operation.partCount)
-	case reasonBalanceLeader:
+	case reasonSplitLoad:
+		_, err = admin.Split(ctx, route, [][]byte{operation.splitKey})
+	case reasonBalanceLeader, reasonSpreadLoad:
 		err = admin.TransferLeader(ctx, route, operation.storeID)
 	default:
 		_, err = admin.ChangeReplicas(ctx, route, operation.voters)

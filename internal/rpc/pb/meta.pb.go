@@ -384,7 +384,9 @@ type StoreStatistics struct {
 	BuildShare                float64 `protobuf:"fixed64,7,opt,name=build_share,json=buildShare,proto3" json:"build_share,omitempty"`
 	ForegroundP99Microseconds uint64  `protobuf:"varint,8,opt,name=foreground_p99_microseconds,json=foregroundP99Microseconds,proto3" json:"foreground_p99_microseconds,omitempty"`
 	// Stores on one host with the same device share their available bytes.
-	DeviceId      string `protobuf:"bytes,15,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
+	DeviceId string `protobuf:"bytes,15,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
+	// The busy ranges that the store has led in the last few seconds.
+	RangeLoads    []*RangeLoad `protobuf:"bytes,14,rep,name=range_loads,json=rangeLoads,proto3" json:"range_loads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -482,6 +484,74 @@ func (x *StoreStatistics) GetDeviceId() string {
 	return ""
 }
 
+func (x *StoreStatistics) GetRangeLoads() []*RangeLoad {
+	if x != nil {
+		return x.RangeLoads
+	}
+	return nil
+}
+
+type RangeLoad struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	RangeId           uint64                 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	RequestsPerSecond uint64                 `protobuf:"varint,2,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
+	// Unset if no key divides the requests.
+	SplitKey      []byte `protobuf:"bytes,3,opt,name=split_key,json=splitKey,proto3" json:"split_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangeLoad) Reset() {
+	*x = RangeLoad{}
+	mi := &file_meta_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeLoad) ProtoMessage() {}
+
+func (x *RangeLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeLoad.ProtoReflect.Descriptor instead.
+func (*RangeLoad) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RangeLoad) GetRangeId() uint64 {
+	if x != nil {
+		return x.RangeId
+	}
+	return 0
+}
+
+func (x *RangeLoad) GetRequestsPerSecond() uint64 {
+	if x != nil {
+		return x.RequestsPerSecond
+	}
+	return 0
+}
+
+func (x *RangeLoad) GetSplitKey() []byte {
+	if x != nil {
+		return x.SplitKey
+	}
+	return nil
+}
+
 type HeartbeatRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	StoreId      uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
@@ -501,7 +571,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_meta_proto_msgTypes[6]
+	mi := &file_meta_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +583,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[6]
+	mi := &file_meta_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +596,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{6}
+	return file_meta_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HeartbeatRequest) GetStoreId() uint64 {
@@ -595,7 +665,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +677,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +690,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{7}
+	return file_meta_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HeartbeatResponse) GetIsRetired() bool {
@@ -675,7 +745,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +757,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +770,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{8}
+	return file_meta_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoreStatus) GetStore() *StoreAddress {
@@ -727,7 +797,7 @@ type ListStoresResponse struct {
 
 func (x *ListStoresResponse) Reset() {
 	*x = ListStoresResponse{}
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +809,7 @@ func (x *ListStoresResponse) String() string {
 func (*ListStoresResponse) ProtoMessage() {}
 
 func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +822,7 @@ func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoresResponse.ProtoReflect.Descriptor instead.
 func (*ListStoresResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{9}
+	return file_meta_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListStoresResponse) GetStores() []*StoreStatus {
@@ -782,7 +852,7 @@ type LookupRangesRequest struct {
 
 func (x *LookupRangesRequest) Reset() {
 	*x = LookupRangesRequest{}
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +864,7 @@ func (x *LookupRangesRequest) String() string {
 func (*LookupRangesRequest) ProtoMessage() {}
 
 func (x *LookupRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +877,7 @@ func (x *LookupRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRangesRequest.ProtoReflect.Descriptor instead.
 func (*LookupRangesRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{10}
+	return file_meta_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LookupRangesRequest) GetSpan() *Span {
@@ -850,7 +920,7 @@ type LookupRangesResponse struct {
 
 func (x *LookupRangesResponse) Reset() {
 	*x = LookupRangesResponse{}
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +932,7 @@ func (x *LookupRangesResponse) String() string {
 func (*LookupRangesResponse) ProtoMessage() {}
 
 func (x *LookupRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +945,7 @@ func (x *LookupRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRangesResponse.ProtoReflect.Descriptor instead.
 func (*LookupRangesResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{11}
+	return file_meta_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LookupRangesResponse) GetRanges() []*RangeReport {
@@ -913,7 +983,7 @@ type CreateKeyspaceRequest struct {
 
 func (x *CreateKeyspaceRequest) Reset() {
 	*x = CreateKeyspaceRequest{}
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +995,7 @@ func (x *CreateKeyspaceRequest) String() string {
 func (*CreateKeyspaceRequest) ProtoMessage() {}
 
 func (x *CreateKeyspaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1008,7 @@ func (x *CreateKeyspaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyspaceRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyspaceRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{12}
+	return file_meta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CreateKeyspaceRequest) GetKeyspaceId() uint32 {
@@ -971,7 +1041,7 @@ type PollStoresRequest struct {
 
 func (x *PollStoresRequest) Reset() {
 	*x = PollStoresRequest{}
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1053,7 @@ func (x *PollStoresRequest) String() string {
 func (*PollStoresRequest) ProtoMessage() {}
 
 func (x *PollStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1066,7 @@ func (x *PollStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollStoresRequest.ProtoReflect.Descriptor instead.
 func (*PollStoresRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{13}
+	return file_meta_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PollStoresRequest) GetStoreListVersion() uint64 {
@@ -1017,7 +1087,7 @@ type PollStoresResponse struct {
 
 func (x *PollStoresResponse) Reset() {
 	*x = PollStoresResponse{}
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1099,7 @@ func (x *PollStoresResponse) String() string {
 func (*PollStoresResponse) ProtoMessage() {}
 
 func (x *PollStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1112,7 @@ func (x *PollStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollStoresResponse.ProtoReflect.Descriptor instead.
 func (*PollStoresResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{14}
+	return file_meta_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PollStoresResponse) GetStoreListVersion() uint64 {
@@ -1068,7 +1138,7 @@ type RemoveStoreRequest struct {
 
 func (x *RemoveStoreRequest) Reset() {
 	*x = RemoveStoreRequest{}
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1150,7 @@ func (x *RemoveStoreRequest) String() string {
 func (*RemoveStoreRequest) ProtoMessage() {}
 
 func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1163,7 @@ func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
 func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{15}
+	return file_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RemoveStoreRequest) GetName() string {
@@ -1114,7 +1184,7 @@ type RemoveStoreResponse struct {
 
 func (x *RemoveStoreResponse) Reset() {
 	*x = RemoveStoreResponse{}
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1196,7 @@ func (x *RemoveStoreResponse) String() string {
 func (*RemoveStoreResponse) ProtoMessage() {}
 
 func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1209,7 @@ func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreResponse.ProtoReflect.Descriptor instead.
 func (*RemoveStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16}
+	return file_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RemoveStoreResponse) GetIsLost() bool {
@@ -1193,7 +1263,7 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x1b\n" +
 	"\trow_count\x18\x03 \x01(\x04R\browCount\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\"\xf1\x02\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\"\xa8\x03\n" +
 	"\x0fStoreStatistics\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\x12#\n" +
@@ -1205,7 +1275,13 @@ const file_meta_proto_rawDesc = "" +
 	"\vbuild_share\x18\a \x01(\x01R\n" +
 	"buildShare\x12>\n" +
 	"\x1bforeground_p99_microseconds\x18\b \x01(\x04R\x19foregroundP99Microseconds\x12\x1b\n" +
-	"\tdevice_id\x18\x0f \x01(\tR\bdeviceId\"\xb0\x02\n" +
+	"\tdevice_id\x18\x0f \x01(\tR\bdeviceId\x125\n" +
+	"\vrange_loads\x18\x0e \x03(\v2\x14.rangefill.RangeLoadR\n" +
+	"rangeLoads\"s\n" +
+	"\tRangeLoad\x12\x19\n" +
+	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12.\n" +
+	"\x13requests_per_second\x18\x02 \x01(\x04R\x11requestsPerSecond\x12\x1b\n" +
+	"\tsplit_key\x18\x03 \x01(\fR\bsplitKey\"\xb0\x02\n" +
 	"\x10HeartbeatRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12#\n" +
 	"\rdisk_sequence\x18\x02 \x01(\x04R\fdiskSequence\x12:\n" +
@@ -1284,7 +1360,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 	return file_meta_proto_rawDescData
 }
 
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_meta_proto_goTypes = []any{
 	(*TimestampRequest)(nil),      // 0: rangefill.TimestampRequest
 	(*TimestampResponse)(nil),     // 1: rangefill.TimestampResponse
@@ -1292,52 +1368,54 @@ var file_meta_proto_goTypes = []any{
 	(*RegisterStoreResponse)(nil), // 3: rangefill.RegisterStoreResponse
 	(*RangeReport)(nil),           // 4: rangefill.RangeReport
 	(*StoreStatistics)(nil),       // 5: rangefill.StoreStatistics
-	(*HeartbeatRequest)(nil),      // 6: rangefill.HeartbeatRequest
-	(*HeartbeatResponse)(nil),     // 7: rangefill.HeartbeatResponse
-	(*StoreStatus)(nil),           // 8: rangefill.StoreStatus
-	(*ListStoresResponse)(nil),    // 9: rangefill.ListStoresResponse
-	(*LookupRangesRequest)(nil),   // 10: rangefill.LookupRangesRequest
-	(*LookupRangesResponse)(nil),  // 11: rangefill.LookupRangesResponse
-	(*CreateKeyspaceRequest)(nil), // 12: rangefill.CreateKeyspaceRequest
-	(*PollStoresRequest)(nil),     // 13: rangefill.PollStoresRequest
-	(*PollStoresResponse)(nil),    // 14: rangefill.PollStoresResponse
-	(*RemoveStoreRequest)(nil),    // 15: rangefill.RemoveStoreRequest
-	(*RemoveStoreResponse)(nil),   // 16: rangefill.RemoveStoreResponse
-	(*RangeRoute)(nil),            // 17: rangefill.RangeRoute
-	(*StoreAddress)(nil),          // 18: rangefill.StoreAddress
-	(*Span)(nil),                  // 19: rangefill.Span
-	(*Empty)(nil),                 // 20: rangefill.Empty
+	(*RangeLoad)(nil),             // 6: rangefill.RangeLoad
+	(*HeartbeatRequest)(nil),      // 7: rangefill.HeartbeatRequest
+	(*HeartbeatResponse)(nil),     // 8: rangefill.HeartbeatResponse
+	(*StoreStatus)(nil),           // 9: rangefill.StoreStatus
+	(*ListStoresResponse)(nil),    // 10: rangefill.ListStoresResponse
+	(*LookupRangesRequest)(nil),   // 11: rangefill.LookupRangesRequest
+	(*LookupRangesResponse)(nil),  // 12: rangefill.LookupRangesResponse
+	(*CreateKeyspaceRequest)(nil), // 13: rangefill.CreateKeyspaceRequest
+	(*PollStoresRequest)(nil),     // 14: rangefill.PollStoresRequest
+	(*PollStoresResponse)(nil),    // 15: rangefill.PollStoresResponse
+	(*RemoveStoreRequest)(nil),    // 16: rangefill.RemoveStoreRequest
+	(*RemoveStoreResponse)(nil),   // 17: rangefill.RemoveStoreResponse
+	(*RangeRoute)(nil),            // 18: rangefill.RangeRoute
+	(*StoreAddress)(nil),          // 19: rangefill.StoreAddress
+	(*Span)(nil),                  // 20: rangefill.Span
+	(*Empty)(nil),                 // 21: rangefill.Empty
 }
 var file_meta_proto_depIdxs = []int32{
-	17, // 0: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
-	5,  // 1: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
-	4,  // 2: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
-	18, // 3: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
-	18, // 4: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
-	5,  // 5: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
-	8,  // 6: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
-	19, // 7: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
-	4,  // 8: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
-	18, // 9: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
-	2,  // 10: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
-	6,  // 11: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
-	20, // 12: rangefill.Meta.ListStores:input_type -> rangefill.Empty
-	10, // 13: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
-	12, // 14: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
-	13, // 15: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
-	15, // 16: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
-	3,  // 17: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
-	7,  // 18: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
-	9,  // 19: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
-	11, // 20: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
-	20, // 21: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
-	14, // 22: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
-	16, // 23: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
-	17, // [17:24] is the sub-list for method output_type
-	10, // [10:17] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	18, // 0: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
+	6,  // 1: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
+	5,  // 2: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
+	4,  // 3: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
+	19, // 4: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
+	19, // 5: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
+	5,  // 6: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
+	9,  // 7: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
+	20, // 8: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
+	4,  // 9: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
+	19, // 10: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
+	2,  // 11: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
+	7,  // 12: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
+	21, // 13: rangefill.Meta.ListStores:input_type -> rangefill.Empty
+	11, // 14: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
+	13, // 15: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
+	14, // 16: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
+	16, // 17: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
+	3,  // 18: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
+	8,  // 19: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
+	10, // 20: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
+	12, // 21: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
+	21, // 22: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
+	15, // 23: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
+	17, // 24: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
+	18, // [18:25] is the sub-list for method output_type
+	11, // [11:18] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -1352,7 +1430,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

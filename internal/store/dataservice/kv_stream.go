@@ -40,6 +40,7 @@ func (service *Service) ServeKV(ctx context.Context, connection *rpc.FrameConn) 
 		request := new(pb.KVRequest)
 		err := request.UnmarshalVT(frame)
 		if err == nil {
+			service.loads.recordRequest(request)
 			session.startRequest(ctx, request)
 		}
 		return err

@@ -62,6 +62,7 @@ type Service struct {
 	ranges    replica.Ranges
 	safePoint atomic.Uint64
 	lockWaits lockWaitTable
+	loads     loadTracker
 	// repairs is lossy: the next read of a damaged file requests its repair again.
 	repairs      chan repairRequest
 	warningLimit rate.Sometimes
@@ -121,9 +122,10 @@ func (service *Service) SetSafePoint(safePoint uint64) {
 	service.safePoint.Store(safePoint)
 }
 
-// FillStatistics sets the disk space, the build's share and the foreground latency. It also sets
+// FillStatistics sets the disk space, the build's share and the foreground load. It also sets
 // is_disk_full if the store refuses bulk data.
 func (service *Service) FillStatistics(statistics *pb.StoreStatistics) {
+	statistics.RangeLoads = service.loads.getLoads(time.Now())
 	buildShare, foregroundP99 := service.admission.GetStatistics()
 	statistics.BuildShare, statistics.ForegroundP99Microseconds = buildShare, uint64(foregroundP99.Microseconds())
 	if info, err := service.config.FS.Stat(service.config.Directory); err == nil {
