@@ -39,6 +39,7 @@ type Transport interface {
 		onResponse func(*pb.ReadFilesResponse) error) error
 	DeleteRuns(ctx context.Context, storeID uint64, request *pb.DeleteRunsRequest) (*pb.BulkResponse, error)
 	SampleRows(ctx context.Context, storeID uint64, request *pb.SampleRowsRequest) (*pb.SampleRowsResponse, error)
+	ProbeLocks(ctx context.Context, storeID uint64, request *pb.ProbeLocksRequest) (*pb.ProbeLocksResponse, error)
 	Ingest(ctx context.Context, storeID uint64, request *pb.IngestRequest) (*pb.BulkResponse, error)
 	Seal(ctx context.Context, storeID uint64, request *pb.SealRequest) (*pb.BulkResponse, error)
 	ChecksumRanges(ctx context.Context, storeID uint64, request *pb.ChecksumRangesRequest) (*pb.ChecksumRangesResponse, error)

@@ -72,6 +72,10 @@ func (transport *grpcTransport) SampleRows(ctx context.Context, storeID uint64, 
 	return callBulk(ctx, transport, storeID, request, pb.BulkClient.SampleRows)
 }
 
+func (transport *grpcTransport) ProbeLocks(ctx context.Context, storeID uint64, request *pb.ProbeLocksRequest) (*pb.ProbeLocksResponse, error) {
+	return callBulk(ctx, transport, storeID, request, pb.BulkClient.ProbeLocks)
+}
+
 func (transport *grpcTransport) Ingest(ctx context.Context, storeID uint64, request *pb.IngestRequest) (*pb.BulkResponse, error) {
 	return callBulk(ctx, transport, storeID, request, pb.BulkClient.Ingest)
 }

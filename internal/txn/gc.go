@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -26,9 +27,9 @@ const (
 	RetiredKeyspacePrefix = "gc/retired-keyspaces/"
 
 	minCollectionInterval = 500 * time.Millisecond
-	// A sweep wakes every range, so it pauses for intervalPerRange each, once per pacedRangeCount.
-	intervalPerRange    = 2 * time.Millisecond
-	pacedRangeCount     = 64
+	// A sweep pauses for intervalPerRange each, once per probedRangeCount.
+	intervalPerRange    = 500 * time.Microsecond
+	probedRangeCount    = 8192
 	lockScanParallelism = 16
 	lockScanTimeout     = time.Minute
 )
@@ -162,12 +163,14 @@ func (collector *garbageCollector) sweepKeyspaces(ctx context.Context, sweep *lo
 			group.Go(func() error { return err })
 			break
 		}
-		for _, piece := range pieces {
-			if rangeCount++; isPaced && rangeCount%pacedRangeCount == 0 {
+		for page := range slices.Chunk(pieces, probedRangeCount) {
+			if rangeCount += len(page); isPaced && len(page) == probedRangeCount {
 				// If ctx has ended, resolveSpan reports it.
-				_ = concurrency.Sleep(ctx, collector.kv.GetRuntime(), pacedRangeCount*intervalPerRange)
+				_ = concurrency.Sleep(ctx, collector.kv.GetRuntime(), probedRangeCount*intervalPerRange)
 			}
-			group.Go(func() error { return ignoreDroppedKeyspace(sweep.resolveSpan(ctx, piece.Span)) })
+			for _, piece := range collector.kv.RemoveLockFreePieces(ctx, page, sweep.maxTimestamp) {
+				group.Go(func() error { return ignoreDroppedKeyspace(sweep.resolveSpan(ctx, piece.Span)) })
+			}
 		}
 	}
 	return rangeCount, group.Wait()

@@ -317,6 +317,10 @@ func (client *clusterClient) Seal(ctx context.Context, storeID uint64, request *
 	})
 }
 
+func (client *clusterClient) ProbeLocks(context.Context, uint64, *pb.ProbeLocksRequest) (*pb.ProbeLocksResponse, error) {
+	return nil, errors.ErrUnsupported
+}
+
 func (client *clusterClient) ChecksumRanges(context.Context, uint64, *pb.ChecksumRangesRequest) (*pb.ChecksumRangesResponse, error) {
 	return nil, errors.ErrUnsupported
 }

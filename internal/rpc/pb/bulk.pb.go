@@ -69,6 +69,112 @@ func (FileKind) EnumDescriptor() ([]byte, []int) {
 	return file_bulk_proto_rawDescGZIP(), []int{0}
 }
 
+type ProbeLocksRequest struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Ranges       []*RangeHeader         `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	MaxTimestamp uint64                 `protobuf:"varint,2,opt,name=max_timestamp,json=maxTimestamp,proto3" json:"max_timestamp,omitempty"`
+	// Another store that has taken over the address does not answer, or it could count twice in a quorum.
+	StoreId       uint64 `protobuf:"varint,3,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeLocksRequest) Reset() {
+	*x = ProbeLocksRequest{}
+	mi := &file_bulk_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeLocksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeLocksRequest) ProtoMessage() {}
+
+func (x *ProbeLocksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulk_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeLocksRequest.ProtoReflect.Descriptor instead.
+func (*ProbeLocksRequest) Descriptor() ([]byte, []int) {
+	return file_bulk_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ProbeLocksRequest) GetRanges() []*RangeHeader {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *ProbeLocksRequest) GetMaxTimestamp() uint64 {
+	if x != nil {
+		return x.MaxTimestamp
+	}
+	return 0
+}
+
+func (x *ProbeLocksRequest) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+type ProbeLocksResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One per range. True if the replica is settled and has no lock that started at or before max_timestamp.
+	AreLockFree   []bool `protobuf:"varint,1,rep,packed,name=are_lock_free,json=areLockFree,proto3" json:"are_lock_free,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeLocksResponse) Reset() {
+	*x = ProbeLocksResponse{}
+	mi := &file_bulk_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeLocksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeLocksResponse) ProtoMessage() {}
+
+func (x *ProbeLocksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bulk_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeLocksResponse.ProtoReflect.Descriptor instead.
+func (*ProbeLocksResponse) Descriptor() ([]byte, []int) {
+	return file_bulk_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ProbeLocksResponse) GetAreLockFree() []bool {
+	if x != nil {
+		return x.AreLockFree
+	}
+	return nil
+}
+
 // RangeSpan is a span within one range.
 type RangeSpan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -80,7 +186,7 @@ type RangeSpan struct {
 
 func (x *RangeSpan) Reset() {
 	*x = RangeSpan{}
-	mi := &file_bulk_proto_msgTypes[0]
+	mi := &file_bulk_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -92,7 +198,7 @@ func (x *RangeSpan) String() string {
 func (*RangeSpan) ProtoMessage() {}
 
 func (x *RangeSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[0]
+	mi := &file_bulk_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -105,7 +211,7 @@ func (x *RangeSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeSpan.ProtoReflect.Descriptor instead.
 func (*RangeSpan) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{0}
+	return file_bulk_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RangeSpan) GetHeader() *RangeHeader {
@@ -133,7 +239,7 @@ type BulkResponse struct {
 
 func (x *BulkResponse) Reset() {
 	*x = BulkResponse{}
-	mi := &file_bulk_proto_msgTypes[1]
+	mi := &file_bulk_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -145,7 +251,7 @@ func (x *BulkResponse) String() string {
 func (*BulkResponse) ProtoMessage() {}
 
 func (x *BulkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[1]
+	mi := &file_bulk_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -158,7 +264,7 @@ func (x *BulkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BulkResponse.ProtoReflect.Descriptor instead.
 func (*BulkResponse) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{1}
+	return file_bulk_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BulkResponse) GetError() *Error {
@@ -184,7 +290,7 @@ type RangeResult struct {
 
 func (x *RangeResult) Reset() {
 	*x = RangeResult{}
-	mi := &file_bulk_proto_msgTypes[2]
+	mi := &file_bulk_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -196,7 +302,7 @@ func (x *RangeResult) String() string {
 func (*RangeResult) ProtoMessage() {}
 
 func (x *RangeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[2]
+	mi := &file_bulk_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -209,7 +315,7 @@ func (x *RangeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeResult.ProtoReflect.Descriptor instead.
 func (*RangeResult) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{2}
+	return file_bulk_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RangeResult) GetError() *Error {
@@ -235,7 +341,7 @@ type ScanBlocksRequest struct {
 
 func (x *ScanBlocksRequest) Reset() {
 	*x = ScanBlocksRequest{}
-	mi := &file_bulk_proto_msgTypes[3]
+	mi := &file_bulk_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -247,7 +353,7 @@ func (x *ScanBlocksRequest) String() string {
 func (*ScanBlocksRequest) ProtoMessage() {}
 
 func (x *ScanBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[3]
+	mi := &file_bulk_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -260,7 +366,7 @@ func (x *ScanBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanBlocksRequest.ProtoReflect.Descriptor instead.
 func (*ScanBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{3}
+	return file_bulk_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ScanBlocksRequest) GetTimestamp() uint64 {
@@ -310,7 +416,7 @@ type RowBlock struct {
 
 func (x *RowBlock) Reset() {
 	*x = RowBlock{}
-	mi := &file_bulk_proto_msgTypes[4]
+	mi := &file_bulk_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -322,7 +428,7 @@ func (x *RowBlock) String() string {
 func (*RowBlock) ProtoMessage() {}
 
 func (x *RowBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[4]
+	mi := &file_bulk_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -335,7 +441,7 @@ func (x *RowBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowBlock.ProtoReflect.Descriptor instead.
 func (*RowBlock) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{4}
+	return file_bulk_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RowBlock) GetData() []byte {
@@ -369,7 +475,7 @@ type ScanChunk struct {
 
 func (x *ScanChunk) Reset() {
 	*x = ScanChunk{}
-	mi := &file_bulk_proto_msgTypes[5]
+	mi := &file_bulk_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +487,7 @@ func (x *ScanChunk) String() string {
 func (*ScanChunk) ProtoMessage() {}
 
 func (x *ScanChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[5]
+	mi := &file_bulk_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +500,7 @@ func (x *ScanChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanChunk.ProtoReflect.Descriptor instead.
 func (*ScanChunk) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{5}
+	return file_bulk_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ScanChunk) GetSpanIndex() uint32 {
@@ -448,7 +554,7 @@ type ScanBlocksResponse struct {
 
 func (x *ScanBlocksResponse) Reset() {
 	*x = ScanBlocksResponse{}
-	mi := &file_bulk_proto_msgTypes[6]
+	mi := &file_bulk_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +566,7 @@ func (x *ScanBlocksResponse) String() string {
 func (*ScanBlocksResponse) ProtoMessage() {}
 
 func (x *ScanBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[6]
+	mi := &file_bulk_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +579,7 @@ func (x *ScanBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanBlocksResponse.ProtoReflect.Descriptor instead.
 func (*ScanBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{6}
+	return file_bulk_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ScanBlocksResponse) GetChunks() []*ScanChunk {
@@ -498,7 +604,7 @@ type SampleRowsRequest struct {
 
 func (x *SampleRowsRequest) Reset() {
 	*x = SampleRowsRequest{}
-	mi := &file_bulk_proto_msgTypes[7]
+	mi := &file_bulk_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +616,7 @@ func (x *SampleRowsRequest) String() string {
 func (*SampleRowsRequest) ProtoMessage() {}
 
 func (x *SampleRowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[7]
+	mi := &file_bulk_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +629,7 @@ func (x *SampleRowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleRowsRequest.ProtoReflect.Descriptor instead.
 func (*SampleRowsRequest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{7}
+	return file_bulk_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SampleRowsRequest) GetSpans() []*RangeSpan {
@@ -573,7 +679,7 @@ type SampleRowsResponse struct {
 
 func (x *SampleRowsResponse) Reset() {
 	*x = SampleRowsResponse{}
-	mi := &file_bulk_proto_msgTypes[8]
+	mi := &file_bulk_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +691,7 @@ func (x *SampleRowsResponse) String() string {
 func (*SampleRowsResponse) ProtoMessage() {}
 
 func (x *SampleRowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[8]
+	mi := &file_bulk_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +704,7 @@ func (x *SampleRowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleRowsResponse.ProtoReflect.Descriptor instead.
 func (*SampleRowsResponse) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{8}
+	return file_bulk_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SampleRowsResponse) GetBlocks() [][]byte {
@@ -626,7 +732,7 @@ type SpanEstimate struct {
 
 func (x *SpanEstimate) Reset() {
 	*x = SpanEstimate{}
-	mi := &file_bulk_proto_msgTypes[9]
+	mi := &file_bulk_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +744,7 @@ func (x *SpanEstimate) String() string {
 func (*SpanEstimate) ProtoMessage() {}
 
 func (x *SpanEstimate) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[9]
+	mi := &file_bulk_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +757,7 @@ func (x *SpanEstimate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanEstimate.ProtoReflect.Descriptor instead.
 func (*SpanEstimate) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{9}
+	return file_bulk_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SpanEstimate) GetError() *Error {
@@ -694,7 +800,7 @@ type PutFileRequest struct {
 
 func (x *PutFileRequest) Reset() {
 	*x = PutFileRequest{}
-	mi := &file_bulk_proto_msgTypes[10]
+	mi := &file_bulk_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +812,7 @@ func (x *PutFileRequest) String() string {
 func (*PutFileRequest) ProtoMessage() {}
 
 func (x *PutFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[10]
+	mi := &file_bulk_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +825,7 @@ func (x *PutFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutFileRequest.ProtoReflect.Descriptor instead.
 func (*PutFileRequest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{10}
+	return file_bulk_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PutFileRequest) GetFile() *FileReference {
@@ -782,7 +888,7 @@ type FileExtent struct {
 
 func (x *FileExtent) Reset() {
 	*x = FileExtent{}
-	mi := &file_bulk_proto_msgTypes[11]
+	mi := &file_bulk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +900,7 @@ func (x *FileExtent) String() string {
 func (*FileExtent) ProtoMessage() {}
 
 func (x *FileExtent) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[11]
+	mi := &file_bulk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +913,7 @@ func (x *FileExtent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileExtent.ProtoReflect.Descriptor instead.
 func (*FileExtent) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{11}
+	return file_bulk_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FileExtent) GetName() string {
@@ -842,7 +948,7 @@ type ReadFilesRequest struct {
 
 func (x *ReadFilesRequest) Reset() {
 	*x = ReadFilesRequest{}
-	mi := &file_bulk_proto_msgTypes[12]
+	mi := &file_bulk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +960,7 @@ func (x *ReadFilesRequest) String() string {
 func (*ReadFilesRequest) ProtoMessage() {}
 
 func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[12]
+	mi := &file_bulk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +973,7 @@ func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesRequest.ProtoReflect.Descriptor instead.
 func (*ReadFilesRequest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{12}
+	return file_bulk_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadFilesRequest) GetKind() FileKind {
@@ -903,7 +1009,7 @@ type ReadFilesResponse struct {
 
 func (x *ReadFilesResponse) Reset() {
 	*x = ReadFilesResponse{}
-	mi := &file_bulk_proto_msgTypes[13]
+	mi := &file_bulk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1021,7 @@ func (x *ReadFilesResponse) String() string {
 func (*ReadFilesResponse) ProtoMessage() {}
 
 func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[13]
+	mi := &file_bulk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1034,7 @@ func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesResponse.ProtoReflect.Descriptor instead.
 func (*ReadFilesResponse) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{13}
+	return file_bulk_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadFilesResponse) GetData() []byte {
@@ -965,7 +1071,7 @@ type DeleteRunsRequest struct {
 
 func (x *DeleteRunsRequest) Reset() {
 	*x = DeleteRunsRequest{}
-	mi := &file_bulk_proto_msgTypes[14]
+	mi := &file_bulk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1083,7 @@ func (x *DeleteRunsRequest) String() string {
 func (*DeleteRunsRequest) ProtoMessage() {}
 
 func (x *DeleteRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[14]
+	mi := &file_bulk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1096,7 @@ func (x *DeleteRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRunsRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRunsRequest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{14}
+	return file_bulk_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DeleteRunsRequest) GetJobId() uint64 {
@@ -1030,7 +1136,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_bulk_proto_msgTypes[15]
+	mi := &file_bulk_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1148,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[15]
+	mi := &file_bulk_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1161,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{15}
+	return file_bulk_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Segment) GetSpan() *Span {
@@ -1104,7 +1210,7 @@ type RangeIngest struct {
 
 func (x *RangeIngest) Reset() {
 	*x = RangeIngest{}
-	mi := &file_bulk_proto_msgTypes[16]
+	mi := &file_bulk_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1222,7 @@ func (x *RangeIngest) String() string {
 func (*RangeIngest) ProtoMessage() {}
 
 func (x *RangeIngest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[16]
+	mi := &file_bulk_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1235,7 @@ func (x *RangeIngest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeIngest.ProtoReflect.Descriptor instead.
 func (*RangeIngest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{16}
+	return file_bulk_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RangeIngest) GetHeader() *RangeHeader {
@@ -1157,7 +1263,7 @@ type IngestRequest struct {
 
 func (x *IngestRequest) Reset() {
 	*x = IngestRequest{}
-	mi := &file_bulk_proto_msgTypes[17]
+	mi := &file_bulk_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1275,7 @@ func (x *IngestRequest) String() string {
 func (*IngestRequest) ProtoMessage() {}
 
 func (x *IngestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[17]
+	mi := &file_bulk_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1288,7 @@ func (x *IngestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IngestRequest.ProtoReflect.Descriptor instead.
 func (*IngestRequest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{17}
+	return file_bulk_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *IngestRequest) GetClaim() *Claim {
@@ -1217,7 +1323,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_bulk_proto_msgTypes[18]
+	mi := &file_bulk_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1335,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[18]
+	mi := &file_bulk_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1348,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{18}
+	return file_bulk_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SealRequest) GetClaim() *Claim {
@@ -1269,7 +1375,7 @@ type ChecksumRangesRequest struct {
 
 func (x *ChecksumRangesRequest) Reset() {
 	*x = ChecksumRangesRequest{}
-	mi := &file_bulk_proto_msgTypes[19]
+	mi := &file_bulk_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1387,7 @@ func (x *ChecksumRangesRequest) String() string {
 func (*ChecksumRangesRequest) ProtoMessage() {}
 
 func (x *ChecksumRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[19]
+	mi := &file_bulk_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1400,7 @@ func (x *ChecksumRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumRangesRequest.ProtoReflect.Descriptor instead.
 func (*ChecksumRangesRequest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{19}
+	return file_bulk_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ChecksumRangesRequest) GetTimestamp() uint64 {
@@ -1321,7 +1427,7 @@ type ChecksumRangesResponse struct {
 
 func (x *ChecksumRangesResponse) Reset() {
 	*x = ChecksumRangesResponse{}
-	mi := &file_bulk_proto_msgTypes[20]
+	mi := &file_bulk_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1439,7 @@ func (x *ChecksumRangesResponse) String() string {
 func (*ChecksumRangesResponse) ProtoMessage() {}
 
 func (x *ChecksumRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[20]
+	mi := &file_bulk_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1452,7 @@ func (x *ChecksumRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumRangesResponse.ProtoReflect.Descriptor instead.
 func (*ChecksumRangesResponse) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{20}
+	return file_bulk_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChecksumRangesResponse) GetChecksums() []*RangeChecksum {
@@ -1368,7 +1474,7 @@ type RangeChecksum struct {
 
 func (x *RangeChecksum) Reset() {
 	*x = RangeChecksum{}
-	mi := &file_bulk_proto_msgTypes[21]
+	mi := &file_bulk_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1486,7 @@ func (x *RangeChecksum) String() string {
 func (*RangeChecksum) ProtoMessage() {}
 
 func (x *RangeChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[21]
+	mi := &file_bulk_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1499,7 @@ func (x *RangeChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeChecksum.ProtoReflect.Descriptor instead.
 func (*RangeChecksum) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{21}
+	return file_bulk_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RangeChecksum) GetError() *Error {
@@ -1429,7 +1535,13 @@ var File_bulk_proto protoreflect.FileDescriptor
 const file_bulk_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"bulk.proto\x12\trangefill\x1a\fcommon.proto\x1a\x11transaction.proto\"`\n" +
+	"bulk.proto\x12\trangefill\x1a\fcommon.proto\x1a\x11transaction.proto\"\x83\x01\n" +
+	"\x11ProbeLocksRequest\x12.\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x16.rangefill.RangeHeaderR\x06ranges\x12#\n" +
+	"\rmax_timestamp\x18\x02 \x01(\x04R\fmaxTimestamp\x12\x19\n" +
+	"\bstore_id\x18\x03 \x01(\x04R\astoreId\"8\n" +
+	"\x12ProbeLocksResponse\x12\"\n" +
+	"\rare_lock_free\x18\x01 \x03(\bR\vareLockFree\"`\n" +
 	"\tRangeSpan\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.rangefill.RangeHeaderR\x06header\x12#\n" +
 	"\x04span\x18\x02 \x01(\v2\x0f.rangefill.SpanR\x04span\"h\n" +
@@ -1526,7 +1638,7 @@ const file_bulk_proto_rawDesc = "" +
 	"\bchecksum\x18\x04 \x01(\x06R\bchecksum*4\n" +
 	"\bFileKind\x12\x15\n" +
 	"\x11FILE_KIND_SEGMENT\x10\x00\x12\x11\n" +
-	"\rFILE_KIND_RUN\x10\x012\xbb\x04\n" +
+	"\rFILE_KIND_RUN\x10\x012\x86\x05\n" +
 	"\x04Bulk\x12K\n" +
 	"\n" +
 	"ScanBlocks\x12\x1c.rangefill.ScanBlocksRequest\x1a\x1d.rangefill.ScanBlocksResponse0\x01\x12I\n" +
@@ -1538,7 +1650,9 @@ const file_bulk_proto_rawDesc = "" +
 	"DeleteRuns\x12\x1c.rangefill.DeleteRunsRequest\x1a\x17.rangefill.BulkResponse\x12;\n" +
 	"\x06Ingest\x12\x18.rangefill.IngestRequest\x1a\x17.rangefill.BulkResponse\x127\n" +
 	"\x04Seal\x12\x16.rangefill.SealRequest\x1a\x17.rangefill.BulkResponse\x12U\n" +
-	"\x0eChecksumRanges\x12 .rangefill.ChecksumRangesRequest\x1a!.rangefill.ChecksumRangesResponseB\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
+	"\x0eChecksumRanges\x12 .rangefill.ChecksumRangesRequest\x1a!.rangefill.ChecksumRangesResponse\x12I\n" +
+	"\n" +
+	"ProbeLocks\x12\x1c.rangefill.ProbeLocksRequest\x1a\x1d.rangefill.ProbeLocksResponseB\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
 
 var (
 	file_bulk_proto_rawDescOnce sync.Once
@@ -1553,92 +1667,97 @@ func file_bulk_proto_rawDescGZIP() []byte {
 }
 
 var file_bulk_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_bulk_proto_goTypes = []any{
 	(FileKind)(0),                  // 0: rangefill.FileKind
-	(*RangeSpan)(nil),              // 1: rangefill.RangeSpan
-	(*BulkResponse)(nil),           // 2: rangefill.BulkResponse
-	(*RangeResult)(nil),            // 3: rangefill.RangeResult
-	(*ScanBlocksRequest)(nil),      // 4: rangefill.ScanBlocksRequest
-	(*RowBlock)(nil),               // 5: rangefill.RowBlock
-	(*ScanChunk)(nil),              // 6: rangefill.ScanChunk
-	(*ScanBlocksResponse)(nil),     // 7: rangefill.ScanBlocksResponse
-	(*SampleRowsRequest)(nil),      // 8: rangefill.SampleRowsRequest
-	(*SampleRowsResponse)(nil),     // 9: rangefill.SampleRowsResponse
-	(*SpanEstimate)(nil),           // 10: rangefill.SpanEstimate
-	(*PutFileRequest)(nil),         // 11: rangefill.PutFileRequest
-	(*FileExtent)(nil),             // 12: rangefill.FileExtent
-	(*ReadFilesRequest)(nil),       // 13: rangefill.ReadFilesRequest
-	(*ReadFilesResponse)(nil),      // 14: rangefill.ReadFilesResponse
-	(*DeleteRunsRequest)(nil),      // 15: rangefill.DeleteRunsRequest
-	(*Segment)(nil),                // 16: rangefill.Segment
-	(*RangeIngest)(nil),            // 17: rangefill.RangeIngest
-	(*IngestRequest)(nil),          // 18: rangefill.IngestRequest
-	(*SealRequest)(nil),            // 19: rangefill.SealRequest
-	(*ChecksumRangesRequest)(nil),  // 20: rangefill.ChecksumRangesRequest
-	(*ChecksumRangesResponse)(nil), // 21: rangefill.ChecksumRangesResponse
-	(*RangeChecksum)(nil),          // 22: rangefill.RangeChecksum
-	(*RangeHeader)(nil),            // 23: rangefill.RangeHeader
-	(*Span)(nil),                   // 24: rangefill.Span
-	(*Error)(nil),                  // 25: rangefill.Error
-	(*Lock)(nil),                   // 26: rangefill.Lock
-	(*FileReference)(nil),          // 27: rangefill.FileReference
-	(*Claim)(nil),                  // 28: rangefill.Claim
+	(*ProbeLocksRequest)(nil),      // 1: rangefill.ProbeLocksRequest
+	(*ProbeLocksResponse)(nil),     // 2: rangefill.ProbeLocksResponse
+	(*RangeSpan)(nil),              // 3: rangefill.RangeSpan
+	(*BulkResponse)(nil),           // 4: rangefill.BulkResponse
+	(*RangeResult)(nil),            // 5: rangefill.RangeResult
+	(*ScanBlocksRequest)(nil),      // 6: rangefill.ScanBlocksRequest
+	(*RowBlock)(nil),               // 7: rangefill.RowBlock
+	(*ScanChunk)(nil),              // 8: rangefill.ScanChunk
+	(*ScanBlocksResponse)(nil),     // 9: rangefill.ScanBlocksResponse
+	(*SampleRowsRequest)(nil),      // 10: rangefill.SampleRowsRequest
+	(*SampleRowsResponse)(nil),     // 11: rangefill.SampleRowsResponse
+	(*SpanEstimate)(nil),           // 12: rangefill.SpanEstimate
+	(*PutFileRequest)(nil),         // 13: rangefill.PutFileRequest
+	(*FileExtent)(nil),             // 14: rangefill.FileExtent
+	(*ReadFilesRequest)(nil),       // 15: rangefill.ReadFilesRequest
+	(*ReadFilesResponse)(nil),      // 16: rangefill.ReadFilesResponse
+	(*DeleteRunsRequest)(nil),      // 17: rangefill.DeleteRunsRequest
+	(*Segment)(nil),                // 18: rangefill.Segment
+	(*RangeIngest)(nil),            // 19: rangefill.RangeIngest
+	(*IngestRequest)(nil),          // 20: rangefill.IngestRequest
+	(*SealRequest)(nil),            // 21: rangefill.SealRequest
+	(*ChecksumRangesRequest)(nil),  // 22: rangefill.ChecksumRangesRequest
+	(*ChecksumRangesResponse)(nil), // 23: rangefill.ChecksumRangesResponse
+	(*RangeChecksum)(nil),          // 24: rangefill.RangeChecksum
+	(*RangeHeader)(nil),            // 25: rangefill.RangeHeader
+	(*Span)(nil),                   // 26: rangefill.Span
+	(*Error)(nil),                  // 27: rangefill.Error
+	(*Lock)(nil),                   // 28: rangefill.Lock
+	(*FileReference)(nil),          // 29: rangefill.FileReference
+	(*Claim)(nil),                  // 30: rangefill.Claim
 }
 var file_bulk_proto_depIdxs = []int32{
-	23, // 0: rangefill.RangeSpan.header:type_name -> rangefill.RangeHeader
-	24, // 1: rangefill.RangeSpan.span:type_name -> rangefill.Span
-	25, // 2: rangefill.BulkResponse.error:type_name -> rangefill.Error
-	3,  // 3: rangefill.BulkResponse.results:type_name -> rangefill.RangeResult
-	25, // 4: rangefill.RangeResult.error:type_name -> rangefill.Error
-	1,  // 5: rangefill.ScanBlocksRequest.spans:type_name -> rangefill.RangeSpan
-	5,  // 6: rangefill.ScanChunk.blocks:type_name -> rangefill.RowBlock
-	25, // 7: rangefill.ScanChunk.error:type_name -> rangefill.Error
-	26, // 8: rangefill.ScanChunk.locks:type_name -> rangefill.Lock
-	6,  // 9: rangefill.ScanBlocksResponse.chunks:type_name -> rangefill.ScanChunk
-	1,  // 10: rangefill.SampleRowsRequest.spans:type_name -> rangefill.RangeSpan
-	10, // 11: rangefill.SampleRowsResponse.estimates:type_name -> rangefill.SpanEstimate
-	25, // 12: rangefill.SpanEstimate.error:type_name -> rangefill.Error
-	27, // 13: rangefill.PutFileRequest.file:type_name -> rangefill.FileReference
-	0,  // 14: rangefill.PutFileRequest.kind:type_name -> rangefill.FileKind
-	28, // 15: rangefill.PutFileRequest.claim:type_name -> rangefill.Claim
-	0,  // 16: rangefill.ReadFilesRequest.kind:type_name -> rangefill.FileKind
-	12, // 17: rangefill.ReadFilesRequest.extents:type_name -> rangefill.FileExtent
-	25, // 18: rangefill.ReadFilesResponse.error:type_name -> rangefill.Error
-	28, // 19: rangefill.DeleteRunsRequest.owner_claim:type_name -> rangefill.Claim
-	24, // 20: rangefill.Segment.span:type_name -> rangefill.Span
-	27, // 21: rangefill.Segment.file:type_name -> rangefill.FileReference
-	23, // 22: rangefill.RangeIngest.header:type_name -> rangefill.RangeHeader
-	16, // 23: rangefill.RangeIngest.segment:type_name -> rangefill.Segment
-	28, // 24: rangefill.IngestRequest.claim:type_name -> rangefill.Claim
-	17, // 25: rangefill.IngestRequest.ingests:type_name -> rangefill.RangeIngest
-	28, // 26: rangefill.SealRequest.claim:type_name -> rangefill.Claim
-	23, // 27: rangefill.SealRequest.ranges:type_name -> rangefill.RangeHeader
-	1,  // 28: rangefill.ChecksumRangesRequest.spans:type_name -> rangefill.RangeSpan
-	22, // 29: rangefill.ChecksumRangesResponse.checksums:type_name -> rangefill.RangeChecksum
-	25, // 30: rangefill.RangeChecksum.error:type_name -> rangefill.Error
-	26, // 31: rangefill.RangeChecksum.locks:type_name -> rangefill.Lock
-	4,  // 32: rangefill.Bulk.ScanBlocks:input_type -> rangefill.ScanBlocksRequest
-	8,  // 33: rangefill.Bulk.SampleRows:input_type -> rangefill.SampleRowsRequest
-	11, // 34: rangefill.Bulk.PutFile:input_type -> rangefill.PutFileRequest
-	13, // 35: rangefill.Bulk.ReadFiles:input_type -> rangefill.ReadFilesRequest
-	15, // 36: rangefill.Bulk.DeleteRuns:input_type -> rangefill.DeleteRunsRequest
-	18, // 37: rangefill.Bulk.Ingest:input_type -> rangefill.IngestRequest
-	19, // 38: rangefill.Bulk.Seal:input_type -> rangefill.SealRequest
-	20, // 39: rangefill.Bulk.ChecksumRanges:input_type -> rangefill.ChecksumRangesRequest
-	7,  // 40: rangefill.Bulk.ScanBlocks:output_type -> rangefill.ScanBlocksResponse
-	9,  // 41: rangefill.Bulk.SampleRows:output_type -> rangefill.SampleRowsResponse
-	2,  // 42: rangefill.Bulk.PutFile:output_type -> rangefill.BulkResponse
-	14, // 43: rangefill.Bulk.ReadFiles:output_type -> rangefill.ReadFilesResponse
-	2,  // 44: rangefill.Bulk.DeleteRuns:output_type -> rangefill.BulkResponse
-	2,  // 45: rangefill.Bulk.Ingest:output_type -> rangefill.BulkResponse
-	2,  // 46: rangefill.Bulk.Seal:output_type -> rangefill.BulkResponse
-	21, // 47: rangefill.Bulk.ChecksumRanges:output_type -> rangefill.ChecksumRangesResponse
-	40, // [40:48] is the sub-list for method output_type
-	32, // [32:40] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	25, // 0: rangefill.ProbeLocksRequest.ranges:type_name -> rangefill.RangeHeader
+	25, // 1: rangefill.RangeSpan.header:type_name -> rangefill.RangeHeader
+	26, // 2: rangefill.RangeSpan.span:type_name -> rangefill.Span
+	27, // 3: rangefill.BulkResponse.error:type_name -> rangefill.Error
+	5,  // 4: rangefill.BulkResponse.results:type_name -> rangefill.RangeResult
+	27, // 5: rangefill.RangeResult.error:type_name -> rangefill.Error
+	3,  // 6: rangefill.ScanBlocksRequest.spans:type_name -> rangefill.RangeSpan
+	7,  // 7: rangefill.ScanChunk.blocks:type_name -> rangefill.RowBlock
+	27, // 8: rangefill.ScanChunk.error:type_name -> rangefill.Error
+	28, // 9: rangefill.ScanChunk.locks:type_name -> rangefill.Lock
+	8,  // 10: rangefill.ScanBlocksResponse.chunks:type_name -> rangefill.ScanChunk
+	3,  // 11: rangefill.SampleRowsRequest.spans:type_name -> rangefill.RangeSpan
+	12, // 12: rangefill.SampleRowsResponse.estimates:type_name -> rangefill.SpanEstimate
+	27, // 13: rangefill.SpanEstimate.error:type_name -> rangefill.Error
+	29, // 14: rangefill.PutFileRequest.file:type_name -> rangefill.FileReference
+	0,  // 15: rangefill.PutFileRequest.kind:type_name -> rangefill.FileKind
+	30, // 16: rangefill.PutFileRequest.claim:type_name -> rangefill.Claim
+	0,  // 17: rangefill.ReadFilesRequest.kind:type_name -> rangefill.FileKind
+	14, // 18: rangefill.ReadFilesRequest.extents:type_name -> rangefill.FileExtent
+	27, // 19: rangefill.ReadFilesResponse.error:type_name -> rangefill.Error
+	30, // 20: rangefill.DeleteRunsRequest.owner_claim:type_name -> rangefill.Claim
+	26, // 21: rangefill.Segment.span:type_name -> rangefill.Span
+	29, // 22: rangefill.Segment.file:type_name -> rangefill.FileReference
+	25, // 23: rangefill.RangeIngest.header:type_name -> rangefill.RangeHeader
+	18, // 24: rangefill.RangeIngest.segment:type_name -> rangefill.Segment
+	30, // 25: rangefill.IngestRequest.claim:type_name -> rangefill.Claim
+	19, // 26: rangefill.IngestRequest.ingests:type_name -> rangefill.RangeIngest
+	30, // 27: rangefill.SealRequest.claim:type_name -> rangefill.Claim
+	25, // 28: rangefill.SealRequest.ranges:type_name -> rangefill.RangeHeader
+	3,  // 29: rangefill.ChecksumRangesRequest.spans:type_name -> rangefill.RangeSpan
+	24, // 30: rangefill.ChecksumRangesResponse.checksums:type_name -> rangefill.RangeChecksum
+	27, // 31: rangefill.RangeChecksum.error:type_name -> rangefill.Error
+	28, // 32: rangefill.RangeChecksum.locks:type_name -> rangefill.Lock
+	6,  // 33: rangefill.Bulk.ScanBlocks:input_type -> rangefill.ScanBlocksRequest
+	10, // 34: rangefill.Bulk.SampleRows:input_type -> rangefill.SampleRowsRequest
+	13, // 35: rangefill.Bulk.PutFile:input_type -> rangefill.PutFileRequest
+	15, // 36: rangefill.Bulk.ReadFiles:input_type -> rangefill.ReadFilesRequest
+	17, // 37: rangefill.Bulk.DeleteRuns:input_type -> rangefill.DeleteRunsRequest
+	20, // 38: rangefill.Bulk.Ingest:input_type -> rangefill.IngestRequest
+	21, // 39: rangefill.Bulk.Seal:input_type -> rangefill.SealRequest
+	22, // 40: rangefill.Bulk.ChecksumRanges:input_type -> rangefill.ChecksumRangesRequest
+	1,  // 41: rangefill.Bulk.ProbeLocks:input_type -> rangefill.ProbeLocksRequest
+	9,  // 42: rangefill.Bulk.ScanBlocks:output_type -> rangefill.ScanBlocksResponse
+	11, // 43: rangefill.Bulk.SampleRows:output_type -> rangefill.SampleRowsResponse
+	4,  // 44: rangefill.Bulk.PutFile:output_type -> rangefill.BulkResponse
+	16, // 45: rangefill.Bulk.ReadFiles:output_type -> rangefill.ReadFilesResponse
+	4,  // 46: rangefill.Bulk.DeleteRuns:output_type -> rangefill.BulkResponse
+	4,  // 47: rangefill.Bulk.Ingest:output_type -> rangefill.BulkResponse
+	4,  // 48: rangefill.Bulk.Seal:output_type -> rangefill.BulkResponse
+	23, // 49: rangefill.Bulk.ChecksumRanges:output_type -> rangefill.ChecksumRangesResponse
+	2,  // 50: rangefill.Bulk.ProbeLocks:output_type -> rangefill.ProbeLocksResponse
+	42, // [42:51] is the sub-list for method output_type
+	33, // [33:42] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_bulk_proto_init() }
@@ -1654,7 +1773,7 @@ func file_bulk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulk_proto_rawDesc), len(file_bulk_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,6 +27,7 @@ const (
 	Bulk_Ingest_FullMethodName         = "/rangefill.Bulk/Ingest"
 	Bulk_Seal_FullMethodName           = "/rangefill.Bulk/Seal"
 	Bulk_ChecksumRanges_FullMethodName = "/rangefill.Bulk/ChecksumRanges"
+	Bulk_ProbeLocks_FullMethodName     = "/rangefill.Bulk/ProbeLocks"
 )
 
 // BulkClient is the client API for Bulk service.
@@ -50,6 +51,8 @@ type BulkClient interface {
 	Seal(ctx context.Context, in *SealRequest, opts ...grpc.CallOption) (*BulkResponse, error)
 	// ChecksumRanges hashes the visible contents of this store's replicas at one timestamp.
 	ChecksumRanges(ctx context.Context, in *ChecksumRangesRequest, opts ...grpc.CallOption) (*ChecksumRangesResponse, error)
+	// ProbeLocks inspects this store's replicas without waking their Raft groups.
+	ProbeLocks(ctx context.Context, in *ProbeLocksRequest, opts ...grpc.CallOption) (*ProbeLocksResponse, error)
 }
 
 type bulkClient struct {
@@ -161,6 +164,16 @@ func (c *bulkClient) ChecksumRanges(ctx context.Context, in *ChecksumRangesReque
 	return out, nil
 }
 
+func (c *bulkClient) ProbeLocks(ctx context.Context, in *ProbeLocksRequest, opts ...grpc.CallOption) (*ProbeLocksResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ProbeLocksResponse)
+	err := c.cc.Invoke(ctx, Bulk_ProbeLocks_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BulkServer is the server API for Bulk service.
 // All implementations must embed UnimplementedBulkServer
 // for forward compatibility.
@@ -182,6 +195,8 @@ type BulkServer interface {
 	Seal(context.Context, *SealRequest) (*BulkResponse, error)
 	// ChecksumRanges hashes the visible contents of this store's replicas at one timestamp.
 	ChecksumRanges(context.Context, *ChecksumRangesRequest) (*ChecksumRangesResponse, error)
+	// ProbeLocks inspects this store's replicas without waking their Raft groups.
+	ProbeLocks(context.Context, *ProbeLocksRequest) (*ProbeLocksResponse, error)
 	mustEmbedUnimplementedBulkServer()
 }
 
@@ -215,6 +230,9 @@ func (UnimplementedBulkServer) Seal(context.Context, *SealRequest) (*BulkRespons
 }
 func (UnimplementedBulkServer) ChecksumRanges(context.Context, *ChecksumRangesRequest) (*ChecksumRangesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChecksumRanges not implemented")
+}
+func (UnimplementedBulkServer) ProbeLocks(context.Context, *ProbeLocksRequest) (*ProbeLocksResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ProbeLocks not implemented")
 }
 func (UnimplementedBulkServer) mustEmbedUnimplementedBulkServer() {}
 func (UnimplementedBulkServer) testEmbeddedByValue()              {}
@@ -356,6 +374,24 @@ func _Bulk_ChecksumRanges_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Bulk_ProbeLocks_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ProbeLocksRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BulkServer).ProbeLocks(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Bulk_ProbeLocks_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BulkServer).ProbeLocks(ctx, req.(*ProbeLocksRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Bulk_ServiceDesc is the grpc.ServiceDesc for Bulk service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -382,6 +418,10 @@ var Bulk_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ChecksumRanges",
 			Handler:    _Bulk_ChecksumRanges_Handler,
+		},
+		{
+			MethodName: "ProbeLocks",
+			Handler:    _Bulk_ProbeLocks_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

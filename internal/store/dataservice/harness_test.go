@@ -94,6 +94,10 @@ func (ranges *singleRange) StartRead(header *pb.RangeHeader, finish func(*replic
 
 func (*singleRange) ProcessEvents() {}
 
+func (*singleRange) FindSettledReplicas(_ context.Context, headers []*pb.RangeHeader) ([]bool, error) {
+	return make([]bool, len(headers)), nil
+}
+
 func (*singleRange) WaitUntilReplicated(context.Context, *pb.RangeHeader) error { return nil }
 
 func (ranges *singleRange) VisitStates(visit func(*pb.RangeState, bool)) {

@@ -20,62 +20,48 @@ import (
 
 const (
 	minMaintenanceInterval = time.Second
-	maxMaintenanceInterval = 10 * time.Second
-	// A round that visits every replica is followed by a pause of pauseFactor times its duration.
-	pauseFactor = 300
+	// A round visits every replica, which takes about a thousandth of intervalPerReplica.
+	intervalPerReplica = 2 * time.Millisecond
 	// maxSafePointAdvanceCount limits the ranges that one round wakes. Those with the most garbage go first.
 	maxSafePointAdvanceCount = 64
 	// After compactionKeyCount deletions a range is compacted, so that scans do not step over them.
 	compactionKeyCount = 32 << 10
 )
 
-// maintenanceRound returns the time that it spent on visiting all replicas.
-type maintenanceRound func(ctx context.Context) (visitDuration time.Duration, err error)
-
-func (service *Service) runPeriodically(ctx context.Context, failureMessage string, round maintenanceRound) {
-	for interval := minMaintenanceInterval; concurrency.Sleep(ctx, concurrency.System, interval) == nil; {
-		visitDuration, err := round(ctx)
-		if err != nil && ctx.Err() == nil {
+func (service *Service) runPeriodically(ctx context.Context, failureMessage string, runRound func(context.Context) error) {
+	for concurrency.Sleep(ctx, concurrency.System, max(time.Duration(service.replicaCount.Load())*intervalPerReplica, minMaintenanceInterval)) == nil {
+		if err := runRound(ctx); err != nil && ctx.Err() == nil {
 			service.logWarning(failureMessage, err)
 		}
-		interval = min(max(visitDuration*pauseFactor, minMaintenanceInterval), maxMaintenanceInterval)
 	}
 }
 
-func (service *Service) sweepSegments(context.Context) (visitDuration time.Duration, err error) {
-	start := time.Now()
-	err = service.files.SweepSegments(start, func() (map[string]struct{}, error) {
-		defer func() { visitDuration = time.Since(start) }()
-		return service.ranges.ListReferencedFiles()
-	})
-	return visitDuration, err
+func (service *Service) sweepSegments(context.Context) error {
+	return service.files.SweepSegments(time.Now(), service.ranges.ListReferencedFiles)
 }
 
 // sweepRuns deletes the runs of jobs without a run owner key. The key is written before a job's
 // first claim, so it precedes every run that is listed before the read.
-func (service *Service) sweepRuns(ctx context.Context) (time.Duration, error) {
-	start := time.Now()
-	jobIDs := service.files.ListRunJobs()
-	visitDuration := time.Since(start)
-	for _, jobID := range jobIDs {
+func (service *Service) sweepRuns(ctx context.Context) error {
+	for _, jobID := range service.files.ListRunJobs() {
 		entry, err := service.config.Metadata.Get(ctx, metakv.MakeRunOwnerKey(jobID))
 		if err == nil && !entry.Exists() {
 			err = service.files.DeleteRuns(jobID, nil)
 		}
 		if err != nil {
-			return visitDuration, err
+			return err
 		}
 	}
-	return visitDuration, nil
+	return nil
 }
 
 // flushQueuedMemTables shortens seeks after a start. Pebble doubles its memtable from 256 KiB and
 // flushes only at half the full size, so every seek would search up to seven skip lists.
-func (service *Service) flushQueuedMemTables(context.Context) (_ time.Duration, err error) {
+func (service *Service) flushQueuedMemTables(context.Context) (err error) {
 	if metrics := service.config.DB.Metrics(); metrics.MemTable.Count > 1 && metrics.Flush.NumInProgress == 0 {
 		_, err = service.config.DB.AsyncFlush()
 	}
-	return 0, err
+	return err
 }
 
 type garbageEstimate struct {
@@ -85,18 +71,18 @@ type garbageEstimate struct {
 
 // collectGarbage raises the safe point of led ranges that have garbage, and collects on the
 // replicas whose safe point has risen. It touches no other range.
-func (service *Service) collectGarbage(ctx context.Context) (time.Duration, error) {
-	start, safePoint := time.Now(), service.safePoint.Load()
+func (service *Service) collectGarbage(ctx context.Context) error {
+	safePoint, replicaCount := service.safePoint.Load(), int64(0)
 	var estimates []garbageEstimate
 	var dueHeaders []*pb.RangeHeader
 	service.ranges.VisitStates(func(state *pb.RangeState, isLeader bool) {
-		if mvcc.IsCollectionDue(state) {
+		if replicaCount++; mvcc.IsCollectionDue(state) {
 			dueHeaders = append(dueHeaders, state.Range.MakeHeader())
 		} else if recordCount := mvcc.EstimateGarbage(state, safePoint); isLeader && recordCount > 0 {
 			estimates = append(estimates, garbageEstimate{state.Range.MakeHeader(), recordCount})
 		}
 	})
-	visitDuration := time.Since(start)
+	service.replicaCount.Store(replicaCount)
 
 	slices.SortFunc(estimates, func(left, right garbageEstimate) int { return cmp.Compare(right.recordCount, left.recordCount) })
 	var group errgroup.Group
@@ -114,7 +100,7 @@ func (service *Service) collectGarbage(ctx context.Context) (time.Duration, erro
 			lastError = err
 		}
 	}
-	return visitDuration, errors.Join(group.Wait(), lastError)
+	return errors.Join(group.Wait(), lastError)
 }
 
 func (service *Service) collectRange(ctx context.Context, header *pb.RangeHeader) error {

@@ -61,8 +61,10 @@ type Service struct {
 	admission *admission.Controller
 	ranges    replica.Ranges
 	safePoint atomic.Uint64
-	lockWaits lockWaitTable
-	loads     loadTracker
+	// replicaCount is from the last round of garbage collection.
+	replicaCount atomic.Int64
+	lockWaits    lockWaitTable
+	loads        loadTracker
 	// repairs is lossy: the next read of a damaged file requests its repair again.
 	repairs      chan repairRequest
 	warningLimit rate.Sometimes

@@ -86,6 +86,9 @@ type Ranges interface {
 	// WaitUntilReplicated returns, on the leader, once everything that it has applied is applied
 	// and synced on every live voter and on a quorum.
 	WaitUntilReplicated(ctx context.Context, header *pb.RangeHeader) error
+	// FindSettledReplicas reports, per header, whether the local replica is a voter at that epoch, is
+	// in no range change, and has applied every entry that it has ever acknowledged.
+	FindSettledReplicas(ctx context.Context, headers []*pb.RangeHeader) ([]bool, error)
 	// RewriteLocally runs a change that leaves the logical contents at and above the safe point
 	// unchanged, serialized with Apply and committed atomically with the state that it returns.
 	RewriteLocally(ctx context.Context, rangeID uint64, rewrite func(*pebble.Batch, *pb.RangeState) (*pb.RangeState, error)) error

@@ -1,0 +1,41 @@
+package dataservice
+
+import (
+	"context"
+	"slices"
+
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/mvcc"
+	"rangefill/internal/store/replica"
+)
+
+// probeBatchLength bounds the time for which a probe holds the event loop of replication.
+const probeBatchLength = 256
+
+// ProbeLocks implements pb.BulkServer.
+func (server *bulkServer) ProbeLocks(ctx context.Context, request *pb.ProbeLocksRequest) (*pb.ProbeLocksResponse, error) {
+	response := &pb.ProbeLocksResponse{}
+	if request.StoreId != server.config.StoreID {
+		return response, nil
+	}
+	for headers := range slices.Chunk(request.Ranges, probeBatchLength) {
+		areLockFree, err := server.ranges.FindSettledReplicas(ctx, headers)
+		if err != nil {
+			return nil, err
+		}
+		for index, header := range headers {
+			areLockFree[index] = areLockFree[index] && server.isLockFree(ctx, header, request.MaxTimestamp)
+		}
+		response.AreLockFree = append(response.AreLockFree, areLockFree...)
+	}
+	return response, nil
+}
+
+func (service *Service) isLockFree(ctx context.Context, header *pb.RangeHeader, maxTimestamp uint64) bool {
+	var response *pb.KVResponse
+	err := service.useView(ctx, header, replica.ReadStale, func(view mvcc.View) (err error) {
+		response, err = service.engine.ScanLocks(view, &pb.ScanLocksRequest{Span: view.State.Range.Span, MaxTimestamp: maxTimestamp})
+		return err
+	})
+	return err == nil && len(response.Locks) == 0
+}
