@@ -226,7 +226,12 @@ func (table *randomTable) makePredicate(depth int) string {
 	case 0:
 		return fmt.Sprintf("c%d IS %s", column, pickOne(table.Rand, "NULL", "NOT NULL"))
 	case 1:
-		return fmt.Sprintf("c%d %s (%s, %s)", column, pickOne(table.Rand, "IN", "IN", "NOT IN"), pickOperand(), pickOperand())
+		// The gateway hashes a long list.
+		elements := []string{pickOperand(), pickOperand()}
+		for range pickOne(table.Rand, 0, 8) {
+			elements = append(elements, pickOne(table.Rand, elements...))
+		}
+		return fmt.Sprintf("c%d %s (%s)", column, pickOne(table.Rand, "IN", "IN", "NOT IN"), strings.Join(elements, ", "))
 	case 2:
 		return fmt.Sprintf("c%d BETWEEN %s AND %s", column, pickOperand(), pickOperand())
 	case 3:
@@ -249,8 +254,8 @@ func (table *randomTable) makeQuery() string {
 		), table.name)
 	}
 	if table.IntN(10) == 0 {
-		return fmt.Sprintf("SELECT x.id, COUNT(y.id) FROM %[1]s x LEFT JOIN %[1]s y HINT ON y.c0 = x.c0 WHERE x.id %s GROUP BY x.id ORDER BY x.id",
-			table.name, pickOne(table.Rand, "< 9", "+ 0 < 9"))
+		return fmt.Sprintf("SELECT x.id, COUNT(y.%[3]s) FROM %[1]s x LEFT JOIN %[1]s y HINT ON y.c0 = x.c0 WHERE x.id %[2]s GROUP BY x.id ORDER BY x.id",
+			table.name, pickOne(table.Rand, "< 9", "+ 0 < 9", "< 50"), pickOne(table.Rand, "id", "c1"))
 	}
 	var order []string
 	for _, column := range pickOne(table.Rand, []string{"c0", "c1", "id"}, []string{"c1", "id"}, []string{"id"}) {

@@ -179,24 +179,26 @@ func (handler *handler) ParserOptionsForConnection(protocol *mysql.Conn) (ast.Pa
 
 func (handler *handler) ComQuery(_ context.Context, protocol *mysql.Conn, text string, send mysql.ResultSpoolFn) error {
 	current := getConnection(protocol)
-	statement, err := current.parseSingle(text)
-	if errors.Is(err, sqlparse.ErrEmpty) {
+	statement, bindings, remainder, err := current.session.Parse(current.ctx, text)
+	if remainder != "" {
+		return makeRemainderError(remainder)
+	} else if errors.Is(err, sqlparse.ErrEmpty) {
 		return send(&sqltypes.Result{}, false)
 	} else if err != nil {
 		return err
 	}
-	return handler.executeStatement(current, statement, nil, func(result *sqltypes.Result) error { return send(result, false) })
+	return handler.executeStatement(current, statement, bindings, func(result *sqltypes.Result) error { return send(result, false) })
 }
 
 func (handler *handler) ComMultiQuery(_ context.Context, protocol *mysql.Conn, text string, send mysql.ResultSpoolFn) (string, error) {
 	current := getConnection(protocol)
-	statement, remainder, err := sqlparse.Parse(current.ctx, text, current.session.GetParserOptions())
+	statement, bindings, remainder, err := current.session.Parse(current.ctx, text)
 	if errors.Is(err, sqlparse.ErrEmpty) {
 		return remainder, send(&sqltypes.Result{}, remainder != "")
 	} else if err != nil {
 		return "", err
 	}
-	if err := handler.executeStatement(current, statement, nil, func(result *sqltypes.Result) error { return send(result, remainder != "") }); err != nil {
+	if err := handler.executeStatement(current, statement, bindings, func(result *sqltypes.Result) error { return send(result, remainder != "") }); err != nil {
 		// The protocol library would run the remainder.
 		return "", err
 	}
@@ -232,12 +234,8 @@ func (handler *handler) ComStmtExecute(_ context.Context, protocol *mysql.Conn, 
 	return handler.executeStatement(current, prepared.statement, bindings, send)
 }
 
-func (connection *connection) parseSingle(text string) (*sqlparse.Statement, error) {
-	statement, remainder, err := sqlparse.Parse(connection.ctx, text, connection.session.GetParserOptions())
-	if remainder != "" {
-		return nil, sqlerror.Syntax.New("syntax error near '%.80s': the connection does not allow multiple statements", remainder)
-	}
-	return statement, err
+func makeRemainderError(remainder string) error {
+	return sqlerror.Syntax.New("syntax error near '%.80s': the connection does not allow multiple statements", remainder)
 }
 
 func (connection *connection) getPrepared(text string) (*preparedStatement, error) {
@@ -245,8 +243,10 @@ func (connection *connection) getPrepared(text string) (*preparedStatement, erro
 	if prepared := connection.prepared[key]; prepared != nil {
 		return prepared, nil
 	}
-	statement, err := connection.parseSingle(text)
-	if err != nil {
+	statement, remainder, err := sqlparse.Parse(connection.ctx, text, key.options)
+	if remainder != "" {
+		return nil, makeRemainderError(remainder)
+	} else if err != nil {
 		return nil, err
 	}
 	if connection.preparedBytes += len(text); connection.preparedBytes > maxPreparedBytes {

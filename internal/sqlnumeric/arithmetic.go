@@ -11,6 +11,7 @@ import (
 	"math"
 	"math/bits"
 
+	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
@@ -81,7 +82,7 @@ func (value integer) convertToType(resultType sql.Type) any {
 	return nil
 }
 
-// CheckOverflow is a transform.ExprFunc that replaces +, - and * on integers, DIV, the negation of
+// CheckOverflow is a transform.ExprFunc that replaces +, -, * and % on integers, DIV, the negation of
 // an unsigned integer, ABS of a signed one, and the parsing of JSON text by a function or a cast.
 func CheckOverflow(ctx *sql.Context, node sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 	switch node := node.(type) {
@@ -101,6 +102,10 @@ func CheckOverflow(ctx *sql.Context, node sql.Expression) (sql.Expression, trans
 			resultType = types.Uint64
 		}
 		return &checkedArithmetic{node, resultType}, transform.NewTree, nil
+	case *expression.Mod:
+		if node.Resolved() && types.IsInteger(node.LeftChild.Type(ctx)) && types.IsInteger(node.RightChild.Type(ctx)) && types.IsDecimal(node.Type(ctx)) {
+			return &integerRemainder{node, node.Type(ctx)}, transform.NewTree, nil
+		}
 	case *expression.IntDiv:
 		if node.Resolved() {
 			return newCheckedDivision(ctx, node), transform.NewTree, nil
@@ -164,6 +169,38 @@ func (operation *checkedArithmetic) Eval(ctx *sql.Context, row sql.Row) (any, er
 		return value, nil
 	}
 	return nil, sql.ErrValueOutOfRange.New(operation, operation.resultType)
+}
+
+// integerRemainder has the engine's result, which the engine computes in decimals, deriving its type for each row.
+type integerRemainder struct {
+	*expression.Mod
+	resultType sql.Type
+}
+
+func (operation *integerRemainder) Type(*sql.Context) sql.Type { return operation.resultType }
+
+func (operation *integerRemainder) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return replaceChildren(ctx, operation.Mod, children)
+}
+
+func (operation *integerRemainder) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	leftValue, err := operation.LeftChild.Eval(ctx, row)
+	if err != nil {
+		return nil, err
+	}
+	rightValue, err := operation.RightChild.Eval(ctx, row)
+	if err != nil {
+		return nil, err
+	}
+	left, isLeftInteger := convertToInteger(leftValue)
+	right, isRightInteger := convertToInteger(rightValue)
+	if !isLeftInteger || !isRightInteger || right.magnitude == 0 {
+		return expression.NewMod(expression.NewLiteral(leftValue, operation.resultType), expression.NewLiteral(rightValue, operation.resultType)).Eval(ctx, row)
+	}
+	magnitude := left.magnitude % right.magnitude
+	remainder := &apd.Decimal{Negative: left.isNegative && magnitude != 0}
+	remainder.Coeff.SetUint64(magnitude)
+	return remainder, nil
 }
 
 // checkedSign is a negation or an absolute value.

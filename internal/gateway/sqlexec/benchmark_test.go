@@ -19,9 +19,9 @@ func BenchmarkExecution(b *testing.B) {
 	ctx := newHarness(b).NewSession()
 	session := ctx.Session.(*Session)
 	executeText := func(text string) {
-		statement, _, err := sqlparse.Parse(ctx, text, session.GetParserOptions())
+		statement, bindings, _, err := session.Parse(ctx, text)
 		if err == nil {
-			err = session.Execute(ctx, statement, nil, discardingWriter{})
+			err = session.Execute(ctx, statement, bindings, discardingWriter{})
 		}
 		if err != nil {
 			b.Fatal(text, err)

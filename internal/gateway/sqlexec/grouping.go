@@ -24,7 +24,7 @@ import (
 
 // groupingBuilder executes the operators that look for equal rows. The engine's own DISTINCT and set
 // operations compare bytes whatever the collation, and its GROUP BY does not normalize text. Its
-// INSERT would wait for the search of each duplicate in turn.
+// INSERT and its lookup join would wait for each lookup in turn.
 type groupingBuilder struct {
 	engine *rowexec.BaseBuilder
 }
@@ -68,6 +68,12 @@ func (builder groupingBuilder) Build(ctx *sql.Context, node sql.Node, outerRow s
 		if insert := sqltable.AddPrefetching(ctx, node); insert != nil {
 			return builder.engine.Build(ctx, insert, outerRow)
 		}
+	case *plan.JoinNode:
+		join, err := sqltable.AddJoinPrefetching(ctx, node, outerRow)
+		if join == nil || err != nil {
+			return nil, err
+		}
+		return builder.engine.Build(ctx, join, outerRow)
 	case *sqltable.PrefetchingSource:
 		rows, err := builder.engine.Build(ctx, node.Node, outerRow)
 		if err != nil {

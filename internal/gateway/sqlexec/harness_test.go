@@ -106,15 +106,18 @@ func (harness *harness) QueryWithBindings(ctx *sql.Context, text string, _ ast.S
 
 func (harness *harness) Query(ctx *sql.Context, text string) (sql.Schema, sql.RowIter, *sql.QueryFlags, error) {
 	session := ctx.Session.(*Session)
-	statement, _, err := sqlparse.Parse(ctx, text, session.GetParserOptions())
+	statement, bindings, _, err := session.Parse(ctx, text)
 	if errors.Is(err, sqlparse.ErrEmpty) {
 		return nil, sql.RowsToRowIter(), nil, nil
 	} else if err != nil {
 		return nil, nil, nil, err
 	}
 	var result collectingWriter
-	// Empty bindings make the statement use the plan cache, as a prepared one does.
-	if err := session.Execute(ctx, statement, Bindings{}, &result); err != nil {
+	if bindings == nil {
+		// Empty bindings make the statement use the plan cache, as a prepared one does.
+		bindings = Bindings{}
+	}
+	if err := session.Execute(ctx, statement, bindings, &result); err != nil {
 		return nil, nil, nil, err
 	}
 	switch statement.Tree.(type) {

@@ -58,6 +58,9 @@ func (session *Session) analyzeStatement(ctx *sql.Context, statement *sqlparse.S
 	if err == nil {
 		node, _, err = normalizeEqualities(ctx, node)
 	}
+	if err == nil && !session.GetStatement().IsExplain {
+		node, _, err = hashLists(ctx, node)
+	}
 	if explain, ok := node.(*plan.DescribeQuery); ok && err == nil {
 		node, err = sqltable.ExposeIndexScans(ctx, explain)
 	}

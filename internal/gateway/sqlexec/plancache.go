@@ -1,8 +1,10 @@
 package sqlexec
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -13,6 +15,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -21,9 +24,12 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// A session caches the plans of prepared statements on one table, within these limits.
+// A session caches the plans of statements on one table, within these limits. A plan weighs
+// planWeight and the number of its parameters.
 const (
-	maxCachedPlanCount      = 256
+	maxCacheWeight          = 2048
+	planWeight              = 8
+	maxTemplateCount        = 256
 	maxCachedParameterCount = 256
 	maxCachedTextBytes      = 8 << 10
 )
@@ -36,9 +42,69 @@ var (
 		return names
 	}()
 	planReuseCount = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "rangefill_gateway_plan_reuses_total", Help: "Executions of prepared statements that needed no planning.",
+		Name: "rangefill_gateway_plan_reuses_total", Help: "Executions of statements that needed no planning.",
 	})
 )
+
+// planCache is the part of a session that saves parsing and planning.
+type planCache struct {
+	// plans has nil for a statement that cannot be cached.
+	plans       map[planKey]*cachedPlan
+	cacheWeight int
+	// templates holds statements by the result of sqlparse.Parameterize, and nil for those that cannot be cached.
+	templates      map[string]*sqlparse.Statement
+	templateBuffer []byte
+	// lastTemplate is what Parse last returned for lastText.
+	lastTemplate *sqlparse.Statement
+	lastText     string
+}
+
+func (cache *planCache) clearPlans() {
+	*cache = planCache{plans: map[planKey]*cachedPlan{}, templates: map[string]*sqlparse.Statement{}}
+}
+
+// Parse is sqlparse.Parse, but it may turn the statement's literals into bindings, so that statements
+// that differ only in those share their syntax tree and their plan.
+func (session *Session) Parse(ctx context.Context, text string) (statement *sqlparse.Statement, bindings Bindings, remainder string, err error) {
+	if statement, bindings = session.parseTemplate(ctx, text); statement == nil {
+		statement, remainder, err = sqlparse.Parse(ctx, text, session.GetParserOptions())
+	}
+	return statement, bindings, remainder, err
+}
+
+// parseTemplate returns nil if the plan of text cannot be cached.
+func (session *Session) parseTemplate(ctx context.Context, text string) (*sqlparse.Statement, Bindings) {
+	if len(text) > maxCachedTextBytes {
+		return nil, nil
+	}
+	template, values, ok := sqlparse.Parameterize(session.templateBuffer[:0], text)
+	if session.templateBuffer = template; !ok || len(values) > maxCachedParameterCount {
+		return nil, nil
+	}
+	statement, isKnown := session.templates[string(template)]
+	if !isKnown {
+		if len(session.templates) >= maxTemplateCount {
+			session.clearPlans()
+		}
+		if parsed, _, err := sqlparse.Parse(ctx, string(template), session.GetParserOptions()); err == nil && parsed.IsCacheable {
+			statement = parsed
+		}
+		session.templates[string(template)] = statement
+	}
+	if statement == nil {
+		return nil, nil
+	}
+	bindings := make(Bindings, len(values))
+	for index, value := range values {
+		valueType := sql.Type(types.Int64)
+		if _, isText := value.(string); isText {
+			valueType = types.CreateLongText(session.GetCollation())
+		}
+		bindings[parameterNames[index]] = expression.NewLiteral(value, valueType)
+	}
+	session.lastTemplate, session.lastText = statement, text
+	return statement, bindings
+}
 
 // planKey holds what a plan depends on, apart from its table's version and the session variables.
 type planKey struct {
@@ -53,6 +119,8 @@ type cachedPlan struct {
 	node       sql.Node
 	schema     *sqltable.Schema
 	parameters []*parameter
+	// generatedParameters are those that an INSERT has for an AUTO_INCREMENT column.
+	generatedParameters []string
 	// columns is nil until the first execution.
 	columns sql.Schema
 	// tracker is the model of the iterator that sets ROW_COUNT() and FOUND_ROWS().
@@ -108,30 +176,36 @@ func (session *Session) runCached(ctx *sql.Context, statement *sqlparse.Statemen
 	if isKnown && session.statement.IsCurrent(ctx, cached.schema) {
 		return session.reusePlan(ctx, cached, bindings, writer)
 	}
-	if len(session.plans) >= maxCachedPlanCount {
-		clear(session.plans)
-	}
 	delete(session.plans, key)
 	cached, err := session.buildPlan(ctx, statement, bindings)
 	if err != nil {
 		return types.OkResult{}, err
 	}
 	if cached == nil {
-		session.plans[key] = nil
+		session.storePlan(key, nil, 0)
 		return types.OkResult{}, sqltable.ErrPlanUnsuitable
 	}
 	if session.statement.IsInsert {
-		session.plans[key] = cached
+		session.storePlan(key, cached, len(bindings))
 	}
-	if dependsOnValues(session.statement, cached.schema, bindings) {
+	if cached.dependsOnValues(bindings) {
 		return types.OkResult{}, sqltable.ErrPlanUnsuitable
 	}
 	result, err := session.runCachedPlan(ctx, cached, writer)
 	// Other values might not need the full scan.
-	if err == nil && !session.statement.HasScannedTable() {
-		session.plans[key] = cached
+	if err == nil && !session.statement.IsInsert && !session.statement.HasScannedTable() {
+		session.storePlan(key, cached, len(bindings))
 	}
 	return result, err
+}
+
+func (cache *planCache) storePlan(key planKey, cached *cachedPlan, parameterCount int) {
+	if cache.cacheWeight+planWeight+parameterCount > maxCacheWeight {
+		clear(cache.plans)
+		cache.cacheWeight = 0
+	}
+	cache.plans[key] = cached
+	cache.cacheWeight += planWeight + parameterCount
 }
 
 // buildPlan returns nil if the statement's table is not a stored one.
@@ -160,12 +234,13 @@ func (session *Session) buildPlan(ctx *sql.Context, statement *sqlparse.Statemen
 	if cached.schema == nil {
 		return nil, nil //nolint:nilnil // See the function's comment.
 	}
+	cached.generatedParameters = findGeneratedParameters(statement, cached.schema)
 	cached.node, _, err = session.analyzeStatement(ctx, statement, node, flags)
 	return cached, err
 }
 
 func (session *Session) reusePlan(ctx *sql.Context, cached *cachedPlan, bindings Bindings, writer ResultWriter) (types.OkResult, error) {
-	if dependsOnValues(session.statement, cached.schema, bindings) {
+	if cached.dependsOnValues(bindings) {
 		return types.OkResult{}, sqltable.ErrPlanUnsuitable
 	}
 	for position, placeholder := range cached.parameters {
@@ -203,14 +278,28 @@ func (session *Session) runCachedPlan(ctx *sql.Context, cached *cachedPlan, writ
 
 // dependsOnValues reports whether planning must see the parameters as literals. An INSERT finds the
 // row of its first generated AUTO_INCREMENT value by a literal NULL or 0.
-func dependsOnValues(statement *sqltable.Statement, schema *sqltable.Schema, bindings Bindings) bool {
-	if !statement.IsInsert || !slices.ContainsFunc(schema.Descriptor.Columns, (*pb.Column).GetIsAutoIncrement) {
-		return false
+func (cached *cachedPlan) dependsOnValues(bindings Bindings) bool {
+	return slices.ContainsFunc(cached.generatedParameters, func(name string) bool {
+		value, isInteger := bindings[name].(*expression.Literal).Value().(int64)
+		return !isInteger || value == 0
+	})
+}
+
+func findGeneratedParameters(statement *sqlparse.Statement, schema *sqltable.Schema) (names []string) {
+	insert, isInsert := statement.Tree.(*ast.Insert)
+	columnIndex := slices.IndexFunc(schema.Descriptor.Columns, (*pb.Column).GetIsAutoIncrement)
+	if !isInsert || columnIndex < 0 {
+		return nil
 	}
-	for _, binding := range bindings {
-		if value := binding.(*expression.Literal).Value(); value == nil || value == int64(0) || value == float64(0) || value == "0" {
-			return true
+	if columnName := schema.Descriptor.Columns[columnIndex].Name; len(insert.Columns) > 0 {
+		columnIndex = slices.IndexFunc(insert.Columns, func(column ast.ColIdent) bool { return column.EqualString(columnName) })
+	}
+	_ = ast.Walk(func(node ast.SQLNode) (bool, error) {
+		row, isRow := node.(ast.ValTuple)
+		if isRow && 0 <= columnIndex && columnIndex < len(row) {
+			names = slices.AppendSeq(names, maps.Keys(ast.GetBindvars(&ast.Insert{Rows: ast.Values{row[columnIndex : columnIndex+1]}})))
 		}
-	}
-	return false
+		return !isRow, nil
+	}, insert.Rows)
+	return names
 }

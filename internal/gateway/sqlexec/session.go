@@ -48,7 +48,7 @@ type Session struct {
 	statement                 *sqltable.Statement
 	// tableLocks is nil outside LOCK TABLES.
 	tableLocks *sqltable.TableLocks
-	plans      map[planKey]*cachedPlan
+	planCache
 	// namedStatements holds the statements of PREPARE by lowercase name.
 	namedStatements map[string]*sqlparse.Statement
 	forwarding      forwardingState
@@ -58,8 +58,9 @@ type Session struct {
 func (executor *Executor) NewSession(connectionID uint32, client sql.Client, services sql.Services) *Session {
 	session := &Session{
 		BaseSession: sql.NewBaseSessionWithClientServer("", client, connectionID), executor: executor, services: services,
-		plans: map[planKey]*cachedPlan{}, namedStatements: map[string]*sqlparse.Statement{},
+		namedStatements: map[string]*sqlparse.Statement{},
 	}
+	session.clearPlans()
 	session.process = executor.processList.addProcess(connectionID, client)
 	// This cannot fail, and it loads the settings.
 	_ = rowcodec.SetLiteralCollation(&sql.Context{Session: session})
@@ -151,7 +152,11 @@ func (session *Session) DescribeResult(parent context.Context, statement *sqlpar
 
 // Execute runs a statement. An error is a *mysql.SQLError, or wraps ErrOutcomeUnknown.
 func (session *Session) Execute(parent context.Context, statement *sqlparse.Statement, bindings Bindings, writer ResultWriter) error {
-	return session.runCommand(parent, statement.Text, func(ctx *sql.Context) error {
+	text := statement.Text
+	if statement == session.lastTemplate {
+		text = session.lastText
+	}
+	return session.runCommand(parent, text, func(ctx *sql.Context) error {
 		if show, ok := statement.Tree.(*ast.Show); !ok || !strings.EqualFold(show.Type, "warnings") && !strings.EqualFold(show.Type, "errors") {
 			session.ClearWarnings()
 		}

@@ -41,7 +41,7 @@ func (session *Session) SetSessionVariable(ctx *sql.Context, name string, value 
 	defer session.loadSettings()
 	// Plans depend on variables such as sql_mode. Connection pools set autocommit for each transaction.
 	if !strings.EqualFold(name, sql.AutoCommitSessionVar) {
-		clear(session.plans)
+		session.clearPlans()
 	}
 	return session.BaseSession.SetSessionVariable(ctx, name, value)
 }

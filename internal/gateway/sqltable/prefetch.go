@@ -1,7 +1,6 @@
 package sqltable
 
 import (
-	"context"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -17,11 +16,14 @@ const (
 	maxPrefetchBytes    = 4 << 20
 )
 
-// PrefetchingSource is the source of an INSERT that looks for a duplicate of each row before it
-// writes the next. It reads rows ahead, so that those searches share their round trips.
+// PrefetchingSource is the source of an operator that makes a lookup for each row: a lookup join, or
+// an INSERT that searches for duplicates. It reads rows ahead, so that the lookups share their round trips.
 type PrefetchingSource struct {
 	sql.Node
-	editor *editor
+	// batchSize is that of the first batch; later ones grow.
+	batchSize int
+	// prefetch is called with each batch of at least two rows, before any of them is returned.
+	prefetch func(ctx *sql.Context, rows []sql.Row) error
 }
 
 // AddPrefetching returns insert with a PrefetchingSource, or nil if it needs none.
@@ -35,7 +37,7 @@ func AddPrefetching(ctx *sql.Context, insert *plan.InsertInto) sql.Node {
 	if !isStored {
 		return nil
 	}
-	return insert.WithSource(&PrefetchingSource{insert.Source, statement.getEditor(table.schema)})
+	return insert.WithSource(&PrefetchingSource{insert.Source, maxPrefetchRowCount, statement.getEditor(table.schema).prefetchDuplicates})
 }
 
 // Children implements sql.Node.
@@ -43,12 +45,12 @@ func (source *PrefetchingSource) Children() []sql.Node { return []sql.Node{sourc
 
 // WrapRows is given the rows of the source's child.
 func (source *PrefetchingSource) WrapRows(rows sql.RowIter) sql.RowIter {
-	return &prefetchingRows{RowIter: rows, editor: source.editor}
+	return &prefetchingRows{RowIter: rows, source: *source}
 }
 
 type prefetchingRows struct {
 	sql.RowIter
-	editor *editor
+	source PrefetchingSource
 	// pending is followed by err, if that is not nil. failedRow belongs to err.
 	pending   []sql.Row
 	failedRow sql.Row
@@ -58,7 +60,7 @@ type prefetchingRows struct {
 func (rows *prefetchingRows) Next(ctx *sql.Context) (sql.Row, error) {
 	if len(rows.pending) == 0 && rows.err == nil {
 		if err := rows.readBatch(ctx); err != nil {
-			return nil, rows.editor.statement.recordError(err)
+			return nil, getStatement(ctx).recordError(err)
 		}
 	}
 	if len(rows.pending) == 0 {
@@ -73,7 +75,7 @@ func (rows *prefetchingRows) Next(ctx *sql.Context) (sql.Row, error) {
 }
 
 func (rows *prefetchingRows) readBatch(ctx *sql.Context) error {
-	for sizeBytes := 0; len(rows.pending) < maxPrefetchRowCount && sizeBytes < maxPrefetchBytes; {
+	for sizeBytes := 0; len(rows.pending) < rows.source.batchSize && sizeBytes < maxPrefetchBytes; {
 		row, err := rows.RowIter.Next(ctx)
 		if err != nil {
 			rows.failedRow, rows.err = row, err
@@ -86,14 +88,15 @@ func (rows *prefetchingRows) readBatch(ctx *sql.Context) error {
 			sizeBytes += len(text) + len(data)
 		}
 	}
+	rows.source.batchSize = min(8*rows.source.batchSize, maxPrefetchRowCount)
 	if len(rows.pending) < 2 {
 		return nil
 	}
-	return rows.editor.prefetchDuplicates(ctx, rows.pending)
+	return rows.source.prefetch(ctx, rows.pending)
 }
 
 // prefetchDuplicates replaces editor.prefetched. A row that cannot be encoded is left to the engine.
-func (editor *editor) prefetchDuplicates(ctx context.Context, rows []sql.Row) error {
+func (editor *editor) prefetchDuplicates(ctx *sql.Context, rows []sql.Row) error {
 	if err := editor.statement.requireLease(ctx, editor.schema, true); err != nil {
 		return err
 	}

@@ -122,14 +122,22 @@ func (reader *rowReader) takeSpan() (span *pb.Span) {
 
 // spanScan is an iterator and the pair at which it stands. key is nil at the end.
 type spanScan struct {
+	// iterator is nil if the span's remaining pairs are in prefetched.
 	iterator   *txn.Iterator
+	prefetched []keyValue
 	key, value []byte
 	isReturned bool
 }
 
 func (scan *spanScan) fetchNextRow(ctx context.Context) (err error) {
-	scan.key, scan.value, err = scan.iterator.Next(ctx)
-	scan.isReturned = false
+	switch scan.isReturned = false; {
+	case scan.iterator != nil:
+		scan.key, scan.value, err = scan.iterator.Next(ctx)
+	case len(scan.prefetched) > 0:
+		scan.key, scan.value, scan.prefetched = scan.prefetched[0].key, scan.prefetched[0].value, scan.prefetched[1:]
+	default:
+		scan.key = nil
+	}
 	return err
 }
 
@@ -138,10 +146,15 @@ func (scan *spanScan) fetchNextRow(ctx context.Context) (err error) {
 func (reader *rowReader) startScans(ctx context.Context) error {
 	reader.scanBatchSize = min(max(2*reader.scanBatchSize, 1), maxConcurrentScans)
 	for len(reader.scans) < reader.scanBatchSize && len(reader.spans) > 0 {
-		reader.scans = append(reader.scans, &spanScan{iterator: reader.transaction.Scan(reader.takeSpan(), txn.ScanOptions{
-			IsReverse: reader.path.IsReverse, FirstPageRowCount: min(reader.table.rowLimit, maxBatchSize),
-			IsKeysOnly: reader.path.Key.Encoder != nil || len(reader.table.columnIndexes) == 0,
-		})})
+		span := reader.takeSpan()
+		pairs, isPrefetched := reader.table.prefetched.findPairs(span)
+		scan := &spanScan{prefetched: pairs}
+		if !isPrefetched || reader.path.IsReverse {
+			scan.iterator = reader.transaction.Scan(span, txn.ScanOptions{
+				IsReverse: reader.path.IsReverse, FirstPageRowCount: min(reader.table.rowLimit, maxBatchSize), IsKeysOnly: reader.table.readsKeysOnly(reader.path.Key),
+			})
+		}
+		reader.scans = append(reader.scans, scan)
 	}
 	if len(reader.scans) == 1 {
 		return reader.scans[0].fetchNextRow(ctx)
@@ -206,7 +219,9 @@ func (reader *rowReader) fetchBatch(ctx context.Context) (err error) {
 		reader.rowKeys = append(reader.rowKeys, rowKey)
 	}
 	reader.batchSize = min(2*reader.batchSize, maxBatchSize)
-	reader.tuples, err = reader.transaction.BatchGet(ctx, reader.rowKeys)
+	if reader.tuples = reader.table.prefetched.findTuples(reader.rowKeys); reader.tuples == nil {
+		reader.tuples, err = reader.transaction.BatchGet(ctx, reader.rowKeys)
+	}
 	return err
 }
 

@@ -33,6 +33,8 @@ type Table struct {
 	columnIDs sql.ColSet
 	// rowLimit is the number of rows after which a LIMIT probably stops reading, or 0.
 	rowLimit int
+	// prefetched is nil unless the table is the inner side of a lookup join. It is replaced, never changed.
+	prefetched *prefetchedReads
 }
 
 var (
@@ -229,6 +231,11 @@ func (table *Table) LookupPartitions(ctx *sql.Context, lookup sql.IndexLookup) (
 // PartitionRows implements sql.Table.
 func (table *Table) PartitionRows(ctx *sql.Context, source sql.Partition) (sql.RowIter, error) {
 	return newRowReader(ctx, table.session.GetStatement(), table, source.(*partition).path)
+}
+
+// readsKeysOnly reports whether a scan of key needs no values.
+func (table *Table) readsKeysOnly(key *accesspath.Key) bool {
+	return key.Encoder != nil || len(table.columnIndexes) == 0
 }
 
 // partition is the only partition of a read, and the iterator that returns it.
