@@ -17,6 +17,7 @@ const (
 	ActivationTimestamp   Safeguard = "activation_timestamp"
 	GarbageCollectionHold Safeguard = "garbage_collection_hold"
 	IngestSync            Safeguard = "ingest_sync"
+	ReadTracking          Safeguard = "read_tracking"
 	OldDiskCheck          Safeguard = "old_disk_check"
 	// ImmediateRetry affects speed only. Without it, a stale epoch is followed by 2/4/8/16 s backoff.
 	ImmediateRetry Safeguard = "immediate_retry"

@@ -79,6 +79,15 @@ func (client *Client) SendForFirstKeys(ctx context.Context, sortedKeys [][]byte,
 	return response, keyCount, err
 }
 
+// CountFirstKeys returns the number of operation.Keys that would form its first request.
+func (client *Client) CountFirstKeys(ctx context.Context, operation KeyOperation) (int, error) {
+	current, err := client.locateRange(ctx, routingKey{key: operation.Keys[0]}, pointLookupLimit)
+	if err != nil {
+		return 0, err
+	}
+	return operation.findBatchEnd(current, 0, len(operation.Keys)), nil
+}
+
 // KeyOperation is an operation on keys of any number of ranges. Its functions are called
 // concurrently, for disjoint intervals Keys[first:end] that lie within one range.
 type KeyOperation struct {

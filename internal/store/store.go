@@ -150,7 +150,7 @@ func (store *storeNode) openAndServe(ctx context.Context, options Options) (err 
 	store.manager, err = replica.Open(replica.Config{
 		StoreID: store.identity.storeID, ProcessID: environment.Meta.GetProcessID(), IsNewDisk: store.identity.isNew, DB: store.db, PebbleOptions: pebbleOptions, FS: fileSystem,
 		ScratchDirectory: fileSystem.PathJoin(store.directory, "snapshots"), StateMachine: store.service.GetStateMachine(),
-		Transport: transport, LocateStores: store.locateStores, Logger: environment.Logger,
+		Transport: transport, LocateStores: store.locateStores, GetTimestamp: environment.Meta.GetTimestamp, Logger: environment.Logger,
 	})
 	if err != nil {
 		return fmt.Errorf("load the replicas: %w", err)

@@ -1,9 +1,10 @@
-// Package txn implements snapshot-isolation transactions by Percolator-style two-phase commit, and
-// the garbage collector that advances the safe point behind them.
+// Package txn implements snapshot-isolation transactions by one-phase and Percolator-style two-phase
+// commit, and the garbage collector that advances the safe point behind them.
 //
 // Invariants:
 //   - A transaction is committed if and only if its primary key, always a table row, is committed.
-//   - The commit timestamp is taken after all locks are durable.
+//   - The commit timestamp is taken after all locks are durable. A small transaction locks no key in
+//     the range of its primary key, whose leader refuses a commit timestamp that a read has passed.
 //   - A prewrite waits only for older transactions, and a reader holds no locks, so no wait cycle exists.
 //   - Commit returns an error other than ErrOutcomeUnknown only if the transaction can never commit.
 package txn
@@ -14,6 +15,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rangefill/internal/concurrency"
@@ -39,12 +41,16 @@ type Client struct {
 	queues   *keyQueues
 	// cleanups counts the asynchronous commits and rollbacks of secondary keys.
 	cleanups *taskCounter
+	// newestTimestamp is one of the last timestamps that the oracle has issued to this client.
+	newestTimestamp atomic.Uint64
 
 	mutex sync.Mutex
 	// active maps each running transaction to its start timestamp, or to a lower bound until it has one.
 	active map[*Transaction]uint64
 	// floorTimestamp was issued before any transaction that is not in active starts.
 	floorTimestamp uint64
+	// spareTimestamps are recent commit timestamps that no transaction has used as its start timestamp.
+	spareTimestamps []uint64
 }
 
 // NewClient returns a client. Run must be running for long transactions to succeed.
@@ -58,22 +64,46 @@ func NewClient(kv *kvclient.Client, metadata metakv.Store) *Client {
 
 // Begin starts a transaction at a new snapshot, which garbage collection keeps until Commit or Rollback.
 func (client *Client) Begin(ctx context.Context) (*Transaction, error) {
-	transaction := &Transaction{client: client, beginTime: client.runtime.Now()}
-	client.mutex.Lock()
-	client.active[transaction] = client.floorTimestamp
-	client.mutex.Unlock()
+	transaction := client.newTransaction()
 	ctx, cancel := client.runtime.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	startTimestamp, err := client.kv.GetTimestamp(ctx)
-	if err != nil {
+	if err := transaction.takeSnapshot(ctx); err != nil {
 		transaction.Rollback()
-		return nil, fmt.Errorf("get a start timestamp: %w", err)
+		return nil, err
 	}
-	transaction.startTimestamp = startTimestamp
-	client.mutex.Lock()
-	client.active[transaction] = startTimestamp
-	client.mutex.Unlock()
 	return transaction, nil
+}
+
+func (client *Client) newTransaction() *Transaction {
+	transaction := &Transaction{client: client, beginTime: client.runtime.Now()}
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	client.active[transaction] = client.floorTimestamp
+	return transaction
+}
+
+func (transaction *Transaction) takeSnapshot(ctx context.Context) error {
+	startTimestamp, err := transaction.client.getTimestamp(ctx)
+	if err != nil {
+		return fmt.Errorf("get a start timestamp: %w", err)
+	}
+	transaction.setStartTimestamp(startTimestamp)
+	return nil
+}
+
+func (transaction *Transaction) setStartTimestamp(startTimestamp uint64) {
+	client := transaction.client
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	transaction.startTimestamp, client.active[transaction] = startTimestamp, startTimestamp
+}
+
+func (client *Client) getTimestamp(ctx context.Context) (uint64, error) {
+	timestamp, err := client.kv.GetTimestamp(ctx)
+	if err == nil && timestamp > client.newestTimestamp.Load() {
+		client.newestTimestamp.Store(timestamp)
+	}
+	return timestamp, err
 }
 
 // Run extends the locks of slow commits and publishes the client's reader hold until ctx ends. It
@@ -109,7 +139,7 @@ func (client *Client) Run(ctx context.Context) {
 func (client *Client) publishHold(ctx context.Context, lease *metakv.LeaseID) error {
 	ctx, cancel := client.runtime.WithTimeout(ctx, holdLeaseTTL/6)
 	defer cancel()
-	holdTimestamp, err := client.kv.GetTimestamp(ctx)
+	holdTimestamp, err := client.getTimestamp(ctx)
 	if err != nil {
 		return err
 	}

@@ -214,7 +214,6 @@ func testFirstCommitterWins(t *testing.T, fixture *fixture) {
 	require.NoError(t, inserter.Insert(fixture.makeKey("d"), encodeValue(3)))
 	require.ErrorAs(t, inserter.Commit(fixture.ctx, nil), new(*txn.KeyExistsError))
 
-	errRefused := errors.New("refused")
 	require.ErrorIs(t, fixture.beginWriting(4, "a", "f").Commit(fixture.ctx, func(uint64) error { return errRefused }), errRefused)
 	require.Equal(t, []int{0, 1, 1}, []int{fixture.readValue("a"), fixture.readValue("d"), fixture.readValue("f")})
 }

@@ -49,6 +49,8 @@ func (transaction *Transaction) Commit(ctx context.Context, checkTimestamp func(
 	if writes.sizeBytes > 0 {
 		err = transaction.finishWrites(ctx, writes, checkTimestamp)
 		commitCounter.WithLabelValues(getOutcomeLabel(err)).Inc()
+	} else {
+		err = transaction.confirmSnapshot(ctx)
 	}
 	transaction.releaseResources(err == nil)
 	return err
@@ -85,6 +87,10 @@ type committer struct {
 	primaryIndex int
 	// sendCounts counts, by key, the prewrites that may have locked it.
 	sendCounts []int32
+	// onePhaseSendCount counts the one-phase requests that may commit the transaction.
+	onePhaseSendCount int
+	// hasSpareTimestamp means that the start timestamp may be older than the transaction.
+	hasSpareTimestamp bool
 }
 
 func newCommitter(transaction *Transaction, writes *btree.BTreeG[write]) (*committer, error) {
@@ -114,38 +120,58 @@ func newCommitter(transaction *Transaction, writes *btree.BTreeG[write]) (*commi
 }
 
 func (commit *committer) runProtocol(ctx context.Context, checkTimestamp func(uint64) error) error {
-	commit.transaction.lockedPrimaryKey.Store(&commit.keys[commit.primaryIndex])
-	defer commit.transaction.lockedPrimaryKey.Store(nil)
-	commitTimestamp, err := commit.prepareCommit(ctx, checkTimestamp)
-	if err == nil {
-		// The client's cancellation must not turn a determinable outcome into an unknown one.
-		err = commit.commitPrimary(context.WithoutCancel(ctx), commitTimestamp)
+	defer commit.transaction.extendedKeys.Store(nil)
+	commitTimestamp, err := commit.tryOnePhase(ctx, checkTimestamp)
+	if err == nil && commitTimestamp == 0 {
+		commitTimestamp, err = commit.commitInTwoPhases(ctx, checkTimestamp)
 	}
-	switch {
-	case err == nil:
+	if err != nil && commit.onePhaseSendCount > 0 && !errors.Is(err, ErrOutcomeUnknown) {
+		// Only a rollback of the primary key excludes that an earlier request has committed, or still will.
+		var resolveErr error
+		if commitTimestamp, resolveErr = commit.resolvePrimary(ctx, 0); commitTimestamp != 0 || resolveErr != nil {
+			err = resolveErr
+		}
+	}
+	if !errors.Is(err, ErrOutcomeUnknown) {
 		commit.startCleanup(ctx, commitTimestamp)
-	case !errors.Is(err, ErrOutcomeUnknown):
-		commit.startCleanup(ctx, 0)
 	}
 	return err
 }
 
+func (commit *committer) commitInTwoPhases(ctx context.Context, checkTimestamp func(uint64) error) (commitTimestamp uint64, err error) {
+	if commitTimestamp, err = commit.prepareCommit(ctx, checkTimestamp); err != nil {
+		return 0, err
+	}
+	if commitTimestamp, err = commit.resolvePrimary(ctx, commitTimestamp); err == nil && commitTimestamp == 0 {
+		err = errLocksExpired
+	}
+	return commitTimestamp, err
+}
+
 // prepareCommit locks every key and returns a valid commit timestamp.
 func (commit *committer) prepareCommit(ctx context.Context, checkTimestamp func(uint64) error) (uint64, error) {
+	primaryKeys := commit.keys[commit.primaryIndex:][:1]
+	commit.transaction.extendedKeys.CompareAndSwap(nil, &primaryKeys)
 	// The primary's page goes first: a transaction whose primary lock is missing cannot be extended.
 	pageCount := (len(commit.keys) + pageKeyCount - 1) / pageKeyCount
 	for pageIndex := range pageCount {
 		first := (commit.primaryIndex/pageKeyCount + pageIndex) % pageCount * pageKeyCount
-		if err := commit.prewritePage(ctx, first, min(first+pageKeyCount, len(commit.keys))); err != nil {
+		pageContext, cancel := commit.transaction.client.runtime.WithTimeout(ctx, operationTimeout)
+		err := commit.prewritePage(pageContext, first, min(first+pageKeyCount, len(commit.keys)))
+		if cancel(); err != nil {
 			return 0, convertError(err)
 		}
 	}
+	ctx, cancel := commit.transaction.client.runtime.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	return commit.getCommitTimestamp(ctx, checkTimestamp)
+}
+
+func (commit *committer) getCommitTimestamp(ctx context.Context, checkTimestamp func(uint64) error) (uint64, error) {
 	if err := faults.Reach(ctx, "txn.after_prewrite"); err != nil {
 		return 0, err
 	}
-	ctx, cancel := commit.transaction.client.runtime.WithTimeout(ctx, operationTimeout)
-	defer cancel()
-	commitTimestamp, err := commit.kv.GetTimestamp(ctx)
+	commitTimestamp, err := commit.transaction.client.getTimestamp(ctx)
 	if err != nil {
 		return 0, fmt.Errorf("get a commit timestamp: %w", err)
 	}
@@ -168,8 +194,6 @@ func (commit *committer) getLockExpiry(ctx context.Context) (uint64, error) {
 }
 
 func (commit *committer) prewritePage(ctx context.Context, pageFirst, pageEnd int) error {
-	ctx, cancel := commit.transaction.client.runtime.WithTimeout(ctx, operationTimeout)
-	defer cancel()
 	expiryTimestamp, err := commit.getLockExpiry(ctx)
 	if err != nil {
 		return err
@@ -192,6 +216,9 @@ func (commit *committer) prewritePage(ctx context.Context, pageFirst, pageEnd in
 		},
 		HandleResponse: func(ctx context.Context, first, end int, response *pb.KVResponse) (bool, error) {
 			err := getPrewriteError(response)
+			if len(response.ExistingKey) > 0 && commit.hasSpareTimestamp {
+				err = &ConflictError{Reason: "the row exists at a timestamp before the transaction"}
+			}
 			if err == nil && len(response.Locks) == 0 {
 				return true, nil
 			}
@@ -234,9 +261,11 @@ func (commit *committer) handleLocks(ctx context.Context, locks []*pb.Lock) erro
 	return commit.kv.PauseForLocks(ctx, pendingLocks)
 }
 
-// commitPrimary commits the primary key, and with it the following keys of the same range.
-func (commit *committer) commitPrimary(ctx context.Context, commitTimestamp uint64) error {
-	ctx, cancel := commit.transaction.client.runtime.WithTimeout(ctx, operationTimeout)
+// resolvePrimary commits the primary key, or rolls it back if commitTimestamp is 0, and with it the
+// following keys of the same range. It returns the actual commit timestamp, which is 0 after a rollback.
+func (commit *committer) resolvePrimary(ctx context.Context, commitTimestamp uint64) (uint64, error) {
+	// The client's cancellation must not turn a determinable outcome into an unknown one.
+	ctx, cancel := commit.transaction.client.runtime.WithTimeout(context.WithoutCancel(ctx), operationTimeout)
 	defer cancel()
 	response, keyCount, err := commit.kv.SendForFirstKeys(ctx, commit.keys[commit.primaryIndex:], func(sentKeys [][]byte) *pb.KVRequest {
 		return &pb.KVRequest{Request: &pb.KVRequest_Resolve{Resolve: &pb.ResolveRequest{
@@ -244,17 +273,17 @@ func (commit *committer) commitPrimary(ctx context.Context, commitTimestamp uint
 		}}}
 	})
 	if err != nil {
-		return fmt.Errorf("%w: %s", ErrOutcomeUnknown, err.Error())
+		return 0, makeUnknownOutcomeError(err)
 	}
-	switch state := response.TransactionStatus.GetState(); state {
-	case pb.TransactionState_TRANSACTION_STATE_COMMITTED:
-		clear(commit.sendCounts[commit.primaryIndex : commit.primaryIndex+keyCount])
-		return nil
-	case pb.TransactionState_TRANSACTION_STATE_ROLLED_BACK:
-		return errLocksExpired
-	default:
-		return fmt.Errorf("%w: the primary key has state=%s", ErrOutcomeUnknown, state)
+	if state := response.TransactionStatus.GetState(); state == pb.TransactionState_TRANSACTION_STATE_PENDING {
+		return 0, fmt.Errorf("%w: the primary key has state=%s", ErrOutcomeUnknown, state)
 	}
+	clear(commit.sendCounts[commit.primaryIndex : commit.primaryIndex+keyCount])
+	return response.TransactionStatus.CommitTimestamp, nil
+}
+
+func makeUnknownOutcomeError(cause error) error {
+	return fmt.Errorf("%w: %s", ErrOutcomeUnknown, cause.Error())
 }
 
 // startCleanup applies the outcome to the remaining locks in the background. If that fails, the
@@ -297,8 +326,10 @@ func (client *Client) extendLocks(ctx context.Context) {
 	var requests []*pb.ExtendLockRequest
 	client.mutex.Lock()
 	for transaction, startTimestamp := range client.active {
-		if primaryKey := transaction.lockedPrimaryKey.Load(); primaryKey != nil {
-			requests = append(requests, &pb.ExtendLockRequest{PrimaryKey: *primaryKey, StartTimestamp: startTimestamp})
+		if extendedKeys := transaction.extendedKeys.Load(); extendedKeys != nil {
+			for _, key := range *extendedKeys {
+				requests = append(requests, &pb.ExtendLockRequest{PrimaryKey: key, StartTimestamp: startTimestamp})
+			}
 		}
 	}
 	client.mutex.Unlock()

@@ -103,6 +103,9 @@ func (iterator *Iterator) compareHeads() int {
 }
 
 func (iterator *Iterator) readPage(ctx context.Context) error {
+	if err := iterator.transaction.confirmSnapshot(ctx); err != nil {
+		return err
+	}
 	client := iterator.transaction.client
 	ctx, cancel := client.runtime.WithTimeout(ctx, operationTimeout)
 	defer cancel()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -51,8 +52,11 @@ type Transaction struct {
 	// rowSnapshot is set for a groupable retry outside a group, until it commits writes.
 	rowSnapshot *rowSnapshot
 	isRetryable bool
-	// lockedPrimaryKey is set while the transaction's locks need extension.
-	lockedPrimaryKey atomic.Pointer[[]byte]
+	// extendedKeys is set while the transaction's locks need extension.
+	extendedKeys atomic.Pointer[[][]byte]
+	// snapshotMutex guards speculation, which is nil once the transaction has a snapshot.
+	snapshotMutex sync.Mutex
+	speculation   *speculation
 
 	mutex sync.Mutex
 	// writes is nil until the first write.
@@ -270,6 +274,9 @@ func (transaction *Transaction) readKeys(ctx context.Context, sortedKeys [][]byt
 func (transaction *Transaction) fetchKeys(ctx context.Context, sortedKeys [][]byte) ([]*pb.KeyValue, error) {
 	ctx, cancel := transaction.client.runtime.WithTimeout(ctx, operationTimeout)
 	defer cancel()
+	if pairs, isRead, err := transaction.readSpeculatively(ctx, sortedKeys); isRead || err != nil {
+		return pairs, err
+	}
 	pairs, err := transaction.client.kv.Get(ctx, transaction.startTimestamp, sortedKeys)
 	return pairs, convertError(err)
 }
@@ -309,13 +316,16 @@ func (transaction *Transaction) Rollback() {
 }
 
 // Abort is Rollback for a transaction that failed with cause. It returns cause, or a *ConflictError
-// if the transaction is in a commit group and what it has read turns out to be invalid.
+// if the transaction is speculative or in a commit group and what it has read turns out to be invalid.
 func (transaction *Transaction) Abort(cause error) error {
 	if _, wasRunning := transaction.markFinished(); !wasRunning {
 		return cause
 	}
 	if transaction.group != nil {
 		return cmp.Or(transaction.leaveGroup(), cause)
+	}
+	if _, isConflict := errors.AsType[*ConflictError](cause); cause != nil && !isConflict && !errors.Is(cause, context.Canceled) {
+		cause = cmp.Or(transaction.confirmSnapshot(context.Background()), cause)
 	}
 	transaction.releaseResources(false)
 	return cause

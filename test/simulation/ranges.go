@@ -26,6 +26,7 @@ type store struct {
 type simulatedRange struct {
 	state         *pb.RangeState
 	leaderStoreID uint64
+	tracker       *leaderTracker
 }
 
 func (current *simulatedRange) makeRoute() *pb.RangeRoute {

@@ -21,6 +21,7 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.Seal:                  addGarbageCollection,
 		faults.GarbageCollectionHold: addGarbageCollection,
 		faults.SchemaLeaseWait:       addStalledTransactions,
+		faults.ReadTracking:          addLateOnePhaseCommits,
 		faults.ActivationTimestamp:   addStalledTransactions,
 	} {
 		t.Run(string(safeguard), func(t *testing.T) {

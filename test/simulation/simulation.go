@@ -62,13 +62,16 @@ type Config struct {
 	WorkerFaultWeight, StoreFaultWeight, ControlWeight int
 	// The probabilities per message.
 	LossProbability, DuplicateProbability, LongDelayProbability float64
-	// LateApplyProbability delays an ingest between the check of its claim and its apply.
+	// LateApplyProbability delays an ingest between the check of its claim and its apply, and a
+	// one-phase commit beyond the release of its lease.
 	LateApplyProbability      float64
 	StaleDirectoryProbability float64
 	// StallProbability keeps a transaction open for up to two leases.
 	StallProbability float64
 	// MaxStoreCutDuration limits how long a worker reaches etcd but no store. 0 = never.
 	MaxStoreCutDuration time.Duration
+	// OnePhaseProbability is the share of the transactions that commit without a lock on their row.
+	OnePhaseProbability float64
 }
 
 // NewConfig derives the sizes and a mix of faults from seed. Each kind of fault is absent from some
@@ -91,7 +94,7 @@ func NewConfig(seed uint64) Config {
 		WorkerFaultWeight:      int(choose(0, 10, 10)), StoreFaultWeight: int(choose(0, 5)), ControlWeight: int(choose(0, 3)),
 		LossProbability: choose(0, 0, 0.003, 0.02), DuplicateProbability: choose(0, 0.05), LongDelayProbability: choose(0, 0, 0.003),
 		LateApplyProbability: choose(0, 0.1), StaleDirectoryProbability: choose(0, 0.3), StallProbability: choose(0, 0.05),
-		MaxStoreCutDuration: chooseMilliseconds(0, 0, 10_000, 60_000),
+		MaxStoreCutDuration: chooseMilliseconds(0, 0, 10_000, 60_000), OnePhaseProbability: choose(0, 0.5, 0.9),
 	}
 }
 
@@ -102,6 +105,7 @@ type Statistics struct {
 	FaultCount, RestartCount, PauseCount, ElectionCount, OwnerReturnCount       int
 	StaleEpochCount, StaleTokenCount, StaleLookupCount                          int
 	ZombieIngestCount, UnknownOutcomeCount, RevocationCount                     int
+	OnePhaseCommitCount, RefusedCommitCount                                     int
 }
 
 // Add adds the counts of other.

@@ -110,6 +110,12 @@ func addStalledTransactions(config *Config) {
 	config.StallProbability, config.WriteInterval = 0.2, 5*time.Millisecond
 }
 
+func addLateOnePhaseCommits(config *Config) {
+	removeFaults(config)
+	config.OnePhaseProbability, config.LateApplyProbability = 0.9, 0.2
+	config.WriteInterval, config.ChurnInterval = 10*time.Millisecond, 100*time.Millisecond
+}
+
 func addGarbageCollection(config *Config) {
 	addZombies(config)
 	config.CollectionInterval = 20 * time.Millisecond
@@ -129,6 +135,8 @@ func TestSimulationScenarios(t *testing.T) {
 			func(total Statistics) []int { return []int{total.StaleEpochCount, total.StaleLookupCount} }},
 		"stalled transactions": {addStalledTransactions,
 			func(total Statistics) []int { return []int{total.CommitCount} }},
+		"one-phase commits that arrive after their leases": {addLateOnePhaseCommits,
+			func(total Statistics) []int { return []int{total.OnePhaseCommitCount, total.RefusedCommitCount} }},
 		"garbage collection with tiny retention": {addGarbageCollection,
 			func(total Statistics) []int { return []int{total.ComparisonCount} }},
 		"controls at every transition": {func(config *Config) {

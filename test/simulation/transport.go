@@ -13,6 +13,7 @@ import (
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/segment"
 	"rangefill/internal/store/rangestate"
+	"rangefill/internal/store/readtracker"
 )
 
 const (
@@ -59,7 +60,7 @@ func (client *clusterClient) ListStores(ctx context.Context) ([]*pb.StoreStatus,
 }
 
 // readAt serves a read. Where a store would return locks, it waits until they are resolved.
-func (world *world) readAt(target *store, span *pb.RangeSpan, timestamp uint64) ([]pair, *pb.Error) {
+func (world *world) readAt(target *store, span *pb.RangeSpan, timestamp uint64, scope readtracker.Scope) ([]pair, *pb.Error) {
 	world.waitForLocks(span.Span, timestamp)
 	space, current, rejection := world.findRange(target.id, span.Header, false)
 	if rejection == nil {
@@ -71,13 +72,15 @@ func (world *world) readAt(target *store, span *pb.RangeSpan, timestamp uint64) 
 	if rejection != nil {
 		return nil, rejection
 	}
+	current.getTracker().RecordRead(scope)
 	return world.readRange(space, current, span.Span, timestamp), nil
 }
 
 // SendKV serves only the reverse scan that finds a table's last key.
 func (client *clusterClient) SendKV(ctx context.Context, storeID uint64, request *pb.KVRequest) (*pb.KVResponse, error) {
 	return callStore(ctx, client, storeID, func(target *store) *pb.KVResponse {
-		pairs, rejection := client.world.readAt(target, &pb.RangeSpan{Header: request.Header, Span: request.GetScan().Span}, request.GetScan().Timestamp)
+		scan := request.GetScan()
+		pairs, rejection := client.world.readAt(target, &pb.RangeSpan{Header: request.Header, Span: scan.Span}, scan.Timestamp, readtracker.MakeSpanScope(scan.Timestamp))
 		response := &pb.KVResponse{Error: rejection}
 		if len(pairs) > 0 {
 			response.Pairs = []*pb.KeyValue{{Key: pairs[len(pairs)-1].key}}
@@ -122,7 +125,7 @@ func (client *clusterClient) ScanBlocks(ctx context.Context, storeID uint64, req
 	chunks, err := callStore(ctx, client, storeID, func(target *store) (chunks []*pb.ScanChunk) {
 		remainingCount := int(request.RowLimit)
 		for spanIndex, span := range request.Spans {
-			pairs, rejection := world.readAt(target, span, request.Timestamp)
+			pairs, rejection := world.readAt(target, span, request.Timestamp, readtracker.UnknownScope)
 			if rejection != nil {
 				chunks = append(chunks, &pb.ScanChunk{SpanIndex: uint32(spanIndex), Error: rejection})
 				continue

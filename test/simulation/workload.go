@@ -80,6 +80,8 @@ func (world *world) makeRandomKey(space *keyspace) []byte {
 type transaction struct {
 	startTimestamp uint64
 	writes         []write
+	// unlockedWriteCount is 1 while the row, which is the first write, blocks no read.
+	unlockedWriteCount int
 	// guards holds the unique prefixes of the entries that the transaction adds.
 	guards   [][]byte
 	resolved *event
@@ -94,7 +96,7 @@ type write struct {
 func (world *world) waitForLocks(span *pb.Span, timestamp uint64) {
 	for {
 		position := slices.IndexFunc(world.transactions, func(pending *transaction) bool {
-			return pending.startTimestamp <= timestamp && slices.ContainsFunc(pending.writes, func(current write) bool { return span.ContainsKey(current.key) })
+			return pending.startTimestamp <= timestamp && slices.ContainsFunc(pending.writes[pending.unlockedWriteCount:], func(current write) bool { return span.ContainsKey(current.key) })
 		})
 		if position < 0 || world.transactions[position].resolved.Wait(world.context) != nil {
 			return
@@ -158,23 +160,36 @@ func (gateway *gateway) runTransaction(ctx context.Context) {
 	if pending == nil {
 		return
 	}
+	if world.config.OnePhaseProbability > 0 && world.drawChance(world.config.OnePhaseProbability) {
+		gateway.commitInOnePhase(ctx, lease, pending)
+		return
+	}
 	// The outcome is decided and applied whatever happens to the gateway, as by lock resolution.
 	world.server.Go(func() {
 		_ = world.server.sleep(ctx, world.drawDuration(0, 10*time.Millisecond))
 		commitTimestamp := world.issueTimestamp()
 		if lease.CheckTimestamp(commitTimestamp) == nil {
 			_ = world.server.sleep(ctx, min(world.drawDelay(), time.Second))
-			for _, current := range pending.writes {
-				current.timestamp = commitTimestamp
-				world.keyspaces[keys.GetKeyspaceID(current.key)-1].writeVersion(current.key, current.version)
-			}
-			world.statistics.CommitCount++
-			world.recordDuplicateCodes()
+		} else {
+			commitTimestamp = 0
 		}
-		world.transactions = slices.DeleteFunc(world.transactions, func(other *transaction) bool { return other == pending })
-		pending.resolved.Set()
+		world.finishTransaction(pending, commitTimestamp)
 	})
 	_ = pending.resolved.Wait(ctx)
+}
+
+// finishTransaction commits the writes, unless commitTimestamp is 0, and releases the locks.
+func (world *world) finishTransaction(pending *transaction, commitTimestamp uint64) {
+	if commitTimestamp != 0 {
+		for _, current := range pending.writes {
+			current.timestamp = commitTimestamp
+			world.keyspaces[keys.GetKeyspaceID(current.key)-1].writeVersion(current.key, current.version)
+		}
+		world.statistics.CommitCount++
+		world.recordDuplicateCodes()
+	}
+	world.transactions = slices.DeleteFunc(world.transactions, func(other *transaction) bool { return other == pending })
+	pending.resolved.Set()
 }
 
 // prewrite locks the writes of a random insert, update or delete. It returns nil after a conflict.

@@ -81,12 +81,29 @@ func (transaction *Transaction) IsStarted() bool { return transaction.started !=
 
 // Start takes the snapshot unless there is one.
 func (transaction *Transaction) Start(ctx context.Context) (_ *txn.Transaction, err error) {
-	if transaction.started == nil {
-		if transaction.started, err = transaction.cluster.Transactions.BeginRetry(ctx, transaction.retryCause); err == nil && transaction.isAutocommit && transaction.statement != nil && transaction.statement.IsWrite {
-			transaction.started.MarkRetryable()
-		}
+	if transaction.started != nil {
+		return transaction.started, nil
+	}
+	client := transaction.cluster.Transactions
+	isRetryable := transaction.isAutocommit && transaction.statement != nil && transaction.statement.IsWrite
+	if isRetryable && transaction.retryCause == nil {
+		transaction.started, err = client.BeginSpeculative(ctx, transaction.checkLeases)
+	} else {
+		transaction.started, err = client.BeginRetry(ctx, transaction.retryCause)
+	}
+	if err == nil && isRetryable {
+		transaction.started.MarkRetryable()
 	}
 	return transaction.started, err
+}
+
+func (transaction *Transaction) checkLeases(timestamp uint64) error {
+	for _, table := range transaction.tables {
+		if err := table.lease.CheckTimestamp(timestamp); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // getSchema returns the version of a table that the transaction uses.
@@ -121,14 +138,7 @@ func (transaction *Transaction) Commit(ctx context.Context) error {
 		return nil
 	}
 	// A killed statement must not interrupt the commit, whose outcome would then be unknown.
-	err := transaction.started.Commit(context.WithoutCancel(ctx), func(commitTimestamp uint64) error {
-		for _, table := range transaction.tables {
-			if err := table.lease.CheckTimestamp(commitTimestamp); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	err := transaction.started.Commit(context.WithoutCancel(ctx), transaction.checkLeases)
 	if existing, ok := errors.AsType[*txn.KeyExistsError](err); ok {
 		for _, editor := range transaction.statement.editors {
 			if change := editor.byRowKey[string(existing.Key)]; change != nil {

@@ -99,6 +99,8 @@ const (
 	ErrorCode_ERROR_CODE_FILE_NOT_FOUND  ErrorCode = 13
 	ErrorCode_ERROR_CODE_FILE_CORRUPT    ErrorCode = 14
 	ErrorCode_ERROR_CODE_INVALID_REQUEST ErrorCode = 15
+	// A read at or above the commit timestamp of a one-phase commit may have been served.
+	ErrorCode_ERROR_CODE_STALE_COMMIT_TIMESTAMP ErrorCode = 16
 )
 
 // Enum value maps for ErrorCode.
@@ -120,24 +122,26 @@ var (
 		13: "ERROR_CODE_FILE_NOT_FOUND",
 		14: "ERROR_CODE_FILE_CORRUPT",
 		15: "ERROR_CODE_INVALID_REQUEST",
+		16: "ERROR_CODE_STALE_COMMIT_TIMESTAMP",
 	}
 	ErrorCode_value = map[string]int32{
-		"ERROR_CODE_UNSPECIFIED":      0,
-		"ERROR_CODE_STALE_EPOCH":      1,
-		"ERROR_CODE_NOT_LEADER":       2,
-		"ERROR_CODE_RANGE_NOT_FOUND":  3,
-		"ERROR_CODE_UNAVAILABLE":      4,
-		"ERROR_CODE_OVERLOADED":       5,
-		"ERROR_CODE_DISK_FULL":        6,
-		"ERROR_CODE_OUTCOME_UNKNOWN":  7,
-		"ERROR_CODE_KEYSPACE_DROPPED": 8,
-		"ERROR_CODE_BELOW_SAFE_POINT": 9,
-		"ERROR_CODE_STALE_TOKEN":      10,
-		"ERROR_CODE_STALE_SEQUENCE":   11,
-		"ERROR_CODE_SEALED":           12,
-		"ERROR_CODE_FILE_NOT_FOUND":   13,
-		"ERROR_CODE_FILE_CORRUPT":     14,
-		"ERROR_CODE_INVALID_REQUEST":  15,
+		"ERROR_CODE_UNSPECIFIED":            0,
+		"ERROR_CODE_STALE_EPOCH":            1,
+		"ERROR_CODE_NOT_LEADER":             2,
+		"ERROR_CODE_RANGE_NOT_FOUND":        3,
+		"ERROR_CODE_UNAVAILABLE":            4,
+		"ERROR_CODE_OVERLOADED":             5,
+		"ERROR_CODE_DISK_FULL":              6,
+		"ERROR_CODE_OUTCOME_UNKNOWN":        7,
+		"ERROR_CODE_KEYSPACE_DROPPED":       8,
+		"ERROR_CODE_BELOW_SAFE_POINT":       9,
+		"ERROR_CODE_STALE_TOKEN":            10,
+		"ERROR_CODE_STALE_SEQUENCE":         11,
+		"ERROR_CODE_SEALED":                 12,
+		"ERROR_CODE_FILE_NOT_FOUND":         13,
+		"ERROR_CODE_FILE_CORRUPT":           14,
+		"ERROR_CODE_INVALID_REQUEST":        15,
+		"ERROR_CODE_STALE_COMMIT_TIMESTAMP": 16,
 	}
 )
 
@@ -827,7 +831,7 @@ const file_common_proto_rawDesc = "" +
 	"\x12REPLICA_ROLE_VOTER\x10\x00\x12\x18\n" +
 	"\x14REPLICA_ROLE_LEARNER\x10\x01\x12\x1f\n" +
 	"\x1bREPLICA_ROLE_INCOMING_VOTER\x10\x02\x12\x1f\n" +
-	"\x1bREPLICA_ROLE_OUTGOING_VOTER\x10\x03*\xdf\x03\n" +
+	"\x1bREPLICA_ROLE_OUTGOING_VOTER\x10\x03*\x86\x04\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16ERROR_CODE_STALE_EPOCH\x10\x01\x12\x19\n" +
@@ -845,7 +849,8 @@ const file_common_proto_rawDesc = "" +
 	"\x11ERROR_CODE_SEALED\x10\f\x12\x1d\n" +
 	"\x19ERROR_CODE_FILE_NOT_FOUND\x10\r\x12\x1b\n" +
 	"\x17ERROR_CODE_FILE_CORRUPT\x10\x0e\x12\x1e\n" +
-	"\x1aERROR_CODE_INVALID_REQUEST\x10\x0fB\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
+	"\x1aERROR_CODE_INVALID_REQUEST\x10\x0f\x12%\n" +
+	"!ERROR_CODE_STALE_COMMIT_TIMESTAMP\x10\x10B\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
 
 var (
 	file_common_proto_rawDescOnce sync.Once

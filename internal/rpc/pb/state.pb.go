@@ -239,7 +239,9 @@ type DataCommand struct {
 	//	*DataCommand_Ingest
 	//	*DataCommand_Seal
 	//	*DataCommand_AdvanceSafePoint
-	Command       isDataCommand_Command `protobuf_oneof:"command"`
+	Command isDataCommand_Command `protobuf_oneof:"command"`
+	// Commits of secondary keys, which a transactional command applies before itself.
+	Resolutions   []*ResolveRequest `protobuf:"bytes,8,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,6 +346,13 @@ func (x *DataCommand) GetAdvanceSafePoint() uint64 {
 	return 0
 }
 
+func (x *DataCommand) GetResolutions() []*ResolveRequest {
+	if x != nil {
+		return x.Resolutions
+	}
+	return nil
+}
+
 type isDataCommand_Command interface {
 	isDataCommand_Command()
 }
@@ -417,7 +426,7 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"rewrite_id\x18\t \x01(\x06R\trewriteId\x12:\n" +
 	"\x19newest_rollback_timestamp\x18\n" +
-	" \x01(\x04R\x17newestRollbackTimestamp\"\xa3\x03\n" +
+	" \x01(\x04R\x17newestRollbackTimestamp\"\xe0\x03\n" +
 	"\vDataCommand\x128\n" +
 	"\bprewrite\x18\x01 \x01(\v2\x1a.rangefill.PrewriteRequestH\x00R\bprewrite\x125\n" +
 	"\aresolve\x18\x02 \x01(\v2\x19.rangefill.ResolveRequestH\x00R\aresolve\x12Q\n" +
@@ -426,7 +435,8 @@ const file_state_proto_rawDesc = "" +
 	"extendLock\x12,\n" +
 	"\x06ingest\x18\x05 \x01(\v2\x12.rangefill.SegmentH\x00R\x06ingest\x12&\n" +
 	"\x04seal\x18\x06 \x01(\v2\x10.rangefill.EmptyH\x00R\x04seal\x12.\n" +
-	"\x12advance_safe_point\x18\a \x01(\x04H\x00R\x10advanceSafePointB\t\n" +
+	"\x12advance_safe_point\x18\a \x01(\x04H\x00R\x10advanceSafePoint\x12;\n" +
+	"\vresolutions\x18\b \x03(\v2\x19.rangefill.ResolveRequestR\vresolutionsB\t\n" +
 	"\acommandB\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
 
 var (
@@ -455,20 +465,21 @@ var file_state_proto_goTypes = []any{
 	(*Empty)(nil),                   // 9: rangefill.Empty
 }
 var file_state_proto_depIdxs = []int32{
-	3, // 0: rangefill.RangeState.range:type_name -> rangefill.RangeDescriptor
-	4, // 1: rangefill.RangeState.segments:type_name -> rangefill.Segment
-	1, // 2: rangefill.RangeState.delta_statistics:type_name -> rangefill.DeltaStatistics
-	5, // 3: rangefill.DataCommand.prewrite:type_name -> rangefill.PrewriteRequest
-	6, // 4: rangefill.DataCommand.resolve:type_name -> rangefill.ResolveRequest
-	7, // 5: rangefill.DataCommand.check_transaction:type_name -> rangefill.CheckTransactionRequest
-	8, // 6: rangefill.DataCommand.extend_lock:type_name -> rangefill.ExtendLockRequest
-	4, // 7: rangefill.DataCommand.ingest:type_name -> rangefill.Segment
-	9, // 8: rangefill.DataCommand.seal:type_name -> rangefill.Empty
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	3,  // 0: rangefill.RangeState.range:type_name -> rangefill.RangeDescriptor
+	4,  // 1: rangefill.RangeState.segments:type_name -> rangefill.Segment
+	1,  // 2: rangefill.RangeState.delta_statistics:type_name -> rangefill.DeltaStatistics
+	5,  // 3: rangefill.DataCommand.prewrite:type_name -> rangefill.PrewriteRequest
+	6,  // 4: rangefill.DataCommand.resolve:type_name -> rangefill.ResolveRequest
+	7,  // 5: rangefill.DataCommand.check_transaction:type_name -> rangefill.CheckTransactionRequest
+	8,  // 6: rangefill.DataCommand.extend_lock:type_name -> rangefill.ExtendLockRequest
+	4,  // 7: rangefill.DataCommand.ingest:type_name -> rangefill.Segment
+	9,  // 8: rangefill.DataCommand.seal:type_name -> rangefill.Empty
+	6,  // 9: rangefill.DataCommand.resolutions:type_name -> rangefill.ResolveRequest
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }

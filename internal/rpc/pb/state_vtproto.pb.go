@@ -81,6 +81,13 @@ func (m *DataCommand) CloneVT() *DataCommand {
 	if m.Command != nil {
 		r.Command = m.Command.(interface{ CloneVT() isDataCommand_Command }).CloneVT()
 	}
+	if rhs := m.Resolutions; rhs != nil {
+		tmpContainer := make([]*ResolveRequest, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Resolutions = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -262,6 +269,23 @@ func (this *DataCommand) EqualVT(that *DataCommand) bool {
 			EqualVT(isDataCommand_Command) bool
 		}).EqualVT(that.Command) {
 			return false
+		}
+	}
+	if len(this.Resolutions) != len(that.Resolutions) {
+		return false
+	}
+	for i, vx := range this.Resolutions {
+		vy := that.Resolutions[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ResolveRequest{}
+			}
+			if q == nil {
+				q = &ResolveRequest{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -649,6 +673,18 @@ func (m *DataCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if len(m.Resolutions) > 0 {
+		for iNdEx := len(m.Resolutions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Resolutions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x42
+		}
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -856,6 +892,12 @@ func (m *DataCommand) SizeVT() (n int) {
 	_ = l
 	if vtmsg, ok := m.Command.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if len(m.Resolutions) > 0 {
+		for _, e := range m.Resolutions {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1668,6 +1710,40 @@ func (m *DataCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Command = &DataCommand_AdvanceSafePoint{AdvanceSafePoint: v}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Resolutions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Resolutions = append(m.Resolutions, &ResolveRequest{})
+			if err := m.Resolutions[len(m.Resolutions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

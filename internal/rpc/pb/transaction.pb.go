@@ -324,8 +324,10 @@ type KVResponse struct {
 	ConflictingKey []byte `protobuf:"bytes,6,opt,name=conflicting_key,json=conflictingKey,proto3" json:"conflicting_key,omitempty"`
 	// prewrite: a key with is_expected_absent that exists. Nothing was written.
 	ExistingKey []byte `protobuf:"bytes,7,opt,name=existing_key,json=existingKey,proto3" json:"existing_key,omitempty"`
-	// check_transaction, extend_lock, resolve of a primary key; prewrite if rolled back.
+	// check_transaction, extend_lock, resolve of a primary key; prewrite if it committed or is rolled back.
 	TransactionStatus *TransactionStatus `protobuf:"bytes,8,opt,name=transaction_status,json=transactionStatus,proto3" json:"transaction_status,omitempty"`
+	// get with is_unconfirmed: the Mutation.conflict_timestamp that verifies the read.
+	ConflictTimestamp uint64 `protobuf:"varint,9,opt,name=conflict_timestamp,json=conflictTimestamp,proto3" json:"conflict_timestamp,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -416,6 +418,13 @@ func (x *KVResponse) GetTransactionStatus() *TransactionStatus {
 	return nil
 }
 
+func (x *KVResponse) GetConflictTimestamp() uint64 {
+	if x != nil {
+		return x.ConflictTimestamp
+	}
+	return 0
+}
+
 type KeyValue struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -469,9 +478,11 @@ func (x *KeyValue) GetValue() []byte {
 }
 
 type GetRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Timestamp     uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Keys          [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Keys      [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The leader answers from its local state, which may be outdated.
+	IsUnconfirmed bool `protobuf:"varint,3,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -518,6 +529,13 @@ func (x *GetRequest) GetKeys() [][]byte {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *GetRequest) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
 }
 
 type ScanRequest struct {
@@ -604,8 +622,10 @@ type Mutation struct {
 	// A tuple (package keys). Index entries have the empty tuple.
 	Value            []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
 	IsExpectedAbsent bool   `protobuf:"varint,4,opt,name=is_expected_absent,json=isExpectedAbsent,proto3" json:"is_expected_absent,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If not 0, the versions from this timestamp on conflict too, although they precede start_timestamp.
+	ConflictTimestamp uint64 `protobuf:"varint,5,opt,name=conflict_timestamp,json=conflictTimestamp,proto3" json:"conflict_timestamp,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Mutation) Reset() {
@@ -664,6 +684,13 @@ func (x *Mutation) GetIsExpectedAbsent() bool {
 		return x.IsExpectedAbsent
 	}
 	return false
+}
+
+func (x *Mutation) GetConflictTimestamp() uint64 {
+	if x != nil {
+		return x.ConflictTimestamp
+	}
+	return 0
 }
 
 type Lock struct {
@@ -742,6 +769,9 @@ type PrewriteRequest struct {
 	PrimaryKey      []byte                 `protobuf:"bytes,2,opt,name=primary_key,json=primaryKey,proto3" json:"primary_key,omitempty"`
 	ExpiryTimestamp uint64                 `protobuf:"varint,3,opt,name=expiry_timestamp,json=expiryTimestamp,proto3" json:"expiry_timestamp,omitempty"`
 	Mutations       []*Mutation            `protobuf:"bytes,4,rep,name=mutations,proto3" json:"mutations,omitempty"`
+	// If not 0, the mutations include the primary key, all other keys of the transaction are locked, and
+	// the mutations are committed at this timestamp instead of locked. A repeated request only locks.
+	CommitTimestamp uint64 `protobuf:"varint,5,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -802,6 +832,13 @@ func (x *PrewriteRequest) GetMutations() []*Mutation {
 		return x.Mutations
 	}
 	return nil
+}
+
+func (x *PrewriteRequest) GetCommitTimestamp() uint64 {
+	if x != nil {
+		return x.CommitTimestamp
+	}
+	return 0
 }
 
 // ResolveRequest commits keys, or rolls them back if commit_timestamp is 0. If primary_key is among
@@ -1128,7 +1165,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\vextend_lock\x18\t \x01(\v2\x1c.rangefill.ExtendLockRequestH\x00R\n" +
 	"extendLock\x12\x17\n" +
 	"\ais_lazy\x18\x0f \x01(\bR\x06isLazyB\t\n" +
-	"\arequest\"\xf6\x02\n" +
+	"\arequest\"\xa5\x03\n" +
 	"\n" +
 	"KVResponse\x12\x1d\n" +
 	"\n" +
@@ -1139,14 +1176,16 @@ const file_transaction_proto_rawDesc = "" +
 	"\x0eremaining_span\x18\x05 \x01(\v2\x0f.rangefill.SpanR\rremainingSpan\x12'\n" +
 	"\x0fconflicting_key\x18\x06 \x01(\fR\x0econflictingKey\x12!\n" +
 	"\fexisting_key\x18\a \x01(\fR\vexistingKey\x12K\n" +
-	"\x12transaction_status\x18\b \x01(\v2\x1c.rangefill.TransactionStatusR\x11transactionStatus\"2\n" +
+	"\x12transaction_status\x18\b \x01(\v2\x1c.rangefill.TransactionStatusR\x11transactionStatus\x12-\n" +
+	"\x12conflict_timestamp\x18\t \x01(\x04R\x11conflictTimestamp\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\">\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"e\n" +
 	"\n" +
 	"GetRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\"\xae\x01\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x12%\n" +
+	"\x0eis_unconfirmed\x18\x03 \x01(\bR\risUnconfirmed\"\xae\x01\n" +
 	"\vScanRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12#\n" +
 	"\x04span\x18\x02 \x01(\v2\x0f.rangefill.SpanR\x04span\x12\x1b\n" +
@@ -1154,24 +1193,26 @@ const file_transaction_proto_rawDesc = "" +
 	"\n" +
 	"is_reverse\x18\x04 \x01(\bR\tisReverse\x12 \n" +
 	"\fis_keys_only\x18\x05 \x01(\bR\n" +
-	"isKeysOnly\"\x94\x01\n" +
+	"isKeysOnly\"\xc3\x01\n" +
 	"\bMutation\x122\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x14.rangefill.OperationR\toperation\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12,\n" +
-	"\x12is_expected_absent\x18\x04 \x01(\bR\x10isExpectedAbsent\"\x8d\x01\n" +
+	"\x12is_expected_absent\x18\x04 \x01(\bR\x10isExpectedAbsent\x12-\n" +
+	"\x12conflict_timestamp\x18\x05 \x01(\x04R\x11conflictTimestamp\"\x8d\x01\n" +
 	"\x04Lock\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
 	"primaryKey\x12'\n" +
 	"\x0fstart_timestamp\x18\x03 \x01(\x04R\x0estartTimestamp\x12)\n" +
-	"\x10expiry_timestamp\x18\x04 \x01(\x04R\x0fexpiryTimestamp\"\xb9\x01\n" +
+	"\x10expiry_timestamp\x18\x04 \x01(\x04R\x0fexpiryTimestamp\"\xe4\x01\n" +
 	"\x0fPrewriteRequest\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
 	"primaryKey\x12)\n" +
 	"\x10expiry_timestamp\x18\x03 \x01(\x04R\x0fexpiryTimestamp\x121\n" +
-	"\tmutations\x18\x04 \x03(\v2\x13.rangefill.MutationR\tmutations\"\x99\x01\n" +
+	"\tmutations\x18\x04 \x03(\v2\x13.rangefill.MutationR\tmutations\x12)\n" +
+	"\x10commit_timestamp\x18\x05 \x01(\x04R\x0fcommitTimestamp\"\x99\x01\n" +
 	"\x0eResolveRequest\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12)\n" +
 	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\x12\x1f\n" +

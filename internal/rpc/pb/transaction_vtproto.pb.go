@@ -113,6 +113,7 @@ func (m *KVResponse) CloneVT() *KVResponse {
 	r.Error = m.Error.CloneVT()
 	r.RemainingSpan = m.RemainingSpan.CloneVT()
 	r.TransactionStatus = m.TransactionStatus.CloneVT()
+	r.ConflictTimestamp = m.ConflictTimestamp
 	if rhs := m.Locks; rhs != nil {
 		tmpContainer := make([]*Lock, len(rhs))
 		for k, v := range rhs {
@@ -180,6 +181,7 @@ func (m *GetRequest) CloneVT() *GetRequest {
 	}
 	r := new(GetRequest)
 	r.Timestamp = m.Timestamp
+	r.IsUnconfirmed = m.IsUnconfirmed
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -228,6 +230,7 @@ func (m *Mutation) CloneVT() *Mutation {
 	r := new(Mutation)
 	r.Operation = m.Operation
 	r.IsExpectedAbsent = m.IsExpectedAbsent
+	r.ConflictTimestamp = m.ConflictTimestamp
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -284,6 +287,7 @@ func (m *PrewriteRequest) CloneVT() *PrewriteRequest {
 	r := new(PrewriteRequest)
 	r.StartTimestamp = m.StartTimestamp
 	r.ExpiryTimestamp = m.ExpiryTimestamp
+	r.CommitTimestamp = m.CommitTimestamp
 	if rhs := m.PrimaryKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -692,6 +696,9 @@ func (this *KVResponse) EqualVT(that *KVResponse) bool {
 	if !this.TransactionStatus.EqualVT(that.TransactionStatus) {
 		return false
 	}
+	if this.ConflictTimestamp != that.ConflictTimestamp {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -741,6 +748,9 @@ func (this *GetRequest) EqualVT(that *GetRequest) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.IsUnconfirmed != that.IsUnconfirmed {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -799,6 +809,9 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 		return false
 	}
 	if this.IsExpectedAbsent != that.IsExpectedAbsent {
+		return false
+	}
+	if this.ConflictTimestamp != that.ConflictTimestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -870,6 +883,9 @@ func (this *PrewriteRequest) EqualVT(that *PrewriteRequest) bool {
 				return false
 			}
 		}
+	}
+	if this.CommitTimestamp != that.CommitTimestamp {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1242,6 +1258,11 @@ func (m *KVResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConflictTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConflictTimestamp))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.TransactionStatus != nil {
 		size, err := m.TransactionStatus.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1395,6 +1416,16 @@ func (m *GetRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsUnconfirmed {
+		i--
+		if m.IsUnconfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Keys) > 0 {
 		for iNdEx := len(m.Keys) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Keys[iNdEx])
@@ -1515,6 +1546,11 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConflictTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConflictTimestamp))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.IsExpectedAbsent {
 		i--
 		if m.IsExpectedAbsent {
@@ -1633,6 +1669,11 @@ func (m *PrewriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CommitTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTimestamp))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Mutations) > 0 {
 		for iNdEx := len(m.Mutations) - 1; iNdEx >= 0; iNdEx-- {
@@ -2074,6 +2115,9 @@ func (m *KVResponse) SizeVT() (n int) {
 		l = m.TransactionStatus.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ConflictTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConflictTimestamp))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2110,6 +2154,9 @@ func (m *GetRequest) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsUnconfirmed {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2161,6 +2208,9 @@ func (m *Mutation) SizeVT() (n int) {
 	if m.IsExpectedAbsent {
 		n += 2
 	}
+	if m.ConflictTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConflictTimestamp))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2210,6 +2260,9 @@ func (m *PrewriteRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.CommitTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3022,6 +3075,25 @@ func (m *KVResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConflictTimestamp", wireType)
+			}
+			m.ConflictTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConflictTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3243,6 +3315,26 @@ func (m *GetRequest) UnmarshalVT(dAtA []byte) error {
 			m.Keys = append(m.Keys, make([]byte, postIndex-iNdEx))
 			copy(m.Keys[len(m.Keys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnconfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3566,6 +3658,25 @@ func (m *Mutation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsExpectedAbsent = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConflictTimestamp", wireType)
+			}
+			m.ConflictTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConflictTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3880,6 +3991,25 @@ func (m *PrewriteRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitTimestamp", wireType)
+			}
+			m.CommitTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -8,6 +8,7 @@ import (
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/admission"
 	"rangefill/internal/store/mvcc"
+	"rangefill/internal/store/readtracker"
 	"rangefill/internal/store/replica"
 )
 
@@ -28,12 +29,17 @@ func (service *Service) dispatchRequest(ctx context.Context, request *pb.KVReque
 	}
 	switch body := request.Request.(type) {
 	case *pb.KVRequest_Get:
+		mode, scope := replica.ReadFromLeader, readtracker.Scope{Timestamp: body.Get.Timestamp}.AddKeys(body.Get.Keys...)
+		if body.Get.IsUnconfirmed {
+			mode, scope = replica.ReadFromPresumedLeader, readtracker.Scope{}
+		}
 		return service.retryWhileLocked(ctx, body.Get.Timestamp, func() (*pb.KVResponse, error) {
-			return service.executeRead(ctx, header, func(view mvcc.View) (*pb.KVResponse, error) { return engine.Get(view, body.Get) })
+			return service.executeRead(ctx, header, mode, scope, func(view mvcc.View) (*pb.KVResponse, error) { return engine.Get(view, body.Get) })
 		})
 	case *pb.KVRequest_Scan:
 		return service.retryWhileLocked(ctx, body.Scan.Timestamp, func() (*pb.KVResponse, error) {
-			return service.executeRead(ctx, header, func(view mvcc.View) (*pb.KVResponse, error) { return engine.Scan(view, body.Scan) })
+			return service.executeRead(ctx, header, replica.ReadFromLeader, readtracker.MakeSpanScope(body.Scan.Timestamp),
+				func(view mvcc.View) (*pb.KVResponse, error) { return engine.Scan(view, body.Scan) })
 		})
 	case *pb.KVRequest_ScanLocks:
 		var response *pb.KVResponse
@@ -59,9 +65,15 @@ func (service *Service) dispatchRequest(ctx context.Context, request *pb.KVReque
 }
 
 // executeRead evaluates a foreground read on the leader.
-func (service *Service) executeRead(ctx context.Context, header *pb.RangeHeader, evaluate func(mvcc.View) (*pb.KVResponse, error)) (response *pb.KVResponse, err error) {
+func (service *Service) executeRead(ctx context.Context, header *pb.RangeHeader, mode replica.ReadMode, scope readtracker.Scope,
+	evaluate func(mvcc.View) (*pb.KVResponse, error),
+) (response *pb.KVResponse, err error) {
 	start := time.Now()
-	err = service.useView(ctx, header, replica.ReadFromLeader, func(view mvcc.View) (err error) {
+	view, err := service.openView(ctx, header, mode, scope)
+	if err != nil {
+		return nil, err
+	}
+	err = service.consumeView(view, func(view mvcc.View) (err error) {
 		response, err = evaluate(view)
 		return err
 	})
@@ -129,7 +141,7 @@ func (service *Service) checkTransaction(ctx context.Context, header *pb.RangeHe
 	if err := validateTransaction(request.PrimaryKey, request.StartTimestamp); err != nil {
 		return nil, err
 	}
-	response, err := service.executeRead(ctx, header, func(view mvcc.View) (*pb.KVResponse, error) {
+	response, err := service.executeRead(ctx, header, replica.ReadFromLeader, readtracker.Scope{}, func(view mvcc.View) (*pb.KVResponse, error) {
 		status, err := service.engine.ReadTransactionStatus(view, request)
 		return &pb.KVResponse{TransactionStatus: status}, err
 	})

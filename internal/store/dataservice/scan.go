@@ -13,6 +13,7 @@ import (
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/mvcc"
 	"rangefill/internal/store/rangestate"
+	"rangefill/internal/store/readtracker"
 	"rangefill/internal/store/replica"
 )
 
@@ -59,7 +60,7 @@ func (service *Service) visitViews(ctx context.Context, spans []*pb.RangeSpan, v
 			result, header := make(chan openedView, 1), spans[index+len(pending)].Header
 			pending = append(pending, result)
 			go func() {
-				view, err := service.openView(ctx, header, replica.ReadFromAnyReplica)
+				view, err := service.openView(ctx, header, replica.ReadFromAnyReplica, readtracker.UnknownScope)
 				result <- openedView{view, err}
 			}()
 		}

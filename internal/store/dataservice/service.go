@@ -28,6 +28,7 @@ import (
 	"rangefill/internal/store/admission"
 	"rangefill/internal/store/files"
 	"rangefill/internal/store/mvcc"
+	"rangefill/internal/store/readtracker"
 	"rangefill/internal/store/replica"
 )
 
@@ -191,21 +192,16 @@ func (service *Service) proposeCommand(ctx context.Context, header *pb.RangeHead
 	}
 }
 
-func (service *Service) openView(ctx context.Context, header *pb.RangeHeader, mode replica.ReadMode) (*replica.View, error) {
+func (service *Service) openView(ctx context.Context, header *pb.RangeHeader, mode replica.ReadMode, scope readtracker.Scope) (*replica.View, error) {
 	if header == nil {
 		return nil, errMissingHeader
 	}
-	if mode != replica.ReadStale {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, requestTimeout)
-		defer cancel()
-	}
-	return service.ranges.OpenView(ctx, header, mode)
+	return service.ranges.OpenView(ctx, header, mode, scope)
 }
 
-// useView calls use with a view of a range.
+// useView calls use with a view of a range, in which it must not rely on the versions at a timestamp.
 func (service *Service) useView(ctx context.Context, header *pb.RangeHeader, mode replica.ReadMode, use func(mvcc.View) error) error {
-	view, err := service.openView(ctx, header, mode)
+	view, err := service.openView(ctx, header, mode, readtracker.Scope{})
 	if err != nil {
 		return err
 	}

@@ -62,6 +62,9 @@ func validatePrewrite(request *pb.PrewriteRequest) error {
 			return makeInvalidRequestError("key=%x: %v", mutation.Key, err)
 		}
 	}
+	if request.CommitTimestamp != 0 && request.CommitTimestamp < request.StartTimestamp {
+		return makeInvalidRequestError("commit_timestamp=%d (expected 0 or >= start_timestamp=%d)", request.CommitTimestamp, request.StartTimestamp)
+	}
 	return errors.Join(validateTransaction(request.PrimaryKey, request.StartTimestamp), validateCommandSize(request.SizeVT()))
 }
 

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -54,6 +55,15 @@ type commandWriter struct {
 }
 
 func (writer *commandWriter) applyCommand(command *pb.DataCommand) error {
+	for _, resolution := range command.Resolutions {
+		if err := writer.applyResolve(resolution); err != nil {
+			return err
+		}
+	}
+	if len(command.Resolutions) > 0 {
+		writer.response.Reset()
+		writer.cursor.refreshBatchView()
+	}
 	switch command := command.Command.(type) {
 	case *pb.DataCommand_Prewrite:
 		return writer.applyPrewrite(command.Prewrite)
@@ -89,6 +99,9 @@ func (writer *commandWriter) applyPrewrite(request *pb.PrewriteRequest) error {
 		if !writer.acceptKeys(mutation.Key) {
 			return nil
 		}
+		if response.Error = rangestate.CheckTimestamp(writer.state, cmp.Or(mutation.ConflictTimestamp, request.StartTimestamp)); response.Error != nil {
+			return nil
+		}
 		isWritable, err := writer.checkMutation(mutation, request.StartTimestamp)
 		if err != nil {
 			return err
@@ -104,6 +117,10 @@ func (writer *commandWriter) applyPrewrite(request *pb.PrewriteRequest) error {
 	if len(response.Locks) > 0 {
 		return nil
 	}
+	isOnePhase := request.CommitTimestamp != 0 && len(pending) == len(request.Mutations)
+	if isOnePhase {
+		response.TransactionStatus = makeStatus(request.CommitTimestamp)
+	}
 	for _, mutation := range pending {
 		lock := record{
 			operation:       mutation.Operation,
@@ -114,10 +131,16 @@ func (writer *commandWriter) applyPrewrite(request *pb.PrewriteRequest) error {
 			primaryKey:      request.PrimaryKey,
 			value:           mutation.Value,
 		}
-		if err := writer.writeRecord(mutation.Key, request.StartTimestamp, &lock); err != nil {
-			return err
+		var err error
+		if isOnePhase {
+			err = writer.writeVersion(mutation.Key, request.CommitTimestamp, lock)
+		} else {
+			err = errors.Join(
+				writer.writeRecord(mutation.Key, request.StartTimestamp, &lock),
+				writer.writeMarker(mutation.Key, request.StartTimestamp, markerLocked),
+			)
 		}
-		if err := writer.writeMarker(mutation.Key, request.StartTimestamp, markerLocked); err != nil {
+		if err != nil {
 			return err
 		}
 	}
@@ -138,9 +161,14 @@ func (writer *commandWriter) checkMutation(mutation *pb.Mutation, startTimestamp
 	}
 
 	var blockingLock *pb.Lock
-	hasConflict := false
+	hasConflict, conflictTimestamp := false, startTimestamp
+	if mutation.ConflictTimestamp != 0 {
+		// A fold writes segments only below the safe point, so every replica decides alike.
+		conflictTimestamp = min(mutation.ConflictTimestamp, startTimestamp)
+		hasConflict = rangestate.FindSegment(writer.state, key).GetTimestamp() >= conflictTimestamp
+	}
 	isValid := cursor.seek(key, math.MaxUint64)
-	for ; isValid && (cursor.record.isLock || cursor.timestamp >= startTimestamp); isValid = cursor.next() {
+	for ; isValid && (cursor.record.isLock || cursor.timestamp >= conflictTimestamp); isValid = cursor.next() {
 		switch {
 		case cursor.record.startTimestamp == startTimestamp:
 			return false, nil
@@ -290,15 +318,16 @@ func (writer *commandWriter) applyExtendLock(request *pb.ExtendLockRequest) erro
 
 // commitLock replaces the lock at the cursor with a version.
 func (writer *commandWriter) commitLock(key []byte, commitTimestamp uint64) error {
-	version := writer.cursor.record
+	lock := writer.cursor.record
+	return errors.Join(
+		writer.deleteKey(versionPrefix, key, lock.startTimestamp),
+		writer.deleteKey(markerPrefix, key, lock.startTimestamp),
+		writer.writeVersion(key, commitTimestamp, lock),
+	)
+}
+
+func (writer *commandWriter) writeVersion(key []byte, commitTimestamp uint64, version record) error {
 	version.isLock = false
-	if err := errors.Join(
-		writer.deleteKey(versionPrefix, key, version.startTimestamp),
-		writer.deleteKey(markerPrefix, key, version.startTimestamp),
-		writer.writeRecord(key, commitTimestamp, &version),
-	); err != nil {
-		return err
-	}
 	addUncollected(&writer.added, commitTimestamp)
 	writer.added.VersionCount++
 	writer.added.SizeBytes += estimateVersionSize(key, version.value)
@@ -307,7 +336,7 @@ func (writer *commandWriter) commitLock(key []byte, commitTimestamp uint64) erro
 	} else if version.operation == pb.Operation_OPERATION_DELETE {
 		writer.added.RowCountChange--
 	}
-	return nil
+	return writer.writeRecord(key, commitTimestamp, &version)
 }
 
 // rollBackKey leaves a marker that rejects a delayed prewrite.

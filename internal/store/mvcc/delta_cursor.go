@@ -23,11 +23,16 @@ type keyCursor struct {
 	err       error
 }
 
+var keyCursorOptions = pebble.IterOptions{LowerBound: []byte{markerPrefix}, UpperBound: []byte{versionPrefix + 1}, UseL6Filters: true}
+
 func openKeyCursor(reader pebble.Reader) (*keyCursor, error) {
-	iterator, err := reader.NewIter(&pebble.IterOptions{
-		LowerBound: []byte{markerPrefix}, UpperBound: []byte{versionPrefix + 1}, UseL6Filters: true,
-	})
+	iterator, err := reader.NewIter(&keyCursorOptions)
 	return &keyCursor{iterator: iterator}, err
+}
+
+// refreshBatchView makes the cursor of a batch see the writes since it was opened.
+func (cursor *keyCursor) refreshBatchView() {
+	cursor.iterator.SetOptions(&keyCursorOptions)
 }
 
 func (cursor *keyCursor) close() error {

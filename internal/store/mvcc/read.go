@@ -36,11 +36,17 @@ func (engine *Engine) Get(view View, request *pb.GetRequest) (_ *pb.KVResponse, 
 			return nil, rejection
 		}
 		isValid := cursor.seek(key, request.Timestamp)
-		if isValid && cursor.record.isLock && cursor.record.changesValue() && len(response.Locks) < maxLockCount {
+		if isValid && cursor.record.isLock && (cursor.record.changesValue() || request.IsUnconfirmed) && len(response.Locks) < maxLockCount {
 			response.Pairs, response.Locks = nil, append(response.Locks, cursor.record.makeLock(key))
 		}
 		if len(response.Locks) > 0 {
 			continue
+		}
+		if request.IsUnconfirmed {
+			response.ConflictTimestamp = max(view.State.SafePoint, rangestate.FindSegment(view.State, key).GetTimestamp()+1)
+			if isValid {
+				response.ConflictTimestamp = max(response.ConflictTimestamp, cursor.timestamp+1)
+			}
 		}
 		value, exists, err := readValue(view.State, &base, cursor, isValid, key, request.Timestamp)
 		if err != nil {

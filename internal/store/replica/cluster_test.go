@@ -22,6 +22,7 @@ import (
 
 	"rangefill/internal/keys"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/readtracker"
 )
 
 const (
@@ -302,10 +303,10 @@ func (process *testProcess) readCounter(ctx context.Context, descriptor *pb.Rang
 		return readCounter(view.Reader, key)
 	}
 	if mode != ReadFromLeader || rand.IntN(2) == 0 {
-		return readView(process.manager.OpenView(ctx, descriptor.MakeHeader(), mode))
+		return readView(process.manager.OpenView(ctx, descriptor.MakeHeader(), mode, readtracker.UnknownScope))
 	}
 	return awaitCallback(process.manager, func(finish func(uint64, error)) {
-		process.manager.StartRead(descriptor.MakeHeader(), func(view *View, err error) { finish(readView(view, err)) })
+		process.manager.StartRead(descriptor.MakeHeader(), readtracker.UnknownScope, func(view *View, err error) { finish(readView(view, err)) })
 	})
 }
 
@@ -387,7 +388,7 @@ func (cluster *testCluster) checkConsistency() error {
 		var contents []string
 		for _, member := range descriptor.Replicas {
 			err := cluster.useStore(member.StoreId, func(process *testProcess) error {
-				view, err := process.manager.OpenView(cluster.t.Context(), descriptor.MakeHeader(), ReadFromAnyReplica)
+				view, err := process.manager.OpenView(cluster.t.Context(), descriptor.MakeHeader(), ReadFromAnyReplica, readtracker.UnknownScope)
 				if err != nil {
 					return err
 				}

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/readtracker"
 )
 
 // KeyPrefixLimit divides the store's Pebble keys: a first byte below it belongs to replication,
@@ -63,6 +64,8 @@ const (
 	ReadFromLeader ReadMode = iota
 	// ReadFromAnyReplica is linearizable; a follower obtains the read index from the leader.
 	ReadFromAnyReplica
+	// ReadFromPresumedLeader is ReadStale if the replica believes that it leads, and otherwise ReadFromLeader.
+	ReadFromPresumedLeader
 	// ReadStale returns the local state without confirmation, for estimates and maintenance.
 	ReadStale
 )
@@ -72,14 +75,15 @@ type Ranges interface {
 	// Propose replicates a command and returns the result of applying it. The header's epoch is
 	// checked at apply. A replica appends an ingest entry only once it has the file.
 	Propose(ctx context.Context, header *pb.RangeHeader, command *pb.DataCommand) (*pb.KVResponse, error)
-	// OpenView returns a view at the header's epoch.
-	OpenView(ctx context.Context, header *pb.RangeHeader, mode ReadMode) (*View, error)
+	// OpenView returns a view at the header's epoch. If the view is linearizable, no one-phase commit
+	// that it lacks can change scope.
+	OpenView(ctx context.Context, header *pb.RangeHeader, mode ReadMode, scope readtracker.Scope) (*View, error)
 	// StartProposal is Propose for a transactional command, without a waiting goroutine. The request
 	// starts at the caller's next ProcessEvents. finish is called once, on any goroutine, unless the
 	// manager stops or its disk hangs. It may read the disk briefly, but must not wait for another request.
 	StartProposal(header *pb.RangeHeader, command *pb.DataCommand, finish func(*pb.KVResponse, error))
 	// StartRead is to OpenView with ReadFromLeader what StartProposal is to Propose.
-	StartRead(header *pb.RangeHeader, finish func(*View, error))
+	StartRead(header *pb.RangeHeader, scope readtracker.Scope, finish func(*View, error))
 	// ProcessEvents has the started requests handled. It may run Raft and any request's finish on
 	// the calling goroutine, which must hold no lock that those need.
 	ProcessEvents()

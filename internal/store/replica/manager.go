@@ -66,6 +66,8 @@ type Config struct {
 	// LocateStores returns the stores that may hold key. A replica that has lost contact with its
 	// group asks them whether it is obsolete. It may be nil.
 	LocateStores func(ctx context.Context, key []byte) []uint64
+	// GetTimestamp asks the oracle. One-phase commits need it.
+	GetTimestamp func(ctx context.Context) (uint64, error)
 	// TickInterval is the unit of all timeouts. 0 = DefaultTickInterval.
 	TickInterval time.Duration
 	// MaxLogBytes is the size above which a log is truncated although a replica needs it. 0 = 16 MiB.

@@ -7,6 +7,7 @@ import (
 
 	"rangefill/internal/faults"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/readtracker"
 )
 
 const (
@@ -86,7 +87,7 @@ func (replica *replica) sendRaftMessage(message *raftpb.Message) {
 			return
 		}
 	case raftpb.MsgReadIndexResp:
-		message.Index = new(replica.clampReadIndex(message.GetIndex()))
+		message.Index = new(max(replica.clampReadIndex(message.GetIndex()), replica.recordRead(message.GetTerm(), readtracker.UnknownScope)))
 	default:
 	}
 	encoded := &pb.RaftMessage{

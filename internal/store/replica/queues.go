@@ -28,7 +28,9 @@ type readRound struct {
 	sentTick uint64
 	// index is 0 until the round is confirmed.
 	index uint64
-	reads []*request
+	// minIndex covers the uncommitted one-phase commits that the reads must see.
+	minIndex uint64
+	reads    []*request
 }
 
 // watcher is a caller that waits for a condition on a replica.
@@ -149,7 +151,8 @@ func (replica *replica) admitRequest(pending *request) (isReady bool, rejection 
 		}
 		return true, checkExactEpoch(applied.state.Range, command.Epoch)
 	default:
-		return true, nil
+		rejection = replica.admitPrewrite(pending.epoch, command.GetData().GetPrewrite())
+		return rejection == nil, rejection
 	}
 }
 
@@ -241,6 +244,9 @@ func (replica *replica) startReadRound(reads []*request) {
 	token := binary.BigEndian.AppendUint64(nil, round.roundID)
 	if replica.isLeader.Load() {
 		replica.processRaftOutput()
+		for _, read := range reads {
+			round.minIndex = max(round.minIndex, replica.recordRead(replica.log.Record.Term, read.scope))
+		}
 		replica.loadNode().ReadIndex(token)
 		replica.isStartingRead = true
 		replica.processRaftOutput()
@@ -257,19 +263,20 @@ func (replica *replica) confirmReads(token []byte, index uint64) {
 	position := slices.IndexFunc(replica.readRounds, func(round *readRound) bool { return round.roundID == roundID })
 	for _, round := range replica.readRounds[:position+1] {
 		if round.index == 0 {
-			round.index = index
+			round.index = max(index, round.minIndex)
 		}
 	}
 	replica.markDirty()
 }
 
-// restartReads parks the unconfirmed reads again.
+// restartReads parks the unconfirmed reads again, and those that wait for an entry that may never commit.
 func (replica *replica) restartReads() {
 	replica.readRounds = slices.DeleteFunc(replica.readRounds, func(round *readRound) bool {
-		if round.index == 0 {
+		isRestarted := round.index == 0 || round.index > replica.log.Record.CommitIndex
+		if isRestarted {
 			replica.parkedRequests = append(replica.parkedRequests, round.reads...)
 		}
-		return round.index == 0
+		return isRestarted
 	})
 	if len(replica.parkedRequests) > 0 {
 		replica.markDirty()

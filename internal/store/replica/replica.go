@@ -84,6 +84,7 @@ type replica struct {
 	coalescingState
 	recoveryState
 	requestQueues
+	tracker *leaderTracker
 	// snapshots holds the snapshots being sent, by the receiver's replica id.
 	snapshots map[uint64]*outgoingSnapshot
 	// snapshotFailureCount and snapshotError describe the failures since the current move began.
@@ -289,6 +290,9 @@ func (replica *replica) appendEntries(entries []*raftpb.Entry) {
 		}
 	}
 	requireSuccess(replica.log.Append(replica.manager.batch, entries))
+	if replica.tracker != nil {
+		replica.tracker.RecordAppend(replica.log.Record.LastIndex)
+	}
 }
 
 // deliverAfterSync delivers acknowledgements and votes once all the replica's writes are durable.

@@ -8,12 +8,14 @@ import (
 
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/rangestate"
+	"rangefill/internal/store/readtracker"
 )
 
 // request is a proposal or, if command is nil, a read.
 type request struct {
 	epoch   uint64
 	mode    ReadMode
+	scope   readtracker.Scope
 	command *pb.RaftCommand
 	data    []byte
 	// finish receives the only result, outside the event loop unless isAwaited.
@@ -209,14 +211,18 @@ func makeFrozenError(rangeID uint64) *pb.Error {
 }
 
 // OpenView implements Ranges.
-func (manager *Manager) OpenView(ctx context.Context, header *pb.RangeHeader, mode ReadMode) (*View, error) {
-	var replica *replica
-	if mode == ReadStale {
-		if replica = manager.findReplica(header.GetRangeId()); replica == nil {
-			return nil, manager.makeMissingRangeError(header.GetRangeId())
+func (manager *Manager) OpenView(ctx context.Context, header *pb.RangeHeader, mode ReadMode, scope readtracker.Scope) (*View, error) {
+	replica := manager.findReplica(header.GetRangeId())
+	if replica == nil {
+		return nil, manager.makeMissingRangeError(header.GetRangeId())
+	}
+	if mode == ReadFromPresumedLeader {
+		if mode = ReadFromLeader; replica.isLeader.Load() {
+			mode = ReadStale
 		}
-	} else {
-		result := manager.submitRequest(ctx, header.GetRangeId(), &request{epoch: header.GetEpoch(), mode: mode})
+	}
+	if mode != ReadStale {
+		result := manager.submitRequest(ctx, header.GetRangeId(), &request{epoch: header.GetEpoch(), mode: mode, scope: scope})
 		if result.rejection != nil {
 			return nil, result.rejection
 		}
@@ -226,8 +232,8 @@ func (manager *Manager) OpenView(ctx context.Context, header *pb.RangeHeader, mo
 }
 
 // StartRead implements Ranges.
-func (manager *Manager) StartRead(header *pb.RangeHeader, finish func(*View, error)) {
-	manager.startRequest(header.GetRangeId(), &request{epoch: header.GetEpoch(), mode: ReadFromLeader, finish: func(result requestResult) {
+func (manager *Manager) StartRead(header *pb.RangeHeader, scope readtracker.Scope, finish func(*View, error)) {
+	manager.startRequest(header.GetRangeId(), &request{epoch: header.GetEpoch(), mode: ReadFromLeader, scope: scope, finish: func(result requestResult) {
 		if result.rejection != nil {
 			finish(nil, result.rejection)
 		} else {

@@ -1,0 +1,67 @@
+package replica
+
+// A leader passes its reads and one-phase commits through a readtracker.Tracker, whose package
+// comment has the argument. See journal/one-phase-commit.md.
+
+import (
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/readtracker"
+)
+
+// leaderTracker is created by the first one-phase commit of a term and an epoch.
+type leaderTracker struct {
+	readtracker.Tracker
+	term, epoch uint64
+}
+
+// recordRead returns the index that a read must wait for, if this replica has confirmed it as the leader of term.
+func (replica *replica) recordRead(term uint64, scope readtracker.Scope) (minIndex uint64) {
+	if replica.tracker == nil || replica.tracker.term != term {
+		return 0
+	}
+	return replica.tracker.RecordRead(scope)
+}
+
+// admitPrewrite is the last check before a leader appends a command. request may be nil.
+func (replica *replica) admitPrewrite(epoch uint64, request *pb.PrewriteRequest) *pb.Error {
+	// A prewrite that finds an existing row reports it to the client, so it is a read too.
+	read := readtracker.Scope{Timestamp: max(request.GetStartTimestamp(), request.GetCommitTimestamp())}
+	commit := readtracker.Scope{Timestamp: request.GetCommitTimestamp()}
+	for _, mutation := range request.GetMutations() {
+		if mutation.IsExpectedAbsent {
+			read = read.AddKeys(mutation.Key)
+		}
+		if commit.Timestamp != 0 {
+			commit = commit.AddKeys(mutation.Key)
+		}
+	}
+	if commit.Timestamp != 0 && !replica.admitCommit(epoch, commit) {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_STALE_COMMIT_TIMESTAMP, "range_id=%d may have served a read at or above commit_timestamp=%d",
+			replica.rangeID, commit.Timestamp)
+	}
+	replica.recordRead(replica.log.Record.Term, read)
+	return nil
+}
+
+func (replica *replica) admitCommit(epoch uint64, commit readtracker.Scope) bool {
+	manager, term := replica.manager, replica.log.Record.Term
+	// A later epoch may add the keys of a merged range, whose reads another leader has served.
+	if epoch != replica.getDescriptor().Epoch {
+		return false
+	}
+	if tracker := replica.tracker; tracker == nil || tracker.term != term || tracker.epoch != epoch {
+		replica.tracker = &leaderTracker{term: term, epoch: epoch}
+	}
+	if request := replica.tracker.RequestFloor(); request != nil {
+		manager.tasks.Go(func() {
+			ctx, cancel := manager.withTickTimeout(manager.lifetime, requestTimeoutTicks)
+			defer cancel()
+			timestamp, err := manager.config.GetTimestamp(ctx)
+			if err != nil {
+				timestamp = 0
+			}
+			manager.events.putItems(func() { request.SetFloor(timestamp) })
+		})
+	}
+	return replica.tracker.AdmitCommit(commit)
+}

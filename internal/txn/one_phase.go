@@ -1,0 +1,179 @@
+package txn
+
+// A small transaction locks only its secondary keys, which are those outside the range of its primary
+// key. It then takes its commit timestamp, and one log entry checks and commits all other keys. If the
+// leader refuses that timestamp (package readtracker), the transaction continues in two phases.
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"rangefill/internal/keys"
+	"rangefill/internal/kvclient"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	// maxSecondaryKeyCount bounds the locks that a slow one-phase commit must extend one by one.
+	maxSecondaryKeyCount = 16
+	// An old start timestamp shortens the life of its locks and causes needless conflicts.
+	maxSpareTimestampAge   = 100 * time.Millisecond
+	maxSpareTimestampCount = 1024
+)
+
+var onePhaseCounter = promauto.NewCounterVec(prometheus.CounterOpts{
+	Name: "rangefill_txn_one_phase_attempts_total",
+	Help: "One-phase commit requests, by whether they committed or the transaction continued in two phases.",
+}, []string{"outcome"})
+
+var onePhaseCommitCounter, onePhaseFallbackCounter = onePhaseCounter.WithLabelValues("committed"), onePhaseCounter.WithLabelValues("two_phases")
+
+// tryOnePhase returns the commit timestamp, or 0 and no error if the transaction needs two phases.
+// The transaction then has its start timestamp.
+func (commit *committer) tryOnePhase(ctx context.Context, checkTimestamp func(uint64) error) (uint64, error) {
+	transaction := commit.transaction
+	// The client's cancellation must not turn a determinable outcome into an unknown one.
+	ctx, cancel := transaction.client.runtime.WithTimeout(context.WithoutCancel(ctx), operationTimeout)
+	defer cancel()
+	keyCount, err := commit.kv.CountFirstKeys(ctx, kvclient.KeyOperation{
+		Keys: commit.keys, GetValueBytes: func(index int) int { return len(commit.mutations[index].Value) },
+	})
+	if err != nil {
+		return 0, convertError(err)
+	}
+	secondaryKeys := commit.keys[keyCount:]
+	if commit.primaryIndex != 0 || len(secondaryKeys) > maxSecondaryKeyCount {
+		return 0, transaction.confirmSnapshot(ctx)
+	}
+	hasStartTimestamp, err := commit.endSpeculation(ctx, len(secondaryKeys) > 0)
+	if err != nil {
+		return 0, err
+	}
+	// Without a primary lock, a reader judges by the expiry of the lock that it has met.
+	if len(secondaryKeys) > 0 {
+		extendedKeys := append(commit.keys[:1:1], secondaryKeys...)
+		transaction.extendedKeys.Store(&extendedKeys)
+		if err := commit.prewritePage(ctx, keyCount, len(commit.keys)); err != nil {
+			return 0, convertError(err)
+		}
+	}
+	commitTimestamp, err := commit.getCommitTimestamp(ctx, checkTimestamp)
+	if err != nil {
+		return 0, err
+	}
+	if !hasStartTimestamp {
+		transaction.setStartTimestamp(commitTimestamp)
+	} else if len(secondaryKeys) > 0 {
+		defer transaction.client.addSpareTimestamp(commitTimestamp)
+	}
+	isCommitted, err := commit.sendOnePhaseRequest(ctx, keyCount, commitTimestamp)
+	switch {
+	case err != nil:
+		return 0, convertError(err)
+	case !isCommitted:
+		onePhaseFallbackCounter.Inc()
+		return 0, nil
+	default:
+		onePhaseCommitCounter.Inc()
+		return commitTimestamp, nil
+	}
+}
+
+// endSpeculation has the prewrite verify a speculative read. If no lock needs a start timestamp
+// earlier, it returns false, and the commit timestamp serves as both.
+func (commit *committer) endSpeculation(ctx context.Context, hasSecondaryKeys bool) (hasStartTimestamp bool, err error) {
+	transaction, state := commit.transaction, commit.transaction.speculation
+	if state == nil || state.err != nil {
+		return true, transaction.confirmSnapshot(ctx)
+	}
+	if state.key != nil {
+		index, isWritten := slices.BinarySearchFunc(commit.keys, state.key, bytes.Compare)
+		// An insert can fail before the read is verified, and its key may depend on that read.
+		if !isWritten || slices.ContainsFunc(commit.mutations, (*pb.Mutation).GetIsExpectedAbsent) {
+			return true, transaction.confirmSnapshot(ctx)
+		}
+		commit.mutations[index].ConflictTimestamp = state.conflictTimestamp
+	}
+	transaction.speculation = nil
+	if !hasSecondaryKeys {
+		return false, nil
+	}
+	if spareTimestamp := transaction.client.takeSpareTimestamp(state.conflictTimestamp); spareTimestamp != 0 {
+		commit.hasSpareTimestamp = true
+		transaction.setStartTimestamp(spareTimestamp)
+		return true, nil
+	}
+	if err := transaction.takeSnapshot(ctx); err != nil {
+		return false, err
+	}
+	return true, state.checkSnapshot(transaction.startTimestamp)
+}
+
+// sendOnePhaseRequest sends the first keyCount keys. Without an error, false leaves the outcome open.
+func (commit *committer) sendOnePhaseRequest(ctx context.Context, keyCount int, commitTimestamp uint64) (isCommitted bool, err error) {
+	response, _, err := commit.kv.SendForFirstKeys(ctx, commit.keys[:keyCount], func(sentKeys [][]byte) *pb.KVRequest {
+		commit.onePhaseSendCount++
+		request := &pb.PrewriteRequest{
+			StartTimestamp: commit.transaction.startTimestamp, PrimaryKey: commit.keys[0], CommitTimestamp: commitTimestamp,
+			ExpiryTimestamp: keys.AddDuration(commitTimestamp, lockTTL), Mutations: commit.mutations[:len(sentKeys)],
+		}
+		if len(sentKeys) < keyCount {
+			// The range has split.
+			request.CommitTimestamp = 0
+		}
+		return &pb.KVRequest{Request: &pb.KVRequest_Prewrite{Prewrite: request}}
+	})
+	if response.GetTransactionStatus().GetState() == pb.TransactionState_TRANSACTION_STATE_COMMITTED {
+		return true, nil
+	}
+	switch pb.GetErrorCode(err) {
+	case pb.ErrorCode_ERROR_CODE_STALE_COMMIT_TIMESTAMP:
+		return false, nil
+	case pb.ErrorCode_ERROR_CODE_BELOW_SAFE_POINT, pb.ErrorCode_ERROR_CODE_INVALID_REQUEST:
+	default:
+		if err != nil && ctx.Err() != nil && commit.onePhaseSendCount > 0 {
+			return false, makeUnknownOutcomeError(err)
+		}
+		if err != nil {
+			return false, err
+		}
+		if err = getPrewriteError(response); err == nil {
+			return false, nil
+		}
+	}
+	// The last request has failed for a reason that is permanent.
+	commit.onePhaseSendCount--
+	return false, err
+}
+
+// addSpareTimestamp saves a later transaction a request to the oracle. A speculative transaction reads
+// nothing at its start timestamp, which only has to be unique and above the versions of its keys.
+func (client *Client) addSpareTimestamp(timestamp uint64) {
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	if len(client.spareTimestamps) == maxSpareTimestampCount {
+		client.spareTimestamps = client.spareTimestamps[:0]
+	}
+	client.spareTimestamps = append(client.spareTimestamps, timestamp)
+}
+
+// takeSpareTimestamp returns 0 unless it has a recent timestamp at or above minTimestamp.
+func (client *Client) takeSpareTimestamp(minTimestamp uint64) uint64 {
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	last := len(client.spareTimestamps) - 1
+	if last < 0 {
+		return 0
+	}
+	timestamp := client.spareTimestamps[last]
+	client.spareTimestamps = client.spareTimestamps[:last]
+	if timestamp < max(minTimestamp, client.floorTimestamp, keys.AddDuration(client.newestTimestamp.Load(), -maxSpareTimestampAge)) {
+		return 0
+	}
+	return timestamp
+}

@@ -1,0 +1,105 @@
+package txn
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math"
+
+	"rangefill/internal/rpc/pb"
+)
+
+// speculation is the state of a transaction that has no snapshot yet. It may read one key, from a
+// leader that has not confirmed its leadership. If it then writes that key, the prewrite verifies that
+// the key has not changed, and the whole transaction takes effect at its commit timestamp. In every
+// other case confirmSnapshot takes a snapshot and reads the key again.
+type speculation struct {
+	// checkSnapshot approves the timestamp of the snapshot.
+	checkSnapshot func(timestamp uint64) error
+	// key is nil until the read. pairs is its result.
+	key               []byte
+	pairs             []*pb.KeyValue
+	conflictTimestamp uint64
+	// err is the first failure, after which the transaction can only fail.
+	err error
+}
+
+// BeginSpeculative is Begin, without a request to the oracle, for a transaction that probably reads at
+// most one row and writes it. Until it has a snapshot, GetStartTimestamp returns a lower bound; it then
+// calls checkSnapshot, whose error fails the operation.
+//
+// The caller must reveal nothing that it has read, not even through an error, before Commit or Abort
+// has returned, and must report their result.
+func (client *Client) BeginSpeculative(ctx context.Context, checkSnapshot func(timestamp uint64) error) (*Transaction, error) {
+	lowerBound := client.newestTimestamp.Load()
+	if lowerBound == 0 {
+		return client.Begin(ctx)
+	}
+	transaction := client.newTransaction()
+	transaction.startTimestamp, transaction.speculation = lowerBound, &speculation{checkSnapshot: checkSnapshot}
+	return transaction, nil
+}
+
+// readSpeculatively returns false if the keys must be read from the snapshot, which then exists.
+func (transaction *Transaction) readSpeculatively(ctx context.Context, sortedKeys [][]byte) (pairs []*pb.KeyValue, isRead bool, err error) {
+	transaction.snapshotMutex.Lock()
+	defer transaction.snapshotMutex.Unlock()
+	state := transaction.speculation
+	if state != nil && state.err == nil && state.key == nil && len(sortedKeys) == 1 {
+		response, err := transaction.client.kv.SendForKey(ctx, sortedKeys[0], &pb.KVRequest{Request: &pb.KVRequest_Get{
+			Get: &pb.GetRequest{Timestamp: math.MaxUint64, Keys: sortedKeys, IsUnconfirmed: true},
+		}})
+		if err != nil {
+			state.err = convertError(err)
+			return nil, false, state.err
+		}
+		if len(response.Locks) == 0 {
+			state.key, state.pairs, state.conflictTimestamp = bytes.Clone(sortedKeys[0]), response.Pairs, response.ConflictTimestamp
+		}
+	}
+	if state != nil && len(sortedKeys) == 1 && bytes.Equal(sortedKeys[0], state.key) {
+		return state.pairs, true, nil
+	}
+	return nil, false, transaction.confirmSnapshotLocked(ctx)
+}
+
+// confirmSnapshot gives a speculative transaction a new snapshot. It returns a *ConflictError if that
+// contradicts the read.
+func (transaction *Transaction) confirmSnapshot(ctx context.Context) error {
+	transaction.snapshotMutex.Lock()
+	defer transaction.snapshotMutex.Unlock()
+	return transaction.confirmSnapshotLocked(ctx)
+}
+
+func (transaction *Transaction) confirmSnapshotLocked(ctx context.Context) error {
+	state := transaction.speculation
+	if state == nil {
+		return nil
+	}
+	if state.err == nil {
+		state.err = transaction.compareWithSnapshot(ctx, state)
+	}
+	if state.err == nil {
+		transaction.speculation = nil
+	}
+	return state.err
+}
+
+func (transaction *Transaction) compareWithSnapshot(ctx context.Context, state *speculation) error {
+	ctx, cancel := transaction.client.runtime.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	if err := transaction.takeSnapshot(ctx); err != nil {
+		return err
+	}
+	if err := state.checkSnapshot(transaction.startTimestamp); err != nil || state.key == nil {
+		return err
+	}
+	pairs, err := transaction.client.kv.Get(ctx, transaction.startTimestamp, [][]byte{state.key})
+	if err != nil {
+		return convertError(err)
+	}
+	if len(pairs) != len(state.pairs) || len(pairs) > 0 && !bytes.Equal(pairs[0].Value, state.pairs[0].Value) {
+		return &ConflictError{Reason: fmt.Sprintf("key %x changed after it was read", state.key)}
+	}
+	return nil
+}
