@@ -172,14 +172,32 @@ func (client *Client) ResolveKeys(ctx context.Context, request *pb.ResolveReques
 	return nil
 }
 
+// ResolveKeysLazily is ResolveKeys without waiting and without retries. A lock that it misses costs the
+// next reader a request to the primary key.
+func (client *Client) ResolveKeysLazily(ctx context.Context, request *pb.ResolveRequest) {
+	operation := KeyOperation{Keys: request.Keys}
+	for first := 0; first < len(request.Keys); {
+		current, isFound := client.cache.findRoute(routingKey{key: request.Keys[first]})
+		if !isFound {
+			first++
+			continue
+		}
+		end := operation.findBatchEnd(current, first, len(request.Keys))
+		lazy := makeResolveRequest(request, request.Keys[first:end])
+		lazy.Header, lazy.IsLazy, first = current.descriptor.MakeHeader(), true, end
+		_, _ = client.transport.SendKV(ctx, client.health.selectLeader(current, new(retryState)), lazy)
+	}
+}
+
+func makeResolveRequest(request *pb.ResolveRequest, sortedKeys [][]byte) *pb.KVRequest {
+	return &pb.KVRequest{Request: &pb.KVRequest_Resolve{Resolve: &pb.ResolveRequest{
+		StartTimestamp: request.StartTimestamp, CommitTimestamp: request.CommitTimestamp, PrimaryKey: request.PrimaryKey, Keys: sortedKeys,
+	}}}
+}
+
 func (client *Client) resolveKeyBatch(ctx context.Context, request *pb.ResolveRequest, sortedKeys [][]byte) error {
 	return client.SendForKeys(ctx, KeyOperation{
-		Keys: sortedKeys,
-		BuildRequest: func(first, end int) *pb.KVRequest {
-			return &pb.KVRequest{Request: &pb.KVRequest_Resolve{Resolve: &pb.ResolveRequest{
-				StartTimestamp: request.StartTimestamp, CommitTimestamp: request.CommitTimestamp,
-				PrimaryKey: request.PrimaryKey, Keys: sortedKeys[first:end],
-			}}}
-		},
+		Keys:         sortedKeys,
+		BuildRequest: func(first, end int) *pb.KVRequest { return makeResolveRequest(request, sortedKeys[first:end]) },
 	})
 }

@@ -301,6 +301,13 @@ func (commit *committer) startCleanup(ctx context.Context, commitTimestamp uint6
 		return
 	}
 	ctx, primaryKey := context.WithoutCancel(ctx), commit.keys[commit.primaryIndex]
+	// A lost rollback would block its keys until they expire, if the primary key was never locked.
+	if commitTimestamp != 0 && len(lockedKeys) <= maxSecondaryKeyCount {
+		if faults.Reach(ctx, "txn.before_resolve_secondaries") == nil {
+			client.kv.ResolveKeysLazily(ctx, &pb.ResolveRequest{StartTimestamp: startTimestamp, CommitTimestamp: commitTimestamp, Keys: lockedKeys})
+		}
+		return
+	}
 	client.cleanups.addCount(1)
 	client.runtime.Go(func() {
 		defer client.cleanups.addCount(-1)

@@ -33,11 +33,11 @@ func (service *Service) dispatchRequest(ctx context.Context, request *pb.KVReque
 		if body.Get.IsUnconfirmed {
 			mode, scope = replica.ReadFromPresumedLeader, readtracker.Scope{}
 		}
-		return service.retryWhileLocked(ctx, body.Get.Timestamp, func() (*pb.KVResponse, error) {
+		return service.retryWhileLocked(ctx, header, body.Get.Timestamp, func() (*pb.KVResponse, error) {
 			return service.executeRead(ctx, header, mode, scope, func(view mvcc.View) (*pb.KVResponse, error) { return engine.Get(view, body.Get) })
 		})
 	case *pb.KVRequest_Scan:
-		return service.retryWhileLocked(ctx, body.Scan.Timestamp, func() (*pb.KVResponse, error) {
+		return service.retryWhileLocked(ctx, header, body.Scan.Timestamp, func() (*pb.KVResponse, error) {
 			return service.executeRead(ctx, header, replica.ReadFromLeader, readtracker.MakeSpanScope(body.Scan.Timestamp),
 				func(view mvcc.View) (*pb.KVResponse, error) { return engine.Scan(view, body.Scan) })
 		})
@@ -88,7 +88,9 @@ func (service *Service) executeRead(ctx context.Context, header *pb.RangeHeader,
 // executeWrite replicates a foreground command.
 func (service *Service) executeWrite(ctx context.Context, header *pb.RangeHeader, command *pb.DataCommand) (*pb.KVResponse, error) {
 	start := time.Now()
+	command.Resolutions = service.resolves.takeResolves(header)
 	response, err := service.proposeCommand(ctx, header, command)
+	service.finishResolves(header, command.Resolutions, err)
 	if err == nil {
 		latency := time.Since(start)
 		service.admission.RecordLatency(admission.ClassWrite, latency)
@@ -99,7 +101,9 @@ func (service *Service) executeWrite(ctx context.Context, header *pb.RangeHeader
 
 // retryWhileLocked repeats attempt when the locks that block it are resolved, for up to
 // lockWaitTimeout. It waits only for transactions that started before timestamp, so waits form no cycle.
-func (service *Service) retryWhileLocked(ctx context.Context, timestamp uint64, attempt func() (*pb.KVResponse, error)) (*pb.KVResponse, error) {
+func (service *Service) retryWhileLocked(ctx context.Context, header *pb.RangeHeader, timestamp uint64,
+	attempt func() (*pb.KVResponse, error),
+) (*pb.KVResponse, error) {
 	var deadline time.Time
 	for {
 		response, err := attempt()
@@ -110,7 +114,8 @@ func (service *Service) retryWhileLocked(ctx context.Context, timestamp uint64, 
 		if deadline.IsZero() {
 			deadline = time.Now().Add(lockWaitTimeout)
 		}
-		if !service.lockWaits.waitForRelease(ctx, response.Locks[0], deadline) {
+		proposeDeferred := func() { service.proposeResolves(header, service.resolves.takeResolves(header)) }
+		if !service.lockWaits.waitForRelease(ctx, response.Locks[0], deadline, proposeDeferred) {
 			return response, nil
 		}
 	}
@@ -120,7 +125,7 @@ func (service *Service) prewrite(ctx context.Context, header *pb.RangeHeader, re
 	if err := validatePrewrite(request); err != nil {
 		return nil, err
 	}
-	return service.retryWhileLocked(ctx, request.StartTimestamp, func() (*pb.KVResponse, error) {
+	return service.retryWhileLocked(ctx, header, request.StartTimestamp, func() (*pb.KVResponse, error) {
 		return service.executeWrite(ctx, header, &pb.DataCommand{Command: &pb.DataCommand_Prewrite{Prewrite: request}})
 	})
 }

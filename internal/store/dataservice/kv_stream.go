@@ -49,6 +49,10 @@ func (service *Service) ServeKV(ctx context.Context, connection *rpc.FrameConn) 
 
 // startRequest runs on the connection's reader, so it must not wait for another request.
 func (session *kvStream) startRequest(ctx context.Context, request *pb.KVRequest) {
+	if request.IsLazy {
+		session.service.deferResolve(request.Header, request.GetResolve())
+		return
+	}
 	select {
 	case session.handOff <- request:
 		return
@@ -80,8 +84,6 @@ func (session *kvStream) runWorker(ctx context.Context, request *pb.KVRequest) {
 
 // sendResponse does not block. A client that misses a response repeats its request.
 func (session *kvStream) sendResponse(request *pb.KVRequest, response *pb.KVResponse) {
-	if !request.IsLazy {
-		response.RequestId = request.RequestId
-		_ = session.connection.Send(response)
-	}
+	response.RequestId = request.RequestId
+	_ = session.connection.Send(response)
 }

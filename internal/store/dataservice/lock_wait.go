@@ -44,8 +44,23 @@ func (table *lockWaitTable) notifyResolved(startTimestamp uint64, keys ...[]byte
 	}
 }
 
-// waitForRelease returns true if the lock may have been resolved before the deadline.
-func (table *lockWaitTable) waitForRelease(ctx context.Context, lock *pb.Lock, deadline time.Time) bool {
+func (table *lockWaitTable) notifyRequests(requests []*pb.ResolveRequest) {
+	for _, request := range requests {
+		table.notifyResolved(request.StartTimestamp, request.Keys...)
+	}
+}
+
+// hasWaiter may also be true after a waiter's timeout.
+func (table *lockWaitTable) hasWaiter(key []byte) bool {
+	slot := table.findSlot(key)
+	slot.mutex.Lock()
+	defer slot.mutex.Unlock()
+	return slot.resolved != nil
+}
+
+// waitForRelease returns true if the lock may have been resolved before the deadline. It calls
+// beforeWait once hasWaiter is true.
+func (table *lockWaitTable) waitForRelease(ctx context.Context, lock *pb.Lock, deadline time.Time, beforeWait func()) bool {
 	timeout := time.Until(deadline)
 	if timeout <= 0 {
 		return false
@@ -61,6 +76,7 @@ func (table *lockWaitTable) waitForRelease(ctx context.Context, lock *pb.Lock, d
 	}
 	resolved := slot.resolved
 	slot.mutex.Unlock()
+	beforeWait()
 	select {
 	case <-resolved:
 		return true

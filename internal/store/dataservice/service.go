@@ -66,6 +66,7 @@ type Service struct {
 	replicaCount atomic.Int64
 	lockWaits    lockWaitTable
 	loads        loadTracker
+	resolves     *resolveQueue
 	// repairs is lossy: the next read of a damaged file requests its repair again.
 	repairs      chan repairRequest
 	warningLimit rate.Sometimes
@@ -82,6 +83,7 @@ func New(config Config) (*Service, error) {
 		files:        fileStore,
 		engine:       mvcc.NewEngine(fileStore),
 		admission:    admission.NewController(),
+		resolves:     newResolveQueue(),
 		repairs:      make(chan repairRequest, 1),
 		warningLimit: rate.Sometimes{Interval: 5 * time.Second},
 	}, nil
@@ -107,6 +109,7 @@ func (service *Service) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	group.Go(func() { service.admission.Run(ctx) })
 	group.Go(func() { service.runRepairs(ctx) })
+	group.Go(func() { service.runResolveTimer(ctx) })
 	group.Go(func() { service.runPeriodically(ctx, "sweep of segments failed", service.sweepSegments) })
 	group.Go(func() { service.runPeriodically(ctx, "sweep of runs failed", service.sweepRuns) })
 	group.Go(func() { service.runPeriodically(ctx, "garbage collection failed", service.collectGarbage) })

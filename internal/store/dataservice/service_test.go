@@ -1,6 +1,7 @@
 package dataservice
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -66,9 +67,9 @@ func TestCheckTransactionRollsBackOnlyAnExpiredLock(t *testing.T) {
 
 func TestRequestWaitsOnlyForAnOlderLock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		service, lock := &Service{}, &pb.Lock{Key: makeRowKey(1), StartTimestamp: 5}
+		service, lock := &Service{resolves: newResolveQueue()}, &pb.Lock{Key: makeRowKey(1), StartTimestamp: 5}
 		countAttempts := func(timestamp uint64) (attemptCount int) {
-			_, err := service.retryWhileLocked(t.Context(), timestamp, func() (*pb.KVResponse, error) {
+			_, err := service.retryWhileLocked(t.Context(), testHeader, timestamp, func() (*pb.KVResponse, error) {
 				if attemptCount++; attemptCount > 1 {
 					return &pb.KVResponse{}, nil
 				}
@@ -83,6 +84,34 @@ func TestRequestWaitsOnlyForAnOlderLock(t *testing.T) {
 		require.Equal(t, 2, countAttempts(6), "the lock is resolved during the wait")
 		require.Equal(t, 2, countAttempts(6), "the lock was resolved before the wait")
 	})
+}
+
+func TestLazyResolveIsApplied(t *testing.T) {
+	key, value := makeRowKey(1), keys.AppendField(nil, []byte("value"))
+	for name, applyResolve := range map[string]func(store *testStore){
+		"by the next command": func(store *testStore) {
+			response := store.sendBatch(makePrewrite(7, &pb.Mutation{Key: key, IsExpectedAbsent: true}))[0]
+			require.Equal(t, key, response.ExistingKey)
+		},
+		"for a reader": func(store *testStore) {
+			for store.sendBatch(makeGet(7, key))[0].Locks != nil && t.Context().Err() == nil {
+				require.Empty(t, store.resolves.takeResolves(testHeader), "the reader left the resolve in the queue")
+			}
+		},
+		"by the timer": func(store *testStore) {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			go store.runResolveTimer(ctx)
+			scanLocks := &pb.KVRequest{Header: testHeader, Request: &pb.KVRequest_ScanLocks{ScanLocks: &pb.ScanLocksRequest{Span: testSpan, MaxTimestamp: 7}}}
+			require.Eventually(t, func() bool { return len(store.sendBatch(scanLocks)[0].Locks) == 0 }, time.Minute, resolveInterval)
+		},
+	} {
+		store := startStores(t)[0]
+		store.sendBatch(makePrewrite(5, &pb.Mutation{Key: key, Value: value}))
+		store.deferResolve(testHeader, &pb.ResolveRequest{StartTimestamp: 5, CommitTimestamp: 6, Keys: [][]byte{key}})
+		applyResolve(store)
+		require.Len(t, store.sendBatch(makeGet(6, key))[0].Pairs, 1, name)
+	}
 }
 
 func TestEndedClaimCannotChangeAnything(t *testing.T) {
