@@ -27,6 +27,7 @@ var safeguardTests = map[faults.Safeguard]struct{ name, expectedFailure string }
 	faults.SchemaLeaseWait:       {"TestOpenTransactionAcrossBuildMaintainsIndexOrFails", history.ErrIndexMismatch.Error()},
 	faults.ActivationTimestamp:   {"TestSnapshotOlderThanIndexDoesNotUseIt", "an old snapshot read the index"},
 	faults.GarbageCollectionHold: {"TestGarbageCollectionBetweenScanAndIngestResurrectsNothing", wrongEntryPattern},
+	faults.ReadTracking:          {"TestOnePhaseCommitAfterBuildMaintainsIndex", wrongEntryPattern},
 	faults.IngestSync:            {"TestPublicIndexSurvivesPowerLossAndDestroyedStore", damagedSegmentMessage},
 	faults.OldDiskCheck:          {"TestOldOrEmptyDiskDoesNotFormQuorum/store/old", "an acknowledged write is lost"},
 }

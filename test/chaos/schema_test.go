@@ -70,6 +70,27 @@ func TestStalledGatewayMaintainsIndexOrFails(t *testing.T) {
 	}
 }
 
+// The gateway stops with a commit timestamp that its lease covers, and with no lock that a scan could meet.
+func TestOnePhaseCommitAfterBuildMaintainsIndex(t *testing.T) {
+	requireFullRun(t)
+	t.Parallel()
+	cluster := startCluster(t, clusterOptions{})
+	gateway, session := cluster.controllers["gateway-2"], cluster.openSession(1, false)
+	const update = "UPDATE shop.orders SET customer_id = customer_id + 1 WHERE id = 100"
+	// The first commits give the row's leader its floor.
+	cluster.executeAll(session, update, update, update)
+	wait, answer := cluster.armTrigger(makeStopTrigger("txn.before_commit_primary"), gateway), make(chan error, 1)
+	cluster.background.Go(func() {
+		_, err := session.Execute(cluster.ctx, update)
+		answer <- err
+	})
+	wait()
+	cluster.startBuild(customerIndex).waitForPublic()
+	require.NoError(t, cluster.ResumeNode(gateway.Name))
+	t.Logf("UPDATE: error=%v", <-answer)
+	cluster.checkCluster(1)
+}
+
 func TestSnapshotOlderThanIndexDoesNotUseIt(t *testing.T) {
 	requireFullRun(t)
 	t.Parallel()

@@ -41,6 +41,9 @@ type modelMachine struct {
 	now          uint64
 	transactions []*modelTransaction
 	scanner      BlockScanner
+
+	unconfirmedReads      []unconfirmedRead
+	newestIngestTimestamp uint64
 }
 
 func TestEngineMatchesReference(t *testing.T) {
@@ -53,7 +56,7 @@ func TestEngineMatchesReference(t *testing.T) {
 		actions := []func(*rapid.T){
 			machine.runTransaction, machine.runTransaction, machine.runTransaction, machine.sendAnyCommand, machine.sendAnyCommand,
 			machine.ingest, machine.sealRange, machine.split, machine.merge, machine.flush, machine.transferSegments,
-			machine.advanceSafePoint, machine.collectGarbage, machine.collectGarbage,
+			machine.advanceSafePoint, machine.collectGarbage, machine.collectGarbage, machine.readUnconfirmed, machine.commitInOnePhase,
 		}
 		for range 150 {
 			rapid.SampledFrom(actions).Draw(t, "action")(t)
@@ -218,6 +221,7 @@ func (machine *modelMachine) ingest(t *rapid.T) {
 	if require.Equal(t, (*state).IsSealed, rejection != nil); rejection != nil {
 		return
 	}
+	machine.newestIngestTimestamp = max(machine.newestIngestTimestamp, part.Timestamp)
 	for _, key := range machine.model.listKeys(part.Span) {
 		machine.model.getKey(key).base = nil
 	}

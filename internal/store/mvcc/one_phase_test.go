@@ -1,0 +1,56 @@
+package mvcc
+
+import (
+	"math"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"rangefill/internal/rpc/pb"
+)
+
+// unconfirmedRead is the result of a Get that a later one-phase commit verifies.
+type unconfirmedRead struct {
+	key      []byte
+	response *pb.KVResponse
+	// versionCount is the length of the key's history at the read.
+	versionCount int
+}
+
+func (machine *modelMachine) readUnconfirmed(t *rapid.T) {
+	key := rapid.SampledFrom(modelKeys).Draw(t, "key")
+	response, err := machine.store.engine.Get(machine.store.makeView(*machine.findState(key)),
+		&pb.GetRequest{Timestamp: math.MaxUint64, Keys: [][]byte{key}, IsUnconfirmed: true})
+	require.NoError(t, err)
+	history := machine.model.getKey(key)
+	if require.Equal(t, history.lock != nil, len(response.Locks) > 0); history.lock == nil {
+		machine.unconfirmedReads = append(machine.unconfirmedReads, unconfirmedRead{key, response, len(history.versions)})
+	}
+}
+
+// commitInOnePhase writes the key of an earlier read, and repeats the request.
+func (machine *modelMachine) commitInOnePhase(t *rapid.T) {
+	if len(machine.unconfirmedReads) == 0 {
+		return
+	}
+	read := machine.unconfirmedReads[len(machine.unconfirmedReads)-rapid.IntRange(1, len(machine.unconfirmedReads)).Draw(t, "age")]
+	state, history, timestamp := machine.findState(read.key), machine.model.getKey(read.key), machine.takeTimestamp()
+	mutation := &pb.Mutation{Key: read.key, Value: makeTuple(timestamp, 9), ConflictTimestamp: read.response.ConflictTimestamp}
+	command := makePrewrite(&pb.PrewriteRequest{StartTimestamp: timestamp, CommitTimestamp: timestamp, PrimaryKey: read.key, Mutations: []*pb.Mutation{mutation}})
+	response := machine.store.apply(state, command)
+	switch {
+	case mutation.ConflictTimestamp < (*state).SafePoint:
+		require.Equal(t, pb.ErrorCode_ERROR_CODE_BELOW_SAFE_POINT, response.Error.GetCode())
+	case len(history.versions) > read.versionCount || history.base != nil && history.base.commitTimestamp >= mutation.ConflictTimestamp:
+		require.Equal(t, read.key, response.ConflictingKey)
+	case response.ConflictingKey != nil:
+		// An ingest has replaced the key's segment, with or without a row.
+		require.GreaterOrEqual(t, machine.newestIngestTimestamp, mutation.ConflictTimestamp)
+	case history.lock != nil:
+		require.Len(t, response.Locks, 1)
+	default:
+		require.Equal(t, makeStatus(timestamp), response.TransactionStatus)
+		history.versions = append(history.versions, referenceWrite{startTimestamp: timestamp, commitTimestamp: timestamp, value: mutation.Value})
+		require.Nil(t, machine.store.apply(state, command).ConflictingKey)
+	}
+}
