@@ -29,7 +29,7 @@ func (handler *handler) watchConnections(ctx context.Context, maxHeapBytes uint6
 		metrics.Read(liveHeap)
 		return liveHeap[0].Value.Uint64() > maxHeapBytes
 	}
-	for concurrency.Sleep(ctx, concurrency.System, watchInterval) == nil {
+	for concurrency.WaitForTick(ctx, watchInterval) == nil {
 		if isHeapFull() {
 			// The figure dates from the last collection, and may include a statement that has ended.
 			runtime.GC()

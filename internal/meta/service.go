@@ -110,6 +110,7 @@ func (service service) PollStores(ctx context.Context, request *pb.PollStoresReq
 	}
 	ctx, cancel := context.WithTimeout(ctx, metaclient.PollDuration)
 	defer cancel()
+	defer context.AfterFunc(leader.ctx, cancel)()
 	leader.registry.WaitForChange(ctx, request.StoreListVersion)
 	response := &pb.PollStoresResponse{}
 	response.StoreListVersion, response.Stores = leader.registry.GetAddresses(request.StoreListVersion)

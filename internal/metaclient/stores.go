@@ -16,8 +16,9 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// PollDuration is the longest time for which the meta leader holds a PollStores request.
-const PollDuration = time.Second
+// PollDuration is the longest time for which the meta leader holds a PollStores request. It does not
+// delay the detection of a paused leader, which the connection's monitor makes.
+const PollDuration = 10 * time.Second
 
 // unknownStoreTimeout is the wait for a store that registered after the cached list was sent.
 const unknownStoreTimeout = 2 * time.Second

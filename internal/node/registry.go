@@ -17,7 +17,8 @@ const (
 	recordPrefix   = registryPrefix + "records/"
 	livenessPrefix = registryPrefix + "live/"
 	// Liveness in the registry is a hint; no guarantee depends on it.
-	livenessTTL = 5 * time.Second
+	livenessTTL     = 5 * time.Second
+	renewalInterval = 1500 * time.Millisecond
 )
 
 // Record describes a node that has joined the cluster. It remains until RemoveRecord.
@@ -105,8 +106,8 @@ func holdRegistration(ctx context.Context, store metakv.Store, name string, valu
 		return
 	}
 	_, err = store.Commit(requestContext, nil, metakv.Put(recordPrefix+name, value), metakv.PutWithLease(livenessPrefix+name, nil, lease))
-	for err == nil && concurrency.Sleep(ctx, concurrency.System, livenessTTL/3) == nil {
-		renewalContext, cancel := context.WithTimeout(ctx, livenessTTL/3)
+	for err == nil && concurrency.WaitForTick(ctx, renewalInterval) == nil {
+		renewalContext, cancel := context.WithTimeout(ctx, renewalInterval)
 		err = store.RenewLease(renewalContext, lease)
 		cancel()
 	}

@@ -14,6 +14,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"rangefill/internal/concurrency"
 )
 
 const (
@@ -210,9 +212,9 @@ func (connection *FrameConn) startMonitor() {
 	}
 	connection.silentTickCount.CompareAndSwap(0, 1)
 	if connection.monitor == nil {
-		connection.monitor = time.AfterFunc(monitorInterval, connection.checkLiveness)
+		connection.monitor = time.AfterFunc(concurrency.GetTickDelay(monitorInterval), connection.checkLiveness)
 	} else if !connection.isMonitorRunning {
-		connection.monitor.Reset(monitorInterval)
+		connection.monitor.Reset(concurrency.GetTickDelay(monitorInterval))
 	}
 	connection.isMonitorRunning = true
 }
@@ -224,7 +226,7 @@ func (connection *FrameConn) checkLiveness() {
 	connection.isMonitorRunning = count > 0 && connection.err == nil
 	if connection.isMonitorRunning {
 		connection.silentTickCount.CompareAndSwap(count, count+1)
-		connection.monitor.Reset(monitorInterval)
+		connection.monitor.Reset(concurrency.GetTickDelay(monitorInterval))
 	}
 	connection.mutex.Unlock()
 	switch count {

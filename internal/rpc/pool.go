@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
+	"rangefill/internal/concurrency"
 	"rangefill/internal/faults"
 )
 
@@ -69,26 +70,22 @@ type Pool struct {
 type pooledConnection struct {
 	client *grpc.ClientConn
 	socket atomic.Pointer[monitoredSocket]
-	// callCount is the number of unfinished calls and streams. It is kept only for the Bulk class.
+	// callCount is the number of unfinished calls and streams.
 	callCount atomic.Int64
 }
 
 type monitoredSocket struct {
 	net.Conn
-	silentTickCount    atomic.Int32
-	hasUnansweredWrite atomic.Bool
-}
-
-func (socket *monitoredSocket) Write(data []byte) (int, error) {
-	socket.hasUnansweredWrite.Store(true)
-	return socket.Conn.Write(data)
+	silentTickCount atomic.Int32
+	// hasUnansweredCall keeps the socket monitored after a caller has timed out.
+	hasUnansweredCall atomic.Bool
 }
 
 func (socket *monitoredSocket) Read(buffer []byte) (int, error) {
 	count, err := socket.Conn.Read(buffer)
 	if count > 0 {
 		socket.silentTickCount.Store(0)
-		socket.hasUnansweredWrite.Store(false)
+		socket.hasUnansweredCall.Store(false)
 	}
 	return count, err
 }
@@ -123,7 +120,7 @@ func (pool *Pool) Get(address string, class TrafficClass) (*grpc.ClientConn, err
 	}
 	if connection = pool.connections[key]; connection == nil {
 		var err error
-		if connection, err = pool.newConnection(address, class); err != nil {
+		if connection, err = pool.newConnection(address); err != nil {
 			return nil, err
 		}
 		if pool.connections[key] = connection; len(pool.connections) == 1 {
@@ -133,7 +130,7 @@ func (pool *Pool) Get(address string, class TrafficClass) (*grpc.ClientConn, err
 	return connection.client, nil
 }
 
-func (pool *Pool) newConnection(address string, class TrafficClass) (*pooledConnection, error) {
+func (pool *Pool) newConnection(address string) (*pooledConnection, error) {
 	if err := ValidateAddress(address); err != nil {
 		return nil, err
 	}
@@ -161,10 +158,9 @@ func (pool *Pool) newConnection(address string, class TrafficClass) (*pooledConn
 			MinConnectTimeout: connectTimeout,
 		}),
 		grpc.WithDisableRetry(),
+		grpc.WithChainUnaryInterceptor(connection.countCall),
+		grpc.WithChainStreamInterceptor(connection.countStream),
 	}, faults.GetDialOptions()...)
-	if class == Bulk {
-		options = append(options, grpc.WithChainUnaryInterceptor(connection.countCall), grpc.WithChainStreamInterceptor(connection.countStream))
-	}
 	var err error
 	if connection.client, err = grpc.NewClient(targetScheme+address, options...); err != nil {
 		return nil, fmt.Errorf("create connection to %s: %w", address, err)
@@ -175,7 +171,7 @@ func (pool *Pool) newConnection(address string, class TrafficClass) (*pooledConn
 func (connection *pooledConnection) countCall(ctx context.Context, method string, request, response any, client *grpc.ClientConn,
 	invoke grpc.UnaryInvoker, options ...grpc.CallOption,
 ) error {
-	connection.callCount.Add(1)
+	connection.recordCallStart()
 	defer connection.callCount.Add(-1)
 	return invoke(ctx, method, request, response, client, options...)
 }
@@ -183,7 +179,7 @@ func (connection *pooledConnection) countCall(ctx context.Context, method string
 func (connection *pooledConnection) countStream(ctx context.Context, description *grpc.StreamDesc, client *grpc.ClientConn, method string,
 	openStream grpc.Streamer, options ...grpc.CallOption,
 ) (grpc.ClientStream, error) {
-	connection.callCount.Add(1)
+	connection.recordCallStart()
 	finishStream := sync.OnceFunc(func() { connection.callCount.Add(-1) })
 	stream, err := openStream(ctx, description, client, method, append(slices.Clip(options), grpc.OnFinish(func(error) { finishStream() }))...)
 	if err != nil {
@@ -192,20 +188,15 @@ func (connection *pooledConnection) countStream(ctx context.Context, description
 	return stream, err
 }
 
-// isInUse reports whether a caller may be waiting for the peer.
-func (connection *pooledConnection) isInUse(socket *monitoredSocket, class TrafficClass) bool {
-	return class == Foreground || connection.callCount.Load() > 0 || socket.hasUnansweredWrite.Load()
+func (connection *pooledConnection) recordCallStart() {
+	connection.callCount.Add(1)
+	if socket := connection.socket.Load(); socket != nil {
+		socket.hasUnansweredCall.Store(true)
+	}
 }
 
 func (pool *Pool) monitorConnections(ctx context.Context) {
-	ticker := time.NewTicker(monitorInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for concurrency.WaitForTick(ctx, monitorInterval) == nil {
 		pool.mutex.RLock()
 		for key, connection := range pool.connections {
 			connection.checkLiveness(ctx, key.class)
@@ -216,7 +207,7 @@ func (pool *Pool) monitorConnections(ctx context.Context) {
 
 func (connection *pooledConnection) checkLiveness(ctx context.Context, class TrafficClass) {
 	socket := connection.socket.Load()
-	if socket == nil || !connection.isInUse(socket, class) || connection.client.GetState() != connectivity.Ready {
+	if socket == nil || (connection.callCount.Load() == 0 && !socket.hasUnansweredCall.Load()) || connection.client.GetState() != connectivity.Ready {
 		return
 	}
 	tickLimit := int32(closeTickCount)

@@ -172,8 +172,10 @@ func TestIdleConnectionsAreNotProbed(t *testing.T) {
 	t.Parallel()
 	credentials := createCredentials(t)
 	listener := startServer(t, credentials, nil)
-	_, err := echoBytes(t.Context(), connectWithClass(t, credentials, listener, rpc.Bulk), nil)
-	require.NoError(t, err)
+	for _, class := range []rpc.TrafficClass{rpc.Foreground, rpc.Bulk} {
+		_, err := echoBytes(t.Context(), connectWithClass(t, credentials, listener, class), nil)
+		require.NoError(t, err)
+	}
 	require.NoError(t, connectFrameClient(t, credentials, listener).exchangeBytes(nil))
 	// Probes would arrive every 2 s.
 	require.Eventually(t, func() bool {

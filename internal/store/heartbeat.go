@@ -52,13 +52,14 @@ func newHeartbeatSender(store *storeNode) *heartbeatSender {
 
 func (sender *heartbeatSender) collectReports(ctx context.Context) error {
 	manager := sender.store.manager
-	ticker := time.NewTicker(heartbeatInterval)
-	defer ticker.Stop()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
 	for {
+		timer.Reset(concurrency.GetTickDelay(heartbeatInterval))
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-ticker.C:
+		case <-timer.C:
 		case <-manager.GetReportSignal():
 		}
 		var page reportPage
@@ -89,7 +90,7 @@ func (sender *heartbeatSender) sendPeriodically(ctx context.Context) error {
 		case page = <-sender.pages:
 		}
 		response, err := sender.sendHeartbeat(ctx, page.reports)
-		timer.Reset(heartbeatInterval)
+		timer.Reset(concurrency.GetTickDelay(heartbeatInterval))
 		switch {
 		case status.Code(err) == codes.FailedPrecondition:
 			return fmt.Errorf("heartbeat: %w", err)

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
+	"rangefill/internal/concurrency"
 	"rangefill/internal/faults"
 	"rangefill/internal/keys"
 	"rangefill/internal/node"
@@ -222,14 +223,10 @@ func (store *storeNode) markReadyAfterRecovery(ctx context.Context, isAcknowledg
 
 // maintainDisk advances the disk sequence and tracks free space. It blocks while the disk hangs.
 func (store *storeNode) maintainDisk(ctx context.Context) error {
-	ticker := time.NewTicker(heartbeatInterval)
-	defer ticker.Stop()
 	for {
 		store.manager.SetDiskFull(store.diskSpace.checkFreeSpace())
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticker.C:
+		if concurrency.WaitForTick(ctx, heartbeatInterval) != nil {
+			return nil //nolint:nilerr
 		}
 		if err := store.identity.advanceSequence(func() error { return store.manager.Sync(ctx) }); err != nil && ctx.Err() == nil {
 			return fmt.Errorf("advance the disk sequence: %w", err)

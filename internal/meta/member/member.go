@@ -155,7 +155,7 @@ func becomeVoter(ctx context.Context, server *etcdserver.EtcdServer) error {
 }
 
 func (member *Member) maintainSequences(ctx context.Context, server *etcdserver.EtcdServer) {
-	for concurrency.Sleep(ctx, concurrency.System, sequenceInterval) == nil {
+	for concurrency.WaitForTick(ctx, sequenceInterval) == nil {
 		var addresses, voterAddresses []string
 		for _, peer := range server.Cluster().Members() {
 			addresses = append(addresses, getAddress(peer))
@@ -217,7 +217,7 @@ func (member *Member) WaitForLeadership(ctx context.Context, expected bool) erro
 		}
 		select {
 		case <-leaderChanged:
-		case <-time.After(leadershipPollInterval):
+		case <-time.After(concurrency.GetTickDelay(leadershipPollInterval)):
 		case <-ctx.Done():
 		}
 	}

@@ -148,13 +148,13 @@ func (registry *Registry) readRecords(ctx context.Context, store metakv.Store) e
 func (registry *Registry) Run() error {
 	group, ctx := concurrency.NewGroup(registry.ctx, concurrency.System, 0)
 	group.Go(func() error {
-		for concurrency.Sleep(ctx, concurrency.System, livenessInterval) == nil {
+		for concurrency.WaitForTick(ctx, livenessInterval) == nil {
 			registry.detectDeadStores(time.Now())
 		}
 		return ctx.Err()
 	})
 	group.Go(func() error {
-		for concurrency.Sleep(ctx, concurrency.System, sequenceFlushInterval) == nil {
+		for concurrency.WaitForTick(ctx, sequenceFlushInterval) == nil {
 			registry.writeMutex.Lock()
 			err := registry.persistRecords()
 			registry.writeMutex.Unlock()

@@ -19,6 +19,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"rangefill/internal/concurrency"
 )
 
 const (
@@ -196,15 +198,8 @@ func (controller *Controller) changeRunningCount(now time.Time, change int) {
 
 // Run adapts the budget until ctx ends.
 func (controller *Controller) Run(ctx context.Context) {
-	ticker := time.NewTicker(windowDuration)
-	defer ticker.Stop()
 	windowStart := time.Now()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for concurrency.WaitForTick(ctx, windowDuration) == nil {
 		now := time.Now()
 		controller.closeWindow(now, now.Sub(windowStart))
 		windowStart = now

@@ -29,7 +29,7 @@ const (
 )
 
 func (service *Service) runPeriodically(ctx context.Context, failureMessage string, runRound func(context.Context) error) {
-	for concurrency.Sleep(ctx, concurrency.System, max(time.Duration(service.replicaCount.Load())*intervalPerReplica, minMaintenanceInterval)) == nil {
+	for concurrency.WaitForTick(ctx, max(time.Duration(service.replicaCount.Load())*intervalPerReplica, minMaintenanceInterval).Truncate(minMaintenanceInterval)) == nil {
 		if err := runRound(ctx); err != nil && ctx.Err() == nil {
 			service.logWarning(failureMessage, err)
 		}

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"rangefill/internal/concurrency"
 )
 
 const (
@@ -121,8 +123,8 @@ func (manager *Manager) runIterationAndTasks() (hasRun bool) {
 // runStandby supplies the timers, and runs the events that no other goroutine does.
 func (manager *Manager) runStandby() {
 	queue := &manager.events
-	ticker := time.NewTicker(manager.config.TickInterval)
-	defer ticker.Stop()
+	tickTimer := time.NewTimer(concurrency.GetTickDelay(manager.config.TickInterval))
+	defer tickTimer.Stop()
 	defer manager.deferralTimer.Stop()
 	markTickDue, endDeferral := func() { manager.isTickDue = true }, manager.endDeferral
 	queue.addEvents(markTickDue)
@@ -137,7 +139,8 @@ func (manager *Manager) runStandby() {
 		case <-queue.standbySignal:
 		case <-manager.deferralTimer.C:
 			queue.addEvents(endDeferral)
-		case <-ticker.C:
+		case <-tickTimer.C:
+			tickTimer.Reset(concurrency.GetTickDelay(manager.config.TickInterval))
 			queue.addEvents(markTickDue)
 		}
 	}

@@ -1,0 +1,26 @@
+package concurrency
+
+import (
+	"context"
+	"time"
+)
+
+var processStartTime = time.Now()
+
+// GetTickDelay returns the time until the next multiple of interval since the start of the process.
+// The periodic tasks that use it share their wakeups, which are most of an idle process's CPU time.
+// Intervals should be multiples of 100 ms.
+func GetTickDelay(interval time.Duration) time.Duration {
+	return interval - time.Since(processStartTime)%interval
+}
+
+// WaitForTick sleeps for GetTickDelay on the System runtime. It returns ctx.Err().
+func WaitForTick(ctx context.Context, interval time.Duration) error {
+	timer := time.NewTimer(GetTickDelay(interval))
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
