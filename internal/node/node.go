@@ -69,6 +69,7 @@ func (environment *Environment) openResources() (err error) {
 	if err := config.applyDefaults(); err != nil {
 		return err
 	}
+	relaxTimers()
 	if config.Role == RoleGateway {
 		environment.addCleanup(reserveHeap())
 	}
