@@ -274,7 +274,11 @@ func (run *run) rewriteRows(ctx context.Context) error {
 		}
 		run.logEvent("updated every row through SQL in %.1f s", time.Since(startTime).Seconds())
 	}
-	return nil
+	if run.RewriteCount == 0 {
+		return nil
+	}
+	// Otherwise the stores would pace the start of the build for traffic that has just ended.
+	return concurrency.Sleep(ctx, concurrency.System, settleDuration)
 }
 
 func (run *run) sendTraffic(ctx context.Context, onStart func()) error {

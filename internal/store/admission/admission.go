@@ -27,6 +27,8 @@ const (
 	windowDuration = 100 * time.Millisecond
 	// maxIdleDuration bounds the pause after one unit, which may have been slow for other reasons.
 	maxIdleDuration = 250 * time.Millisecond
+	// Timers fire up to 2 ms late, which is longer than most pauses.
+	maxOversleptDuration = 2 * time.Millisecond
 	// maxWaitDuration is below the clients' timeouts. Otherwise a long queue would look like a hung
 	// store, and they would discard and repeat work.
 	maxWaitDuration = 500 * time.Millisecond
@@ -67,6 +69,8 @@ type Controller struct {
 	busyDuration time.Duration
 	busySince    time.Time
 	hasWaited    bool
+	// oversleptDuration is by how much timers fired late, which shortens the next pauses.
+	oversleptDuration time.Duration
 }
 
 // NewController returns a controller with the full budget. Run adapts it.
@@ -101,7 +105,7 @@ func (controller *Controller) WaitForTurn(ctx context.Context, cost time.Duratio
 	}
 	controller.mutex.Lock()
 	controller.busyDuration += cost
-	budget := controller.policy.budget
+	budget := controller.policy.getAdmittedBudget()
 	controller.mutex.Unlock()
 	if budget == maxBudget {
 		cost = 0
@@ -158,17 +162,27 @@ func (controller *Controller) finishUnit(start time.Time) {
 	now := time.Now()
 	controller.mutex.Lock()
 	controller.changeRunningCount(now, -1)
-	budget := controller.policy.budget
+	budget := controller.policy.getAdmittedBudget()
 	controller.mutex.Unlock()
 	controller.releaseSlotAfter(scaleToBudget(now.Sub(start), budget) - now.Sub(start))
 }
 
 func (controller *Controller) releaseSlotAfter(idleDuration time.Duration) {
-	if idleDuration <= 0 {
+	controller.mutex.Lock()
+	credit := min(controller.oversleptDuration, max(idleDuration, 0))
+	controller.oversleptDuration -= credit
+	controller.mutex.Unlock()
+	if idleDuration = min(idleDuration-credit, maxIdleDuration); idleDuration <= 0 {
 		controller.releaseSlot()
 		return
 	}
-	time.AfterFunc(min(idleDuration, maxIdleDuration), controller.releaseSlot)
+	deadline := time.Now().Add(idleDuration)
+	time.AfterFunc(idleDuration, func() {
+		controller.mutex.Lock()
+		controller.oversleptDuration = min(controller.oversleptDuration+time.Since(deadline), maxOversleptDuration)
+		controller.mutex.Unlock()
+		controller.releaseSlot()
+	})
 }
 
 func (controller *Controller) releaseSlot() {
@@ -179,7 +193,7 @@ func (controller *Controller) releaseSlot() {
 }
 
 func (controller *Controller) grantSlots() {
-	for len(controller.waiters) > 0 && float64(controller.heldCount) < controller.policy.budget {
+	for len(controller.waiters) > 0 && float64(controller.heldCount) < controller.policy.getAdmittedBudget() {
 		close(controller.waiters[0])
 		controller.waiters = controller.waiters[1:]
 		controller.heldCount++

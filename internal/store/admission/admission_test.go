@@ -22,7 +22,7 @@ func (model *loadModel) run(windowCount int, hasDemand bool) (meanUsage float64,
 	for range windowCount {
 		var observed window
 		if hasDemand {
-			observed.usage, observed.isLimited = model.policy.budget, true
+			observed.usage, observed.isLimited = model.policy.getAdmittedBudget(), true
 		}
 		observed.latencies[ClassWrite][findBucket(model.computeLatency(observed.usage))] = 100
 		total.accumulateSamples(1, &observed.latencies[ClassWrite])
@@ -46,11 +46,21 @@ func TestPolicyHoldsTheLatencyGuard(t *testing.T) {
 	}
 }
 
+func TestIndexMaintenanceDoesNotCountAgainstTheBuild(t *testing.T) {
+	baseline := 4 * time.Millisecond
+	model := loadModel{newPolicy(), func(usage float64) time.Duration { return time.Duration(float64(baseline) * (1 + usage)) }}
+	model.run(50, false)
+	baseline = baseline * 13 / 10
+	meanUsage, p99 := model.run(30, true)
+	require.LessOrEqual(t, p99, getBucketEnd(findBucket(baseline))*3/2)
+	require.Greater(t, meanUsage, 0.25)
+}
+
 func TestPolicyStartsLowUnderLoadAndHighWithout(t *testing.T) {
 	model := loadModel{newPolicy(), func(float64) time.Duration { return time.Millisecond }}
 	model.run(20, false)
 	require.InDelta(t, initialBudget, model.policy.budget, 0)
-	for range 2 * idleWindowCount {
+	for range 12 {
 		model.policy.applyWindow(&window{})
 	}
 	require.InDelta(t, maxBudget, model.policy.budget, 0)
@@ -61,10 +71,10 @@ func TestBudgetGrowsSlowlyWhileNothingWaits(t *testing.T) {
 	model.run(20, false)
 	observed := window{usage: 0.3}
 	observed.latencies[ClassWrite][findBucket(time.Millisecond)] = 100
-	for range 10 {
+	for range probeWindowCount + 10 {
 		model.policy.applyWindow(&observed)
 	}
-	require.InEpsilon(t, 2.5*initialBudget, model.policy.budget, 0.05)
+	require.InEpsilon(t, 2.7*initialBudget, model.policy.budget, 0.05)
 }
 
 func TestPolicyRecoversWhenLatencyDoesNotDependOnTheBuild(t *testing.T) {
@@ -72,8 +82,8 @@ func TestPolicyRecoversWhenLatencyDoesNotDependOnTheBuild(t *testing.T) {
 	model := loadModel{newPolicy(), func(float64) time.Duration { return latency }}
 	model.run(200, false)
 	latency *= 10
-	meanUsage, _ := model.run(rebaseWindowCount/2, true)
-	require.GreaterOrEqual(t, meanUsage, minBudget)
+	meanUsage, _ := model.run(probeWindowCount+rebaseWindowCount, true)
+	require.Less(t, meanUsage, initialBudget)
 	model.run(2*baselineMeasurementCount, true)
 	require.InDelta(t, maxBudget, model.policy.budget, 0)
 }

@@ -16,9 +16,9 @@ const (
 	// The policy keeps the tail latency, the mean of the slowest tailShare of the requests, at
 	// targetRatio times its baseline. A p99 would be too noisy for the requests of one window.
 	tailShare   = 0.05
-	targetRatio = 1.35
-	// minTailLatency keeps scheduling noise on very fast requests from counting.
-	minTailLatency = 400 * time.Microsecond
+	targetRatio = 1.4
+	// minLatency keeps scheduling noise on very fast requests from counting.
+	minLatency = 400 * time.Microsecond
 	// A request counts for at most maxStallRatio times the start of the baseline's tail, because no
 	// budget shortens a stall.
 	maxStallRatio = 5
@@ -41,9 +41,14 @@ const (
 	// The baseline covers about the last baselineMeasurementCount contributions.
 	baselineMeasurementCount = 30
 	minBaselineSampleCount   = 200
-	// After this many consecutive windows at minBudget, latency is attributed to the foreground load
-	// itself and starts to replace the baseline.
-	rebaseWindowCount = 5
+
+	probeWindowCount    = 4
+	probeBudget         = 0.04
+	maxProbedLoadFactor = 1.5
+	// After this many consecutive windows near minBudget, latency is attributed to the foreground load
+	// itself. Each measurement then multiplies the load factor by ratio^rebaseGain.
+	rebaseWindowCount = 4
+	rebaseGain        = 0.15
 	recentRetention   = 0.9
 )
 
@@ -56,38 +61,72 @@ type window struct {
 	isLimited bool
 }
 
+// stage tells how far the latency of a window is attributable to background work.
+type stage int
+
+const (
+	// stageSettled has no background work.
+	stageSettled stage = iota
+	// stageProbe is the start of background work, which is held back. By then transactions maintain the
+	// new index. That slows them, but it will do so for good, so the guard does not count it.
+	stageProbe
+	stagePaced
+	// stageFloor follows rebaseWindowCount windows near minBudget.
+	stageFloor
+)
+
 // classState tracks one class of requests.
 type classState struct {
-	baseline histogram
+	// baseline, multiplied by loadFactor, estimates the current latency without background work.
+	baseline   histogram
+	loadFactor float64
 	// pending holds the requests of the pendingWindowCount windows since the last measurement.
 	pending            histogram
 	pendingWindowCount int
-	// ratio is the last measured tail latency over the baseline's. It is 0 for an idle class, and
+	// measuredWindowCount is the number of windows that the last measurement took.
+	measuredWindowCount int
+	// ratio is the last measured tail latency over that estimate. It is 0 for an idle class, and
 	// infinite without a baseline.
 	ratio float64
 }
 
-// addSamples reports whether it updated ratio. Only a measurement that isUndisturbed by background
-// work can raise the baseline.
-func (class *classState) addSamples(samples *histogram, isUndisturbed bool) (isMeasured bool) {
-	class.pending.accumulateSamples(1, samples)
-	class.pendingWindowCount++
+// measureRatio consumes the pending requests if there are enough, and reports whether it did.
+func (class *classState) measureRatio(current stage) (isMeasured bool) {
 	if class.pending.getCount() < minSampleCount {
-		if class.pendingWindowCount > idleWindowCount {
-			class.pending, class.pendingWindowCount, class.ratio = histogram{}, 0, 0
+		// During a build, silence may be a stall, so it takes longer to count as idle.
+		if class.pendingWindowCount > idleWindowCount || (current <= stageProbe && class.pendingWindowCount > 3*class.measuredWindowCount+1) {
+			class.pending, class.pendingWindowCount, class.measuredWindowCount, class.ratio = histogram{}, 0, idleWindowCount, 0
 		}
 		return false
 	}
-	class.ratio = math.Inf(1)
-	if class.baseline.getCount() >= minBaselineSampleCount {
-		limit := maxStallRatio * max(class.baseline.getQuantile(1-tailShare), minTailLatency)
-		class.ratio = float64(class.pending.getTailMean(tailShare, limit)) / float64(max(class.baseline.getTailMean(tailShare, limit), minTailLatency))
+	hasBaseline := class.baseline.getCount() >= minBaselineSampleCount
+	switch {
+	case current == stageSettled || !hasBaseline:
+		if current == stageSettled || current == stageFloor {
+			class.baseline.accumulateSamples(1-1.0/baselineMeasurementCount, &class.pending)
+		}
+		class.ratio, class.loadFactor = math.Inf(1), 1
+		if hasBaseline {
+			class.ratio = 1
+		}
+	case current == stageProbe:
+		// The probe has too few requests for a tail.
+		class.ratio, class.loadFactor = 1, min(max(class.compareWithBaseline(1), 1), maxProbedLoadFactor)
+	default:
+		class.ratio = class.compareWithBaseline(tailShare) / class.loadFactor
+		if current == stageFloor || class.ratio < 1 {
+			class.loadFactor *= math.Pow(class.ratio, rebaseGain)
+		}
 	}
-	if isUndisturbed || class.ratio < 1 {
-		class.baseline.accumulateSamples(1-1.0/baselineMeasurementCount, &class.pending)
-	}
-	class.pending, class.pendingWindowCount = histogram{}, 0
+	class.pending, class.pendingWindowCount, class.measuredWindowCount = histogram{}, 0, class.pendingWindowCount
 	return true
+}
+
+// compareWithBaseline returns the ratio of the means of the slowest share of the requests.
+func (class *classState) compareWithBaseline(share float64) float64 {
+	baselineLimit := maxStallRatio * max(class.baseline.getQuantile(1-tailShare), minLatency)
+	pendingMean := class.pending.getTailMean(share, time.Duration(float64(baselineLimit)*class.loadFactor))
+	return float64(max(pendingMean, minLatency)) / float64(max(class.baseline.getTailMean(share, baselineLimit), minLatency))
 }
 
 // policy derives the budget from a sequence of windows. It reads no clock.
@@ -97,7 +136,8 @@ type policy struct {
 	// recent holds all classes, over about 1/(1-recentRetention) windows.
 	recent histogram
 	// The counts are of consecutive windows.
-	quietWindowCount, floorWindowCount int
+	quietWindowCount, unsettledWindowCount, floorWindowCount int
+	isLoaded                                                 bool
 }
 
 func newPolicy() policy {
@@ -111,24 +151,50 @@ func countConsecutive(count int, isContinued bool) int {
 	return 0
 }
 
+// getAdmittedBudget returns the budget for the next window. Workers follow the field budget with a
+// delay, so that one does not show the probe.
+func (state *policy) getAdmittedBudget() float64 {
+	if state.isLoaded && state.unsettledWindowCount < probeWindowCount {
+		return probeBudget
+	}
+	return state.budget
+}
+
+func (state *policy) getStage() stage {
+	switch {
+	case state.unsettledWindowCount == 0:
+		return stageSettled
+	case state.unsettledWindowCount <= probeWindowCount:
+		return stageProbe
+	case state.floorWindowCount >= rebaseWindowCount:
+		return stageFloor
+	default:
+		return stagePaced
+	}
+}
+
 func (state *policy) applyWindow(observed *window) {
 	state.quietWindowCount = countConsecutive(state.quietWindowCount, observed.usage <= quietUsage && !observed.isLimited)
-	isSettled := state.quietWindowCount >= settleWindowCount
+	state.unsettledWindowCount = countConsecutive(state.unsettledWindowCount, state.quietWindowCount < settleWindowCount)
 	state.recent.accumulateSamples(recentRetention, &histogram{})
-	ratio, isMeasured := 0.0, false
+	current, ratio, isMeasured := state.getStage(), 0.0, false
 	for index := range state.classes {
 		class, samples := &state.classes[index], &observed.latencies[index]
 		state.recent.accumulateSamples(1, samples)
-		isMeasured = class.addSamples(samples, isSettled || state.floorWindowCount >= rebaseWindowCount) || isMeasured
+		class.pending.accumulateSamples(1, samples)
+		class.pendingWindowCount++
+		if current != stageProbe || state.unsettledWindowCount == probeWindowCount {
+			isMeasured = class.measureRatio(current) || isMeasured
+		}
 		ratio = max(ratio, class.ratio)
 	}
 
-	switch {
-	case ratio == 0:
+	switch state.isLoaded = ratio > 0; {
+	case !state.isLoaded:
 		state.budget *= 2
-	case isSettled:
+	case current == stageSettled:
 		state.budget = initialBudget
-	case !isMeasured:
+	case current == stageProbe || !isMeasured:
 	case math.IsInf(ratio, 1):
 		// The load started during the build, so its baseline is measured at the smallest budget.
 		state.budget = minBudget
