@@ -268,7 +268,7 @@ func (job *Job) getWaitReason(status *JobStatus, environment statusEnvironment) 
 		return record.WaitReason
 	case status.Phase == "ingest" && job.HasUnfinished(pb.SubtaskKind_SUBTASK_KIND_SCAN):
 		return "recomputing lost runs"
-	case job.HasUnfinished(pb.SubtaskKind_SUBTASK_KIND_COMBINE):
+	case status.Phase == "ingest" && job.HasUnfinished(pb.SubtaskKind_SUBTASK_KIND_COMBINE):
 		return "combining runs"
 	case environment.rowLimit > 0 && (record.WaitReason == "" || status.RowsPerSecond > 0.8*float64(environment.rowLimit)):
 		return fmt.Sprintf("row limit: %s=%d", RowLimitSetting, environment.rowLimit)
