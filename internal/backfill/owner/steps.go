@@ -71,7 +71,21 @@ func (driver *driver) createBackfillSubtasks(ctx context.Context) error {
 }
 
 func (driver *driver) makeIndexSubtasks(kind pb.SubtaskKind, index *pb.Index) []*pb.Subtask {
-	return makeSubtasks(kind, keys.MakeKeyspaceSpan(index.KeyspaceId), driver.plan.PartitionKeys, int(driver.job.Plan.PartitionsPerSubtask))
+	return interleaveSubtasks(makeSubtasks(kind, keys.MakeKeyspaceSpan(index.KeyspaceId), driver.plan.PartitionKeys, int(driver.job.Plan.PartitionsPerSubtask)))
+}
+
+// interleaveSubtasks orders subtasks so that workers advance through several regions of the index at
+// once. The cost per entry differs between regions, so in key order the rate so far would not predict
+// the remaining time.
+func interleaveSubtasks(subtasks []*pb.Subtask) (interleaved []*pb.Subtask) {
+	const regionCount = 7
+	regionLength := (len(subtasks) + regionCount - 1) / regionCount
+	for offset := range regionLength {
+		for position := offset; position < len(subtasks); position += regionLength {
+			interleaved = append(interleaved, subtasks[position])
+		}
+	}
+	return interleaved
 }
 
 // makeSubtasks cuts span at every stride-th of the ascending cutKeys that lie inside it.
