@@ -10,13 +10,15 @@ LINT := $(TOOLS)/golangci-lint-$(LINT_VERSION)/golangci-lint
 
 # The linter runs all of go vet's analyzers, so go test need not.
 TEST := go test -vet=off -timeout 15m
-RACE_TEST = $(if $(shell command -v $$(go env CC)),CGO_ENABLED=1 $(TEST) -race,CGO_ENABLED=0 $(TEST))
+RACE_TEST = $(if $(shell command -v $$(go env CC)),CGO_ENABLED=1 $(TEST) -race -gcflags=all=-dwarf=false,CGO_ENABLED=0 $(TEST))
 
 # Packages that start clusters of processes run one at a time.
 PROCESS_TESTS = $(shell go list -tags $(TAGS) -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/localcluster/ {print $$1}')
 UNIT_TESTS = $(filter-out $(PROCESS_TESTS),$(shell go list -tags $(TAGS) ./...))
 # Compiling the SQL engine a second time takes minutes, so only `make test-race` does.
 SQL_ENGINE_USERS = $(shell go list -tags $(TAGS) -test -f '{{.ImportPath}} {{.Deps}}' ./... | awk '/go-mysql-server/ {sub(/\.test$$/, "", $$1); print $$1}')
+# This test has one goroutine, and the race detector would only slow it.
+MODEL_TEST := TestEngineMatchesReference
 
 .PHONY: build demo test lint test-unit test-process test-race chaos simulate bench-peers generate clean
 
@@ -28,13 +30,15 @@ demo: build
 
 test: lint test-unit test-process
 
+# The linter sets the tag faultinject, so go vet checks the one package that has other files without it.
 lint: $(LINT)
 	@unformatted=$$(gofmt -l cmd internal test); [ -z "$$unformatted" ] || { echo "gofmt would change: $$unformatted"; exit 1; }
-	CGO_ENABLED=0 go vet -tags $(TAGS) ./...
+	CGO_ENABLED=0 go vet -tags $(TAGS) ./internal/faults
 	CGO_ENABLED=0 $(LINT) run --allow-parallel-runners ./...
 
 test-unit:
-	@$(RACE_TEST) -tags $(TAGS) $(filter-out $(SQL_ENGINE_USERS),$(UNIT_TESTS))
+	@$(RACE_TEST) -tags $(TAGS) -skip $(MODEL_TEST) $(filter-out $(SQL_ENGINE_USERS),$(UNIT_TESTS))
+	CGO_ENABLED=0 $(TEST) -tags $(TAGS) -run $(MODEL_TEST) ./internal/store/mvcc
 	@CGO_ENABLED=0 $(TEST) -tags $(TAGS) $(filter $(SQL_ENGINE_USERS),$(UNIT_TESTS))
 	CGO_ENABLED=0 $(TEST) -tags $(TAGS),faultinject ./internal/faults ./test/simulation
 
@@ -58,8 +62,10 @@ simulate:
 bench-peers: build
 	CGO_ENABLED=0 go run -tags $(TAGS) ./test/peers -binary bin/rangefill -rows $(or $(ROWS),100000000) -runs $(or $(RUNS),3) $(PEER_FLAGS)
 
+# The packages under github.com are mostly unused linters, which compile faster without optimization.
 $(LINT):
-	CGO_ENABLED=0 GOBIN=$(dir $(LINT)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINT_VERSION)
+	CGO_ENABLED=0 GOBIN=$(dir $(LINT)) go install -gcflags='github.com/...=-N -l -dwarf=false' -ldflags='-s -w' \
+		github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINT_VERSION)
 
 # Requires protoc. The generated files are committed.
 generate:
