@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	putFileMessageBytes = 1 << 20
+	// With its framing, a message fits a pooled buffer of 256 KiB, whose copies stay in the L2 cache.
+	putFileMessageBytes = 252 << 10
 	// minSyncBytesPerSecond extends the wait for a store to sync a large file.
 	minSyncBytesPerSecond = 16 << 20
 )

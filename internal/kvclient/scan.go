@@ -19,7 +19,7 @@ const (
 	maxWindowRangeCount = 1024
 	windowGrowthFactor  = 8
 	// maxBufferedBytes limits the chunks that were received ahead of the callback.
-	maxBufferedBytes = 16 << 20
+	maxBufferedBytes = 4 << 20
 )
 
 // ErrStopScan, returned by a ScanBlocks callback, ends the scan successfully after that chunk.
