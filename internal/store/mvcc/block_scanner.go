@@ -237,9 +237,15 @@ func (scanner *BlockScanner) listExcludedRows(span *pb.Span, info segment.BlockI
 	for row := range first {
 		excluded = append(excluded, uint32(row))
 	}
-	for scanner.hasShadowedKey(*shadowed, info) {
-		if row, isFound := scanner.blockKeys.Search(scanner.shadowedKeys.At(shadowed.popIndex(false))); isFound {
-			excluded = append(excluded, uint32(row))
+	for row := first; scanner.hasShadowedKey(*shadowed, info); {
+		key := scanner.shadowedKeys.At(shadowed.popIndex(false))
+		// In a table that is written through SQL, the next row is usually the shadowed one.
+		isFound := row < end && bytes.Equal(scanner.blockKeys.At(row), key)
+		if !isFound {
+			row, isFound = scanner.blockKeys.Search(key)
+		}
+		if isFound {
+			excluded, row = append(excluded, uint32(row)), row+1
 		}
 	}
 	for row := end; row < scanner.blockKeys.Len(); row++ {

@@ -136,14 +136,7 @@ func (cursor *deltaCursor) next() {
 		cursor.findBackward(cursor.iterator.SeekLT(cursor.prefix))
 		return
 	}
-	for range maxStepCount {
-		if isValid := cursor.iterator.Next(); !isValid || !cursor.isAtCurrentKey() {
-			cursor.findForward(isValid)
-			return
-		}
-	}
-	cursor.seekKey = appendPrefixSuccessor(cursor.seekKey[:0], cursor.prefix)
-	cursor.findForward(cursor.iterator.SeekGE(cursor.seekKey))
+	cursor.findForward(cursor.iterator.NextPrefix())
 }
 
 func (cursor *deltaCursor) isAtCurrentKey() bool {
