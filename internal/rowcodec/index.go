@@ -69,8 +69,10 @@ func (encoder *IndexEncoder) AppendEntry(destination, rowKey []byte, fields [][]
 		if err != nil {
 			return nil, fmt.Errorf("index %s, row %s: %w", encoder.Descriptor.Name, encoder.table.FormatRowKey(rowKey), err)
 		}
-		destination = part.Append(destination, field)
-		if part.getWeight != nil {
+		var isDecodable bool
+		if destination, isDecodable = part.appendField(destination, field); isDecodable {
+			originals = append(originals, nil)
+		} else if part.getWeight != nil {
 			originals = append(originals, part.getOriginal(field))
 		}
 	}

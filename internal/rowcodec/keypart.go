@@ -128,6 +128,12 @@ func (part *KeyPart) getOriginal(field []byte) []byte {
 
 // Append appends the part's encoding of field. field may be nil only if the column is nullable.
 func (part *KeyPart) Append(destination, field []byte) []byte {
+	destination, _ = part.appendField(destination, field)
+	return destination
+}
+
+// appendField is Append, and reports whether it found that getOriginal would return nil.
+func (part *KeyPart) appendField(destination, field []byte) (_ []byte, isDecodable bool) {
 	start := len(destination)
 	if field == nil {
 		destination = append(destination, make([]byte, 1+part.Column.width)...)
@@ -139,10 +145,7 @@ func (part *KeyPart) Append(destination, field []byte) []byte {
 		case part.Column.width != 0:
 			destination = append(destination, field...)
 		case part.getWeight != nil:
-			if !isPrintableASCII(field) || bytes.HasSuffix(field, []byte{' '}) {
-				field = []byte(NormalizeText(part.collation, string(field)))
-			}
-			destination = part.weights.appendText(destination, part.truncateField(field))
+			destination, isDecodable = part.appendWeights(destination, field)
 		default:
 			destination = appendEscaped(destination, part.truncateField(field))
 		}
@@ -150,10 +153,25 @@ func (part *KeyPart) Append(destination, field []byte) []byte {
 	if part.Descriptor.IsDescending {
 		invertBytes(destination[start:])
 	}
-	return destination
+	return destination, isDecodable
+}
+
+func (part *KeyPart) appendWeights(destination, field []byte) (_ []byte, isDecodable bool) {
+	if part.Descriptor.PrefixLength == 0 {
+		if appended, flags := part.weights.appendPrintableText(destination, field); flags&flagNotPrintable == 0 {
+			return appended, flags&flagNotCanonical == 0
+		}
+	}
+	if !isPrintableASCII(field) || hasTrailingSpace(field) {
+		field = []byte(NormalizeText(part.collation, string(field)))
+	}
+	return part.weights.appendText(destination, part.truncateField(field)), false
 }
 
 func appendEscaped(destination, field []byte) []byte {
+	if bytes.IndexByte(field, terminator) < 0 && bytes.IndexByte(field, escapeByte) < 0 {
+		return append(append(destination, field...), terminator)
+	}
 	start := 0
 	for index, value := range field {
 		if value <= escapeByte {

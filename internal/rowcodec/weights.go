@@ -15,17 +15,24 @@ const (
 	fiveByteTag  = 0xff
 )
 
+// The flags of a byte.
+const (
+	// flagNotCanonical marks a byte that its symbol does not decode to.
+	flagNotCanonical = 1 << 8
+	// flagNotPrintable marks a byte without a one-byte symbol.
+	flagNotPrintable = 1 << 9
+)
+
 // weightEncoder writes text as a string of symbols that is ordered like its collation weights.
 // The i-th lowest weight of a printable ASCII character is the even byte 2i+2. Any other weight is
 // the odd byte between those of its neighbours, followed by the weight in full.
 type weightEncoder struct {
 	getWeight        sql.CollationSorter
 	printableWeights []uint32
-	// shortSymbols maps a byte to its one-byte symbol, or to 0.
-	shortSymbols [256]byte
+	// characters maps a byte to its one-byte symbol, if it has one, and its flags.
+	characters [256]uint16
 	// canonicalCharacters maps a one-byte symbol to the last character that has it, so to lowercase.
 	canonicalCharacters [256]byte
-	isCanonical         [256]bool
 }
 
 func newWeightEncoder(getWeight sql.CollationSorter) *weightEncoder {
@@ -35,39 +42,74 @@ func newWeightEncoder(getWeight sql.CollationSorter) *weightEncoder {
 	}
 	slices.Sort(encoder.printableWeights)
 	encoder.printableWeights = slices.Compact(encoder.printableWeights)
-	for character := ' '; character <= '~'; character++ {
-		encoder.shortSymbols[character] = encoder.appendSymbol(nil, character)[0]
-		encoder.canonicalCharacters[encoder.shortSymbols[character]] = byte(character)
+	for character := range encoder.characters {
+		encoder.characters[character] = flagNotPrintable | flagNotCanonical
 	}
-	for character := byte(' '); character <= '~'; character++ {
-		encoder.isCanonical[character] = encoder.canonicalCharacters[encoder.shortSymbols[character]] == character
+	for character := '~'; character >= ' '; character-- {
+		symbol := encoder.appendSymbol(nil, character)[0]
+		if encoder.characters[character] = uint16(symbol); encoder.canonicalCharacters[symbol] == 0 {
+			encoder.canonicalCharacters[symbol] = byte(character)
+		} else {
+			encoder.characters[character] |= flagNotCanonical
+		}
 	}
 	return encoder
 }
 
+// appendPrintableText is appendText for printable ASCII without a trailing space, which needs no
+// normalization. It returns the union of the bytes' flags. With flagNotPrintable, it appends nothing.
+func (encoder *weightEncoder) appendPrintableText(destination, text []byte) (_ []byte, flags uint16) {
+	if hasTrailingSpace(text) {
+		return destination, flagNotPrintable
+	}
+	start := len(destination)
+	destination = slices.Grow(destination, len(text)+1)
+	if flags = translateBytes(destination[start:start+len(text)], text, &encoder.characters); flags&flagNotPrintable != 0 {
+		return destination, flags
+	}
+	return append(destination[:start+len(text)], terminator), flags
+}
+
+//go:noinline
+func translateBytes(output, text []byte, characters *[256]uint16) (flags uint16) {
+	output, index := output[:len(text)], 0
+	for ; index+4 <= len(text); index += 4 {
+		source, target := text[index:index+4:index+4], output[index:index+4:index+4]
+		first, second, third, fourth := characters[source[0]], characters[source[1]], characters[source[2]], characters[source[3]]
+		target[0], target[1], target[2], target[3] = byte(first), byte(second), byte(third), byte(fourth)
+		flags |= first | second | third | fourth
+	}
+	for ; index < len(text); index++ {
+		output[index], flags = byte(characters[text[index]]), flags|characters[text[index]]
+	}
+	return flags
+}
+
+func hasTrailingSpace(text []byte) bool { return len(text) > 0 && text[len(text)-1] == ' ' }
+
 func (encoder *weightEncoder) appendText(destination, text []byte) []byte {
 	for len(text) > 0 {
-		start, length := len(destination), 0
-		destination = slices.Grow(destination, len(text)+1)
-		for output := destination[start : start+len(text)]; length < len(text) && encoder.shortSymbols[text[length]] != 0; length++ {
-			output[length] = encoder.shortSymbols[text[length]]
+		if symbol := encoder.characters[text[0]]; symbol&flagNotPrintable == 0 {
+			destination, text = append(destination, byte(symbol)), text[1:]
+			continue
 		}
-		if destination, text = destination[:start+length], text[length:]; len(text) > 0 {
-			character, size := utf8.DecodeRune(text)
-			destination, text = encoder.appendSymbol(destination, character), text[size:]
-		}
+		character, size := utf8.DecodeRune(text)
+		destination, text = encoder.appendSymbol(destination, character), text[size:]
 	}
 	return append(destination, terminator)
 }
 
 // isDecodable reports whether decodeText recovers text. Trailing spaces may have no symbols.
 func (encoder *weightEncoder) isDecodable(text []byte) bool {
-	for _, character := range text {
-		if !encoder.isCanonical[character] {
-			return false
-		}
+	characters, flags, index := &encoder.characters, uint16(0), 0
+	for ; index+4 <= len(text); index += 4 {
+		group := text[index : index+4 : index+4]
+		flags |= characters[group[0]] | characters[group[1]] | characters[group[2]] | characters[group[3]]
 	}
-	return len(text) == 0 || text[len(text)-1] != ' '
+	for _, character := range text[index:] {
+		flags |= characters[character]
+	}
+	return flags&flagNotCanonical == 0 && !hasTrailingSpace(text)
 }
 
 // decodeText returns the text of one-byte symbols that are XORed with mask. The result is never nil.
