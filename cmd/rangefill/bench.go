@@ -86,6 +86,9 @@ func printBenchReport(output io.Writer, report *bench.Report) {
 	fmt.Fprintf(output, "\nPhases\tplan %.2f s, scan %.2f s, ingest %.2f s, finalize %.2f s\n", phases["plan"], phases["scan"], phases["ingest"], phases["finalize"])
 	fmt.Fprintf(output, "CPU\t%.1f s, %.0f ns/row (workers %.1f s, stores %.1f s, gateways %.1f s, meta %.1f s)\n",
 		report.BuildCPUSeconds, report.CPUNanosecondsPerRow, cpu[node.RoleWorker], cpu[node.RoleStore], cpu[node.RoleGateway], cpu[node.RoleMeta])
+	if report.KeyBytesPerRow > 0 {
+		fmt.Fprintf(output, "Keys\t%.1f bytes per row, %.1f CPU ns per byte\n", report.KeyBytesPerRow, report.CPUNanosecondsPerRow/report.KeyBytesPerRow)
+	}
 	if report.ServedRowCount > 0 {
 		fmt.Fprintf(output, "Scan\tthe stores served %s rows\n", formatCount(report.ServedRowCount))
 	}

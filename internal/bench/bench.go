@@ -332,6 +332,7 @@ func (run *run) verifyIndex(ctx context.Context, name string) error {
 	case run.Scenario == Calm && result.RowCount != run.Dataset.RowCount:
 		return fmt.Errorf("the table has %d rows, expected %d", result.RowCount, run.Dataset.RowCount)
 	}
+	run.report.KeyBytesPerRow += float64(result.EntryBytes) / float64(max(result.EntryCount, 1))
 	run.logEvent("verified: the index matches all %d rows", result.RowCount)
 	return nil
 }

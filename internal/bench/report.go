@@ -30,6 +30,9 @@ type Report struct {
 	// a crash resets a store's counter.
 	ServedRowCount uint64 `json:"served_row_count,omitempty"`
 
+	// KeyBytesPerRow is the mean length of an entry, summed over the indexes.
+	KeyBytesPerRow float64 `json:"key_bytes_per_row"`
+
 	IsVerified    bool    `json:"is_verified"`
 	LoadSeconds   float64 `json:"load_seconds"`
 	BuildSeconds  float64 `json:"build_seconds"`

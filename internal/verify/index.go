@@ -69,6 +69,8 @@ type IndexReport struct {
 	Timestamp  uint64 `json:"timestamp"`
 	RowCount   uint64 `json:"row_count"`
 	EntryCount uint64 `json:"entry_count"`
+	// EntryBytes is the summed length of the entries, uncompressed.
+	EntryBytes uint64 `json:"entry_bytes"`
 	IsVerified bool   `json:"is_verified"`
 	// Mismatches are all there are, unless IsTruncated.
 	Mismatches  []Mismatch `json:"mismatches"`
@@ -169,6 +171,7 @@ func (check *indexCheck) compareSides(ctx context.Context) (err error) {
 		report.RowCount += result.expected.Counts[bucket]
 		report.EntryCount += result.actual.Counts[bucket]
 	}
+	report.EntryBytes = result.actual.SizeBytes
 	duplicateEntries := result.actual.DuplicateEntries
 	report.IsVerified = len(result.listDifferentBuckets()) == 0 && len(duplicateEntries) == 0
 	entryBytes := (result.expected.SizeBytes+result.actual.SizeBytes)/max(report.RowCount+report.EntryCount, 1) + entryOverheadBytes
