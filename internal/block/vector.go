@@ -10,6 +10,9 @@ const (
 	nullFlag = 1 << 31
 	// MaxVectorBytes limits the summed length of a vector's values.
 	MaxVectorBytes = nullFlag - 1
+	// PaddingBytes of capacity follow the last value, so that a short value can be read or written in
+	// whole words.
+	PaddingBytes = 32
 )
 
 // Vector is a sequence of byte strings in one buffer. A nil value is NULL. The zero value is empty.
@@ -36,11 +39,6 @@ func (vector *Vector) EstimateCount(sizeBytes int) int {
 // Reset empties the vector and keeps its buffers.
 func (vector *Vector) Reset() {
 	vector.data, vector.ends, vector.count, vector.width = vector.data[:0], vector.ends[:0], 0, 0
-}
-
-// Grow reserves room for byteCount more bytes of values.
-func (vector *Vector) Grow(byteCount int) {
-	vector.data = slices.Grow(vector.data, byteCount)
 }
 
 // At returns the value at index. It is valid until the vector changes.
@@ -95,12 +93,12 @@ func (vector *Vector) ExtendUniform(count, width int) []byte {
 func (vector *Vector) extendData(byteCount int) []byte {
 	start := len(vector.data)
 	end := start + byteCount
-	if end > cap(vector.data) || vector.data == nil {
+	if end+PaddingBytes > cap(vector.data) {
 		if end > MaxVectorBytes {
 			panic("block: vector exceeds MaxVectorBytes")
 		}
 		// A non-nil buffer keeps an empty value distinct from NULL.
-		vector.data = append(make([]byte, 0, max(end, 2*cap(vector.data))), vector.data...)
+		vector.data = append(make([]byte, 0, max(end+PaddingBytes, 2*cap(vector.data))), vector.data...)
 	}
 	vector.data = vector.data[:end]
 	return vector.data[start:]
@@ -180,25 +178,31 @@ func (vector *Vector) AppendSelected(source *Vector, selectors []uint64, indexMa
 }
 
 func copySelected(output, data []byte, selectors []uint64, indexMask uint64, width int) {
-	if width < 16 || width > 32 {
-		for position, selector := range selectors {
-			copy(output[position*width:][:width], data[int(selector&indexMask)*width:])
-		}
+	if width <= PaddingBytes {
+		copyShortSelected(output, data, selectors, indexMask, width)
 		return
 	}
-	// Two overlapping moves cost less than a call.
 	for position, selector := range selectors {
-		source, target := data[int(selector&indexMask)*width:][:width], output[position*width:][:width]
-		head, tail := [16]byte(source), [16]byte(source[width-16:])
-		*(*[16]byte)(target), *(*[16]byte)(target[width-16:]) = head, tail
+		copy(output[position*width:][:width], data[int(selector&indexMask)*width:])
 	}
 }
 
-// GetPaddedData returns the concatenated values, followed by paddingBytes arbitrary bytes.
-func (vector *Vector) GetPaddedData(paddingBytes int) []byte {
-	vector.Grow(paddingBytes)
-	return vector.data[:len(vector.data)+paddingBytes]
+// copyShortSelected copies PaddingBytes per value, in two moves that cost less than a call.
+//
+//go:noinline
+func copyShortSelected(output, data []byte, selectors []uint64, indexMask uint64, width int) {
+	end := PaddingBytes
+	for _, selector := range selectors {
+		start := int(selector&indexMask) * width
+		source, target := (*[PaddingBytes]byte)(data[start:start+PaddingBytes:start+PaddingBytes]), (*[PaddingBytes]byte)(output[end-PaddingBytes:end:end])
+		*(*[16]byte)(target[:16]) = *(*[16]byte)(source[:16])
+		*(*[16]byte)(target[16:]) = *(*[16]byte)(source[16:])
+		end += width
+	}
 }
+
+// GetPaddedData returns the concatenated values and, unless there are none, PaddingBytes arbitrary bytes.
+func (vector *Vector) GetPaddedData() []byte { return vector.data[:cap(vector.data)] }
 
 // AppendOffsets appends the start of every value in the concatenation, and the end of the last.
 func (vector *Vector) AppendOffsets(offsets []uint32) []uint32 {

@@ -38,6 +38,8 @@ func (err *SourceError) Error() string {
 
 func (err *SourceError) Unwrap() error { return err.Err }
 
+type interval struct{ start, end int }
+
 type mergeSource struct {
 	index    int
 	reader   io.Reader
@@ -63,7 +65,9 @@ type Merger struct {
 	// quota limits the keys that one source gives to a round.
 	quota int
 	batch block.Vector
-	order keyOrder
+	// unsorted holds the positions in batch of the rounds with several sources.
+	unsorted []interval
+	order    keyOrder
 	// position counts the keys of batch that Next has returned.
 	position int
 }
@@ -100,7 +104,7 @@ func (merger *Merger) Next(destination *block.Vector, maxCount int) error {
 
 func (merger *Merger) fillBatch() error {
 	merger.batch.Reset()
-	merger.position = 0
+	merger.position, merger.unsorted = 0, merger.unsorted[:0]
 	for merger.batch.Len() < mergeBatchRowCount && merger.batch.GetSizeBytes() < mergeBatchBytes && len(merger.active)+len(merger.waiting) > 0 {
 		if err := merger.refillSources(); err != nil {
 			merger.batch.Reset()
@@ -111,7 +115,10 @@ func (merger *Merger) fillBatch() error {
 	if merger.batch.Len() == 0 {
 		return io.EOF
 	}
-	merger.order.sortKeys(&merger.batch)
+	merger.order.loadKeys(&merger.batch)
+	for _, positions := range merger.unsorted {
+		merger.order.sortGroup(merger.order.records[positions.start:positions.end], 0)
+	}
 	return nil
 }
 
@@ -171,7 +178,9 @@ func (merger *Merger) collectRound(bound []byte, isBounded bool) {
 		merger.batch.AppendRange(&source.keys, source.position, end)
 		source.position, active = end, append(active, source)
 	}
-	merger.active = active
+	if merger.active = active; len(active) > 1 {
+		merger.unsorted = append(merger.unsorted, interval{previousCount, merger.batch.Len()})
+	}
 
 	// A round must be large enough to pay for its visits, and small enough to be sorted in the cache.
 	roundCount, roundBytes := merger.batch.Len()-previousCount, merger.batch.GetSizeBytes()-previousBytes

@@ -29,7 +29,7 @@ const (
 // group, sorted by the following bits.
 type keyOrder struct {
 	keys *block.Vector
-	// data holds key i at [offsets[i], offsets[i+1]), and a word of padding after the last key.
+	// data holds key i at [offsets[i], offsets[i+1]), and padding after the last key.
 	data             []byte
 	offsets          []uint32
 	indexBits        uint
@@ -39,16 +39,21 @@ type keyOrder struct {
 }
 
 func (order *keyOrder) sortKeys(keys *block.Vector) {
+	order.loadKeys(keys)
+	order.sortGroup(order.records, 0)
+}
+
+// loadKeys sets the order to that of keys.
+func (order *keyOrder) loadKeys(keys *block.Vector) {
 	count := keys.Len()
 	order.keys, order.indexBits = keys, uint(bits.Len(uint(max(count, 1)-1)))
 	order.indexMask = 1<<order.indexBits - 1
-	order.data, order.offsets = keys.GetPaddedData(wordBytes), keys.AppendOffsets(order.offsets[:0])
+	order.data, order.offsets = keys.GetPaddedData(), keys.AppendOffsets(order.offsets[:0])
 	records := slices.Grow(order.records[:0], count)[:count]
 	for index := range records {
 		records[index] = uint64(index)
 	}
 	order.records, order.scratch = records, slices.Grow(order.scratch[:0], count)[:count]
-	order.sortGroup(records, 0)
 }
 
 // gatherKeys appends the keys of sorted positions [from, to) to destination.
