@@ -248,6 +248,7 @@ func (table *randomTable) makeQuery() string {
 	if table.IntN(8) == 0 {
 		return fmt.Sprintf(pickOne(table.Rand,
 			"SELECT MIN(id), COUNT(*), COUNT(DISTINCT c1) FROM %s HINT GROUP BY c0 ORDER BY 1",
+			"SELECT id FROM %[1]s HINT WHERE c0 IN (SELECT c0 FROM %[1]s WHERE id < 4) ORDER BY id",
 			"SELECT COUNT(*) FROM (SELECT DISTINCT c0, c1 FROM %s HINT) AS pairs",
 			"SELECT COUNT(*) FROM (SELECT c0 FROM %[1]s HINT WHERE id < 9 UNION SELECT c0 FROM %[1]s WHERE id > 44) AS merged",
 			"SELECT COUNT(*) FROM (SELECT c0 FROM %[1]s HINT EXCEPT SELECT c0 FROM %[1]s WHERE id < 9) AS remaining",

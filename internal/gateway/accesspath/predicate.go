@@ -18,6 +18,11 @@ type operator struct {
 	allowsLess, allowsEqual, allowsGreater, isNullSafe bool
 }
 
+// Equivalent is an expression that evaluates another predicate in a faster way.
+type Equivalent interface {
+	GetPredicate() sql.Expression
+}
+
 // partAnalysis derives restrictions on one key part from predicates.
 type partAnalysis struct {
 	ctx       *sql.Context
@@ -35,6 +40,8 @@ func (analysis partAnalysis) restrictAll(conjuncts ...sql.Expression) restrictio
 
 func (analysis partAnalysis) restrictOne(predicate sql.Expression) restriction {
 	switch predicate := predicate.(type) {
+	case Equivalent:
+		return analysis.restrictOne(predicate.GetPredicate())
 	case *expression.And:
 		return analysis.restrictAll(predicate.LeftChild, predicate.RightChild)
 	case *expression.Or:

@@ -68,6 +68,8 @@ func (builder groupingBuilder) Build(ctx *sql.Context, node sql.Node, outerRow s
 		if insert := sqltable.AddPrefetching(ctx, node); insert != nil {
 			return builder.engine.Build(ctx, insert, outerRow)
 		}
+	case *plan.Filter:
+		return nil, restrictBySubquery(ctx, node, outerRow)
 	case *plan.JoinNode:
 		join, err := sqltable.AddJoinPrefetching(ctx, node, outerRow)
 		if join == nil || err != nil {
@@ -88,6 +90,12 @@ func (builder groupingBuilder) buildGroupBy(ctx *sql.Context, node *plan.GroupBy
 	corrected := *node
 	var isChanged bool
 	corrected.GroupByExprs, isChanged = digestOperands(ctx, node.GroupByExprs)
+	// The analyzer could not resolve columns through a union, so this is done here.
+	if len(node.SelectDeps) > 1 && len(outerRow) == 0 {
+		if input := sqltable.LimitExtremumInput(ctx, node); input != nil {
+			corrected.Child, isChanged = input, true
+		}
+	}
 	corrected.SelectDeps = slices.Clone(node.SelectDeps)
 	for position, selected := range node.SelectDeps {
 		if count, ok := selected.(*aggregation.CountDistinct); ok {

@@ -165,12 +165,16 @@ func (harness *harness) testReadCounts(t *testing.T) {
 		"INSERT INTO t WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 900) SELECT i, i % 2, FROM_UNIXTIME(i), 0 FROM n",
 		"CREATE INDEX i ON t (customer_id, created_at)"))
 	for query, expected := range map[string][2]float64{
-		"SELECT * FROM t WHERE customer_id = 1 ORDER BY created_at DESC LIMIT 20":   {20, 20},
-		"SELECT id FROM t WHERE customer_id = 1 ORDER BY created_at DESC LIMIT 20":  {20, 0},
-		"SELECT COUNT(*) FROM t WHERE customer_id = 1":                              {450, 0},
-		"SELECT MAX(created_at) FROM t WHERE customer_id = 1":                       {1, 0},
-		"SELECT id FROM t IGNORE INDEX (i) WHERE customer_id = 1":                   {0, 900},
-		"SELECT y.id FROM t x JOIN t y ON y.id = x.customer_id + 1 WHERE x.id <= 3": {0, 6},
+		"SELECT * FROM t WHERE customer_id = 1 ORDER BY created_at DESC LIMIT 20":                  {20, 20},
+		"SELECT id FROM t WHERE customer_id = 1 ORDER BY created_at DESC LIMIT 20":                 {20, 0},
+		"SELECT COUNT(*) FROM t WHERE customer_id = 1":                                             {450, 0},
+		"SELECT MAX(created_at) FROM t WHERE customer_id = 1":                                      {1, 0},
+		"SELECT MIN(id), MAX(id) FROM t":                                                           {0, 2},
+		"SELECT id FROM t WHERE id IN (SELECT status + 1 FROM t WHERE id <= 3) ORDER BY id":        {0, 4},
+		"DELETE FROM t WHERE customer_id IN (SELECT id + 1 FROM t WHERE id = 3)":                   {0, 1},
+		"SELECT y.status FROM t x LEFT JOIN t y ON y.id = x.status + 1 ORDER BY x.id DESC LIMIT 2": {0, 10},
+		"SELECT id FROM t IGNORE INDEX (i) WHERE customer_id = 1":                                  {0, 900},
+		"SELECT y.id FROM t x JOIN t y ON y.id = x.customer_id + 1 WHERE x.id <= 3":                {0, 6},
 	} {
 		before := getReadCounts(t)
 		require.NotContains(t, harness.run(ctx, query), "error")

@@ -115,17 +115,25 @@ func (test *membershipTest) makeKey(ctx *sql.Context, value any) any {
 		}
 		return nil
 	}
-	switch value.(type) {
+	switch number := value.(type) {
 	case int64:
 		return value
-	case int8, int16, int32, uint8, uint16, uint32, uint64:
+	case int32:
+		return int64(number)
+	case int, int8, int16, uint8, uint16, uint32, uint64:
 		text = fmt.Sprint(value)
 	}
 	if number, err := strconv.ParseInt(text, 10, 64); err == nil {
 		return number
 	}
+	if number, err := strconv.ParseUint(text, 10, 64); err == nil {
+		return number
+	}
 	return nil
 }
+
+// GetPredicate implements accesspath.Equivalent.
+func (test *membershipTest) GetPredicate() sql.Expression { return test.Expression }
 
 func (test *membershipTest) hashElements(ctx *sql.Context) {
 	test.statementID, test.keys, test.hasNull = ctx.Pid(), make(map[any]bool, len(test.elements)), false

@@ -44,6 +44,9 @@ func (session *Session) analyzeStatement(ctx *sql.Context, statement *sqlparse.S
 		if err := checkWriteTargets(ctx, node); err != nil {
 			return nil, nil, err
 		}
+		if node, _, err = useSubqueryLists(ctx, node); err != nil {
+			return nil, nil, err
+		}
 		if node, _, err = correctComparisons(ctx, node); err != nil {
 			return nil, nil, err
 		}

@@ -141,6 +141,9 @@ func replanTables(ctx *sql.Context, node sql.Node, required requirements) (sql.N
 			required.rowLimit += evaluateCount(ctx, node.Offset)
 		}
 	default:
+		if join, isJoin := node.(*plan.JoinNode); isJoin && join.Op.IsLookup() && required.order != nil {
+			return replanOuterTable(ctx, join, required)
+		}
 		if required.order != nil {
 			return node, transform.SameTree, nil
 		}
@@ -173,7 +176,35 @@ func replanTables(ctx *sql.Context, node sql.Node, required requirements) (sql.N
 	return replanned, identity, err
 }
 
+// replanOuterTable orders a lookup join, which keeps the order of its outer side.
+func replanOuterTable(ctx *sql.Context, join *plan.JoinNode, required requirements) (sql.Node, transform.TreeIdentity, error) {
+	var outermost sql.Node = join
+	for len(outermost.Children()) > 0 {
+		outermost = outermost.Children()[0]
+	}
+	// A primary key leaves no ties in its table, but does in a join, so all conditions must be its columns.
+	table, _ := getTable(outermost)
+	if table == nil || slices.ContainsFunc(required.order, func(condition sql.SortCondition) bool {
+		return transform.InspectExpr(ctx, condition.Expr, func(_ *sql.Context, node sql.Expression) bool {
+			field, isField := node.(*expression.GetField)
+			_, isNormalized := node.(*accesspath.Normalized)
+			return !isNormalized && (!isField || !table.columnIDs.Contains(field.Id()))
+		})
+	}) {
+		return join, transform.SameTree, nil
+	}
+	outer, same, err := replanTables(ctx, join.Left(), required)
+	if err != nil || same {
+		return join, transform.SameTree, err
+	}
+	ordered, err := join.WithChildren(ctx, outer, join.Right())
+	return ordered, transform.NewTree, err
+}
+
 func replanTable(ctx *sql.Context, node sql.Node, leaf sql.TableNode, table *Table, required requirements) (sql.Node, transform.TreeIdentity, error) {
+	if table.isRestrictedLate {
+		return node, transform.SameTree, nil
+	}
 	query := accesspath.Query{Conjuncts: required.conjuncts, Order: required.order, HasLimit: required.rowLimit > 0}
 	if _, isPlanned := node.(*plan.IndexedTableAccess); isPlanned && required.order == nil {
 		table.rowLimit = required.rowLimit
@@ -210,28 +241,42 @@ func limitExtremumScans(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _
 		return root, transform.SameTree, nil
 	}
 	return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-		group, ok := node.(*plan.GroupBy)
-		if !ok || len(group.GroupByExprs) != 0 || len(group.SelectDeps) != 1 {
-			return node, transform.SameTree, nil
+		if group, ok := node.(*plan.GroupBy); ok && len(group.SelectDeps) == 1 {
+			if input := LimitExtremumInput(ctx, group); input != nil {
+				limited, err := group.WithChildren(ctx, input)
+				return limited, transform.NewTree, err
+			}
 		}
+		return node, transform.SameTree, nil
+	})
+}
+
+// LimitExtremumInput returns an input for group that has one row for each of its aggregates, or nil
+// unless all are MIN or MAX of a column in whose order a key can be read.
+func LimitExtremumInput(ctx *sql.Context, group *plan.GroupBy) (input sql.Node) {
+	for _, selected := range group.SelectDeps {
 		var condition sql.SortCondition
-		switch aggregate := group.SelectDeps[0].(type) {
+		switch aggregate := selected.(type) {
 		case *aggregation.Max:
 			condition = sql.SortCondition{Expr: aggregate.Child, Order: sql.Descending}
 		case *aggregation.Min:
 			condition = sql.SortCondition{Expr: aggregate.Child, Order: sql.Ascending}
 		}
 		field, ok := condition.Expr.(*expression.GetField)
-		if !ok || types.IsEnum(field.Type(ctx)) || types.IsSet(field.Type(ctx)) {
-			return node, transform.SameTree, nil
+		if !ok || len(group.GroupByExprs) > 0 || types.IsEnum(field.Type(ctx)) || types.IsSet(field.Type(ctx)) {
+			return nil
 		}
 		condition.Expr = accesspath.NormalizeKey(ctx, field)
 		ordered, same, err := replanTables(ctx, group.Child, requirements{order: sql.SortConditions{condition}, rowLimit: 1})
 		if err != nil || same {
-			return node, transform.SameTree, err
+			return nil
 		}
 		values := plan.NewFilter(ctx, expression.NewNot(expression.NewIsNull(field)), ordered)
-		limited, err := group.WithChildren(ctx, plan.NewLimit(expression.NewLiteral(int64(1), types.Int64), values))
-		return limited, transform.NewTree, err
-	})
+		if first := plan.NewLimit(expression.NewLiteral(int64(1), types.Int64), values); input == nil {
+			input = first
+		} else {
+			input = plan.NewSetOp(plan.UnionType, input, first, false, nil, nil, nil)
+		}
+	}
+	return input
 }

@@ -33,6 +33,9 @@ type Table struct {
 	columnIDs sql.ColSet
 	// rowLimit is the number of rows after which a LIMIT probably stops reading, or 0.
 	rowLimit int
+	// lateConjuncts restrict what the plan reads as a full scan; see RestrictScan.
+	lateConjuncts    []sql.Expression
+	isRestrictedLate bool
 	// prefetched is nil unless the table is the inner side of a lookup join. It is replaced, never changed.
 	prefetched *prefetchedReads
 }
@@ -208,7 +211,20 @@ func (table *Table) IndexedAccess(*sql.Context, sql.IndexLookup) sql.IndexedTabl
 // Partitions implements sql.Table. Without a usable predicate, a forced index is read in full.
 func (table *Table) Partitions(ctx *sql.Context) (sql.PartitionIter, error) {
 	table.session.GetStatement().hasScannedTable = true
-	return &partition{path: table.choosePath(ctx, accesspath.Query{})}, nil
+	return &partition{path: table.choosePath(ctx, accesspath.Query{Conjuncts: table.lateConjuncts})}, nil
+}
+
+// ReserveLookupOn reports whether conjuncts restrict no key, but values of column would. If so, the
+// plan leaves the table to RestrictScan.
+func (table *Table) ReserveLookupOn(ctx *sql.Context, column sql.Expression, conjuncts []sql.Expression) bool {
+	table.isRestrictedLate = slices.ContainsFunc(table.candidates, func(key *accesspath.Key) bool { return key.Parts[0].IsComputedBy(ctx, column) }) &&
+		!table.choosePath(ctx, accesspath.Query{Conjuncts: conjuncts}).IsRestricted()
+	return table.isRestrictedLate
+}
+
+// RestrictScan tells a table that the plan reads in full of a predicate that was unknown while it was planned.
+func (table *Table) RestrictScan(conjunct sql.Expression) {
+	table.lateConjuncts = []sql.Expression{conjunct}
 }
 
 // LookupPartitions implements sql.IndexedTable.

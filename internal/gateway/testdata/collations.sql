@@ -98,6 +98,8 @@ SELECT alias FROM streets WHERE id = 3 UNION SELECT alias FROM streets WHERE id 
 SELECT /*+ HASH_JOIN(x, y) */ COUNT(*) FROM streets x JOIN streets y ON x.alias = y.alias => 7
 SELECT /*+ LOOKUP_JOIN(x, y) */ COUNT(*) FROM streets x JOIN streets y ON x.alias = y.name => 7
 SELECT alias IN (SELECT alias FROM streets WHERE id = 2) FROM streets WHERE id = 1 => 1
+SELECT id FROM streets WHERE name IN (SELECT alias FROM streets WHERE id = 2) => 1 | 2
+SELECT MIN(name), MAX(name) FROM streets => Æ,strast
 CREATE UNIQUE INDEX one_name ON streets (name) => error 1062
 CREATE TABLE words (word VARCHAR(9) PRIMARY KEY)
 INSERT INTO words VALUES ('Maße')
