@@ -27,6 +27,7 @@ import (
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/dataservice"
+	"rangefill/internal/store/files"
 	"rangefill/internal/store/rafttransport"
 	"rangefill/internal/store/replica"
 )
@@ -110,15 +111,7 @@ func (store *storeNode) retireDirectory() error {
 	if err := store.fileSystem.Rename(store.directory, retiredDirectory); err != nil {
 		return err
 	}
-	return syncDirectory(store.fileSystem, parent)
-}
-
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return files.SyncDirectory(store.fileSystem, parent)
 }
 
 func (store *storeNode) openAndServe(ctx context.Context, options Options) (err error) {
@@ -126,7 +119,7 @@ func (store *storeNode) openAndServe(ctx context.Context, options Options) (err 
 	if err := fileSystem.MkdirAll(store.directory, 0o700); err != nil {
 		return err
 	}
-	if err := syncDirectory(fileSystem, environment.Config.DataDirectory); err != nil {
+	if err := files.SyncDirectory(fileSystem, environment.Config.DataDirectory); err != nil {
 		return err
 	}
 	store.diskSpace = newDiskSpaceGuard(fileSystem, store.directory, environment.Logger, ctx.Done())
@@ -150,6 +143,7 @@ func (store *storeNode) openAndServe(ctx context.Context, options Options) (err 
 	defer transport.Close()
 	store.manager, err = replica.Open(replica.Config{
 		StoreID: store.identity.storeID, ProcessID: environment.Meta.GetProcessID(), IsNewDisk: store.identity.isNew, DB: store.db, PebbleOptions: pebbleOptions, FS: fileSystem,
+		JournalDirectory: fileSystem.PathJoin(store.directory, "journal"),
 		ScratchDirectory: fileSystem.PathJoin(store.directory, "snapshots"), StateMachine: store.service.GetStateMachine(),
 		Transport: transport, LocateStores: store.locateStores, GetTimestamp: environment.Meta.GetTimestamp, Logger: environment.Logger,
 	})

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"errors"
 	"io"
 	"sync"
 	"unsafe"
@@ -24,8 +25,33 @@ var alignedBufferPool = sync.Pool{New: func() any {
 	return (*[alignedBufferBytes]byte)(buffer[offset:])
 }}
 
-func alignUp(length int) int {
+// AlignUp rounds length up to the unit of direct I/O.
+func AlignUp(length int) int {
 	return (length + directAlignment - 1) / directAlignment * directAlignment
+}
+
+// WritePadded writes data, and zeros up to AlignUp(len(data)), to a file that may use direct I/O.
+func WritePadded(file io.Writer, data []byte) error {
+	buffer := alignedBufferPool.Get().(*[alignedBufferBytes]byte)
+	defer alignedBufferPool.Put(buffer)
+	for len(data) > 0 {
+		count := copy(buffer[:], data)
+		clear(buffer[count:AlignUp(count)])
+		if _, err := file.Write(buffer[:AlignUp(count)]); err != nil {
+			return err
+		}
+		data = data[count:]
+	}
+	return nil
+}
+
+// SyncDirectory makes the entries of a directory durable.
+func SyncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
 }
 
 // diskReader reads small extents through the page cache and large ones past it, so that a scan
@@ -44,7 +70,7 @@ func (reader *diskReader) openDirectFile() {
 	if err != nil {
 		return
 	}
-	if enableDirect(file) != nil {
+	if EnableDirect(file) != nil {
 		_ = file.Close()
 		return
 	}
@@ -69,7 +95,7 @@ func readDirect(file io.ReaderAt, destination []byte, offset int64) (copiedCount
 		start := int(position % directAlignment)
 		end := min(start+len(destination)-copiedCount, len(buffer))
 		// The aligned read may pass the end of the file, so only a missing byte is an error.
-		if readCount, err := file.ReadAt(buffer[:alignUp(end)], position-int64(start)); readCount < end {
+		if readCount, err := file.ReadAt(buffer[:AlignUp(end)], position-int64(start)); readCount < end {
 			return copiedCount, err
 		}
 		copiedCount += copy(destination[copiedCount:], buffer[start:end])

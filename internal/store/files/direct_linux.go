@@ -7,8 +7,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// enableDirect makes the file's I/O bypass the page cache. It fails if the file system cannot.
-func enableDirect(file vfs.File) error {
+// EnableDirect makes the file's I/O bypass the page cache. It fails if the file system cannot.
+func EnableDirect(file vfs.File) error {
 	if file.Fd() == vfs.InvalidFd {
 		return errors.ErrUnsupported
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// enableDirect always fails: only Linux has O_DIRECT.
-func enableDirect(vfs.File) error {
+// EnableDirect always fails: only Linux has O_DIRECT.
+func EnableDirect(vfs.File) error {
 	return errors.ErrUnsupported
 }

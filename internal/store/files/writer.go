@@ -115,10 +115,10 @@ func (writer *Writer) flushBuffer() error {
 		return nil
 	}
 	if writer.isDirectRequested {
-		writer.isDirectRequested, writer.isDirect = false, enableDirect(writer.file) == nil
+		writer.isDirectRequested, writer.isDirect = false, EnableDirect(writer.file) == nil
 	}
 	if writer.isDirect {
-		data = data[:alignUp(len(data))]
+		data = data[:AlignUp(len(data))]
 		clear(data[len(writer.buffer):])
 	}
 	writer.buffer = writer.buffer[:0]

@@ -1,11 +1,16 @@
-// Package raftlog stores the Raft logs of all replicas of a store in its Pebble database, and
-// defines the keys that replication uses there.
+// Package raftlog stores the Raft logs of all replicas of a store, and defines the keys that
+// replication uses in the store's Pebble database.
+//
+// A log is a prefix in Pebble and a suffix in memory, which the store's Journal makes durable. Most
+// entries are truncated before they ever reach Pebble. See journal/raft-log-storage.md.
 //
 // Invariants:
 //   - A Log is used by one goroutine. Its methods write to the caller's batch, which the caller
-//     commits, in order, before Raft reads the written entries back.
-//   - The stored entries are exactly those after truncated_index. An ordinary append does not save
-//     the record, so Load takes the end of the log from the entries.
+//     commits, in order, before it evicts the written entries.
+//   - Pebble holds exactly the entries after the saved truncated_index, up to the saved last_index.
+//   - An entry goes to the journal only if it follows an entry of its own term. Such a pair is the
+//     same in every log, so a replay needs no order between the journal and Pebble.
+//   - The first append to a Log goes to Pebble. Its sync covers the split or the snapshot that made the log.
 //   - truncated_index <= commit_index <= last_index.
 //   - A membership change is stored with the commit index known at that time. Otherwise a restarted
 //     replica could campaign in a configuration that is two changes old.
@@ -46,8 +51,10 @@ type Log struct {
 	rangeID uint64
 	// lastTermIndex is an index from which all entries have the last term.
 	lastTermIndex uint64
-	// isRecordChanged means that the next append must save the record.
-	isRecordChanged bool
+	// storedIndex is the last_index of the saved record. The later entries are in cache.
+	storedIndex uint64
+	// canUseJournal is false while Pebble lacks something that the next append must make durable.
+	canUseJournal bool
 	// cache is a suffix of the log.
 	cache       []*raftpb.Entry
 	cachedBytes int
@@ -55,19 +62,20 @@ type Log struct {
 
 // New returns the log that record describes.
 func New(reader pebble.Reader, rangeID uint64, record *pb.LogRecord) *Log {
-	return &Log{Record: record, reader: reader, rangeID: rangeID, lastTermIndex: record.LastIndex}
+	return &Log{Record: record, reader: reader, rangeID: rangeID, lastTermIndex: record.LastIndex, storedIndex: record.LastIndex}
 }
 
-// Load returns the log of a stored record. It moves the bounds of iterator, which reads from reader.
-func Load(reader pebble.Reader, iterator *pebble.Iterator, rangeID uint64, record *pb.LogRecord) (*Log, error) {
-	iterator.SetBounds(makeEntryKey(rangeID, record.LastIndex+1), makeEntryKey(rangeID+1, 0))
-	if iterator.Last() {
-		key, value := iterator.Key(), iterator.Value()
-		lastIndex := binary.BigEndian.Uint64(key[len(key)-8:])
-		record.SizeBytes += (lastIndex - record.LastIndex) * uint64(len(value))
-		record.LastIndex, record.LastTerm = lastIndex, binary.BigEndian.Uint64(value)
+// Replay appends an entry from the journal if it continues the log.
+func (log *Log) Replay(replayed JournalEntry) {
+	if entries := []*raftpb.Entry{replayed.Entry}; replayed.ReplicaID == log.Record.ReplicaId && log.isContinuedBy(entries) {
+		log.cacheEntries(entries)
 	}
-	return New(reader, rangeID, record), iterator.Error()
+}
+
+func (log *Log) isContinuedBy(entries []*raftpb.Entry) bool {
+	return len(entries) > 0 && entries[0].GetIndex() == log.Record.LastIndex+1 && !slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool {
+		return entry.GetTerm() != log.Record.LastTerm || entry.GetType() != raftpb.EntryNormal
+	})
 }
 
 // FirstIndex implements raft.Storage.
@@ -171,55 +179,65 @@ func (log *Log) SetHardState(term, vote, commitIndex uint64) (isSaveRequired boo
 	record := log.Record
 	isSaveRequired = term != record.Term || vote != record.Vote
 	record.Term, record.Vote, record.CommitIndex = term, vote, commitIndex
-	log.isRecordChanged = log.isRecordChanged || isSaveRequired
+	log.canUseJournal = log.canUseJournal && !isSaveRequired
 	return isSaveRequired
 }
 
 // AddFile keeps a file referenced until index is truncated. It takes effect with the next Append.
 func (log *Log) AddFile(index uint64, name string) {
 	log.Record.Files = append(log.Record.Files, &pb.LogFile{Index: index, Name: name})
-	log.isRecordChanged = true
+	log.canUseJournal = false
 }
 
 // Append writes consecutive entries in place of any at or after the first one's index. It also saves
-// a changed term or vote.
-func (log *Log) Append(writer Writer, entries []*raftpb.Entry) error {
-	if len(entries) == 0 {
-		return log.Save(writer)
-	}
+// a changed term or vote. If isJournaled, a sync of journal makes the change durable once all
+// earlier ones are. Otherwise a sync of writer's database does.
+func (log *Log) Append(writer Writer, journal *Journal, entries []*raftpb.Entry) (isJournaled bool, err error) {
 	record := log.Record
-	first, last := entries[0], entries[len(entries)-1]
-	if first.GetIndex() <= record.LastIndex || last.GetTerm() != record.LastTerm {
-		log.lastTermIndex, log.isRecordChanged = last.GetIndex(), true
+	if log.canUseJournal && log.isContinuedBy(entries) {
+		journal.addEntries(log.rangeID, record.ReplicaId, entries)
+		log.cacheEntries(entries)
+		return true, nil
 	}
-	if err := log.deleteEntries(writer, last.GetIndex()+1, record.LastIndex); err != nil {
-		return err
-	}
-	for len(log.cache) > 0 && log.cache[len(log.cache)-1].GetIndex() >= first.GetIndex() {
-		log.cachedBytes -= len(log.cache[len(log.cache)-1].Data)
-		log.cache = log.cache[:len(log.cache)-1]
-	}
-	var value []byte
-	for _, entry := range entries {
-		value = slices.Grow(value[:0], entryHeaderLength+len(entry.Data))
-		value = append(binary.BigEndian.AppendUint64(value, entry.GetTerm()), byte(entry.GetType()))
-		value = append(value, entry.Data...)
-		if err := writer.Set(makeEntryKey(log.rangeID, entry.GetIndex()), value, nil); err != nil {
-			return err
+	log.canUseJournal = true
+	if len(entries) > 0 {
+		first, last := entries[0], entries[len(entries)-1]
+		if first.GetIndex() <= record.LastIndex || last.GetTerm() != record.LastTerm {
+			log.lastTermIndex = last.GetIndex()
 		}
-		record.SizeBytes += uint64(len(value))
-		log.cachedBytes += len(entry.Data)
-		log.isRecordChanged = log.isRecordChanged || entry.GetType() != raftpb.EntryNormal
+		if err := log.deleteEntries(writer, last.GetIndex()+1, record.LastIndex); err != nil {
+			return false, err
+		}
+		for len(log.cache) > 0 && log.cache[len(log.cache)-1].GetIndex() >= first.GetIndex() {
+			log.cachedBytes -= len(log.cache[len(log.cache)-1].Data)
+			log.cache = log.cache[:len(log.cache)-1]
+		}
+		log.storedIndex = min(log.storedIndex, first.GetIndex()-1)
+		log.cacheEntries(entries)
 	}
-	log.cache = append(log.cache, entries...)
-	record.LastIndex, record.LastTerm = last.GetIndex(), last.GetTerm()
-	if !log.isRecordChanged {
-		return nil
-	}
-	return log.Save(writer)
+	return false, log.Save(writer)
 }
 
-// Truncate deletes the entries up to index, which the caller has applied, and saves the record.
+func (log *Log) cacheEntries(entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		log.Record.SizeBytes += uint64(entryHeaderLength + len(entry.Data))
+		log.cachedBytes += len(entry.Data)
+		log.Record.LastIndex, log.Record.LastTerm = entry.GetIndex(), entry.GetTerm()
+	}
+	log.cache = append(log.cache, entries...)
+}
+
+// HasStoredEntries reports whether a truncation has to write to Pebble.
+func (log *Log) HasStoredEntries() bool {
+	return log.storedIndex > log.Record.TruncatedIndex
+}
+
+// IsSaved reports whether the log is independent of the journal, once the written batches are synced.
+func (log *Log) IsSaved() bool {
+	return log.storedIndex == log.Record.LastIndex
+}
+
+// Truncate deletes the entries up to index, which the caller has applied.
 func (log *Log) Truncate(writer Writer, index uint64) error {
 	record := log.Record
 	if index <= record.TruncatedIndex {
@@ -229,19 +247,24 @@ func (log *Log) Truncate(writer Writer, index uint64) error {
 	if err != nil {
 		return err
 	}
+	hasStoredEntries := log.HasStoredEntries()
 	if err := log.deleteEntries(writer, record.TruncatedIndex+1, index); err != nil {
 		return err
 	}
-	log.EvictEntries(index)
+	log.dropCachedEntries(index)
 	record.SizeBytes = record.SizeBytes / (record.LastIndex - record.TruncatedIndex) * (record.LastIndex - index)
 	record.TruncatedIndex, record.TruncatedTerm = index, term
 	record.CommitIndex = max(record.CommitIndex, index)
+	if !hasStoredEntries && len(record.Files) == 0 {
+		return nil
+	}
 	record.Files = slices.DeleteFunc(record.Files, func(file *pb.LogFile) bool { return file.Index <= index })
-	return log.Save(writer)
+	log.storedIndex = max(log.storedIndex, index)
+	return log.saveRecord(writer)
 }
 
 // Restore returns the log that follows a snapshot at the committed entry (index, term). Entries
-// after index survive if the log holds that entry. The receiver is unchanged.
+// after index survive if the log holds that entry. The receiver must be saved, and is unchanged.
 func (log *Log) Restore(writer Writer, index, term uint64) (*Log, error) {
 	restored := New(log.reader, log.rangeID, log.Record.CloneVT())
 	record := restored.Record
@@ -260,7 +283,7 @@ func (log *Log) Restore(writer Writer, index, term uint64) (*Log, error) {
 	}
 	record.CommitIndex, record.TruncatedIndex, record.LastIndex = index, index, index
 	record.TruncatedTerm, record.LastTerm = term, term
-	record.SizeBytes, record.Files, restored.lastTermIndex = 0, nil, index
+	record.SizeBytes, record.Files, restored.lastTermIndex, restored.storedIndex = 0, nil, index, index
 	return restored, restored.Save(writer)
 }
 
@@ -272,18 +295,46 @@ func (log *Log) Destroy(writer Writer) error {
 	return writer.Delete(MakeRecordKey(log.rangeID, LogRecordKind), nil)
 }
 
-// Save writes the record.
+// Save writes the record, and the entries that Pebble lacks.
 func (log *Log) Save(writer Writer) error {
-	log.isRecordChanged = false
-	value, err := log.Record.MarshalVT()
-	if err != nil {
+	var value []byte
+	for _, entry := range log.cache {
+		if entry.GetIndex() <= log.storedIndex {
+			continue
+		}
+		value = append(binary.BigEndian.AppendUint64(value[:0], entry.GetTerm()), byte(entry.GetType()))
+		value = append(value, entry.Data...)
+		if err := writer.Set(makeEntryKey(log.rangeID, entry.GetIndex()), value, nil); err != nil {
+			return err
+		}
+	}
+	log.storedIndex = log.Record.LastIndex
+	return log.saveRecord(writer)
+}
+
+// saveRecord describes the log up to storedIndex, whose term is that of all later entries.
+func (log *Log) saveRecord(writer Writer) error {
+	record := log.Record
+	lastIndex, commitIndex := record.LastIndex, record.CommitIndex
+	record.LastIndex, record.CommitIndex = log.storedIndex, min(commitIndex, log.storedIndex)
+	value, err := record.MarshalVT()
+	if record.LastIndex, record.CommitIndex = lastIndex, commitIndex; err != nil {
 		return err
 	}
 	return writer.Set(MakeRecordKey(log.rangeID, LogRecordKind), value, nil)
 }
 
-// EvictEntries drops the entries up to index from memory. Their batch must have been committed.
+// CanEvict reports whether EvictEntries would free memory. Unless isIdle, a small cache is kept.
+func (log *Log) CanEvict(index uint64, isIdle bool) bool {
+	return (isIdle || log.cachedBytes > maxCachedBytes) && len(log.cache) > 0 && log.cache[0].GetIndex() <= min(index, log.storedIndex)
+}
+
+// EvictEntries drops the saved entries up to index from memory. Their batch must have been committed.
 func (log *Log) EvictEntries(index uint64) {
+	log.dropCachedEntries(min(index, log.storedIndex))
+}
+
+func (log *Log) dropCachedEntries(index uint64) {
 	for len(log.cache) > 0 && log.cache[0].GetIndex() <= index {
 		log.cachedBytes -= len(log.cache[0].Data)
 		log.cache[0] = nil
@@ -294,17 +345,10 @@ func (log *Log) EvictEntries(index uint64) {
 	}
 }
 
-// TrimCache evicts the entries up to appliedIndex if the cache is over its limit.
-func (log *Log) TrimCache(appliedIndex uint64) {
-	if log.cachedBytes > maxCachedBytes {
-		log.EvictEntries(appliedIndex)
-	}
-}
-
 // deleteEntries uses point deletions, because every range deletion makes Pebble refragment the
 // memtable's tombstones for the next read.
 func (log *Log) deleteEntries(writer Writer, firstIndex, lastIndex uint64) error {
-	for index := firstIndex; index <= lastIndex; index++ {
+	for index := firstIndex; index <= min(lastIndex, log.storedIndex); index++ {
 		if err := writer.Delete(makeEntryKey(log.rangeID, index), nil); err != nil {
 			return err
 		}

@@ -13,67 +13,146 @@ import (
 	"pgregory.net/rapid"
 
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/files"
 )
 
-// TestLogMatchesMemoryStorage compares random operations with etcd-Raft's reference storage.
-func TestLogMatchesMemoryStorage(t *testing.T) {
-	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+const testRangeID = 1
+
+// testDisk is one life of a store with one log.
+type testDisk struct {
+	fileSystem *vfs.MemFS
+	db         *pebble.DB
+	journal    *Journal
+	log        *Log
+}
+
+type silentLogger struct{ pebble.Logger }
+
+func (silentLogger) Infof(string, ...any) {}
+
+func openDisk(t require.TestingT, fileSystem *vfs.MemFS) *testDisk {
+	db, err := pebble.Open("db", &pebble.Options{FS: fileSystem, Logger: silentLogger{pebble.DefaultLogger}})
 	require.NoError(t, err)
-	defer func() { require.NoError(t, db.Close()) }()
-	var rangeID uint64
+	record := &pb.LogRecord{}
+	if value, closer, err := db.Get(MakeRecordKey(testRangeID, LogRecordKind)); err == nil {
+		require.NoError(t, errors.Join(record.UnmarshalVT(value), closer.Close()))
+	}
+	disk := &testDisk{fileSystem: fileSystem, db: db, log: New(db, testRangeID, record)}
+	disk.journal, err = OpenJournal(fileSystem, "journal", 8<<10, disk.log.Replay)
+	require.NoError(t, err)
+	disk.saveLog(t)
+	require.NoError(t, disk.journal.Start())
+	return disk
+}
+
+func (disk *testDisk) saveLog(t require.TestingT) {
+	batch := disk.db.NewBatch()
+	require.NoError(t, errors.Join(disk.log.Save(batch), batch.Commit(pebble.Sync)))
+}
+
+// appendDurably syncs only what Append asks for, and runs the checkpoint that the journal asks for.
+func (disk *testDisk) appendDurably(t require.TestingT, entries []*raftpb.Entry) {
+	batch := disk.db.NewBatch()
+	isJournaled, err := disk.log.Append(batch, disk.journal, entries)
+	require.NoError(t, errors.Join(err, batch.Commit(&pebble.WriteOptions{Sync: !isJournaled})))
+	hasRetiredFile, err := disk.journal.Sync()
+	require.NoError(t, err)
+	if hasRetiredFile {
+		disk.saveLog(t)
+		require.NoError(t, disk.journal.RecycleFile())
+	}
+}
+
+func (disk *testDisk) simulatePowerLoss(t require.TestingT) *testDisk {
+	survivor := disk.fileSystem.CrashClone(vfs.CrashCloneCfg{})
+	require.NoError(t, disk.db.Close())
+	return openDisk(t, survivor)
+}
+
+func makeEntries(firstIndex, count, term uint64) (entries []*raftpb.Entry) {
+	for index := firstIndex; index < firstIndex+count; index++ {
+		entries = append(entries, &raftpb.Entry{Index: new(index), Term: new(term), Data: []byte{byte(index), byte(term)}})
+	}
+	return entries
+}
+
+// TestLogMatchesMemoryStorage compares random operations and power losses with etcd-Raft's reference storage.
+func TestLogMatchesMemoryStorage(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		rangeID++
-		log, expected, term := New(db, rangeID, &pb.LogRecord{}), raft.NewMemoryStorage(), uint64(1)
-		require.NoError(t, log.Save(db))
+		disk, expected, term := openDisk(t, vfs.NewCrashableMem()), raft.NewMemoryStorage(), uint64(1)
+		defer func() { require.NoError(t, disk.db.Close()) }()
 		drawIndex := func(extraCount uint64) uint64 {
-			return rapid.Uint64Range(log.Record.TruncatedIndex, log.Record.LastIndex+extraCount).Draw(t, "index")
+			return rapid.Uint64Range(disk.log.Record.TruncatedIndex, disk.log.Record.LastIndex+extraCount).Draw(t, "index")
+		}
+		appendEntries := func(firstIndex uint64) {
+			entries := makeEntries(firstIndex, rapid.Uint64Range(1, 4).Draw(t, "entry count"), term)
+			disk.appendDurably(t, entries)
+			require.NoError(t, expected.Append(entries))
+		}
+		truncateLog := func(index uint64) {
+			batch := disk.db.NewBatch()
+			require.NoError(t, errors.Join(disk.log.Truncate(batch, index), batch.Commit(pebble.NoSync)))
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"append": func(t *rapid.T) {
-				term += rapid.Uint64Range(0, 1).Draw(t, "term increment")
-				var entries []*raftpb.Entry
-				firstIndex := drawIndex(0) + 1
-				for offset := range rapid.Uint64Range(1, 4).Draw(t, "entry count") {
-					entries = append(entries, &raftpb.Entry{Index: new(firstIndex + offset), Term: new(term), Data: []byte{byte(offset)}})
+				for range rapid.IntRange(1, 3).Draw(t, "append count") {
+					appendEntries(disk.log.Record.LastIndex + 1)
 				}
-				require.NoError(t, log.Append(db, entries))
-				require.NoError(t, expected.Append(entries))
 			},
-			"truncate": func(t *rapid.T) {
+			"overwrite": func(*rapid.T) {
+				term++
+				appendEntries(drawIndex(0) + 1)
+			},
+			"truncate": func(*rapid.T) {
 				index := drawIndex(0)
-				require.NoError(t, log.Truncate(db, index))
+				truncateLog(index)
 				_ = expected.Compact(index) // It refuses an index that is already compacted.
 			},
 			"restore": func(t *rapid.T) {
 				term++
-				index := drawIndex(3) + 1
-				log, err = log.Restore(db, index, term)
-				require.NoError(t, err)
+				index, batch := drawIndex(3)+1, disk.db.NewBatch()
+				disk.saveLog(t)
+				restored, err := disk.log.Restore(batch, index, term)
+				require.NoError(t, errors.Join(err, batch.Commit(pebble.NoSync)))
 				require.NoError(t, expected.ApplySnapshot(&raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &index, Term: new(term)}}))
+				// The append must make the unsynced snapshot durable too.
+				disk.log = restored
+				appendEntries(index + 1)
 			},
-			"evict": func(*rapid.T) { log.EvictEntries(drawIndex(0)) },
-			"reload": func(t *rapid.T) {
-				value, closer, err := db.Get(MakeRecordKey(rangeID, LogRecordKind))
-				require.NoError(t, err)
-				record := &pb.LogRecord{}
-				require.NoError(t, errors.Join(record.UnmarshalVT(value), closer.Close()))
-				iterator, err := db.NewIter(nil)
-				require.NoError(t, err)
-				log, err = Load(db, iterator, rangeID, record)
-				require.NoError(t, errors.Join(err, iterator.Close()))
+			"evict": func(*rapid.T) { disk.log.EvictEntries(drawIndex(0)) },
+			"power loss": func(t *rapid.T) {
+				truncatedIndex := disk.log.Record.TruncatedIndex
+				disk = disk.simulatePowerLoss(t)
+				require.GreaterOrEqual(t, disk.log.Record.LastIndex, truncatedIndex)
+				truncateLog(truncatedIndex) // A truncation may be lost.
 			},
-			"": func(t *rapid.T) { requireSameLog(t, db, log, expected) },
+			"": func(t *rapid.T) { requireSameLog(t, disk.db, disk.log, expected) },
 		})
-		require.NoError(t, log.Destroy(db))
-		require.Zero(t, countEntries(t, db, rangeID))
+		require.NoError(t, disk.log.Destroy(disk.db))
+		require.Zero(t, countEntries(t, disk.db, testRangeID))
 	})
+}
+
+func TestReplayEndsAtTornFrame(t *testing.T) {
+	disk := openDisk(t, vfs.NewCrashableMem())
+	for index := range uint64(3) {
+		disk.appendDurably(t, makeEntries(index+1, 1, 1))
+	}
+	// Entry 1 is in Pebble, and entry 3 in the second frame.
+	file, err := disk.fileSystem.OpenReadWrite("journal/1", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte{0xff}, int64(files.AlignUp(1)+frameHeaderLength+5))
+	require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
+	disk = disk.simulatePowerLoss(t)
+	require.Equal(t, uint64(2), disk.log.Record.LastIndex)
+	require.NoError(t, disk.db.Close())
 }
 
 func requireSameLog(t *rapid.T, db *pebble.DB, log *Log, expected *raft.MemoryStorage) {
 	firstIndex, _ := expected.FirstIndex()
 	lastIndex, _ := expected.LastIndex()
 	require.Equal(t, [2]uint64{firstIndex, lastIndex}, [2]uint64{log.Record.TruncatedIndex + 1, log.Record.LastIndex})
-	require.Equal(t, lastIndex+1-firstIndex, countEntries(t, db, log.rangeID))
+	require.Equal(t, max(log.storedIndex+1, firstIndex)-firstIndex, countEntries(t, db, log.rangeID))
 	for index := range lastIndex + 2 {
 		expectedTerm, expectedErr := expected.Term(index)
 		actualTerm, err := log.Term(index)

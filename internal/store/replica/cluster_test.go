@@ -57,12 +57,13 @@ func (process *testProcess) acquire() bool {
 }
 
 type testCluster struct {
-	t              testing.TB
-	stores         []*testStore
-	network        testNetwork
-	configure      func(*Config)
-	lastRangeID    atomic.Uint64
-	isFetchBlocked atomic.Bool
+	t                testing.TB
+	stores           []*testStore
+	network          testNetwork
+	configure        func(*Config)
+	lastRangeID      atomic.Uint64
+	isFetchBlocked   atomic.Bool
+	journalLossCount atomic.Int64
 }
 
 func startCluster(t testing.TB, storeCount int, configure func(*Config)) *testCluster {
@@ -74,6 +75,7 @@ func startCluster(t testing.TB, storeCount int, configure func(*Config)) *testCl
 		cluster.startStore(storeID)
 	}
 	t.Cleanup(func() {
+		assert.Zero(t, cluster.journalLossCount.Load(), journalLossMessage)
 		if t.Failed() {
 			t.Log(cluster.describeReplicas())
 		}
@@ -103,6 +105,23 @@ type silentLogger struct{ pebble.Logger }
 
 func (silentLogger) Infof(string, ...any) {}
 
+// journalLossDetector counts the warnings of a recovery that would otherwise hide a missing sync.
+type journalLossDetector struct {
+	slog.Handler
+	cluster *testCluster
+}
+
+func (journalLossDetector) Enabled(_ context.Context, level slog.Level) bool {
+	return level >= slog.LevelWarn
+}
+
+func (detector journalLossDetector) Handle(_ context.Context, record slog.Record) error {
+	if record.Message == journalLossMessage {
+		detector.cluster.journalLossCount.Add(1)
+	}
+	return nil
+}
+
 func (cluster *testCluster) startStore(storeID uint64) {
 	store := cluster.getStore(storeID)
 	fileSystem := errorfs.Wrap(store.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -119,9 +138,11 @@ func (cluster *testCluster) startStore(storeID uint64) {
 	process := &testProcess{machine: counterMachine{cluster, &store.files}, outboxes: map[uint64]*mailbox[func()]{}}
 	config := Config{
 		StoreID: storeID, IsNewDisk: !store.hasRun, DB: db, PebbleOptions: options, FS: fileSystem, ScratchDirectory: "scratch",
+		JournalDirectory: "journal", JournalFileBytes: 128 << 10,
 		StateMachine: process.machine, Transport: testTransport{cluster, process}, TickInterval: testTickInterval,
-		LocateStores: func(context.Context, []byte) []uint64 { return cluster.listStoreIDs() }, Logger: slog.New(slog.DiscardHandler),
+		LocateStores: func(context.Context, []byte) []uint64 { return cluster.listStoreIDs() },
 	}
+	config.Logger = slog.New(journalLossDetector{slog.DiscardHandler, cluster})
 	if cluster.configure != nil {
 		cluster.configure(&config)
 	}

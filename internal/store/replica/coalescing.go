@@ -36,7 +36,6 @@ type deferralState struct {
 	deferralTimer  *time.Timer
 	isTimerRunning bool
 	isDeferralOver bool
-	isSyncUrgent   bool
 	// recentReaders have withheld a heartbeat since the timer last fired, and earlierReaders before that.
 	recentReaders  []withheldRead
 	earlierReaders []withheldRead
@@ -84,7 +83,8 @@ func (manager *Manager) endDeferral() {
 
 func (manager *Manager) scheduleDeferredWork() {
 	manager.isDeferralOver = false
-	if !manager.isTimerRunning && len(manager.peersWithBatch)+len(manager.afterSync)+len(manager.recentReaders)+len(manager.earlierReaders) > 0 {
+	if !manager.isTimerRunning && len(manager.peersWithBatch)+len(manager.journalSyncer.callbacks)+len(manager.databaseSyncer.callbacks)+
+		len(manager.recentReaders)+len(manager.earlierReaders) > 0 {
 		manager.isTimerRunning = true
 		manager.deferralTimer.Reset(manager.config.TickInterval / deferralsPerTick)
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"math"
 	"slices"
@@ -24,6 +25,7 @@ const (
 	maxCreatedRangesPerEvent = 256
 	// maxPointDeletionCount is the number of keys above which a span is cleared by a range deletion.
 	maxPointDeletionCount = 256
+	journalLossMessage    = "the journal has lost applied log entries"
 )
 
 type marshaler interface{ MarshalVT() ([]byte, error) }
@@ -79,10 +81,6 @@ func (manager *Manager) loadReplicas() error {
 	if err != nil {
 		return err
 	}
-	entries, err := db.NewIter(nil)
-	if err != nil {
-		return err
-	}
 	var logRecord *pb.LogRecord
 	var record *pb.ReplicaRecord
 	err = visitPairs(db, makePrefixSpan(raftlog.RecordPrefix), func(key, value []byte) error {
@@ -99,28 +97,65 @@ func (manager *Manager) loadReplicas() error {
 		if err := progress.UnmarshalVT(value); err != nil || logRecord == nil || record == nil {
 			return errors.Join(fmt.Errorf("incomplete replica records at key %x", key), err)
 		}
-		log, err := raftlog.Load(db, entries, record.State.Range.RangeId, logRecord)
-		if logRecord = nil; err != nil {
-			return err
-		}
-		return manager.restartReplica(log, record, progress)
+		record.State.DeltaStatistics = progress.DeltaStatistics
+		log := raftlog.New(db, record.State.Range.RangeId, logRecord)
+		logRecord = nil
+		manager.registerReplica(manager.newReplica(log, appliedState{record.State, record.Merge, record.Freeze, progress.Index, progress.Term}))
+		return nil
 	})
-	return errors.Join(err, entries.Close())
+	if err != nil {
+		return err
+	}
+	return manager.replayJournal()
 }
 
-func (manager *Manager) restartReplica(log *raftlog.Log, record *pb.ReplicaRecord, progress *pb.AppliedRecord) error {
-	if progress.Index > log.Record.LastIndex || progress.Index < log.Record.TruncatedIndex {
-		return fmt.Errorf("range_id=%d: applied index=%d is outside the log {%v}", record.State.Range.RangeId, progress.Index, log.Record)
+// replayJournal completes the logs in Pebble, restarts their replicas and empties the journal.
+func (manager *Manager) replayJournal() (err error) {
+	config := manager.config
+	manager.journal, err = raftlog.OpenJournal(config.PebbleOptions.FS, config.JournalDirectory, config.JournalFileBytes, func(entry raftlog.JournalEntry) {
+		if loaded := manager.replicas[entry.RangeID]; loaded != nil {
+			loaded.log.Replay(entry)
+		}
+	})
+	if err != nil {
+		return err
 	}
-	record.State.DeltaStatistics = progress.DeltaStatistics
-	log.SetHardState(log.Record.Term, log.Record.Vote, max(log.Record.CommitIndex, progress.Index))
-	loaded := manager.newReplica(log, appliedState{record.State, record.Merge, record.Freeze, progress.Index, progress.Term})
-	manager.registerReplica(loaded)
-	loaded.startRecovery()
-	if log.Record.CommitIndex > progress.Index {
-		loaded.loadNode()
+	for _, loaded := range manager.replicas {
+		if err := loaded.restoreLog(); err != nil {
+			return err
+		}
 	}
-	return nil
+	if err := errors.Join(manager.batch.Commit(pebble.NoSync), manager.syncWriteAheadLog()); err != nil {
+		return err
+	}
+	manager.batch.Reset()
+	for _, loaded := range manager.replicas {
+		loaded.log.EvictEntries(math.MaxUint64)
+		loaded.startRecovery()
+		if loaded.log.Record.CommitIndex > loaded.applied.index {
+			loaded.loadNode()
+		}
+	}
+	return manager.journal.Start()
+}
+
+// restoreLog saves the replayed entries. A journal that is damaged, or older than Pebble, may end
+// before the applied index. The replica then recovers like one on an old disk.
+func (replica *replica) restoreLog() (err error) {
+	manager, applied, record := replica.manager, replica.applied, replica.log.Record
+	if applied.index < record.TruncatedIndex {
+		return fmt.Errorf("range_id=%d: applied index=%d precedes the log {%v}", replica.rangeID, applied.index, record)
+	}
+	replica.log.SetHardState(record.Term, record.Vote, max(record.CommitIndex, min(applied.index, record.LastIndex)))
+	if !replica.log.IsSaved() {
+		err = replica.log.Save(manager.batch)
+	}
+	if err == nil && applied.index > record.LastIndex {
+		manager.config.Logger.Warn(journalLossMessage, slog.Uint64("range_id", replica.rangeID),
+			slog.Uint64("last_index", record.LastIndex), slog.Uint64("applied_index", applied.index))
+		replica.log, err = replica.log.Restore(manager.batch, applied.index, applied.term)
+	}
+	return err
 }
 
 // writeNewReplica writes the first state of this store's replica of a new range.

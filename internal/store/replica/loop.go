@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -11,13 +10,8 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-const (
-	// diskStallTicks is the duration of a sync after which the store falls silent, so that its
-	// peers replace its leaders.
-	diskStallTicks = 20
-	// requestTimeoutTicks bounds a proposal or a read.
-	requestTimeoutTicks = 50
-)
+// requestTimeoutTicks bounds a proposal or a read.
+const requestTimeoutTicks = 50
 
 // storageFailure is the panic with which the event loop abandons an iteration.
 type storageFailure struct{ err error }
@@ -63,26 +57,11 @@ func (manager *Manager) finishIteration() {
 	clear(manager.dirtyReplicas)
 	manager.dirtyReplicas = manager.dirtyReplicas[:0]
 	manager.flushPeers()
+	manager.advanceCheckpoint()
 	manager.commitBatch()
-	if callbacks := manager.afterSync; len(callbacks) > 0 && (manager.isSyncUrgent || manager.isDeferralOver) {
-		manager.afterSync, manager.isSyncUrgent = nil, false
-		manager.pendingSyncCount++
-		manager.syncQueue.putItems(func() {
-			manager.pendingSyncCount--
-			manager.syncWaitTickCount = 0
-			manager.isDiskStalled.Store(false)
-			for _, callback := range callbacks {
-				callback()
-			}
-		})
-	}
+	manager.requestSync(&manager.journalSyncer)
+	manager.requestSync(&manager.databaseSyncer)
 	manager.scheduleDeferredWork()
-}
-
-// runAfterSync calls callback in the event loop once all writes so far are durable. Callbacks run in order.
-func (manager *Manager) runAfterSync(isUrgent bool, callback func()) {
-	manager.afterSync = append(manager.afterSync, callback)
-	manager.isSyncUrgent = manager.isSyncUrgent || isUrgent
 }
 
 // commitBatch makes the event loop's writes visible, without waiting for the disk.
@@ -96,10 +75,9 @@ func (manager *Manager) commitBatch() {
 }
 
 func (manager *Manager) handleTick() {
-	if manager.pendingSyncCount > 0 {
-		manager.syncWaitTickCount++
-	}
-	if manager.syncWaitTickCount >= diskStallTicks {
+	manager.journalSyncer.countWaitTick()
+	manager.databaseSyncer.countWaitTick()
+	if manager.isSyncOverdue() {
 		if !manager.isDiskStalled.Swap(true) {
 			manager.config.Logger.Warn("disk sync is stalled; the store stops serving until it completes")
 			for replica := range manager.awakeReplicas {
@@ -123,24 +101,6 @@ func (manager *Manager) handleTick() {
 
 func (manager *Manager) makeStallError() *pb.Error {
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_LEADER, "the disk of store_id=%d is stalled", manager.config.StoreID)
-}
-
-// runSyncer syncs the write-ahead log once for all iterations that have queued a callback.
-func (manager *Manager) runSyncer() {
-	var callbacks []func()
-	for manager.waitForItems(manager.syncQueue) {
-		if callbacks = manager.syncQueue.takeItems(callbacks, math.MaxInt); len(callbacks) == 0 {
-			continue
-		}
-		startTime := time.Now()
-		if err := manager.config.DB.LogData(nil, pebble.Sync); err != nil {
-			manager.stop(fmt.Errorf("sync write-ahead log: %w", err))
-			return
-		}
-		syncDurationHistogram.Observe(time.Since(startTime).Seconds())
-		manager.events.addEvents(callbacks...)
-		manager.ProcessEvents()
-	}
 }
 
 // waitForItems returns false once the manager stops.
@@ -202,7 +162,7 @@ func (manager *Manager) Sync(ctx context.Context) error {
 
 func (manager *Manager) syncDatabase(ctx context.Context) *pb.Error {
 	return manager.waitInLoop(ctx, func(finish func(*pb.Error)) {
-		manager.runAfterSync(true, func() { finish(nil) })
+		manager.databaseSyncer.runAfterSync(true, func() { finish(nil) })
 	})
 }
 

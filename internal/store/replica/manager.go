@@ -1,13 +1,14 @@
 // Package replica replicates the ranges of one store with one etcd-Raft group per range.
 //
-// The event loop, which one goroutine at a time runs, owns all Raft state. It writes the logs of all
-// groups in one Pebble batch per iteration and never waits for a sync. Another goroutine syncs the
-// write-ahead log. Data commands are applied outside the loop. An idle group has no timer and sends no message;
-// failures are detected per store, and only while something is expected from that store.
+// The event loop, which one goroutine at a time runs, owns all Raft state. It appends to the logs of
+// all groups and never waits for a sync. Data commands are applied outside the loop. An idle group
+// has no timer and sends no message; failures are detected per store, and only while something is
+// expected from that store.
 //
 // Invariants:
 //   - An append or a vote is acknowledged only after it is synced.
-//   - Log and applied state share one write-ahead log, so a crash keeps a prefix of both.
+//   - Only synced entries are applied. Applied state and truncations share Pebble's write-ahead log,
+//     so after a crash the log continues from the applied index.
 //   - A command takes effect only if its epoch is the range's when it is applied.
 //   - The spans of a store's replicas are disjoint. There is no replica without applied state.
 //   - A range keeps its start key for life, and the epoch of the range that holds a key only rises.
@@ -33,6 +34,7 @@ import (
 	"github.com/google/btree"
 
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/raftlog"
 )
 
 // DefaultTickInterval is the default of Config.TickInterval.
@@ -59,6 +61,10 @@ type Config struct {
 	// PebbleOptions are those of DB. They select the format of the tables of a large snapshot.
 	PebbleOptions *pebble.Options
 	FS            vfs.FS
+	// JournalDirectory, in the file system of PebbleOptions, holds the recent log entries.
+	JournalDirectory string
+	// JournalFileBytes is the size of each of the journal's two files. 0 = 16 MiB.
+	JournalFileBytes int
 	// ScratchDirectory holds snapshots in transit. Open empties it.
 	ScratchDirectory string
 	StateMachine     StateMachine
@@ -86,8 +92,10 @@ type Manager struct {
 	stop     context.CancelCauseFunc
 	tasks    sync.WaitGroup
 
-	events    eventQueue
-	syncQueue *mailbox[func()]
+	events         eventQueue
+	journal        *raftlog.Journal
+	journalSyncer  syncer
+	databaseSyncer syncer
 	taskState
 	pins    statePins
 	reports reportQueue
@@ -116,24 +124,21 @@ type Manager struct {
 // loopState is the part of a Manager that only the event loop accesses.
 type loopState struct {
 	deferralState
+	checkpointState
 	tick      uint64
 	isTickDue bool
 	// nextID numbers proposals, reads and peer requests. It starts at a random value, so that a
 	// response from before a restart matches nothing.
-	nextID uint64
-	batch  *pebble.Batch
-	// afterSync holds the callbacks that wait for the sync of batch.
-	afterSync         []func()
-	pendingSyncCount  int
-	syncWaitTickCount int
-	dirtyReplicas     []*replica
-	awakeReplicas     map[*replica]struct{}
-	deferredWakes     []*replica
-	peers             map[uint64]*peer
-	peersWithBatch    []*peer
-	calls             map[uint64]*peerCall
-	earlyMessages     map[uint64]*earlyMessages
-	fileFetches       map[string]map[uint64]receivedMessage
+	nextID         uint64
+	batch          *pebble.Batch
+	dirtyReplicas  []*replica
+	awakeReplicas  map[*replica]struct{}
+	deferredWakes  []*replica
+	peers          map[uint64]*peer
+	peersWithBatch []*peer
+	calls          map[uint64]*peerCall
+	earlyMessages  map[uint64]*earlyMessages
+	fileFetches    map[string]map[uint64]receivedMessage
 	// installs holds the spans that snapshots are overwriting, by range id.
 	installs         map[uint64]*pb.Span
 	droppedKeyspaces map[uint32]struct{}
@@ -151,12 +156,14 @@ func Open(config Config) (*Manager, error) {
 	config.TickInterval = cmp.Or(config.TickInterval, DefaultTickInterval)
 	config.MaxLogBytes = cmp.Or(config.MaxLogBytes, 16<<20)
 	config.MaxSnapshotBatchBytes = cmp.Or(config.MaxSnapshotBatchBytes, 2<<20)
+	config.JournalFileBytes = cmp.Or(config.JournalFileBytes, 16<<20)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	manager := &Manager{
-		config:    config,
-		sessionID: rand.Uint64() | 1,
-		events:    eventQueue{standbySignal: make(chan struct{}, 1)},
-		syncQueue: newMailbox[func()](),
+		config:         config,
+		sessionID:      rand.Uint64() | 1,
+		events:         eventQueue{standbySignal: make(chan struct{}, 1)},
+		journalSyncer:  syncer{queue: newMailbox[func()]()},
+		databaseSyncer: syncer{queue: newMailbox[func()]()},
 		taskState: taskState{
 			urgentWorkers:     workerPool{queue: newMailbox[func()](), workerCount: 8, maxTaskCount: 4},
 			backgroundWorkers: workerPool{queue: newMailbox[func()](), workerCount: 4, maxTaskCount: 64},
@@ -200,12 +207,14 @@ func Open(config Config) (*Manager, error) {
 // Run serves until ctx ends, and then returns nil, or until a local failure, which it returns.
 func (manager *Manager) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { manager.stop(ErrStopped) })()
-	manager.tasks.Go(manager.runSyncer)
+	manager.tasks.Go(func() { manager.runSyncer(&manager.journalSyncer, manager.syncJournal) })
+	manager.tasks.Go(func() { manager.runSyncer(&manager.databaseSyncer, manager.syncWriteAheadLog) })
 	manager.startWorkers(&manager.urgentWorkers)
 	manager.startWorkers(&manager.backgroundWorkers)
 	manager.runStandby()
 	manager.tasks.Wait()
 	_ = manager.batch.Close()
+	manager.journal.Close()
 	if cause := context.Cause(manager.lifetime); !errors.Is(cause, ErrStopped) {
 		return cause
 	}

@@ -16,9 +16,9 @@ import (
 func electSingleVoter(voter *replica) {
 	manager := voter.manager
 	requireSuccess(voter.loadNode().Campaign())
-	for voter.processRaftOutput(); !voter.isLeader.Load() && len(manager.afterSync) > 0; voter.processRaftOutput() {
-		callbacks := manager.afterSync
-		manager.afterSync = nil
+	for voter.processRaftOutput(); !voter.isLeader.Load() && len(manager.databaseSyncer.callbacks) > 0; voter.processRaftOutput() {
+		callbacks := manager.databaseSyncer.callbacks
+		manager.databaseSyncer.callbacks = nil
 		manager.commitBatch()
 		requireSuccess(manager.config.DB.LogData(nil, pebble.Sync))
 		for _, callback := range callbacks {

@@ -79,6 +79,45 @@ func TestOldDiskDoesNotFollowDeposedLeader(t *testing.T) {
 	cluster.requireCounter(key, count)
 }
 
+func TestReplicaWithLostJournalRecoversFromAppliedState(t *testing.T) {
+	cluster, key := startWithRanges(t, 3), makeKey(0)
+	cluster.incrementCounter(key)
+	cluster.requireConsistency()
+	count := cluster.incrementCounter(key)
+	cluster.requireConsistency()
+	require.NoError(t, cluster.getProcess(2).manager.Sync(t.Context()))
+	cluster.crashStore(2)
+	require.NoError(t, cluster.getStore(2).disk.RemoveAll("journal"))
+	cluster.startStore(2)
+	require.Equal(t, int64(1), cluster.journalLossCount.Swap(0))
+	require.Equal(t, count+1, cluster.incrementCounter(key))
+	cluster.requireConsistency()
+}
+
+// The writes fill the journal many times, and a store that is down prevents the truncation of the logs.
+func TestAcknowledgedWritesSurvivePowerLossAfterCheckpoints(t *testing.T) {
+	const writeCount = 300
+	cluster := startWithRanges(t, 3, 1, 2)
+	for number := range 3 {
+		cluster.incrementCounter(makeKey(number))
+	}
+	cluster.crashStore(3)
+	expectedCounts := map[int]uint64{}
+	for position := range writeCount {
+		number := position * 3 / writeCount
+		expectedCounts[number] = cluster.incrementCounter(makeKey(number))
+	}
+	cluster.crashStore(1)
+	cluster.crashStore(2)
+	for _, storeID := range cluster.listStoreIDs() {
+		cluster.startStore(storeID)
+	}
+	for number, expectedCount := range expectedCounts {
+		cluster.requireCounter(makeKey(number), expectedCount)
+	}
+	cluster.requireConsistency()
+}
+
 func TestRestartedReplicasIgnoreLostStore(t *testing.T) {
 	cluster, key := startWithRanges(t, 4), makeKey(0)
 	count := cluster.incrementCounter(key)
@@ -110,7 +149,7 @@ func TestRestartedVotersElectLeaderDespiteLongerLogOfLearner(t *testing.T) {
 	require.Empty(t, leader.waitOnVoters(t.Context(), current, result.index))
 	getLastIndex := func(storeID uint64) (lastIndex uint64) {
 		cluster.inspectStore(storeID, func(manager *Manager) {
-			if member := manager.replicas[current.RangeId]; member != nil && member.pendingSyncCount == 0 {
+			if member := manager.replicas[current.RangeId]; member != nil && len(member.syncWaiters) == 0 {
 				lastIndex = member.log.Record.LastIndex
 			}
 		})

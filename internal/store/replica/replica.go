@@ -51,9 +51,11 @@ type replica struct {
 	applied appliedState
 	log     *raftlog.Log
 	// node is nil until the group first has work.
-	node             *raft.RawNode
-	role             raft.StateType
-	pendingSyncCount int
+	node        *raft.RawNode
+	role        raft.StateType
+	syncWaiters []*syncWaiter
+	// isJournaled means that the replica is in journaledReplicas.
+	isJournaled bool
 	// lastSender locates a member that this replica's descriptor does not list yet.
 	lastSender struct{ replicaID, storeID uint64 }
 	// truncatableIndex is the index up to which no member needs the log.
@@ -251,9 +253,9 @@ func (replica *replica) processRaftOutput() {
 			}
 			isSaveRequired = replica.log.SetHardState(hardState.GetTerm(), hardState.GetVote(), hardState.GetCommit())
 		}
+		var requiredSyncer *syncer
 		if isSaveRequired || len(ready.Entries) > 0 {
-			isSaveRequired = true
-			replica.appendEntries(ready.Entries)
+			requiredSyncer = replica.appendEntries(ready.Entries)
 		}
 		if ready.SoftState != nil {
 			replica.handleRoleChange(ready.SoftState)
@@ -264,7 +266,7 @@ func (replica *replica) processRaftOutput() {
 		for _, message := range ready.Messages {
 			switch message.GetTo() {
 			case raft.LocalAppendThread:
-				replica.deliverAfterSync(message.Responses, isSaveRequired)
+				replica.deliverAfterSync(message.Responses, requiredSyncer)
 			case raft.LocalApplyThread:
 				replica.committedEntries = append(replica.committedEntries, message.Entries...)
 			default:
@@ -280,7 +282,9 @@ func (replica *replica) clampReadIndex(readIndex uint64) uint64 {
 	return max(readIndex, replica.termStartIndex)
 }
 
-func (replica *replica) appendEntries(entries []*raftpb.Entry) {
+// appendEntries returns the syncer that makes the entries and the hard state durable.
+func (replica *replica) appendEntries(entries []*raftpb.Entry) *syncer {
+	manager := replica.manager
 	for _, entry := range entries {
 		if file := getIngestedFile(entry.GetType(), entry.Data); file != nil {
 			replica.log.AddFile(entry.GetIndex(), file.Name)
@@ -289,14 +293,24 @@ func (replica *replica) appendEntries(entries []*raftpb.Entry) {
 			replica.pendingMembershipIndex = entry.GetIndex()
 		}
 	}
-	requireSuccess(replica.log.Append(replica.manager.batch, entries))
+	isJournaled, err := replica.log.Append(manager.batch, manager.journal, entries)
+	requireSuccess(err)
 	if replica.tracker != nil {
 		replica.tracker.RecordAppend(replica.log.Record.LastIndex)
 	}
+	if !isJournaled {
+		return &manager.databaseSyncer
+	}
+	if !replica.isJournaled {
+		replica.isJournaled = true
+		manager.journaledReplicas = append(manager.journaledReplicas, replica)
+	}
+	return &manager.journalSyncer
 }
 
 // deliverAfterSync delivers acknowledgements and votes once all the replica's writes are durable.
-func (replica *replica) deliverAfterSync(responses []*raftpb.Message, hasWrites bool) {
+// requiredSyncer is nil if there are no new writes.
+func (replica *replica) deliverAfterSync(responses []*raftpb.Message, requiredSyncer *syncer) {
 	node := replica.node
 	deliverResponses := func() {
 		if replica.node != node {
@@ -310,41 +324,38 @@ func (replica *replica) deliverAfterSync(responses []*raftpb.Message, hasWrites 
 			}
 		}
 	}
-	if !hasWrites && replica.pendingSyncCount == 0 {
+	switch {
+	case requiredSyncer != nil:
+		replica.runAfterSync(requiredSyncer, deliverResponses)
+	case len(replica.syncWaiters) > 0:
+		replica.runAfterSync(&replica.manager.journalSyncer, deliverResponses)
+	default:
 		deliverResponses()
-		return
 	}
-	replica.runAfterSync(deliverResponses)
 }
 
-// runAfterSync also holds back every response that the replica produces until then.
-func (replica *replica) runAfterSync(callback func()) {
-	replica.pendingSyncCount++
-	replica.manager.runAfterSync(!replica.isFollowingLazily, func() {
-		replica.pendingSyncCount--
-		callback()
-	})
-}
-
-// truncateLog deletes applied entries that no member needs, in batches. An idle log keeps a few
-// small entries, but no file.
+// truncateLog deletes applied entries that no member needs.
 func (replica *replica) truncateLog() {
-	const minTruncatedEntryCount, maxIdleLogBytes = 32, 8 << 10
+	// A deletion from Pebble waits for a batch, or for the end of the log.
+	const minStoredEntryCount = 32
 	record := replica.log.Record
 	index := min(replica.truncatableIndex, replica.applied.index)
 	if record.SizeBytes > replica.manager.config.MaxLogBytes && len(replica.snapshots) == 0 ||
 		record.SizeBytes > 8*replica.manager.config.MaxLogBytes {
 		// Half of the log remains for followers that are only slightly behind.
 		index = max(index, min(replica.applied.index, (record.TruncatedIndex+record.LastIndex+1)/2))
-	} else if index < record.TruncatedIndex+minTruncatedEntryCount &&
-		(index < record.LastIndex || record.SizeBytes <= maxIdleLogBytes && len(record.Files) == 0) {
+	} else if replica.log.HasStoredEntries() && index < min(record.TruncatedIndex+minStoredEntryCount, record.LastIndex) {
 		index = 0
 	}
 	requireSuccess(replica.log.Truncate(replica.manager.batch, index))
-	if replica.quiescedIndex == replica.applied.index {
+	replica.evictEntries()
+}
+
+func (replica *replica) evictEntries() {
+	if replica.log.CanEvict(replica.applied.index, replica.quiescedIndex == replica.applied.index) {
+		replica.manager.commitBatch()
 		replica.log.EvictEntries(replica.applied.index)
 	}
-	replica.log.TrimCache(replica.applied.index)
 }
 
 func findMember(descriptor *pb.RangeDescriptor, replicaID uint64) *pb.Replica {

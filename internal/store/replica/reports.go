@@ -116,7 +116,7 @@ func (manager *Manager) ListReferencedFiles() (map[string]struct{}, error) {
 			states = append(states, state)
 		}
 		// The sync makes the removal of every earlier reference durable.
-		manager.runAfterSync(false, func() { finish(states) })
+		manager.databaseSyncer.runAfterSync(false, func() { finish(states) })
 	})
 	if err != nil {
 		return nil, err

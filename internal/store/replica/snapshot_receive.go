@@ -179,6 +179,7 @@ func (manager *Manager) beginInstall(header *pb.SnapshotHeader, finish func(*ins
 	descriptor := header.Record.State.Range
 	for _, replaced := range plan.listReplicas() {
 		replaced.processRaftOutput()
+		requireSuccess(replaced.log.Save(manager.batch)) // Checkpoints skip a suspended replica.
 		replaced.isBusy, replaced.isInstalling = true, true
 		replaced.hideFromViews()
 		replaced.failRequests(replaced.makeNotLeaderError())
