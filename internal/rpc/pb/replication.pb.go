@@ -457,7 +457,10 @@ type ReplicaStatus struct {
 	// From a leader: the last index that the requester has acknowledged.
 	MatchIndex uint64 `protobuf:"varint,3,opt,name=match_index,json=matchIndex,proto3" json:"match_index,omitempty"`
 	// The addressed replica has been destroyed, so its log position is unknown.
-	IsDestroyed   bool `protobuf:"varint,4,opt,name=is_destroyed,json=isDestroyed,proto3" json:"is_destroyed,omitempty"`
+	IsDestroyed bool `protobuf:"varint,4,opt,name=is_destroyed,json=isDestroyed,proto3" json:"is_destroyed,omitempty"`
+	// The last entry that the addressed replica has applied, and which is therefore committed.
+	AppliedIndex  uint64 `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	AppliedTerm   uint64 `protobuf:"varint,6,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -518,6 +521,20 @@ func (x *ReplicaStatus) GetIsDestroyed() bool {
 		return x.IsDestroyed
 	}
 	return false
+}
+
+func (x *ReplicaStatus) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetAppliedTerm() uint64 {
+	if x != nil {
+		return x.AppliedTerm
+	}
+	return 0
 }
 
 // PeerRequest is a call to another store's replica of a range.
@@ -1712,13 +1729,15 @@ const file_replication_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xa2\x01\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xea\x01\n" +
 	"\rReplicaStatus\x120\n" +
 	"\x05range\x18\x01 \x01(\v2\x1a.rangefill.RangeDescriptorR\x05range\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x1f\n" +
 	"\vmatch_index\x18\x03 \x01(\x04R\n" +
 	"matchIndex\x12!\n" +
-	"\fis_destroyed\x18\x04 \x01(\bR\visDestroyed\"\xfb\x01\n" +
+	"\fis_destroyed\x18\x04 \x01(\bR\visDestroyed\x12#\n" +
+	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndex\x12!\n" +
+	"\fapplied_term\x18\x06 \x01(\x04R\vappliedTerm\"\xfb\x01\n" +
 	"\vPeerRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x19\n" +

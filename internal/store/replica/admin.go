@@ -315,6 +315,20 @@ func (manager *Manager) waitOnVoters(ctx context.Context, descriptor *pb.RangeDe
 	return failures
 }
 
+// chooseReplicationTarget returns the same index to every attempt on a sealed range at one epoch.
+// A follower that stays behind a stream of writes would never reach the latest one.
+func (replica *replica) chooseReplicationTarget(applied appliedState) uint64 {
+	if !applied.state.IsSealed {
+		return applied.index
+	}
+	replica.viewMutex.Lock()
+	defer replica.viewMutex.Unlock()
+	if epoch := applied.state.Range.Epoch; replica.sealTarget.epoch != epoch {
+		replica.sealTarget.epoch, replica.sealTarget.index = epoch, applied.index
+	}
+	return replica.sealTarget.index
+}
+
 // WaitUntilReplicated implements Ranges. It makes one attempt; the caller retries ERROR_CODE_UNAVAILABLE.
 func (manager *Manager) WaitUntilReplicated(ctx context.Context, header *pb.RangeHeader) error {
 	replica, applied, rejection := manager.confirmLeadership(ctx, header)
@@ -323,7 +337,8 @@ func (manager *Manager) WaitUntilReplicated(ctx context.Context, header *pb.Rang
 	}
 	descriptor := applied.state.Range
 	manager.announceCommitIndex(replica)
-	failures := manager.waitOnVoters(ctx, descriptor, applied.index)
+	index := replica.chooseReplicationTarget(applied)
+	failures := manager.waitOnVoters(ctx, descriptor, index)
 	if len(failures) == 0 {
 		return nil
 	}
@@ -335,7 +350,7 @@ func (manager *Manager) WaitUntilReplicated(ctx context.Context, header *pb.Rang
 		for storeID, failure := range failures {
 			if !isDurable || manager.isStoreAlive(storeID) {
 				return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "store_id=%d has not synced index=%d of range_id=%d: %v",
-					storeID, applied.index, descriptor.RangeId, failure)
+					storeID, index, descriptor.RangeId, failure)
 			}
 		}
 		return nil

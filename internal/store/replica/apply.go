@@ -14,6 +14,9 @@ import (
 	"rangefill/internal/store/rangestate"
 )
 
+// maxEntriesPerApply makes a replica with a backlog publish its progress regularly.
+const maxEntriesPerApply = 256
+
 // applyCommittedEntries applies administrative entries in place, and hands each run of data
 // entries to a task.
 func (replica *replica) applyCommittedEntries() {
@@ -21,11 +24,12 @@ func (replica *replica) applyCommittedEntries() {
 		return
 	}
 	for len(replica.committedEntries) > 0 && !replica.isBusy && replica.isActive() {
-		dataCount := slices.IndexFunc(replica.committedEntries, func(entry *raftpb.Entry) bool {
+		candidates := replica.committedEntries[:min(len(replica.committedEntries), maxEntriesPerApply)]
+		dataCount := slices.IndexFunc(candidates, func(entry *raftpb.Entry) bool {
 			return getEntryClass(entry.GetType(), entry.Data) == classAdmin
 		})
 		if dataCount < 0 {
-			dataCount = len(replica.committedEntries)
+			dataCount = len(candidates)
 		}
 		if dataCount > 0 {
 			replica.startDataApply(replica.takeCommittedEntries(dataCount))

@@ -135,7 +135,7 @@ func (cluster *testCluster) startStore(storeID uint64) {
 	options.EnsureDefaults()
 	db, err := pebble.Open("db", options)
 	require.NoError(cluster.t, err)
-	process := &testProcess{machine: counterMachine{cluster, &store.files}, outboxes: map[uint64]*mailbox[func()]{}}
+	process := &testProcess{machine: counterMachine{cluster, &store.files, new(atomic.Int64)}, outboxes: map[uint64]*mailbox[func()]{}}
 	config := Config{
 		StoreID: storeID, IsNewDisk: !store.hasRun, DB: db, PebbleOptions: options, FS: fileSystem, ScratchDirectory: "scratch",
 		JournalDirectory: "journal", JournalFileBytes: 128 << 10,

@@ -177,8 +177,7 @@ func (replica *replica) postponeCampaign(factor int) {
 
 func (replica *replica) canCampaign() bool {
 	record := replica.log.Record
-	member := findMember(replica.getDescriptor(), replica.replicaID)
-	return member != nil && member.Role != roleLearner && !replica.manager.isStopping && !replica.isApplyBlocked &&
+	return isVoter(replica.getDescriptor(), replica.replicaID) && !replica.manager.isStopping && !replica.isApplyBlocked &&
 		!replica.isAbstaining && replica.canVoteFor(record.Term+1, logPosition{record.LastTerm, record.LastIndex})
 }
 

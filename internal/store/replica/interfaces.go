@@ -88,7 +88,7 @@ type Ranges interface {
 	// the calling goroutine, which must hold no lock that those need.
 	ProcessEvents()
 	// WaitUntilReplicated returns, on the leader, once everything that it has applied is applied
-	// and synced on every live voter and on a quorum.
+	// and synced on every live voter and on a quorum. It may ignore the commands that follow a seal.
 	WaitUntilReplicated(ctx context.Context, header *pb.RangeHeader) error
 	// FindSettledReplicas reports, per header, whether the local replica is a voter at that epoch, is
 	// in no range change, and has applied every entry that it has ever acknowledged.

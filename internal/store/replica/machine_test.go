@@ -9,6 +9,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -22,6 +24,8 @@ type counterMachine struct {
 	cluster *testCluster
 	// files maps names to contents. It survives crashes, like synced files.
 	files *sync.Map
+	// applyDelay is the duration of an increment, in nanoseconds.
+	applyDelay *atomic.Int64
 }
 
 // damagedContents replaces the contents of a file that fails its checksum.
@@ -56,6 +60,10 @@ func (machine counterMachine) Apply(batch *pebble.Batch, state *pb.RangeState, c
 		next, rejection := rangestate.Ingest(state, segment)
 		return next, &pb.KVResponse{Error: rejection}, nil
 	}
+	if command.GetSeal() != nil {
+		return rangestate.Seal(state), &pb.KVResponse{}, nil
+	}
+	time.Sleep(time.Duration(machine.applyDelay.Load()))
 	key := command.GetPrewrite().PrimaryKey
 	if !state.Range.Span.ContainsKey(key) {
 		return nil, nil, fmt.Errorf("key %x applied to span %s", key, state.Range.Span.FormatHex())

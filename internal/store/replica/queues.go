@@ -197,8 +197,12 @@ func (replica *replica) makeEntry(pending *request) *raftpb.Entry {
 		return &raftpb.Entry{Data: pending.data}
 	}
 	replica.pendingMembershipIndex = replica.log.Record.LastIndex + 1
-	change := makeConfChange(replica.getDescriptor(), next)
-	change.Context = pending.data
+	return makeMembershipEntry(replica.getDescriptor(), next, pending.data)
+}
+
+func makeMembershipEntry(current, next *pb.RangeDescriptor, command []byte) *raftpb.Entry {
+	change := makeConfChange(current, next)
+	change.Context = command
 	data, err := proto.Marshal(change)
 	requireSuccess(err)
 	return &raftpb.Entry{Type: raftpb.EntryConfChangeV2.Enum(), Data: data}

@@ -47,13 +47,19 @@ type recoveryState struct {
 	minVoteTerm uint64
 	// recoveredIndex bounds the entries that the replica may have applied and forgotten.
 	recoveredIndex uint64
+	// recoveredEpoch is that of the descriptor whose voters voterStatuses describes.
+	recoveredEpoch uint64
 }
 
 func (replica *replica) startRecovery() {
-	if replica.manager.config.IsNewDisk || faults.IsDisabled(faults.OldDiskCheck) {
-		return
+	if !replica.manager.config.IsNewDisk && !faults.IsDisabled(faults.OldDiskCheck) {
+		replica.abstainUnder(replica.getDescriptor())
 	}
-	replica.isAbstaining, replica.newestDescriptor, replica.recoveryStartTick = true, replica.getDescriptor(), replica.manager.tick
+}
+
+// abstainUnder starts to collect the statuses of descriptor's voters.
+func (replica *replica) abstainUnder(descriptor *pb.RangeDescriptor) {
+	replica.isAbstaining, replica.newestDescriptor, replica.recoveryStartTick = true, descriptor, replica.manager.tick
 	replica.manager.recoveringCount.Add(1)
 	replica.wakeUp()
 	replica.requestAllStatuses()
@@ -118,9 +124,9 @@ func (replica *replica) finishRecoveryIfComplete() {
 	// A learner can hold an entry that every voter lost before syncing it. No quorum counted that
 	// entry and the learner cannot campaign, so requiring it of a candidate would block every election.
 	replica.voterStatuses = slices.DeleteFunc(replica.voterStatuses, func(status voterStatus) bool {
-		member := findMember(descriptor, status.replicaID)
-		return member == nil || member.Role == roleLearner
+		return !isVoter(descriptor, status.replicaID)
 	})
+	replica.recoveredEpoch = descriptor.Epoch
 	replica.minVoteTerm = replica.log.Record.Term + 1
 	replica.dropSatisfiedStatuses()
 	replica.markDirty()
@@ -224,6 +230,7 @@ func (replica *replica) handleStatusRequest(request receivedMessage) {
 	record := replica.log.Record
 	status := &pb.ReplicaStatus{
 		Range: replica.getDescriptor(), IsLeader: replica.isLeader.Load(), MatchIndex: replica.getMatchIndex(request.FromReplicaId),
+		AppliedIndex: replica.applied.index, AppliedTerm: replica.applied.term,
 	}
 	if status.IsLeader && request.CommitIndex < record.CommitIndex {
 		replica.wakeUpLater()
@@ -278,7 +285,44 @@ func (replica *replica) handleStatusResponse(message receivedMessage) {
 	} else if replica.leaderID == 0 && message.Term == 0 {
 		replica.wakeUpLater() // A member has no replica, so the group needs a leader even without requests.
 	}
+	if replica.leaderID == 0 && status.Range.GetRangeId() == replica.rangeID {
+		replica.adoptCommitIndex(status)
+		replica.repeatRecoveryIfVoterLeft(status.Range)
+	}
 	replica.recordVoterStatus(message)
+}
+
+// adoptCommitIndex lets a learner apply its promotion without a leader. The voters may be waiting
+// for it to campaign, because its log is the longest. Raft takes a commit index only from a leader
+// or from storage, so the node is loaded again.
+func (replica *replica) adoptCommitIndex(status *pb.ReplicaStatus) {
+	record := replica.log.Record
+	if findMember(replica.getDescriptor(), replica.replicaID).GetRole() != roleLearner || status.AppliedIndex <= record.CommitIndex ||
+		replica.isBusy || len(replica.syncWaiters) > 0 || replica.isDamaged() {
+		return
+	}
+	hasEntry, err := replica.log.HasEntry(status.AppliedIndex, status.AppliedTerm)
+	if requireSuccess(err); hasEntry {
+		replica.unloadNode()
+		replica.log.SetHardState(record.Term, record.Vote, status.AppliedIndex)
+		replica.loadNode()
+		replica.suspectLeader()
+	}
+}
+
+// repeatRecoveryIfVoterLeft abstains again, under a newer descriptor, if the replica still requires
+// the log of a member that can no longer campaign.
+func (replica *replica) repeatRecoveryIfVoterLeft(descriptor *pb.RangeDescriptor) {
+	if !replica.isAbstaining && descriptor.Epoch > replica.recoveredEpoch && slices.ContainsFunc(replica.voterStatuses, func(status voterStatus) bool {
+		return !isVoter(descriptor, status.replicaID)
+	}) {
+		replica.abstainUnder(descriptor)
+	}
+}
+
+func isVoter(descriptor *pb.RangeDescriptor, replicaID uint64) bool {
+	member := findMember(descriptor, replicaID)
+	return member != nil && member.Role != roleLearner
 }
 
 func (replica *replica) recordVoterStatus(message receivedMessage) {

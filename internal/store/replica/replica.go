@@ -42,6 +42,8 @@ type replica struct {
 	isHidden bool
 	// formerEndKey is the end of the span before the last split.
 	formerEndKey []byte
+	// sealTarget is an index at which the range is sealed and has that epoch.
+	sealTarget struct{ epoch, index uint64 }
 	// lastReportedSize belongs to the caller of CollectReports.
 	lastReportedSize uint64
 

@@ -255,6 +255,26 @@ func TestWaitUntilReplicatedSyncsEveryLiveVoter(t *testing.T) {
 	require.Equal(t, count, actualCount)
 }
 
+func TestSealCompletesAlthoughFollowerFallsBehindWrites(t *testing.T) {
+	cluster, key := startWithRanges(t, 3), makeKey(0)
+	cluster.changeRange(key, cluster.makeTransfer(1))
+	header, leader := cluster.findRange(key).MakeHeader(), cluster.getProcess(1).manager
+	const applyDelay = testTickInterval / 2
+	slowMachine := cluster.getProcess(3).machine
+	slowMachine.applyDelay.Store(int64(applyDelay))
+	defer slowMachine.applyDelay.Store(0)
+	// The follower starts with a backlog above the timeout of an attempt, and the writes outpace it.
+	cluster.waitUntil("the seal is replicated", func() error {
+		for range 2 * peerCallTicks * testTickInterval / applyDelay {
+			cluster.incrementCounter(key)
+		}
+		_, err := leader.Propose(t.Context(), header, &pb.DataCommand{Command: &pb.DataCommand_Seal{Seal: &pb.Empty{}}})
+		require.NoError(t, err)
+		return leader.WaitUntilReplicated(t.Context(), header)
+	})
+	require.True(t, cluster.getProcess(3).manager.findReplica(header.RangeId).getPublishedState().state.IsSealed)
+}
+
 func TestDroppedKeyspaceStaysDropped(t *testing.T) {
 	cluster, key := startWithRanges(t, 3, 10), makeKey(0)
 	cluster.incrementCounter(key)
