@@ -84,7 +84,7 @@ func TestPolicyRecoversWhenLatencyDoesNotDependOnTheBuild(t *testing.T) {
 	latency *= 10
 	meanUsage, _ := model.run(probeWindowCount+rebaseWindowCount, true)
 	require.Less(t, meanUsage, initialBudget)
-	model.run(2*baselineMeasurementCount, true)
+	model.run(120, true)
 	require.InDelta(t, maxBudget, model.policy.budget, 0)
 }
 
