@@ -11,9 +11,10 @@ const (
 	minRateWindow     = 20 * time.Second
 	rateWindowDivisor = 4
 
-	// An ingest repeats a scan's work per row: it reads, sorts, encodes and writes. It is predicted to
-	// take as long, but at most maxIngestCostFactor times a scan without its reads, which wide rows
-	// can make much longer (journal/build-sizing.md).
+	// Until it starts, an ingest is predicted to take ingestCostFactor times as long as the scan, but
+	// at most maxIngestCostFactor times a scan without its reads, which wide rows can make much longer.
+	// A change of either phase's speed needs a new factor (journal/build-sizing.md).
+	ingestCostFactor    = 0.7
 	maxIngestCostFactor = 1.6
 	// validateCostFactor is relative to an ingest.
 	validateCostFactor = 0.3
@@ -123,7 +124,7 @@ func (job *Job) fillForecast(status *JobStatus, environment statusEnvironment, u
 		return max(min(predictionWeight*float64(status.RowsTotal), previous.rowCount/rateWindowDivisor), 1e-9)
 	}
 	scanCost := max(scan.getCost(0, 1e-9), limitCost)
-	ingestCost := max(ingest.getCost(max(scanCost*min(maxIngestCostFactor*(1-scan.readShare), 1), limitCost), getWeight(scan)), limitCost)
+	ingestCost := max(ingest.getCost(max(scanCost*min(maxIngestCostFactor*(1-scan.readShare), ingestCostFactor), limitCost), getWeight(scan)), limitCost)
 	validateCost := ingestCost * validateCostFactor
 	if ingestCost < 1.25*limitCost {
 		// The limit sets the pace, and it does not apply to validation.
