@@ -76,8 +76,8 @@ func (transport *grpcTransport) getStream(storeID uint64) *kvStream {
 }
 
 func (stream *kvStream) handleResponse(frame []byte) error {
-	response := new(pb.KVResponse)
-	if err := response.UnmarshalVT(frame); err != nil {
+	response, err := decodeResponse(frame)
+	if err != nil {
 		return err
 	}
 	stream.finishCall(response.RequestId, kvResult{response: response})

@@ -78,7 +78,7 @@ func (part *KeyPart) loadWeights() error {
 	if part.getWeight = collation.Sorter(); part.getWeight == nil {
 		return fmt.Errorf("column %s: collation %s is not supported", part.Column.Descriptor.Name, collation)
 	}
-	part.weights = newWeightEncoder(part.getWeight)
+	part.weights = getWeightEncoder(collation)
 	return nil
 }
 

@@ -3,6 +3,7 @@ package rowcodec
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -54,6 +55,26 @@ func newWeightEncoder(getWeight sql.CollationSorter) *weightEncoder {
 		}
 	}
 	return encoder
+}
+
+// weightEncoders maps a sql.CollationID to its *weightEncoder.
+var weightEncoders sync.Map
+
+func getWeightEncoder(collation sql.CollationID) *weightEncoder {
+	encoder, isKnown := weightEncoders.Load(collation)
+	if !isKnown {
+		encoder, _ = weightEncoders.LoadOrStore(collation, newWeightEncoder(collation.Sorter()))
+	}
+	return encoder.(*weightEncoder)
+}
+
+// AppendWeights appends the bytes by which a key orders text under a collation that has a sorter.
+func AppendWeights(destination []byte, collation sql.CollationID, text string) []byte {
+	encoder := getWeightEncoder(collation)
+	if appended, flags := encoder.appendPrintableText(destination, []byte(text)); flags&flagNotPrintable == 0 {
+		return appended
+	}
+	return encoder.appendText(destination, []byte(NormalizeText(collation, text)))
 }
 
 // appendPrintableText is appendText for printable ASCII without a trailing space, which needs no

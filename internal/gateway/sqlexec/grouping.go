@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -50,6 +49,11 @@ func (builder groupingBuilder) Build(ctx *sql.Context, node sql.Node, outerRow s
 		return iters.NewDistinctIter(ctx, rows, rowHasher(child.Schema(ctx))), nil
 	case *plan.GroupBy:
 		return builder.buildGroupBy(ctx, node, outerRow)
+	case *plan.Sort:
+		rows, err := builder.engine.Build(ctx, node.Child, outerRow)
+		return &sortedRows{RowIter: rows, conditions: node.SortConditions, limit: noLimit}, err
+	case *plan.TopN:
+		return builder.buildTopRows(ctx, node, outerRow)
 	case *plan.Window:
 		return builder.buildWindow(ctx, node, outerRow)
 	case *plan.RecursiveCte:
@@ -89,7 +93,6 @@ func (builder groupingBuilder) Build(ctx *sql.Context, node sql.Node, outerRow s
 func (builder groupingBuilder) buildGroupBy(ctx *sql.Context, node *plan.GroupBy, outerRow sql.Row) (_ sql.RowIter, err error) {
 	corrected := *node
 	var isChanged bool
-	corrected.GroupByExprs, isChanged = digestOperands(ctx, node.GroupByExprs)
 	// The analyzer could not resolve columns through a union, so this is done here.
 	if len(node.SelectDeps) > 1 && len(outerRow) == 0 {
 		if input := sqltable.LimitExtremumInput(ctx, node); input != nil {
@@ -107,6 +110,10 @@ func (builder groupingBuilder) buildGroupBy(ctx *sql.Context, node *plan.GroupBy
 		} else if extremum := correctExtremum(ctx, selected); extremum != nil {
 			corrected.SelectDeps[position], isChanged = extremum, true
 		}
+	}
+	if len(node.GroupByExprs) > 0 {
+		rows, err := builder.engine.Build(ctx, node.Child, outerRow)
+		return &groupedRows{RowIter: rows, keys: node.GroupByExprs, outputs: corrected.SelectDeps}, err
 	}
 	if !isChanged {
 		return nil, nil //nolint:nilnil // The engine then builds the node.
@@ -167,9 +174,9 @@ func (builder groupingBuilder) buildSetOperation(ctx *sql.Context, node *plan.Se
 	}
 	order, _ := normalizeOrder(ctx, node.SortConditions)
 	if isBounded := node.Limit != nil && limit+offset > 0; len(order) > 0 && isBounded {
-		rows = iters.NewTopRowsIter(order, limit+offset, false, rows)
+		rows = &sortedRows{RowIter: rows, conditions: order, limit: limit + offset}
 	} else if len(order) > 0 {
-		rows = iters.NewSortIter(order, rows)
+		rows = &sortedRows{RowIter: rows, conditions: order, limit: noLimit}
 	}
 	rows = &offsetRows{RowIter: rows, skipCount: offset}
 	if node.Limit != nil {
@@ -282,14 +289,14 @@ func digestValue(value any, valueType sql.Type) (any, error) {
 	default:
 		return value, nil
 	}
-	if collated, ok := valueType.(sql.StringType); ok && types.IsTextOnly(valueType) && collated.Collation() != sql.Collation_utf8mb4_0900_bin {
-		var weights strings.Builder
-		if err := collated.Collation().WriteWeightString(&weights, rowcodec.NormalizeText(collated.Collation(), text)); err != nil {
-			return nil, err
-		}
-		text = weights.String()
+	var digest [16]byte
+	if collation := rowcodec.GetTextCollation(valueType); collation == sql.Collation_binary || collation == sql.Collation_utf8mb4_0900_bin {
+		digest = xxh3.HashString128(text).Bytes()
+	} else if collation.Sorter() != nil {
+		digest = xxh3.Hash128(rowcodec.AppendWeights(nil, collation, text)).Bytes()
+	} else {
+		return nil, sql.ErrCollationNotYetImplementedTemp.New(collation.Name())
 	}
-	digest := xxh3.HashString128(text).Bytes()
 	return hex.EncodeToString(digest[:]), nil
 }
 

@@ -12,39 +12,44 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"rangefill/internal/gateway/accesspath"
+	"rangefill/internal/sqlnumeric"
 )
 
 // minHashedElementCount is the length from which hashing a list costs less than searching it.
 const minHashedElementCount = 8
 
-// hashLists replaces the long lists of constants in the filters of a finished plan. The engine would
-// compare each row with each element, unless all are literals that it can hash without a collation.
-func hashLists(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
+// optimizeFilters replaces the long lists of constants and the comparisons of integers in the filters
+// of a finished plan. The engine would compare each row with each element of a list, unless all are
+// literals that it can hash without a collation.
+func optimizeFilters(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	return transform.NodeWithOpaque(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 		if filter, isFilter := node.(*plan.Filter); isFilter {
-			if predicate, isChanged := hashPredicateLists(ctx, filter.Expression); isChanged {
-				hashed, err := filter.WithExpressions(ctx, predicate)
-				return hashed, transform.NewTree, err
+			if predicate, isChanged := optimizePredicate(ctx, filter.Expression); isChanged {
+				optimized, err := filter.WithExpressions(ctx, predicate)
+				return optimized, transform.NewTree, err
 			}
 		}
 		return node, transform.SameTree, nil
 	})
 }
 
-func hashPredicateLists(ctx *sql.Context, predicate sql.Expression) (_ sql.Expression, isChanged bool) {
+func optimizePredicate(ctx *sql.Context, predicate sql.Expression) (_ sql.Expression, isChanged bool) {
 	if test := newMembershipTest(ctx, predicate); test != nil {
 		return test, true
+	}
+	if comparison := sqlnumeric.NewIntegerComparison(ctx, predicate); comparison != nil {
+		return comparison, true
 	}
 	switch predicate.(type) {
 	case *expression.And, *expression.Not:
 		operands := predicate.Children()
 		for index, operand := range operands {
-			if hashed, isHashed := hashPredicateLists(ctx, operand); isHashed {
-				operands[index], isChanged = hashed, true
+			if optimized, isOptimized := optimizePredicate(ctx, operand); isOptimized {
+				operands[index], isChanged = optimized, true
 			}
 		}
-		if hashed, err := predicate.WithChildren(ctx, operands...); isChanged && err == nil {
-			return hashed, true
+		if optimized, err := predicate.WithChildren(ctx, operands...); isChanged && err == nil {
+			return optimized, true
 		}
 	}
 	return predicate, false

@@ -62,7 +62,7 @@ func (session *Session) analyzeStatement(ctx *sql.Context, statement *sqlparse.S
 		node, _, err = normalizeEqualities(ctx, node)
 	}
 	if err == nil && !session.GetStatement().IsExplain {
-		node, _, err = hashLists(ctx, node)
+		node, _, err = optimizeFilters(ctx, node)
 	}
 	if explain, ok := node.(*plan.DescribeQuery); ok && err == nil {
 		node, err = sqltable.ExposeIndexScans(ctx, explain)

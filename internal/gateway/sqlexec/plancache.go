@@ -260,6 +260,7 @@ func (session *Session) reusePlan(ctx *sql.Context, cached *cachedPlan, bindings
 // runCachedPlan is runPlan without the six traversals of the plan that rowexec.FinalizeIters makes.
 func (session *Session) runCachedPlan(ctx *sql.Context, cached *cachedPlan, writer ResultWriter) (types.OkResult, error) {
 	session.statement.MarkExecuting()
+	session.statement.ReadsOneTable = true
 	rows, err := session.executor.engine.Analyzer.ExecBuilder.Build(ctx, cached.node, nil)
 	if err != nil {
 		return types.OkResult{}, err

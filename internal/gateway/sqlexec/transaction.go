@@ -1,7 +1,6 @@
 package sqlexec
 
 import (
-	"context"
 	"errors"
 	"strings"
 	"time"
@@ -220,8 +219,7 @@ func (session *Session) runStatement(ctx *sql.Context, transaction *sqltable.Tra
 	session.statement = transaction.NewStatement(kind)
 	session.statement.Locks = session.tableLocks
 	result, err := run()
-	// A failing GROUP BY cancels the read of its input.
-	if storageError := session.statement.GetStorageError(); storageError != nil && (err == nil || !errors.Is(storageError, context.Canceled)) {
+	if storageError := session.statement.GetStorageError(); storageError != nil {
 		return result, storageError
 	}
 	if err == nil {

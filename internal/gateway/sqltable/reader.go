@@ -23,6 +23,9 @@ const (
 
 const maxConcurrentScans = 32
 
+// unlimitedPageRowCount is about the number of rows whose CPU time equals that of a round trip.
+const unlimitedPageRowCount = 256
+
 var (
 	readKeyCount = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "rangefill_gateway_keys_read_total", Help: "Rows and index entries that statements have read.",
@@ -151,7 +154,7 @@ func (reader *rowReader) startScans(ctx context.Context) error {
 		scan := &spanScan{prefetched: pairs}
 		if !isPrefetched || reader.path.IsReverse {
 			scan.iterator = reader.transaction.Scan(span, txn.ScanOptions{
-				IsReverse: reader.path.IsReverse, FirstPageRowCount: min(reader.table.rowLimit, maxBatchSize), IsKeysOnly: reader.table.readsKeysOnly(reader.path.Key),
+				IsReverse: reader.path.IsReverse, FirstPageRowCount: reader.getFirstPageRowCount(), IsKeysOnly: reader.table.readsKeysOnly(reader.path.Key),
 			})
 		}
 		reader.scans = append(reader.scans, scan)
@@ -164,6 +167,15 @@ func (reader *rowReader) startScans(ctx context.Context) error {
 		group.Go(func() error { return scan.fetchNextRow(ctx) })
 	}
 	return group.Wait()
+}
+
+// getFirstPageRowCount returns 0 for the default, which is small.
+func (reader *rowReader) getFirstPageRowCount() int {
+	// A subquery or a join may stop after one row, without a LIMIT.
+	if reader.table.rowLimit == 0 && reader.statement.ReadsOneTable && len(reader.path.Spans) == 1 {
+		return unlimitedPageRowCount
+	}
+	return min(reader.table.rowLimit, maxBatchSize)
 }
 
 // scanNextKey returns the next pair of the spans, or io.EOF.

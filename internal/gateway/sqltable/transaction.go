@@ -227,7 +227,9 @@ type Statement struct {
 	// Locks are the table locks of the statement's session, or nil.
 	Locks *TableLocks
 	// IsReusingPlan is set if the statement runs a plan that was built for other parameters.
-	IsReusingPlan   bool
+	IsReusingPlan bool
+	// ReadsOneTable is set if the statement is known to have no join and no subquery.
+	ReadsOneTable   bool
 	hasScannedTable bool
 	// UsesAutoIncrement is set once a row has had a value for an AUTO_INCREMENT column.
 	UsesAutoIncrement bool

@@ -39,3 +39,6 @@ SELECT id FROM children WHERE parent_id IN (SELECT id FROM parents WHERE id < 0)
 UPDATE children SET amount = 0 WHERE parent_id IN (SELECT id FROM parents WHERE id IN (30, 31))
 DELETE FROM children WHERE id IN (SELECT id FROM (SELECT id FROM children ORDER BY id LIMIT 10) AS oldest)
 SELECT COUNT(*), SUM(amount) FROM children => 390,79509
+
+-- An aggregate that fails ends its statement, however many rows are left to read.
+SELECT p.id % 2, SUM(SLEEP(0.2) + 9223372036854775807 + p.id + 1) FROM parents p, children c GROUP BY 1 => error 1264
