@@ -89,8 +89,8 @@ func (ranges *singleRange) StartProposal(header *pb.RangeHeader, command *pb.Dat
 	finish(ranges.Propose(context.Background(), header, command))
 }
 
-func (ranges *singleRange) StartRead(header *pb.RangeHeader, scope readtracker.Scope, finish func(*replica.View, error)) {
-	finish(ranges.OpenView(context.Background(), header, replica.ReadFromLeader, scope))
+func (ranges *singleRange) StartRead(header *pb.RangeHeader, mode replica.ReadMode, scope readtracker.Scope, finish func(*replica.View, error)) {
+	finish(ranges.OpenView(context.Background(), header, mode, scope))
 }
 
 func (*singleRange) ProcessEvents() {}

@@ -12,150 +12,158 @@ import (
 	"rangefill/internal/store/replica"
 )
 
-// executeRequest always returns a response.
-func (service *Service) executeRequest(ctx context.Context, request *pb.KVRequest) *pb.KVResponse {
-	response, err := service.dispatchRequest(ctx, request)
-	if err != nil {
-		response = &pb.KVResponse{Error: service.makeRejection(err)}
-	}
-	response.RequestId = request.RequestId
-	return response
+// Larger requests would hold up their connection's reader or the Raft event loop.
+const maxInlineKeyCount, maxInlineBytes = 8, 64 << 10
+
+// kvOperation is a validated request. Either command or evaluate is set.
+type kvOperation struct {
+	header  *pb.RangeHeader
+	command *pb.DataCommand
+
+	mode     replica.ReadMode
+	scope    readtracker.Scope
+	evaluate func(mvcc.View) (*pb.KVResponse, error)
+	// isBackground keeps a read out of the foreground latency.
+	isBackground bool
+
+	// waitTimestamp lets the operation wait for the locks of the transactions that started before it.
+	// A prewrite thus waits only for older ones, and waits form no cycle.
+	waitTimestamp uint64
+	// isInline marks an operation whose first attempt needs no goroutine.
+	isInline bool
 }
 
-func (service *Service) dispatchRequest(ctx context.Context, request *pb.KVRequest) (*pb.KVResponse, error) {
-	header, engine := request.Header, service.engine
-	if header == nil {
-		return nil, errMissingHeader
+func (service *Service) makeOperation(request *pb.KVRequest) (operation kvOperation, err error) {
+	if request.Header == nil {
+		return operation, errMissingHeader
 	}
+	operation.header = request.Header
 	switch body := request.Request.(type) {
 	case *pb.KVRequest_Get:
-		mode, scope := replica.ReadFromLeader, readtracker.Scope{Timestamp: body.Get.Timestamp}.AddKeys(body.Get.Keys...)
+		operation.evaluate = func(view mvcc.View) (*pb.KVResponse, error) { return service.engine.Get(view, body.Get) }
+		operation.waitTimestamp, operation.isInline = body.Get.Timestamp, len(body.Get.Keys) <= maxInlineKeyCount
 		if body.Get.IsUnconfirmed {
-			mode, scope = replica.ReadFromPresumedLeader, readtracker.Scope{}
+			operation.mode = replica.ReadFromPresumedLeader
+		} else {
+			operation.scope = readtracker.Scope{Timestamp: body.Get.Timestamp}.AddKeys(body.Get.Keys...)
 		}
-		return service.retryWhileLocked(ctx, header, body.Get.Timestamp, func() (*pb.KVResponse, error) {
-			return service.executeRead(ctx, header, mode, scope, func(view mvcc.View) (*pb.KVResponse, error) { return engine.Get(view, body.Get) })
-		})
 	case *pb.KVRequest_Scan:
-		return service.retryWhileLocked(ctx, header, body.Scan.Timestamp, func() (*pb.KVResponse, error) {
-			return service.executeRead(ctx, header, replica.ReadFromLeader, readtracker.MakeSpanScope(body.Scan.Timestamp),
-				func(view mvcc.View) (*pb.KVResponse, error) { return engine.Scan(view, body.Scan) })
-		})
+		operation.evaluate = func(view mvcc.View) (*pb.KVResponse, error) { return service.engine.Scan(view, body.Scan) }
+		operation.waitTimestamp, operation.scope = body.Scan.Timestamp, readtracker.MakeSpanScope(body.Scan.Timestamp)
 	case *pb.KVRequest_ScanLocks:
-		var response *pb.KVResponse
-		err := service.useView(ctx, header, replica.ReadFromLeader, func(view mvcc.View) (err error) {
-			response, err = engine.ScanLocks(view, body.ScanLocks)
-			return err
-		})
-		return response, err
-	case *pb.KVRequest_Prewrite:
-		return service.prewrite(ctx, header, body.Prewrite)
-	case *pb.KVRequest_Resolve:
-		return service.resolveLocks(ctx, header, body.Resolve)
+		operation.evaluate = func(view mvcc.View) (*pb.KVResponse, error) { return service.engine.ScanLocks(view, body.ScanLocks) }
+		operation.isBackground = true
 	case *pb.KVRequest_CheckTransaction:
-		return service.checkTransaction(ctx, header, body.CheckTransaction)
-	case *pb.KVRequest_ExtendLock:
-		if err := validateTransaction(body.ExtendLock.PrimaryKey, body.ExtendLock.StartTimestamp); err != nil {
-			return nil, err
+		operation.evaluate = func(view mvcc.View) (*pb.KVResponse, error) {
+			status, err := service.engine.ReadTransactionStatus(view, body.CheckTransaction)
+			return &pb.KVResponse{TransactionStatus: status}, err
 		}
-		return service.executeWrite(ctx, header, &pb.DataCommand{Command: &pb.DataCommand_ExtendLock{ExtendLock: body.ExtendLock}})
+		err = validateTransaction(body.CheckTransaction.PrimaryKey, body.CheckTransaction.StartTimestamp)
+	case *pb.KVRequest_Prewrite:
+		operation.command = &pb.DataCommand{Command: &pb.DataCommand_Prewrite{Prewrite: body.Prewrite}}
+		operation.waitTimestamp, operation.isInline = body.Prewrite.StartTimestamp, request.SizeVT() <= maxInlineBytes
+		err = validatePrewrite(body.Prewrite)
+	case *pb.KVRequest_Resolve:
+		operation.command, operation.isInline = &pb.DataCommand{Command: &pb.DataCommand_Resolve{Resolve: body.Resolve}}, request.SizeVT() <= maxInlineBytes
+		err = validateResolve(body.Resolve)
+	case *pb.KVRequest_ExtendLock:
+		operation.command = &pb.DataCommand{Command: &pb.DataCommand_ExtendLock{ExtendLock: body.ExtendLock}}
+		err = validateTransaction(body.ExtendLock.PrimaryKey, body.ExtendLock.StartTimestamp)
 	default:
-		return nil, makeInvalidRequestError("request_id=%d has no request", request.RequestId)
+		err = makeInvalidRequestError("request_id=%d has no request", request.RequestId)
 	}
+	return operation, err
 }
 
-// executeRead evaluates a foreground read on the leader.
-func (service *Service) executeRead(ctx context.Context, header *pb.RangeHeader, mode replica.ReadMode, scope readtracker.Scope,
-	evaluate func(mvcc.View) (*pb.KVResponse, error),
-) (response *pb.KVResponse, err error) {
-	start := time.Now()
-	view, err := service.openView(ctx, header, mode, scope)
+// startAttempt is runAttempt without blocking. The attempt starts at the caller's next ProcessEvents.
+func (service *Service) startAttempt(operation *kvOperation, finish func(*pb.KVResponse, error)) {
+	startTime := time.Now()
+	if operation.command == nil {
+		service.ranges.StartRead(operation.header, operation.mode, operation.scope, func(view *replica.View, err error) {
+			finish(service.finishRead(operation, startTime, view, err))
+		})
+		return
+	}
+	command := service.addResolves(operation)
+	service.ranges.StartProposal(operation.header, command, func(response *pb.KVResponse, err error) {
+		response, err = convertProposalResult(operation.header, response, err)
+		finish(service.finishWrite(operation.header, command, startTime, response, err))
+	})
+}
+
+// runAttempt evaluates a read on the leader, or replicates a command.
+func (service *Service) runAttempt(ctx context.Context, operation *kvOperation) (*pb.KVResponse, error) {
+	startTime := time.Now()
+	if operation.command == nil {
+		view, err := service.openView(ctx, operation.header, operation.mode, operation.scope)
+		return service.finishRead(operation, startTime, view, err)
+	}
+	command := service.addResolves(operation)
+	response, err := service.proposeCommand(ctx, operation.header, command)
+	return service.finishWrite(operation.header, command, startTime, response, err)
+}
+
+func (service *Service) finishRead(operation *kvOperation, startTime time.Time, view *replica.View, err error) (response *pb.KVResponse, _ error) {
 	if err != nil {
 		return nil, err
 	}
 	err = service.consumeView(view, func(view mvcc.View) (err error) {
-		response, err = evaluate(view)
+		response, err = operation.evaluate(view)
 		return err
 	})
-	if err == nil {
-		latency := time.Since(start)
+	if err == nil && !operation.isBackground {
+		latency := time.Since(startTime)
 		service.admission.RecordLatency(admission.ClassRead, latency)
 		readDurations.Observe(latency.Seconds())
 	}
 	return response, err
 }
 
-// executeWrite replicates a foreground command.
-func (service *Service) executeWrite(ctx context.Context, header *pb.RangeHeader, command *pb.DataCommand) (*pb.KVResponse, error) {
-	start := time.Now()
-	command.Resolutions = service.resolves.takeResolves(header)
-	response, err := service.proposeCommand(ctx, header, command)
-	service.finishResolves(header, command.Resolutions, err)
-	if err == nil {
-		latency := time.Since(start)
-		service.admission.RecordLatency(admission.ClassWrite, latency)
-		writeDurations.Observe(latency.Seconds())
+func (service *Service) finishWrite(header *pb.RangeHeader, command *pb.DataCommand, startTime time.Time, response *pb.KVResponse, err error) (*pb.KVResponse, error) {
+	if err != nil {
+		if service.startResolves(header, command.Resolutions) {
+			service.ranges.ProcessEvents()
+		}
+		return nil, err
+	}
+	service.lockWaits.notifyApplied(command, response)
+	latency := time.Since(startTime)
+	service.admission.RecordLatency(admission.ClassWrite, latency)
+	writeDurations.Observe(latency.Seconds())
+	return response, nil
+}
+
+// completeOperation runs an operation to its end. blocked is nil, or a first response that shouldWait accepts.
+func (service *Service) completeOperation(ctx context.Context, request *pb.KVRequest, operation *kvOperation, blocked *pb.KVResponse) (*pb.KVResponse, error) {
+	response, err := service.retryWhileLocked(ctx, operation, blocked, func() (*pb.KVResponse, error) { return service.runAttempt(ctx, operation) })
+	if check := request.GetCheckTransaction(); err == nil && check != nil && response.TransactionStatus == nil {
+		// Only a rollback needs a command.
+		return service.runAttempt(ctx, &kvOperation{header: operation.header, command: &pb.DataCommand{Command: &pb.DataCommand_CheckTransaction{CheckTransaction: check}}})
 	}
 	return response, err
 }
 
-// retryWhileLocked repeats attempt when the locks that block it are resolved, for up to
-// lockWaitTimeout. It waits only for transactions that started before timestamp, so waits form no cycle.
-func (service *Service) retryWhileLocked(ctx context.Context, header *pb.RangeHeader, timestamp uint64,
+func (operation *kvOperation) shouldWait(response *pb.KVResponse) bool {
+	return len(response.GetLocks()) > 0 &&
+		!slices.ContainsFunc(response.Locks, func(lock *pb.Lock) bool { return lock.StartTimestamp >= operation.waitTimestamp })
+}
+
+// retryWhileLocked repeats attempt when the locks that block it are resolved, for up to lockWaitTimeout.
+// It makes the first attempt too, unless response is its result.
+func (service *Service) retryWhileLocked(ctx context.Context, operation *kvOperation, response *pb.KVResponse,
 	attempt func() (*pb.KVResponse, error),
-) (*pb.KVResponse, error) {
-	var deadline time.Time
-	for {
-		response, err := attempt()
-		if err != nil || len(response.Locks) == 0 ||
-			slices.ContainsFunc(response.Locks, func(lock *pb.Lock) bool { return lock.StartTimestamp >= timestamp }) {
-			return response, err
-		}
-		if deadline.IsZero() {
-			deadline = time.Now().Add(lockWaitTimeout)
-		}
-		proposeDeferred := func() { service.proposeResolves(header, service.resolves.takeResolves(header)) }
-		if !service.lockWaits.waitForRelease(ctx, response.Locks[0], deadline, proposeDeferred) {
-			return response, nil
+) (_ *pb.KVResponse, err error) {
+	if response == nil {
+		response, err = attempt()
+	}
+	proposeDeferred := func() {
+		if service.startResolves(operation.header, service.resolves.takeResolves(operation.header)) {
+			service.ranges.ProcessEvents()
 		}
 	}
-}
-
-func (service *Service) prewrite(ctx context.Context, header *pb.RangeHeader, request *pb.PrewriteRequest) (*pb.KVResponse, error) {
-	if err := validatePrewrite(request); err != nil {
-		return nil, err
-	}
-	return service.retryWhileLocked(ctx, header, request.StartTimestamp, func() (*pb.KVResponse, error) {
-		return service.executeWrite(ctx, header, &pb.DataCommand{Command: &pb.DataCommand_Prewrite{Prewrite: request}})
-	})
-}
-
-func (service *Service) resolveLocks(ctx context.Context, header *pb.RangeHeader, request *pb.ResolveRequest) (*pb.KVResponse, error) {
-	if err := validateResolve(request); err != nil {
-		return nil, err
-	}
-	response, err := service.executeWrite(ctx, header, &pb.DataCommand{Command: &pb.DataCommand_Resolve{Resolve: request}})
-	if err == nil {
-		service.lockWaits.notifyResolved(request.StartTimestamp, request.Keys...)
-	}
-	return response, err
-}
-
-// checkTransaction proposes a command only to roll the transaction back.
-func (service *Service) checkTransaction(ctx context.Context, header *pb.RangeHeader, request *pb.CheckTransactionRequest) (*pb.KVResponse, error) {
-	if err := validateTransaction(request.PrimaryKey, request.StartTimestamp); err != nil {
-		return nil, err
-	}
-	response, err := service.executeRead(ctx, header, replica.ReadFromLeader, readtracker.Scope{}, func(view mvcc.View) (*pb.KVResponse, error) {
-		status, err := service.engine.ReadTransactionStatus(view, request)
-		return &pb.KVResponse{TransactionStatus: status}, err
-	})
-	if err != nil || response.TransactionStatus != nil {
-		return response, err
-	}
-	response, err = service.executeWrite(ctx, header, &pb.DataCommand{Command: &pb.DataCommand_CheckTransaction{CheckTransaction: request}})
-	if response.GetTransactionStatus().GetState() == pb.TransactionState_TRANSACTION_STATE_ROLLED_BACK {
-		service.lockWaits.notifyResolved(request.StartTimestamp, request.PrimaryKey)
+	deadline := time.Now().Add(lockWaitTimeout)
+	for err == nil && operation.shouldWait(response) && service.lockWaits.waitForRelease(ctx, response.Locks[0], deadline, proposeDeferred) {
+		response, err = attempt()
 	}
 	return response, err
 }

@@ -9,33 +9,33 @@ import (
 )
 
 const (
-	// maxStreamWorkerCount limits the concurrent requests of one stream. Further ones are OVERLOADED.
+	// maxStreamWorkerCount limits the workers of one stream. Further requests are OVERLOADED.
 	maxStreamWorkerCount = 8192
 	// maxIdleWorkerCount workers stay to reuse their grown stacks.
 	maxIdleWorkerCount = 32
 )
 
-// kvStream executes the requests of one stream concurrently.
+// kvStream executes the requests of one stream concurrently. A small request has a worker only while
+// it waits for a lock.
 type kvStream struct {
 	service    *Service
 	connection *rpc.FrameConn
-	workers    sync.WaitGroup
 	// workerSlots and idleSlots are counting semaphores.
 	workerSlots, idleSlots chan struct{}
 	// handOff is unbuffered: a send succeeds only to an idle worker.
-	handOff chan *pb.KVRequest
+	handOff chan func()
+	// mutex orders the start of a worker with the end of the stream.
+	mutex   sync.Mutex
+	workers sync.WaitGroup
 }
 
 // ServeKV is the rpc.FrameHandler of rpc.KVProtocol.
 func (service *Service) ServeKV(ctx context.Context, connection *rpc.FrameConn) {
 	session := &kvStream{
-		service: service, connection: connection, handOff: make(chan *pb.KVRequest),
+		service: service, connection: connection, handOff: make(chan func()),
 		workerSlots: make(chan struct{}, maxStreamWorkerCount), idleSlots: make(chan struct{}, maxIdleWorkerCount),
 	}
-	defer session.workers.Wait()
-	defer close(session.handOff)
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	_ = connection.Receive(func(frame []byte) error {
 		request := new(pb.KVRequest)
 		err := request.UnmarshalVT(frame)
@@ -44,46 +44,82 @@ func (service *Service) ServeKV(ctx context.Context, connection *rpc.FrameConn) 
 			session.startRequest(ctx, request)
 		}
 		return err
-	}, nil)
+	}, service.ranges.ProcessEvents)
+	session.mutex.Lock()
+	cancel()
+	session.mutex.Unlock()
+	session.workers.Wait()
 }
 
 // startRequest runs on the connection's reader, so it must not wait for another request.
 func (session *kvStream) startRequest(ctx context.Context, request *pb.KVRequest) {
+	service := session.service
 	if request.IsLazy {
-		session.service.deferResolve(request.Header, request.GetResolve())
+		service.deferResolve(request.Header, request.GetResolve())
 		return
 	}
+	operation, err := service.makeOperation(request)
+	switch {
+	case err != nil:
+		session.sendResponse(request, nil, err)
+	case !operation.isInline:
+		session.completeOnWorker(ctx, request, &operation, nil)
+	default:
+		service.startAttempt(&operation, func(response *pb.KVResponse, err error) {
+			if err == nil && operation.shouldWait(response) {
+				session.completeOnWorker(ctx, request, &operation, response)
+			} else {
+				session.sendResponse(request, response, err)
+			}
+		})
+	}
+}
+
+func (session *kvStream) completeOnWorker(ctx context.Context, request *pb.KVRequest, operation *kvOperation, blocked *pb.KVResponse) {
+	task := func() {
+		response, err := session.service.completeOperation(ctx, request, operation, blocked)
+		session.sendResponse(request, response, err)
+	}
 	select {
-	case session.handOff <- request:
+	case session.handOff <- task:
 		return
 	default:
 	}
 	select {
 	case session.workerSlots <- struct{}{}:
-		session.workers.Go(func() { session.runWorker(ctx, request) })
+		session.mutex.Lock()
+		defer session.mutex.Unlock()
+		if ctx.Err() == nil {
+			session.workers.Go(func() { session.runWorker(ctx, task) })
+		}
 	default:
-		session.sendResponse(request, &pb.KVResponse{
-			Error: pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "the stream has %d requests in progress", maxStreamWorkerCount),
-		})
+		session.sendResponse(request, nil, pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "the stream has %d requests in progress", maxStreamWorkerCount))
 	}
 }
 
-func (session *kvStream) runWorker(ctx context.Context, request *pb.KVRequest) {
+func (session *kvStream) runWorker(ctx context.Context, task func()) {
 	defer func() { <-session.workerSlots }()
-	for request != nil {
-		session.sendResponse(request, session.service.executeRequest(ctx, request))
+	for {
+		task()
 		select {
 		case session.idleSlots <- struct{}{}:
-			request = <-session.handOff
-			<-session.idleSlots
 		default:
+			return
+		}
+		select {
+		case task = <-session.handOff:
+			<-session.idleSlots
+		case <-ctx.Done():
 			return
 		}
 	}
 }
 
 // sendResponse does not block. A client that misses a response repeats its request.
-func (session *kvStream) sendResponse(request *pb.KVRequest, response *pb.KVResponse) {
+func (session *kvStream) sendResponse(request *pb.KVRequest, response *pb.KVResponse, err error) {
+	if err != nil {
+		response = &pb.KVResponse{Error: session.service.makeRejection(err)}
+	}
 	response.RequestId = request.RequestId
 	_ = session.connection.Send(response)
 }

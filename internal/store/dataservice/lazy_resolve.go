@@ -79,36 +79,36 @@ func (queue *resolveQueue) listOldRanges() (headers []*pb.RangeHeader, isEmpty b
 	return headers, len(queue.ranges) == 0
 }
 
-// deferResolve takes a lazy request without blocking. It drops an invalid one.
+// deferResolve takes a lazy request without blocking, and drops an invalid one. The caller then calls ProcessEvents.
 func (service *Service) deferResolve(header *pb.RangeHeader, request *pb.ResolveRequest) {
 	if header == nil || request == nil || validateResolve(request) != nil || request.SizeVT() > maxLazyResolveBytes {
 		return
 	}
 	if service.resolves.addResolve(header, request) || slices.ContainsFunc(request.Keys, service.lockWaits.hasWaiter) {
-		service.proposeResolves(header, service.resolves.takeResolves(header))
+		service.startResolves(header, service.resolves.takeResolves(header))
 	}
 }
 
-// proposeResolves does not block.
-func (service *Service) proposeResolves(header *pb.RangeHeader, requests []*pb.ResolveRequest) {
+// addResolves returns the operation's command with the deferred resolves of its range.
+func (service *Service) addResolves(operation *kvOperation) *pb.DataCommand {
+	if requests := service.resolves.takeResolves(operation.header); len(requests) > 0 {
+		return &pb.DataCommand{Command: operation.command.Command, Resolutions: requests}
+	}
+	return operation.command
+}
+
+// startResolves returns true if it has queued a proposal for the caller's next ProcessEvents.
+func (service *Service) startResolves(header *pb.RangeHeader, requests []*pb.ResolveRequest) (isStarted bool) {
 	if len(requests) == 0 {
-		return
+		return false
 	}
-	go func() {
-		command := &pb.DataCommand{Command: &pb.DataCommand_Resolve{Resolve: requests[0]}, Resolutions: requests[1:]}
-		if _, err := service.proposeCommand(context.Background(), header, command); err == nil {
-			service.lockWaits.notifyRequests(requests)
+	command := &pb.DataCommand{Command: &pb.DataCommand_Resolve{Resolve: requests[0]}, Resolutions: requests[1:]}
+	service.ranges.StartProposal(header, command, func(response *pb.KVResponse, err error) {
+		if err == nil {
+			service.lockWaits.notifyApplied(command, response)
 		}
-	}()
-}
-
-// finishResolves follows the command that carried requests.
-func (service *Service) finishResolves(header *pb.RangeHeader, requests []*pb.ResolveRequest, commandErr error) {
-	if commandErr == nil {
-		service.lockWaits.notifyRequests(requests)
-	} else {
-		service.proposeResolves(header, requests)
-	}
+	})
+	return true
 }
 
 func (service *Service) runResolveTimer(ctx context.Context) {
@@ -122,8 +122,9 @@ func (service *Service) runResolveTimer(ctx context.Context) {
 			var headers []*pb.RangeHeader
 			headers, isEmpty = service.resolves.listOldRanges()
 			for _, header := range headers {
-				service.proposeResolves(header, service.resolves.takeResolves(header))
+				service.startResolves(header, service.resolves.takeResolves(header))
 			}
+			service.ranges.ProcessEvents()
 		}
 	}
 }

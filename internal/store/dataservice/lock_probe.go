@@ -6,7 +6,6 @@ import (
 
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/mvcc"
-	"rangefill/internal/store/replica"
 )
 
 // probeBatchLength bounds the time for which a probe holds the event loop of replication.
@@ -33,7 +32,7 @@ func (server *bulkServer) ProbeLocks(ctx context.Context, request *pb.ProbeLocks
 
 func (service *Service) isLockFree(ctx context.Context, header *pb.RangeHeader, maxTimestamp uint64) bool {
 	var response *pb.KVResponse
-	err := service.useView(ctx, header, replica.ReadStale, func(view mvcc.View) (err error) {
+	err := service.useStaleView(ctx, header, func(view mvcc.View) (err error) {
 		response, err = service.engine.ScanLocks(view, &pb.ScanLocksRequest{Span: view.State.Range.Span, MaxTimestamp: maxTimestamp})
 		return err
 	})

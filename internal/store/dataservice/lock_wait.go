@@ -44,9 +44,16 @@ func (table *lockWaitTable) notifyResolved(startTimestamp uint64, keys ...[]byte
 	}
 }
 
-func (table *lockWaitTable) notifyRequests(requests []*pb.ResolveRequest) {
-	for _, request := range requests {
+// notifyApplied wakes the waiters for all locks that command has resolved.
+func (table *lockWaitTable) notifyApplied(command *pb.DataCommand, response *pb.KVResponse) {
+	for _, request := range command.Resolutions {
 		table.notifyResolved(request.StartTimestamp, request.Keys...)
+	}
+	if request := command.GetResolve(); request != nil {
+		table.notifyResolved(request.StartTimestamp, request.Keys...)
+	}
+	if request := command.GetCheckTransaction(); request != nil && response.TransactionStatus.GetState() == pb.TransactionState_TRANSACTION_STATE_ROLLED_BACK {
+		table.notifyResolved(request.StartTimestamp, request.PrimaryKey)
 	}
 }
 

@@ -15,7 +15,6 @@ import (
 	"rangefill/internal/metakv"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/mvcc"
-	"rangefill/internal/store/replica"
 )
 
 const (
@@ -106,7 +105,7 @@ func (service *Service) collectGarbage(ctx context.Context) error {
 func (service *Service) collectRange(ctx context.Context, header *pb.RangeHeader) error {
 	var span *pb.Span
 	var deletedCount int
-	err := service.useView(ctx, header, replica.ReadStale, func(view mvcc.View) (err error) {
+	err := service.useStaleView(ctx, header, func(view mvcc.View) (err error) {
 		span = view.State.Range.Span
 		rewriteRange := func(rewrite func(*pebble.Batch, *pb.RangeState) (*pb.RangeState, error)) error {
 			if err := faults.Reach(ctx, "mvcc.collect"); err != nil {

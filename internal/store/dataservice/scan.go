@@ -228,7 +228,7 @@ func (server *bulkServer) SampleRows(ctx context.Context, request *pb.SampleRows
 		if estimate.RowCount == 0 || sizeBytes > maxSampleBytes {
 			continue
 		}
-		estimate.Error = server.makeRejection(server.useView(ctx, span.Header, replica.ReadStale, func(view mvcc.View) error {
+		estimate.Error = server.makeRejection(server.useStaleView(ctx, span.Header, func(view mvcc.View) error {
 			sampleSpan := func() error {
 				return server.engine.SampleSpan(view, span.Span, min(probability*scales[index], 1), sampler)
 			}
@@ -245,7 +245,7 @@ func (server *bulkServer) SampleRows(ctx context.Context, request *pb.SampleRows
 
 func (service *Service) estimateSpan(ctx context.Context, request *pb.SampleRowsRequest, span *pb.RangeSpan) *pb.SpanEstimate {
 	var size mvcc.Size
-	err := service.useView(ctx, span.Header, replica.ReadStale, func(view mvcc.View) (err error) {
+	err := service.useStaleView(ctx, span.Header, func(view mvcc.View) (err error) {
 		if rejection := rangestate.CheckSpan(view.State, span.Span); rejection != nil {
 			return rejection
 		}

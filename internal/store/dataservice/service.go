@@ -185,6 +185,10 @@ func (service *Service) proposeCommand(ctx context.Context, header *pb.RangeHead
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	response, err := service.ranges.Propose(ctx, header, command)
+	return convertProposalResult(header, response, err)
+}
+
+func convertProposalResult(header *pb.RangeHeader, response *pb.KVResponse, err error) (*pb.KVResponse, error) {
 	switch {
 	case err == nil:
 		return response, response.GetError().AsError()
@@ -202,9 +206,9 @@ func (service *Service) openView(ctx context.Context, header *pb.RangeHeader, mo
 	return service.ranges.OpenView(ctx, header, mode, scope)
 }
 
-// useView calls use with a view of a range, in which it must not rely on the versions at a timestamp.
-func (service *Service) useView(ctx context.Context, header *pb.RangeHeader, mode replica.ReadMode, use func(mvcc.View) error) error {
-	view, err := service.openView(ctx, header, mode, readtracker.Scope{})
+// useStaleView calls use with the local state of a range.
+func (service *Service) useStaleView(ctx context.Context, header *pb.RangeHeader, use func(mvcc.View) error) error {
+	view, err := service.openView(ctx, header, replica.ReadStale, readtracker.Scope{})
 	if err != nil {
 		return err
 	}

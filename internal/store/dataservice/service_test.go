@@ -69,7 +69,7 @@ func TestRequestWaitsOnlyForAnOlderLock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		service, lock := &Service{resolves: newResolveQueue()}, &pb.Lock{Key: makeRowKey(1), StartTimestamp: 5}
 		countAttempts := func(timestamp uint64) (attemptCount int) {
-			_, err := service.retryWhileLocked(t.Context(), testHeader, timestamp, func() (*pb.KVResponse, error) {
+			_, err := service.retryWhileLocked(t.Context(), &kvOperation{header: testHeader, waitTimestamp: timestamp}, nil, func() (*pb.KVResponse, error) {
 				if attemptCount++; attemptCount > 1 {
 					return &pb.KVResponse{}, nil
 				}

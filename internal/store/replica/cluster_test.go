@@ -327,7 +327,7 @@ func (process *testProcess) readCounter(ctx context.Context, descriptor *pb.Rang
 		return readView(process.manager.OpenView(ctx, descriptor.MakeHeader(), mode, readtracker.UnknownScope))
 	}
 	return awaitCallback(process.manager, func(finish func(uint64, error)) {
-		process.manager.StartRead(descriptor.MakeHeader(), readtracker.UnknownScope, func(view *View, err error) { finish(readView(view, err)) })
+		process.manager.StartRead(descriptor.MakeHeader(), mode, readtracker.UnknownScope, func(view *View, err error) { finish(readView(view, err)) })
 	})
 }
 

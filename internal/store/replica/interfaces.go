@@ -64,7 +64,7 @@ const (
 	ReadFromLeader ReadMode = iota
 	// ReadFromAnyReplica is linearizable; a follower obtains the read index from the leader.
 	ReadFromAnyReplica
-	// ReadFromPresumedLeader is ReadStale if the replica believes that it leads, and otherwise ReadFromLeader.
+	// ReadFromPresumedLeader is refused by followers, and returns a leader's state without confirmation.
 	ReadFromPresumedLeader
 	// ReadStale returns the local state without confirmation, for estimates and maintenance.
 	ReadStale
@@ -82,8 +82,8 @@ type Ranges interface {
 	// starts at the caller's next ProcessEvents. finish is called once, on any goroutine, unless the
 	// manager stops or its disk hangs. It may read the disk briefly, but must not wait for another request.
 	StartProposal(header *pb.RangeHeader, command *pb.DataCommand, finish func(*pb.KVResponse, error))
-	// StartRead is to OpenView with ReadFromLeader what StartProposal is to Propose.
-	StartRead(header *pb.RangeHeader, scope readtracker.Scope, finish func(*View, error))
+	// StartRead is to OpenView what StartProposal is to Propose. mode is not ReadStale.
+	StartRead(header *pb.RangeHeader, mode ReadMode, scope readtracker.Scope, finish func(*View, error))
 	// ProcessEvents has the started requests handled. It may run Raft and any request's finish on
 	// the calling goroutine, which must hold no lock that those need.
 	ProcessEvents()

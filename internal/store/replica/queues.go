@@ -81,6 +81,8 @@ func (replica *replica) advanceRequests() {
 			pending.rejectRequest(rejection)
 		case !isReady:
 			return false
+		case pending.mode == ReadFromPresumedLeader:
+			pending.finishRequest(requestResult{})
 		case pending.command == nil:
 			reads = append(reads, pending)
 		default:
@@ -134,7 +136,7 @@ func (replica *replica) admitRequest(pending *request) (isReady bool, rejection 
 	case replica.leaderID == 0:
 		replica.campaignIfDue()
 		return false, nil
-	case !isLeader && pending.mode == ReadFromLeader:
+	case !isLeader && pending.mode != ReadFromAnyReplica:
 		replica.isLeaderDoubted = true
 		return false, replica.makeNotLeaderError()
 	case command == nil:

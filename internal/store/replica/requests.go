@@ -212,16 +212,12 @@ func makeFrozenError(rangeID uint64) *pb.Error {
 
 // OpenView implements Ranges.
 func (manager *Manager) OpenView(ctx context.Context, header *pb.RangeHeader, mode ReadMode, scope readtracker.Scope) (*View, error) {
-	replica := manager.findReplica(header.GetRangeId())
-	if replica == nil {
-		return nil, manager.makeMissingRangeError(header.GetRangeId())
-	}
-	if mode == ReadFromPresumedLeader {
-		if mode = ReadFromLeader; replica.isLeader.Load() {
-			mode = ReadStale
+	var replica *replica
+	if mode == ReadStale {
+		if replica = manager.findReplica(header.GetRangeId()); replica == nil {
+			return nil, manager.makeMissingRangeError(header.GetRangeId())
 		}
-	}
-	if mode != ReadStale {
+	} else {
 		result := manager.submitRequest(ctx, header.GetRangeId(), &request{epoch: header.GetEpoch(), mode: mode, scope: scope})
 		if result.rejection != nil {
 			return nil, result.rejection
@@ -232,12 +228,12 @@ func (manager *Manager) OpenView(ctx context.Context, header *pb.RangeHeader, mo
 }
 
 // StartRead implements Ranges.
-func (manager *Manager) StartRead(header *pb.RangeHeader, scope readtracker.Scope, finish func(*View, error)) {
-	manager.startRequest(header.GetRangeId(), &request{epoch: header.GetEpoch(), mode: ReadFromLeader, scope: scope, finish: func(result requestResult) {
+func (manager *Manager) StartRead(header *pb.RangeHeader, mode ReadMode, scope readtracker.Scope, finish func(*View, error)) {
+	manager.startRequest(header.GetRangeId(), &request{epoch: header.GetEpoch(), mode: mode, scope: scope, finish: func(result requestResult) {
 		if result.rejection != nil {
 			finish(nil, result.rejection)
 		} else {
-			finish(result.replica.openViewAtEpoch(header.GetEpoch(), ReadFromLeader))
+			finish(result.replica.openViewAtEpoch(header.GetEpoch(), mode))
 		}
 	}})
 }
