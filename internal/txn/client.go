@@ -3,7 +3,7 @@
 //
 // Invariants:
 //   - A transaction is committed if and only if its primary key, always a table row, is committed.
-//   - The commit timestamp is taken after all locks are durable. A small transaction locks no key in
+//   - The commit timestamp is taken after all locks are durable. A one-phase commit locks no key in
 //     the range of its primary key, whose leader refuses a commit timestamp that a read has passed.
 //   - A prewrite waits only for older transactions, and a reader holds no locks, so no wait cycle exists.
 //   - Commit returns an error other than ErrOutcomeUnknown only if the transaction can never commit.

@@ -25,6 +25,8 @@ const (
 	lockTTL = 3 * time.Second
 	// pageKeyCount is the number of keys of a large transaction that one timeout covers.
 	pageKeyCount = 16384
+	// A transaction of up to maxSmallKeyCount keys is cheap to repeat, and its locks are cheap to resolve.
+	maxSmallKeyCount = 16
 )
 
 var commitCounter = promauto.NewCounterVec(prometheus.CounterOpts{
@@ -87,6 +89,8 @@ type committer struct {
 	primaryIndex int
 	// sendCounts counts, by key, the prewrites that may have locked it.
 	sendCounts []int32
+	// unlockedKeyCount is the number of first keys that the two-phase protocol has to lock.
+	unlockedKeyCount int
 	// onePhaseSendCount counts the one-phase requests that may commit the transaction.
 	onePhaseSendCount int
 	// hasSpareTimestamp means that the start timestamp may be older than the transaction.
@@ -96,7 +100,7 @@ type committer struct {
 func newCommitter(transaction *Transaction, writes *btree.BTreeG[write]) (*committer, error) {
 	keyCount := writes.Len()
 	commit := &committer{
-		transaction: transaction, kv: transaction.client.kv, primaryIndex: -1,
+		transaction: transaction, kv: transaction.client.kv, primaryIndex: -1, unlockedKeyCount: keyCount,
 		keys: make([][]byte, 0, keyCount), mutations: make([]*pb.Mutation, 0, keyCount), sendCounts: make([]int32, keyCount),
 	}
 	var err error
@@ -120,7 +124,7 @@ func newCommitter(transaction *Transaction, writes *btree.BTreeG[write]) (*commi
 }
 
 func (commit *committer) runProtocol(ctx context.Context, checkTimestamp func(uint64) error) error {
-	defer commit.transaction.extendedKeys.Store(nil)
+	defer commit.transaction.extendedPrimaryKey.Store(nil)
 	commitTimestamp, err := commit.tryOnePhase(ctx, checkTimestamp)
 	if err == nil && commitTimestamp == 0 {
 		commitTimestamp, err = commit.commitInTwoPhases(ctx, checkTimestamp)
@@ -148,21 +152,17 @@ func (commit *committer) commitInTwoPhases(ctx context.Context, checkTimestamp f
 	return commitTimestamp, err
 }
 
-// prepareCommit locks every key and returns a valid commit timestamp.
+// prepareCommit locks the remaining keys and returns a valid commit timestamp.
 func (commit *committer) prepareCommit(ctx context.Context, checkTimestamp func(uint64) error) (uint64, error) {
-	primaryKeys := commit.keys[commit.primaryIndex:][:1]
-	commit.transaction.extendedKeys.CompareAndSwap(nil, &primaryKeys)
-	// The primary's page goes first: a transaction whose primary lock is missing cannot be extended.
-	pageCount := (len(commit.keys) + pageKeyCount - 1) / pageKeyCount
-	for pageIndex := range pageCount {
-		first := (commit.primaryIndex/pageKeyCount + pageIndex) % pageCount * pageKeyCount
-		pageContext, cancel := commit.transaction.client.runtime.WithTimeout(ctx, operationTimeout)
-		err := commit.prewritePage(pageContext, first, min(first+pageKeyCount, len(commit.keys)))
+	runtime := commit.transaction.client.runtime
+	for first := 0; first < commit.unlockedKeyCount; first += pageKeyCount {
+		pageContext, cancel := runtime.WithTimeout(ctx, operationTimeout)
+		err := commit.prewritePage(pageContext, first, min(first+pageKeyCount, commit.unlockedKeyCount))
 		if cancel(); err != nil {
 			return 0, convertError(err)
 		}
 	}
-	ctx, cancel := commit.transaction.client.runtime.WithTimeout(ctx, operationTimeout)
+	ctx, cancel := runtime.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	return commit.getCommitTimestamp(ctx, checkTimestamp)
 }
@@ -194,6 +194,7 @@ func (commit *committer) getLockExpiry(ctx context.Context) (uint64, error) {
 }
 
 func (commit *committer) prewritePage(ctx context.Context, pageFirst, pageEnd int) error {
+	commit.transaction.extendedPrimaryKey.Store(&commit.keys[commit.primaryIndex])
 	expiryTimestamp, err := commit.getLockExpiry(ctx)
 	if err != nil {
 		return err
@@ -302,7 +303,7 @@ func (commit *committer) startCleanup(ctx context.Context, commitTimestamp uint6
 	}
 	ctx, primaryKey := context.WithoutCancel(ctx), commit.keys[commit.primaryIndex]
 	// A lost rollback would block its keys until they expire, if the primary key was never locked.
-	if commitTimestamp != 0 && len(lockedKeys) <= maxSecondaryKeyCount {
+	if commitTimestamp != 0 && len(lockedKeys) <= maxSmallKeyCount {
 		if faults.Reach(ctx, "txn.before_resolve_secondaries") == nil {
 			client.kv.ResolveKeysLazily(ctx, &pb.ResolveRequest{StartTimestamp: startTimestamp, CommitTimestamp: commitTimestamp, Keys: lockedKeys})
 		}
@@ -333,10 +334,8 @@ func (client *Client) extendLocks(ctx context.Context) {
 	var requests []*pb.ExtendLockRequest
 	client.mutex.Lock()
 	for transaction, startTimestamp := range client.active {
-		if extendedKeys := transaction.extendedKeys.Load(); extendedKeys != nil {
-			for _, key := range *extendedKeys {
-				requests = append(requests, &pb.ExtendLockRequest{PrimaryKey: key, StartTimestamp: startTimestamp})
-			}
+		if primaryKey := transaction.extendedPrimaryKey.Load(); primaryKey != nil {
+			requests = append(requests, &pb.ExtendLockRequest{PrimaryKey: *primaryKey, StartTimestamp: startTimestamp})
 		}
 	}
 	client.mutex.Unlock()

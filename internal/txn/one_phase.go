@@ -1,6 +1,6 @@
 package txn
 
-// A small transaction locks only its secondary keys, which are those outside the range of its primary
+// A transaction of one page locks only its secondary keys, which are those outside the range of its primary
 // key. It then takes its commit timestamp, and one log entry checks and commits all other keys. If the
 // leader refuses that timestamp (package readtracker), the transaction continues in two phases.
 
@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// maxSecondaryKeyCount bounds the locks that a slow one-phase commit must extend one by one.
-	maxSecondaryKeyCount = 16
 	// An old start timestamp shortens the life of its locks and causes needless conflicts.
 	maxSpareTimestampAge   = 100 * time.Millisecond
 	maxSpareTimestampCount = 1024
@@ -40,27 +38,25 @@ func (commit *committer) tryOnePhase(ctx context.Context, checkTimestamp func(ui
 	// The client's cancellation must not turn a determinable outcome into an unknown one.
 	ctx, cancel := transaction.client.runtime.WithTimeout(context.WithoutCancel(ctx), operationTimeout)
 	defer cancel()
+	if commit.primaryIndex != 0 || len(commit.keys) > pageKeyCount {
+		return 0, transaction.confirmSnapshot(ctx)
+	}
 	keyCount, err := commit.kv.CountFirstKeys(ctx, kvclient.KeyOperation{
 		Keys: commit.keys, GetValueBytes: func(index int) int { return len(commit.mutations[index].Value) },
 	})
 	if err != nil {
 		return 0, convertError(err)
 	}
-	secondaryKeys := commit.keys[keyCount:]
-	if commit.primaryIndex != 0 || len(secondaryKeys) > maxSecondaryKeyCount {
-		return 0, transaction.confirmSnapshot(ctx)
-	}
-	hasStartTimestamp, err := commit.endSpeculation(ctx, len(secondaryKeys) > 0)
+	hasSecondaryKeys := keyCount < len(commit.keys)
+	hasStartTimestamp, err := commit.endSpeculation(ctx, hasSecondaryKeys)
 	if err != nil {
 		return 0, err
 	}
-	// Without a primary lock, a reader judges by the expiry of the lock that it has met.
-	if len(secondaryKeys) > 0 {
-		extendedKeys := append(commit.keys[:1:1], secondaryKeys...)
-		transaction.extendedKeys.Store(&extendedKeys)
+	if hasSecondaryKeys {
 		if err := commit.prewritePage(ctx, keyCount, len(commit.keys)); err != nil {
 			return 0, convertError(err)
 		}
+		commit.unlockedKeyCount = keyCount
 	}
 	commitTimestamp, err := commit.getCommitTimestamp(ctx, checkTimestamp)
 	if err != nil {
@@ -68,7 +64,7 @@ func (commit *committer) tryOnePhase(ctx context.Context, checkTimestamp func(ui
 	}
 	if !hasStartTimestamp {
 		transaction.setStartTimestamp(commitTimestamp)
-	} else if len(secondaryKeys) > 0 {
+	} else if hasSecondaryKeys {
 		defer transaction.client.addSpareTimestamp(commitTimestamp)
 	}
 	isCommitted, err := commit.sendOnePhaseRequest(ctx, keyCount, commitTimestamp)
@@ -103,10 +99,12 @@ func (commit *committer) endSpeculation(ctx context.Context, hasSecondaryKeys bo
 	if !hasSecondaryKeys {
 		return false, nil
 	}
-	if spareTimestamp := transaction.client.takeSpareTimestamp(state.conflictTimestamp); spareTimestamp != 0 {
-		commit.hasSpareTimestamp = true
-		transaction.setStartTimestamp(spareTimestamp)
-		return true, nil
+	if len(commit.keys) <= maxSmallKeyCount {
+		if spareTimestamp := transaction.client.takeSpareTimestamp(state.conflictTimestamp); spareTimestamp != 0 {
+			commit.hasSpareTimestamp = true
+			transaction.setStartTimestamp(spareTimestamp)
+			return true, nil
+		}
 	}
 	if err := transaction.takeSnapshot(ctx); err != nil {
 		return false, err

@@ -170,6 +170,7 @@ func testDelayedRequest(t *testing.T, fixture *onePhaseFixture) {
 
 func testOutdatedRead(t *testing.T, fixture *onePhaseFixture) {
 	ctx, makeKey := fixture.ctx, fixture.makeKey
+	require.NoError(t, fixture.beginWriting(1, "0").Commit(ctx, nil))
 	for name, finish := range map[string]func(*txn.Transaction) error{
 		"update": func(transaction *txn.Transaction) error {
 			return errors.Join(transaction.Put(makeKey("a"), encodeValue(-1)), transaction.Commit(ctx, nil))
@@ -181,7 +182,7 @@ func testOutdatedRead(t *testing.T, fixture *onePhaseFixture) {
 			return errors.Join(transaction.Put(makeKey("b"), encodeValue(-1)), transaction.Commit(ctx, nil))
 		},
 		"move to an existing row": func(transaction *txn.Transaction) error {
-			return errors.Join(transaction.Delete(makeKey("a")), transaction.Insert(makeKey("f"), nil), transaction.Commit(ctx, nil))
+			return errors.Join(transaction.Delete(makeKey("a")), transaction.Insert(makeKey("0"), nil), transaction.Commit(ctx, nil))
 		},
 		"no write": func(transaction *txn.Transaction) error { return transaction.Commit(ctx, nil) },
 		"error":    func(transaction *txn.Transaction) error { return transaction.Abort(errRefused) },

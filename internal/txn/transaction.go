@@ -52,8 +52,8 @@ type Transaction struct {
 	// rowSnapshot is set for a groupable retry outside a group, until it commits writes.
 	rowSnapshot *rowSnapshot
 	isRetryable bool
-	// extendedKeys is set while the transaction's locks need extension.
-	extendedKeys atomic.Pointer[[][]byte]
+	// extendedPrimaryKey is set while the transaction's locks need extension.
+	extendedPrimaryKey atomic.Pointer[[]byte]
 	// snapshotMutex guards speculation, which is nil once the transaction has a snapshot.
 	snapshotMutex sync.Mutex
 	speculation   *speculation

@@ -912,7 +912,8 @@ func (x *ResolveRequest) GetKeys() [][]byte {
 }
 
 // CheckTransactionRequest reads the outcome from the primary key. It rolls the transaction back if
-// its primary lock expired before current_timestamp, or is missing and is_rollback_if_missing is set.
+// its primary lock expired before current_timestamp, or if that lock is missing, is_rollback_if_missing
+// is set and no extension lasts until current_timestamp.
 type CheckTransactionRequest struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	PrimaryKey          []byte                 `protobuf:"bytes,1,opt,name=primary_key,json=primaryKey,proto3" json:"primary_key,omitempty"`
@@ -981,6 +982,7 @@ func (x *CheckTransactionRequest) GetIsRollbackIfMissing() bool {
 	return false
 }
 
+// ExtendLockRequest postpones the expiry of a running transaction, even if it has not locked primary_key.
 type ExtendLockRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	PrimaryKey      []byte                 `protobuf:"bytes,1,opt,name=primary_key,json=primaryKey,proto3" json:"primary_key,omitempty"`

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"math"
 	"slices"
@@ -290,11 +291,14 @@ func evaluateTransaction(state *pb.RangeState, cursor *keyCursor, request *pb.Ch
 		// Below the safe point the primary key can no longer be locked, and a commit record is
 		// collected only after all locks of its transaction were resolved.
 		return makeStatus(0), nil
-	case request.IsRollbackIfMissing:
-		return nil, nil
-	default:
+	case !request.IsRollbackIfMissing:
 		return pending, nil
 	}
+	expiryTimestamp, err := cursor.readExtendedExpiry(request.PrimaryKey, request.StartTimestamp)
+	if err != nil || expiryTimestamp == 0 || expiryTimestamp < request.CurrentTimestamp {
+		return nil, err
+	}
+	return pending, nil
 }
 
 func (writer *commandWriter) applyExtendLock(request *pb.ExtendLockRequest) error {
@@ -308,12 +312,21 @@ func (writer *commandWriter) applyExtendLock(request *pb.ExtendLockRequest) erro
 		return err
 	}
 	writer.response.TransactionStatus = status
-	if !cursor.seekTransaction(request.PrimaryKey, request.StartTimestamp) || !cursor.record.isLock {
-		return cursor.err
+	if status.GetState() != pb.TransactionState_TRANSACTION_STATE_PENDING {
+		return nil
 	}
-	lock := cursor.record
-	lock.expiryTimestamp = max(lock.expiryTimestamp, request.ExpiryTimestamp)
-	return writer.writeRecord(request.PrimaryKey, request.StartTimestamp, &lock)
+	if cursor.seekTransaction(request.PrimaryKey, request.StartTimestamp) {
+		lock := cursor.record
+		lock.expiryTimestamp = max(lock.expiryTimestamp, request.ExpiryTimestamp)
+		return writer.writeRecord(request.PrimaryKey, request.StartTimestamp, &lock)
+	}
+	expiryTimestamp, err := cursor.readExtendedExpiry(request.PrimaryKey, request.StartTimestamp)
+	if err != nil {
+		return err
+	}
+	addUncollected(&writer.added, request.StartTimestamp)
+	return writer.writeMarker(request.PrimaryKey, request.StartTimestamp,
+		binary.BigEndian.AppendUint64([]byte{markerExtended}, max(expiryTimestamp, request.ExpiryTimestamp))...)
 }
 
 // commitLock replaces the lock at the cursor with a version.
@@ -357,9 +370,9 @@ func (writer *commandWriter) writeRecord(key []byte, timestamp uint64, entry *re
 	return writer.batch.Set(writer.keyBuffer, writer.valueBuffer, nil)
 }
 
-func (writer *commandWriter) writeMarker(key []byte, startTimestamp uint64, marker byte) error {
+func (writer *commandWriter) writeMarker(key []byte, startTimestamp uint64, marker ...byte) error {
 	writer.keyBuffer = appendPhysicalKey(writer.keyBuffer[:0], markerPrefix, key, startTimestamp)
-	return writer.batch.Set(writer.keyBuffer, []byte{marker}, nil)
+	return writer.batch.Set(writer.keyBuffer, marker, nil)
 }
 
 func (writer *commandWriter) deleteKey(prefix byte, key []byte, timestamp uint64) error {

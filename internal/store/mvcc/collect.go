@@ -224,8 +224,8 @@ func (pass *collection) collectVersion(history *keyHistory, physicalKey []byte, 
 
 func (pass *collection) deleteMarkers() error {
 	return pass.visitRecords(markerPrefix, func(iterator *pebble.Iterator) error {
-		isRolledBack, err := hasMarker(iterator, markerRolledBack)
-		if err != nil || !isRolledBack {
+		isLocked, err := hasMarker(iterator, markerLocked)
+		if err != nil || isLocked {
 			return err
 		}
 		if timestamp := getTimestamp(iterator.Key()); timestamp >= pass.view.State.SafePoint {

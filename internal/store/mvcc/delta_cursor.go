@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"math"
 
@@ -80,6 +81,19 @@ func (cursor *keyCursor) isRolledBack(state *pb.RangeState, key []byte, startTim
 		return false, cursor.iterator.Error()
 	}
 	return hasMarker(cursor.iterator, markerRolledBack)
+}
+
+// readExtendedExpiry returns the expiry in a key's markerExtended, or 0. It invalidates the cursor's position.
+func (cursor *keyCursor) readExtendedExpiry(key []byte, startTimestamp uint64) (uint64, error) {
+	cursor.seekKey = appendPhysicalKey(cursor.seekKey[:0], markerPrefix, key, startTimestamp)
+	if !cursor.iterator.SeekPrefixGE(cursor.seekKey) {
+		return 0, cursor.iterator.Error()
+	}
+	value, err := cursor.iterator.ValueAndErr()
+	if len(value) != 1+timestampLength || value[0] != markerExtended {
+		return 0, err
+	}
+	return binary.BigEndian.Uint64(value[1:]), err
 }
 
 func hasMarker(iterator *pebble.Iterator, marker byte) (bool, error) {

@@ -14,7 +14,7 @@ import (
 // A Pebble key is (prefix byte, escaped key, terminator, inverted big-endian timestamp). Escaping
 // replaces 0x00 with 0x00 0xff, so encoded keys sort bytewise by key and then newest first.
 const (
-	// markerPrefix holds one marker per lock and per rollback, at the start timestamp.
+	// markerPrefix holds one marker per lock, per rollback and per extension without a lock, at the start timestamp.
 	markerPrefix = 0x10
 	// versionPrefix holds versions at their commit timestamp and locks at their start timestamp.
 	versionPrefix = 0x11
@@ -28,6 +28,8 @@ const (
 const (
 	markerLocked     = 'L'
 	markerRolledBack = 'R'
+	// markerExtended is followed by the expiry of a transaction that has not locked its primary key.
+	markerExtended = 'E'
 )
 
 // ConfigurePebble sets the comparer and the filters that the key encoding needs. The order stays

@@ -190,7 +190,8 @@ func (machine *modelMachine) checkTransaction(t *rapid.T, transaction *modelTran
 	request := &pb.CheckTransactionRequest{
 		PrimaryKey: primaryKey, StartTimestamp: start, CurrentTimestamp: machine.now, IsRollbackIfMissing: rapid.Bool().Draw(t, "is_rollback_if_missing"),
 	}
-	isDecided := request.IsRollbackIfMissing || primary.findCommit(start) != 0 || slices.Contains(primary.rollbacks, start)
+	primary.extensions[start] = max(primary.extensions[start], extension.ExpiryTimestamp)
+	isDecided := request.IsRollbackIfMissing && primary.extensions[start] < machine.now || primary.findCommit(start) != 0 || slices.Contains(primary.rollbacks, start)
 	if primary.isLockedBy(start) {
 		primary.lock.expiryTimestamp = max(primary.lock.expiryTimestamp, extension.ExpiryTimestamp)
 		isDecided = primary.lock.expiryTimestamp < machine.now

@@ -19,6 +19,8 @@ type referenceKey struct {
 	base, lock *referenceWrite
 	versions   []referenceWrite
 	rollbacks  []uint64
+	// extensions holds, by start timestamp, the expiries of transactions that have not locked the key.
+	extensions map[uint64]uint64
 }
 
 // reference is Percolator on maps. It has no ranges and collects no garbage.
@@ -26,7 +28,7 @@ type reference map[string]*referenceKey
 
 func (model reference) getKey(key []byte) *referenceKey {
 	if model[string(key)] == nil {
-		model[string(key)] = &referenceKey{}
+		model[string(key)] = &referenceKey{extensions: map[uint64]uint64{}}
 	}
 	return model[string(key)]
 }
