@@ -2,7 +2,6 @@ package workload
 
 import (
 	"math"
-	"slices"
 	"time"
 )
 
@@ -75,25 +74,30 @@ func (statistics *Statistics) Summarize() Summary {
 
 // SampleLog keeps samples, so that any interval can be summarized afterwards. The zero value is empty.
 type SampleLog struct {
-	samples  []Sample
-	isSorted bool
+	// Growing a single slice would block the clients for long enough to show in their p99.
+	chunks [][]Sample
 }
+
+const sampleChunkLength = 1024
 
 // Add records a sample.
 func (log *SampleLog) Add(sample Sample) {
-	log.samples, log.isSorted = append(log.samples, sample), false
+	if len(log.chunks) == 0 || len(log.chunks[len(log.chunks)-1]) == sampleChunkLength {
+		log.chunks = append(log.chunks, make([]Sample, 0, sampleChunkLength))
+	}
+	last := &log.chunks[len(log.chunks)-1]
+	*last = append(*last, sample)
 }
 
 // Summarize describes the operations scheduled in [start, end).
 func (log *SampleLog) Summarize(start, end time.Time) Summary {
-	if !log.isSorted {
-		slices.SortFunc(log.samples, func(left, right Sample) int { return left.ScheduledAt.Compare(right.ScheduledAt) })
-		log.isSorted = true
-	}
-	index, _ := slices.BinarySearchFunc(log.samples, start, func(sample Sample, start time.Time) int { return sample.ScheduledAt.Compare(start) })
 	var statistics Statistics
-	for ; index < len(log.samples) && log.samples[index].ScheduledAt.Before(end); index++ {
-		statistics.Add(log.samples[index])
+	for _, chunk := range log.chunks {
+		for _, sample := range chunk {
+			if !sample.ScheduledAt.Before(start) && sample.ScheduledAt.Before(end) {
+				statistics.Add(sample)
+			}
+		}
 	}
 	return statistics.Summarize()
 }
