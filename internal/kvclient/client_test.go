@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -95,6 +96,33 @@ func TestScanBlocksRequestsFewRowsBeyondItsLimit(t *testing.T) {
 	cluster := newFakeCluster(1, 50)
 	scanAll(t, New(concurrency.System, cluster), 300)
 	require.LessOrEqual(t, cluster.servedRowCount, fakeRowCount*21/20)
+}
+
+// slowDisk advances a clock by one second for each range that the stores are asked to read.
+type slowDisk struct {
+	*fakeCluster
+	concurrency.Runtime
+	requestedRangeCount atomic.Int64
+}
+
+func (disk *slowDisk) Now() time.Time { return time.Unix(disk.requestedRangeCount.Load(), 0) }
+
+func (disk *slowDisk) ScanBlocks(ctx context.Context, storeID uint64, request *pb.ScanBlocksRequest, idleTimeout time.Duration, onResponse func(*pb.ScanBlocksResponse) error) error {
+	disk.requestedRangeCount.Add(int64(len(request.Spans)))
+	return disk.fakeCluster.ScanBlocks(ctx, storeID, request, idleTimeout, onResponse)
+}
+
+func TestScanBlocksWithDurationDiscardsNoRange(t *testing.T) {
+	const rangeCount = 50
+	disk := &slowDisk{fakeCluster: newFakeCluster(1, rangeCount), Runtime: concurrency.System}
+	client, callCount := New(disk, disk), 0
+	for span := keys.MakeKeyspaceSpan(fakeKeyspaceID); !span.IsEmpty(); callCount++ {
+		var err error
+		span.StartKey, err = client.ScanBlocks(t.Context(), ScanOptions{Span: span, Duration: 8 * time.Second}, func(*pb.ScanChunk) error { return nil })
+		require.NoError(t, err)
+	}
+	require.EqualValues(t, rangeCount, disk.requestedRangeCount.Load())
+	require.Equal(t, 6, callCount)
 }
 
 // firstEstimateCluster has a directory that knows the size of only the first range, as after a load.

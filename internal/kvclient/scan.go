@@ -18,6 +18,11 @@ const (
 	windowRowCount      = 1 << 20
 	maxWindowRangeCount = 1024
 	windowGrowthFactor  = 8
+	// Stores read all ranges of a window at once, and a scan that ends within one discards that work.
+	// So a window is sized to take windowDurationShare of ScanOptions.Duration, and is interrupted
+	// only after maxDurationFactor times that duration.
+	windowDurationShare = 0.5
+	maxDurationFactor   = 2.5
 	// maxBufferedBytes limits the chunks that were received ahead of the callback.
 	maxBufferedBytes = 4 << 20
 )
@@ -33,6 +38,8 @@ type ScanOptions struct {
 	FieldIndexes []uint32
 	// RowLimit is the maximum number of rows to deliver. 0 = no limit.
 	RowLimit uint64
+	// Duration is the time after which the scan ends, usually at the end of its window. 0 = no limit.
+	Duration time.Duration
 	// JobID attributes the rows to a build. 0 for other readers.
 	JobID        uint64
 	IsLeaderOnly bool
@@ -42,17 +49,19 @@ type ScanOptions struct {
 // prefix of the span, and resolves locks. onChunk owns the chunk, which may have no rows.
 //
 // Whatever err is, onChunk has accepted exactly the rows of [Span.StartKey, reachedKey). Without an
-// error, reachedKey is Span.EndKey unless RowLimit or ErrStopScan ended the scan.
+// error, reachedKey is Span.EndKey unless RowLimit, Duration or ErrStopScan ended the scan.
 func (client *Client) ScanBlocks(ctx context.Context, options ScanOptions, onChunk func(*pb.ScanChunk) error) (reachedKey []byte, err error) {
 	scan := &blockScan{
 		client: client, options: options, onChunk: onChunk, condition: concurrency.NewCondition(client.runtime),
-		reachedKey: options.Span.StartKey, remainingRowCount: options.RowLimit, rangeCountLimit: 1,
+		reachedKey: options.Span.StartKey, remainingRowCount: options.RowLimit, rangeCountLimit: 1, startTime: client.runtime.Now(),
 	}
 	if options.RowLimit == 0 {
 		scan.remainingRowCount = math.MaxUint64
 	}
 	for err == nil && scan.remainingRowCount > 0 && bytes.Compare(scan.reachedKey, options.Span.EndKey) < 0 {
-		err = scan.readWindow(ctx)
+		if err = scan.readWindow(ctx); scan.hasRunFor(1) {
+			break
+		}
 	}
 	if errors.Is(err, ErrStopScan) {
 		err = nil
@@ -66,6 +75,7 @@ type blockScan struct {
 	onChunk           func(*pb.ScanChunk) error
 	remainingRowCount uint64
 	rangeCountLimit   int
+	startTime         time.Time
 
 	// condition guards the fields below.
 	condition  *concurrency.Condition
@@ -81,34 +91,44 @@ type blockScan struct {
 	windowErr     error
 }
 
+// hasRunFor reports whether factor times the scan's Duration has passed, or the clock has jumped backwards.
+func (scan *blockScan) hasRunFor(factor float64) bool {
+	return scan.options.Duration > 0 && !isRecent(scan.client.runtime.Now(), scan.startTime, time.Duration(factor*float64(scan.options.Duration)))
+}
+
+// resizeWindow chooses the size of the next window from the time that rangeCount ranges took.
+func (scan *blockScan) resizeWindow(rangeCount int, duration time.Duration) {
+	limit := float64(min(scan.rangeCountLimit*windowGrowthFactor, maxWindowRangeCount))
+	if scan.options.Duration > 0 && duration > 0 {
+		limit = min(limit, math.Ceil(float64(rangeCount)*windowDurationShare*float64(scan.options.Duration)/float64(duration)))
+	}
+	scan.rangeCountLimit = int(limit)
+}
+
 // selectWindow returns the next ranges that are expected to hold no more rows than are needed,
 // because rows requested beyond the limit are served and then discarded.
-func (scan *blockScan) selectWindow(ctx context.Context) (*pb.Span, error) {
-	window := &pb.Span{StartKey: scan.reachedKey, EndKey: scan.reachedKey}
+func (scan *blockScan) selectWindow(ctx context.Context) (window *pb.Span, wholeRangeCount int, err error) {
+	window = &pb.Span{StartKey: scan.reachedKey, EndKey: scan.reachedKey}
 	var expectedRowCount uint64
-	startsWithinRange := false
 	for rangeCount := 0; rangeCount < scan.rangeCountLimit && bytes.Compare(window.EndKey, scan.options.Span.EndKey) < 0; rangeCount++ {
 		current, err := scan.client.locateRange(ctx, routingKey{key: window.EndKey, prefetchEndKey: scan.options.Span.EndKey}, spanLookupLimit)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		expectedRowCount += max(current.rowCount, scan.rangeRowCount)
-		if rangeCount == 0 {
-			startsWithinRange = !bytes.Equal(current.startKey, window.StartKey)
-		} else if expectedRowCount > min(scan.remainingRowCount, windowRowCount) {
+		if rangeCount > 0 && expectedRowCount > min(scan.remainingRowCount, windowRowCount) {
 			break
+		}
+		if bytes.Equal(current.startKey, window.EndKey) {
+			wholeRangeCount++
 		}
 		window.EndKey = current.clipSpan(scan.options.Span).EndKey
 	}
-	// A part of a range says nothing about the size of the next ranges.
-	if !startsWithinRange {
-		scan.rangeCountLimit = min(scan.rangeCountLimit*windowGrowthFactor, maxWindowRangeCount)
-	}
-	return window, nil
+	return window, wholeRangeCount, nil
 }
 
 func (scan *blockScan) readWindow(ctx context.Context) error {
-	window, err := scan.selectWindow(ctx)
+	window, wholeRangeCount, err := scan.selectWindow(ctx)
 	if err != nil {
 		return err
 	}
@@ -137,7 +157,12 @@ func (scan *blockScan) readWindow(ctx context.Context) error {
 		defer scan.condition.Unlock()
 		_ = scan.condition.WaitUntil(context.WithoutCancel(ctx), func() bool { return scan.isWindowDone })
 	}()
-	return scan.deliverChunks(ctx, window)
+	startTime := scan.client.runtime.Now()
+	// A part of a range says nothing about the size of the next ranges.
+	if err = scan.deliverChunks(ctx, window); wholeRangeCount > 0 {
+		scan.resizeWindow(wholeRangeCount, scan.client.runtime.Now().Sub(startTime))
+	}
+	return err
 }
 
 func (scan *blockScan) deliverChunks(ctx context.Context, window *pb.Span) error {
@@ -160,7 +185,7 @@ func (scan *blockScan) deliverChunks(ctx context.Context, window *pb.Span) error
 		scan.bufferedBytes -= sizeBytes
 		scan.condition.Broadcast()
 		scan.condition.Unlock()
-		if err != nil {
+		if err != nil || scan.hasRunFor(maxDurationFactor) {
 			return err
 		}
 	}

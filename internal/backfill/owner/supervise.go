@@ -17,7 +17,7 @@ import (
 
 const (
 	supervisionInterval = time.Second
-	// stallTimeout is three times the longest interval between checkpoints.
+	// stallTimeout is half again the longest interval between checkpoints.
 	stallTimeout = 30 * time.Second
 	// A job that a full disk paused is resumed once no disk is full, and otherwise tried again
 	// periodically, because the replicas may have moved.

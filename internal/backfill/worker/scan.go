@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"time"
 
 	"rangefill/internal/backfill/entries"
 	"rangefill/internal/backfill/queue"
@@ -80,6 +81,7 @@ func (task *execution) readRows(ctx context.Context, encoder *entries.Encoder) (
 			return nil, 0, err
 		}
 		options := kvclient.ScanOptions{Span: span, Timestamp: timestamp, FieldIndexes: encoder.GetFieldIndexes(), RowLimit: grant, JobID: task.id.jobID}
+		options.Duration = max(task.checkpointInterval-worker.Runtime.Now().Sub(task.checkpointStart), time.Millisecond)
 		reachedKey, err := worker.KV.ScanBlocks(ctx, options, func(chunk *pb.ScanChunk) error {
 			chunkRowCount, err := task.encodeChunk(encoder, chunk)
 			if err != nil {
@@ -87,7 +89,7 @@ func (task *execution) readRows(ctx context.Context, encoder *entries.Encoder) (
 			}
 			rowCount += chunkRowCount
 			grant -= chunkRowCount
-			if isFull() || task.isCheckpointDue() {
+			if isFull() {
 				return kvclient.ErrStopScan
 			}
 			return nil
