@@ -18,9 +18,9 @@ const (
 	// stream at a round trip of 2 ms.
 	streamWindowBytes     = 2 << 20
 	connectionWindowBytes = 32 << 20
-	// Write buffers are pooled; each connection keeps its read buffer.
+	// Write buffers are pooled. TLS holds a whole record, so a read buffer would only add a copy.
 	writeBufferBytes = 256 << 10
-	readBufferBytes  = 32 << 10
+	readBufferBytes  = 0
 )
 
 // GetServerOptions returns the options of NewServer without TLS, for a server whose listener
