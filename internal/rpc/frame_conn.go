@@ -256,6 +256,7 @@ func (connection *FrameConn) Close(cause error) {
 // reads the socket again. It closes the connection and returns the cause.
 func (connection *FrameConn) Receive(onFrame func(body []byte) error, onDrained func()) error {
 	reader := &frameSource{connection: connection, onDrained: onDrained}
+	connection.secure.records.beforeRead = reader.reportDrained
 	err := decodeFrames(bufio.NewReaderSize(reader, frameReadBytes), MaxMessageBytes, func(header uint32, body []byte) error {
 		switch header {
 		case pingHeader:
@@ -290,7 +291,6 @@ func (source *frameSource) reportDrained() {
 }
 
 func (source *frameSource) Read(buffer []byte) (int, error) {
-	source.reportDrained()
 	connection := source.connection
 	count, err := connection.secure.Read(buffer)
 	if connection.isClient {

@@ -124,6 +124,15 @@ type recordWriter struct {
 	net.Conn
 	mutex sync.Mutex
 	batch *[]byte
+	// beforeRead, if set, is called when TLS has no complete record left. It belongs to the reader.
+	beforeRead func()
+}
+
+func (writer *recordWriter) Read(buffer []byte) (int, error) {
+	if writer.beforeRead != nil {
+		writer.beforeRead()
+	}
+	return writer.Conn.Read(buffer)
 }
 
 func (writer *recordWriter) Write(record []byte) (int, error) {

@@ -135,10 +135,10 @@ func (transport *Transport) ReceiveBatches(_ context.Context, connection *rpc.Fr
 		batch := new(pb.RaftBatch)
 		err := batch.UnmarshalVT(frame)
 		if err == nil {
-			transport.manager.DeliverBatch(batch)
+			transport.manager.QueueBatch(batch)
 		}
 		return err
-	}, nil)
+	}, transport.manager.ProcessEvents)
 }
 
 // InstallSnapshot implements pb.RaftServer.

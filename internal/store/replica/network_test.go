@@ -47,7 +47,8 @@ func (transport testTransport) Send(batch *pb.RaftBatch) {
 	batch = batch.CloneVT()
 	deliverBatch := func() {
 		if target := transport.cluster.getProcess(batch.ToStoreId); target != nil {
-			target.manager.DeliverBatch(batch.CloneVT())
+			target.manager.QueueBatch(batch.CloneVT())
+			target.manager.ProcessEvents()
 		}
 	}
 	if network.drawFault() {

@@ -209,8 +209,8 @@ func (manager *Manager) UpdateStores(stores []*pb.StoreAddress) {
 	})
 }
 
-// DeliverBatch accepts a batch from another store, keeps it, and calls ProcessEvents.
-func (manager *Manager) DeliverBatch(batch *pb.RaftBatch) {
+// QueueBatch accepts a batch from another store and keeps it. The caller then calls ProcessEvents.
+func (manager *Manager) QueueBatch(batch *pb.RaftBatch) {
 	if batch.ToStoreId != manager.config.StoreID || manager.isDiskStalled.Load() ||
 		manager.pendingBatchCount.Load() >= maxPendingBatchCount {
 		return
@@ -220,7 +220,6 @@ func (manager *Manager) DeliverBatch(batch *pb.RaftBatch) {
 		manager.pendingBatchCount.Add(-1)
 		manager.handleBatch(batch)
 	})
-	manager.ProcessEvents()
 }
 
 func (manager *Manager) handleBatch(batch *pb.RaftBatch) {

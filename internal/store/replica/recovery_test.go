@@ -261,7 +261,9 @@ func TestDelayedBatchOfEndedSessionDoesNotSilenceStore(t *testing.T) {
 	cluster.requireConsistency()
 	cluster.crashStore(3)
 	for _, delayed := range []link{{1, 2}, {2, 1}} {
-		cluster.getProcess(delayed.toStoreID).manager.DeliverBatch(&pb.RaftBatch{FromStoreId: delayed.fromStoreID, ToStoreId: delayed.toStoreID, SessionId: 2})
+		manager := cluster.getProcess(delayed.toStoreID).manager
+		manager.QueueBatch(&pb.RaftBatch{FromStoreId: delayed.fromStoreID, ToStoreId: delayed.toStoreID, SessionId: 2})
+		manager.ProcessEvents()
 	}
 	cluster.incrementCounter(key)
 }
