@@ -14,6 +14,9 @@ const (
 	valueOverheadBytes = 32
 )
 
+// maxBlockRowCount is the most rows whose values are allocated at once.
+const maxBlockRowCount = 64
+
 // resultWriter converts one statement's result to the protocol's form and sends it in batches.
 type resultWriter struct {
 	send    func(*sqltypes.Result) error
@@ -22,6 +25,11 @@ type resultWriter struct {
 	// batchBytes approximates the memory of batch.
 	batchBytes int
 	isFlushed  bool
+	// values and text are the unused ends of blocks that the rows of batch share.
+	values []sqltypes.Value
+	text   []byte
+	// scratch is where the engine prints a value.
+	scratch [64]byte
 }
 
 // WriteOK has no effect on a result that has columns.
@@ -40,16 +48,22 @@ func (writer *resultWriter) StartRows(ctx *sql.Context, columns sql.Schema) {
 }
 
 func (writer *resultWriter) WriteRow(ctx *sql.Context, row sql.Row) error {
-	values := make([]sqltypes.Value, len(writer.columns))
+	columnCount := len(writer.columns)
+	if len(writer.values) < columnCount {
+		writer.values = make([]sqltypes.Value, columnCount*min(len(writer.batch.Rows)+1, maxBlockRowCount))
+	}
+	values := writer.values[:columnCount:columnCount]
+	writer.values = writer.values[columnCount:]
 	for position, column := range writer.columns {
 		if row[position] == nil {
 			continue
 		}
-		var err error
-		if values[position], err = column.Type.SQL(ctx, nil, row[position]); err != nil {
+		value, err := column.Type.SQL(ctx, writer.scratch[:0], row[position])
+		if err != nil {
 			return err
 		}
-		writer.batchBytes += values[position].Len()
+		values[position] = writer.copyFromScratch(value)
+		writer.batchBytes += value.Len()
 	}
 	writer.batch.Rows = append(writer.batch.Rows, values)
 	if writer.batchBytes += valueOverheadBytes * len(values); writer.batchBytes < flushBytes {
@@ -59,6 +73,20 @@ func (writer *resultWriter) WriteRow(ctx *sql.Context, row sql.Row) error {
 	flushed := writer.batch
 	writer.batch.Rows, writer.batchBytes, writer.isFlushed = nil, 0, true
 	return writer.send(&flushed)
+}
+
+// copyFromScratch returns value in memory that the next value does not overwrite.
+func (writer *resultWriter) copyFromScratch(value sqltypes.Value) sqltypes.Value {
+	length := value.Len()
+	if length == 0 || length > len(writer.scratch) {
+		return value
+	}
+	if len(writer.text) < length {
+		writer.text = make([]byte, len(writer.scratch)*min(len(writer.batch.Rows)+1, maxBlockRowCount))
+	}
+	text := writer.text[:length:length]
+	writer.text = writer.text[copy(text, value.Raw()):]
+	return sqltypes.MakeTrusted(value.Type(), text)
 }
 
 func (writer *resultWriter) Reset() bool {
