@@ -3,7 +3,9 @@ package gateway_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -26,6 +28,7 @@ var protocolTests = map[string]func(*fixture){
 	"idle_transaction":    testIdleTransactionIsRolledBack,
 	"unknown_outcome":     testUnknownOutcomeClosesConnection,
 	"killed_query":        testKillQuery,
+	"listing_during_ddl":  testListingDuringDDL,
 	"hot_rows":            testHotRows,
 	"large_results":       testLargeResults,
 	"multi_statements":    testMultiStatements,
@@ -163,6 +166,24 @@ func testKillQuery(fixture *fixture) {
 	killQuery()
 	require.EqualValues(fixture, 1317, sqlclient.GetErrorNumber(sleeper.Wait()))
 	require.Equal(fixture, "0", fixture.query("SELECT SLEEP(0.01)"))
+}
+
+// testListingDuringDDL checks that a table that vanishes while information_schema is read causes no error.
+func testListingDuringDDL(fixture *fixture) {
+	pool := fixture.openPool(1)
+	changer, ctx := errgroup.WithContext(fixture.Context())
+	changer.Go(func() (err error) {
+		for _, statement := range slices.Repeat([]string{"CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY)", "RENAME TABLE t TO u", "DROP TABLE u"}, 15) {
+			if _, err = pool.ExecContext(ctx, statement); err != nil {
+				return err
+			}
+		}
+		return io.EOF
+	})
+	for ctx.Err() == nil {
+		fixture.query("SELECT (SELECT COUNT(*) FROM information_schema.tables), (SELECT COUNT(*) FROM information_schema.columns)")
+	}
+	require.ErrorIs(fixture, changer.Wait(), io.EOF)
 }
 
 func testHotRows(fixture *fixture) {

@@ -72,13 +72,16 @@ func (database *database) SetCollation(*sql.Context, sql.CollationID) error {
 }
 
 func (database *database) GetTableNames(ctx *sql.Context) ([]string, error) {
-	getStatement(ctx).isListingTables = true
+	statement := getStatement(ctx)
+	if statement.listedTables == nil {
+		statement.listedTables = map[[2]string]catalog.Table{}
+	}
 	tables, err := database.cluster.Catalog.ListTables(ctx, database.Name())
 	names := make([]string, len(tables))
 	for position, table := range tables {
-		names[position] = table.Name
+		names[position], statement.listedTables[[2]string{database.Name(), table.Name}] = table.Name, table
 	}
-	return names, getStatement(ctx).recordError(err)
+	return names, statement.recordError(err)
 }
 
 func (database *database) GetTableNamesAsOf(ctx *sql.Context, _ any) ([]string, error) {
@@ -101,7 +104,10 @@ func (database *database) getTable(ctx *sql.Context, name string, options sqlpar
 	statement := getStatement(ctx)
 	var schema *Schema
 	var err error
-	if statement.IsMetadataOnly || statement.isListingTables || options.IsIndexListing {
+	if listed, isListed := statement.listedTables[[2]string{database.Name(), name}]; isListed {
+		// The engine fails if a listed table has been dropped since.
+		schema, err = database.cluster.schemas.getSchema(listed.Table)
+	} else if statement.IsMetadataOnly || statement.listedTables != nil || options.IsIndexListing {
 		getTable := selectValue(statement.AllowsCachedSchema, database.cluster.Leases.GetTable, database.cluster.Catalog.GetTable)
 		var current catalog.Table
 		if current, err = getTable(ctx, database.Name(), name); err == nil {

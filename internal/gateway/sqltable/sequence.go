@@ -217,6 +217,10 @@ func (table *Table) PeekNextAutoIncrementValue(ctx *sql.Context) (value uint64, 
 		}
 		return err
 	})
+	// information_schema describes a table that has been dropped since it was listed.
+	if errors.Is(err, catalog.ErrTableNotFound) {
+		return 0, nil
+	}
 	return value, err
 }
 

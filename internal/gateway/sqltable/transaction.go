@@ -237,9 +237,9 @@ type Statement struct {
 	permitted   []tableAccess
 	transaction *Transaction
 	isExecuting bool
-	// isListingTables is set once information_schema has begun to resolve all tables. From then on
-	// a table is leased only when its rows are used.
-	isListingTables bool
+	// listedTables is nil until information_schema begins to resolve all tables. From then on a table
+	// is leased only when its rows are used. It holds the listed versions by database and name.
+	listedTables map[[2]string]catalog.Table
 
 	editors       []*editor
 	lockedRowKeys [][]byte
