@@ -183,11 +183,12 @@ func (engine *Engine) Scan(view View, request *pb.ScanRequest) (*pb.KVResponse, 
 		rowLimit = min(rowLimit, int(request.RowLimit))
 	}
 	response := &pb.KVResponse{}
-	// A reallocation of buffer leaves the earlier pairs valid.
+	// The pairs are allocated in batches that double in size, and buffer holds the bytes of one batch.
+	var batch []pb.KeyValue
 	var buffer []byte
-	for keyCount := 0; cursor.next(); keyCount++ {
+	for keyCount, sizeBytes := 0, 0; cursor.next(); keyCount++ {
 		key := cursor.getKey()
-		if len(response.Pairs) == rowLimit || keyCount == maxScanKeyCount || len(buffer) >= maxScanBytes {
+		if len(response.Pairs) == rowLimit || keyCount == maxScanKeyCount || sizeBytes >= maxScanBytes {
 			response.RemainingSpan = makeRemainingSpan(request, key)
 			break
 		}
@@ -198,13 +199,16 @@ func (engine *Engine) Scan(view View, request *pb.ScanRequest) (*pb.KVResponse, 
 		if !cursor.hasRow() {
 			continue
 		}
+		if pairCount := len(response.Pairs); len(batch) == 0 {
+			batch = make([]pb.KeyValue, min(max(pairCount, 8), rowLimit-pairCount))
+			buffer = make([]byte, 0, min(len(batch)*(sizeBytes/max(pairCount, 1)+8), maxScanBytes-sizeBytes))
+		}
 		keyStart, valueStart := len(buffer), len(buffer)+len(key)
 		if buffer = append(buffer, key...); !request.IsKeysOnly {
 			buffer = cursor.appendValue(buffer)
 		}
-		response.Pairs = append(response.Pairs, &pb.KeyValue{
-			Key: buffer[keyStart:valueStart:valueStart], Value: buffer[valueStart:len(buffer):len(buffer)],
-		})
+		batch[0].Key, batch[0].Value = buffer[keyStart:valueStart:valueStart], buffer[valueStart:len(buffer):len(buffer)]
+		response.Pairs, batch, sizeBytes = append(response.Pairs, &batch[0]), batch[1:], sizeBytes+len(buffer)-keyStart
 	}
 	return response, cursor.getError()
 }
