@@ -277,10 +277,12 @@ func testLargeRows(t *testing.T, fixture *fixture) {
 	}
 }
 
+func acceptSnapshot(uint64) error { return nil }
+
 // runWithRetries commits the writes of write, retrying conflicts as an autocommit statement does.
 func runWithRetries(ctx context.Context, client *txn.Client, write func(*txn.Transaction) error) error {
 	for err := error(nil); ; {
-		transaction, beginErr := client.BeginRetry(ctx, err)
+		transaction, beginErr := client.BeginRetry(ctx, err, acceptSnapshot)
 		if beginErr != nil {
 			return beginErr
 		}
@@ -335,16 +337,15 @@ func testCommitGroups(t *testing.T, fixture *fixture) {
 	errStatement := errors.New("the statement failed")
 	var mutex sync.Mutex
 	var writtenValues []int
-	startTimestamps := map[uint64]bool{}
+	joinedCount := 0
 	runStatement := func(ctx context.Context, client *txn.Client, isFailing bool) error {
 		before, attemptCount := fixture.readValue("a"), 0
 		var value int
-		var startTimestamp uint64
-		var isSnapshot bool
+		var isSnapshot, hasJoined bool
 		err := runWithRetries(ctx, client, func(transaction *txn.Transaction) error {
-			isSnapshot = true
+			isSnapshot, hasJoined = true, transaction.HasWrites()
 			tuple, _, err := transaction.Get(ctx, fixture.makeKey("a"))
-			value, startTimestamp = decodeValue(tuple), transaction.GetStartTimestamp()
+			value = decodeValue(tuple)
 			err = errors.Join(err, transaction.Put(fixture.makeKey("a"), encodeValue(value+1)),
 				transaction.DeleteEntry(fixture.makeKey("f"+strconv.Itoa(value))), transaction.PutEntry(fixture.makeKey("f"+strconv.Itoa(value+1))))
 			if attemptCount++; err == nil && isFailing && attemptCount > 1 {
@@ -355,7 +356,7 @@ func testCommitGroups(t *testing.T, fixture *fixture) {
 				var entries []*pb.KeyValue
 				_, _, err = transaction.Get(ctx, fixture.makeKey("b"))
 				if err == nil {
-					entries, err = fixture.kv.Get(ctx, startTimestamp, [][]byte{fixture.makeKey("f" + strconv.Itoa(value))})
+					entries, err = fixture.kv.Get(ctx, transaction.GetStartTimestamp(), [][]byte{fixture.makeKey("f" + strconv.Itoa(value))})
 				}
 				isSnapshot = len(entries) == 1 || value == 0
 			}
@@ -372,7 +373,9 @@ func testCommitGroups(t *testing.T, fixture *fixture) {
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		writtenValues, startTimestamps[startTimestamp] = append(writtenValues, value+1), true
+		if writtenValues = append(writtenValues, value+1); hasJoined {
+			joinedCount++
+		}
 		return err
 	}
 	group, ctx := errgroup.WithContext(fixture.ctx)
@@ -393,7 +396,7 @@ func testCommitGroups(t *testing.T, fixture *fixture) {
 		require.Equal(t, index+1, value)
 	}
 	require.Equal(t, len(writtenValues), fixture.readValue("a"))
-	require.Less(t, len(startTimestamps), len(writtenValues), "no statements shared a commit")
+	require.Positive(t, joinedCount, "no statements shared a commit")
 	reader := fixture.beginTransaction()
 	defer reader.Rollback()
 	entries := reader.Scan(&pb.Span{StartKey: fixture.makeKey("f"), EndKey: fixture.makeKey("g")}, txn.ScanOptions{})
@@ -456,19 +459,20 @@ func testFailedGroup(t *testing.T, fixture *fixture) {
 			loser.MarkRetryable()
 			conflicts = append(conflicts, loser.Commit(ctx, nil))
 		}
-		first, err := client.BeginRetry(ctx, conflicts[0])
+		first, err := client.BeginRetry(ctx, conflicts[0], acceptSnapshot)
 		require.NoError(t, err)
 		first.MarkRetryable()
 		require.NoError(t, first.Put(fixture.makeKey("a"), encodeValue(3)))
 		firstResult := make(chan error, 1)
 		time.AfterFunc(20*time.Millisecond, func() { firstResult <- first.Commit(ctx, nil) })
 
-		last, err := client.BeginRetry(ctx, conflicts[1])
+		last, err := client.BeginRetry(ctx, conflicts[1], acceptSnapshot)
 		require.NoError(t, err)
+		hasJoined = last.HasWrites()
 		require.NoError(t, last.Insert(fixture.makeKey("b"), encodeValue(3)))
 		err = last.Commit(ctx, nil)
 		firstErr := <-firstResult
-		if hasJoined = last.GetStartTimestamp() == first.GetStartTimestamp(); hasJoined {
+		if hasJoined {
 			require.ErrorAs(t, firstErr, new(*txn.ConflictError))
 			require.ErrorAs(t, err, new(*txn.ConflictError))
 		}

@@ -44,17 +44,17 @@ func (transaction *Transaction) Commit(ctx context.Context, checkTimestamp func(
 	if !wasRunning {
 		return ErrFinished
 	}
+	defer transaction.releaseSnapshot()
 	if transaction.group != nil && !transaction.hasReadNoOtherKey(transaction.retry.RowKeys[0]) {
 		return transaction.leaveGroup()
 	}
-	var err error
-	if writes.sizeBytes > 0 {
-		err = transaction.finishWrites(ctx, writes, checkTimestamp)
-		commitCounter.WithLabelValues(getOutcomeLabel(err)).Inc()
-	} else {
-		err = transaction.confirmSnapshot(ctx)
+	if writes.sizeBytes == 0 {
+		// Statements that match no row must not wait for each other's snapshots.
+		transaction.releaseKeys(writes)
+		return transaction.confirmSnapshot(ctx)
 	}
-	transaction.releaseResources(err == nil)
+	err := transaction.finishWrites(ctx, writes, checkTimestamp)
+	commitCounter.WithLabelValues(getOutcomeLabel(err)).Inc()
 	return err
 }
 
@@ -137,6 +137,7 @@ func (commit *committer) runProtocol(ctx context.Context, checkTimestamp func(ui
 		}
 	}
 	if !errors.Is(err, ErrOutcomeUnknown) {
+		commit.transaction.commitTimestamp = commitTimestamp
 		commit.startCleanup(ctx, commitTimestamp)
 	}
 	return err

@@ -14,13 +14,13 @@ import (
 
 const (
 	maxRetryKeyCount = 16
-	// maxGroupDuration limits the execution time of a groupable transaction, and how long a group accepts members.
+	// maxGroupDuration limits how long a group accepts members, from the end of its first one.
 	maxGroupDuration = 250 * time.Millisecond
 	maxGroupBytes    = 32 << 20
 )
 
 // commitGroup merges queued retries of one hot row into one transaction. Its members run one after
-// another at the same snapshot, each on top of its predecessor's writes, and the last one commits
+// another on the same snapshot or speculative read, each on top of its predecessor's writes, and the last one commits
 // them all. No member returns from Commit or Abort before that, so the group is equivalent to a serial
 // execution of its members at its commit timestamp.
 //
@@ -30,8 +30,9 @@ const (
 //
 // Only the newest member accesses the fields until finished is set.
 type commitGroup struct {
-	startTimestamp uint64
-	beginTime      time.Time
+	creationTime time.Time
+	// predecessor is the member that passed the key last. It does not change until finished is set.
+	predecessor *Transaction
 	// inherited holds the writes of the earlier members, and checks their timestamp checks.
 	inherited Savepoint
 	checks    []func(uint64) error
@@ -40,14 +41,30 @@ type commitGroup struct {
 	err      error
 }
 
-// finishWrites commits writes, or has a later member of the transaction's group commit them.
+// joinGroup starts a member with its predecessor's writes, and with its snapshot or speculative read.
+func (client *Client) joinGroup(group *commitGroup, checkSnapshot func(uint64) error) *Transaction {
+	transaction, predecessor := client.newTransaction(), group.predecessor
+	transaction.group, transaction.beginTime = group, predecessor.beginTime
+	if predecessor.speculation == nil {
+		transaction.setStartTimestamp(predecessor.startTimestamp)
+	} else {
+		state := *predecessor.speculation
+		state.checkSnapshot = checkSnapshot
+		transaction.startTimestamp, transaction.speculation = predecessor.startTimestamp, &state
+	}
+	transaction.RollbackTo(group.inherited)
+	return transaction
+}
+
+// finishWrites commits writes, or has a later member of the transaction's group commit them, and
+// releases the transaction's keys.
 func (transaction *Transaction) finishWrites(ctx context.Context, writes Savepoint, checkTimestamp func(uint64) error) error {
 	client, group := transaction.client, transaction.group
-	transaction.rowSnapshot = nil
+	defer transaction.releaseKeys(writes)
 	plan := transaction.planRetry(writes.writes)
 	canPass := plan.IsGroupable && len(transaction.retry.RowKeys) == 1 && bytes.Equal(plan.RowKeys[0], transaction.retry.RowKeys[0]) && writes.sizeBytes < maxGroupBytes
 	if group == nil && canPass {
-		group = &commitGroup{startTimestamp: transaction.startTimestamp, beginTime: transaction.beginTime, finished: client.runtime.NewEvent()}
+		group = &commitGroup{creationTime: client.runtime.Now(), finished: client.runtime.NewEvent()}
 	}
 	if group == nil {
 		return attachRetryPlan(transaction.commitWrites(ctx, writes.writes, checkTimestamp), plan)
@@ -55,7 +72,8 @@ func (transaction *Transaction) finishWrites(ctx context.Context, writes Savepoi
 	if group.inherited = writes; checkTimestamp != nil {
 		group.checks = append(group.checks, checkTimestamp)
 	}
-	if canPass && client.queues.passKey(plan.RowKeys[0], group) {
+	group.predecessor = transaction
+	if canPass && client.runtime.Now().Sub(group.creationTime) < maxGroupDuration && client.queues.passKey(plan.RowKeys[0], group) {
 		transaction.retry.RowKeys = nil
 		_ = group.finished.Wait(context.WithoutCancel(ctx))
 		return group.getMemberError(plan)
@@ -85,7 +103,6 @@ func (transaction *Transaction) leaveGroup() error {
 	plan := transaction.retry
 	plan.IsGroupable = transaction.hasReadNoOtherKey(plan.RowKeys[0])
 	err := transaction.finishWrites(context.Background(), transaction.group.inherited, nil)
-	transaction.releaseResources(err == nil)
 	if err == nil && plan.IsGroupable {
 		return nil
 	}
@@ -121,8 +138,7 @@ func (transaction *Transaction) planRetry(writes *btree.BTreeG[write]) retryPlan
 	})
 	// A transaction that only locks a row returns rows before it commits, and the failure of an
 	// insert could not be attributed to one member.
-	age := transaction.client.runtime.Now().Sub(transaction.beginTime)
-	plan.IsGroupable = transaction.isRetryable && len(plan.RowKeys) == 1 && age < maxGroupDuration && transaction.hasReadNoOtherKey(lastRow.key) &&
+	plan.IsGroupable = transaction.isRetryable && len(plan.RowKeys) == 1 && transaction.hasReadNoOtherKey(lastRow.key) &&
 		lastRow.operation != pb.Operation_OPERATION_LOCK && !lastRow.isExpectedAbsent
 	return plan
 }

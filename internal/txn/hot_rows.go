@@ -55,7 +55,7 @@ func (rows *HotRows) SetHot(rowKey []byte, isHot bool) {
 type Contention struct {
 	// RowKeys ascend.
 	RowKeys [][]byte
-	// IsGroupable marks a short transaction that changes the row RowKeys[0], and reads or writes no other.
+	// IsGroupable marks a transaction that changes the row RowKeys[0], and reads or writes no other.
 	IsGroupable bool
 }
 

@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// After maxConsecutiveCommitCount commits, a queue pauses for the time that one takes. It starts its
-	// next transaction first, and would otherwise always win against writers that do not queue here.
-	maxConsecutiveCommitCount = 16
-	maxYieldDuration          = 40 * time.Millisecond
+	// After maxConsecutiveCommitCount commits, a queue pauses for twice the time that one takes. It
+	// starts its next transaction first, and would otherwise always win against writers that do not queue here.
+	maxConsecutiveCommitCount = 32
+	maxYieldDuration          = 50 * time.Millisecond
 )
 
 // retryPlan says how to repeat a transaction after a conflict.
@@ -29,8 +29,8 @@ type retryPlan struct {
 type grant struct {
 	// group is joined by the waiter.
 	group *commitGroup
-	// snapshot saves the waiter a timestamp and a read.
-	snapshot *rowSnapshot
+	// row saves the waiter a read.
+	row *knownRow
 }
 
 type keyWaiter struct {
@@ -44,7 +44,7 @@ type keyQueue struct {
 	waiters                []*keyWaiter
 	consecutiveCommitCount int
 	acquireTime            time.Time
-	// holdDuration is how long the last holder held the key.
+	// holdDuration is how long the last holder that committed held the key.
 	holdDuration time.Duration
 }
 
@@ -92,7 +92,7 @@ func (set *keyQueues) acquireKey(ctx context.Context, key []byte, plan retryPlan
 	set.hotRows.SetHot(key, true)
 	err := waiter.granted.Wait(ctx)
 	set.mutex.Lock()
-	if waiter.grant != (grant{}) {
+	if waiter.grant.group != nil {
 		// A group depends on this member even if ctx has ended.
 		set.mutex.Unlock()
 		return waiter.grant, nil
@@ -104,22 +104,22 @@ func (set *keyQueues) acquireKey(ctx context.Context, key []byte, plan retryPlan
 	}
 	var yieldDuration time.Duration
 	if queue.consecutiveCommitCount >= maxConsecutiveCommitCount {
-		queue.consecutiveCommitCount, yieldDuration = 0, min(queue.holdDuration, maxYieldDuration)
+		queue.consecutiveCommitCount, yieldDuration = 0, min(2*queue.holdDuration, maxYieldDuration)
 	}
 	queue.acquireTime = set.runtime.Now().Add(yieldDuration)
 	set.mutex.Unlock()
 	if err == nil && yieldDuration > 0 {
+		waiter.grant.row = nil
 		err = concurrency.Sleep(ctx, set.runtime, yieldDuration)
 	}
 	if err != nil {
 		set.releaseKeys([][]byte{key}, false, nil)
 	}
-	return grant{}, err
+	return waiter.grant, err
 }
 
-// releaseKeys gives each key to its next waiter. unusedSnapshot, if not nil, is that of a holder of
-// one key who wrote nothing.
-func (set *keyQueues) releaseKeys(heldKeys [][]byte, hasCommitted bool, unusedSnapshot *rowSnapshot) {
+// releaseKeys gives each key to its next waiter. row, if not nil, describes the only key.
+func (set *keyQueues) releaseKeys(heldKeys [][]byte, hasCommitted bool, row *knownRow) {
 	if len(heldKeys) == 0 {
 		return
 	}
@@ -133,12 +133,12 @@ func (set *keyQueues) releaseKeys(heldKeys [][]byte, hasCommitted bool, unusedSn
 		}
 		next := queue.waiters[0]
 		queue.waiters = queue.waiters[1:]
-		if unusedSnapshot != nil && next.plan.IsGroupable && next.plan.sequence <= unusedSnapshot.lastSequence {
-			next.grant.snapshot = unusedSnapshot
-		} else if queue.consecutiveCommitCount++; !hasCommitted || unusedSnapshot != nil {
+		if next.grant.row = row; hasCommitted {
+			queue.consecutiveCommitCount++
+			queue.holdDuration = set.runtime.Now().Sub(queue.acquireTime)
+		} else if row == nil {
 			queue.consecutiveCommitCount = 0
 		}
-		queue.holdDuration = set.runtime.Now().Sub(queue.acquireTime)
 		next.granted.Set()
 	}
 }

@@ -44,13 +44,13 @@ func (buffered write) getSizeBytes() int {
 type Transaction struct {
 	client         *Client
 	startTimestamp uint64
-	beginTime      time.Time
+	// commitTimestamp is set once this transaction, and not a later member of its group, has committed.
+	commitTimestamp uint64
+	beginTime       time.Time
 	// retry is the plan of BeginRetry. The transaction holds its keys.
 	retry retryPlan
 	// group is set if the transaction has inherited the writes of earlier members.
-	group *commitGroup
-	// rowSnapshot is set for a groupable retry outside a group, until it commits writes.
-	rowSnapshot *rowSnapshot
+	group       *commitGroup
 	isRetryable bool
 	// extendedPrimaryKey is set while the transaction's locks need extension.
 	extendedPrimaryKey atomic.Pointer[[]byte]
@@ -265,13 +265,9 @@ func (transaction *Transaction) readKeys(ctx context.Context, sortedKeys [][]byt
 		transaction.hasOtherReads = true
 	}
 	transaction.mutex.Unlock()
-	if len(sortedKeys) == 1 {
-		return transaction.readRow(sortedKeys[0], func() ([]*pb.KeyValue, error) { return transaction.fetchKeys(ctx, sortedKeys) })
+	if err := transaction.checkHotRow(sortedKeys); err != nil {
+		return nil, err
 	}
-	return transaction.fetchKeys(ctx, sortedKeys)
-}
-
-func (transaction *Transaction) fetchKeys(ctx context.Context, sortedKeys [][]byte) ([]*pb.KeyValue, error) {
 	ctx, cancel := transaction.client.runtime.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	if pairs, isRead, err := transaction.readSpeculatively(ctx, sortedKeys); isRead || err != nil {
@@ -302,12 +298,11 @@ func (transaction *Transaction) markFinished() (Savepoint, bool) {
 	return writes, !wasFinished
 }
 
-func (transaction *Transaction) releaseResources(hasCommitted bool) {
+func (transaction *Transaction) releaseSnapshot() {
 	client := transaction.client
 	client.mutex.Lock()
+	defer client.mutex.Unlock()
 	delete(client.active, transaction)
-	client.mutex.Unlock()
-	client.queues.releaseKeys(transaction.retry.RowKeys, hasCommitted, transaction.rowSnapshot)
 }
 
 // Rollback discards the writes and releases the snapshot. After Commit it has no effect.
@@ -321,12 +316,13 @@ func (transaction *Transaction) Abort(cause error) error {
 	if _, wasRunning := transaction.markFinished(); !wasRunning {
 		return cause
 	}
+	defer transaction.releaseSnapshot()
 	if transaction.group != nil {
 		return cmp.Or(transaction.leaveGroup(), cause)
 	}
+	transaction.releaseKeys(Savepoint{})
 	if _, isConflict := errors.AsType[*ConflictError](cause); cause != nil && !isConflict && !errors.Is(cause, context.Canceled) {
 		cause = cmp.Or(transaction.confirmSnapshot(context.Background()), cause)
 	}
-	transaction.releaseResources(false)
 	return cause
 }

@@ -89,7 +89,7 @@ func (transaction *Transaction) Start(ctx context.Context) (_ *txn.Transaction, 
 	if isRetryable && transaction.retryCause == nil {
 		transaction.started, err = client.BeginSpeculative(ctx, transaction.checkLeases)
 	} else {
-		transaction.started, err = client.BeginRetry(ctx, transaction.retryCause)
+		transaction.started, err = client.BeginRetry(ctx, transaction.retryCause, transaction.checkLeases)
 	}
 	if err == nil && isRetryable {
 		transaction.started.MarkRetryable()
