@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"fmt"
 	"log/slog"
 	"os"
@@ -15,12 +14,12 @@ import (
 
 const defaultCacheBytes = 256 << 20
 
-func makePebbleOptions(fileSystem vfs.FS, options Options, logger *slog.Logger) *pebble.Options {
+func makePebbleOptions(fileSystem vfs.FS, blockCache *pebble.Cache, logger *slog.Logger) *pebble.Options {
 	pebbleOptions := &pebble.Options{
 		FS:                 fileSystem,
 		Logger:             pebbleLogger{logger},
 		FormatMajorVersion: pebble.FormatNewest,
-		CacheSize:          cmp.Or(options.CacheBytes, defaultCacheBytes),
+		Cache:              blockCache,
 		MemTableSize:       16 << 20,
 		// A write stall would block the event loop of every range, so both limits are generous.
 		MemTableStopWritesThreshold: 12,

@@ -23,7 +23,7 @@ func TestDatabaseWaitsForSpaceInsteadOfFailing(t *testing.T) {
 	}))
 	logger := slog.New(slog.DiscardHandler)
 	guard := newDiskSpaceGuard(fileSystem, "", logger, t.Context().Done())
-	db, err := pebble.Open("db", makePebbleOptions(guard, Options{}, logger))
+	db, err := pebble.Open("db", makePebbleOptions(guard, nil, logger))
 	require.NoError(t, err)
 
 	isFull.Store(true)

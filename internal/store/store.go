@@ -8,6 +8,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,6 +58,7 @@ type storeNode struct {
 	fileSystem  vfs.FS
 	directory   string
 	diskSpace   *diskSpaceGuard
+	blockCache  *pebble.Cache
 	db          *pebble.DB
 	identity    *identity
 	service     *dataservice.Service
@@ -123,7 +125,9 @@ func (store *storeNode) openAndServe(ctx context.Context, options Options) (err 
 		return err
 	}
 	store.diskSpace = newDiskSpaceGuard(fileSystem, store.directory, environment.Logger, ctx.Done())
-	pebbleOptions := makePebbleOptions(store.diskSpace, options, environment.Logger)
+	store.blockCache = pebble.NewCache(cmp.Or(options.CacheBytes, defaultCacheBytes))
+	defer store.blockCache.Unref()
+	pebbleOptions := makePebbleOptions(store.diskSpace, store.blockCache, environment.Logger)
 	if store.db, err = pebble.Open(fileSystem.PathJoin(store.directory, "pebble"), pebbleOptions); err != nil {
 		return fmt.Errorf("open the database in %s: %w", store.directory, err)
 	}
@@ -171,7 +175,8 @@ func (store *storeNode) serveRequests(ctx context.Context, server *grpc.Server, 
 	group, taskContext := errgroup.WithContext(taskContext)
 	heartbeat := newHeartbeatSender(store)
 	for _, runTask := range []func(context.Context) error{
-		store.manager.Run, store.service.Run, store.maintainDisk, heartbeat.sendPeriodically, heartbeat.collectReports, heartbeat.dropKeyspaces,
+		store.manager.Run, store.service.Run, store.maintainDisk, store.releaseIdleMemory,
+		heartbeat.sendPeriodically, heartbeat.collectReports, heartbeat.dropKeyspaces,
 	} {
 		group.Go(func() error { return runTask(taskContext) })
 	}

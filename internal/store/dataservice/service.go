@@ -123,6 +123,11 @@ func (service *Service) Close() error {
 	return service.files.Close()
 }
 
+// EmptyFileCache frees the memory of the open segment and run files.
+func (service *Service) EmptyFileCache() {
+	service.files.EmptyCache()
+}
+
 // SetSafePoint records the cluster's safe point, up to which ranges may collect garbage.
 func (service *Service) SetSafePoint(safePoint uint64) {
 	service.safePoint.Store(safePoint)

@@ -207,12 +207,17 @@ func (store *Store) makePath(fileName string) string {
 	return store.fileSystem.PathJoin(store.directory, fileName)
 }
 
-// Close closes the cached handles. No call may be in progress.
-func (store *Store) Close() error {
+// EmptyCache closes the cached handles that are not in use.
+func (store *Store) EmptyCache() {
 	store.mutex.Lock()
 	evicted := store.cache.evictToCapacity(0)
 	store.mutex.Unlock()
 	closeHandles(evicted)
+}
+
+// Close closes the cached handles. No call may be in progress.
+func (store *Store) Close() error {
+	store.EmptyCache()
 	if store.directoryFile == nil {
 		return nil
 	}

@@ -105,6 +105,7 @@ type Manager struct {
 
 	isDiskStalled atomic.Bool
 	isDiskFull    atomic.Bool
+	wasActive     atomic.Bool
 	leaderCount   atomic.Int64
 	// recoveringCount is the number of replicas that abstain.
 	recoveringCount atomic.Int64
@@ -224,6 +225,11 @@ func (manager *Manager) Run(ctx context.Context) error {
 // SetDiskFull makes the store refuse, or again accept, the writes and snapshots that need space.
 func (manager *Manager) SetDiskFull(isFull bool) {
 	manager.isDiskFull.Store(isFull)
+}
+
+// TakeActivityFlag reports whether the store has had a request or a log entry since the last call.
+func (manager *Manager) TakeActivityFlag() bool {
+	return manager.wasActive.Swap(false)
 }
 
 // GetRecoveringCount returns the number of replicas that abstain until they have heard from their group.

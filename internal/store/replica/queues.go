@@ -56,6 +56,7 @@ func (queues *requestQueues) hasRequests() bool {
 func (replica *replica) deferRequest(pending *request) {
 	manager := replica.manager
 	pending.replica = replica
+	manager.wasActive.Store(true)
 	switch {
 	case replica.isDestroyed:
 		pending.rejectRequest(manager.makeMissingRangeError(replica.rangeID))

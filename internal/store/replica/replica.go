@@ -295,6 +295,7 @@ func (replica *replica) appendEntries(entries []*raftpb.Entry) *syncer {
 			replica.pendingMembershipIndex = entry.GetIndex()
 		}
 	}
+	manager.wasActive.Store(true)
 	isJournaled, err := replica.log.Append(manager.batch, manager.journal, entries)
 	requireSuccess(err)
 	if replica.tracker != nil {

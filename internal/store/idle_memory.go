@@ -1,0 +1,32 @@
+package store
+
+import (
+	"context"
+	"runtime"
+	"runtime/debug"
+	"time"
+
+	"rangefill/internal/concurrency"
+)
+
+// idleMemoryInterval is the least time without a request after which a store empties its caches.
+const idleMemoryInterval = 15 * time.Second
+
+// releaseIdleMemory returns the caches and the collector's headroom to the operating system, once
+// per idle period. Both caches refill from the page cache. See journal/raft-scheduling.md.
+func (store *storeNode) releaseIdleMemory(ctx context.Context) error {
+	for isReleased := false; concurrency.WaitForTick(ctx, idleMemoryInterval) == nil; {
+		if store.manager.TakeActivityFlag() {
+			isReleased = false
+		} else if !isReleased {
+			isReleased = true
+			store.service.EmptyFileCache()
+			cancelReservation := store.blockCache.Reserve(int(store.blockCache.MaxSize()))
+			cancelReservation()
+			// A sync.Pool keeps its contents for one collection.
+			runtime.GC()
+			debug.FreeOSMemory()
+		}
+	}
+	return nil
+}
