@@ -89,8 +89,13 @@ func (queue *eventQueue) hasUnattendedEvents() bool {
 
 // ProcessEvents implements Ranges.
 func (manager *Manager) ProcessEvents() {
+	manager.runIterations(maxInlineTaskCount)
+}
+
+// runIterations runs at most maxTaskCount tasks per iteration on the caller.
+func (manager *Manager) runIterations(maxTaskCount int) {
 	for range maxInlineIterationCount {
-		if !manager.runIterationAndTasks() {
+		if !manager.runIterationAndTasks(maxTaskCount) {
 			return
 		}
 	}
@@ -100,7 +105,7 @@ func (manager *Manager) ProcessEvents() {
 }
 
 // runIterationAndTasks returns false if the queue is empty or another goroutine has the role.
-func (manager *Manager) runIterationAndTasks() (hasRun bool) {
+func (manager *Manager) runIterationAndTasks(maxTaskCount int) (hasRun bool) {
 	queue := &manager.events
 	events := queue.acquireLoop()
 	if events == nil {
@@ -111,7 +116,7 @@ func (manager *Manager) runIterationAndTasks() (hasRun bool) {
 		return false
 	}
 	var buffer [maxInlineTaskCount]func()
-	tasks := manager.takeInlineTasks(buffer[:0])
+	tasks := manager.takeInlineTasks(buffer[:0:maxTaskCount])
 	if queue.releaseLoop(events) && len(tasks) > 1 {
 		sendSignal(queue.standbySignal)
 	}
@@ -120,7 +125,8 @@ func (manager *Manager) runIterationAndTasks() (hasRun bool) {
 	return true
 }
 
-// runStandby supplies the timers, and runs the events that no other goroutine does.
+// runStandby supplies the timers, and runs the events that no other goroutine does. It runs no
+// task, because the ticks must continue to detect a hung disk.
 func (manager *Manager) runStandby() {
 	queue := &manager.events
 	tickTimer := time.NewTimer(concurrency.GetTickDelay(manager.config.TickInterval))
@@ -130,7 +136,7 @@ func (manager *Manager) runStandby() {
 	queue.addEvents(markTickDue)
 	queue.setOpen(true)
 	for {
-		manager.ProcessEvents()
+		manager.runIterations(0)
 		select {
 		case <-manager.lifetime.Done():
 			queue.setOpen(false)
@@ -161,10 +167,10 @@ type taskState struct {
 	offloadEndTick uint64
 }
 
-// takeInlineTasks appends to buffer the tasks for the caller, and hands all others to the workers.
+// takeInlineTasks fills buffer with the tasks for the caller, and hands all others to the workers.
 func (manager *Manager) takeInlineTasks(buffer []func()) []func() {
 	if manager.tick >= manager.offloadEndTick {
-		buffer = append(buffer, manager.shortTasks[:min(len(manager.shortTasks), maxInlineTaskCount)]...)
+		buffer = append(buffer, manager.shortTasks[:min(len(manager.shortTasks), cap(buffer))]...)
 	}
 	urgent := &manager.urgentWorkers
 	urgent.pendingTasks = append(urgent.pendingTasks, manager.shortTasks[len(buffer):]...)

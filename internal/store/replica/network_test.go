@@ -20,6 +20,8 @@ type testNetwork struct {
 	// faultPercent is the probability of each of loss, duplication and delay.
 	faultPercent atomic.Int32
 	batchCount   atomic.Int64
+	// latency is the one-way delay of every batch, in nanoseconds.
+	latency      atomic.Int64
 	blockedLinks sync.Map
 }
 
@@ -45,7 +47,9 @@ func (transport testTransport) Send(batch *pb.RaftBatch) {
 		return
 	}
 	batch = batch.CloneVT()
+	arrivalTime := time.Now().Add(time.Duration(network.latency.Load()))
 	deliverBatch := func() {
+		time.Sleep(time.Until(arrivalTime))
 		if target := transport.cluster.getProcess(batch.ToStoreId); target != nil {
 			target.manager.QueueBatch(batch.CloneVT())
 			target.manager.ProcessEvents()
