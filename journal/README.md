@@ -8,6 +8,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [keyspaces](keyspaces.md): why each table and index has its own ranges.
 - [base-storage](base-storage.md): segment files outside Pebble.
 - [column-blocks](column-blocks.md): one bit-packed format for base, scans and runs.
+- [design-comparisons](design-comparisons.md): out-of-line values, follower scans, forwarding, packing and base, each against its alternative.
 - [lock-layout](lock-layout.md): where locks are stored among the versions.
 - [garbage-collection](garbage-collection.md): removing old versions and folding delta into base.
 - [admission](admission.md): pacing background work by foreground latency.

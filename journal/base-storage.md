@@ -29,6 +29,7 @@ SST designs, is in commit 2a00411 and was removed afterwards.
 The CPU column includes the foreground writes, which use about one core, so it penalizes a slow
 design twice. The p99 figures are noisy: the worst run without any ingest is as bad as the worst with it.
 They separate option 1 from option 3, but not option 2 from either.
+[design-comparisons.md](design-comparisons.md) repeats this with four times the rows and with foreground reads.
 
 ## Decision
 
