@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/admin"
@@ -18,6 +19,7 @@ import (
 	"rangefill/internal/localcluster/clustertest"
 	"rangefill/internal/node"
 	"rangefill/internal/rpc"
+	"rangefill/internal/sqlclient"
 )
 
 // No lease can expire within the test's timeouts, so the build ends only if every node hands over.
@@ -132,6 +134,27 @@ func TestCredentialsAreRequired(t *testing.T) {
 	require.Contains(t, runner.runFailing("job", "list", "--join", joinAddress, "--certs-dir", otherCerts, "--connect-timeout", "1s"), "certificate")
 	store := cluster.GetNodes(node.RoleStore)[0]
 	require.Contains(t, runner.runFailing("store", "--join", joinAddress, "--certs-dir", cluster.CertsDirectory, "--data-dir", store.DataDirectory), "in use")
+}
+
+func TestJobControlRequiresThePrivilege(t *testing.T) {
+	const accessDeniedErrorNumber = 1227
+	cluster := clustertest.Start(t, localcluster.Config{})
+	runner := newLocalRunner(t, cluster)
+	runner.run("workload", "init", "--rows", "100000")
+	runner.run("sql", "-e", "CREATE USER app IDENTIFIED BY 'secret'; GRANT ALL ON shop.* TO app; GRANT SELECT, EXECUTE ON rangefill.* TO app")
+	waitForStatement := runner.startSlowBuild()
+	database, err := cluster.OpenDatabase(func(config *mysql.Config) { config.User, config.Passwd = "app", "secret" })
+	require.NoError(t, err)
+	defer database.Close()
+	for _, statement := range []string{
+		"CALL rangefill.resume_job(1)", "CALL rangefill.pause_job(1)", "CALL rangefill.cancel_job(1)", "SET GLOBAL index_build_max_rows_per_second = 0",
+	} {
+		_, err := database.ExecContext(t.Context(), statement)
+		require.EqualValues(t, accessDeniedErrorNumber, sqlclient.GetErrorNumber(err), "%s: %v", statement, err)
+	}
+	require.Equal(t, "running", runForJSON[queue.JobStatus](runner, "job", "show").State)
+	runner.run("sql", "-e", "CALL rangefill.cancel_job(1)")
+	require.Contains(t, waitForStatement(1), "cancelled")
 }
 
 func TestDashboardInBrowser(t *testing.T) {
