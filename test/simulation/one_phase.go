@@ -10,13 +10,13 @@ import (
 
 // leaderTracker is the read tracker of one leader and one epoch of a range.
 type leaderTracker struct {
-	readtracker.Tracker
+	*readtracker.Tracker
 	storeID, epoch uint64
 }
 
-func (current *simulatedRange) getTracker() *leaderTracker {
+func (world *world) getTracker(current *simulatedRange) *leaderTracker {
 	if tracker := current.tracker; tracker == nil || tracker.storeID != current.leaderStoreID || tracker.epoch != current.state.Range.Epoch {
-		current.tracker = &leaderTracker{storeID: current.leaderStoreID, epoch: current.state.Range.Epoch}
+		current.tracker = &leaderTracker{Tracker: readtracker.New(&world.keyReads), storeID: current.leaderStoreID, epoch: current.state.Range.Epoch}
 	}
 	return current.tracker
 }
@@ -55,7 +55,8 @@ func (gateway *gateway) commitInOnePhase(ctx context.Context, lease *catalog.Lea
 
 func (world *world) admitCommit(ctx context.Context, rowKey []byte, commitTimestamp uint64) bool {
 	ranges := world.keyspaces[0].ranges
-	tracker := ranges[slices.IndexFunc(ranges, func(current *simulatedRange) bool { return current.state.Range.Span.ContainsKey(rowKey) })].getTracker()
+	position := slices.IndexFunc(ranges, func(current *simulatedRange) bool { return current.state.Range.Span.ContainsKey(rowKey) })
+	tracker := world.getTracker(ranges[position])
 	if request := tracker.RequestFloor(); request != nil {
 		floorTimestamp := world.issueTimestamp()
 		world.server.Go(func() {
@@ -63,5 +64,5 @@ func (world *world) admitCommit(ctx context.Context, rowKey []byte, commitTimest
 			request.SetFloor(floorTimestamp)
 		})
 	}
-	return tracker.AdmitCommit(readtracker.Scope{Timestamp: commitTimestamp}.AddKeys(rowKey))
+	return tracker.AdmitCommit(commitTimestamp, [][]byte{rowKey})
 }

@@ -72,7 +72,7 @@ func (world *world) readAt(target *store, span *pb.RangeSpan, timestamp uint64, 
 	if rejection != nil {
 		return nil, rejection
 	}
-	current.getTracker().RecordRead(scope)
+	world.getTracker(current).RecordRead(scope)
 	return world.readRange(space, current, span.Span, timestamp), nil
 }
 
@@ -80,7 +80,7 @@ func (world *world) readAt(target *store, span *pb.RangeSpan, timestamp uint64, 
 func (client *clusterClient) SendKV(ctx context.Context, storeID uint64, request *pb.KVRequest) (*pb.KVResponse, error) {
 	return callStore(ctx, client, storeID, func(target *store) *pb.KVResponse {
 		scan := request.GetScan()
-		pairs, rejection := client.world.readAt(target, &pb.RangeSpan{Header: request.Header, Span: scan.Span}, scan.Timestamp, readtracker.MakeSpanScope(scan.Timestamp))
+		pairs, rejection := client.world.readAt(target, &pb.RangeSpan{Header: request.Header, Span: scan.Span}, scan.Timestamp, readtracker.Scope{Timestamp: scan.Timestamp, IsSpan: true})
 		response := &pb.KVResponse{Error: rejection}
 		if len(pairs) > 0 {
 			response.Pairs = []*pb.KeyValue{{Key: pairs[len(pairs)-1].key}}

@@ -45,11 +45,11 @@ func (service *Service) makeOperation(request *pb.KVRequest) (operation kvOperat
 		if body.Get.IsUnconfirmed {
 			operation.mode = replica.ReadFromPresumedLeader
 		} else {
-			operation.scope = readtracker.Scope{Timestamp: body.Get.Timestamp}.AddKeys(body.Get.Keys...)
+			operation.scope = readtracker.Scope{Timestamp: body.Get.Timestamp, Keys: body.Get.Keys}
 		}
 	case *pb.KVRequest_Scan:
 		operation.evaluate = func(view mvcc.View) (*pb.KVResponse, error) { return service.engine.Scan(view, body.Scan) }
-		operation.waitTimestamp, operation.scope = body.Scan.Timestamp, readtracker.MakeSpanScope(body.Scan.Timestamp)
+		operation.waitTimestamp, operation.scope = body.Scan.Timestamp, readtracker.Scope{Timestamp: body.Scan.Timestamp, IsSpan: true}
 	case *pb.KVRequest_ScanLocks:
 		operation.evaluate = func(view mvcc.View) (*pb.KVResponse, error) { return service.engine.ScanLocks(view, body.ScanLocks) }
 		operation.isBackground = true

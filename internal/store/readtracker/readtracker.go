@@ -14,78 +14,83 @@ package readtracker
 import (
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
 	"rangefill/internal/faults"
 )
 
-// slotCount is the number of hash slots for keys. A collision causes a needless refusal or wait.
-const slotCount = 64
+// Keys are hashed to slots. A collision causes a needless refusal or wait.
+const (
+	readSlotCount   = 1 << 16
+	commitSlotCount = 64
+)
 
-// Scope is a timestamp and a superset of the keys that a request reads or writes at it. The zero
-// value has no keys.
+// Scope is a timestamp and the keys that a request reads at it. The zero value has no keys.
 type Scope struct {
 	Timestamp uint64
-	slotMask  uint64
+	Keys      [][]byte
+	// IsSpan stands for all keys of the range.
+	IsSpan bool
 }
 
 // UnknownScope is a read of any keys, at any timestamp that the oracle has already issued.
-var UnknownScope = MakeSpanScope(math.MaxUint64)
+var UnknownScope = Scope{Timestamp: math.MaxUint64, IsSpan: true}
 
-// MakeSpanScope returns the scope of all keys.
-func MakeSpanScope(timestamp uint64) Scope {
-	return Scope{Timestamp: timestamp, slotMask: math.MaxUint64}
-}
+// KeyReads holds the newest read timestamp by key hash. The trackers of a store share one.
+type KeyReads [readSlotCount]uint64
 
-// AddKeys returns the scope with further keys.
-func (scope Scope) AddKeys(keys ...[]byte) Scope {
-	for _, key := range keys {
-		scope.slotMask |= 1 << (xxh3.Hash(key) % slotCount)
-	}
-	return scope
-}
-
-// Tracker is not safe for concurrent use. The zero value refuses all commits until it has a floor.
+// Tracker is not safe for concurrent use, also with another that has the same KeyReads.
 type Tracker struct {
-	// floorTimestamp is above every read that is not in readTimestamps; 0 while it is unknown.
+	keyReads *KeyReads
+	// floorTimestamp is above every read that the tracker has not recorded; 0 while it is unknown.
 	floorTimestamp uint64
 	// floorRequest is the only request whose answer may become the floor.
-	floorRequest   *FloorRequest
-	readTimestamps [slotCount]uint64
+	floorRequest *FloorRequest
+	// spanTimestamp is that of the newest read with IsSpan.
+	spanTimestamp uint64
 	// commitIndexes holds upper bounds of the log indexes of the admitted commits.
-	commitIndexes [slotCount]uint64
+	commitIndexes [commitSlotCount]uint64
 	// unappendedMask holds the slots of the commits that were admitted since the last RecordAppend.
 	unappendedMask uint64
 }
 
+// New returns a tracker that refuses all commits until it has a floor.
+func New(keyReads *KeyReads) *Tracker {
+	return &Tracker{keyReads: keyReads}
+}
+
 // RecordRead returns the log index that must be applied before the read is evaluated.
 func (tracker *Tracker) RecordRead(read Scope) (minIndex uint64) {
-	isUnknown := read.Timestamp == UnknownScope.Timestamp
-	if isUnknown {
-		tracker.floorTimestamp, tracker.floorRequest = 0, nil
+	if read.Timestamp == UnknownScope.Timestamp {
+		tracker.floorTimestamp, tracker.floorRequest, read.Timestamp = 0, nil, 0
 	}
-	for mask := read.slotMask; mask != 0; mask &= mask - 1 {
-		slot := bits.TrailingZeros64(mask)
-		minIndex = max(minIndex, tracker.commitIndexes[slot])
-		if !isUnknown {
-			tracker.readTimestamps[slot] = max(tracker.readTimestamps[slot], read.Timestamp)
-		}
+	if read.IsSpan {
+		tracker.spanTimestamp = max(tracker.spanTimestamp, read.Timestamp)
+		return slices.Max(tracker.commitIndexes[:])
+	}
+	for _, key := range read.Keys {
+		hash := xxh3.Hash(key)
+		tracker.keyReads[hash%readSlotCount] = max(tracker.keyReads[hash%readSlotCount], read.Timestamp)
+		minIndex = max(minIndex, tracker.commitIndexes[hash%commitSlotCount])
 	}
 	return minIndex
 }
 
-// AdmitCommit reports whether the commit may be appended. If so, the caller appends it in the
+// AdmitCommit reports whether a commit of keys may be appended. If so, the caller appends it in the
 // tracker's term or never, and calls RecordAppend before it serves another read.
-func (tracker *Tracker) AdmitCommit(commit Scope) bool {
-	newestTimestamp := tracker.floorTimestamp
-	for mask := commit.slotMask; mask != 0; mask &= mask - 1 {
-		newestTimestamp = max(newestTimestamp, tracker.readTimestamps[bits.TrailingZeros64(mask)])
+func (tracker *Tracker) AdmitCommit(commitTimestamp uint64, keys [][]byte) bool {
+	newestTimestamp, slotMask := max(tracker.floorTimestamp, tracker.spanTimestamp), uint64(0)
+	for _, key := range keys {
+		hash := xxh3.Hash(key)
+		newestTimestamp = max(newestTimestamp, tracker.keyReads[hash%readSlotCount])
+		slotMask |= 1 << (hash % commitSlotCount)
 	}
-	if (tracker.floorTimestamp == 0 || commit.Timestamp <= newestTimestamp) && !faults.IsDisabled(faults.ReadTracking) {
+	if (tracker.floorTimestamp == 0 || commitTimestamp <= newestTimestamp) && !faults.IsDisabled(faults.ReadTracking) {
 		return false
 	}
-	tracker.unappendedMask |= commit.slotMask
+	tracker.unappendedMask |= slotMask
 	return true
 }
 

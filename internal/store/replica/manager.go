@@ -35,6 +35,7 @@ import (
 
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/raftlog"
+	"rangefill/internal/store/readtracker"
 )
 
 // DefaultTickInterval is the default of Config.TickInterval.
@@ -120,6 +121,8 @@ type Manager struct {
 	keyspaceReplicaCounts map[uint32]int
 
 	loopState
+	// keyReads belongs to the event loop.
+	keyReads readtracker.KeyReads
 }
 
 // loopState is the part of a Manager that only the event loop accesses.

@@ -10,7 +10,7 @@ import (
 
 // leaderTracker is created by the first one-phase commit of a term and an epoch.
 type leaderTracker struct {
-	readtracker.Tracker
+	*readtracker.Tracker
 	term, epoch uint64
 }
 
@@ -24,33 +24,28 @@ func (replica *replica) recordRead(term uint64, scope readtracker.Scope) (minInd
 
 // admitPrewrite is the last check before a leader appends a command. request may be nil.
 func (replica *replica) admitPrewrite(epoch uint64, request *pb.PrewriteRequest) *pb.Error {
+	if request.GetCommitTimestamp() != 0 && !replica.admitCommit(epoch, request) {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_STALE_COMMIT_TIMESTAMP, "range_id=%d may have served a read at or above commit_timestamp=%d",
+			replica.rangeID, request.CommitTimestamp)
+	}
 	// A prewrite that finds an existing row reports it to the client, so it is a read too.
-	read := readtracker.Scope{Timestamp: max(request.GetStartTimestamp(), request.GetCommitTimestamp())}
-	commit := readtracker.Scope{Timestamp: request.GetCommitTimestamp()}
 	for _, mutation := range request.GetMutations() {
 		if mutation.IsExpectedAbsent {
-			read = read.AddKeys(mutation.Key)
-		}
-		if commit.Timestamp != 0 {
-			commit = commit.AddKeys(mutation.Key)
+			replica.recordRead(replica.log.Record.Term,
+				readtracker.Scope{Timestamp: max(request.StartTimestamp, request.CommitTimestamp), Keys: [][]byte{mutation.Key}})
 		}
 	}
-	if commit.Timestamp != 0 && !replica.admitCommit(epoch, commit) {
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_STALE_COMMIT_TIMESTAMP, "range_id=%d may have served a read at or above commit_timestamp=%d",
-			replica.rangeID, commit.Timestamp)
-	}
-	replica.recordRead(replica.log.Record.Term, read)
 	return nil
 }
 
-func (replica *replica) admitCommit(epoch uint64, commit readtracker.Scope) bool {
+func (replica *replica) admitCommit(epoch uint64, prewrite *pb.PrewriteRequest) bool {
 	manager, term := replica.manager, replica.log.Record.Term
 	// A later epoch may add the keys of a merged range, whose reads another leader has served.
 	if epoch != replica.getDescriptor().Epoch {
 		return false
 	}
 	if tracker := replica.tracker; tracker == nil || tracker.term != term || tracker.epoch != epoch {
-		replica.tracker = &leaderTracker{term: term, epoch: epoch}
+		replica.tracker = &leaderTracker{Tracker: readtracker.New(&manager.keyReads), term: term, epoch: epoch}
 	}
 	if request := replica.tracker.RequestFloor(); request != nil {
 		manager.tasks.Go(func() {
@@ -63,5 +58,9 @@ func (replica *replica) admitCommit(epoch uint64, commit readtracker.Scope) bool
 			manager.events.putItems(func() { request.SetFloor(timestamp) })
 		})
 	}
-	return replica.tracker.AdmitCommit(commit)
+	keys := make([][]byte, len(prewrite.Mutations))
+	for index, mutation := range prewrite.Mutations {
+		keys[index] = mutation.Key
+	}
+	return replica.tracker.AdmitCommit(prewrite.CommitTimestamp, keys)
 }

@@ -79,7 +79,7 @@ func (cluster *onePhaseCluster) readAt(storeID uint64, key []byte, scope readtra
 }
 
 func (cluster *onePhaseCluster) readKey(storeID uint64, key []byte) {
-	scope := readtracker.Scope{Timestamp: cluster.issueTimestamp()}.AddKeys(key)
+	scope := readtracker.Scope{Timestamp: cluster.issueTimestamp(), Keys: [][]byte{key}}
 	cluster.waitUntil("a read succeeds", func() error {
 		_, err := cluster.readAt(storeID, key, scope)
 		return err
@@ -104,7 +104,7 @@ func TestOnePhaseCommitBelowReadIsRefused(t *testing.T) {
 		"on the leader": func(cluster *onePhaseCluster, leaderStoreID uint64) { cluster.readKey(leaderStoreID, key) },
 		"on a follower": func(cluster *onePhaseCluster, leaderStoreID uint64) { cluster.readKey(leaderStoreID%3+1, key) },
 		"by a scan": func(cluster *onePhaseCluster, leaderStoreID uint64) {
-			_, err := cluster.readAt(leaderStoreID, key, readtracker.MakeSpanScope(cluster.issueTimestamp()))
+			_, err := cluster.readAt(leaderStoreID, key, readtracker.Scope{Timestamp: cluster.issueTimestamp(), IsSpan: true})
 			require.NoError(cluster.t, err)
 		},
 		"by an insert": func(cluster *onePhaseCluster, leaderStoreID uint64) {
@@ -139,6 +139,18 @@ func TestOnePhaseCommitBelowReadIsRefused(t *testing.T) {
 			cluster.waitForFloor(rightKey)
 			cluster.requireRefusal(key, commitTimestamp)
 		})
+	}
+}
+
+// Each insert is also a read, and inserts from several gateways arrive out of timestamp order.
+func TestReorderedInsertsOfDistinctKeysAreAdmitted(t *testing.T) {
+	const insertCount = 90
+	cluster := startOnePhaseCluster(t)
+	cluster.waitForFloor(makeKey(0))
+	leaderStoreID, newestTimestamp := cluster.findLeaderStore(makeKey(0)), cluster.lastTimestamp.Add(insertCount)
+	for number := range insertCount {
+		timestamp := newestTimestamp - uint64(number)
+		require.NoError(t, cluster.proposePrewrite(leaderStoreID, &pb.Mutation{Key: makeKey(number + 1), IsExpectedAbsent: true}, timestamp, timestamp))
 	}
 }
 
@@ -185,7 +197,7 @@ func TestReadWaitsForAppendedOnePhaseCommit(t *testing.T) {
 			for getLastIndex() == initialIndex && len(committed) == 0 {
 				time.Sleep(time.Millisecond)
 			}
-			scope := readtracker.Scope{Timestamp: cluster.issueTimestamp()}.AddKeys(key)
+			scope := readtracker.Scope{Timestamp: cluster.issueTimestamp(), Keys: [][]byte{key}}
 			var count uint64
 			cluster.waitUntil("a read succeeds", func() (err error) {
 				count, err = cluster.readAt(readingStoreID, key, scope)
