@@ -28,6 +28,7 @@ it was written; [docs/](../docs/) describes the current product.
 ## Transactions and SQL
 
 - [schema-leases](schema-leases.md): schema versions, their leases, and dropping tables.
+- [one-phase-commit](one-phase-commit.md): one log entry and one timestamp per write.
 - [hot-rows](hot-rows.md): commit groups for contended rows.
 - [sql-engine-integration](sql-engine-integration.md): how much of go-mysql-server to use.
 - [key-encoding](key-encoding.md): the encoding of index entries.
