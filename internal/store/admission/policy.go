@@ -80,6 +80,8 @@ type classState struct {
 	// baseline, multiplied by loadFactor, estimates the current latency without background work.
 	baseline   histogram
 	loadFactor float64
+	// probedLoadFactor is the lower bound of loadFactor, which noise would otherwise keep reducing.
+	probedLoadFactor float64
 	// pending holds the requests of the pendingWindowCount windows since the last measurement.
 	pending            histogram
 	pendingWindowCount int
@@ -105,17 +107,18 @@ func (class *classState) measureRatio(current stage) (isMeasured bool) {
 		if current == stageSettled || current == stageFloor {
 			class.baseline.accumulateSamples(1-1.0/baselineMeasurementCount, &class.pending)
 		}
-		class.ratio, class.loadFactor = math.Inf(1), 1
+		class.ratio, class.loadFactor, class.probedLoadFactor = math.Inf(1), 1, 1
 		if hasBaseline {
 			class.ratio = 1
 		}
 	case current == stageProbe:
 		// The probe has too few requests for a tail.
-		class.ratio, class.loadFactor = 1, min(max(class.compareWithBaseline(1), 1), maxProbedLoadFactor)
+		class.probedLoadFactor = min(max(class.compareWithBaseline(1), 1), maxProbedLoadFactor)
+		class.ratio, class.loadFactor = 1, class.probedLoadFactor
 	default:
 		class.ratio = class.compareWithBaseline(tailShare) / class.loadFactor
 		if current == stageFloor || class.ratio < 1 {
-			class.loadFactor *= math.Pow(class.ratio, rebaseGain)
+			class.loadFactor = max(class.loadFactor*math.Pow(class.ratio, rebaseGain), class.probedLoadFactor)
 		}
 	}
 	class.pending, class.pendingWindowCount, class.measuredWindowCount = histogram{}, 0, class.pendingWindowCount
