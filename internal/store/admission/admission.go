@@ -236,6 +236,13 @@ func (controller *Controller) closeWindow(now time.Time, duration time.Duration)
 	controller.grantSlots()
 }
 
+// IsPacing reports whether foreground latency limits background work.
+func (controller *Controller) IsPacing() bool {
+	controller.mutex.Lock()
+	defer controller.mutex.Unlock()
+	return controller.policy.budget < maxBudget
+}
+
 // GetStatistics returns the share of the full budget, and the recent p99 latency of foreground requests.
 func (controller *Controller) GetStatistics() (buildShare float64, foregroundP99 time.Duration) {
 	controller.mutex.Lock()

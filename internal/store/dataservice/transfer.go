@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -44,10 +45,15 @@ func (service *Service) receiveFile(stream pb.Bulk_PutFileServer) error {
 	if request.IsReadSoon {
 		writer.UsePageCache()
 	}
+	if service.admission.IsPacing() {
+		writer.UseSmallWrites()
+	}
 	for err == nil {
 		receivedBytes.Add(float64(len(request.Data)))
-		if err := service.admission.RunUnit(ctx, func() error { return writer.Append(request.Data) }); err != nil {
-			return err
+		for chunk := range slices.Chunk(request.Data, files.SmallWriteBytes) {
+			if err := service.admission.RunUnit(ctx, func() error { return writer.Append(chunk) }); err != nil {
+				return err
+			}
 		}
 		request.Data = request.Data[:0]
 		err = stream.RecvMsg(request)

@@ -15,6 +15,9 @@ import (
 	"rangefill/internal/segment"
 )
 
+// SmallWriteBytes exceeds the size of every inline file.
+const SmallWriteBytes = 256 << 10
+
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // Writer receives the bytes of one file. The caller must close it.
@@ -90,6 +93,12 @@ func (writer *Writer) IsInline() bool { return writer.target.isInline() }
 // UsePageCache writes the file through the page cache, whatever its size. Call it before Append.
 func (writer *Writer) UsePageCache() { writer.isDirectRequested = false }
 
+// UseSmallWrites limits each write to SmallWriteBytes. That costs throughput, but shortens the wait
+// of a log sync that is queued behind one. Call it before Append.
+func (writer *Writer) UseSmallWrites() {
+	writer.buffer = writer.buffer[:0:min(cap(writer.buffer), SmallWriteBytes)]
+}
+
 // Append adds the next bytes of the file. It does not retain data.
 func (writer *Writer) Append(data []byte) error {
 	if writer.writtenBytes += uint64(len(data)); writer.writtenBytes > writer.target.sizeBytes {
@@ -99,7 +108,7 @@ func (writer *Writer) Append(data []byte) error {
 	for len(data) > 0 {
 		count := min(len(data), cap(writer.buffer)-len(writer.buffer))
 		writer.buffer, data = append(writer.buffer, data[:count]...), data[count:]
-		if len(writer.buffer) == writeBufferBytes {
+		if len(writer.buffer) == cap(writer.buffer) && !writer.IsInline() {
 			if err := writer.flushBuffer(); err != nil {
 				return err
 			}
@@ -122,7 +131,7 @@ func (writer *Writer) flushBuffer() error {
 		clear(data[len(writer.buffer):])
 	}
 	writer.buffer = writer.buffer[:0]
-	if _, err := writer.file.Write(data); err != nil || writer.isDirect || len(data) < writeBufferBytes {
+	if _, err := writer.file.Write(data); err != nil || writer.isDirect || len(data) < cap(writer.buffer) {
 		return err
 	}
 	// Start writeback, so that dirty pages do not accumulate.
