@@ -22,7 +22,8 @@ it was written; [docs/](../docs/) describes the current product.
 - [meta-membership](meta-membership.md): meta members with empty or old disks.
 - [timestamp-oracle](timestamp-oracle.md): serving timestamps from the meta leader.
 - [directory-and-scheduler](directory-and-scheduler.md): the directory and the scheduler at 400,000 ranges.
-- [transport](transport.md): detecting paused peers.
+- [transport](transport.md): frames for small messages, and detecting paused peers.
+- [go-runtime](go-runtime.md): timer slack, thread counts, garbage collection and the cost of an idle node.
 - [routing-and-retries](routing-and-retries.md): the range cache and the retry loop.
 
 ## Transactions and SQL

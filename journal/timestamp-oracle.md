@@ -41,6 +41,24 @@ Considered and not built:
 - *The follower reports etcd's cached leader id.* It saves one hand-over, but cannot tell "still the
   leader" from "the leader again".
 
+**Frames instead of a gRPC stream**, together with the timer slack of [go-runtime](go-runtime.md), halved
+the cost again. The same closed-loop clients for 2 s on a quiet 8-core AMD EPYC virtual machine, two
+alternating runs each:
+
+| Clients | gRPC: batches/s | CPU us per batch | p50 us | Frames: batches/s | CPU us per batch | p50 us |
+|---|---|---|---|---|---|---|
+| 1 | 1,492 / 1,537 | 860 / 851 | 630 / 627 | 2,580 / 2,883 | 389 / 344 | 359 / 323 |
+| 2 | 2,918 / 4,025 | 587 / 479 | 635 / 487 | 5,059 / 6,224 | 292 / 235 | 377 / 311 |
+| 16 | 19,407 / 21,175 | 127 / 127 | 784 / 716 | 30,479 / 32,908 | 74 / 68 | 487 / 459 |
+| 64 | 34,368 / 37,601 | 69 / 66 | 1,785 / 1,604 | 58,469 / 65,165 | 40 / 34 | 1,012 / 896 |
+
+Two further savings were not built:
+
+- *Reading the term without asking etcd's Raft goroutine*, which is about a quarter of meta's profile. The
+  only synchronous signal of a term change is a log line, and safety should not rest on that.
+- *Three messages instead of four* (client to follower to leader to client). It saves at most a third of
+  meta's work, but every client would need a second route and a fallback for a paused follower.
+
 etcd exposes the term only through the process-wide `expvar` `raft.status`. If an etcd upgrade removes
 it, the oracle stays correct and `rangefill_meta_timestamp_slow_confirmations_total` rises.
 
