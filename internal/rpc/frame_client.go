@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -31,11 +30,11 @@ type FrameClient struct {
 	pool       *Pool
 	config     FrameClientConfig
 	duplicator faults.Duplicator
-	// current is nil while there is neither a connection nor a dial. mutex guards its changes.
+	// current is nil while there is neither a connection nor a dial. mutex guards the start of a dial.
 	current atomic.Pointer[FrameConn]
 	mutex   sync.Mutex
-	// dialDelay separates a dial from a failed one.
-	dialDelay time.Duration
+	// dialTime is the start of the latest dial. Dials are minReconnectionBackoff apart.
+	dialTime time.Time
 }
 
 // NewFrameClient returns a client whose connections end with the pool.
@@ -76,20 +75,21 @@ func (client *FrameClient) getConnection() *FrameConn {
 	}
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
-	if client.current.Load() == nil {
-		connection := &FrameConn{isClient: true}
+	connection := client.current.Load()
+	if connection == nil {
+		connection = &FrameConn{isClient: true}
 		client.current.Store(connection)
-		go client.runConnection(connection, client.dialDelay)
+		dialDelay := max(minReconnectionBackoff-time.Since(client.dialTime), 0)
+		client.dialTime = time.Now().Add(dialDelay)
+		go client.runConnection(connection, dialDelay)
 	}
-	return client.current.Load()
+	return connection
 }
 
 func (client *FrameClient) runConnection(connection *FrameConn, dialDelay time.Duration) {
 	ctx := client.pool.lifetime
 	secure, err := client.dialPeer(ctx, dialDelay)
-	dialDelay = minReconnectionBackoff
 	if err == nil {
-		dialDelay = 0
 		connection.mutex.Lock()
 		connection.secure = secure
 		connection.mutex.Unlock()
@@ -97,10 +97,7 @@ func (client *FrameClient) runConnection(connection *FrameConn, dialDelay time.D
 		connection.Flush()
 		err = connection.Receive(client.config.OnFrame, nil)
 	}
-	client.mutex.Lock()
 	client.current.Store(nil)
-	client.dialDelay = dialDelay
-	client.mutex.Unlock()
 	connection.Close(err)
 	client.config.OnFailure(err, secure != nil)
 }
@@ -118,7 +115,7 @@ func (client *FrameClient) dialPeer(ctx context.Context, delay time.Duration) (*
 	secure, err := DialTLS(ctx, client.pool.credentials, address, client.config.Protocol)
 	if err != nil {
 		// The caller's context has not expired, so the error must not match context.DeadlineExceeded.
-		return nil, errors.New("connect to " + address + ": " + err.Error())
+		return nil, fmt.Errorf("connect to %s: %s", address, err.Error())
 	}
 	return secure, nil
 }

@@ -170,6 +170,22 @@ func TestFrameClientReportsRefusedAndForeignPeers(t *testing.T) {
 	require.ErrorContains(t, connectFrameClient(t, credentials, startServer(t, createCredentials(t), nil)).exchangeBytes(nil), "--certs-dir")
 }
 
+func TestPeerThatClosesEveryConnectionIsRedialledAtALimitedRate(t *testing.T) {
+	const attemptCount, dialInterval = 6, 20 * time.Millisecond
+	credentials, listener := createCredentials(t), listenOnLoopback(t)
+	frames := rpc.NewFrameServer(map[string]rpc.FrameHandler{rpc.KVProtocol: echoFrames})
+	frames.Stop()
+	server := rpc.NewServer(credentials, frames.MakeServerOption(credentials))
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+	client, startTime := connectFrameClient(t, credentials, listener), time.Now()
+	for range attemptCount {
+		_ = client.sendBytes(nil)
+		require.Error(t, <-client.failures)
+	}
+	require.GreaterOrEqual(t, time.Since(startTime), (attemptCount-1)*dialInterval)
+}
+
 func BenchmarkRoundTrip(b *testing.B) {
 	data := make([]byte, 100)
 	b.Run("frame", func(b *testing.B) {

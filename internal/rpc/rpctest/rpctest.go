@@ -14,8 +14,9 @@ import (
 
 // Server serves one protocol on a loopback port.
 type Server struct {
-	credentials       *rpc.Credentials
-	address, protocol string
+	Credentials *rpc.Credentials
+	Address     string
+	protocol    string
 }
 
 // StartServer serves until the test ends.
@@ -31,12 +32,12 @@ func StartServer(t *testing.T, protocol string, handler rpc.FrameHandler) *Serve
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(frames.Stop)
 	t.Cleanup(server.Stop)
-	return &Server{credentials: credentials, address: listener.Addr().String(), protocol: protocol}
+	return &Server{Credentials: credentials, Address: listener.Addr().String(), protocol: protocol}
 }
 
 // Connect returns a new connection to the server.
 func (server *Server) Connect(t *testing.T) *Client {
-	connection, err := rpc.DialTLS(t.Context(), server.credentials, server.address, server.protocol)
+	connection, err := rpc.DialTLS(t.Context(), server.Credentials, server.Address, server.protocol)
 	require.NoError(t, err)
 	return WrapConn(t, connection)
 }
