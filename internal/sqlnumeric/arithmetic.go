@@ -98,7 +98,8 @@ func CheckOverflow(ctx *sql.Context, node sql.Expression) (sql.Expression, trans
 		// The engine gives a literal such as 200 an unsigned type, so a difference is unsigned
 		// only if an operand needs all 64 bits.
 		resultType := sql.Type(types.Int64)
-		if leftType == types.Uint64 || rightType == types.Uint64 || node.Op != "-" && node.Type(ctx) == types.Uint64 {
+		if leftType == types.Uint64 || rightType == types.Uint64 || node.Op != "-" && node.Type(ctx) == types.Uint64 ||
+			node.Op == "*" && (isUint32Column(ctx, node.LeftChild) || isUint32Column(ctx, node.RightChild)) {
 			resultType = types.Uint64
 		}
 		return &checkedArithmetic{node, resultType}, transform.NewTree, nil
@@ -120,6 +121,11 @@ func CheckOverflow(ctx *sql.Context, node sql.Expression) (sql.Expression, trans
 		}
 	}
 	return wrapJSONArguments(ctx, node)
+}
+
+func isUint32Column(ctx *sql.Context, operand sql.Expression) bool {
+	_, isColumn := operand.(*expression.GetField)
+	return isColumn && operand.Type(ctx) == types.Uint32
 }
 
 func replaceChildren(ctx *sql.Context, original sql.Expression, children []sql.Expression) (sql.Expression, error) {

@@ -38,7 +38,9 @@ type harness struct {
 
 func newHarness(t testing.TB) *harness {
 	cluster := clustertest.Start(t, localcluster.Config{MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 1})
-	executor, err := NewExecutor(sqltable.NewCluster(clustertest.ConnectMeta(t, cluster), 0), "unused")
+	meta := clustertest.ConnectMeta(t, cluster)
+	meta.KV = countingStore{meta.KV}
+	executor, err := NewExecutor(sqltable.NewCluster(meta, 0), "unused")
 	require.NoError(t, err)
 	var background sync.WaitGroup
 	background.Go(func() { executor.Run(t.Context()) })

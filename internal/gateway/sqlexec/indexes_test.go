@@ -1,8 +1,10 @@
 package sqlexec
 
 import (
+	"context"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/dolthub/go-mysql-server/enginetest/scriptgen/setup"
@@ -10,6 +12,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/gateway/sqlparse"
+	"rangefill/internal/metakv"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -21,6 +25,7 @@ func TestIndexes(t *testing.T) {
 		"unique histories": harness.testUniqueHistories,
 		"stale entries":    harness.testStaleEntries,
 		"respelled entry":  harness.testRespelledEntry,
+		"metadata reads":   harness.testMetadataReads,
 		"read counts":      harness.testReadCounts,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -169,6 +174,7 @@ func (harness *harness) testReadCounts(t *testing.T) {
 		"SELECT id FROM t WHERE customer_id = 1 ORDER BY created_at DESC LIMIT 20":                 {20, 0},
 		"SELECT COUNT(*) FROM t WHERE customer_id = 1":                                             {450, 0},
 		"SELECT MAX(created_at) FROM t WHERE customer_id = 1":                                      {1, 0},
+		"SELECT * FROM (SELECT * FROM t) AS derived WHERE id = 5":                                  {0, 1},
 		"SELECT MIN(id), MAX(id) FROM t":                                                           {0, 2},
 		"SELECT id FROM t WHERE id IN (SELECT status + 1 FROM t WHERE id <= 3) ORDER BY id":        {0, 4},
 		"DELETE FROM t WHERE customer_id IN (SELECT id + 1 FROM t WHERE id = 3)":                   {0, 1},
@@ -181,4 +187,46 @@ func (harness *harness) testReadCounts(t *testing.T) {
 		after := getReadCounts(t)
 		require.Equal(t, expected, [2]float64{after["entry"] - before["entry"], after["row"] - before["row"]}, "entries and rows read by %s", query)
 	}
+}
+
+// countingStore counts the reads whose context has a counter.
+type countingStore struct{ metakv.Store }
+
+type readCounterKey struct{}
+
+func countRead(ctx context.Context) {
+	if counter, isCounted := ctx.Value(readCounterKey{}).(*atomic.Int64); isCounted {
+		counter.Add(1)
+	}
+}
+
+func (store countingStore) Get(ctx context.Context, key string) (metakv.Entry, error) {
+	countRead(ctx)
+	return store.Store.Get(ctx, key)
+}
+
+func (store countingStore) List(ctx context.Context, prefix string) ([]metakv.Entry, int64, error) {
+	countRead(ctx)
+	return store.Store.List(ctx, prefix)
+}
+
+// testMetadataReads checks that a new connection that uses a table in recent use does not read etcd.
+func (harness *harness) testMetadataReads(t *testing.T) {
+	require.Equal(t, "[]", harness.run(harness.NewContext(), "CREATE TABLE t (id INT PRIMARY KEY, at DATETIME)", "SELECT * FROM t"))
+	var readCount atomic.Int64
+	ctx := harness.NewSession().WithContext(context.WithValue(t.Context(), readCounterKey{}, &readCount))
+	session := ctx.Session.(*Session)
+	require.NoError(t, session.SelectDatabase(ctx, "mydb"))
+	for _, text := range []string{
+		"SET NAMES utf8mb4", "SELECT @@version_comment LIMIT 1", "BEGIN", "INSERT INTO t VALUES (1, NOW())", "COMMIT",
+		"SELECT * FROM t x JOIN t y USING (id) WHERE x.id IN (SELECT id FROM t)", "UPDATE t SET at = NOW() ORDER BY id", "DELETE FROM t",
+	} {
+		statement, _, err := sqlparse.Parse(ctx, text, session.GetParserOptions())
+		require.NoError(t, err)
+		require.NoError(t, session.DescribeResult(ctx, statement, func(*sql.Context, sql.Schema) {}))
+		require.NotContains(t, harness.run(ctx, text), "error")
+		require.Zero(t, readCount.Load(), text)
+	}
+	harness.run(ctx, "SHOW TABLES")
+	require.Positive(t, readCount.Load())
 }

@@ -15,13 +15,18 @@ import (
 	"rangefill/internal/gateway/accesspath"
 )
 
-// InstallRules replaces the engine's rules that depend on its own model of indexes. It panics if
+// InstallRules replaces the engine's rules that depend on its own model of indexes or are slow. It panics if
 // the engine no longer has one of them.
 func InstallRules(engineAnalyzer *analyzer.Analyzer) {
 	for name, wrap := range map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{
-		"optimizeJoins":  withColumnIDs,
-		"replaceAgg":     func(analyzer.RuleFunc) analyzer.RuleFunc { return limitExtremumScans },
-		"replaceIdxSort": func(analyzer.RuleFunc) analyzer.RuleFunc { return applyIndexOrder },
+		// This rule turns (SELECT * FROM t) into an alias with other column ids, which no predicate restricts.
+		"replaceSubqueries": disableRule,
+		// These rules read the whole catalog from etcd, to find stored routines and foreign keys. There are none.
+		"processTruncate": disableRule,
+		"assignRoutines":  disableRule,
+		"optimizeJoins":   withColumnIDs,
+		"replaceAgg":      func(analyzer.RuleFunc) analyzer.RuleFunc { return limitExtremumScans },
+		"replaceIdxSort":  func(analyzer.RuleFunc) analyzer.RuleFunc { return applyIndexOrder },
 	} {
 		isFound := false
 		for _, batch := range engineAnalyzer.Batches {
@@ -35,6 +40,12 @@ func InstallRules(engineAnalyzer *analyzer.Analyzer) {
 		}
 	}
 	engineAnalyzer.Coster = joinCoster{engineAnalyzer.Coster}
+}
+
+func disableRule(analyzer.RuleFunc) analyzer.RuleFunc {
+	return func(_ *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+		return root, transform.SameTree, nil
+	}
 }
 
 // joinCoster prefers lookups when a key restricts the outer side of a join. Without statistics the

@@ -64,3 +64,5 @@ SHOW CREATE TABLE keyless ~> `email` varchar\(30\),\s+KEY `by_email` \(\(LOWER\(
 SHOW COLUMNS FROM keyless !~> hidden|row_id
 SELECT column_name FROM information_schema.columns WHERE table_name = 'keyless' ORDER BY ordinal_position => v | email
 SELECT DISTINCT index_name FROM information_schema.statistics WHERE table_name = 'every_type' ORDER BY 1 ~> c.*PRIMARY|PRIMARY.*c
+SELECT COUNT(*) FROM information_schema.routines => 0
+SHOW PROCEDURE STATUS =>

@@ -31,3 +31,8 @@ SELECT id FROM t WHERE id IN ('1', '2', '3', '4', '5.0', '8.5', '7', '11') => 5
 SELECT id FROM t WHERE name IN ('Ä', 'b', 'c', 'd', 'e', 'f', 'g', 'why? ') => 5 | 10
 SELECT id FROM t WHERE name IN ('z', 'y', 'c', 'd', 'e', 'f', 'g', 'WHY?') => 6
 SELECT id % 4, -id % 5, k % 0, 18446744073709551615 % id FROM t WHERE id < 7 => 1,0,NULL,0 | 2,-1,NULL,3
+
+-- A parameter is signed, but the product with an unsigned column is not.
+CREATE TABLE counters (n INT UNSIGNED PRIMARY KEY)
+INSERT INTO counters VALUES (4000000000)
+SELECT n FROM counters WHERE n * 4000000000 > 1 => 4000000000
