@@ -52,6 +52,7 @@ type Client struct {
 	cache          *rangeCache
 	health         *storeHealth
 	outcomes       outcomeCache
+	commitWindows  commitWindows
 	ingestSequence atomic.Uint64
 	// lookupFailureTime is the time of the last failed directory lookup.
 	lookupFailureTime atomic.Pointer[time.Time]
@@ -59,7 +60,10 @@ type Client struct {
 
 // New returns a client with an empty range cache.
 func New(runtime concurrency.Runtime, transport Transport) *Client {
-	return &Client{runtime: runtime, transport: transport, cache: newRangeCache(), health: newStoreHealth(runtime)}
+	return &Client{
+		runtime: runtime, transport: transport, cache: newRangeCache(), health: newStoreHealth(runtime),
+		commitWindows: commitWindows{runtime: runtime},
+	}
 }
 
 // GetRuntime returns the client's runtime.
