@@ -30,7 +30,8 @@ it was written; [docs/](../docs/) describes the current product.
 
 - [schema-leases](schema-leases.md): schema versions, their leases, and dropping tables.
 - [one-phase-commit](one-phase-commit.md): one log entry and one timestamp per write.
-- [hot-rows](hot-rows.md): commit groups for contended rows.
+- [hot-rows](hot-rows.md): commit groups and forwarding for contended rows.
+- [hot-ranges](hot-ranges.md): splits by load, and the behaviour of an overloaded range.
 - [sql-engine-integration](sql-engine-integration.md): how much of go-mysql-server to use.
 - [key-encoding](key-encoding.md): the encoding of index entries.
 - [collations](collations.md): the default collation and the defects that it exposed.

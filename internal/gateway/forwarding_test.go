@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"crypto/tls"
 	"database/sql"
 	"fmt"
 	"io"
@@ -13,10 +14,14 @@ import (
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 
 	"rangefill/internal/localcluster"
 	"rangefill/internal/localcluster/clustertest"
 	"rangefill/internal/node"
+	"rangefill/internal/rpc"
+	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlclient"
 )
 
@@ -40,8 +45,8 @@ func (fixture *fixture) countForwards(gatewayIndex int) (count int) {
 	return count
 }
 
-// heatRow has the home gateway of row 1 contend for it until the test ends, and returns the other gateway.
-func (fixture *fixture) heatRow() (originIndex int) {
+// startContention updates row 1 through its home gateway until the test ends, and returns the other gateway.
+func (fixture *fixture) startContention() (originIndex int) {
 	var isStopped atomic.Bool
 	var clients errgroup.Group
 	var excludedIndex atomic.Int64
@@ -77,7 +82,7 @@ func TestForwardedStatementsKeepTheirSession(t *testing.T) {
 	fixture := newFixture(t, clustertest.Start(t, localcluster.Config{StoreCount: 3, WorkerCount: 1, GatewayCount: 2}), "hot")
 	fixture.execute("CREATE TABLE t (id INT PRIMARY KEY, n BIGINT, k INT CHECK (k >= 0), v VARBINARY(99))", "INSERT INTO t VALUES (1, 0, 0, '')",
 		"CREATE USER writer IDENTIFIED BY 'writer'", "GRANT SELECT, UPDATE ON hot.* TO writer")
-	originIndex := fixture.heatRow()
+	originIndex := fixture.startContention()
 	openSession := func(adjustments ...func(*mysql.Config)) *sql.Conn {
 		session, err := fixture.openPool(originIndex, adjustments...).Conn(t.Context())
 		require.NoError(t, err)
@@ -137,4 +142,29 @@ func TestForwardedStatementsKeepTheirSession(t *testing.T) {
 			require.Equal(t, step.expected, text, fmt.Sprint(step.statement, step.arguments))
 		}
 	}
+}
+
+func TestForwardingRequiresAClientCertificate(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Config{MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 1})
+	clusterCredentials, err := rpc.LoadCredentials(cluster.CertsDirectory)
+	require.NoError(t, err)
+	forwardEmptyRequest := func(config *tls.Config) (*pb.ForwardResponse, error) {
+		connection, err := grpc.NewClient("passthrough:///"+cluster.GetNodes(node.RoleGateway)[0].HTTPAddress,
+			grpc.WithTransportCredentials(credentials.NewTLS(config)))
+		require.NoError(t, err)
+		defer connection.Close()
+		stream, err := pb.NewForwardingClient(connection).Execute(t.Context())
+		if err != nil {
+			return nil, err
+		}
+		_ = stream.Send(&pb.ForwardRequest{})
+		return stream.Recv()
+	}
+	config := clusterCredentials.MakeTLSConfig()
+	response, err := forwardEmptyRequest(config)
+	require.NoError(t, err)
+	require.Equal(t, pb.ForwardOutcome_FORWARD_OUTCOME_FAILED, response.Outcome)
+	config.Certificates = nil
+	_, err = forwardEmptyRequest(config)
+	require.Error(t, err)
 }
