@@ -40,15 +40,19 @@ const counterSessionCount = 24
 func (cluster *testCluster) startCounterLoad(rowID int) *counterLoad {
 	load := &counterLoad{cluster: cluster, rowID: rowID}
 	cluster.executeAll(cluster.openSession(0, false), fmt.Sprintf("UPDATE shop.orders SET amount_cents = 0 WHERE id = %d", rowID))
+	load.addSessions()
+	cluster.t.Cleanup(func() { load.isStopped.Store(true) })
+	return load
+}
+
+func (load *counterLoad) addSessions() {
 	for sessionIndex := range counterSessionCount {
 		load.sessions.Go(func() {
-			for !load.isStopped.Load() && cluster.ctx.Err() == nil {
+			for !load.isStopped.Load() && load.cluster.ctx.Err() == nil {
 				load.runSession(sessionIndex%2 == 0)
 			}
 		})
 	}
-	cluster.t.Cleanup(func() { load.isStopped.Store(true) })
-	return load
 }
 
 func (load *counterLoad) runSession(isPrepared bool) {
@@ -183,5 +187,18 @@ func TestStoppingHomeGatewayLosesNoStatement(t *testing.T) {
 	home.processMutex.Unlock()
 	require.NoError(t, err)
 	load.waitForProgress()
+	require.Zero(t, load.stopAndCheck())
+}
+
+// The home answers probes and stays registered. Only the statements in its running commit may wait for it.
+func TestHomeGatewayWithoutStoresIsAvoided(t *testing.T) {
+	requireFullRun(t)
+	t.Parallel()
+	cluster := startCluster(t, clusterOptions{rowCount: 1000, rangeCount: 2})
+	load := cluster.startForwardedLoad()
+	heal := partitionNetwork([]*nodeController{cluster.controllers["gateway-2"]}, cluster.getControllers(node.RoleStore))
+	load.addSessions()
+	load.waitForProgress()
+	heal()
 	require.Zero(t, load.stopAndCheck())
 }

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
+	"rangefill/internal/concurrency"
 	"rangefill/internal/node"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
@@ -29,6 +30,14 @@ import (
 const (
 	probeDelay   = 100 * time.Millisecond
 	probeTimeout = 150 * time.Millisecond
+)
+
+// A gateway that responds may still be unable to reach a row's stores. If it has completed no statement
+// for the row in stallTimeout, the waiting ones are interrupted and it is avoided for avoidanceDuration.
+const (
+	stallTimeout      = 2 * time.Second
+	avoidanceDuration = 5 * time.Second
+	rowSlotCount      = 64
 )
 
 var forwardCount = promauto.NewCounterVec(prometheus.CounterOpts{
@@ -49,6 +58,22 @@ type peer struct {
 	connection *grpc.ClientConn
 	// probeTime is the start of the unanswered probe, or nil.
 	probeTime atomic.Pointer[time.Time]
+	// rows is indexed by the hash of a row's key.
+	rows [rowSlotCount]rowProgress
+}
+
+// rowProgress holds the times at which a peer last completed a statement, and last stalled.
+type rowProgress struct {
+	successTime, stallTime atomic.Pointer[time.Time]
+}
+
+func isWithin(event *atomic.Pointer[time.Time], duration time.Duration) bool {
+	eventTime := event.Load()
+	return eventTime != nil && time.Since(*eventTime) < duration
+}
+
+func (target *peer) getProgress(rowKey []byte) *rowProgress {
+	return &target.rows[xxh3.Hash(rowKey)%rowSlotCount]
 }
 
 // NewRouter returns a router that knows no other gateway until Run.
@@ -87,7 +112,7 @@ func (router *Router) updatePeers(records []node.Record) {
 func (router *Router) findHome(rowKey []byte) (home *peer) {
 	bestScore := xxh3.HashSeed(rowKey, xxh3.HashString(router.environment.HTTPAddress))
 	for _, candidate := range *router.peers.Load() {
-		if score := xxh3.HashSeed(rowKey, candidate.hashSeed); score > bestScore && candidate.checkAvailability() {
+		if score := xxh3.HashSeed(rowKey, candidate.hashSeed); score > bestScore && candidate.checkAvailability(rowKey) {
 			home, bestScore = candidate, score
 		}
 	}
@@ -95,7 +120,7 @@ func (router *Router) findHome(rowKey []byte) (home *peer) {
 }
 
 // checkAvailability also starts to connect, without waiting.
-func (target *peer) checkAvailability() bool {
+func (target *peer) checkAvailability(rowKey []byte) bool {
 	if state := target.connection.GetState(); state != connectivity.Ready {
 		if state == connectivity.Idle {
 			target.connection.Connect()
@@ -103,7 +128,7 @@ func (target *peer) checkAvailability() bool {
 		return false
 	}
 	probeTime := target.probeTime.Load()
-	return probeTime == nil || time.Since(*probeTime) < probeTimeout
+	return (probeTime == nil || time.Since(*probeTime) < probeTimeout) && !isWithin(&target.getProgress(rowKey).stallTime, avoidanceDuration)
 }
 
 func (target *peer) probeHealth() {
@@ -111,6 +136,17 @@ func (target *peer) probeHealth() {
 		// It ends with any response, or when the connection is reset.
 		_, _ = grpc_health_v1.NewHealthClient(target.connection).Check(context.Background(), &grpc_health_v1.HealthCheckRequest{})
 		target.probeTime.Store(nil)
+	}
+}
+
+// watchStatement returns once the statement has finished, or is to be interrupted.
+func (target *peer) watchStatement(ctx context.Context, progress *rowProgress) {
+	go target.probeHealth()
+	for concurrency.Sleep(ctx, concurrency.System, stallTimeout) == nil {
+		if !isWithin(&progress.successTime, stallTimeout) {
+			progress.stallTime.Store(new(time.Now()))
+			return
+		}
 	}
 }
 
@@ -126,9 +162,15 @@ func (router *Router) Forward(ctx context.Context, rowKey []byte, makeRequest fu
 	if request == nil {
 		return nil
 	}
-	defer time.AfterFunc(probeDelay, home.probeHealth).Stop()
 	streamContext, cancel := context.WithCancel(context.Background())
 	defer cancel()
+	ctx, interrupt := context.WithCancel(ctx)
+	defer interrupt()
+	progress := home.getProgress(rowKey)
+	defer time.AfterFunc(probeDelay, func() {
+		home.watchStatement(ctx, progress)
+		interrupt()
+	}).Stop()
 	stream, err := pb.NewForwardingClient(home.connection).Execute(streamContext)
 	if err != nil {
 		return nil
@@ -140,6 +182,9 @@ func (router *Router) Forward(ctx context.Context, rowKey []byte, makeRequest fu
 	if err != nil {
 		router.environment.Logger.Debug("lost the response to a forwarded statement", "address", home.address, "error", err)
 		response = &pb.ForwardResponse{Outcome: pb.ForwardOutcome_FORWARD_OUTCOME_UNKNOWN}
+	}
+	if response.Outcome == pb.ForwardOutcome_FORWARD_OUTCOME_SUCCEEDED {
+		progress.successTime.Store(new(time.Now()))
 	}
 	forwardCount.WithLabelValues(response.Outcome.String()).Inc()
 	return response
