@@ -54,6 +54,9 @@ Without an index, where there are no secondary keys:
 Between 0.1% and 0.8% of the one-phase requests were refused. The mix writes 1.95 ranges per write with
 one index, so 2.04 entries is within 5% of the minimum.
 
+Four sessions that insert 500 rows per statement into an indexed table on 3 stores cost the stores 187, 126
+and 141 us per row in two phases, and 153, 100 and 121 us in one, in alternating runs on the same machine.
+
 ## Wrong guesses
 
 - Half the entries were expected to save nearly half the CPU. On 8 cores they saved 9%: near saturation,
@@ -66,6 +69,10 @@ one index, so 2.04 entries is within 5% of the minimum.
   now leaves a marker at the unlocked primary key.
 - A speculative update that moves a row to an existing key could report the duplicate before its read was
   verified. Review found it. A transaction that reads and inserts now confirms its read first.
+- Lazy commits that met a split or a new leader were dropped, on the guess that readers would resolve the
+  few locks. Under `TestContinuousFaults`, with 60 range changes a second, the validation of a unique index
+  resolved them one by one and timed out in 4 of 4 seeds. A store now forwards a rejected commit, and a reader
+  resolves 64 transactions at once.
 
 ## Not built
 
@@ -78,7 +85,7 @@ one index, so 2.04 entries is within 5% of the minimum.
 
 ## Limits
 
-An indexed write still takes two Raft rounds in sequence. A split or a change of leader drops the lazy
+An indexed write still takes two Raft rounds in sequence. A store's crash or a broken connection drops the lazy
 commits of up to 100 ms, and the next request for such a key waits 20 ms before it asks the primary key.
 A write whose range stays unavailable for a minute now has an unknown outcome, because its only request
 may have committed it; before, it failed in the prewrite.

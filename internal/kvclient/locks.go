@@ -17,7 +17,9 @@ import (
 const (
 	outcomeCacheSize  = 1024
 	lockPauseInterval = time.Millisecond
-	lockPollLimit     = 50 * time.Millisecond
+	// resolveParallelism transactions are resolved at once. A crashed store leaves the locks of many.
+	resolveParallelism = 64
+	lockPollLimit      = 50 * time.Millisecond
 )
 
 type outcome struct {
@@ -92,34 +94,42 @@ func (client *Client) ResolveLocks(ctx context.Context, locks []*pb.Lock) (pendi
 	locks = slices.SortedFunc(slices.Values(locks), func(left, right *pb.Lock) int {
 		return cmp.Or(cmp.Compare(left.StartTimestamp, right.StartTimestamp), bytes.Compare(left.Key, right.Key))
 	})
-	for len(locks) > 0 {
-		first, count := locks[0], 1
-		for count < len(locks) && locks[count].StartTimestamp == first.StartTimestamp {
-			count++
-		}
-		transactionLocks := locks[:count]
-		locks = locks[count:]
-		commitTimestamp, isFinished, err := client.checkTransaction(ctx, first)
-		if err != nil {
-			return nil, err
-		}
-		if !isFinished {
-			pendingLocks = append(pendingLocks, transactionLocks...)
-			continue
-		}
-		lockedKeys := make([][]byte, count)
-		for index, lock := range transactionLocks {
-			lockedKeys[index] = lock.Key
-		}
-		err = client.ResolveKeys(ctx, &pb.ResolveRequest{
-			StartTimestamp: first.StartTimestamp, CommitTimestamp: commitTimestamp,
-			PrimaryKey: first.PrimaryKey, Keys: slices.CompactFunc(lockedKeys, bytes.Equal),
-		})
-		if err != nil {
-			return nil, err
+	var locksByTransaction [][]*pb.Lock
+	for first, end := 0, 1; end <= len(locks); end++ {
+		if end == len(locks) || locks[end].StartTimestamp != locks[first].StartTimestamp {
+			locksByTransaction, first = append(locksByTransaction, locks[first:end]), end
 		}
 	}
-	return pendingLocks, nil
+	group, ctx := concurrency.NewGroup(ctx, client.runtime, resolveParallelism)
+	for index, transactionLocks := range locksByTransaction {
+		group.Go(func() error {
+			isFinished, err := client.resolveTransaction(ctx, transactionLocks)
+			if isFinished {
+				locksByTransaction[index] = nil
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return slices.Concat(locksByTransaction...), nil
+}
+
+// resolveTransaction takes locks of one transaction, in key order.
+func (client *Client) resolveTransaction(ctx context.Context, locks []*pb.Lock) (isFinished bool, err error) {
+	commitTimestamp, isFinished, err := client.checkTransaction(ctx, locks[0])
+	if err != nil || !isFinished {
+		return false, err
+	}
+	lockedKeys := make([][]byte, len(locks))
+	for index, lock := range locks {
+		lockedKeys[index] = lock.Key
+	}
+	return true, client.ResolveKeys(ctx, &pb.ResolveRequest{
+		StartTimestamp: locks[0].StartTimestamp, CommitTimestamp: commitTimestamp,
+		PrimaryKey: locks[0].PrimaryKey, Keys: slices.CompactFunc(lockedKeys, bytes.Equal),
+	})
 }
 
 func (client *Client) checkTransaction(ctx context.Context, lock *pb.Lock) (commitTimestamp uint64, isFinished bool, err error) {

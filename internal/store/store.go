@@ -24,6 +24,7 @@ import (
 	"rangefill/internal/concurrency"
 	"rangefill/internal/faults"
 	"rangefill/internal/keys"
+	"rangefill/internal/kvclient"
 	"rangefill/internal/node"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
@@ -137,7 +138,8 @@ func (store *storeNode) openAndServe(ctx context.Context, options Options) (err 
 	}
 	store.service, err = dataservice.New(dataservice.Config{
 		DB: store.db, FS: fileSystem, Directory: fileSystem.PathJoin(store.directory, "files"), StoreID: store.identity.storeID,
-		Metadata: environment.Meta.KV, GetBulkClient: environment.Meta.GetBulkClient, Logger: environment.Logger,
+		Metadata: environment.Meta.KV, GetBulkClient: environment.Meta.GetBulkClient,
+		ResolveKeys: kvclient.Connect(environment.Meta).ResolveKeys, Logger: environment.Logger,
 	})
 	if err != nil {
 		return err

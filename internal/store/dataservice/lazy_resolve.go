@@ -1,14 +1,16 @@
 package dataservice
 
 // The commit of a secondary key needs no log entry of its own: it travels in the next command of its
-// range. It is proposed alone only after a delay, or when a request waits for its lock. It may be
-// lost, because the primary key holds the outcome. See journal/one-phase-commit.md.
+// range. It is proposed alone only after a delay, or when a request waits for its lock. If the range
+// or its leader has changed, the store forwards it. It may be lost, because the primary key holds the outcome. See journal/one-phase-commit.md.
 
 import (
 	"context"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"rangefill/internal/concurrency"
 	"rangefill/internal/rpc/pb"
@@ -20,6 +22,9 @@ const (
 	// maxDeferredResolveCount and maxLazyResolveBytes bound what a command carries.
 	maxDeferredResolveCount = 64
 	maxLazyResolveBytes     = 256 << 10
+	// Rejected resolves beyond maxRejectedResolveCount are dropped.
+	maxRejectedResolveCount = 4096
+	forwardParallelism      = 64
 )
 
 type rangeEpoch struct{ rangeID, epoch uint64 }
@@ -32,13 +37,17 @@ type deferredResolves struct {
 // resolveQueue holds the lazy resolves by range.
 type resolveQueue struct {
 	// hasWork is signalled when ranges becomes non-empty.
-	hasWork chan struct{}
-	mutex   sync.Mutex
-	ranges  map[rangeEpoch]deferredResolves
+	hasWork  chan struct{}
+	rejected chan *pb.ResolveRequest
+	mutex    sync.Mutex
+	ranges   map[rangeEpoch]deferredResolves
 }
 
 func newResolveQueue() *resolveQueue {
-	return &resolveQueue{hasWork: make(chan struct{}, 1), ranges: map[rangeEpoch]deferredResolves{}}
+	return &resolveQueue{
+		hasWork: make(chan struct{}, 1), rejected: make(chan *pb.ResolveRequest, maxRejectedResolveCount),
+		ranges: map[rangeEpoch]deferredResolves{},
+	}
 }
 
 func (queue *resolveQueue) addResolve(header *pb.RangeHeader, request *pb.ResolveRequest) (isFull bool) {
@@ -106,9 +115,34 @@ func (service *Service) startResolves(header *pb.RangeHeader, requests []*pb.Res
 	service.ranges.StartProposal(header, command, func(response *pb.KVResponse, err error) {
 		if err == nil {
 			service.lockWaits.notifyApplied(command, response)
+			return
+		}
+		for _, request := range requests {
+			select {
+			case service.resolves.rejected <- request:
+			default:
+			}
 		}
 	})
 	return true
+}
+
+func (service *Service) forwardResolves(ctx context.Context) {
+	var group errgroup.Group
+	group.SetLimit(forwardParallelism)
+	for {
+		select {
+		case <-ctx.Done():
+			_ = group.Wait()
+			return
+		case request := <-service.resolves.rejected:
+			group.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+				defer cancel()
+				return service.config.ResolveKeys(ctx, request)
+			})
+		}
+	}
 }
 
 func (service *Service) runResolveTimer(ctx context.Context) {

@@ -51,7 +51,9 @@ type Config struct {
 	StoreID       uint64
 	Metadata      metakv.Store
 	GetBulkClient func(ctx context.Context, storeID uint64) (pb.BulkClient, error)
-	Logger        *slog.Logger
+	// ResolveKeys routes a resolve to the current leaders of its keys.
+	ResolveKeys func(ctx context.Context, request *pb.ResolveRequest) error
+	Logger      *slog.Logger
 }
 
 // Service is the data plane of one store.
@@ -110,6 +112,7 @@ func (service *Service) Run(ctx context.Context) error {
 	group.Go(func() { service.admission.Run(ctx) })
 	group.Go(func() { service.runRepairs(ctx) })
 	group.Go(func() { service.runResolveTimer(ctx) })
+	group.Go(func() { service.forwardResolves(ctx) })
 	group.Go(func() { service.runPeriodically(ctx, "sweep of segments failed", service.sweepSegments) })
 	group.Go(func() { service.runPeriodically(ctx, "sweep of runs failed", service.sweepRuns) })
 	group.Go(func() { service.runPeriodically(ctx, "garbage collection failed", service.collectGarbage) })

@@ -114,6 +114,19 @@ func TestLazyResolveIsApplied(t *testing.T) {
 	}
 }
 
+func TestRejectedLazyResolveIsForwarded(t *testing.T) {
+	store, forwarded := startStores(t)[0], make(chan *pb.ResolveRequest, 1)
+	store.config.ResolveKeys = func(_ context.Context, request *pb.ResolveRequest) error {
+		forwarded <- request
+		return nil
+	}
+	request := &pb.ResolveRequest{StartTimestamp: 5, CommitTimestamp: 6, Keys: [][]byte{makeRowKey(1)}}
+	store.deferResolve(&pb.RangeHeader{RangeId: testHeader.RangeId, Epoch: testHeader.Epoch - 1}, request)
+	go store.runResolveTimer(t.Context())
+	go store.forwardResolves(t.Context())
+	require.Same(t, request, <-forwarded)
+}
+
 func TestEndedClaimCannotChangeAnything(t *testing.T) {
 	store := startStores(t)[0]
 	file, data := makeSegmentFile(t, 10)
