@@ -39,32 +39,36 @@ func getSharedPrefixLength(left, right []byte) int {
 // chooseTailLength returns the length that saves the most bytes in a sample: 0, or one that can be
 // packed. A tail starts at a byte that all values share, which marks a fixed layout.
 func chooseTailLength(vector *Vector, offsets []uint32) (tailLength int) {
-	count, maxLength := vector.Len(), uint32(maxPackedWidth)
-	if count < 2 {
+	count, maxLength := vector.Len(), maxPackedWidth
+	for index, end := range offsets[1:] {
+		maxLength = min(maxLength, int(end-offsets[index]))
+	}
+	if count < 2 || maxLength < wordBytes {
 		return 0
 	}
-	for index, end := range offsets[1:] {
-		maxLength = min(maxLength, end-offsets[index])
-	}
-	// Both arrays are indexed by the distance from the end of a value.
-	var suffixStartCounts [maxPackedWidth + 1]int
-	var differences [maxPackedWidth + 1]byte
-	first := vector.At(0)
+	// suffixLengthCounts is the histogram of the lengths without the shared prefix.
+	var suffixLengthCounts [maxPackedWidth + 1]int
+	var differences [maxPackedWidth]byte
+	getEnd := func(value []byte) []byte { return value[len(value)-maxLength:] }
+	firstEnd := getEnd(vector.At(0))
 	for sample := range tailSampleCount {
 		index := count - 1 - sample*(count-1)/tailSampleCount
 		value := vector.At(index)
-		suffixStartCounts[min(len(value)-getSharedPrefixLength(vector.At(index-1), value), maxPackedWidth)]++
-		for distance := 1; distance <= int(maxLength); distance++ {
-			differences[distance] |= value[len(value)-distance] ^ first[len(first)-distance]
+		suffixLengthCounts[min(len(value)-getSharedPrefixLength(vector.At(index-1), value), maxPackedWidth)]++
+		for start, end := 0, getEnd(value); start < maxLength; start += wordBytes {
+			offset := min(start, maxLength-wordBytes)
+			difference := binary.LittleEndian.Uint64(end[offset:]) ^ binary.LittleEndian.Uint64(firstEnd[offset:])
+			binary.LittleEndian.PutUint64(differences[offset:], binary.LittleEndian.Uint64(differences[offset:])|difference)
 		}
 	}
 	suffixCount, saving, maxSaving := tailSampleCount, 0, 1
-	for length := 1; length <= int(maxLength); length++ {
-		suffixCount -= suffixStartCounts[length-1]
-		if saving += suffixCount; differences[length] != 0 {
+	for length := 1; length <= maxLength; length++ {
+		suffixCount -= suffixLengthCounts[length-1]
+		isVarying := differences[maxLength-length] != 0
+		if saving += suffixCount; isVarying {
 			saving -= varyingTailByteCost
 		}
-		if (differences[length] == 0 || length == maxPackedWidth) && length >= wordBytes && saving >= maxSaving {
+		if (!isVarying || length == maxPackedWidth) && length >= wordBytes && saving >= maxSaving {
 			tailLength, maxSaving = length, saving
 		}
 	}

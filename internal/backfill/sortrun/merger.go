@@ -50,8 +50,8 @@ type mergeSource struct {
 	isEnded       bool
 }
 
-// Merger merges sorted streams of slices. It holds up to one and a half decoded blocks of about
-// 32 KiB per source.
+// Merger merges sorted streams of slices. It holds up to one and a half decoded blocks, in at most
+// about 32 KiB, per source.
 //
 // Each round chooses a bound that lies within the decoded keys of every source, collects the keys up
 // to it from all sources, and radix-sorts them, at a cost per key that hardly grows with the number

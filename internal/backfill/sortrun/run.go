@@ -26,7 +26,7 @@ const (
 	sliceOverheadBytes = manifestEntryBytes + 64
 	// A merge holds one decoded block per source.
 	maxBlockRowCount = 256
-	maxBlockBytes    = 32 << 10
+	maxBlockBytes    = 16 << 10
 )
 
 // Digest summarizes a multiset of keys.
