@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -188,4 +189,29 @@ func FuzzDecodeColumn(f *testing.F) {
 		}
 		require.Len(t, getColumns(&Rows{Keys: vector})[0], int(rowCount))
 	})
+}
+
+// BenchmarkDecodeColumn decodes one column of a segment's block, as a point read does.
+func BenchmarkDecodeColumn(b *testing.B) {
+	for name, makeValue := range map[string]func() []byte{
+		"integer": func() []byte { return binary.BigEndian.AppendUint64(nil, rand.Uint64N(1e6)) },
+		"email": func() []byte {
+			return fmt.Appendf(nil, "%s@%s", strconv.FormatUint(rand.Uint64()>>rand.IntN(40), 36), []string{"example.com", "mail.example.org"}[rand.IntN(2)])
+		},
+		"hash": func() []byte { return fmt.Appendf(nil, "%016x%016x", rand.Uint64(), rand.Uint64()) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			var rows Rows
+			for range 512 {
+				rows.Keys.Append(makeValue())
+			}
+			encoded := Encode(nil, &rows)
+			for b.Loop() {
+				if err := DecodeKeys(&rows.Keys, encoded); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(len(encoded))/float64(rows.Len()), "bytes/value")
+		})
+	}
 }
