@@ -41,27 +41,34 @@ func listWindows(windows []window, varyingBytes uint64) []window {
 	return windows
 }
 
+// findVaryingBytes reads the padding after data.
 func findVaryingBytes(data []byte, width int) (varyingBytes uint64) {
-	for wordStart := 0; wordStart < width; wordStart += wordBytes {
-		offset := min(wordStart, width-wordBytes)
-		for difference := compareWords(data[offset:], width); difference != 0; difference, offset = difference>>8, offset+1 {
-			if byte(difference) != 0 {
-				varyingBytes |= 1 << offset
+	for start := 0; start < width; start += PaddingBytes {
+		for word, difference := range compareValues(data[start:], width) {
+			for offset := start + word*wordBytes; difference != 0 && offset < width; difference, offset = difference>>8, offset+1 {
+				if byte(difference) != 0 {
+					varyingBytes |= 1 << offset
+				}
 			}
 		}
 	}
 	return varyingBytes
 }
 
-// compareWords returns the bits in which the words at the multiples of stride differ.
+// compareValues returns the bits in which the PaddingBytes at the multiples of stride differ.
 //
 //go:noinline
-func compareWords(data []byte, stride int) (difference uint64) {
-	first := binary.LittleEndian.Uint64(data)
-	for end := uint(wordBytes); end <= uint(len(data)); end += uint(stride) {
-		difference |= first ^ binary.LittleEndian.Uint64(data[end-wordBytes:end:end])
+func compareValues(data []byte, stride int) [PaddingBytes / wordBytes]uint64 {
+	first := [PaddingBytes]byte(data[:PaddingBytes])
+	var word0, word1, word2, word3 uint64
+	for position := 0; position < len(data); position += stride {
+		value := data[position : position+PaddingBytes : position+PaddingBytes]
+		word0 |= binary.LittleEndian.Uint64(value) ^ binary.LittleEndian.Uint64(first[:])
+		word1 |= binary.LittleEndian.Uint64(value[8:]) ^ binary.LittleEndian.Uint64(first[8:])
+		word2 |= binary.LittleEndian.Uint64(value[16:]) ^ binary.LittleEndian.Uint64(first[16:])
+		word3 |= binary.LittleEndian.Uint64(value[24:]) ^ binary.LittleEndian.Uint64(first[24:])
 	}
-	return difference
+	return [...]uint64{word0, word1, word2, word3}
 }
 
 func (codec *columnCodec) encodePacked(destination, data []byte, width int) []byte {

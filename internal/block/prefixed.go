@@ -16,7 +16,8 @@ const (
 	maxColumnBytes = 256 << 20
 )
 
-func getSharedPrefixLength(left, right []byte) int {
+// GetSharedPrefixLength returns the number of leading bytes that left and right have in common.
+func GetSharedPrefixLength(left, right []byte) int {
 	limit := min(len(left), len(right))
 	if limit < wordBytes {
 		length := 0
@@ -54,7 +55,7 @@ func chooseTailLength(vector *Vector, offsets []uint32) (tailLength int) {
 	for sample := range tailSampleCount {
 		index := count - 1 - sample*(count-1)/tailSampleCount
 		value := vector.At(index)
-		suffixLengthCounts[min(len(value)-getSharedPrefixLength(vector.At(index-1), value), maxPackedWidth)]++
+		suffixLengthCounts[min(len(value)-GetSharedPrefixLength(vector.At(index-1), value), maxPackedWidth)]++
 		for start, end := 0, getEnd(value); start < maxLength; start += wordBytes {
 			offset := min(start, maxLength-wordBytes)
 			difference := binary.LittleEndian.Uint64(end[offset:]) ^ binary.LittleEndian.Uint64(firstEnd[offset:])
@@ -100,7 +101,7 @@ func appendSuffixes(destination []byte, lengths []uint64, data []byte, offsets [
 	var previous []byte
 	for index, end := range offsets[1:] {
 		head := data[offsets[index] : int(end)-tailLength]
-		prefixLength := getSharedPrefixLength(previous, head)
+		prefixLength := GetSharedPrefixLength(previous, head)
 		lengths[index], lengths[len(lengths)/2+index] = uint64(prefixLength), uint64(len(head)-prefixLength)
 		if previous = head; prefixLength < len(head) {
 			destination = append(destination, head[prefixLength:]...)

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// A merge sorts about this many keys at a time, within the L2 cache.
+	// A merge collects about this many keys at a time, within the L2 cache.
 	mergeBatchRowCount = 8192
 	mergeBatchBytes    = 256 << 10
 	// maxRoundBytes lets a round of many sources exceed a batch.
@@ -38,7 +38,8 @@ func (err *SourceError) Error() string {
 
 func (err *SourceError) Unwrap() error { return err.Err }
 
-type interval struct{ start, end int }
+// round is the positions [start, end) of a batch, whose keys share their first depth bytes.
+type round struct{ start, end, depth int }
 
 type mergeSource struct {
 	index    int
@@ -55,7 +56,7 @@ type mergeSource struct {
 //
 // Each round chooses a bound that lies within the decoded keys of every source, collects the keys up
 // to it from all sources, and radix-sorts them, at a cost per key that hardly grows with the number
-// of sources.
+// of sources. A round with keys from one source is already sorted.
 type Merger struct {
 	sources []mergeSource
 	active  []*mergeSource
@@ -65,8 +66,8 @@ type Merger struct {
 	// quota limits the keys that one source gives to a round.
 	quota int
 	batch block.Vector
-	// unsorted holds the positions in batch of the rounds with several sources.
-	unsorted []interval
+	// unsorted holds the rounds of batch that have several sources.
+	unsorted []round
 	order    keyOrder
 	// position counts the keys of batch that Next has returned.
 	position int
@@ -116,8 +117,8 @@ func (merger *Merger) fillBatch() error {
 		return io.EOF
 	}
 	merger.order.loadKeys(&merger.batch)
-	for _, positions := range merger.unsorted {
-		merger.order.sortGroup(merger.order.records[positions.start:positions.end], 0)
+	for _, current := range merger.unsorted {
+		merger.order.sortGroup(merger.order.records[current.start:current.end], current.depth)
 	}
 	return nil
 }
@@ -165,7 +166,7 @@ func (merger *Merger) chooseBound() (bound []byte, isBounded bool) {
 // reaches it, so sources with disjoint keys cost a round nothing.
 func (merger *Merger) collectRound(bound []byte, isBounded bool) {
 	previousCount, previousBytes, visitCount := merger.batch.Len(), merger.batch.GetSizeBytes(), len(merger.active)
-	active := merger.active[:0]
+	active, depth := merger.active[:0], len(bound)
 	for _, source := range merger.active {
 		end := source.keys.Len()
 		if isBounded {
@@ -175,11 +176,13 @@ func (merger *Merger) collectRound(bound []byte, isBounded bool) {
 			heap.Push(&merger.waiting, source)
 			continue
 		}
+		// All keys between two keys share the prefix of those.
+		depth = block.GetSharedPrefixLength(source.getHead(), bound[:depth])
 		merger.batch.AppendRange(&source.keys, source.position, end)
 		source.position, active = end, append(active, source)
 	}
 	if merger.active = active; len(active) > 1 {
-		merger.unsorted = append(merger.unsorted, interval{previousCount, merger.batch.Len()})
+		merger.unsorted = append(merger.unsorted, round{previousCount, merger.batch.Len(), depth})
 	}
 
 	// A round must be large enough to pay for its visits, and small enough to be sorted in the cache.

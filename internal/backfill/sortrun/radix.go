@@ -14,7 +14,7 @@ const (
 	wordBytes = 8
 	// A digit has about as many values as the group has keys, within these limits.
 	minDigitBits, maxDigitBits = 6, 11
-	maxPassCount               = 4
+	maxPassCount               = 3
 	// A round uses at least this many more bits than the group's size needs, which leaves few ties.
 	spareBitCount = 12
 	// A group of at most maxComparedCount keys is sorted by comparing whole keys, and one of at most
@@ -35,7 +35,7 @@ type keyOrder struct {
 	indexBits        uint
 	indexMask        uint64
 	records, scratch []uint64
-	positions        [1 << maxDigitBits]uint32
+	positions        [maxPassCount][1 << maxDigitBits]uint32
 }
 
 func (order *keyOrder) sortKeys(keys *block.Vector) {
@@ -185,16 +185,18 @@ func (order *keyOrder) sortRecords(records []uint64, bitCount, digitBits uint) {
 	passCount := (bitCount + digitBits - 1) / digitBits
 	digitBits = (bitCount + passCount - 1) / passCount
 	source, destination := records, order.scratch[:len(records)]
-	positions, digitMask := &order.positions, uint64(1)<<digitBits-1
-	for shift := 64 - passCount*digitBits; shift < 64; shift += digitBits {
-		clear(positions[:1<<digitBits])
-		countDigits(positions, source, shift, digitMask)
-		total := uint32(0)
+	firstShift, digitMask := 64-passCount*digitBits, uint64(1)<<digitBits-1
+	for pass := range order.positions {
+		clear(order.positions[pass][:1<<digitBits])
+	}
+	countDigits(&order.positions, source, firstShift, digitBits)
+	for pass := range passCount {
+		positions, total := &order.positions[pass], uint32(0)
 		for digit, count := range positions[:1<<digitBits] {
 			positions[digit] = total
 			total += count
 		}
-		scatterRecords(destination, source, positions, shift, digitMask)
+		scatterRecords(destination, source, positions, firstShift+pass*digitBits, digitMask)
 		source, destination = destination, source
 	}
 	if passCount%2 == 1 {
@@ -212,9 +214,15 @@ func insertRecords(records []uint64) {
 }
 
 //go:noinline
-func countDigits(counts *[1 << maxDigitBits]uint32, records []uint64, shift uint, digitMask uint64) {
+func countDigits(counts *[maxPassCount][1 << maxDigitBits]uint32, records []uint64, firstShift, digitBits uint) {
+	digitMask := (uint64(1)<<digitBits - 1) % (1 << maxDigitBits)
 	for _, record := range records {
-		counts[record>>(shift&63)&digitMask%(1<<maxDigitBits)]++
+		record >>= firstShift & 63
+		counts[0][record&digitMask]++
+		record >>= digitBits & 63
+		counts[1][record&digitMask]++
+		record >>= digitBits & 63
+		counts[2][record&digitMask]++
 	}
 }
 

@@ -96,6 +96,26 @@ func TestMergedPartitionsEqualSortedInput(t *testing.T) {
 	})
 }
 
+func TestRunOfManyBatchesIsSorted(t *testing.T) {
+	for _, shape := range keyShapes {
+		t.Run(shape, func(t *testing.T) {
+			var builder RunBuilder
+			keys := makeOrders(shape, 0, 60_000)
+			run := encodeRun(&builder, new(Merger), nil, keys)
+			require.Greater(t, len(builder.batches), 3)
+			require.Less(t, len(slices.Concat(builder.batches...)), keys.GetSizeBytes()/2)
+			expected := make([][]byte, keys.Len())
+			for index := range expected {
+				expected[index] = keys.At(index)
+			}
+			slices.SortFunc(expected, bytes.Compare)
+			actual, _, err := mergeAll([]io.Reader{bytes.NewReader(run[manifestEntryBytes:])})
+			require.NoError(t, err)
+			require.True(t, slices.EqualFunc(expected, actual, bytes.Equal))
+		})
+	}
+}
+
 func TestMergerNamesCorruptSource(t *testing.T) {
 	var builder RunBuilder
 	for _, key := range makeKeys(rand.New(rand.NewPCG(1, 1)), 50) {
