@@ -16,6 +16,7 @@ it was written; [docs/](../docs/) describes the current product.
 ## Replication and meta
 
 - [raft-scheduling](raft-scheduling.md): driving 20,000 Raft groups per store.
+- [raft-log-storage](raft-log-storage.md): a journal for Raft entries beside Pebble.
 - [raft-coalescing](raft-coalescing.md): the CPU cost of replication.
 - [range-changes](range-changes.md): the safety of merges, moves and snapshots.
 - [old-disks](old-disks.md): a replica that restarts from an old disk.

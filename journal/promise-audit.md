@@ -74,9 +74,10 @@ safe because no quorum of that descriptor counts them, and recovery never waited
 already end without their positions. The bug appeared in 1 of 400 seeds, so the regression test is
 stronger evidence for the fix than the passing seeds are.
 
-**Open, from reading the source only:** the same deadlock seems possible if the sole holder of such an entry
+**Suspected, from reading the source only:** the same deadlock seems possible if the sole holder of such an entry
 is an incoming voter that has not learned that its promotion committed, while another voter has. It
-would cost availability, not data. No run showed it.
+would cost availability, not data. No run showed it. A constructed log later did, and it is fixed: see
+[raft-scheduling.md](raft-scheduling.md).
 
 **2. A safeguard test expected an error that no longer reaches clients (test).** Without `ingest_sync`,
 the named test still failed, but by a timeout: stores now try to repair a damaged replica instead of

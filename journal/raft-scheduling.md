@@ -20,8 +20,7 @@ seconds of a store's death.
 | Full disk | Let Pebble exit; wait | Pebble's writes wait on `ENOSPC`. Pebble treats a failed log write as fatal, and would at every restart. |
 
 The rejected options were not built. A group without requests may have no leader. The event loop
-used about 0.5 cores at 10,000 appends per second (see `raft-coalescing.md`), so it is the limit of a
-store's write rate.
+is the limit of a store's write rate; `raft-coalescing.md` has its load.
 
 ## Measurements
 
@@ -63,5 +62,27 @@ periodic traffic, every state that needs repair must have someone who stays awak
 | A replica that had never heard from a leader was removed unnoticed, and the audit skipped it. | `TestRemovedReplicaThatNeverHadLeaderIsDestroyed` |
 | Only the leader reported a split's children. If every replica applied the split as a follower, the directory kept a hole, so no request could reach the child and wake it. | `TestFollowerReportsSplitChild` |
 | A delayed batch from an ended session of a store displaced the running session, whose batches were then dropped as old. | `TestDelayedBatchOfEndedSessionDoesNotSilenceStore` |
+| Restarted voters required a log as long as that of an incoming voter, which did not know that its promotion had committed and so could not campaign. A leaderless learner now takes the commit index from a status response. | `TestIncomingVoterWithLongestLogLearnsOfItsPromotion` |
+| The mirror image: an outgoing voter with the longest log applied its demotion after the others had recovered. They now repeat the recovery under the newer descriptor. Merely dropping its position would skip the statuses of the new voters. | `TestVotersStopRequiringLogOfDemotedVoter` |
+| Each attempt of a seal waited 2 s for the leader's latest applied index. A follower that stayed more than 2 s behind a busy range never reached it. Attempts now keep the first index at which the range was sealed. | `TestSealCompletesAlthoughFollowerFallsBehindWrites` |
+
+The last three were found by reading, and each test times out without its fix. The seal's defect fits the
+43 s wait in [scale.md](scale.md), where index ranges were saturated, but that run was not repeated to prove it.
+Nothing bounds how far a follower's apply may lag.
 
 As a last resort, each store audits and reports one replica per second.
+
+## Memory of an idle store
+
+3 stores with 20,000 replicas each, `workload init --rows 10000000 --ranges 20000`, a block cache of
+128 MiB, on an 8-core AMD EPYC virtual machine. Cells are `RssAnon` per replica, for the three stores.
+
+| State | KB |
+|---|---|
+| After the load | 20.7, 21.4, 19.7 |
+| **Both caches emptied and the heap returned, 15 to 30 s after the last request** | 10.5, 10.8, 10.9 |
+| Also unloading the Raft state of idle followers (on a 32-core host) | 10.3, 10.6, 9.9 |
+
+The target of 8 KB is missed. About 5.3 KB are live, 1.6 KB are two memtables, and 3 KB are free slots in
+spans that long-lived objects pin. Unloading the followers freed 1 KB of objects but few spans, and was
+dropped. The first requests after an idle period refill the caches from the page cache.

@@ -51,7 +51,7 @@ to 15,000 to 20,000/s. A sampled gateway had seen no `OVERLOADED`, and 562 of it
 waiting in the per-key retry queues, with 113,000 conflicts for 78,000 commits. Commit groups form per
 gateway, so 24 gateways abort each other. Routing a hot row's retries to one gateway, or queueing them
 in the store, would address that; neither was built. In the same run the seal waited 43 s for a replica,
-and the cause was not found.
+and the cause was not found then. [raft-scheduling.md](raft-scheduling.md) has a defect that explains it.
 
 ## Wrong guesses
 
