@@ -82,6 +82,10 @@ func (statement *Statement) annotateTree(tree ast.Statement) error {
 		case *ast.Update:
 			return true, checkWrite(node.Returning, nil)
 		case *ast.Delete:
+			if node.Where == nil {
+				// The engine would list all tables in etcd, to see whether it can truncate this one.
+				node.Where = ast.NewWhere(ast.WhereStr, ast.BoolVal(true))
+			}
 			return true, checkWrite(node.Returning, node.Partitions)
 		case *ast.FuncExpr:
 			if node.Name.EqualString("load_file") {

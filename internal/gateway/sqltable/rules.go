@@ -21,12 +21,11 @@ func InstallRules(engineAnalyzer *analyzer.Analyzer) {
 	for name, wrap := range map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{
 		// This rule turns (SELECT * FROM t) into an alias with other column ids, which no predicate restricts.
 		"replaceSubqueries": disableRule,
-		// These rules read the whole catalog from etcd, to find stored routines and foreign keys. There are none.
-		"processTruncate": disableRule,
-		"assignRoutines":  disableRule,
-		"optimizeJoins":   withColumnIDs,
-		"replaceAgg":      func(analyzer.RuleFunc) analyzer.RuleFunc { return limitExtremumScans },
-		"replaceIdxSort":  func(analyzer.RuleFunc) analyzer.RuleFunc { return applyIndexOrder },
+		// This rule lists all databases twice for each table, to find stored routines, of which there are none.
+		"assignRoutines": disableRule,
+		"optimizeJoins":  withColumnIDs,
+		"replaceAgg":     func(analyzer.RuleFunc) analyzer.RuleFunc { return limitExtremumScans },
+		"replaceIdxSort": func(analyzer.RuleFunc) analyzer.RuleFunc { return applyIndexOrder },
 	} {
 		isFound := false
 		for _, batch := range engineAnalyzer.Batches {
