@@ -11,11 +11,10 @@ const (
 	minRateWindow     = 20 * time.Second
 	rateWindowDivisor = 4
 
-	// Until it starts, an ingest is predicted to take ingestCostFactor times as long as the scan, but
-	// at most maxIngestCostFactor times a scan without its reads, which wide rows can make much longer.
-	// A change of either phase's speed needs a new factor (journal/build-sizing.md).
-	ingestCostFactor    = 0.7
-	maxIngestCostFactor = 1.6
+	// Until it starts, an ingest is predicted from the time in which the scan sorts and writes. The
+	// reads are left out, because wide rows and collations make only them longer. A change of either
+	// phase's speed may need a new factor (journal/build-sizing.md).
+	ingestCostFactor = 1.25
 	// validateCostFactor is relative to an ingest.
 	validateCostFactor = 0.3
 	// predictionWeight is the share of a phase's rows at which its own measurement weighs as much as
@@ -123,8 +122,8 @@ func (job *Job) fillForecast(status *JobStatus, environment statusEnvironment, u
 	getWeight := func(previous phaseMeasurement) float64 {
 		return max(min(predictionWeight*float64(status.RowsTotal), previous.rowCount/rateWindowDivisor), 1e-9)
 	}
-	scanCost := max(scan.getCost(0, 1e-9), limitCost)
-	ingestCost := max(ingest.getCost(max(scanCost*min(maxIngestCostFactor*(1-scan.readShare), ingestCostFactor), limitCost), getWeight(scan)), limitCost)
+	scanCost := scan.getCost(0, 1e-9)
+	ingestCost := max(ingest.getCost(max(scanCost*(1-scan.readShare)*ingestCostFactor, limitCost), getWeight(scan)), limitCost)
 	validateCost := ingestCost * validateCostFactor
 	if ingestCost < 1.25*limitCost {
 		// The limit sets the pace, and it does not apply to validation.
@@ -134,6 +133,6 @@ func (job *Job) fillForecast(status *JobStatus, environment statusEnvironment, u
 	if current := map[string]phaseMeasurement{"scan": scan, "ingest": ingest, "validate": validate}[status.Phase]; current.seconds > 0 {
 		status.RowsPerSecond = current.rowCount / current.seconds
 	}
-	status.ETASeconds = scan.getRemainingSeconds(scanRows, scanCost) + ingest.getRemainingSeconds(ingestRows, ingestCost) +
+	status.ETASeconds = scan.getRemainingSeconds(scanRows, max(scanCost, limitCost)) + ingest.getRemainingSeconds(ingestRows, ingestCost) +
 		validate.getRemainingSeconds(validateRows, validateCost)
 }

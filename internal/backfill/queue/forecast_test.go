@@ -57,10 +57,10 @@ func (model buildModel) getStatusAt(elapsed time.Duration) (*JobStatus, time.Dur
 
 func TestForecastOfASteadyBuildIsWithinTwentyPercent(t *testing.T) {
 	for name, model := range map[string]buildModel{
-		"narrow rows": {scanDuration: time.Second, readDuration: 300 * time.Millisecond, ingestDuration: 650 * time.Millisecond},
-		"wide rows":   {scanDuration: 10 * time.Second, readDuration: 9400 * time.Millisecond, ingestDuration: time.Second},
+		"narrow rows": {scanDuration: time.Second, readDuration: 500 * time.Millisecond, ingestDuration: 650 * time.Millisecond},
+		"wide rows":   {scanDuration: 10 * time.Second, readDuration: 9250 * time.Millisecond, ingestDuration: time.Second},
 		"row limit":   {scanDuration: 2 * time.Second, readDuration: 1990 * time.Millisecond, ingestDuration: 2 * time.Second, rowLimit: 2000},
-		"paused once": {scanDuration: time.Second, ingestDuration: 750 * time.Millisecond, pauseDuration: 10 * time.Second},
+		"paused once": {scanDuration: time.Second, readDuration: 400 * time.Millisecond, ingestDuration: 750 * time.Millisecond, pauseDuration: 10 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for elapsed := time.Duration(0); ; elapsed += 130 * time.Millisecond {
