@@ -81,16 +81,34 @@ The model now encodes the sample and every fourth row of it, and extrapolates th
 keeps the small sample, and takes the large one only before it would refuse a build. The accuracy at
 billions of rows is not measured.
 
+That model put the runs of integers 25 to 26% too high at 65 million rows, because a run holds adjacent
+rows and the sample does not. An estimate now scans three runs' worth of rows and encodes them with the
+real encoder, which was within 9% for all key types.
+
 ## Remaining time
 
-The rate is the mean of the latest checkpoints times the number of claims, which needs no common
-clock. Under a limit of 500,000 rows/s, a build of 5 million rows took 20.5 s; the forecasts at 6.9,
-11.7 and 16.8 s were 15.1, 8.8 and 4.1 s, against 13.6, 8.8 and 3.7 s.
+[operations-checks.md](operations-checks.md) has the accuracy of the result.
 
-Assuming that the ingest runs at the scan's rate would double the forecast for wide rows. Per row,
-an ingest took 1.6 times as long as the sort, write and checkpoint of a scan, so the forecast uses
-that, and at most the scan's whole time. The factor of 0.3 for a validation is a rough figure: a
-unique build of 5 million rows took 1.5 s, and plain ones 1.2 and 1.5 s.
+**The rate.** The first version multiplied the mean of the latest checkpoints by the number of claims,
+which needs no common clock. Claims come and go, so the rate of a paced build jumped between 5 and 33
+million rows/s, and the ETA was 137% too high when the phase changed. Subtasks now record when they ran,
+and the rate is the cluster's mean over at least 20 s.
+
+**The order of ingests.** In key order, the mean rate of an ingest fell from 18 to 10 million rows/s,
+since the first partitions hold the large customers, and the ETA was 30 to 38% too low. With seven regions
+interleaved, the mean stayed between 10.2 and 11.1 million.
+
+**The ingest, while the scan runs.** Nothing of it can be measured yet, so it is predicted from the scan.
+
+| Prediction | Result |
+|---|---|
+| As long as the scan | Right at first, and 63% too high once the kernels had changed |
+| 0.7 times the scan | Right for integers, 99% too high for text, whose collation weights only the scan computes |
+| 1.25 times the scan's sorts, writes and checkpoints | Kept. Between integer, text and UUID keys, the ingest varied 1.3x relative to those, and 1.85x relative to the whole scan. |
+
+The factor remains a constant. To check it, divide the ingest's duration by the scan's, and by the share of
+the scan's `rangefill_worker_stage_seconds_total` outside the stage `read`. The factor of 0.3 for a
+validation is rough: a unique build of 5 million rows took 1.5 s, and plain ones 1.2 and 1.5 s.
 
 ## Merging many small runs
 

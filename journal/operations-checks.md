@@ -1,46 +1,86 @@
 # Checks of the operator's workflow
 
-Run from a clean clone of commit 43c3b3d, on 6 cores of a shared 32-core host, with the default local
-cluster (3 stores, 2 workers) and the index `(customer_id, created_at)`.
+All figures are measured, with the default local cluster (3 stores, 2 workers) and the index
+`(customer_id, created_at)`. [build-sizing.md](build-sizing.md) describes the models.
 
 ## ETA
 
-The target is an error of at most 20% from 25% progress on. **It is missed.** `job list --json` was
-sampled two to three times a second, and compared with the time at which `CREATE INDEX` returned.
+The target is an error of at most 20% from 25% progress on. On an 8-core AMD EPYC virtual machine,
+`job list --json` was sampled about every 0.6 s and compared with the time at which `CREATE INDEX`
+returned. `taskset` confined each cluster, so that a build takes over 30 s. Paced builds ran under
+`workload run --rate 600`.
 
-| Build | Duration (s) | Samples within 20% | Median absolute error | Errors up to 90% progress |
+| Build | Cores | Duration (s) | Samples within 20% | Errors up to 90% progress |
 |---|---|---|---|---|
-| 10 million rows, limit of 500,000 rows/s | 40.4 | 75 of 83 | 4% | 0 to +137% |
-| 65 million rows, no limit | 7.1 | 7 of 10 | 11% | -53 to +46% |
-| The same | 6.3 | 5 of 10 | 19% | -24 to +44% |
-| The same | 7.6 | 5 of 11 | 20% | -25 to +37% |
+| 140 million rows, no limit | 2 | 39.8 | 38 of 40 | -3 to +18% |
+| 120 million rows, paced | 4 | 60.6 | 66 of 66 | -17 to +19% |
+| 50 million rows, text keys | 2 | 37.1 | **2 of 33** | +17 to +66% |
+| *With the ingest predicted as 0.7 times the scan:* | | | | |
+| 10 million rows, limit of 500,000 rows/s | 4 | 40.4 | 48 of 49 | -3 to +8% |
+| 160 million rows, no limit, twice | 2 | 46.0, 37.1 | 44 of 48, 40 of 42 | -14 to +23%, -10 to 0% |
+| 120 million rows, paced, twice | 4 | 46.6, 51.4 | **37 of 53, 16 of 67** | -26 to +35%, -50 to +4% |
+| 50 million rows, text keys | 2 | 34.4 | **9 of 34** | +6 to +99% |
 
-- The largest errors before the end occur around the change from scan to ingest. With the limit, the
-  ETA was 44.6 s there, against 18.8 s. An earlier run, at 5d0482f, had no such sample: all 74 up to 90%
-  progress were within 14%.
-- Beyond 90% progress an error of a fraction of a second already exceeds 20%.
-- A build without a limit that lasts minutes was not measured.
+The first three rows are the current model, with one run each; the unpaced two ran at the same time on
+different cores. Under a binding row limit both predictions give the same result.
+
+- **Text keys miss the target.** Their ingest is faster than predicted.
+- **A paced build can miss it.** Its rate follows the foreground and drifted by 30% within one phase. The
+  one run of the current model does not show that this is solved.
+- In the last second or two, an error of 0.2 s already exceeds 20%.
 
 ## Size estimates
 
-The target is 25%. The index size meets it, and **the temporary space misses it**, by overestimating.
-The real index size is the sum from `range list`, and the real temporary space is the peak size of all
-run files.
+The target is 25%, and is met. The real index size is the sum from `range list`, and the real temporary
+space is the peak size of all run files. Sizes are estimated / real, in MB.
 
-| Rows | Index, estimated and real (MB) | Temporary, estimated and real (MB) | Duration, estimated and real (s) |
+| Keys | Rows | Index | Temporary |
 |---|---|---|---|
-| 10 million, with the limit | 64.7, 58.9 (+10%) | 144, 115 (+26%) | 40.2, 40.4 |
-| 65 million, three runs | 453 to 455, 404 (+12%) | 1,020, 806 to 815 (+25 to +26%) | 6.4, 6.3 to 7.6 |
+| Integer | 10 million | 55 / 51 (+8%) | 106 / 106 |
+| Integer | 160 million | 935 / 862 (+8%) | 1,772 / 1,770 |
+| Text | 10 million | 51 / 60 (-15%) | 218 / 218 |
+| Text | 50 million, twice | 302 and 300 / 311 (-4%) | 1,237 / 1,356 (-9%), 1,235 / 1,271 |
+| UUID | 10 million | 174 / 210 (-17%) | 554 / 557 |
 
-Seven earlier builds of 10 and 70 million rows, at 5d0482f, overestimated the temporary space by 19 to 28%.
-[build-sizing.md](build-sizing.md) describes both models.
+The estimated duration has no target. It was exact under a row limit, and up to four times too short on
+these confined clusters, whose workers report more slots than they have cores.
 
-## Other checks
+## The dashboard at full size
+
+The data source is a fake, since 387 nodes with 400,000 ranges do not fit on one host: `makeLargeView` in
+`internal/dashboard` passes 16,384 subtasks, 720 claims and 600 samples through the real view code.
+In Chromium the response has 302 KB and the page 4,300 elements. A refresh takes about 0.11 s, and keeps
+the scroll position. Three defects were found and fixed: two workers' claims filled their panel, the owner
+and the stores that slow a build were out of view, and each refresh cleared selected text.
+
+## Documented commands
+
+The blocks were extracted from the pages and run line by line, in a network namespace whose loopback
+interface had the addresses 10.0.0.1 to 10.0.0.9.
 
 | Check | Result |
 |---|---|
-| The README's flow outside the checkout, with the binaries of `make build` and of `go install` | Both verify 10 million entries. The installed binary reports its version as `(devel)`. |
-| The `mariadb` 10.11 client creates a table, inserts, builds an index and queries | The plan uses the index, and the rows are right. |
-| Pause, resume, cancel and `SET GLOBAL` by two accounts without `SUPER` | All 8 statements fail with error 1044 or 1227, and the job keeps running. With `SUPER` they succeed. |
-| The commands of `operations.md` and `import.md`, and the first example of `sql.md`, with another `--dir` | All succeed. Those of `deployment.md` and `scale.md` need several machines and were not part of this check. |
-| `TestRollingRestartWaitsForNoLease`, `TestBuildSurvivesTheLossOfAZone`, `TestCredentialsAreRequired`, `TestDashboardInBrowser` | Pass. |
+| `operations.md` and the README's flow, outside the checkout, with the binaries of `make build` and of `go install` from a `file://` clone | All 40 lines succeed with each. |
+| `rangefill version` of the installed binary | A version with the commit. `(devel)` came from `GOFLAGS=-buildvcs=false`, which the README's command now overrides. |
+| `deployment.md` | All lines succeed as written. |
+| `scale.md`, with 60 and 24 shards but 3 million rows, 600 ranges and `--rate 240`; `one-host.sh 6 2 40000000 400 faults` | Both verify. The full sizes were not repeated. |
+| `systemd-analyze verify` on the unit's four instances | No finding. |
+| Its `ExecStart` with its environment files, as an unprivileged user on a read-only root | Eight nodes form a cluster and verify a build. Each exits with status 0 within about a second of SIGTERM. They were not started by systemd itself. |
+| An unknown job, table, column or index, a wrong address, missing certificates, too few stores | Each message names the cause and the next step. |
+| `go test ./cmd/rangefill`, with `TestRollingRestartWaitsForNoLease`, `TestBuildSurvivesTheLossOfAZone`, `TestCredentialsAreRequired`, `TestJobControlRequiresThePrivilege` and `TestDashboardInBrowser` (markup in names and keys) | Pass. |
+
+## The duration of `make test`
+
+It took about 22 minutes on 2 cores with an empty cache; the target is 20. The savings below are CPU
+seconds on a busy host. Together they are **projected** to give 20 to 20.5 minutes; the whole was not timed again.
+
+| Change | Saving |
+|---|---|
+| `go vet` only on the files that the linter, which has the same analyzers, does not see | About 80 s: vet adds 26% to compiling a package and its dependencies |
+| `TestEngineMatchesReference`, which has one goroutine, without the race detector | 57 s became 4 s |
+| The linter's packages under github.com without optimization | 293 s became 249 s, and it runs as fast |
+| The race build without debug information | 12% of its compilation, about 35 s |
+| `GOGC=400` for the compiler | None; not kept |
+
+The tests that start clusters take 8 minutes, one package at a time, and leave a third of two cores idle.
+Compiling beside them was not tried, because it would disturb their timing.
