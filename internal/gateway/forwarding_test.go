@@ -168,3 +168,32 @@ func TestForwardingRequiresAClientCertificate(t *testing.T) {
 	_, err = forwardEmptyRequest(config)
 	require.Error(t, err)
 }
+
+// The rows have different homes, whose queues never pause at the same time by themselves.
+func TestStatementOnSeveralHotRowsDoesNotStarve(t *testing.T) {
+	const rowCount, clientsPerRow, statementCount = 12, 4, 4
+	fixture := newFixture(t, clustertest.Start(t, localcluster.Config{MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 2}), "hot")
+	fixture.execute("CREATE TABLE t (id INT PRIMARY KEY, n BIGINT, m BIGINT)", "SET @step = 1")
+	var isStopped atomic.Bool
+	var clients errgroup.Group
+	for client := range rowCount * clientsPerRow {
+		pool := fixture.openPool(client)
+		fixture.execute(fmt.Sprintf("INSERT IGNORE INTO t VALUES (%d, 0, 0)", client/clientsPerRow))
+		clients.Go(func() (err error) {
+			for err == nil && !isStopped.Load() {
+				_, err = pool.Exec(fmt.Sprintf("UPDATE t SET n = n + 1 WHERE id = %d", client/clientsPerRow))
+			}
+			return err
+		})
+	}
+	defer func() {
+		isStopped.Store(true)
+		require.NoError(t, clients.Wait())
+	}()
+	waitUntil(t, func() bool { return fixture.countForwards(0)+fixture.countForwards(1) > 100*rowCount })
+	for range statementCount {
+		// The second statement cannot be forwarded. One that starves fails after the gateway's retry timeout.
+		fixture.execute("UPDATE t SET m = m + 1", "UPDATE t SET m = m + @step")
+	}
+	require.Equal(t, fmt.Sprint(2*statementCount*rowCount), fixture.query("SELECT SUM(m) FROM t"))
+}

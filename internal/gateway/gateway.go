@@ -91,7 +91,9 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		return fmt.Errorf("load the SQL accounts: %w", err)
 	}
 	background.Go(listener.Accept)
-	stopForwarding := forwarding.StartServer(environment.PeerListener, executor.ExecuteForwarded)
+	stopForwarding := forwarding.StartServer(environment.PeerListener, forwarding.Backend{
+		ExecuteStatement: executor.ExecuteForwarded, HoldRow: cluster.Transactions.HoldRow,
+	})
 	environment.MarkReady()
 	<-ctx.Done()
 	listener.Close()

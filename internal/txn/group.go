@@ -20,9 +20,9 @@ const (
 )
 
 // commitGroup merges queued retries of one hot row into one transaction. Its members run one after
-// another on the same snapshot or speculative read, each on top of its predecessor's writes, and the last one commits
-// them all. No member returns from Commit or Abort before that, so the group is equivalent to a serial
-// execution of its members at its commit timestamp.
+// another on the same snapshot or speculative read, each on top of its predecessor's writes, and the
+// last one commits them all. No member returns from Commit or Abort before that, so the group is equivalent
+// to a serial execution of its members at its commit timestamp.
 //
 // A member reads only the hot row. Any other key would be older than the writes it has inherited,
 // and the two would not form a snapshot. A member may have begun after the snapshot was taken: the

@@ -53,6 +53,15 @@ func (client *Client) BeginRetry(ctx context.Context, cause error, checkSnapshot
 	return transaction, nil
 }
 
+// HoldRow makes this client's retries for a row wait until release is called.
+func (client *Client) HoldRow(ctx context.Context, rowKey []byte) (release func(), err error) {
+	plan := retryPlan{Contention: Contention{RowKeys: [][]byte{rowKey}}, sequence: client.queues.lastSequence.Add(1)}
+	if _, err := client.queues.acquireKeys(ctx, plan); err != nil {
+		return nil, err
+	}
+	return func() { client.queues.releaseKeys(plan.RowKeys, false, nil) }, nil
+}
+
 // checkHotRow fails the first attempt of a retryable transaction whose only read is a hot row.
 func (transaction *Transaction) checkHotRow(sortedKeys [][]byte) error {
 	if key := sortedKeys[0]; transaction.isRetryable && transaction.retry.sequence == 0 &&

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
+	"rangefill/internal/concurrency"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 )
@@ -16,20 +17,27 @@ import (
 // workerCount goroutines keep the deep stacks that the SQL engine needs. Further requests get their own.
 const workerCount = 64
 
-// Handler executes a forwarded statement, and interrupts it when ctx ends.
-type Handler func(ctx context.Context, request *pb.ForwardRequest) *pb.ForwardResponse
+// maxHoldDuration bounds the delay that a paused gateway, or a cycle of holders, causes for a row.
+const maxHoldDuration = 500 * time.Millisecond
+
+// Backend is the gateway that is the home of a row.
+type Backend struct {
+	// ExecuteStatement interrupts the statement when ctx ends.
+	ExecuteStatement func(ctx context.Context, request *pb.ForwardRequest) *pb.ForwardResponse
+	HoldRow          func(ctx context.Context, rowKey []byte) (release func(), err error)
+}
 
 type service struct {
 	pb.UnimplementedForwardingServer
-	handleRequest Handler
+	backend Backend
 }
 
 // StartServer serves the connections of listener, which have passed mutual TLS. stop refuses new
 // statements, and waits up to drainTimeout for the running ones.
-func StartServer(listener net.Listener, handleRequest Handler) (stop func(drainTimeout time.Duration)) {
+func StartServer(listener net.Listener, backend Backend) (stop func(drainTimeout time.Duration)) {
 	server := grpc.NewServer(append(rpc.GetServerOptions(), grpc.NumStreamWorkers(workerCount))...)
 	grpc_health_v1.RegisterHealthServer(server, health.NewServer())
-	pb.RegisterForwardingServer(server, &service{handleRequest: handleRequest})
+	pb.RegisterForwardingServer(server, &service{backend: backend})
 	go func() { _ = server.Serve(listener) }()
 	return func(drainTimeout time.Duration) {
 		stopped := make(chan struct{})
@@ -57,5 +65,17 @@ func (service *service) Execute(stream pb.Forwarding_ExecuteServer) error {
 		_, _ = stream.Recv()
 		interrupt()
 	}()
-	return stream.Send(service.handleRequest(ctx, request))
+	return stream.Send(service.backend.ExecuteStatement(ctx, request))
+}
+
+func (service *service) HoldRow(request *pb.HoldRowRequest, stream pb.Forwarding_HoldRowServer) error {
+	release, err := service.backend.HoldRow(stream.Context(), request.RowKey)
+	if err != nil {
+		return err
+	}
+	defer release()
+	if err := stream.Send(&pb.Empty{}); err != nil {
+		return err
+	}
+	return concurrency.Sleep(stream.Context(), concurrency.System, maxHoldDuration)
 }

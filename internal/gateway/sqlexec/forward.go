@@ -18,8 +18,12 @@ import (
 	"rangefill/internal/txn"
 )
 
-// maxForwardedBytes keeps a request far below the transport's limit.
-const maxForwardedBytes = 32 << 20
+const (
+	// maxForwardedBytes keeps a request far below the transport's limit.
+	maxForwardedBytes = 32 << 20
+	// minHoldingAttempt is the first attempt that pauses the queues of its rows on other gateways.
+	minHoldingAttempt = 3
+)
 
 var (
 	errNotForwarded = errors.New("the statement was not forwarded")
@@ -31,6 +35,7 @@ var (
 // Router is implemented by forwarding.Router.
 type Router interface {
 	Forward(ctx context.Context, rowKey []byte, makeRequest func() *pb.ForwardRequest) *pb.ForwardResponse
+	HoldRows(ctx context.Context, rowKeys [][]byte) (release func())
 }
 
 // EnableForwarding makes the retries of autocommit writes run on the home gateway of their row. It
@@ -76,6 +81,16 @@ func (session *Session) forwardRetry(ctx *sql.Context, cause error) (types.OkRes
 		result.Info = resultInfo(response.Info)
 	}
 	return result, nil
+}
+
+// holdRemoteRows keeps a statement from starving if it cannot run on the home gateways of all its rows.
+func (session *Session) holdRemoteRows(ctx context.Context, cause error, attempt int) (release func()) {
+	conflict, isConflict := errors.AsType[*txn.ConflictError](cause)
+	if !isConflict || session.executor.router == nil || attempt < minHoldingAttempt {
+		return func() {}
+	}
+	contention, _ := conflict.GetContention()
+	return session.executor.router.HoldRows(ctx, contention.RowKeys)
 }
 
 type resultInfo string

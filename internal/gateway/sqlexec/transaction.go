@@ -178,7 +178,9 @@ func (session *Session) runAutocommit(ctx *sql.Context, kind sqltable.StatementK
 	for attempt, startTime := 0, time.Now(); ; attempt++ {
 		result, err := session.forwardRetry(ctx, cause)
 		if errors.Is(err, errNotForwarded) {
+			releaseRows := session.holdRemoteRows(ctx, cause, attempt)
 			result, err = session.tryAutocommit(ctx, kind, cause, run)
+			releaseRows()
 		}
 		switch {
 		case err == nil || ctx.Err() != nil:
