@@ -62,7 +62,15 @@ func (session *Session) forwardRetry(ctx *sql.Context, cause error) (types.OkRes
 	if hotKey == nil {
 		return types.OkResult{}, errNotForwarded
 	}
-	response := session.executor.router.Forward(ctx, hotKey, func() *pb.ForwardRequest { return session.makeForwardRequest(contention) })
+	hotRows := session.executor.cluster.Transactions.GetHotRows()
+	response := session.executor.router.Forward(ctx, hotKey, func() *pb.ForwardRequest {
+		request := session.makeForwardRequest(contention)
+		if request != nil {
+			// The home may not commit, and respond, until the other gateways stop making their own attempts.
+			hotRows.SetHot(contention.RowKeys[0], true)
+		}
+		return request
+	})
 	switch {
 	case response == nil:
 		return types.OkResult{}, errNotForwarded
@@ -71,7 +79,7 @@ func (session *Session) forwardRetry(ctx *sql.Context, cause error) (types.OkRes
 	case response.Outcome != pb.ForwardOutcome_FORWARD_OUTCOME_SUCCEEDED:
 		return types.OkResult{}, fmt.Errorf("%w: the statement was forwarded to the home gateway of key %x", ErrOutcomeUnknown, hotKey)
 	}
-	session.executor.cluster.Transactions.GetHotRows().SetHot(contention.RowKeys[0], response.IsHot)
+	hotRows.SetHot(contention.RowKeys[0], response.IsHot)
 	session.setLastQueryInfo(response.LastQueryInfo)
 	for _, warning := range response.Warnings {
 		session.Warn(&sql.Warning{Level: warning.Level, Code: int(warning.Code), Message: string(warning.Message)})
