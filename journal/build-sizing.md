@@ -129,3 +129,47 @@ now takes an adaptive quota from each source, and a source is refilled before it
 At 384 sources, key comparisons were then 10% of a worker's profile. The runs of one large customer
 are disjoint, so a round visited every source to take keys from one. A source that gives a round
 nothing now waits in a heap. The gain of that was not measured by itself.
+
+## Planning from a sample of the ranges
+
+The owner loaded all routes, asked every range for its size, and then took 64 rows per partition, which
+opened most ranges again. Each opening waited for admission. That was 39 s of a 181 s build on 300
+loaded stores, 5.9 s at 400,000 ranges on one host, and 1 to 3 s under `bench --scenario live`.
+
+The directory now draws the ranges in one request: 256 for the entry size, and then 8 per partition.
+It draws them evenly in key order, with a probability proportional to the reported row count. Those
+counts lag a load, so they are only weights: the stores give the real counts, each is divided by its
+probability, and no weight is below an eighth of the mean. Rejected options:
+
+- **Every n-th range.** It misses the few large ranges of a table that is mostly empty ones.
+- **The directory's counts alone.** They are 0 for up to several seconds after a load.
+- **Waiting for a directory without holes.** Under 50 splits and merges per second it nearly always has one.
+
+Base is sampled without admission, because the sample size bounds the work. A range with more than
+32,768 versions in delta still waits, since all of them are read. A block now gives 8 rows, not 4.
+The gains were measured only together: 0.27 s at 80,000 ranges on an 8-core AMD EPYC virtual machine.
+[docs/scale.md](../docs/scale.md) has the larger runs.
+
+## Combining during the scan
+
+12 billion rows gave about 5,000 runs, just above the merge width of 4,096, and so a pass of 21 s
+between scan and ingest. The width now follows the slot's memory up to 16,384. That does not help a
+scan of 17 minutes, which writes one small run per slot and checkpoint, about 60,000 in all. Once the
+finished subtasks predict more runs than the width, the owner has each one's runs combined, and
+workers claim those first. The rule needs no state: it applies to a finished scan with several runs
+and no unfinished combine. Groups of a fixed size were rejected, because subtasks finish out of order
+and would strand single runs between the groups.
+
+## Read-ahead at a checkpoint
+
+On 36 stores with 5 GB of wide rows each and 4 GiB of memory, the capped disks ran at 100% and the
+build still took 57.8 and 57.4 s, for a floor of 33.4 s. They had read 1.64 times the table. A scan
+requested a window of a million rows from all its stores at once, and a checkpoint that was due ended
+it after a prefix. The rest had been read, and was discarded. An earlier run had hidden this, because its
+machines held all their data in the page cache after the first read. The buffer limit did not help:
+it counts projected bytes, which are a hundredth of those read.
+
+A window is now sized to take half the checkpoint interval, and a checkpoint waits for its end, up to
+2.5 intervals. The same cluster then built in 36.3 s. Keeping the chunks for the next checkpoint was
+rejected, because a crash would redo more than one checkpoint. One range at a time was rejected too:
+with N streams on M stores chosen at random, the disks are busy N / (N + M - 1) of the time.

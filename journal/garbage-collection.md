@@ -33,3 +33,23 @@ segment. They follow in batches of 1,024, and a crash between any two is harmles
 
 `TestEngineMatchesReference` checks these against a reference that never collects. It interleaves
 transactions, delayed duplicates, ingests, splits and merges with the batches of a collection.
+
+## The sweep for locks
+
+Before the safe point advances, every lock below it must be resolved. The first sweep made one
+linearizable read per range, which wakes its Raft group. Unpaced, that took 15 cores at 400,000 ranges;
+paced to 500 ranges/s, it took 13 minutes and about half a core.
+
+Asking each leader for its local locks is unsafe: it may be deposed, or hold the lock unapplied in its log.
+Instead the sweep asks a quorum, in one request per store and 8,192 ranges. A replica answers "none" only
+if it has applied its whole log, is at the requested epoch outside any range change, and may campaign,
+which excludes an old disk. Every committed entry is in one of those logs. Any other range gets the
+linearizable read. The sweep runs at 2,000 ranges/s.
+
+The stores' own maintenance rounds were spaced by their measured duration, up to 10 s; now by 2 ms per
+replica. With 12 idle stores of 20,000 replicas on an 8-core AMD EPYC virtual machine, profiles of 10 s
+showed the rounds falling from 1.03 to 0.20 s, and the stores in all from 5.8 to 2.3 s.
+
+The same quorum could replace a scan's read index round, which costs the stores about 240 us per range
+and dominates when ranges have 500 rows. That was not built. A one-phase commit relies on the leader
+seeing every read, and a delayed one could otherwise commit below the barrier after the scan.
