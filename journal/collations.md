@@ -42,3 +42,16 @@ these operators ignore the collation altogether. `testdata/collations.sql` keeps
 | `LIKE BINARY`, which Django sends, ignores case | Both sides become binary |
 | An equality of two `PAD SPACE` columns counts trailing spaces | Trimmed after planning. Before planning, it would hide the columns from a lookup join. |
 | `SUM(name IN (...))` fails the `GROUP BY` check, which matches expressions by their text | A corrected comparison keeps its text |
+
+## Characters with several weights or none
+
+The engine gives each character one weight. Under the default collation `'Straße'` therefore missed `'Strasse'`, a `UNIQUE` key accepted both, and
+`e` with a combining accent differed from `é`. Refusing such text would refuse German. Instead, the step that trimmed `PAD SPACE` operands now
+normalizes them: it expands `ß`, `æ`, `œ` and the Latin compatibility characters, and drops those of weight 0. Keys do the same. Replacements are
+chosen by weight and not by character, so the rows that `LIKE 'prefix%'` matches stay within the prefix's span.
+
+The differential test checks each replacement against MariaDB, where `utf8mb4_uca1400_nopad_ai_ci` stands in for the default. It found four fractions
+that are newer than `utf8mb4_unicode_ci`. MySQL itself was not available.
+
+Two literals were compared as bytes until `SET NAMES`. Giving sessions the default collation exposed that an index on `HEX(x)` had the collation of the
+function's type, while comparisons use that of the connection. Such an index now has the collation of its comparisons.

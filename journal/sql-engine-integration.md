@@ -76,4 +76,4 @@ cluster on 3 cores of a busy AMD EPYC host. The first four rows are single runs.
 | `SUM` over 1.9 million rows | 1.72, 1.35, 2.54 | 1.67, 1.82, 2.11 | Requesting the next page ahead. No gain here, so it was dropped. |
 
 A store also decoded a whole block for each key of a batch, 87% of its profile while an index lookup fetched the rows of the largest customer. It now
-decodes a block once for consecutive keys. A lookup join still waits for each row: 1.3 s for 2,000 rows.
+decodes a block once for consecutive keys. A lookup join still waited for each row, 1.3 s for 2,000 rows; see [statement-speed](statement-speed.md).
