@@ -89,6 +89,12 @@ func (queue *eventQueue) hasUnattendedEvents() bool {
 
 // ProcessEvents implements Ranges.
 func (manager *Manager) ProcessEvents() {
+	if variant.Load() == 'h' {
+		if manager.events.hasUnattendedEvents() {
+			sendSignal(manager.events.standbySignal)
+		}
+		return
+	}
 	manager.runIterations(maxInlineTaskCount)
 }
 
@@ -147,6 +153,7 @@ func (manager *Manager) runStandby() {
 			queue.addEvents(endDeferral)
 		case <-tickTimer.C:
 			tickTimer.Reset(concurrency.GetTickDelay(manager.config.TickInterval))
+			loadVariant()
 			queue.addEvents(markTickDue)
 		}
 	}
