@@ -86,11 +86,7 @@ func (manager *Manager) scheduleDeferredWork() {
 	if !manager.isTimerRunning && len(manager.peersWithBatch)+len(manager.journalSyncer.callbacks)+len(manager.databaseSyncer.callbacks)+
 		len(manager.recentReaders)+len(manager.earlierReaders) > 0 {
 		manager.isTimerRunning = true
-		period := manager.config.TickInterval / deferralsPerTick
-		if variant.Load() == 'd' {
-			period *= 4
-		}
-		manager.deferralTimer.Reset(period)
+		manager.deferralTimer.Reset(manager.config.TickInterval / deferralsPerTick)
 	}
 }
 

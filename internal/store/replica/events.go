@@ -89,12 +89,6 @@ func (queue *eventQueue) hasUnattendedEvents() bool {
 
 // ProcessEvents implements Ranges.
 func (manager *Manager) ProcessEvents() {
-	if variant.Load() == 'h' {
-		if manager.events.hasUnattendedEvents() {
-			sendSignal(manager.events.standbySignal)
-		}
-		return
-	}
 	manager.runIterations(maxInlineTaskCount)
 }
 
@@ -153,7 +147,6 @@ func (manager *Manager) runStandby() {
 			queue.addEvents(endDeferral)
 		case <-tickTimer.C:
 			tickTimer.Reset(concurrency.GetTickDelay(manager.config.TickInterval))
-			loadVariant()
 			queue.addEvents(markTickDue)
 		}
 	}

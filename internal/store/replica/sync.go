@@ -92,9 +92,6 @@ func (manager *Manager) runSyncer(syncer *syncer, syncFile func() error) {
 		syncDurationHistogram.Observe(time.Since(startTime).Seconds())
 		manager.events.addEvents(callbacks...)
 		manager.ProcessEvents()
-		if variant.Load() == 'p' && syncer == &manager.journalSyncer {
-			time.Sleep(time.Millisecond - time.Since(startTime))
-		}
 	}
 }
 
