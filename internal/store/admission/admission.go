@@ -247,5 +247,5 @@ func (controller *Controller) IsPacing() bool {
 func (controller *Controller) GetStatistics() (buildShare float64, foregroundP99 time.Duration) {
 	controller.mutex.Lock()
 	defer controller.mutex.Unlock()
-	return controller.policy.budget / maxBudget, controller.policy.recent.getQuantile(0.99)
+	return controller.policy.budget / maxBudget, controller.policy.recent.getP99()
 }

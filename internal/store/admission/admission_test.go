@@ -29,7 +29,7 @@ func (model *loadModel) run(windowCount int, hasDemand bool) (meanUsage float64,
 		meanUsage += observed.usage / float64(windowCount)
 		model.policy.applyWindow(&observed)
 	}
-	return meanUsage, total.getQuantile(0.99)
+	return meanUsage, total.getP99()
 }
 
 func TestPolicyHoldsTheLatencyGuard(t *testing.T) {
@@ -66,7 +66,7 @@ func TestPolicyStartsLowUnderLoadAndHighWithout(t *testing.T) {
 	require.InDelta(t, maxBudget, model.policy.budget, 0)
 }
 
-func TestBudgetGrowsSlowlyWhileNothingWaits(t *testing.T) {
+func TestBudgetGrowsByLessThanHalfPerSecond(t *testing.T) {
 	model := loadModel{newPolicy(), func(float64) time.Duration { return time.Millisecond }}
 	model.run(20, false)
 	observed := window{usage: 0.3}
@@ -74,7 +74,7 @@ func TestBudgetGrowsSlowlyWhileNothingWaits(t *testing.T) {
 	for range probeWindowCount + 10 {
 		model.policy.applyWindow(&observed)
 	}
-	require.InEpsilon(t, 2.7*initialBudget, model.policy.budget, 0.05)
+	require.InEpsilon(t, 1.4*initialBudget, model.policy.budget, 0.05)
 }
 
 func TestPolicyRecoversWhenLatencyDoesNotDependOnTheBuild(t *testing.T) {
@@ -84,7 +84,7 @@ func TestPolicyRecoversWhenLatencyDoesNotDependOnTheBuild(t *testing.T) {
 	latency *= 10
 	meanUsage, _ := model.run(probeWindowCount+rebaseWindowCount, true)
 	require.Less(t, meanUsage, initialBudget)
-	model.run(120, true)
+	model.run(200, true)
 	require.InDelta(t, maxBudget, model.policy.budget, 0)
 }
 

@@ -62,22 +62,21 @@ func (counts *histogram) getCount() float64 {
 	return total
 }
 
-// getTailMean returns the mean of the slowest share of the samples, each counted as at most limit.
-// The histogram must not be empty.
-func (counts *histogram) getTailMean(share float64, limit time.Duration) time.Duration {
+// getTailMean returns the mean of the slowest share of the samples. The histogram must not be empty.
+func (counts *histogram) getTailMean(share float64) time.Duration {
 	tailCount := counts.getCount() * share
 	sum := 0.0
 	for bucket, remainingCount := bucketCount-1, tailCount; bucket >= 0 && remainingCount > 0; bucket-- {
 		count := min(counts[bucket], remainingCount)
-		sum += count * float64(min(getBucketEnd(bucket), limit))
+		sum += count * float64(getBucketEnd(bucket))
 		remainingCount -= count
 	}
 	return time.Duration(sum / tailCount)
 }
 
-// getQuantile returns 0 for an empty histogram.
-func (counts *histogram) getQuantile(quantile float64) time.Duration {
-	remainingCount := counts.getCount() * (1 - quantile)
+// getP99 returns 0 for an empty histogram.
+func (counts *histogram) getP99() time.Duration {
+	remainingCount := counts.getCount() / 100
 	for bucket := bucketCount - 1; bucket >= 0; bucket-- {
 		if remainingCount -= counts[bucket]; remainingCount < 0 {
 			return getBucketEnd(bucket)

@@ -11,7 +11,7 @@ const (
 	minBudget = 0.08
 	// initialBudget is where a build starts on a loaded store. A build may last only seconds, so a
 	// single window at maxBudget could hold its slowest percent of requests.
-	initialBudget = 0.3
+	initialBudget = 0.35
 
 	// The policy keeps the tail latency, the mean of the slowest tailShare of the requests, at
 	// targetRatio times its baseline. A p99 would be too noisy for the requests of one window.
@@ -19,15 +19,13 @@ const (
 	targetRatio = 1.4
 	// minLatency keeps scheduling noise on very fast requests from counting.
 	minLatency = 400 * time.Microsecond
-	// A request counts for at most maxStallRatio times the start of the baseline's tail, because no
-	// budget shortens a stall.
-	maxStallRatio = 5
+	// A measurement counts as at most maxRatio times the baseline, because no budget shortens a stall.
+	maxRatio = 4
 
-	// A measurement multiplies the budget by (targetRatio/ratio)^gain, within these factors.
-	gain                 = 0.3
-	minFactor, maxFactor = 0.7, 1.15
-	// fastFactor applies while work waits and latency shows no effect of it.
-	fastFactor, noEffectRatio = 1.25, 1.05
+	// A measurement multiplies the budget by (targetRatio/ratio)^gain for each of its windows, up to
+	// maxWeight. Workers follow the budget with a delay, so higher gains oscillate.
+	increaseGain, decreaseGain = 0.1, 0.15
+	maxWeight                  = 5
 
 	// A class is measured once it has minSampleCount new requests. It counts as idle if that takes
 	// more than idleWindowCount windows.
@@ -38,18 +36,19 @@ const (
 	// outlast the gaps between a build's requests, measurements contribute to the baseline.
 	quietUsage        = 0.02
 	settleWindowCount = 10
-	// The baseline covers about the last baselineMeasurementCount contributions.
-	baselineMeasurementCount = 30
-	minBaselineSampleCount   = 200
+	// The baseline is the geometric mean of about the last baselineMeasurementCount contributions.
+	baselineMeasurementCount    = 15
+	minBaselineMeasurementCount = 3
 
-	probeWindowCount    = 4
-	probeBudget         = 0.04
-	maxProbedLoadFactor = 1.5
-	// After this many consecutive windows near minBudget, latency is attributed to the foreground load
-	// itself. Each measurement then multiplies the load factor by ratio^rebaseGain.
-	rebaseWindowCount = 4
-	rebaseGain        = 0.15
-	recentRetention   = 0.9
+	probeWindowCount = 3
+	probeBudget      = 0.04
+	// The probe changes the baseline by at most this factor.
+	maxProbeFactor = 1.5
+	// After this many consecutive windows near minBudget, latency is attributed to the foreground load.
+	rebaseWindowCount      = 4
+	rebaseMeasurementCount = 3
+
+	recentRetention = 0.9
 )
 
 // window is what the controller observed in one interval.
@@ -77,17 +76,16 @@ const (
 
 // classState tracks one class of requests.
 type classState struct {
-	// baseline, multiplied by loadFactor, estimates the current latency without background work.
-	baseline   histogram
-	loadFactor float64
-	// probedLoadFactor is the lower bound of loadFactor, which noise would otherwise keep reducing.
-	probedLoadFactor float64
-	// pending holds the requests of the pendingWindowCount windows since the last measurement.
-	pending            histogram
-	pendingWindowCount int
-	// measuredWindowCount is the number of windows that the last measurement took.
-	measuredWindowCount int
-	// ratio is the last measured tail latency over that estimate. It is 0 for an idle class, and
+	// The baseline estimates the latencies without background work, in nanoseconds.
+	baselineMean, baselineTail float64
+	baselineCount              int
+	// minBaselineTail keeps noise from lowering baselineTail ever further during a build.
+	minBaselineTail float64
+	// pending holds the requests of the pendingWindowCount windows since the last measurement, which
+	// took measuredWindowCount windows.
+	pending                                 histogram
+	pendingWindowCount, measuredWindowCount int
+	// ratio is the last measured tail latency over the baseline's. It is 0 for an idle class, and
 	// infinite without a baseline.
 	ratio float64
 }
@@ -101,35 +99,37 @@ func (class *classState) measureRatio(current stage) (isMeasured bool) {
 		}
 		return false
 	}
-	hasBaseline := class.baseline.getCount() >= minBaselineSampleCount
+	mean, tail := float64(max(class.pending.getTailMean(1), minLatency)), float64(max(class.pending.getTailMean(tailShare), minLatency))
+	class.pending, class.pendingWindowCount, class.measuredWindowCount = histogram{}, 0, class.pendingWindowCount
+	hasBaseline := class.baselineCount >= minBaselineMeasurementCount
 	switch {
-	case current == stageSettled || !hasBaseline:
-		if current == stageSettled || current == stageFloor {
-			class.baseline.accumulateSamples(1-1.0/baselineMeasurementCount, &class.pending)
-		}
-		class.ratio, class.loadFactor, class.probedLoadFactor = math.Inf(1), 1, 1
-		if hasBaseline {
-			class.ratio = 1
-		}
+	case current == stageSettled || (current == stageFloor && !hasBaseline):
+		class.baselineCount = min(class.baselineCount+1, baselineMeasurementCount)
+		class.baselineMean = updateGeometricMean(class.baselineMean, mean, class.baselineCount)
+		class.baselineTail = updateGeometricMean(class.baselineTail, tail, class.baselineCount)
+		class.ratio, class.minBaselineTail = 1, class.baselineTail
+	case !hasBaseline:
+		class.ratio = math.Inf(1)
 	case current == stageProbe:
 		// The probe has too few requests for a tail.
-		class.probedLoadFactor = min(max(class.compareWithBaseline(1), 1), maxProbedLoadFactor)
-		class.ratio, class.loadFactor = 1, class.probedLoadFactor
+		factor := min(max(mean/class.baselineMean, 1/maxProbeFactor), maxProbeFactor)
+		class.baselineMean, class.baselineTail = factor*class.baselineMean, factor*class.baselineTail
+		class.ratio, class.minBaselineTail = 1, class.baselineTail
 	default:
-		class.ratio = class.compareWithBaseline(tailShare) / class.loadFactor
+		class.ratio = min(tail/class.baselineTail, maxRatio)
 		if current == stageFloor || class.ratio < 1 {
-			class.loadFactor = max(class.loadFactor*math.Pow(class.ratio, rebaseGain), class.probedLoadFactor)
+			class.baselineTail = max(updateGeometricMean(class.baselineTail, tail, rebaseMeasurementCount), class.minBaselineTail)
 		}
 	}
-	class.pending, class.pendingWindowCount, class.measuredWindowCount = histogram{}, 0, class.pendingWindowCount
 	return true
 }
 
-// compareWithBaseline returns the ratio of the means of the slowest share of the requests.
-func (class *classState) compareWithBaseline(share float64) float64 {
-	baselineLimit := maxStallRatio * max(class.baseline.getQuantile(1-tailShare), minLatency)
-	pendingMean := class.pending.getTailMean(share, time.Duration(float64(baselineLimit)*class.loadFactor))
-	return float64(max(pendingMean, minLatency)) / float64(max(class.baseline.getTailMean(share, baselineLimit), minLatency))
+// updateGeometricMean returns the mean of count values, given the mean of the others.
+func updateGeometricMean(mean, value float64, count int) float64 {
+	if count == 1 {
+		return value
+	}
+	return mean * math.Pow(value/mean, 1/float64(count))
 }
 
 // policy derives the budget from a sequence of windows. It reads no clock.
@@ -139,8 +139,8 @@ type policy struct {
 	// recent holds all classes, over about 1/(1-recentRetention) windows.
 	recent histogram
 	// The counts are of consecutive windows.
-	quietWindowCount, unsettledWindowCount, floorWindowCount int
-	isLoaded                                                 bool
+	quietWindowCount, unsettledWindowCount, unmeasuredWindowCount, floorWindowCount int
+	isLoaded                                                                        bool
 }
 
 func newPolicy() policy {
@@ -180,14 +180,14 @@ func (state *policy) applyWindow(observed *window) {
 	state.quietWindowCount = countConsecutive(state.quietWindowCount, observed.usage <= quietUsage && !observed.isLimited)
 	state.unsettledWindowCount = countConsecutive(state.unsettledWindowCount, state.quietWindowCount < settleWindowCount)
 	state.recent.accumulateSamples(recentRetention, &histogram{})
-	current, ratio, isMeasured := state.getStage(), 0.0, false
+	current, ratio, weight := state.getStage(), 0.0, 0.0
 	for index := range state.classes {
 		class, samples := &state.classes[index], &observed.latencies[index]
 		state.recent.accumulateSamples(1, samples)
 		class.pending.accumulateSamples(1, samples)
 		class.pendingWindowCount++
-		if current != stageProbe || state.unsettledWindowCount == probeWindowCount {
-			isMeasured = class.measureRatio(current) || isMeasured
+		if (current != stageProbe || state.unsettledWindowCount == probeWindowCount) && class.measureRatio(current) {
+			weight = float64(min(state.unmeasuredWindowCount+1, maxWeight))
 		}
 		ratio = max(ratio, class.ratio)
 	}
@@ -197,19 +197,18 @@ func (state *policy) applyWindow(observed *window) {
 		state.budget *= 2
 	case current == stageSettled:
 		state.budget = initialBudget
-	case current == stageProbe || !isMeasured:
+	case current == stageProbe || weight == 0:
 	case math.IsInf(ratio, 1):
 		// The load started during the build, so its baseline is measured at the smallest budget.
 		state.budget = minBudget
 	case ratio > targetRatio:
-		// A budget far above the usage would take several steps to have any effect.
-		effectiveBudget := min(state.budget, max(4*observed.usage, state.budget/2, initialBudget))
-		state.budget = effectiveBudget * max(math.Pow(targetRatio/ratio, gain), minFactor)
-	case ratio < noEffectRatio && observed.isLimited:
-		state.budget *= fastFactor
+		// A budget far above the usage would take many steps to have any effect.
+		effectiveBudget := min(state.budget, max(4*observed.usage, 0.75*state.budget, initialBudget))
+		state.budget = effectiveBudget * math.Pow(targetRatio/ratio, decreaseGain*weight)
 	case state.quietWindowCount == 0:
-		state.budget *= min(math.Pow(targetRatio/ratio, gain), maxFactor)
+		state.budget *= math.Pow(targetRatio/ratio, increaseGain*weight)
 	}
 	state.budget = min(max(state.budget, minBudget), maxBudget)
+	state.unmeasuredWindowCount = countConsecutive(state.unmeasuredWindowCount, weight == 0)
 	state.floorWindowCount = countConsecutive(state.floorWindowCount, state.budget < 1.5*minBudget)
 }
