@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"rangefill/internal/keys"
+	"rangefill/internal/meta/registry"
 	"rangefill/internal/metaclient"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
@@ -87,6 +88,9 @@ func (service service) Heartbeat(ctx context.Context, request *pb.HeartbeatReque
 	if response.DroppedKeyspaceIds, err = leader.findDroppedKeyspaces(ctx, request.KeyspaceIds); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
+	if request.Statistics.IsPacing() {
+		response.MedianBuildShare, _ = pb.GetMedianBuildShare(listStoreStatuses(leader.registry))
+	}
 	response.StoreListVersion, response.Stores = leader.registry.GetAddresses(request.StoreListVersion)
 	return response, nil
 }
@@ -96,11 +100,14 @@ func (service service) ListStores(context.Context, *pb.Empty) (*pb.ListStoresRes
 	if err != nil {
 		return nil, err
 	}
-	response := &pb.ListStoresResponse{RangeCount: uint64(leader.directory.GetRangeCount())}
-	for _, store := range leader.registry.ListStores() {
-		response.Stores = append(response.Stores, &pb.StoreStatus{Store: store.StoreAddress, Statistics: store.Statistics})
+	return &pb.ListStoresResponse{RangeCount: uint64(leader.directory.GetRangeCount()), Stores: listStoreStatuses(leader.registry)}, nil
+}
+
+func listStoreStatuses(stores *registry.Registry) (statuses []*pb.StoreStatus) {
+	for _, store := range stores.ListStores() {
+		statuses = append(statuses, &pb.StoreStatus{Store: store.StoreAddress, Statistics: store.Statistics})
 	}
-	return response, nil
+	return statuses
 }
 
 func (service service) PollStores(ctx context.Context, request *pb.PollStoresRequest) (*pb.PollStoresResponse, error) {

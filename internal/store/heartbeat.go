@@ -132,6 +132,7 @@ func (sender *heartbeatSender) applyResponse(response *pb.HeartbeatResponse) {
 		store.manager.UpdateStores(response.Stores)
 	}
 	store.service.SetSafePoint(response.SafePoint)
+	store.service.SetMedianBuildShare(response.MedianBuildShare)
 	if len(response.DroppedKeyspaceIds) > 0 {
 		select {
 		case sender.droppedKeyspaces <- response.DroppedKeyspaceIds:

@@ -21,10 +21,8 @@ const (
 	stallTimeout = 30 * time.Second
 	// A job that a full disk paused is resumed once no disk is full, and otherwise tried again
 	// periodically, because the replicas may have moved.
-	minDiskPause = 2 * time.Second
-	maxDiskPause = 30 * time.Second
-	// A store that admits less than this share of build work is reported as pacing the build.
-	maxPacedBuildShare = 0.9
+	minDiskPause       = 2 * time.Second
+	maxDiskPause       = 30 * time.Second
 	maxNamedStoreCount = 3
 )
 
@@ -289,9 +287,7 @@ func describeSlowStores(stores []*pb.StoreStatus) string {
 		{"stalled disk", func(status *pb.StoreStatus) bool { return status.Statistics.GetIsDiskStalled() }},
 		{"full disk", func(status *pb.StoreStatus) bool { return status.Statistics.GetIsDiskFull() }},
 		{"unreachable store", func(status *pb.StoreStatus) bool { return !status.Store.IsAlive }},
-		{"pacing for foreground latency", func(status *pb.StoreStatus) bool {
-			return status.Statistics.GetBuildShare() > 0 && status.Statistics.GetBuildShare() < maxPacedBuildShare
-		}},
+		{"pacing for foreground latency", func(status *pb.StoreStatus) bool { return status.Statistics.IsPacing() }},
 	} {
 		var names []string
 		for _, status := range stores {

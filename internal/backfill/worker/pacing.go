@@ -15,7 +15,7 @@ const (
 	// unitsPerFullShare is the number of units of background work that a store with a build share of 1
 	// admits at once. Each unit keeps about slotsPerUnit claims and coresPerUnit worker cores busy.
 	unitsPerFullShare = 16
-	slotsPerUnit      = 8
+	slotsPerUnit      = 10
 	coresPerUnit      = 3
 )
 
@@ -59,17 +59,12 @@ func (worker *worker) applyPacing(unitCount float64) {
 }
 
 // computeAdmittedUnitCount returns how many units all stores admit at once, or 0 for no limit. A
-// subtask needs many stores, so the slower ones count. The slowest quarter relies on back-pressure.
+// minority of pacing stores relies on back-pressure.
 func computeAdmittedUnitCount(stores []*pb.StoreStatus) float64 {
-	var shares []float64
-	for _, status := range stores {
-		if share := status.Statistics.GetBuildShare(); status.Store.IsAlive && share > 0 {
-			shares = append(shares, share)
-		}
-	}
-	slices.Sort(shares)
-	if len(shares) == 0 || shares[len(shares)/4] == 1 {
+	share, pacingStoreCount := pb.GetMedianBuildShare(stores)
+	stores = slices.DeleteFunc(slices.Clone(stores), func(status *pb.StoreStatus) bool { return !status.Store.IsAlive })
+	if 2*pacingStoreCount < len(stores) {
 		return 0
 	}
-	return shares[len(shares)/4] * unitsPerFullShare * float64(len(shares))
+	return share * unitsPerFullShare * float64(len(stores))
 }

@@ -8,7 +8,7 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-func TestSlotCountFollowsLowerQuartileOfStores(t *testing.T) {
+func TestSlotCountFollowsMedianStore(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		shares            []float64
 		expectedSlotCount int
@@ -16,7 +16,7 @@ func TestSlotCountFollowsLowerQuartileOfStores(t *testing.T) {
 		"no report":       {[]float64{0, 0, 0}, 24},
 		"idle stores":     {[]float64{1, 1, 1}, 24},
 		"one busy store":  {[]float64{0.01, 1, 1, 1}, 24},
-		"loaded stores":   {[]float64{0.01, 0.03125, 0.125, 1}, 9},
+		"loaded stores":   {[]float64{0.01, 0.03125, 0.125, 1}, 11},
 		"smallest budget": {[]float64{0.001, 0.001, 0.001}, 1},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -658,9 +658,11 @@ type HeartbeatResponse struct {
 	SafePoint        uint64 `protobuf:"varint,4,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
 	StoreListVersion uint64 `protobuf:"varint,5,opt,name=store_list_version,json=storeListVersion,proto3" json:"store_list_version,omitempty"`
 	// Set only if store_list_version differs from the request's.
-	Stores        []*StoreAddress `protobuf:"bytes,6,rep,name=stores,proto3" json:"stores,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stores []*StoreAddress `protobuf:"bytes,6,rep,name=stores,proto3" json:"stores,omitempty"`
+	// The median build_share of the stores in which it is below 1. Set only for such a store.
+	MedianBuildShare float64 `protobuf:"fixed64,7,opt,name=median_build_share,json=medianBuildShare,proto3" json:"median_build_share,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -733,6 +735,13 @@ func (x *HeartbeatResponse) GetStores() []*StoreAddress {
 		return x.Stores
 	}
 	return nil
+}
+
+func (x *HeartbeatResponse) GetMedianBuildShare() float64 {
+	if x != nil {
+		return x.MedianBuildShare
+	}
+	return 0
 }
 
 type StoreStatus struct {
@@ -1292,7 +1301,7 @@ const file_meta_proto_rawDesc = "" +
 	"\fkeyspace_ids\x18\x05 \x03(\rR\vkeyspaceIds\x12,\n" +
 	"\x12store_list_version\x18\x06 \x01(\x04R\x10storeListVersion\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\a \x01(\tR\tclusterId\"\x85\x02\n" +
+	"cluster_id\x18\a \x01(\tR\tclusterId\"\xb3\x02\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"is_retired\x18\x01 \x01(\bR\tisRetired\x12!\n" +
@@ -1301,7 +1310,8 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"safe_point\x18\x04 \x01(\x04R\tsafePoint\x12,\n" +
 	"\x12store_list_version\x18\x05 \x01(\x04R\x10storeListVersion\x12/\n" +
-	"\x06stores\x18\x06 \x03(\v2\x17.rangefill.StoreAddressR\x06stores\"x\n" +
+	"\x06stores\x18\x06 \x03(\v2\x17.rangefill.StoreAddressR\x06stores\x12,\n" +
+	"\x12median_build_share\x18\a \x01(\x01R\x10medianBuildShare\"x\n" +
 	"\vStoreStatus\x12-\n" +
 	"\x05store\x18\x01 \x01(\v2\x17.rangefill.StoreAddressR\x05store\x12:\n" +
 	"\n" +

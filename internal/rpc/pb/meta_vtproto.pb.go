@@ -218,6 +218,7 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.DirectoryId = m.DirectoryId
 	r.SafePoint = m.SafePoint
 	r.StoreListVersion = m.StoreListVersion
+	r.MedianBuildShare = m.MedianBuildShare
 	if rhs := m.DroppedKeyspaceIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -760,6 +761,9 @@ func (this *HeartbeatResponse) EqualVT(that *HeartbeatResponse) bool {
 				return false
 			}
 		}
+	}
+	if this.MedianBuildShare != that.MedianBuildShare {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1596,6 +1600,12 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MedianBuildShare != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.MedianBuildShare))))
+		i--
+		dAtA[i] = 0x39
+	}
 	if len(m.Stores) > 0 {
 		for iNdEx := len(m.Stores) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Stores[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2371,6 +2381,9 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MedianBuildShare != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4161,6 +4174,17 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MedianBuildShare", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.MedianBuildShare = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -236,6 +236,13 @@ func (controller *Controller) closeWindow(now time.Time, duration time.Duration)
 	controller.grantSlots()
 }
 
+// SetMedianShare records the median share of the stores that are pacing, or 0 if it is unknown.
+func (controller *Controller) SetMedianShare(share float64) {
+	controller.mutex.Lock()
+	defer controller.mutex.Unlock()
+	controller.policy.medianBudget = share * maxBudget
+}
+
 // IsPacing reports whether foreground latency limits background work.
 func (controller *Controller) IsPacing() bool {
 	controller.mutex.Lock()

@@ -56,6 +56,18 @@ func TestIndexMaintenanceDoesNotCountAgainstTheBuild(t *testing.T) {
 	require.Greater(t, meanUsage, 0.25)
 }
 
+func TestStoreFollowsTheMedianUnlessItIsFarSlower(t *testing.T) {
+	for slowdown, isFollowing := range map[float64]bool{1.5: true, 2: false} {
+		latency := 4 * time.Millisecond
+		model := loadModel{newPolicy(), func(float64) time.Duration { return latency }}
+		model.run(50, false)
+		model.run(probeWindowCount, true)
+		model.policy.medianBudget, latency = initialBudget, time.Duration(float64(latency)*slowdown)
+		model.run(40, true)
+		require.Equal(t, isFollowing, model.policy.budget > 0.8*initialBudget, "slowdown=%v, budget=%v", slowdown, model.policy.budget)
+	}
+}
+
 func TestPolicyStartsLowUnderLoadAndHighWithout(t *testing.T) {
 	model := loadModel{newPolicy(), func(float64) time.Duration { return time.Millisecond }}
 	model.run(20, false)
@@ -66,7 +78,7 @@ func TestPolicyStartsLowUnderLoadAndHighWithout(t *testing.T) {
 	require.InDelta(t, maxBudget, model.policy.budget, 0)
 }
 
-func TestBudgetGrowsByLessThanHalfPerSecond(t *testing.T) {
+func TestBudgetTakesMoreThanASecondToDouble(t *testing.T) {
 	model := loadModel{newPolicy(), func(float64) time.Duration { return time.Millisecond }}
 	model.run(20, false)
 	observed := window{usage: 0.3}
@@ -74,7 +86,7 @@ func TestBudgetGrowsByLessThanHalfPerSecond(t *testing.T) {
 	for range probeWindowCount + 10 {
 		model.policy.applyWindow(&observed)
 	}
-	require.InEpsilon(t, 1.4*initialBudget, model.policy.budget, 0.05)
+	require.InEpsilon(t, 1.65*initialBudget, model.policy.budget, 0.05)
 }
 
 func TestPolicyRecoversWhenLatencyDoesNotDependOnTheBuild(t *testing.T) {
@@ -84,7 +96,7 @@ func TestPolicyRecoversWhenLatencyDoesNotDependOnTheBuild(t *testing.T) {
 	latency *= 10
 	meanUsage, _ := model.run(probeWindowCount+rebaseWindowCount, true)
 	require.Less(t, meanUsage, initialBudget)
-	model.run(200, true)
+	model.run(120, true)
 	require.InDelta(t, maxBudget, model.policy.budget, 0)
 }
 

@@ -17,6 +17,10 @@ const (
 	// targetRatio times its baseline. A p99 would be too noisy for the requests of one window.
 	tailShare   = 0.05
 	targetRatio = 1.4
+	// The slowest store sets the pace of a build. So that a low baseline does not make it this one, the
+	// target is multiplied by (medianBudget/budget)^couplingGain, within maxCouplingFactor.
+	couplingGain      = 0.7
+	maxCouplingFactor = 1.2
 	// minLatency keeps scheduling noise on very fast requests from counting.
 	minLatency = 400 * time.Microsecond
 	// A measurement counts as at most maxRatio times the baseline, because no budget shortens a stall.
@@ -24,8 +28,8 @@ const (
 
 	// A measurement multiplies the budget by (targetRatio/ratio)^gain for each of its windows, up to
 	// maxWeight. Workers follow the budget with a delay, so higher gains oscillate.
-	increaseGain, decreaseGain = 0.1, 0.15
-	maxWeight                  = 5
+	gain      = 0.15
+	maxWeight = 5
 
 	// A class is measured once it has minSampleCount new requests. It counts as idle if that takes
 	// more than idleWindowCount windows.
@@ -134,8 +138,10 @@ func updateGeometricMean(mean, value float64, count int) float64 {
 
 // policy derives the budget from a sequence of windows. It reads no clock.
 type policy struct {
-	budget  float64
-	classes [classCount]classState
+	budget float64
+	// medianBudget is that of the cluster, or 0.
+	medianBudget float64
+	classes      [classCount]classState
 	// recent holds all classes, over about 1/(1-recentRetention) windows.
 	recent histogram
 	// The counts are of consecutive windows.
@@ -161,6 +167,13 @@ func (state *policy) getAdmittedBudget() float64 {
 		return probeBudget
 	}
 	return state.budget
+}
+
+func (state *policy) getTargetRatio() float64 {
+	if state.medianBudget == 0 {
+		return targetRatio
+	}
+	return targetRatio * min(max(math.Pow(state.medianBudget/state.budget, couplingGain), 1/maxCouplingFactor), maxCouplingFactor)
 }
 
 func (state *policy) getStage() stage {
@@ -192,6 +205,7 @@ func (state *policy) applyWindow(observed *window) {
 		ratio = max(ratio, class.ratio)
 	}
 
+	target := state.getTargetRatio()
 	switch state.isLoaded = ratio > 0; {
 	case !state.isLoaded:
 		state.budget *= 2
@@ -201,12 +215,12 @@ func (state *policy) applyWindow(observed *window) {
 	case math.IsInf(ratio, 1):
 		// The load started during the build, so its baseline is measured at the smallest budget.
 		state.budget = minBudget
-	case ratio > targetRatio:
+	case ratio > target:
 		// A budget far above the usage would take many steps to have any effect.
 		effectiveBudget := min(state.budget, max(4*observed.usage, 0.75*state.budget, initialBudget))
-		state.budget = effectiveBudget * math.Pow(targetRatio/ratio, decreaseGain*weight)
+		state.budget = effectiveBudget * math.Pow(target/ratio, gain*weight)
 	case state.quietWindowCount == 0:
-		state.budget *= math.Pow(targetRatio/ratio, increaseGain*weight)
+		state.budget *= math.Pow(target/ratio, gain*weight)
 	}
 	state.budget = min(max(state.budget, minBudget), maxBudget)
 	state.unmeasuredWindowCount = countConsecutive(state.unmeasuredWindowCount, weight == 0)

@@ -136,6 +136,11 @@ func (service *Service) SetSafePoint(safePoint uint64) {
 	service.safePoint.Store(safePoint)
 }
 
+// SetMedianBuildShare passes the other stores' pacing to admission control.
+func (service *Service) SetMedianBuildShare(share float64) {
+	service.admission.SetMedianShare(share)
+}
+
 // FillStatistics sets the disk space, the build's share and the foreground load. It also sets
 // is_disk_full if the store refuses bulk data.
 func (service *Service) FillStatistics(statistics *pb.StoreStatistics) {
