@@ -53,7 +53,7 @@ column 2 above and the same stores, except for the allocation of scan pairs.
 | Top 10 of 100,000 rows, 2 | 2.4, 2.5, 2.4 | 4.2, 4.6, 3.9 | The same, and a sort that compares most rows once |
 | `GROUP BY id % 10` of 100,000 rows, 2 | 1.3, 1.2, 1.8 | 4.3, 4.3, 3.7 | The same, and `%` on integers; the engine derived a decimal type for each row |
 
-Of a 500-row `INSERT`, 87% of the CPU time was in the stores, more than half of it in Pebble's memtable seeks and inserts for locks and versions
+Of a 500-row `INSERT`, 87% of the CPU time was in the stores, about half of it in Pebble's memtable seeks and inserts for locks and versions
 on three replicas. The gateway's planning was 1% of the total, so I left it.
 
 ## Plans that read a whole table
