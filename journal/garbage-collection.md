@@ -53,3 +53,24 @@ showed the rounds falling from 1.03 to 0.20 s, and the stores in all from 5.8 to
 The same quorum could replace a scan's read index round, which costs the stores about 240 us per range
 and dominates when ranges have 500 rows. That was not built. A one-phase commit relies on the leader
 seeing every read, and a delayed one could otherwise commit below the barrier after the scan.
+
+## Building on a table that was just rewritten
+
+After three SQL updates of every row, a build took 7 times as long as on a loaded table, and the delta
+cursor was the suspect. But the cores were 60% idle: the stores still paced the build for the traffic
+that had just ended, and Pebble was still compacting.
+
+`rangefill bench --rows 3000000 --ranges 30 --workers 1 --stores 3 --rewrites 3` on an 8-core AMD EPYC
+virtual machine, with a pause inserted before the build, one run each:
+
+| Pause | Seconds | CPU ns per row |
+|---|---|---|
+| No rewrites | 0.66, 0.69 | 1,197, 1,217 |
+| None | 1.94 | 2,830 |
+| 6 s | 1.05 | 2,160 |
+| 130 s, so that delta has been folded | 0.59 | 1,110 |
+
+Two changes to the scan took it from 1,210 to 1,000 ns per row of three versions, in one profile each of
+one million rows: Pebble's `NextPrefix` instead of stepping over old versions, and trying
+the next base row before a binary search for a shadowed key. Seven tenths of the rest is
+Pebble's iterator, so only a fold removes it.
