@@ -77,3 +77,11 @@ below the new end.
   know yet, requested several at once and discarded the surplus. It now widens its window only after
   a whole range. `TestScanBlocksLearnsNoRangeSizeFromTheEndOfARange` reproduces that cause. Ranges
   that are much larger than both their estimate and their predecessor can still be read in vain.
+
+## Scheduling passes
+
+Every worker watches the whole queue, and made a pass over all subtasks at each change: workers times
+checkpoints times subtasks in all. A worker now reacts to its own claims at once, and to other changes
+after 10 us per subtask. With 16 workers and 3,000 subtasks on an 8-core AMD EPYC virtual machine, the
+workers' CPU fell from 110 and 102 s to 88 s. The watch events themselves still grow with workers times
+checkpoints. Avoiding that needs an assignment by the owner, which would put it on the data path.

@@ -47,7 +47,7 @@ build_with_faults() {
 	echo "meta leader killed at $((SECONDS - start_seconds)) s, progress $(rangefill job show --json | jq .progress)"
 	wait "$build_pid"
 	kill "$traffic_pid" "$churn_pid"
-	wait "$traffic_pid"
+	wait "$traffic_pid" "$churn_pid"
 	tail -n 1 "$directory/churn"
 	echo "maximum latency per second (ms): $(jq -j '.windows[] | "\([.reads.max_ms, .writes.max_ms] | max | round) "' "$directory/traffic")"
 	echo "served share: $(jq .total.served_share "$directory/traffic")"
@@ -61,7 +61,7 @@ for attempt in 1 2 3; do
 	((attempt == 1)) || rangefill sql -e 'DROP INDEX idx_calm ON shop.orders' > /dev/null
 	time_command "calm build" create_index idx_calm
 done
-grep -h 'step=JOB_STEP_PLAN' "$RANGEFILL_DIR"/logs/worker-*.log | sed 's/.*duration=/planning: /'
+grep -h 'step=JOB_STEP_PLAN state=JOB_STATE_RUNNING' "$RANGEFILL_DIR"/logs/worker-*.log | sed 's/.*duration=/planning: /'
 if [[ -n $statement_rate ]]; then
 	build_with_faults
 else

@@ -34,6 +34,7 @@ type clusterLoad struct {
 	pacedSlotCount float64
 	// slotBytes is the most memory that a claimed or claimable subtask asks for.
 	slotBytes      uint64
+	subtaskCount   int
 	claimCount     int
 	claimsByWorker map[string]int
 	// jobs holds the running jobs, oldest first.
@@ -99,6 +100,7 @@ func (worker *worker) updateLoad(state *queue.State) {
 			}
 			load.slotBytes = max(load.slotBytes, job.Record.Plan.GetSlotBytes(kind))
 		}
+		load.subtaskCount += len(job.GetSubtasks())
 		load.claimCount += current.claimCount
 		load.jobs = append(load.jobs, current)
 	}

@@ -24,6 +24,13 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
+// A scheduling pass visits every subtask, and every worker's checkpoints change the queue. The
+// changes of other workers are therefore collected for an interval, unless it is below the minimum.
+const (
+	passIntervalPerSubtask = 10 * time.Microsecond
+	minPassInterval        = 10 * time.Millisecond
+)
+
 // StoreLister reports the stores of the cluster. Its answer is shared and may be slightly out of date.
 type StoreLister interface {
 	ListStores(ctx context.Context) ([]*pb.StoreStatus, error)
@@ -100,7 +107,7 @@ func (worker *worker) scheduleUntilDone(ctx context.Context, group *concurrency.
 		worker.updateLoad(state)
 		tasks := worker.reconcileExecutions(ctx, state)
 		requests, hasDeferredSubtask := worker.selectClaims(state)
-		version := state.Version
+		version, passInterval := state.Version, time.Duration(worker.load.subtaskCount)*passIntervalPerSubtask
 		mirror.Unlock()
 
 		for _, task := range tasks {
@@ -115,6 +122,11 @@ func (worker *worker) scheduleUntilDone(ctx context.Context, group *concurrency.
 			waitContext, cancel = worker.Runtime.WithTimeout(ctx, assignmentTimeout/2)
 		}
 		mirror.Lock()
+		if passInterval >= minPassInterval {
+			pauseContext, cancelPause := worker.Runtime.WithTimeout(waitContext, passInterval)
+			_ = mirror.WaitUntil(pauseContext, func() bool { return worker.isChanged })
+			cancelPause()
+		}
 		_ = mirror.WaitUntil(waitContext, func() bool { return worker.isChanged || mirror.GetState().Version != version })
 		mirror.Unlock()
 		cancel()
