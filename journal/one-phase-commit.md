@@ -73,6 +73,9 @@ and 141 us per row in two phases, and 153, 100 and 121 us in one, in alternating
   few locks. Under `TestContinuousFaults`, with 60 range changes a second, the validation of a unique index
   resolved them one by one and timed out in 4 of 4 seeds. A store now forwards a rejected commit, and a reader
   resolves 64 transactions at once.
+- One write of all responses of an applied batch, not one each, was expected to save 14% of a busy leader.
+  With 200 sessions inserting into one range it gave 23,200, 20,600 and 20,000 rows a second against 20,900,
+  19,100 and 21,400, which is within the noise. It was left out.
 
 ## Not built
 

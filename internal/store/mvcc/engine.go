@@ -10,7 +10,7 @@
 //
 // Invariants:
 //   - A key has at most one lock, and it is newer than all versions of that key.
-//   - Every lock has a marker. A rollback marker stays until the safe point passes it.
+//   - Every lock has a marker. A rollback or extension marker stays until the safe point passes it.
 //   - Commands are idempotent, also when a duplicate is delayed past the end of its transaction.
 //   - Garbage collection is local to a replica. It changes no read at or above the safe point and
 //     no write of any command.
