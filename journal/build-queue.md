@@ -83,5 +83,7 @@ below the new end.
 Every worker watches the whole queue, and made a pass over all subtasks at each change: workers times
 checkpoints times subtasks in all. A worker now reacts to its own claims at once, and to other changes
 after 10 us per subtask. With 16 workers and 3,000 subtasks on an 8-core AMD EPYC virtual machine, the
-workers' CPU fell from 110 and 102 s to 88 s. The watch events themselves still grow with workers times
+workers' CPU fell from 110 and 102 s to 88 and 88 s. A pass still took a fifth of the ingest's CPU, in cache misses on
+the records, so the mirror keeps each subtask's kind and completion in its slice: 77 and 68 s.
+The watch events themselves still grow with workers times
 checkpoints. Avoiding that needs an assignment by the owner, which would put it on the data path.

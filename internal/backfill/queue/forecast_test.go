@@ -50,7 +50,9 @@ func (model buildModel) getStatusAt(elapsed time.Duration) (*JobStatus, time.Dur
 			record.StartUnixMicroseconds, record.LastCheckpointUnixMicroseconds = waveEnd.Add(-duration).UnixMicro(), waveEnd.UnixMicro()
 			record.LastCheckpointMicroseconds, record.LastReadMicroseconds = uint64(duration.Microseconds()), uint64(readDuration.Microseconds())
 		}
-		job.subtasks = append(job.subtasks, Subtask{Record: record})
+		var subtask Subtask
+		subtask.setRecord(record, 0)
+		job.subtasks = append(job.subtasks, subtask)
 	}
 	return job.makeStatus(statusEnvironment{now: now, rowLimit: model.rowLimit, workerCount: 1}), waveEnd.Sub(now)
 }

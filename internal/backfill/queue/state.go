@@ -37,6 +37,8 @@ type Job struct {
 	// The caches below are nil until they are needed.
 	sortedRuns []Run
 	plan       *Plan
+	// areRunsTiling is false until it is known to be true.
+	areRunsTiling bool
 }
 
 // Subtask is a subtask with its claim.
@@ -48,10 +50,18 @@ type Subtask struct {
 	// Holder is the name of the worker with the claim.
 	Holder string
 	Lease  metakv.LeaseID
+	// Kind and isDone copy Record, so that a pass over all subtasks reads only their slice.
+	Kind   pb.SubtaskKind
+	isDone bool
+}
+
+func (subtask *Subtask) setRecord(record *pb.Subtask, modRevision int64) {
+	subtask.Record, subtask.ModRevision = record, modRevision
+	subtask.Kind, subtask.isDone = record.Kind, record.Span != nil && record.IsDone()
 }
 
 // IsPending reports whether the subtask is neither done nor claimed.
-func (subtask Subtask) IsPending() bool { return subtask.FencingToken == 0 && !subtask.Record.IsDone() }
+func (subtask Subtask) IsPending() bool { return subtask.FencingToken == 0 && !subtask.isDone }
 
 // Run is a committed run with its key.
 type Run struct {
@@ -122,10 +132,10 @@ func (job *Job) applyEntry(path string, entry metakv.Entry) error {
 	kind, name, _ := strings.Cut(path, "/")
 	switch kind {
 	case "job":
-		job.Record, job.ModRevision = &pb.Job{}, entry.ModRevision
+		job.Record, job.ModRevision, job.areRunsTiling = &pb.Job{}, entry.ModRevision, false
 		return decodeRecord(entry, job.Record)
 	case "runs":
-		job.sortedRuns = nil
+		job.sortedRuns, job.areRunsTiling = nil, false
 		return applyRun(job.runs, entry)
 	case "obsolete":
 		return applyRun(job.obsolete, entry)
@@ -145,8 +155,10 @@ func (job *Job) applyEntry(path string, entry metakv.Entry) error {
 		subtask.FencingToken, subtask.Holder, subtask.Lease = entry.CreateRevision, string(entry.Value), entry.Lease
 		return nil
 	}
-	subtask.Record, subtask.ModRevision = &pb.Subtask{}, entry.ModRevision
-	return decodeRecord(entry, subtask.Record)
+	record := &pb.Subtask{}
+	err = decodeRecord(entry, record)
+	subtask.setRecord(record, entry.ModRevision)
+	return err
 }
 
 func applyToMap[Key comparable, Value Record](records map[Key]Value, key Key, entry metakv.Entry, record Value) error {
@@ -209,14 +221,18 @@ func (job *Job) GetPlan() *Plan {
 // HasUnfinished reports whether a subtask of the kind is not done.
 func (job *Job) HasUnfinished(kind pb.SubtaskKind) bool {
 	return slices.ContainsFunc(job.GetSubtasks(), func(subtask Subtask) bool {
-		return subtask.Record.Kind == kind && !subtask.Record.IsDone()
+		return subtask.Kind == kind && !subtask.isDone
 	})
 }
 
 // IsReadyToIngest reports whether the runs are final: they tile the table and need no combining.
 func (job *Job) IsReadyToIngest() bool {
-	return !job.HasUnfinished(pb.SubtaskKind_SUBTASK_KIND_SCAN) && !job.HasUnfinished(pb.SubtaskKind_SUBTASK_KIND_COMBINE) &&
-		len(job.runs) <= int(job.Record.Plan.MaxMergeWidth) && AreRunsTiling(job.GetRuns(), job.Record.TableSpan)
+	if job.HasUnfinished(pb.SubtaskKind_SUBTASK_KIND_SCAN) || job.HasUnfinished(pb.SubtaskKind_SUBTASK_KIND_COMBINE) ||
+		len(job.runs) > int(job.Record.Plan.MaxMergeWidth) {
+		return false
+	}
+	job.areRunsTiling = job.areRunsTiling || AreRunsTiling(job.GetRuns(), job.Record.TableSpan)
+	return job.areRunsTiling
 }
 
 // AreRunsTiling reports whether the ordered runs cover every key of span exactly once.

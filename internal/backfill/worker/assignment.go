@@ -82,7 +82,7 @@ func (worker *worker) updateLoad(state *queue.State) {
 		}
 		current, isReadyToIngest := &jobLoad{job: job}, job.IsReadyToIngest()
 		for _, subtask := range job.GetSubtasks() {
-			kind := subtask.Record.Kind
+			kind := subtask.Kind
 			if subtask.FencingToken != 0 {
 				current.claimCount++
 				claimCounts[kind]++
