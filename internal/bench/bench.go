@@ -206,13 +206,13 @@ func (run *run) measureScenario(ctx context.Context) error {
 		started := concurrency.System.NewEvent()
 		stopTraffic = run.startTask(ctx, func(ctx context.Context) error { return run.sendTraffic(ctx, started.Set) })
 		defer stopTraffic()
+		if run.Scenario.includesScenario(Churn) {
+			stopChurn = run.startTask(ctx, run.churnRanges)
+			defer stopChurn()
+		}
 		if err := errors.Join(started.Wait(ctx), concurrency.Sleep(ctx, concurrency.System, warmupDuration)); err != nil {
 			return err
 		}
-	}
-	if run.Scenario.includesScenario(Churn) {
-		stopChurn = run.startTask(ctx, run.churnRanges)
-		defer stopChurn()
 	}
 	injector := newInjector(run)
 	build, err := run.buildIndex(ctx, injector)

@@ -16,7 +16,7 @@ const (
 	// admits at once. Each unit keeps about slotsPerUnit claims and coresPerUnit worker cores busy.
 	unitsPerFullShare = 16
 	slotsPerUnit      = 10
-	coresPerUnit      = 3
+	coresPerUnit      = 3.5
 )
 
 // followStoreBudgets limits the claims and the cores to what the stores admit, while a job runs.

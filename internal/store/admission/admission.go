@@ -105,7 +105,7 @@ func (controller *Controller) WaitForTurn(ctx context.Context, cost time.Duratio
 	}
 	controller.mutex.Lock()
 	controller.busyDuration += cost
-	budget := controller.policy.getAdmittedBudget()
+	budget := controller.policy.budget
 	controller.mutex.Unlock()
 	if budget == maxBudget {
 		cost = 0
@@ -162,7 +162,7 @@ func (controller *Controller) finishUnit(start time.Time) {
 	now := time.Now()
 	controller.mutex.Lock()
 	controller.changeRunningCount(now, -1)
-	budget := controller.policy.getAdmittedBudget()
+	budget := controller.policy.budget
 	controller.mutex.Unlock()
 	controller.releaseSlotAfter(scaleToBudget(now.Sub(start), budget) - now.Sub(start))
 }
@@ -193,7 +193,7 @@ func (controller *Controller) releaseSlot() {
 }
 
 func (controller *Controller) grantSlots() {
-	for len(controller.waiters) > 0 && float64(controller.heldCount) < controller.policy.getAdmittedBudget() {
+	for len(controller.waiters) > 0 && float64(controller.heldCount) < controller.policy.budget {
 		close(controller.waiters[0])
 		controller.waiters = controller.waiters[1:]
 		controller.heldCount++

@@ -22,7 +22,7 @@ func (model *loadModel) run(windowCount int, hasDemand bool) (meanUsage float64,
 	for range windowCount {
 		var observed window
 		if hasDemand {
-			observed.usage, observed.isLimited = model.policy.getAdmittedBudget(), true
+			observed.usage, observed.isLimited = model.policy.budget, true
 		}
 		observed.latencies[ClassWrite][findBucket(model.computeLatency(observed.usage))] = 100
 		total.accumulateSamples(1, &observed.latencies[ClassWrite])
@@ -46,22 +46,11 @@ func TestPolicyHoldsTheLatencyGuard(t *testing.T) {
 	}
 }
 
-func TestIndexMaintenanceDoesNotCountAgainstTheBuild(t *testing.T) {
-	baseline := 4 * time.Millisecond
-	model := loadModel{newPolicy(), func(usage float64) time.Duration { return time.Duration(float64(baseline) * (1 + usage)) }}
-	model.run(50, false)
-	baseline = baseline * 13 / 10
-	meanUsage, p99 := model.run(30, true)
-	require.LessOrEqual(t, p99, getBucketEnd(findBucket(baseline))*3/2)
-	require.Greater(t, meanUsage, 0.25)
-}
-
 func TestStoreFollowsTheMedianUnlessItIsFarSlower(t *testing.T) {
 	for slowdown, isFollowing := range map[float64]bool{1.5: true, 2: false} {
 		latency := 4 * time.Millisecond
 		model := loadModel{newPolicy(), func(float64) time.Duration { return latency }}
 		model.run(50, false)
-		model.run(probeWindowCount, true)
 		model.policy.medianBudget, latency = initialBudget, time.Duration(float64(latency)*slowdown)
 		model.run(40, true)
 		require.Equal(t, isFollowing, model.policy.budget > 0.8*initialBudget, "slowdown=%v, budget=%v", slowdown, model.policy.budget)
@@ -83,7 +72,7 @@ func TestBudgetTakesMoreThanASecondToDouble(t *testing.T) {
 	model.run(20, false)
 	observed := window{usage: 0.3}
 	observed.latencies[ClassWrite][findBucket(time.Millisecond)] = 100
-	for range probeWindowCount + 10 {
+	for range 10 {
 		model.policy.applyWindow(&observed)
 	}
 	require.InEpsilon(t, 1.65*initialBudget, model.policy.budget, 0.05)
@@ -94,7 +83,7 @@ func TestPolicyRecoversWhenLatencyDoesNotDependOnTheBuild(t *testing.T) {
 	model := loadModel{newPolicy(), func(float64) time.Duration { return latency }}
 	model.run(200, false)
 	latency *= 10
-	meanUsage, _ := model.run(probeWindowCount+rebaseWindowCount, true)
+	meanUsage, _ := model.run(rebaseWindowCount, true)
 	require.Less(t, meanUsage, initialBudget)
 	model.run(120, true)
 	require.InDelta(t, maxBudget, model.policy.budget, 0)

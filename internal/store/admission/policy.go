@@ -11,7 +11,7 @@ const (
 	minBudget = 0.08
 	// initialBudget is where a build starts on a loaded store. A build may last only seconds, so a
 	// single window at maxBudget could hold its slowest percent of requests.
-	initialBudget = 0.35
+	initialBudget = 0.3
 
 	// The policy keeps the tail latency, the mean of the slowest tailShare of the requests, at
 	// targetRatio times its baseline. A p99 would be too noisy for the requests of one window.
@@ -21,15 +21,19 @@ const (
 	// target is multiplied by (medianBudget/budget)^couplingGain, within maxCouplingFactor.
 	couplingGain      = 0.7
 	maxCouplingFactor = 1.2
-	// minLatency keeps scheduling noise on very fast requests from counting.
-	minLatency = 400 * time.Microsecond
+	// minTailLatency keeps scheduling noise on very fast requests from counting.
+	minTailLatency = 400 * time.Microsecond
 	// A measurement counts as at most maxRatio times the baseline, because no budget shortens a stall.
 	maxRatio = 4
 
-	// A measurement multiplies the budget by (targetRatio/ratio)^gain for each of its windows, up to
-	// maxWeight. Workers follow the budget with a delay, so higher gains oscillate.
+	// A measurement multiplies the budget by (target/ratio)^gain for each window since the previous one,
+	// up to maxWeight. Workers follow the budget with a delay, so a higher gain oscillates.
 	gain      = 0.15
 	maxWeight = 5
+
+	// The budget grows to at most maxHeadroom times the usage. Otherwise light work, such as garbage
+	// collection, would raise it to a level that the next build has never been measured at.
+	maxHeadroom = 8
 
 	// A class is measured once it has minSampleCount new requests. It counts as idle if that takes
 	// more than idleWindowCount windows.
@@ -40,17 +44,12 @@ const (
 	// outlast the gaps between a build's requests, measurements contribute to the baseline.
 	quietUsage        = 0.02
 	settleWindowCount = 10
-	// The baseline is the geometric mean of about the last baselineMeasurementCount contributions.
-	baselineMeasurementCount    = 15
-	minBaselineMeasurementCount = 3
-
-	probeWindowCount = 3
-	probeBudget      = 0.04
-	// The probe changes the baseline by at most this factor.
-	maxProbeFactor = 1.5
-	// After this many consecutive windows near minBudget, latency is attributed to the foreground load.
-	rebaseWindowCount      = 4
-	rebaseMeasurementCount = 3
+	// The baseline is the geometric mean of about the last baselineCount contributions.
+	baselineCount, minBaselineCount = 20, 3
+	// After rebaseWindowCount windows near minBudget, latency is attributed to the foreground load
+	// itself, for example to maintaining the new index. The baseline then follows it within rebaseCount
+	// measurements.
+	rebaseWindowCount, rebaseCount = 6, 3
 
 	recentRetention = 0.9
 )
@@ -64,66 +63,48 @@ type window struct {
 	isLimited bool
 }
 
-// stage tells how far the latency of a window is attributable to background work.
-type stage int
-
-const (
-	// stageSettled has no background work.
-	stageSettled stage = iota
-	// stageProbe is the start of background work, which is held back. By then transactions maintain the
-	// new index. That slows them, but it will do so for good, so the guard does not count it.
-	stageProbe
-	stagePaced
-	// stageFloor follows rebaseWindowCount windows near minBudget.
-	stageFloor
-)
-
 // classState tracks one class of requests.
 type classState struct {
-	// The baseline estimates the latencies without background work, in nanoseconds.
-	baselineMean, baselineTail float64
-	baselineCount              int
-	// minBaselineTail keeps noise from lowering baselineTail ever further during a build.
-	minBaselineTail float64
+	// baseline estimates the tail latency without background work, in nanoseconds. settledBaseline is its
+	// value before that work began, below which noise must not lower it.
+	baseline, settledBaseline float64
+	contributionCount         int
 	// pending holds the requests of the pendingWindowCount windows since the last measurement, which
 	// took measuredWindowCount windows.
 	pending                                 histogram
 	pendingWindowCount, measuredWindowCount int
-	// ratio is the last measured tail latency over the baseline's. It is 0 for an idle class, and
-	// infinite without a baseline.
+	// ratio is the last measured tail latency over the baseline. It is 0 for an idle class, and infinite
+	// without a baseline.
 	ratio float64
 }
 
-// measureRatio consumes the pending requests if there are enough, and reports whether it did.
-func (class *classState) measureRatio(current stage) (isMeasured bool) {
+// addWindow reports whether samples completed a measurement.
+func (class *classState) addWindow(samples *histogram, isSettled, isAtFloor bool) (isMeasured bool) {
+	class.pending.accumulateSamples(1, samples)
+	class.pendingWindowCount++
 	if class.pending.getCount() < minSampleCount {
 		// During a build, silence may be a stall, so it takes longer to count as idle.
-		if class.pendingWindowCount > idleWindowCount || (current <= stageProbe && class.pendingWindowCount > 3*class.measuredWindowCount+1) {
+		if class.pendingWindowCount > idleWindowCount || (isSettled && class.pendingWindowCount > 3*class.measuredWindowCount+1) {
 			class.pending, class.pendingWindowCount, class.measuredWindowCount, class.ratio = histogram{}, 0, idleWindowCount, 0
 		}
 		return false
 	}
-	mean, tail := float64(max(class.pending.getTailMean(1), minLatency)), float64(max(class.pending.getTailMean(tailShare), minLatency))
+	tail := float64(max(class.pending.getTailMean(tailShare), minTailLatency))
 	class.pending, class.pendingWindowCount, class.measuredWindowCount = histogram{}, 0, class.pendingWindowCount
-	hasBaseline := class.baselineCount >= minBaselineMeasurementCount
-	switch {
-	case current == stageSettled || (current == stageFloor && !hasBaseline):
-		class.baselineCount = min(class.baselineCount+1, baselineMeasurementCount)
-		class.baselineMean = updateGeometricMean(class.baselineMean, mean, class.baselineCount)
-		class.baselineTail = updateGeometricMean(class.baselineTail, tail, class.baselineCount)
-		class.ratio, class.minBaselineTail = 1, class.baselineTail
+	switch hasBaseline := class.contributionCount >= minBaselineCount; {
+	case isSettled || (isAtFloor && !hasBaseline):
+		class.contributionCount = min(class.contributionCount+1, baselineCount)
+		class.baseline = updateGeometricMean(class.baseline, tail, class.contributionCount)
+		class.ratio, class.settledBaseline = 1, class.baseline
 	case !hasBaseline:
 		class.ratio = math.Inf(1)
-	case current == stageProbe:
-		// The probe has too few requests for a tail.
-		factor := min(max(mean/class.baselineMean, 1/maxProbeFactor), maxProbeFactor)
-		class.baselineMean, class.baselineTail = factor*class.baselineMean, factor*class.baselineTail
-		class.ratio, class.minBaselineTail = 1, class.baselineTail
 	default:
-		class.ratio = min(tail/class.baselineTail, maxRatio)
-		if current == stageFloor || class.ratio < 1 {
-			class.baselineTail = max(updateGeometricMean(class.baselineTail, tail, rebaseMeasurementCount), class.minBaselineTail)
+		if class.ratio = min(tail/class.baseline, maxRatio); isAtFloor {
+			class.baseline = updateGeometricMean(class.baseline, tail, rebaseCount)
+		} else if class.ratio < 1 {
+			class.baseline = updateGeometricMean(class.baseline, tail, baselineCount)
 		}
+		class.baseline = max(class.baseline, class.settledBaseline)
 	}
 	return true
 }
@@ -145,8 +126,7 @@ type policy struct {
 	// recent holds all classes, over about 1/(1-recentRetention) windows.
 	recent histogram
 	// The counts are of consecutive windows.
-	quietWindowCount, unsettledWindowCount, unmeasuredWindowCount, floorWindowCount int
-	isLoaded                                                                        bool
+	quietWindowCount, unmeasuredWindowCount, floorWindowCount int
 }
 
 func newPolicy() policy {
@@ -160,15 +140,6 @@ func countConsecutive(count int, isContinued bool) int {
 	return 0
 }
 
-// getAdmittedBudget returns the budget for the next window. Workers follow the field budget with a
-// delay, so that one does not show the probe.
-func (state *policy) getAdmittedBudget() float64 {
-	if state.isLoaded && state.unsettledWindowCount < probeWindowCount {
-		return probeBudget
-	}
-	return state.budget
-}
-
 func (state *policy) getTargetRatio() float64 {
 	if state.medianBudget == 0 {
 		return targetRatio
@@ -176,53 +147,36 @@ func (state *policy) getTargetRatio() float64 {
 	return targetRatio * min(max(math.Pow(state.medianBudget/state.budget, couplingGain), 1/maxCouplingFactor), maxCouplingFactor)
 }
 
-func (state *policy) getStage() stage {
-	switch {
-	case state.unsettledWindowCount == 0:
-		return stageSettled
-	case state.unsettledWindowCount <= probeWindowCount:
-		return stageProbe
-	case state.floorWindowCount >= rebaseWindowCount:
-		return stageFloor
-	default:
-		return stagePaced
-	}
-}
-
 func (state *policy) applyWindow(observed *window) {
 	state.quietWindowCount = countConsecutive(state.quietWindowCount, observed.usage <= quietUsage && !observed.isLimited)
-	state.unsettledWindowCount = countConsecutive(state.unsettledWindowCount, state.quietWindowCount < settleWindowCount)
+	isSettled := state.quietWindowCount >= settleWindowCount
 	state.recent.accumulateSamples(recentRetention, &histogram{})
-	current, ratio, weight := state.getStage(), 0.0, 0.0
+	ratio, isMeasured := 0.0, false
 	for index := range state.classes {
 		class, samples := &state.classes[index], &observed.latencies[index]
 		state.recent.accumulateSamples(1, samples)
-		class.pending.accumulateSamples(1, samples)
-		class.pendingWindowCount++
-		if (current != stageProbe || state.unsettledWindowCount == probeWindowCount) && class.measureRatio(current) {
-			weight = float64(min(state.unmeasuredWindowCount+1, maxWeight))
-		}
+		isMeasured = class.addWindow(samples, isSettled, state.floorWindowCount >= rebaseWindowCount) || isMeasured
 		ratio = max(ratio, class.ratio)
 	}
 
-	target := state.getTargetRatio()
-	switch state.isLoaded = ratio > 0; {
-	case !state.isLoaded:
+	target, exponent := state.getTargetRatio(), gain*float64(min(state.unmeasuredWindowCount+1, maxWeight))
+	switch {
+	case ratio == 0:
 		state.budget *= 2
-	case current == stageSettled:
+	case isSettled:
 		state.budget = initialBudget
-	case current == stageProbe || weight == 0:
+	case !isMeasured:
 	case math.IsInf(ratio, 1):
 		// The load started during the build, so its baseline is measured at the smallest budget.
 		state.budget = minBudget
 	case ratio > target:
 		// A budget far above the usage would take many steps to have any effect.
 		effectiveBudget := min(state.budget, max(4*observed.usage, 0.75*state.budget, initialBudget))
-		state.budget = effectiveBudget * math.Pow(target/ratio, gain*weight)
-	case state.quietWindowCount == 0:
-		state.budget *= math.Pow(target/ratio, gain*weight)
+		state.budget = effectiveBudget * math.Pow(target/ratio, exponent)
+	case observed.isLimited || state.budget < maxHeadroom*observed.usage:
+		state.budget *= math.Pow(target/ratio, exponent)
 	}
 	state.budget = min(max(state.budget, minBudget), maxBudget)
-	state.unmeasuredWindowCount = countConsecutive(state.unmeasuredWindowCount, weight == 0)
+	state.unmeasuredWindowCount = countConsecutive(state.unmeasuredWindowCount, !isMeasured)
 	state.floorWindowCount = countConsecutive(state.floorWindowCount, state.budget < 1.5*minBudget)
 }
