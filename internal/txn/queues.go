@@ -14,7 +14,7 @@ import (
 const (
 	// After maxConsecutiveCommitCount commits, a queue pauses for twice the time that one takes. It
 	// starts its next transaction first, and would otherwise always win against explicit transactions, which do not queue.
-	maxConsecutiveCommitCount = 32
+	maxConsecutiveCommitCount = 64
 	maxYieldDuration          = 50 * time.Millisecond
 )
 
