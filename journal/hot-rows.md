@@ -35,11 +35,12 @@ Version 3 still commits one statement per two Raft rounds and three other round 
 second under load. The hottest of 100 million Zipf-distributed rows gets 3.8% of the updates, so its
 queue grew without bound and took every connection of the benchmark's pool.
 
-Version 4, the current one, lets a holder pass its uncommitted write buffer and its snapshot to the
+Version 4 lets a holder pass its uncommitted write buffer and its snapshot to the
 next waiter instead of committing. The last member commits for all. Three rules keep this equivalent
 to serial execution:
 
-- A waiter joins only if its first attempt began before the group's snapshot was taken.
+- A waiter joins only if its first attempt began before the group's snapshot was taken. (This
+  rule proved unnecessary, because the commit verifies the row and takes its timestamp last.)
 - No member returns before the group's outcome is known. That includes errors, which may rest on a
   predecessor's uncommitted write: they become retries if the group fails.
 - A member reads no key other than the hot row. The first draft lacked this rule. A member could then
@@ -58,6 +59,71 @@ Through SQL (`workload run --rate 1200 --duration 8s`, 1 million rows, 3 stores 
 3 cores, which that rate saturates), write p99 fell from 2,296 and 3,702 ms to 1,215 and 776 ms, and
 the stores' write system calls from 44,619 and 45,265 to 36,326 and 37,613.
 
+## Many gateways
+
+Groups formed per gateway, and with G gateways about one group in G committed. With 24 gateways and
+860 updates/s to the hottest row, the queues took every connection ([scale](scale.md)).
+
+| Option | Wait of a statement | Verdict |
+|---|---|---|
+| A queue of turns at the range's leader | Up to G commits: about 0.6 s with 24 gateways and 3 ms round trips (projected) | Not built. It grows with the cluster. |
+| One group that visits the gateways in turn | G round trips and a commit (projected) | Not built. A paused member blocks all. |
+| Forward the statement to the row's home gateway | 1.5 commits and a round trip, for any G | Built. The price is that a gateway's failure closes connections of other gateways. |
+
+The figures below are from an 8-core AMD EPYC virtual machine that runs the whole cluster, with 3 stores,
+`GOMAXPROCS=2`, and an index on `(customer_id, created_at)`. A user-space TUN device delays loopback
+packets by 1.4 ms each way. Other tenants made its speed vary by up to a factor of 2, so variants
+alternate. They are one binary with the feature switched off. Tiny tables reproduce the large run's
+rate on the hottest row.
+
+| `workload run --read-share 0.1` | Forwarding | Write p50 (ms) | Write p99 (ms) | Conflicts per commit |
+|---|---|---|---|---|
+| 12 gateways, 10 rows, `--rate 1200`, 8 s | off | 88, 61, 46 | 4,256, 3,930, 3,221 | 3.9 to 4.7 |
+| | on | 48, 61, 40 | 279, 399, 314 | 0.04 to 0.05 |
+| 24 gateways (`GOMAXPROCS=1`), 3 rows, `--rate 3000`, 12 s, one run | off | 6,999 and rising | 13,907 | 8.7 |
+| | on | 76 | 649 (231 and 257 after the first 4 s) | 0.04 |
+
+What the first versions got wrong:
+
+- **A row became hot at the sender only with the home's response.** Until then all gateways made their
+  own attempts, which aborted the home's groups, so no response came. Runs began with stalls of about 1 s,
+  and one in three never recovered (p99 3,385 ms). The mark is now set when the statement is sent.
+- **A statement that matches no row held the queue for its whole read.** A sold-out counter would have
+  been served at one statement per read. Such a holder now releases the row before it confirms its read.
+- **A statement that took 250 ms could not join a group.** Under overload that is every statement, so a
+  hot row would have fallen to one statement per commit. The limit now applies only to a group's length.
+- **A home without access to the stores still answers probes.** A home that completes nothing for a row
+  in 2 s is now avoided for that row. One that leaves a probe unanswered is avoided after 250 ms.
+- **A statement on several hot rows kept losing at the other homes.** From its fourth attempt it asks
+  them to pause. In `TestStatementOnSeveralHotRowsDoesNotStarve` the slowest of 16 fell from 1,194 to 134 ms.
+
+A forward is one gRPC stream, not a unary call: a stream that cannot be opened has certainly not been
+sent, whereas any later failure is an unknown outcome. Errors do not travel. The sender repeats a
+statement that has failed, which also covers a home whose copy of the accounts lags. With a lost response
+treated as a failure, `TestHomeGatewayFailsMidStatement` reports that a statement took effect twice.
+
+An index entry that a group adds and removes again is not written, so a group locks two entries per
+index, whatever its size. That gain was not measured.
+
+## Starting a group from the previous one
+
+A group took a timestamp and read its row, which is three of its six round trips without an index. It now
+starts from the value that its predecessor committed, and its commit verifies that value. The cycle
+halved, but **latency did not improve**: statements used to join a group during its read, so they had
+waited mostly for the commit. A queue that is never idle must also pause now and then for explicit
+transactions, which shows in the p99.
+
+| One row, 4 gateways | With the read | Without it |
+|---|---|---|
+| 32 closed-loop sessions, unindexed column: statements/s; p99 (ms) | 928, 912, 932; 40 | 942, 961, 976; 67 |
+| The same, indexed column | 736, 784, 752; 47 | 497, 496, 496; 116 |
+| `--rate 600`, no index: write p50 as a multiple of read p50 | 1.50, 1.21 | 1.32, 1.23, 1.28 |
+| `--rate 600`, with the index | 1.93, 1.75 | 1.95, 1.99 |
+
+These runs paused after 32 commits; it is now 64. Taking the next start timestamp during the commit gained
+nothing and was dropped. The design stays only because the same mechanism serves statements that match no
+row. A groupable retry that takes a real snapshot is at least as fast, and about 15% faster with an index.
+
 ## Deadlock
 
 A prewrite that meets a running transaction waits only if that one is older. The first plan was the
@@ -66,5 +132,6 @@ may commit below the waiter's snapshot, so only waiting for the older one can pa
 
 ## Limits
 
-Gateways still abort each other: with G of them, about one group in G commits. Statements that write
-several rows, or find the hot row through an index, are queued but not grouped.
+Statements that write several rows, or find the hot row through an index, are queued but not grouped, so
+each costs the row a whole cycle. Explicit transactions do not queue, and mostly lose on a busy row. A
+paused home holds the statements that it has received for 3.5 s, after which their outcome is unknown.

@@ -148,6 +148,7 @@ func TestTransactionsOnACluster(t *testing.T) {
 		{"hot rows lose no update", testHotRows},
 		{"commit groups are serial", testCommitGroups},
 		{"failed group reveals nothing", testFailedGroup},
+		{"chained retry verifies its row", testChainedRetry},
 		{"garbage collection", testGarbageCollection},
 	} {
 		t.Run(testCase.name, func(t *testing.T) { testCase.run(t, newFixture(t, meta)) })

@@ -1,0 +1,62 @@
+# Hot and overloaded ranges
+
+## Problem
+
+Ascending ids send all inserts to one range, 25,000/s in the 300-store run. That range served under
+10,000/s, and less the more clients waited ([scale](scale.md)). Ranges also split by size only.
+
+Figures are from an 8-core AMD EPYC virtual machine that runs 3 stores and 4 gateways with `GOMAXPROCS=2`,
+and a closed-loop client that inserts ascending ids into one range without an index. Each is one run.
+"Delayed" runs add 1.4 ms each way with a user-space TUN device, which probably limits them itself: at
+19,000/s the leader used 0.73 cores.
+
+## The capacity of one range
+
+| Version | Inserts/s, delayed | Not delayed |
+|---|---|---|
+| Two-phase commit (2,000 sessions) | 11,600 | |
+| [One-phase commit](one-phase-commit.md), reads tracked in 64 slots per range (2,000 sessions) | 12,200 | |
+| Reads tracked in 65,536 slots per store (1,000 and 500 sessions) | 18,700 | 24,300 |
+
+An insert counts as a read of its key. In 64 slots, inserts that arrived out of timestamp order refused each
+other, and about half of them took two phases. Now 0.4% do.
+
+## Overload
+
+A leader refuses writes beyond 1,024 unapplied commands. The refused sessions backed off and retried, so
+with 12,000 sessions there were more refusals than commits, and the oldest statements waited longest.
+
+A gateway now opens a window for a range at its first refusal. Further commits wait in order, before they
+take a lock or a commit timestamp. A refusal shrinks the window by 1, and a commit grows it by 1/8. Queueing
+the requests instead was rejected: their commit timestamps would be stale, and their other locks held.
+
+| 12,000 sessions | Inserts/s | p99 per 2 s | Refusals per commit |
+|---|---|---|---|
+| Retries only | 20,500 | 1.5 to 6.6 s | 2.5 |
+| Window | 24,100 | 0.9 to 1.6 s | 0.14 |
+| Delayed, 64 slots: retries only | 5,800 | 1.8 to 8.2 s | 8.0 |
+| Delayed, 64 slots: window | 6,500 | 1.9 to 4.2 s | 4.2 |
+
+The mixed workload with an index (`workload run --rate 40000 --connections 4000`, `GOMAXPROCS=4`) saturates
+the machine. It served all 11,400 reads/s and 3,500 to 6,200 writes/s, and about 9,000 writes/s once the reads
+had ended. At `--rate 5000`, write p99 was 76 ms before the overload and 60 ms right after it.
+
+## Splits by load
+
+A store samples one request in 64 and reports the ranges above 500 requests/s. It proposes a split key only
+if the key divides both the earlier and the later half of a 5 s window at least 1:3. That excludes a single
+key and an append point, but not two append points in one range, such as two busy customers in an index. The
+scheduler splits there, and moves busy leaders to stores that lead less load.
+
+The first threshold was 2,500 requests/s. It split a range of UUID keys at `--rate 6000`, and write p50
+**rose** from 13 to 27 ms: smaller ranges batch less, and the machine's CPU was the limit. The threshold is
+now 8,000 requests/s, for leader moves too.
+
+With uniform updates of one range and `GOMAXPROCS=1`, three splits and two leader moves followed within 40 s.
+The last 16 s served 9,900 updates/s against 9,100 without them, which is within that machine's noise. A gain
+needs idle machines, and has not been measured.
+
+## Limits
+
+Nothing merges ranges after their load has gone. Replicas move by count, not by load. A backlog of retried
+inserts can look stationary, and then causes one useless split.
