@@ -117,12 +117,12 @@ transactions, which shows in the p99.
 |---|---|---|
 | 32 closed-loop sessions, unindexed column: statements/s; p99 (ms) | 928, 912, 932; 40 | 942, 961, 976; 67 |
 | The same, indexed column | 736, 784, 752; 47 | 497, 496, 496; 116 |
-| `--rate 600`, no index: write p50 as a multiple of read p50 | 1.50, 1.21 | 1.32, 1.23, 1.28 |
-| `--rate 600`, with the index | 1.93, 1.75 | 1.95, 1.99 |
+| `--rate 600`, no index: write p50 as a multiple of read p50 | 1.50, 1.21, 1.31 | 1.32, 1.23, 1.28 |
+| `--rate 600`, with the index | 1.93, 1.75, 1.71 | 1.95, 1.99, 1.76 |
 
 These runs paused after 32 commits; it is now 64. Taking the next start timestamp during the commit gained
 nothing and was dropped. The design stays only because the same mechanism serves statements that match no
-row. A groupable retry that takes a real snapshot is at least as fast, and about 15% faster with an index.
+row. A groupable retry that takes a real snapshot is at least as fast, and up to 15% faster with an index.
 
 ## Deadlock
 
