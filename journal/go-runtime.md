@@ -31,6 +31,21 @@ a build of 15 million rows under `--rate 700`, write p99 was 39 and 40 ms agains
 Sockets between nodes use raw system calls (`internal/rpc/socket.go`), which do not wake the monitor. That
 was not measured apart from the frames.
 
+## Thread counts on 32 cores
+
+One quiet 32-core AMD EPYC virtual machine, commit 3ab245a, 2 million rows in 500 ranges and
+`workload run --rate 7000` for 20 s, two runs per row. The slack alternated every 4 s within each run. The latencies
+are those of seconds 12 to 16, with 1 ms. Seconds 16 to 20, with 50 us, had a p99 lower by up to 2 ms.
+
+| `GOMAXPROCS` of all nodes | Cores with 1 ms of slack | With 50 us | Read p99 (ms) | Write p50, p99 (ms) |
+|---|---|---|---|---|
+| The local defaults: stores 6, gateways 8, meta 3 | 10.1 to 11.2 | 11.4 to 12.5 | 7.5, 6.8 | 5.8, 5.2; 13.1, 11.3 |
+| 3 | 9.2 to 10.0 | 10.7 to 11.5 | 6.4, 6.2 | 5.2, 4.9; 11.3, 11.0 |
+| 2 | 8.1 to 8.3 | 9.9 to 10.6 | 8.5, 8.9 | 5.3, 5.3; 15.1, 14.4 |
+
+Three threads save about 10% at the same latency. They also cap a node at three cores, and the effect on builds,
+loads and peak throughput was not measured.
+
 ## Idle nodes
 
 A wakeup costs an idle process several context switches, far more than the work that follows. Periodic tasks
