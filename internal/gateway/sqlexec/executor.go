@@ -1,5 +1,5 @@
-// Package sqlexec executes statements for sessions: it plans them with the SQL engine, and itself
-// runs transaction control, schema changes, settings and account changes.
+// Package sqlexec executes statements for sessions: it plans them with the SQL engine and package
+// sqlplan, and itself runs transaction control, schema changes, settings and account changes.
 //
 // The engine sees no transactions. Its own handling commits after some errors and drops the errors
 // of some commits.
@@ -21,13 +21,13 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
-	"github.com/dolthub/go-mysql-server/sql/plan"
-	"github.com/dolthub/go-mysql-server/sql/rowexec"
 	"golang.org/x/sync/errgroup"
 
 	"rangefill/internal/backfill/queue"
 	"rangefill/internal/concurrency"
+	"rangefill/internal/gateway/sqlplan"
 	"rangefill/internal/gateway/sqltable"
+	"rangefill/internal/rowcodec"
 )
 
 // Executor holds what the sessions of one gateway share. It is safe for concurrent use.
@@ -49,7 +49,7 @@ func NewExecutor(cluster *sqltable.Cluster, rootPassword string) (*Executor, err
 	executor := &Executor{cluster: cluster, jobs: queue.NewClient(concurrency.System, cluster.Metadata)}
 	engineAnalyzer := analyzer.NewDefault(newProvider(executor))
 	sqltable.InstallRules(engineAnalyzer)
-	engineAnalyzer.ExecBuilder.PriorityBuilder = nodeBuilder{newGroupingEngine()}
+	engineAnalyzer.ExecBuilder.PriorityBuilder = sqlplan.NewBuilder()
 	executor.engine = sqle.New(engineAnalyzer, &sqle.Config{VersionPostfix: "rangefill"})
 	executor.accounts = newAccounts(engineAnalyzer.Catalog.MySQLDb, cluster.Metadata, rootPassword)
 	if err := defineVariables(executor.jobs); err != nil {
@@ -77,39 +77,6 @@ func (executor *Executor) WaitUntilReady(ctx context.Context) error {
 
 // GetAccounts returns the accounts against which connections authenticate.
 func (executor *Executor) GetAccounts() *mysql_db.MySQLDb { return executor.accounts.database }
-
-// nodeBuilder replaces the engine's execution of some plan nodes.
-type nodeBuilder struct {
-	// base executes the nodes that Build wraps.
-	base *rowexec.BaseBuilder
-}
-
-func (builder nodeBuilder) Build(ctx *sql.Context, node sql.Node, outerRow sql.Row) (sql.RowIter, error) {
-	if source, ok := node.(*plan.UpdateSource); ok {
-		rows, err := builder.base.Build(ctx, source, outerRow)
-		if err != nil {
-			return nil, err
-		}
-		return sqltable.LockUnchangedRows(ctx, source, rows)
-	}
-	if show, ok := node.(*plan.ShowCreateTable); ok && !show.IsView {
-		if table := findTable(show.Child); table != nil {
-			text, err := table.FormatCreateTable(ctx)
-			return sql.RowsToRowIter(sql.Row{table.Name(), text}), err
-		}
-	}
-	return builder.base.PriorityBuilder.Build(ctx, node, outerRow)
-}
-
-// findTable returns the stored table that node is, or nil.
-func findTable(node sql.Node) *sqltable.Table {
-	resolved, ok := node.(*plan.ResolvedTable)
-	if !ok {
-		return nil
-	}
-	table, _ := sql.GetUnderlyingTable(resolved.Table).(*sqltable.Table)
-	return table
-}
 
 // provider adds the system database and its procedures to the cluster's databases.
 type provider struct {
@@ -150,4 +117,9 @@ func (provider *provider) ExternalStoredProcedure(_ *sql.Context, name string, p
 
 func (provider *provider) ExternalStoredProcedures(_ *sql.Context, name string) ([]sql.ExternalStoredProcedureDetails, error) {
 	return provider.LookupByName(name)
+}
+
+// Function implements sql.FunctionProvider, which takes precedence over the engine's functions.
+func (*provider) Function(_ *sql.Context, _, name string) (sql.Function, bool) {
+	return rowcodec.FindCorrectedFunction(name)
 }

@@ -14,6 +14,7 @@ import (
 
 	"rangefill/internal/gateway/sqlerror"
 	"rangefill/internal/gateway/sqlparse"
+	"rangefill/internal/gateway/sqlplan"
 	"rangefill/internal/gateway/sqltable"
 )
 
@@ -44,14 +45,14 @@ func (session *Session) analyzeStatement(ctx *sql.Context, statement *sqlparse.S
 		if err := checkWriteTargets(ctx, node); err != nil {
 			return nil, nil, err
 		}
-		if node, _, err = useSubqueryLists(ctx, node); err != nil {
+		if node, _, err = sqlplan.UseSubqueryLists(ctx, node); err != nil {
 			return nil, nil, err
 		}
-		if node, _, err = correctComparisons(ctx, node); err != nil {
+		if node, _, err = sqlplan.CorrectComparisons(ctx, node); err != nil {
 			return nil, nil, err
 		}
 	}
-	if node, _, err = checkOverflows(ctx, node); err != nil {
+	if node, _, err = sqlplan.CheckOverflows(ctx, node); err != nil {
 		return nil, nil, err
 	}
 	node, err = session.executor.engine.Analyzer.Analyze(ctx, node, nil, flags)
@@ -59,10 +60,10 @@ func (session *Session) analyzeStatement(ctx *sql.Context, statement *sqlparse.S
 		node, err = sqltable.CheckAssignments(ctx, node)
 	}
 	if err == nil {
-		node, _, err = normalizeEqualities(ctx, node)
+		node, _, err = sqlplan.NormalizeEqualities(ctx, node)
 	}
 	if err == nil && !session.GetStatement().IsExplain {
-		node, _, err = optimizeFilters(ctx, node)
+		node, _, err = sqlplan.OptimizeFilters(ctx, node)
 	}
 	if explain, ok := node.(*plan.DescribeQuery); ok && err == nil {
 		node, err = sqltable.ExposeIndexScans(ctx, explain)

@@ -226,7 +226,7 @@ func (session *Session) buildPlan(ctx *sql.Context, statement *sqlparse.Statemen
 		if destination, ok := current.(*plan.InsertDestination); ok {
 			current = destination.Child
 		}
-		if table := findTable(current); table != nil {
+		if table := sqltable.FindTable(current); table != nil {
 			cached.schema = table.GetSchema()
 		}
 		return true

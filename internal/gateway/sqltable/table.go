@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
 
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/gateway/sqlerror"
@@ -271,3 +272,13 @@ func (source *partition) Next(*sql.Context) (sql.Partition, error) {
 }
 
 func (source *partition) Close(*sql.Context) error { return nil }
+
+// FindTable returns the stored table that node is, or nil.
+func FindTable(node sql.Node) *Table {
+	resolved, ok := node.(*plan.ResolvedTable)
+	if !ok {
+		return nil
+	}
+	table, _ := sql.GetUnderlyingTable(resolved.Table).(*Table)
+	return table
+}

@@ -1,4 +1,4 @@
-package sqlexec
+package sqlplan
 
 import (
 	"context"
@@ -16,15 +16,15 @@ import (
 	"rangefill/internal/rowcodec"
 )
 
-// normalizeEqualities normalizes the operands of equalities of text columns, and the keys of hash
+// NormalizeEqualities normalizes the operands of equalities of text columns, and the keys of hash
 // joins on them. It runs on the finished plan, because a join finds its index only by bare columns.
-func normalizeEqualities(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
+func NormalizeEqualities(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	switch node := root.(type) {
 	case *plan.InsertInto:
 		if node.LiteralValueSource {
 			return node, transform.SameTree, nil
 		}
-		source, identity, err := normalizeEqualities(ctx, node.Source)
+		source, identity, err := NormalizeEqualities(ctx, node.Source)
 		return node.WithSource(source), identity, err
 	case *plan.DescribeQuery:
 		return node, transform.SameTree, nil
@@ -41,7 +41,7 @@ func normalizeEqualities(ctx *sql.Context, root sql.Node) (sql.Node, transform.T
 func normalizeEquality(ctx *sql.Context, current sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 	switch current := current.(type) {
 	case *plan.Subquery:
-		if query, isSame, err := normalizeEqualities(ctx, current.Query); err != nil || !isSame {
+		if query, isSame, err := NormalizeEqualities(ctx, current.Query); err != nil || !isSame {
 			return current.WithQuery(query), transform.NewTree, err
 		}
 	case *plan.InSubquery:

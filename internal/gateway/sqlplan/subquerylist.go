@@ -1,4 +1,4 @@
-package sqlexec
+package sqlplan
 
 import (
 	"fmt"
@@ -28,10 +28,10 @@ type subqueryList struct {
 	test *membershipTest
 }
 
-// useSubqueryLists gives a subqueryList to each filter of a bound plan whose table has no other restriction.
-func useSubqueryLists(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
+// UseSubqueryLists gives a subqueryList to each filter of a bound plan whose table has no other restriction.
+func UseSubqueryLists(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	if explain, isExplain := root.(*plan.DescribeQuery); isExplain {
-		query, identity, err := useSubqueryLists(ctx, explain.Query())
+		query, identity, err := UseSubqueryLists(ctx, explain.Query())
 		return explain.WithQuery(query), identity, err
 	}
 	return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
@@ -58,9 +58,9 @@ func findFilteredTable(node sql.Node) (*plan.Filter, *sqltable.Table) {
 		return nil, nil
 	}
 	if alias, isAlias := filter.Child.(*plan.TableAlias); isAlias {
-		return filter, findTable(alias.Child)
+		return filter, sqltable.FindTable(alias.Child)
 	}
-	return filter, findTable(filter.Child)
+	return filter, sqltable.FindTable(filter.Child)
 }
 
 // newSubqueryList returns nil unless conjunct compares integers, or text of one collation.

@@ -1,4 +1,4 @@
-package sqlexec
+package sqlplan
 
 import (
 	"fmt"
@@ -18,10 +18,10 @@ import (
 // minHashedElementCount is the length from which hashing a list costs less than searching it.
 const minHashedElementCount = 8
 
-// optimizeFilters replaces the long lists of constants and the comparisons of integers in the filters
+// OptimizeFilters replaces the long lists of constants and the comparisons of integers in the filters
 // of a finished plan. The engine would compare each row with each element of a list, unless all are
 // literals that it can hash without a collation.
-func optimizeFilters(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
+func OptimizeFilters(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	return transform.NodeWithOpaque(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 		if filter, isFilter := node.(*plan.Filter); isFilter {
 			if predicate, isChanged := optimizePredicate(ctx, filter.Expression); isChanged {

@@ -1,4 +1,4 @@
-package sqlexec
+package sqlplan
 
 import (
 	"github.com/dolthub/go-mysql-server/sql"
@@ -8,15 +8,15 @@ import (
 	"rangefill/internal/sqlnumeric"
 )
 
-// checkOverflows applies sqlnumeric.CheckOverflow before the analyzer can evaluate a constant.
-func checkOverflows(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
+// CheckOverflows applies sqlnumeric.CheckOverflow before the analyzer can evaluate a constant.
+func CheckOverflows(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	sourceIdentity := transform.SameTree
 	switch node := root.(type) {
 	case *plan.DescribeQuery:
-		query, identity, err := checkOverflows(ctx, node.Query())
+		query, identity, err := CheckOverflows(ctx, node.Query())
 		return node.WithQuery(query), identity, err
 	case *plan.InsertInto:
-		source, identity, err := checkOverflows(ctx, node.Source)
+		source, identity, err := CheckOverflows(ctx, node.Source)
 		if err != nil {
 			return nil, identity, err
 		}
@@ -24,7 +24,7 @@ func checkOverflows(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeId
 	}
 	root, identity, err := transform.NodeExprsWithOpaque(ctx, root, func(ctx *sql.Context, current sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 		if subquery, isSubquery := current.(*plan.Subquery); isSubquery {
-			query, identity, err := checkOverflows(ctx, subquery.Query)
+			query, identity, err := CheckOverflows(ctx, subquery.Query)
 			return subquery.WithQuery(query), identity, err
 		}
 		return sqlnumeric.CheckOverflow(ctx, current)

@@ -1,4 +1,4 @@
-package sqlexec
+package sqlplan
 
 import (
 	"fmt"
@@ -11,21 +11,19 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
-
-	"rangefill/internal/rowcodec"
 )
 
-// correctComparisons rewrites the comparisons that the engine would evaluate wrongly.
-func correctComparisons(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
+// CorrectComparisons rewrites the comparisons that the engine would evaluate wrongly.
+func CorrectComparisons(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	switch node := root.(type) {
 	case *plan.InsertInto:
 		if node.LiteralValueSource {
 			return node, transform.SameTree, nil
 		}
-		source, identity, err := correctComparisons(ctx, node.Source)
+		source, identity, err := CorrectComparisons(ctx, node.Source)
 		return node.WithSource(source), identity, err
 	case *plan.DescribeQuery:
-		query, identity, err := correctComparisons(ctx, node.Query())
+		query, identity, err := CorrectComparisons(ctx, node.Query())
 		return node.WithQuery(query), identity, err
 	}
 	root, sortIdentity, err := transform.NodeWithOpaque(ctx, root, normalizeSortKeys)
@@ -64,7 +62,7 @@ func (named *namedComparison) WithChildren(_ *sql.Context, children ...sql.Expre
 func correctComparison(ctx *sql.Context, current sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 	switch current := current.(type) {
 	case *plan.Subquery:
-		query, identity, err := correctComparisons(ctx, current.Query)
+		query, identity, err := CorrectComparisons(ctx, current.Query)
 		return current.WithQuery(query), identity, err
 	case *expression.Like:
 		corrected := correctLike(ctx, current)
@@ -107,7 +105,7 @@ func normalizeSortKeys(ctx *sql.Context, node sql.Node) (sql.Node, transform.Tre
 }
 
 // normalizeOperands normalizes the strings of one comparison under its collation. It leaves an
-// equality of two columns to normalizeEqualities.
+// equality of two columns to NormalizeEqualities.
 func normalizeOperands(ctx *sql.Context, operands []sql.Expression, isRange bool) bool {
 	return (isRange || !hasColumn(ctx, operands[0]) || !hasColumn(ctx, operands[1])) && normalizeStrings(ctx, operands)
 }
@@ -244,9 +242,4 @@ func hasColumn(ctx *sql.Context, operand sql.Expression) bool {
 		_, isColumn := node.(*expression.GetField)
 		return isColumn
 	})
-}
-
-// Function implements sql.FunctionProvider, which takes precedence over the engine's functions.
-func (*provider) Function(_ *sql.Context, _, name string) (sql.Function, bool) {
-	return rowcodec.FindCorrectedFunction(name)
 }

@@ -1,4 +1,4 @@
-package sqlexec
+package sqlplan
 
 import (
 	"bytes"
@@ -38,7 +38,7 @@ type sortEntry struct {
 // weightString is a key that is compared as bytes.
 type weightString []byte
 
-func (builder groupingBuilder) buildTopRows(ctx *sql.Context, node *plan.TopN, outerRow sql.Row) (sql.RowIter, error) {
+func (builder operatorBuilder) buildTopRows(ctx *sql.Context, node *plan.TopN, outerRow sql.Row) (sql.RowIter, error) {
 	limit, err := iters.GetInt64Value(ctx, node.Limit)
 	if err != nil || node.CalcFoundRows || limit <= 0 {
 		return nil, err

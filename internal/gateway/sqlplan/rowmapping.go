@@ -1,8 +1,7 @@
-package sqlexec
+package sqlplan
 
 import (
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/plan"
 )
 
 // rowMapper returns the replacement of row, or nil to omit it.
@@ -35,24 +34,4 @@ func (rows mappedRows) Next(ctx *sql.Context) (row sql.Row, err error) {
 		}
 	}
 	return row, err
-}
-
-// buildRecursiveUnion removes duplicates under the columns' collations. The engine compares bytes.
-func (builder groupingBuilder) buildRecursiveUnion(ctx *sql.Context, node *plan.RecursiveCte, outerRow sql.Row) (sql.RowIter, error) {
-	columns, seenHashes := node.Left().Schema(ctx), map[uint64]bool{}
-	omitDuplicate := func(ctx *sql.Context, row sql.Row) (sql.Row, error) {
-		key, err := rowHasher(columns).HashOf(ctx, row)
-		if err != nil || seenHashes[key] {
-			return nil, err
-		}
-		seenHashes[key] = true
-		return row, nil
-	}
-	corrected, err := node.WithChildren(ctx, &mappingNode{node.Left(), columns, omitDuplicate}, &mappingNode{node.Right(), columns, omitDuplicate})
-	if err != nil {
-		return nil, err
-	}
-	// WithChildren has copied the union.
-	corrected.(*plan.RecursiveCte).Union().Distinct = false
-	return builder.engine.Build(ctx, corrected, outerRow)
 }
