@@ -13,8 +13,8 @@ import (
 const (
 	lockFileName  = "node.lock"
 	stampFileName = "node.json"
-	// formatVersion is raised by every change that older binaries cannot read.
-	formatVersion = 1
+	// formatVersion is raised by every change of a stored format. A binary reads only its own version.
+	formatVersion = 2
 )
 
 // ErrLocked means that another process holds a lock file.
@@ -106,6 +106,9 @@ func checkStamp(config *Config) error {
 	switch {
 	case existing.FormatVersion > formatVersion:
 		return fmt.Errorf("data directory %s has format_version=%d, but this binary supports at most %d; run a newer rangefill",
+			config.DataDirectory, existing.FormatVersion, formatVersion)
+	case existing.FormatVersion < formatVersion:
+		return fmt.Errorf("data directory %s has format_version=%d (expected %d), which this binary cannot convert; dump the tables with the older rangefill and load them into a new cluster",
 			config.DataDirectory, existing.FormatVersion, formatVersion)
 	case existing.Role != config.Role || (config.Name != "" && config.Name != existing.Name):
 		return fmt.Errorf("data directory %s belongs to the %s node %q; use that role and --name, or another --data-dir",

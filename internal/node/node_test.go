@@ -45,6 +45,9 @@ func TestDataDirectoryBelongsToOneNode(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(config.DataDirectory, stampFileName), []byte(`{"format_version": 99}`), 0o600))
 	_, err = openWith(func(*Config) {})
 	require.ErrorContains(t, err, "run a newer rangefill")
+	require.NoError(t, os.WriteFile(filepath.Join(config.DataDirectory, stampFileName), []byte(`{"format_version": 1, "role": "store"}`), 0o600))
+	_, err = openWith(func(*Config) {})
+	require.ErrorContains(t, err, "has format_version=1")
 }
 
 func TestInvalidConfigNamesTheFlag(t *testing.T) {
