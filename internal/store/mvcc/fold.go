@@ -19,9 +19,8 @@ func (pass *collection) foldIfLarge() error {
 	statistics := state.DeltaStatistics
 	newCount := statistics.GetUncollectedCount() - estimateNewlyOldCount(statistics, state.SafePoint)
 	oldCount := statistics.GetVersionCount() - min(newCount, statistics.GetVersionCount())
-	hasNewSegment := slices.ContainsFunc(state.Segments, func(part *pb.Segment) bool {
-		return part.File != nil && part.Timestamp >= state.SafePoint
-	})
+	// A prewrite compares with the timestamp of an empty segment too, so all replicas must keep it.
+	hasNewSegment := slices.ContainsFunc(state.Segments, func(part *pb.Segment) bool { return part.Timestamp >= state.SafePoint })
 	if !pass.options.IsFoldAllowed || hasNewSegment ||
 		state.SafePoint <= statistics.GetCollectedSafePoint() || oldCount < pass.engine.minFoldVersionCount {
 		return nil

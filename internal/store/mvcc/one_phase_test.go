@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"math"
+	"testing"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -52,5 +53,28 @@ func (machine *modelMachine) commitInOnePhase(t *rapid.T) {
 		require.Equal(t, makeStatus(timestamp), response.TransactionStatus)
 		history.versions = append(history.versions, referenceWrite{startTimestamp: timestamp, commitTimestamp: timestamp, value: mutation.Value})
 		require.Nil(t, machine.store.apply(state, command).ConflictingKey)
+	}
+}
+
+// Replicas fold independently, and the leader that served the read may be the only one that has.
+func TestVerificationOfAReadIsIndependentOfFolds(t *testing.T) {
+	leader, follower := openMemoryStore(t), openMemoryStore(t)
+	states := map[*testStore]**pb.RangeState{leader: new(makeState()), follower: new(makeState())}
+	for store, state := range states {
+		store.engine.minFoldVersionCount = 0
+		store.commit(state, 10, &pb.Mutation{Key: makeRowKey(1), Value: makeTuple(1)})
+		store.apply(state, makeIngest(&pb.Segment{Span: (*state).Range.Span, Timestamp: 30, FencingToken: 1}))
+		store.apply(state, &pb.DataCommand{Command: &pb.DataCommand_Seal{Seal: &pb.Empty{}}})
+		store.apply(state, makeSafePointAdvance(20))
+	}
+	require.NoError(t, leader.collectGarbage(states[leader], func() error { return nil }))
+	read, err := leader.engine.Get(leader.makeView(*states[leader]), &pb.GetRequest{Timestamp: math.MaxUint64, Keys: [][]byte{makeRowKey(2)}, IsUnconfirmed: true})
+	require.NoError(t, err)
+	command := makePrewrite(&pb.PrewriteRequest{
+		StartTimestamp: 40, CommitTimestamp: 40, PrimaryKey: makeRowKey(2),
+		Mutations: []*pb.Mutation{{Key: makeRowKey(2), Value: makeTuple(2), ConflictTimestamp: read.ConflictTimestamp}},
+	})
+	for store, state := range states {
+		require.Equal(t, makeStatus(40), store.apply(state, command).TransactionStatus)
 	}
 }
