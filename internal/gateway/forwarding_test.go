@@ -119,6 +119,13 @@ func TestForwardedStatementsKeepTheirSession(t *testing.T) {
 		{root, "SET sql_mode = 'PIPES_AS_CONCAT'", nil, false, 0, "", ""},
 		{root, "UPDATE t SET v = 'a' || 'b' WHERE id = 1", nil, true, 1, selectValue, "ab"},
 		{root, "UPDATE t SET v = 1 / (k - k) WHERE id = 1", nil, true, 1, "SHOW WARNINGS", "Warning,1365,Division by 0"},
+		{root, "UPDATE t SET v = 'a' = 'A' WHERE id = 1", nil, true, 1, selectValue, "1"},
+		// This is the engine's default, but not a new session's.
+		{root, "SET collation_connection = utf8mb4_0900_bin", nil, false, 0, "", ""},
+		{root, "UPDATE t SET v = CONCAT('a') = 'A' WHERE id = 1", nil, true, 1, selectValue, "0"},
+		{root, `PREPARE concatenation FROM 'UPDATE t SET v = "a" || "b" WHERE id = 1'`, nil, false, 0, "", ""},
+		{root, "SET sql_mode = ''", nil, false, 0, "", ""},
+		{root, "EXECUTE concatenation", nil, false, 1, selectValue, "ab"},
 		{root, "SET @name = 'local'", nil, false, 0, "", ""},
 		{root, "UPDATE t SET v = @name WHERE id = 1", nil, false, 1, selectValue, "local"},
 		{root, "UPDATE t SET v = CONNECTION_ID() WHERE id = 1", nil, false, 1, "SELECT v = CONNECTION_ID() FROM t", "1"},

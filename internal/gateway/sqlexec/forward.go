@@ -108,6 +108,10 @@ func (info resultInfo) String() string { return string(info) }
 // makeForwardRequest returns nil if the statement must run on this gateway.
 func (session *Session) makeForwardRequest(contention txn.Contention) *pb.ForwardRequest {
 	state, client := &session.forwarding, session.Client()
+	// A statement of PREPARE keeps the syntax of an earlier sql_mode, and the home parses with the current one.
+	if state.statement.ParserOptions != session.GetParserOptions() {
+		return nil
+	}
 	if !state.statement.IsForwardable() || session.settings.changedVariables == nil && !session.computeChangedVariables() {
 		return nil
 	}
@@ -150,8 +154,8 @@ func (session *Session) computeChangedVariables() bool {
 	return true
 }
 
-// getDefaultVariables is the same on all gateways, because SET GLOBAL changes no session variable.
-var getDefaultVariables = sync.OnceValue(func() map[string]any { return sql.NewBaseSession().GetAllSessionVariables() })
+// getDefaultVariables describes a new session of any gateway, because SET GLOBAL changes no session variable.
+var getDefaultVariables = sync.OnceValue(func() map[string]any { return newBaseSession(0, sql.Client{}).GetAllSessionVariables() })
 
 func (session *Session) encodeLastQueryInfo() *pb.LastQueryInfo {
 	info := session.GetLastQueryInfo()
@@ -202,10 +206,22 @@ func decodeValue(encoded *pb.SQLValue) (any, sql.Type, error) {
 		number, _, err := apd.NewFromString(value.Decimal)
 		return number, types.InternalDecimalType, err
 	case *pb.SQLValue_Text:
+		if !getCollationIDs()[encoded.CollationId] {
+			return nil, nil, fmt.Errorf("unknown collation_id=%d", encoded.CollationId)
+		}
 		return string(value.Text), types.CreateLongText(sql.CollationID(encoded.CollationId)), nil
 	}
 	return nil, types.Null, nil
 }
+
+// getCollationIDs returns the ids for which the engine does not panic. A variable's value has none.
+var getCollationIDs = sync.OnceValue(func() map[uint32]bool {
+	collationIDs, collations := map[uint32]bool{uint32(sql.Collation_Unspecified): true}, sql.NewCollationsIterator()
+	for collation, isValid := collations.Next(); isValid; collation, isValid = collations.Next() {
+		collationIDs[uint32(collation.ID)] = true
+	}
+	return collationIDs
+})
 
 // encodeParameter accepts a literal whose type decodeValue restores.
 func encodeParameter(binding sql.Expression) (_ *pb.SQLValue, isEncoded bool) {

@@ -57,13 +57,19 @@ type Session struct {
 // NewSession returns the session of an authenticated connection. It must be closed.
 func (executor *Executor) NewSession(connectionID uint32, client sql.Client, services sql.Services) *Session {
 	session := &Session{
-		BaseSession: sql.NewBaseSessionWithClientServer("", client, connectionID), executor: executor, services: services,
+		BaseSession: newBaseSession(connectionID, client), executor: executor, services: services,
 		namedStatements: map[string]*sqlparse.Statement{},
 	}
 	session.clearPlans()
 	session.process = executor.processList.addProcess(connectionID, client)
-	// This cannot fail, and it loads the settings.
-	_ = rowcodec.SetLiteralCollation(&sql.Context{Session: session})
+	session.loadSettings()
+	return session
+}
+
+// newBaseSession returns the variables with which every session starts.
+func newBaseSession(connectionID uint32, client sql.Client) *sql.BaseSession {
+	session := sql.NewBaseSessionWithClientServer("", client, connectionID)
+	_ = rowcodec.SetLiteralCollation(&sql.Context{Session: session}) // The variable and its value are constants.
 	return session
 }
 

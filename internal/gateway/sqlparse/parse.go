@@ -26,6 +26,8 @@ var wildcardEscapes = strings.NewReplacer(`\\`, `\\`, `\_`, `\\_`, `\%`, `\\%`)
 type Statement struct {
 	Text string
 	Tree ast.Statement
+	// ParserOptions are those with which Text became Tree.
+	ParserOptions ast.ParserOptions
 	// IsCacheable is set if a plan for the statement depends on no values but those of LimitParameters.
 	IsCacheable bool
 	// LimitParameters names the parameters in LIMIT and OFFSET.
@@ -53,7 +55,7 @@ func Parse(ctx context.Context, text string, options ast.ParserOptions) (stateme
 	switch tree.(type) {
 	case ast.SelectStatement, *ast.Insert, *ast.Update, *ast.Delete:
 		if err == nil {
-			statement = &Statement{Text: sql.RemoveSpaceAndDelimiter(text[:end], ';'), Tree: tree}
+			statement = &Statement{Text: sql.RemoveSpaceAndDelimiter(text[:end], ';'), Tree: tree, ParserOptions: options}
 			return statement, strings.TrimSpace(text[end:]), statement.annotateTree(tree)
 		}
 	}
@@ -63,7 +65,7 @@ func Parse(ctx context.Context, text string, options ast.ParserOptions) (stateme
 // parseRewritten handles the statements whose text must be inspected or changed before parsing.
 func parseRewritten(ctx context.Context, text string, options ast.ParserOptions) (*Statement, string, error) {
 	source, remainder := maskFirstStatement(text)
-	statement := &Statement{}
+	statement := &Statement{ParserOptions: options}
 	optionCount, err := rewriteSource(source, statement)
 	if err != nil {
 		return nil, "", err
