@@ -24,3 +24,16 @@ func TestDecodeResponseMatchesGeneratedCode(t *testing.T) {
 	clear(frame)
 	require.True(t, expected.EqualVT(actual))
 }
+
+// FuzzDecodeResponse compares with the generated decoder, which may accept more malformed input.
+func FuzzDecodeResponse(f *testing.F) {
+	seed, err := (&pb.KVResponse{RequestId: 7, Pairs: []*pb.KeyValue{{}, {Key: []byte("k"), Value: []byte("v")}}, Locks: []*pb.Lock{{StartTimestamp: 1}}}).MarshalVT()
+	require.NoError(f, err)
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		actual, err := decodeResponse(frame)
+		if expected := new(pb.KVResponse); err == nil && expected.UnmarshalVT(frame) == nil {
+			require.True(t, expected.EqualVT(actual), "actual=%v, expected=%v", actual, expected)
+		}
+	})
+}

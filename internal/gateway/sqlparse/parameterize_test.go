@@ -1,8 +1,13 @@
 package sqlparse
 
 import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
 	"testing"
 
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 	"github.com/stretchr/testify/require"
 )
 
@@ -30,4 +35,37 @@ func TestParameterizeRejectsOtherTokens(t *testing.T) {
 		_, _, ok := Parameterize(nil, text)
 		require.False(t, ok, text)
 	}
+}
+
+// listLiterals returns the integers, without their signs, and the strings that the parser finds in
+// text. Each parameter takes the next of values.
+func listLiterals(text string, values []any) (literals []string) {
+	tokenizer := ast.NewStringTokenizer(text)
+	for kind, content := tokenizer.Scan(); kind != 0 && kind != ast.LEX_ERROR; kind, content = tokenizer.Scan() {
+		switch {
+		case kind == ast.STRING:
+			literals = append(literals, strconv.Quote(string(content)))
+		case kind == ast.INTEGRAL:
+			literals = append(literals, strings.TrimLeft(string(content), "-0"))
+		case kind == ast.VALUE_ARG && len(values) > 0:
+			literals, values = append(literals, strings.TrimLeft(fmt.Sprintf("%#v", values[0]), "-0")), values[1:]
+		}
+	}
+	return slices.Concat(literals, make([]string, len(values)))
+}
+
+// FuzzParameterize expects that a template which the plan cache accepts has the literals of its text.
+func FuzzParameterize(f *testing.F) {
+	f.Add("SELECT 1, t.from + 2 FROM t1 WHERE a=-3 AND `b 4` = 'x' ORDER BY 1;")
+	f.Add("/* 7 */update t SET a = a -1/* '8' */LIMIT 2")
+	f.Add("INSERT INTO t VALUES ('', NULL, '?;--')")
+	f.Fuzz(func(t *testing.T, text string) {
+		template, values, ok := Parameterize(nil, text)
+		if !ok {
+			return
+		}
+		if statement, _, err := Parse(t.Context(), string(template), ast.ParserOptions{}); err == nil && statement.IsCacheable {
+			require.Equal(t, listLiterals(text, nil), listLiterals(string(template), values), "template=%q", template)
+		}
+	})
 }
