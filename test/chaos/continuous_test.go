@@ -54,11 +54,7 @@ func runContinuousSeed(t *testing.T, seed uint64) {
 		index.Name = fmt.Sprintf("idx_%03d", round)
 		stopProbe := cluster.recorder.ProbeIndex(index.IndexProbe)
 		cluster.executeSchemaChange(formatCreateStatement([]indexDefinition{index}), indexExistsErrorNumber)
-		cluster.waitUntil("the index is public and matches the table", func(context.Context) error {
-			report, err := cluster.client.CheckReplicas(cluster.makeStepContext(), history.Table)
-			require.False(t, errors.Is(err, history.ErrIndexMismatch) || errors.Is(err, history.ErrReplicaMismatch), "%v", err)
-			return errors.Join(err, expectTrue(report.IndexCount == 1, "%d indexes are public", report.IndexCount))
-		})
+		cluster.waitUntil("the index is public and matches the table", func(context.Context) error { return cluster.checkOnlyIndex(history.Table) })
 		if isHealed.Load() {
 			t.Logf("build_count=%d", round)
 			break
@@ -72,6 +68,13 @@ func runContinuousSeed(t *testing.T, seed uint64) {
 	stopChurn()
 	cluster.checkCluster(1)
 	cluster.checkNoOrphanReplica()
+}
+
+// checkOnlyIndex fails the test at a wrong entry. It returns an error unless it has compared exactly one index.
+func (cluster *testCluster) checkOnlyIndex(tableName string) error {
+	report, err := cluster.client.CheckReplicas(cluster.makeStepContext(), tableName)
+	require.False(cluster.t, errors.Is(err, history.ErrIndexMismatch) || errors.Is(err, history.ErrReplicaMismatch), "%v", err)
+	return errors.Join(err, expectTrue(report.IndexCount == 1, "%d indexes are public", report.IndexCount))
 }
 
 // executeSchemaChange repeats a statement until it succeeds or fails with repeatErrorNumber, and then

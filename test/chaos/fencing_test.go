@@ -247,15 +247,20 @@ func runStoppedWorker(t *testing.T, point, situation string) {
 	expectedIndexCount := 1
 	switch situation {
 	case "with_successor":
-		cluster.setRowLimit(500)
-		cluster.sleep(time.Until(resumeTime))
-		build.waitUntil("a successor has claimed a subtask", func(status *queue.JobStatus) bool {
+		hasSuccessor := func(status *queue.JobStatus) bool {
 			return slices.ContainsFunc(status.ActiveSubtasks, func(active queue.SubtaskStatus) bool {
 				return slices.ContainsFunc(stoppedSubtasks, func(old queue.SubtaskStatus) bool {
 					return active.ID == old.ID && active.FencingToken > old.FencingToken
 				})
 			})
-		})
+		}
+		cluster.setRowLimit(500)
+		build.waitUntil("a successor has claimed a subtask", hasSuccessor)
+		// At 500 rows/s, a successor with one slot would finish its subtask before resumeTime.
+		cluster.setRowLimit(10)
+		cluster.sleep(time.Until(resumeTime))
+		cluster.setRowLimit(500)
+		build.waitUntil("the successor still has its claim", hasSuccessor)
 	case "without_successor":
 		build.waitUntil("the claims have expired", func(status *queue.JobStatus) bool { return len(status.ActiveSubtasks) == 0 })
 	case "after_public":

@@ -59,7 +59,7 @@ func (controller *nodeController) superviseProcess() {
 		controller.processMutex.Lock()
 		if cluster.GetPID(controller.Name) == 0 {
 			contents, _ := os.ReadFile(controller.LogPath)
-			if !controller.isExitExpected && !injectedExitPattern.Match(contents[controller.logOffset:]) {
+			if !controller.isExitExpected && !hasInjectedCause(contents[controller.logOffset:]) {
 				cluster.t.Errorf("%s exited without an injected cause:\n%s", controller.Name, extractExitCause(contents[controller.logOffset:]))
 				cluster.sleep(5 * time.Second)
 			}
@@ -71,10 +71,20 @@ func (controller *nodeController) superviseProcess() {
 	}
 }
 
+var panicPattern = regexp.MustCompile(`(?m)^(panic|fatal error):`)
+
+// hasInjectedCause excuses a panic only if its own message names the cause.
+func hasInjectedCause(log []byte) bool {
+	if panicPattern.Match(log) {
+		log = extractExitCause(log)
+	}
+	return injectedExitPattern.Match(log)
+}
+
 // extractExitCause returns the start of a panic, or else the end of the log.
 func extractExitCause(log []byte) []byte {
 	const maxBytes = 1500
-	if location := regexp.MustCompile(`(?m)^(panic|fatal error):`).FindIndex(log); location != nil {
+	if location := panicPattern.FindIndex(log); location != nil {
 		return log[location[0]:min(location[0]+maxBytes, len(log))]
 	}
 	return log[max(len(log)-maxBytes, 0):]
@@ -248,10 +258,15 @@ func (cluster *testCluster) sumMetric(role node.Role, name, labelText string) (s
 			body, err = controller.sendRequest(ctx, http.MethodGet, "/metrics", nil)
 			return err
 		})
-		for _, match := range regexp.MustCompile(`(?m)^`+name+`(\{.*\})? (\S+)$`).FindAllStringSubmatch(string(body), -1) {
-			if value, _ := strconv.ParseFloat(match[2], 64); strings.Contains(strings.ToLower(match[1]), labelText) {
-				sum += int(value)
-			}
+		sum += sumSeries(body, name, labelText)
+	}
+	return sum
+}
+
+func sumSeries(metricsBody []byte, name, labelText string) (sum int) {
+	for _, match := range regexp.MustCompile(`(?m)^`+name+`(\{.*\})? (\S+)$`).FindAllStringSubmatch(string(metricsBody), -1) {
+		if value, _ := strconv.ParseFloat(match[2], 64); strings.Contains(strings.ToLower(match[1]), labelText) {
+			sum += int(value)
 		}
 	}
 	return sum

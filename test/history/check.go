@@ -18,8 +18,8 @@ var (
 	ErrIndexNotPublic       = errors.New("index that is not public is exposed")
 	ErrIndexMismatch        = errors.New("index and table differ")
 	ErrReplicaMismatch      = errors.New("replicas of a range differ")
-	// ErrCheckTimeout is not a violation: the linearizability search was inconclusive.
-	ErrCheckTimeout = errors.New("linearizability check timed out")
+	// ErrCheckTooLarge is not a violation: the linearizability search was inconclusive.
+	ErrCheckTooLarge = errors.New("linearizability check has too many states")
 )
 
 // Check returns the first violation of each guarantee, joined, or nil.
