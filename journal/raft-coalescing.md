@@ -50,3 +50,38 @@ Across these, system calls are 19%, allocation 10% and memtable searches 7%. Mem
 kind of machine: on a loaded one, a dependent load cost about 200 ns even within 2 MiB, with or without
 huge pages. Pinning each store to two cores did not help either (4.5-5.1 cores against 4.0-4.8, three
 alternating samples at 2,500 operations/s on a loaded host). A large gain needs fewer proposals per write, now 3.9, not cheaper ones.
+
+## Running the event loop on the caller
+
+A proposal passed from the request's goroutine to the loop, the syncer, the loop, an applier and back.
+Now whoever has an event runs the iteration if the loop is free, and then the short applies and the
+requests' callbacks. Tasks that prove slow, as with a cold cache, move to workers for a second. The
+goroutine that supplies the ticks runs none, or a hung read would stop the detection of a hung disk.
+
+An 8-core AMD EPYC virtual machine with 3 stores and 2 gateways, 1 million rows in 500 ranges,
+`workload run --rate 3000`, the variants alternating in one cluster. 24f4dee removed them.
+
+| Variant | Store CPU per statement (µs) | Write p50 (ms) |
+|---|---|---|
+| Every iteration on the standby goroutine, every task on a worker | 1,008, 1,041, 981 | 11.5, 13.0, 11.5 |
+| **On the caller** | 960, 976, 922 | 10.1, 11.0, 15.2 |
+| Also at least 1 ms between syncs | 952, 923, 1,024 | 11.0, 11.4, 13.0 |
+| Also a deferral of 16 ms instead of 4 | 1,012, 927, 950 | 9.9, 13.9, 11.5 |
+
+The guess was that hand-offs were most of the cost. They were 6%: most wakeups come from sockets and
+from the disk, and a store's profile stays flat (event loop 19%, applies 17%, Go scheduler 14%, syncs 12%).
+
+With [the journal](raft-log-storage.md) the loop is 18 to 22% busy at 7,000 statements/s on 6 stores, so it
+was not sharded. `rangefill_raft_event_loop_busy_seconds_total` shows its load. Non-urgent proposals were
+not built either, because lazy commits travel inside other commands.
+
+`go test ./internal/store/replica -run - -bench Proposals`, on in-memory disks with a round trip of 3 ms and
+768 commands in flight, on the same 8 cores:
+
+| Ranges | Commands/s | CPU of three replicas per command (µs) | Allocations |
+|---|---|---|---|
+| 1 | 104,000, 101,000, 100,000 | 42, 45, 45 | 78 |
+| 1,000 | 20,000, 24,000, 21,000 | 192, 163, 189 | 293 |
+
+One range needs no packing of commands into entries. With many ranges, about half of the allocations are the
+Raft library's, which has a pointer for every field of a message.
