@@ -151,7 +151,8 @@ func (store *storeNode) openAndServe(ctx context.Context, options Options) (err 
 		StoreID: store.identity.storeID, ProcessID: environment.Meta.GetProcessID(), IsNewDisk: store.identity.isNew, DB: store.db, PebbleOptions: pebbleOptions, FS: fileSystem,
 		JournalDirectory: fileSystem.PathJoin(store.directory, "journal"),
 		ScratchDirectory: fileSystem.PathJoin(store.directory, "snapshots"), StateMachine: store.service.GetStateMachine(),
-		Transport: transport, LocateStores: store.locateStores, GetTimestamp: environment.Meta.GetTimestamp, Logger: environment.Logger,
+		Transport: transport, FlushResponses: store.service.FlushResponses,
+		LocateStores: store.locateStores, GetTimestamp: environment.Meta.GetTimestamp, Logger: environment.Logger,
 	})
 	if err != nil {
 		return fmt.Errorf("load the replicas: %w", err)

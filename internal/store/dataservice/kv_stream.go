@@ -44,7 +44,10 @@ func (service *Service) ServeKV(ctx context.Context, connection *rpc.FrameConn) 
 			session.startRequest(ctx, request)
 		}
 		return err
-	}, service.ranges.ProcessEvents)
+	}, func() {
+		service.ranges.ProcessEvents()
+		service.FlushResponses()
+	})
 	session.mutex.Lock()
 	cancel()
 	session.mutex.Unlock()
@@ -61,7 +64,7 @@ func (session *kvStream) startRequest(ctx context.Context, request *pb.KVRequest
 	operation, err := service.makeOperation(request)
 	switch {
 	case err != nil:
-		session.sendResponse(request, nil, err)
+		session.queueResponse(request, nil, err)
 	case !operation.isInline:
 		session.completeOnWorker(ctx, request, &operation, nil)
 	default:
@@ -69,7 +72,7 @@ func (session *kvStream) startRequest(ctx context.Context, request *pb.KVRequest
 			if err == nil && operation.shouldWait(response) {
 				session.completeOnWorker(ctx, request, &operation, response)
 			} else {
-				session.sendResponse(request, response, err)
+				session.queueResponse(request, response, err)
 			}
 		})
 	}
@@ -78,7 +81,8 @@ func (session *kvStream) startRequest(ctx context.Context, request *pb.KVRequest
 func (session *kvStream) completeOnWorker(ctx context.Context, request *pb.KVRequest, operation *kvOperation, blocked *pb.KVResponse) {
 	task := func() {
 		response, err := session.service.completeOperation(ctx, request, operation, blocked)
-		session.sendResponse(request, response, err)
+		session.queueResponse(request, response, err)
+		session.service.FlushResponses()
 	}
 	select {
 	case session.handOff <- task:
@@ -93,7 +97,7 @@ func (session *kvStream) completeOnWorker(ctx context.Context, request *pb.KVReq
 			session.workers.Go(func() { session.runWorker(ctx, task) })
 		}
 	default:
-		session.sendResponse(request, nil, pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "the stream has %d requests in progress", maxStreamWorkerCount))
+		session.queueResponse(request, nil, pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "the stream has %d requests in progress", maxStreamWorkerCount))
 	}
 }
 
@@ -115,11 +119,17 @@ func (session *kvStream) runWorker(ctx context.Context, task func()) {
 	}
 }
 
-// sendResponse does not block. A client that misses a response repeats its request.
-func (session *kvStream) sendResponse(request *pb.KVRequest, response *pb.KVResponse, err error) {
+// queueResponse does not block. FlushResponses must follow. A client that misses a response repeats its request.
+func (session *kvStream) queueResponse(request *pb.KVRequest, response *pb.KVResponse, err error) {
 	if err != nil {
 		response = &pb.KVResponse{Error: session.service.makeRejection(err)}
 	}
 	response.RequestId = request.RequestId
-	_ = session.connection.Send(response)
+	_ = session.connection.Queue(response)
+	session.service.unflushed.AddConnection(session.connection)
+}
+
+// FlushResponses writes the queued responses of all streams.
+func (service *Service) FlushResponses() {
+	service.unflushed.Flush()
 }

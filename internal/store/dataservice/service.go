@@ -24,6 +24,7 @@ import (
 	"google.golang.org/grpc"
 
 	"rangefill/internal/metakv"
+	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/admission"
 	"rangefill/internal/store/files"
@@ -66,6 +67,7 @@ type Service struct {
 	safePoint atomic.Uint64
 	// replicaCount is from the last round of garbage collection.
 	replicaCount atomic.Int64
+	unflushed    rpc.FlushSet
 	lockWaits    lockWaitTable
 	loads        loadTracker
 	resolves     *resolveQueue

@@ -9,7 +9,6 @@ package rafttransport
 
 import (
 	"context"
-	"slices"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -42,8 +41,7 @@ type Transport struct {
 
 	mutex       sync.Mutex
 	connections map[uint64]*rpc.FrameClient
-	// unflushed lists the connections that have queued frames.
-	unflushed []*rpc.FrameClient
+	unflushed   rpc.FlushSet
 }
 
 // New returns a transport. Call SetManager before the manager runs.
@@ -70,21 +68,12 @@ func (transport *Transport) Send(batch *pb.RaftBatch) {
 		frameCounter.Inc()
 		_ = connection.Queue(frame)
 	})
-	if !slices.Contains(transport.unflushed, connection) {
-		transport.unflushed = append(transport.unflushed, connection)
-	}
+	transport.unflushed.AddConnection(connection)
 }
 
 // Flush implements replica.Transport.
 func (transport *Transport) Flush() {
-	var storage [8]*rpc.FrameClient
-	transport.mutex.Lock()
-	unflushed := append(storage[:0], transport.unflushed...)
-	transport.unflushed = transport.unflushed[:0]
-	transport.mutex.Unlock()
-	for _, connection := range unflushed {
-		connection.Flush()
-	}
+	transport.unflushed.Flush()
 }
 
 // getConnection requires mutex.

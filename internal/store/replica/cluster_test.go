@@ -138,7 +138,7 @@ func (cluster *testCluster) startStore(storeID uint64) {
 	process := &testProcess{machine: counterMachine{cluster, &store.files, new(atomic.Int64)}, outboxes: map[uint64]*mailbox[func()]{}}
 	config := Config{
 		StoreID: storeID, IsNewDisk: !store.hasRun, DB: db, PebbleOptions: options, FS: fileSystem, ScratchDirectory: "scratch",
-		JournalDirectory: "journal", JournalFileBytes: 128 << 10,
+		JournalDirectory: "journal", JournalFileBytes: 128 << 10, FlushResponses: func() {},
 		StateMachine: process.machine, Transport: testTransport{cluster, process}, TickInterval: testTickInterval,
 		LocateStores: func(context.Context, []byte) []uint64 { return cluster.listStoreIDs() },
 	}

@@ -188,6 +188,7 @@ func (manager *Manager) runTimedTasks(tasks []func()) {
 	startTime := time.Now()
 	for _, runTask := range tasks {
 		runTask()
+		manager.config.FlushResponses()
 	}
 	if duration := time.Since(startTime); duration > manager.config.TickInterval/slowTasksPerTick {
 		manager.slowTaskNanoseconds.Add(int64(duration))
@@ -226,6 +227,7 @@ func (manager *Manager) startWorkers(pool *workerPool) {
 				tasks = pool.queue.takeItems(tasks, pool.maxTaskCount)
 				for _, runTask := range tasks {
 					runTask()
+					manager.config.FlushResponses()
 				}
 				manager.ProcessEvents()
 			}
