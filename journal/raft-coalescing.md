@@ -85,3 +85,7 @@ not built either, because lazy commits travel inside other commands.
 
 One range needs no packing of commands into entries. With many ranges, about half of the allocations are the
 Raft library's, which has a pointer for every field of a message.
+
+The responses of one applied batch share a socket write. With 400 sessions inserting ascending keys into one
+range through 2 gateways, on the same 8 cores, store CPU per insert fell from 92, 86 and 89 µs to 90, 81 and 77.
+The rate stayed at about 23,000/s.
