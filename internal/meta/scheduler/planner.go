@@ -209,26 +209,7 @@ func (planner *planner) updateMinimums() {
 }
 
 func (planner *planner) hasLiveQuorum(descriptor *pb.RangeDescriptor) bool {
-	return hasQuorum(descriptor, func(storeID uint64) bool { return planner.stores[storeID].IsAlive })
-}
-
-// hasQuorum reports whether the stores that satisfy isCounted are a majority of both the old and the
-// new voters.
-func hasQuorum(descriptor *pb.RangeDescriptor, isCounted func(storeID uint64) bool) bool {
-	var oldMargin, newMargin int
-	for _, replica := range descriptor.Replicas {
-		vote := -1
-		if isCounted(replica.StoreId) {
-			vote = 1
-		}
-		if replica.Role == pb.ReplicaRole_REPLICA_ROLE_VOTER || replica.Role == pb.ReplicaRole_REPLICA_ROLE_OUTGOING_VOTER {
-			oldMargin += vote
-		}
-		if replica.Role == pb.ReplicaRole_REPLICA_ROLE_VOTER || replica.Role == pb.ReplicaRole_REPLICA_ROLE_INCOMING_VOTER {
-			newMargin += vote
-		}
-	}
-	return oldMargin > 0 && newMargin > 0
+	return descriptor.HasQuorum(func(member *pb.Replica) bool { return planner.stores[member.StoreId].IsAlive })
 }
 
 // isLeaving reports whether a store's replicas must be replaced.

@@ -42,7 +42,7 @@ func findEndangeredRange(snapshot directory.Snapshot, stores []registry.Store, s
 		survivors[store.StoreId] = store.StoreId != storeID && isSurvivor(store)
 	}
 	for entry := range snapshot.IterateEntries() {
-		if descriptor := entry.GetRange(); descriptor.FindReplica(storeID) != nil && !hasQuorum(descriptor, func(id uint64) bool { return survivors[id] }) {
+		if descriptor := entry.GetRange(); descriptor.FindReplica(storeID) != nil && !descriptor.HasQuorum(func(member *pb.Replica) bool { return survivors[member.StoreId] }) {
 			return fmt.Errorf("range %d has no quorum without it", descriptor.RangeId)
 		}
 	}

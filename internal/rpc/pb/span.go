@@ -41,18 +41,3 @@ func (span *Span) Intersect(other *Span) *Span {
 func (span *Span) FormatHex() string {
 	return fmt.Sprintf("[%x, %x)", span.GetStartKey(), span.GetEndKey())
 }
-
-// MakeHeader addresses a request to the range at this descriptor's epoch.
-func (descriptor *RangeDescriptor) MakeHeader() *RangeHeader {
-	return &RangeHeader{RangeId: descriptor.RangeId, Epoch: descriptor.Epoch}
-}
-
-// FindReplica returns the range's replica on storeID, or nil.
-func (descriptor *RangeDescriptor) FindReplica(storeID uint64) *Replica {
-	for _, replica := range descriptor.GetReplicas() {
-		if replica.StoreId == storeID {
-			return replica
-		}
-	}
-	return nil
-}

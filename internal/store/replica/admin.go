@@ -217,7 +217,7 @@ func (manager *Manager) waitForIncomingVoters(ctx context.Context, replica *repl
 		isAlive := func(member *pb.Replica) bool { return manager.isStoreAlive(member.StoreId) }
 		isCaughtUp := true
 		for _, member := range next.Replicas {
-			if member.Role == roleIncoming && (!isAlive(member) || !hasQuorum(next, isAlive)) {
+			if member.Role == roleIncoming && (!isAlive(member) || !next.HasQuorum(isAlive)) {
 				return false, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "move of range_id=%d to store_id=%d: a required store is unreachable", replica.rangeID, member.StoreId)
 			}
 			isCaughtUp = isCaughtUp && (member.Role != roleIncoming || replica.getMatchIndex(member.ReplicaId) >= targetIndex)
@@ -346,7 +346,7 @@ func (manager *Manager) WaitUntilReplicated(ctx context.Context, header *pb.Rang
 		return replica.addRoutes(rejection)
 	}
 	return manager.runInLoop(ctx, func() *pb.Error {
-		isDurable := hasQuorum(descriptor, func(member *pb.Replica) bool { return failures[member.StoreId] == nil })
+		isDurable := descriptor.HasQuorum(func(member *pb.Replica) bool { return failures[member.StoreId] == nil })
 		for storeID, failure := range failures {
 			if !isDurable || manager.isStoreAlive(storeID) {
 				return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "store_id=%d has not synced index=%d of range_id=%d: %v",

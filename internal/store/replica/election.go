@@ -298,7 +298,7 @@ func (replica *replica) tickFollower() {
 
 func (replica *replica) tickLeader() {
 	manager, record, descriptor := replica.manager, replica.log.Record, replica.getDescriptor()
-	if replica.isApplyBlocked || !hasQuorum(descriptor, func(member *pb.Replica) bool { return manager.isStoreAlive(member.StoreId) }) {
+	if replica.isApplyBlocked || !descriptor.HasQuorum(func(member *pb.Replica) bool { return manager.isStoreAlive(member.StoreId) }) {
 		// The first check marks all followers inactive, so the second one fails.
 		replica.stepLocalMessage(raftpb.MsgCheckQuorum)
 		replica.stepLocalMessage(raftpb.MsgCheckQuorum)

@@ -28,27 +28,6 @@ func isMoving(descriptor *pb.RangeDescriptor) bool {
 	return hasRole(descriptor, roleLearner, roleIncoming, roleOutgoing)
 }
 
-// hasQuorum reports whether the selected members are a majority of the old and of the new voters.
-func hasQuorum(descriptor *pb.RangeDescriptor, isSelected func(*pb.Replica) bool) bool {
-	var oldMargin, newMargin int
-	for _, member := range descriptor.Replicas {
-		if member.Role == roleLearner {
-			continue
-		}
-		vote := -1
-		if isSelected(member) {
-			vote = 1
-		}
-		if member.Role != roleIncoming {
-			oldMargin += vote
-		}
-		if member.Role != roleOutgoing {
-			newMargin += vote
-		}
-	}
-	return oldMargin > 0 && newMargin > 0
-}
-
 // makeConfState returns Raft's form of a descriptor's membership.
 func makeConfState(descriptor *pb.RangeDescriptor) *raftpb.ConfState {
 	state := &raftpb.ConfState{AutoLeave: new(false)}

@@ -181,7 +181,7 @@ func (replica *replica) handOverFromFullDisk(pending *request) *pb.Error {
 	}
 	successor := replica.chooseSuccessor()
 	// A request that has already waited for a transfer does not start another.
-	if successor == nil || !hasQuorum(replica.getDescriptor(), hasSpace) || manager.tick > pending.startTick+maxParkedTicks {
+	if successor == nil || !replica.getDescriptor().HasQuorum(hasSpace) || manager.tick > pending.startTick+maxParkedTicks {
 		return manager.makeDiskFullError()
 	}
 	replica.startTransfer(successor)

@@ -182,7 +182,7 @@ func (replica *replica) requestAllStatuses() {
 // locateGroup asks the stores that meta's directory names, in case all known members have moved.
 func (replica *replica) locateGroup() {
 	manager := replica.manager
-	if manager.config.LocateStores == nil || replica.isAbstaining && !hasQuorum(replica.newestDescriptor, func(member *pb.Replica) bool {
+	if manager.config.LocateStores == nil || replica.isAbstaining && !replica.newestDescriptor.HasQuorum(func(member *pb.Replica) bool {
 		return manager.isStoreAlive(member.StoreId) || manager.isStoreLost(member.StoreId)
 	}) {
 		return
