@@ -18,7 +18,6 @@ import (
 	"rangefill/internal/backfill/queue"
 	"rangefill/internal/catalog"
 	"rangefill/internal/concurrency"
-	"rangefill/internal/kvclient"
 	"rangefill/internal/localcluster"
 	"rangefill/internal/metaclient"
 	"rangefill/internal/node"
@@ -32,7 +31,6 @@ type Client struct {
 	Local          *localcluster.Cluster
 	CertsDirectory string
 	Meta           *metaclient.Client
-	KV             *kvclient.Client
 	Catalog        *catalog.Catalog
 	Jobs           *queue.Client
 
@@ -42,7 +40,7 @@ type Client struct {
 // NewClient wraps a meta client. Close closes it.
 func NewClient(meta *metaclient.Client, joinAddresses []string, certsDirectory string) *Client {
 	return &Client{
-		CertsDirectory: certsDirectory, Meta: meta, KV: kvclient.Connect(meta), Catalog: catalog.New(concurrency.System, meta.KV, meta),
+		CertsDirectory: certsDirectory, Meta: meta, Catalog: catalog.New(concurrency.System, meta.KV, meta),
 		Jobs: queue.NewClient(concurrency.System, meta.KV), joinAddresses: joinAddresses,
 	}
 }

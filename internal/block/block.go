@@ -191,15 +191,6 @@ func AppendKeys(vector *Vector, data []byte) error {
 	return useLayout(data, func(layout *Layout) error { return layout.appendColumnValues(vector, 0) })
 }
 
-// Project appends a block with the keys and the given fields of data to destination.
-func Project(destination, data []byte, fieldIndexes []uint32) ([]byte, error) {
-	err := useLayout(data, func(layout *Layout) (err error) {
-		destination, err = layout.AppendProjection(destination, fieldIndexes)
-		return err
-	})
-	return destination, err
-}
-
 func useLayout(data []byte, use func(*Layout) error) error {
 	layout := layoutPool.Get().(*Layout)
 	defer layoutPool.Put(layout)

@@ -89,7 +89,9 @@ func TestDecodeReturnsEncodedRows(t *testing.T) {
 		require.NoError(t, Decode(&decoded, encoded))
 		require.Equal(t, expected, getColumns(&decoded))
 
-		projected, err := Project(nil, encoded, []uint32{7, 2})
+		var layout Layout
+		require.NoError(t, layout.Parse(encoded))
+		projected, err := layout.AppendProjection(nil, []uint32{7, 2})
 		require.NoError(t, err)
 		require.NoError(t, Decode(&decoded, projected))
 		require.Equal(t, [][][]byte{expected[0], expected[8], expected[3]}, getColumns(&decoded))

@@ -45,11 +45,8 @@ const (
 
 // Operation is one finished attempt.
 type Operation struct {
-	Kind       Kind
-	KeyspaceID uint32
-	RangeID    uint64
-	IsIndex    bool
-	Duration   time.Duration
+	Kind    Kind
+	IsIndex bool
 	// Err is nil if the operation completed.
 	Err error
 }

@@ -7,7 +7,6 @@ import (
 	"math/big"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"rangefill/internal/keys"
 	"rangefill/internal/meta/rangeadmin"
@@ -50,11 +49,7 @@ func (generator *generator) attemptOperation(ctx context.Context, random *rand.R
 		return false
 	}
 	defer generator.releaseRange(report.Route)
-	operation := Operation{
-		Kind:       chooseKind(random, listed.initialRangeCount, int(listed.excessRangeCount.Load())),
-		KeyspaceID: listed.id, RangeID: report.Route.Range.RangeId, IsIndex: listed.isIndex,
-	}
-	startTime := time.Now()
+	operation := Operation{Kind: chooseKind(random, listed.initialRangeCount, int(listed.excessRangeCount.Load())), IsIndex: listed.isIndex}
 	switch operation.Kind {
 	case Split:
 		if err = generator.splitRange(ctx, random, report); err == nil {
@@ -70,7 +65,7 @@ func (generator *generator) attemptOperation(ctx context.Context, random *rand.R
 		err = generator.transferLeader(ctx, random, report.Route)
 	}
 	if !errors.Is(err, errNotApplicable) && !errors.Is(ctx.Err(), context.Canceled) {
-		operation.Duration, operation.Err = time.Since(startTime), err
+		operation.Err = err
 		generator.recordOperation(operation)
 	}
 	return err == nil

@@ -259,7 +259,7 @@ func (ingest *fileIngest) proposeBatch(ctx context.Context, batch Batch) error {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", err)
 	}
 	options := ingest.options
-	request := &pb.IngestRequest{Claim: options.Claim, JobId: options.JobID}
+	request := &pb.IngestRequest{Claim: options.Claim}
 	// Every attempt has a new sequence, so that the fence rejects a delayed earlier one.
 	sequence := ingest.client.ingestSequence.Add(1)
 	for _, piece := range batch.Pieces {

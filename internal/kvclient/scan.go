@@ -41,8 +41,7 @@ type ScanOptions struct {
 	// Duration is the time after which the scan ends, usually at the end of its window. 0 = no limit.
 	Duration time.Duration
 	// JobID attributes the rows to a build. 0 for other readers.
-	JobID        uint64
-	IsLeaderOnly bool
+	JobID uint64
 }
 
 // ScanBlocks calls onChunk, on the calling goroutine and in key order, with chunks that tile a
@@ -141,7 +140,7 @@ func (scan *blockScan) readWindow(ctx context.Context) error {
 	windowContext, cancel := context.WithCancel(ctx)
 	scan.client.runtime.Go(func() {
 		err := scan.client.RunOnRanges(windowContext, RangeOperation{
-			Spans: []*pb.Span{window}, IsFollowerAllowed: !scan.options.IsLeaderOnly, MaxPieceCount: maxWindowRangeCount,
+			Spans: []*pb.Span{window}, IsFollowerAllowed: true, MaxPieceCount: maxWindowRangeCount,
 			// A stream that waits for buffer space must never keep the next chunk's stream from starting.
 			Parallelism: math.MaxInt,
 			HandleBatch: func(ctx context.Context, batch Batch) error { return scan.receiveBatch(ctx, batch, rowLimit) },

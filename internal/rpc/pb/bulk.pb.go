@@ -1256,7 +1256,6 @@ type IngestRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Claim         *Claim                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
 	Ingests       []*RangeIngest         `protobuf:"bytes,2,rep,name=ingests,proto3" json:"ingests,omitempty"`
-	JobId         uint64                 `protobuf:"varint,3,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1303,13 +1302,6 @@ func (x *IngestRequest) GetIngests() []*RangeIngest {
 		return x.Ingests
 	}
 	return nil
-}
-
-func (x *IngestRequest) GetJobId() uint64 {
-	if x != nil {
-		return x.JobId
-	}
-	return 0
 }
 
 type SealRequest struct {
@@ -1618,11 +1610,10 @@ const file_bulk_proto_rawDesc = "" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\"k\n" +
 	"\vRangeIngest\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.rangefill.RangeHeaderR\x06header\x12,\n" +
-	"\asegment\x18\x02 \x01(\v2\x12.rangefill.SegmentR\asegment\"\x80\x01\n" +
+	"\asegment\x18\x02 \x01(\v2\x12.rangefill.SegmentR\asegment\"i\n" +
 	"\rIngestRequest\x12&\n" +
 	"\x05claim\x18\x01 \x01(\v2\x10.rangefill.ClaimR\x05claim\x120\n" +
-	"\aingests\x18\x02 \x03(\v2\x16.rangefill.RangeIngestR\aingests\x12\x15\n" +
-	"\x06job_id\x18\x03 \x01(\x04R\x05jobId\"e\n" +
+	"\aingests\x18\x02 \x03(\v2\x16.rangefill.RangeIngestR\aingests\"e\n" +
 	"\vSealRequest\x12&\n" +
 	"\x05claim\x18\x01 \x01(\v2\x10.rangefill.ClaimR\x05claim\x12.\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x16.rangefill.RangeHeaderR\x06ranges\"a\n" +

@@ -492,7 +492,6 @@ func (m *IngestRequest) CloneVT() *IngestRequest {
 	}
 	r := new(IngestRequest)
 	r.Claim = m.Claim.CloneVT()
-	r.JobId = m.JobId
 	if rhs := m.Ingests; rhs != nil {
 		tmpContainer := make([]*RangeIngest, len(rhs))
 		for k, v := range rhs {
@@ -1282,9 +1281,6 @@ func (this *IngestRequest) EqualVT(that *IngestRequest) bool {
 				return false
 			}
 		}
-	}
-	if this.JobId != that.JobId {
-		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2609,11 +2605,6 @@ func (m *IngestRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.JobId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JobId))
-		i--
-		dAtA[i] = 0x18
-	}
 	if len(m.Ingests) > 0 {
 		for iNdEx := len(m.Ingests) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Ingests[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3301,9 +3292,6 @@ func (m *IngestRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.JobId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.JobId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6309,25 +6297,6 @@ func (m *IngestRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field JobId", wireType)
-			}
-			m.JobId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.JobId |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -11,7 +11,6 @@ import (
 )
 
 const (
-	kindProtocol        = pb.RaftMessageKind_RAFT_MESSAGE_KIND_PROTOCOL
 	kindQuiesce         = pb.RaftMessageKind_RAFT_MESSAGE_KIND_QUIESCE
 	kindStatusRequest   = pb.RaftMessageKind_RAFT_MESSAGE_KIND_STATUS_REQUEST
 	kindStatusResponse  = pb.RaftMessageKind_RAFT_MESSAGE_KIND_STATUS_RESPONSE
