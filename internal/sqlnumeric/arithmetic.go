@@ -136,6 +136,13 @@ func replaceChildren(ctx *sql.Context, original sql.Expression, children []sql.E
 	return replaced, err
 }
 
+func evaluateOperands(ctx *sql.Context, operation *expression.BinaryExpressionStub, row sql.Row) (left, right any, err error) {
+	if left, err = operation.LeftChild.Eval(ctx, row); err == nil {
+		right, err = operation.RightChild.Eval(ctx, row)
+	}
+	return left, right, err
+}
+
 type checkedArithmetic struct {
 	*expression.Arithmetic
 	resultType sql.Type
@@ -148,11 +155,7 @@ func (operation *checkedArithmetic) WithChildren(ctx *sql.Context, children ...s
 }
 
 func (operation *checkedArithmetic) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	leftValue, err := operation.LeftChild.Eval(ctx, row)
-	if err != nil {
-		return nil, err
-	}
-	rightValue, err := operation.RightChild.Eval(ctx, row)
+	leftValue, rightValue, err := evaluateOperands(ctx, &operation.BinaryExpressionStub, row)
 	if err != nil {
 		return nil, err
 	}
@@ -190,11 +193,7 @@ func (operation *integerRemainder) WithChildren(ctx *sql.Context, children ...sq
 }
 
 func (operation *integerRemainder) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	leftValue, err := operation.LeftChild.Eval(ctx, row)
-	if err != nil {
-		return nil, err
-	}
-	rightValue, err := operation.RightChild.Eval(ctx, row)
+	leftValue, rightValue, err := evaluateOperands(ctx, &operation.BinaryExpressionStub, row)
 	if err != nil {
 		return nil, err
 	}

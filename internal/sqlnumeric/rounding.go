@@ -29,11 +29,7 @@ func (division *checkedDivision) WithChildren(ctx *sql.Context, children ...sql.
 }
 
 func (division *checkedDivision) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	leftValue, err := division.LeftChild.Eval(ctx, row)
-	if err != nil {
-		return nil, err
-	}
-	rightValue, err := division.RightChild.Eval(ctx, row)
+	leftValue, rightValue, err := evaluateOperands(ctx, &division.BinaryExpressionStub, row)
 	if err != nil {
 		return nil, err
 	}

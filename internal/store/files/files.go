@@ -136,11 +136,8 @@ func (store *Store) loadDirectory() error {
 	if err := store.fileSystem.MkdirAll(store.directory, 0o700); err != nil {
 		return err
 	}
-	parent, err := store.fileSystem.OpenDir(store.fileSystem.PathDir(store.directory))
+	err := SyncDirectory(store.fileSystem, store.fileSystem.PathDir(store.directory))
 	if err != nil {
-		return err
-	}
-	if err := errors.Join(parent.Sync(), parent.Close()); err != nil {
 		return err
 	}
 	if store.directoryFile, err = store.fileSystem.OpenDir(store.directory); err != nil {
