@@ -29,6 +29,8 @@ demo: build
 	bin/rangefill demo
 
 test: lint test-unit test-process
+	@for program in mariadb mariadb-dump mariadbd chromium; do PATH=$$PATH:/usr/sbin command -v $$program >/dev/null || \
+		echo "skipped the tests that need $$program; .ci/run installs it"; done
 
 # The linter sets the tag faultinject, so go vet checks the one package that has other files without it.
 lint: $(LINT)
