@@ -11,7 +11,7 @@ limit is too slow on an idle store and too fast on a loaded one.
   of slots, and a fraction is a duty cycle.
 - Every 100 ms a store compares the mean of its slowest 5% of requests with a baseline, and moves the
   budget in proportion to the error.
-- Workers follow the lower quartile of the budgets with their number of claims and with `GOMAXPROCS`.
+- Workers follow the median budget with their number of claims and with `GOMAXPROCS`.
   On a shared host they run as `SCHED_IDLE` while that is safe.
 
 All figures are from `bench --scenario live --rows 100000000` on a 32-core AMD EPYC virtual machine,
@@ -103,3 +103,35 @@ hook in any loop.
 
 ## The controller
 
+A fixed budget of 0.4 to 0.5 built in 7.0 to 9.0 s, at ratios of 1.3 to 1.8. The controller has to find
+such a point by itself, and each version below fell short for a different reason. They were measured on
+successive commits while the foreground was also getting faster, so only large differences count.
+
+| Version | Builds, s | Write p99 ratios | What was wrong |
+|---|---|---|---|
+| Proportional control on the mean of the slowest 5%, against a pooled histogram | 22.6, 23.1 | 1.26, and a stall | It paced for a ratio that the statements never reached. |
+| A *probe*: 300 ms without bulk work at the start, to measure what maintaining the index costs (3a453f9) | 8.9, 9.2, 17.5 | 1.6 to 1.8 | Any window below the baseline lowered it, so noise alone drove the budget to its floor. |
+| The baseline cannot fall below its initial value | 9.9, 6.5, 5.9 | 3.1, 2.0, 2.2 | The pooled baseline still held the slow requests of the warm-up: measured ratios were near 0.6. With a gain of 0.3 the budget oscillated with a period of 2.5 s, because workers follow it 0.6 s late. |
+| Geometric means of the windows, gain 0.15 | 13.2, 9.5, 19.2 | 1.9, 1.3, 1.2 | Six stores on one host cause each other's latency but adapted separately. The store with the lowest baseline went to 0.12 and throttled the build, while others rose above 1. |
+| Each store's target moves by up to 20% towards the median budget (e603080) | 12.4, 14.2, 7.3 | 1.9, 1.8, 1.5 | The probe coincided with the first writes to the index's ranges, and raised the baseline by up to 28%, where maintenance costs about 10%. |
+
+The probe was then removed (f62020d). If the foreground really is slower, the budget reaches its floor and
+the baseline is relearned there. [docs/performance.md](../docs/performance.md) has the current figures.
+
+The same commit starts the benchmark's churn with its traffic, 8 s before the statement. Churn that
+began together with the build was counted against the build, which then took 22 s.
+
+## A stall that was the client's
+
+Three builds in eight had a p99 of about 180 ms for reads and writes alike. I suspected discards after
+`DROP INDEX`, and then Pebble's memtable rotation. A probe of the disk and the scheduler saw nothing, and the stalls
+grew with the length of the run. The benchmark appended its samples to one slice, and copying it into
+untouched memory blocked all clients. It now keeps chunks.
+
+## Limits
+
+- Stores see their own requests, not statements. The target of 1.4 is calibrated on this workload.
+- The baseline is learned before the index exists, while the guard compares with the time after. A
+  slowdown that persists at the smallest budget is accepted as the new baseline after 0.6 s.
+- When the virtual machine's own host is busy, the build's CPU demand takes time from the foreground's
+  cores, whatever the priority inside the guest.
