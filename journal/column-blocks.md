@@ -28,7 +28,8 @@ the columns by themselves, even after a one-byte NULL marker. Values of unequal 
 compression and pack their tails, which are usually fixed-width key parts and the primary key.
 
 Columns carry their own checksums. A store therefore answers a projection scan by copying columns
-out of the file without decoding them, and the worker verifies the checksum that the writer made.
+out of the file without decoding them, and the worker verifies the checksum that the writer made. A segment's
+index adds a hash of each block's column lengths, because fuzzing found a damaged header that moved an intact column.
 
 ## Fewer bytes
 

@@ -17,6 +17,8 @@ func FuzzDamagedFile(f *testing.F) {
 	f.Add(uint32(0), []byte{0}, uint32(0))
 	f.Add(uint32(len(file)-20), make([]byte, 8), uint32(0))
 	f.Add(uint32(0), []byte{}, uint32(9))
+	// This header parses, and puts the intact out-of-line column in the position of the keys.
+	f.Add(uint32(2), []byte{2, 0}, uint32(0))
 	f.Fuzz(func(t *testing.T, offset uint32, damage []byte, missingBytes uint32) {
 		damaged := slices.Clone(file)
 		copy(damaged[int(offset)%len(file):], damage)

@@ -29,6 +29,8 @@ type Reader struct {
 	firstKeys, lastKeys block.Vector
 	// The slices below are cumulative and have one more element than there are blocks.
 	rowCounts, inlineOffsets, outOfLineOffsets []int64
+	// layoutHashes is not cumulative, but it too describes block i at index i+1.
+	layoutHashes []int64
 }
 
 // Open reads the block index of a file.
@@ -82,6 +84,7 @@ func (reader *Reader) loadOffsets(index *block.Rows, dataBytes int64) bool {
 		reader.rowCounts[row] += reader.rowCounts[row-1]
 	}
 	reader.outOfLineOffsets = decodeField(outOfLineEndField, reader.inlineOffsets[len(reader.inlineOffsets)-1])
+	reader.layoutHashes = decodeField(layoutHashField, 0)
 	return isValid && slices.IsSorted(reader.inlineOffsets) && slices.IsSorted(reader.outOfLineOffsets) &&
 		reader.outOfLineOffsets[index.Len()] == dataBytes
 }
@@ -102,7 +105,7 @@ func (reader *Reader) GetBlockCount() int { return reader.firstKeys.Len() }
 
 // GetMemoryBytes returns the size of the block index in memory.
 func (reader *Reader) GetMemoryBytes() int {
-	return reader.firstKeys.GetSizeBytes() + reader.lastKeys.GetSizeBytes() + 3*8*len(reader.rowCounts)
+	return reader.firstKeys.GetSizeBytes() + reader.lastKeys.GetSizeBytes() + 4*8*len(reader.rowCounts)
 }
 
 // GetBlock describes the block at index.
@@ -191,19 +194,23 @@ func (reader *Reader) visitLayouts(first, end int, needsOutOfLine func(*block.La
 	defer scratchPool.Put(buffers)
 	inline := extentCache{file: reader.file, offsets: reader.inlineOffsets, buffer: &buffers.inline}
 	outOfLine := extentCache{file: reader.file, offsets: reader.outOfLineOffsets, buffer: &buffers.outOfLine}
-	parse := func(layout *block.Layout, cache *extentCache, index int) error {
+	parse := func(layout *block.Layout, cache *extentCache, index int, expectedHash uint32) error {
 		data, err := cache.readBlock(index, end)
 		if err != nil {
 			return err
 		}
-		return layout.Parse(data)
+		if err = layout.Parse(data); err == nil && hashLayout(layout) != expectedHash {
+			err = fmt.Errorf("%w: block %d has layout_hash=%08x (expected %08x)", block.ErrCorrupt, index, hashLayout(layout), expectedHash)
+		}
+		return err
 	}
 	for index := first; index < end; index++ {
-		if err := parse(&buffers.layout, &inline, index); err != nil {
+		hashes := reader.layoutHashes[index+1]
+		if err := parse(&buffers.layout, &inline, index, uint32(hashes)); err != nil {
 			return err
 		}
 		if reader.outOfLineOffsets[index] < reader.outOfLineOffsets[index+1] && needsOutOfLine(&buffers.layout) {
-			if err := parse(&buffers.wide, &outOfLine, index); err != nil {
+			if err := parse(&buffers.wide, &outOfLine, index, uint32(hashes>>32)); err != nil {
 				return err
 			}
 			if buffers.wide.RowCount != buffers.layout.RowCount {

@@ -26,7 +26,7 @@ const (
 	// A column is stored out of line if it takes more encoded bytes per row than this.
 	maxInlineBytesPerRow = 128
 	// formatMagic is "RFS" and the format version.
-	formatMagic = 0x52465301
+	formatMagic = 0x52465302
 	footerBytes = 8
 )
 
@@ -36,6 +36,8 @@ const (
 	rowCountField
 	inlineEndField
 	outOfLineEndField
+	// layoutHashField holds hashLayout of the out-of-line part in its high half, and of the inline part in its low half.
+	layoutHashField
 	indexFieldCount
 )
 
@@ -44,6 +46,16 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 // Checksum returns the CRC-32C that a pb.FileReference carries.
 func Checksum(data []byte) uint32 {
 	return crc32.Checksum(data, castagnoliTable)
+}
+
+// hashLayout covers the number and the lengths of the columns. Their own checksums do not, so damage
+// to a header could otherwise move an intact column to another position.
+func hashLayout(layout *block.Layout) (hash uint32) {
+	const multiplier = 0x9e3779b1
+	for _, column := range layout.Columns {
+		hash = hash*multiplier + uint32(len(column.Payload)) + 1
+	}
+	return hash
 }
 
 // Writer builds a file in memory from rows in ascending key order. The zero value is ready to use.
@@ -188,6 +200,7 @@ func (writer *Writer) appendLayout(firstKey, lastKey []byte) {
 		rowCountField:     encodeInteger(rowCountField, layout.RowCount),
 		inlineEndField:    encodeInteger(inlineEndField, len(writer.inline)),
 		outOfLineEndField: encodeInteger(outOfLineEndField, len(writer.outOfLine)),
+		layoutHashField:   encodeInteger(layoutHashField, int(hashLayout(wide))<<32|int(hashLayout(layout))),
 	})
 }
 
