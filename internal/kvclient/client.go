@@ -1,5 +1,5 @@
-// Package kvclient routes requests to ranges. It holds the range cache, the only retry loop and the
-// lock resolver, and runs on a concurrency.Runtime so that a simulation can drive it.
+// Package kvclient routes requests to ranges. It holds the range cache, the only retry loop for data
+// requests and the lock resolver, and runs on a concurrency.Runtime so that a simulation can drive it.
 //
 // Invariants:
 //   - The range cache is a hint. Stores check the epoch, so a stale entry costs only a round trip.

@@ -8,7 +8,7 @@
 //   - A statement that returns an error other than txn.ErrOutcomeUnknown has changed no rows.
 //   - A result is complete only after its statement has committed.
 //   - An autocommit statement is retried only while the client has received none of its rows.
-//   - A statement is executed only if its kind is on the list in Session.dispatch.
+//   - A statement is executed only if its kind is listed in Session.dispatchStatement or Session.executeCommand.
 package sqlexec
 
 import (

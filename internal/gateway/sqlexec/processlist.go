@@ -91,3 +91,8 @@ func (current *process) endStatement(ctx *sql.Context) {
 	}
 	description.Command, description.Query, description.StartedAt, description.Database = sql.ProcessCommandSleep, "", endTime, ctx.GetCurrentDatabase()
 }
+
+// InterruptStatement is KILL QUERY.
+func (executor *Executor) InterruptStatement(connectionID uint32) {
+	executor.processList.Kill(connectionID)
+}

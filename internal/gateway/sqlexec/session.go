@@ -80,11 +80,6 @@ func (session *Session) Close() {
 	session.executor.processList.removeProcess(session.process)
 }
 
-// InterruptStatement is KILL QUERY.
-func (executor *Executor) InterruptStatement(connectionID uint32) {
-	executor.processList.Kill(connectionID)
-}
-
 // GetStatement implements sqltable.Session. Outside a transaction, a command sees only metadata.
 func (session *Session) GetStatement() *sqltable.Statement {
 	if session.statement == nil {
