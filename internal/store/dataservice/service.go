@@ -169,7 +169,8 @@ func (service *Service) checkDiskSpace(sizeBytes uint64) error {
 		// A file system that reports no usage still fails a write with ENOSPC.
 		return nil //nolint:nilerr
 	}
-	return pb.NewError(pb.ErrorCode_ERROR_CODE_DISK_FULL, "store_id=%d: available_bytes=%d (expected >= %d)",
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_DISK_FULL,
+		"store_id=%d: available_bytes=%d (expected >= %d); bulk data must leave a reserve for transactions, so free disk space",
 		service.config.StoreID, usage.AvailBytes, computeReserveBytes(usage)+sizeBytes)
 }
 
