@@ -1,8 +1,10 @@
 package chaos
 
 import (
+	"bufio"
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"strconv"
@@ -102,10 +104,17 @@ func (cluster *testCluster) startChurn(operationsPerSecond int) (stop func()) {
 	ctx, cancel := context.WithCancel(cluster.ctx)
 	command := cluster.makeCommand(ctx, "churn", "--rate", strconv.Itoa(operationsPerSecond), "--seed", fmt.Sprint(cluster.options.seed))
 	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(os.Interrupt) }, 5*time.Second
-	exited := make(chan struct{})
+	pipe, err := command.StdoutPipe()
+	require.NoError(cluster.t, err)
+	command.Stderr = command.Stdout
+	require.NoError(cluster.t, command.Start())
+	// The first line follows the connection to the meta nodes, which a fault would prevent.
+	reader, exited := bufio.NewReader(pipe), make(chan struct{})
+	_, _ = reader.Peek(1)
 	cluster.background.Go(func() {
 		defer close(exited)
-		output, err := command.CombinedOutput()
+		output, _ := io.ReadAll(reader)
+		err := command.Wait()
 		cluster.recordEvent("churn ended: %s", output[max(len(output)-500, 0):])
 		if ctx.Err() == nil {
 			cluster.t.Errorf("churn exited early: %v: %s", err, output)
