@@ -205,7 +205,7 @@ func (client *Client) locateRange(ctx context.Context, target routingKey, lookup
 		}
 		if lookupCount > 0 {
 			cause := pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the range directory has no range for key %x", target.key)
-			if err := client.sleep(ctx, &backoff, cause); err != nil {
+			if err := client.waitForBackoff(ctx, &backoff, cause); err != nil {
 				return route{}, makeInterruptedError(ctx, cause)
 			}
 		}

@@ -232,7 +232,7 @@ func (run *rangeRun) retryLockedPieces(ctx context.Context, pieces []*Piece) err
 
 func (run *rangeRun) retryDelayedPieces(ctx context.Context, pieces []*Piece) error {
 	backoff := &pieces[0].retry.backoff
-	if err := run.client.sleep(ctx, backoff, pieces[0].retry.cause); err != nil {
+	if err := run.client.waitForBackoff(ctx, backoff, pieces[0].retry.cause); err != nil {
 		return makeInterruptedError(ctx, pieces[0].Err)
 	}
 	for _, piece := range pieces[1:] {

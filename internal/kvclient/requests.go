@@ -55,7 +55,7 @@ func (client *Client) sendRequest(ctx context.Context, target routingKey, buildR
 				client.commitWindows.recordRefusal(current.descriptor)
 			}
 			// If ctx ends, the next attempt fails and reports it together with the range.
-			_ = client.sleep(ctx, &state.backoff, state.cause)
+			_ = client.waitForBackoff(ctx, &state.backoff, state.cause)
 		}
 	}
 }

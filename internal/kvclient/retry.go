@@ -127,7 +127,7 @@ func (client *Client) recordLeader(used route, storeID uint64) {
 	}
 }
 
-func (client *Client) sleep(ctx context.Context, backoff *concurrency.Backoff, cause error) error {
+func (client *Client) waitForBackoff(ctx context.Context, backoff *concurrency.Backoff, cause error) error {
 	backoffCounter.WithLabelValues(pb.GetErrorCode(cause).String()).Inc()
 	getCounters(ctx).BackoffCount.Add(1)
 	return backoff.Wait(ctx, client.runtime)

@@ -29,7 +29,7 @@ type kvStream struct {
 	calls map[uint64]chan kvResult
 }
 
-func (transport *grpcTransport) SendKV(ctx context.Context, storeID uint64, request *pb.KVRequest) (*pb.KVResponse, error) {
+func (transport *networkTransport) SendKV(ctx context.Context, storeID uint64, request *pb.KVRequest) (*pb.KVResponse, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -60,7 +60,7 @@ func (transport *grpcTransport) SendKV(ctx context.Context, storeID uint64, requ
 	return result.response, result.err
 }
 
-func (transport *grpcTransport) getStream(storeID uint64) *kvStream {
+func (transport *networkTransport) getStream(storeID uint64) *kvStream {
 	if stream, isPresent := transport.streams.Load(storeID); isPresent {
 		return stream.(*kvStream)
 	}

@@ -42,8 +42,7 @@ func NewMemory(runtime concurrency.Runtime) *Memory {
 	}
 }
 
-// lock acquires the mutex and ends the expired leases.
-func (memory *Memory) lock() {
+func (memory *Memory) lockAndExpireLeases() {
 	memory.condition.Lock()
 	now := memory.runtime.Now()
 	var expiredLeases []LeaseID
@@ -85,7 +84,7 @@ func (memory *Memory) findEntries(key string, isPrefix bool) (entries []Entry) {
 
 // Get implements Store.
 func (memory *Memory) Get(ctx context.Context, key string) (Entry, error) {
-	memory.lock()
+	memory.lockAndExpireLeases()
 	defer memory.condition.Unlock()
 	if entries := memory.findEntries(key, false); len(entries) > 0 {
 		return entries[0], ctx.Err()
@@ -95,7 +94,7 @@ func (memory *Memory) Get(ctx context.Context, key string) (Entry, error) {
 
 // List implements Store.
 func (memory *Memory) List(ctx context.Context, prefix string) ([]Entry, int64, error) {
-	memory.lock()
+	memory.lockAndExpireLeases()
 	defer memory.condition.Unlock()
 	return memory.findEntries(prefix, true), memory.revision, ctx.Err()
 }
@@ -108,7 +107,7 @@ func (memory *Memory) Commit(ctx context.Context, conditions []Condition, operat
 	if err := ctx.Err(); err != nil {
 		return CommitResult{}, err
 	}
-	memory.lock()
+	memory.lockAndExpireLeases()
 	defer memory.condition.Unlock()
 	for _, condition := range conditions {
 		if !memory.checkCondition(condition) {
@@ -168,7 +167,7 @@ func (memory *Memory) recordChange(change Entry) {
 
 // Compact discards the history, so that a watch that is behind fails with ErrCompacted.
 func (memory *Memory) Compact() {
-	memory.lock()
+	memory.lockAndExpireLeases()
 	defer memory.condition.Unlock()
 	memory.compactedRevision, memory.history = memory.revision, nil
 }
@@ -189,7 +188,7 @@ func (memory *Memory) Watch(ctx context.Context, prefix string, afterRevision in
 
 // waitForChanges returns at the next revision, lease grant or lease expiry, possibly without changes.
 func (memory *Memory) waitForChanges(ctx context.Context, prefix string, afterRevision int64) (changes []Entry, revision int64, err error) {
-	memory.lock()
+	memory.lockAndExpireLeases()
 	defer memory.condition.Unlock()
 	if memory.revision <= afterRevision {
 		if len(memory.leases) > 0 {
@@ -221,7 +220,7 @@ func (memory *Memory) GrantLease(ctx context.Context, ttl time.Duration) (LeaseI
 	if err := ctx.Err(); err != nil {
 		return 0, err
 	}
-	memory.lock()
+	memory.lockAndExpireLeases()
 	defer memory.condition.Unlock()
 	memory.lastLeaseID++
 	memory.leases[memory.lastLeaseID] = &memoryLease{ttl: ttl, expiry: memory.runtime.Now().Add(ttl)}
@@ -234,7 +233,7 @@ func (memory *Memory) RenewLease(ctx context.Context, id LeaseID) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	memory.lock()
+	memory.lockAndExpireLeases()
 	defer memory.condition.Unlock()
 	lease := memory.leases[id]
 	if lease == nil {
@@ -249,7 +248,7 @@ func (memory *Memory) RevokeLease(ctx context.Context, id LeaseID) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	memory.lock()
+	memory.lockAndExpireLeases()
 	defer memory.condition.Unlock()
 	if memory.leases[id] != nil {
 		memory.endLease(id)

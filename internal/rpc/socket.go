@@ -19,12 +19,12 @@ type tcpSocket struct {
 	// address is the dialled address, or empty for an accepted socket.
 	address string
 	// The transfers are fields so that a call allocates no closure.
-	reading, trying transfer
+	reading, writing transfer
 }
 
 // transfer is one read or write system call at a time.
 type transfer struct {
-	number uintptr
+	systemCallNumber uintptr
 	// isWaiting makes the call wait until the socket is ready.
 	isWaiting bool
 	buffer    []byte
@@ -35,7 +35,7 @@ type transfer struct {
 
 func (call *transfer) runSystemCall(descriptor uintptr) (isDone bool) {
 	for {
-		count, _, errno := syscall.RawSyscall(call.number, descriptor, uintptr(unsafe.Pointer(&call.buffer[0])), uintptr(len(call.buffer)))
+		count, _, errno := syscall.RawSyscall(call.systemCallNumber, descriptor, uintptr(unsafe.Pointer(&call.buffer[0])), uintptr(len(call.buffer)))
 		if errno != syscall.EINTR {
 			call.count, call.errno = max(int(count), 0), errno
 			return errno != syscall.EAGAIN || !call.isWaiting
@@ -55,9 +55,9 @@ func wrapSocket(connection net.Conn, address string) net.Conn {
 	}
 	socket := &tcpSocket{
 		Conn: connection, raw: raw, address: address,
-		reading: transfer{number: syscall.SYS_READ, isWaiting: true}, trying: transfer{number: syscall.SYS_WRITE},
+		reading: transfer{systemCallNumber: syscall.SYS_READ, isWaiting: true}, writing: transfer{systemCallNumber: syscall.SYS_WRITE},
 	}
-	socket.reading.callback, socket.trying.callback = socket.reading.runSystemCall, socket.trying.runSystemCall
+	socket.reading.callback, socket.writing.callback = socket.reading.runSystemCall, socket.writing.runSystemCall
 	return socket
 }
 
@@ -97,7 +97,7 @@ func (socket *tcpSocket) writeWithoutBlocking(data []byte) int {
 	if socket == nil || len(data) == 0 || faults.IsSendImpaired(socket.address) {
 		return 0
 	}
-	call := &socket.trying
+	call := &socket.writing
 	call.buffer, call.count = data, 0
 	_ = socket.raw.Write(call.callback)
 	call.buffer = nil

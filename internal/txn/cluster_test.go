@@ -318,7 +318,7 @@ func testHotRows(t *testing.T, fixture *fixture) {
 	rowKeys := [][]byte{fixture.makeKey("a"), fixture.makeKey("d"), fixture.makeKey("f")}
 	group, ctx := errgroup.WithContext(fixture.ctx)
 	for range clientCount {
-		client := startClient(t, fixture.meta, kvclient.New(concurrency.System, &lossyTransport{Transport: kvclient.NewGRPCTransport(fixture.meta), lossPeriod: 7}))
+		client := startClient(t, fixture.meta, kvclient.New(concurrency.System, &lossyTransport{Transport: kvclient.NewNetworkTransport(fixture.meta), lossPeriod: 7}))
 		for range sessionCount {
 			group.Go(func() (err error) {
 				for count := 0; count < incrementCount && err == nil; count++ {
@@ -381,7 +381,7 @@ func testCommitGroups(t *testing.T, fixture *fixture) {
 	}
 	group, ctx := errgroup.WithContext(fixture.ctx)
 	for range clientCount {
-		client := startClient(t, fixture.meta, kvclient.New(concurrency.System, &lossyTransport{Transport: kvclient.NewGRPCTransport(fixture.meta), lossPeriod: 7}))
+		client := startClient(t, fixture.meta, kvclient.New(concurrency.System, &lossyTransport{Transport: kvclient.NewNetworkTransport(fixture.meta), lossPeriod: 7}))
 		for session := range sessionCount {
 			group.Go(func() (err error) {
 				for count := 0; count < statementCount && err == nil; count++ {

@@ -65,7 +65,7 @@ type onePhaseFixture struct {
 }
 
 func newOnePhaseFixture(base *fixture) *onePhaseFixture {
-	transport, writer := &interceptedTransport{Transport: kvclient.NewGRPCTransport(base.meta)}, *base
+	transport, writer := &interceptedTransport{Transport: kvclient.NewNetworkTransport(base.meta)}, *base
 	writer.client = txn.NewClient(kvclient.New(concurrency.System, transport), base.meta.KV)
 	require.Eventually(base.t, func() (isCommitted bool) {
 		transport.interceptOnce(isOnePhase, func(_ *pb.KVRequest, send func() (*pb.KVResponse, error)) (*pb.KVResponse, error) {

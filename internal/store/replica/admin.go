@@ -83,7 +83,7 @@ func (manager *Manager) runChange(ctx context.Context, header *pb.RangeHeader,
 	}
 	// Events run in order, so the release follows the acquisition even if ctx ends first.
 	isAcquired := false
-	defer manager.events.putItems(func() {
+	defer manager.events.postEvents(func() {
 		if isAcquired {
 			replica.isChanging, replica.abandonedTicks = false, abandonedMoveTicks
 		}
@@ -123,7 +123,7 @@ func (replica *replica) finishAbandonedChange() {
 			_, rejection = manager.moveRange(ctx, replica, listFinalVoterStores(applied.state.Range))
 		}
 		manager.config.Logger.Debug("settled an abandoned change", slog.Uint64("range_id", replica.rangeID), slog.Any("error", rejection.AsError()))
-		manager.events.putItems(func() { replica.isChanging, replica.abandonedTicks = false, 0 })
+		manager.events.postEvents(func() { replica.isChanging, replica.abandonedTicks = false, 0 })
 	})
 }
 
@@ -270,7 +270,7 @@ func (manager *Manager) transferLeader(ctx context.Context, replica *replica, ta
 
 // announceCommitIndex makes the followers of a leader apply what is committed, without waiting for a tick.
 func (manager *Manager) announceCommitIndex(replica *replica) {
-	manager.events.putItems(func() {
+	manager.events.postEvents(func() {
 		if replica.isActive() && replica.isLeader.Load() {
 			replica.sendCommitsEagerly()
 			replica.stepLocalMessage(raftpb.MsgBeat)

@@ -160,7 +160,7 @@ func (run *churnRun) injectFault() {
 // repairRandomReplica has an intact replica replaced as if it were damaged.
 func (run *churnRun) repairRandomReplica() {
 	if process := run.getProcess(1 + rand.Uint64N(churnStoreCount)); process != nil {
-		process.manager.events.putItems(func() {
+		process.manager.events.postEvents(func() {
 			if replica := process.manager.findReplicaByKey(makeKey(rand.IntN(churnKeyCount))); replica != nil {
 				replica.startRepair(ErrDamaged)
 			}

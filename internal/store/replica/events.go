@@ -46,8 +46,8 @@ func (queue *eventQueue) addEvents(events ...func()) (isOwned bool) {
 	return queue.isOwned
 }
 
-// putItems queues events and never runs them on the caller.
-func (queue *eventQueue) putItems(events ...func()) {
+// postEvents queues events and never runs them on the caller.
+func (queue *eventQueue) postEvents(events ...func()) {
 	if !queue.addEvents(events...) {
 		sendSignal(queue.standbySignal)
 	}

@@ -117,7 +117,7 @@ func (manager *Manager) waitForItems(queue *mailbox[func()]) bool {
 // calls finish. Only the first call of finish counts. After an error start may still run.
 func callLoop[Result any](ctx context.Context, manager *Manager, start func(finish func(Result))) (Result, error) {
 	results := make(chan Result, 1)
-	manager.events.putItems(func() {
+	manager.events.postEvents(func() {
 		start(func(result Result) {
 			select {
 			case results <- result:

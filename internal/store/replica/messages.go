@@ -305,7 +305,7 @@ func (manager *Manager) fetchFile(file *pb.FileReference, storeIDs []uint64) {
 		// The leader resends the entry; this pause bounds the rate of attempts.
 		manager.sleepTicks(ctx, 1)
 	}
-	manager.events.putItems(func() {
+	manager.events.postEvents(func() {
 		waiting := manager.fileFetches[file.Name]
 		delete(manager.fileFetches, file.Name)
 		if err == nil {

@@ -55,7 +55,7 @@ func (replica *replica) admitCommit(epoch uint64, prewrite *pb.PrewriteRequest) 
 			if err != nil {
 				timestamp = 0
 			}
-			manager.events.putItems(func() { request.SetFloor(timestamp) })
+			manager.events.postEvents(func() { request.SetFloor(timestamp) })
 		})
 	}
 	keys := make([][]byte, len(prewrite.Mutations))

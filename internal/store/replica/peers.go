@@ -180,7 +180,7 @@ func makePeerDeadError(storeID uint64) *pb.Error {
 // ReportDisconnection tells the manager that the stream to a store has broken or, if isRefused,
 // that a new one could not be opened. That detects a crashed process without a timeout.
 func (manager *Manager) ReportDisconnection(storeID uint64, isRefused bool) {
-	manager.events.putItems(func() {
+	manager.events.postEvents(func() {
 		target := manager.getPeer(storeID)
 		if isRefused {
 			manager.markPeerDead(target)
@@ -193,7 +193,7 @@ func (manager *Manager) ReportDisconnection(storeID uint64, isRefused bool) {
 
 // UpdateStores passes on meta's store list. A store that meta considers dead is only probed.
 func (manager *Manager) UpdateStores(stores []*pb.StoreAddress) {
-	manager.events.putItems(func() {
+	manager.events.postEvents(func() {
 		for _, store := range stores {
 			if store.StoreId == manager.config.StoreID {
 				continue
@@ -301,7 +301,7 @@ func (manager *Manager) handlePeerRequest(sender *peer, request *pb.PeerRequest)
 	defer cancel()
 	response := manager.executePeerRequest(ctx, request)
 	response.RequestId = request.RequestId
-	manager.events.putItems(func() {
+	manager.events.postEvents(func() {
 		batch := manager.getOutgoingBatch(sender)
 		batch.Responses = append(batch.Responses, response)
 	})

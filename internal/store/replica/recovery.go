@@ -191,7 +191,7 @@ func (replica *replica) locateGroup() {
 		ctx, cancel := manager.withTickTimeout(manager.lifetime, requestTimeoutTicks)
 		defer cancel()
 		storeIDs := manager.config.LocateStores(ctx, replica.startKey)
-		manager.events.putItems(func() {
+		manager.events.postEvents(func() {
 			for _, storeID := range storeIDs {
 				if replica.isActive() && storeID != manager.config.StoreID {
 					replica.requestStatus(storeID, 0)

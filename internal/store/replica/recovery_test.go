@@ -62,7 +62,7 @@ func TestOldDiskDoesNotFollowDeposedLeader(t *testing.T) {
 	// Store 1 is paused while 2 and 3 elect its successor, so it still believes that it leads.
 	paused, resume := make(chan struct{}), make(chan struct{})
 	cluster.isolateStore(1)
-	cluster.getProcess(1).manager.events.putItems(func() {
+	cluster.getProcess(1).manager.events.postEvents(func() {
 		close(paused)
 		<-resume
 	})

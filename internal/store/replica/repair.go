@@ -25,7 +25,7 @@ var ErrDamaged = errors.New("the replica's data is damaged")
 
 // ReportDamage implements Ranges.
 func (manager *Manager) ReportDamage(rangeID uint64, file *pb.FileReference) {
-	manager.events.putItems(func() {
+	manager.events.postEvents(func() {
 		replica := manager.replicas[rangeID]
 		if replica != nil && slices.ContainsFunc(replica.applied.state.Segments, func(segment *pb.Segment) bool { return segment.File.GetName() == file.Name }) {
 			replica.startRepair(fmt.Errorf("%w: file name=%s", ErrDamaged, file.Name))

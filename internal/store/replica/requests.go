@@ -105,7 +105,7 @@ func (manager *Manager) submitRequest(ctx context.Context, rangeID uint64, pendi
 	}
 	results := make(chan requestResult, 1)
 	pending.finish, pending.isAwaited = func(result requestResult) { results <- result }, true
-	manager.events.putItems(event)
+	manager.events.postEvents(event)
 	timer := time.NewTimer(requestTimeoutTicks * manager.config.TickInterval)
 	defer timer.Stop()
 	var cause error
@@ -290,7 +290,7 @@ func (manager *Manager) RewriteLocally(ctx context.Context, rangeID uint64, rewr
 	if rejection != nil {
 		return rejection
 	}
-	defer manager.events.putItems(func() {
+	defer manager.events.postEvents(func() {
 		replica.applied = replica.getPublishedState()
 		replica.markIdle()
 		if replica.isLeader.Load() {

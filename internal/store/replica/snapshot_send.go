@@ -57,7 +57,7 @@ func (replica *replica) startSnapshot(target *pb.Replica) {
 				slog.Uint64("peer_store_id", target.StoreId), slog.Any("error", err))
 			manager.sleepTicks(ctx, snapshotRetryTicks)
 		}
-		manager.events.putItems(func() { replica.finishSnapshot(target, index, err) })
+		manager.events.postEvents(func() { replica.finishSnapshot(target, index, err) })
 	})
 }
 

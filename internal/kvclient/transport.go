@@ -26,15 +26,16 @@ const (
 
 // Connect returns a client for a real cluster. Its streams end when meta is closed.
 func Connect(meta *metaclient.Client) *Client {
-	return New(concurrency.System, NewGRPCTransport(meta))
+	return New(concurrency.System, NewNetworkTransport(meta))
 }
 
-// NewGRPCTransport returns the Transport that Connect uses.
-func NewGRPCTransport(meta *metaclient.Client) Transport {
-	return &grpcTransport{Client: meta}
+// NewNetworkTransport returns the Transport that Connect uses.
+func NewNetworkTransport(meta *metaclient.Client) Transport {
+	return &networkTransport{Client: meta}
 }
 
-type grpcTransport struct {
+// networkTransport sends KV requests in frames, and all others over gRPC.
+type networkTransport struct {
 	*metaclient.Client
 	// streams maps a store id to its *kvStream.
 	streams sync.Map
@@ -55,7 +56,7 @@ func convertTransportError(ctx context.Context, storeID uint64, err error) error
 	}
 }
 
-func callBulk[Request, Response any](ctx context.Context, transport *grpcTransport, storeID uint64, request *Request,
+func callBulk[Request, Response any](ctx context.Context, transport *networkTransport, storeID uint64, request *Request,
 	method func(pb.BulkClient, context.Context, *Request, ...grpc.CallOption) (*Response, error),
 ) (response *Response, err error) {
 	bulk, err := transport.GetBulkClient(ctx, storeID)
@@ -65,27 +66,27 @@ func callBulk[Request, Response any](ctx context.Context, transport *grpcTranspo
 	return response, convertTransportError(ctx, storeID, err)
 }
 
-func (transport *grpcTransport) DeleteRuns(ctx context.Context, storeID uint64, request *pb.DeleteRunsRequest) (*pb.BulkResponse, error) {
+func (transport *networkTransport) DeleteRuns(ctx context.Context, storeID uint64, request *pb.DeleteRunsRequest) (*pb.BulkResponse, error) {
 	return callBulk(ctx, transport, storeID, request, pb.BulkClient.DeleteRuns)
 }
 
-func (transport *grpcTransport) SampleRows(ctx context.Context, storeID uint64, request *pb.SampleRowsRequest) (*pb.SampleRowsResponse, error) {
+func (transport *networkTransport) SampleRows(ctx context.Context, storeID uint64, request *pb.SampleRowsRequest) (*pb.SampleRowsResponse, error) {
 	return callBulk(ctx, transport, storeID, request, pb.BulkClient.SampleRows)
 }
 
-func (transport *grpcTransport) ProbeLocks(ctx context.Context, storeID uint64, request *pb.ProbeLocksRequest) (*pb.ProbeLocksResponse, error) {
+func (transport *networkTransport) ProbeLocks(ctx context.Context, storeID uint64, request *pb.ProbeLocksRequest) (*pb.ProbeLocksResponse, error) {
 	return callBulk(ctx, transport, storeID, request, pb.BulkClient.ProbeLocks)
 }
 
-func (transport *grpcTransport) Ingest(ctx context.Context, storeID uint64, request *pb.IngestRequest) (*pb.BulkResponse, error) {
+func (transport *networkTransport) Ingest(ctx context.Context, storeID uint64, request *pb.IngestRequest) (*pb.BulkResponse, error) {
 	return callBulk(ctx, transport, storeID, request, pb.BulkClient.Ingest)
 }
 
-func (transport *grpcTransport) Seal(ctx context.Context, storeID uint64, request *pb.SealRequest) (*pb.BulkResponse, error) {
+func (transport *networkTransport) Seal(ctx context.Context, storeID uint64, request *pb.SealRequest) (*pb.BulkResponse, error) {
 	return callBulk(ctx, transport, storeID, request, pb.BulkClient.Seal)
 }
 
-func (transport *grpcTransport) ChecksumRanges(ctx context.Context, storeID uint64, request *pb.ChecksumRangesRequest) (*pb.ChecksumRangesResponse, error) {
+func (transport *networkTransport) ChecksumRanges(ctx context.Context, storeID uint64, request *pb.ChecksumRangesRequest) (*pb.ChecksumRangesResponse, error) {
 	return callBulk(ctx, transport, storeID, request, pb.BulkClient.ChecksumRanges)
 }
 
@@ -99,7 +100,7 @@ func withIdleTimer(ctx context.Context, idleTimeout time.Duration) (context.Cont
 	}
 }
 
-func receiveStream[Request, Response any](ctx context.Context, transport *grpcTransport, storeID uint64, request *Request,
+func receiveStream[Request, Response any](ctx context.Context, transport *networkTransport, storeID uint64, request *Request,
 	method func(pb.BulkClient, context.Context, *Request, ...grpc.CallOption) (grpc.ServerStreamingClient[Response], error),
 	idleTimeout time.Duration, onResponse func(*Response) error,
 ) error {
@@ -129,19 +130,19 @@ func receiveStream[Request, Response any](ctx context.Context, transport *grpcTr
 	}
 }
 
-func (transport *grpcTransport) ScanBlocks(ctx context.Context, storeID uint64, request *pb.ScanBlocksRequest,
+func (transport *networkTransport) ScanBlocks(ctx context.Context, storeID uint64, request *pb.ScanBlocksRequest,
 	idleTimeout time.Duration, onResponse func(*pb.ScanBlocksResponse) error,
 ) error {
 	return receiveStream(ctx, transport, storeID, request, pb.BulkClient.ScanBlocks, idleTimeout, onResponse)
 }
 
-func (transport *grpcTransport) ReadFiles(ctx context.Context, storeID uint64, request *pb.ReadFilesRequest,
+func (transport *networkTransport) ReadFiles(ctx context.Context, storeID uint64, request *pb.ReadFilesRequest,
 	idleTimeout time.Duration, onResponse func(*pb.ReadFilesResponse) error,
 ) error {
 	return receiveStream(ctx, transport, storeID, request, pb.BulkClient.ReadFiles, idleTimeout, onResponse)
 }
 
-func (transport *grpcTransport) PutFile(ctx context.Context, storeID uint64, request *pb.PutFileRequest, idleTimeout time.Duration) (*pb.BulkResponse, error) {
+func (transport *networkTransport) PutFile(ctx context.Context, storeID uint64, request *pb.PutFileRequest, idleTimeout time.Duration) (*pb.BulkResponse, error) {
 	ctx, timer, cancel := withIdleTimer(ctx, idleTimeout)
 	defer cancel()
 	bulk, err := transport.GetBulkClient(ctx, storeID)
