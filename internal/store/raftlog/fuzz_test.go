@@ -18,10 +18,11 @@ func FuzzDamagedJournal(f *testing.F) {
 	const staleFrameCount, frameCount = 5, 3
 	fileSystem := vfs.NewMem()
 	var expected []JournalEntry
+	var path string
 	for term, count := range []uint64{staleFrameCount, frameCount} {
 		journal, err := OpenJournal(fileSystem, "journal", 1<<20, func(JournalEntry) {})
 		require.NoError(f, errors.Join(err, journal.Start()))
-		expected = nil
+		expected, path = nil, journal.makePath(journal.active.sequence)
 		for index := range count {
 			entries := makeEntries(index+1, 1, uint64(term+1))
 			journal.addEntries(testRangeID, 2, entries)
@@ -31,7 +32,6 @@ func FuzzDamagedJournal(f *testing.F) {
 		}
 		journal.Close()
 	}
-	const path = "journal/3"
 	file, err := fileSystem.Open(path)
 	require.NoError(f, err)
 	intact, err := io.ReadAll(file)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"sync"
@@ -29,6 +30,7 @@ var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 // Journal makes the ordinary appends of all logs of a store durable, with one direct write per sync.
 // It alternates between two files and overwrites them in place, so that a sync changes no metadata.
 // Each use of a file has a new sequence number, which is its name and invalidates its old frames.
+// The numbers rise by random steps, because the old frames hold rows, which could imitate a predictable header.
 type Journal struct {
 	fileSystem vfs.FS
 	directory  string
@@ -198,7 +200,7 @@ func (journal *Journal) RecycleFile() (err error) {
 	journal.mutex.Lock()
 	retired := journal.retired
 	journal.retired = retired[min(len(retired), 1):]
-	journal.lastSequence++
+	journal.lastSequence += 1 + uint64(rand.Uint32())
 	spare := &journalFile{sequence: journal.lastSequence}
 	journal.mutex.Unlock()
 	if path := journal.makePath(spare.sequence); len(retired) == 0 {

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"encoding/binary"
 	"errors"
 	"math"
 	"testing"
@@ -139,12 +140,37 @@ func TestReplayEndsAtTornFrame(t *testing.T) {
 		disk.appendDurably(t, makeEntries(index+1, 1, 1))
 	}
 	// Entry 1 is in Pebble, and entry 3 in the second frame.
-	file, err := disk.fileSystem.OpenReadWrite("journal/1", vfs.WriteCategoryUnspecified)
+	file, err := disk.fileSystem.OpenReadWrite(disk.journal.makePath(disk.journal.active.sequence), vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	_, err = file.WriteAt([]byte{0xff}, int64(files.AlignUp(1)+frameHeaderLength+5))
 	require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
 	disk = disk.simulatePowerLoss(t)
 	require.Equal(t, uint64(2), disk.log.Record.LastIndex)
+	require.NoError(t, disk.db.Close())
+}
+
+// A recycled file still holds the rows of its earlier use, which may have any bytes.
+func TestReplayIgnoresAFrameInsideStaleEntryData(t *testing.T) {
+	disk := openDisk(t, vfs.NewCrashableMem())
+	var embedded Journal
+	embedded.addEntries(testRangeID, 0, makeEntries(5, 1, 1))
+	// With consecutive numbers, this would be the sequence number of the file's next use.
+	frame, sequence := embedded.pendingFrame, disk.journal.lastSequence+1
+	binary.BigEndian.PutUint64(frame, sequence)
+	binary.BigEndian.PutUint64(frame[8:], uint64(len(frame)-frameHeaderLength))
+	binary.BigEndian.PutUint32(frame[16:], computeChecksum(sequence, frame[frameHeaderLength:]))
+	const entryHeaderBytes = 6
+	carrier := makeEntries(2, 1, 1)
+	carrier[0].Data = append(make([]byte, files.AlignUp(1)-frameHeaderLength-entryHeaderBytes), frame...)
+	disk.appendDurably(t, makeEntries(1, 1, 1))
+	disk.appendDurably(t, carrier)
+
+	disk = disk.simulatePowerLoss(t)
+	// Entry 3 goes to Pebble, and entry 4 to the frame that precedes the embedded one.
+	disk.appendDurably(t, makeEntries(3, 1, 1))
+	disk.appendDurably(t, makeEntries(4, 1, 1))
+	disk = disk.simulatePowerLoss(t)
+	require.Equal(t, uint64(4), disk.log.Record.LastIndex)
 	require.NoError(t, disk.db.Close())
 }
 
