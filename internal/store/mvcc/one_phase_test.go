@@ -78,3 +78,23 @@ func TestVerificationOfAReadIsIndependentOfFolds(t *testing.T) {
 		require.Equal(t, makeStatus(40), store.apply(state, command).TransactionStatus)
 	}
 }
+
+func TestExtensionWithoutALockOnlyPostponesTheRollback(t *testing.T) {
+	store, state, key := openMemoryStore(t), makeState(), makeRowKey(1)
+	for _, expiryTimestamp := range []uint64{30, 20} {
+		store.apply(&state, &pb.DataCommand{Command: &pb.DataCommand_ExtendLock{
+			ExtendLock: &pb.ExtendLockRequest{PrimaryKey: key, StartTimestamp: 10, ExpiryTimestamp: expiryTimestamp},
+		}})
+	}
+	checkTransaction := func(currentTimestamp uint64) pb.TransactionState {
+		return store.apply(&state, &pb.DataCommand{Command: &pb.DataCommand_CheckTransaction{
+			CheckTransaction: &pb.CheckTransactionRequest{PrimaryKey: key, StartTimestamp: 10, CurrentTimestamp: currentTimestamp, IsRollbackIfMissing: true},
+		}}).TransactionStatus.State
+	}
+	require.Equal(t, pb.TransactionState_TRANSACTION_STATE_PENDING, checkTransaction(30))
+	require.Equal(t, pb.TransactionState_TRANSACTION_STATE_ROLLED_BACK, checkTransaction(31))
+	delayed := store.apply(&state, makePrewrite(&pb.PrewriteRequest{
+		StartTimestamp: 10, CommitTimestamp: 15, PrimaryKey: key, Mutations: []*pb.Mutation{{Key: key, Value: makeTuple(1)}},
+	}))
+	require.Equal(t, pb.TransactionState_TRANSACTION_STATE_ROLLED_BACK, delayed.TransactionStatus.State)
+}
