@@ -42,6 +42,22 @@ Defect 8 changed the engine's own suite: the harness converts a decimal `SUM` to
 compares, and two queries that expect the type `DOUBLE` are skipped. Defect 12 added the same conversion
 for `AVG`, and a skip for a query that expects more than 4 fractional digits.
 
+## Second reading: one-phase commit, forwarding and frames
+
+The changes after f2cd0e5 were read in the same way. No reachable defect was found in one-phase commit,
+speculative reads, spare timestamps, lazy secondary commits, commit groups and their known rows, the lock
+probe of garbage collection, the framed transport, the timestamp batches or the plan cache. The cases
+included leader changes, splits, merges, follower reads, resent requests and released schema leases. The
+journal has its own section in [raft-pebble-grpc-review.md](raft-pebble-grpc-review.md#the-raft-journal).
+
+| | Defect | Test |
+|---|---|---|
+| 14 | The number and the lengths of a block's columns had no checksum. Two damaged bytes in a segment put another, intact column in the position of the keys, and a point read missed its row without an error. | `FuzzDamagedFile`, last seed |
+| 15 | A forwarded statement ran with the default collation if its session had chosen `utf8mb4_0900_bin`, the engine's default. A statement of `PREPARE` was parsed again in a later `sql_mode`. | `TestForwardedStatementsKeepTheirSession` (only the collation was run before the fix) |
+| 16 | An unknown collation id in a forwarded parameter crashed the home gateway. | `FuzzDecodeBindings` |
+| 17 | A fold discarded an empty segment at or above the safe point, whose timestamp verifies speculative reads, so replicas could decide a commit differently. SQL does not reach this, because tables are loaded only into new keyspaces. | `TestVerificationOfAReadIsIndependentOfFolds` |
+| 18 | A data directory with the previous blocks, keys and log was opened without an error. `format_version` is now 2 and must match. | `TestDataDirectoryBelongsToOneNode` |
+
 ## Replacing a damaged replica
 
 The replica is replaced in place by a snapshot (`store/replica/repair.go`). It keeps its log and its
@@ -56,15 +72,22 @@ processes.
 
 ## Fuzzing
 
-Each target ran once for 10 s on a busy host, which is a smoke test only. None failed.
+Each target ran for 20 s on a busy host, which is a smoke test only. `FuzzDamagedFile` found defect 14
+after 42,675 executions, and then ran for 40 s.
 
 | Package | Target | Executions |
 |---|---|---|
-| `keys` | `FuzzSplitTuple` | 74,675 |
-| `segment` | `FuzzDamagedFile`, `FuzzOpen` | 50,555; 10,591 |
-| `backfill/sortrun` | `FuzzDamagedRun` | 12,598 |
-| `store/mvcc` | `FuzzDecodeRecord`, `FuzzPhysicalKey` | 10,540; 13,534 |
-| `rowcodec` | `FuzzDecodeKey` | 36,724 |
+| `keys` | `FuzzSplitTuple` | 74,390 |
+| `block` | `FuzzDecodeColumn` | 136,630 |
+| `segment` | `FuzzDamagedFile`, `FuzzOpen` | 758,507; 171,007 |
+| `backfill/sortrun` | `FuzzDamagedRun` | 116,994 |
+| `store/mvcc` | `FuzzDecodeRecord`, `FuzzPhysicalKey` | 91,301; 77,372 |
+| `store/raftlog` | `FuzzDamagedJournal`, `FuzzDecodeEntries` | 98,644; 120,822 |
+| `rowcodec` | `FuzzDecodeKey` | 94,246 |
+| `rpc` | `FuzzDecodeFrames` | 130,123 |
+| `kvclient` | `FuzzDecodeResponse` | 114,301 |
+| `gateway/sqlparse` | `FuzzParameterize` | 218,615 |
+| `gateway/sqlexec` | `FuzzDecodeBindings` | 31,398 |
 
 ## Changes to fault tests
 
@@ -72,6 +95,10 @@ Each target ran once for 10 s on a busy host, which is a smoke test only. None f
 - 4cba9c6 accepts "replicas of a range differ" as a reason to fail without `garbage_collection_hold`.
   That is a real effect, because replicas collect independently, and the test must still fail. The
   check is now slightly less specific about the cause.
+- The MVCC reference model treats an extended transaction without a primary lock as pending. It still
+  requires one exact status, and fails if the engine ignores such an extension or never expires it. Its 100
+  default runs missed an error at the expiry itself and a shortened expiry, which
+  `TestExtensionWithoutALockOnlyPostponesTheRollback` now covers.
 
 ## Not fixed
 
@@ -84,8 +111,15 @@ Storage and membership:
   key, the range blocks. Corruption inside Pebble stops the store.
 - A voter that a snapshot creates on a restarted store still needs the status of all voters.
 
+Transactions:
+
+- A slow member of a commit group, such as one that calls `SLEEP`, delays all earlier members.
+- A home gateway that fails or stops makes the outcome of its forwarded statements unknown, even of those
+  that it had not started.
+
 SQL results that differ from MySQL:
 
+- Two text parameters from user variables compare as bytes in `EXECUTE ... USING`.
 - The collation differences that [docs/sql.md](../docs/sql.md#types) lists.
 - `JSON_CONTAINS` fails on an integer of 16 or more digits in its target, and rounds one in its candidate
   to compare it with a floating-point number.

@@ -1,7 +1,7 @@
 # Raft, Pebble, gRPC and etcd: assumptions checked against their source
 
 This continues [dependency-and-safety-review.md](dependency-and-safety-review.md). It is a reading of
-the functions named below, not a proof. Only the defect was reproduced by a test.
+the functions named below, not a proof. Only the defects were reproduced by tests.
 
 ## Defect: a learner could receive a stale read index
 
@@ -52,6 +52,25 @@ on it. A power loss in between is the case that `rejectLeaderAfterLogLoss` handl
 | A batch panics at `maxBatchSize`. | `batch.go`: `grow` | Confirmed. A snapshot above 2 MiB becomes tables, and Raft hands out 16 MiB to apply. The event loop's batch has no explicit limit. |
 
 `SingleDelete` is not used.
+
+## The Raft journal
+
+**Defect: row data could be replayed as a log entry.** A recycled file keeps its old bytes, and its next
+sequence number was predictable. A row that held a frame with that number, at the block boundary after the
+last real frame, was appended to a log at the next restart. The numbers now rise by random 32-bit steps
+(`TestReplayIgnoresAFrameInsideStaleEntryData`).
+
+| Assumption | Source | Result |
+|---|---|---|
+| `ReuseForWrite` renames and keeps the contents, and `SyncData` is `fdatasync`. | Pebble's `vfs/vfs.go`, `vfs/default_linux.go` | Confirmed. The directory is synced before the first write. |
+| Nothing relies on an append to sync earlier Pebble writes. | Our splits, merges, snapshots and `ListReferencedFiles` | Confirmed. Each syncs Pebble itself, or its first append goes there. |
+| A replica's responses keep their order across the two syncers. | `syncWaiters` | Confirmed. |
+| Replay cannot restore an overwritten or truncated entry, or one of a removed replica. | `Log.Replay` | Confirmed: it needs the same replica id, the same term and the next index. |
+| A full disk delays a write, and a failed sync stops the store. | `diskSpaceGuard`, `runSyncer` | Confirmed. |
+
+Damage in the middle of a file looks like a torn write. The later frames are dropped, with a warning only if
+their entries had been applied. The replica then abstains like one on an old disk, which protects an
+acknowledged write only while another voter has it.
 
 ## gRPC v1.84.0
 
