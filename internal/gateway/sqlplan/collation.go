@@ -16,8 +16,8 @@ import (
 	"rangefill/internal/rowcodec"
 )
 
-// NormalizeEqualities normalizes the operands of equalities of text columns, and the keys of hash
-// joins on them. It runs on the finished plan, because a join finds its index only by bare columns.
+// NormalizeEqualities normalizes the operands of equalities of text columns, and replaces the keys of hash
+// joins and IN (SELECT ...). It runs on the finished plan, because a join finds its index only by bare columns.
 func NormalizeEqualities(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	switch node := root.(type) {
 	case *plan.InsertInto:
@@ -34,7 +34,7 @@ func NormalizeEqualities(ctx *sql.Context, root sql.Node) (sql.Node, transform.T
 		if !isLookup {
 			return transform.OneNodeExpressions(ctx, node, normalizeEquality)
 		}
-		return normalizeNodeKeys(ctx, lookup)
+		return replaceHashKeys(ctx, lookup), transform.NewTree, nil
 	})
 }
 
@@ -46,7 +46,7 @@ func normalizeEquality(ctx *sql.Context, current sql.Expression) (sql.Expression
 		}
 	case *plan.InSubquery:
 		if subquery, isSubquery := current.RightChild.(*plan.Subquery); isSubquery {
-			return digestMembershipTest(ctx, current, subquery)
+			return &subqueryMembership{left: current.LeftChild, subquery: subquery}, transform.NewTree, nil
 		}
 	case *expression.Equals:
 		if operands := current.Children(); normalizeStrings(ctx, operands) {
@@ -56,64 +56,29 @@ func normalizeEquality(ctx *sql.Context, current sql.Expression) (sql.Expression
 	return current, transform.SameTree, nil
 }
 
-// digestMembershipTest makes IN (SELECT ...) compare digests where the engine would not apply the
-// collation: for a column that needs normalization, and for any text in a tuple.
-func digestMembershipTest(ctx *sql.Context, test *plan.InSubquery, subquery *plan.Subquery) (sql.Expression, transform.TreeIdentity, error) {
-	columns, operands := subquery.Query.Schema(ctx), expression.Tuple{test.LeftChild}
-	if tuple, isTuple := test.LeftChild.(expression.Tuple); isTuple {
-		operands = slices.Clone(tuple)
-	}
-	if _, isDigested := subquery.Query.(*mappingNode); isDigested || len(operands) != len(columns) {
-		return test, transform.SameTree, nil
-	}
-	var digestedIndexes []int
-	digestedColumns := columns.Copy()
-	for index, operand := range operands {
-		columnType := columns[index].Type
-		if types.IsTextOnly(operand.Type(ctx)) && (rowcodec.NeedsNormalization(rowcodec.GetTextCollation(columnType)) || len(columns) > 1 && types.IsTextOnly(columnType)) {
-			operands[index], digestedColumns[index].Type = &stringDigest{operand, columnType}, types.LongText
-			digestedIndexes = append(digestedIndexes, index)
-		}
-	}
-	if len(digestedIndexes) == 0 {
-		return test, transform.SameTree, nil
-	}
-	digestRow := func(_ *sql.Context, row sql.Row) (_ sql.Row, err error) {
-		row = slices.Clone(row)
-		// The columns of the outer row come first.
-		values := row[len(row)-len(columns):]
-		for _, index := range digestedIndexes {
-			if values[index], err = digestValue(values[index], columns[index].Type); err != nil {
-				return nil, err
-			}
-		}
-		return row, nil
-	}
-	left := operands[0]
-	if len(operands) > 1 {
-		left = operands
-	}
-	digested, err := test.WithChildren(ctx, left, subquery.WithQuery(&mappingNode{subquery.Query, digestedColumns, digestRow}))
-	return digested, transform.NewTree, err
-}
-
-// normalizeStrings replaces the operands of one comparison if all are strings and its collation
-// needs normalization.
-func normalizeStrings(ctx *sql.Context, operands []sql.Expression) bool {
+// findComparisonCollation returns the collation of one comparison, if all of its operands are strings.
+func findComparisonCollation(ctx *sql.Context, operands []sql.Expression) (_ sql.CollationID, isText bool) {
 	collation, coercibility := sql.Collation_binary, byte(math.MaxUint8)
 	for _, operand := range operands {
 		if operandType := operand.Type(ctx); types.IsTextOnly(operandType) {
 			nextCollation, nextCoercibility := sql.GetCoercibility(ctx, operand)
 			collation, coercibility = sql.ResolveCoercibility(collation, coercibility, nextCollation, nextCoercibility)
 		} else if operandType != types.Null {
-			return false
+			return collation, false
 		}
 	}
 	// The engine compares operands of one type under that type's collation.
 	if firstType := operands[0].Type(ctx); types.TypesEqual(firstType, operands[1].Type(ctx)) {
 		collation = rowcodec.GetTextCollation(firstType)
 	}
-	if _, isNormalized := operands[0].(*accesspath.Normalized); isNormalized || !rowcodec.NeedsNormalization(collation) {
+	return collation, true
+}
+
+// normalizeStrings replaces the operands of one comparison if all are strings and its collation
+// needs normalization.
+func normalizeStrings(ctx *sql.Context, operands []sql.Expression) bool {
+	collation, isText := findComparisonCollation(ctx, operands)
+	if _, isNormalized := operands[0].(*accesspath.Normalized); isNormalized || !isText || !rowcodec.NeedsNormalization(collation) {
 		return false
 	}
 	for index, operand := range operands {

@@ -226,9 +226,11 @@ func makeDisjunction(ctx *sql.Context, left sql.Expression, list expression.Tupl
 func isHashable(ctx *sql.Context, left, element sql.Expression) bool {
 	if leftRow, isRow := left.(expression.Tuple); isRow {
 		elementRow, _ := element.(expression.Tuple)
-		// The engine reports rows of different lengths.
+		// The engine reports rows of different lengths. It takes a row with a NULL for unequal instead of unknown.
 		return len(leftRow) != len(elementRow) ||
-			slices.EqualFunc(leftRow, elementRow, func(left, element sql.Expression) bool { return isHashable(ctx, left, element) })
+			slices.EqualFunc(leftRow, elementRow, func(left, element sql.Expression) bool {
+				return !left.IsNullable(ctx) && isHashable(ctx, left, element)
+			})
 	}
 	leftType, elementType := left.Type(ctx), element.Type(ctx)
 	if text, isText := leftType.(sql.StringType); isText {

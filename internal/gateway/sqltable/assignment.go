@@ -66,6 +66,7 @@ func CheckAssignments(ctx *sql.Context, root sql.Node) (sql.Node, error) {
 	root, _, err := transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 		switch write := node.(type) {
 		case *plan.UpdateSource:
+			markSubqueryTables(ctx, write, false)
 			return checkSetFields(ctx, write, write.Ignore)
 		case *plan.InsertInto:
 			checked, _, err := checkSetFields(ctx, checkInsertedValues(ctx, write), write.Ignore)

@@ -1,6 +1,7 @@
 package sqltable
 
 import (
+	"math"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -22,10 +23,11 @@ func InstallRules(engineAnalyzer *analyzer.Analyzer) {
 		// This rule turns (SELECT * FROM t) into an alias with other column ids, which no predicate restricts.
 		"replaceSubqueries": disableRule,
 		// This rule lists all databases twice for each table, to find stored routines, of which there are none.
-		"assignRoutines": disableRule,
-		"optimizeJoins":  withColumnIDs,
-		"replaceAgg":     func(analyzer.RuleFunc) analyzer.RuleFunc { return limitExtremumScans },
-		"replaceIdxSort": func(analyzer.RuleFunc) analyzer.RuleFunc { return applyIndexOrder },
+		"assignRoutines":     disableRule,
+		"unnestInSubqueries": restrictUnnesting,
+		"optimizeJoins":      withColumnIDs,
+		"replaceAgg":         func(analyzer.RuleFunc) analyzer.RuleFunc { return limitExtremumScans },
+		"replaceIdxSort":     func(analyzer.RuleFunc) analyzer.RuleFunc { return applyIndexOrder },
 	} {
 		isFound := false
 		for _, batch := range engineAnalyzer.Batches {
@@ -54,6 +56,10 @@ type joinCoster struct {
 }
 
 func (coster joinCoster) EstimateCost(ctx *sql.Context, relation memo.RelExpr, statistics sql.StatsProvider) (float64, error) {
+	if _, isRangeJoin := relation.(*memo.RangeHeapJoin); isRangeJoin {
+		// This join assumes ascending keys, and returns wrong rows as an outer join.
+		return math.MaxFloat32, nil
+	}
 	if join, isLookup := relation.(*memo.LookupJoin); isLookup && isRestricted(join.Left) {
 		return selectValue(join.Injective, 1.0, 2.0), nil
 	}

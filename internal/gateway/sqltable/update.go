@@ -110,3 +110,28 @@ func (locker *unchangedRowLocker) Next(ctx *sql.Context) (sql.Row, error) {
 	}
 	return row, nil
 }
+
+// markSubqueryTables sets isInSubquery for the tables below node that an UPDATE cannot assign to.
+func markSubqueryTables(ctx *sql.Context, node sql.Node, isInSubquery bool) {
+	switch node := node.(type) {
+	case *plan.SubqueryAlias, *plan.Distinct:
+		isInSubquery = true
+	case sql.TableNode:
+		if table, isStored := node.UnderlyingTable().(*Table); isStored {
+			table.isInSubquery = isInSubquery
+		}
+	}
+	if owner, hasExpressions := node.(sql.Expressioner); hasExpressions {
+		for _, root := range owner.Expressions() {
+			transform.InspectExpr(ctx, root, func(ctx *sql.Context, current sql.Expression) bool {
+				if subquery, isSubquery := current.(*plan.Subquery); isSubquery {
+					markSubqueryTables(ctx, subquery.Query, true)
+				}
+				return false
+			})
+		}
+	}
+	for _, child := range node.Children() {
+		markSubqueryTables(ctx, child, isInSubquery)
+	}
+}

@@ -1,0 +1,89 @@
+package sqltable
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"rangefill/internal/rowcodec"
+)
+
+// restrictUnnesting hides from the rule that turns comparisons with subqueries into joins each
+// conjunct whose join would return other rows.
+func restrictUnnesting(next analyzer.RuleFunc) analyzer.RuleFunc {
+	return func(ctx *sql.Context, engineAnalyzer *analyzer.Analyzer, root sql.Node, scope *plan.Scope,
+		selector analyzer.RuleSelector, flags *sql.QueryFlags,
+	) (sql.Node, transform.TreeIdentity, error) {
+		if !flags.SubqueryIsSet() {
+			return root, transform.SameTree, nil
+		}
+		root, hiddenIdentity, err := transform.Node(ctx, root, hideConjuncts)
+		if err != nil {
+			return nil, transform.SameTree, err
+		}
+		root, identity, err := next(ctx, engineAnalyzer, root, scope, selector, flags)
+		return root, identity && hiddenIdentity, err
+	}
+}
+
+// hideConjuncts handles the filters that the engine's rule will see. That rule repeats on the
+// subqueries that it has merged, so this function descends into those.
+func hideConjuncts(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	filter, isFilter := node.(*plan.Filter)
+	if !isFilter {
+		return node, transform.SameTree, nil
+	}
+	conjuncts, identity := expression.SplitConjunction(ctx, filter.Expression), transform.SameTree
+	for index, conjunct := range conjuncts {
+		left, subquery := splitSubqueryComparison(conjunct)
+		if subquery == nil || !subquery.CanCacheResults() {
+			continue
+		}
+		if !isSemiJoin(conjunct, left.Type(ctx), subquery.Type(ctx)) {
+			conjuncts[index], identity = expression.WrapExpression(conjunct), transform.NewTree
+			continue
+		}
+		query, isSame, err := transform.Node(ctx, subquery.Query, hideConjuncts)
+		if err == nil && !isSame {
+			conjuncts[index], err = conjunct.WithChildren(ctx, left, subquery.WithQuery(query))
+			identity = transform.NewTree
+		}
+		if err != nil {
+			return nil, transform.SameTree, err
+		}
+	}
+	if identity {
+		return node, identity, nil
+	}
+	return plan.NewFilter(ctx, expression.JoinAnd(conjuncts...), filter.Child), identity, nil
+}
+
+// splitSubqueryComparison returns the operands of a comparison with a subquery, negated or not, or nil.
+func splitSubqueryComparison(conjunct sql.Expression) (left sql.Expression, subquery *plan.Subquery) {
+	if negation, isNegation := conjunct.(*expression.Not); isNegation {
+		conjunct = negation.Child
+	}
+	switch conjunct.(type) {
+	case *plan.InSubquery, expression.Comparer:
+		operands := conjunct.Children()
+		subquery, _ = operands[1].(*plan.Subquery)
+		return operands[0], subquery
+	}
+	return nil, nil
+}
+
+// isSemiJoin is false for a negation, because an anti join through an index does not see NULLs, and for
+// operands of different types, because the join removes duplicates in the type of only one.
+func isSemiJoin(conjunct sql.Expression, leftType, rightType sql.Type) bool {
+	switch conjunct.(type) {
+	case *plan.InSubquery, *expression.Equals:
+		if types.IsTextOnly(leftType) && types.IsTextOnly(rightType) {
+			return rowcodec.GetTextCollation(leftType) == rowcodec.GetTextCollation(rightType)
+		}
+		return types.IsInteger(leftType) && types.IsInteger(rightType) || !types.IsTuple(leftType) && leftType.Equals(rightType)
+	}
+	return false
+}
