@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"sync"
-	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -15,15 +14,7 @@ const (
 	// minDirectBytes is the size from which files are written, and extents read, past the page cache.
 	minDirectBytes   = 128 << 10
 	writeBufferBytes = 1 << 20
-	// alignedBufferBytes holds an unaligned extent of writeBufferBytes.
-	alignedBufferBytes = writeBufferBytes + directAlignment
 )
-
-var alignedBufferPool = sync.Pool{New: func() any {
-	buffer := make([]byte, alignedBufferBytes+directAlignment)
-	offset := -uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) % directAlignment
-	return (*[alignedBufferBytes]byte)(buffer[offset:])
-}}
 
 // AlignUp rounds length up to the unit of direct I/O.
 func AlignUp(length int) int {
@@ -32,8 +23,8 @@ func AlignUp(length int) int {
 
 // WritePadded writes data, and zeros up to AlignUp(len(data)), to a file that may use direct I/O.
 func WritePadded(file io.Writer, data []byte) error {
-	buffer := alignedBufferPool.Get().(*[alignedBufferBytes]byte)
-	defer alignedBufferPool.Put(buffer)
+	buffer := getBufferPool().acquireBuffer()
+	defer getBufferPool().releaseBuffer(buffer)
 	for len(data) > 0 {
 		count := copy(buffer[:], data)
 		clear(buffer[count:AlignUp(count)])
@@ -88,8 +79,8 @@ func (reader *diskReader) ReadAt(destination []byte, offset int64) (int, error) 
 }
 
 func readDirect(file io.ReaderAt, destination []byte, offset int64) (copiedCount int, err error) {
-	buffer := alignedBufferPool.Get().(*[alignedBufferBytes]byte)
-	defer alignedBufferPool.Put(buffer)
+	buffer := getBufferPool().acquireBuffer()
+	defer getBufferPool().releaseBuffer(buffer)
 	for copiedCount < len(destination) {
 		position := offset + int64(copiedCount)
 		start := int(position % directAlignment)

@@ -15,3 +15,13 @@ func EnableDirect(file vfs.File) error {
 	_, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
 	return err
 }
+
+// mapHugePages returns memory outside the Go heap that takes huge pages where the kernel has them.
+func mapHugePages(sizeBytes int) ([]byte, error) {
+	memory, err := unix.Mmap(-1, 0, sizeBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err == nil {
+		// Small pages are only slower.
+		_ = unix.Madvise(memory, unix.MADV_HUGEPAGE)
+	}
+	return memory, err
+}

@@ -12,3 +12,5 @@ import (
 func EnableDirect(vfs.File) error {
 	return errors.ErrUnsupported
 }
+
+func mapHugePages(int) ([]byte, error) { return nil, errors.ErrUnsupported }

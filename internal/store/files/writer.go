@@ -31,7 +31,7 @@ type Writer struct {
 	checksum     uint32
 	buffer       []byte
 	// The fields below are set only for a file that is not inline.
-	pooledBuffer  *[alignedBufferBytes]byte
+	pooledBuffer  *alignedBuffer
 	temporaryPath string
 	file          vfs.File
 	// isDirectRequested holds until the first write, which sets isDirect if the file system allows it.
@@ -59,7 +59,7 @@ func (store *Store) Create(jobID uint64, reference *pb.FileReference) (*Writer, 
 		return nil, err
 	}
 	writer.file, writer.temporaryPath = file, path
-	writer.pooledBuffer = alignedBufferPool.Get().(*[alignedBufferBytes]byte)
+	writer.pooledBuffer = getBufferPool().acquireBuffer()
 	writer.buffer = writer.pooledBuffer[:0:writeBufferBytes]
 	writer.isDirectRequested = target.sizeBytes >= minDirectBytes
 	return writer, nil
@@ -195,7 +195,7 @@ func (writer *Writer) Close() {
 	store := writer.store
 	if writer.file != nil {
 		_ = writer.file.Close()
-		alignedBufferPool.Put(writer.pooledBuffer)
+		getBufferPool().releaseBuffer(writer.pooledBuffer)
 	}
 	if writer.temporaryPath != "" {
 		// If this fails, the next Open removes the file.
