@@ -62,7 +62,8 @@ func (output ingestOutput) write(ctx context.Context, span *pb.Span, entryCount 
 		return err
 	}
 	options := kvclient.IngestOptions{Claim: task.claim, JobID: task.id.jobID, Timestamp: task.job.BarrierTimestamp}
-	if err := task.worker.KV.IngestFiles(ctx, options, file); err != nil {
+	worker := task.worker
+	if err := worker.writeLimit.runTransfer(ctx, worker.Runtime, func() error { return worker.KV.IngestFiles(ctx, options, file) }); err != nil {
 		return err
 	}
 	task.finishStage("write")

@@ -68,11 +68,15 @@ func (task *execution) newMerge(runs []queue.Run, output mergeOutput) *merge {
 func (merge *merge) runMerge(ctx context.Context) error {
 	for {
 		first := merge.plan.FindPartition(merge.subtask.NextKey)
-		if err := merge.loadManifests(ctx, first); err != nil {
-			return err
-		}
-		end := merge.chooseWindowEnd(first)
-		if err := merge.openWindow(ctx, first, end); err != nil {
+		var end int
+		err := merge.worker.fetchLimit.runTransfer(ctx, merge.worker.Runtime, func() error {
+			if err := merge.loadManifests(ctx, first); err != nil {
+				return err
+			}
+			end = merge.chooseWindowEnd(first)
+			return merge.openWindow(ctx, first, end)
+		})
+		if err != nil {
 			return err
 		}
 		if err := merge.skipCommittedEntries(first); err != nil {

@@ -145,5 +145,7 @@ func (task *execution) sortAndWriteRun(ctx context.Context, name string) ([]*pb.
 	}
 	task.finishStage("sort")
 	part := &pb.RunPart{FileName: name, EndPartition: uint32(len(task.plan.PartitionKeys))}
-	return []*pb.RunPart{part}, task.writeRun(ctx, part, buffers.file, digest.RowCount)
+	return []*pb.RunPart{part}, task.worker.writeLimit.runTransfer(ctx, task.worker.Runtime, func() error {
+		return task.writeRun(ctx, part, buffers.file, digest.RowCount)
+	})
 }

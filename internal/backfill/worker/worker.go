@@ -54,9 +54,10 @@ type Config struct {
 
 type worker struct {
 	Config
-	lease        metakv.LeaseID
-	jobs         *queue.Client
-	computeLimit *semaphore
+	lease metakv.LeaseID
+	jobs  *queue.Client
+	// The semaphores limit the subtasks that fetch runs, that sort or merge, and that write.
+	fetchLimit, computeLimit, writeLimit *semaphore
 
 	// The mirror's mutex guards the fields below.
 	executions  []*execution
@@ -79,9 +80,12 @@ type subtaskID struct{ jobID, subtaskID uint64 }
 // Run registers a worker under lease and executes subtasks until ctx ends. The claims end when the
 // caller revokes the lease.
 func Run(ctx context.Context, config Config, lease metakv.LeaseID) error {
+	transferCount := max(int(config.Registration.SlotCount)/slotsPerTransfer, minTransferCount)
 	worker := &worker{
 		Config: config, lease: lease, jobs: queue.NewClient(config.Runtime, config.Metadata),
-		computeLimit:    &semaphore{condition: concurrency.NewCondition(config.Runtime), maxCount: config.LimitCPU(0)},
+		fetchLimit:      newSemaphore(config.Runtime, transferCount),
+		computeLimit:    newSemaphore(config.Runtime, config.LimitCPU(0)),
+		writeLimit:      newSemaphore(config.Runtime, transferCount),
 		requestedClaims: map[subtaskID]bool{}, isChanged: true,
 	}
 	// This replaces the registration of an earlier process with the same name.
