@@ -1,0 +1,48 @@
+package worker
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/concurrency"
+)
+
+func TestBlockedTransferHoldsItsPermitOnlyUntilTheTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limit := newSemaphore(concurrency.System, 2)
+		ctx, cancel := context.WithCancel(t.Context())
+		var startedCount atomic.Int32
+		for range 5 {
+			go func() {
+				_ = limit.runTransfer(ctx, concurrency.System, func() error {
+					startedCount.Add(1)
+					<-ctx.Done()
+					return ctx.Err()
+				})
+			}()
+		}
+		for _, expectedCount := range []int32{2, 4, 5} {
+			time.Sleep(maxTransferPermitDuration / 2)
+			require.Equal(t, expectedCount, startedCount.Load())
+			time.Sleep(maxTransferPermitDuration / 2)
+		}
+		cancel()
+		synctest.Wait()
+		require.Zero(t, limit.runningCount)
+	})
+}
+
+func TestFinishedTransferReleasesItsPermitAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limit, startTime := newSemaphore(concurrency.System, 1), time.Now()
+		for range 3 {
+			require.NoError(t, limit.runTransfer(t.Context(), concurrency.System, func() error { return nil }))
+		}
+		require.Zero(t, time.Since(startTime))
+	})
+}
