@@ -53,7 +53,7 @@ journal has its own section in [raft-pebble-grpc-review.md](raft-pebble-grpc-rev
 | | Defect | Test |
 |---|---|---|
 | 14 | The number and the lengths of a block's columns had no checksum. Two damaged bytes in a segment put another, intact column in the position of the keys, and a point read missed its row without an error. | `FuzzDamagedFile`, last seed |
-| 15 | A forwarded statement ran with the default collation if its session had chosen `utf8mb4_0900_bin`, the engine's default. A statement of `PREPARE` was parsed again in a later `sql_mode`. | `TestForwardedStatementsKeepTheirSession` (only the collation was run before the fix) |
+| 15 | A forwarded statement ran with the default collation if its session had chosen `utf8mb4_0900_bin`, the engine's default. A statement of `PREPARE` was parsed again in a later `sql_mode`. | `TestForwardedStatementsKeepTheirSession` |
 | 16 | An unknown collation id in a forwarded parameter crashed the home gateway. | `FuzzDecodeBindings` |
 | 17 | A fold discarded an empty segment at or above the safe point, whose timestamp verifies speculative reads, so replicas could decide a commit differently. SQL does not reach this, because tables are loaded only into new keyspaces. | `TestVerificationOfAReadIsIndependentOfFolds` |
 | 18 | A data directory with the previous blocks, keys and log was opened without an error. `format_version` is now 2 and must match. | `TestDataDirectoryBelongsToOneNode` |

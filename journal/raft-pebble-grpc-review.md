@@ -77,12 +77,10 @@ acknowledged write only while another voter has it.
 | Assumption | Source | Result |
 |---|---|---|
 | The codec may free the buffer after decoding. | `mem/buffer_slice.go`: `MaterializeToBuffer`; `mem/buffers.go` | Confirmed: it holds its own reference, and `UnmarshalVT` copies. Nothing calls `UnmarshalVTUnsafe`. |
-| One goroutine at a time calls `SendMsg`. | `stream.go` | Required. The Raft transport and the KV client have one sender; the KV server has `isSending`. |
 | A message's buffers may be reused after `SendMsg`. | `stream.go` | **Not promised**: tracing and stats handlers may read it later. We install neither. Adding one requires a change to scans, snapshots and `ReadFiles`. |
 | A call is not sent twice. | `stream.go`: `shouldRetry` | `WithDisableRetry` leaves transparent retries on, but they cover only streams that the server did not process. |
-| `MaxRetryRPCBufferSize(0)` releases a Raft stream's messages. | `stream.go`: `bufferForRetryLocked` | Confirmed. |
 
-KV batches end at 2 MiB (requests) and 1 MiB (responses), and Raft frames at 1 MiB, give or take one item;
+Raft batches, KV requests and timestamps have since moved from gRPC to frames;
 the message limit is 256 MiB. Clients send no keepalive pings, so no enforcement policy applies to them.
 
 ## etcd v3.7.4
