@@ -109,8 +109,8 @@ successive commits while the foreground was also getting faster, so only large d
 
 | Version | Builds, s | Write p99 ratios | What was wrong |
 |---|---|---|---|
-| Proportional control on the mean of the slowest 5%, against a pooled histogram | 22.6, 23.1 | 1.26, and a stall | It paced for a ratio that the statements never reached. |
-| A *probe*: 300 ms without bulk work at the start, to measure what maintaining the index costs (3a453f9) | 8.9, 9.2, 17.5 | 1.6 to 1.8 | Any window below the baseline lowered it, so noise alone drove the budget to its floor. |
+| Proportional control on the mean of the slowest 5%, against a pooled histogram | 20.6 to 27.4 (five) | 1.3 to 1.8, and two stalls | The host was busy, and index maintenance seemed to use up the margin. |
+| A *probe*: 300 ms without bulk work at the start, to measure what maintaining the index costs (3a453f9) | 8.5 to 18.0 (eleven) | 1.6 to 2.7, and stalls | Any window below the baseline lowered it, so noise alone drove the budget to its floor. |
 | The baseline cannot fall below its initial value | 9.9, 6.5, 5.9 | 3.1, 2.0, 2.2 | The pooled baseline still held the slow requests of the warm-up: measured ratios were near 0.6. With a gain of 0.3 the budget oscillated with a period of 2.5 s, because workers follow it 0.6 s late. |
 | Geometric means of the windows, gain 0.15 | 13.2, 9.5, 19.2 | 1.9, 1.3, 1.2 | Six stores on one host cause each other's latency but adapted separately. The store with the lowest baseline went to 0.12 and throttled the build, while others rose above 1. |
 | Each store's target moves by up to 20% towards the median budget (e603080) | 12.4, 14.2, 7.3 | 1.9, 1.8, 1.5 | The probe coincided with the first writes to the index's ranges, and raised the baseline by up to 28%, where maintenance costs about 10%. |
