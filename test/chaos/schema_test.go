@@ -3,12 +3,14 @@ package chaos
 import (
 	"context"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/backfill/queue"
+	"rangefill/internal/faults"
 	"rangefill/internal/keys"
 	"rangefill/internal/metakv"
 	"rangefill/internal/node"
@@ -88,6 +90,35 @@ func TestOnePhaseCommitAfterBuildMaintainsIndex(t *testing.T) {
 	cluster.startBuild(customerIndex).waitForPublic()
 	require.NoError(t, cluster.ResumeNode(gateway.Name))
 	t.Logf("UPDATE: error=%v", <-answer)
+	cluster.checkCluster(1)
+}
+
+// A build scans a range above 4,096 rows on any voter, so most leaders only confirm a follower's read.
+func TestOnePhaseCommitsAfterFollowerScansMaintainIndex(t *testing.T) {
+	requireFullRun(t)
+	t.Parallel()
+	const point, rangeCount, rowsPerRange = "txn.before_commit_primary", 30, 10_000
+	cluster := startCluster(t, clusterOptions{rowCount: rangeCount * rowsPerRange, rangeCount: rangeCount})
+	gateway := cluster.controllers["gateway-2"]
+	updates := map[*history.Session]string{}
+	for rangeIndex := range rangeCount {
+		session, update := cluster.openSession(1, false), fmt.Sprintf("UPDATE shop.orders SET customer_id = customer_id + 1 WHERE id = %d", rangeIndex*rowsPerRange+100)
+		cluster.executeAll(session, update, update, update)
+		updates[session] = update
+	}
+	gateway.setTriggers(faults.Trigger{Point: point, Action: faults.ActionPause})
+	var statements sync.WaitGroup
+	for session, update := range updates {
+		statements.Go(func() { _, _ = session.Execute(cluster.ctx, update) })
+	}
+	cluster.waitUntil("every update has its commit timestamp", func(context.Context) error {
+		return expectTrue(gateway.getPointStatistics()[point].ActionCount >= rangeCount, "one has not")
+	})
+	resume := gateway.pause()
+	cluster.startBuild(customerIndex).waitForPublic()
+	resume()
+	gateway.setTriggers()
+	statements.Wait()
 	cluster.checkCluster(1)
 }
 
