@@ -119,11 +119,16 @@ func normalizeOrder(ctx *sql.Context, conditions sql.SortConditions) (_ sql.Sort
 	return conditions.FromExpressions(ctx, keys...), isChanged
 }
 
-// correctExtremum returns MIN or MAX of text with an operand that compares normalized values, or nil.
+// correctExtremum returns MIN or MAX of text or an ENUM with an operand that compares normalized values, or nil.
 func correctExtremum(ctx *sql.Context, call sql.Expression) sql.Expression {
 	switch call.(type) {
 	case *aggregation.Min, *aggregation.Max:
 		operands := call.Children()
+		if types.IsEnum(operands[0].Type(ctx)) {
+			// The engine would compare positions in the list of members.
+			corrected, _ := call.WithChildren(ctx, enumText{expression.NewEnumToString(operands[0])})
+			return corrected
+		}
 		if text, isText := operands[0].Type(ctx).(sql.StringType); isText && rowcodec.NeedsNormalization(rowcodec.GetTextCollation(text)) {
 			if _, isCorrected := text.(normalizingType); !isCorrected {
 				operands[0] = &extremumOperand{operands[0], normalizingType{text}}
@@ -160,4 +165,22 @@ func (text normalizingType) Compare(ctx context.Context, left, right any) (int, 
 		left, right = rowcodec.NormalizeText(text.Collation(), leftText), rowcodec.NormalizeText(text.Collation(), rightText)
 	}
 	return text.StringType.Compare(ctx, left, right)
+}
+
+// columnCoercibility is the value of COERCIBILITY for a column.
+const columnCoercibility = 2
+
+// enumText is the member of an ENUM as text with the column's collation, which the engine would drop.
+type enumText struct{ *expression.EnumToString }
+
+func (text enumText) Type(ctx *sql.Context) sql.Type {
+	return types.CreateText(text.Enum.Type(ctx).(sql.EnumType).Collation())
+}
+
+func (text enumText) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
+	return text.Enum.Type(ctx).(sql.EnumType).Collation(), columnCoercibility
+}
+
+func (enumText) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return enumText{expression.NewEnumToString(children[0])}, nil
 }

@@ -84,9 +84,15 @@ func correctComparison(ctx *sql.Context, current sql.Expression) (sql.Expression
 func correctLike(ctx *sql.Context, like *expression.Like) sql.Expression {
 	switch pattern := like.RightChild.(type) {
 	case *expression.Literal:
-		// The engine turns a pattern into a range without regard to escapes, unless ESCAPE is given.
-		if like.Escape == nil && strings.Contains(fmt.Sprint(pattern.Value()), `\`) {
-			return expression.NewLike(like.LeftChild, pattern, expression.NewLiteral(`\`, types.LongText))
+		// Unless ESCAPE is given, the engine turns a pattern into a range without regard to escapes, and
+		// one without wildcards into an equality, which may ignore trailing spaces.
+		escaped := expression.NewLike(like.LeftChild, pattern, expression.NewLiteral(`\`, types.LongText))
+		switch text, _ := pattern.Value().(string); {
+		case like.Escape != nil:
+		case strings.Contains(fmt.Sprint(pattern.Value()), `\`):
+			return escaped
+		case !strings.ContainsAny(text, "%_") && types.IsTextOnly(like.LeftChild.Type(ctx)) && types.IsTextOnly(pattern.Type(ctx)):
+			return expression.NewAnd(makeDisjunction(ctx, like.LeftChild, expression.Tuple{pattern}), escaped)
 		}
 	case *expression.Binary:
 		// LIKE BINARY would use the collation of the left side.
@@ -143,9 +149,9 @@ func correctOperand(ctx *sql.Context, operand, other sql.Expression, isRange boo
 	case needsDecimal(ctx, field.Type(ctx), other):
 		return expression.NewGetFieldWithTable(field.Index(), int(field.TableId()), types.InternalDecimalType,
 			field.Database(), field.Table(), field.Name(), field.IsNullable(ctx)).WithId(field.Id())
-	case isRange && types.IsEnum(field.Type(ctx)) && types.IsTextOnly(other.Type(ctx)):
+	case types.IsEnum(field.Type(ctx)) && types.IsTextOnly(other.Type(ctx)) && (isRange || hasColumn(ctx, other)):
 		// The engine would compare positions in the list of members.
-		return expression.NewEnumToString(field)
+		return enumText{expression.NewEnumToString(field)}
 	}
 	return operand
 }
@@ -178,6 +184,10 @@ func preventUnsoundPlans(ctx *sql.Context, comparison sql.Expression) sql.Expres
 				expression.NewAnd(expression.NewIsNull(left), expression.NewIsNull(right)))
 		}
 	case *expression.Equals:
+		// The key of a hash join would be computed without the columns that the subquery references.
+		if hasCorrelatedSubquery(ctx, comparison) {
+			return expression.WrapExpression(comparison)
+		}
 		// A lookup or hash join uses the collation of only one side.
 		leftType, isLeftText := comparison.Left().Type(ctx).(sql.StringType)
 		rightType, isRightText := comparison.Right().Type(ctx).(sql.StringType)
@@ -243,5 +253,12 @@ func hasColumn(ctx *sql.Context, operand sql.Expression) bool {
 	return transform.InspectExpr(ctx, operand, func(_ *sql.Context, node sql.Expression) bool {
 		_, isColumn := node.(*expression.GetField)
 		return isColumn
+	})
+}
+
+func hasCorrelatedSubquery(ctx *sql.Context, operand sql.Expression) bool {
+	return transform.InspectExpr(ctx, operand, func(_ *sql.Context, node sql.Expression) bool {
+		subquery, isSubquery := node.(*plan.Subquery)
+		return isSubquery && !subquery.Correlated().Empty()
 	})
 }

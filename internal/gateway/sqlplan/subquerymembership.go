@@ -59,8 +59,8 @@ func (membership *subqueryMembership) buildEquality(ctx *sql.Context) error {
 		if types.IsTextOnly(operand.Type(ctx)) && types.IsTextOnly(right.Type(ctx)) {
 			left = operandField{left.(*expression.GetField), operand}
 		}
-		lefts, rights = append(lefts, left), append(rights, right)
 		pair := []sql.Expression{correctOperand(ctx, left, right, false), correctOperand(ctx, right, left, false)}
+		lefts, rights = append(lefts, pair[0]), append(rights, pair[1])
 		normalizeStrings(ctx, pair)
 		equalities = append(equalities, expression.NewEquals(pair[0], pair[1]))
 	}

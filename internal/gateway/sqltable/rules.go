@@ -23,11 +23,14 @@ func InstallRules(engineAnalyzer *analyzer.Analyzer) {
 		// This rule turns (SELECT * FROM t) into an alias with other column ids, which no predicate restricts.
 		"replaceSubqueries": disableRule,
 		// This rule lists all databases twice for each table, to find stored routines, of which there are none.
-		"assignRoutines":     disableRule,
-		"unnestInSubqueries": restrictUnnesting,
-		"optimizeJoins":      withColumnIDs,
-		"replaceAgg":         func(analyzer.RuleFunc) analyzer.RuleFunc { return limitExtremumScans },
-		"replaceIdxSort":     func(analyzer.RuleFunc) analyzer.RuleFunc { return applyIndexOrder },
+		"assignRoutines":         disableRule,
+		"unnestInSubqueries":     restrictUnnesting(hideComparisons),
+		"unnestExistsSubqueries": restrictUnnesting(hideExistenceTests),
+		// This rule moves a predicate on outer columns out of a subquery, which is wrong if it is NULL or the subquery aggregates.
+		"hoistOutOfScopeFilters": disableRule,
+		"optimizeJoins":          withColumnIDs,
+		"replaceAgg":             func(analyzer.RuleFunc) analyzer.RuleFunc { return limitExtremumScans },
+		"replaceIdxSort":         func(analyzer.RuleFunc) analyzer.RuleFunc { return applyIndexOrder },
 	} {
 		isFound := false
 		for _, batch := range engineAnalyzer.Batches {

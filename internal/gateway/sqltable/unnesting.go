@@ -1,6 +1,8 @@
 package sqltable
 
 import (
+	"slices"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -11,27 +13,76 @@ import (
 	"rangefill/internal/rowcodec"
 )
 
-// restrictUnnesting hides from the rule that turns comparisons with subqueries into joins each
-// conjunct whose join would return other rows.
-func restrictUnnesting(next analyzer.RuleFunc) analyzer.RuleFunc {
-	return func(ctx *sql.Context, engineAnalyzer *analyzer.Analyzer, root sql.Node, scope *plan.Scope,
-		selector analyzer.RuleSelector, flags *sql.QueryFlags,
-	) (sql.Node, transform.TreeIdentity, error) {
-		if !flags.SubqueryIsSet() {
-			return root, transform.SameTree, nil
+// restrictUnnesting applies hide before a rule that turns subqueries into joins. hide wraps each
+// predicate whose join would return other rows, so that the rule does not recognize it.
+func restrictUnnesting(hide transform.NodeFunc) func(analyzer.RuleFunc) analyzer.RuleFunc {
+	return func(next analyzer.RuleFunc) analyzer.RuleFunc {
+		return func(ctx *sql.Context, engineAnalyzer *analyzer.Analyzer, root sql.Node, scope *plan.Scope,
+			selector analyzer.RuleSelector, flags *sql.QueryFlags,
+		) (sql.Node, transform.TreeIdentity, error) {
+			if !flags.SubqueryIsSet() {
+				return root, transform.SameTree, nil
+			}
+			root, hiddenIdentity, err := transform.Node(ctx, root, hide)
+			if err != nil {
+				return nil, transform.SameTree, err
+			}
+			root, identity, err := next(ctx, engineAnalyzer, root, scope, selector, flags)
+			return root, identity && hiddenIdentity, err
 		}
-		root, hiddenIdentity, err := transform.Node(ctx, root, hideConjuncts)
-		if err != nil {
-			return nil, transform.SameTree, err
-		}
-		root, identity, err := next(ctx, engineAnalyzer, root, scope, selector, flags)
-		return root, identity && hiddenIdentity, err
 	}
 }
 
-// hideConjuncts handles the filters that the engine's rule will see. That rule repeats on the
-// subqueries that it has merged, so this function descends into those.
-func hideConjuncts(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+// hideExistenceTests hides each EXISTS whose subquery is more than filters and inner joins. The engine
+// would drop its aggregates and its LIMIT, and move its predicates across outer joins.
+func hideExistenceTests(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	filter, isFilter := node.(*plan.Filter)
+	if !isFilter {
+		return node, transform.SameTree, nil
+	}
+	conjuncts, identity := expression.SplitConjunction(ctx, filter.Expression), transform.SameTree
+	for index, conjunct := range conjuncts {
+		if negation, isNegation := conjunct.(*expression.Not); isNegation {
+			conjunct = negation.Child
+		}
+		if test, isTest := conjunct.(*plan.ExistsSubquery); isTest && !canUnnest(ctx, test.Query.Query) {
+			conjuncts[index], identity = expression.WrapExpression(conjuncts[index]), transform.NewTree
+		}
+	}
+	if identity {
+		return node, identity, nil
+	}
+	return plan.NewFilter(ctx, expression.JoinAnd(conjuncts...), filter.Child), identity, nil
+}
+
+func canUnnest(ctx *sql.Context, node sql.Node) bool {
+	switch node := node.(type) {
+	case plan.TableIdNode:
+		_, isSetOperation := node.(*plan.SetOp)
+		return !isSetOperation
+	case *plan.Filter:
+		// The engine's rule also unnests the subqueries of a subquery.
+		if _, isSame, _ := hideExistenceTests(ctx, node); !isSame {
+			return false
+		}
+	case *plan.Limit:
+		if evaluateCount(ctx, node.Limit) == 0 {
+			return false
+		}
+	case *plan.JoinNode:
+		if node.Op.IsLeftOuter() || node.Op.IsRightOuter() || node.Op.IsFullOuter() {
+			return false
+		}
+	case *plan.Project, *plan.Sort, *plan.Distinct:
+	default:
+		return false
+	}
+	return !slices.ContainsFunc(node.Children(), func(child sql.Node) bool { return !canUnnest(ctx, child) })
+}
+
+// hideComparisons hides each comparison with a subquery that is not a semi join. The engine's rule
+// repeats on the subqueries that it has merged, so this function descends into those.
+func hideComparisons(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	filter, isFilter := node.(*plan.Filter)
 	if !isFilter {
 		return node, transform.SameTree, nil
@@ -46,7 +97,7 @@ func hideConjuncts(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIde
 			conjuncts[index], identity = expression.WrapExpression(conjunct), transform.NewTree
 			continue
 		}
-		query, isSame, err := transform.Node(ctx, subquery.Query, hideConjuncts)
+		query, isSame, err := transform.Node(ctx, subquery.Query, hideComparisons)
 		if err == nil && !isSame {
 			conjuncts[index], err = conjunct.WithChildren(ctx, left, subquery.WithQuery(query))
 			identity = transform.NewTree

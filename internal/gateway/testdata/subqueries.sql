@@ -29,6 +29,7 @@ EXPLAIN SELECT /*+ HASH_JOIN(x,y) */ x.id FROM x LEFT JOIN y ON x.a = y.a AND y.
 SELECT /*+ HASH_JOIN(x,y) */ x.id, y.id FROM x LEFT JOIN y ON x.a = y.a AND y.s = 'e' ORDER BY 1 => 1,1 | 2,NULL | 3,NULL
 SELECT /*+ HASH_JOIN(x,y) */ x.id, y.id FROM x JOIN y ON x.id = y.id AND x.s = y.s ORDER BY 1 => 1,1 | 2,2
 SELECT /*+ HASH_JOIN(x,y) */ x.id, y.id FROM x JOIN y ON x.id = y.id AND x.m = y.u ORDER BY 1 => 2,2
+SELECT /*+ HASH_JOIN(x,y) */ x.id, y.id FROM x LEFT JOIN y ON x.id = y.id AND x.a = (SELECT COUNT(*) FROM y q WHERE q.a = x.id) ORDER BY 1 => 1,1 | 2,NULL | 3,NULL
 
 -- An outer join on a range keeps the filter of its outer table.
 CREATE INDEX by_m ON x (m DESC)
@@ -44,3 +45,21 @@ UPDATE x SET m = m + 1 WHERE s IN (SELECT s FROM y)
 SELECT m FROM x => 3.00 | 3.00 | 2.00
 UPDATE x SET s = 'e' WHERE s IN (SELECT s FROM x p WHERE id = 1)
 SELECT s FROM x => e | ß | c
+
+-- EXISTS keeps its aggregates and its LIMIT, and its predicates on outer columns.
+SELECT id FROM x WHERE EXISTS (SELECT COUNT(*) FROM y WHERE y.a = x.a) => 1 | 2 | 3
+SELECT id FROM x WHERE NOT EXISTS (SELECT MAX(a) FROM y WHERE y.id > 9) =>
+SELECT id FROM x WHERE EXISTS (SELECT 1 FROM y WHERE y.a = x.a LIMIT 0) =>
+SELECT id FROM x WHERE NOT EXISTS (SELECT 1 FROM y WHERE x.a = 1) ORDER BY 1 => 2 | 3
+SELECT id FROM x WHERE 0 = (SELECT COUNT(*) FROM y WHERE x.a = 1) ORDER BY 1 => 2 | 3
+
+-- An ENUM is compared with a text column as text, and LIKE does not ignore trailing spaces.
+CREATE TABLE z (id INT PRIMARY KEY, e ENUM('z', 'a', 'b'), s VARCHAR(8), KEY (e), KEY (s)) COLLATE utf8mb4_general_ci
+INSERT INTO z VALUES (1, 'z', '1'), (2, 'a', 'a '), (3, 'b', 'A')
+SELECT p.id, q.id FROM z p JOIN z q ON p.s = q.e ORDER BY 1 => 2,2 | 3,2
+SELECT s IN (SELECT e FROM z), e IN (SELECT s FROM z) FROM z ORDER BY id => 0,0 | 1,1 | 1,0
+SELECT MIN(e), MAX(e) FROM z => a,z
+SELECT id FROM z WHERE s LIKE 'a' => 3
+CREATE TABLE w (e ENUM('Z', 'a', 'B'))
+INSERT INTO w VALUES ('Z'), ('a'), ('B')
+SELECT MIN(e), MAX(e), SUM(e > 'b') FROM w => a,Z,1
