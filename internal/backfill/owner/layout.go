@@ -154,11 +154,24 @@ func collectSorted(sorter *sortrun.Sorter) *block.Vector {
 
 // chooseCutKeys returns the shortest keys that divide the sorted sample into at most partCount parts
 // of equal size.
-func chooseCutKeys(sorted *block.Vector, partCount uint64) (cutKeys [][]byte) {
-	sampleCount := uint64(sorted.Len())
-	partCount = min(partCount, sampleCount)
-	for part := uint64(1); part < partCount; part++ {
-		position := int(part * sampleCount / partCount)
+func chooseCutKeys(sorted *block.Vector, partCount uint64) [][]byte {
+	return chooseWeightedCutKeys(sorted, slices.Repeat([]uint64{1}, int(min(partCount, uint64(sorted.Len())))))
+}
+
+// chooseWeightedCutKeys is chooseCutKeys for parts whose sizes are proportional to the positive weights.
+func chooseWeightedCutKeys(sorted *block.Vector, weights []uint64) (cutKeys [][]byte) {
+	var totalWeight, precedingWeight uint64
+	for _, weight := range weights {
+		totalWeight += weight
+	}
+	position := 0
+	for _, weight := range weights {
+		precedingWeight += weight
+		next := int(precedingWeight * uint64(sorted.Len()) / totalWeight)
+		if next == position || next == sorted.Len() {
+			continue
+		}
+		position = next
 		previous, key := sorted.At(position-1), sorted.At(position)
 		length := 0
 		for length < len(previous) && previous[length] == key[length] {
@@ -167,6 +180,27 @@ func chooseCutKeys(sorted *block.Vector, partCount uint64) (cutKeys [][]byte) {
 		cutKeys = append(cutKeys, bytes.Clone(key[:length+1]))
 	}
 	return cutKeys
+}
+
+// makeScanWeights returns the relative sizes of scan subtasks that replace scanCount equal ones and are
+// no larger. The first ones grow from a quarter, so that the slots start to write at different times.
+// The last ones shrink to a quarter, so that the slots finish together: no ingest can start before.
+func makeScanWeights(scanCount, slotCount uint64) []uint64 {
+	const minWeight, fullWeight = 256, 1024
+	growingCount, shrinkingCount := slotCount, slotCount*3/2
+	if scanCount < minSubtasksPerSlot*slotCount || scanCount+slotCount > maxSubtaskCount {
+		growingCount, shrinkingCount = 0, 0
+	}
+	makeRamp := func(count uint64) (ramp []uint64) {
+		for index := range count {
+			ramp = append(ramp, minWeight+(fullWeight-minWeight)*(index+1)/count)
+		}
+		return ramp
+	}
+	shrinking := makeRamp(shrinkingCount)
+	slices.Reverse(shrinking)
+	replacedCount := (growingCount + shrinkingCount) * (minWeight + fullWeight) / 2 / fullWeight
+	return slices.Concat(makeRamp(growingCount), slices.Repeat([]uint64{fullWeight}, int(scanCount-replacedCount)), shrinking)
 }
 
 func divideRoundingUp(dividend, divisor uint64) uint64 { return (dividend + divisor - 1) / divisor }
@@ -269,7 +303,7 @@ func computeLayout(ctx context.Context, client *kvclient.Client, table *pb.Table
 			return nil, err
 		}
 	}
-	result.scanKeys = chooseCutKeys(sample.rowKeys, scanCount)
+	result.scanKeys = chooseWeightedCutKeys(sample.rowKeys, makeScanWeights(scanCount, result.slotCount))
 	for _, sorted := range sample.entries {
 		suffixes := chooseCutKeys(sorted, partitionCount)
 		for position, key := range suffixes {

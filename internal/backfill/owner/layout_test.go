@@ -3,6 +3,7 @@ package owner
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -174,5 +175,30 @@ func TestCheckTilingRejectsGapsAndOverlaps(t *testing.T) {
 			{Record: &pb.Subtask{Span: &pb.Span{StartKey: span.StartKey}, NextKey: testCase.firstEnd}},
 		}, pb.SubtaskKind_SUBTASK_KIND_SCAN, []*pb.Index{{KeyspaceId: 7}})
 		require.Equal(t, testCase.isValid, err == nil, name)
+	}
+}
+
+func TestScanSubtasksAreTaperedAndNoLargerThanEqualOnes(t *testing.T) {
+	const sampleCount = 1 << 19
+	var sample block.Vector
+	for position := range uint32(sampleCount) {
+		sample.Append(binary.BigEndian.AppendUint32(nil, position))
+	}
+	for _, testCase := range []struct {
+		scanCount, slotCount uint64
+		isTapered            bool
+	}{{1, 48, false}, {40, 48, false}, {12, 4, true}, {144, 48, true}, {2016, 48, true}, {maxSubtaskCount, 1024, false}} {
+		var sizes []int
+		start := 0
+		for _, key := range chooseWeightedCutKeys(&sample, makeScanWeights(testCase.scanCount, testCase.slotCount)) {
+			end, _ := sample.Search(key)
+			sizes, start = append(sizes, end-start), end
+		}
+		sizes = append(sizes, sampleCount-start)
+		equalSize := sampleCount / int(testCase.scanCount)
+		require.LessOrEqual(t, len(sizes), maxSubtaskCount, testCase)
+		require.LessOrEqual(t, slices.Max(sizes), equalSize+1, testCase)
+		require.Positive(t, slices.Min(sizes), testCase)
+		require.Equal(t, testCase.isTapered, max(sizes[0], sizes[len(sizes)-1]) < equalSize/2, testCase)
 	}
 }
