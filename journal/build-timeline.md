@@ -72,5 +72,14 @@ reads if those cost as much (projected). More needs fewer bytes or a second disk
   build and make partitions less even, so it was not tried.
 - Copies are 9% of the CPU time, in a dozen callers of at most 1.1% each. TLS is 6%, page faults 3.5% and meta 4%.
 
-With `--rows 2000000 --ranges 50 --rewrites 3`, reading delta costs the stores 0.85 us per row. Pebble's
-compactions of the rewrites are still running, and take twice as much.
+## A table written through SQL
+
+`--rows 2000000 --ranges 50 --rewrites 3` took 3 to 5 times as long as without rewrites. Delta was the
+suspect, but reading it costs only 0.85 us per row. The stores were still pacing. While background work
+runs, here garbage collection, they take 4 s of silence for a stall, and then need 0.7 s to reach the full
+budget. The benchmark waited 2 s after the rewrites, and now waits 5 s. The product is unchanged: a build
+that starts within 5 s of the last request is paced until then. Shared, alternating, seconds:
+
+| No rewrites | Rewrites, after 2 s | Rewrites, after 5 s |
+|---|---|---|
+| 0.43, 0.42 | 1.37, 2.09 | 0.44, 0.56 |

@@ -55,6 +55,8 @@ const (
 	warmupDuration = 8 * time.Second
 	// settleDuration separates the build and the churn from the baseline.
 	settleDuration = 2 * time.Second
+	// pacingRecoveryDuration is how long a store with background work paces after the last request.
+	pacingRecoveryDuration = 5 * time.Second
 	// A Chaos build of fewer rows is slowed to one second per phase, so that the faults can hit it.
 	minUnlimitedChaosRowCount = 10_000_000
 )
@@ -278,7 +280,7 @@ func (run *run) rewriteRows(ctx context.Context) error {
 		return nil
 	}
 	// Otherwise the stores would pace the start of the build for traffic that has just ended.
-	return concurrency.Sleep(ctx, concurrency.System, settleDuration)
+	return concurrency.Sleep(ctx, concurrency.System, pacingRecoveryDuration)
 }
 
 func (run *run) sendTraffic(ctx context.Context, onStart func()) error {
