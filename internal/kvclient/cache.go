@@ -204,6 +204,9 @@ func (client *Client) locateRange(ctx context.Context, target routingKey, lookup
 			return result, nil
 		}
 		if lookupCount > 0 {
+			// The routes beyond the hole are known. Fetching them at every retry would starve a new
+			// directory of the time to fill it.
+			lookupLimit = 1
 			cause := pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the range directory has no range for key %x", target.key)
 			if err := client.waitForBackoff(ctx, &backoff, cause); err != nil {
 				return route{}, makeInterruptedError(ctx, cause)

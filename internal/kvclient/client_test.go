@@ -273,3 +273,27 @@ func TestDroppedKeyspaceIsReported(t *testing.T) {
 	_, err := New(concurrency.System, newFakeCluster(1, 1)).GetLastKey(t.Context(), keys.MakeKeyspaceSpan(fakeKeyspaceID+1), 1)
 	require.Equal(t, pb.ErrorCode_ERROR_CODE_KEYSPACE_DROPPED, pb.GetErrorCode(err))
 }
+
+// refillingDirectory lacks the first range for its first lookups, as after a failover of meta.
+type refillingDirectory struct {
+	*fakeCluster
+	missCount, returnedRouteCount int
+}
+
+func (directory *refillingDirectory) LookupRanges(ctx context.Context, request *pb.LookupRangesRequest) (*pb.LookupRangesResponse, error) {
+	response, err := directory.fakeCluster.LookupRanges(ctx, request)
+	if directory.returnedRouteCount += len(response.Ranges); directory.missCount > 0 {
+		directory.missCount--
+		response.Ranges = response.Ranges[1:]
+	}
+	return response, err
+}
+
+func TestWaitingForADirectoryHoleFetchesTheOtherRoutesOnce(t *testing.T) {
+	const rangeCount, missCount = 50, 3
+	directory := &refillingDirectory{fakeCluster: newFakeCluster(1, rangeCount), missCount: missCount}
+	pieces, err := New(concurrency.System, directory).CutSpan(t.Context(), keys.MakeKeyspaceSpan(fakeKeyspaceID))
+	require.NoError(t, err)
+	require.Len(t, pieces, rangeCount)
+	require.Equal(t, rangeCount+missCount, directory.returnedRouteCount)
+}

@@ -25,8 +25,9 @@ import (
 // MaxPageLength limits the ranges that one Lookup returns.
 const MaxPageLength = 4096
 
-// updateBatchLength bounds the time for which an update blocks lookups.
-const updateBatchLength = 64
+// updateBatchLength bounds the time for which an update blocks lookups. Each batch also waits for
+// all running lookups, so a smaller one slows the refill of a busy directory.
+const updateBatchLength = 1024
 
 // Entry is one range.
 type Entry struct {
