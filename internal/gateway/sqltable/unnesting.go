@@ -42,10 +42,12 @@ func hideExistenceTests(ctx *sql.Context, node sql.Node) (sql.Node, transform.Tr
 	}
 	conjuncts, identity := expression.SplitConjunction(ctx, filter.Expression), transform.SameTree
 	for index, conjunct := range conjuncts {
-		if negation, isNegation := conjunct.(*expression.Not); isNegation {
+		negation, isNegation := conjunct.(*expression.Not)
+		if isNegation {
 			conjunct = negation.Child
 		}
-		if test, isTest := conjunct.(*plan.ExistsSubquery); isTest && !canUnnest(ctx, test.Query.Query) {
+		test, isTest := conjunct.(*plan.ExistsSubquery)
+		if isTest && (!canUnnest(ctx, test.Query.Query) || isNegation && equatesOuterColumns(ctx, test.Query)) {
 			conjuncts[index], identity = expression.WrapExpression(conjuncts[index]), transform.NewTree
 		}
 	}
@@ -53,6 +55,25 @@ func hideExistenceTests(ctx *sql.Context, node sql.Node) (sql.Node, transform.Tr
 		return node, identity, nil
 	}
 	return plan.NewFilter(ctx, expression.JoinAnd(conjuncts...), filter.Child), identity, nil
+}
+
+// equatesOuterColumns reports whether the equalities of subquery imply one of two outer columns. The
+// engine would add that equality to the joins of the outer query even for NOT EXISTS.
+func equatesOuterColumns(ctx *sql.Context, subquery *plan.Subquery) bool {
+	var dependencies sql.FuncDepSet
+	transform.InspectExpressions(ctx, subquery.Query, func(_ *sql.Context, current sql.Expression) bool {
+		if equality, isEquality := current.(*expression.Equals); isEquality {
+			left, isLeftColumn := equality.Left().(*expression.GetField)
+			right, isRightColumn := equality.Right().(*expression.GetField)
+			if isLeftColumn && isRightColumn {
+				dependencies.AddEquiv(left.Id(), right.Id())
+			}
+		}
+		return true
+	})
+	return slices.ContainsFunc(dependencies.Equiv().Sets(), func(columns sql.ColSet) bool {
+		return columns.Intersection(subquery.Correlated()).Len() > 1
+	})
 }
 
 func canUnnest(ctx *sql.Context, node sql.Node) bool {

@@ -52,6 +52,7 @@ SELECT id FROM x WHERE NOT EXISTS (SELECT MAX(a) FROM y WHERE y.id > 9) =>
 SELECT id FROM x WHERE EXISTS (SELECT 1 FROM y WHERE y.a = x.a LIMIT 0) =>
 SELECT id FROM x WHERE NOT EXISTS (SELECT 1 FROM y WHERE x.a = 1) ORDER BY 1 => 2 | 3
 SELECT id FROM x WHERE 0 = (SELECT COUNT(*) FROM y WHERE x.a = 1) ORDER BY 1 => 2 | 3
+SELECT COUNT(*) FROM x JOIN y ON x.id < y.id WHERE NOT EXISTS (SELECT 1 FROM y q WHERE q.id = x.id AND q.id = y.id) => 3
 
 -- An ENUM is compared with a text column as text, and LIKE does not ignore trailing spaces.
 CREATE TABLE z (id INT PRIMARY KEY, e ENUM('z', 'a', 'b'), s VARCHAR(8), KEY (e), KEY (s)) COLLATE utf8mb4_general_ci
