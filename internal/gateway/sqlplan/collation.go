@@ -184,3 +184,6 @@ func (text enumText) CollationCoercibility(ctx *sql.Context) (sql.CollationID, b
 func (enumText) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
 	return enumText{expression.NewEnumToString(children[0])}, nil
 }
+
+// String differs from the column's name, by which the engine would find an index for the comparison.
+func (text enumText) String() string { return "text(" + text.Enum.String() + ")" }

@@ -23,9 +23,10 @@ func InstallRules(engineAnalyzer *analyzer.Analyzer) {
 		// This rule turns (SELECT * FROM t) into an alias with other column ids, which no predicate restricts.
 		"replaceSubqueries": disableRule,
 		// This rule lists all databases twice for each table, to find stored routines, of which there are none.
-		"assignRoutines":         disableRule,
-		"unnestInSubqueries":     restrictUnnesting(hideComparisons),
-		"unnestExistsSubqueries": restrictUnnesting(hideExistenceTests),
+		"assignRoutines":             disableRule,
+		"unnestInSubqueries":         hideConjuncts(isUnsoundComparisonJoin),
+		"unnestExistsSubqueries":     hideConjuncts(isUnsoundExistenceJoin),
+		"applyIndexesFromOuterScope": hideConjuncts(isUnsoundOuterLookup),
 		// This rule moves a predicate on outer columns out of a subquery, which is wrong if it is NULL or the subquery aggregates.
 		"hoistOutOfScopeFilters": disableRule,
 		"optimizeJoins":          withColumnIDs,

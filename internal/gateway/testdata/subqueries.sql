@@ -59,8 +59,18 @@ CREATE TABLE z (id INT PRIMARY KEY, e ENUM('z', 'a', 'b'), s VARCHAR(8), KEY (e)
 INSERT INTO z VALUES (1, 'z', '1'), (2, 'a', 'a '), (3, 'b', 'A')
 SELECT p.id, q.id FROM z p JOIN z q ON p.s = q.e ORDER BY 1 => 2,2 | 3,2
 SELECT s IN (SELECT e FROM z), e IN (SELECT s FROM z) FROM z ORDER BY id => 0,0 | 1,1 | 1,0
+SELECT (SELECT COUNT(*) FROM z q WHERE p.s = q.e) FROM z p ORDER BY id => 0 | 1 | 1
 SELECT MIN(e), MAX(e) FROM z => a,z
 SELECT id FROM z WHERE s LIKE 'a' => 3
 CREATE TABLE w (e ENUM('Z', 'a', 'B'))
 INSERT INTO w VALUES ('Z'), ('a'), ('B')
 SELECT MIN(e), MAX(e), SUM(e > 'b') FROM w => a,Z,1
+
+-- An index does not change the result of a correlated subquery.
+CREATE TABLE v (id INT PRIMARY KEY, a INT, s VARCHAR(8), KEY (a), KEY (s))
+INSERT INTO v VALUES (1, 2, 'a'), (2, 1, '1'), (3, 1, '01')
+SELECT (SELECT COUNT(*) FROM v WHERE v.s = x.id) FROM x => 2 | 0 | 0
+SELECT (SELECT COUNT(*) FROM (SELECT * FROM v ORDER BY id LIMIT 2) d WHERE d.a = x.id) FROM x => 1 | 1 | 0
+SELECT id FROM x WHERE EXISTS (SELECT 1 FROM v WHERE v.s = x.id) => 1
+SELECT id FROM x WHERE EXISTS (SELECT 1 FROM v WHERE v.a = x.id OR v.id = x.id) ORDER BY 1 => 1 | 2 | 3
+SELECT id FROM x WHERE a = (SELECT a FROM v) => error 1242
