@@ -116,7 +116,8 @@ successive commits while the foreground was also getting faster, so only large d
 | Each store's target moves by up to 20% towards the median budget (e603080) | 12.4, 14.2, 7.3 | 1.9, 1.8, 1.5 | The probe coincided with the first writes to the index's ranges, and raised the baseline by up to 28%, where maintenance costs about 10%. |
 
 The probe was then removed (f62020d). If the foreground really is slower, the budget reaches its floor and
-the baseline is relearned there. [docs/performance.md](../docs/performance.md) has the current figures.
+the baseline is relearned there. With a target of 1.4, four builds took 8.4, 10.7, 10.8 and, on a busy host,
+16.7 s, at write ratios of 1.31, 1.56, 1.49 and 3.2, so the target is now 1.35, with a gain of 0.17 that recovers as fast. [docs/performance.md](../docs/performance.md) has the current figures.
 
 The same commit starts the benchmark's churn with its traffic, 8 s before the statement. Churn that
 began together with the build was counted against the build, which then took 22 s.
@@ -130,7 +131,7 @@ untouched memory blocked all clients. It now keeps chunks.
 
 ## Limits
 
-- Stores see their own requests, not statements. The target of 1.4 is calibrated on this workload.
+- Stores see their own requests, not statements. The target of 1.35 is calibrated on this workload.
 - The baseline is learned before the index exists, while the guard compares with the time after. A
   slowdown that persists at the smallest budget is accepted as the new baseline after 0.6 s.
 - When the virtual machine's own host is busy, the build's CPU demand takes time from the foreground's

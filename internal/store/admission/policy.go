@@ -16,7 +16,7 @@ const (
 	// The policy keeps the tail latency, the mean of the slowest tailShare of the requests, at
 	// targetRatio times its baseline. A p99 would be too noisy for the requests of one window.
 	tailShare   = 0.05
-	targetRatio = 1.4
+	targetRatio = 1.35
 	// The slowest store sets the pace of a build. So that a low baseline does not make it this one, the
 	// target is multiplied by (medianBudget/budget)^couplingGain, within maxCouplingFactor.
 	couplingGain      = 0.7
@@ -28,7 +28,7 @@ const (
 
 	// A measurement multiplies the budget by (target/ratio)^gain for each window since the previous one,
 	// up to maxWeight. Workers follow the budget with a delay, so a higher gain oscillates.
-	gain      = 0.15
+	gain      = 0.17
 	maxWeight = 5
 
 	// The budget grows to at most maxHeadroom times the usage. Otherwise light work, such as garbage
@@ -49,7 +49,7 @@ const (
 	// After rebaseWindowCount windows near minBudget, latency is attributed to the foreground load
 	// itself, for example to maintaining the new index. The baseline then follows it within rebaseCount
 	// measurements.
-	rebaseWindowCount, rebaseCount = 6, 3
+	rebaseWindowCount, rebaseCount = 6, 2
 
 	recentRetention = 0.9
 )
