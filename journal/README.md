@@ -35,6 +35,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [hot-ranges](hot-ranges.md): splits by load, and the behaviour of an overloaded range.
 - [sql-engine-integration](sql-engine-integration.md): how much of go-mysql-server to use.
 - [statement-speed](statement-speed.md): templates, batched joins, and the plans that read a whole table.
+- [subquery-plans](subquery-plans.md): the plans of subqueries and joins that changed results.
 - [key-encoding](key-encoding.md): the encoding of index entries.
 - [collations](collations.md): the default collation and the defects that it exposed.
 - [gateway-limits](gateway-limits.md): bounds on what one client can hold in a gateway.

@@ -17,7 +17,7 @@ import (
 )
 
 // NormalizeEqualities normalizes the operands of equalities of text columns, and replaces the keys of hash
-// joins and IN (SELECT ...). It runs on the finished plan, because a join finds its index only by bare columns.
+// joins, IN (SELECT ...) and uncorrelated EXISTS. It runs on the finished plan, because a join finds its index only by bare columns.
 func NormalizeEqualities(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	switch node := root.(type) {
 	case *plan.InsertInto:
@@ -43,6 +43,10 @@ func normalizeEquality(ctx *sql.Context, current sql.Expression) (sql.Expression
 	case *plan.Subquery:
 		if query, isSame, err := NormalizeEqualities(ctx, current.Query); err != nil || !isSame {
 			return current.WithQuery(query), transform.NewTree, err
+		}
+	case *plan.ExistsSubquery:
+		if current.Query.CanCacheResults() {
+			return &cachedExistence{Expression: current}, transform.NewTree, nil
 		}
 	case *plan.InSubquery:
 		if subquery, isSubquery := current.RightChild.(*plan.Subquery); isSubquery {

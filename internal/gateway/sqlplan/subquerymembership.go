@@ -171,3 +171,28 @@ func (membership *subqueryMembership) WithChildren(_ *sql.Context, children ...s
 	}
 	return &subqueryMembership{left: children[0], subquery: subquery}, nil
 }
+
+// cachedExistence evaluates the embedded uncorrelated EXISTS once, instead of for each row.
+type cachedExistence struct {
+	sql.Expression
+	result any
+}
+
+func (existence *cachedExistence) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	if existence.result == nil {
+		result, err := existence.Expression.Eval(ctx, row)
+		if err != nil {
+			return nil, err
+		}
+		existence.result = result
+	}
+	return existence.result, nil
+}
+
+func (existence *cachedExistence) Children() []sql.Expression {
+	return []sql.Expression{existence.Expression}
+}
+
+func (*cachedExistence) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &cachedExistence{Expression: children[0]}, nil
+}

@@ -94,8 +94,9 @@ func isUnsoundExistenceJoin(ctx *sql.Context, _ *plan.Filter, conjunct sql.Expre
 	if !isTest {
 		return false
 	}
-	// The engine drops aggregates and LIMIT, and moves predicates across outer joins.
-	if hasOperator(test.Query.Query, func(node sql.Node) bool {
+	// The engine drops aggregates and LIMIT, moves predicates across outer joins, and panics if a semi
+	// join follows an uncorrelated subquery.
+	if test.Query.Correlated().Empty() || hasOperator(test.Query.Query, func(node sql.Node) bool {
 		switch node := node.(type) {
 		case *plan.Limit:
 			return evaluateCount(ctx, node.Limit) == 0

@@ -74,3 +74,8 @@ SELECT (SELECT COUNT(*) FROM (SELECT * FROM v ORDER BY id LIMIT 2) d WHERE d.a =
 SELECT id FROM x WHERE EXISTS (SELECT 1 FROM v WHERE v.s = x.id) => 1
 SELECT id FROM x WHERE EXISTS (SELECT 1 FROM v WHERE v.a = x.id OR v.id = x.id) ORDER BY 1 => 1 | 2 | 3
 SELECT id FROM x WHERE a = (SELECT a FROM v) => error 1242
+
+-- An uncorrelated EXISTS is evaluated once for each statement.
+SELECT id FROM x p WHERE EXISTS (SELECT 1 FROM y q WHERE q.u = 0) AND EXISTS (SELECT 1 FROM v r WHERE r.a = p.id) ORDER BY 1 => 1 | 2
+DELETE FROM y WHERE u = 0
+SELECT id FROM x p WHERE EXISTS (SELECT 1 FROM y q WHERE q.u = 0) AND EXISTS (SELECT 1 FROM v r WHERE r.a = p.id) ORDER BY 1 =>
