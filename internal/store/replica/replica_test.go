@@ -372,7 +372,10 @@ func TestFollowerReportsSplitChild(t *testing.T) {
 }
 
 func TestLeaderRefusesWritesBeyondItsBacklog(t *testing.T) {
-	cluster, key := startWithRanges(t, 3), makeKey(1)
+	t.Parallel()
+	// Under the race detector, the burst can outlast peerTimeoutTicks of testTickInterval, and the leader is replaced.
+	cluster, key := startCluster(t, 3, func(config *Config) { config.TickInterval = DefaultTickInterval }), makeKey(1)
+	cluster.createRanges(nil, 1, 2, 3)
 	cluster.incrementCounter(key)
 	cluster.changeRange(key, cluster.makeTransfer(1))
 	expectedCount, descriptor := cluster.incrementCounter(key), cluster.findRange(key)
