@@ -61,3 +61,4 @@ it was written; [docs/](../docs/) describes the current product.
 - [dependency-and-safety-review](dependency-and-safety-review.md): defects found by reading the code.
 - [raft-pebble-grpc-review](raft-pebble-grpc-review.md): assumptions about dependencies, checked against their source.
 - [promise-audit](promise-audit.md): every promise, how it was checked, and the result.
+- [simplification](simplification.md): what a review of the design removed and left, and a check of first use.
