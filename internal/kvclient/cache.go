@@ -21,7 +21,7 @@ const (
 	lookupTimeout       = 500 * time.Millisecond
 	// refreshInterval limits the lookups that failures of one range cause.
 	refreshInterval  = 20 * time.Millisecond
-	holeBackoffLimit = 100 * time.Millisecond
+	holeBackoffLimit = 400 * time.Millisecond
 )
 
 // route is the newest known descriptor for the keys [startKey, endKey). These are only a part of

@@ -4,7 +4,8 @@
 // Invariants:
 //   - Entries do not overlap. There may be holes.
 //   - Of two overlapping reports the higher epoch wins; within one epoch, the higher term.
-//   - Entries are immutable, so readers share them without a lock.
+//   - Lookups read a published snapshot, so they never delay an update. A new directory must fill
+//     while all clients retry their lookups.
 package directory
 
 import (
@@ -12,8 +13,8 @@ import (
 	"encoding/binary"
 	"iter"
 	"maps"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/google/btree"
@@ -24,10 +25,6 @@ import (
 
 // MaxPageLength limits the ranges that one Lookup returns.
 const MaxPageLength = 4096
-
-// updateBatchLength bounds the time for which an update blocks lookups. Each batch also waits for
-// all running lookups, so a smaller one slows the refill of a busy directory.
-const updateBatchLength = 1024
 
 // Entry is one range.
 type Entry struct {
@@ -74,7 +71,10 @@ type StoreLoad struct {
 
 // Directory is safe for concurrent use.
 type Directory struct {
-	mutex       sync.RWMutex
+	published atomic.Pointer[Snapshot]
+
+	// mutex guards the fields below.
+	mutex       sync.Mutex
 	entries     *btree.BTreeG[item]
 	entriesByID map[uint64]*Entry
 	loads       map[uint64]StoreLoad
@@ -83,10 +83,19 @@ type Directory struct {
 
 // New returns an empty directory.
 func New() *Directory {
-	return &Directory{
+	directory := &Directory{
 		entries:     btree.NewG(16, isItemLess),
 		entriesByID: map[uint64]*Entry{},
 		loads:       map[uint64]StoreLoad{},
+	}
+	directory.publishSnapshot()
+	return directory
+}
+
+// publishSnapshot makes all changes visible, as a copy-on-write clone. The caller holds the mutex.
+func (directory *Directory) publishSnapshot() {
+	if previous := directory.published.Load(); previous == nil || previous.Version != directory.version {
+		directory.published.Store(&Snapshot{entries: directory.entries.Clone(), Version: directory.version})
 	}
 }
 
@@ -98,13 +107,15 @@ func IsValid(report *pb.RangeReport) bool {
 
 // Update adds the reports that are not outdated, and keeps them. They must satisfy IsValid.
 func (directory *Directory) Update(reports []*pb.RangeReport, now time.Time) {
-	for batch := range slices.Chunk(reports, updateBatchLength) {
-		directory.mutex.Lock()
-		for _, report := range batch {
-			directory.applyReport(report, now)
-		}
-		directory.mutex.Unlock()
+	if len(reports) == 0 {
+		return
 	}
+	directory.mutex.Lock()
+	defer directory.mutex.Unlock()
+	for _, report := range reports {
+		directory.applyReport(report, now)
+	}
+	directory.publishSnapshot()
 }
 
 // isNewer reports whether report adds to previous, which is of the same range and epoch.
@@ -171,6 +182,7 @@ func (directory *Directory) RemoveKeyspace(keyspaceID uint32) {
 			directory.removeEntry(entry)
 		}
 		removedCount = len(page)
+		directory.publishSnapshot()
 		directory.mutex.Unlock()
 	}
 }
@@ -219,9 +231,7 @@ func (directory *Directory) Lookup(span *pb.Span, limit int, isReverse bool) []*
 	if isReverse {
 		iterate = iterateBackward
 	}
-	directory.mutex.RLock()
-	page := collectPage(iterate(directory.entries, span), limit)
-	directory.mutex.RUnlock()
+	page := collectPage(iterate(directory.TakeSnapshot().entries, span), limit)
 	reports := make([]*pb.RangeReport, len(page))
 	for index, entry := range page {
 		reports[index] = entry.Report
@@ -231,15 +241,13 @@ func (directory *Directory) Lookup(span *pb.Span, limit int, isReverse bool) []*
 
 // GetRangeCount returns the number of entries.
 func (directory *Directory) GetRangeCount() int {
-	directory.mutex.RLock()
-	defer directory.mutex.RUnlock()
-	return directory.entries.Len()
+	return directory.TakeSnapshot().entries.Len()
 }
 
 // GetLoads returns the load of each store.
 func (directory *Directory) GetLoads() map[uint64]StoreLoad {
-	directory.mutex.RLock()
-	defer directory.mutex.RUnlock()
+	directory.mutex.Lock()
+	defer directory.mutex.Unlock()
 	return maps.Clone(directory.loads)
 }
 
@@ -250,11 +258,9 @@ type Snapshot struct {
 	Version uint64
 }
 
-// TakeSnapshot returns a copy-on-write snapshot in constant time.
+// TakeSnapshot returns the result of all finished updates, without waiting.
 func (directory *Directory) TakeSnapshot() Snapshot {
-	directory.mutex.Lock()
-	defer directory.mutex.Unlock()
-	return Snapshot{entries: directory.entries.Clone(), Version: directory.version}
+	return *directory.published.Load()
 }
 
 // IterateEntries yields all entries in key order.
