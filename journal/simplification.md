@@ -31,7 +31,7 @@ It read most of the new files outside the build's data path, and searched the wh
 | Candidate | Why it stays |
 |---|---|
 | `concurrency.Group`, `Condition`, `Backoff` and the worker's semaphore resemble `x/sync`. | The simulation needs every wait to go through the injected runtime. |
-| Raw socket calls, the decoder of `KVResponse`, and own sort, `GROUP BY` and process list | They replace a library for a measured gain or a defect: [transport](transport.md), [statement-speed](statement-speed.md). |
+| Raw socket calls, the decoder of `KVResponse`, and own sort, `GROUP BY` and process list | They replace a library for a measured gain or a defect: [go-runtime](go-runtime.md), [statement-speed](statement-speed.md). |
 | `rangeadmin` has a retry loop beside `kvclient`'s. | Some of its operations must fail on a new epoch, where a data request follows it. |
 | `test/history` repeats small functions of the product. | The checker is meant to be independent. |
 | `store/replica` is one package of 30 files, and `sqltable` also holds analyzer rules. | Both share unexported state throughout. A split would export it. |

@@ -12,7 +12,7 @@ import (
 
 // tcpSocket reads and writes a non-blocking socket with raw system calls. An ordinary system call
 // wakes the runtime's monitor thread, which then polls every 20 µs in case the call blocks.
-// See journal/transport.md.
+// See journal/go-runtime.md.
 type tcpSocket struct {
 	net.Conn
 	raw syscall.RawConn
