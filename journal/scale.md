@@ -19,10 +19,8 @@ connection is idle is now found by the next call, within the same 3.5 or 6 s.
 
 **An "idle" cluster used 15 cores.** The first guess was elections after a restart. The counters showed
 one read index round per election: garbage collection was sweeping all ranges for locks as fast as it
-could, and then pausing for 800 s. It now spreads the same work over the interval, which left 2.1 to
-3.0 cores. The price is a safe point that lags by up to twice the sweep's time. A dropped table still
-gets an unpaced sweep. The better design asks each store which ranges have locks, and was not built:
-an acknowledged lock may be in a log but not yet applied, which needs an argument of its own.
+could. Pacing left 2.1 to 3.0 cores. The sweep now wakes no idle range; see
+[garbage-collection.md](garbage-collection.md).
 
 **Tiny ranges.** 200 million rows in 400,000 ranges built in 53.7 s, with 9.7 s of planning. Three
 changes gave 27.6 and 23.2 s (planning 7.3 and 5.9 s): the paced sweep, not opening a range that is
@@ -42,7 +40,7 @@ capacity of a range, and the integer run was not repeated with it.
 
 **3 billion UUID rows did not fit.** Three stores shared each file system and each reported all of
 its free space, so the plan was accepted. The job paused at the reserve after the scan, as designed,
-and the run was abandoned. The space check does not detect shared file systems. Until then the
+and the run was abandoned. The space check now counts a host's device once. Until then the
 cluster served 49,000 writes/s before the index was maintained and 18,000 to 25,000 afterwards,
 without the backlog limit.
 
@@ -50,8 +48,38 @@ without the backlog limit.
 to 15,000 to 20,000/s. A sampled gateway had seen no `OVERLOADED`, and 562 of its write sessions were
 waiting in the per-key retry queues, with 113,000 conflicts for 78,000 commits. Commit groups form per
 gateway, so 24 gateways abort each other. Routing a hot row's retries to one gateway, or queueing them
-in the store, would address that; neither was built. In the same run the seal waited 43 s for a replica,
+in the store, would address that; [hot-rows.md](hot-rows.md) has what was built. In the same run the seal waited 43 s for a replica,
 and the cause was not found then. [raft-scheduling.md](raft-scheduling.md) has a defect that explains it.
+
+**Planning, the combine pass and the read-ahead** are in [build-sizing.md](build-sizing.md). At 12 billion
+rows, planning fell from 39 to 7 s and the combine of 21 s disappeared. Each scan subtask also fetched 1,024
+routes however few it needed; bounding that by its span cut the directory's peak from 550,000 routes/s
+to 90,000, with the sampled plan.
+
+**A new directory never filled.** After a failover of meta at 400,000 ranges, routing took 150 s to
+recover on one host. On 300 stores under traffic, the directory had 80,000 ranges after 95 s. An earlier
+run had shown the same and blamed the overloaded host, and 130,000 ranges recovered in 4 s. Every request
+for a missing route retried its lookup each 100 ms and got the routes beyond the hole: 1.6 million
+routes/s. Go's `RWMutex` lets all waiting readers run between two writers, and 482 writers were queued.
+
+| Change | Refill |
+|---|---|
+| A retry at a hole asks for one route, and an update holds the lock for a whole page | Not measured alone |
+| Lookups read a published copy-on-write snapshot; only meta was replaced, in the collapsed cluster | 14 s |
+| Gateways replaced too, with retries 400 ms apart, but with cold caches | 28 s; 11 s without traffic |
+| All of these on one host, during a build | 12 s instead of 150 s, and no failed statement instead of 52% |
+
+The rest is not understood. Candidates are the meta machine's network tunnel and the number of waiting
+requests, which do not share a lookup. Keeping the directory on the followers too would remove the refill.
+
+**A backlog on hot rows persists.** Without one, 40 gateways served 25,000 writes/s with the index and no
+failure. After a cold start or the failover, 1 to 2% of the writes kept timing out, with 20,000 to 70,000
+conflicts/s. It was found too late to investigate.
+
+**Scaling did not improve.** The route prefetch, the plan and the scheduling passes
+([build-queue.md](build-queue.md)) were expected to account for the loss, but it went from 77% and 70% to 70% and
+66%. Fetching manifests and slices took 20 slot-seconds per second at 12 stores and 116 at 36, with three
+times the workers. Serving a slice by its partition number would save one of the two requests per store.
 
 ## Wrong guesses
 
