@@ -31,6 +31,10 @@ leader stopped 1.14 s.
 |---|---|---|
 | `TestChaos` seed 171 at 25a5a38: a stuck build | Control requests queued up while a worker was stopped, and were handled out of order, so a healed partition stayed in force. | Control requests carry a sequence number. |
 | `TestRemovedSafeguardFailsNamedTest/garbage_collection_hold` | Without the hold, the named test failed on a replica mismatch rather than the expected index mismatch, because replicas collect independently. | Either mismatch is accepted. |
+| `TestStoppedWorker/scan/with_successor` at 7624969: no successor was seen | The job's events show that the successor claimed the subtask after 27 s and finished it 1 s before the test first looked. Pacing now grants it one slot, which gets the whole row limit. | 1dff31b: the test sees the claim first, slows the successor, and still requires the claim when the stopped worker resumes. |
+| `TestChaos` seed 2302 at 912c226: churn exited | All meta nodes were killed 130 ms after churn was launched, before it had connected. Every other check of the seed passed. | 071da7b: faults start after churn's first line. |
+| A draft of `TestHotRowsUnderFaults`, in 5 of 75 seeds: an unexpected error | Its list of transient errors lacked `disk_full`, which a write gets while a full disk overlaps another store's fault. All other checks of those seeds passed. | The list and the limits in `docs/guarantees.md` name it. |
+| `historycheck` with 48 clients for 12 minutes: inconclusive | Porcupine timed out on a row with 28,375 statements, up to 23 of them concurrent, and 64 writes of unknown outcome. Modelling those writes as counters did not help. | 1dff31b: a sweep that keeps all possible states checks the same saved history in 8 s. It agreed with Porcupine on 500,000 random histories. |
 
 ## Power loss on separate machines
 
@@ -65,3 +69,7 @@ table matched all three indexes on 1,005 replicas.
 because a live one "did not answer". The quorum check made one fail-fast call per member, which fails at
 once while the connection is backing off from an earlier attempt. It now waits for the connection. The
 cause is inferred from the source: 48 repetitions passed both before and after the change.
+- **Remove the safeguard before trusting a test.** A first test of commits against follower scans passed
+  without the safeguard, because ranges of at most 4,096 rows are scanned on their leader.
+- **Random faults miss narrow windows.** Repeating a forwarded statement after a lost response survived
+  three seeds of general faults, and failed the first seed with faults aimed at that step.
