@@ -67,7 +67,12 @@ func CheckAssignments(ctx *sql.Context, root sql.Node) (sql.Node, error) {
 		switch write := node.(type) {
 		case *plan.UpdateSource:
 			markSubqueryTables(ctx, write, false)
-			return checkSetFields(ctx, write, write.Ignore)
+			exact, err := projectExactTypes(ctx, write)
+			if err != nil {
+				return nil, transform.SameTree, err
+			}
+			checked, _, err := checkSetFields(ctx, exact, write.Ignore)
+			return checked, transform.NewTree, err
 		case *plan.InsertInto:
 			checked, _, err := checkSetFields(ctx, checkInsertedValues(ctx, write), write.Ignore)
 			return checked, transform.NewTree, err

@@ -124,24 +124,27 @@ func (schema *Schema) describeColumns() error {
 	}
 	schema.Columns = sql.NewPrimaryKeySchema(columns, ordinals...)
 
-	schema.exactColumns = slices.Clone(columns)
+	schema.exactColumns = make(sql.Schema, len(columns))
 	for index, column := range columns {
-		switch table.Columns[index].Kind {
-		case pb.ColumnKind_COLUMN_KIND_TEXT:
-			collated := column.Type.(sql.TypeWithCollation)
-			exact := *column
-			var err error
-			if exact.Type, err = collated.WithNewCollation(collated.Collation().CharacterSet().BinaryCollation()); err != nil {
-				return err
-			}
-			schema.exactColumns[index] = &exact
-		case pb.ColumnKind_COLUMN_KIND_JSON:
-			exact := *column
-			exact.Type, schema.exactColumns[index] = exactJSONType{}, &exact
-		default:
+		exact := *column
+		var err error
+		if exact.Type, err = makeExactType(column.Type); err != nil {
+			return err
 		}
+		schema.exactColumns[index] = &exact
 	}
 	return nil
+}
+
+// makeExactType returns a type with the same values, under which no two of them are equal.
+func makeExactType(columnType sql.Type) (sql.Type, error) {
+	if collated, isCollated := columnType.(sql.TypeWithCollation); isCollated && types.IsTextOnly(columnType) {
+		return collated.WithNewCollation(collated.Collation().CharacterSet().BinaryCollation())
+	}
+	if types.IsJSON(columnType) {
+		return exactJSONType{}, nil
+	}
+	return columnType, nil
 }
 
 // exactJSONType compares documents by their text. The engine compares their numbers as float64 values.

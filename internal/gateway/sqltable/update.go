@@ -135,3 +135,26 @@ func markSubqueryTables(ctx *sql.Context, node sql.Node, isInSubquery bool) {
 		markSubqueryTables(ctx, child, isInSubquery)
 	}
 }
+
+// projectExactTypes does for a projection what Table.Schema does for a table. The planner adds one to
+// restore the column order of a join, and the engine would skip a change from 'a' to 'A' under its types.
+func projectExactTypes(ctx *sql.Context, source *plan.UpdateSource) (sql.Node, error) {
+	hasProjection := false
+	transform.InspectWithOpaque(ctx, source.Child, func(_ *sql.Context, node sql.Node) bool {
+		_, isProjection := node.(*plan.Project)
+		hasProjection = hasProjection || isProjection
+		return !hasProjection
+	})
+	if !hasProjection {
+		return source, nil
+	}
+	var fields []sql.Expression
+	for index, column := range source.Child.Schema(ctx) {
+		exactType, err := makeExactType(column.Type)
+		if err != nil {
+			return nil, err
+		}
+		fields = append(fields, expression.NewGetFieldWithTable(index, 0, exactType, column.DatabaseSource, column.Source, column.Name, column.Nullable))
+	}
+	return source.WithChildren(ctx, plan.NewProject(ctx, fields, source.Child))
+}

@@ -22,6 +22,19 @@ UPDATE t SET document = '9007199254740992' WHERE id = 1
 UPDATE t SET document = '9007199254740993' WHERE id = 1
 SELECT document FROM t WHERE id = 1 => 9007199254740993
 
+-- So it is if the planner reorders a join, or turns a subquery into one.
+UPDATE t SET changed_at = NULL, name = 'E'
+UPDATE t JOIN other ON t.id + 0 = other.v + 1 SET name = 'é' WHERE other.id = 1
+SELECT ROW_COUNT() => 1
+SELECT name, changed_at IS NULL FROM t ORDER BY id => é,0 | E,1
+UPDATE t SET name = 'e' WHERE EXISTS (SELECT 1 FROM other WHERE other.id = 1 AND other.v + 2 = t.id + 0)
+UPDATE other RIGHT JOIN t ON other.id = t.id + 5 SET name = 'É' WHERE t.id = 1
+SELECT name FROM t FORCE INDEX (by_name) WHERE name = 'e' ORDER BY id => É | e
+UPDATE t JOIN other ON t.id + 0 = other.v + 1 SET document = '9007199254740992' WHERE other.id = 1
+SELECT document FROM t WHERE id = 1 => 9007199254740992
+UPDATE t JOIN other ON t.id + 0 = other.v + 1 SET name = name WHERE other.id = 1
+SELECT ROW_COUNT() => 0
+
 -- A row that an update matches conflicts with concurrent writers, even if its value stays the same.
 BEGIN
 UPDATE other SET v = 0 WHERE id = 1
