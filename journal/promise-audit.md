@@ -1,61 +1,151 @@
 # Promise audit
 
 The promises below were listed from the design and the docs by a model that wrote none of the product.
-The whole check ran at 43c3b3d, found one product bug, and ran again at **86314ef**, after the fix.
-No run at either commit gave a wrong answer or lost an acknowledged write.
+The whole check ran at e535a94, found one lost write in the SQL layer, and ran again at **f3b25ae**, after
+the fix. No run with faults broke a guarantee. An [earlier audit](#the-first-audit) predates one-phase commit,
+forwarding, the Raft journal and frames.
 
 ## Runs
 
-On 8-core VMs, three clusters at a time, except where stated.
+On 8-core AMD EPYC virtual machines, three clusters at a time, except where stated.
 
-| Run | 43c3b3d | 86314ef |
+| Run | e535a94 | f3b25ae |
 |---|---|---|
-| `TestChaos`, seeds 1001 to 1200 | 200 of 200 | 200 of 200 |
-| `TestChaos`, seeds 1201 to 1400 | 199 of 200 (failure 1) | 200 of 200 |
-| `TestContinuousFaults`, from seed 1001 | 117 of 117 | 45 of 45 |
-| `TestLedgerUnderFaults`, from seed 1001 | 81 of 81 | 36 of 36 |
-| The other tests of `test/chaos`, with `-full` | 46 of 47 (failure 2) | 47 of 47 |
-| Simulation, seeds 1,000,001 to 1,100,000 | Passed | Passed |
+| `TestChaos`, from seed 3001; from seed 4001 | 216 of 216 | 216 of 216 |
+| `TestContinuousFaults`, `TestLedgerUnderFaults`, `TestHotRowsUnderFaults` | 72 of 72 each | 24 of 24 each |
+| The other tests of `test/chaos`, with `-full` | 52 of 52 | 52 of 52 |
+| Simulation, 100,000 seeds from 3,000,001; from 4,000,001 | Passed | Passed |
 | Separate machines, see below | Passed | Passed |
-| Tests of `cmd/rangefill`, `gateway` and `importer`, on one host | Passed | Passed |
+| Tests of `cmd/rangefill`, `gateway`, `importer`, `txn`, `kvclient`, `replica` and `raftlog`, on one host | Passed | Passed |
+| Random SQL against MariaDB, about 500 to 1,000 statements per seed | 39 of 40 (failure 3) | 81 of 81; in one, MariaDB is wrong |
 
-At 86314ef the 400 `TestChaos` seeds recorded 1,888,018 statements and 306,188 transactions, 20,309 of them
-with an unknown outcome, and 2,799 faults landed within a build. The ledger test recorded 59,327 acknowledged
-transfers, all visible; 13,877 failed ones, none visible; and 282 with an unknown outcome, 161 of them visible.
+At f3b25ae the `TestChaos` seeds recorded 1,258,978 statements and 220,940 transactions, 11,695 of them with an
+unknown outcome, and 1,512 faults landed within a build. The ledger test recorded 128,193 acknowledged transfers,
+all visible, and 17,294 failed ones, none visible. The hot-row seeds recorded 445,941 acknowledged appends through
+182 builds; their gateways counted 367,730 one-phase commits, 30,027 fallbacks and 193,197 forwarded statements.
+Speculative reads, lazy commits and journal replays have no counter. The removals below show that the first and the
+last are exercised.
 
 ## Promises
 
-The results are for 86314ef.
+The results are for f3b25ae.
 
 | Promise | Check | Result |
 |---|---|---|
-| G1: one entry per row at every snapshot | Entry-by-entry comparison on every voter after each seed; hinted queries within one snapshot; whole-index reads in the ledger test | Holds |
-| G1 for collated, case-insensitive unique and invisible indexes | Three new index kinds in `TestChaos`; the ledger test, with its own model of the collation | Holds |
+| G1: one entry per row at every snapshot, also for collated, unique and invisible indexes | Entry-by-entry comparison on every voter after each seed; reads through the index within one snapshot | Holds |
+| G1 when a one-phase commit arrives after a scan, on a leader or a follower | `TestOnePhaseCommitAfterBuildMaintainsIndex`, `TestOnePhaseCommitsAfterFollowerScansMaintainIndex`, simulation | Holds |
 | G2: "done" is durable | Power loss when `CREATE INDEX` returns, then a destroyed store: injected, and on separate machines | Holds. The ranges of a destroyed store answer only once it is declared lost. |
 | G3: no write under an ended lease or a stale epoch is visible | `TestZombieIngest*`, `TestStoppedWorker`, the three rejection tests, simulation | Holds |
 | G4: at most one checkpoint per subtask is redone | Row counts at the stores in the redo tests; checkpoints before and after real power loss | Holds, as a sum over the interrupted subtasks |
 | G5: failure only by full rollback; no half-built index in use | Pause, cancel or crash before every owner write; probes of plans, hints and `SHOW INDEX` | Holds |
-| G6: no acknowledged write is lost; an old or empty disk catches up | Final read of every history; `TestOldOrEmptyDiskDoesNotFormQuorum` | Holds |
-| Faults cost only time: once they heal, the build ends and every range accepts writes | End of every `TestChaos` seed | **Violated at 43c3b3d** (failure 1); holds after the fix |
+| G6: no acknowledged write is lost; an old or empty disk catches up | Final read of every history; `TestOldOrEmptyDiskDoesNotFormQuorum` | Holds under faults. **Violated at e535a94** by one kind of `UPDATE` (failure 3). |
+| An entry in the Raft journal survives power loss | Injected and real power loss under load | Holds. A torn frame is tested only by a unit test. |
+| A read sees exactly the commits at or below its timestamp, one-phase commits included | Hot rows: repeated point, span and index reads in one snapshot | Holds |
+| A write without a snapshot, or in a commit group, takes effect at one instant | Hot rows: appends, unmatched conditions and duplicate-key errors fit one serial order | Holds |
+| A forwarded statement runs at most once; a lost response closes the connection | Hot rows; `TestHomeGatewayFailsMidStatement` | Holds |
+| A lost lazy commit changes no outcome | Hot rows, with gateways that drop them | Holds |
+| The lock sweep skips only ranges without locks | Seeds with 1 s of retention; the garbage-collection test of `txn` | Holds. Only the latter detects a wrong skip. |
+| Faults cost only time: once they heal, the build ends and every range accepts writes | End of every `TestChaos` seed | Holds |
 | Safety does not depend on clocks or pauses | Clock jumps and SIGSTOP in the seeds; `TestClockJumpsDoNotAffectContents` | Holds for wall clocks. Monotonic clocks were not skewed. |
-| Statements on one row are linearizable; transactions have snapshot isolation | Porcupine and the event graph, on every history | Holds |
-| Transactions over two tables are atomic; savepoints undo; `AUTO_INCREMENT` repeats no value | Ledger test: in every snapshot the balances equal the sum of the transfers | Holds |
-| An SQL error means that nothing was committed | Histories and the ledger test | Holds |
+| Statements on one row are linearizable; transactions have snapshot isolation | Every recorded history | Holds |
+| Transactions over two tables are atomic; savepoints undo; `AUTO_INCREMENT` repeats no value | Ledger test | Holds |
+| An SQL error means that nothing was committed | Histories, the ledger and hot rows | Holds |
 | An unknown outcome closes the connection, and the statement is not repeated | `TestUnknownCommitOutcomeClosesConnection` | Holds, after about 60 s |
 | UNIQUE: a duplicate rolls the build back with 1062, none enters later, NULLs never collide | Ledger test; `TestUniqueIndexUnderAllShortHistories` | Holds |
 | An invisible index is maintained, and naming it is error 1176 | End of its `TestChaos` seeds; ledger test | Holds |
-| A job and its row limit survive the client, the gateway and power loss | Separate machines; `TestBuildResumesAfterEveryProcessIsKilled` | Holds |
-| An open transaction cannot block or corrupt a build | `TestOpenTransactionAcrossBuildMaintainsIndexOrFails`, `TestStalledGatewayMaintainsIndexOrFails` | Holds |
+| A job and its row limit survive the client, the gateway and power loss | Separate machines | Holds |
+| An open transaction cannot block or corrupt a build | Its two named tests | Holds |
 | Lost or corrupt runs and segments are replaced; a full disk pauses the build | Their named tests | Holds |
 | A finished job leaves nothing behind | End of every seed | Holds |
-| Writes resume within 5 s of a node's death | `TestWritesResumeAfterNodeDeath` | Holds: 3.41 s at worst, for a stopped store |
-| An import is atomic, survives store and meta failures, and its partial data goes within 30 s | `TestImportIsAtomicUnderFaults` | Holds: dropped after 29.8 s, so without margin |
+| Writes resume within 5 s of a node's death | `TestWritesResumeAfterNodeDeath` | Holds: 3.58 s at worst, for a stopped store |
+| An import is atomic, and its partial data goes within 30 s | `TestImportIsAtomicUnderFaults` | Holds: dropped after 29.4 s, so without margin |
 | Loss of a zone, rolling restart, node replacement, required credentials | Tests of `cmd/rangefill` | Holds |
-| `FOR UPDATE`, `LOCK TABLES`, idle timeout, accounts, rejected clauses | Tests of `gateway` | Pass without faults; not checked under faults |
-| Every safeguard matters | `TestRemovedSafeguardFailsNamedTest` | Holds, after failure 2 |
+| Cached plans, indexes and the gateway's own operators do not change an answer | Random SQL against MariaDB, each shape with four sets of literals | **Violated before 06399f8** (failures 1 and 2). No difference remains in the sample. |
+| A forwarded statement keeps its session; `FOR UPDATE`, `LOCK TABLES`, accounts | Tests of `gateway` | Pass without faults; not checked under faults |
+| An overloaded range queues commits at the gateway; a busy range splits | Unit tests of `kvclient`, `replica` and `scheduler` | Pass. No fault test aims at either; churn covers the split itself. |
+| Every safeguard matters | `TestRemovedSafeguardFailsNamedTest`, and the table below | Holds |
 | Latency guard, throughput and sizing rules | Benchmarks | Not part of this audit |
 
 ## Failures
+
+All three came from random statements without faults. The existing comparison with MariaDB had no
+`NOT IN` subquery and no multi-table write. Each round of new seeds found rarer bugs, so more probably remain.
+
+1. **`NOT IN (SELECT ...)` ignored NULLs** if the inner column had an index, so `CREATE INDEX` changed
+   answers. Fixed in 06399f8.
+2. **A hash join with a constant in its key missed rows** that are equal under the collation. Fixed in 06399f8.
+3. **An `UPDATE` with a join reported success and dropped a change** from `'E'` to `'é'`, or between two
+   large JSON integers. The engine skips a row whose old and new values are equal under the plan's types.
+   Tables report exact types for this purpose, but the projection that restores the column order of a
+   reordered join did not. Fixed in f3b25ae; the new lines of `testdata/updates.sql` fail before it.
+
+MariaDB itself sometimes matches rows for `NOT IN` over a subquery that contains NULL. Each such difference was checked by hand.
+Four faults of the tests are in [bugs-found-by-fault-tests.md](bugs-found-by-fault-tests.md).
+
+## Would the checks notice?
+
+Each safeguard was removed by a temporary patch, between 7d12c04 and 071da7b.
+
+| Removed | `TestHotRowsUnderFaults` | Other test that fails |
+|---|---|---|
+| The refusal of a commit below a read | Fails, 1 of 1 seeds | `TestOnePhaseCommitAfterBuildMaintainsIndex` |
+| A read's wait for an appended commit | Fails, 1 of 1 | |
+| The check of a speculative read at apply | Fails, 1 of 1 | |
+| The second read that confirms a speculative one | Fails, 1 of 1 | |
+| The journal's sync; its replay | Fails, 1 of 1 each | |
+| Sending a forwarded statement only once | Passed 3 seeds; fails 1 of 1 since faults aim at that step | `TestHomeGatewayFailsMidStatement` |
+| Tracking of scans | Passes 2 seeds | `TestOnePhaseCommitAfterBuildMaintainsIndex`, 4 of 4 runs |
+| Tracking of followers' reads only | Not run | The same, 2 of 4; the new `TestOnePhaseCommitsAfterFollowerScansMaintainIndex`, 4 of 4 |
+| The rollback of the primary key before reporting an error | Passes 3 seeds | `TestOnePhaseCommit` |
+| The conflict of a member whose group failed | Passes 3 seeds | `TestTransactionsOnACluster` |
+| The lock probe's scan | Passes 2 seeds | `TestTransactionsOnACluster` |
+| The oracle's check of its leadership | Not run | `TestPausedLeaderGrantsNoStaleTimestamp`, 3 of 3 |
+
+## Tests that changed since f2cd0e5
+
+No seed, size, timeout or fault schedule of an existing seeded chaos test changed. Ports to new interfaces are omitted.
+
+| Test | Change | Judgement |
+|---|---|---|
+| `TestViewOfALargeClusterStaysSmall` | 384 KiB instead of 256, for a view with more content | Looser; no guarantee depends on it |
+| `TestPolicyRecoversWhenLatencyDoesNotDependOnTheBuild` | 120 windows to recover instead of 30 | Looser: recovery may be four times slower |
+| Other tests of `admission` and of pacing | New expected values | They describe a new policy; the latency guard's bound is unchanged |
+| `TestLayoutOfTwelveBillionRowsIsBounded` | Row count within 0.1%, no longer exact; a new bound on visited ranges | Looser in the first, because the count is now sampled |
+| `TestStatusForecastsRemainingTime` | Three exact cases became whole modelled builds, within 20% | Not comparable; it now tests the promise itself |
+| `TestStoppedWorker` | Slows the successor once its claim is seen | As strict |
+| `TestLeaderRefusesWritesBeyondItsBacklog` | The default tick | As strict: same burst and assertions |
+| `TestPausedLeaderGrantsNoStaleTimestamp`, `TestLogMatchesMemoryStorage`, `TestOldDiskDoesNotFollowDeposedLeader` | A response is required; power losses; waits for the pause | Stricter |
+| `testCommitGroups`, `testFailedGroup` | Detect a group by inherited writes | As strict |
+| The reference model of `mvcc` | Extensions without a lock; one-phase commits | Follows the protocol, and is wider |
+| The test machine of `replica` | Refuses to fetch a damaged file | As the real store does |
+| `TestCallToPausedPeerFailsAndConnectionRecovers` | No Raft class | Replaced by the same test for frames |
+| The duplicate-request fault | Per frame, not per batch; timestamps too | As strict at the suite's load |
+| Simulation, differential, block and sort tests | More shapes, so a seed draws other data | Wider. The simulation now commits about a third of its writes in one phase. |
+| `collations.sql`, `numbers.sql` | One case names a binary collation; one expects values instead of an error | As strict |
+| `test/scale/one-host.sh` | Measures idle use after 40 s instead of 5 | A measurement, not a check; it now omits the first lock sweep |
+
+## Separate machines
+
+Four 3-core machines (3 meta nodes, 4 stores, 4 workers, 3 gateways), the default binary, 3 million rows in 200
+ranges, churn at 5 operations/s, and `historycheck --clients 48 --interval 10ms` on a fifth throughout. At f3b25ae:
+
+1. All four lost power after 1,057,912 scanned rows and again after 521,680 ingested rows. The job kept
+   its checkpoints and became public.
+2. A unique index on a collated expression was built through two symmetric and two one-way partitions, one
+   machine's power loss, and packet loss with duplication and reordering.
+3. All four lost power within 1 s after a third `CREATE INDEX` returned, and one was then destroyed.
+
+After `cluster remove-node`, all three indexes verified under load. The history (126,020 statements, 17,394
+transactions, 483 unknown outcomes) had no violation, and the table matched the indexes on 1,143 replicas.
+On these machines a direct write survives power loss even without a sync, so only the injected power loss
+tests the journal's sync.
+
+## The first audit
+
+It ran at 43c3b3d and, after one fix, at 86314ef: 400 seeds of `TestChaos` each time, the other fault tests and the
+simulation. No run gave a wrong answer or lost an acknowledged write.
+
+### Failures
 
 **1. A range without a leader, permanently (product).** In seed 1348 all stores lost power while a range
 had a learner. From then on every request to that range timed out, with all four replicas alive, and the
@@ -87,7 +177,7 @@ keeps its assertions and now also fails if any store logs damage. It passed 20 o
 **3. A port collision (environment).** One single-host run of `TestFailureAtEveryStage` could not start a
 node. Port reservations live under `$TMPDIR`, and other clusters on that host used another one.
 
-## Separate machines
+### Separate machines
 
 Four 2-core VMs (3 meta nodes, 4 stores, 4 workers, 2 gateways), the default binary, 3 million rows in 200
 ranges, churn at 5 operations/s, and `historycheck` on a fifth VM throughout. At 86314ef:
@@ -105,7 +195,7 @@ At 43c3b3d the same steps passed with 23,564 statements and 3,417 transactions. 
 the collated expression index was cancelled after 40 s while the cluster was under load and repair, and
 passed in 14 s once idle.
 
-## What the existing checks missed
+### What the existing checks missed
 
 - The recorded table has no text column and no transaction touches two tables. The comparison of index and
   table uses the product's codec, so it cannot see a wrong collation. The ledger test covers both. With
