@@ -119,7 +119,11 @@ The probe was then removed (f62020d). If the foreground really is slower, the bu
 the baseline is relearned there. With a target of 1.4, four builds took 8.4, 10.7, 10.8 and, on a busy host,
 16.7 s, at write ratios of 1.31, 1.56, 1.49 and 3.2, so the target is now 1.35, with a gain of 0.17 that recovers as fast. [docs/performance.md](../docs/performance.md) has the current figures.
 
-The same commit starts the benchmark's churn with its traffic, 8 s before the statement. Churn that
+That change was within the noise. Alternating afterwards, 1.35 gave 11.8, 10.5 and 10.3 s at write ratios of 1.61,
+1.46 and 1.30, and 1.4 gave 12.5, 12.3 and 10.2 s at 1.43, 1.60 and 1.18. Unpaced, two earlier commits built in 5.5
+and 6.4 s at ratios of 3.3 to 8.
+
+Commit f62020d also starts the benchmark's churn with its traffic, 8 s before the statement. Churn that
 began together with the build was counted against the build, which then took 22 s.
 
 ## A stall that was the client's
