@@ -2,6 +2,7 @@ package sqlexec
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -10,6 +11,10 @@ import (
 
 // slowQueryDuration is the value of long_query_time, which cannot be changed.
 const slowQueryDuration = 10 * time.Second
+
+// ErrKilled is the context.Cause of a statement that KILL QUERY or KILL CONNECTION has interrupted.
+// After a disconnection or a shutdown the cause is context.Canceled.
+var ErrKilled = errors.New("the statement was killed")
 
 // processList serves SHOW PROCESSLIST and KILL. It replaces the engine's list, in which every
 // statement takes one global mutex twice and creates a context.
@@ -25,11 +30,11 @@ type process struct {
 	description sql.Process
 	// ctx derives from parent, and serves consecutive statements until one is killed.
 	parent, ctx context.Context
-	cancel      context.CancelFunc
+	cancel      context.CancelCauseFunc
 }
 
 func (list *processList) addProcess(connectionID uint32, client sql.Client) *process {
-	added := &process{cancel: func() {}, description: sql.Process{
+	added := &process{cancel: func(error) {}, description: sql.Process{
 		Connection: connectionID, Command: sql.ProcessCommandSleep, Host: client.Address, User: client.User, StartedAt: time.Now(),
 	}}
 	list.processes.Store(connectionID, added)
@@ -41,7 +46,7 @@ func (list *processList) removeProcess(removed *process) {
 	if list.processes.CompareAndDelete(removed.description.Connection, removed) {
 		sql.StatusVariables.IncrementGlobal("Threads_connected", -1)
 	}
-	removed.cancel()
+	removed.cancel(nil)
 }
 
 // Processes implements sql.ProcessList.
@@ -62,7 +67,7 @@ func (list *processList) Kill(connectionID uint32) {
 		current.mutex.Lock()
 		defer current.mutex.Unlock()
 		if current.description.Command == sql.ProcessCommandQuery {
-			current.cancel()
+			current.cancel(ErrKilled)
 		}
 	}
 }
@@ -73,9 +78,9 @@ func (current *process) beginStatement(parent context.Context, text string) cont
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
 	if current.parent != parent || current.ctx.Err() != nil {
-		current.cancel()
+		current.cancel(nil)
 		current.parent = parent
-		current.ctx, current.cancel = context.WithCancel(parent)
+		current.ctx, current.cancel = context.WithCancelCause(parent)
 	}
 	current.description.Command, current.description.Query, current.description.StartedAt = sql.ProcessCommandQuery, text, time.Now()
 	return current.ctx
