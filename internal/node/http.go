@@ -33,6 +33,8 @@ type Health struct {
 	IsReady bool `json:"is_ready"`
 	// PID tells a supervisor that the answer comes from the process that it started.
 	PID int `json:"pid"`
+	// Problem says why the node cannot become ready, and what the operator can do, or is empty.
+	Problem string `json:"problem,omitempty"`
 }
 
 // startHTTPServer serves HTTPS and plain HTTP on one port, at which a gateway also accepts gRPC.
@@ -108,6 +110,7 @@ func (environment *Environment) serveHTTP(writer http.ResponseWriter, request *h
 		health := Health{IsReady: environment.isReady.Load(), PID: os.Getpid()}
 		writer.Header().Set("Content-Type", "application/json")
 		if !health.IsReady {
+			health.Problem = environment.getProblem()
 			writer.WriteHeader(http.StatusServiceUnavailable)
 		}
 		_ = json.NewEncoder(writer).Encode(health)

@@ -41,6 +41,7 @@ type Environment struct {
 	PeerListener *rpc.ChannelListener
 
 	isReady   atomic.Bool
+	problem   atomic.Value // string
 	ready     chan struct{}
 	readyOnce sync.Once
 	cleanups  []func()
@@ -108,6 +109,19 @@ func (environment *Environment) MarkReady() {
 	environment.readyOnce.Do(func() { close(environment.ready) })
 }
 
+// ReportProblem says in the log and in the health check why the role cannot become ready. An empty
+// problem withdraws the previous one. The health check needs no credentials.
+func (environment *Environment) ReportProblem(problem string) {
+	if environment.problem.Swap(problem) != problem && problem != "" {
+		environment.Logger.Warn("cannot serve", "problem", problem)
+	}
+}
+
+func (environment *Environment) getProblem() string {
+	problem, _ := environment.problem.Load().(string)
+	return problem
+}
+
 func (environment *Environment) registerNode(ctx context.Context) {
 	config := environment.Config
 	record := Record{
@@ -134,6 +148,10 @@ func (environment *Environment) waitUntilReady(ctx context.Context) bool {
 		case <-ctx.Done():
 			return false
 		case <-time.After(interval):
+			if problem := environment.getProblem(); problem != "" {
+				environment.Logger.Warn("not ready yet", "problem", problem)
+				continue
+			}
 			environment.Logger.Warn("not ready yet; check that a majority of the meta nodes runs at these addresses with the same certificates",
 				"join", environment.Config.JoinAddresses, "certs_directory", environment.Config.CertsDirectory)
 		}

@@ -196,7 +196,7 @@ func (registry *Registry) publishAddresses() {
 		state := registry.stores[id]
 		registry.addresses = append(registry.addresses, &pb.StoreAddress{
 			StoreId: id, Address: state.record.Address, Name: state.record.Name, Zone: state.record.Zone,
-			IsAlive: state.isAlive, IsDraining: state.record.IsDraining, IsLost: state.record.IsLost,
+			IsAlive: state.isAlive, IsDraining: state.record.IsDraining, IsLost: state.record.IsLost, IsLossAccepted: state.record.IsLost,
 		})
 	}
 	registry.version++

@@ -407,6 +407,59 @@ func (x *TransferLeaderRequest) GetTargetStoreId() uint64 {
 	return 0
 }
 
+type RecoverRangeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest epoch that meta knows. The surviving replica may be at an earlier one.
+	Header        *RangeHeader `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	StoreId       uint64       `protobuf:"varint,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverRangeRequest) Reset() {
+	*x = RecoverRangeRequest{}
+	mi := &file_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverRangeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverRangeRequest) ProtoMessage() {}
+
+func (x *RecoverRangeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverRangeRequest.ProtoReflect.Descriptor instead.
+func (*RecoverRangeRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RecoverRangeRequest) GetHeader() *RangeHeader {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *RecoverRangeRequest) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
 var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
@@ -436,7 +489,10 @@ const file_admin_proto_rawDesc = "" +
 	"\x0fvoter_store_ids\x18\x02 \x03(\x04R\rvoterStoreIds\"o\n" +
 	"\x15TransferLeaderRequest\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.rangefill.RangeHeaderR\x06header\x12&\n" +
-	"\x0ftarget_store_id\x18\x02 \x01(\x04R\rtargetStoreId2\xb6\x03\n" +
+	"\x0ftarget_store_id\x18\x02 \x01(\x04R\rtargetStoreId\"`\n" +
+	"\x13RecoverRangeRequest\x12.\n" +
+	"\x06header\x18\x01 \x01(\v2\x16.rangefill.RangeHeaderR\x06header\x12\x19\n" +
+	"\bstore_id\x18\x02 \x01(\x04R\astoreId2\x80\x04\n" +
 	"\n" +
 	"RangeAdmin\x12H\n" +
 	"\fCreateRanges\x12\x1e.rangefill.CreateRangesRequest\x1a\x18.rangefill.AdminResponse\x12J\n" +
@@ -444,7 +500,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x05Split\x12\x17.rangefill.SplitRequest\x1a\x18.rangefill.AdminResponse\x12:\n" +
 	"\x05Merge\x12\x17.rangefill.MergeRequest\x1a\x18.rangefill.AdminResponse\x12L\n" +
 	"\x0eChangeReplicas\x12 .rangefill.ChangeReplicasRequest\x1a\x18.rangefill.AdminResponse\x12L\n" +
-	"\x0eTransferLeader\x12 .rangefill.TransferLeaderRequest\x1a\x18.rangefill.AdminResponseB\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
+	"\x0eTransferLeader\x12 .rangefill.TransferLeaderRequest\x1a\x18.rangefill.AdminResponse\x12H\n" +
+	"\fRecoverRange\x12\x1e.rangefill.RecoverRangeRequest\x1a\x18.rangefill.AdminResponseB\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
 
 var (
 	file_admin_proto_rawDescOnce sync.Once
@@ -458,7 +515,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_admin_proto_goTypes = []any{
 	(*AdminResponse)(nil),         // 0: rangefill.AdminResponse
 	(*CreateRangesRequest)(nil),   // 1: rangefill.CreateRangesRequest
@@ -467,36 +524,40 @@ var file_admin_proto_goTypes = []any{
 	(*MergeRequest)(nil),          // 4: rangefill.MergeRequest
 	(*ChangeReplicasRequest)(nil), // 5: rangefill.ChangeReplicasRequest
 	(*TransferLeaderRequest)(nil), // 6: rangefill.TransferLeaderRequest
-	(*Error)(nil),                 // 7: rangefill.Error
-	(*RangeRoute)(nil),            // 8: rangefill.RangeRoute
-	(*RangeHeader)(nil),           // 9: rangefill.RangeHeader
+	(*RecoverRangeRequest)(nil),   // 7: rangefill.RecoverRangeRequest
+	(*Error)(nil),                 // 8: rangefill.Error
+	(*RangeRoute)(nil),            // 9: rangefill.RangeRoute
+	(*RangeHeader)(nil),           // 10: rangefill.RangeHeader
 }
 var file_admin_proto_depIdxs = []int32{
-	7,  // 0: rangefill.AdminResponse.error:type_name -> rangefill.Error
-	8,  // 1: rangefill.AdminResponse.routes:type_name -> rangefill.RangeRoute
-	8,  // 2: rangefill.CreateRangesRequest.routes:type_name -> rangefill.RangeRoute
-	9,  // 3: rangefill.SplitRequest.header:type_name -> rangefill.RangeHeader
-	9,  // 4: rangefill.MergeRequest.left:type_name -> rangefill.RangeHeader
-	9,  // 5: rangefill.MergeRequest.right:type_name -> rangefill.RangeHeader
-	9,  // 6: rangefill.ChangeReplicasRequest.header:type_name -> rangefill.RangeHeader
-	9,  // 7: rangefill.TransferLeaderRequest.header:type_name -> rangefill.RangeHeader
-	1,  // 8: rangefill.RangeAdmin.CreateRanges:input_type -> rangefill.CreateRangesRequest
-	2,  // 9: rangefill.RangeAdmin.DropKeyspaces:input_type -> rangefill.DropKeyspacesRequest
-	3,  // 10: rangefill.RangeAdmin.Split:input_type -> rangefill.SplitRequest
-	4,  // 11: rangefill.RangeAdmin.Merge:input_type -> rangefill.MergeRequest
-	5,  // 12: rangefill.RangeAdmin.ChangeReplicas:input_type -> rangefill.ChangeReplicasRequest
-	6,  // 13: rangefill.RangeAdmin.TransferLeader:input_type -> rangefill.TransferLeaderRequest
-	0,  // 14: rangefill.RangeAdmin.CreateRanges:output_type -> rangefill.AdminResponse
-	0,  // 15: rangefill.RangeAdmin.DropKeyspaces:output_type -> rangefill.AdminResponse
-	0,  // 16: rangefill.RangeAdmin.Split:output_type -> rangefill.AdminResponse
-	0,  // 17: rangefill.RangeAdmin.Merge:output_type -> rangefill.AdminResponse
-	0,  // 18: rangefill.RangeAdmin.ChangeReplicas:output_type -> rangefill.AdminResponse
-	0,  // 19: rangefill.RangeAdmin.TransferLeader:output_type -> rangefill.AdminResponse
-	14, // [14:20] is the sub-list for method output_type
-	8,  // [8:14] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	8,  // 0: rangefill.AdminResponse.error:type_name -> rangefill.Error
+	9,  // 1: rangefill.AdminResponse.routes:type_name -> rangefill.RangeRoute
+	9,  // 2: rangefill.CreateRangesRequest.routes:type_name -> rangefill.RangeRoute
+	10, // 3: rangefill.SplitRequest.header:type_name -> rangefill.RangeHeader
+	10, // 4: rangefill.MergeRequest.left:type_name -> rangefill.RangeHeader
+	10, // 5: rangefill.MergeRequest.right:type_name -> rangefill.RangeHeader
+	10, // 6: rangefill.ChangeReplicasRequest.header:type_name -> rangefill.RangeHeader
+	10, // 7: rangefill.TransferLeaderRequest.header:type_name -> rangefill.RangeHeader
+	10, // 8: rangefill.RecoverRangeRequest.header:type_name -> rangefill.RangeHeader
+	1,  // 9: rangefill.RangeAdmin.CreateRanges:input_type -> rangefill.CreateRangesRequest
+	2,  // 10: rangefill.RangeAdmin.DropKeyspaces:input_type -> rangefill.DropKeyspacesRequest
+	3,  // 11: rangefill.RangeAdmin.Split:input_type -> rangefill.SplitRequest
+	4,  // 12: rangefill.RangeAdmin.Merge:input_type -> rangefill.MergeRequest
+	5,  // 13: rangefill.RangeAdmin.ChangeReplicas:input_type -> rangefill.ChangeReplicasRequest
+	6,  // 14: rangefill.RangeAdmin.TransferLeader:input_type -> rangefill.TransferLeaderRequest
+	7,  // 15: rangefill.RangeAdmin.RecoverRange:input_type -> rangefill.RecoverRangeRequest
+	0,  // 16: rangefill.RangeAdmin.CreateRanges:output_type -> rangefill.AdminResponse
+	0,  // 17: rangefill.RangeAdmin.DropKeyspaces:output_type -> rangefill.AdminResponse
+	0,  // 18: rangefill.RangeAdmin.Split:output_type -> rangefill.AdminResponse
+	0,  // 19: rangefill.RangeAdmin.Merge:output_type -> rangefill.AdminResponse
+	0,  // 20: rangefill.RangeAdmin.ChangeReplicas:output_type -> rangefill.AdminResponse
+	0,  // 21: rangefill.RangeAdmin.TransferLeader:output_type -> rangefill.AdminResponse
+	0,  // 22: rangefill.RangeAdmin.RecoverRange:output_type -> rangefill.AdminResponse
+	16, // [16:23] is the sub-list for method output_type
+	9,  // [9:16] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -511,7 +572,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

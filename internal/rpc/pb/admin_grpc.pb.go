@@ -25,6 +25,7 @@ const (
 	RangeAdmin_Merge_FullMethodName          = "/rangefill.RangeAdmin/Merge"
 	RangeAdmin_ChangeReplicas_FullMethodName = "/rangefill.RangeAdmin/ChangeReplicas"
 	RangeAdmin_TransferLeader_FullMethodName = "/rangefill.RangeAdmin/TransferLeader"
+	RangeAdmin_RecoverRange_FullMethodName   = "/rangefill.RangeAdmin/RecoverRange"
 )
 
 // RangeAdminClient is the client API for RangeAdmin service.
@@ -43,6 +44,10 @@ type RangeAdminClient interface {
 	// ChangeReplicas moves a range to the given stores, finishing or undoing an interrupted move.
 	ChangeReplicas(ctx context.Context, in *ChangeReplicasRequest, opts ...grpc.CallOption) (*AdminResponse, error)
 	TransferLeader(ctx context.Context, in *TransferLeaderRequest, opts ...grpc.CallOption) (*AdminResponse, error)
+	// RecoverRange makes this store's replica the only voter of its range, at a higher epoch and
+	// without a quorum. Writes that it lacks are lost. The caller ensures that the stores of the
+	// missing voters have is_loss_accepted. It returns once the change is durable.
+	RecoverRange(ctx context.Context, in *RecoverRangeRequest, opts ...grpc.CallOption) (*AdminResponse, error)
 }
 
 type rangeAdminClient struct {
@@ -113,6 +118,16 @@ func (c *rangeAdminClient) TransferLeader(ctx context.Context, in *TransferLeade
 	return out, nil
 }
 
+func (c *rangeAdminClient) RecoverRange(ctx context.Context, in *RecoverRangeRequest, opts ...grpc.CallOption) (*AdminResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AdminResponse)
+	err := c.cc.Invoke(ctx, RangeAdmin_RecoverRange_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RangeAdminServer is the server API for RangeAdmin service.
 // All implementations must embed UnimplementedRangeAdminServer
 // for forward compatibility.
@@ -129,6 +144,10 @@ type RangeAdminServer interface {
 	// ChangeReplicas moves a range to the given stores, finishing or undoing an interrupted move.
 	ChangeReplicas(context.Context, *ChangeReplicasRequest) (*AdminResponse, error)
 	TransferLeader(context.Context, *TransferLeaderRequest) (*AdminResponse, error)
+	// RecoverRange makes this store's replica the only voter of its range, at a higher epoch and
+	// without a quorum. Writes that it lacks are lost. The caller ensures that the stores of the
+	// missing voters have is_loss_accepted. It returns once the change is durable.
+	RecoverRange(context.Context, *RecoverRangeRequest) (*AdminResponse, error)
 	mustEmbedUnimplementedRangeAdminServer()
 }
 
@@ -156,6 +175,9 @@ func (UnimplementedRangeAdminServer) ChangeReplicas(context.Context, *ChangeRepl
 }
 func (UnimplementedRangeAdminServer) TransferLeader(context.Context, *TransferLeaderRequest) (*AdminResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method TransferLeader not implemented")
+}
+func (UnimplementedRangeAdminServer) RecoverRange(context.Context, *RecoverRangeRequest) (*AdminResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecoverRange not implemented")
 }
 func (UnimplementedRangeAdminServer) mustEmbedUnimplementedRangeAdminServer() {}
 func (UnimplementedRangeAdminServer) testEmbeddedByValue()                    {}
@@ -286,6 +308,24 @@ func _RangeAdmin_TransferLeader_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _RangeAdmin_RecoverRange_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecoverRangeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RangeAdminServer).RecoverRange(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RangeAdmin_RecoverRange_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RangeAdminServer).RecoverRange(ctx, req.(*RecoverRangeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // RangeAdmin_ServiceDesc is the grpc.ServiceDesc for RangeAdmin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -316,6 +356,10 @@ var RangeAdmin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "TransferLeader",
 			Handler:    _RangeAdmin_TransferLeader_Handler,
+		},
+		{
+			MethodName: "RecoverRange",
+			Handler:    _RangeAdmin_RecoverRange_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

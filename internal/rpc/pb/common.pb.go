@@ -652,16 +652,21 @@ func (x *FileReference) GetChecksum() uint32 {
 }
 
 type StoreAddress struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StoreId       uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	Zone          string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
-	IsAlive       bool                   `protobuf:"varint,5,opt,name=is_alive,json=isAlive,proto3" json:"is_alive,omitempty"`
-	IsDraining    bool                   `protobuf:"varint,6,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
-	IsLost        bool                   `protobuf:"varint,7,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	StoreId    uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Address    string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Name       string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Zone       string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
+	IsAlive    bool                   `protobuf:"varint,5,opt,name=is_alive,json=isAlive,proto3" json:"is_alive,omitempty"`
+	IsDraining bool                   `protobuf:"varint,6,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	// The store's replicas are replaced in every range that has a quorum without them. Unless
+	// is_loss_accepted is set, its disk may hold the last copy of a write, and it may return.
+	IsLost bool `protobuf:"varint,7,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
+	// An operator has given up the store's disk. It never returns under this id, so nobody waits
+	// for it. Implies is_lost.
+	IsLossAccepted bool `protobuf:"varint,8,opt,name=is_loss_accepted,json=isLossAccepted,proto3" json:"is_loss_accepted,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoreAddress) Reset() {
@@ -743,6 +748,86 @@ func (x *StoreAddress) GetIsLost() bool {
 	return false
 }
 
+func (x *StoreAddress) GetIsLossAccepted() bool {
+	if x != nil {
+		return x.IsLossAccepted
+	}
+	return false
+}
+
+// MetaPosition is a point in the history of the meta nodes' state. A store keeps the latest one
+// that it has seen, which reveals meta nodes that were restored from an older copy.
+type MetaPosition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, and new for each period of leadership.
+	LeadershipId uint64 `protobuf:"fixed64,1,opt,name=leadership_id,json=leadershipId,proto3" json:"leadership_id,omitempty"`
+	// The number of the leader's registry writes, of which there is one per second.
+	WriteCount uint64 `protobuf:"varint,2,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
+	// The number of store ids and a timestamp that had been issued by then.
+	StoreCount    uint64 `protobuf:"varint,3,opt,name=store_count,json=storeCount,proto3" json:"store_count,omitempty"`
+	Timestamp     uint64 `protobuf:"varint,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MetaPosition) Reset() {
+	*x = MetaPosition{}
+	mi := &file_common_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MetaPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MetaPosition) ProtoMessage() {}
+
+func (x *MetaPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_common_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MetaPosition.ProtoReflect.Descriptor instead.
+func (*MetaPosition) Descriptor() ([]byte, []int) {
+	return file_common_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *MetaPosition) GetLeadershipId() uint64 {
+	if x != nil {
+		return x.LeadershipId
+	}
+	return 0
+}
+
+func (x *MetaPosition) GetWriteCount() uint64 {
+	if x != nil {
+		return x.WriteCount
+	}
+	return 0
+}
+
+func (x *MetaPosition) GetStoreCount() uint64 {
+	if x != nil {
+		return x.StoreCount
+	}
+	return 0
+}
+
+func (x *MetaPosition) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -751,7 +836,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_common_proto_msgTypes[9]
+	mi := &file_common_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +848,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[9]
+	mi := &file_common_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +861,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{9}
+	return file_common_proto_rawDescGZIP(), []int{10}
 }
 
 var File_common_proto protoreflect.FileDescriptor
@@ -816,7 +901,7 @@ const file_common_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xc0\x01\n" +
+	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xea\x01\n" +
 	"\fStoreAddress\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -825,7 +910,15 @@ const file_common_proto_rawDesc = "" +
 	"\bis_alive\x18\x05 \x01(\bR\aisAlive\x12\x1f\n" +
 	"\vis_draining\x18\x06 \x01(\bR\n" +
 	"isDraining\x12\x17\n" +
-	"\ais_lost\x18\a \x01(\bR\x06isLost\"\a\n" +
+	"\ais_lost\x18\a \x01(\bR\x06isLost\x12(\n" +
+	"\x10is_loss_accepted\x18\b \x01(\bR\x0eisLossAccepted\"\x93\x01\n" +
+	"\fMetaPosition\x12#\n" +
+	"\rleadership_id\x18\x01 \x01(\x06R\fleadershipId\x12\x1f\n" +
+	"\vwrite_count\x18\x02 \x01(\x04R\n" +
+	"writeCount\x12\x1f\n" +
+	"\vstore_count\x18\x03 \x01(\x04R\n" +
+	"storeCount\x12\x1c\n" +
+	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\"\a\n" +
 	"\x05Empty*\x81\x01\n" +
 	"\vReplicaRole\x12\x16\n" +
 	"\x12REPLICA_ROLE_VOTER\x10\x00\x12\x18\n" +
@@ -865,7 +958,7 @@ func file_common_proto_rawDescGZIP() []byte {
 }
 
 var file_common_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_common_proto_goTypes = []any{
 	(ReplicaRole)(0),        // 0: rangefill.ReplicaRole
 	(ErrorCode)(0),          // 1: rangefill.ErrorCode
@@ -878,7 +971,8 @@ var file_common_proto_goTypes = []any{
 	(*Claim)(nil),           // 8: rangefill.Claim
 	(*FileReference)(nil),   // 9: rangefill.FileReference
 	(*StoreAddress)(nil),    // 10: rangefill.StoreAddress
-	(*Empty)(nil),           // 11: rangefill.Empty
+	(*MetaPosition)(nil),    // 11: rangefill.MetaPosition
+	(*Empty)(nil),           // 12: rangefill.Empty
 }
 var file_common_proto_depIdxs = []int32{
 	0, // 0: rangefill.Replica.role:type_name -> rangefill.ReplicaRole
@@ -905,7 +999,7 @@ func file_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_common_proto_rawDesc), len(file_common_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -149,8 +149,9 @@ type RegisterStoreRequest struct {
 	ClusterId string `protobuf:"bytes,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Random values that the meta client sets: one per registration, which makes a duplicate
 	// harmless, and one per process, which keeps a removed store from joining again by itself.
-	RegistrationId uint64 `protobuf:"varint,7,opt,name=registration_id,json=registrationId,proto3" json:"registration_id,omitempty"`
-	ProcessId      uint64 `protobuf:"varint,8,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	RegistrationId uint64        `protobuf:"varint,7,opt,name=registration_id,json=registrationId,proto3" json:"registration_id,omitempty"`
+	ProcessId      uint64        `protobuf:"varint,8,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	MetaPosition   *MetaPosition `protobuf:"bytes,9,opt,name=meta_position,json=metaPosition,proto3" json:"meta_position,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -241,13 +242,23 @@ func (x *RegisterStoreRequest) GetProcessId() uint64 {
 	return 0
 }
 
+func (x *RegisterStoreRequest) GetMetaPosition() *MetaPosition {
+	if x != nil {
+		return x.MetaPosition
+	}
+	return nil
+}
+
 type RegisterStoreResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StoreId uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	// The disk is behind the recorded sequence, or the store was declared lost. The store must
-	// discard its data and register again as empty.
-	IsRetired     bool   `protobuf:"varint,2,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
-	ClusterId     string `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// An operator has accepted the store's loss, or the disk is old and no range needs it. The store
+	// must set its data aside and register again as empty.
+	IsRetired bool   `protobuf:"varint,2,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
+	ClusterId string `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// If set, the cause and the remedy: the store must leave its data unchanged and ask again later.
+	Refusal       string        `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	MetaPosition  *MetaPosition `protobuf:"bytes,5,opt,name=meta_position,json=metaPosition,proto3" json:"meta_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -301,6 +312,20 @@ func (x *RegisterStoreResponse) GetClusterId() string {
 		return x.ClusterId
 	}
 	return ""
+}
+
+func (x *RegisterStoreResponse) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+func (x *RegisterStoreResponse) GetMetaPosition() *MetaPosition {
+	if x != nil {
+		return x.MetaPosition
+	}
+	return nil
 }
 
 type RangeReport struct {
@@ -386,9 +411,12 @@ type StoreStatistics struct {
 	// Stores on one host with the same device share their available bytes.
 	DeviceId string `protobuf:"bytes,15,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
 	// The busy ranges that the store has led in the last few seconds.
-	RangeLoads    []*RangeLoad `protobuf:"bytes,14,rep,name=range_loads,json=rangeLoads,proto3" json:"range_loads,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RangeLoads []*RangeLoad `protobuf:"bytes,14,rep,name=range_loads,json=rangeLoads,proto3" json:"range_loads,omitempty"`
+	// The ranges whose replica on this store cannot vote yet, and the stores that they wait for.
+	RecoveringRangeIds []uint64 `protobuf:"varint,16,rep,packed,name=recovering_range_ids,json=recoveringRangeIds,proto3" json:"recovering_range_ids,omitempty"`
+	AwaitedStoreIds    []uint64 `protobuf:"varint,17,rep,packed,name=awaited_store_ids,json=awaitedStoreIds,proto3" json:"awaited_store_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StoreStatistics) Reset() {
@@ -491,6 +519,20 @@ func (x *StoreStatistics) GetRangeLoads() []*RangeLoad {
 	return nil
 }
 
+func (x *StoreStatistics) GetRecoveringRangeIds() []uint64 {
+	if x != nil {
+		return x.RecoveringRangeIds
+	}
+	return nil
+}
+
+func (x *StoreStatistics) GetAwaitedStoreIds() []uint64 {
+	if x != nil {
+		return x.AwaitedStoreIds
+	}
+	return nil
+}
+
 type RangeLoad struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	RangeId           uint64                 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
@@ -564,7 +606,8 @@ type HeartbeatRequest struct {
 	// The value of store_list_version that the store has.
 	StoreListVersion uint64 `protobuf:"varint,6,opt,name=store_list_version,json=storeListVersion,proto3" json:"store_list_version,omitempty"`
 	// Set by the meta client, from the store's registration.
-	ClusterId     string `protobuf:"bytes,7,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId     string        `protobuf:"bytes,7,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	MetaPosition  *MetaPosition `protobuf:"bytes,8,opt,name=meta_position,json=metaPosition,proto3" json:"meta_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -648,6 +691,13 @@ func (x *HeartbeatRequest) GetClusterId() string {
 	return ""
 }
 
+func (x *HeartbeatRequest) GetMetaPosition() *MetaPosition {
+	if x != nil {
+		return x.MetaPosition
+	}
+	return nil
+}
+
 type HeartbeatResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	IsRetired bool                   `protobuf:"varint,1,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
@@ -661,8 +711,11 @@ type HeartbeatResponse struct {
 	Stores []*StoreAddress `protobuf:"bytes,6,rep,name=stores,proto3" json:"stores,omitempty"`
 	// The median build_share of the stores in which it is below 1. Set only for such a store.
 	MedianBuildShare float64 `protobuf:"fixed64,7,opt,name=median_build_share,json=medianBuildShare,proto3" json:"median_build_share,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If set, the store must stop serving and register again.
+	Refusal       string        `protobuf:"bytes,8,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	MetaPosition  *MetaPosition `protobuf:"bytes,9,opt,name=meta_position,json=metaPosition,proto3" json:"meta_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -742,6 +795,20 @@ func (x *HeartbeatResponse) GetMedianBuildShare() float64 {
 		return x.MedianBuildShare
 	}
 	return 0
+}
+
+func (x *HeartbeatResponse) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+func (x *HeartbeatResponse) GetMetaPosition() *MetaPosition {
+	if x != nil {
+		return x.MetaPosition
+	}
+	return nil
 }
 
 type StoreStatus struct {
@@ -1249,7 +1316,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x0ffirst_timestamp\x18\x01 \x01(\x04R\x0efirstTimestamp\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\x04R\trequestId\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05error\"\xff\x01\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\"\xbd\x02\n" +
 	"\x14RegisterStoreRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1260,19 +1327,22 @@ const file_meta_proto_rawDesc = "" +
 	"cluster_id\x18\x06 \x01(\tR\tclusterId\x12'\n" +
 	"\x0fregistration_id\x18\a \x01(\x04R\x0eregistrationId\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\b \x01(\x04R\tprocessId\"p\n" +
+	"process_id\x18\b \x01(\x04R\tprocessId\x12<\n" +
+	"\rmeta_position\x18\t \x01(\v2\x17.rangefill.MetaPositionR\fmetaPosition\"\xc8\x01\n" +
 	"\x15RegisterStoreResponse\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1d\n" +
 	"\n" +
 	"is_retired\x18\x02 \x01(\bR\tisRetired\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\tR\tclusterId\"\x8a\x01\n" +
+	"cluster_id\x18\x03 \x01(\tR\tclusterId\x12\x18\n" +
+	"\arefusal\x18\x04 \x01(\tR\arefusal\x12<\n" +
+	"\rmeta_position\x18\x05 \x01(\v2\x17.rangefill.MetaPositionR\fmetaPosition\"\x8a\x01\n" +
 	"\vRangeReport\x12+\n" +
 	"\x05route\x18\x01 \x01(\v2\x15.rangefill.RangeRouteR\x05route\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x1b\n" +
 	"\trow_count\x18\x03 \x01(\x04R\browCount\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\"\xa8\x03\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\"\x86\x04\n" +
 	"\x0fStoreStatistics\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\x12#\n" +
@@ -1286,11 +1356,13 @@ const file_meta_proto_rawDesc = "" +
 	"\x1bforeground_p99_microseconds\x18\b \x01(\x04R\x19foregroundP99Microseconds\x12\x1b\n" +
 	"\tdevice_id\x18\x0f \x01(\tR\bdeviceId\x125\n" +
 	"\vrange_loads\x18\x0e \x03(\v2\x14.rangefill.RangeLoadR\n" +
-	"rangeLoads\"s\n" +
+	"rangeLoads\x120\n" +
+	"\x14recovering_range_ids\x18\x10 \x03(\x04R\x12recoveringRangeIds\x12*\n" +
+	"\x11awaited_store_ids\x18\x11 \x03(\x04R\x0fawaitedStoreIds\"s\n" +
 	"\tRangeLoad\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12.\n" +
 	"\x13requests_per_second\x18\x02 \x01(\x04R\x11requestsPerSecond\x12\x1b\n" +
-	"\tsplit_key\x18\x03 \x01(\fR\bsplitKey\"\xb0\x02\n" +
+	"\tsplit_key\x18\x03 \x01(\fR\bsplitKey\"\xee\x02\n" +
 	"\x10HeartbeatRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12#\n" +
 	"\rdisk_sequence\x18\x02 \x01(\x04R\fdiskSequence\x12:\n" +
@@ -1301,7 +1373,8 @@ const file_meta_proto_rawDesc = "" +
 	"\fkeyspace_ids\x18\x05 \x03(\rR\vkeyspaceIds\x12,\n" +
 	"\x12store_list_version\x18\x06 \x01(\x04R\x10storeListVersion\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\a \x01(\tR\tclusterId\"\xb3\x02\n" +
+	"cluster_id\x18\a \x01(\tR\tclusterId\x12<\n" +
+	"\rmeta_position\x18\b \x01(\v2\x17.rangefill.MetaPositionR\fmetaPosition\"\x8b\x03\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"is_retired\x18\x01 \x01(\bR\tisRetired\x12!\n" +
@@ -1311,7 +1384,9 @@ const file_meta_proto_rawDesc = "" +
 	"safe_point\x18\x04 \x01(\x04R\tsafePoint\x12,\n" +
 	"\x12store_list_version\x18\x05 \x01(\x04R\x10storeListVersion\x12/\n" +
 	"\x06stores\x18\x06 \x03(\v2\x17.rangefill.StoreAddressR\x06stores\x12,\n" +
-	"\x12median_build_share\x18\a \x01(\x01R\x10medianBuildShare\"x\n" +
+	"\x12median_build_share\x18\a \x01(\x01R\x10medianBuildShare\x12\x18\n" +
+	"\arefusal\x18\b \x01(\tR\arefusal\x12<\n" +
+	"\rmeta_position\x18\t \x01(\v2\x17.rangefill.MetaPositionR\fmetaPosition\"x\n" +
 	"\vStoreStatus\x12-\n" +
 	"\x05store\x18\x01 \x01(\v2\x17.rangefill.StoreAddressR\x05store\x12:\n" +
 	"\n" +
@@ -1390,42 +1465,47 @@ var file_meta_proto_goTypes = []any{
 	(*PollStoresResponse)(nil),    // 15: rangefill.PollStoresResponse
 	(*RemoveStoreRequest)(nil),    // 16: rangefill.RemoveStoreRequest
 	(*RemoveStoreResponse)(nil),   // 17: rangefill.RemoveStoreResponse
-	(*RangeRoute)(nil),            // 18: rangefill.RangeRoute
-	(*StoreAddress)(nil),          // 19: rangefill.StoreAddress
-	(*Span)(nil),                  // 20: rangefill.Span
-	(*Empty)(nil),                 // 21: rangefill.Empty
+	(*MetaPosition)(nil),          // 18: rangefill.MetaPosition
+	(*RangeRoute)(nil),            // 19: rangefill.RangeRoute
+	(*StoreAddress)(nil),          // 20: rangefill.StoreAddress
+	(*Span)(nil),                  // 21: rangefill.Span
+	(*Empty)(nil),                 // 22: rangefill.Empty
 }
 var file_meta_proto_depIdxs = []int32{
-	18, // 0: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
-	6,  // 1: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
-	5,  // 2: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
-	4,  // 3: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
-	19, // 4: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
-	19, // 5: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
-	5,  // 6: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
-	9,  // 7: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
-	20, // 8: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
-	4,  // 9: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
-	19, // 10: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
-	2,  // 11: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
-	7,  // 12: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
-	21, // 13: rangefill.Meta.ListStores:input_type -> rangefill.Empty
-	11, // 14: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
-	13, // 15: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
-	14, // 16: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
-	16, // 17: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
-	3,  // 18: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
-	8,  // 19: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
-	10, // 20: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
-	12, // 21: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
-	21, // 22: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
-	15, // 23: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
-	17, // 24: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
-	18, // [18:25] is the sub-list for method output_type
-	11, // [11:18] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	18, // 0: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
+	18, // 1: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
+	19, // 2: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
+	6,  // 3: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
+	5,  // 4: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
+	4,  // 5: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
+	18, // 6: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
+	20, // 7: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
+	18, // 8: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
+	20, // 9: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
+	5,  // 10: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
+	9,  // 11: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
+	21, // 12: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
+	4,  // 13: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
+	20, // 14: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
+	2,  // 15: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
+	7,  // 16: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
+	22, // 17: rangefill.Meta.ListStores:input_type -> rangefill.Empty
+	11, // 18: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
+	13, // 19: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
+	14, // 20: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
+	16, // 21: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
+	3,  // 22: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
+	8,  // 23: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
+	10, // 24: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
+	12, // 25: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
+	22, // 26: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
+	15, // 27: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
+	17, // 28: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
+	22, // [22:29] is the sub-list for method output_type
+	15, // [15:22] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }

@@ -44,7 +44,7 @@ type MetaClient interface {
 	CreateKeyspace(ctx context.Context, in *CreateKeyspaceRequest, opts ...grpc.CallOption) (*Empty, error)
 	// PollStores returns once the store list differs from the caller's, or after a short time.
 	PollStores(ctx context.Context, in *PollStoresRequest, opts ...grpc.CallOption) (*PollStoresResponse, error)
-	// RemoveStore drains a live store, or declares a dead one lost. Repeat it until the store is lost.
+	// RemoveStore drains a live store, or accepts the loss of a dead one. Repeat it until the store is lost.
 	RemoveStore(ctx context.Context, in *RemoveStoreRequest, opts ...grpc.CallOption) (*RemoveStoreResponse, error)
 }
 
@@ -142,7 +142,7 @@ type MetaServer interface {
 	CreateKeyspace(context.Context, *CreateKeyspaceRequest) (*Empty, error)
 	// PollStores returns once the store list differs from the caller's, or after a short time.
 	PollStores(context.Context, *PollStoresRequest) (*PollStoresResponse, error)
-	// RemoveStore drains a live store, or declares a dead one lost. Repeat it until the store is lost.
+	// RemoveStore drains a live store, or accepts the loss of a dead one. Repeat it until the store is lost.
 	RemoveStore(context.Context, *RemoveStoreRequest) (*RemoveStoreResponse, error)
 	mustEmbedUnimplementedMetaServer()
 }

@@ -1415,6 +1415,7 @@ type StoreIdentity struct {
 	StoreId       uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	ClusterId     string                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	DiskSequence  uint64                 `protobuf:"varint,3,opt,name=disk_sequence,json=diskSequence,proto3" json:"disk_sequence,omitempty"`
+	MetaPosition  *MetaPosition          `protobuf:"bytes,4,opt,name=meta_position,json=metaPosition,proto3" json:"meta_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1468,6 +1469,13 @@ func (x *StoreIdentity) GetDiskSequence() uint64 {
 		return x.DiskSequence
 	}
 	return 0
+}
+
+func (x *StoreIdentity) GetMetaPosition() *MetaPosition {
+	if x != nil {
+		return x.MetaPosition
+	}
+	return nil
 }
 
 type SnapshotHeader struct {
@@ -1807,12 +1815,13 @@ const file_replication_proto_rawDesc = "" +
 	"\x0eRangeTombstone\x12$\n" +
 	"\x0emin_replica_id\x18\x01 \x01(\x04R\fminReplicaId\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x128\n" +
-	"\tsuccessor\x18\x03 \x01(\v2\x1a.rangefill.RangeDescriptorR\tsuccessor\"n\n" +
+	"\tsuccessor\x18\x03 \x01(\v2\x1a.rangefill.RangeDescriptorR\tsuccessor\"\xac\x01\n" +
 	"\rStoreIdentity\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12#\n" +
-	"\rdisk_sequence\x18\x03 \x01(\x04R\fdiskSequence\"\xb0\x01\n" +
+	"\rdisk_sequence\x18\x03 \x01(\x04R\fdiskSequence\x12<\n" +
+	"\rmeta_position\x18\x04 \x01(\v2\x17.rangefill.MetaPositionR\fmetaPosition\"\xb0\x01\n" +
 	"\x0eSnapshotHeader\x12\x1e\n" +
 	"\vto_store_id\x18\x01 \x01(\x04R\ttoStoreId\x12\"\n" +
 	"\rto_replica_id\x18\x02 \x01(\x04R\vtoReplicaId\x12\x14\n" +
@@ -1883,6 +1892,7 @@ var file_replication_proto_goTypes = []any{
 	(*Empty)(nil),                 // 25: rangefill.Empty
 	(*RangeState)(nil),            // 26: rangefill.RangeState
 	(*DeltaStatistics)(nil),       // 27: rangefill.DeltaStatistics
+	(*MetaPosition)(nil),          // 28: rangefill.MetaPosition
 }
 var file_replication_proto_depIdxs = []int32{
 	2,  // 0: rangefill.RaftBatch.messages:type_name -> rangefill.RaftMessage
@@ -1909,16 +1919,17 @@ var file_replication_proto_depIdxs = []int32{
 	27, // 21: rangefill.AppliedRecord.delta_statistics:type_name -> rangefill.DeltaStatistics
 	13, // 22: rangefill.LogRecord.files:type_name -> rangefill.LogFile
 	19, // 23: rangefill.RangeTombstone.successor:type_name -> rangefill.RangeDescriptor
-	10, // 24: rangefill.SnapshotHeader.record:type_name -> rangefill.ReplicaRecord
-	16, // 25: rangefill.SnapshotChunk.header:type_name -> rangefill.SnapshotHeader
-	21, // 26: rangefill.SnapshotResponse.error:type_name -> rangefill.Error
-	17, // 27: rangefill.Raft.InstallSnapshot:input_type -> rangefill.SnapshotChunk
-	18, // 28: rangefill.Raft.InstallSnapshot:output_type -> rangefill.SnapshotResponse
-	28, // [28:29] is the sub-list for method output_type
-	27, // [27:28] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	28, // 24: rangefill.StoreIdentity.meta_position:type_name -> rangefill.MetaPosition
+	10, // 25: rangefill.SnapshotHeader.record:type_name -> rangefill.ReplicaRecord
+	16, // 26: rangefill.SnapshotChunk.header:type_name -> rangefill.SnapshotHeader
+	21, // 27: rangefill.SnapshotResponse.error:type_name -> rangefill.Error
+	17, // 28: rangefill.Raft.InstallSnapshot:input_type -> rangefill.SnapshotChunk
+	18, // 29: rangefill.Raft.InstallSnapshot:output_type -> rangefill.SnapshotResponse
+	29, // [29:30] is the sub-list for method output_type
+	28, // [28:29] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }

@@ -485,6 +485,7 @@ func (m *StoreIdentity) CloneVT() *StoreIdentity {
 	r.StoreId = m.StoreId
 	r.ClusterId = m.ClusterId
 	r.DiskSequence = m.DiskSequence
+	r.MetaPosition = m.MetaPosition.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1391,6 +1392,9 @@ func (this *StoreIdentity) EqualVT(that *StoreIdentity) bool {
 		return false
 	}
 	if this.DiskSequence != that.DiskSequence {
+		return false
+	}
+	if !this.MetaPosition.EqualVT(that.MetaPosition) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2691,6 +2695,16 @@ func (m *StoreIdentity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MetaPosition != nil {
+		size, err := m.MetaPosition.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.DiskSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskSequence))
 		i--
@@ -3446,6 +3460,10 @@ func (m *StoreIdentity) SizeVT() (n int) {
 	}
 	if m.DiskSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskSequence))
+	}
+	if m.MetaPosition != nil {
+		l = m.MetaPosition.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6385,6 +6403,42 @@ func (m *StoreIdentity) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetaPosition", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.MetaPosition == nil {
+				m.MetaPosition = &MetaPosition{}
+			}
+			if err := m.MetaPosition.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

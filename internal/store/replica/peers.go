@@ -198,7 +198,7 @@ func (manager *Manager) UpdateStores(stores []*pb.StoreAddress) {
 			if store.StoreId == manager.config.StoreID {
 				continue
 			}
-			if store.IsLost {
+			if store.IsLossAccepted {
 				target := manager.getPeer(store.StoreId)
 				target.isLost = true
 				manager.markPeerDead(target)

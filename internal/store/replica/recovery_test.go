@@ -128,7 +128,7 @@ func TestRestartedReplicasIgnoreLostStore(t *testing.T) {
 		cluster.startStore(storeID)
 	}
 	for _, storeID := range []uint64{1, 2, 4} {
-		cluster.getProcess(storeID).manager.UpdateStores([]*pb.StoreAddress{{StoreId: 3, IsLost: true}})
+		cluster.getProcess(storeID).manager.UpdateStores([]*pb.StoreAddress{{StoreId: 3, IsLost: true, IsLossAccepted: true}})
 	}
 	cluster.requireCounter(key, count)
 	cluster.changeRange(key, cluster.makeMove(1, 2, 4))
