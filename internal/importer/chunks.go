@@ -93,7 +93,7 @@ func (reader *chunkReader) readFile(ctx context.Context, fileIndex int) error {
 		}
 		end := len(data)
 		if !isEnd {
-			end = findRecordEnd(data, fileLayout.HasNoQuotes)
+			end = fileLayout.findRecordEnd(data)
 		}
 		if end == 0 && len(data) > maxRecordBytes {
 			return &InputError{Path: path, Line: line, Err: fmt.Errorf(
@@ -127,12 +127,15 @@ func (reader *chunkReader) sendChunk(ctx context.Context, next chunk) error {
 
 // findRecordEnd returns the offset after the last line break outside quotes, or 0. In valid CSV, a
 // position is outside quotes if an even number of them precede it.
-func findRecordEnd(data []byte, hasNoQuotes bool) int {
+func (layout *layout) findRecordEnd(data []byte) int {
+	if layout.Backslash == backslashEscape {
+		return findEscapedRecordEnd(data)
+	}
 	quote := []byte{'"'}
 	quoteCount := bytes.Count(data, quote)
 	for {
 		lineBreak := bytes.LastIndexByte(data, '\n')
-		if quoteCount -= bytes.Count(data[lineBreak+1:], quote); lineBreak < 0 || quoteCount%2 == 0 || hasNoQuotes {
+		if quoteCount -= bytes.Count(data[lineBreak+1:], quote); lineBreak < 0 || quoteCount%2 == 0 || layout.HasNoQuotes {
 			return lineBreak + 1
 		}
 		data = data[:lineBreak]

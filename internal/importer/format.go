@@ -35,6 +35,8 @@ type Format struct {
 	DecimalSeparator string
 	// DateOrder is "dmy" or "mdy", for dates that end with the year.
 	DateOrder string
+	// Backslash is "escape" if a backslash starts an escape sequence, or "literal".
+	Backslash string
 }
 
 // Validate checks the values of the fields.
@@ -47,6 +49,9 @@ func (format Format) Validate() error {
 	}
 	if !slices.Contains([]string{"", "dmy", "mdy"}, format.DateOrder) {
 		return fmt.Errorf("date order=%q (expected dmy or mdy)", format.DateOrder)
+	}
+	if !slices.Contains([]string{"", backslashEscape, backslashLiteral}, format.Backslash) {
+		return fmt.Errorf("backslash=%q (expected %s or %s)", format.Backslash, backslashEscape, backslashLiteral)
 	}
 	if _, err := htmlindex.Get(format.Encoding); err != nil && format.Encoding != "" {
 		return fmt.Errorf("encoding=%q (expected a name such as utf-8 or windows-1252)", format.Encoding)
@@ -89,6 +94,9 @@ type layout struct {
 type recordReader func() (record []string, line int, err error)
 
 func (layout *layout) newRecordReader(data []byte) recordReader {
+	if layout.Backslash == backslashEscape {
+		return layout.newEscapedRecordReader(data)
+	}
 	if layout.HasNoQuotes {
 		remaining, line := string(data), 0
 		return func() ([]string, int, error) {
@@ -106,7 +114,7 @@ func (layout *layout) newRecordReader(data []byte) recordReader {
 	return func() ([]string, int, error) {
 		record, err := reader.Read()
 		if parseErr, isParseError := errors.AsType[*csv.ParseError](err); isParseError {
-			return nil, parseErr.StartLine, fmt.Errorf("%w; double the quotes inside a quoted field, or pass --no-quotes", parseErr.Err)
+			return nil, parseErr.StartLine, fmt.Errorf("%w; double the quotes inside a quoted field, or pass --no-quotes or --backslash escape", parseErr.Err)
 		}
 		if err != nil {
 			return nil, 0, err
@@ -252,27 +260,42 @@ func (layout *layout) useHeader(codec *rowcodec.Table, header []string, line int
 	return layout.fillMissingColumns(codec, line)
 }
 
-// usePositions maps fields to columns in table order, with the delimiter that fits the first record.
+// usePositions maps fields to columns in table order, with the delimiter that makes the first record a
+// valid row or, failing that, gives it the right number of fields.
 func (layout *layout) usePositions(codec *rowcodec.Table, data []byte, delimiters []string) error {
 	var names []string
 	layout.columnIndexes, names = listVisibleColumns(codec.Descriptor)
 	layout.requiredFieldCount, layout.hasPadding = len(names), false
 	hasTypedColumn := slices.ContainsFunc(layout.columnIndexes, func(index int) bool { return !isText(codec.Columns[index]) })
+	if err := layout.fillMissingColumns(codec, 0); err != nil {
+		return err
+	}
+	selectedDelimiter := ""
 	for _, layout.Delimiter = range delimiters {
 		readRecord := layout.newRecordReader(data)
 		record, _, err := readRecord()
 		for err == nil && isBlankRecord(record) {
 			record, _, err = readRecord()
 		}
-		fitsColumns := len(record) >= len(names) && isBlankRecord(record[len(names):])
-		// A header with other names is a valid row of a table that has only text columns.
-		if errors.Is(err, io.EOF) || (fitsColumns && (hasTypedColumn || layout.HasNoHeader)) {
-			return layout.fillMissingColumns(codec, 0)
+		if errors.Is(err, io.EOF) {
+			return nil
 		}
-		if fitsColumns {
+		if len(record) < len(names) || !isBlankRecord(record[len(names):]) {
+			continue
+		}
+		// A header with other names is a valid row of a table that has only text columns.
+		if !hasTypedColumn && !layout.HasNoHeader {
 			return &InputError{Path: layout.path, Err: fmt.Errorf(
 				"no header names the columns (%s); correct the header, or pass --no-header if the first line is a row", strings.Join(names, ", "))}
 		}
+		if newRowConverter(codec, layout).convertRecord(record) == nil {
+			return nil
+		}
+		selectedDelimiter = cmp.Or(selectedDelimiter, layout.Delimiter)
+	}
+	// The conversion reports why the first record is not a valid row.
+	if layout.Delimiter = selectedDelimiter; selectedDelimiter != "" {
+		return nil
 	}
 	return &InputError{Path: layout.path, Err: fmt.Errorf(
 		"no header names the columns (%s), and the first line does not have %d fields separated by one of %q; check the file, --delimiter and --encoding",

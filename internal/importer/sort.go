@@ -78,6 +78,7 @@ type sortedInput struct {
 	// firstError is the bad record with the lowest position, firstErrorPosition.
 	firstError         *InputError
 	firstErrorPosition uint64
+	evidence           formatEvidence
 }
 
 func (input *sortedInput) createStreams(table *pb.Table) (err error) {
@@ -150,7 +151,10 @@ func (input *sortedInput) sortFiles(ctx context.Context) error {
 	if input.firstError != nil {
 		return input.firstError
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return input.checkEvidence()
 }
 
 type sortWorker struct {
@@ -174,10 +178,11 @@ func (worker *sortWorker) addChunk(next chunk) error {
 	firstOrdinal := next.takeFirstOrdinal()
 	var rowCount int64
 	inputErr := next.visitRecords(func(record []string, line int) *InputError {
+		worker.converter.position = makePosition(next.layout.fileIndex, line)
 		if inputErr := worker.converter.convertRecord(record); inputErr != nil {
 			return inputErr
 		}
-		if err := worker.addRow(firstOrdinal+rowCount, makePosition(next.layout.fileIndex, line)); err != nil {
+		if err := worker.addRow(firstOrdinal+rowCount, worker.converter.position); err != nil {
 			return &InputError{Err: err}
 		}
 		rowCount++
@@ -185,6 +190,7 @@ func (worker *sortWorker) addChunk(next chunk) error {
 	})
 	input.mutex.Lock()
 	input.rowCount += rowCount
+	input.evidence.mergeEvidence(&worker.converter.evidence)
 	if inputErr != nil {
 		if position := makePosition(next.layout.fileIndex, inputErr.Line); input.firstError == nil || position < input.firstErrorPosition {
 			input.firstError, input.firstErrorPosition = inputErr, position

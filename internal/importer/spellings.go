@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -9,6 +8,8 @@ import (
 	"strings"
 	"time"
 )
+
+const decimalSeparatorAdvice = "pass --decimal-separator . or --decimal-separator ,"
 
 var (
 	plainNumberPattern   = regexp.MustCompile(`^-?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?$`)
@@ -21,13 +22,15 @@ var (
 
 // normalizeNumber returns text with '.' as the decimal separator and without digit grouping.
 func normalizeNumber(text string, format Format, isInteger bool) (string, error) {
-	if unsigned, hasPlus := strings.CutPrefix(text, "+"); hasPlus && !strings.HasPrefix(unsigned, "-") {
-		text = unsigned
-	}
-	text = numberReplacer.Replace(text)
-	separator, err := selectDecimalSeparator(text, format, isInteger)
-	if err != nil {
-		return "", err
+	text = normalizeSignAndGrouping(text)
+	separator := format.DecimalSeparator
+	if separator == "" {
+		var canGroup bool
+		// Locales with a decimal comma separate fields with a semicolon. With another delimiter, a
+		// point is read as the decimal separator, subject to checkEvidence.
+		if separator, canGroup = findDecimalSeparator(text); canGroup && (separator == "," || isInteger || format.Delimiter == ";") {
+			return "", fmt.Errorf("%q may separate thousands or decimals; %s", separator, decimalSeparatorAdvice)
+		}
 	}
 	digits, fraction, hasFraction := strings.Cut(text, separator)
 	if strings.ContainsAny(digits, "_.,") {
@@ -46,24 +49,27 @@ func normalizeNumber(text string, format Format, isInteger bool) (string, error)
 	return digits, nil
 }
 
-// selectDecimalSeparator returns "." or ","; the other one can only group digits.
-func selectDecimalSeparator(text string, format Format, isInteger bool) (string, error) {
+// normalizeSignAndGrouping removes a plus sign and applies numberReplacer.
+func normalizeSignAndGrouping(text string) string {
+	if unsigned, hasPlus := strings.CutPrefix(text, "+"); hasPlus && !strings.HasPrefix(unsigned, "-") {
+		text = unsigned
+	}
+	return numberReplacer.Replace(text)
+}
+
+// findDecimalSeparator returns "." or ","; the other one can only group digits. canGroup means that
+// separator may group digits too, as in 1.250.
+func findDecimalSeparator(text string) (separator string, canGroup bool) {
 	position := strings.LastIndexAny(text, ".,")
-	if format.DecimalSeparator != "" || position < 0 {
-		return cmp.Or(format.DecimalSeparator, "."), nil
+	if position < 0 {
+		return ".", false
 	}
 	last := text[position : position+1]
 	if strings.Count(text, last) > 1 {
-		return strings.Trim(".,", last), nil
+		return strings.Trim(".,", last), false
 	}
-	canGroup := !strings.ContainsAny(text[:position], "_.,") && len(text)-position == len(".000") &&
+	return last, !strings.ContainsAny(text[:position], "_.,") && len(text)-position == len(".000") &&
 		groupedDigitsPattern.MatchString(text[:position]+"_"+text[position+1:])
-	// Locales with a decimal comma separate fields with a semicolon, so in a file with commas a
-	// point is the decimal separator.
-	if canGroup && (last == "," || isInteger || format.Delimiter == ";") {
-		return "", fmt.Errorf("%q may separate thousands or decimals; pass --decimal-separator . or --decimal-separator ,", last)
-	}
-	return last, nil
 }
 
 var (

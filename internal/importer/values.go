@@ -37,6 +37,11 @@ func isText(column *rowcodec.Column) bool {
 	return column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_TEXT || column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_BINARY
 }
 
+func isNumber(column *rowcodec.Column) bool {
+	wireType := column.Type.Type()
+	return sqltypes.IsIntegral(wireType) || sqltypes.IsFloat(wireType) || wireType == sqltypes.Decimal
+}
+
 // evaluateDefault returns the field of a column that a file lacks. Its error continues a sentence.
 func evaluateDefault(column *rowcodec.Column) (field []byte, err error) {
 	descriptor := column.Descriptor
@@ -87,6 +92,9 @@ type rowConverter struct {
 	// fields has one element per column, valid until the next record.
 	fields [][]byte
 	buffer []byte
+	// position locates the current record for evidence, which ignores position 0.
+	position uint64
+	evidence formatEvidence
 }
 
 func newRowConverter(codec *rowcodec.Table, layout *layout) *rowConverter {
@@ -110,7 +118,7 @@ func (converter *rowConverter) convertRecord(record []string) *InputError {
 			columnIndex = layout.columnIndexes[position]
 		}
 		if columnIndex >= 0 {
-			if err := converter.convertField(columnIndex, text); err != nil {
+			if err := converter.convertField(position+1, columnIndex, text); err != nil {
 				descriptor := converter.codec.Columns[columnIndex].Descriptor
 				return &InputError{FieldNumber: position + 1, ColumnName: descriptor.Name,
 					Err: fmt.Errorf("cannot store %s as %s: %w", quoteValue(text), descriptor.SqlType, err)}
@@ -123,7 +131,7 @@ func (converter *rowConverter) convertRecord(record []string) *InputError {
 	return nil
 }
 
-func (converter *rowConverter) convertField(columnIndex int, text string) error {
+func (converter *rowConverter) convertField(fieldNumber, columnIndex int, text string) error {
 	column, nullText := converter.codec.Columns[columnIndex], converter.layout.NullText
 	isNull := (nullText == nil && text == defaultNullText) || (nullText != nil && text == *nullText)
 	if !isText(column) {
@@ -138,12 +146,23 @@ func (converter *rowConverter) convertField(columnIndex int, text string) error 
 		}
 		return nil
 	}
+	format := &converter.layout.Format
+	if format.Backslash == backslashEscape {
+		text = decodeEscapes(text)
+	}
 	offset := len(converter.buffer)
 	buffer, err := converter.parsers[columnIndex](converter.buffer, text)
-	if err == nil {
-		converter.buffer, converter.fields[columnIndex] = buffer, buffer[offset:]
+	if err != nil {
+		return err
 	}
-	return err
+	converter.buffer, converter.fields[columnIndex] = buffer, buffer[offset:]
+	location := valueLocation{position: converter.position, fieldNumber: fieldNumber, columnName: column.Descriptor.Name, text: text}
+	if isNumber(column) && format.DecimalSeparator == "" {
+		converter.evidence.recordNumber(location, column, format)
+	} else if format.Backslash == "" {
+		converter.evidence.recordText(location, column, format)
+	}
+	return nil
 }
 
 // isNullAValue reports whether text, a spelling of "null", is JSON or an ENUM member.
