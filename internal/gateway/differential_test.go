@@ -14,10 +14,10 @@ import (
 	"strings"
 	"testing"
 
+	"rangefill/internal/sqlengine/scalar"
+
 	engine "github.com/dolthub/go-mysql-server/sql"
 	"github.com/stretchr/testify/require"
-
-	"rangefill/internal/rowcodec"
 )
 
 var (
@@ -152,7 +152,7 @@ func checkNormalization(fixture *fixture, reference *sql.DB) {
 		query := "SELECT CONCAT(?, '|') = CONCAT(?, '|') COLLATE " + cmp.Or(referenceName, name)
 		for character := range rune(0xffff) {
 			text := string(character)
-			if normalized := rowcodec.NormalizeText(collation, text); normalized != text && text != " " {
+			if normalized := scalar.NormalizeText(collation, text); normalized != text && text != " " {
 				if isEqual, err := queryText(fixture.Context(), reference, query, text, normalized); isEqual != "1" {
 					fixture.Errorf("%s: %+q is normalized to %+q, which MariaDB considers different; error %v", name, text, normalized, err)
 				}

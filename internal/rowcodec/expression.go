@@ -19,6 +19,7 @@ import (
 	// Defines the system variables that expressions read.
 	_ "github.com/dolthub/go-mysql-server/sql/variables"
 
+	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlnumeric"
 )
 
@@ -82,7 +83,7 @@ func compileExpression(table *Table, text string) (*compiledExpression, *Column,
 		// A comparison uses this collation, which for many functions is not that of their type.
 		collation, _ := sql.GetCoercibility(first.ctx, first.root)
 		if collation == sql.Collation_binary || collation == sql.Collation_Unspecified {
-			collation = GetTextCollation(valueType)
+			collation = scalar.GetTextCollation(valueType)
 		}
 		valueType = types.CreateLongText(collation)
 	case sqltypes.IsBinary(valueType.Type()):

@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/scalar"
 )
 
 // A nullable part starts with one of these markers. A fixed-width NULL is padded with zeros, so
@@ -162,8 +163,8 @@ func (part *KeyPart) appendWeights(destination, field []byte) (_ []byte, isDecod
 			return appended, flags&flagNotCanonical == 0
 		}
 	}
-	if !isPrintableASCII(field) || hasTrailingSpace(field) {
-		field = []byte(NormalizeText(part.collation, string(field)))
+	if !scalar.IsPrintableASCII(field) || hasTrailingSpace(field) {
+		field = []byte(scalar.NormalizeText(part.collation, string(field)))
 	}
 	return part.weights.appendText(destination, part.truncateField(field)), false
 }

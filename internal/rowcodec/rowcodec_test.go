@@ -17,6 +17,7 @@ import (
 	"rangefill/internal/block"
 	"rangefill/internal/keys"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/scalar"
 )
 
 var (
@@ -118,8 +119,8 @@ func compareValues(t require.TestingT, column *Column, left, right any) int {
 		isPresent := map[bool]int{true: 1}
 		return cmp.Compare(isPresent[left != nil], isPresent[right != nil])
 	}
-	if collation := GetTextCollation(column.Type); NeedsNormalization(collation) {
-		left, right = NormalizeText(collation, left.(string)), NormalizeText(collation, right.(string))
+	if collation := scalar.GetTextCollation(column.Type); scalar.NeedsNormalization(collation) {
+		left, right = scalar.NormalizeText(collation, left.(string)), scalar.NormalizeText(collation, right.(string))
 	}
 	order, err := column.Type.Compare(sql.NewEmptyContext(), left, right)
 	require.NoError(t, err)

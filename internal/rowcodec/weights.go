@@ -6,6 +6,8 @@ import (
 	"sync"
 	"unicode/utf8"
 
+	"rangefill/internal/sqlengine/scalar"
+
 	"github.com/dolthub/go-mysql-server/sql"
 )
 
@@ -74,7 +76,7 @@ func AppendWeights(destination []byte, collation sql.CollationID, text string) [
 	if appended, flags := encoder.appendPrintableText(destination, []byte(text)); flags&flagNotPrintable == 0 {
 		return appended
 	}
-	return encoder.appendText(destination, []byte(NormalizeText(collation, text)))
+	return encoder.appendText(destination, []byte(scalar.NormalizeText(collation, text)))
 }
 
 // appendPrintableText is appendText for printable ASCII without a trailing space, which needs no

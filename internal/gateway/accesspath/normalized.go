@@ -5,9 +5,10 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 
 	"rangefill/internal/rowcodec"
+	"rangefill/internal/sqlengine/scalar"
 )
 
-// Normalized is a string as a collation and its keys see it; see rowcodec.NormalizeText.
+// Normalized is a string as a collation and its keys see it; see scalar.NormalizeText.
 type Normalized struct {
 	Child     sql.Expression
 	collation sql.CollationID
@@ -16,7 +17,7 @@ type Normalized struct {
 // Normalize returns an operand of a comparison under collation, with the type of operand. It returns
 // operand itself if that needs no normalization.
 func Normalize(operand sql.Expression, collation sql.CollationID) sql.Expression {
-	if _, isNormalized := operand.(*Normalized); isNormalized || !rowcodec.NeedsNormalization(collation) {
+	if _, isNormalized := operand.(*Normalized); isNormalized || !scalar.NeedsNormalization(collation) {
 		return operand
 	}
 	if collated, ok := operand.(*expression.CollatedExpression); ok {
@@ -29,13 +30,13 @@ func Normalize(operand sql.Expression, collation sql.CollationID) sql.Expression
 
 // NormalizeKey is Normalize under the collation of the operand's type, for sorting and hashing.
 func NormalizeKey(ctx *sql.Context, operand sql.Expression) sql.Expression {
-	return Normalize(operand, rowcodec.GetTextCollation(operand.Type(ctx)))
+	return Normalize(operand, scalar.GetTextCollation(operand.Type(ctx)))
 }
 
 // isInKeyOrder reports whether the engine orders operand as a key on it is ordered.
 func isInKeyOrder(operand sql.Expression, part *rowcodec.KeyPart) bool {
 	_, isNormalized := operand.(*Normalized)
-	return isNormalized == rowcodec.NeedsNormalization(rowcodec.GetTextCollation(part.Column.Type))
+	return isNormalized == scalar.NeedsNormalization(scalar.GetTextCollation(part.Column.Type))
 }
 
 func (normalized *Normalized) String() string { return "normalized(" + normalized.Child.String() + ")" }
@@ -68,7 +69,7 @@ func (normalized *Normalized) CollationCoercibility(ctx *sql.Context) (sql.Colla
 func (normalized *Normalized) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	value, err := normalized.Child.Eval(ctx, row)
 	if text, isText := value.(string); isText {
-		if result := rowcodec.NormalizeText(normalized.collation, text); result != text {
+		if result := scalar.NormalizeText(normalized.collation, text); result != text {
 			return result, err
 		}
 	}

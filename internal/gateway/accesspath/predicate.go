@@ -11,6 +11,7 @@ import (
 	"rangefill/internal/keys"
 	"rangefill/internal/rowcodec"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/scalar"
 )
 
 // operator is the set of comparison results that satisfy a predicate.
@@ -81,7 +82,7 @@ func (analysis partAnalysis) restrictOne(predicate sql.Expression) restriction {
 
 // isPart reports whether candidate computes the key part from this table's row.
 func (analysis partAnalysis) isPart(candidate sql.Expression) bool {
-	if normalized, ok := candidate.(*Normalized); ok && normalized.collation == rowcodec.GetTextCollation(analysis.part.Column.Type) {
+	if normalized, ok := candidate.(*Normalized); ok && normalized.collation == scalar.GetTextCollation(analysis.part.Column.Type) {
 		candidate = normalized.Child
 	}
 	return analysis.part.IsComputedBy(analysis.ctx, candidate) && (analysis.columnIDs.Empty() ||

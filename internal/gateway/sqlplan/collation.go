@@ -13,7 +13,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"rangefill/internal/gateway/accesspath"
-	"rangefill/internal/rowcodec"
+	"rangefill/internal/sqlengine/scalar"
 )
 
 // NormalizeEqualities normalizes the operands of equalities of text columns, and replaces the keys of hash
@@ -73,7 +73,7 @@ func findComparisonCollation(ctx *sql.Context, operands []sql.Expression) (_ sql
 	}
 	// The engine compares operands of one type under that type's collation.
 	if firstType := operands[0].Type(ctx); types.TypesEqual(firstType, operands[1].Type(ctx)) {
-		collation = rowcodec.GetTextCollation(firstType)
+		collation = scalar.GetTextCollation(firstType)
 	}
 	return collation, true
 }
@@ -82,7 +82,7 @@ func findComparisonCollation(ctx *sql.Context, operands []sql.Expression) (_ sql
 // needs normalization.
 func normalizeStrings(ctx *sql.Context, operands []sql.Expression) bool {
 	collation, isText := findComparisonCollation(ctx, operands)
-	if _, isNormalized := operands[0].(*accesspath.Normalized); isNormalized || !isText || !rowcodec.NeedsNormalization(collation) {
+	if _, isNormalized := operands[0].(*accesspath.Normalized); isNormalized || !isText || !scalar.NeedsNormalization(collation) {
 		return false
 	}
 	for index, operand := range operands {
@@ -98,7 +98,7 @@ func normalizeKeys(ctx *sql.Context, operands []sql.Expression) (_ []sql.Express
 		if tuple, isTuple := operand.(expression.Tuple); isTuple {
 			elements, hasChangedElement := normalizeKeys(ctx, tuple)
 			operands[index], isChanged = expression.Tuple(elements), isChanged || hasChangedElement
-		} else if _, isNormalized := operand.(*accesspath.Normalized); !isNormalized && rowcodec.NeedsNormalization(rowcodec.GetTextCollation(operand.Type(ctx))) {
+		} else if _, isNormalized := operand.(*accesspath.Normalized); !isNormalized && scalar.NeedsNormalization(scalar.GetTextCollation(operand.Type(ctx))) {
 			operands[index], isChanged = accesspath.NormalizeKey(ctx, operand), true
 		}
 	}
@@ -133,7 +133,7 @@ func correctExtremum(ctx *sql.Context, call sql.Expression) sql.Expression {
 			corrected, _ := call.WithChildren(ctx, enumText{expression.NewEnumToString(operands[0])})
 			return corrected
 		}
-		if text, isText := operands[0].Type(ctx).(sql.StringType); isText && rowcodec.NeedsNormalization(rowcodec.GetTextCollation(text)) {
+		if text, isText := operands[0].Type(ctx).(sql.StringType); isText && scalar.NeedsNormalization(scalar.GetTextCollation(text)) {
 			if _, isCorrected := text.(normalizingType); !isCorrected {
 				operands[0] = &extremumOperand{operands[0], normalizingType{text}}
 				corrected, _ := call.WithChildren(ctx, operands...)
@@ -166,7 +166,7 @@ func (text normalizingType) Compare(ctx context.Context, left, right any) (int, 
 	leftText, isLeftText := left.(string)
 	rightText, isRightText := right.(string)
 	if isLeftText && isRightText {
-		left, right = rowcodec.NormalizeText(text.Collation(), leftText), rowcodec.NormalizeText(text.Collation(), rightText)
+		left, right = scalar.NormalizeText(text.Collation(), leftText), scalar.NormalizeText(text.Collation(), rightText)
 	}
 	return text.StringType.Compare(ctx, left, right)
 }

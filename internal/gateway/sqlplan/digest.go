@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"rangefill/internal/rowcodec"
+	"rangefill/internal/sqlengine/scalar"
 )
 
 // rowHasher gives equal hashes to rows that are equal under the collations of its columns.
@@ -52,7 +53,7 @@ func digestValue(value any, valueType sql.Type) (any, error) {
 		return value, nil
 	}
 	var digest [16]byte
-	if collation := rowcodec.GetTextCollation(valueType); collation == sql.Collation_binary || collation == sql.Collation_utf8mb4_0900_bin {
+	if collation := scalar.GetTextCollation(valueType); collation == sql.Collation_binary || collation == sql.Collation_utf8mb4_0900_bin {
 		digest = xxh3.HashString128(text).Bytes()
 	} else if collation.Sorter() != nil {
 		digest = xxh3.Hash128(rowcodec.AppendWeights(nil, collation, text)).Bytes()

@@ -13,6 +13,7 @@ import (
 
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/rowcodec"
+	"rangefill/internal/sqlengine/scalar"
 )
 
 const noLimit = math.MaxInt64
@@ -100,7 +101,7 @@ func (rows *sortedRows) appendKeys(ctx *sql.Context, keys []any, row sql.Row) ([
 				key, _, err = rows.keyTypes[index].Promote().Convert(ctx, key)
 			}
 			text, _ := key.(string)
-			collation := rowcodec.GetTextCollation(rows.keyTypes[index])
+			collation := scalar.GetTextCollation(rows.keyTypes[index])
 			if collation.Sorter() == nil {
 				return nil, sql.ErrCollationNotYetImplementedTemp.New(collation.Name())
 			}

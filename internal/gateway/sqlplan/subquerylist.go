@@ -11,7 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"rangefill/internal/gateway/sqltable"
-	"rangefill/internal/rowcodec"
+	"rangefill/internal/sqlengine/scalar"
 )
 
 // maxLookupValueCount is the most values of a subquery that are looked up. For more, the table is scanned.
@@ -76,7 +76,7 @@ func newSubqueryList(ctx *sql.Context, conjunct sql.Expression) *subqueryList {
 	}
 	columnType, valueType := column.Type(ctx), subquery.Type(ctx)
 	if types.IsInteger(columnType) && types.IsInteger(valueType) ||
-		types.IsTextOnly(columnType) && rowcodec.GetTextCollation(columnType) == rowcodec.GetTextCollation(valueType) {
+		types.IsTextOnly(columnType) && scalar.GetTextCollation(columnType) == scalar.GetTextCollation(valueType) {
 		return &subqueryList{column: column, subquery: subquery, isScalar: isScalar}
 	}
 	return nil

@@ -3,14 +3,14 @@ package sqltable
 import (
 	"slices"
 
+	"rangefill/internal/sqlengine/scalar"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
-
-	"rangefill/internal/rowcodec"
 )
 
 // conjunctTest reports whether a rule for subqueries would change the result of a conjunct of filter.
@@ -144,7 +144,7 @@ func removeNegation(conjunct sql.Expression) (_ sql.Expression, isNegated bool) 
 // areLikeTypes reports whether values of one type that differ cannot equal the same value of the other.
 func areLikeTypes(left, right sql.Type) bool {
 	if types.IsTextOnly(left) && types.IsTextOnly(right) {
-		return rowcodec.GetTextCollation(left) == rowcodec.GetTextCollation(right)
+		return scalar.GetTextCollation(left) == scalar.GetTextCollation(right)
 	}
 	return types.IsInteger(left) && types.IsInteger(right) || !types.IsTuple(left) && left.Equals(right)
 }

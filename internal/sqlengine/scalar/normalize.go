@@ -1,4 +1,4 @@
-package rowcodec
+package scalar
 
 import (
 	"strings"
@@ -21,7 +21,7 @@ func GetTextCollation(valueType sql.Type) sql.CollationID {
 
 // NeedsNormalization reports whether NormalizeText can change text under a collation.
 func NeedsNormalization(collation sql.CollationID) bool {
-	return collation == DefaultCollation || isPadded(collation)
+	return collation == sql.Collation_utf8mb4_0900_ai_ci || isPadded(collation)
 }
 
 func isPadded(collation sql.CollationID) bool { return collation.PadAttribute() == "PAD SPACE" }
@@ -30,7 +30,7 @@ func isPadded(collation sql.CollationID) bool { return collation.PadAttribute() 
 // weight, compares it as MySQL does. PAD SPACE ignores trailing spaces, and the Unicode collations
 // give some characters several weights or none: ß equals ss, and e with a combining accent equals é.
 func NormalizeText(collation sql.CollationID, text string) string {
-	if !isPrintableASCII(text) {
+	if !IsPrintableASCII(text) {
 		if getExpansions := expansionsByCollation[collation]; getExpansions != nil {
 			text = expandText(text, collation.Sorter(), getExpansions())
 		}
@@ -41,7 +41,8 @@ func NormalizeText(collation sql.CollationID, text string) string {
 	return text
 }
 
-func isPrintableASCII[Text string | []byte](text Text) bool {
+// IsPrintableASCII reports whether text has only the characters from the space to the tilde.
+func IsPrintableASCII[Text string | []byte](text Text) bool {
 	for index := range len(text) {
 		if text[index]-' ' > '~'-' ' {
 			return false
