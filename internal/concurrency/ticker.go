@@ -24,3 +24,8 @@ func WaitForTick(ctx context.Context, interval time.Duration) error {
 	}
 	return ctx.Err()
 }
+
+// SleepUntilTick is WaitForTick on any Runtime.
+func SleepUntilTick(ctx context.Context, runtime Runtime, interval time.Duration) error {
+	return Sleep(ctx, runtime, interval-runtime.GetUptime()%interval)
+}

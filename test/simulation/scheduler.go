@@ -233,6 +233,60 @@ func (process *process) Go(run func()) { process.scheduler.startTask(process, ru
 // NewEvent implements concurrency.Runtime.
 func (process *process) NewEvent() concurrency.Event { return &event{scheduler: process.scheduler} }
 
+// GetUptime implements concurrency.Runtime.
+func (process *process) GetUptime() time.Duration { return process.scheduler.now }
+
+// NewSignal implements concurrency.Runtime.
+func (process *process) NewSignal() concurrency.Signal {
+	return &signal{event{scheduler: process.scheduler}}
+}
+
+type signal struct{ notified event }
+
+// Notify implements concurrency.Signal.
+func (signal *signal) Notify() { signal.notified.Set() }
+
+// Wait implements concurrency.Signal.
+func (signal *signal) Wait(ctx context.Context) error {
+	for !signal.notified.isSet {
+		if err := signal.notified.Wait(ctx); err != nil {
+			return err
+		}
+	}
+	signal.notified.isSet = false
+	return nil
+}
+
+// AfterFunc implements concurrency.Runtime.
+func (process *process) AfterFunc(delay time.Duration, run func()) concurrency.Timer {
+	created := &taskTimer{process: process, run: run, pending: &timer{}}
+	created.Reset(delay)
+	return created
+}
+
+type taskTimer struct {
+	process *process
+	run     func()
+	pending *timer
+}
+
+// Reset implements concurrency.Timer.
+func (timer *taskTimer) Reset(delay time.Duration) bool {
+	wasActive := timer.Stop()
+	timer.pending = timer.process.scheduler.callAfter(delay, func() {
+		timer.Stop()
+		timer.process.Go(timer.run)
+	})
+	return wasActive
+}
+
+// Stop implements concurrency.Timer.
+func (timer *taskTimer) Stop() bool {
+	wasActive := timer.pending.fire != nil
+	timer.pending.fire = nil
+	return wasActive
+}
+
 // WithTimeout implements concurrency.Runtime.
 func (process *process) WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	inner, cancel := context.WithCancel(ctx)
