@@ -19,6 +19,7 @@ const (
 	IngestSync            Safeguard = "ingest_sync"
 	ReadTracking          Safeguard = "read_tracking"
 	OldDiskCheck          Safeguard = "old_disk_check"
+	LogDamageCheck        Safeguard = "log_damage_check"
 	// ImmediateRetry affects speed only. Without it, a stale epoch is followed by 2/4/8/16 s backoff.
 	ImmediateRetry Safeguard = "immediate_retry"
 )

@@ -30,6 +30,7 @@ import (
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/dataservice"
 	"rangefill/internal/store/files"
+	"rangefill/internal/store/raftlog"
 	"rangefill/internal/store/rafttransport"
 	"rangefill/internal/store/replica"
 )
@@ -147,9 +148,16 @@ func (store *storeNode) openAndServe(ctx context.Context, options Options) (err 
 	defer func() { err = errors.Join(err, store.service.Close()) }()
 	transport := rafttransport.New(environment.Meta, environment.Credentials)
 	defer transport.Close()
+	wal, err := raftlog.OpenWAL(raftlog.WALConfig{FS: store.diskSpace, Directory: fileSystem.PathJoin(store.directory, "journal"), DB: store.db, Random: concurrency.System})
+	if err != nil {
+		return err
+	}
+	if damage := wal.GetDamage(); damage != nil {
+		environment.Logger.Error("the write-ahead log is damaged; the replicas recover from their peers", slog.Any("error", damage))
+	}
 	store.manager, err = replica.Open(replica.Config{
 		StoreID: store.identity.storeID, ProcessID: environment.Meta.GetProcessID(), IsNewDisk: store.identity.isNew, DB: store.db, PebbleOptions: pebbleOptions, FS: fileSystem,
-		JournalDirectory: fileSystem.PathJoin(store.directory, "journal"),
+		WAL:              wal,
 		ScratchDirectory: fileSystem.PathJoin(store.directory, "snapshots"), StateMachine: store.service.GetStateMachine(),
 		Transport: transport, FlushResponses: store.service.FlushResponses,
 		LocateStores: store.locateStores, GetTimestamp: environment.Meta.GetTimestamp, Logger: environment.Logger,

@@ -1187,8 +1187,12 @@ type LogRecord struct {
 	LastIndex      uint64                 `protobuf:"varint,7,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	LastTerm       uint64                 `protobuf:"varint,8,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	// An estimate.
-	SizeBytes     uint64     `protobuf:"varint,9,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	Files         []*LogFile `protobuf:"bytes,10,rep,name=files,proto3" json:"files,omitempty"`
+	SizeBytes uint64     `protobuf:"varint,9,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	Files     []*LogFile `protobuf:"bytes,10,rep,name=files,proto3" json:"files,omitempty"`
+	// The replica may have forgotten a vote or an entry, and has yet to learn enough from its peers.
+	IsRecoveryUnfinished bool `protobuf:"varint,11,opt,name=is_recovery_unfinished,json=isRecoveryUnfinished,proto3" json:"is_recovery_unfinished,omitempty"`
+	// The replica may have forgotten a vote in any earlier term.
+	MinVoteTerm   uint64 `protobuf:"varint,12,opt,name=min_vote_term,json=minVoteTerm,proto3" json:"min_vote_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1293,6 +1297,91 @@ func (x *LogRecord) GetFiles() []*LogFile {
 	return nil
 }
 
+func (x *LogRecord) GetIsRecoveryUnfinished() bool {
+	if x != nil {
+		return x.IsRecoveryUnfinished
+	}
+	return false
+}
+
+func (x *LogRecord) GetMinVoteTerm() uint64 {
+	if x != nil {
+		return x.MinVoteTerm
+	}
+	return 0
+}
+
+// WALRecord is the state of the write-ahead log at the last sync of the database.
+type WALRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Files with a lower sequence number are obsolete.
+	FirstFileSequence uint64 `protobuf:"varint,1,opt,name=first_file_sequence,json=firstFileSequence,proto3" json:"first_file_sequence,omitempty"`
+	// The frames that the store has ever synced, and those of them that are in obsolete files.
+	FrameCount          uint64 `protobuf:"varint,2,opt,name=frame_count,json=frameCount,proto3" json:"frame_count,omitempty"`
+	DiscardedFrameCount uint64 `protobuf:"varint,3,opt,name=discarded_frame_count,json=discardedFrameCount,proto3" json:"discarded_frame_count,omitempty"`
+	DatabaseSyncCount   uint64 `protobuf:"varint,4,opt,name=database_sync_count,json=databaseSyncCount,proto3" json:"database_sync_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *WALRecord) Reset() {
+	*x = WALRecord{}
+	mi := &file_replication_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WALRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WALRecord) ProtoMessage() {}
+
+func (x *WALRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WALRecord.ProtoReflect.Descriptor instead.
+func (*WALRecord) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *WALRecord) GetFirstFileSequence() uint64 {
+	if x != nil {
+		return x.FirstFileSequence
+	}
+	return 0
+}
+
+func (x *WALRecord) GetFrameCount() uint64 {
+	if x != nil {
+		return x.FrameCount
+	}
+	return 0
+}
+
+func (x *WALRecord) GetDiscardedFrameCount() uint64 {
+	if x != nil {
+		return x.DiscardedFrameCount
+	}
+	return 0
+}
+
+func (x *WALRecord) GetDatabaseSyncCount() uint64 {
+	if x != nil {
+		return x.DatabaseSyncCount
+	}
+	return 0
+}
+
 // LogFile is a segment file that the log needs until index is truncated.
 type LogFile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1304,7 +1393,7 @@ type LogFile struct {
 
 func (x *LogFile) Reset() {
 	*x = LogFile{}
-	mi := &file_replication_proto_msgTypes[12]
+	mi := &file_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1405,7 @@ func (x *LogFile) String() string {
 func (*LogFile) ProtoMessage() {}
 
 func (x *LogFile) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[12]
+	mi := &file_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1418,7 @@ func (x *LogFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFile.ProtoReflect.Descriptor instead.
 func (*LogFile) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{12}
+	return file_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LogFile) GetIndex() uint64 {
@@ -1360,7 +1449,7 @@ type RangeTombstone struct {
 
 func (x *RangeTombstone) Reset() {
 	*x = RangeTombstone{}
-	mi := &file_replication_proto_msgTypes[13]
+	mi := &file_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1461,7 @@ func (x *RangeTombstone) String() string {
 func (*RangeTombstone) ProtoMessage() {}
 
 func (x *RangeTombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[13]
+	mi := &file_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1474,7 @@ func (x *RangeTombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeTombstone.ProtoReflect.Descriptor instead.
 func (*RangeTombstone) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{13}
+	return file_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RangeTombstone) GetMinReplicaId() uint64 {
@@ -1422,7 +1511,7 @@ type StoreIdentity struct {
 
 func (x *StoreIdentity) Reset() {
 	*x = StoreIdentity{}
-	mi := &file_replication_proto_msgTypes[14]
+	mi := &file_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1523,7 @@ func (x *StoreIdentity) String() string {
 func (*StoreIdentity) ProtoMessage() {}
 
 func (x *StoreIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[14]
+	mi := &file_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1536,7 @@ func (x *StoreIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreIdentity.ProtoReflect.Descriptor instead.
 func (*StoreIdentity) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{14}
+	return file_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StoreIdentity) GetStoreId() uint64 {
@@ -1492,7 +1581,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_replication_proto_msgTypes[15]
+	mi := &file_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1593,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[15]
+	mi := &file_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1606,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{15}
+	return file_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SnapshotHeader) GetToStoreId() uint64 {
@@ -1571,7 +1660,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1672,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1685,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{16}
+	return file_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SnapshotChunk) GetHeader() *SnapshotHeader {
@@ -1652,7 +1741,7 @@ type SnapshotResponse struct {
 
 func (x *SnapshotResponse) Reset() {
 	*x = SnapshotResponse{}
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1753,7 @@ func (x *SnapshotResponse) String() string {
 func (*SnapshotResponse) ProtoMessage() {}
 
 func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1766,7 @@ func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{17}
+	return file_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SnapshotResponse) GetError() *Error {
@@ -1793,7 +1882,7 @@ const file_replication_proto_rawDesc = "" +
 	"\rAppliedRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12E\n" +
-	"\x10delta_statistics\x18\x03 \x01(\v2\x1a.rangefill.DeltaStatisticsR\x0fdeltaStatistics\"\xca\x02\n" +
+	"\x10delta_statistics\x18\x03 \x01(\v2\x1a.rangefill.DeltaStatisticsR\x0fdeltaStatistics\"\xa4\x03\n" +
 	"\tLogRecord\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x12\n" +
@@ -1808,7 +1897,15 @@ const file_replication_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\t \x01(\x04R\tsizeBytes\x12(\n" +
 	"\x05files\x18\n" +
-	" \x03(\v2\x12.rangefill.LogFileR\x05files\"3\n" +
+	" \x03(\v2\x12.rangefill.LogFileR\x05files\x124\n" +
+	"\x16is_recovery_unfinished\x18\v \x01(\bR\x14isRecoveryUnfinished\x12\"\n" +
+	"\rmin_vote_term\x18\f \x01(\x04R\vminVoteTerm\"\xc0\x01\n" +
+	"\tWALRecord\x12.\n" +
+	"\x13first_file_sequence\x18\x01 \x01(\x04R\x11firstFileSequence\x12\x1f\n" +
+	"\vframe_count\x18\x02 \x01(\x04R\n" +
+	"frameCount\x122\n" +
+	"\x15discarded_frame_count\x18\x03 \x01(\x04R\x13discardedFrameCount\x12.\n" +
+	"\x13database_sync_count\x18\x04 \x01(\x04R\x11databaseSyncCount\"3\n" +
 	"\aLogFile\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\x8d\x01\n" +
@@ -1862,7 +1959,7 @@ func file_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_replication_proto_goTypes = []any{
 	(RaftMessageKind)(0),          // 0: rangefill.RaftMessageKind
 	(*RaftBatch)(nil),             // 1: rangefill.RaftBatch
@@ -1877,22 +1974,23 @@ var file_replication_proto_goTypes = []any{
 	(*ReplicaRecord)(nil),         // 10: rangefill.ReplicaRecord
 	(*AppliedRecord)(nil),         // 11: rangefill.AppliedRecord
 	(*LogRecord)(nil),             // 12: rangefill.LogRecord
-	(*LogFile)(nil),               // 13: rangefill.LogFile
-	(*RangeTombstone)(nil),        // 14: rangefill.RangeTombstone
-	(*StoreIdentity)(nil),         // 15: rangefill.StoreIdentity
-	(*SnapshotHeader)(nil),        // 16: rangefill.SnapshotHeader
-	(*SnapshotChunk)(nil),         // 17: rangefill.SnapshotChunk
-	(*SnapshotResponse)(nil),      // 18: rangefill.SnapshotResponse
-	(*RangeDescriptor)(nil),       // 19: rangefill.RangeDescriptor
-	(*ChangeReplicasRequest)(nil), // 20: rangefill.ChangeReplicasRequest
-	(*Error)(nil),                 // 21: rangefill.Error
-	(*RangeRoute)(nil),            // 22: rangefill.RangeRoute
-	(*DataCommand)(nil),           // 23: rangefill.DataCommand
-	(*SplitRequest)(nil),          // 24: rangefill.SplitRequest
-	(*Empty)(nil),                 // 25: rangefill.Empty
-	(*RangeState)(nil),            // 26: rangefill.RangeState
-	(*DeltaStatistics)(nil),       // 27: rangefill.DeltaStatistics
-	(*MetaPosition)(nil),          // 28: rangefill.MetaPosition
+	(*WALRecord)(nil),             // 13: rangefill.WALRecord
+	(*LogFile)(nil),               // 14: rangefill.LogFile
+	(*RangeTombstone)(nil),        // 15: rangefill.RangeTombstone
+	(*StoreIdentity)(nil),         // 16: rangefill.StoreIdentity
+	(*SnapshotHeader)(nil),        // 17: rangefill.SnapshotHeader
+	(*SnapshotChunk)(nil),         // 18: rangefill.SnapshotChunk
+	(*SnapshotResponse)(nil),      // 19: rangefill.SnapshotResponse
+	(*RangeDescriptor)(nil),       // 20: rangefill.RangeDescriptor
+	(*ChangeReplicasRequest)(nil), // 21: rangefill.ChangeReplicasRequest
+	(*Error)(nil),                 // 22: rangefill.Error
+	(*RangeRoute)(nil),            // 23: rangefill.RangeRoute
+	(*DataCommand)(nil),           // 24: rangefill.DataCommand
+	(*SplitRequest)(nil),          // 25: rangefill.SplitRequest
+	(*Empty)(nil),                 // 26: rangefill.Empty
+	(*RangeState)(nil),            // 27: rangefill.RangeState
+	(*DeltaStatistics)(nil),       // 28: rangefill.DeltaStatistics
+	(*MetaPosition)(nil),          // 29: rangefill.MetaPosition
 }
 var file_replication_proto_depIdxs = []int32{
 	2,  // 0: rangefill.RaftBatch.messages:type_name -> rangefill.RaftMessage
@@ -1901,30 +1999,30 @@ var file_replication_proto_depIdxs = []int32{
 	0,  // 3: rangefill.RaftMessage.kind:type_name -> rangefill.RaftMessageKind
 	3,  // 4: rangefill.RaftMessage.entries:type_name -> rangefill.RaftEntry
 	4,  // 5: rangefill.RaftMessage.status:type_name -> rangefill.ReplicaStatus
-	19, // 6: rangefill.ReplicaStatus.range:type_name -> rangefill.RangeDescriptor
+	20, // 6: rangefill.ReplicaStatus.range:type_name -> rangefill.RangeDescriptor
 	7,  // 7: rangefill.PeerRequest.propose:type_name -> rangefill.RaftCommand
-	20, // 8: rangefill.PeerRequest.change_replicas:type_name -> rangefill.ChangeReplicasRequest
-	21, // 9: rangefill.PeerResponse.error:type_name -> rangefill.Error
-	22, // 10: rangefill.PeerResponse.routes:type_name -> rangefill.RangeRoute
-	23, // 11: rangefill.RaftCommand.data:type_name -> rangefill.DataCommand
-	24, // 12: rangefill.RaftCommand.split:type_name -> rangefill.SplitRequest
-	19, // 13: rangefill.RaftCommand.change_replicas:type_name -> rangefill.RangeDescriptor
-	19, // 14: rangefill.RaftCommand.begin_merge:type_name -> rangefill.RangeDescriptor
+	21, // 8: rangefill.PeerRequest.change_replicas:type_name -> rangefill.ChangeReplicasRequest
+	22, // 9: rangefill.PeerResponse.error:type_name -> rangefill.Error
+	23, // 10: rangefill.PeerResponse.routes:type_name -> rangefill.RangeRoute
+	24, // 11: rangefill.RaftCommand.data:type_name -> rangefill.DataCommand
+	25, // 12: rangefill.RaftCommand.split:type_name -> rangefill.SplitRequest
+	20, // 13: rangefill.RaftCommand.change_replicas:type_name -> rangefill.RangeDescriptor
+	20, // 14: rangefill.RaftCommand.begin_merge:type_name -> rangefill.RangeDescriptor
 	9,  // 15: rangefill.RaftCommand.freeze:type_name -> rangefill.FreezeState
-	25, // 16: rangefill.RaftCommand.unfreeze:type_name -> rangefill.Empty
-	19, // 17: rangefill.MergeState.right:type_name -> rangefill.RangeDescriptor
-	26, // 18: rangefill.ReplicaRecord.state:type_name -> rangefill.RangeState
+	26, // 16: rangefill.RaftCommand.unfreeze:type_name -> rangefill.Empty
+	20, // 17: rangefill.MergeState.right:type_name -> rangefill.RangeDescriptor
+	27, // 18: rangefill.ReplicaRecord.state:type_name -> rangefill.RangeState
 	8,  // 19: rangefill.ReplicaRecord.merge:type_name -> rangefill.MergeState
 	9,  // 20: rangefill.ReplicaRecord.freeze:type_name -> rangefill.FreezeState
-	27, // 21: rangefill.AppliedRecord.delta_statistics:type_name -> rangefill.DeltaStatistics
-	13, // 22: rangefill.LogRecord.files:type_name -> rangefill.LogFile
-	19, // 23: rangefill.RangeTombstone.successor:type_name -> rangefill.RangeDescriptor
-	28, // 24: rangefill.StoreIdentity.meta_position:type_name -> rangefill.MetaPosition
+	28, // 21: rangefill.AppliedRecord.delta_statistics:type_name -> rangefill.DeltaStatistics
+	14, // 22: rangefill.LogRecord.files:type_name -> rangefill.LogFile
+	20, // 23: rangefill.RangeTombstone.successor:type_name -> rangefill.RangeDescriptor
+	29, // 24: rangefill.StoreIdentity.meta_position:type_name -> rangefill.MetaPosition
 	10, // 25: rangefill.SnapshotHeader.record:type_name -> rangefill.ReplicaRecord
-	16, // 26: rangefill.SnapshotChunk.header:type_name -> rangefill.SnapshotHeader
-	21, // 27: rangefill.SnapshotResponse.error:type_name -> rangefill.Error
-	17, // 28: rangefill.Raft.InstallSnapshot:input_type -> rangefill.SnapshotChunk
-	18, // 29: rangefill.Raft.InstallSnapshot:output_type -> rangefill.SnapshotResponse
+	17, // 26: rangefill.SnapshotChunk.header:type_name -> rangefill.SnapshotHeader
+	22, // 27: rangefill.SnapshotResponse.error:type_name -> rangefill.Error
+	18, // 28: rangefill.Raft.InstallSnapshot:input_type -> rangefill.SnapshotChunk
+	19, // 29: rangefill.Raft.InstallSnapshot:output_type -> rangefill.SnapshotResponse
 	29, // [29:30] is the sub-list for method output_type
 	28, // [28:29] is the sub-list for method input_type
 	28, // [28:28] is the sub-list for extension type_name
@@ -1962,7 +2060,7 @@ func file_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replication_proto_rawDesc), len(file_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -418,6 +418,8 @@ func (m *LogRecord) CloneVT() *LogRecord {
 	r.LastIndex = m.LastIndex
 	r.LastTerm = m.LastTerm
 	r.SizeBytes = m.SizeBytes
+	r.IsRecoveryUnfinished = m.IsRecoveryUnfinished
+	r.MinVoteTerm = m.MinVoteTerm
 	if rhs := m.Files; rhs != nil {
 		tmpContainer := make([]*LogFile, len(rhs))
 		for k, v := range rhs {
@@ -433,6 +435,26 @@ func (m *LogRecord) CloneVT() *LogRecord {
 }
 
 func (m *LogRecord) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *WALRecord) CloneVT() *WALRecord {
+	if m == nil {
+		return (*WALRecord)(nil)
+	}
+	r := new(WALRecord)
+	r.FirstFileSequence = m.FirstFileSequence
+	r.FrameCount = m.FrameCount
+	r.DiscardedFrameCount = m.DiscardedFrameCount
+	r.DatabaseSyncCount = m.DatabaseSyncCount
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *WALRecord) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1322,11 +1344,45 @@ func (this *LogRecord) EqualVT(that *LogRecord) bool {
 			}
 		}
 	}
+	if this.IsRecoveryUnfinished != that.IsRecoveryUnfinished {
+		return false
+	}
+	if this.MinVoteTerm != that.MinVoteTerm {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *LogRecord) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*LogRecord)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *WALRecord) EqualVT(that *WALRecord) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.FirstFileSequence != that.FirstFileSequence {
+		return false
+	}
+	if this.FrameCount != that.FrameCount {
+		return false
+	}
+	if this.DiscardedFrameCount != that.DiscardedFrameCount {
+		return false
+	}
+	if this.DatabaseSyncCount != that.DatabaseSyncCount {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *WALRecord) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*WALRecord)
 	if !ok {
 		return false
 	}
@@ -2505,6 +2561,21 @@ func (m *LogRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinVoteTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinVoteTerm))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.IsRecoveryUnfinished {
+		i--
+		if m.IsRecoveryUnfinished {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if len(m.Files) > 0 {
 		for iNdEx := len(m.Files) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Files[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2559,6 +2630,59 @@ func (m *LogRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.ReplicaId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaId))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *WALRecord) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *WALRecord) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *WALRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DatabaseSyncCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DatabaseSyncCount))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.DiscardedFrameCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiscardedFrameCount))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.FrameCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FrameCount))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.FirstFileSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstFileSequence))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -3402,6 +3526,34 @@ func (m *LogRecord) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsRecoveryUnfinished {
+		n += 2
+	}
+	if m.MinVoteTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinVoteTerm))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *WALRecord) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.FirstFileSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstFileSequence))
+	}
+	if m.FrameCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FrameCount))
+	}
+	if m.DiscardedFrameCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiscardedFrameCount))
+	}
+	if m.DatabaseSyncCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DatabaseSyncCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6040,6 +6192,172 @@ func (m *LogRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecoveryUnfinished", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRecoveryUnfinished = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinVoteTerm", wireType)
+			}
+			m.MinVoteTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinVoteTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *WALRecord) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: WALRecord: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: WALRecord: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstFileSequence", wireType)
+			}
+			m.FirstFileSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstFileSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FrameCount", wireType)
+			}
+			m.FrameCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FrameCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiscardedFrameCount", wireType)
+			}
+			m.DiscardedFrameCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiscardedFrameCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DatabaseSyncCount", wireType)
+			}
+			m.DatabaseSyncCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DatabaseSyncCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

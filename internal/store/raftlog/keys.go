@@ -1,6 +1,11 @@
 package raftlog
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+)
 
 // The first byte of the Pebble keys that replication owns. Append only: the values are on disk.
 const (
@@ -11,6 +16,7 @@ const (
 	entryPrefix
 	// DroppedKeyspacePrefix starts one key per dropped keyspace.
 	DroppedKeyspacePrefix
+	walRecordPrefix
 )
 
 // RecordKind selects one of the records of a replica.
@@ -46,6 +52,22 @@ func MakeTombstoneKey(rangeID uint64) []byte {
 // MakeDroppedKeyspaceKey returns the key that marks a keyspace as dropped.
 func MakeDroppedKeyspaceKey(keyspaceID uint32) []byte {
 	return binary.BigEndian.AppendUint32([]byte{DroppedKeyspacePrefix}, keyspaceID)
+}
+
+// ReadMessage decodes the value of key into message, which stays unchanged if there is none.
+func ReadMessage(reader pebble.Reader, key []byte, message interface{ UnmarshalVT([]byte) error }) error {
+	value, closer, err := reader.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(message.UnmarshalVT(value), closer.Close())
+}
+
+func makeWALRecordKey() []byte {
+	return []byte{walRecordPrefix}
 }
 
 func makeEntryKey(rangeID, index uint64) []byte {

@@ -1,15 +1,15 @@
 // Package raftlog stores the Raft logs of all replicas of a store, and defines the keys that
 // replication uses in the store's Pebble database.
 //
-// A log is a prefix in Pebble and a suffix in memory, which the store's Journal makes durable. Most
+// A log is a prefix in Pebble and a suffix in memory, which the store's WAL makes durable. Most
 // entries are truncated before they ever reach Pebble. See journal/raft-log-storage.md.
 //
 // Invariants:
 //   - A Log is used by one goroutine. Its methods write to the caller's batch, which the caller
 //     commits, in order, before it evicts the written entries.
 //   - Pebble holds exactly the entries after the saved truncated_index, up to the saved last_index.
-//   - An entry goes to the journal only if it follows an entry of its own term. Such a pair is the
-//     same in every log, so a replay needs no order between the journal and Pebble.
+//   - An entry goes to the WAL only if it follows an entry of its own term. Such a pair is the
+//     same in every log, so a replay needs no order between the WAL and Pebble.
 //   - The first append to a Log goes to Pebble. Its sync covers the split or the snapshot that made the log.
 //   - truncated_index <= commit_index <= last_index.
 //   - A membership change is stored with the commit index known at that time. Otherwise a restarted
@@ -53,8 +53,8 @@ type Log struct {
 	lastTermIndex uint64
 	// storedIndex is the last_index of the saved record. The later entries are in cache.
 	storedIndex uint64
-	// canUseJournal is false while Pebble lacks something that the next append must make durable.
-	canUseJournal bool
+	// canUseWAL is false while Pebble lacks something that the next append must make durable.
+	canUseWAL bool
 	// cache is a suffix of the log.
 	cache       []*raftpb.Entry
 	cachedBytes int
@@ -65,8 +65,12 @@ func New(reader pebble.Reader, rangeID uint64, record *pb.LogRecord) *Log {
 	return &Log{Record: record, reader: reader, rangeID: rangeID, lastTermIndex: record.LastIndex, storedIndex: record.LastIndex}
 }
 
-// Replay appends an entry from the journal if it continues the log.
-func (log *Log) Replay(replayed JournalEntry) {
+func (log *Log) panicf(format string, values ...any) {
+	panic(fmt.Sprintf("log of range_id=%d {%v}: %s", log.rangeID, log.Record, fmt.Sprintf(format, values...)))
+}
+
+// Replay appends an entry from the WAL if it continues the log.
+func (log *Log) Replay(replayed WALEntry) {
 	if entries := []*raftpb.Entry{replayed.Entry}; replayed.ReplicaID == log.Record.ReplicaId && log.isContinuedBy(entries) {
 		log.cacheEntries(entries)
 	}
@@ -177,31 +181,42 @@ func decodeEntry(index uint64, value []byte) *raftpb.Entry {
 // A new commit index alone need not be.
 func (log *Log) SetHardState(term, vote, commitIndex uint64) (isSaveRequired bool) {
 	record := log.Record
+	if term < record.Term {
+		log.panicf("term=%d decreases", term)
+	}
 	isSaveRequired = term != record.Term || vote != record.Vote
 	record.Term, record.Vote, record.CommitIndex = term, vote, commitIndex
-	log.canUseJournal = log.canUseJournal && !isSaveRequired
+	log.canUseWAL = log.canUseWAL && !isSaveRequired
 	return isSaveRequired
+}
+
+// SetRecoveryState changes, in memory, the restrictions on the replica that must outlive a restart.
+func (log *Log) SetRecoveryState(isUnfinished bool, minVoteTerm uint64) {
+	log.Record.IsRecoveryUnfinished, log.Record.MinVoteTerm = isUnfinished, minVoteTerm
 }
 
 // AddFile keeps a file referenced until index is truncated. It takes effect with the next Append.
 func (log *Log) AddFile(index uint64, name string) {
 	log.Record.Files = append(log.Record.Files, &pb.LogFile{Index: index, Name: name})
-	log.canUseJournal = false
+	log.canUseWAL = false
 }
 
 // Append writes consecutive entries in place of any at or after the first one's index. It also saves
-// a changed term or vote. If isJournaled, a sync of journal makes the change durable once all
+// a changed term or vote. If isInWAL, a sync of wal makes the change durable once all
 // earlier ones are. Otherwise a sync of writer's database does.
-func (log *Log) Append(writer Writer, journal *Journal, entries []*raftpb.Entry) (isJournaled bool, err error) {
+func (log *Log) Append(writer Writer, wal *WAL, entries []*raftpb.Entry) (isInWAL bool, err error) {
 	record := log.Record
-	if log.canUseJournal && log.isContinuedBy(entries) {
-		journal.addEntries(log.rangeID, record.ReplicaId, entries)
+	if log.canUseWAL && log.isContinuedBy(entries) {
+		wal.addEntries(log.rangeID, record.ReplicaId, entries)
 		log.cacheEntries(entries)
 		return true, nil
 	}
-	log.canUseJournal = true
+	log.canUseWAL = true
 	if len(entries) > 0 {
 		first, last := entries[0], entries[len(entries)-1]
+		if first.GetIndex() <= record.TruncatedIndex || first.GetIndex() > record.LastIndex+1 {
+			log.panicf("append at index=%d is outside the log", first.GetIndex())
+		}
 		if first.GetIndex() <= record.LastIndex || last.GetTerm() != record.LastTerm {
 			log.lastTermIndex = last.GetIndex()
 		}
@@ -232,7 +247,7 @@ func (log *Log) HasStoredEntries() bool {
 	return log.storedIndex > log.Record.TruncatedIndex
 }
 
-// IsSaved reports whether the log is independent of the journal, once the written batches are synced.
+// IsSaved reports whether the log is independent of the WAL, once the written batches are synced.
 func (log *Log) IsSaved() bool {
 	return log.storedIndex == log.Record.LastIndex
 }
@@ -315,6 +330,9 @@ func (log *Log) Save(writer Writer) error {
 // saveRecord describes the log up to storedIndex, whose term is that of all later entries.
 func (log *Log) saveRecord(writer Writer) error {
 	record := log.Record
+	if record.TruncatedIndex > min(record.CommitIndex, log.storedIndex) || max(record.CommitIndex, log.storedIndex) > record.LastIndex {
+		log.panicf("commit_index or stored_index=%d is outside the log", log.storedIndex)
+	}
 	lastIndex, commitIndex := record.LastIndex, record.CommitIndex
 	record.LastIndex, record.CommitIndex = log.storedIndex, min(commitIndex, log.storedIndex)
 	value, err := record.MarshalVT()

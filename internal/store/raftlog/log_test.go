@@ -1,7 +1,6 @@
 package raftlog
 
 import (
-	"encoding/binary"
 	"errors"
 	"math"
 	"testing"
@@ -13,18 +12,24 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"pgregory.net/rapid"
 
+	"rangefill/internal/concurrency"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/files"
 )
 
-const testRangeID = 1
+const (
+	testRangeID        = 1
+	testFileFrameCount = 3
+)
 
 // testDisk is one life of a store with one log.
 type testDisk struct {
 	fileSystem *vfs.MemFS
 	db         *pebble.DB
-	journal    *Journal
-	log        *Log
+	wal        *WAL
+	// initialCounts is what OpenWAL has found.
+	initialCounts SyncCounts
+	log           *Log
 }
 
 type silentLogger struct{ pebble.Logger }
@@ -39,10 +44,12 @@ func openDisk(t require.TestingT, fileSystem *vfs.MemFS) *testDisk {
 		require.NoError(t, errors.Join(record.UnmarshalVT(value), closer.Close()))
 	}
 	disk := &testDisk{fileSystem: fileSystem, db: db, log: New(db, testRangeID, record)}
-	disk.journal, err = OpenJournal(fileSystem, "journal", 8<<10, disk.log.Replay)
+	disk.wal, err = OpenWAL(WALConfig{FS: fileSystem, Directory: "wal", DB: db, Random: concurrency.System, MaxFileBytes: testFileFrameCount * files.AlignUp(1)})
 	require.NoError(t, err)
+	disk.initialCounts = disk.wal.GetSyncCounts()
+	require.NoError(t, disk.wal.Replay(disk.log.Replay))
 	disk.saveLog(t)
-	require.NoError(t, disk.journal.Start())
+	require.NoError(t, disk.wal.Start())
 	return disk
 }
 
@@ -51,23 +58,26 @@ func (disk *testDisk) saveLog(t require.TestingT) {
 	require.NoError(t, errors.Join(disk.log.Save(batch), batch.Commit(pebble.Sync)))
 }
 
-// appendDurably syncs only what Append asks for, and runs the checkpoint that the journal asks for.
+// appendDurably syncs only what Append asks for, and runs the checkpoint that the WAL asks for.
 func (disk *testDisk) appendDurably(t require.TestingT, entries []*raftpb.Entry) {
 	batch := disk.db.NewBatch()
-	isJournaled, err := disk.log.Append(batch, disk.journal, entries)
-	require.NoError(t, errors.Join(err, batch.Commit(&pebble.WriteOptions{Sync: !isJournaled})))
-	hasRetiredFile, err := disk.journal.Sync()
+	isInWAL, err := disk.log.Append(batch, disk.wal, entries)
+	require.NoError(t, errors.Join(err, batch.Commit(&pebble.WriteOptions{Sync: !isInWAL})))
+	hasRetiredFile, err := disk.wal.Sync()
 	require.NoError(t, err)
 	if hasRetiredFile {
 		disk.saveLog(t)
-		require.NoError(t, disk.journal.RecycleFile())
+		require.NoError(t, disk.wal.RecycleFile())
 	}
 }
 
 func (disk *testDisk) simulatePowerLoss(t require.TestingT) *testDisk {
 	survivor := disk.fileSystem.CrashClone(vfs.CrashCloneCfg{})
 	require.NoError(t, disk.db.Close())
-	return openDisk(t, survivor)
+	restarted := openDisk(t, survivor)
+	require.NoError(t, restarted.wal.GetDamage())
+	require.Equal(t, disk.wal.GetSyncCounts(), restarted.initialCounts)
+	return restarted
 }
 
 func makeEntries(firstIndex, count, term uint64) (entries []*raftpb.Entry) {
@@ -134,31 +144,12 @@ func TestLogMatchesMemoryStorage(t *testing.T) {
 	})
 }
 
-func TestReplayEndsAtTornFrame(t *testing.T) {
-	disk := openDisk(t, vfs.NewCrashableMem())
-	for index := range uint64(3) {
-		disk.appendDurably(t, makeEntries(index+1, 1, 1))
-	}
-	// Entry 1 is in Pebble, and entry 3 in the second frame.
-	file, err := disk.fileSystem.OpenReadWrite(disk.journal.makePath(disk.journal.active.sequence), vfs.WriteCategoryUnspecified)
-	require.NoError(t, err)
-	_, err = file.WriteAt([]byte{0xff}, int64(files.AlignUp(1)+frameHeaderLength+5))
-	require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
-	disk = disk.simulatePowerLoss(t)
-	require.Equal(t, uint64(2), disk.log.Record.LastIndex)
-	require.NoError(t, disk.db.Close())
-}
-
 // A recycled file still holds the rows of its earlier use, which may have any bytes.
 func TestReplayIgnoresAFrameInsideStaleEntryData(t *testing.T) {
 	disk := openDisk(t, vfs.NewCrashableMem())
-	var embedded Journal
-	embedded.addEntries(testRangeID, 0, makeEntries(5, 1, 1))
+	frame := appendToFrame(nil, testRangeID, 0, makeEntries(5, 1, 1))
 	// With consecutive numbers, this would be the sequence number of the file's next use.
-	frame, sequence := embedded.pendingFrame, disk.journal.lastSequence+1
-	binary.BigEndian.PutUint64(frame, sequence)
-	binary.BigEndian.PutUint64(frame[8:], uint64(len(frame)-frameHeaderLength))
-	binary.BigEndian.PutUint32(frame[16:], computeChecksum(sequence, frame[frameHeaderLength:]))
+	writeFrameHeader(frame, disk.wal.lastSequence+1)
 	const entryHeaderBytes = 6
 	carrier := makeEntries(2, 1, 1)
 	carrier[0].Data = append(make([]byte, files.AlignUp(1)-frameHeaderLength-entryHeaderBytes), frame...)

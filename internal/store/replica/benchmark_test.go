@@ -91,7 +91,7 @@ func BenchmarkProposals(b *testing.B) {
 	const concurrency = 768
 	for _, rangeCount := range []int{1, 1000} {
 		b.Run(fmt.Sprintf("ranges=%d", rangeCount), func(b *testing.B) {
-			cluster := startCluster(b, 3, func(config *Config) { config.TickInterval, config.JournalFileBytes = DefaultTickInterval, 0 })
+			cluster := startCluster(b, 3, func(config *Config) { config.TickInterval = DefaultTickInterval })
 			var splitNumbers []int
 			for number := 1; number < rangeCount; number++ {
 				splitNumbers = append(splitNumbers, number)

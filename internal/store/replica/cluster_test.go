@@ -20,8 +20,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/concurrency"
 	"rangefill/internal/keys"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/raftlog"
 	"rangefill/internal/store/readtracker"
 )
 
@@ -57,13 +59,13 @@ func (process *testProcess) acquire() bool {
 }
 
 type testCluster struct {
-	t                testing.TB
-	stores           []*testStore
-	network          testNetwork
-	configure        func(*Config)
-	lastRangeID      atomic.Uint64
-	isFetchBlocked   atomic.Bool
-	journalLossCount atomic.Int64
+	t              testing.TB
+	stores         []*testStore
+	network        testNetwork
+	configure      func(*Config)
+	lastRangeID    atomic.Uint64
+	isFetchBlocked atomic.Bool
+	walLossCount   atomic.Int64
 }
 
 func startCluster(t testing.TB, storeCount int, configure func(*Config)) *testCluster {
@@ -75,7 +77,7 @@ func startCluster(t testing.TB, storeCount int, configure func(*Config)) *testCl
 		cluster.startStore(storeID)
 	}
 	t.Cleanup(func() {
-		assert.Zero(t, cluster.journalLossCount.Load(), journalLossMessage)
+		assert.Zero(t, cluster.walLossCount.Load(), walLossMessage)
 		if t.Failed() {
 			t.Log(cluster.describeReplicas())
 		}
@@ -105,19 +107,19 @@ type silentLogger struct{ pebble.Logger }
 
 func (silentLogger) Infof(string, ...any) {}
 
-// journalLossDetector counts the warnings of a recovery that would otherwise hide a missing sync.
-type journalLossDetector struct {
+// walLossDetector counts the warnings of a recovery that would otherwise hide a missing sync.
+type walLossDetector struct {
 	slog.Handler
 	cluster *testCluster
 }
 
-func (journalLossDetector) Enabled(_ context.Context, level slog.Level) bool {
+func (walLossDetector) Enabled(_ context.Context, level slog.Level) bool {
 	return level >= slog.LevelWarn
 }
 
-func (detector journalLossDetector) Handle(_ context.Context, record slog.Record) error {
-	if record.Message == journalLossMessage {
-		detector.cluster.journalLossCount.Add(1)
+func (detector walLossDetector) Handle(_ context.Context, record slog.Record) error {
+	if record.Message == walLossMessage {
+		detector.cluster.walLossCount.Add(1)
 	}
 	return nil
 }
@@ -138,14 +140,20 @@ func (cluster *testCluster) startStore(storeID uint64) {
 	process := &testProcess{machine: counterMachine{cluster, &store.files, new(atomic.Int64)}, outboxes: map[uint64]*mailbox[func()]{}}
 	config := Config{
 		StoreID: storeID, IsNewDisk: !store.hasRun, DB: db, PebbleOptions: options, FS: fileSystem, ScratchDirectory: "scratch",
-		JournalDirectory: "journal", JournalFileBytes: 128 << 10, FlushResponses: func() {},
-		StateMachine: process.machine, Transport: testTransport{cluster, process}, TickInterval: testTickInterval,
+		FlushResponses: func() {},
+		StateMachine:   process.machine, Transport: testTransport{cluster, process}, TickInterval: testTickInterval,
 		LocateStores: func(context.Context, []byte) []uint64 { return cluster.listStoreIDs() },
 	}
-	config.Logger = slog.New(journalLossDetector{slog.DiscardHandler, cluster})
+	config.Logger = slog.New(walLossDetector{slog.DiscardHandler, cluster})
 	if cluster.configure != nil {
 		cluster.configure(&config)
 	}
+	walConfig := raftlog.WALConfig{FS: fileSystem, Directory: "wal", DB: db, Random: concurrency.System, MaxFileBytes: 128 << 10}
+	if _, isBenchmark := cluster.t.(*testing.B); isBenchmark {
+		walConfig.MaxFileBytes = 0
+	}
+	config.WAL, err = raftlog.OpenWAL(walConfig)
+	require.NoError(cluster.t, err)
 	store.hasRun = true
 	process.manager, err = Open(config)
 	require.NoError(cluster.t, err)

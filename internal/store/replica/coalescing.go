@@ -83,7 +83,7 @@ func (manager *Manager) endDeferral() {
 
 func (manager *Manager) scheduleDeferredWork() {
 	manager.isDeferralOver = false
-	if !manager.isTimerRunning && len(manager.peersWithBatch)+len(manager.journalSyncer.callbacks)+len(manager.databaseSyncer.callbacks)+
+	if !manager.isTimerRunning && len(manager.peersWithBatch)+len(manager.walSyncer.callbacks)+len(manager.databaseSyncer.callbacks)+
 		len(manager.recentReaders)+len(manager.earlierReaders) > 0 {
 		manager.isTimerRunning = true
 		manager.deferralTimer.Reset(manager.config.TickInterval / deferralsPerTick)

@@ -25,7 +25,7 @@ const (
 	maxCreatedRangesPerEvent = 256
 	// maxPointDeletionCount is the number of keys above which a span is cleared by a range deletion.
 	maxPointDeletionCount = 256
-	journalLossMessage    = "the journal has lost applied log entries"
+	walLossMessage        = "the WAL has lost applied log entries"
 )
 
 type marshaler interface{ MarshalVT() ([]byte, error) }
@@ -106,13 +106,12 @@ func (manager *Manager) loadReplicas() error {
 	if err != nil {
 		return err
 	}
-	return manager.replayJournal()
+	return manager.replayWAL()
 }
 
-// replayJournal completes the logs in Pebble, restarts their replicas and empties the journal.
-func (manager *Manager) replayJournal() (err error) {
-	config := manager.config
-	manager.journal, err = raftlog.OpenJournal(config.PebbleOptions.FS, config.JournalDirectory, config.JournalFileBytes, func(entry raftlog.JournalEntry) {
+// replayWAL completes the logs in Pebble, restarts their replicas and empties the WAL.
+func (manager *Manager) replayWAL() error {
+	err := manager.wal.Replay(func(entry raftlog.WALEntry) {
 		if loaded := manager.replicas[entry.RangeID]; loaded != nil {
 			loaded.log.Replay(entry)
 		}
@@ -125,7 +124,7 @@ func (manager *Manager) replayJournal() (err error) {
 			return err
 		}
 	}
-	if err := errors.Join(manager.batch.Commit(pebble.NoSync), manager.syncWriteAheadLog()); err != nil {
+	if err := errors.Join(manager.batch.Commit(pebble.NoSync), manager.wal.SyncDatabase()); err != nil {
 		return err
 	}
 	manager.batch.Reset()
@@ -136,10 +135,10 @@ func (manager *Manager) replayJournal() (err error) {
 			loaded.loadNode()
 		}
 	}
-	return manager.journal.Start()
+	return manager.wal.Start()
 }
 
-// restoreLog saves the replayed entries. A journal that is damaged, or older than Pebble, may end
+// restoreLog saves the replayed entries. A WAL that is damaged, or older than Pebble, may end
 // before the applied index. The replica then recovers like one on an old disk.
 func (replica *replica) restoreLog() (err error) {
 	manager, applied, record := replica.manager, replica.applied, replica.log.Record
@@ -151,7 +150,7 @@ func (replica *replica) restoreLog() (err error) {
 		err = replica.log.Save(manager.batch)
 	}
 	if err == nil && applied.index > record.LastIndex {
-		manager.config.Logger.Warn(journalLossMessage, slog.Uint64("range_id", replica.rangeID),
+		manager.config.Logger.Warn(walLossMessage, slog.Uint64("range_id", replica.rangeID),
 			slog.Uint64("last_index", record.LastIndex), slog.Uint64("applied_index", applied.index))
 		replica.log, err = replica.log.Restore(manager.batch, applied.index, applied.term)
 	}

@@ -59,7 +59,7 @@ func (manager *Manager) finishIteration() {
 	manager.flushPeers()
 	manager.advanceCheckpoint()
 	manager.commitBatch()
-	manager.requestSync(&manager.journalSyncer)
+	manager.requestSync(&manager.walSyncer)
 	manager.requestSync(&manager.databaseSyncer)
 	manager.scheduleDeferredWork()
 }
@@ -75,7 +75,7 @@ func (manager *Manager) commitBatch() {
 }
 
 func (manager *Manager) handleTick() {
-	manager.journalSyncer.countWaitTick()
+	manager.walSyncer.countWaitTick()
 	manager.databaseSyncer.countWaitTick()
 	if manager.isSyncOverdue() {
 		if !manager.isDiskStalled.Swap(true) {

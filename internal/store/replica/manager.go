@@ -58,14 +58,16 @@ type Config struct {
 	ProcessID uint64
 	// IsNewDisk means that the store has never run before, and so cannot have forgotten anything.
 	IsNewDisk bool
-	DB        *pebble.DB
+	// IsStateComplete means that the disk holds every vote and acknowledged entry of the previous process.
+	IsStateComplete bool
+	// FencedStoreIDs lists the peers to which the previous process has sent nothing that the disk lacks.
+	FencedStoreIDs []uint64
+	DB             *pebble.DB
 	// PebbleOptions are those of DB. They select the format of the tables of a large snapshot.
 	PebbleOptions *pebble.Options
 	FS            vfs.FS
-	// JournalDirectory, in the file system of PebbleOptions, holds the recent log entries.
-	JournalDirectory string
-	// JournalFileBytes is the size of each of the journal's two files. 0 = 16 MiB.
-	JournalFileBytes int
+	// WAL holds the recent log entries. The manager replays, starts and closes it.
+	WAL *raftlog.WAL
 	// ScratchDirectory holds snapshots in transit. Open empties it.
 	ScratchDirectory string
 	StateMachine     StateMachine
@@ -96,8 +98,8 @@ type Manager struct {
 	tasks    sync.WaitGroup
 
 	events         eventQueue
-	journal        *raftlog.Journal
-	journalSyncer  syncer
+	wal            *raftlog.WAL
+	walSyncer      syncer
 	databaseSyncer syncer
 	taskState
 	pins    statePins
@@ -162,13 +164,13 @@ func Open(config Config) (*Manager, error) {
 	config.TickInterval = cmp.Or(config.TickInterval, DefaultTickInterval)
 	config.MaxLogBytes = cmp.Or(config.MaxLogBytes, 16<<20)
 	config.MaxSnapshotBatchBytes = cmp.Or(config.MaxSnapshotBatchBytes, 2<<20)
-	config.JournalFileBytes = cmp.Or(config.JournalFileBytes, 16<<20)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	manager := &Manager{
 		config:         config,
+		wal:            config.WAL,
 		sessionID:      rand.Uint64() | 1,
 		events:         eventQueue{standbySignal: make(chan struct{}, 1)},
-		journalSyncer:  syncer{queue: newMailbox[func()]()},
+		walSyncer:      syncer{queue: newMailbox[func()]()},
 		databaseSyncer: syncer{queue: newMailbox[func()]()},
 		taskState: taskState{
 			urgentWorkers:     workerPool{queue: newMailbox[func()](), workerCount: 8, maxTaskCount: 4},
@@ -213,14 +215,14 @@ func Open(config Config) (*Manager, error) {
 // Run serves until ctx ends, and then returns nil, or until a local failure, which it returns.
 func (manager *Manager) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { manager.stop(ErrStopped) })()
-	manager.tasks.Go(func() { manager.runSyncer(&manager.journalSyncer, manager.syncJournal) })
-	manager.tasks.Go(func() { manager.runSyncer(&manager.databaseSyncer, manager.syncWriteAheadLog) })
+	manager.tasks.Go(func() { manager.runSyncer(&manager.walSyncer, manager.syncWAL) })
+	manager.tasks.Go(func() { manager.runSyncer(&manager.databaseSyncer, manager.wal.SyncDatabase) })
 	manager.startWorkers(&manager.urgentWorkers)
 	manager.startWorkers(&manager.backgroundWorkers)
 	manager.runStandby()
 	manager.tasks.Wait()
 	_ = manager.batch.Close()
-	manager.journal.Close()
+	manager.wal.Close()
 	if cause := context.Cause(manager.lifetime); !errors.Is(cause, ErrStopped) {
 		return cause
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/rpc/pb"
@@ -79,22 +80,33 @@ func TestOldDiskDoesNotFollowDeposedLeader(t *testing.T) {
 	cluster.requireCounter(key, count)
 }
 
-func TestReplicaWithLostJournalRecoversFromAppliedState(t *testing.T) {
+func TestReplicaWithLostWALRecoversFromAppliedState(t *testing.T) {
 	cluster, key := startWithRanges(t, 3), makeKey(0)
-	cluster.incrementCounter(key)
-	cluster.requireConsistency()
-	count := cluster.incrementCounter(key)
-	cluster.requireConsistency()
-	require.NoError(t, cluster.getProcess(2).manager.Sync(t.Context()))
+	var count uint64
+	var disk *vfs.MemFS
+	// The first append to a log, and an election, save the whole log in Pebble.
+	cluster.waitUntil("store 2 has applied an entry that only its WAL holds", func() error {
+		count = cluster.incrementCounter(key)
+		cluster.requireConsistency()
+		err := errors.New("the database holds every applied entry")
+		cluster.inspectStore(2, func(manager *Manager) {
+			if member := manager.findReplicaByKey(key); !member.log.IsSaved() && member.applied.index == member.log.Record.LastIndex {
+				err, disk = manager.wal.SyncDatabase(), cluster.copyDisk(2)
+			}
+		})
+		return err
+	})
 	cluster.crashStore(2)
-	require.NoError(t, cluster.getStore(2).disk.RemoveAll("journal"))
+	require.NoError(t, disk.RemoveAll("wal"))
+	cluster.getStore(2).disk = disk
 	cluster.startStore(2)
-	require.Equal(t, int64(1), cluster.journalLossCount.Swap(0))
+	require.ErrorContains(t, cluster.getProcess(2).manager.wal.GetDamage(), "is missing")
+	require.Equal(t, int64(1), cluster.walLossCount.Swap(0))
 	require.Equal(t, count+1, cluster.incrementCounter(key))
 	cluster.requireConsistency()
 }
 
-// The writes fill the journal many times, and a store that is down prevents the truncation of the logs.
+// The writes fill the WAL many times, and a store that is down prevents the truncation of the logs.
 func TestAcknowledgedWritesSurvivePowerLossAfterCheckpoints(t *testing.T) {
 	const writeCount = 300
 	cluster := startWithRanges(t, 3, 1, 2)

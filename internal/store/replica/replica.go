@@ -56,8 +56,8 @@ type replica struct {
 	node        *raft.RawNode
 	role        raft.StateType
 	syncWaiters []*syncWaiter
-	// isJournaled means that the replica is in journaledReplicas.
-	isJournaled bool
+	// isInWAL means that the replica is in replicasInWAL.
+	isInWAL bool
 	// lastSender locates a member that this replica's descriptor does not list yet.
 	lastSender struct{ replicaID, storeID uint64 }
 	// truncatableIndex is the index up to which no member needs the log.
@@ -296,19 +296,19 @@ func (replica *replica) appendEntries(entries []*raftpb.Entry) *syncer {
 		}
 	}
 	manager.wasActive.Store(true)
-	isJournaled, err := replica.log.Append(manager.batch, manager.journal, entries)
+	isInWAL, err := replica.log.Append(manager.batch, manager.wal, entries)
 	requireSuccess(err)
 	if replica.tracker != nil {
 		replica.tracker.RecordAppend(replica.log.Record.LastIndex)
 	}
-	if !isJournaled {
+	if !isInWAL {
 		return &manager.databaseSyncer
 	}
-	if !replica.isJournaled {
-		replica.isJournaled = true
-		manager.journaledReplicas = append(manager.journaledReplicas, replica)
+	if !replica.isInWAL {
+		replica.isInWAL = true
+		manager.replicasInWAL = append(manager.replicasInWAL, replica)
 	}
-	return &manager.journalSyncer
+	return &manager.walSyncer
 }
 
 // deliverAfterSync delivers acknowledgements and votes once all the replica's writes are durable.
@@ -331,7 +331,7 @@ func (replica *replica) deliverAfterSync(responses []*raftpb.Message, requiredSy
 	case requiredSyncer != nil:
 		replica.runAfterSync(requiredSyncer, deliverResponses)
 	case len(replica.syncWaiters) > 0:
-		replica.runAfterSync(&replica.manager.journalSyncer, deliverResponses)
+		replica.runAfterSync(&replica.manager.walSyncer, deliverResponses)
 	default:
 		deliverResponses()
 	}

@@ -1,6 +1,6 @@
 package replica
 
-// Ordinary appends become durable through the journal, and everything else through Pebble's
+// Ordinary appends become durable through the WAL, and everything else through Pebble's
 // write-ahead log. Each has its own syncer, so that an append never waits for a sync of applied data.
 
 import (
@@ -8,8 +8,6 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
 const (
@@ -34,10 +32,10 @@ type syncer struct {
 }
 
 // checkpointState belongs to the event loop. A checkpoint saves to Pebble the logs that depend on
-// a retired file of the journal, so that the file can be reused.
+// a retired file of the WAL, so that the file can be reused.
 type checkpointState struct {
-	// journaledReplicas have used the journal since their last checkpoint.
-	journaledReplicas []*replica
+	// replicasInWAL have used the WAL since their last checkpoint.
+	replicasInWAL []*replica
 	// unsavedCount of those, from the first, belong to the running checkpoint.
 	unsavedCount    int
 	isCheckpointDue bool
@@ -68,7 +66,7 @@ func (manager *Manager) requestSync(syncer *syncer) {
 }
 
 func (manager *Manager) isSyncOverdue() bool {
-	return max(manager.journalSyncer.waitTickCount, manager.databaseSyncer.waitTickCount) >= diskStallTicks
+	return max(manager.walSyncer.waitTickCount, manager.databaseSyncer.waitTickCount) >= diskStallTicks
 }
 
 func (syncer *syncer) countWaitTick() {
@@ -95,14 +93,10 @@ func (manager *Manager) runSyncer(syncer *syncer, syncFile func() error) {
 	}
 }
 
-func (manager *Manager) syncWriteAheadLog() error {
-	return manager.config.DB.LogData(nil, pebble.Sync)
-}
-
-func (manager *Manager) syncJournal() error {
-	hasRetiredFile, err := manager.journal.Sync()
+func (manager *Manager) syncWAL() error {
+	hasRetiredFile, err := manager.wal.Sync()
 	if hasRetiredFile {
-		manager.events.addEvents(func() { manager.isCheckpointDue, manager.unsavedCount = true, len(manager.journaledReplicas) })
+		manager.events.addEvents(func() { manager.isCheckpointDue, manager.unsavedCount = true, len(manager.replicasInWAL) })
 	}
 	return err
 }
@@ -112,21 +106,21 @@ func (manager *Manager) advanceCheckpoint() {
 		return
 	}
 	count := min(manager.unsavedCount, maxSavedLogsPerIteration)
-	for _, replica := range manager.journaledReplicas[:count] {
-		replica.isJournaled = false
+	for _, replica := range manager.replicasInWAL[:count] {
+		replica.isInWAL = false
 		if replica.isActive() && !replica.log.IsSaved() {
 			requireSuccess(replica.log.Save(manager.batch))
 			replica.evictEntries()
 		}
 	}
-	manager.journaledReplicas = slices.Delete(manager.journaledReplicas, 0, count)
+	manager.replicasInWAL = slices.Delete(manager.replicasInWAL, 0, count)
 	if manager.unsavedCount -= count; manager.unsavedCount > 0 {
 		return
 	}
 	manager.isCheckpointDue = false
 	manager.databaseSyncer.runAfterSync(true, func() {
 		manager.tasks.Go(func() {
-			if err := manager.journal.RecycleFile(); err != nil {
+			if err := manager.wal.RecycleFile(); err != nil {
 				manager.stop(fmt.Errorf("recycle a journal file: %w", err))
 			}
 		})

@@ -1,0 +1,116 @@
+package raftlog
+
+// A file of the write-ahead log is a series of frames, one per sync. Integers are big-endian.
+//
+//	 0          8        16         20                 20+length    a multiple of 4096
+//	+----------+--------+----------+------------------+------------+
+//	| sequence | length | checksum | entry, entry ... | zeros      |
+//	+----------+--------+----------+------------------+------------+
+//
+// sequence is the name of the file. checksum is the CRC-32C of the entries, starting from the low 32
+// bits of sequence. An entry is five unsigned varints and its data:
+//
+//	+----------+------------+------+-------+-------------+------+
+//	| range id | replica id | term | index | data length | data |
+//	+----------+------------+------+-------+-------------+------+
+//
+// A file is overwritten in place under a new name, so its last frame is followed by at most one torn
+// frame, and then by the frames of its earlier uses, which have other sequence numbers.
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"rangefill/internal/store/files"
+)
+
+const frameHeaderLength = 8 + 8 + 4
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// WALEntry is an entry of the log of one replica.
+type WALEntry struct {
+	RangeID, ReplicaID uint64
+	Entry              *raftpb.Entry
+}
+
+func computeChecksum(sequence uint64, body []byte) uint32 {
+	return crc32.Update(uint32(sequence), checksumTable, body)
+}
+
+// appendToFrame reserves the header if frame is empty.
+func appendToFrame(frame []byte, rangeID, replicaID uint64, entries []*raftpb.Entry) []byte {
+	if len(frame) == 0 {
+		frame = append(frame, make([]byte, frameHeaderLength)...)
+	}
+	for _, entry := range entries {
+		for _, field := range [...]uint64{rangeID, replicaID, entry.GetTerm(), entry.GetIndex(), uint64(len(entry.Data))} {
+			frame = binary.AppendUvarint(frame, field)
+		}
+		frame = append(frame, entry.Data...)
+	}
+	return frame
+}
+
+func writeFrameHeader(frame []byte, sequence uint64) {
+	body := frame[frameHeaderLength:]
+	binary.BigEndian.PutUint64(frame, sequence)
+	binary.BigEndian.PutUint64(frame[8:], uint64(len(body)))
+	binary.BigEndian.PutUint32(frame[16:], computeChecksum(sequence, body))
+}
+
+// parseFrame returns the entries of the frame at the start of data, or nil if it is invalid.
+func parseFrame(data []byte, sequence uint64) (body []byte) {
+	if len(data) < frameHeaderLength || binary.BigEndian.Uint64(data) != sequence {
+		return nil
+	}
+	length, body := binary.BigEndian.Uint64(data[8:]), data[frameHeaderLength:]
+	if length == 0 || length > uint64(len(body)) || computeChecksum(sequence, body[:length]) != binary.BigEndian.Uint32(data[16:]) {
+		return nil
+	}
+	return body[:length]
+}
+
+// parseFile returns the bodies of all valid frames. A frame is written only after its predecessor is
+// synced, so invalid bytes before a valid frame are damage, and not a torn write.
+func parseFile(data []byte, sequence uint64) (bodies [][]byte, damage error) {
+	for offset, expectedOffset := 0, 0; offset < len(data); {
+		body := parseFrame(data[offset:], sequence)
+		if body == nil {
+			offset = files.AlignUp(offset + 1)
+			continue
+		}
+		if offset != expectedOffset && damage == nil {
+			damage = fmt.Errorf("invalid frame at offset=%d before a valid frame at offset=%d", expectedOffset, offset)
+		}
+		bodies = append(bodies, body)
+		offset += files.AlignUp(frameHeaderLength + len(body))
+		expectedOffset = offset
+	}
+	return bodies, damage
+}
+
+func decodeEntries(body []byte, visit func(WALEntry)) error {
+	for len(body) > 0 {
+		var fields [5]uint64
+		for position := range fields {
+			var length int
+			if fields[position], length = binary.Uvarint(body); length <= 0 {
+				return errors.New("truncated entry header")
+			}
+			body = body[length:]
+		}
+		rangeID, replicaID, term, index, dataLength := fields[0], fields[1], fields[2], fields[3], fields[4]
+		if dataLength > uint64(len(body)) {
+			return fmt.Errorf("entry length=%d (expected at most %d)", dataLength, len(body))
+		}
+		visit(WALEntry{rangeID, replicaID, &raftpb.Entry{Term: &term, Index: &index, Data: slices.Clone(body[:dataLength])}})
+		body = body[dataLength:]
+	}
+	return nil
+}

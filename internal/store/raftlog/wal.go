@@ -1,0 +1,343 @@
+package raftlog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"rangefill/internal/faults"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/files"
+)
+
+const (
+	defaultMaxFileBytes = 16 << 20
+	// maxRetainedBufferBytes limits the memory that a burst of large entries leaves behind.
+	maxRetainedBufferBytes = 1 << 20
+)
+
+// SyncCounts measures how much a disk has synced in all. A copy of a disk, or a damaged disk, lacks
+// a synced write only if one of its counts is lower.
+type SyncCounts struct {
+	FrameCount, DatabaseSyncCount uint64
+}
+
+// WALConfig holds the dependencies of a WAL.
+type WALConfig struct {
+	FS        vfs.FS
+	Directory string
+	// DB holds the pb.WALRecord.
+	DB     *pebble.DB
+	Random rand.Source
+	// MaxFileBytes is the size from which the active file is retired, once a spare exists. 0 = 16 MiB.
+	MaxFileBytes int
+	// ObserveSync, if set, is called after every sync, before that sync returns. The calls do not
+	// overlap, their counts never decrease, and they must not block.
+	ObserveSync func(SyncCounts)
+}
+
+// WAL is the write-ahead log that makes the ordinary appends of all logs of a store durable, with one
+// direct write per sync. It alternates between two files and overwrites them in place, so that a sync
+// changes no metadata. Each use of a file has a new sequence number, which is its name and invalidates
+// its old frames. The numbers rise by random steps, because the old frames hold rows, which could
+// imitate a predictable header.
+//
+// Every sync of the database records how many frames the files hold. That exposes a missing, truncated
+// or outdated file, and damage to a last frame, all of which would otherwise resemble a torn write.
+type WAL struct {
+	config WALConfig
+	damage error
+	// survivingFrames holds the bodies that OpenWAL has read, until Start.
+	survivingFrames [][]byte
+
+	// recordMutex orders the writes of the record. It is acquired before mutex.
+	recordMutex sync.Mutex
+
+	mutex        sync.Mutex
+	record       *pb.WALRecord
+	syncCounts   SyncCounts
+	pendingFrame []byte
+	spare        *walFile
+	// files holds the retired files, oldest first, and after Start also the active file.
+	files        []*walFile
+	lastSequence uint64
+
+	// unusedFrame belongs to the caller of Sync.
+	unusedFrame []byte
+}
+
+type walFile struct {
+	vfs.File
+	sequence     uint64
+	writtenBytes int
+	frameCount   uint64
+}
+
+// OpenWAL reads the files and changes nothing in them. The caller then calls Replay, saves the
+// entries in the database, and calls Start. Damage is not an error: see GetDamage.
+func OpenWAL(config WALConfig) (*WAL, error) {
+	config.MaxFileBytes = cmp.Or(config.MaxFileBytes, defaultMaxFileBytes)
+	wal := &WAL{config: config, record: &pb.WALRecord{}}
+	if err := ReadMessage(config.DB, makeWALRecordKey(), wal.record); err != nil {
+		return nil, fmt.Errorf("read the record of the write-ahead log: %w", err)
+	}
+	sequences, err := wal.listSequences()
+	if err != nil {
+		return nil, err
+	}
+	record := wal.record
+	wal.syncCounts, wal.lastSequence = SyncCounts{record.DiscardedFrameCount, record.DatabaseSyncCount}, record.FirstFileSequence
+	for _, sequence := range sequences {
+		wal.files, wal.lastSequence = append(wal.files, &walFile{sequence: sequence}), max(wal.lastSequence, sequence)
+		if sequence < record.FirstFileSequence {
+			continue
+		}
+		if err := wal.readFile(sequence); err != nil {
+			return nil, fmt.Errorf("read %s: %w", wal.makePath(sequence), err)
+		}
+	}
+	if record.FrameCount > record.DiscardedFrameCount && !slices.Contains(sequences, record.FirstFileSequence) {
+		wal.damage = fmt.Errorf("%s is missing", wal.makePath(record.FirstFileSequence))
+	}
+	if wal.damage == nil && wal.syncCounts.FrameCount < record.FrameCount {
+		wal.damage = fmt.Errorf("%s ends at frame_count=%d (expected at least %d)", config.Directory, wal.syncCounts.FrameCount, record.FrameCount)
+	}
+	return wal, nil
+}
+
+// listSequences creates the directory, and returns the sequence numbers of its files in ascending order.
+func (wal *WAL) listSequences() (sequences []uint64, err error) {
+	fileSystem, directory := wal.config.FS, wal.config.Directory
+	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	names, err := fileSystem.List(directory)
+	for _, name := range names {
+		if sequence, err := strconv.ParseUint(name, 10, 64); err == nil {
+			sequences = append(sequences, sequence)
+		}
+	}
+	slices.Sort(sequences)
+	return sequences, errors.Join(err, files.SyncDirectory(fileSystem, fileSystem.PathDir(directory)))
+}
+
+func (wal *WAL) makePath(sequence uint64) string {
+	return wal.config.FS.PathJoin(wal.config.Directory, strconv.FormatUint(sequence, 10))
+}
+
+func (wal *WAL) readFile(sequence uint64) error {
+	file, err := wal.config.FS.Open(wal.makePath(sequence))
+	if err != nil {
+		return err
+	}
+	data, err := io.ReadAll(file)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	bodies, damage := parseFile(data, sequence)
+	if damage != nil {
+		wal.damage = fmt.Errorf("%s: %w", wal.makePath(sequence), damage)
+	}
+	wal.survivingFrames = append(wal.survivingFrames, bodies...)
+	wal.syncCounts.FrameCount += uint64(len(bodies))
+	return nil
+}
+
+// GetDamage describes the synced frames that OpenWAL found to be lost, or returns nil. Start erases
+// the evidence. Damage to the frames after the last sync of the database, with no valid frame behind
+// it, shows only in GetSyncCounts.
+func (wal *WAL) GetDamage() error {
+	if faults.IsDisabled(faults.LogDamageCheck) {
+		return nil
+	}
+	return wal.damage
+}
+
+// GetSyncCounts returns what the disk holds.
+func (wal *WAL) GetSyncCounts() SyncCounts {
+	wal.mutex.Lock()
+	defer wal.mutex.Unlock()
+	return wal.syncCounts
+}
+
+// Replay passes the surviving entries to visit, in the order in which they were added.
+func (wal *WAL) Replay(visit func(WALEntry)) error {
+	for _, body := range wal.survivingFrames {
+		if err := decodeEntries(body, visit); err != nil {
+			return fmt.Errorf("replay %s: %w", wal.config.Directory, err)
+		}
+	}
+	return nil
+}
+
+// Start syncs the database, discards the replayed entries and prepares both files.
+func (wal *WAL) Start() error {
+	record, oldFiles := wal.record, append(wal.files, nil, nil)
+	record.FrameCount = max(record.FrameCount, wal.syncCounts.FrameCount)
+	record.DiscardedFrameCount, wal.syncCounts.FrameCount = record.FrameCount, record.FrameCount
+	record.FirstFileSequence, wal.survivingFrames = wal.allocateSequence(), nil
+	if err := wal.SyncDatabase(); err != nil {
+		return err
+	}
+	// A restored copy can hold more than two files.
+	for _, surplus := range slices.DeleteFunc(oldFiles[2:], func(file *walFile) bool { return file == nil }) {
+		if err := wal.config.FS.Remove(wal.makePath(surplus.sequence)); err != nil {
+			return err
+		}
+	}
+	active, err := wal.prepareFile(oldFiles[0], record.FirstFileSequence)
+	if err != nil {
+		return err
+	}
+	wal.files = []*walFile{active}
+	wal.spare, err = wal.prepareFile(oldFiles[1], wal.allocateSequence())
+	return err
+}
+
+func (wal *WAL) allocateSequence() uint64 {
+	wal.lastSequence += 1 + wal.config.Random.Uint64()>>32
+	return wal.lastSequence
+}
+
+// prepareFile renames oldFile, or creates a file if oldFile is nil.
+func (wal *WAL) prepareFile(oldFile *walFile, sequence uint64) (prepared *walFile, err error) {
+	fileSystem, prepared := wal.config.FS, &walFile{sequence: sequence}
+	if path := wal.makePath(sequence); oldFile == nil {
+		prepared.File, err = fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	} else {
+		prepared.File, err = fileSystem.ReuseForWrite(wal.makePath(oldFile.sequence), path, vfs.WriteCategoryUnspecified)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := files.SyncDirectory(fileSystem, wal.config.Directory); err != nil {
+		return nil, errors.Join(err, prepared.Close())
+	}
+	_ = files.EnableDirect(prepared.File) // Without it the writes pass through the page cache.
+	return prepared, nil
+}
+
+func (wal *WAL) addEntries(rangeID, replicaID uint64, entries []*raftpb.Entry) {
+	wal.mutex.Lock()
+	defer wal.mutex.Unlock()
+	wal.pendingFrame = appendToFrame(wal.pendingFrame, rangeID, replicaID, entries)
+}
+
+// Sync makes the entries added so far durable. One goroutine at a time may call it. If it has
+// retired a file, the caller saves every log that has used the WAL in the database, and then
+// calls RecycleFile. Until then the active file grows beyond its limit.
+func (wal *WAL) Sync() (hasRetiredFile bool, err error) {
+	wal.mutex.Lock()
+	frame, previous := wal.pendingFrame, wal.files[len(wal.files)-1]
+	wal.pendingFrame, wal.unusedFrame = wal.unusedFrame[:0], nil
+	if hasRetiredFile = previous.writtenBytes >= wal.config.MaxFileBytes && wal.spare != nil; hasRetiredFile {
+		wal.files, wal.spare = append(wal.files, wal.spare), nil
+	}
+	active := wal.files[len(wal.files)-1]
+	wal.mutex.Unlock()
+	if cap(frame) <= maxRetainedBufferBytes {
+		wal.unusedFrame = frame
+	}
+	if hasRetiredFile {
+		err = previous.Close()
+	}
+	if len(frame) == 0 || err != nil {
+		return hasRetiredFile, err
+	}
+	return hasRetiredFile, wal.writeFrame(active, frame)
+}
+
+func (wal *WAL) writeFrame(active *walFile, frame []byte) error {
+	writeFrameHeader(frame, active.sequence)
+	if err := files.WritePadded(active, frame); err != nil {
+		return err
+	}
+	if err := active.SyncData(); err != nil {
+		return err
+	}
+	active.writtenBytes += files.AlignUp(len(frame))
+	active.frameCount++
+	wal.mutex.Lock()
+	defer wal.mutex.Unlock()
+	wal.syncCounts.FrameCount++
+	wal.reportSync()
+	return nil
+}
+
+// reportSync requires mutex.
+func (wal *WAL) reportSync() {
+	if wal.config.ObserveSync != nil {
+		wal.config.ObserveSync(wal.syncCounts)
+	}
+}
+
+// SyncDatabase makes everything committed to the database durable, together with the WAL's record.
+// Every sync of the database on which a vote or an acknowledgement depends must use it.
+func (wal *WAL) SyncDatabase() error {
+	syncCount, err := wal.writeRecord()
+	if err == nil {
+		err = wal.config.DB.LogData(nil, pebble.Sync)
+	}
+	if err != nil {
+		return err
+	}
+	wal.mutex.Lock()
+	defer wal.mutex.Unlock()
+	wal.syncCounts.DatabaseSyncCount = max(wal.syncCounts.DatabaseSyncCount, syncCount)
+	wal.reportSync()
+	return nil
+}
+
+func (wal *WAL) writeRecord() (databaseSyncCount uint64, err error) {
+	wal.recordMutex.Lock()
+	defer wal.recordMutex.Unlock()
+	wal.mutex.Lock()
+	wal.record.DatabaseSyncCount++
+	wal.record.FrameCount = wal.syncCounts.FrameCount
+	value, err := wal.record.MarshalVT()
+	wal.mutex.Unlock()
+	if err != nil {
+		return 0, err
+	}
+	return wal.record.DatabaseSyncCount, wal.config.DB.Set(makeWALRecordKey(), value, pebble.NoSync)
+}
+
+// RecycleFile syncs the database, discards the entries of the retired file and makes it the spare.
+// It must be called once per retired file, and may run during Sync.
+func (wal *WAL) RecycleFile() error {
+	wal.mutex.Lock()
+	if len(wal.files) != 2 || wal.spare != nil {
+		panic(fmt.Sprintf("RecycleFile without a retired file: file_count=%d (expected 2), has_spare=%t", len(wal.files), wal.spare != nil))
+	}
+	retired, sequence := wal.files[0], wal.allocateSequence()
+	wal.files = wal.files[1:]
+	wal.record.FirstFileSequence = wal.files[0].sequence
+	wal.record.DiscardedFrameCount += retired.frameCount
+	wal.mutex.Unlock()
+	if err := wal.SyncDatabase(); err != nil {
+		return err
+	}
+	spare, err := wal.prepareFile(retired, sequence)
+	wal.mutex.Lock()
+	defer wal.mutex.Unlock()
+	wal.spare = spare
+	return err
+}
+
+// Close releases the files of a started WAL without a sync.
+func (wal *WAL) Close() {
+	for _, file := range []*walFile{wal.files[len(wal.files)-1], wal.spare} {
+		if file != nil {
+			_ = file.Close()
+		}
+	}
+}
