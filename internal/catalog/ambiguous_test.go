@@ -73,3 +73,27 @@ func TestAmbiguousTruncateReportsNoWrongOutcome(t *testing.T) {
 		require.ErrorIs(t, err, txn.ErrOutcomeUnknown)
 	})
 }
+
+func TestWaitingChangeSparesRenamedTable(t *testing.T) {
+	for name, change := range map[string]func(*fixture, *Catalog) error{
+		"drop table": func(fixture *fixture, waiting *Catalog) error {
+			return waiting.DropTable(fixture.ctx, "shop", "orders")
+		},
+		"drop database": func(fixture *fixture, waiting *Catalog) error { return waiting.DropDatabase(fixture.ctx, "shop") },
+		"rename": func(fixture *fixture, waiting *Catalog) error {
+			_, err := waiting.RenameTable(fixture.ctx, fixture.orders, "shop", "other")
+			return err
+		},
+	} {
+		runWithFixture(t, func(t *testing.T, fixture *fixture) {
+			require.NoError(t, fixture.CreateDatabase(fixture.ctx, &pb.Database{Name: "archive"}))
+			err := change(fixture, fixture.newAmbiguousCatalog(tablePrefix, false, func() {
+				_, err := fixture.RenameTable(fixture.ctx, fixture.orders, "archive", "orders")
+				require.NoError(t, err)
+			}))
+			require.Equal(t, name == "drop database", err == nil, "%s: %v", name, err)
+			_, err = fixture.GetTable(fixture.ctx, "archive", "orders")
+			require.NoError(t, err, name)
+		})
+	}
+}

@@ -162,7 +162,7 @@ func (catalog *Catalog) DropDatabase(ctx context.Context, database string) error
 		for _, entry := range names {
 			tableID, err := metakv.DecodeNumber(entry)
 			if err == nil {
-				err = catalog.dropTableByID(ctx, tableID)
+				err = catalog.dropTableByID(ctx, tableID, entry.Key)
 			}
 			if err != nil && !errors.Is(err, ErrTableNotFound) {
 				return err

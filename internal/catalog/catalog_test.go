@@ -255,7 +255,7 @@ func TestReusedNameNeverResolvesToTheOldTable(t *testing.T) {
 	for name, freeName := range map[string]func(context.Context, *fixture) error{
 		"drop": func(ctx context.Context, fixture *fixture) error { return fixture.DropTable(ctx, "shop", "orders") },
 		"rename": func(ctx context.Context, fixture *fixture) error {
-			_, err := fixture.RenameTable(ctx, fixture.orders.TableId, "shop", "archive")
+			_, err := fixture.RenameTable(ctx, fixture.orders, "shop", "archive")
 			return err
 		},
 	} {

@@ -13,6 +13,14 @@ func makeFormerNameKey(database, table string) string {
 	return formerNamePrefix + escapeName(database) + "/" + escapeName(table)
 }
 
+// checkName fails with ErrTableNotFound if the table was renamed while a change waited for it.
+func (table Table) checkName(nameKey string) error {
+	if makeNameKey(table.Database, table.Name) != nameKey {
+		return fmt.Errorf("%w: it was renamed to %s", ErrTableNotFound, table.GetQualifiedName())
+	}
+	return nil
+}
+
 // findTableID returns 0 if no table has the name.
 func (catalog *Catalog) findTableID(ctx context.Context, database, name string) (uint64, error) {
 	entry, err := catalog.store.Get(ctx, makeNameKey(database, name))
@@ -81,13 +89,16 @@ func (catalog *Catalog) prepareName(ctx context.Context, table *pb.Table) (chang
 
 // RenameTable returns once every gateway uses the new name. It fails with ErrTableNotFound,
 // ErrDatabaseNotFound or ErrTableExists.
-func (catalog *Catalog) RenameTable(ctx context.Context, tableID uint64, database, name string) (Table, error) {
+func (catalog *Catalog) RenameTable(ctx context.Context, table Table, database, name string) (Table, error) {
+	tableID, oldNameKey := table.TableId, makeNameKey(table.Database, table.Name)
 	for {
 		current, err := catalog.waitUntilOnline(ctx, tableID)
+		if err == nil {
+			err = current.checkName(oldNameKey)
+		}
 		if err != nil {
 			return Table{}, err
 		}
-		oldNameKey := makeNameKey(current.Database, current.Name)
 		if oldNameKey == makeNameKey(database, name) {
 			return catalog.UpdateTable(ctx, tableID, func(next *pb.Table) error {
 				next.Name = name

@@ -26,14 +26,17 @@ func (catalog *Catalog) DropTable(ctx context.Context, database, name string) er
 	if tableID == 0 {
 		return fmt.Errorf("%w: %s.%s", ErrTableNotFound, database, name)
 	}
-	return catalog.dropTableByID(ctx, tableID)
+	return catalog.dropTableByID(ctx, tableID, makeNameKey(database, name))
 }
 
-func (catalog *Catalog) dropTableByID(ctx context.Context, tableID uint64) error {
+func (catalog *Catalog) dropTableByID(ctx context.Context, tableID uint64, nameKey string) error {
 	for {
 		current, err := catalog.waitUntilOnline(ctx, tableID)
 		if errors.Is(err, ErrTableNotFound) {
 			return catalog.finishDrop(ctx, tableID)
+		}
+		if err == nil {
+			err = current.checkName(nameKey)
 		}
 		if err != nil {
 			return err

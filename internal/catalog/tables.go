@@ -37,6 +37,19 @@ func (table Table) FindIndex(name string) *pb.Index {
 	return nil
 }
 
+// FindSameIndex returns the index that has the name of earlier, which is from an older version, or
+// nil if the name now belongs to another index. A bulk load or TRUNCATE changes only the keyspace.
+func (table Table) FindSameIndex(earlier *pb.Index) *pb.Index {
+	index := table.FindIndex(earlier.Name)
+	if index == nil || index.KeyspaceId == earlier.KeyspaceId {
+		return index
+	}
+	if index.State != pb.IndexState_INDEX_STATE_PUBLIC || !index.HasSameKey(earlier) || slices.Contains(listKeyspaceIDs(table.Table), earlier.KeyspaceId) {
+		return nil
+	}
+	return index
+}
+
 func decodeTable(entry metakv.Entry) (Table, error) {
 	table := Table{Table: new(pb.Table), Revision: entry.ModRevision}
 	if err := table.UnmarshalVT(entry.Value); err != nil {
@@ -284,10 +297,12 @@ func (catalog *Catalog) withEmptyKeyspaces(ctx context.Context, definition *pb.T
 		_ = session.Close(closeContext)
 	}()
 	table := definition.CloneVT()
+	table.PrimaryKeyEncoding = pb.CurrentKeyEncoding
 	if table.KeyspaceId, err = catalog.cluster.CreateKeyspace(ctx, session.GetLease(), nil, true); err != nil {
 		return Table{}, err
 	}
 	for _, index := range table.Indexes {
+		index.Encoding = pb.CurrentKeyEncoding
 		if index.KeyspaceId, err = catalog.cluster.CreateKeyspace(ctx, session.GetLease(), nil, true); err != nil {
 			return Table{}, err
 		}

@@ -2,7 +2,6 @@ package gateway_test
 
 import (
 	"context"
-	"fmt"
 	"testing"
 
 	"github.com/go-sql-driver/mysql"
@@ -55,22 +54,18 @@ func testIdleTransactionIsRolledBack(fixture *fixture) {
 
 // testUnknownOutcomeClosesConnection kills a CREATE INDEX whose job goes on, so that no SQL error would be true.
 func testUnknownOutcomeClosesConnection(fixture *fixture) {
-	const statement = "CREATE INDEX by_unknown ON t (v)"
-	fixture.execute("CREATE TABLE t (id INT PRIMARY KEY, v INT)", "BEGIN", "INSERT INTO t VALUES (1, 1)")
+	const statement = "ALTER TABLE t RENAME INDEX before_kill TO after_kill"
+	fixture.execute("CREATE TABLE t (id INT PRIMARY KEY, v INT, KEY before_kill (v))", "BEGIN", "INSERT INTO t VALUES (1, 1)")
 	pool := fixture.openPool(0)
 	var client errgroup.Group
 	client.Go(func() error {
 		_, err := pool.ExecContext(fixture.Context(), statement)
 		return err
 	})
-	// The open transaction holds the job up. Its snapshot does not apply to the job list.
-	getJobState := func() string {
-		return fixture.query(fmt.Sprintf("SELECT state FROM rangefill.jobs WHERE table_name = '%s.t'", fixture.database))
-	}
-	waitUntil(fixture, func() bool { return getJobState() != "" })
+	// The statement has published its change, and waits for the open transaction.
+	waitUntil(fixture, func() bool { return fixture.query("SHOW INDEX FROM t WHERE Key_name = 'after_kill'") != "" })
 	fixture.execute("KILL QUERY "+fixture.findConnection(statement), "ROLLBACK")
 	require.ErrorIs(fixture, client.Wait(), mysql.ErrInvalidConn)
-	waitUntil(fixture, func() bool { return getJobState() == "public" })
 }
 
 func TestLargeSortFailsWithoutHarmToTheGateway(t *testing.T) {

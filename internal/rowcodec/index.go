@@ -32,7 +32,7 @@ func NewIndexEncoder(table *pb.Table, index *pb.Index) (*IndexEncoder, error) {
 
 // NewIndexEncoder returns the encoder of an index on the table.
 func (table *Table) NewIndexEncoder(index *pb.Index) (*IndexEncoder, error) {
-	parts, err := table.makeKeyParts(index.Parts)
+	parts, err := table.makeKeyParts(index)
 	if err != nil {
 		return nil, fmt.Errorf("index %s: %w", index.Name, err)
 	}

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/scalar"
@@ -40,14 +40,19 @@ type KeyPart struct {
 	weights    *weightEncoder
 	collation  sql.CollationID
 	expression *compiledExpression
+	// key is the index or the primary key that declares the part.
+	key *pb.Index
 }
 
-func newKeyPart(table *Table, descriptor *pb.KeyPart) (*KeyPart, error) {
-	part := &KeyPart{Descriptor: descriptor}
+func newKeyPart(table *Table, key *pb.Index, descriptor *pb.KeyPart) (*KeyPart, error) {
+	part := &KeyPart{Descriptor: descriptor, key: key}
 	switch {
 	case descriptor.Expression != "":
+		// A stored qualifier is wrong once the table is renamed or copied.
+		part.Descriptor = descriptor.CloneVT()
+		part.Descriptor.Expression = removeQualifiers(descriptor.Expression)
 		var err error
-		if part.expression, part.Column, err = compileExpression(table, descriptor.Expression); err != nil {
+		if part.expression, part.Column, err = compileExpression(table, part.Descriptor.Expression); err != nil {
 			return nil, err
 		}
 	case int(descriptor.ColumnIndex) < len(table.Columns):
@@ -67,6 +72,26 @@ func newKeyPart(table *Table, descriptor *pb.KeyPart) (*KeyPart, error) {
 		}
 	}
 	return part, nil
+}
+
+// removeQualifiers returns an expression without the table and database names of its columns.
+func removeQualifiers(text string) string {
+	statement, _ := ast.Parse("SELECT 1 FROM dual WHERE " + text)
+	selection, isValid := statement.(*ast.Select)
+	if !isValid {
+		return text
+	}
+	isQualified := false
+	_ = ast.Walk(func(node ast.SQLNode) (bool, error) {
+		if column, isColumn := node.(*ast.ColName); isColumn && column != nil && !column.Qualifier.IsEmpty() {
+			column.Qualifier, isQualified = ast.TableName{}, true
+		}
+		return true, nil
+	}, selection.Where.Expr)
+	if !isQualified {
+		return text
+	}
+	return ast.String(selection.Where.Expr)
 }
 
 func (part *KeyPart) loadWeights() error {
@@ -100,23 +125,6 @@ func (part *KeyPart) getField(fields [][]byte) ([]byte, error) {
 		return part.expression.evaluateRow(fields, part.Column)
 	}
 	return fields[part.Descriptor.ColumnIndex], nil
-}
-
-// truncateField applies the prefix length, which counts characters for text and bytes otherwise.
-func (part *KeyPart) truncateField(field []byte) []byte {
-	prefixLength := int(part.Descriptor.PrefixLength)
-	if prefixLength == 0 || len(field) <= prefixLength {
-		return field
-	}
-	if part.Column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_BINARY {
-		return field[:prefixLength]
-	}
-	end := 0
-	for ; prefixLength > 0 && end < len(field); prefixLength-- {
-		_, size := utf8.DecodeRune(field[end:])
-		end += size
-	}
-	return field[:end]
 }
 
 // getOriginal returns what an entry stores besides the weights of field: nil if they suffice.
@@ -158,15 +166,22 @@ func (part *KeyPart) appendField(destination, field []byte) (_ []byte, isDecodab
 }
 
 func (part *KeyPart) appendWeights(destination, field []byte) (_ []byte, isDecodable bool) {
-	if part.Descriptor.PrefixLength == 0 {
-		if appended, flags := part.weights.appendPrintableText(destination, field); flags&flagNotPrintable == 0 {
-			return appended, flags&flagNotCanonical == 0
-		}
+	if part.truncatesStoredText() {
+		field = part.truncateField(field)
+	} else if part.Descriptor.PrefixLength != 0 {
+		return part.weights.appendText(destination, part.truncateField(part.normalizeField(field))), false
 	}
-	if !scalar.IsPrintableASCII(field) || hasTrailingSpace(field) {
-		field = []byte(scalar.NormalizeText(part.collation, string(field)))
+	if appended, flags := part.weights.appendPrintableText(destination, field); flags&flagNotPrintable == 0 {
+		return appended, flags&flagNotCanonical == 0
 	}
-	return part.weights.appendText(destination, part.truncateField(field)), false
+	return part.weights.appendText(destination, part.normalizeField(field)), false
+}
+
+func (part *KeyPart) normalizeField(field []byte) []byte {
+	if scalar.IsPrintableASCII(field) && !hasTrailingSpace(field) {
+		return field
+	}
+	return []byte(scalar.NormalizeText(part.collation, string(field)))
 }
 
 func appendEscaped(destination, field []byte) []byte {
@@ -246,6 +261,9 @@ func (part *KeyPart) decodeEncoding(encoding []byte) []byte {
 
 // checkField rejects a field that Append cannot encode unambiguously.
 func (part *KeyPart) checkField(field []byte) error {
+	if field != nil && part.truncatesStoredText() {
+		return part.checkPrefix(field)
+	}
 	if field != nil {
 		return part.Column.checkWidth(field)
 	}

@@ -38,15 +38,18 @@ func NewTable(descriptor *pb.Table) (*Table, error) {
 		table.Columns = append(table.Columns, column)
 	}
 	var err error
-	table.PrimaryKey, err = table.makeKeyParts(descriptor.PrimaryKey)
+	table.PrimaryKey, err = table.makeKeyParts(&pb.Index{Parts: descriptor.PrimaryKey, IsUnique: true, Encoding: descriptor.PrimaryKeyEncoding})
 	return table, err
 }
 
-func (table *Table) makeKeyParts(descriptors []*pb.KeyPart) ([]*KeyPart, error) {
-	parts := make([]*KeyPart, len(descriptors))
-	for index, descriptor := range descriptors {
+func (table *Table) makeKeyParts(key *pb.Index) ([]*KeyPart, error) {
+	if key.Encoding > pb.CurrentKeyEncoding {
+		return nil, fmt.Errorf("a newer version wrote this key: encoding=%d, expected at most %d", key.Encoding, pb.CurrentKeyEncoding)
+	}
+	parts := make([]*KeyPart, len(key.Parts))
+	for index, descriptor := range key.Parts {
 		var err error
-		if parts[index], err = newKeyPart(table, descriptor); err != nil {
+		if parts[index], err = newKeyPart(table, key, descriptor); err != nil {
 			return nil, err
 		}
 	}

@@ -5,6 +5,7 @@
 package entries
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -39,7 +40,11 @@ func NewEncoder(table *pb.Table, indexes []*pb.Index) (*Encoder, error) {
 }
 
 func makeFailure(index *pb.Index, err error) *pb.JobFailure {
-	return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INVALID_ENTRY, "index %q: %v", index.Name, err)
+	kind := pb.FailureKind_FAILURE_KIND_INVALID_ENTRY
+	if errors.Is(err, rowcodec.ErrIgnorablePrefix) {
+		kind = pb.FailureKind_FAILURE_KIND_UNSUPPORTED_VALUE
+	}
+	return pb.NewJobFailure(kind, "index %q: %v", index.Name, err)
 }
 
 // GetFieldIndexes returns the projection that AppendEntries expects.

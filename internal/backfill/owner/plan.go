@@ -39,7 +39,7 @@ func (driver *driver) planJob(ctx context.Context) error {
 	if table.IsOffline {
 		return errors.Join(driver.setWaitReason(ctx, "the table is offline during a bulk load"), catalog.ErrConflict)
 	}
-	if err := checkIndexNames(table, driver.job.Indexes); err != nil {
+	if err := checkNewIndexes(table, driver.job.Indexes); err != nil {
 		return err
 	}
 	indexes := driver.job.CloneVT().Indexes
@@ -91,7 +91,7 @@ func (driver *driver) planJob(ctx context.Context) error {
 		if current.KeyspaceId != table.KeyspaceId {
 			return catalog.ErrConflict
 		}
-		if err := checkIndexNames(current, indexes); err != nil {
+		if err := checkNewIndexes(current, indexes); err != nil {
 			return err
 		}
 		next := driver.job.CloneVT()
@@ -109,12 +109,15 @@ func (driver *driver) planJob(ctx context.Context) error {
 	}
 }
 
-func checkIndexNames(table catalog.Table, indexes []*pb.Index) error {
+func checkNewIndexes(table catalog.Table, indexes []*pb.Index) error {
 	for position, index := range indexes {
 		hasSameName := func(other *pb.Index) bool { return strings.EqualFold(other.Name, index.Name) }
 		if table.FindIndex(index.Name) != nil || slices.ContainsFunc(indexes[:position], hasSameName) {
 			return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INDEX_EXISTS, "Duplicate key name '%s'", index.Name)
 		}
+	}
+	if len(table.Indexes)+len(indexes) > pb.MaxIndexCount {
+		return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_TOO_MANY_INDEXES, "Too many keys specified; max %d keys allowed", pb.MaxIndexCount)
 	}
 	return nil
 }

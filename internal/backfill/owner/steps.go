@@ -226,11 +226,9 @@ func (driver *driver) rollBack(ctx context.Context) error {
 	}
 	next := driver.job.CloneVT()
 	if next.IsDrop && next.Step == pb.JobStep_JOB_STEP_PLAN {
-		// TRUNCATE may have given the index a new keyspace since the job was submitted.
-		index := table.FindIndex(next.Indexes[0].Name)
-		if index == nil || (index.State != pb.IndexState_INDEX_STATE_PUBLIC && index.KeyspaceId != next.Indexes[0].KeyspaceId) {
-			return driver.finishRollback(ctx, nil, pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INDEX_NOT_FOUND,
-				"table %s has no index %q", next.TableName, next.Indexes[0].Name))
+		index, failure := findDroppableIndex(table, next.Indexes[0])
+		if failure != nil {
+			return driver.finishRollback(ctx, nil, failure)
 		}
 		next.Step, next.Indexes[0] = pb.JobStep_JOB_STEP_DROP, index.CloneVT()
 	}
@@ -258,6 +256,22 @@ func (driver *driver) rollBack(ctx context.Context) error {
 	}
 	next.WaitReason = ""
 	return driver.publishJob(ctx, table, next)
+}
+
+// findDroppableIndex repeats the checks of DROP INDEX, since the table may have changed while the job waited.
+func findDroppableIndex(table catalog.Table, submitted *pb.Index) (*pb.Index, *pb.JobFailure) {
+	index := table.FindSameIndex(submitted)
+	if index == nil && table.FindIndex(submitted.Name).GetState() == pb.IndexState_INDEX_STATE_PUBLIC {
+		return nil, pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_TABLE_CHANGED, "a concurrent statement gave the name %q to another index; nothing was dropped", submitted.Name)
+	} else if index == nil {
+		return nil, pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INDEX_NOT_FOUND, "table %s has no index %q", table.GetQualifiedName(), submitted.Name)
+	}
+	remaining := table.CloneVT()
+	remaining.Indexes = slices.DeleteFunc(remaining.Indexes, func(other *pb.Index) bool { return other.KeyspaceId == index.KeyspaceId })
+	if table.IsAutoIncrementIndexed() && !remaining.IsAutoIncrementIndexed() {
+		return nil, pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INDEX_REQUIRED, "index %q is the last key of the AUTO_INCREMENT column", index.Name)
+	}
+	return index, nil
 }
 
 // finishRollback ends the job, and removes its indexes from table if that is set.

@@ -13,9 +13,6 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// MaxIndexCount limits the indexes of one job.
-const MaxIndexCount = 64
-
 // ErrJobNotFound means that no job has the id.
 var ErrJobNotFound = errors.New("job not found")
 
@@ -37,13 +34,13 @@ func NewClient(runtime concurrency.Runtime, store metakv.Store) *Client {
 // Submit queues one job that builds all indexes in one scan and makes them public together. The
 // owner sets their keyspace ids and states.
 func (client *Client) Submit(ctx context.Context, table *pb.Table, indexes []*pb.Index) (jobID uint64, err error) {
-	if len(indexes) == 0 || len(indexes) > MaxIndexCount {
-		return 0, fmt.Errorf("a job has %d indexes, expected 1 to %d", len(indexes), MaxIndexCount)
+	if len(indexes) == 0 || len(indexes) > pb.MaxIndexCount {
+		return 0, fmt.Errorf("a job has %d indexes, expected 1 to %d", len(indexes), pb.MaxIndexCount)
 	}
 	job := &pb.Job{}
 	for _, index := range indexes {
 		index = index.CloneVT()
-		index.KeyspaceId, index.State = 0, pb.IndexState_INDEX_STATE_ABSENT
+		index.KeyspaceId, index.State, index.Encoding = 0, pb.IndexState_INDEX_STATE_ABSENT, pb.CurrentKeyEncoding
 		job.Indexes = append(job.Indexes, index)
 	}
 	return client.createJob(ctx, table, job)
@@ -54,7 +51,7 @@ func (client *Client) Submit(ctx context.Context, table *pb.Table, indexes []*pb
 // kind FAILURE_KIND_INDEX_NOT_FOUND.
 func (client *Client) DropIndex(ctx context.Context, table *pb.Table, indexName string) error {
 	hasName := func(index *pb.Index) bool { return strings.EqualFold(index.Name, indexName) }
-	state, err := client.readState(ctx, statusPrefix)
+	jobs, err := client.ListActiveJobs(ctx, table.TableId)
 	if err != nil {
 		return err
 	}
@@ -62,14 +59,14 @@ func (client *Client) DropIndex(ctx context.Context, table *pb.Table, indexName 
 	isPublic := slices.ContainsFunc(candidates, func(index *pb.Index) bool {
 		return hasName(index) && index.State == pb.IndexState_INDEX_STATE_PUBLIC
 	})
-	for _, job := range state.ListJobs() {
-		if isPublic || job.Record.IsDrop || job.Record.TableId != table.TableId || !slices.ContainsFunc(job.Record.Indexes, hasName) {
+	for _, job := range jobs {
+		if isPublic || job.IsDrop || !slices.ContainsFunc(job.Indexes, hasName) {
 			continue
 		}
-		if err := client.Cancel(ctx, job.Record.Id); err != nil && !errors.Is(err, ErrInvalidState) {
+		if err := client.Cancel(ctx, job.Id); err != nil && !errors.Is(err, ErrInvalidState) {
 			return err
 		}
-		finished, err := client.waitForFinalRecord(ctx, job.Record.Id)
+		finished, err := client.waitForFinalRecord(ctx, job.Id)
 		if err != nil || finished.State == pb.JobState_JOB_STATE_ROLLED_BACK {
 			return err
 		}
@@ -87,6 +84,20 @@ func (client *Client) DropIndex(ctx context.Context, table *pb.Table, indexName 
 		return err
 	}
 	return client.Wait(ctx, jobID)
+}
+
+// ListActiveJobs returns the unfinished jobs of a table.
+func (client *Client) ListActiveJobs(ctx context.Context, tableID uint64) (jobs []*pb.Job, err error) {
+	state, err := client.readState(ctx, statusPrefix)
+	if err != nil {
+		return nil, err
+	}
+	for _, job := range state.ListJobs() {
+		if job.Record.TableId == tableID {
+			jobs = append(jobs, job.Record)
+		}
+	}
+	return jobs, nil
 }
 
 func (client *Client) createJob(ctx context.Context, table *pb.Table, job *pb.Job) (uint64, error) {

@@ -154,8 +154,7 @@ func (analysis partAnalysis) restrictPattern(like *expression.Like) restriction 
 	if !ok || pattern == "" {
 		return restriction{}
 	}
-	encoding := analysis.part.Append(nil, field)
-	unterminated := encoding[:len(encoding)-1]
+	unterminated := analysis.part.GetSharedPrefix(field)
 	return restrictTo(interval{start: unterminated, end: keys.MakePrefixEnd(unterminated)})
 }
 
@@ -211,14 +210,14 @@ func restrictValue(ctx *sql.Context, part *rowcodec.KeyPart, comparison operator
 	if !ok || isRange && isEnumerated(part.Column) {
 		return restriction{}
 	}
-	encoding := part.Append(nil, field)
+	first, last := part.GetBounds(field)
 	if !isRange {
-		return restrictTo(makePoint(encoding))
+		return restrictTo(interval{start: first, end: keys.MakePrefixEnd(last), isPoint: string(first) == string(last)})
 	}
 	isInclusive := comparison.allowsEqual || !isExact || part.Descriptor.PrefixLength != 0
-	result := restrictBelow(encoding, isInclusive)
+	result := restrictBelow(last, isInclusive)
 	if comparison.allowsGreater != part.Descriptor.IsDescending {
-		result = restrictAbove(encoding, isInclusive)
+		result = restrictAbove(first, isInclusive)
 	}
 	switch {
 	case !part.Column.Descriptor.IsNullable:

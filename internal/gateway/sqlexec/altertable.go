@@ -20,7 +20,6 @@ import (
 
 // MySQL's limits.
 const (
-	maxIndexCount   = 64
 	maxKeyPartCount = 16
 	maxPrefixBytes  = 3072
 )
@@ -49,7 +48,7 @@ func (session *Session) alterTable(ctx *sql.Context, alter *ast.AlterTable, visi
 		return session.addIndexes(ctx, table, alter.Statements)
 	case len(clauses[ast.RenameStr]) + len(visibilityChanges):
 		_, err := session.executor.cluster.Catalog.UpdateTable(ctx, table.TableId, func(next *pb.Table) error {
-			return changeIndexes(next, alter.Statements, visibilityChanges)
+			return changeIndexes(table, next, alter.Statements, visibilityChanges)
 		})
 		return err
 	case len(clauses["disable"]) + len(clauses["enable"]):
@@ -61,40 +60,6 @@ func (session *Session) alterTable(ctx *sql.Context, alter *ast.AlterTable, visi
 		}
 	}
 	return sqlerror.NewNotSupported("DROP INDEX or ADD INDEX together with other changes; use separate statements")
-}
-
-// addIndexes waits for a job, which continues if the client or this gateway goes away.
-func (session *Session) addIndexes(ctx *sql.Context, table catalog.Table, clauses []*ast.DDL) error {
-	definition := table.CloneVT()
-	for _, clause := range clauses {
-		if name := clause.IndexSpec.ToName.String(); clause.IfNotExists && table.FindIndex(name) != nil {
-			_ = downgradeError(ctx, true, sqlerror.DuplicateKeyName, fmt.Errorf("index %s exists", name))
-			continue
-		}
-		index, err := makeIndex(definition, clause.IndexSpec)
-		if err != nil {
-			return err
-		}
-		// The state is for checkDefinition only; the job sets it.
-		index.State = pb.IndexState_INDEX_STATE_WRITE_ONLY
-		definition.Indexes = append(definition.Indexes, index)
-	}
-	added := definition.Indexes[len(table.Indexes):]
-	if err := checkDefinition(definition); err != nil || len(added) == 0 {
-		return err
-	}
-	for _, index := range added {
-		index.State = pb.IndexState_INDEX_STATE_ABSENT
-	}
-	jobs := session.executor.jobs
-	jobID, err := jobs.Submit(ctx, table.Table, added)
-	if err != nil {
-		return err
-	}
-	if err := jobs.Wait(ctx, jobID); err != nil {
-		return err
-	}
-	return session.waitForGateways(ctx, table.TableId)
 }
 
 func (session *Session) dropIndex(ctx *sql.Context, table catalog.Table, clause *ast.DDL) error {
@@ -128,8 +93,13 @@ func (session *Session) waitForGateways(ctx *sql.Context, tableID uint64) error 
 	return tables.WaitForOlderLeases(ctx, tableID, current.Version)
 }
 
-func changeIndexes(table *pb.Table, renames []*ast.DDL, visibilityChanges []sqlparse.VisibilityChange) error {
+// changeIndexes edits table. It fails if a name has passed to another index since the statement read resolved.
+func changeIndexes(resolved catalog.Table, table *pb.Table, renames []*ast.DDL, visibilityChanges []sqlparse.VisibilityChange) error {
+	current := catalog.Table{Table: table.CloneVT()}
 	findPublic := func(name string) (*pb.Index, error) {
+		if earlier := resolved.FindIndex(name); earlier != nil && current.FindSameIndex(earlier) == nil {
+			return nil, sqlerror.UnknownKey.New("Key '%s' of table '%s' was renamed or dropped by a concurrent statement", name, table.Name)
+		}
 		if index := (catalog.Table{Table: table}).FindIndex(name); index != nil && index.State == pb.IndexState_INDEX_STATE_PUBLIC {
 			return index, nil
 		}
@@ -168,7 +138,7 @@ func checkIndexName(table *pb.Table, name string) error {
 
 // makeIndex returns the descriptor of a new index. An unnamed one is named after its first column.
 func makeIndex(table *pb.Table, spec *ast.IndexSpec) (*pb.Index, error) {
-	index := &pb.Index{Name: spec.ToName.String(), IsUnique: strings.EqualFold(spec.Type, ast.UniqueStr)}
+	index := &pb.Index{Name: spec.ToName.String(), IsUnique: strings.EqualFold(spec.Type, ast.UniqueStr), Encoding: pb.CurrentKeyEncoding}
 	if spec.Type != "" && !index.IsUnique {
 		return nil, errUnsupportedIndexType
 	}
@@ -226,7 +196,12 @@ func makeKeyPart(table *pb.Table, field *ast.IndexField) (*pb.KeyPart, error) {
 	part := &pb.KeyPart{IsDescending: strings.EqualFold(field.Order, ast.DescScr)}
 	if field.Expression != nil {
 		part.Expression = ast.String(field.Expression)
-		return part, nil
+		return part, ast.Walk(func(node ast.SQLNode) (bool, error) {
+			if column, ok := node.(*ast.ColName); ok && column != nil && !column.Qualifier.IsEmpty() && !strings.EqualFold(column.Qualifier.Name.String(), table.Name) {
+				return false, sql.ErrTableColumnNotFound.New(column.Qualifier.Name.String(), column.Name.String())
+			}
+			return true, nil
+		}, field.Expression)
 	}
 	columnIndex := slices.IndexFunc(table.Columns, func(column *pb.Column) bool { return !column.IsHidden && field.Column.EqualString(column.Name) })
 	if columnIndex < 0 {

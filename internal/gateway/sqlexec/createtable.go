@@ -241,8 +241,8 @@ func setPrimaryKey(definition *pb.Table, spec *ast.TableSpec, key *ast.IndexSpec
 
 // checkDefinition rejects a table that gateways and workers could not use.
 func checkDefinition(definition *pb.Table) error {
-	if len(definition.Indexes) > maxIndexCount {
-		return sqlerror.TooManyKeys.New("Too many keys specified; max %d keys allowed", maxIndexCount)
+	if len(definition.Indexes) > pb.MaxIndexCount {
+		return sqlerror.TooManyKeys.New("Too many keys specified; max %d keys allowed", pb.MaxIndexCount)
 	}
 	schema, err := sqltable.NewSchema(definition)
 	if err != nil {
@@ -253,7 +253,7 @@ func checkDefinition(definition *pb.Table) error {
 		if !column.IsAutoIncrement {
 			continue
 		}
-		if generatedCount++; generatedCount > 1 || len(schema.FindKeysLedBy(columnIndex)) == 0 {
+		if generatedCount++; generatedCount > 1 || !definition.IsAutoIncrementIndexed() {
 			return sql.ErrWrongAutoKey.New()
 		}
 		if columnType := schema.Codec.Columns[columnIndex].Type; !sqltypes.IsIntegral(columnType.Type()) || types.IsYear(columnType) || column.DefaultExpression != "" {

@@ -34,7 +34,7 @@ func (session *Session) executeDDL(ctx *sql.Context, statement *sqlparse.Stateme
 		return err
 	}
 	err := session.changeSchema(ctx, statement)
-	if err != nil && ctx.Err() != nil {
+	if _, isRolledBack := errors.AsType[*pb.JobFailure](err); err != nil && !isRolledBack && ctx.Err() != nil {
 		// An interrupted schema change may still complete, which an SQL error would deny.
 		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	}
@@ -185,7 +185,7 @@ func (session *Session) renameTable(ctx *sql.Context, rename *ast.DDL) error {
 	database, createError := session.checkTablePrivilege(ctx, rename.ToTables[0], ast.AuthType_CREATE)
 	name := rename.ToTables[0].Name.String()
 	if err = cmp.Or(alterError, createError, checkIdentifier(name)); err == nil {
-		_, err = session.executor.cluster.Catalog.RenameTable(ctx, table.TableId, database, name)
+		_, err = session.executor.cluster.Catalog.RenameTable(ctx, table, database, name)
 	}
 	return err
 }
@@ -205,7 +205,12 @@ func (session *Session) dropTables(ctx *sql.Context, drop *ast.DDL) error {
 		}
 	}
 	for _, table := range tables {
-		if err := session.executor.cluster.Catalog.DropTable(ctx, table.Database, table.Name); err != nil && !errors.Is(err, catalog.ErrTableNotFound) {
+		err := session.executor.cluster.Catalog.DropTable(ctx, table.Database, table.Name)
+		if errors.Is(err, catalog.ErrTableNotFound) {
+			// An error would deny that the other tables were dropped.
+			err = downgradeError(ctx, drop.IfExists || len(tables) > 1, sqlerror.UnknownTable, sqlerror.UnknownTable.New("Unknown table '%s'", table.Name))
+		}
+		if err != nil {
 			return err
 		}
 	}

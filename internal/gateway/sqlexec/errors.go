@@ -65,6 +65,9 @@ var failureCodes = map[pb.FailureKind]sqlerror.Code{
 	pb.FailureKind_FAILURE_KIND_TABLE_CHANGED:      sqlerror.Interrupted,
 	pb.FailureKind_FAILURE_KIND_INSUFFICIENT_SPACE: mysql.ERRecordFileFull,
 	pb.FailureKind_FAILURE_KIND_INVALID_ENTRY:      sqlerror.KeyTooLong,
+	pb.FailureKind_FAILURE_KIND_TOO_MANY_INDEXES:   sqlerror.TooManyKeys,
+	pb.FailureKind_FAILURE_KIND_INDEX_REQUIRED:     mysql.ERWrongAutoKey,
+	pb.FailureKind_FAILURE_KIND_UNSUPPORTED_VALUE:  sqlerror.NotSupported,
 }
 
 // convertError returns the MySQL error for err, or err itself if the outcome is unknown.

@@ -49,6 +49,7 @@ func NewExecutor(cluster *sqltable.Cluster, rootPassword string) (*Executor, err
 	executor := &Executor{cluster: cluster, jobs: queue.NewClient(concurrency.System, cluster.Metadata)}
 	engineAnalyzer := analyzer.NewDefault(newProvider(executor))
 	sqltable.InstallRules(engineAnalyzer)
+	engineAnalyzer.Catalog.InfoSchema = sqltable.InformationSchema{Database: engineAnalyzer.Catalog.InfoSchema}
 	engineAnalyzer.ExecBuilder.PriorityBuilder = sqlplan.NewBuilder()
 	executor.engine = sqle.New(engineAnalyzer, &sqle.Config{VersionPostfix: "rangefill"})
 	executor.accounts = newAccounts(engineAnalyzer.Catalog.MySQLDb, cluster.Metadata, rootPassword)

@@ -61,13 +61,15 @@ func (list *processList) Processes() (descriptions []sql.Process) {
 }
 
 // Kill implements sql.ProcessList. It has no effect on a session between statements.
-func (list *processList) Kill(connectionID uint32) {
+func (list *processList) Kill(connectionID uint32) { list.interruptStatement(connectionID, ErrKilled) }
+
+func (list *processList) interruptStatement(connectionID uint32, cause error) {
 	if value, isFound := list.processes.Load(connectionID); isFound {
 		current := value.(*process)
 		current.mutex.Lock()
 		defer current.mutex.Unlock()
 		if current.description.Command == sql.ProcessCommandQuery {
-			current.cancel(ErrKilled)
+			current.cancel(cause)
 		}
 	}
 }
@@ -97,7 +99,7 @@ func (current *process) endStatement(ctx *sql.Context) {
 	description.Command, description.Query, description.StartedAt, description.Database = sql.ProcessCommandSleep, "", endTime, ctx.GetCurrentDatabase()
 }
 
-// InterruptStatement is KILL QUERY.
+// InterruptStatement is KILL QUERY, except that an index build continues.
 func (executor *Executor) InterruptStatement(connectionID uint32) {
-	executor.processList.Kill(connectionID)
+	executor.processList.interruptStatement(connectionID, nil)
 }

@@ -2,9 +2,11 @@ package sqltable
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/information_schema"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
 	"rangefill/internal/gateway/accesspath"
@@ -13,8 +15,44 @@ import (
 
 // newIndexListing returns the result of SHOW INDEX. The engine's own omits order and visibility.
 func newIndexListing(ctx *sql.Context, schema *Schema) sql.Table {
+	columns := new(plan.ShowIndexes).Schema(ctx)
+	return NewVirtualTable(schema.Descriptor.Database, schema.Descriptor.Name, columns, func(*sql.Context) ([]sql.Row, error) { return listKeyParts(schema), nil })
+}
+
+// InformationSchema is the engine's information_schema, with a statistics table that agrees with SHOW INDEX.
+type InformationSchema struct{ sql.Database }
+
+// GetTableInsensitive implements sql.Database.
+func (database InformationSchema) GetTableInsensitive(ctx *sql.Context, name string) (sql.Table, bool, error) {
+	table, isFound, err := database.Database.GetTableInsensitive(ctx, name)
+	if isFound && strings.EqualFold(name, information_schema.StatisticsTableName) {
+		table = &information_schema.InformationSchemaTable{TableName: table.Name(), TableSchema: table.Schema(ctx), Reader: readStatistics}
+	}
+	return table, isFound, err
+}
+
+func readStatistics(ctx *sql.Context, engineCatalog sql.Catalog) (sql.RowIter, error) {
 	var rows []sql.Row
+	for _, database := range engineCatalog.AllDatabases(ctx) {
+		err := sql.DBTableIter(ctx, database, func(listed sql.Table) (bool, error) {
+			if stored, isStored := listed.(*Table); isStored {
+				for _, row := range listKeyParts(stored.schema) {
+					rows = append(rows, slices.Concat(sql.Row{"def", database.Name()}, row[:2], sql.Row{database.Name()}, row[2:]))
+				}
+			}
+			return true, nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return sql.RowsToRowIter(rows...), nil
+}
+
+// listKeyParts returns the rows of SHOW INDEX.
+func listKeyParts(schema *Schema) (rows []sql.Row) {
 	for _, key := range schema.GetDeclaredKeys() {
+		status := selectValue(slices.ContainsFunc(key.GetDeclaredParts(), (*rowcodec.KeyPart).IsOutdated), "outdated", "")
 		for position, part := range key.GetDeclaredParts() {
 			var columnName, expression, prefixLength any = part.Column.Descriptor.Name, nil, nil
 			if part.IsExpression() {
@@ -26,13 +64,12 @@ func newIndexListing(ctx *sql.Context, schema *Schema) sql.Table {
 			rows = append(rows, sql.Row{
 				schema.Descriptor.Name, selectValue[int32](key.Descriptor.IsUnique, 0, 1), key.Descriptor.Name, uint32(position + 1),
 				columnName, selectValue(part.Descriptor.IsDescending, "D", "A"), int64(0), prefixLength, nil,
-				selectValue(part.Column.Descriptor.IsNullable, "YES", ""), "BTREE", "", key.Descriptor.Comment,
+				selectValue(part.Column.Descriptor.IsNullable, "YES", ""), "BTREE", status, key.Descriptor.Comment,
 				selectValue(key.Descriptor.IsInvisible, "NO", "YES"), expression,
 			})
 		}
 	}
-	columns := new(plan.ShowIndexes).Schema(ctx)
-	return NewVirtualTable(schema.Descriptor.Database, schema.Descriptor.Name, columns, func(*sql.Context) ([]sql.Row, error) { return rows, nil })
+	return rows
 }
 
 func selectValue[Value any](condition bool, ifTrue, ifFalse Value) Value {

@@ -162,20 +162,28 @@ const (
 	FailureKind_FAILURE_KIND_TABLE_CHANGED      FailureKind = 5
 	FailureKind_FAILURE_KIND_INSUFFICIENT_SPACE FailureKind = 6
 	// A row has no valid entry: the key is too long or an expression fails.
-	FailureKind_FAILURE_KIND_INVALID_ENTRY FailureKind = 7
+	FailureKind_FAILURE_KIND_INVALID_ENTRY    FailureKind = 7
+	FailureKind_FAILURE_KIND_TOO_MANY_INDEXES FailureKind = 8
+	// DROP INDEX would leave the AUTO_INCREMENT column without a key.
+	FailureKind_FAILURE_KIND_INDEX_REQUIRED FailureKind = 9
+	// A row has a value that the index does not support.
+	FailureKind_FAILURE_KIND_UNSUPPORTED_VALUE FailureKind = 10
 )
 
 // Enum value maps for FailureKind.
 var (
 	FailureKind_name = map[int32]string{
-		0: "FAILURE_KIND_INTERNAL",
-		1: "FAILURE_KIND_CANCELLED",
-		2: "FAILURE_KIND_DUPLICATE_KEY",
-		3: "FAILURE_KIND_INDEX_EXISTS",
-		4: "FAILURE_KIND_INDEX_NOT_FOUND",
-		5: "FAILURE_KIND_TABLE_CHANGED",
-		6: "FAILURE_KIND_INSUFFICIENT_SPACE",
-		7: "FAILURE_KIND_INVALID_ENTRY",
+		0:  "FAILURE_KIND_INTERNAL",
+		1:  "FAILURE_KIND_CANCELLED",
+		2:  "FAILURE_KIND_DUPLICATE_KEY",
+		3:  "FAILURE_KIND_INDEX_EXISTS",
+		4:  "FAILURE_KIND_INDEX_NOT_FOUND",
+		5:  "FAILURE_KIND_TABLE_CHANGED",
+		6:  "FAILURE_KIND_INSUFFICIENT_SPACE",
+		7:  "FAILURE_KIND_INVALID_ENTRY",
+		8:  "FAILURE_KIND_TOO_MANY_INDEXES",
+		9:  "FAILURE_KIND_INDEX_REQUIRED",
+		10: "FAILURE_KIND_UNSUPPORTED_VALUE",
 	}
 	FailureKind_value = map[string]int32{
 		"FAILURE_KIND_INTERNAL":           0,
@@ -186,6 +194,9 @@ var (
 		"FAILURE_KIND_TABLE_CHANGED":      5,
 		"FAILURE_KIND_INSUFFICIENT_SPACE": 6,
 		"FAILURE_KIND_INVALID_ENTRY":      7,
+		"FAILURE_KIND_TOO_MANY_INDEXES":   8,
+		"FAILURE_KIND_INDEX_REQUIRED":     9,
+		"FAILURE_KIND_UNSUPPORTED_VALUE":  10,
 	}
 )
 
@@ -1433,7 +1444,7 @@ const file_job_proto_rawDesc = "" +
 	"\rJOB_STEP_SEAL\x10\x04\x12\x1e\n" +
 	"\x1aJOB_STEP_CREATE_VALIDATION\x10\x05\x12\x15\n" +
 	"\x11JOB_STEP_VALIDATE\x10\x06\x12\x11\n" +
-	"\rJOB_STEP_DROP\x10\a*\x8a\x02\n" +
+	"\rJOB_STEP_DROP\x10\a*\xf2\x02\n" +
 	"\vFailureKind\x12\x19\n" +
 	"\x15FAILURE_KIND_INTERNAL\x10\x00\x12\x1a\n" +
 	"\x16FAILURE_KIND_CANCELLED\x10\x01\x12\x1e\n" +
@@ -1442,7 +1453,11 @@ const file_job_proto_rawDesc = "" +
 	"\x1cFAILURE_KIND_INDEX_NOT_FOUND\x10\x04\x12\x1e\n" +
 	"\x1aFAILURE_KIND_TABLE_CHANGED\x10\x05\x12#\n" +
 	"\x1fFAILURE_KIND_INSUFFICIENT_SPACE\x10\x06\x12\x1e\n" +
-	"\x1aFAILURE_KIND_INVALID_ENTRY\x10\a*r\n" +
+	"\x1aFAILURE_KIND_INVALID_ENTRY\x10\a\x12!\n" +
+	"\x1dFAILURE_KIND_TOO_MANY_INDEXES\x10\b\x12\x1f\n" +
+	"\x1bFAILURE_KIND_INDEX_REQUIRED\x10\t\x12\"\n" +
+	"\x1eFAILURE_KIND_UNSUPPORTED_VALUE\x10\n" +
+	"*r\n" +
 	"\vSubtaskKind\x12\x15\n" +
 	"\x11SUBTASK_KIND_SCAN\x10\x00\x12\x18\n" +
 	"\x14SUBTASK_KIND_COMBINE\x10\x01\x12\x17\n" +

@@ -152,6 +152,56 @@ func (IndexState) EnumDescriptor() ([]byte, []int) {
 	return file_schema_proto_rawDescGZIP(), []int{1}
 }
 
+// KeyEncoding is the version of the byte format of an index or a primary key. It is fixed for the
+// life of a keyspace.
+type KeyEncoding int32
+
+const (
+	// A prefix length counts the characters of the normalized text.
+	KeyEncoding_KEY_ENCODING_V1 KeyEncoding = 0
+	// In a unique key, a prefix length counts the characters of the stored text.
+	KeyEncoding_KEY_ENCODING_V2 KeyEncoding = 1
+)
+
+// Enum value maps for KeyEncoding.
+var (
+	KeyEncoding_name = map[int32]string{
+		0: "KEY_ENCODING_V1",
+		1: "KEY_ENCODING_V2",
+	}
+	KeyEncoding_value = map[string]int32{
+		"KEY_ENCODING_V1": 0,
+		"KEY_ENCODING_V2": 1,
+	}
+)
+
+func (x KeyEncoding) Enum() *KeyEncoding {
+	p := new(KeyEncoding)
+	*p = x
+	return p
+}
+
+func (x KeyEncoding) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (KeyEncoding) Descriptor() protoreflect.EnumDescriptor {
+	return file_schema_proto_enumTypes[2].Descriptor()
+}
+
+func (KeyEncoding) Type() protoreflect.EnumType {
+	return &file_schema_proto_enumTypes[2]
+}
+
+func (x KeyEncoding) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use KeyEncoding.Descriptor instead.
+func (KeyEncoding) EnumDescriptor() ([]byte, []int) {
+	return file_schema_proto_rawDescGZIP(), []int{2}
+}
+
 // Column is field i of a row's tuple, where i is its position in Table.columns.
 type Column struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -347,12 +397,13 @@ type Index struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The index id. Never reused.
-	KeyspaceId    uint32     `protobuf:"varint,2,opt,name=keyspace_id,json=keyspaceId,proto3" json:"keyspace_id,omitempty"`
-	Parts         []*KeyPart `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
-	IsUnique      bool       `protobuf:"varint,4,opt,name=is_unique,json=isUnique,proto3" json:"is_unique,omitempty"`
-	IsInvisible   bool       `protobuf:"varint,5,opt,name=is_invisible,json=isInvisible,proto3" json:"is_invisible,omitempty"`
-	State         IndexState `protobuf:"varint,6,opt,name=state,proto3,enum=rangefill.IndexState" json:"state,omitempty"`
-	Comment       string     `protobuf:"bytes,7,opt,name=comment,proto3" json:"comment,omitempty"`
+	KeyspaceId    uint32      `protobuf:"varint,2,opt,name=keyspace_id,json=keyspaceId,proto3" json:"keyspace_id,omitempty"`
+	Parts         []*KeyPart  `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
+	IsUnique      bool        `protobuf:"varint,4,opt,name=is_unique,json=isUnique,proto3" json:"is_unique,omitempty"`
+	IsInvisible   bool        `protobuf:"varint,5,opt,name=is_invisible,json=isInvisible,proto3" json:"is_invisible,omitempty"`
+	State         IndexState  `protobuf:"varint,6,opt,name=state,proto3,enum=rangefill.IndexState" json:"state,omitempty"`
+	Comment       string      `protobuf:"bytes,7,opt,name=comment,proto3" json:"comment,omitempty"`
+	Encoding      KeyEncoding `protobuf:"varint,8,opt,name=encoding,proto3,enum=rangefill.KeyEncoding" json:"encoding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -436,6 +487,13 @@ func (x *Index) GetComment() string {
 	return ""
 }
 
+func (x *Index) GetEncoding() KeyEncoding {
+	if x != nil {
+		return x.Encoding
+	}
+	return KeyEncoding_KEY_ENCODING_V1
+}
+
 // Check is a CHECK constraint.
 type Check struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -517,10 +575,11 @@ type Table struct {
 	// An offline table refuses reads and writes: a bulk load or DROP TABLE is in progress.
 	IsOffline bool `protobuf:"varint,12,opt,name=is_offline,json=isOffline,proto3" json:"is_offline,omitempty"`
 	// Set while a session may hold LOCK TABLES on the table; statements then consult the locks.
-	MayBeLocked   bool     `protobuf:"varint,13,opt,name=may_be_locked,json=mayBeLocked,proto3" json:"may_be_locked,omitempty"`
-	Checks        []*Check `protobuf:"bytes,14,rep,name=checks,proto3" json:"checks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MayBeLocked        bool        `protobuf:"varint,13,opt,name=may_be_locked,json=mayBeLocked,proto3" json:"may_be_locked,omitempty"`
+	Checks             []*Check    `protobuf:"bytes,14,rep,name=checks,proto3" json:"checks,omitempty"`
+	PrimaryKeyEncoding KeyEncoding `protobuf:"varint,15,opt,name=primary_key_encoding,json=primaryKeyEncoding,proto3,enum=rangefill.KeyEncoding" json:"primary_key_encoding,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
@@ -651,6 +710,13 @@ func (x *Table) GetChecks() []*Check {
 	return nil
 }
 
+func (x *Table) GetPrimaryKeyEncoding() KeyEncoding {
+	if x != nil {
+		return x.PrimaryKeyEncoding
+	}
+	return KeyEncoding_KEY_ENCODING_V1
+}
+
 type Database struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -727,7 +793,7 @@ const file_schema_proto_rawDesc = "" +
 	"\rprefix_length\x18\x03 \x01(\rR\fprefixLength\x12\x1e\n" +
 	"\n" +
 	"expression\x18\x04 \x01(\tR\n" +
-	"expression\"\xed\x01\n" +
+	"expression\"\xa1\x02\n" +
 	"\x05Index\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vkeyspace_id\x18\x02 \x01(\rR\n" +
@@ -736,14 +802,15 @@ const file_schema_proto_rawDesc = "" +
 	"\tis_unique\x18\x04 \x01(\bR\bisUnique\x12!\n" +
 	"\fis_invisible\x18\x05 \x01(\bR\visInvisible\x12+\n" +
 	"\x05state\x18\x06 \x01(\x0e2\x15.rangefill.IndexStateR\x05state\x12\x18\n" +
-	"\acomment\x18\a \x01(\tR\acomment\"\\\n" +
+	"\acomment\x18\a \x01(\tR\acomment\x122\n" +
+	"\bencoding\x18\b \x01(\x0e2\x16.rangefill.KeyEncodingR\bencoding\"\\\n" +
 	"\x05Check\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
 	"expression\x18\x02 \x01(\tR\n" +
 	"expression\x12\x1f\n" +
 	"\vis_enforced\x18\x03 \x01(\bR\n" +
-	"isEnforced\"\xf3\x03\n" +
+	"isEnforced\"\xbd\x04\n" +
 	"\x05Table\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x04R\atableId\x12\x1a\n" +
 	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x12\n" +
@@ -762,7 +829,8 @@ const file_schema_proto_rawDesc = "" +
 	"\n" +
 	"is_offline\x18\f \x01(\bR\tisOffline\x12\"\n" +
 	"\rmay_be_locked\x18\r \x01(\bR\vmayBeLocked\x12(\n" +
-	"\x06checks\x18\x0e \x03(\v2\x10.rangefill.CheckR\x06checks\"<\n" +
+	"\x06checks\x18\x0e \x03(\v2\x10.rangefill.CheckR\x06checks\x12H\n" +
+	"\x14primary_key_encoding\x18\x0f \x01(\x0e2\x16.rangefill.KeyEncodingR\x12primaryKeyEncoding\"<\n" +
 	"\bDatabase\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tcollation\x18\x02 \x01(\tR\tcollation*\x96\x02\n" +
@@ -786,7 +854,10 @@ const file_schema_proto_rawDesc = "" +
 	"\x17INDEX_STATE_DELETE_ONLY\x10\x01\x12\x1a\n" +
 	"\x16INDEX_STATE_WRITE_ONLY\x10\x02\x12\x1a\n" +
 	"\x16INDEX_STATE_VALIDATING\x10\x03\x12\x16\n" +
-	"\x12INDEX_STATE_PUBLIC\x10\x04B\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
+	"\x12INDEX_STATE_PUBLIC\x10\x04*7\n" +
+	"\vKeyEncoding\x12\x13\n" +
+	"\x0fKEY_ENCODING_V1\x10\x00\x12\x13\n" +
+	"\x0fKEY_ENCODING_V2\x10\x01B\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
 
 var (
 	file_schema_proto_rawDescOnce sync.Once
@@ -800,31 +871,34 @@ func file_schema_proto_rawDescGZIP() []byte {
 	return file_schema_proto_rawDescData
 }
 
-var file_schema_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_schema_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_schema_proto_goTypes = []any{
 	(ColumnKind)(0),  // 0: rangefill.ColumnKind
 	(IndexState)(0),  // 1: rangefill.IndexState
-	(*Column)(nil),   // 2: rangefill.Column
-	(*KeyPart)(nil),  // 3: rangefill.KeyPart
-	(*Index)(nil),    // 4: rangefill.Index
-	(*Check)(nil),    // 5: rangefill.Check
-	(*Table)(nil),    // 6: rangefill.Table
-	(*Database)(nil), // 7: rangefill.Database
+	(KeyEncoding)(0), // 2: rangefill.KeyEncoding
+	(*Column)(nil),   // 3: rangefill.Column
+	(*KeyPart)(nil),  // 4: rangefill.KeyPart
+	(*Index)(nil),    // 5: rangefill.Index
+	(*Check)(nil),    // 6: rangefill.Check
+	(*Table)(nil),    // 7: rangefill.Table
+	(*Database)(nil), // 8: rangefill.Database
 }
 var file_schema_proto_depIdxs = []int32{
 	0, // 0: rangefill.Column.kind:type_name -> rangefill.ColumnKind
-	3, // 1: rangefill.Index.parts:type_name -> rangefill.KeyPart
+	4, // 1: rangefill.Index.parts:type_name -> rangefill.KeyPart
 	1, // 2: rangefill.Index.state:type_name -> rangefill.IndexState
-	2, // 3: rangefill.Table.columns:type_name -> rangefill.Column
-	3, // 4: rangefill.Table.primary_key:type_name -> rangefill.KeyPart
-	4, // 5: rangefill.Table.indexes:type_name -> rangefill.Index
-	5, // 6: rangefill.Table.checks:type_name -> rangefill.Check
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2, // 3: rangefill.Index.encoding:type_name -> rangefill.KeyEncoding
+	3, // 4: rangefill.Table.columns:type_name -> rangefill.Column
+	4, // 5: rangefill.Table.primary_key:type_name -> rangefill.KeyPart
+	5, // 6: rangefill.Table.indexes:type_name -> rangefill.Index
+	6, // 7: rangefill.Table.checks:type_name -> rangefill.Check
+	2, // 8: rangefill.Table.primary_key_encoding:type_name -> rangefill.KeyEncoding
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_schema_proto_init() }
@@ -837,7 +911,7 @@ func file_schema_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_schema_proto_rawDesc), len(file_schema_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -76,6 +76,7 @@ func (m *Index) CloneVT() *Index {
 	r.IsInvisible = m.IsInvisible
 	r.State = m.State
 	r.Comment = m.Comment
+	r.Encoding = m.Encoding
 	if rhs := m.Parts; rhs != nil {
 		tmpContainer := make([]*KeyPart, len(rhs))
 		for k, v := range rhs {
@@ -128,6 +129,7 @@ func (m *Table) CloneVT() *Table {
 	r.Comment = m.Comment
 	r.IsOffline = m.IsOffline
 	r.MayBeLocked = m.MayBeLocked
+	r.PrimaryKeyEncoding = m.PrimaryKeyEncoding
 	if rhs := m.Columns; rhs != nil {
 		tmpContainer := make([]*Column, len(rhs))
 		for k, v := range rhs {
@@ -300,6 +302,9 @@ func (this *Index) EqualVT(that *Index) bool {
 	if this.Comment != that.Comment {
 		return false
 	}
+	if this.Encoding != that.Encoding {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -438,6 +443,9 @@ func (this *Table) EqualVT(that *Table) bool {
 				return false
 			}
 		}
+	}
+	if this.PrimaryKeyEncoding != that.PrimaryKeyEncoding {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -671,6 +679,11 @@ func (m *Index) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Encoding != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Encoding))
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.Comment) > 0 {
 		i -= len(m.Comment)
 		copy(dAtA[i:], m.Comment)
@@ -816,6 +829,11 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PrimaryKeyEncoding != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PrimaryKeyEncoding))
+		i--
+		dAtA[i] = 0x78
 	}
 	if len(m.Checks) > 0 {
 		for iNdEx := len(m.Checks) - 1; iNdEx >= 0; iNdEx-- {
@@ -1084,6 +1102,9 @@ func (m *Index) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Encoding != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Encoding))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1172,6 +1193,9 @@ func (m *Table) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.PrimaryKeyEncoding != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PrimaryKeyEncoding))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1863,6 +1887,25 @@ func (m *Index) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Comment = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Encoding", wireType)
+			}
+			m.Encoding = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Encoding |= KeyEncoding(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2429,6 +2472,25 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrimaryKeyEncoding", wireType)
+			}
+			m.PrimaryKeyEncoding = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PrimaryKeyEncoding |= KeyEncoding(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -21,10 +21,14 @@ func GetTextCollation(valueType sql.Type) sql.CollationID {
 
 // NeedsNormalization reports whether NormalizeText can change text under a collation.
 func NeedsNormalization(collation sql.CollationID) bool {
-	return collation == sql.Collation_utf8mb4_0900_ai_ci || isPadded(collation)
+	return collation == sql.Collation_utf8mb4_0900_ai_ci || IsPadded(collation)
 }
 
-func isPadded(collation sql.CollationID) bool { return collation.PadAttribute() == "PAD SPACE" }
+// HasExpansions reports whether NormalizeText can replace a character with several or none.
+func HasExpansions(collation sql.CollationID) bool { return expansionsByCollation[collation] != nil }
+
+// IsPadded reports whether a collation ignores trailing spaces.
+func IsPadded(collation sql.CollationID) bool { return collation.PadAttribute() == "PAD SPACE" }
 
 // NormalizeText returns text in the form in which the engine, which gives each character exactly one
 // weight, compares it as MySQL does. PAD SPACE ignores trailing spaces, and the Unicode collations
@@ -35,7 +39,7 @@ func NormalizeText(collation sql.CollationID, text string) string {
 			text = expandText(text, collation.Sorter(), getExpansions())
 		}
 	}
-	if strings.HasSuffix(text, " ") && isPadded(collation) {
+	if strings.HasSuffix(text, " ") && IsPadded(collation) {
 		return strings.TrimRight(text, " ")
 	}
 	return text

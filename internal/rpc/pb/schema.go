@@ -1,0 +1,27 @@
+package pb
+
+import "slices"
+
+const (
+	// CurrentKeyEncoding is the encoding of every new keyspace.
+	CurrentKeyEncoding = KeyEncoding_KEY_ENCODING_V2
+	// MaxIndexCount is MySQL's limit on the indexes of a table.
+	MaxIndexCount = 64
+)
+
+// HasSameKey reports whether two indexes have the same parts and uniqueness.
+func (index *Index) HasSameKey(other *Index) bool {
+	return index.IsUnique == other.IsUnique && slices.EqualFunc(index.Parts, other.Parts, (*KeyPart).EqualVT)
+}
+
+// IsAutoIncrementIndexed reports whether the AUTO_INCREMENT column, if any, is the first part of
+// the primary key or of a public index.
+func (table *Table) IsAutoIncrementIndexed() bool {
+	columnIndex := slices.IndexFunc(table.Columns, (*Column).GetIsAutoIncrement)
+	isLedByColumn := func(parts []*KeyPart) bool {
+		return parts[0].Expression == "" && int(parts[0].ColumnIndex) == columnIndex
+	}
+	return columnIndex < 0 || isLedByColumn(table.PrimaryKey) || slices.ContainsFunc(table.Indexes, func(index *Index) bool {
+		return index.State == IndexState_INDEX_STATE_PUBLIC && isLedByColumn(index.Parts)
+	})
+}
