@@ -32,6 +32,8 @@ const (
 	maxPartitionCount  = 32 << 10
 	// Planned sizes leave room for the error of the sample.
 	fillFactor = 0.8
+	// Sorting and merging a key takes about as long as keyCostBytes more bytes of it.
+	keyCostBytes = 32
 	// Slices are as dense as their runs, not as the index.
 	typicalRunRowCount = 1 << 18
 
@@ -153,7 +155,7 @@ func collectSorted(sorter *sortrun.Sorter) *block.Vector {
 }
 
 // chooseCutKeys returns the shortest keys that divide the sorted sample into at most partCount parts
-// of equal size.
+// of equal cost. A key costs its bytes and keyCostBytes.
 func chooseCutKeys(sorted *block.Vector, partCount uint64) [][]byte {
 	return chooseWeightedCutKeys(sorted, slices.Repeat([]uint64{1}, int(min(partCount, uint64(sorted.Len())))))
 }
@@ -164,10 +166,13 @@ func chooseWeightedCutKeys(sorted *block.Vector, weights []uint64) (cutKeys [][]
 	for _, weight := range weights {
 		totalWeight += weight
 	}
-	position := 0
+	totalCost := uint64(sorted.GetSizeBytes() + keyCostBytes*sorted.Len())
+	position, next, precedingCost := 0, 0, uint64(0)
 	for _, weight := range weights {
 		precedingWeight += weight
-		next := int(precedingWeight * uint64(sorted.Len()) / totalWeight)
+		for ; precedingCost < precedingWeight*totalCost/totalWeight; next++ {
+			precedingCost += uint64(len(sorted.At(next)) + keyCostBytes)
+		}
 		if next == position || next == sorted.Len() {
 			continue
 		}

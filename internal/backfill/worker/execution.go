@@ -79,8 +79,9 @@ type execution struct {
 	buffers                 *slotBuffers
 
 	// subtask is the last committed record, written at modRevision.
-	subtask     *pb.Subtask
-	modRevision int64
+	subtask       *pb.Subtask
+	modRevision   int64
+	lastWriteTime time.Time
 	// isYielding is guarded by the mirror's mutex.
 	isYielding         bool
 	checkpointStart    time.Time
@@ -215,6 +216,15 @@ func (task *execution) commitCheckpoint(ctx context.Context, work checkpoint) er
 	return faults.Reach(ctx, "worker."+phase+".after_checkpoint")
 }
 
+// reportActivity shows the owner that a claim whose next checkpoint is far away is still reading.
+func (task *execution) reportActivity(ctx context.Context) error {
+	if elapsed := task.worker.Runtime.Now().Sub(task.lastWriteTime); 0 <= elapsed && elapsed < 2*maxCheckpointInterval {
+		return nil
+	}
+	_, err := task.commitSubtask(ctx, false, checkpoint{}, func(*pb.Subtask) {})
+	return err
+}
+
 // releaseClaim ends the claim without a checkpoint.
 func (task *execution) releaseClaim(ctx context.Context, update func(*pb.Subtask), operations ...metakv.Operation) error {
 	_, err := task.commitSubtask(ctx, true, checkpoint{operations: operations}, update)
@@ -261,6 +271,7 @@ func (task *execution) commitSubtask(ctx context.Context, shouldRelease bool, wo
 			return false, err
 		}
 		if task.subtask.WriteId == next.WriteId {
+			task.lastWriteTime = worker.Runtime.Now()
 			task.retryCounters.StaleEpochCount.Add(-staleEpochCount)
 			return isReleased, nil
 		}

@@ -239,6 +239,9 @@ func (reader *sliceReader) Read(destination []byte) (int, error) {
 		if err := reader.task.fetchExtents(reader.context, []*extent{&reader.extent}, reader.data); err != nil {
 			return 0, fmt.Errorf("read run %s: %w", reader.file.FileName, err)
 		}
+		if err := reader.task.reportActivity(reader.context); err != nil {
+			return 0, err
+		}
 		reader.unread = reader.data
 	}
 	count := copy(destination, reader.unread)

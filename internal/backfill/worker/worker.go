@@ -169,7 +169,7 @@ func (worker *worker) reconcileExecutions(ctx context.Context, state *queue.Stat
 func (worker *worker) newExecution(ctx context.Context, job *queue.Job, subtask queue.Subtask) *execution {
 	task := &execution{
 		worker: worker, id: subtaskID{job.Record.Id, subtask.Record.Id}, kind: subtask.Record.Kind,
-		job: job.Record, plan: job.GetPlan(), subtask: subtask.Record, modRevision: subtask.ModRevision,
+		job: job.Record, plan: job.GetPlan(), subtask: subtask.Record, modRevision: subtask.ModRevision, lastWriteTime: worker.Runtime.Now(),
 		claim:   &pb.Claim{Key: queue.MakeClaimKey(job.Record.Id, subtask.Record.Id), FencingToken: subtask.FencingToken},
 		buffers: &slotBuffers{}, sessionContext: ctx, slotBytes: min(job.Record.Plan.GetSlotBytes(subtask.Record.Kind), entries.GetMaxSlotBytes(worker.Registration)),
 	}
