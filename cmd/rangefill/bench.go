@@ -41,7 +41,8 @@ func newBenchCommand() *cobra.Command {
 func makeBenchCommand(command *cobra.Command, options bench.Options) *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar((*string)(&options.Scenario), "scenario", string(options.Scenario), "calm, live, churn or chaos")
-	addDatasetFlags(command, &options.Dataset, &options.RangeCount)
+	addDatasetFlags(command, &options.Dataset, &options.RangeCount, &options.TableState)
+	addMixFlags(command, &options.Mix)
 	addClusterSizeFlags(command, &options.Cluster)
 	flags.StringVar(&options.Cluster.Directory, "dir", "", "parent of the temporary cluster directory (default: $TMPDIR)")
 	flags.Float64Var(&options.WriteRate, "write-rate", options.WriteRate, "writes per second")
@@ -51,6 +52,8 @@ func makeBenchCommand(command *cobra.Command, options bench.Options) *cobra.Comm
 	flags.Uint64Var(&options.RowLimit, "row-limit", options.RowLimit, "index_build_max_rows_per_second; 0 = none")
 	flags.StringArrayVar(&options.IndexDefinitions, "index", nil, "build this instead of idx_customer, such as 'UNIQUE (status, id)'; repeat it for several in one statement")
 	flags.IntVar(&options.RewriteCount, "rewrites", 0, "update every row this often through SQL before the build")
+	flags.BoolVar(&options.IsRedated, "redate", false, "set created_at to NOW(6) in a tenth of the rows before the build")
+	flags.BoolVar(&options.IsCacheCold, "cold-cache", false, "restart the stores and evict their files from the page cache after the load")
 	flags.BoolVar(&options.IsDataKept, "keep", false, "keep the stopped cluster's directory")
 	command.Args = cobra.NoArgs
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -60,7 +63,10 @@ func makeBenchCommand(command *cobra.Command, options bench.Options) *cobra.Comm
 		if options.WriteRate+options.ReadRate == 0 || options.ChurnRate == 0 {
 			return newUsageError("--churn-rate, and --write-rate or --read-rate, must be positive; a lower --scenario omits them")
 		}
-		if err := options.Dataset.Validate(); err != nil {
+		if options.TableState == workload.AgedState && (options.IsRedated || options.RewriteCount > 0) {
+			return newUsageError("--redate and --rewrites require --state=loaded or --state=inserted")
+		}
+		if err := errors.Join(options.Dataset.Validate(), options.TableState.Validate()); err != nil {
 			return usageError{err}
 		}
 		display := newProgressDisplay(command.ErrOrStderr())
@@ -92,11 +98,19 @@ func printBenchReport(output io.Writer, report *bench.Report) {
 	if report.ServedRowCount > 0 {
 		fmt.Fprintf(output, "Scan\tthe stores served %s rows\n", formatCount(report.ServedRowCount))
 	}
+	fmt.Fprintf(output, "Disk\t%.1f bytes read and %.1f written per row; %s stored before the build\n", report.ReadBytesPerRow, report.WrittenBytesPerRow, humanize.IBytes(report.StoredBytes))
 	fmt.Fprintf(output, "Memory\tlargest process %s, all processes %s\n", humanize.IBytes(report.PeakRSSBytes), humanize.IBytes(report.PeakTotalRSSBytes))
 	if build, baseline := report.BuildTraffic, report.BaselineTraffic; build != nil {
 		const format = "%s\tp50 %.2f ms, p99 %.2f ms (with the index public: p50 %.2f ms, p99 %.2f ms)\n"
 		fmt.Fprintf(output, format, "Reads", build.Reads.P50Milliseconds, build.Reads.P99Milliseconds, baseline.Reads.P50Milliseconds, baseline.Reads.P99Milliseconds)
 		fmt.Fprintf(output, format, "Writes", build.Writes.P50Milliseconds, build.Writes.P99Milliseconds, baseline.Writes.P50Milliseconds, baseline.Writes.P99Milliseconds)
+		if report.IsGuardHeld {
+			fmt.Fprintln(output, "Guard\theld: each p99 is within 1.5x or 4 ms of its value with the index public")
+		} else {
+			fmt.Fprintln(output, "Guard\tmissed: a p99 exceeds its value with the index public by more than 1.5x and 4 ms")
+		}
+		cost := report.StatementCPUMicroseconds
+		fmt.Fprintf(output, "Statement\tCPU with the index public: stores %.0f us, gateways %.0f us, meta %.0f us\n", cost[node.RoleStore], cost[node.RoleGateway], cost[node.RoleMeta])
 		fmt.Fprintf(output, "Served\t%.2f%%, longest wait %.0f ms; the client's send delay had a p99 of %.2f ms\n",
 			100*report.ServedShare, report.MaxStallMilliseconds, build.SendDelayP99Milliseconds)
 	}

@@ -21,15 +21,22 @@ func newWorkloadCommand() *cobra.Command {
 }
 
 // addDatasetFlags adds the flags that describe the table, with the current row and range counts as defaults.
-func addDatasetFlags(command *cobra.Command, dataset *workload.Dataset, rangeCount *int) {
+func addDatasetFlags(command *cobra.Command, dataset *workload.Dataset, rangeCount *int, state *workload.TableState) {
 	flags := command.Flags()
 	flags.Uint64Var(&dataset.RowCount, "rows", dataset.RowCount, "number of rows")
 	flags.IntVar(rangeCount, "ranges", *rangeCount, "number of ranges; 0 = from the table's size")
+	flags.StringVar((*string)(&dataset.Schema), "schema", string(workload.BasicSchema), "basic (5 columns) or freight (62 mixed columns, 3.3 KB per row; traffic reads whole rows)")
+	flags.StringVar((*string)(state), "state", string(workload.LoadedState), "loaded (in bulk), inserted (through SQL) or aged (inserted, then 4 rounds of updates and deletes, each followed by the --gc-retention)")
 	flags.IntVar(&dataset.RowBytes, "row-bytes", 0, "bytes per row; above 36, incompressible padding is added")
 	flags.IntVar(&dataset.PaddingColumnCount, "padding-columns", 1, "number of columns that share the padding; 55 gives 60 columns in all")
 	flags.StringVar((*string)(&dataset.Keys), "keys", string(workload.IntegerKeys), "integer, text (customer_id is an email address) or uuid (id and customer_id are UUIDs)")
 	flags.Float64Var(&dataset.HotCustomerShare, "hot-customer-share", 0, "share of the rows that one customer owns, such as 0.4")
 	addSeedFlag(command, &dataset.Seed)
+}
+
+func addMixFlags(command *cobra.Command, mix *workload.Mix) {
+	command.Flags().Float64Var(&mix.UniformShare, "uniform-share", 0, "share of the reads and updates that choose their row uniformly, not by the Zipf distribution")
+	command.Flags().BoolVar(&mix.HasOnlyUpdates, "updates-only", false, "make every write raise a status")
 }
 
 func newWorkloadInitCommand() *cobra.Command {
@@ -40,15 +47,21 @@ func newWorkloadInitCommand() *cobra.Command {
 		Long: `Create shop.orders and bulk-load it. The ids are 1 to N, customer_id follows a Zipf distribution,
 and created_at rises with jitter. The table must be absent or empty.`,
 		Example: `  rangefill workload init --dir /tmp/shop --rows 10000000 --ranges 100
-  rangefill workload init --dir /tmp/shop --rows 100000 --row-bytes 3300 --padding-columns 55`,
+  rangefill workload init --dir /tmp/shop --rows 100000 --schema freight --state aged`,
 		PreRunE: func(command *cobra.Command, _ []string) error {
 			if options.Shard.Count > 1 && !command.Flags().Changed("seed") {
 				return errors.New("--shard requires --seed, with the same value for all shards")
 			}
-			return options.Dataset.Validate()
+			return errors.Join(options.Dataset.Validate(), options.State.Validate())
 		},
-	}, func(command *cobra.Command, client *admin.Client, _ []string) error {
+	}, func(command *cobra.Command, client *admin.Client, _ []string) (err error) {
 		startedAt := time.Now()
+		if options.State.IsWrittenBySQL() {
+			if options.Database, err = client.OpenDatabase(command.Context()); err != nil {
+				return err
+			}
+			defer options.Database.Close()
+		}
 		if err := workload.Load(command.Context(), client.Meta, options); err != nil {
 			return err
 		}
@@ -58,7 +71,7 @@ and created_at rises with jitter. The table must be absent or empty.`,
 			fmt.Fprintf(output, "Loaded %s rows into %s in %.1f s (seed %d).\n", formatCount(dataset.RowCount), workload.QualifiedTableName, seconds, dataset.Seed)
 		})
 	})
-	addDatasetFlags(command, &options.Dataset, &options.RangeCount)
+	addDatasetFlags(command, &options.Dataset, &options.RangeCount, &options.State)
 	command.Flags().Var(&options.Shard, "shard", "load one part, such as 2/8; run all parts at once, with the same other flags")
 	return addJSONFlag(command)
 }
@@ -93,6 +106,7 @@ loaded rows and the acknowledged writes. Failed operations are counted; a wrong 
 	flags.DurationVar(&options.Window, "window", workload.DefaultWindow, "length of each reported interval")
 	flags.IntVar(&options.ConnectionCount, "connections", 0, "connections for reads, and as many for writes (default: from the rate)")
 	flags.Var(&options.Shard, "shard", "send one part of the rate, such as 2/8")
+	addMixFlags(command, &options.Mix)
 	addSeedFlag(command, &options.Seed)
 	return addJSONFlag(command)
 }

@@ -55,8 +55,6 @@ const (
 	warmupDuration = 8 * time.Second
 	// settleDuration separates the build and the churn from the baseline.
 	settleDuration = 2 * time.Second
-	// pacingRecoveryDuration is how long a store with background work paces after the last request.
-	pacingRecoveryDuration = 5 * time.Second
 	// A Chaos build of fewer rows is slowed to one second per phase, so that the faults can hit it.
 	minUnlimitedChaosRowCount = 10_000_000
 )
@@ -68,6 +66,12 @@ type Options struct {
 	RangeCount int
 	// RewriteCount is how often every row is updated through SQL before the build.
 	RewriteCount int
+	TableState   workload.TableState
+	// IsRedated sets created_at to the current time in a tenth of the rows before the build.
+	IsRedated bool
+	// IsCacheCold restarts the stores and evicts their files from the page cache after the load.
+	IsCacheCold bool
+	Mix         workload.Mix
 	// IndexDefinitions, such as "UNIQUE (status, id)", replace the standard index.
 	IndexDefinitions []string
 	// Cluster.Directory is the parent of the temporary cluster directory. Empty = the system's.
@@ -189,6 +193,12 @@ func (run *run) watchProcesses(ctx context.Context) error {
 	return nil
 }
 
+func (run *run) setKilled(name string, isKilled bool) {
+	run.mutex.Lock()
+	defer run.mutex.Unlock()
+	run.killedNodes[name] = isKilled
+}
+
 func (run *run) logEvent(format string, arguments ...any) {
 	event := Event{Seconds: time.Since(run.startedAt).Seconds(), Message: fmt.Sprintf(format, arguments...)}
 	run.mutex.Lock()
@@ -228,59 +238,25 @@ func (run *run) measureScenario(ctx context.Context) error {
 		}
 	}
 	var baseline interval
+	var baselineUsage usage
 	if run.Scenario.includesScenario(Live) {
 		run.logEvent("measuring the baseline latency for %s, with the index public", run.BaselineDuration)
 		baseline.start = time.Now().Add(settleDuration)
 		baseline.end = baseline.start.Add(run.BaselineDuration)
+		_ = concurrency.Sleep(ctx, concurrency.System, settleDuration)
+		tracker := newUsageTracker(run.cluster)
 		if err := concurrency.Sleep(ctx, concurrency.System, time.Until(baseline.end)); err != nil {
 			return err
 		}
+		baselineUsage = tracker.measureUsage()
 	}
 	err = errors.Join(run.verifyIndexes(ctx), injector.checkComplete())
 	stopTraffic()
 	if run.Scenario.includesScenario(Live) {
 		run.report.addLatencies(&run.samples, build, baseline)
+		run.report.addStatementCost(baselineUsage)
 	}
 	return err
-}
-
-func (run *run) loadTable(ctx context.Context) error {
-	loadStart := time.Now()
-	if err := workload.Load(ctx, run.client.Meta, workload.LoadOptions{Dataset: run.Dataset, RangeCount: run.RangeCount}); err != nil {
-		return fmt.Errorf("load the table: %w", err)
-	}
-	run.report.LoadSeconds = time.Since(loadStart).Seconds()
-	ranges, err := run.client.ListRanges(ctx, workload.QualifiedTableName, "")
-	if err != nil {
-		return err
-	}
-	run.report.RangeCount = len(ranges)
-	run.logEvent("loaded %d rows into %d ranges in %.1f s", run.Dataset.RowCount, len(ranges), run.report.LoadSeconds)
-	if err := run.rewriteRows(ctx); err != nil || run.RowLimit == 0 {
-		return err
-	}
-	run.logEvent("limiting the build to %d rows/s per phase", run.RowLimit)
-	return run.client.Jobs.SetRowLimit(ctx, run.RowLimit)
-}
-
-func (run *run) rewriteRows(ctx context.Context) error {
-	database, err := run.cluster.OpenDatabase()
-	if err != nil {
-		return err
-	}
-	defer database.Close()
-	for range run.RewriteCount {
-		startTime := time.Now()
-		if err := workload.RewriteRows(ctx, database, run.Dataset); err != nil {
-			return fmt.Errorf("rewrite the rows: %w", err)
-		}
-		run.logEvent("updated every row through SQL in %.1f s", time.Since(startTime).Seconds())
-	}
-	if run.RewriteCount == 0 {
-		return nil
-	}
-	// Otherwise the stores would pace the start of the build for traffic that has just ended.
-	return concurrency.Sleep(ctx, concurrency.System, pacingRecoveryDuration)
 }
 
 func (run *run) sendTraffic(ctx context.Context, onStart func()) error {
@@ -290,7 +266,7 @@ func (run *run) sendTraffic(ctx context.Context, onStart func()) error {
 	}
 	defer database.Close()
 	_, err = workload.RunTraffic(ctx, database, workload.TrafficOptions{
-		Dataset: &run.Dataset, WriteRate: run.WriteRate, ReadRate: run.ReadRate, Seed: run.Dataset.Seed,
+		Dataset: &run.Dataset, WriteRate: run.WriteRate, ReadRate: run.ReadRate, Mix: run.Mix, Seed: run.Dataset.Seed,
 		OnStart: func() {
 			run.logEvent("sending %g writes/s and %g reads/s", run.WriteRate, run.ReadRate)
 			onStart()
@@ -331,8 +307,8 @@ func (run *run) verifyIndex(ctx context.Context, name string) error {
 	switch {
 	case !result.IsVerified:
 		return fmt.Errorf("the index differs from the table: %+v", result)
-	case run.Scenario == Calm && result.RowCount != run.Dataset.RowCount:
-		return fmt.Errorf("the table has %d rows, expected %d", result.RowCount, run.Dataset.RowCount)
+	case run.Scenario == Calm && result.RowCount != run.report.RowCount:
+		return fmt.Errorf("the table has %d rows, expected %d", result.RowCount, run.report.RowCount)
 	}
 	run.report.KeyBytesPerRow += float64(result.EntryBytes) / float64(max(result.EntryCount, 1))
 	run.logEvent("verified: the index matches all %d rows", result.RowCount)

@@ -187,9 +187,7 @@ func (injector *injector) killAndRestart(ctx context.Context, name, detail strin
 			return err
 		}
 		injector.logEvent("restarted %s", name)
-		injector.mutex.Lock()
-		defer injector.mutex.Unlock()
-		delete(injector.killedNodes, name)
+		injector.setKilled(name, false)
 		return nil
 	})
 	return nil

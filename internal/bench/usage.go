@@ -15,6 +15,8 @@ import (
 type usage struct {
 	cpuSeconds       float64
 	cpuSecondsByRole map[node.Role]float64
+	// readBytes and writtenBytes count the traffic of the block devices, which excludes page cache hits.
+	readBytes, writtenBytes uint64
 	// The peaks are those of the samples.
 	peakRSSBytesByRole map[node.Role]uint64
 	peakTotalRSSBytes  uint64
@@ -26,14 +28,15 @@ type usageTracker struct {
 
 	mutex           sync.Mutex
 	cpuSecondsByPID map[int]float64
+	diskBytesByPID  map[int]procfs.ProcIO
 	total           usage
 }
 
 func newUsageTracker(cluster *localcluster.Cluster) *usageTracker {
-	tracker := &usageTracker{cluster: cluster, cpuSecondsByPID: map[int]float64{}}
+	tracker := &usageTracker{cluster: cluster, cpuSecondsByPID: map[int]float64{}, diskBytesByPID: map[int]procfs.ProcIO{}}
 	tracker.total = usage{cpuSecondsByRole: map[node.Role]float64{}, peakRSSBytesByRole: map[node.Role]uint64{}}
 	tracker.measureUsage()
-	tracker.total.cpuSeconds = 0
+	tracker.total.cpuSeconds, tracker.total.readBytes, tracker.total.writtenBytes = 0, 0, 0
 	clear(tracker.total.cpuSecondsByRole)
 	return tracker
 }
@@ -57,6 +60,11 @@ func (tracker *usageTracker) measureUsage() usage {
 		tracker.cpuSecondsByPID[process.PID] = statistics.CPUTime()
 		total.cpuSeconds += cpuSeconds
 		total.cpuSecondsByRole[member.Role] += cpuSeconds
+		if diskBytes, err := process.IO(); err == nil {
+			total.readBytes += diskBytes.ReadBytes - tracker.diskBytesByPID[process.PID].ReadBytes
+			total.writtenBytes += diskBytes.WriteBytes - tracker.diskBytesByPID[process.PID].WriteBytes
+			tracker.diskBytesByPID[process.PID] = diskBytes
+		}
 		rssBytes := uint64(statistics.ResidentMemory())
 		totalRSSBytes += rssBytes
 		total.peakRSSBytesByRole[member.Role] = max(total.peakRSSBytesByRole[member.Role], rssBytes)

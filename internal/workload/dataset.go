@@ -42,6 +42,17 @@ const (
 	UUIDKeys KeyKind = "uuid"
 )
 
+// SchemaKind selects the columns that follow the five standard ones.
+type SchemaKind string
+
+// The schema kinds.
+const (
+	// BasicSchema has only the padding columns that Dataset.RowBytes asks for. It is the default.
+	BasicSchema SchemaKind = "basic"
+	// FreightSchema has 62 columns of mixed types, widths and shares of NULLs.
+	FreightSchema SchemaKind = "freight"
+)
+
 const (
 	// baseRowBytes is the size of the five standard columns.
 	baseRowBytes     = 36
@@ -60,9 +71,10 @@ var firstCreatedAt = time.Date(2024, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // Dataset defines the loaded rows, which are numbered from 1 to RowCount.
 type Dataset struct {
-	RowCount uint64  `json:"rows"`
-	Seed     uint64  `json:"seed"`
-	Keys     KeyKind `json:"keys"`
+	RowCount uint64     `json:"rows"`
+	Seed     uint64     `json:"seed"`
+	Keys     KeyKind    `json:"keys"`
+	Schema   SchemaKind `json:"schema,omitempty"`
 	// RowBytes above 36 adds incompressible padding, divided among PaddingColumnCount columns.
 	RowBytes           int `json:"row_bytes,omitempty"`
 	PaddingColumnCount int `json:"padding_columns,omitempty"`
@@ -77,6 +89,10 @@ func (dataset Dataset) Validate() error {
 		return fmt.Errorf("--rows=%d must be from 1 to %d", dataset.RowCount, uint64(maxRowCount))
 	case !slices.Contains([]KeyKind{IntegerKeys, TextKeys, UUIDKeys}, dataset.Keys):
 		return fmt.Errorf("--keys=%q must be integer, text or uuid", dataset.Keys)
+	case !slices.Contains([]SchemaKind{"", BasicSchema, FreightSchema}, dataset.Schema):
+		return fmt.Errorf("--schema=%q must be basic or freight", dataset.Schema)
+	case dataset.Schema == FreightSchema && dataset.RowBytes != 0:
+		return fmt.Errorf("--row-bytes=%d requires --schema=basic", dataset.RowBytes)
 	case dataset.RowBytes < 0 || dataset.RowBytes > maxRowBytes:
 		return fmt.Errorf("--row-bytes=%d must be from 0 to %d", dataset.RowBytes, maxRowBytes)
 	case dataset.PaddingColumnCount < 0 || dataset.PaddingColumnCount > maxPaddingCount:
@@ -96,41 +112,6 @@ func ParseDataset(tableComment string) (dataset Dataset, ok bool) {
 func (dataset Dataset) formatComment() string {
 	encoded, _ := json.Marshal(dataset) // A valid Dataset always encodes.
 	return commentPrefix + string(encoded)
-}
-
-// column is a NOT NULL column of the table.
-type column struct{ name, sqlType string }
-
-// standardColumnCount columns precede the padding columns.
-const standardColumnCount = 5
-
-func (dataset Dataset) getColumns() []column {
-	columns := []column{{"id", "bigint"}, {"customer_id", "bigint"}, {"created_at", "datetime(6)"}, {"status", "int"}, {"amount_cents", "bigint"}}
-	switch dataset.Keys {
-	case TextKeys:
-		columns[1].sqlType = "varchar(64)"
-	case UUIDKeys:
-		columns[0].sqlType, columns[1].sqlType = "char(36)", "char(36)"
-	}
-	for index, width := range dataset.getPaddingWidths() {
-		padding := column{fmt.Sprintf("padding_%d", index+1), "mediumblob"}
-		if width <= maxShortColumn {
-			padding.sqlType = fmt.Sprintf("varbinary(%d)", width)
-		}
-		columns = append(columns, padding)
-	}
-	return columns
-}
-
-func (dataset Dataset) getPaddingWidths() []int {
-	paddingBytes := dataset.RowBytes - baseRowBytes
-	var widths []int
-	for remainingCount := min(max(dataset.PaddingColumnCount, 1), paddingBytes); remainingCount > 0; remainingCount-- {
-		width := paddingBytes / remainingCount
-		widths = append(widths, width)
-		paddingBytes -= width
-	}
-	return widths
 }
 
 // mixBits is the finalizer of SplitMix64, a bijection whose outputs pass as independent.
@@ -165,15 +146,21 @@ type order struct {
 	status, amountCents   int64
 }
 
+func (order order) getCreatedAt() time.Time { return time.UnixMicro(order.createdAtMicroseconds).UTC() }
+
 // generator computes the rows of a dataset.
 type generator struct {
 	Dataset
-	mixedSeed uint64
-	customers zipfDistribution
+	mixedSeed    uint64
+	customers    zipfDistribution
+	extraColumns []column
 }
 
 func newGenerator(dataset Dataset) *generator {
-	return &generator{Dataset: dataset, mixedSeed: mixBits(dataset.Seed), customers: makeZipfDistribution(max(dataset.RowCount/rowsPerCustomer, 10))}
+	return &generator{
+		Dataset: dataset, mixedSeed: mixBits(dataset.Seed), customers: makeZipfDistribution(max(dataset.RowCount/rowsPerCustomer, 10)),
+		extraColumns: dataset.getColumns()[standardColumnCount:],
+	}
 }
 
 // getRandom returns random number streamIndex (below 8) of a row or a customer.
@@ -204,16 +191,36 @@ func (generator *generator) makeOrder(rowNumber uint64) order {
 	}
 }
 
-// GenerateIntegerRows yields the standard columns of a dataset with IntegerKeys in id order, with
-// created_at in Unix microseconds. It serves to load the same rows into another database.
-func (dataset Dataset) GenerateIntegerRows(yield func(row [standardColumnCount]int64) bool) {
+// GenerateRows yields the SQL values of the rows in id order, valid until the next row. It serves to
+// load the same rows into another database.
+func (dataset Dataset) GenerateRows(yield func(values []any) bool) {
 	generator := newGenerator(dataset)
+	var values []any
 	for rowNumber := uint64(1); rowNumber <= dataset.RowCount; rowNumber++ {
-		order := generator.makeOrder(rowNumber)
-		if !yield([...]int64{int64(rowNumber), int64(order.customerNumber), order.createdAtMicroseconds, order.status, order.amountCents}) {
+		if values = generator.appendRowValues(values[:0], rowNumber, generator.makeOrder(rowNumber)); !yield(values) {
 			return
 		}
 	}
+}
+
+func (generator *generator) appendRowValues(values []any, rowNumber uint64, order order) []any {
+	createdAt := order.getCreatedAt()
+	values = append(values, generator.makeIDArgument(rowNumber), generator.makeCustomerArgument(order.customerNumber), createdAt, order.status, order.amountCents)
+	return generator.appendExtraValues(values, rowNumber, createdAt)
+}
+
+func (generator *generator) makeIDArgument(rowNumber uint64) any {
+	if generator.Keys == UUIDKeys {
+		return string(generator.appendRowUUID(nil, rowNumber))
+	}
+	return int64(rowNumber)
+}
+
+func (generator *generator) makeCustomerArgument(customerNumber uint64) any {
+	if generator.Keys == IntegerKeys {
+		return int64(customerNumber)
+	}
+	return string(generator.appendCustomerText(nil, customerNumber))
 }
 
 // appendRowUUID appends the id of a row. The ids of loaded rows are uniform and ascend with rowNumber.
@@ -252,18 +259,6 @@ func appendUUID(destination []byte, high, low uint64) []byte {
 		destination = hex.AppendEncode(append(destination, '-'), group)
 	}
 	return destination
-}
-
-// fillPadding fills padding with the incompressible bytes of a row.
-func (generator *generator) fillPadding(padding []byte, rowNumber uint64) {
-	state := generator.getRandom(rowNumber, 6)
-	for ; len(padding) >= 8; padding = padding[8:] {
-		state += goldenGamma
-		binary.LittleEndian.PutUint64(padding, mixBits(state))
-	}
-	var tail [8]byte
-	binary.LittleEndian.PutUint64(tail[:], mixBits(state+goldenGamma))
-	copy(padding, tail[:])
 }
 
 // Shard is one of several processes that share a load or a traffic rate. The zero value is the only one.

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"database/sql"
 	"errors"
 	"fmt"
 	"math/bits"
@@ -33,17 +34,32 @@ type LoadOptions struct {
 	RangeCount int
 	// With several shards, one process per shard loads at the same time, with otherwise equal options.
 	Shard Shard
+	// State is LoadedState if empty. The others need Database.
+	State    TableState
+	Database *sql.DB
 }
 
-// Load bulk-loads the table, which must be absent, or empty and with the dataset's columns.
+// Load fills the table, which must be absent, or empty and with the dataset's columns.
 func Load(ctx context.Context, meta *metaclient.Client, options LoadOptions) error {
-	dataset := options.Dataset
-	if err := dataset.Validate(); err != nil {
+	if err := errors.Join(options.Dataset.Validate(), options.State.Validate()); err != nil {
 		return err
 	}
+	if err := createTable(ctx, meta, options); err != nil || !options.State.IsWrittenBySQL() {
+		return err
+	}
+	writer := batchWriter{target: newTarget(options.Database, options.Dataset, true), shard: options.Shard}
+	if err := writer.insertRows(ctx); err != nil || options.State != AgedState {
+		return err
+	}
+	return writer.ageRows(ctx, meta)
+}
+
+// createTable creates the table's ranges, and bulk-loads them unless SQL will write the rows.
+func createTable(ctx context.Context, meta *metaclient.Client, options LoadOptions) error {
+	dataset := options.Dataset
 	rangeCount := uint64(options.RangeCount)
 	if rangeCount == 0 {
-		rangeCount = min(max(dataset.RowCount*uint64(max(dataset.RowBytes, baseRowBytes))/defaultRangeBytes, minDefaultRangeCount), maxRangeCount)
+		rangeCount = min(max(dataset.RowCount*uint64(dataset.getMeanRowBytes())/defaultRangeBytes, minDefaultRangeCount), maxRangeCount)
 	}
 	if rangeCount > maxRangeCount {
 		return fmt.Errorf("--ranges=%d must be at most %d", options.RangeCount, maxRangeCount)
@@ -53,6 +69,9 @@ func Load(ctx context.Context, meta *metaclient.Client, options LoadOptions) err
 		return err
 	}
 	partitions := bulkload.Partitions{ShardIndex: options.Shard.Index, ShardCount: options.Shard.Count, WritePartition: loader.writePartition}
+	if options.State.IsWrittenBySQL() {
+		partitions.WritePartition = func(context.Context, int, *bulkload.Writer) error { return nil }
+	}
 	for partitionIndex := uint64(1); partitionIndex < loader.partitionCount; partitionIndex++ {
 		partitions.SplitSuffixes = append(partitions.SplitSuffixes, loader.appendKeySuffix(nil, loader.appendID(nil, loader.getFirstRowNumber(partitionIndex))))
 	}
@@ -77,11 +96,11 @@ func newLoader(dataset Dataset, partitionCount uint64) (*loader, error) {
 	definition := &pb.Table{Database: DatabaseName, Name: TableName, Comment: dataset.formatComment(), PrimaryKey: []*pb.KeyPart{{ColumnIndex: 0}}}
 	definition.Collation = rowcodec.DefaultCollation.Name()
 	for _, column := range dataset.getColumns() {
-		descriptor, err := rowcodec.MakeColumn(column.name, column.sqlType, false)
+		descriptor, err := rowcodec.MakeColumn(column.name, column.sqlType, column.nullPercent > 0)
 		if err != nil {
 			return nil, err
 		}
-		if descriptor.Kind == pb.ColumnKind_COLUMN_KIND_TEXT {
+		if descriptor.Collation != "" {
 			descriptor.Collation = definition.Collation
 		}
 		definition.Columns = append(definition.Columns, descriptor)
@@ -141,10 +160,12 @@ func (loader *loader) appendKeySuffix(destination, id []byte) []byte {
 
 func (loader *loader) writePartition(ctx context.Context, partitionIndex int, writer *bulkload.Writer) error {
 	endRowNumber := loader.getFirstRowNumber(uint64(partitionIndex) + 1)
-	batchRowCount := uint64(max(batchBytes/max(loader.RowBytes, baseRowBytes), 1))
+	batchRowCount := uint64(max(batchBytes/loader.getMeanRowBytes(), 1))
 	rows := &block.Rows{Fields: make([]block.Vector, len(loader.definition.Columns))}
 	for rowNumber := loader.getFirstRowNumber(uint64(partitionIndex)); rowNumber < endRowNumber; rowNumber += batchRowCount {
-		loader.generateRows(rows, writer.GetKeyspaceID(), rowNumber, int(min(batchRowCount, endRowNumber-rowNumber)))
+		if err := loader.generateRows(ctx, rows, writer.GetKeyspaceID(), rowNumber, int(min(batchRowCount, endRowNumber-rowNumber))); err != nil {
+			return err
+		}
 		if err := writer.AddRows(ctx, rows); err != nil {
 			return err
 		}
@@ -153,7 +174,7 @@ func (loader *loader) writePartition(ctx context.Context, partitionIndex int, wr
 }
 
 // generateRows replaces the contents of rows, which has one field per column.
-func (loader *loader) generateRows(rows *block.Rows, keyspaceID uint32, firstRowNumber uint64, rowCount int) {
+func (loader *loader) generateRows(ctx context.Context, rows *block.Rows, keyspaceID uint32, firstRowNumber uint64, rowCount int) (err error) {
 	rows.Keys.Reset()
 	for index := range rows.Fields {
 		rows.Fields[index].Reset()
@@ -161,8 +182,7 @@ func (loader *loader) generateRows(rows *block.Rows, keyspaceID uint32, firstRow
 	createdAts := rows.Fields[2].ExtendUniform(rowCount, integerWidth)
 	statuses := rows.Fields[3].ExtendUniform(rowCount, integerWidth)
 	amounts := rows.Fields[4].ExtendUniform(rowCount, integerWidth)
-	paddingWidths := loader.getPaddingWidths()
-	padding := make([]byte, max(loader.RowBytes-baseRowBytes, 0))
+	var extraValues []any
 	key := keys.AppendPrefix(nil, keyspaceID)
 	var field []byte
 	for row := range rowCount {
@@ -181,13 +201,21 @@ func (loader *loader) generateRows(rows *block.Rows, keyspaceID uint32, firstRow
 		rowcodec.PutInteger(createdAts[row*integerWidth:], order.createdAtMicroseconds)
 		rowcodec.PutInteger(statuses[row*integerWidth:], order.status)
 		rowcodec.PutInteger(amounts[row*integerWidth:], order.amountCents)
-		if len(padding) > 0 {
-			loader.fillPadding(padding, rowNumber)
-			remainder := padding
-			for index, width := range paddingWidths {
-				rows.Fields[standardColumnCount+index].Append(remainder[:width])
-				remainder = remainder[width:]
+		if len(loader.extraColumns) == 0 {
+			continue
+		}
+		extraValues = loader.appendExtraValues(extraValues[:0], rowNumber, order.getCreatedAt())
+		for index, value := range extraValues {
+			column, vector := loader.codec.Columns[standardColumnCount+index], &rows.Fields[standardColumnCount+index]
+			if value == nil {
+				vector.Append(nil)
+				continue
 			}
+			if field, err = column.AppendField(ctx, field[:0], value); err != nil {
+				return err
+			}
+			vector.Append(field)
 		}
 	}
+	return nil
 }

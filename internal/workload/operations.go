@@ -32,6 +32,14 @@ const (
 	updateStatusPercent   = 25
 )
 
+// Mix changes the standard traffic, which its zero value selects.
+type Mix struct {
+	// UniformShare is the share of the reads and updates whose row is uniformly distributed, not Zipf-distributed.
+	UniformShare float64
+	// HasOnlyUpdates makes every write raise a status.
+	HasOnlyUpdates bool
+}
+
 const (
 	// trackedRankCount is the number of hottest rows whose acknowledged updates are counted.
 	trackedRankCount = 1 << 16
@@ -55,14 +63,15 @@ type planner struct {
 	*generator
 	random *rand.Rand
 	rows   zipfDistribution
+	mix    Mix
 	// insertSalt separates the ids of processes that insert in the same microsecond.
 	insertSalt           uint64
 	lastInsertOffset     uint64
 	recentInsertedNumber [1024]uint64
 }
 
-func newPlanner(generator *generator, seed uint64, shard Shard) *planner {
-	planner := &planner{generator: generator, random: rand.New(rand.NewPCG(seed, uint64(shard.Index))), rows: makeZipfDistribution(generator.RowCount)}
+func newPlanner(generator *generator, seed uint64, shard Shard, mix Mix) *planner {
+	planner := &planner{generator: generator, mix: mix, random: rand.New(rand.NewPCG(seed, uint64(shard.Index))), rows: makeZipfDistribution(generator.RowCount)}
 	planner.insertSalt = uint64(shard.Index)
 	if shard.getCount() == 1 {
 		planner.insertSalt = rand.Uint64N(maxShardCount)
@@ -76,6 +85,8 @@ func (planner *planner) chooseOperation(isWrite bool, scheduledAt time.Time) ope
 	switch percentile := planner.random.IntN(100); {
 	case !isWrite:
 		result.kind = readOrder
+	case planner.mix.HasOnlyUpdates:
+		result.kind = updateStatus
 	case percentile < insertPercent:
 		// Ids ascend with time, like a sequence, and need no coordination between runs.
 		planner.lastInsertOffset = max(planner.lastInsertOffset+1, uint64(scheduledAt.Sub(firstCreatedAt).Abs().Microseconds()))
@@ -96,6 +107,9 @@ func (planner *planner) chooseOperation(isWrite bool, scheduledAt time.Time) ope
 		return result
 	}
 	result.rank = planner.rows.drawRank(planner.random.Uint64())
+	if planner.mix.UniformShare > 0 && planner.random.Float64() < planner.mix.UniformShare {
+		result.rank = planner.random.Uint64N(planner.RowCount) + 1
+	}
 	result.rowNumber = planner.getRandom(result.rank, 7)%planner.RowCount + 1
 	if result.rowNumber%deletableModulus == 0 {
 		result.rowNumber--
@@ -108,9 +122,8 @@ type target struct {
 	*generator
 	database *sql.DB
 	// isChecked is false if the rows do not come from the generator.
-	isChecked     bool
-	paddingWidths []int
-	statements    [operationKindCount]string
+	isChecked  bool
+	statements [operationKindCount]string
 	// lostConnectionCount tells the other sessions that their gateway may have died too.
 	lostConnectionCount atomic.Uint64
 	// acknowledgedIncrementCounts counts, by rank, the increments of status that this process has committed.
@@ -122,12 +135,16 @@ func newTarget(database *sql.DB, dataset Dataset, isChecked bool) *target {
 	for _, column := range dataset.getColumns() {
 		names = append(names, column.name)
 	}
+	readNames := names[1:standardColumnCount]
+	if dataset.Schema == FreightSchema {
+		readNames = names[1:]
+	}
 	return &target{
-		generator: newGenerator(dataset), database: database, isChecked: isChecked, paddingWidths: dataset.getPaddingWidths(),
+		generator: newGenerator(dataset), database: database, isChecked: isChecked,
 		// Every statement goes by primary key, so it does the same work with and without the index.
 		statements: [operationKindCount]string{
-			readOrder:      "SELECT customer_id, created_at, status, amount_cents FROM " + QualifiedTableName + " WHERE id = ?",
-			insertOrder:    fmt.Sprintf("INSERT INTO %s (%s) VALUES (?%s)", QualifiedTableName, strings.Join(names, ", "), strings.Repeat(", ?", len(names)-1)),
+			readOrder:      "SELECT " + strings.Join(readNames, ", ") + " FROM " + QualifiedTableName + " WHERE id = ?",
+			insertOrder:    fmt.Sprintf("INSERT INTO %s (%s) VALUES %s", QualifiedTableName, strings.Join(names, ", "), formatPlaceholders(len(names))),
 			updateCustomer: "UPDATE " + QualifiedTableName + " SET customer_id = ? WHERE id = ?",
 			updateStatus:   "UPDATE " + QualifiedTableName + " SET status = status + 1 WHERE id = ?",
 			deleteOrder:    "DELETE FROM " + QualifiedTableName + " WHERE id = ?",
@@ -144,34 +161,15 @@ func (target *target) numberParameters() {
 	}
 }
 
-func (target *target) makeIDArgument(rowNumber uint64) any {
-	if target.Keys == UUIDKeys {
-		return string(target.appendRowUUID(nil, rowNumber))
-	}
-	return int64(rowNumber)
-}
-
-func (target *target) makeCustomerArgument(random uint64) any {
-	customerNumber := target.drawCustomerNumber(random)
-	if target.Keys == IntegerKeys {
-		return int64(customerNumber)
-	}
-	return string(target.appendCustomerText(nil, customerNumber))
-}
-
 func (target *target) makeArguments(operation operation) []any {
 	id := target.makeIDArgument(operation.rowNumber)
 	switch operation.kind {
 	case insertOrder:
-		arguments := []any{id, target.makeCustomerArgument(operation.random), operation.scheduledAt.UTC().Format(datetimeLayout), int64(0), int64(100 + operation.random%1_000_000)}
-		padding := make([]byte, max(target.RowBytes-baseRowBytes, 0))
-		target.fillPadding(padding, operation.rowNumber)
-		for _, width := range target.paddingWidths {
-			arguments, padding = append(arguments, padding[:width]), padding[width:]
-		}
-		return arguments
+		return target.appendRowValues(nil, operation.rowNumber, order{
+			customerNumber: target.drawCustomerNumber(operation.random), createdAtMicroseconds: operation.scheduledAt.UnixMicro(), amountCents: int64(100 + operation.random%1_000_000),
+		})
 	case updateCustomer:
-		return []any{target.makeCustomerArgument(operation.random), id}
+		return []any{target.makeCustomerArgument(target.drawCustomerNumber(operation.random)), id}
 	default:
 		return []any{id}
 	}
@@ -260,7 +258,15 @@ func (session *session) executeRead(operation operation) error {
 	var customer any
 	var createdAt time.Time
 	var status, amountCents int64
-	err := session.prepared[readOrder].QueryRow(id).Scan(&customer, &createdAt, &status, &amountCents)
+	destinations := []any{&customer, &createdAt, &status, &amountCents}
+	var extraValues []any
+	if session.Schema == FreightSchema {
+		extraValues = make([]any, len(session.extraColumns))
+	}
+	for index := range extraValues {
+		destinations = append(destinations, &extraValues[index])
+	}
+	err := session.prepared[readOrder].QueryRow(id).Scan(destinations...)
 	isMissing := errors.Is(err, sql.ErrNoRows)
 	switch {
 	case err != nil && !isMissing:
@@ -272,7 +278,24 @@ func (session *session) executeRead(operation operation) error {
 	case createdAt.UnixMicro() != expected.createdAtMicroseconds || amountCents != expected.amountCents || status < expected.status:
 		return fmt.Errorf("%w: id=%v has created_at=%s amount_cents=%d status=%d, expected created_at=%s amount_cents=%d status>=%d",
 			ErrWrongResult, id, createdAt.Format(datetimeLayout), amountCents, status,
-			time.UnixMicro(expected.createdAtMicroseconds).UTC().Format(datetimeLayout), expected.amountCents, expected.status)
+			expected.getCreatedAt().Format(datetimeLayout), expected.amountCents, expected.status)
+	case extraValues == nil:
+		return nil
+	}
+	for index, expectedValue := range session.appendExtraValues(nil, operation.rowNumber, createdAt) {
+		if name := session.extraColumns[index].name; name != mutableColumnName && makeComparable(extraValues[index]) != makeComparable(expectedValue) {
+			return fmt.Errorf("%w: id=%v has %s=%.60v, expected %.60v", ErrWrongResult, id, name, makeComparable(extraValues[index]), makeComparable(expectedValue))
+		}
 	}
 	return nil
+}
+
+func makeComparable(value any) any {
+	switch value := value.(type) {
+	case []byte:
+		return string(value)
+	case time.Time:
+		return value.UnixMicro()
+	}
+	return value
 }

@@ -36,6 +36,7 @@ type TrafficOptions struct {
 	Dataset *Dataset
 	// WriteRate and ReadRate are operations per second, summed over all shards.
 	WriteRate, ReadRate float64
+	Mix                 Mix
 	// Duration 0 runs until ctx ends.
 	Duration time.Duration
 	Seed     uint64
@@ -158,7 +159,7 @@ func (traffic *traffic) makeSessions(isWriter bool, rate float64) []*session {
 
 func (traffic *traffic) scheduleOperations(ctx context.Context) {
 	options := traffic.options
-	planner := newPlanner(traffic.target.generator, options.Seed, options.Shard)
+	planner := newPlanner(traffic.target.generator, options.Seed, options.Shard, options.Mix)
 	rate := options.WriteRate + options.ReadRate
 	duration := cmp.Or(options.Duration, math.MaxInt64/2)
 	for offset := time.Duration(0); ; {

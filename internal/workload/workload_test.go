@@ -24,7 +24,7 @@ func TestGeneratedKeysAscendAndMatchTheCodec(t *testing.T) {
 		require.Equal(t, dataset, parsed)
 
 		rows := &block.Rows{Fields: make([]block.Vector, 60)}
-		loader.generateRows(rows, 0, 1, 1000)
+		require.NoError(t, loader.generateRows(t.Context(), rows, 0, 1, 1000))
 		var padding []byte
 		for row := range rows.Len() {
 			fields, err := loader.codec.SplitTuple(nil, rows.AppendTuple(nil, row))
@@ -44,6 +44,26 @@ func TestGeneratedKeysAscendAndMatchTheCodec(t *testing.T) {
 	}
 }
 
+func TestFreightRowsHaveTheStatedShape(t *testing.T) {
+	const rowCount = 5000
+	loader, err := newLoader(Dataset{RowCount: rowCount, Seed: 3, Keys: IntegerKeys, Schema: FreightSchema}, 1)
+	require.NoError(t, err)
+	rows := &block.Rows{Fields: make([]block.Vector, len(loader.definition.Columns))}
+	require.Len(t, rows.Fields, 62)
+	require.NoError(t, loader.generateRows(t.Context(), rows, 0, 1, rowCount))
+	totalBytes, nullCount := 0, 0
+	for index := range rows.Fields {
+		for row := range rowCount {
+			field := rows.Fields[index].At(row)
+			if totalBytes += len(field); field == nil {
+				nullCount++
+			}
+		}
+	}
+	require.InEpsilon(t, freightRowBytes, totalBytes/rowCount, 0.03)
+	require.InDelta(t, 11, nullCount/rowCount, 1)
+}
+
 func TestCustomersAreSkewed(t *testing.T) {
 	getShares := func(hotShare float64) map[uint64]float64 {
 		generator := newGenerator(Dataset{RowCount: 200_000, Seed: 1, Keys: IntegerKeys, HotCustomerShare: hotShare})
@@ -61,7 +81,7 @@ func TestCustomersAreSkewed(t *testing.T) {
 
 func TestOperationMix(t *testing.T) {
 	const operationCount = 100_000
-	planner := newPlanner(newGenerator(Dataset{RowCount: 1000, Keys: IntegerKeys}), 1, Shard{})
+	planner := newPlanner(newGenerator(Dataset{RowCount: 1000, Keys: IntegerKeys}), 1, Shard{}, Mix{})
 	var counts [operationKindCount]float64
 	isInserted := map[uint64]bool{}
 	now := time.Now()

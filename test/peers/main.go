@@ -29,6 +29,8 @@ var (
 	binaryPath       = flag.String("binary", "bin/rangefill", "rangefill binary")
 	postgresqlPath   = flag.String("postgresql", "", "directory with postgres, initdb and psql (default: from PATH, or installed into .tools by micromamba)")
 	rowCount         = flag.Uint64("rows", 100_000_000, "number of rows")
+	keyKind          = flag.String("keys", string(workload.IntegerKeys), "integer, text or uuid, as in `rangefill bench`")
+	collation        = flag.String("collation", "shop.ai_ci", `PostgreSQL's collation of text keys: shop.ai_ci, which ignores accents and case as rangefill's default does, or another such as "C"`)
 	runCount         = flag.Int("runs", 3, "builds per system and scenario")
 	scenarioList     = flag.String("scenarios", "calm,live", "calm compares with CREATE INDEX, and live with CREATE INDEX CONCURRENTLY")
 	writeRate        = flag.Float64("write-rate", 5000, "writes per second in live")
@@ -49,7 +51,7 @@ func main() {
 }
 
 func compareSystems(ctx context.Context) (err error) {
-	dataset := workload.Dataset{RowCount: *rowCount, Seed: *seed, Keys: workload.IntegerKeys}
+	dataset := workload.Dataset{RowCount: *rowCount, Seed: *seed, Keys: workload.KeyKind(*keyKind)}
 	if err := dataset.Validate(); err != nil {
 		return err
 	}
@@ -92,7 +94,7 @@ func compareSystems(ctx context.Context) (err error) {
 }
 
 func measureRangefill(ctx context.Context, scenario string) (report bench.Report, err error) {
-	command := exec.CommandContext(ctx, *binaryPath, "bench", "--json", "--scenario", scenario, "--rows", fmt.Sprint(*rowCount), "--seed", fmt.Sprint(*seed),
+	command := exec.CommandContext(ctx, *binaryPath, "bench", "--json", "--scenario", scenario, "--keys", *keyKind, "--rows", fmt.Sprint(*rowCount), "--seed", fmt.Sprint(*seed),
 		"--write-rate", fmt.Sprint(*writeRate), "--read-rate", fmt.Sprint(*readRate), "--baseline-duration", baselineDuration.String())
 	// On SIGINT the benchmark removes its cluster.
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }

@@ -92,11 +92,20 @@ func (server *postgreSQL) startAndLoad(ctx context.Context, dataset workload.Dat
 		return "", err
 	}
 	log.Printf("loading %d rows into PostgreSQL", dataset.RowCount)
+	idType, customerType := "bigint", "bigint"
+	if dataset.Keys != workload.IntegerKeys {
+		customerType = "varchar(64) COLLATE " + *collation
+	}
+	if dataset.Keys == workload.UUIDKeys {
+		// The index that is timed does not contain id, so its collation affects only the load.
+		idType = `varchar(36) COLLATE "C"`
+	}
 	// FREEZE, which spares the build all visibility checks, requires one transaction.
 	load := server.makeCommand(ctx, "psql", "--host", server.directory, "--username=peer", "--dbname=postgres", "--no-psqlrc", "--single-transaction", "--set=ON_ERROR_STOP=1",
 		"--command", "CREATE SCHEMA shop",
-		"--command", fmt.Sprintf(`CREATE TABLE shop.orders (id bigint NOT NULL, customer_id bigint NOT NULL, created_at timestamp NOT NULL,
-			status int NOT NULL, amount_cents bigint NOT NULL) WITH (parallel_workers = %d)`, runtime.NumCPU()),
+		"--command", "CREATE COLLATION shop.ai_ci (provider = icu, locale = 'und-u-ks-level1', deterministic = false)",
+		"--command", fmt.Sprintf(`CREATE TABLE shop.orders (id %s NOT NULL, customer_id %s NOT NULL, created_at timestamp NOT NULL,
+			status int NOT NULL, amount_cents bigint NOT NULL) WITH (parallel_workers = %d)`, idType, customerType, runtime.NumCPU()),
 		"--command", "COPY shop.orders FROM STDIN (FORMAT binary, FREEZE)")
 	reader, writer := io.Pipe()
 	defer reader.Close()
@@ -172,18 +181,22 @@ func (server *postgreSQL) executeStatements(ctx context.Context, statements ...s
 
 // writeBinaryCopy writes the rows in the binary format of COPY.
 func writeBinaryCopy(output io.Writer, dataset workload.Dataset) error {
-	const createdAtColumn, statusColumn = 2, 3
+	const statusColumn = 3
 	epochMicroseconds := time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC).UnixMicro()
 	buffered := bufio.NewWriterSize(output, 1<<20)
 	record := []byte("PGCOPY\n\xff\r\n\x00" + "\x00\x00\x00\x00" + "\x00\x00\x00\x00")
-	for row := range dataset.GenerateIntegerRows {
-		row[createdAtColumn] -= epochMicroseconds
+	for row := range dataset.GenerateRows {
 		record = binary.BigEndian.AppendUint16(record, uint16(len(row)))
 		for column, value := range row {
-			if column == statusColumn {
-				record = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(record, 4), uint32(value))
+			if instant, isTime := value.(time.Time); isTime {
+				value = instant.UnixMicro() - epochMicroseconds
+			}
+			if text, isText := value.(string); isText {
+				record = append(binary.BigEndian.AppendUint32(record, uint32(len(text))), text...)
+			} else if column == statusColumn {
+				record = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(record, 4), uint32(value.(int64)))
 			} else {
-				record = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(record, 8), uint64(value))
+				record = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(record, 8), uint64(value.(int64)))
 			}
 		}
 		if _, err := buffered.Write(record); err != nil {
