@@ -61,7 +61,7 @@ func TestFreightRowsHaveTheStatedShape(t *testing.T) {
 		}
 	}
 	require.InEpsilon(t, freightRowBytes, totalBytes/rowCount, 0.03)
-	require.InDelta(t, 11, nullCount/rowCount, 1)
+	require.InDelta(t, 9.83, float64(nullCount)/rowCount, 0.2, "expected the sum of the nullPercent values")
 }
 
 func TestCustomersAreSkewed(t *testing.T) {
