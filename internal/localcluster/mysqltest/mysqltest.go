@@ -1,0 +1,66 @@
+// Package mysqltest starts the MySQL server against which tests compare answers.
+package mysqltest
+
+import (
+	"cmp"
+	"database/sql"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/go-sql-driver/mysql"
+)
+
+const startTimeout = 2 * time.Minute
+
+// StartServer runs MySQL 8.4 in UTC until the test ends, and returns the configuration of a connection
+// as root. The program is $RANGEFILL_MYSQLD, or else mysqld on the PATH; the test is skipped only if
+// the variable is unset and the PATH has no MySQL 8.4.
+func StartServer(t testing.TB) *mysql.Config {
+	t.Helper()
+	configuredProgram := os.Getenv("RANGEFILL_MYSQLD")
+	program := cmp.Or(configuredProgram, "mysqld")
+	if version, err := exec.Command(program, "--version").Output(); err != nil || !strings.Contains(string(version), "Ver 8.4.") {
+		if configuredProgram != "" {
+			t.Fatalf("RANGEFILL_MYSQLD=%s: version=%q, err=%v, expected MySQL 8.4", program, version, err)
+		}
+		t.Skip("set RANGEFILL_MYSQLD to the mysqld of MySQL 8.4")
+	}
+	// The path of a socket has at most 107 bytes, which t.TempDir can exceed.
+	directory, err := os.MkdirTemp("", "mysql")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = os.RemoveAll(directory) })
+	arguments := []string{"--no-defaults", "--user=root", "--datadir=" + filepath.Join(directory, "data"), "--innodb-redo-log-capacity=32M"}
+	if output, err := exec.Command(program, append(arguments, "--initialize-insecure")...).CombinedOutput(); err != nil {
+		t.Fatalf("initialize MySQL: %v\n%s", err, output)
+	}
+	config := mysql.NewConfig()
+	config.User, config.Net, config.Addr = "root", "unix", filepath.Join(directory, "socket")
+	logPath := filepath.Join(directory, "error.log")
+	server := exec.Command(program, append(arguments, "--socket="+config.Addr, "--log-error="+logPath, "--skip-networking", "--mysqlx=0",
+		"--skip-log-bin", "--performance-schema=0", "--innodb-flush-log-at-trx-commit=0", "--default-time-zone=+00:00")...)
+	if err := server.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		_ = server.Process.Kill()
+		_ = server.Wait()
+	})
+	database, err := sql.Open("mysql", config.FormatDSN())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer database.Close()
+	for deadline := time.Now().Add(startTimeout); database.Ping() != nil; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			log, _ := os.ReadFile(logPath)
+			t.Fatalf("MySQL accepts no connection after %s:\n%s", startTimeout, log)
+		}
+	}
+	return config
+}
