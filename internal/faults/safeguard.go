@@ -20,6 +20,7 @@ const (
 	ReadTracking          Safeguard = "read_tracking"
 	OldDiskCheck          Safeguard = "old_disk_check"
 	LogDamageCheck        Safeguard = "log_damage_check"
+	HeartbeatLogCheck     Safeguard = "heartbeat_log_check"
 	// ImmediateRetry affects speed only. Without it, a stale epoch is followed by 2/4/8/16 s backoff.
 	ImmediateRetry Safeguard = "immediate_retry"
 )

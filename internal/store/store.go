@@ -156,7 +156,7 @@ func (store *storeNode) openAndServe(ctx context.Context, options Options) (err 
 		environment.Logger.Error("the write-ahead log is damaged; the replicas recover from their peers", slog.Any("error", damage))
 	}
 	store.manager, err = replica.Open(replica.Config{
-		StoreID: store.identity.storeID, ProcessID: environment.Meta.GetProcessID(), IsNewDisk: store.identity.isNew, DB: store.db, PebbleOptions: pebbleOptions, FS: fileSystem,
+		StoreID: store.identity.storeID, ProcessID: environment.Meta.GetProcessID(), IsHistoryComplete: store.identity.isNew, DB: store.db, PebbleOptions: pebbleOptions, FS: fileSystem,
 		WAL:              wal,
 		ScratchDirectory: fileSystem.PathJoin(store.directory, "snapshots"), StateMachine: store.service.GetStateMachine(),
 		Transport: transport, FlushResponses: store.service.FlushResponses,

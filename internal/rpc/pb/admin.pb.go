@@ -409,9 +409,9 @@ func (x *TransferLeaderRequest) GetTargetStoreId() uint64 {
 
 type RecoverRangeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The newest epoch that meta knows. The surviving replica may be at an earlier one.
-	Header        *RangeHeader `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	StoreId       uint64       `protobuf:"varint,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	// The newest descriptor that meta knows. The surviving replica may have an earlier one.
+	Range         *RangeDescriptor `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	StoreId       uint64           `protobuf:"varint,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,9 +446,9 @@ func (*RecoverRangeRequest) Descriptor() ([]byte, []int) {
 	return file_admin_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *RecoverRangeRequest) GetHeader() *RangeHeader {
+func (x *RecoverRangeRequest) GetRange() *RangeDescriptor {
 	if x != nil {
-		return x.Header
+		return x.Range
 	}
 	return nil
 }
@@ -489,9 +489,9 @@ const file_admin_proto_rawDesc = "" +
 	"\x0fvoter_store_ids\x18\x02 \x03(\x04R\rvoterStoreIds\"o\n" +
 	"\x15TransferLeaderRequest\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.rangefill.RangeHeaderR\x06header\x12&\n" +
-	"\x0ftarget_store_id\x18\x02 \x01(\x04R\rtargetStoreId\"`\n" +
-	"\x13RecoverRangeRequest\x12.\n" +
-	"\x06header\x18\x01 \x01(\v2\x16.rangefill.RangeHeaderR\x06header\x12\x19\n" +
+	"\x0ftarget_store_id\x18\x02 \x01(\x04R\rtargetStoreId\"b\n" +
+	"\x13RecoverRangeRequest\x120\n" +
+	"\x05range\x18\x01 \x01(\v2\x1a.rangefill.RangeDescriptorR\x05range\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId2\x80\x04\n" +
 	"\n" +
 	"RangeAdmin\x12H\n" +
@@ -528,6 +528,7 @@ var file_admin_proto_goTypes = []any{
 	(*Error)(nil),                 // 8: rangefill.Error
 	(*RangeRoute)(nil),            // 9: rangefill.RangeRoute
 	(*RangeHeader)(nil),           // 10: rangefill.RangeHeader
+	(*RangeDescriptor)(nil),       // 11: rangefill.RangeDescriptor
 }
 var file_admin_proto_depIdxs = []int32{
 	8,  // 0: rangefill.AdminResponse.error:type_name -> rangefill.Error
@@ -538,7 +539,7 @@ var file_admin_proto_depIdxs = []int32{
 	10, // 5: rangefill.MergeRequest.right:type_name -> rangefill.RangeHeader
 	10, // 6: rangefill.ChangeReplicasRequest.header:type_name -> rangefill.RangeHeader
 	10, // 7: rangefill.TransferLeaderRequest.header:type_name -> rangefill.RangeHeader
-	10, // 8: rangefill.RecoverRangeRequest.header:type_name -> rangefill.RangeHeader
+	11, // 8: rangefill.RecoverRangeRequest.range:type_name -> rangefill.RangeDescriptor
 	1,  // 9: rangefill.RangeAdmin.CreateRanges:input_type -> rangefill.CreateRangesRequest
 	2,  // 10: rangefill.RangeAdmin.DropKeyspaces:input_type -> rangefill.DropKeyspacesRequest
 	3,  // 11: rangefill.RangeAdmin.Split:input_type -> rangefill.SplitRequest

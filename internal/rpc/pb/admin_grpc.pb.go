@@ -47,6 +47,7 @@ type RangeAdminClient interface {
 	// RecoverRange makes this store's replica the only voter of its range, at a higher epoch and
 	// without a quorum. Writes that it lacks are lost. The caller ensures that the stores of the
 	// missing voters have is_loss_accepted. It returns once the change is durable.
+	// ERROR_CODE_NOT_LEADER names another survivor with a more recent log.
 	RecoverRange(ctx context.Context, in *RecoverRangeRequest, opts ...grpc.CallOption) (*AdminResponse, error)
 }
 
@@ -147,6 +148,7 @@ type RangeAdminServer interface {
 	// RecoverRange makes this store's replica the only voter of its range, at a higher epoch and
 	// without a quorum. Writes that it lacks are lost. The caller ensures that the stores of the
 	// missing voters have is_loss_accepted. It returns once the change is durable.
+	// ERROR_CODE_NOT_LEADER names another survivor with a more recent log.
 	RecoverRange(context.Context, *RecoverRangeRequest) (*AdminResponse, error)
 	mustEmbedUnimplementedRangeAdminServer()
 }

@@ -184,7 +184,7 @@ func (m *RecoverRangeRequest) CloneVT() *RecoverRangeRequest {
 		return (*RecoverRangeRequest)(nil)
 	}
 	r := new(RecoverRangeRequest)
-	r.Header = m.Header.CloneVT()
+	r.Range = m.Range.CloneVT()
 	r.StoreId = m.StoreId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -415,7 +415,7 @@ func (this *RecoverRangeRequest) EqualVT(that *RecoverRangeRequest) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if !this.Header.EqualVT(that.Header) {
+	if !this.Range.EqualVT(that.Range) {
 		return false
 	}
 	if this.StoreId != that.StoreId {
@@ -875,8 +875,8 @@ func (m *RecoverRangeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.Header != nil {
-		size, err := m.Header.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Range != nil {
+		size, err := m.Range.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1039,8 +1039,8 @@ func (m *RecoverRangeRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Header != nil {
-		l = m.Header.SizeVT()
+	if m.Range != nil {
+		l = m.Range.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.StoreId != 0 {
@@ -2059,7 +2059,7 @@ func (m *RecoverRangeRequest) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Header", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Range", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2086,10 +2086,10 @@ func (m *RecoverRangeRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Header == nil {
-				m.Header = &RangeHeader{}
+			if m.Range == nil {
+				m.Range = &RangeDescriptor{}
 			}
-			if err := m.Header.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Range.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -212,11 +212,12 @@ type RaftMessage struct {
 	Kind          RaftMessageKind        `protobuf:"varint,4,opt,name=kind,proto3,enum=rangefill.RaftMessageKind" json:"kind,omitempty"`
 	RaftType      int32                  `protobuf:"varint,5,opt,name=raft_type,json=raftType,proto3" json:"raft_type,omitempty"`
 	Term          uint64                 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
-	LogTerm       uint64                 `protobuf:"varint,7,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
-	Index         uint64                 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
-	CommitIndex   uint64                 `protobuf:"varint,9,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	IsRejection   bool                   `protobuf:"varint,10,opt,name=is_rejection,json=isRejection,proto3" json:"is_rejection,omitempty"`
-	RejectionHint uint64                 `protobuf:"varint,11,opt,name=rejection_hint,json=rejectionHint,proto3" json:"rejection_hint,omitempty"`
+	// In a heartbeat: the term of the entry at commit_index, or 0 if the leader has truncated it.
+	LogTerm       uint64 `protobuf:"varint,7,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	Index         uint64 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
+	CommitIndex   uint64 `protobuf:"varint,9,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	IsRejection   bool   `protobuf:"varint,10,opt,name=is_rejection,json=isRejection,proto3" json:"is_rejection,omitempty"`
+	RejectionHint uint64 `protobuf:"varint,11,opt,name=rejection_hint,json=rejectionHint,proto3" json:"rejection_hint,omitempty"`
 	// STATUS_REQUEST: the range's start key.
 	Context []byte       `protobuf:"bytes,12,opt,name=context,proto3" json:"context,omitempty"`
 	Entries []*RaftEntry `protobuf:"bytes,13,rep,name=entries,proto3" json:"entries,omitempty"`
@@ -547,6 +548,7 @@ type PeerRequest struct {
 	//	*PeerRequest_Propose
 	//	*PeerRequest_WaitForIndex
 	//	*PeerRequest_ChangeReplicas
+	//	*PeerRequest_DescribeLog
 	Request       isPeerRequest_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -630,6 +632,15 @@ func (x *PeerRequest) GetChangeReplicas() *ChangeReplicasRequest {
 	return nil
 }
 
+func (x *PeerRequest) GetDescribeLog() *Empty {
+	if x != nil {
+		if x, ok := x.Request.(*PeerRequest_DescribeLog); ok {
+			return x.DescribeLog
+		}
+	}
+	return nil
+}
+
 type isPeerRequest_Request interface {
 	isPeerRequest_Request()
 }
@@ -647,18 +658,25 @@ type PeerRequest_ChangeReplicas struct {
 	ChangeReplicas *ChangeReplicasRequest `protobuf:"bytes,5,opt,name=change_replicas,json=changeReplicas,proto3,oneof"`
 }
 
+type PeerRequest_DescribeLog struct {
+	DescribeLog *Empty `protobuf:"bytes,6,opt,name=describe_log,json=describeLog,proto3,oneof"`
+}
+
 func (*PeerRequest_Propose) isPeerRequest_Request() {}
 
 func (*PeerRequest_WaitForIndex) isPeerRequest_Request() {}
 
 func (*PeerRequest_ChangeReplicas) isPeerRequest_Request() {}
 
+func (*PeerRequest_DescribeLog) isPeerRequest_Request() {}
+
 type PeerResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Error     *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	// propose: the log index of the command.
+	// propose: the log index of the command. describe_log: the last entry.
 	Index         uint64        `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64        `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	Routes        []*RangeRoute `protobuf:"bytes,4,rep,name=routes,proto3" json:"routes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -711,6 +729,13 @@ func (x *PeerResponse) GetError() *Error {
 func (x *PeerResponse) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *PeerResponse) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -1192,9 +1217,11 @@ type LogRecord struct {
 	// The replica may have forgotten a vote or an entry, and has yet to learn enough from its peers.
 	IsRecoveryUnfinished bool `protobuf:"varint,11,opt,name=is_recovery_unfinished,json=isRecoveryUnfinished,proto3" json:"is_recovery_unfinished,omitempty"`
 	// The replica may have forgotten a vote in any earlier term.
-	MinVoteTerm   uint64 `protobuf:"varint,12,opt,name=min_vote_term,json=minVoteTerm,proto3" json:"min_vote_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MinVoteTerm uint64 `protobuf:"varint,12,opt,name=min_vote_term,json=minVoteTerm,proto3" json:"min_vote_term,omitempty"`
+	// The replica may have applied, and then forgotten, a split at or below this index.
+	RecoveredIndex uint64 `protobuf:"varint,13,opt,name=recovered_index,json=recoveredIndex,proto3" json:"recovered_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LogRecord) Reset() {
@@ -1307,6 +1334,13 @@ func (x *LogRecord) GetIsRecoveryUnfinished() bool {
 func (x *LogRecord) GetMinVoteTerm() uint64 {
 	if x != nil {
 		return x.MinVoteTerm
+	}
+	return 0
+}
+
+func (x *LogRecord) GetRecoveredIndex() uint64 {
+	if x != nil {
+		return x.RecoveredIndex
 	}
 	return 0
 }
@@ -1834,20 +1868,22 @@ const file_replication_proto_rawDesc = "" +
 	"matchIndex\x12!\n" +
 	"\fis_destroyed\x18\x04 \x01(\bR\visDestroyed\x12#\n" +
 	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndex\x12!\n" +
-	"\fapplied_term\x18\x06 \x01(\x04R\vappliedTerm\"\xfb\x01\n" +
+	"\fapplied_term\x18\x06 \x01(\x04R\vappliedTerm\"\xb2\x02\n" +
 	"\vPeerRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x19\n" +
 	"\brange_id\x18\x02 \x01(\x04R\arangeId\x122\n" +
 	"\apropose\x18\x03 \x01(\v2\x16.rangefill.RaftCommandH\x00R\apropose\x12&\n" +
 	"\x0ewait_for_index\x18\x04 \x01(\x04H\x00R\fwaitForIndex\x12K\n" +
-	"\x0fchange_replicas\x18\x05 \x01(\v2 .rangefill.ChangeReplicasRequestH\x00R\x0echangeReplicasB\t\n" +
-	"\arequest\"\x9a\x01\n" +
+	"\x0fchange_replicas\x18\x05 \x01(\v2 .rangefill.ChangeReplicasRequestH\x00R\x0echangeReplicas\x125\n" +
+	"\fdescribe_log\x18\x06 \x01(\v2\x10.rangefill.EmptyH\x00R\vdescribeLogB\t\n" +
+	"\arequest\"\xae\x01\n" +
 	"\fPeerResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.rangefill.ErrorR\x05error\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\x12-\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\x12-\n" +
 	"\x06routes\x18\x04 \x03(\v2\x15.rangefill.RangeRouteR\x06routes\"\xdc\x03\n" +
 	"\vRaftCommand\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12,\n" +
@@ -1882,7 +1918,7 @@ const file_replication_proto_rawDesc = "" +
 	"\rAppliedRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12E\n" +
-	"\x10delta_statistics\x18\x03 \x01(\v2\x1a.rangefill.DeltaStatisticsR\x0fdeltaStatistics\"\xa4\x03\n" +
+	"\x10delta_statistics\x18\x03 \x01(\v2\x1a.rangefill.DeltaStatisticsR\x0fdeltaStatistics\"\xcd\x03\n" +
 	"\tLogRecord\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x12\n" +
@@ -1899,7 +1935,8 @@ const file_replication_proto_rawDesc = "" +
 	"\x05files\x18\n" +
 	" \x03(\v2\x12.rangefill.LogFileR\x05files\x124\n" +
 	"\x16is_recovery_unfinished\x18\v \x01(\bR\x14isRecoveryUnfinished\x12\"\n" +
-	"\rmin_vote_term\x18\f \x01(\x04R\vminVoteTerm\"\xc0\x01\n" +
+	"\rmin_vote_term\x18\f \x01(\x04R\vminVoteTerm\x12'\n" +
+	"\x0frecovered_index\x18\r \x01(\x04R\x0erecoveredIndex\"\xc0\x01\n" +
 	"\tWALRecord\x12.\n" +
 	"\x13first_file_sequence\x18\x01 \x01(\x04R\x11firstFileSequence\x12\x1f\n" +
 	"\vframe_count\x18\x02 \x01(\x04R\n" +
@@ -1983,11 +2020,11 @@ var file_replication_proto_goTypes = []any{
 	(*SnapshotResponse)(nil),      // 19: rangefill.SnapshotResponse
 	(*RangeDescriptor)(nil),       // 20: rangefill.RangeDescriptor
 	(*ChangeReplicasRequest)(nil), // 21: rangefill.ChangeReplicasRequest
-	(*Error)(nil),                 // 22: rangefill.Error
-	(*RangeRoute)(nil),            // 23: rangefill.RangeRoute
-	(*DataCommand)(nil),           // 24: rangefill.DataCommand
-	(*SplitRequest)(nil),          // 25: rangefill.SplitRequest
-	(*Empty)(nil),                 // 26: rangefill.Empty
+	(*Empty)(nil),                 // 22: rangefill.Empty
+	(*Error)(nil),                 // 23: rangefill.Error
+	(*RangeRoute)(nil),            // 24: rangefill.RangeRoute
+	(*DataCommand)(nil),           // 25: rangefill.DataCommand
+	(*SplitRequest)(nil),          // 26: rangefill.SplitRequest
 	(*RangeState)(nil),            // 27: rangefill.RangeState
 	(*DeltaStatistics)(nil),       // 28: rangefill.DeltaStatistics
 	(*MetaPosition)(nil),          // 29: rangefill.MetaPosition
@@ -2002,32 +2039,33 @@ var file_replication_proto_depIdxs = []int32{
 	20, // 6: rangefill.ReplicaStatus.range:type_name -> rangefill.RangeDescriptor
 	7,  // 7: rangefill.PeerRequest.propose:type_name -> rangefill.RaftCommand
 	21, // 8: rangefill.PeerRequest.change_replicas:type_name -> rangefill.ChangeReplicasRequest
-	22, // 9: rangefill.PeerResponse.error:type_name -> rangefill.Error
-	23, // 10: rangefill.PeerResponse.routes:type_name -> rangefill.RangeRoute
-	24, // 11: rangefill.RaftCommand.data:type_name -> rangefill.DataCommand
-	25, // 12: rangefill.RaftCommand.split:type_name -> rangefill.SplitRequest
-	20, // 13: rangefill.RaftCommand.change_replicas:type_name -> rangefill.RangeDescriptor
-	20, // 14: rangefill.RaftCommand.begin_merge:type_name -> rangefill.RangeDescriptor
-	9,  // 15: rangefill.RaftCommand.freeze:type_name -> rangefill.FreezeState
-	26, // 16: rangefill.RaftCommand.unfreeze:type_name -> rangefill.Empty
-	20, // 17: rangefill.MergeState.right:type_name -> rangefill.RangeDescriptor
-	27, // 18: rangefill.ReplicaRecord.state:type_name -> rangefill.RangeState
-	8,  // 19: rangefill.ReplicaRecord.merge:type_name -> rangefill.MergeState
-	9,  // 20: rangefill.ReplicaRecord.freeze:type_name -> rangefill.FreezeState
-	28, // 21: rangefill.AppliedRecord.delta_statistics:type_name -> rangefill.DeltaStatistics
-	14, // 22: rangefill.LogRecord.files:type_name -> rangefill.LogFile
-	20, // 23: rangefill.RangeTombstone.successor:type_name -> rangefill.RangeDescriptor
-	29, // 24: rangefill.StoreIdentity.meta_position:type_name -> rangefill.MetaPosition
-	10, // 25: rangefill.SnapshotHeader.record:type_name -> rangefill.ReplicaRecord
-	17, // 26: rangefill.SnapshotChunk.header:type_name -> rangefill.SnapshotHeader
-	22, // 27: rangefill.SnapshotResponse.error:type_name -> rangefill.Error
-	18, // 28: rangefill.Raft.InstallSnapshot:input_type -> rangefill.SnapshotChunk
-	19, // 29: rangefill.Raft.InstallSnapshot:output_type -> rangefill.SnapshotResponse
-	29, // [29:30] is the sub-list for method output_type
-	28, // [28:29] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	22, // 9: rangefill.PeerRequest.describe_log:type_name -> rangefill.Empty
+	23, // 10: rangefill.PeerResponse.error:type_name -> rangefill.Error
+	24, // 11: rangefill.PeerResponse.routes:type_name -> rangefill.RangeRoute
+	25, // 12: rangefill.RaftCommand.data:type_name -> rangefill.DataCommand
+	26, // 13: rangefill.RaftCommand.split:type_name -> rangefill.SplitRequest
+	20, // 14: rangefill.RaftCommand.change_replicas:type_name -> rangefill.RangeDescriptor
+	20, // 15: rangefill.RaftCommand.begin_merge:type_name -> rangefill.RangeDescriptor
+	9,  // 16: rangefill.RaftCommand.freeze:type_name -> rangefill.FreezeState
+	22, // 17: rangefill.RaftCommand.unfreeze:type_name -> rangefill.Empty
+	20, // 18: rangefill.MergeState.right:type_name -> rangefill.RangeDescriptor
+	27, // 19: rangefill.ReplicaRecord.state:type_name -> rangefill.RangeState
+	8,  // 20: rangefill.ReplicaRecord.merge:type_name -> rangefill.MergeState
+	9,  // 21: rangefill.ReplicaRecord.freeze:type_name -> rangefill.FreezeState
+	28, // 22: rangefill.AppliedRecord.delta_statistics:type_name -> rangefill.DeltaStatistics
+	14, // 23: rangefill.LogRecord.files:type_name -> rangefill.LogFile
+	20, // 24: rangefill.RangeTombstone.successor:type_name -> rangefill.RangeDescriptor
+	29, // 25: rangefill.StoreIdentity.meta_position:type_name -> rangefill.MetaPosition
+	10, // 26: rangefill.SnapshotHeader.record:type_name -> rangefill.ReplicaRecord
+	17, // 27: rangefill.SnapshotChunk.header:type_name -> rangefill.SnapshotHeader
+	23, // 28: rangefill.SnapshotResponse.error:type_name -> rangefill.Error
+	18, // 29: rangefill.Raft.InstallSnapshot:input_type -> rangefill.SnapshotChunk
+	19, // 30: rangefill.Raft.InstallSnapshot:output_type -> rangefill.SnapshotResponse
+	30, // [30:31] is the sub-list for method output_type
+	29, // [29:30] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -2042,6 +2080,7 @@ func file_replication_proto_init() {
 		(*PeerRequest_Propose)(nil),
 		(*PeerRequest_WaitForIndex)(nil),
 		(*PeerRequest_ChangeReplicas)(nil),
+		(*PeerRequest_DescribeLog)(nil),
 	}
 	file_replication_proto_msgTypes[6].OneofWrappers = []any{
 		(*RaftCommand_Data)(nil),

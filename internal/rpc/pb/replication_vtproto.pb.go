@@ -201,6 +201,15 @@ func (m *PeerRequest_ChangeReplicas) CloneVT() isPeerRequest_Request {
 	return r
 }
 
+func (m *PeerRequest_DescribeLog) CloneVT() isPeerRequest_Request {
+	if m == nil {
+		return (*PeerRequest_DescribeLog)(nil)
+	}
+	r := new(PeerRequest_DescribeLog)
+	r.DescribeLog = m.DescribeLog.CloneVT()
+	return r
+}
+
 func (m *PeerResponse) CloneVT() *PeerResponse {
 	if m == nil {
 		return (*PeerResponse)(nil)
@@ -209,6 +218,7 @@ func (m *PeerResponse) CloneVT() *PeerResponse {
 	r.RequestId = m.RequestId
 	r.Error = m.Error.CloneVT()
 	r.Index = m.Index
+	r.Term = m.Term
 	if rhs := m.Routes; rhs != nil {
 		tmpContainer := make([]*RangeRoute, len(rhs))
 		for k, v := range rhs {
@@ -420,6 +430,7 @@ func (m *LogRecord) CloneVT() *LogRecord {
 	r.SizeBytes = m.SizeBytes
 	r.IsRecoveryUnfinished = m.IsRecoveryUnfinished
 	r.MinVoteTerm = m.MinVoteTerm
+	r.RecoveredIndex = m.RecoveredIndex
 	if rhs := m.Files; rhs != nil {
 		tmpContainer := make([]*LogFile, len(rhs))
 		for k, v := range rhs {
@@ -920,6 +931,31 @@ func (this *PeerRequest_ChangeReplicas) EqualVT(thatIface isPeerRequest_Request)
 	return true
 }
 
+func (this *PeerRequest_DescribeLog) EqualVT(thatIface isPeerRequest_Request) bool {
+	that, ok := thatIface.(*PeerRequest_DescribeLog)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.DescribeLog, that.DescribeLog; p != q {
+		if p == nil {
+			p = &Empty{}
+		}
+		if q == nil {
+			q = &Empty{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *PeerResponse) EqualVT(that *PeerResponse) bool {
 	if this == that {
 		return true
@@ -951,6 +987,9 @@ func (this *PeerResponse) EqualVT(that *PeerResponse) bool {
 				return false
 			}
 		}
+	}
+	if this.Term != that.Term {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1348,6 +1387,9 @@ func (this *LogRecord) EqualVT(that *LogRecord) bool {
 		return false
 	}
 	if this.MinVoteTerm != that.MinVoteTerm {
+		return false
+	}
+	if this.RecoveredIndex != that.RecoveredIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2047,6 +2089,25 @@ func (m *PeerRequest_ChangeReplicas) MarshalToSizedBufferVT(dAtA []byte) (int, e
 	}
 	return len(dAtA) - i, nil
 }
+func (m *PeerRequest_DescribeLog) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *PeerRequest_DescribeLog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.DescribeLog != nil {
+		size, err := m.DescribeLog.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+	}
+	return len(dAtA) - i, nil
+}
 func (m *PeerResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2076,6 +2137,11 @@ func (m *PeerResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Term != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Routes) > 0 {
 		for iNdEx := len(m.Routes) - 1; iNdEx >= 0; iNdEx-- {
@@ -2560,6 +2626,11 @@ func (m *LogRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecoveredIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveredIndex))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.MinVoteTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinVoteTerm))
@@ -3266,6 +3337,18 @@ func (m *PeerRequest_ChangeReplicas) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *PeerRequest_DescribeLog) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.DescribeLog != nil {
+		l = m.DescribeLog.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *PeerResponse) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3287,6 +3370,9 @@ func (m *PeerResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Term != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3532,6 +3618,9 @@ func (m *LogRecord) SizeVT() (n int) {
 	}
 	if m.MinVoteTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinVoteTerm))
+	}
+	if m.RecoveredIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveredIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4883,6 +4972,47 @@ func (m *PeerRequest) UnmarshalVT(dAtA []byte) error {
 				m.Request = &PeerRequest_ChangeReplicas{ChangeReplicas: v}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DescribeLog", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Request.(*PeerRequest_DescribeLog); ok {
+				if err := oneof.DescribeLog.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Empty{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Request = &PeerRequest_DescribeLog{DescribeLog: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5042,6 +5172,25 @@ func (m *PeerResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
+			}
+			m.Term = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Term |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6227,6 +6376,25 @@ func (m *LogRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MinVoteTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveredIndex", wireType)
+			}
+			m.RecoveredIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveredIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

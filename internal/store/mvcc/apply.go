@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 
@@ -75,8 +76,7 @@ func (writer *commandWriter) applyCommand(command *pb.DataCommand) error {
 	case *pb.DataCommand_ExtendLock:
 		return writer.applyExtendLock(command.ExtendLock)
 	default:
-		writer.response.Error = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_REQUEST, "unknown command type=%T", command)
-		return nil
+		return fmt.Errorf("unknown command type=%T", command)
 	}
 }
 

@@ -190,9 +190,9 @@ func (log *Log) SetHardState(term, vote, commitIndex uint64) (isSaveRequired boo
 	return isSaveRequired
 }
 
-// SetRecoveryState changes, in memory, the restrictions on the replica that must outlive a restart.
-func (log *Log) SetRecoveryState(isUnfinished bool, minVoteTerm uint64) {
-	log.Record.IsRecoveryUnfinished, log.Record.MinVoteTerm = isUnfinished, minVoteTerm
+// SetRecoveryState changes in memory what the replica may have forgotten. Save makes it persistent.
+func (log *Log) SetRecoveryState(isUnfinished bool, minVoteTerm, recoveredIndex uint64) {
+	log.Record.IsRecoveryUnfinished, log.Record.MinVoteTerm, log.Record.RecoveredIndex = isUnfinished, minVoteTerm, recoveredIndex
 }
 
 // AddFile keeps a file referenced until index is truncated. It takes effect with the next Append.

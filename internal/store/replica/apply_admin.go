@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"rangefill/internal/faults"
@@ -14,7 +15,9 @@ import (
 func (replica *replica) applyAdminEntry() (isApplied bool) {
 	entry := replica.committedEntries[0]
 	proposalID, command, err := decodeCommand(entry.GetType(), entry.Data)
-	requireSuccess(err)
+	if err != nil {
+		requireSuccess(fmt.Errorf("apply range_id=%d at index=%d: %w", replica.rangeID, entry.GetIndex(), err))
+	}
 	rejection := checkAdminCommand(&replica.applied, command)
 	if rejection == nil && command.GetCommitMerge() != 0 && !replica.isRightReplicaReady() {
 		return false
@@ -131,6 +134,8 @@ func (replica *replica) executeAdminCommand(next appliedState, command *pb.RaftC
 		next.freeze, next.state = nil, rangestate.Copy(next.state)
 		next.state.Range = next.state.Range.CloneVT()
 		next.state.Range.Epoch++
+	default:
+		requireSuccess(fmt.Errorf("apply range_id=%d at index=%d: %w: command type=%T", replica.rangeID, next.index, ErrUnknownFormat, change))
 	}
 	replica.publishAdminState(next)
 }
@@ -165,6 +170,13 @@ func (replica *replica) applySplit(next appliedState, split *pb.SplitRequest) {
 	}
 	states := rangestate.Split(next.state, descriptors)
 	children := manager.writeSplitChildren(states[1:], replica.replicaID, replica.leaderID)
+	// An earlier process may have had the children.
+	if isForgotten := next.index <= replica.log.Record.RecoveredIndex; isForgotten || replica.isAbstaining {
+		for _, child := range children {
+			child.canSkipFencedStores = replica.canSkipFencedStores && !isForgotten
+			child.startRecovery()
+		}
+	}
 	replica.viewMutex.Lock()
 	replica.formerEndKey = parent.Span.EndKey
 	replica.viewMutex.Unlock()
@@ -172,9 +184,6 @@ func (replica *replica) applySplit(next appliedState, split *pb.SplitRequest) {
 	replica.publishAdminState(next)
 	for _, child := range children {
 		manager.registerReplica(child)
-		if replica.isAbstaining || next.index <= replica.recoveredIndex {
-			child.startRecovery() // An earlier life of this store may have had the child.
-		}
 		manager.replayEarlyMessages(child.rangeID)
 		// Every replica reports the child, because all of them may apply the split as followers.
 		manager.reports.addReplica(child, true)

@@ -44,9 +44,10 @@ type testStore struct {
 }
 
 type testProcess struct {
-	manager   *Manager
-	machine   counterMachine
-	isCrashed atomic.Bool
+	manager           *Manager
+	machine           counterMachine
+	isCrashed         atomic.Bool
+	isFailureExpected atomic.Bool
 	// users is read-locked by everything that needs the database to stay open.
 	users sync.RWMutex
 	stop  func()
@@ -139,7 +140,7 @@ func (cluster *testCluster) startStore(storeID uint64) {
 	require.NoError(cluster.t, err)
 	process := &testProcess{machine: counterMachine{cluster, &store.files, new(atomic.Int64)}, outboxes: map[uint64]*mailbox[func()]{}}
 	config := Config{
-		StoreID: storeID, IsNewDisk: !store.hasRun, DB: db, PebbleOptions: options, FS: fileSystem, ScratchDirectory: "scratch",
+		StoreID: storeID, IsHistoryComplete: !store.hasRun, DB: db, PebbleOptions: options, FS: fileSystem, ScratchDirectory: "scratch",
 		FlushResponses: func() {},
 		StateMachine:   process.machine, Transport: testTransport{cluster, process}, TickInterval: testTickInterval,
 		LocateStores: func(context.Context, []byte) []uint64 { return cluster.listStoreIDs() },
@@ -160,7 +161,11 @@ func (cluster *testCluster) startStore(storeID uint64) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	store.process.Store(process)
-	running.Go(func() { assert.NoError(cluster.t, process.manager.Run(ctx)) })
+	running.Go(func() {
+		if err := process.manager.Run(ctx); !process.isFailureExpected.Load() {
+			assert.NoError(cluster.t, err)
+		}
+	})
 	process.stop = func() {
 		cancel()
 		running.Wait()

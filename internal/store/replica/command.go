@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -27,6 +28,9 @@ const (
 	commandHeaderLength = 9
 )
 
+// ErrUnknownFormat stops a store that meets a command or a state of a newer binary.
+var ErrUnknownFormat = errors.New("the data needs a newer rangefill binary")
+
 func classifyCommand(command *pb.RaftCommand) commandClass {
 	switch data := command.GetData().GetCommand().(type) {
 	case nil:
@@ -45,8 +49,25 @@ func classifyCommand(command *pb.RaftCommand) commandClass {
 func encodeCommand(command *pb.RaftCommand) ([]byte, error) {
 	data := make([]byte, commandHeaderLength+command.SizeVT())
 	data[0] = byte(classifyCommand(command))
-	_, err := command.MarshalToSizedBufferVT(data[commandHeaderLength:])
-	return data, err
+	if _, err := command.MarshalToSizedBufferVT(data[commandHeaderLength:]); err != nil {
+		return nil, err
+	}
+	// The unknown fields of a client's request survive encoding, and would stop every replica.
+	return data, checkCommand(command, data)
+}
+
+// checkCommand fails unless this binary understands all of data, which is the encoding of command.
+func checkCommand(command *pb.RaftCommand, data []byte) error {
+	if err := commandSchema.checkKnownFields(data[commandHeaderLength:]); err != nil {
+		return err
+	}
+	if command.Command == nil || command.GetData() != nil && command.GetData().Command == nil {
+		return fmt.Errorf("%w: empty command", ErrUnknownFormat)
+	}
+	if expectedClass := classifyCommand(command); commandClass(data[0]) != expectedClass {
+		return fmt.Errorf("%w: command_class=%d (expected %d)", ErrUnknownFormat, data[0], expectedClass)
+	}
+	return nil
 }
 
 func setProposalID(data []byte, proposalID uint64) {
@@ -78,21 +99,26 @@ func getEntryClass(entryType raftpb.EntryType, data []byte) commandClass {
 
 // decodeCommand returns a nil command for an empty entry.
 func decodeCommand(entryType raftpb.EntryType, data []byte) (proposalID uint64, command *pb.RaftCommand, err error) {
-	if entryType != raftpb.EntryNormal {
+	switch {
+	case entryType == raftpb.EntryConfChangeV2:
 		var change raftpb.ConfChangeV2
 		if err := proto.Unmarshal(data, &change); err != nil {
 			return 0, nil, fmt.Errorf("decode membership change: %w", err)
 		}
 		data = change.Context
+	case entryType != raftpb.EntryNormal:
+		return 0, nil, fmt.Errorf("%w: entry_type=%d", ErrUnknownFormat, entryType)
+	case len(data) == 0:
+		return 0, nil, nil
 	}
 	if len(data) < commandHeaderLength {
-		return 0, nil, nil
+		return 0, nil, fmt.Errorf("%w: entry_length=%d (expected >= %d)", ErrUnknownFormat, len(data), commandHeaderLength)
 	}
 	command = &pb.RaftCommand{}
 	if err := command.UnmarshalVT(data[commandHeaderLength:]); err != nil {
 		return 0, nil, fmt.Errorf("decode command: %w", err)
 	}
-	return getProposalID(data), command, nil
+	return getProposalID(data), command, checkCommand(command, data)
 }
 
 // getIngestedFile returns the file of an ingest entry, or nil. Only the event loop may call it.

@@ -291,7 +291,7 @@ func (replica *replica) tickFollower() {
 	if replica.silentTicks%peerTimeoutTicks == 0 {
 		replica.requestAllStatuses()
 	}
-	if replica.silentTicks%(2*leaderTimeoutTicks) == 0 {
+	if replica.silentTicks%locateIntervalTicks == 0 {
 		replica.locateGroup()
 	}
 }
@@ -336,7 +336,7 @@ func (replica *replica) inspectFollowers() (isCaughtUp bool) {
 	replica.truncatableIndex = record.CommitIndex
 	replica.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		member := findMember(replica.getDescriptor(), replicaID)
-		if member == nil || replica.manager.isStoreLost(member.StoreId) {
+		if member == nil || replica.manager.isLossAccepted(member.StoreId) {
 			return
 		}
 		replica.truncatableIndex = min(replica.truncatableIndex, progress.Match)
@@ -381,7 +381,7 @@ func (replica *replica) quiesceGroup() {
 			batch := replica.manager.getOutgoingBatch(target)
 			batch.Messages = append(batch.Messages, &pb.RaftMessage{
 				RangeId: replica.rangeID, FromReplicaId: replica.replicaID, ToReplicaId: member.ReplicaId,
-				Kind: kindQuiesce, RaftType: int32(raftpb.MsgHeartbeat), Term: record.Term,
+				Kind: kindQuiesce, RaftType: int32(raftpb.MsgHeartbeat), Term: record.Term, LogTerm: replica.findTerm(record.CommitIndex),
 				CommitIndex: record.CommitIndex, TruncatableIndex: replica.truncatableIndex,
 			})
 		}

@@ -90,7 +90,7 @@ func (manager *Manager) loadReplicas() error {
 			return logRecord.UnmarshalVT(value)
 		case raftlog.ReplicaRecordKind:
 			record = &pb.ReplicaRecord{}
-			return record.UnmarshalVT(value)
+			return errors.Join(record.UnmarshalVT(value), replicaRecordSchema.checkKnownFields(value))
 		default:
 		}
 		progress := &pb.AppliedRecord{}
@@ -120,9 +120,11 @@ func (manager *Manager) replayWAL() error {
 		return err
 	}
 	for _, loaded := range manager.replicas {
+		isLogIntact := loaded.applied.index <= loaded.log.Record.LastIndex
 		if err := loaded.restoreLog(); err != nil {
 			return err
 		}
+		loaded.recoverAfterRestart(isLogIntact)
 	}
 	if err := errors.Join(manager.batch.Commit(pebble.NoSync), manager.wal.SyncDatabase()); err != nil {
 		return err
@@ -130,7 +132,6 @@ func (manager *Manager) replayWAL() error {
 	manager.batch.Reset()
 	for _, loaded := range manager.replicas {
 		loaded.log.EvictEntries(math.MaxUint64)
-		loaded.startRecovery()
 		if loaded.log.Record.CommitIndex > loaded.applied.index {
 			loaded.loadNode()
 		}
@@ -280,7 +281,7 @@ func (replica *replica) finishRemoval() {
 	manager := replica.manager
 	replica.isDestroyed = true
 	replica.unloadNode()
-	replica.endAbstention()
+	replica.cancelRecovery()
 	replica.fallAsleep()
 	manager.unregisterReplica(replica)
 	for _, snapshot := range replica.snapshots {

@@ -30,7 +30,7 @@ func (manager *Manager) runIteration(events []func()) (isSuccessful bool) {
 		switch cause := recover().(type) {
 		case nil:
 		case storageFailure:
-			manager.stop(fmt.Errorf("replication storage: %w", cause.err))
+			manager.stop(fmt.Errorf("replication: %w", cause.err))
 		default:
 			panic(cause)
 		}
@@ -95,6 +95,7 @@ func (manager *Manager) handleTick() {
 		replica.handleTick()
 	}
 	manager.auditNextReplica()
+	manager.publishRecoveryReport()
 	awakeReplicaGauge.Set(float64(len(manager.awakeReplicas)))
 	recoveringReplicaGauge.Set(float64(manager.GetRecoveringCount()))
 }

@@ -56,8 +56,9 @@ type Config struct {
 	StoreID uint64
 	// ProcessID is the id under which this process has registered with meta. 0 = unknown.
 	ProcessID uint64
-	// IsNewDisk means that the store has never run before, and so cannot have forgotten anything.
-	IsNewDisk bool
+	// IsHistoryComplete means that the store has never forgotten anything, not even a whole replica:
+	// it is new, or IsStateComplete has held at each of its starts.
+	IsHistoryComplete bool
 	// IsStateComplete means that the disk holds every vote and acknowledged entry of the previous process.
 	IsStateComplete bool
 	// FencedStoreIDs lists the peers to which the previous process has sent nothing that the disk lacks.
@@ -114,6 +115,7 @@ type Manager struct {
 	leaderCount   atomic.Int64
 	// recoveringCount is the number of replicas that abstain.
 	recoveringCount atomic.Int64
+	recoveryReport  atomic.Pointer[recoveryReport]
 	// pendingBatchCount is the number of received batches that the event loop has not handled.
 	pendingBatchCount atomic.Int64
 
@@ -137,16 +139,17 @@ type loopState struct {
 	isTickDue bool
 	// nextID numbers proposals, reads and peer requests. It starts at a random value, so that a
 	// response from before a restart matches nothing.
-	nextID         uint64
-	batch          *pebble.Batch
-	dirtyReplicas  []*replica
-	awakeReplicas  map[*replica]struct{}
-	deferredWakes  []*replica
-	peers          map[uint64]*peer
-	peersWithBatch []*peer
-	calls          map[uint64]*peerCall
-	earlyMessages  map[uint64]*earlyMessages
-	fileFetches    map[string]map[uint64]receivedMessage
+	nextID             uint64
+	batch              *pebble.Batch
+	dirtyReplicas      []*replica
+	awakeReplicas      map[*replica]struct{}
+	recoveringReplicas map[*replica]struct{}
+	deferredWakes      []*replica
+	peers              map[uint64]*peer
+	peersWithBatch     []*peer
+	calls              map[uint64]*peerCall
+	earlyMessages      map[uint64]*earlyMessages
+	fileFetches        map[string]map[uint64]receivedMessage
 	// installs holds the spans that snapshots are overwriting, by range id.
 	installs         map[uint64]*pb.Span
 	droppedKeyspaces map[uint32]struct{}
@@ -186,17 +189,18 @@ func Open(config Config) (*Manager, error) {
 			return bytes.Compare(first.startKey, second.startKey) < 0
 		}),
 		loopState: loopState{
-			deferralState:    deferralState{deferralTimer: time.NewTimer(0)},
-			tick:             1,
-			nextID:           rand.Uint64() >> 1,
-			batch:            config.DB.NewBatch(),
-			awakeReplicas:    map[*replica]struct{}{},
-			peers:            map[uint64]*peer{},
-			calls:            map[uint64]*peerCall{},
-			earlyMessages:    map[uint64]*earlyMessages{},
-			fileFetches:      map[string]map[uint64]receivedMessage{},
-			installs:         map[uint64]*pb.Span{},
-			droppedKeyspaces: map[uint32]struct{}{},
+			deferralState:      deferralState{deferralTimer: time.NewTimer(0)},
+			tick:               1,
+			nextID:             rand.Uint64() >> 1,
+			batch:              config.DB.NewBatch(),
+			awakeReplicas:      map[*replica]struct{}{},
+			recoveringReplicas: map[*replica]struct{}{},
+			peers:              map[uint64]*peer{},
+			calls:              map[uint64]*peerCall{},
+			earlyMessages:      map[uint64]*earlyMessages{},
+			fileFetches:        map[string]map[uint64]receivedMessage{},
+			installs:           map[uint64]*pb.Span{},
+			droppedKeyspaces:   map[uint32]struct{}{},
 		},
 	}
 	manager.lifetime, manager.stop = context.WithCancelCause(context.Background())
@@ -209,6 +213,7 @@ func Open(config Config) (*Manager, error) {
 	if err := manager.loadReplicas(); err != nil {
 		return nil, err
 	}
+	manager.publishRecoveryReport()
 	return manager, nil
 }
 
@@ -244,11 +249,13 @@ func (manager *Manager) GetRecoveringCount() int {
 	return int(manager.recoveringCount.Load())
 }
 
-// FillStatistics sets the replica count, the leader count and is_disk_stalled.
+// FillStatistics sets the replica count, the leader count, is_disk_stalled and the state of recovery.
 func (manager *Manager) FillStatistics(statistics *pb.StoreStatistics) {
 	manager.registryMutex.RLock()
 	defer manager.registryMutex.RUnlock()
 	statistics.ReplicaCount = uint64(len(manager.replicas))
 	statistics.LeaderCount = uint64(manager.leaderCount.Load())
 	statistics.IsDiskStalled = manager.isDiskStalled.Load()
+	report := manager.recoveryReport.Load()
+	statistics.RecoveringRangeIds, statistics.AwaitedStoreIds = report.rangeIDs, report.awaitedStoreIDs
 }

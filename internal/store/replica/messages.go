@@ -81,6 +81,7 @@ func (replica *replica) sendRaftMessage(message *raftpb.Message) {
 			manager.recentReaders = append(manager.recentReaders, withheldRead{replica, replica.readRounds[len(replica.readRounds)-1].roundID})
 			return
 		}
+		message.LogTerm = new(replica.findTerm(message.GetCommit()))
 	case raftpb.MsgHeartbeatResp:
 		if replica.isQuiescing {
 			return
@@ -121,6 +122,7 @@ func decodeRaftMessage(message *pb.RaftMessage, entryCount int) *raftpb.Message 
 func (manager *Manager) handleMessage(message receivedMessage) {
 	replica := manager.replicas[message.RangeId]
 	switch {
+	case message.Kind > kindLeaderRequest: // A newer binary's message counts as lost.
 	case replica == nil || replica.replicaID != message.ToReplicaId:
 		manager.handleMessageWithoutReplica(message)
 	case replica.isInstalling:
@@ -238,7 +240,7 @@ func (replica *replica) handleLeaderMessage(message receivedMessage) bool {
 	if message.Term < record.Term {
 		return true
 	}
-	if isHeartbeat && message.CommitIndex > record.LastIndex {
+	if isHeartbeat && !replica.verifyCommitIndex(message.RaftMessage) {
 		replica.rejectLeaderAfterLogLoss(message.Term)
 		return false
 	}
@@ -259,6 +261,33 @@ func (replica *replica) handleLeaderMessage(message receivedMessage) bool {
 		replica.isQuiescing = false
 	}
 	return false
+}
+
+// verifyCommitIndex reports whether the log still has the entry that a heartbeat commits. Raft trusts
+// the follower's earlier acknowledgement, but an old disk may hold another entry at that index.
+// A commit index that cannot be verified is removed from the heartbeat.
+func (replica *replica) verifyCommitIndex(heartbeat *pb.RaftMessage) bool {
+	switch record := replica.log.Record; {
+	case heartbeat.CommitIndex > record.LastIndex:
+		return false
+	case heartbeat.CommitIndex <= record.CommitIndex || faults.IsDisabled(faults.HeartbeatLogCheck):
+		return true
+	case heartbeat.LogTerm == 0:
+		heartbeat.CommitIndex = record.CommitIndex
+		return true
+	default:
+		return replica.findTerm(heartbeat.CommitIndex) == heartbeat.LogTerm
+	}
+}
+
+// findTerm returns the term of an entry, or 0 if it has been truncated.
+func (replica *replica) findTerm(index uint64) uint64 {
+	if index < replica.log.Record.TruncatedIndex {
+		return 0
+	}
+	term, err := replica.log.Term(index)
+	requireSuccess(err)
+	return term
 }
 
 // countAppendableEntries returns the number of entries before the first ingest whose file is

@@ -29,10 +29,10 @@ type peer struct {
 	// expectedEchoTick is the tick of the oldest message that the peer has not echoed. 0 = none.
 	expectedEchoTick uint64
 	isDead           bool
-	// isLost means that meta has excluded the store for ever.
-	isLost     bool
-	isDiskFull bool
-	batch      *pb.RaftBatch
+	// isLossAccepted means that an operator has given up the store's disk. No timer sets it.
+	isLossAccepted bool
+	isDiskFull     bool
+	batch          *pb.RaftBatch
 	// isBatchUrgent is false while batch holds only deferrable messages.
 	isBatchUrgent bool
 }
@@ -58,9 +58,9 @@ func (manager *Manager) isStoreAlive(storeID uint64) bool {
 	return found == nil || !found.isDead
 }
 
-func (manager *Manager) isStoreLost(storeID uint64) bool {
+func (manager *Manager) isLossAccepted(storeID uint64) bool {
 	found := manager.peers[storeID]
-	return found != nil && found.isLost
+	return found != nil && found.isLossAccepted
 }
 
 // expectReply starts the failure detector for a store unless it is running.
@@ -90,7 +90,7 @@ func (manager *Manager) flushPeers() {
 		if !target.isBatchUrgent && !manager.isDeferralOver {
 			return false
 		}
-		if !manager.isDiskStalled.Load() && !target.isLost {
+		if !manager.isDiskStalled.Load() && !target.isLossAccepted {
 			target.batch.Tick, target.batch.EchoedTick = manager.tick, target.receivedTick
 			target.batch.IsDiskFull = manager.isDiskFull.Load()
 			manager.config.Transport.Send(target.batch)
@@ -102,7 +102,7 @@ func (manager *Manager) flushPeers() {
 
 func (manager *Manager) tickPeers() {
 	for _, target := range manager.peers {
-		if target.expectedEchoTick == 0 || target.isLost {
+		if target.expectedEchoTick == 0 || target.isLossAccepted {
 			continue
 		}
 		waitedTicks := manager.tick - target.expectedEchoTick
@@ -200,7 +200,7 @@ func (manager *Manager) UpdateStores(stores []*pb.StoreAddress) {
 			}
 			if store.IsLossAccepted {
 				target := manager.getPeer(store.StoreId)
-				target.isLost = true
+				target.isLossAccepted = true
 				manager.markPeerDead(target)
 			} else if target := manager.peers[store.StoreId]; target != nil && !store.IsAlive {
 				manager.expectReply(target)
@@ -224,7 +224,7 @@ func (manager *Manager) QueueBatch(batch *pb.RaftBatch) {
 
 func (manager *Manager) handleBatch(batch *pb.RaftBatch) {
 	sender := manager.getPeer(batch.FromStoreId)
-	if sender.isLost {
+	if sender.isLossAccepted {
 		return
 	}
 	sender.receivedTick = batch.Tick
@@ -317,6 +317,8 @@ func (manager *Manager) executePeerRequest(ctx context.Context, request *pb.Peer
 	case *pb.PeerRequest_ChangeReplicas:
 		routes, rejection := manager.changeReplicas(ctx, call.ChangeReplicas)
 		return &pb.PeerResponse{Error: rejection, Routes: routes}
+	case *pb.PeerRequest_DescribeLog:
+		return manager.describeLog(ctx, request.RangeId)
 	default:
 		return &pb.PeerResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_REQUEST, "unknown peer request for range_id=%d", request.RangeId)}
 	}

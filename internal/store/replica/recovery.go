@@ -1,12 +1,14 @@
 package replica
 
-// A restarted store cannot tell its own disk from a copy taken since its last heartbeat to meta.
-// Each of its replicas may therefore have forgotten a vote or an acknowledged entry, and abstains
-// until it has learned the term and the last log position of every other voter that is not lost.
+// Without a proof, a restarted store cannot tell its own disk from a recent copy. Each of its
+// replicas may then have forgotten a vote or an acknowledged entry, and abstains until it has learned
+// the term and the last log position of every other voter. A silent voter may hold the last copy of
+// such an entry, so no timeout ends the wait: only an operator who accepts the loss of its store.
 // The same status exchange tells a replica that it is obsolete.
 
 import (
 	"log/slog"
+	"maps"
 	"slices"
 
 	"rangefill/internal/faults"
@@ -18,6 +20,7 @@ const (
 	// without being told, members that lack their replica, and ranges that meta's directory lacks.
 	auditIntervalTicks     = 10
 	abstentionWarningTicks = 100
+	locateIntervalTicks    = 2 * leaderTimeoutTicks
 )
 
 type logPosition struct{ term, index uint64 }
@@ -43,24 +46,83 @@ type recoveryState struct {
 	voterStatuses []voterStatus
 	// deferredMessage is the last message ignored while abstaining.
 	deferredMessage *receivedMessage
-	// minVoteTerm is above every term in which the replica may have voted.
-	minVoteTerm uint64
-	// recoveredIndex bounds the entries that the replica may have applied and forgotten.
-	recoveredIndex uint64
+	// canSkipFencedStores means that only the last restart can have made the replica forget something.
+	canSkipFencedStores bool
 	// recoveredEpoch is that of the descriptor whose voters voterStatuses describes.
 	recoveredEpoch uint64
 }
 
+func (manager *Manager) mayHaveForgotten() bool {
+	return !manager.config.IsHistoryComplete && !faults.IsDisabled(faults.OldDiskCheck)
+}
+
+// recoverAfterRestart applies the store's proofs. They cover only the previous process, and so say
+// nothing about a recovery that it left unfinished.
+func (replica *replica) recoverAfterRestart(isLogIntact bool) {
+	isProofValid := isLogIntact && !replica.log.Record.IsRecoveryUnfinished
+	if !isProofValid || !replica.manager.config.IsStateComplete {
+		replica.canSkipFencedStores = isProofValid
+		replica.startRecovery()
+	}
+}
+
 func (replica *replica) startRecovery() {
-	if !replica.manager.config.IsNewDisk && !faults.IsDisabled(faults.OldDiskCheck) {
+	if replica.manager.mayHaveForgotten() {
 		replica.abstainUnder(replica.getDescriptor())
 	}
+}
+
+// saveRecoveryState needs no sync. A recovery starts in the batch that loads or creates the replica,
+// and the loss of its end only repeats it.
+func (replica *replica) saveRecoveryState() {
+	record, isUnfinished := replica.log.Record, replica.isAbstaining || len(replica.voterStatuses) > 0
+	if isUnfinished {
+		replica.manager.recoveringReplicas[replica] = struct{}{}
+	} else {
+		delete(replica.manager.recoveringReplicas, replica)
+	}
+	replica.log.SetRecoveryState(isUnfinished, record.MinVoteTerm, record.RecoveredIndex)
+	requireSuccess(replica.log.Save(replica.manager.batch))
+}
+
+func (replica *replica) cancelRecovery() {
+	replica.endAbstention()
+	replica.recoveryState = recoveryState{}
+	delete(replica.manager.recoveringReplicas, replica)
+}
+
+func (replica *replica) getLogPosition() logPosition {
+	return logPosition{replica.log.Record.LastTerm, replica.log.Record.LastIndex}
+}
+
+// recoveryReport names the ranges whose replica cannot vote freely yet, and the stores that they wait for.
+type recoveryReport struct{ rangeIDs, awaitedStoreIDs []uint64 }
+
+func (manager *Manager) publishRecoveryReport() {
+	var report recoveryReport
+	awaited := map[uint64]struct{}{}
+	for replica := range manager.recoveringReplicas {
+		report.rangeIDs = append(report.rangeIDs, replica.rangeID)
+		if !replica.isAbstaining {
+			awaited[replica.voterStatuses[0].storeID] = struct{}{}
+			continue
+		}
+		for _, member := range replica.newestDescriptor.Replicas {
+			if replica.isStatusNeeded(member) {
+				awaited[member.StoreId] = struct{}{}
+			}
+		}
+	}
+	slices.Sort(report.rangeIDs)
+	report.awaitedStoreIDs = slices.Sorted(maps.Keys(awaited))
+	manager.recoveryReport.Store(&report)
 }
 
 // abstainUnder starts to collect the statuses of descriptor's voters.
 func (replica *replica) abstainUnder(descriptor *pb.RangeDescriptor) {
 	replica.isAbstaining, replica.newestDescriptor, replica.recoveryStartTick = true, descriptor, replica.manager.tick
 	replica.manager.recoveringCount.Add(1)
+	replica.saveRecoveryState()
 	replica.wakeUp()
 	replica.requestAllStatuses()
 }
@@ -87,13 +149,17 @@ func (replica *replica) tickRecovery() {
 	}
 }
 
+func (replica *replica) isStatusNeeded(member *pb.Replica) bool {
+	manager := replica.manager
+	return member.ReplicaId != replica.replicaID && member.Role != roleLearner && !manager.isLossAccepted(member.StoreId) &&
+		(!replica.canSkipFencedStores || !slices.Contains(manager.config.FencedStoreIDs, member.StoreId)) &&
+		!slices.ContainsFunc(replica.voterStatuses, func(status voterStatus) bool { return status.replicaID == member.ReplicaId })
+}
+
 // findSilentVoter returns a voter whose status the abstaining replica still needs, or nil.
 func (replica *replica) findSilentVoter() *pb.Replica {
-	for _, member := range replica.newestDescriptor.Replicas {
-		if member.ReplicaId != replica.replicaID && member.Role != roleLearner && !replica.manager.isStoreLost(member.StoreId) &&
-			!slices.ContainsFunc(replica.voterStatuses, func(status voterStatus) bool { return status.replicaID == member.ReplicaId }) {
-			return member
-		}
+	if index := slices.IndexFunc(replica.newestDescriptor.Replicas, replica.isStatusNeeded); index >= 0 {
+		return replica.newestDescriptor.Replicas[index]
 	}
 	return nil
 }
@@ -105,7 +171,7 @@ func (replica *replica) warnOfLongAbstention() {
 		return
 	}
 	manager.lastWarningTick = manager.tick
-	manager.config.Logger.Warn("restarted replicas cannot vote until they hear from a store; start it, or declare it lost with 'cluster remove-node'",
+	manager.config.Logger.Warn("restarted replicas cannot vote until they hear from a store; start it, or accept the loss of its disk with 'cluster remove-node'",
 		slog.Int("replica_count", manager.GetRecoveringCount()), slog.Uint64("range_id", replica.rangeID),
 		slog.Uint64("peer_store_id", replica.findSilentVoter().GetStoreId()))
 }
@@ -117,9 +183,10 @@ func (replica *replica) finishRecoveryIfComplete() {
 	}
 	descriptor := replica.newestDescriptor
 	replica.endAbstention()
+	recoveredIndex := replica.log.Record.RecoveredIndex
 	for _, status := range replica.voterStatuses {
 		replica.raiseTerm(status.term)
-		replica.recoveredIndex = max(replica.recoveredIndex, status.position.index)
+		recoveredIndex = max(recoveredIndex, status.position.index)
 	}
 	// A learner can hold an entry that every voter lost before syncing it. No quorum counted that
 	// entry and the learner cannot campaign, so requiring it of a candidate would block every election.
@@ -127,8 +194,10 @@ func (replica *replica) finishRecoveryIfComplete() {
 		return !isVoter(descriptor, status.replicaID)
 	})
 	replica.recoveredEpoch = descriptor.Epoch
-	replica.minVoteTerm = replica.log.Record.Term + 1
-	replica.dropSatisfiedStatuses()
+	replica.log.SetRecoveryState(true, replica.log.Record.Term+1, recoveredIndex)
+	if replica.dropSatisfiedStatuses(); len(replica.voterStatuses) > 0 {
+		replica.wakeUpLater() // Only a leader can complete the log.
+	}
 	replica.markDirty()
 	if message := replica.deferredMessage; message != nil {
 		replica.deferredMessage = nil
@@ -136,20 +205,24 @@ func (replica *replica) finishRecoveryIfComplete() {
 	}
 }
 
+// dropSatisfiedStatuses finishes the recovery once the replica's log is as recent as every reported one.
 func (replica *replica) dropSatisfiedStatuses() {
-	own := logPosition{replica.log.Record.LastTerm, replica.log.Record.LastIndex}
+	if replica.isAbstaining || !replica.log.Record.IsRecoveryUnfinished {
+		return
+	}
 	replica.voterStatuses = slices.DeleteFunc(replica.voterStatuses, func(status voterStatus) bool {
-		return !own.isBefore(status.position) || replica.manager.isStoreLost(status.storeID)
+		return !replica.getLogPosition().isBefore(status.position) || replica.manager.isLossAccepted(status.storeID)
 	})
 	if len(replica.voterStatuses) == 0 {
 		replica.voterStatuses = nil
+		replica.saveRecoveryState()
 	}
 }
 
 // canVoteFor applies the restrictions that remain after abstention, to other candidates and to the replica itself.
 func (replica *replica) canVoteFor(term uint64, candidate logPosition) bool {
 	replica.dropSatisfiedStatuses()
-	return term >= replica.minVoteTerm &&
+	return term >= replica.log.Record.MinVoteTerm &&
 		!slices.ContainsFunc(replica.voterStatuses, func(status voterStatus) bool { return candidate.isBefore(status.position) })
 }
 
@@ -182,9 +255,11 @@ func (replica *replica) requestAllStatuses() {
 // locateGroup asks the stores that meta's directory names, in case all known members have moved.
 func (replica *replica) locateGroup() {
 	manager := replica.manager
-	if manager.config.LocateStores == nil || replica.isAbstaining && !replica.newestDescriptor.HasQuorum(func(member *pb.Replica) bool {
-		return manager.isStoreAlive(member.StoreId) || manager.isStoreLost(member.StoreId)
-	}) {
+	// In an outage that leaves many ranges without a quorum, only every tenth attempt reaches meta.
+	hasQuorum := !replica.isAbstaining || replica.newestDescriptor.HasQuorum(func(member *pb.Replica) bool {
+		return manager.isStoreAlive(member.StoreId) || manager.isLossAccepted(member.StoreId)
+	})
+	if manager.config.LocateStores == nil || !hasQuorum && replica.silentTicks/locateIntervalTicks%10 != 1 {
 		return
 	}
 	manager.tasks.Go(func() {
@@ -266,6 +341,10 @@ func (replica *replica) handleStatusResponse(message receivedMessage) {
 		replica.collectAsGarbage(status.Range)
 		return
 	}
+	if replica.isAbstaining && status.GetRange().GetRangeId() == replica.rangeID && status.Range.Epoch > replica.newestDescriptor.Epoch {
+		replica.newestDescriptor = status.Range
+		replica.requestAllStatuses()
+	}
 	if message.RequesterSessionId != replica.manager.sessionID || message.FromReplicaId == 0 {
 		return
 	}
@@ -293,8 +372,7 @@ func (replica *replica) handleStatusResponse(message receivedMessage) {
 }
 
 // adoptCommitIndex lets a learner apply its promotion without a leader. The voters may be waiting
-// for it to campaign, because its log is the longest. Raft takes a commit index only from a leader
-// or from storage, so the node is loaded again.
+// for it to campaign, because its log is the longest.
 func (replica *replica) adoptCommitIndex(status *pb.ReplicaStatus) {
 	record := replica.log.Record
 	if findMember(replica.getDescriptor(), replica.replicaID).GetRole() != roleLearner || status.AppliedIndex <= record.CommitIndex ||
@@ -303,11 +381,17 @@ func (replica *replica) adoptCommitIndex(status *pb.ReplicaStatus) {
 	}
 	hasEntry, err := replica.log.HasEntry(status.AppliedIndex, status.AppliedTerm)
 	if requireSuccess(err); hasEntry {
-		replica.unloadNode()
-		replica.log.SetHardState(record.Term, record.Vote, status.AppliedIndex)
-		replica.loadNode()
-		replica.suspectLeader()
+		replica.forceCommitIndex(status.AppliedIndex)
 	}
+}
+
+// forceCommitIndex requires an idle replica with a synced log. Raft takes a commit index only from
+// a leader or from storage, so the node is loaded again.
+func (replica *replica) forceCommitIndex(index uint64) {
+	replica.unloadNode()
+	replica.log.SetHardState(replica.log.Record.Term, replica.log.Record.Vote, index)
+	replica.loadNode()
+	replica.suspectLeader()
 }
 
 // repeatRecoveryIfVoterLeft abstains again, under a newer descriptor, if the replica still requires
@@ -336,14 +420,9 @@ func (replica *replica) recordVoterStatus(message receivedMessage) {
 			replica.voterStatuses = append(replica.voterStatuses, reported)
 		}
 	}
-	if !replica.isAbstaining {
-		return
+	if replica.isAbstaining {
+		replica.finishRecoveryIfComplete()
 	}
-	if status.Range.GetRangeId() == replica.rangeID && status.Range.Epoch > replica.newestDescriptor.Epoch {
-		replica.newestDescriptor = status.Range
-		replica.requestAllStatuses()
-	}
-	replica.finishRecoveryIfComplete()
 }
 
 // isObsolete reports whether an applied descriptor proves that the replica was removed from its

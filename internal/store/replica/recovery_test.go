@@ -130,7 +130,7 @@ func TestAcknowledgedWritesSurvivePowerLossAfterCheckpoints(t *testing.T) {
 	cluster.requireConsistency()
 }
 
-func TestRestartedReplicasIgnoreLostStore(t *testing.T) {
+func TestRestartedReplicasIgnoreStoreWhoseLossIsAccepted(t *testing.T) {
 	cluster, key := startWithRanges(t, 4), makeKey(0)
 	count := cluster.incrementCounter(key)
 	for _, storeID := range []uint64{1, 2, 3} {
@@ -284,7 +284,7 @@ func TestNewRangeOnRestartedStoresNeedsOnlyQuorum(t *testing.T) {
 	var lastProcessID uint64
 	cluster := startCluster(t, 3, func(config *Config) {
 		lastProcessID++
-		config.IsNewDisk, config.ProcessID = false, lastProcessID
+		config.IsHistoryComplete, config.ProcessID = false, lastProcessID
 	})
 	cluster.crashStore(3)
 	cluster.createRanges(nil, 1, 2)
@@ -292,7 +292,7 @@ func TestNewRangeOnRestartedStoresNeedsOnlyQuorum(t *testing.T) {
 }
 
 func TestNewRangeAbstainsIfRequestedOfEarlierProcess(t *testing.T) {
-	cluster := startCluster(t, 3, func(config *Config) { config.IsNewDisk, config.ProcessID = false, 7 })
+	cluster := startCluster(t, 3, func(config *Config) { config.IsHistoryComplete, config.ProcessID = false, 7 })
 	cluster.crashStore(3)
 	cluster.createRanges(nil, 1)
 	manager := cluster.getProcess(2).manager

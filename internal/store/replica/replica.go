@@ -233,6 +233,7 @@ func (replica *replica) processPendingWork() {
 		}
 		replica.advanceRequests()
 		if replica.node == nil || !replica.node.HasReady() {
+			replica.dropSatisfiedStatuses()
 			replica.truncateLog()
 			break
 		}

@@ -44,6 +44,9 @@ func (manager *Manager) ReceiveSnapshot(ctx context.Context, stream SnapshotRece
 	if header.GetRecord().GetState().GetRange().GetSpan().IsEmpty() {
 		return errors.New("snapshot stream does not start with a header")
 	}
+	if err := checkReplicaRecord(header.Record); err != nil {
+		return fmt.Errorf("snapshot of range_id=%d: %w", header.Record.State.Range.RangeId, err)
+	}
 	plan, err := callLoop(ctx, manager, func(finish func(*installPlan)) { finish(manager.planInstall(header)) })
 	if err != nil {
 		return err
@@ -191,7 +194,11 @@ func (manager *Manager) beginInstall(header *pb.SnapshotHeader, finish func(*ins
 	for _, obsolete := range plan.subsumed {
 		requireSuccess(obsolete.writeRemoval(plan.changes, descriptor))
 	}
-	log := raftlog.New(manager.config.DB, descriptor.RangeId, &pb.LogRecord{ReplicaId: header.ToReplicaId})
+	log := raftlog.New(manager.config.DB, descriptor.RangeId, &pb.LogRecord{
+		ReplicaId: header.ToReplicaId,
+		// A voter may have voted before this store lost it.
+		IsRecoveryUnfinished: isVoter(descriptor, header.ToReplicaId) && manager.mayHaveForgotten(),
+	})
 	if plan.own != nil {
 		log = plan.own.log
 	}
@@ -216,8 +223,8 @@ func (manager *Manager) finishInstall(header *pb.SnapshotHeader, plan *installPl
 	if installed == nil {
 		installed = manager.newReplica(plan.log, applied)
 		manager.registerReplica(installed)
-		if findMember(descriptor, installed.replicaID).Role != roleLearner {
-			installed.startRecovery() // It may have voted before this store lost it.
+		if installed.log.Record.IsRecoveryUnfinished {
+			installed.startRecovery()
 		}
 	} else {
 		installed.viewMutex.Lock()

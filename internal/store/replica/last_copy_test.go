@@ -1,0 +1,163 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"rangefill/internal/rpc/pb"
+)
+
+func (cluster *testCluster) waitForAwaitedStores(storeID uint64, expectedStoreIDs ...uint64) {
+	cluster.t.Helper()
+	cluster.waitUntil("the store reports the awaited stores", func() error {
+		statistics := &pb.StoreStatistics{}
+		cluster.getProcess(storeID).manager.FillStatistics(statistics)
+		if !slices.Equal(statistics.AwaitedStoreIds, expectedStoreIDs) || (len(statistics.RecoveringRangeIds) == 0) != (len(expectedStoreIDs) == 0) {
+			return fmt.Errorf("statistics={%v}", statistics)
+		}
+		return nil
+	})
+}
+
+func (cluster *testCluster) acceptLoss(lostStoreIDs ...uint64) {
+	for _, lostStoreID := range lostStoreIDs {
+		cluster.crashStore(lostStoreID)
+	}
+	for _, storeID := range cluster.listStoreIDs() {
+		for _, lostStoreID := range lostStoreIDs {
+			if process := cluster.getProcess(storeID); process != nil {
+				process.manager.UpdateStores([]*pb.StoreAddress{{StoreId: lostStoreID, IsLost: true, IsLossAccepted: true}})
+			}
+		}
+	}
+}
+
+func (cluster *testCluster) recoverRange(storeID uint64, descriptor *pb.RangeDescriptor) *pb.AdminResponse {
+	response, err := AdminServer{Manager: cluster.getProcess(storeID).manager}.RecoverRange(cluster.t.Context(), &pb.RecoverRangeRequest{Range: descriptor, StoreId: storeID})
+	require.NoError(cluster.t, err)
+	return response
+}
+
+func TestHeartbeatDoesNotCommitEntryOfAnotherTerm(t *testing.T) {
+	cluster, key := startCluster(t, 3, nil), makeKey(0)
+	cluster.createRanges(nil, 2)
+	data := encodeWithoutCheck(t, classTransactional, makeIncrement(key))
+	var commitIndex, term uint64
+	cluster.inspectStore(2, func(manager *Manager) {
+		follower := manager.findReplicaByKey(key)
+		follower.appendEntries([]*raftpb.Entry{{Index: new(uint64(initialIndex + 1)), Term: new(uint64(initialTerm)), Data: data}})
+		manager.handleMessage(receivedMessage{sender: manager.getPeer(1), RaftMessage: &pb.RaftMessage{
+			RangeId: follower.rangeID, FromReplicaId: 1, ToReplicaId: 2, RaftType: int32(raftpb.MsgHeartbeat),
+			Term: initialTerm + 1, LogTerm: initialTerm + 1, CommitIndex: initialIndex + 1,
+		}})
+		follower.processRaftOutput()
+		commitIndex, term = follower.log.Record.CommitIndex, follower.log.Record.Term
+	})
+	require.EqualValues(t, initialIndex, commitIndex)
+	require.EqualValues(t, initialTerm+2, term, "the leader's match index is wrong, so its term must end")
+}
+
+func TestLostStoreTimeoutDoesNotEndRecovery(t *testing.T) {
+	cluster, key := startWithRanges(t, 3), makeKey(0)
+	count := forgetAcknowledgedWrite(cluster, key)
+	cluster.crashStore(1)
+	cluster.network.blockedLinks.Clear()
+	cluster.startStore(2)
+	for _, storeID := range []uint64{2, 3} {
+		cluster.getProcess(storeID).manager.UpdateStores([]*pb.StoreAddress{{StoreId: 1, IsLost: true}})
+	}
+	cluster.waitForAwaitedStores(2, 1)
+	cluster.requireNoQuorum(key)
+	cluster.startStore(1)
+	cluster.requireCounter(key, count)
+	cluster.waitForAwaitedStores(2)
+}
+
+var restartProofs = map[string]func(*Config){
+	"complete state": func(config *Config) { config.IsStateComplete = true },
+	"fenced peer":    func(config *Config) { config.FencedStoreIDs = []uint64{1} },
+}
+
+func TestRestartWithProofServesBesideDeadPeer(t *testing.T) {
+	for name, addProof := range restartProofs {
+		t.Run(name, func(t *testing.T) {
+			cluster, key := startWithRanges(t, 3), makeKey(0)
+			cluster.crashStore(1)
+			count := cluster.incrementCounter(key)
+			cluster.crashStore(2)
+			cluster.configure = addProof
+			cluster.startStore(2)
+			cluster.requireCounter(key, count)
+		})
+	}
+}
+
+func TestProofDoesNotCoverUnfinishedRecovery(t *testing.T) {
+	for name, addProof := range restartProofs {
+		t.Run(name, func(t *testing.T) {
+			cluster, key := startWithRanges(t, 3), makeKey(0)
+			count := forgetAcknowledgedWrite(cluster, key)
+			cluster.crashStore(1)
+			cluster.network.blockedLinks.Clear()
+			cluster.startStore(2)
+			cluster.crashStore(2)
+			cluster.configure = addProof
+			cluster.startStore(2)
+			cluster.requireNoQuorum(key)
+			cluster.startStore(1)
+			cluster.requireCounter(key, count)
+		})
+	}
+}
+
+func TestSurvivorKeepsWritesThatItDidNotKnowToBeCommitted(t *testing.T) {
+	cluster, key := startWithRanges(t, 5), makeKey(0)
+	cluster.changeRange(key, cluster.makeTransfer(1))
+	cluster.crashStore(3)
+	count, descriptor := cluster.incrementCounter(key), cluster.findRange(key)
+	cluster.crashStore(2)
+	cluster.crashStore(1)
+	cluster.startStore(2)
+	cluster.acceptLoss(1)
+	require.ErrorContains(t, cluster.recoverRange(2, descriptor).Error, "loss is not accepted")
+	cluster.acceptLoss(3)
+	for range 2 {
+		response := cluster.recoverRange(2, descriptor)
+		require.Nil(t, response.Error)
+		require.Equal(t, descriptor.Epoch+1, response.Routes[0].Range.Epoch)
+	}
+	cluster.crashStore(2)
+	cluster.startStore(2)
+	cluster.requireCounter(key, count)
+	cluster.changeRange(key, cluster.makeMove(2, 4, 5))
+	cluster.requireConsistency()
+}
+
+func TestRangeIsRecoveredOnlyFromMostRecentSurvivor(t *testing.T) {
+	cluster, key := startWithRanges(t, 4), makeKey(0)
+	cluster.changeRange(key, cluster.makeMove(1, 2, 3, 4))
+	cluster.requireConsistency()
+	cluster.isolateStore(1)
+	count, descriptor := cluster.incrementCounter(key), cluster.findRange(key)
+	cluster.acceptLoss(3, 4)
+	cluster.crashStore(2)
+	cluster.startStore(2)
+	cluster.acceptLoss(3, 4)
+	cluster.network.blockedLinks.Clear()
+	cluster.waitUntil("store 1 names store 2", func() error {
+		rejection := cluster.recoverRange(1, descriptor).Error
+		require.NotNil(t, rejection)
+		if len(rejection.Routes) == 0 || rejection.Routes[0].LeaderStoreId != 2 {
+			return errors.New(rejection.Message)
+		}
+		return nil
+	})
+	cluster.waitUntil("store 2 recovers the range", func() error { return cluster.recoverRange(2, descriptor).Error.AsError() })
+	cluster.requireCounter(key, count)
+	cluster.requireConsistency()
+}
