@@ -26,7 +26,7 @@ func TestBuildResumesAfterEveryProcessIsKilled(t *testing.T) {
 	stopInserting := startInserting(t, clustertest.OpenDatabase(t, cluster))
 	waitForStatement := runner.startSlowBuild()
 	jobBefore := runForJSON[queue.JobStatus](runner, "job", "show", "1")
-	statusBefore := runner.getStatus()
+	statusBefore, password := runner.getStatus(), readRootPassword(t, cluster)
 
 	for _, member := range statusBefore.Nodes {
 		require.NoError(t, syscall.Kill(member.PID, syscall.SIGKILL))
@@ -34,7 +34,7 @@ func TestBuildResumesAfterEveryProcessIsKilled(t *testing.T) {
 	statusAfter := runForJSON[admin.Status](runner, "cluster", "start")
 	require.Contains(t, waitForStatement(exitFailure), "outcome is unknown")
 	require.Equal(t, statusBefore.SQLAddresses, statusAfter.SQLAddresses)
-	require.Equal(t, statusBefore.SQLPassword, statusAfter.SQLPassword)
+	require.Equal(t, password, readRootPassword(t, cluster))
 	jobAfter := runForJSON[queue.JobStatus](runner, "job", "show", "1")
 	require.Equal(t, "running", jobAfter.State)
 	require.GreaterOrEqual(t, jobAfter.RowsScanned, jobBefore.RowsScanned)

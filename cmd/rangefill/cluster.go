@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"net"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -18,7 +20,8 @@ import (
 func newClusterCommand() *cobra.Command {
 	return newParentCommand("cluster", "Start, inspect and change a cluster",
 		newClusterStartCommand(), newClusterStatusCommand(), newClusterStopCommand(), newAddNodeCommand(),
-		newRemoveNodeCommand(), newRestartNodeCommand(), newStopNodeCommand(), newRollingRestartCommand())
+		newRemoveNodeCommand(), newRestartNodeCommand(), newStopNodeCommand(), newRollingRestartCommand(),
+		newAcceptOldDiskCommand(), newAcceptOldMetaCommand())
 }
 
 // addClusterSizeFlags adds the flags that describe a local cluster, with the values in config as defaults.
@@ -79,7 +82,7 @@ func newClusterStatusCommand() *cobra.Command {
 	return addJSONFlag(makeUncheckedClientCommand(&cobra.Command{
 		Use:   "status",
 		Short: "Show the nodes and how to connect",
-		Long:  "Show the nodes and how to connect. The JSON output includes the SQL password.",
+		Long:  "Show the nodes, the ranges that are unavailable or under-replicated, and how to connect.",
 		Example: `  rangefill cluster status --dir /tmp/shop
   rangefill cluster status --join 10.0.0.1:7400 --certs-dir certs --json`,
 	}, reportClusterStatus))
@@ -88,9 +91,6 @@ func newClusterStatusCommand() *cobra.Command {
 func reportClusterStatus(command *cobra.Command, client *admin.Client, _ []string) error {
 	status, err := client.GetStatus(command.Context())
 	if err != nil {
-		return err
-	}
-	if status.SQLPassword, err = node.ReadRootPassword(client.CertsDirectory); err != nil {
 		return err
 	}
 	return printReport(command, status, func(output io.Writer) { printClusterStatus(output, status) })
@@ -105,17 +105,38 @@ func printClusterStatus(output io.Writer, status *admin.Status) {
 			gateway = &member
 		}
 	}
+	for _, member := range status.Nodes {
+		if member.Problem != "" {
+			fmt.Fprintf(output, "\n%s cannot serve: %s\n", escapeText(member.Name), escapeText(member.Problem))
+		}
+	}
+	for _, problem := range status.RangeProblems {
+		printRangeProblem(output, problem)
+	}
 	if status.Warning != "" {
 		fmt.Fprintf(output, "\nWarning: %s\n", status.Warning)
 		return
 	}
 	passwordPath := filepath.Join(status.CertsDirectory, node.RootPasswordFileName)
-	fmt.Fprintf(output, "\nRanges:\t%s\n", formatCount(status.RangeCount))
+	fmt.Fprintf(output, "\nRanges:\t%s (%s unavailable, %s under-replicated)\n",
+		formatCount(status.RangeCount), formatCount(status.UnavailableRangeCount), formatCount(status.UnderReplicatedRangeCount))
 	if gateway != nil {
 		host, port, _ := net.SplitHostPort(gateway.Address)
 		fmt.Fprintf(output, "SQL:\tmysql -h %s -P %s -u %s -p\"$(cat %s)\"\n", host, port, status.SQLUser, passwordPath)
 		fmt.Fprintf(output, "Dashboard:\thttp://%s/ (the same user and password)\n", gateway.HTTPAddress)
 	}
+}
+
+func printRangeProblem(output io.Writer, problem admin.RangeProblem) {
+	label, rangeIDs := "Under-replicated", strings.Trim(fmt.Sprint(problem.RangeIDs), "[]")
+	if problem.IsUnavailable {
+		label = "UNAVAILABLE"
+	}
+	if problem.RangeCount > uint64(len(problem.RangeIDs)) && rangeIDs != "" {
+		rangeIDs += " ..."
+	}
+	fmt.Fprintf(output, "\n%s: %s ranges (ids: %s)\n  Cause: %s\n  Next step: %s\n",
+		label, formatCount(problem.RangeCount), cmp.Or(rangeIDs, "unknown"), escapeText(problem.Cause), escapeText(problem.Remedy))
 }
 
 func formatNodeDetails(member admin.NodeStatus) string {

@@ -18,6 +18,7 @@ import (
 	"rangefill/internal/backfill/queue"
 	"rangefill/internal/localcluster"
 	"rangefill/internal/localcluster/clustertest"
+	"rangefill/internal/node"
 	"rangefill/internal/workload"
 )
 
@@ -86,6 +87,12 @@ func runForJSON[Report any](runner *commandRunner, arguments ...string) (report 
 
 func (runner *commandRunner) getStatus() *admin.Status {
 	return runForJSON[*admin.Status](runner, "cluster", "status")
+}
+
+func readRootPassword(t *testing.T, cluster *localcluster.Cluster) string {
+	password, err := node.ReadRootPassword(cluster.CertsDirectory)
+	require.NoError(t, err)
+	return password
 }
 
 func (runner *commandRunner) setRowLimit(limit string) {

@@ -129,7 +129,7 @@ func TestCredentialsAreRequired(t *testing.T) {
 
 	runner := &commandRunner{t: t}
 	joinAddress, otherCerts := cluster.GetAddresses(node.RoleMeta)[0], filepath.Join(t.TempDir(), "certs")
-	require.Equal(t, password, runForJSON[admin.Status](runner, "cluster", "status", "--join", joinAddress, "--certs-dir", cluster.CertsDirectory).SQLPassword)
+	require.NotContains(t, runner.run("cluster", "status", "--json", "--join", joinAddress, "--certs-dir", cluster.CertsDirectory), password)
 	runner.run("certs", "create", "--certs-dir", otherCerts)
 	require.Contains(t, runner.runFailing("job", "list", "--join", joinAddress, "--certs-dir", otherCerts, "--connect-timeout", "1s"), "certificate")
 	store := cluster.GetNodes(node.RoleStore)[0]
@@ -170,7 +170,7 @@ func TestDashboardInBrowser(t *testing.T) {
 		return !runForJSON[*admin.Status](runner, "cluster", "status", "--join", cluster.GetAddresses(node.RoleMeta)[0], "--certs-dir", cluster.CertsDirectory).FindNode("store-1").IsAlive
 	})
 
-	page := browser.RenderPage("http://root:" + runner.getStatus().SQLPassword + "@" + cluster.GetNodes(node.RoleGateway)[0].HTTPAddress + "/")
+	page := browser.RenderPage("http://root:" + readRootPassword(t, cluster) + "@" + cluster.GetNodes(node.RoleGateway)[0].HTTPAddress + "/")
 	for _, expected := range []string{"idx_customer on shop.orders", "row limit", `class="running"`, "owner", "1 of 9 nodes need attention", "shop.&lt;img src=x&gt;", "'&lt;b&gt;'"} {
 		require.Contains(t, page, expected)
 	}

@@ -17,6 +17,20 @@ groups:
         annotations:
           summary: The meta nodes have no leader, so no transaction can start.
 
+      - alert: RangefillRangesUnavailable
+        expr: max(rangefill_meta_unavailable_ranges) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} ranges have no quorum. `rangefill cluster status` names the cause and the next step."
+
+      - alert: RangefillRangesUnderReplicated
+        expr: max(rangefill_meta_under_replicated_ranges) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} ranges have fewer than three serving replicas. `rangefill cluster status` names the cause and the next step."
+
       - alert: RangefillStoreUnhealthy
         expr: max(rangefill_cluster_unhealthy_nodes{role="store"}) > 0
         for: 2m

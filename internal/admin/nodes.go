@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -13,13 +14,14 @@ import (
 	"rangefill/internal/concurrency"
 	"rangefill/internal/metaclient"
 	"rangefill/internal/node"
+	"rangefill/internal/rpc/pb"
 )
 
 const drainPollInterval = 250 * time.Millisecond
 
 // RemoveNode removes a node. It drains a live store, calling onProgress whenever the
-// number of its replicas changes, and declares a dead one lost. A local node is then stopped.
-// It can be repeated after an interruption.
+// number of its replicas changes, and accepts the loss of a dead one. A local node is then stopped.
+// NAME@ID removes only one of the disks that a store has had. It can be repeated after an interruption.
 func (client *Client) RemoveNode(ctx context.Context, name string, onProgress func(replicaCount uint64)) error {
 	status, err := client.GetStatus(ctx)
 	if err != nil {
@@ -29,13 +31,18 @@ func (client *Client) RemoveNode(ctx context.Context, name string, onProgress fu
 		return errors.New(status.Warning)
 	}
 	member := status.FindNode(name)
+	if member == nil && strings.Contains(name, "@") {
+		return client.removeStore(ctx, &pb.RemoveStoreRequest{Name: name}, onProgress)
+	}
 	if member == nil {
 		return fmt.Errorf("there is no node %q; `rangefill cluster status` lists the nodes", name)
 	}
 	isLocal := member.LogPath != ""
 	switch {
 	case member.Role == node.RoleStore:
-		err = client.removeStore(ctx, name, onProgress)
+		if err = client.removeStore(ctx, &pb.RemoveStoreRequest{Name: name}, onProgress); grpcstatus.Code(err) == codes.NotFound {
+			err = nil // It has never registered.
+		}
 	case member.Role == node.RoleMeta:
 		err = client.removeMetaMember(ctx, name)
 	case member.IsAlive && !isLocal:
@@ -59,15 +66,15 @@ func (client *Client) RemoveNode(ctx context.Context, name string, onProgress fu
 	return nil
 }
 
-func (client *Client) removeStore(ctx context.Context, name string, onProgress func(replicaCount uint64)) error {
+func (client *Client) removeStore(ctx context.Context, request *pb.RemoveStoreRequest, onProgress func(replicaCount uint64)) error {
 	var previousCount uint64
 	for {
-		response, err := client.Meta.RemoveStore(ctx, name)
-		if grpcstatus.Code(err) == codes.NotFound || response.GetIsLost() {
+		response, err := client.Meta.RemoveStore(ctx, request)
+		if response.GetIsLost() {
 			return nil
 		}
 		if err != nil {
-			return fmt.Errorf("remove %s: %s", name, grpcstatus.Convert(err).Message())
+			return fmt.Errorf("remove %s: %w", request.Name, err)
 		}
 		if response.ReplicaCount != previousCount {
 			previousCount = response.ReplicaCount

@@ -21,16 +21,29 @@ const StatusTimeout = 3500 * time.Millisecond
 
 // Status is the output of `cluster status`.
 type Status struct {
-	SQLAddresses []string `json:"sql_addresses"`
-	SQLUser      string   `json:"sql_user"`
-	// SQLPassword is left to the caller, so that it is sent only where intended.
-	SQLPassword    string       `json:"sql_password"`
-	JoinAddresses  []string     `json:"join_addresses"`
-	CertsDirectory string       `json:"certs_directory"`
-	RangeCount     uint64       `json:"range_count"`
-	Nodes          []NodeStatus `json:"nodes"`
+	SQLAddresses   []string `json:"sql_addresses"`
+	SQLUser        string   `json:"sql_user"`
+	JoinAddresses  []string `json:"join_addresses"`
+	CertsDirectory string   `json:"certs_directory"`
+	RangeCount     uint64   `json:"range_count"`
+	// An unavailable range has no quorum of serving replicas. An under-replicated one has, but fewer than three.
+	UnavailableRangeCount     uint64 `json:"unavailable_range_count"`
+	UnderReplicatedRangeCount uint64 `json:"under_replicated_range_count"`
+	// RangeProblems holds the causes that affect the most ranges.
+	RangeProblems []RangeProblem `json:"range_problems"`
+	Nodes         []NodeStatus   `json:"nodes"`
 	// Warning says why the fields that come from the meta nodes are missing, or is empty.
 	Warning string `json:"warning,omitempty"`
+}
+
+// RangeProblem describes the ranges that are unavailable, or under-replicated, for one cause.
+type RangeProblem struct {
+	IsUnavailable bool   `json:"is_unavailable"`
+	RangeCount    uint64 `json:"range_count"`
+	// RangeIDs holds the first few.
+	RangeIDs []uint64 `json:"range_ids"`
+	Cause    string   `json:"cause"`
+	Remedy   string   `json:"remedy"`
 }
 
 // NodeStatus describes one node.
@@ -45,12 +58,14 @@ type NodeStatus struct {
 	Address       string `json:"address"`
 	HTTPAddress   string `json:"http_address"`
 	Version       string `json:"version"`
-	// State is alive, dead, paused, unresponsive (which includes starting), draining or lost.
+	// State is alive, dead, paused, unresponsive (which includes starting), waiting, draining or lost.
 	State        string       `json:"state"`
 	IsAlive      bool         `json:"is_alive"`
 	IsOwner      bool         `json:"is_owner"`
 	IsMetaLeader bool         `json:"is_meta_leader"`
 	Store        *StoreStatus `json:"store,omitempty"`
+	// Problem says what a waiting node waits for.
+	Problem string `json:"problem,omitempty"`
 }
 
 // StoreStatus holds a store's latest report.
@@ -141,6 +156,7 @@ func (client *Client) GetStatus(ctx context.Context) (*Status, error) {
 		return cmp.Or(slices.Index(node.Roles, left.Role)-slices.Index(node.Roles, right.Role), len(left.Name)-len(right.Name), cmp.Compare(left.Name, right.Name))
 	})
 	status.RangeCount = view.stores.GetRangeCount()
+	status.addRangeHealth(view.stores.GetHealth())
 	for index := range status.Nodes {
 		member := &status.Nodes[index]
 		member.addMetaView(view)
@@ -154,18 +170,35 @@ func (client *Client) GetStatus(ctx context.Context) (*Status, error) {
 	return status, nil
 }
 
+func (status *Status) addRangeHealth(health *pb.RangeHealth) {
+	status.UnavailableRangeCount, status.UnderReplicatedRangeCount = health.GetUnavailableRangeCount(), health.GetUnderReplicatedRangeCount()
+	status.RangeProblems = []RangeProblem{}
+	for _, problem := range health.GetProblems() {
+		status.RangeProblems = append(status.RangeProblems, RangeProblem{
+			IsUnavailable: problem.IsUnavailable, RangeCount: problem.RangeCount, RangeIDs: problem.RangeIds, Cause: problem.Cause, Remedy: problem.Remedy,
+		})
+	}
+}
+
 func probeLocalNode(ctx context.Context, cluster *localcluster.Cluster, member localcluster.Node) NodeStatus {
 	status := NodeStatus{
 		Name: member.Name, Role: member.Role, Zone: member.Zone, PID: cluster.GetLatestPID(member.Name), DataDirectory: member.DataDirectory,
 		LogPath: member.LogPath, Address: member.Address, HTTPAddress: member.HTTPAddress,
 	}
-	switch state := cluster.GetProcessState(member.Name); {
+	state := cluster.GetProcessState(member.Name)
+	var health node.Health
+	if state == localcluster.Running {
+		health = cluster.GetHealth(ctx, member)
+	}
+	switch {
 	case state == localcluster.Exited:
 		status.State = "dead"
 	case state == localcluster.Paused:
 		status.State = "paused"
-	case cluster.IsReady(ctx, member):
+	case health.IsReady:
 		status.State, status.IsAlive = "alive", true
+	case health.Problem != "":
+		status.State, status.Problem = "waiting", health.Problem
 	default:
 		status.State = "unresponsive"
 	}
@@ -203,10 +236,10 @@ func (member *NodeStatus) addMetaView(view metaView) {
 	member.IsMetaLeader = member.IsAlive && slices.ContainsFunc(view.members, func(other metaclient.Member) bool {
 		return other.IsLeader && other.Name == member.Name
 	})
-	// A node that rejoined with an empty disk has several store ids; the highest is current.
+	// A node that rejoined with an empty disk has several store ids.
 	var store *pb.StoreStatus
 	for _, candidate := range view.stores.GetStores() {
-		if candidate.Store.Name == member.Name && candidate.Store.StoreId > store.GetStore().GetStoreId() {
+		if candidate.Store.Name == member.Name && !candidate.Store.IsReplaced {
 			store = candidate
 		}
 	}
@@ -220,9 +253,12 @@ func (member *NodeStatus) addMetaView(view metaView) {
 		IsDiskFull: statistics.GetIsDiskFull(), IsDiskStalled: statistics.GetIsDiskStalled(),
 		BuildShare: statistics.GetBuildShare(), ForegroundP99Milliseconds: float64(statistics.GetForegroundP99Microseconds()) / 1000,
 	}
-	if store.Store.IsLost {
+	switch {
+	case store.Refusal != "":
+		member.State, member.IsAlive, member.Problem = "waiting", false, store.Refusal
+	case store.Store.IsLost:
 		member.State = "lost"
-	} else if store.Store.IsDraining {
+	case store.Store.IsDraining:
 		member.State = "draining"
 	}
 }

@@ -80,7 +80,7 @@ func makeIDKey(prefix string, tableID uint64) string { return fmt.Sprintf("%s%02
 // MakeSequencePrefix returns the etcd prefix for the AUTO_INCREMENT counters of a keyspace of rows.
 // The catalog deletes it when it drops the keyspace.
 func MakeSequencePrefix(keyspaceID uint32) string {
-	return fmt.Sprintf("sql/sequences/%d/", keyspaceID)
+	return fmt.Sprintf("%s%d/", metakv.SequencePrefix, keyspaceID)
 }
 
 // Cluster is the part of the meta leader that the catalog needs; *metaclient.Client implements it.

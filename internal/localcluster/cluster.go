@@ -121,7 +121,8 @@ func Open(directory string) (*Cluster, error) {
 }
 
 // Start creates the cluster if necessary, starts the nodes that are not running, and returns once
-// SQL is served. If it fails, it ends the processes that it started.
+// SQL is served. If it fails, it ends the processes that it started, unless the error is
+// ErrNeedsOperator: the commands that resolve such a problem need them.
 func Start(ctx context.Context, config Config) (*Cluster, error) {
 	cluster, err := newCluster(config)
 	if err != nil {
@@ -131,7 +132,9 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 		return nil, err
 	}
 	stoppedNodes := slices.DeleteFunc(cluster.GetNodes(), func(member Node) bool { return cluster.GetPID(member.Name) != 0 })
-	if err := cluster.StartAll(ctx); err != nil {
+	if err := cluster.StartAll(ctx); errors.Is(err, ErrNeedsOperator) {
+		return nil, err
+	} else if err != nil {
 		return nil, errors.Join(err, cluster.killNodes(stoppedNodes))
 	}
 	return cluster, nil

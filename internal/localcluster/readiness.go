@@ -3,6 +3,7 @@ package localcluster
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -22,31 +23,44 @@ const (
 	// unresponsiveTimeout is how long StartAll waits for a node that was already running: it may be
 	// paused, or about to exit after a signal.
 	unresponsiveTimeout = 3 * time.Second
+	// problemTimeout outlasts the problems that end once the other nodes have started.
+	problemTimeout = 15 * time.Second
 )
+
+// ErrNeedsOperator means that a node waits for another node or for an operator's command.
+var ErrNeedsOperator = errors.New("is running, but cannot serve")
 
 // healthClient uses no proxy and keeps no connections.
 var healthClient = &http.Client{Timeout: healthTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
 
-// IsReady reports whether the node's process runs and passes its health check. It waits at most 2.5 s.
-func (cluster *Cluster) IsReady(ctx context.Context, member Node) bool {
+// GetHealth returns the answer of the node's process to a health check, or the zero value. It waits at most 2.5 s.
+func (cluster *Cluster) GetHealth(ctx context.Context, member Node) (health node.Health) {
 	pid := cluster.GetPID(member.Name)
 	if pid == 0 {
-		return false
+		return health
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+member.HTTPAddress+node.HealthPath, nil)
 	if err != nil {
-		return false
+		return health
 	}
 	response, err := healthClient.Do(request)
 	if err != nil {
-		return false
+		return health
 	}
 	defer response.Body.Close()
-	var health node.Health
-	return json.NewDecoder(response.Body).Decode(&health) == nil && health.IsReady && health.PID == pid
+	if json.NewDecoder(response.Body).Decode(&health) != nil || health.PID != pid {
+		return node.Health{}
+	}
+	return health
 }
 
-// WaitUntilReady waits until a node passes its health check. It fails at once if the process exits.
+// IsReady reports whether the node's process runs and passes its health check.
+func (cluster *Cluster) IsReady(ctx context.Context, member Node) bool {
+	return cluster.GetHealth(ctx, member).IsReady
+}
+
+// WaitUntilReady waits until a node passes its health check. It fails at once if the process exits,
+// and with ErrNeedsOperator if the node reports a problem for problemTimeout.
 func (cluster *Cluster) WaitUntilReady(ctx context.Context, name string) error {
 	member, err := cluster.GetNode(name)
 	if err != nil {
@@ -55,7 +69,15 @@ func (cluster *Cluster) WaitUntilReady(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	backoff := concurrency.Backoff{Limit: 5*pollInterval + time.Duration(len(cluster.getManifest().Nodes))*time.Millisecond}
-	for !cluster.IsReady(ctx, member) {
+	for problemStartTime := time.Now(); ; {
+		switch health := cluster.GetHealth(ctx, member); {
+		case health.IsReady:
+			return nil
+		case health.Problem == "":
+			problemStartTime = time.Now()
+		case time.Since(problemStartTime) > problemTimeout:
+			return fmt.Errorf("%s %w: %s", name, ErrNeedsOperator, health.Problem)
+		}
 		if cluster.GetPID(name) == 0 {
 			return fmt.Errorf("%s exited; %s ends with:\n%s", name, member.LogPath, member.ReadLogTail(10))
 		}
@@ -63,7 +85,6 @@ func (cluster *Cluster) WaitUntilReady(ctx context.Context, name string) error {
 			return fmt.Errorf("%s is not ready: %w; %s ends with:\n%s", name, err, member.LogPath, member.ReadLogTail(10))
 		}
 	}
-	return nil
 }
 
 // StartNode starts a node from whatever its data directory holds, unless it is running, and waits

@@ -73,6 +73,9 @@ func (leader *leader) createRanges(request *pb.CreateKeyspaceRequest) error {
 		err = leader.markCreationStarted(request.KeyspaceId)
 	}
 	if err == nil {
+		err = leader.registry.AdvancePosition()
+	}
+	if err == nil {
 		err = faults.Reach(ctx, "meta.create_keyspace")
 	}
 	if err != nil {
@@ -122,6 +125,9 @@ func (leader *leader) waitForCandidates() ([]placement.Candidate, error) {
 	ctx, cancel := context.WithTimeout(leader.ctx, storeWaitTimeout)
 	defer cancel()
 	for {
+		if len(leader.registry.ListUnknownPositions()) > 0 {
+			return nil, status.Error(codes.FailedPrecondition, registry.OldMetaRefusal.String()) // The new ids may be in use.
+		}
 		version, _ := leader.registry.GetAddresses(0)
 		stores, loads := leader.registry.ListStores(), leader.directory.GetLoads()
 		var candidates, deadCandidates []placement.Candidate
@@ -203,6 +209,9 @@ func (leader *leader) createReplicas(reports []*pb.RangeReport, isSealed bool) e
 }
 
 func (leader *leader) sendRanges(store registry.Store, routes []*pb.RangeRoute, isSealed bool) error {
+	if err := leader.registry.WaitForAdmission(leader.ctx, store.StoreId); err != nil {
+		return err
+	}
 	client, err := leader.meta.GetRangeAdminClient(leader.ctx, store.StoreId)
 	if err != nil {
 		return err

@@ -31,10 +31,18 @@ func (leader *leader) listAdoptedKeyspaces() (keyspaceIDs []uint32) {
 }
 
 // isKeyspaceDropped destroys data if it returns true, so it does not trust the mirror, which may lag.
+// A keyspace whose id was never allocated is not dropped: etcd is then older than the store.
 func (leader *leader) isKeyspaceDropped(ctx context.Context, keyspaceID uint32) (bool, error) {
 	key := metakv.MakeKeyspaceKey(keyspaceID)
 	if leader.keyspaces.Get(key).Exists() {
 		return false, nil
+	}
+	counter, err := leader.meta.KV.Get(ctx, metakv.KeyspaceCounterKey)
+	if err != nil {
+		return false, err
+	}
+	if lastID, err := metakv.DecodeNumber(counter); err != nil || uint64(keyspaceID) > lastID {
+		return false, err
 	}
 	entry, err := leader.meta.KV.Get(ctx, key)
 	return err == nil && !entry.Exists(), err

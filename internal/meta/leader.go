@@ -19,6 +19,7 @@ import (
 	"rangefill/internal/meta/timestamp"
 	"rangefill/internal/metaclient"
 	"rangefill/internal/metakv"
+	"rangefill/internal/rpc/pb"
 	"rangefill/internal/txn"
 )
 
@@ -38,6 +39,7 @@ type leader struct {
 	scheduler   *scheduler.Scheduler
 	keyspaces   *metakv.Mirror
 	safePoint   atomic.Uint64
+	health      atomic.Pointer[pb.RangeHealth]
 	// creations maps a keyspace id to a func() error that creates its ranges once.
 	creations sync.Map
 	// failureTimes maps a store id to the time.Time of its last failure to create ranges.
@@ -98,6 +100,7 @@ func (server *server) serveAsLeader(ctx context.Context) error {
 			txn.RunGarbageCollector(ctx, server.kv, server.meta.KV, txn.GarbageCollectorOptions{Retention: server.options.GCRetention})
 		})
 		runTask(leader.scheduler.Run)
+		runTask(leader.monitorHealth)
 		<-ctx.Done()
 		return nil
 	})
@@ -117,7 +120,9 @@ func (server *server) loadLeader(ctx context.Context) (_ *leader, err error) {
 	}); err != nil {
 		return nil, err
 	}
-	if leader.registry, err = registry.Load(ctx, server.meta.KV, server.logger); err != nil {
+	if leader.registry, err = registry.Load(ctx, registry.Config{
+		Store: server.meta.KV, Logger: server.logger, GetHighWaterMark: leader.oracle.GetHighWaterMark, CheckRedundancy: leader.checkRedundancy,
+	}); err != nil {
 		return nil, err
 	}
 	leader.keyspaces = metakv.NewMirror(concurrency.System, server.meta.KV, metakv.KeyspacePrefix, leader.applyKeyspaceChanges)

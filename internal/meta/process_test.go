@@ -101,12 +101,12 @@ func TestSchedulerSplitsRepairsAndDrains(t *testing.T) {
 	cluster.waitUntil("the dead store is lost and replaced", func() bool { return cluster.client.FindStore(voters[0]).IsLost && isOffStore(voters[0]) })
 
 	cluster.waitUntil("the store is drained", func() bool {
-		response, err := cluster.client.RemoveStore(cluster.ctx, cluster.client.FindStore(voters[1]).Name)
+		response, err := cluster.client.RemoveStore(cluster.ctx, &pb.RemoveStoreRequest{Name: cluster.client.FindStore(voters[1]).Name})
 		require.NoError(t, err)
 		return response.IsLost
 	})
 	require.True(t, isOffStore(voters[1]))
-	_, err = cluster.client.RemoveStore(cluster.ctx, cluster.client.FindStore(voters[2]).Name)
+	_, err = cluster.client.RemoveStore(cluster.ctx, &pb.RemoveStoreRequest{Name: cluster.client.FindStore(voters[2]).Name})
 	require.ErrorContains(t, err, "add a store first")
 	require.NoError(t, processes.KillNode(cluster.client.FindStore(voters[2]).Name))
 	cluster.requireRowCount(database, rowCount)

@@ -78,10 +78,11 @@ func (service service) Heartbeat(ctx context.Context, request *pb.HeartbeatReque
 	if err != nil {
 		return nil, err
 	}
-	response := &pb.HeartbeatResponse{DirectoryId: leader.directoryID, SafePoint: leader.safePoint.Load()}
-	if response.IsRetired, err = leader.registry.RecordHeartbeat(request); err != nil || response.IsRetired {
+	response, err := leader.registry.RecordHeartbeat(request)
+	if err != nil || response.IsRetired || response.Refusal != "" {
 		return response, err
 	}
+	response.DirectoryId, response.SafePoint = leader.directoryID, leader.safePoint.Load()
 	if err := leader.acceptReports(request.Reports); err != nil {
 		return nil, err
 	}
@@ -100,12 +101,12 @@ func (service service) ListStores(context.Context, *pb.Empty) (*pb.ListStoresRes
 	if err != nil {
 		return nil, err
 	}
-	return &pb.ListStoresResponse{RangeCount: uint64(leader.directory.GetRangeCount()), Stores: listStoreStatuses(leader.registry)}, nil
+	return &pb.ListStoresResponse{RangeCount: uint64(leader.directory.GetRangeCount()), Stores: listStoreStatuses(leader.registry), Health: leader.health.Load()}, nil
 }
 
 func listStoreStatuses(stores *registry.Registry) (statuses []*pb.StoreStatus) {
 	for _, store := range stores.ListStores() {
-		statuses = append(statuses, &pb.StoreStatus{Store: store.StoreAddress, Statistics: store.Statistics})
+		statuses = append(statuses, &pb.StoreStatus{Store: store.StoreAddress, Statistics: store.Statistics, Refusal: store.Refusal.String()})
 	}
 	return statuses
 }
@@ -129,7 +130,26 @@ func (service service) RemoveStore(ctx context.Context, request *pb.RemoveStoreR
 	if err != nil {
 		return nil, err
 	}
-	return leader.scheduler.RemoveStore(ctx, request.Name)
+	return leader.scheduler.RemoveStore(ctx, request)
+}
+
+func (service service) CheckStoreStop(ctx context.Context, request *pb.StoreName) (*pb.Empty, error) {
+	leader, err := service.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	stores, err := leader.registry.WaitForCurrentLiveness(ctx)
+	if err != nil {
+		return nil, err
+	}
+	store, err := registry.FindByName(stores, request.Name)
+	if err != nil {
+		return nil, err
+	}
+	if err := leader.checkRedundancy(store.StoreId); err != nil {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	}
+	return &pb.Empty{}, nil
 }
 
 func (service service) LookupRanges(ctx context.Context, request *pb.LookupRangesRequest) (*pb.LookupRangesResponse, error) {

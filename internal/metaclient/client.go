@@ -24,7 +24,11 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-const attemptTimeout = 1500 * time.Millisecond
+const (
+	attemptTimeout = 1500 * time.Millisecond
+	// operatorTimeout bounds one attempt of an operator's request, which may read the whole directory.
+	operatorTimeout = 10 * time.Second
+)
 
 // Client is safe for concurrent use.
 type Client struct {
@@ -126,8 +130,26 @@ func (client *Client) ListStores(ctx context.Context) (*pb.ListStoresResponse, e
 	return callLeader(ctx, client, attemptTimeout, pb.MetaClient.ListStores, &pb.Empty{})
 }
 
-// RemoveStore drains the live store with the name, or declares a dead one lost. The caller repeats
-// it until the response has IsLost. An unknown name fails with codes.NotFound.
-func (client *Client) RemoveStore(ctx context.Context, name string) (*pb.RemoveStoreResponse, error) {
-	return callLeader(ctx, client, 2*attemptTimeout, pb.MetaClient.RemoveStore, &pb.RemoveStoreRequest{Name: name})
+// RemoveStore drains the live store with the name, or accepts the loss of a dead one. The caller
+// repeats it until the response has IsLost. An unknown name fails with codes.NotFound.
+func (client *Client) RemoveStore(ctx context.Context, request *pb.RemoveStoreRequest) (*pb.RemoveStoreResponse, error) {
+	return callLeader(ctx, client, operatorTimeout, pb.MetaClient.RemoveStore, request)
+}
+
+// AcceptOldDisk lets a store that is being refused for its old disk serve what that disk holds.
+func (client *Client) AcceptOldDisk(ctx context.Context, name string) error {
+	_, err := callLeader(ctx, client, operatorTimeout, pb.MetaClient.AcceptOldDisk, &pb.StoreName{Name: name})
+	return err
+}
+
+// AcceptOldMeta admits the stores that are being refused because they have seen a later state of meta.
+func (client *Client) AcceptOldMeta(ctx context.Context) error {
+	_, err := callLeader(ctx, client, operatorTimeout, pb.MetaClient.AcceptOldMeta, &pb.Empty{})
+	return err
+}
+
+// CheckStoreStop fails with codes.FailedPrecondition if a range needs the store for its quorum.
+func (client *Client) CheckStoreStop(ctx context.Context, name string) error {
+	_, err := callLeader(ctx, client, operatorTimeout, pb.MetaClient.CheckStoreStop, &pb.StoreName{Name: name})
+	return err
 }

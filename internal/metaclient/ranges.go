@@ -18,8 +18,7 @@ import (
 )
 
 const (
-	keyspaceCounterKey = "counters/keyspace"
-	rangeCounterKey    = "counters/range"
+	rangeCounterKey = "counters/range"
 	// rangeIDBatchSize is the number of ids that a client reserves beyond its need.
 	rangeIDBatchSize = 256
 	// The meta leader bounds its own waits; this timeout only has to exceed them.
@@ -74,6 +73,16 @@ func (client *Client) AllocateRangeIDs(ctx context.Context, count int) (firstID 
 	return firstID, nil
 }
 
+// SkipForgottenIDs leaves out more keyspace and range ids than can have been issued since a copy of etcd was taken.
+func (client *Client) SkipForgottenIDs(ctx context.Context) error {
+	const keyspaceIDCount, rangeIDCount = 10_000_000, 1_000_000_000
+	_, err := metakv.AllocateIDs(ctx, concurrency.System, client.KV, metakv.KeyspaceCounterKey, keyspaceIDCount)
+	if err == nil {
+		_, err = client.AllocateRangeIDs(ctx, rangeIDCount)
+	}
+	return err
+}
+
 // CreateKeyspace creates a keyspace with len(splitSuffixes)+1 scattered ranges and returns its id.
 // splitSuffixes are ascending, non-empty keys without the keyspace prefix. isSealed is true for a
 // keyspace that never ingests.
@@ -82,7 +91,7 @@ func (client *Client) AllocateRangeIDs(ctx context.Context, count int) (firstID 
 // transaction has put the record again without one. With lease 0 it is permanent at once.
 func (client *Client) CreateKeyspace(ctx context.Context, lease metakv.LeaseID, splitSuffixes [][]byte, isSealed bool) (uint32, error) {
 	for backoff := (concurrency.Backoff{}); ; {
-		id, err := metakv.AllocateIDs(ctx, concurrency.System, client.KV, keyspaceCounterKey, 1)
+		id, err := metakv.AllocateIDs(ctx, concurrency.System, client.KV, metakv.KeyspaceCounterKey, 1)
 		if err != nil {
 			return 0, err
 		}

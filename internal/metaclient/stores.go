@@ -84,7 +84,7 @@ func (client *Client) FindStore(storeID uint64) *pb.StoreAddress {
 }
 
 // GetStoreAddress returns the address of a store. It blocks only while the store is not cached.
-// A lost or unknown store fails with ERROR_CODE_UNAVAILABLE.
+// A removed, replaced or unknown store fails with ERROR_CODE_UNAVAILABLE.
 func (client *Client) GetStoreAddress(ctx context.Context, storeID uint64) (string, error) {
 	store := client.FindStore(storeID)
 	if store == nil {
@@ -94,7 +94,7 @@ func (client *Client) GetStoreAddress(ctx context.Context, storeID uint64) (stri
 			return "", cmp.Or(ctx.Err(), pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "address of store %d is unknown", storeID).AsError())
 		}
 	}
-	if store.IsLost {
+	if store.IsLossAccepted || store.IsReplaced {
 		// Its address may now belong to another store.
 		return "", pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "store %d (%s) is lost", storeID, store.Name)
 	}

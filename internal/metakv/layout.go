@@ -6,6 +6,10 @@ import "fmt"
 const (
 	// KeyspacePrefix holds one record per keyspace. An allocated keyspace without one is dropped.
 	KeyspacePrefix = "keyspaces/"
+	// KeyspaceCounterKey holds the last allocated keyspace id.
+	KeyspaceCounterKey = "counters/keyspace"
+	// SequencePrefix holds the counters of AUTO_INCREMENT and row id columns.
+	SequencePrefix = "sql/sequences/"
 	// RunOwnerPrefix holds one key per job whose runs must be kept. Stores delete all other runs.
 	RunOwnerPrefix = "run-owners/"
 	// ReaderHoldPrefix holds, under leases, decimal timestamps that the safe point must not pass.

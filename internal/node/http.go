@@ -107,10 +107,10 @@ func (environment *Environment) serveHTTP(writer http.ResponseWriter, request *h
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	switch {
 	case request.URL.Path == HealthPath:
-		health := Health{IsReady: environment.isReady.Load(), PID: os.Getpid()}
+		health := Health{PID: os.Getpid(), Problem: environment.getProblem()}
+		health.IsReady = environment.isReady.Load() && health.Problem == ""
 		writer.Header().Set("Content-Type", "application/json")
 		if !health.IsReady {
-			health.Problem = environment.getProblem()
 			writer.WriteHeader(http.StatusServiceUnavailable)
 		}
 		_ = json.NewEncoder(writer).Encode(health)

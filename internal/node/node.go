@@ -109,8 +109,8 @@ func (environment *Environment) MarkReady() {
 	environment.readyOnce.Do(func() { close(environment.ready) })
 }
 
-// ReportProblem says in the log and in the health check why the role cannot become ready. An empty
-// problem withdraws the previous one. The health check needs no credentials.
+// ReportProblem says in the log and in the health check why the role cannot serve. The node is not
+// ready until an empty problem withdraws it. The health check needs no credentials.
 func (environment *Environment) ReportProblem(problem string) {
 	if environment.problem.Swap(problem) != problem && problem != "" {
 		environment.Logger.Warn("cannot serve", "problem", problem)

@@ -101,6 +101,9 @@ func (sender *heartbeatSender) sendPeriodically(ctx context.Context) error {
 			}
 		case response.IsRetired:
 			return errRetired
+		case response.Refusal != "":
+			sender.store.environment.ReportProblem(response.Refusal)
+			return errRefused
 		default:
 			sender.applyResponse(response)
 		}
@@ -118,11 +121,13 @@ func (sender *heartbeatSender) sendHeartbeat(ctx context.Context, reports []*pb.
 	return store.environment.Meta.Heartbeat(ctx, &pb.HeartbeatRequest{
 		StoreId: store.identity.storeID, DiskSequence: store.identity.durableSequence.Load(), Statistics: statistics,
 		Reports: reports, KeyspaceIds: store.manager.ListKeyspaceIDs(), StoreListVersion: sender.storeListVersion,
+		MetaPosition: store.identity.metaPosition.Load(),
 	})
 }
 
 func (sender *heartbeatSender) applyResponse(response *pb.HeartbeatResponse) {
 	store := sender.store
+	store.identity.metaPosition.Store(response.MetaPosition)
 	if response.DirectoryId != sender.directoryID {
 		sender.directoryID = response.DirectoryId
 		store.manager.QueueFullReport()

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -45,8 +46,12 @@ const (
 	handOverTimeout = 2 * time.Second
 )
 
-// errRetired means that meta has refused the disk.
-var errRetired = errors.New("the store is retired")
+var (
+	// errRetired means that no range needs the disk any more.
+	errRetired = errors.New("the store is retired")
+	// errRefused means that the store must register again.
+	errRefused = errors.New("meta refuses the store")
+)
 
 // Options holds the settings of a store. The zero value selects the defaults.
 type Options struct {
@@ -83,6 +88,9 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 			directory: fileSystem.PathJoin(environment.Config.DataDirectory, activeDirectoryName),
 		}
 		err := store.openAndServe(ctx, options)
+		if errors.Is(err, errRefused) {
+			continue
+		}
 		if !errors.Is(err, errRetired) {
 			if errors.Is(err, context.Canceled) && ctx.Err() != nil {
 				return nil
@@ -103,15 +111,19 @@ func openListener(ctx context.Context, environment *node.Environment) (net.Liste
 	return listener, nil
 }
 
-// retireDirectory keeps the data, in case it is the last copy of something, until the next retirement.
+// retireDirectory keeps the data, in case it is the last copy of something. Only an operator deletes it.
 func (store *storeNode) retireDirectory() error {
 	parent := store.environment.Config.DataDirectory
 	retiredDirectory := store.fileSystem.PathJoin(parent, retiredDirectoryName)
-	store.environment.Logger.Warn("the store was removed or its disk is out of date; it joins again as a new, empty store",
-		slog.String("old_data_directory", retiredDirectory))
-	if err := store.fileSystem.RemoveAll(retiredDirectory); err != nil {
+	names, err := store.fileSystem.List(parent)
+	if err != nil {
 		return err
 	}
+	for number := 2; slices.Contains(names, store.fileSystem.PathBase(retiredDirectory)); number++ {
+		retiredDirectory = store.fileSystem.PathJoin(parent, fmt.Sprintf("%s-%d", retiredDirectoryName, number))
+	}
+	store.environment.Logger.Warn("the store was removed or its disk is out of date; it joins again as a new, empty store",
+		slog.String("old_data_directory", retiredDirectory))
 	if err := store.fileSystem.Rename(store.directory, retiredDirectory); err != nil {
 		return err
 	}

@@ -220,6 +220,9 @@ func (controller *nodeController) replaceDisk(copyPath string) {
 		controller.cluster.t.Error(err)
 	}
 	controller.cluster.recordEvent("%s: disk replaced, is_empty=%t", controller.Name, copyPath == "")
+	if controller.Role == node.RoleStore {
+		controller.cluster.background.Go(controller.acceptDiskLoss)
+	}
 }
 
 // setTriggers replaces the triggers of the current process. With none, it resumes paused goroutines.

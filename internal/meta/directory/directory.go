@@ -270,15 +270,18 @@ func (snapshot Snapshot) IterateEntries() iter.Seq[*Entry] {
 	}
 }
 
-// CoversKeyspace reports whether the entries tile a keyspace without a hole.
-func (snapshot Snapshot) CoversKeyspace(keyspaceID uint32) bool {
+// ListHoles returns the first key of each part of a keyspace that no entry covers.
+func (snapshot Snapshot) ListHoles(keyspaceID uint32) (startKeys [][]byte) {
 	span := keys.MakeKeyspaceSpan(keyspaceID)
 	nextKey := span.StartKey
 	for entry := range iterateForward(snapshot.entries, span) {
 		if !bytes.Equal(entry.GetRange().Span.StartKey, nextKey) {
-			return false
+			startKeys = append(startKeys, nextKey)
 		}
 		nextKey = entry.GetRange().Span.EndKey
 	}
-	return bytes.Equal(nextKey, span.EndKey)
+	if !bytes.Equal(nextKey, span.EndKey) {
+		startKeys = append(startKeys, nextKey)
+	}
+	return startKeys
 }

@@ -55,7 +55,7 @@ func TestReportsConvergeInAnyOrder(t *testing.T) {
 		}
 		directory := New()
 		directory.Update(rapid.Permutation(history).Draw(t, "order"), time.Time{})
-		require.True(t, directory.TakeSnapshot().CoversKeyspace(keyspaceID))
+		require.Empty(t, directory.TakeSnapshot().ListHoles(keyspaceID))
 		require.Equal(t, map[uint64]StoreLoad{1: {len(live), len(live)}, 2: {len(live), 0}}, directory.GetLoads())
 
 		start := rapid.IntRange(0, keyCount-1).Draw(t, "start")
@@ -85,7 +85,7 @@ func TestHolesAndRemoval(t *testing.T) {
 	require.Empty(t, directory.Lookup(makeSpan(3, 5), 0, false))
 	require.Empty(t, directory.Lookup(makeSpan(3, 5), 0, true))
 	snapshot := directory.TakeSnapshot()
-	require.False(t, snapshot.CoversKeyspace(keyspaceID))
+	require.NotEmpty(t, snapshot.ListHoles(keyspaceID))
 	directory.RemoveKeyspace(keyspaceID)
 	require.Equal(t, 1, directory.GetRangeCount())
 	require.Len(t, slices.Collect(snapshot.IterateEntries()), 3)

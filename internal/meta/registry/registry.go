@@ -1,7 +1,8 @@
 // Package registry is the meta leader's list of stores: their ids, disk sequences and liveness.
 //
 // Invariants:
-//   - A store id is never reused, and a lost store stays lost.
+//   - A store id is never reused, and an accepted loss is final. Any other lost store may return.
+//   - A store serves only under meta nodes that have forgotten nothing that it has seen.
 //   - Every change except liveness and heartbeat sequences is in etcd before anyone sees it.
 //   - A delayed or duplicated request never retires a store.
 package registry
@@ -11,6 +12,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -22,7 +24,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"rangefill/internal/concurrency"
-	"rangefill/internal/faults"
 	"rangefill/internal/metakv"
 	"rangefill/internal/rpc/pb"
 )
@@ -48,27 +49,69 @@ type record struct {
 	Address    string `json:"address"`
 	Zone       string `json:"zone"`
 	IsDraining bool   `json:"is_draining"`
-	IsLost     bool   `json:"is_lost"`
+	// IsLossAccepted is set by an operator, IsPresumedLost by a timeout, and IsReplaced by the
+	// registration of another disk under the same name.
+	IsLossAccepted bool `json:"is_lost"`
+	IsPresumedLost bool `json:"is_presumed_lost,omitempty"`
+	IsReplaced     bool `json:"is_replaced,omitempty"`
 	// RegistrationID identifies the request that created the record.
 	RegistrationID uint64 `json:"registration_id"`
 	// ProcessID identifies the process that registered last.
 	ProcessID uint64 `json:"process_id"`
 }
 
+func (record record) isLost() bool {
+	return record.IsLossAccepted || record.IsPresumedLost || record.IsReplaced
+}
+
 // Store is the state of one store. Its messages must not be modified.
 type Store struct {
 	*pb.StoreAddress
-	// Statistics is nil until the store's first heartbeat to this leader.
+	// Statistics is nil until the first heartbeat of the store's process to this leader.
 	Statistics *pb.StoreStatistics
 	// LastContactTime is the later of the last request from the store and the registry's start.
 	LastContactTime time.Time
 	// ProcessID identifies the process that registered last.
 	ProcessID uint64
+	// Refusal is set while a process asks to serve as this store and is refused.
+	Refusal Refusal
+}
+
+// FormatName returns the name by which FindByName finds the store.
+func (store Store) FormatName() string {
+	if store.IsReplaced {
+		return formatDiskName(store.Name, store.StoreId)
+	}
+	return store.Name
+}
+
+func formatDiskName(name string, storeID uint64) string { return fmt.Sprintf("%s@%d", name, storeID) }
+
+// FindByName returns the store that a node serves as, or the one that NAME@ID names. Errors are gRPC statuses.
+func FindByName(stores []Store, name string) (Store, error) {
+	for _, store := range slices.Backward(stores) {
+		if name == store.FormatName() || name == formatDiskName(store.Name, store.StoreId) {
+			return store, nil
+		}
+	}
+	return Store{}, status.Errorf(codes.NotFound, "no store has the name %q", name)
+}
+
+// Config holds a registry's dependencies.
+type Config struct {
+	Store  metakv.Store
+	Logger *slog.Logger
+	// GetHighWaterMark returns a bound on the timestamps granted so far.
+	GetHighWaterMark func() uint64
+	// CheckRedundancy returns an error unless every range has a serving quorum without the store.
+	CheckRedundancy func(storeID uint64) error
 }
 
 type storeState struct {
-	record          record
-	isAlive         bool
+	record  record
+	isAlive bool
+	// isStarting is true from a process's registration to its first heartbeat.
+	isStarting      bool
 	statistics      *pb.StoreStatistics
 	lastContactTime time.Time
 }
@@ -77,6 +120,7 @@ type storeState struct {
 type Registry struct {
 	// ctx bounds the writes, whose outcome must be known even if their request is cancelled.
 	ctx       context.Context
+	config    Config
 	logger    *slog.Logger
 	clusterID string
 
@@ -90,32 +134,35 @@ type Registry struct {
 	hasUnflushedSequences bool
 	addresses             []*pb.StoreAddress
 	version               uint64
+	history               history
+	// refusals holds the latest refused request by store name.
+	refusals map[string]refusedRequest
 	// Liveness has been checked without a gap from observationStartTime to lastCheckTime.
 	observationStartTime, lastCheckTime time.Time
 }
 
 // Load fences every earlier registry and reads the stores. The registry works until ctx ends; the
 // caller then calls Run.
-func Load(ctx context.Context, store metakv.Store, logger *slog.Logger) (*Registry, error) {
+func Load(ctx context.Context, config Config) (*Registry, error) {
+	store := config.Store
 	writer, err := metakv.AcquireExclusiveWriter(ctx, concurrency.System, store, writerKey)
 	if err != nil {
 		return nil, fmt.Errorf("take over the store registry: %w", err)
 	}
 	registry := &Registry{
-		ctx: ctx, logger: logger, writer: writer, condition: concurrency.NewCondition(concurrency.System),
-		stores: map[uint64]*storeState{}, sequences: map[uint64]uint64{},
+		ctx: ctx, config: config, logger: config.Logger, writer: writer, condition: concurrency.NewCondition(concurrency.System),
+		stores: map[uint64]*storeState{}, sequences: map[uint64]uint64{}, refusals: map[string]refusedRequest{},
 		// A random start keeps the versions of different leaders apart.
 		version: concurrency.System.Uint64() >> 1,
 	}
-	if err := registry.readRecords(ctx, store); err != nil {
+	if err := errors.Join(registry.readRecords(ctx, store), registry.history.readWriteCounts(ctx, store)); err != nil {
 		return nil, fmt.Errorf("load the store registry: %w", err)
 	}
 	registry.publishAddresses()
 	if registry.clusterID == "" {
 		registry.clusterID = rand.Text()
-		err = writer.Commit(ctx, metakv.Put(clusterIDKey, []byte(registry.clusterID)))
 	}
-	return registry, err
+	return registry, registry.commitOperations(metakv.Put(clusterIDKey, []byte(registry.clusterID)))
 }
 
 func (registry *Registry) readRecords(ctx context.Context, store metakv.Store) error {
@@ -133,7 +180,7 @@ func (registry *Registry) readRecords(ctx context.Context, store metakv.Store) e
 		if err := json.Unmarshal(entry.Value, &state.record); err != nil {
 			return fmt.Errorf("decode etcd key %q: %w", entry.Key, err)
 		}
-		state.isAlive = !state.record.IsLost
+		state.isAlive = !state.record.isLost()
 		registry.stores[state.record.ID] = state
 	}
 	sequences, err := store.Get(ctx, sequencesKey)
@@ -155,16 +202,19 @@ func (registry *Registry) Run() error {
 	})
 	group.Go(func() error {
 		for concurrency.WaitForTick(ctx, sequenceFlushInterval) == nil {
-			registry.writeMutex.Lock()
-			err := registry.persistRecords()
-			registry.writeMutex.Unlock()
-			if err != nil {
+			if err := registry.flushSequences(); err != nil {
 				return err
 			}
 		}
 		return ctx.Err()
 	})
 	return group.Wait()
+}
+
+func (registry *Registry) flushSequences() error {
+	registry.writeMutex.Lock()
+	defer registry.writeMutex.Unlock()
+	return registry.persistRecords()
 }
 
 func (registry *Registry) detectDeadStores(now time.Time) {
@@ -196,7 +246,8 @@ func (registry *Registry) publishAddresses() {
 		state := registry.stores[id]
 		registry.addresses = append(registry.addresses, &pb.StoreAddress{
 			StoreId: id, Address: state.record.Address, Name: state.record.Name, Zone: state.record.Zone,
-			IsAlive: state.isAlive, IsDraining: state.record.IsDraining, IsLost: state.record.IsLost, IsLossAccepted: state.record.IsLost,
+			IsAlive: state.isAlive, IsDraining: state.record.IsDraining,
+			IsLost: state.record.isLost(), IsLossAccepted: state.record.IsLossAccepted, IsReplaced: state.record.IsReplaced,
 		})
 	}
 	registry.version++
@@ -219,17 +270,21 @@ func (registry *Registry) persistRecords(records ...record) error {
 	if len(operations) == 0 {
 		return nil
 	}
-	if err := registry.writer.Commit(registry.ctx, operations...); err != nil {
-		return status.Errorf(codes.Unavailable, "write the store registry: %v", err)
-	}
-	if len(records) == 0 {
-		return nil
+	if err := registry.commitOperations(operations...); err != nil || len(records) == 0 {
+		return err
 	}
 	registry.condition.Lock()
 	defer registry.condition.Unlock()
 	for _, record := range records {
 		state := cmp.Or(registry.stores[record.ID], &storeState{isAlive: true, lastContactTime: time.Now()})
-		state.record, state.isAlive = record, state.isAlive && !record.IsLost
+		hasReturned := state.record.isLost() && !record.isLost()
+		if hasReturned {
+			state.lastContactTime = time.Now()
+		}
+		if state.record.ProcessID != record.ProcessID {
+			state.statistics, state.isStarting = nil, true
+		}
+		state.record, state.isAlive = record, hasReturned || state.isAlive && !record.isLost()
 		registry.stores[record.ID] = state
 	}
 	registry.publishAddresses()
@@ -250,104 +305,11 @@ func (registry *Registry) recordContact(state *storeState, diskSequence uint64) 
 		registry.sequences[state.record.ID], registry.hasUnflushedSequences = diskSequence, true
 	}
 	state.lastContactTime = time.Now()
-	if !state.isAlive {
+	if !state.isAlive && !state.record.isLost() {
 		state.isAlive = true
 		registry.logger.Info("store is alive", "store", state.record.Name, "store_id", state.record.ID)
 		registry.publishAddresses()
 	}
-}
-
-// findStore checks that a store belongs to this cluster. The caller holds condition.
-func (registry *Registry) findStore(clusterID string, storeID uint64) (*storeState, error) {
-	if clusterID != registry.clusterID {
-		return nil, status.Errorf(codes.FailedPrecondition,
-			"the store's data belongs to cluster %q, but --join leads to cluster %q; correct --join or empty the data directory", clusterID, registry.clusterID)
-	}
-	state := registry.stores[storeID]
-	if state == nil {
-		return nil, status.Errorf(codes.FailedPrecondition, "store_id=%d is not registered in cluster %q", storeID, clusterID)
-	}
-	return state, nil
-}
-
-// Register admits a starting store, gives an empty disk a new id, or tells an old disk that it is retired.
-func (registry *Registry) Register(request *pb.RegisterStoreRequest) (*pb.RegisterStoreResponse, error) {
-	registry.writeMutex.Lock()
-	defer registry.writeMutex.Unlock()
-	planRegistration := registry.planRestart
-	if request.StoreId == 0 {
-		planRegistration = registry.planNewStore
-	}
-	response := &pb.RegisterStoreResponse{ClusterId: registry.clusterID}
-	registry.condition.Lock()
-	records, err := planRegistration(request, response)
-	registry.condition.Unlock()
-	if err != nil {
-		return nil, err
-	}
-	return response, registry.persistRecords(records...)
-}
-
-// planRestart does not mark an old disk's id as lost, because the request may be a delayed one from
-// a healthy store. The id is lost when the store registers as empty.
-func (registry *Registry) planRestart(request *pb.RegisterStoreRequest, response *pb.RegisterStoreResponse) ([]record, error) {
-	state, err := registry.findStore(request.ClusterId, request.StoreId)
-	if err != nil {
-		return nil, err
-	}
-	response.StoreId = request.StoreId
-	recordedSequence := registry.sequences[request.StoreId]
-	isOldDisk := request.DiskSequence < recordedSequence && state.record.ProcessID != request.ProcessId && !faults.IsDisabled(faults.OldDiskCheck)
-	if response.IsRetired = state.record.IsLost || isOldDisk; response.IsRetired {
-		registry.logger.Warn("store is retired", "store", request.Name, "store_id", request.StoreId,
-			"is_lost", state.record.IsLost, "disk_sequence", request.DiskSequence, "recorded_sequence", recordedSequence)
-		return nil, nil
-	}
-	registry.recordContact(state, request.DiskSequence)
-	next := state.record
-	next.Name, next.Address, next.Zone, next.ProcessID = request.Name, request.Address, request.Zone, request.ProcessId
-	return []record{next}, nil
-}
-
-func (registry *Registry) planNewStore(request *pb.RegisterStoreRequest, response *pb.RegisterStoreResponse) (records []record, err error) {
-	for _, state := range registry.stores {
-		if state.record.RegistrationID == request.RegistrationId {
-			response.StoreId = state.record.ID
-			return nil, nil
-		}
-	}
-	for _, state := range registry.stores {
-		previous := state.record
-		switch {
-		case previous.Name != request.Name:
-		case previous.IsDraining && previous.ProcessID == request.ProcessId:
-			return nil, status.Errorf(codes.FailedPrecondition, "store %q was removed from the cluster; start it again to add it as a new store", request.Name)
-		case state.isAlive && previous.Address != request.Address:
-			return nil, status.Errorf(codes.Unavailable, "a live store at %s has the name %q; give every node its own --name", previous.Address, request.Name)
-		case !previous.IsLost:
-			previous.IsLost = true
-			records = append(records, previous)
-		}
-	}
-	response.StoreId = uint64(len(registry.stores)) + 1 // Records are never deleted.
-	registry.logger.Info("registering a new store", "store", request.Name, "store_id", response.StoreId, "replaces_store", len(records) > 0)
-	return append(records, record{
-		ID: response.StoreId, Name: request.Name, Address: request.Address, Zone: request.Zone,
-		RegistrationID: request.RegistrationId, ProcessID: request.ProcessId,
-	}), nil
-}
-
-// RecordHeartbeat notes a heartbeat, unless the store is retired.
-func (registry *Registry) RecordHeartbeat(request *pb.HeartbeatRequest) (isRetired bool, err error) {
-	registry.condition.Lock()
-	defer registry.condition.Unlock()
-	state, err := registry.findStore(request.ClusterId, request.StoreId)
-	if err != nil || state.record.IsLost {
-		return err == nil, err
-	}
-	state.statistics = cmp.Or(request.Statistics, &pb.StoreStatistics{})
-	registry.recordContact(state, request.DiskSequence)
-	return false, nil
 }
 
 // MarkDraining asks the scheduler to move all replicas off a store.
@@ -355,9 +317,14 @@ func (registry *Registry) MarkDraining(storeID uint64) error {
 	return registry.updateRecord(storeID, func(next *record) { next.IsDraining = true })
 }
 
-// MarkLost retires a store for good: it discards its data if it ever returns.
-func (registry *Registry) MarkLost(storeID uint64) error {
-	return registry.updateRecord(storeID, func(next *record) { next.IsLost = true })
+// AcceptLoss retires a store for good: it sets its data aside if it ever returns.
+func (registry *Registry) AcceptLoss(storeID uint64) error {
+	return registry.updateRecord(storeID, func(next *record) { next.IsLossAccepted = true })
+}
+
+// PresumeLost has a dead store's replicas replaced, until the store returns.
+func (registry *Registry) PresumeLost(storeID uint64) error {
+	return registry.updateRecord(storeID, func(next *record) { next.IsPresumedLost = true })
 }
 
 func (registry *Registry) updateRecord(storeID uint64, change func(*record)) error {
@@ -378,8 +345,26 @@ func (registry *Registry) ListStores() []Store {
 	for index, address := range registry.addresses {
 		state := registry.stores[address.StoreId]
 		stores[index] = Store{StoreAddress: address, Statistics: state.statistics, LastContactTime: state.lastContactTime, ProcessID: state.record.ProcessID}
+		if refused := registry.refusals[address.Name]; refused.storeID == address.StoreId && refused.isCurrent() {
+			stores[index].Refusal = refused.Refusal
+		}
 	}
 	return stores
+}
+
+// WaitForCurrentLiveness returns the stores once each is dead or has sent another request, so that
+// one that was killed a moment ago is not taken for a live one.
+func (registry *Registry) WaitForCurrentLiveness(ctx context.Context) ([]Store, error) {
+	const pollInterval = 50 * time.Millisecond
+	for startTime := time.Now(); ; {
+		stores := registry.ListStores()
+		if !slices.ContainsFunc(stores, func(store Store) bool { return store.IsAlive && store.LastContactTime.Before(startTime) }) {
+			return stores, nil
+		}
+		if err := concurrency.Sleep(ctx, concurrency.System, pollInterval); err != nil {
+			return nil, status.FromContextError(err).Err()
+		}
+	}
 }
 
 // GetAddresses returns the version of the store list, and the list unless it is knownVersion.

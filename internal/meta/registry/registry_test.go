@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"errors"
 	"log/slog"
 	"testing"
 	"testing/synctest"
@@ -16,7 +17,9 @@ import (
 )
 
 func loadRegistry(t *testing.T, store metakv.Store) *Registry {
-	registry, err := Load(t.Context(), store, slog.New(slog.DiscardHandler))
+	registry, err := Load(t.Context(), Config{
+		Store: store, Logger: slog.New(slog.DiscardHandler), GetHighWaterMark: func() uint64 { return 1 }, CheckRedundancy: func(uint64) error { return nil },
+	})
 	require.NoError(t, err)
 	return registry
 }
@@ -38,9 +41,9 @@ func restartStore(t *testing.T, registry *Registry, processID, diskSequence uint
 }
 
 func sendHeartbeat(t *testing.T, registry *Registry, diskSequence uint64) (isRetired bool) {
-	isRetired, err := registry.RecordHeartbeat(&pb.HeartbeatRequest{ClusterId: registry.clusterID, StoreId: 1, DiskSequence: diskSequence})
+	response, err := registry.RecordHeartbeat(&pb.HeartbeatRequest{ClusterId: registry.clusterID, StoreId: 1, DiskSequence: diskSequence})
 	require.NoError(t, err)
-	return isRetired
+	return response.IsRetired
 }
 
 func TestOldDiskIsRetiredByTheNextLeader(t *testing.T) {
@@ -54,7 +57,7 @@ func TestOldDiskIsRetiredByTheNextLeader(t *testing.T) {
 		time.Sleep(2 * sequenceFlushInterval)
 
 		second := loadRegistry(t, store)
-		require.Error(t, first.MarkLost(1), "the old leader is fenced")
+		require.Error(t, first.AcceptLoss(1), "the old leader is fenced")
 		require.True(t, restartStore(t, second, 2, 9).IsRetired)
 		require.False(t, restartStore(t, second, 3, 10).IsRetired, "a retirement may have answered a delayed request")
 		require.False(t, sendHeartbeat(t, second, 11))
@@ -62,18 +65,90 @@ func TestOldDiskIsRetiredByTheNextLeader(t *testing.T) {
 	})
 }
 
-func TestEmptyDiskReplacesTheStoreWithItsName(t *testing.T) {
+func TestOldDiskIsRefusedWhileARangeNeedsIt(t *testing.T) {
 	registry := loadRegistry(t, metakv.NewMemory(concurrency.System))
-	firstRequest := makeEmptyRequest(1)
-	require.EqualValues(t, 1, registerStore(t, registry, firstRequest).StoreId)
-	require.EqualValues(t, 2, registerStore(t, registry, makeEmptyRequest(2)).StoreId)
-	require.True(t, sendHeartbeat(t, registry, 1))
-	require.True(t, restartStore(t, registry, 3, 100).IsRetired)
+	registry.config.CheckRedundancy = func(uint64) error { return errors.New("no quorum") }
+	registerStore(t, registry, makeEmptyRequest(1))
+	sendHeartbeat(t, registry, 10)
+	require.Error(t, registry.AcceptOldDisk("store"))
+	response := restartStore(t, registry, 2, 5)
+	require.False(t, response.IsRetired)
+	require.Contains(t, response.Refusal, "accept-old-disk store")
+	require.Empty(t, restartStore(t, registry, 3, 10).Refusal, "the current disk")
+	require.Error(t, registry.AcceptOldDisk("store"))
 
-	require.EqualValues(t, 1, registerStore(t, registry, firstRequest).StoreId, "a delayed duplicate")
-	stores := registry.ListStores()
-	require.Len(t, stores, 2)
-	require.True(t, stores[0].IsLost && !stores[0].IsAlive && !stores[1].IsLost)
+	require.NotEmpty(t, restartStore(t, registry, 4, 5).Refusal)
+	require.NoError(t, registry.AcceptOldDisk("store"))
+	require.NotEmpty(t, restartStore(t, registry, 5, 4).Refusal, "a copy that is older than the accepted one")
+	require.Empty(t, restartStore(t, registry, 4, 5).Refusal)
+}
+
+func TestLostStoreReturnsUnlessItsLossIsAccepted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		registry := loadRegistry(t, metakv.NewMemory(concurrency.System))
+		go func() { _ = registry.Run() }()
+		firstRequest := makeEmptyRequest(1)
+		require.EqualValues(t, 1, registerStore(t, registry, firstRequest).StoreId)
+		require.NoError(t, registry.PresumeLost(1))
+		require.True(t, registry.ListStores()[0].IsLost)
+		require.False(t, sendHeartbeat(t, registry, 1))
+		require.True(t, registry.ListStores()[0].IsAlive)
+
+		require.EqualValues(t, 2, registerStore(t, registry, makeEmptyRequest(2)).StoreId)
+		require.False(t, sendHeartbeat(t, registry, 1), "a delayed heartbeat")
+		require.EqualValues(t, 1, registerStore(t, registry, firstRequest).StoreId, "a delayed duplicate")
+		stores := registry.ListStores()
+		require.Len(t, stores, 2)
+		require.True(t, stores[0].IsReplaced && !stores[0].IsAlive && !stores[0].IsLossAccepted && !stores[1].IsLost)
+
+		time.Sleep(2 * LivenessTimeout)
+		require.False(t, restartStore(t, registry, 3, 1).IsRetired)
+		stores = registry.ListStores()
+		require.True(t, stores[0].IsAlive && !stores[0].IsLost && stores[1].IsReplaced)
+
+		require.NoError(t, registry.AcceptLoss(1))
+		require.True(t, sendHeartbeat(t, registry, 1))
+		require.True(t, restartStore(t, registry, 4, 100).IsRetired)
+	})
+}
+
+func TestCopyOfMetaCannotCatchUpWithAStore(t *testing.T) {
+	original, restored := metakv.NewMemory(concurrency.System), metakv.NewMemory(concurrency.System)
+	deposed, current := loadRegistry(t, original), loadRegistry(t, original)
+	request := makeEmptyRequest(1)
+	request.StoreId, request.ClusterId = registerStore(t, current, request).StoreId, current.clusterID
+	entries, _, err := original.List(t.Context(), "")
+	require.NoError(t, err)
+	for _, entry := range entries {
+		_, err := restored.Commit(t.Context(), nil, metakv.Put(entry.Key, entry.Value))
+		require.NoError(t, err)
+	}
+	laterRequest := makeEmptyRequest(2)
+	laterRequest.Name = "later"
+	request.MetaPosition = registerStore(t, current, laterRequest).MetaPosition
+	laterRequest.StoreId, laterRequest.ClusterId, laterRequest.MetaPosition = 2, current.clusterID, request.MetaPosition
+	_, err = deposed.Register(request)
+	require.Equal(t, codes.Unavailable, status.Code(err))
+	require.Empty(t, registerStore(t, loadRegistry(t, original), request).Refusal)
+
+	older := loadRegistry(t, restored)
+	for range 100 {
+		require.NoError(t, older.AdvancePosition())
+	}
+	heartbeat, err := older.RecordHeartbeat(&pb.HeartbeatRequest{ClusterId: request.ClusterId, StoreId: 1, MetaPosition: request.MetaPosition})
+	require.NoError(t, err)
+	require.Contains(t, heartbeat.Refusal, "accept-old-meta")
+	require.Contains(t, registerStore(t, older, request).Refusal, "accept-old-meta")
+	newRequest := makeEmptyRequest(3)
+	newRequest.Name = "new"
+	require.NotEmpty(t, registerStore(t, older, newRequest).Refusal)
+
+	require.NoError(t, older.AcceptPositions(older.ListUnknownPositions()))
+	accepted := loadRegistry(t, restored)
+	require.EqualValues(t, 3, registerStore(t, accepted, newRequest).StoreId)
+	require.Empty(t, registerStore(t, accepted, request).Refusal)
+	require.Empty(t, registerStore(t, accepted, laterRequest).Refusal)
+	require.True(t, accepted.ListStores()[1].IsAlive)
 }
 
 func TestRegistrationsThatAreRefused(t *testing.T) {
@@ -90,7 +165,7 @@ func TestRegistrationsThatAreRefused(t *testing.T) {
 	require.Equal(t, codes.FailedPrecondition, status.Code(err))
 
 	require.NoError(t, registry.MarkDraining(1))
-	require.NoError(t, registry.MarkLost(1))
+	require.NoError(t, registry.AcceptLoss(1))
 	_, err = registry.Register(makeEmptyRequest(1))
 	require.ErrorContains(t, err, "was removed")
 	require.EqualValues(t, 2, registerStore(t, registry, makeEmptyRequest(3)).StoreId)

@@ -156,19 +156,6 @@ func TestLargeRangeIsSplitAndAbandonedMoveIsSettled(t *testing.T) {
 	require.Equal(t, []uint64{2, 3, 4}, model.planOperations()[1].voters)
 }
 
-func TestStoreIsNotLostWhileARangeNeedsIt(t *testing.T) {
-	model := newModel(5, 1)
-	model.addRange(1, 1, 2, 3)
-	isAlive := func(store registry.Store) bool { return store.IsAlive }
-	snapshot := model.directory.TakeSnapshot()
-	model.stores[0].IsAlive, model.stores[4].IsAlive = false, false
-	require.NoError(t, findEndangeredRange(snapshot, model.stores, 1, isAlive))
-	model.stores[1].IsAlive = false
-	require.Error(t, findEndangeredRange(snapshot, model.stores, 1, isAlive))
-	require.NoError(t, findEndangeredRange(snapshot, model.stores, 5, isAlive))
-	require.Error(t, findHole(snapshot, []uint32{2}))
-}
-
 func BenchmarkPassOverBalancedCluster(b *testing.B) {
 	model := newModel(300, 3)
 	var candidates []placement.Candidate

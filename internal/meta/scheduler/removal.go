@@ -1,145 +1,109 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
-	"fmt"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"rangefill/internal/concurrency"
-	"rangefill/internal/meta/directory"
+	"rangefill/internal/meta/health"
 	"rangefill/internal/meta/registry"
 	"rangefill/internal/rpc/pb"
 )
 
 const (
-	lossCheckInterval   = time.Second
-	holeTimeout         = 30 * time.Second
-	refusalLogInterval  = time.Minute
-	contactPollInterval = 50 * time.Millisecond
+	lossCheckInterval = time.Second
+	holeTimeout       = 30 * time.Second
 )
 
-// findHole returns an error if part of a keyspace is missing from the directory. The missing range
-// may be on any store.
-func findHole(snapshot directory.Snapshot, keyspaceIDs []uint32) error {
-	for _, keyspaceID := range keyspaceIDs {
-		if !snapshot.CoversKeyspace(keyspaceID) {
-			return fmt.Errorf("no store has reported part of keyspace %d", keyspaceID)
-		}
-	}
-	return nil
-}
-
-// findEndangeredRange returns an error if a range on storeID has no quorum among the other stores
-// that satisfy isSurvivor. A lost store erases its disk, so without this check a long outage of two
-// stores would destroy data that is still intact.
-func findEndangeredRange(snapshot directory.Snapshot, stores []registry.Store, storeID uint64, isSurvivor func(registry.Store) bool) error {
-	survivors := map[uint64]bool{}
+func countStores(stores []registry.Store, isCounted func(registry.Store) bool) (count int) {
 	for _, store := range stores {
-		survivors[store.StoreId] = store.StoreId != storeID && isSurvivor(store)
+		count += countTrue(isCounted(store))
 	}
-	for entry := range snapshot.IterateEntries() {
-		if descriptor := entry.GetRange(); descriptor.FindReplica(storeID) != nil && !descriptor.HasQuorum(func(member *pb.Replica) bool { return survivors[member.StoreId] }) {
-			return fmt.Errorf("range %d has no quorum without it", descriptor.RangeId)
-		}
-	}
-	return nil
+	return count
 }
 
-// detectLostStores declares stores lost that are dead for too long.
+// detectLostStores presumes the stores lost that are dead for too long. That discards nothing: a
+// replica is replaced only through its range's quorum, and the store may return with the others.
 func (scheduler *Scheduler) detectLostStores(ctx context.Context) {
-	var lastLogTime time.Time
 	for concurrency.Sleep(ctx, concurrency.System, lossCheckInterval) == nil {
 		stores := scheduler.config.Registry.ListStores()
+		if countStores(stores, func(store registry.Store) bool { return store.IsAlive }) <= scheduler.config.ReplicaCount/2 {
+			continue // No range can be repaired.
+		}
 		for _, store := range stores {
-			if store.IsLost || store.IsAlive || time.Since(store.LastContactTime) < scheduler.config.StoreLostTimeout {
-				continue
-			}
-			snapshot := scheduler.config.Directory.TakeSnapshot()
-			err := findEndangeredRange(snapshot, stores, store.StoreId, func(other registry.Store) bool { return other.IsAlive })
-			if err == nil {
-				err = findHole(snapshot, scheduler.config.ListKeyspaces())
-			}
-			if err == nil {
-				err = scheduler.markLost(store, "timeout")
-			}
-			if err != nil && time.Since(lastLogTime) > refusalLogInterval {
-				lastLogTime = time.Now()
-				scheduler.config.Logger.Warn("dead store is not declared lost; restart it", "store", store.Name, "error", err)
+			if !store.IsLost && !store.IsAlive && time.Since(store.LastContactTime) >= scheduler.config.StoreLostTimeout {
+				scheduler.config.Logger.Warn("store is presumed lost", "store", store.Name, "store_id", store.StoreId)
+				_ = scheduler.config.Registry.PresumeLost(store.StoreId) // It fails only when the leadership has ended.
 			}
 		}
 	}
 }
 
-func (scheduler *Scheduler) markLost(store registry.Store, cause string) error {
-	scheduler.config.Logger.Warn("declaring store lost", "store", store.Name, "store_id", store.StoreId, "cause", cause)
-	return scheduler.config.Registry.MarkLost(store.StoreId)
-}
-
-// RemoveStore drains the live store with the name, and declares it lost once it is empty or dead.
-// Each call makes one step. Errors are gRPC statuses.
-func (scheduler *Scheduler) RemoveStore(ctx context.Context, name string) (*pb.RemoveStoreResponse, error) {
+// RemoveStore drains a live store, and accepts the loss of a store once it is empty or dead. Each
+// call makes one step. Errors are gRPC statuses.
+func (scheduler *Scheduler) RemoveStore(ctx context.Context, request *pb.RemoveStoreRequest) (*pb.RemoveStoreResponse, error) {
+	if _, err := scheduler.config.Registry.WaitForCurrentLiveness(ctx); err != nil {
+		return nil, err
+	}
 	scheduler.removalMutex.Lock()
 	defer scheduler.removalMutex.Unlock()
-	store, stores, err := scheduler.waitForCurrentLiveness(ctx, name)
+	stores := scheduler.config.Registry.ListStores()
+	store, err := registry.FindByName(stores, request.Name)
 	if err != nil {
 		return nil, err
 	}
-	response := &pb.RemoveStoreResponse{IsLost: store.IsLost, ReplicaCount: uint64(scheduler.config.Directory.GetLoads()[store.StoreId].ReplicaCount)}
-	if store.IsLost {
+	response := &pb.RemoveStoreResponse{IsLost: store.IsLossAccepted, ReplicaCount: uint64(scheduler.config.Directory.GetLoads()[store.StoreId].ReplicaCount)}
+	switch {
+	case store.IsLossAccepted:
 		return response, nil
-	}
-	if store.IsAlive && !store.IsDraining {
-		remainingCount := 0
-		for _, other := range stores {
-			remainingCount += countTrue(other.StoreId != store.StoreId && !other.IsLost && !other.IsDraining)
-		}
-		if remainingCount < scheduler.config.ReplicaCount {
-			return nil, status.Errorf(codes.FailedPrecondition, "cannot drain store %q: %d stores would remain (expected at least %d); add a store first",
-				name, remainingCount, scheduler.config.ReplicaCount)
-		}
-		return response, scheduler.config.Registry.MarkDraining(store.StoreId)
-	}
-	if store.IsAlive && response.ReplicaCount > 0 {
+	case store.IsAlive && request.IsDataLossAccepted:
+		return nil, status.Errorf(codes.FailedPrecondition, "store %q is alive", request.Name)
+	case store.IsAlive && !store.IsDraining:
+		return response, scheduler.startDraining(store, stores)
+	case store.IsAlive && response.ReplicaCount > 0:
 		return response, nil
-	}
-	snapshot := scheduler.config.Directory.TakeSnapshot()
-	if err := findEndangeredRange(snapshot, stores, store.StoreId, func(other registry.Store) bool { return !other.IsLost }); err != nil {
-		return nil, status.Errorf(codes.FailedPrecondition, "cannot remove store %q: %v; restart the store instead", name, err)
-	}
-	// Holes are normal for a moment after a split, and for some seconds after a failover.
-	if err := findHole(snapshot, scheduler.config.ListKeyspaces()); err != nil {
-		if scheduler.firstHoleTime.IsZero() {
-			scheduler.firstHoleTime = time.Now()
+	case !request.IsDataLossAccepted:
+		if isRedundant, err := scheduler.checkRedundancy(store, stores); !isRedundant {
+			return response, err
 		}
-		if time.Since(scheduler.firstHoleTime) < holeTimeout {
-			return response, nil
-		}
-		scheduler.firstHoleTime = time.Time{}
-		return nil, status.Errorf(codes.FailedPrecondition, "cannot remove store %q: %v; restart the dead stores first", name, err)
 	}
-	response.IsLost, scheduler.firstHoleTime = true, time.Time{}
-	return response, scheduler.markLost(store, "removed")
+	response.IsLost = true
+	scheduler.config.Logger.Warn("loss of store is accepted", "store", store.Name, "store_id", store.StoreId)
+	return response, scheduler.config.Registry.AcceptLoss(store.StoreId)
 }
 
-// waitForCurrentLiveness returns the newest store with the name, once it is draining or dead or has
-// sent another heartbeat. A store that was killed a moment ago must not be taken for a live one.
-func (scheduler *Scheduler) waitForCurrentLiveness(ctx context.Context, name string) (registry.Store, []registry.Store, error) {
-	for startTime := time.Now(); ; {
-		stores := scheduler.config.Registry.ListStores()
-		slices.Reverse(stores)
-		index := slices.IndexFunc(stores, func(store registry.Store) bool { return store.Name == name })
-		if index < 0 {
-			return registry.Store{}, nil, status.Errorf(codes.NotFound, "no store has the name %q", name)
-		}
-		if store := stores[index]; !store.IsAlive || store.IsDraining || store.LastContactTime.After(startTime) {
-			return store, stores, nil
-		}
-		if err := concurrency.Sleep(ctx, concurrency.System, contactPollInterval); err != nil {
-			return registry.Store{}, nil, status.FromContextError(err).Err()
+func (scheduler *Scheduler) startDraining(store registry.Store, stores []registry.Store) error {
+	remainingCount := countStores(stores, func(other registry.Store) bool {
+		return other.StoreId != store.StoreId && !other.IsLost && !other.IsDraining
+	})
+	if remainingCount < scheduler.config.ReplicaCount {
+		return status.Errorf(codes.FailedPrecondition, "cannot drain store %q: %d stores would remain (expected at least %d); add a store first",
+			store.Name, remainingCount, scheduler.config.ReplicaCount)
+	}
+	return scheduler.config.Registry.MarkDraining(store.StoreId)
+}
+
+// checkRedundancy reports whether every range has a live quorum without store. It returns false
+// without an error while that is unknown.
+func (scheduler *Scheduler) checkRedundancy(store registry.Store, stores []registry.Store) (bool, error) {
+	view := health.NewView(scheduler.config.Directory.TakeSnapshot(), stores)
+	err := view.CheckLiveQuorums(store.StoreId)
+	if err == nil {
+		// Holes are normal for a moment after a split, and for some seconds after a failover.
+		err = view.CheckCoverage(scheduler.config.ListKeyspaces())
+		scheduler.firstHoleTime = cmp.Or(scheduler.firstHoleTime, time.Now())
+		if err != nil && time.Since(scheduler.firstHoleTime) < holeTimeout {
+			return false, nil
 		}
 	}
+	scheduler.firstHoleTime = time.Time{}
+	if err != nil {
+		return false, status.Errorf(codes.FailedPrecondition,
+			"cannot remove store %q: %v; start the dead stores, or accept the loss with `rangefill range recover`", store.FormatName(), err)
+	}
+	return true, nil
 }

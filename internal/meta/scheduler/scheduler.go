@@ -5,7 +5,7 @@
 //   - It runs at most one operation per range, and a bounded number per store.
 //   - It keeps no durable state. Each operation is checked by the range's own Raft group, so an
 //     outdated directory or a second scheduler costs only work.
-//   - It never declares a store lost if that could cost a range its quorum.
+//   - No timer gives up a store's data. Only RemoveStore accepts a loss.
 package scheduler
 
 import (

@@ -128,6 +128,23 @@ func (oracle *Oracle) extendHighWaterMark(ctx context.Context) error {
 	return nil
 }
 
+// GetHighWaterMark returns a bound on the timestamps granted so far.
+func (oracle *Oracle) GetHighWaterMark() uint64 {
+	oracle.mutex.Lock()
+	defer oracle.mutex.Unlock()
+	return oracle.highWaterMark
+}
+
+// SkipPast makes later timestamps greater than those of a forgotten oracle, which ran for at most
+// reservationDuration after it had highWaterMark. Grant fails until Run has extended the mark.
+func (oracle *Oracle) SkipPast(highWaterMark uint64) {
+	oracle.mutex.Lock()
+	defer oracle.mutex.Unlock()
+	if next := keys.AddDuration(highWaterMark, reservationDuration); next > max(oracle.nextTimestamp, oracle.readClock()) {
+		oracle.nextTimestamp, oracle.physicalTime = next, keys.GetWallTime(next)
+	}
+}
+
 // Grant returns the first of count consecutive timestamps.
 func (oracle *Oracle) Grant(ctx context.Context, count uint32) (uint64, error) {
 	startTime := time.Now()

@@ -665,8 +665,10 @@ type StoreAddress struct {
 	// An operator has given up the store's disk. It never returns under this id, so nobody waits
 	// for it. Implies is_lost.
 	IsLossAccepted bool `protobuf:"varint,8,opt,name=is_loss_accepted,json=isLossAccepted,proto3" json:"is_loss_accepted,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Another disk has registered under the name, and probably the address. Implies is_lost.
+	IsReplaced    bool `protobuf:"varint,9,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreAddress) Reset() {
@@ -751,6 +753,13 @@ func (x *StoreAddress) GetIsLost() bool {
 func (x *StoreAddress) GetIsLossAccepted() bool {
 	if x != nil {
 		return x.IsLossAccepted
+	}
+	return false
+}
+
+func (x *StoreAddress) GetIsReplaced() bool {
+	if x != nil {
+		return x.IsReplaced
 	}
 	return false
 }
@@ -901,7 +910,7 @@ const file_common_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xea\x01\n" +
+	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\x8b\x02\n" +
 	"\fStoreAddress\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -911,7 +920,9 @@ const file_common_proto_rawDesc = "" +
 	"\vis_draining\x18\x06 \x01(\bR\n" +
 	"isDraining\x12\x17\n" +
 	"\ais_lost\x18\a \x01(\bR\x06isLost\x12(\n" +
-	"\x10is_loss_accepted\x18\b \x01(\bR\x0eisLossAccepted\"\x93\x01\n" +
+	"\x10is_loss_accepted\x18\b \x01(\bR\x0eisLossAccepted\x12\x1f\n" +
+	"\vis_replaced\x18\t \x01(\bR\n" +
+	"isReplaced\"\x93\x01\n" +
 	"\fMetaPosition\x12#\n" +
 	"\rleadership_id\x18\x01 \x01(\x06R\fleadershipId\x12\x1f\n" +
 	"\vwrite_count\x18\x02 \x01(\x04R\n" +

@@ -203,6 +203,7 @@ func (m *StoreAddress) CloneVT() *StoreAddress {
 	r.IsDraining = m.IsDraining
 	r.IsLost = m.IsLost
 	r.IsLossAccepted = m.IsLossAccepted
+	r.IsReplaced = m.IsReplaced
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -500,6 +501,9 @@ func (this *StoreAddress) EqualVT(that *StoreAddress) bool {
 		return false
 	}
 	if this.IsLossAccepted != that.IsLossAccepted {
+		return false
+	}
+	if this.IsReplaced != that.IsReplaced {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -995,6 +999,16 @@ func (m *StoreAddress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsReplaced {
+		i--
+		if m.IsReplaced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.IsLossAccepted {
 		i--
 		if m.IsLossAccepted {
@@ -1341,6 +1355,9 @@ func (m *StoreAddress) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsLossAccepted {
+		n += 2
+	}
+	if m.IsReplaced {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2553,6 +2570,26 @@ func (m *StoreAddress) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLossAccepted = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReplaced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReplaced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

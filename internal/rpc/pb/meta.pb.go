@@ -812,9 +812,11 @@ func (x *HeartbeatResponse) GetMetaPosition() *MetaPosition {
 }
 
 type StoreStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Store         *StoreAddress          `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
-	Statistics    *StoreStatistics       `protobuf:"bytes,2,opt,name=statistics,proto3" json:"statistics,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Store      *StoreAddress          `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
+	Statistics *StoreStatistics       `protobuf:"bytes,2,opt,name=statistics,proto3" json:"statistics,omitempty"`
+	// Set while a process asks to serve as this store and is refused.
+	Refusal       string `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -863,17 +865,166 @@ func (x *StoreStatus) GetStatistics() *StoreStatistics {
 	return nil
 }
 
+func (x *StoreStatus) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+// RangeProblem describes the ranges that are unavailable, or under-replicated, for one cause.
+type RangeProblem struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsUnavailable bool                   `protobuf:"varint,1,opt,name=is_unavailable,json=isUnavailable,proto3" json:"is_unavailable,omitempty"`
+	RangeCount    uint64                 `protobuf:"varint,2,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
+	// The first few ranges.
+	RangeIds      []uint64 `protobuf:"varint,3,rep,packed,name=range_ids,json=rangeIds,proto3" json:"range_ids,omitempty"`
+	Cause         string   `protobuf:"bytes,4,opt,name=cause,proto3" json:"cause,omitempty"`
+	Remedy        string   `protobuf:"bytes,5,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangeProblem) Reset() {
+	*x = RangeProblem{}
+	mi := &file_meta_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeProblem) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeProblem) ProtoMessage() {}
+
+func (x *RangeProblem) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeProblem.ProtoReflect.Descriptor instead.
+func (*RangeProblem) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RangeProblem) GetIsUnavailable() bool {
+	if x != nil {
+		return x.IsUnavailable
+	}
+	return false
+}
+
+func (x *RangeProblem) GetRangeCount() uint64 {
+	if x != nil {
+		return x.RangeCount
+	}
+	return 0
+}
+
+func (x *RangeProblem) GetRangeIds() []uint64 {
+	if x != nil {
+		return x.RangeIds
+	}
+	return nil
+}
+
+func (x *RangeProblem) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *RangeProblem) GetRemedy() string {
+	if x != nil {
+		return x.Remedy
+	}
+	return ""
+}
+
+type RangeHealth struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ranges without a quorum of replicas that can vote. A hole in the directory counts as one.
+	UnavailableRangeCount uint64 `protobuf:"varint,1,opt,name=unavailable_range_count,json=unavailableRangeCount,proto3" json:"unavailable_range_count,omitempty"`
+	// Ranges with such a quorum, but fewer such replicas than the target.
+	UnderReplicatedRangeCount uint64 `protobuf:"varint,2,opt,name=under_replicated_range_count,json=underReplicatedRangeCount,proto3" json:"under_replicated_range_count,omitempty"`
+	// The problems that affect the most ranges, unavailable ones first.
+	Problems      []*RangeProblem `protobuf:"bytes,3,rep,name=problems,proto3" json:"problems,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangeHealth) Reset() {
+	*x = RangeHealth{}
+	mi := &file_meta_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeHealth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeHealth) ProtoMessage() {}
+
+func (x *RangeHealth) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeHealth.ProtoReflect.Descriptor instead.
+func (*RangeHealth) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RangeHealth) GetUnavailableRangeCount() uint64 {
+	if x != nil {
+		return x.UnavailableRangeCount
+	}
+	return 0
+}
+
+func (x *RangeHealth) GetUnderReplicatedRangeCount() uint64 {
+	if x != nil {
+		return x.UnderReplicatedRangeCount
+	}
+	return 0
+}
+
+func (x *RangeHealth) GetProblems() []*RangeProblem {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
 type ListStoresResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stores        []*StoreStatus         `protobuf:"bytes,1,rep,name=stores,proto3" json:"stores,omitempty"`
 	RangeCount    uint64                 `protobuf:"varint,2,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
+	Health        *RangeHealth           `protobuf:"bytes,3,opt,name=health,proto3" json:"health,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListStoresResponse) Reset() {
 	*x = ListStoresResponse{}
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +1036,7 @@ func (x *ListStoresResponse) String() string {
 func (*ListStoresResponse) ProtoMessage() {}
 
 func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +1049,7 @@ func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoresResponse.ProtoReflect.Descriptor instead.
 func (*ListStoresResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{10}
+	return file_meta_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListStoresResponse) GetStores() []*StoreStatus {
@@ -915,6 +1066,13 @@ func (x *ListStoresResponse) GetRangeCount() uint64 {
 	return 0
 }
 
+func (x *ListStoresResponse) GetHealth() *RangeHealth {
+	if x != nil {
+		return x.Health
+	}
+	return nil
+}
+
 type LookupRangesRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Span      *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
@@ -928,7 +1086,7 @@ type LookupRangesRequest struct {
 
 func (x *LookupRangesRequest) Reset() {
 	*x = LookupRangesRequest{}
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1098,7 @@ func (x *LookupRangesRequest) String() string {
 func (*LookupRangesRequest) ProtoMessage() {}
 
 func (x *LookupRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1111,7 @@ func (x *LookupRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRangesRequest.ProtoReflect.Descriptor instead.
 func (*LookupRangesRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{11}
+	return file_meta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LookupRangesRequest) GetSpan() *Span {
@@ -996,7 +1154,7 @@ type LookupRangesResponse struct {
 
 func (x *LookupRangesResponse) Reset() {
 	*x = LookupRangesResponse{}
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1166,7 @@ func (x *LookupRangesResponse) String() string {
 func (*LookupRangesResponse) ProtoMessage() {}
 
 func (x *LookupRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1179,7 @@ func (x *LookupRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRangesResponse.ProtoReflect.Descriptor instead.
 func (*LookupRangesResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{12}
+	return file_meta_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LookupRangesResponse) GetRanges() []*RangeReport {
@@ -1059,7 +1217,7 @@ type CreateKeyspaceRequest struct {
 
 func (x *CreateKeyspaceRequest) Reset() {
 	*x = CreateKeyspaceRequest{}
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1229,7 @@ func (x *CreateKeyspaceRequest) String() string {
 func (*CreateKeyspaceRequest) ProtoMessage() {}
 
 func (x *CreateKeyspaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1242,7 @@ func (x *CreateKeyspaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyspaceRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyspaceRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{13}
+	return file_meta_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CreateKeyspaceRequest) GetKeyspaceId() uint32 {
@@ -1117,7 +1275,7 @@ type PollStoresRequest struct {
 
 func (x *PollStoresRequest) Reset() {
 	*x = PollStoresRequest{}
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1287,7 @@ func (x *PollStoresRequest) String() string {
 func (*PollStoresRequest) ProtoMessage() {}
 
 func (x *PollStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1300,7 @@ func (x *PollStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollStoresRequest.ProtoReflect.Descriptor instead.
 func (*PollStoresRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{14}
+	return file_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PollStoresRequest) GetStoreListVersion() uint64 {
@@ -1163,7 +1321,7 @@ type PollStoresResponse struct {
 
 func (x *PollStoresResponse) Reset() {
 	*x = PollStoresResponse{}
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1333,7 @@ func (x *PollStoresResponse) String() string {
 func (*PollStoresResponse) ProtoMessage() {}
 
 func (x *PollStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1346,7 @@ func (x *PollStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollStoresResponse.ProtoReflect.Descriptor instead.
 func (*PollStoresResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{15}
+	return file_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PollStoresResponse) GetStoreListVersion() uint64 {
@@ -1205,16 +1363,64 @@ func (x *PollStoresResponse) GetStores() []*StoreAddress {
 	return nil
 }
 
-type RemoveStoreRequest struct {
+// StoreName is a node's name, or NAME@ID for one of the disks that the node has had.
+type StoreName struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *StoreName) Reset() {
+	*x = StoreName{}
+	mi := &file_meta_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreName) ProtoMessage() {}
+
+func (x *StoreName) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreName.ProtoReflect.Descriptor instead.
+func (*StoreName) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *StoreName) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type RemoveStoreRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in StoreName.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Accept the loss of a dead store even if a range has no quorum without it. A live store is refused.
+	IsDataLossAccepted bool `protobuf:"varint,2,opt,name=is_data_loss_accepted,json=isDataLossAccepted,proto3" json:"is_data_loss_accepted,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
 func (x *RemoveStoreRequest) Reset() {
 	*x = RemoveStoreRequest{}
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1432,7 @@ func (x *RemoveStoreRequest) String() string {
 func (*RemoveStoreRequest) ProtoMessage() {}
 
 func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1445,7 @@ func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
 func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16}
+	return file_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RemoveStoreRequest) GetName() string {
@@ -1247,6 +1453,13 @@ func (x *RemoveStoreRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *RemoveStoreRequest) GetIsDataLossAccepted() bool {
+	if x != nil {
+		return x.IsDataLossAccepted
+	}
+	return false
 }
 
 type RemoveStoreResponse struct {
@@ -1260,7 +1473,7 @@ type RemoveStoreResponse struct {
 
 func (x *RemoveStoreResponse) Reset() {
 	*x = RemoveStoreResponse{}
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1485,7 @@ func (x *RemoveStoreResponse) String() string {
 func (*RemoveStoreResponse) ProtoMessage() {}
 
 func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1498,7 @@ func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreResponse.ProtoReflect.Descriptor instead.
 func (*RemoveStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RemoveStoreResponse) GetIsLost() bool {
@@ -1386,16 +1599,29 @@ const file_meta_proto_rawDesc = "" +
 	"\x06stores\x18\x06 \x03(\v2\x17.rangefill.StoreAddressR\x06stores\x12,\n" +
 	"\x12median_build_share\x18\a \x01(\x01R\x10medianBuildShare\x12\x18\n" +
 	"\arefusal\x18\b \x01(\tR\arefusal\x12<\n" +
-	"\rmeta_position\x18\t \x01(\v2\x17.rangefill.MetaPositionR\fmetaPosition\"x\n" +
+	"\rmeta_position\x18\t \x01(\v2\x17.rangefill.MetaPositionR\fmetaPosition\"\x92\x01\n" +
 	"\vStoreStatus\x12-\n" +
 	"\x05store\x18\x01 \x01(\v2\x17.rangefill.StoreAddressR\x05store\x12:\n" +
 	"\n" +
 	"statistics\x18\x02 \x01(\v2\x1a.rangefill.StoreStatisticsR\n" +
-	"statistics\"e\n" +
+	"statistics\x12\x18\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\"\xa1\x01\n" +
+	"\fRangeProblem\x12%\n" +
+	"\x0eis_unavailable\x18\x01 \x01(\bR\risUnavailable\x12\x1f\n" +
+	"\vrange_count\x18\x02 \x01(\x04R\n" +
+	"rangeCount\x12\x1b\n" +
+	"\trange_ids\x18\x03 \x03(\x04R\brangeIds\x12\x14\n" +
+	"\x05cause\x18\x04 \x01(\tR\x05cause\x12\x16\n" +
+	"\x06remedy\x18\x05 \x01(\tR\x06remedy\"\xbb\x01\n" +
+	"\vRangeHealth\x126\n" +
+	"\x17unavailable_range_count\x18\x01 \x01(\x04R\x15unavailableRangeCount\x12?\n" +
+	"\x1cunder_replicated_range_count\x18\x02 \x01(\x04R\x19underReplicatedRangeCount\x123\n" +
+	"\bproblems\x18\x03 \x03(\v2\x17.rangefill.RangeProblemR\bproblems\"\x95\x01\n" +
 	"\x12ListStoresResponse\x12.\n" +
 	"\x06stores\x18\x01 \x03(\v2\x16.rangefill.StoreStatusR\x06stores\x12\x1f\n" +
 	"\vrange_count\x18\x02 \x01(\x04R\n" +
-	"rangeCount\"\x90\x01\n" +
+	"rangeCount\x12.\n" +
+	"\x06health\x18\x03 \x01(\v2\x16.rangefill.RangeHealthR\x06health\"\x90\x01\n" +
 	"\x13LookupRangesRequest\x12#\n" +
 	"\x04span\x18\x01 \x01(\v2\x0f.rangefill.SpanR\x04span\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1d\n" +
@@ -1416,12 +1642,15 @@ const file_meta_proto_rawDesc = "" +
 	"\x12store_list_version\x18\x01 \x01(\x04R\x10storeListVersion\"s\n" +
 	"\x12PollStoresResponse\x12,\n" +
 	"\x12store_list_version\x18\x01 \x01(\x04R\x10storeListVersion\x12/\n" +
-	"\x06stores\x18\x02 \x03(\v2\x17.rangefill.StoreAddressR\x06stores\"(\n" +
+	"\x06stores\x18\x02 \x03(\v2\x17.rangefill.StoreAddressR\x06stores\"\x1f\n" +
+	"\tStoreName\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"[\n" +
 	"\x12RemoveStoreRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"S\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
+	"\x15is_data_loss_accepted\x18\x02 \x01(\bR\x12isDataLossAccepted\"S\n" +
 	"\x13RemoveStoreResponse\x12\x17\n" +
 	"\ais_lost\x18\x01 \x01(\bR\x06isLost\x12#\n" +
-	"\rreplica_count\x18\x02 \x01(\x04R\freplicaCount2\x91\x04\n" +
+	"\rreplica_count\x18\x02 \x01(\x04R\freplicaCount2\xb9\x05\n" +
 	"\x04Meta\x12R\n" +
 	"\rRegisterStore\x12\x1f.rangefill.RegisterStoreRequest\x1a .rangefill.RegisterStoreResponse\x12F\n" +
 	"\tHeartbeat\x12\x1b.rangefill.HeartbeatRequest\x1a\x1c.rangefill.HeartbeatResponse\x12=\n" +
@@ -1431,7 +1660,10 @@ const file_meta_proto_rawDesc = "" +
 	"\x0eCreateKeyspace\x12 .rangefill.CreateKeyspaceRequest\x1a\x10.rangefill.Empty\x12I\n" +
 	"\n" +
 	"PollStores\x12\x1c.rangefill.PollStoresRequest\x1a\x1d.rangefill.PollStoresResponse\x12L\n" +
-	"\vRemoveStore\x12\x1d.rangefill.RemoveStoreRequest\x1a\x1e.rangefill.RemoveStoreResponseB\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
+	"\vRemoveStore\x12\x1d.rangefill.RemoveStoreRequest\x1a\x1e.rangefill.RemoveStoreResponse\x127\n" +
+	"\rAcceptOldDisk\x12\x14.rangefill.StoreName\x1a\x10.rangefill.Empty\x123\n" +
+	"\rAcceptOldMeta\x12\x10.rangefill.Empty\x1a\x10.rangefill.Empty\x128\n" +
+	"\x0eCheckStoreStop\x12\x14.rangefill.StoreName\x1a\x10.rangefill.EmptyB\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
 
 var (
 	file_meta_proto_rawDescOnce sync.Once
@@ -1445,7 +1677,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 	return file_meta_proto_rawDescData
 }
 
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_meta_proto_goTypes = []any{
 	(*TimestampRequest)(nil),      // 0: rangefill.TimestampRequest
 	(*TimestampResponse)(nil),     // 1: rangefill.TimestampResponse
@@ -1457,55 +1689,66 @@ var file_meta_proto_goTypes = []any{
 	(*HeartbeatRequest)(nil),      // 7: rangefill.HeartbeatRequest
 	(*HeartbeatResponse)(nil),     // 8: rangefill.HeartbeatResponse
 	(*StoreStatus)(nil),           // 9: rangefill.StoreStatus
-	(*ListStoresResponse)(nil),    // 10: rangefill.ListStoresResponse
-	(*LookupRangesRequest)(nil),   // 11: rangefill.LookupRangesRequest
-	(*LookupRangesResponse)(nil),  // 12: rangefill.LookupRangesResponse
-	(*CreateKeyspaceRequest)(nil), // 13: rangefill.CreateKeyspaceRequest
-	(*PollStoresRequest)(nil),     // 14: rangefill.PollStoresRequest
-	(*PollStoresResponse)(nil),    // 15: rangefill.PollStoresResponse
-	(*RemoveStoreRequest)(nil),    // 16: rangefill.RemoveStoreRequest
-	(*RemoveStoreResponse)(nil),   // 17: rangefill.RemoveStoreResponse
-	(*MetaPosition)(nil),          // 18: rangefill.MetaPosition
-	(*RangeRoute)(nil),            // 19: rangefill.RangeRoute
-	(*StoreAddress)(nil),          // 20: rangefill.StoreAddress
-	(*Span)(nil),                  // 21: rangefill.Span
-	(*Empty)(nil),                 // 22: rangefill.Empty
+	(*RangeProblem)(nil),          // 10: rangefill.RangeProblem
+	(*RangeHealth)(nil),           // 11: rangefill.RangeHealth
+	(*ListStoresResponse)(nil),    // 12: rangefill.ListStoresResponse
+	(*LookupRangesRequest)(nil),   // 13: rangefill.LookupRangesRequest
+	(*LookupRangesResponse)(nil),  // 14: rangefill.LookupRangesResponse
+	(*CreateKeyspaceRequest)(nil), // 15: rangefill.CreateKeyspaceRequest
+	(*PollStoresRequest)(nil),     // 16: rangefill.PollStoresRequest
+	(*PollStoresResponse)(nil),    // 17: rangefill.PollStoresResponse
+	(*StoreName)(nil),             // 18: rangefill.StoreName
+	(*RemoveStoreRequest)(nil),    // 19: rangefill.RemoveStoreRequest
+	(*RemoveStoreResponse)(nil),   // 20: rangefill.RemoveStoreResponse
+	(*MetaPosition)(nil),          // 21: rangefill.MetaPosition
+	(*RangeRoute)(nil),            // 22: rangefill.RangeRoute
+	(*StoreAddress)(nil),          // 23: rangefill.StoreAddress
+	(*Span)(nil),                  // 24: rangefill.Span
+	(*Empty)(nil),                 // 25: rangefill.Empty
 }
 var file_meta_proto_depIdxs = []int32{
-	18, // 0: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
-	18, // 1: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
-	19, // 2: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
+	21, // 0: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
+	21, // 1: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
+	22, // 2: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
 	6,  // 3: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
 	5,  // 4: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
 	4,  // 5: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
-	18, // 6: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
-	20, // 7: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
-	18, // 8: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
-	20, // 9: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
+	21, // 6: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
+	23, // 7: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
+	21, // 8: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
+	23, // 9: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
 	5,  // 10: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
-	9,  // 11: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
-	21, // 12: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
-	4,  // 13: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
-	20, // 14: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
-	2,  // 15: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
-	7,  // 16: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
-	22, // 17: rangefill.Meta.ListStores:input_type -> rangefill.Empty
-	11, // 18: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
-	13, // 19: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
-	14, // 20: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
-	16, // 21: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
-	3,  // 22: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
-	8,  // 23: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
-	10, // 24: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
-	12, // 25: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
-	22, // 26: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
-	15, // 27: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
-	17, // 28: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
-	22, // [22:29] is the sub-list for method output_type
-	15, // [15:22] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	10, // 11: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
+	9,  // 12: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
+	11, // 13: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
+	24, // 14: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
+	4,  // 15: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
+	23, // 16: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
+	2,  // 17: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
+	7,  // 18: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
+	25, // 19: rangefill.Meta.ListStores:input_type -> rangefill.Empty
+	13, // 20: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
+	15, // 21: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
+	16, // 22: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
+	19, // 23: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
+	18, // 24: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
+	25, // 25: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.Empty
+	18, // 26: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
+	3,  // 27: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
+	8,  // 28: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
+	12, // 29: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
+	14, // 30: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
+	25, // 31: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
+	17, // 32: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
+	20, // 33: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
+	25, // 34: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.Empty
+	25, // 35: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.Empty
+	25, // 36: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
+	27, // [27:37] is the sub-list for method output_type
+	17, // [17:27] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -1520,7 +1763,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

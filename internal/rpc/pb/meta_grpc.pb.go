@@ -26,6 +26,9 @@ const (
 	Meta_CreateKeyspace_FullMethodName = "/rangefill.Meta/CreateKeyspace"
 	Meta_PollStores_FullMethodName     = "/rangefill.Meta/PollStores"
 	Meta_RemoveStore_FullMethodName    = "/rangefill.Meta/RemoveStore"
+	Meta_AcceptOldDisk_FullMethodName  = "/rangefill.Meta/AcceptOldDisk"
+	Meta_AcceptOldMeta_FullMethodName  = "/rangefill.Meta/AcceptOldMeta"
+	Meta_CheckStoreStop_FullMethodName = "/rangefill.Meta/CheckStoreStop"
 )
 
 // MetaClient is the client API for Meta service.
@@ -46,6 +49,12 @@ type MetaClient interface {
 	PollStores(ctx context.Context, in *PollStoresRequest, opts ...grpc.CallOption) (*PollStoresResponse, error)
 	// RemoveStore drains a live store, or accepts the loss of a dead one. Repeat it until the store is lost.
 	RemoveStore(ctx context.Context, in *RemoveStoreRequest, opts ...grpc.CallOption) (*RemoveStoreResponse, error)
+	// AcceptOldDisk lets a store that was refused for its old disk serve what that disk holds.
+	AcceptOldDisk(ctx context.Context, in *StoreName, opts ...grpc.CallOption) (*Empty, error)
+	// AcceptOldMeta admits the stores that were refused because they have seen a later state of meta.
+	AcceptOldMeta(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
+	// CheckStoreStop fails with FAILED_PRECONDITION if a range needs the store for its quorum.
+	CheckStoreStop(ctx context.Context, in *StoreName, opts ...grpc.CallOption) (*Empty, error)
 }
 
 type metaClient struct {
@@ -126,6 +135,36 @@ func (c *metaClient) RemoveStore(ctx context.Context, in *RemoveStoreRequest, op
 	return out, nil
 }
 
+func (c *metaClient) AcceptOldDisk(ctx context.Context, in *StoreName, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Meta_AcceptOldDisk_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *metaClient) AcceptOldMeta(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Meta_AcceptOldMeta_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *metaClient) CheckStoreStop(ctx context.Context, in *StoreName, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Meta_CheckStoreStop_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // MetaServer is the server API for Meta service.
 // All implementations must embed UnimplementedMetaServer
 // for forward compatibility.
@@ -144,6 +183,12 @@ type MetaServer interface {
 	PollStores(context.Context, *PollStoresRequest) (*PollStoresResponse, error)
 	// RemoveStore drains a live store, or accepts the loss of a dead one. Repeat it until the store is lost.
 	RemoveStore(context.Context, *RemoveStoreRequest) (*RemoveStoreResponse, error)
+	// AcceptOldDisk lets a store that was refused for its old disk serve what that disk holds.
+	AcceptOldDisk(context.Context, *StoreName) (*Empty, error)
+	// AcceptOldMeta admits the stores that were refused because they have seen a later state of meta.
+	AcceptOldMeta(context.Context, *Empty) (*Empty, error)
+	// CheckStoreStop fails with FAILED_PRECONDITION if a range needs the store for its quorum.
+	CheckStoreStop(context.Context, *StoreName) (*Empty, error)
 	mustEmbedUnimplementedMetaServer()
 }
 
@@ -174,6 +219,15 @@ func (UnimplementedMetaServer) PollStores(context.Context, *PollStoresRequest) (
 }
 func (UnimplementedMetaServer) RemoveStore(context.Context, *RemoveStoreRequest) (*RemoveStoreResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveStore not implemented")
+}
+func (UnimplementedMetaServer) AcceptOldDisk(context.Context, *StoreName) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method AcceptOldDisk not implemented")
+}
+func (UnimplementedMetaServer) AcceptOldMeta(context.Context, *Empty) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method AcceptOldMeta not implemented")
+}
+func (UnimplementedMetaServer) CheckStoreStop(context.Context, *StoreName) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckStoreStop not implemented")
 }
 func (UnimplementedMetaServer) mustEmbedUnimplementedMetaServer() {}
 func (UnimplementedMetaServer) testEmbeddedByValue()              {}
@@ -322,6 +376,60 @@ func _Meta_RemoveStore_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Meta_AcceptOldDisk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StoreName)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MetaServer).AcceptOldDisk(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Meta_AcceptOldDisk_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MetaServer).AcceptOldDisk(ctx, req.(*StoreName))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Meta_AcceptOldMeta_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MetaServer).AcceptOldMeta(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Meta_AcceptOldMeta_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MetaServer).AcceptOldMeta(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Meta_CheckStoreStop_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StoreName)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MetaServer).CheckStoreStop(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Meta_CheckStoreStop_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MetaServer).CheckStoreStop(ctx, req.(*StoreName))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Meta_ServiceDesc is the grpc.ServiceDesc for Meta service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -356,6 +464,18 @@ var Meta_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RemoveStore",
 			Handler:    _Meta_RemoveStore_Handler,
+		},
+		{
+			MethodName: "AcceptOldDisk",
+			Handler:    _Meta_AcceptOldDisk_Handler,
+		},
+		{
+			MethodName: "AcceptOldMeta",
+			Handler:    _Meta_AcceptOldMeta_Handler,
+		},
+		{
+			MethodName: "CheckStoreStop",
+			Handler:    _Meta_CheckStoreStop_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

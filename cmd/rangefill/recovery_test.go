@@ -1,0 +1,118 @@
+package main
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/localcluster"
+	"rangefill/internal/localcluster/clustertest"
+	"rangefill/internal/node"
+)
+
+// recoveryCluster has the table d.items without a primary key, with one row.
+type recoveryCluster struct {
+	*localcluster.Cluster
+	*commandRunner
+}
+
+func startRecoveryCluster(t *testing.T) recoveryCluster {
+	t.Parallel()
+	local := clustertest.Start(t, localcluster.Config{WorkerCount: 1})
+	cluster := recoveryCluster{local, newLocalRunner(t, local)}
+	cluster.run("sql", "-e", "CREATE DATABASE d; CREATE TABLE d.items (value INT); INSERT INTO d.items VALUES (1)")
+	return cluster
+}
+
+// copyDirectories stops the cluster and copies the data of the roles. restore stops it and puts the copies back.
+func (cluster recoveryCluster) copyDirectories(roles ...node.Role) (restore func()) {
+	t := cluster.t
+	require.NoError(t, cluster.Stop(t.Context()))
+	directory := t.TempDir()
+	for _, member := range cluster.GetNodes(roles...) {
+		require.NoError(t, exec.Command("cp", "-a", member.DataDirectory, directory).Run())
+	}
+	return func() {
+		require.NoError(t, cluster.Stop(t.Context()))
+		for _, member := range cluster.GetNodes(roles...) {
+			require.NoError(t, os.RemoveAll(member.DataDirectory))
+			require.NoError(t, os.Rename(filepath.Join(directory, member.Name), member.DataDirectory))
+		}
+	}
+}
+
+func (cluster recoveryCluster) destroyNodes(names ...string) {
+	for _, name := range names {
+		require.NoError(cluster.t, cluster.KillNode(name))
+		require.NoError(cluster.t, os.RemoveAll(filepath.Join(cluster.Directory, "data", name)))
+	}
+}
+
+// startUntilRefused starts all nodes and waits until every store is refused with the command.
+func (cluster recoveryCluster) startUntilRefused(command string) {
+	for _, member := range cluster.GetNodes() {
+		require.NoError(cluster.t, cluster.LaunchNode(cluster.t.Context(), member.Name))
+	}
+	for _, store := range cluster.GetNodes(node.RoleStore) {
+		waitUntil(cluster.t, "the refusal", func() bool { return strings.Contains(cluster.getStatus().FindNode(store.Name).Problem, command) })
+	}
+}
+
+func (cluster recoveryCluster) requireValues(table string, expected ...string) {
+	cluster.t.Helper()
+	require.Equal(cluster.t, expected, strings.Fields(cluster.run("sql", "-e", "SELECT value FROM "+table+" ORDER BY value"))[1:])
+}
+
+func TestOldMetaDirectoriesAreRefusedUntilAccepted(t *testing.T) {
+	cluster := startRecoveryCluster(t)
+	restoreOld, restoreOldAgain := cluster.copyDirectories(node.RoleMeta), cluster.copyDirectories(node.RoleMeta)
+	cluster.run("cluster", "start")
+	require.Contains(t, cluster.runFailing("cluster", "accept-old-meta"), "no running store")
+	cluster.run("sql", "-e", "CREATE TABLE d.newer (value INT); INSERT INTO d.newer VALUES (7); INSERT INTO d.items VALUES (2)")
+	restoreCurrent := cluster.copyDirectories(node.RoleMeta)
+	restoreOld()
+	cluster.startUntilRefused("rangefill cluster accept-old-meta")
+	restoreCurrent()
+	cluster.run("cluster", "start")
+	cluster.requireValues("d.newer", "7")
+
+	restoreOldAgain()
+	cluster.startUntilRefused("rangefill cluster accept-old-meta")
+	cluster.run("cluster", "accept-old-meta")
+	// A reused keyspace id would show the row of d.newer, and a reused row id would overwrite value 2.
+	cluster.run("sql", "-e", "CREATE TABLE d.other (value INT); INSERT INTO d.other VALUES (8), (9); INSERT INTO d.items VALUES (3)")
+	cluster.requireValues("d.other", "8", "9")
+	cluster.requireValues("d.items", "1", "2", "3")
+}
+
+func TestOldStoreDirectoriesAreRefusedUntilAccepted(t *testing.T) {
+	cluster := startRecoveryCluster(t)
+	restoreOld, restoreOldAgain := cluster.copyDirectories(node.RoleStore), cluster.copyDirectories(node.RoleStore)
+	cluster.run("cluster", "start")
+	cluster.run("sql", "-e", "INSERT INTO d.items VALUES (2)")
+	restoreCurrent := cluster.copyDirectories(node.RoleStore)
+	restoreOld()
+	cluster.startUntilRefused("rangefill cluster accept-old-disk")
+	restoreCurrent()
+	cluster.run("cluster", "start")
+	cluster.requireValues("d.items", "1", "2")
+
+	restoreOldAgain()
+	cluster.startUntilRefused("rangefill cluster accept-old-disk")
+	cluster.run("cluster", "accept-old-disk", "store-1", "store-2", "store-3")
+	cluster.requireValues("d.items", "1")
+}
+
+func TestRangeIsRecoveredFromItsLastReplica(t *testing.T) {
+	cluster := startRecoveryCluster(t)
+	cluster.run("range", "check") // Every replica has applied the row.
+	cluster.destroyNodes("store-1", "store-2")
+	cluster.run("cluster", "restart-node", "store-1")
+	waitUntil(t, "an unavailable range", func() bool { return cluster.getStatus().UnavailableRangeCount == 1 })
+	require.Regexp(t, "(?s)UNAVAILABLE.*store-2 is dead.*rangefill range recover", cluster.run("cluster", "status"))
+	require.Contains(t, cluster.runFailing("cluster", "remove-node", "store-2"), "rangefill range recover")
+}

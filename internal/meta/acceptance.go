@@ -1,0 +1,47 @@
+package meta
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"rangefill/internal/metakv"
+	"rangefill/internal/rpc/pb"
+)
+
+func (service service) AcceptOldDisk(_ context.Context, request *pb.StoreName) (*pb.Empty, error) {
+	leader, err := service.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	return &pb.Empty{}, leader.registry.AcceptOldDisk(request.Name)
+}
+
+// AcceptOldMeta first makes sure that nothing issued after the copy was taken is issued again.
+func (service service) AcceptOldMeta(ctx context.Context, _ *pb.Empty) (*pb.Empty, error) {
+	leader, err := service.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	positions := leader.registry.ListUnknownPositions()
+	if len(positions) == 0 {
+		return nil, status.Error(codes.FailedPrecondition, "no running store has seen a later state of the meta nodes")
+	}
+	for _, position := range positions {
+		leader.oracle.SkipPast(position.Timestamp)
+	}
+	if err = leader.meta.SkipForgottenIDs(ctx); err == nil {
+		// Without its counter, a sequence continues after the greatest value in its table.
+		_, err = leader.meta.KV.Commit(ctx, nil, metakv.DeletePrefix(metakv.SequencePrefix))
+	}
+	if err == nil {
+		// A grant shows that the new high-water mark is durable.
+		_, err = leader.meta.GetTimestamp(ctx)
+	}
+	if err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	service.server.logger.Warn("old meta data is accepted", "store_count", len(positions))
+	return &pb.Empty{}, leader.registry.AcceptPositions(positions)
+}

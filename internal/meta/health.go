@@ -1,0 +1,62 @@
+package meta
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"rangefill/internal/concurrency"
+	"rangefill/internal/meta/health"
+	"rangefill/internal/meta/registry"
+)
+
+const (
+	minAssessmentInterval = 500 * time.Millisecond
+	// assessmentDutyDivisor limits the assessment to a twentieth of one core.
+	assessmentDutyDivisor = 20
+	// minHoleAge exceeds the life of the holes that a split or a failover leaves in the directory.
+	minHoleAge = registry.LivenessTimeout
+)
+
+var (
+	unavailableRangeCount = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "rangefill_meta_unavailable_ranges", Help: "Ranges without a quorum of serving replicas; 0 on a follower.",
+	})
+	underReplicatedRangeCount = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "rangefill_meta_under_replicated_ranges", Help: "Available ranges with fewer than three serving replicas; 0 on a follower.",
+	})
+)
+
+// checkRedundancy returns an error unless every range has a serving quorum without the store.
+func (leader *leader) checkRedundancy(storeID uint64) error {
+	view := health.NewView(leader.directory.TakeSnapshot(), leader.registry.ListStores())
+	return cmp.Or(view.CheckServingQuorums(storeID), view.CheckCoverage(leader.listAdoptedKeyspaces()))
+}
+
+// monitorHealth keeps leader.health and the metrics current until ctx ends.
+func (leader *leader) monitorHealth(ctx context.Context) {
+	defer unavailableRangeCount.Set(0)
+	defer underReplicatedRangeCount.Set(0)
+	var holeTimes map[string]time.Time
+	for interval := minAssessmentInterval; concurrency.Sleep(ctx, concurrency.System, interval) == nil; {
+		startTime, snapshot := time.Now(), leader.directory.TakeSnapshot()
+		previousHoleTimes, holeCount := holeTimes, 0
+		holeTimes = map[string]time.Time{}
+		for _, keyspaceID := range leader.listAdoptedKeyspaces() {
+			for _, startKey := range snapshot.ListHoles(keyspaceID) {
+				holeTime := cmp.Or(previousHoleTimes[string(startKey)], startTime)
+				if holeTimes[string(startKey)] = holeTime; startTime.Sub(holeTime) >= minHoleAge {
+					holeCount++
+				}
+			}
+		}
+		current := health.NewView(snapshot, leader.registry.ListStores()).AssessRanges(replicaCount, holeCount)
+		leader.health.Store(current)
+		unavailableRangeCount.Set(float64(current.UnavailableRangeCount))
+		underReplicatedRangeCount.Set(float64(current.UnderReplicatedRangeCount))
+		interval = max(minAssessmentInterval, assessmentDutyDivisor*time.Since(startTime))
+	}
+}

@@ -1,0 +1,99 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"rangefill/internal/meta/registry"
+	"rangefill/internal/rpc/pb"
+)
+
+// maxFindingCount limits the causes, and separately the remedies, of one problem.
+const maxFindingCount = 5
+
+// diagnosis collects distinct causes and remedies.
+type diagnosis struct{ causes, remedies []string }
+
+func (diagnosis *diagnosis) addFinding(cause, remedy string) {
+	diagnosis.causes, diagnosis.remedies = appendDistinct(diagnosis.causes, cause), appendDistinct(diagnosis.remedies, remedy)
+}
+
+func appendDistinct(texts []string, text string) []string {
+	if text == "" || len(texts) == maxFindingCount || slices.Contains(texts, text) {
+		return texts
+	}
+	return append(texts, text)
+}
+
+func (diagnosis *diagnosis) makeProblem(isUnavailable bool) *pb.RangeProblem {
+	return &pb.RangeProblem{IsUnavailable: isUnavailable, Cause: strings.Join(diagnosis.causes, "; "), Remedy: strings.Join(diagnosis.remedies, "; ")}
+}
+
+// describeFailure explains a store that does not serve.
+func (store *storeView) describeFailure() (cause, remedy string) {
+	switch name := store.FormatName(); {
+	case store.Refusal.Cause != "":
+		return store.Refusal.Cause, store.Refusal.Remedy
+	case store.IsLossAccepted:
+		return name + " was removed", ""
+	case store.IsReplaced:
+		return fmt.Sprintf("the disk %s was replaced", name), fmt.Sprintf("start %s on its previous data directory", store.Name)
+	case store.IsAlive:
+		return fmt.Sprintf("the disk of %s is stalled or full", name), "check the disk of " + name
+	default:
+		return name + " is dead", "start " + name
+	}
+}
+
+// describeProblem explains the ranges whose replicas on failedStoreIDs do not serve.
+func (view View) describeProblem(failedStoreIDs []uint64, isUnavailable bool) *pb.RangeProblem {
+	var result diagnosis
+	var downStores []*storeView
+	var awaitedStoreIDs []uint64
+	needsTarget := len(failedStoreIDs) == 0
+	for _, storeID := range failedStoreIDs {
+		store := view.getStore(storeID)
+		if store.isServing {
+			result.addFinding(store.Name+" has restarted and cannot vote until it has heard from the other replicas", "")
+			awaitedStoreIDs = append(awaitedStoreIDs, store.Statistics.GetAwaitedStoreIds()...)
+			continue
+		}
+		downStores = append(downStores, store)
+		cause, remedy := store.describeFailure()
+		if store.IsLost && !isUnavailable {
+			needsTarget, remedy = true, ""
+		}
+		result.addFinding(cause, remedy)
+	}
+	switch {
+	case needsTarget:
+		result.addFinding("replicas are missing", "wait for the repair, which needs a live store with free space that has no replica of the range")
+	case len(downStores) == 0:
+		result.addFinding("", "check the network between the stores")
+	case !isUnavailable:
+	case len(downStores) == 1 && slices.Contains(awaitedStoreIDs, downStores[0].StoreId):
+		if store := downStores[0]; store.Refusal.Cause == "" {
+			result.addFinding("", fmt.Sprintf("if it is gone for good, `rangefill cluster remove-node %s` accepts the loss of any write that only it held", store.FormatName()))
+		}
+	case !slices.ContainsFunc(downStores, func(store *storeView) bool { return store.Refusal == registry.OldMetaRefusal }):
+		result.addFinding("", "if the quorum is gone for good, `rangefill range recover` continues from a surviving replica")
+	}
+	return result.makeProblem(isUnavailable)
+}
+
+func (view View) describeHoles(holeCount int) *pb.RangeProblem {
+	var result diagnosis
+	result.addFinding("no live store has a replica", "")
+	for index := range view.stores[1:] {
+		if store := &view.stores[index+1]; !store.isServing && !store.IsLossAccepted {
+			result.addFinding(store.describeFailure())
+		}
+	}
+	if len(result.remedies) == 0 {
+		result.addFinding("", "drop the table or index whose ranges `rangefill range list` lacks, and restore it from a backup")
+	}
+	problem := result.makeProblem(true)
+	problem.RangeCount = uint64(holeCount)
+	return problem
+}

@@ -1,0 +1,138 @@
+package registry
+
+// Meta nodes that start from an older copy of their data have forgotten tables, ids and timestamps.
+// They would drop the newer tables and issue the ids again. To detect that, etcd holds the number
+// of writes of every period of leadership, and every store holds the latest count that it has seen.
+// A restored copy always continues under a new leadership id, so it cannot catch up by running on.
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync/atomic"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"rangefill/internal/concurrency"
+	"rangefill/internal/metakv"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	historyPrefix = "meta/history/"
+	// forgottenStoreName reserves the id of a store that registered after an accepted copy was taken.
+	forgottenStoreName = "unknown-store"
+)
+
+// OldMetaRefusal is the refusal of a store that has seen a later state of meta.
+var OldMetaRefusal = Refusal{
+	Cause: "the meta nodes run on an old copy of their data: stores have seen a later state",
+	Remedy: "start the meta nodes on their current data directories; to accept the loss of every later table, index and account change, " +
+		"run `rangefill cluster accept-old-meta`",
+}
+
+type history struct {
+	position atomic.Pointer[pb.MetaPosition]
+	// writeCounts holds the earlier periods of leadership by etcd key. Registry.condition guards it.
+	writeCounts map[string]uint64
+}
+
+func makeHistoryKey(position *pb.MetaPosition) string {
+	return fmt.Sprintf("%s%016x", historyPrefix, position.LeadershipId)
+}
+
+func (history *history) readWriteCounts(ctx context.Context, store metakv.Store) error {
+	history.position.Store(&pb.MetaPosition{LeadershipId: concurrency.System.Uint64()})
+	history.writeCounts = map[string]uint64{}
+	entries, _, err := store.List(ctx, historyPrefix)
+	for _, entry := range entries {
+		if history.writeCounts[entry.Key], err = metakv.DecodeNumber(entry); err != nil {
+			break
+		}
+	}
+	return err
+}
+
+// containsPosition is true for nil, the position of a store that has seen none.
+func (history *history) containsPosition(position *pb.MetaPosition) bool {
+	return position == nil || position.LeadershipId == history.position.Load().LeadershipId ||
+		position.WriteCount <= history.writeCounts[makeHistoryKey(position)]
+}
+
+// commitOperations writes operations together with the next position. The caller holds writeMutex.
+func (registry *Registry) commitOperations(operations ...metakv.Operation) error {
+	next := registry.history.position.Load().CloneVT()
+	next.WriteCount++
+	next.StoreCount, next.Timestamp = uint64(len(registry.stores)), registry.config.GetHighWaterMark()
+	operations = append(operations, metakv.Put(makeHistoryKey(next), metakv.EncodeNumber(next.WriteCount)))
+	if err := registry.writer.Commit(registry.ctx, operations...); err != nil {
+		return status.Errorf(codes.Unavailable, "write the store registry: %v", err)
+	}
+	registry.history.position.Store(next)
+	return nil
+}
+
+// AdvancePosition makes every earlier copy of etcd an old one for the stores that send a heartbeat
+// afterwards. It fails if another registry has been loaded.
+func (registry *Registry) AdvancePosition() error {
+	registry.writeMutex.Lock()
+	defer registry.writeMutex.Unlock()
+	return registry.commitOperations()
+}
+
+// refuseForOldMeta requires condition.
+func (registry *Registry) refuseForOldMeta(name string, storeID uint64, position *pb.MetaPosition) string {
+	position.StoreCount = max(position.StoreCount, storeID)
+	return registry.recordRefusal(name, refusedRequest{Refusal: OldMetaRefusal, storeID: storeID, unknownPosition: position})
+}
+
+// listUnknownPositions requires condition.
+func (registry *Registry) listUnknownPositions() (positions []*pb.MetaPosition) {
+	for _, refused := range registry.refusals {
+		if refused.isCurrent() && !registry.history.containsPosition(refused.unknownPosition) {
+			positions = append(positions, refused.unknownPosition)
+		}
+	}
+	return positions
+}
+
+// ListUnknownPositions returns the positions of the stores that are being refused because meta is older.
+func (registry *Registry) ListUnknownPositions() []*pb.MetaPosition {
+	registry.condition.Lock()
+	defer registry.condition.Unlock()
+	return registry.listUnknownPositions()
+}
+
+// AcceptPositions admits the stores at positions, and reserves the store ids that they have seen.
+func (registry *Registry) AcceptPositions(positions []*pb.MetaPosition) error {
+	registry.writeMutex.Lock()
+	defer registry.writeMutex.Unlock()
+	for _, position := range positions {
+		for storeID := uint64(len(registry.stores)) + 1; storeID <= position.StoreCount; storeID++ {
+			if err := registry.persistRecords(record{ID: storeID, Name: forgottenStoreName, IsReplaced: true}); err != nil {
+				return err
+			}
+		}
+		key := makeHistoryKey(position)
+		if err := registry.commitOperations(metakv.Put(key, metakv.EncodeNumber(math.MaxUint64))); err != nil {
+			return err
+		}
+		registry.condition.Lock()
+		registry.history.writeCounts[key] = math.MaxUint64
+		registry.condition.Unlock()
+	}
+	return nil
+}
+
+// WaitForAdmission returns nil once this leader has accepted a heartbeat of the store, and an error
+// if the store is dead. Before that, the store may have seen ids that this leader issues again.
+func (registry *Registry) WaitForAdmission(ctx context.Context, storeID uint64) error {
+	registry.condition.Lock()
+	defer registry.condition.Unlock()
+	state := registry.stores[storeID]
+	if err := registry.condition.WaitUntil(ctx, func() bool { return state.statistics != nil || !state.isAlive }); err != nil || state.statistics != nil {
+		return err
+	}
+	return fmt.Errorf("store_id=%d has sent no heartbeat", storeID)
+}

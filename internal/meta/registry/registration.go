@@ -1,0 +1,240 @@
+package registry
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"rangefill/internal/faults"
+	"rangefill/internal/rpc/pb"
+)
+
+// Refusal says why a store may not serve, and what the operator can do. The zero value is no refusal.
+type Refusal struct{ Cause, Remedy string }
+
+func (refusal Refusal) String() string {
+	if refusal.Cause == "" {
+		return ""
+	}
+	return refusal.Cause + "; " + refusal.Remedy
+}
+
+type refusedRequest struct {
+	Refusal
+	storeID uint64
+	time    time.Time
+	// isOldDisk is true if diskSequence is behind the recorded one.
+	isOldDisk    bool
+	diskSequence uint64
+	// unknownPosition is set if the store has seen a state that meta lacks.
+	unknownPosition *pb.MetaPosition
+}
+
+// isCurrent reports whether the store still repeats the request.
+func (refused refusedRequest) isCurrent() bool { return time.Since(refused.time) < LivenessTimeout }
+
+// recordRefusal returns the text for the store. The caller holds condition.
+func (registry *Registry) recordRefusal(name string, refused refusedRequest) string {
+	if registry.refusals[name].Refusal != refused.Refusal {
+		registry.logger.Warn("store is refused", "store", name, "store_id", refused.storeID, "refusal", refused.String())
+	}
+	refused.time = time.Now()
+	registry.refusals[name] = refused
+	return refused.String()
+}
+
+func (registry *Registry) checkClusterID(clusterID string) error {
+	if clusterID != registry.clusterID {
+		return status.Errorf(codes.FailedPrecondition,
+			"the store's data belongs to cluster %q, but --join leads to cluster %q; correct --join, or restore the meta nodes' data directories", clusterID, registry.clusterID)
+	}
+	return nil
+}
+
+// Register admits a starting store, gives an empty disk a new id, retires a disk or refuses it.
+func (registry *Registry) Register(request *pb.RegisterStoreRequest) (*pb.RegisterStoreResponse, error) {
+	// The check reads the whole directory and the store list, so it runs without the locks.
+	registry.condition.Lock()
+	isOldDisk := registry.isOldDisk(request)
+	registry.condition.Unlock()
+	isRedundant := isOldDisk && registry.config.CheckRedundancy(request.StoreId) == nil
+
+	registry.writeMutex.Lock()
+	defer registry.writeMutex.Unlock()
+	registry.condition.Lock()
+	response := &pb.RegisterStoreResponse{ClusterId: registry.clusterID, StoreId: request.StoreId}
+	var records []record
+	var err error
+	if request.StoreId == 0 {
+		records, err = registry.planNewStore(request, response)
+	} else {
+		records, err = registry.planRestart(request, response, isRedundant)
+	}
+	registry.condition.Unlock()
+	if len(records) == 0 {
+		// A deposed leader has not seen its successor's records, so it must fail before it decides.
+		return response, cmp.Or(registry.commitOperations(), err)
+	}
+	err = registry.persistRecords(records...)
+	response.MetaPosition = registry.history.position.Load()
+	return response, err
+}
+
+// isOldDisk requires condition.
+func (registry *Registry) isOldDisk(request *pb.RegisterStoreRequest) bool {
+	state := registry.stores[request.StoreId]
+	return state != nil && request.DiskSequence < registry.sequences[request.StoreId] &&
+		state.record.ProcessID != request.ProcessId && !faults.IsDisabled(faults.OldDiskCheck)
+}
+
+// planRestart changes no record for an old disk: the request may be a delayed one from a healthy
+// store, or the current disk may still exist.
+func (registry *Registry) planRestart(request *pb.RegisterStoreRequest, response *pb.RegisterStoreResponse, isRedundant bool) ([]record, error) {
+	if err := registry.checkClusterID(request.ClusterId); err != nil {
+		return nil, err
+	}
+	state, isOldDisk := registry.stores[request.StoreId], registry.isOldDisk(request)
+	switch {
+	case !registry.history.containsPosition(request.MetaPosition):
+		response.Refusal = registry.refuseForOldMeta(request.Name, request.StoreId, request.MetaPosition)
+		return nil, nil
+	case state == nil || state.record.Name != request.Name && state.record.Name != forgottenStoreName:
+		return nil, status.Errorf(codes.FailedPrecondition, "store_id=%d is not registered as %q in cluster %q", request.StoreId, request.Name, request.ClusterId)
+	case state.record.IsLossAccepted || isOldDisk && isRedundant:
+		response.IsRetired = true
+		registry.logger.Warn("store is retired", "store", request.Name, "store_id", request.StoreId, "is_loss_accepted", state.record.IsLossAccepted,
+			"disk_sequence", request.DiskSequence, "recorded_sequence", registry.sequences[request.StoreId])
+		return nil, nil
+	case isOldDisk:
+		response.Refusal = registry.recordRefusal(request.Name, refusedRequest{
+			Refusal: makeOldDiskRefusal(request), storeID: request.StoreId, isOldDisk: true, diskSequence: request.DiskSequence,
+		})
+		return nil, nil
+	}
+	records, err := registry.planReplacement(request)
+	if err != nil {
+		return nil, err
+	}
+	registry.recordContact(state, request.DiskSequence)
+	next := state.record
+	next.Name, next.Address, next.Zone, next.ProcessID = request.Name, request.Address, request.Zone, request.ProcessId
+	next.IsPresumedLost, next.IsReplaced = false, false
+	return append(records, next), nil
+}
+
+func makeOldDiskRefusal(request *pb.RegisterStoreRequest) Refusal {
+	return Refusal{
+		Cause: request.Name + " runs on an old copy of its data directory, and some ranges have no quorum without it",
+		Remedy: fmt.Sprintf("start the other stores, or start %[1]s on its current data directory; to accept the loss of what only that directory held, "+
+			"run `rangefill cluster remove-node %[2]s`, or `rangefill cluster accept-old-disk %[1]s` to serve the old copy",
+			request.Name, formatDiskName(request.Name, request.StoreId)),
+	}
+}
+
+// planReplacement marks the other disks with the request's name as replaced.
+func (registry *Registry) planReplacement(request *pb.RegisterStoreRequest) (records []record, err error) {
+	for _, state := range registry.stores {
+		previous := state.record
+		switch {
+		case previous.Name != request.Name || previous.ID == request.StoreId || previous.IsReplaced:
+		case state.isAlive && previous.Address != request.Address:
+			return nil, status.Errorf(codes.Unavailable, "a live store at %s has the name %q; give every node its own --name", previous.Address, request.Name)
+		case state.isAlive && request.StoreId != 0:
+			// The request may be a delayed one from the disk's last process.
+			return nil, status.Errorf(codes.Unavailable, "store %q is alive as store_id=%d", request.Name, previous.ID)
+		default:
+			previous.IsReplaced = true
+			records = append(records, previous)
+		}
+	}
+	delete(registry.refusals, request.Name)
+	return records, nil
+}
+
+func (registry *Registry) planNewStore(request *pb.RegisterStoreRequest, response *pb.RegisterStoreResponse) ([]record, error) {
+	for _, state := range registry.stores {
+		if state.record.RegistrationID == request.RegistrationId {
+			response.StoreId = state.record.ID
+			return nil, nil
+		}
+	}
+	for _, state := range registry.stores {
+		if previous := state.record; previous.Name == request.Name && previous.IsDraining && previous.ProcessID == request.ProcessId {
+			return nil, status.Errorf(codes.FailedPrecondition, "store %q was removed from the cluster; start it again to add it as a new store", request.Name)
+		}
+	}
+	if len(registry.listUnknownPositions()) > 0 {
+		response.Refusal = OldMetaRefusal.String() // The next store id may be in use.
+		return nil, nil
+	}
+	records, err := registry.planReplacement(request)
+	if err != nil {
+		return nil, err
+	}
+	response.StoreId = uint64(len(registry.stores)) + 1 // Records are never deleted.
+	registry.logger.Info("registering a new store", "store", request.Name, "store_id", response.StoreId, "replaces_store", len(records) > 0)
+	return append(records, record{
+		ID: response.StoreId, Name: request.Name, Address: request.Address, Zone: request.Zone,
+		RegistrationID: request.RegistrationId, ProcessID: request.ProcessId,
+	}), nil
+}
+
+// RecordHeartbeat notes a heartbeat, unless the response retires or refuses the store. It ends a
+// presumed loss.
+func (registry *Registry) RecordHeartbeat(request *pb.HeartbeatRequest) (*pb.HeartbeatResponse, error) {
+	if err := registry.checkClusterID(request.ClusterId); err != nil {
+		return nil, err
+	}
+	response := &pb.HeartbeatResponse{}
+	var hasReturned, isFirstOfProcess bool
+	registry.condition.Lock()
+	switch state := registry.stores[request.StoreId]; {
+	case state == nil || !registry.history.containsPosition(request.MetaPosition):
+		response.Refusal = OldMetaRefusal.String()
+	case state.record.IsLossAccepted:
+		response.IsRetired = true
+	case state.record.IsReplaced:
+		response.Refusal = fmt.Sprintf("another disk has registered under the name %q", state.record.Name)
+	default:
+		if state.statistics == nil {
+			registry.condition.Broadcast()
+		}
+		isFirstOfProcess, state.isStarting = state.isStarting, false
+		state.statistics = cmp.Or(request.Statistics, &pb.StoreStatistics{})
+		registry.recordContact(state, request.DiskSequence)
+		hasReturned, response.MetaPosition = state.record.IsPresumedLost, registry.history.position.Load()
+	}
+	registry.condition.Unlock()
+	switch {
+	case response.Refusal != "":
+		// The write fails if the position is unknown only because this leader is deposed.
+		return response, registry.AdvancePosition()
+	case hasReturned:
+		return response, registry.updateRecord(request.StoreId, func(next *record) { next.IsPresumedLost = false })
+	case isFirstOfProcess:
+		// Any copy of the disk from before this start is old from now on, however short the run is.
+		return response, registry.flushSequences()
+	}
+	return response, nil
+}
+
+// AcceptOldDisk lets the store with the name register with the old disk for which it is being refused.
+func (registry *Registry) AcceptOldDisk(name string) error {
+	registry.writeMutex.Lock()
+	defer registry.writeMutex.Unlock()
+	registry.condition.Lock()
+	refused := registry.refusals[name]
+	isRefused := refused.isOldDisk && refused.isCurrent()
+	if isRefused {
+		registry.sequences[refused.storeID], registry.hasUnflushedSequences = refused.diskSequence, true
+	}
+	registry.condition.Unlock()
+	if !isRefused {
+		return status.Errorf(codes.FailedPrecondition, "no running store with the name %q is refused for an old data directory", name)
+	}
+	registry.logger.Warn("old disk is accepted", "store", name, "store_id", refused.storeID, "disk_sequence", refused.diskSequence)
+	return registry.persistRecords()
+}
