@@ -17,6 +17,7 @@ const (
 	minAssessmentInterval = 500 * time.Millisecond
 	// assessmentDutyDivisor limits the assessment to a twentieth of one core.
 	assessmentDutyDivisor = 20
+	heartbeatWaitTimeout  = time.Second
 	// minHoleAge exceeds the life of the holes that a split or a failover leaves in the directory.
 	minHoleAge = registry.LivenessTimeout
 )
@@ -32,7 +33,17 @@ var (
 
 // checkRedundancy returns an error unless every range has a serving quorum without the store.
 func (leader *leader) checkRedundancy(storeID uint64) error {
-	view := health.NewView(leader.directory.TakeSnapshot(), leader.registry.ListStores())
+	ctx, cancel := context.WithTimeout(leader.ctx, heartbeatWaitTimeout)
+	defer cancel()
+	startTime := time.Now()
+	_ = leader.registry.WaitForCurrentLiveness(ctx)
+	stores := leader.registry.ListStores()
+	for index, store := range stores {
+		if store.LastContactTime.Before(startTime) {
+			stores[index].Statistics = nil // It may have died a moment ago.
+		}
+	}
+	view := health.NewView(leader.directory.TakeSnapshot(), stores)
 	return cmp.Or(view.CheckServingQuorums(storeID), view.CheckCoverage(leader.listAdoptedKeyspaces()))
 }
 

@@ -133,16 +133,12 @@ func (service service) RemoveStore(ctx context.Context, request *pb.RemoveStoreR
 	return leader.scheduler.RemoveStore(ctx, request)
 }
 
-func (service service) CheckStoreStop(ctx context.Context, request *pb.StoreName) (*pb.Empty, error) {
+func (service service) CheckStoreStop(_ context.Context, request *pb.StoreName) (*pb.Empty, error) {
 	leader, err := service.getLeader()
 	if err != nil {
 		return nil, err
 	}
-	stores, err := leader.registry.WaitForCurrentLiveness(ctx)
-	if err != nil {
-		return nil, err
-	}
-	store, err := registry.FindByName(stores, request.Name)
+	store, err := registry.FindByName(leader.registry.ListStores(), request.Name)
 	if err != nil {
 		return nil, err
 	}

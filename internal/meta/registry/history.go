@@ -64,7 +64,7 @@ func (history *history) containsPosition(position *pb.MetaPosition) bool {
 func (registry *Registry) commitOperations(operations ...metakv.Operation) error {
 	next := registry.history.position.Load().CloneVT()
 	next.WriteCount++
-	next.StoreCount, next.Timestamp = uint64(len(registry.stores)), registry.config.GetHighWaterMark()
+	next.StoreCount, next.Timestamp = max(uint64(len(registry.stores)), registry.lastWrittenID), registry.config.GetHighWaterMark()
 	operations = append(operations, metakv.Put(makeHistoryKey(next), metakv.EncodeNumber(next.WriteCount)))
 	if err := registry.writer.Commit(registry.ctx, operations...); err != nil {
 		return status.Errorf(codes.Unavailable, "write the store registry: %v", err)

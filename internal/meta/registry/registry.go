@@ -127,6 +127,8 @@ type Registry struct {
 	// writeMutex serializes the durable changes. It is acquired before condition.
 	writeMutex sync.Mutex
 	writer     *metakv.ExclusiveWriter
+	// lastWrittenID is the highest store id that this registry has written or is writing.
+	lastWrittenID uint64
 
 	condition             *concurrency.Condition
 	stores                map[uint64]*storeState
@@ -266,6 +268,7 @@ func (registry *Registry) persistRecords(records ...record) error {
 	registry.condition.Unlock()
 	for _, record := range records {
 		operations = append(operations, metakv.Put(fmt.Sprintf("%s%020d", recordPrefix, record.ID), encodeJSON(record)))
+		registry.lastWrittenID = max(registry.lastWrittenID, record.ID)
 	}
 	if len(operations) == 0 {
 		return nil
@@ -352,17 +355,17 @@ func (registry *Registry) ListStores() []Store {
 	return stores
 }
 
-// WaitForCurrentLiveness returns the stores once each is dead or has sent another request, so that
+// WaitForCurrentLiveness returns once each store is dead or has sent another request, so that
 // one that was killed a moment ago is not taken for a live one.
-func (registry *Registry) WaitForCurrentLiveness(ctx context.Context) ([]Store, error) {
+func (registry *Registry) WaitForCurrentLiveness(ctx context.Context) error {
 	const pollInterval = 50 * time.Millisecond
 	for startTime := time.Now(); ; {
 		stores := registry.ListStores()
 		if !slices.ContainsFunc(stores, func(store Store) bool { return store.IsAlive && store.LastContactTime.Before(startTime) }) {
-			return stores, nil
+			return nil
 		}
 		if err := concurrency.Sleep(ctx, concurrency.System, pollInterval); err != nil {
-			return nil, status.FromContextError(err).Err()
+			return status.FromContextError(err).Err()
 		}
 	}
 }

@@ -46,7 +46,7 @@ func (scheduler *Scheduler) detectLostStores(ctx context.Context) {
 // RemoveStore drains a live store, and accepts the loss of a store once it is empty or dead. Each
 // call makes one step. Errors are gRPC statuses.
 func (scheduler *Scheduler) RemoveStore(ctx context.Context, request *pb.RemoveStoreRequest) (*pb.RemoveStoreResponse, error) {
-	if _, err := scheduler.config.Registry.WaitForCurrentLiveness(ctx); err != nil {
+	if err := scheduler.config.Registry.WaitForCurrentLiveness(ctx); err != nil {
 		return nil, err
 	}
 	scheduler.removalMutex.Lock()
