@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"strings"
 	"sync"
@@ -27,9 +26,8 @@ func (client *Client) explainConnectionError(ctx context.Context, cause error) e
 	for index, address := range client.joinAddresses {
 		probes.Go(func() {
 			finding := "connected, but it is not a meta node or has no quorum"
-			dialer := tls.Dialer{Config: credentials.MakeTLSConfig()}
-			if connection, err := dialer.DialContext(ctx, "tcp", address); err != nil {
-				finding = rpc.ExplainHandshakeError(err).Error()
+			if connection, err := rpc.DialTLS(ctx, credentials, address); err != nil {
+				finding = err.Error()
 			} else {
 				connection.Close()
 			}

@@ -172,7 +172,7 @@ func TestForwardingRequiresAClientCertificate(t *testing.T) {
 		_ = stream.Send(&pb.ForwardRequest{})
 		return stream.Recv()
 	}
-	config := clusterCredentials.MakeTLSConfig()
+	config := clusterCredentials.MakePeerTLSConfig()
 	response, err := forwardEmptyRequest(config)
 	require.NoError(t, err)
 	require.Equal(t, pb.ForwardOutcome_FORWARD_OUTCOME_FAILED, response.Outcome)

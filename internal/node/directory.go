@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -13,8 +14,10 @@ import (
 const (
 	lockFileName  = "node.lock"
 	stampFileName = "node.json"
-	// formatVersion is raised by every change of a stored format. A binary reads only its own version.
-	formatVersion = 2
+	// formatVersion is raised by every release that stores something which an earlier one could misread.
+	formatVersion = 3
+	// minFormatVersion is the oldest version that migrateDirectory accepts.
+	minFormatVersion = 2
 )
 
 // ErrLocked means that another process holds a lock file.
@@ -91,10 +94,7 @@ func checkStamp(config *Config) error {
 		if config.Name == "" {
 			config.Name = config.generateName()
 		}
-		if contents, err = json.Marshal(stamp{FormatVersion: formatVersion, Role: config.Role, Name: config.Name}); err != nil {
-			return err
-		}
-		return WriteFileAtomically(path, append(contents, '\n'))
+		return writeStamp(path, stamp{FormatVersion: formatVersion, Role: config.Role, Name: config.Name})
 	}
 	if err != nil {
 		return err
@@ -107,13 +107,33 @@ func checkStamp(config *Config) error {
 	case existing.FormatVersion > formatVersion:
 		return fmt.Errorf("data directory %s has format_version=%d, but this binary supports at most %d; run a newer rangefill",
 			config.DataDirectory, existing.FormatVersion, formatVersion)
-	case existing.FormatVersion < formatVersion:
-		return fmt.Errorf("data directory %s has format_version=%d (expected %d), which this binary cannot convert; dump the tables with the older rangefill and load them into a new cluster",
-			config.DataDirectory, existing.FormatVersion, formatVersion)
+	case existing.FormatVersion < minFormatVersion:
+		return fmt.Errorf("data directory %s has format_version=%d (expected at least %d), which this binary cannot convert; dump the tables with the older rangefill and load them into a new cluster",
+			config.DataDirectory, existing.FormatVersion, minFormatVersion)
 	case existing.Role != config.Role || (config.Name != "" && config.Name != existing.Name):
 		return fmt.Errorf("data directory %s belongs to the %s node %q; use that role and --name, or another --data-dir",
 			config.DataDirectory, existing.Role, existing.Name)
 	}
 	config.Name = existing.Name
-	return nil
+	return migrateDirectory(path, existing)
+}
+
+func writeStamp(path string, value stamp) error {
+	contents, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return WriteFileAtomically(path, append(contents, '\n'))
+}
+
+// migrateDirectory converts a directory to formatVersion before its role opens it. Every record and
+// file of version 2 is valid in version 3, so the conversion is the atomic replacement of the stamp,
+// which keeps older binaries out from then on. A crash leaves a complete directory of either version.
+func migrateDirectory(stampPath string, existing stamp) error {
+	if existing.FormatVersion == formatVersion {
+		return nil
+	}
+	slog.Info("converting the data directory", "directory", filepath.Dir(stampPath), "old_format_version", existing.FormatVersion, "format_version", formatVersion)
+	existing.FormatVersion = formatVersion
+	return writeStamp(stampPath, existing)
 }

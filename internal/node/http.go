@@ -65,7 +65,7 @@ func (environment *Environment) startHTTPServer(tlsConfig *tls.Config) error {
 	}
 	httpsListener := rpc.NewChannelListener(listener.Addr())
 	environment.PeerListener = rpc.NewChannelListener(listener.Addr())
-	peerConfig := tlsConfig.Clone()
+	peerConfig := environment.Credentials.MakePeerTLSConfig()
 	peerConfig.NextProtos = []string{rpc.GRPCProtocol}
 	tlsConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if environment.Config.Role == RoleGateway && slices.Equal(hello.SupportedProtos, peerConfig.NextProtos) {
@@ -87,7 +87,9 @@ func (environment *Environment) startHTTPServer(tlsConfig *tls.Config) error {
 		case connection.HandshakeContext(ctx) != nil:
 			socket.Close()
 		case connection.ConnectionState().NegotiatedProtocol == rpc.GRPCProtocol:
-			environment.PeerListener.DeliverConnection(connection)
+			if rpc.AdmitClient(connection) {
+				environment.PeerListener.DeliverConnection(connection)
+			}
 		default:
 			httpsListener.DeliverConnection(connection)
 		}

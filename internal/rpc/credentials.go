@@ -3,6 +3,7 @@
 //
 // Invariants:
 //   - Both ends of every connection present a certificate signed by the cluster's authority.
+//   - No request passes between processes of different protocol versions.
 //   - A call to a dead, paused or partitioned peer fails within a few seconds, even without a deadline.
 //   - Sending a frame never waits for the peer, and the unwritten bytes of a connection are bounded.
 package rpc
@@ -20,6 +21,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -46,6 +48,8 @@ type Credentials struct {
 	Directory   string
 	certificate tls.Certificate
 	authorities *x509.CertPool
+	// versionedChain is the chain of certificate, followed by the version certificate.
+	versionedChain [][]byte
 }
 
 // CreateCertificates writes a new authority certificate, node certificate and node key to
@@ -130,7 +134,12 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	if !authorities.AppendCertsFromPEM(authority) {
 		return nil, wrapError(fmt.Errorf("%s holds no PEM certificate", AuthorityFileName))
 	}
-	return &Credentials{Directory: directory, certificate: certificate, authorities: authorities}, nil
+	versionCertificate, err := issueVersionCertificate()
+	if err != nil {
+		return nil, err
+	}
+	versionedChain := append(slices.Clip(certificate.Certificate), versionCertificate)
+	return &Credentials{Directory: directory, certificate: certificate, authorities: authorities, versionedChain: versionedChain}, nil
 }
 
 // MakeTLSConfig returns a mutual TLS configuration for either end of a connection.

@@ -50,22 +50,39 @@ func DialTLS(ctx context.Context, credentials *Credentials, address string, prot
 	if err != nil {
 		return nil, err
 	}
-	return runHandshake(ctx, credentials, tls.Client, connection, socket, protocols)
+	return runClientHandshake(ctx, credentials, connection, socket, protocols)
+}
+
+func runClientHandshake(ctx context.Context, credentials *Credentials, connection net.Conn, socket *tcpSocket, protocols []string) (*SecureConn, error) {
+	secure, err := runHandshake(ctx, credentials, tls.Client, connection, socket, protocols)
+	if err != nil {
+		return nil, err
+	}
+	if err := compareVersions(ProtocolVersion, getPeerVersion(new(secure.ConnectionState())), connection.RemoteAddr().String()); err != nil {
+		_ = secure.Close()
+		return nil, err
+	}
+	return secure, nil
 }
 
 // AcceptTLS runs the server's handshake with the ALPN protocols. It closes connection on failure.
+// The version of a client that offers no protocol is left to the caller, since etcd's peers state none.
 func AcceptTLS(credentials *Credentials, connection net.Conn, protocols ...string) (*SecureConn, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
 	defer cancel()
 	connection = wrapSocket(connection, "")
 	socket, _ := connection.(*tcpSocket)
-	return runHandshake(ctx, credentials, tls.Server, connection, socket, protocols)
+	secure, err := runHandshake(ctx, credentials, tls.Server, connection, socket, protocols)
+	if err == nil && secure.GetProtocol() != "" && !AdmitClient(secure.Conn) {
+		return nil, grpccredentials.ErrConnDispatched
+	}
+	return secure, err
 }
 
 func runHandshake(ctx context.Context, credentials *Credentials, newConn func(net.Conn, *tls.Config) *tls.Conn,
 	connection net.Conn, socket *tcpSocket, protocols []string,
 ) (*SecureConn, error) {
-	config := credentials.MakeTLSConfig()
+	config := credentials.MakePeerTLSConfig()
 	config.NextProtos = protocols
 	records := &recordWriter{Conn: connection}
 	secure := newConn(records, config)
@@ -169,7 +186,7 @@ func (transport transportCredentials) Clone() grpccredentials.TransportCredentia
 }
 
 func (transport transportCredentials) ClientHandshake(ctx context.Context, _ string, socket net.Conn) (net.Conn, grpccredentials.AuthInfo, error) {
-	return addAuthInfo(runHandshake(ctx, transport.credentials, tls.Client, socket, nil, []string{GRPCProtocol}))
+	return addAuthInfo(runClientHandshake(ctx, transport.credentials, socket, nil, []string{GRPCProtocol}))
 }
 
 func (transport transportCredentials) ServerHandshake(socket net.Conn) (net.Conn, grpccredentials.AuthInfo, error) {

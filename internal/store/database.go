@@ -12,13 +12,18 @@ import (
 	"rangefill/internal/store/mvcc"
 )
 
-const defaultCacheBytes = 256 << 20
+const (
+	defaultCacheBytes = 256 << 20
+	// pebbleFormat is pinned, because Pebble converts a database for good when it opens it with a newer
+	// format. Changing it requires a new format version of the data directory.
+	pebbleFormat = pebble.FormatValueSeparation
+)
 
 func makePebbleOptions(fileSystem vfs.FS, blockCache *pebble.Cache, logger *slog.Logger) *pebble.Options {
 	pebbleOptions := &pebble.Options{
 		FS:                 fileSystem,
 		Logger:             pebbleLogger{logger},
-		FormatMajorVersion: pebble.FormatNewest,
+		FormatMajorVersion: pebbleFormat,
 		Cache:              blockCache,
 		MemTableSize:       16 << 20,
 		// A write stall would block the event loop of every range, so both limits are generous.

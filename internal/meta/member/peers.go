@@ -128,6 +128,13 @@ func (member *Member) probePeers(ctx context.Context, addresses []string, query 
 
 // serveHTTP serves the status and rejoin requests, and etcd's peer protocol.
 func (member *Member) serveHTTP(writer http.ResponseWriter, request *http.Request) {
+	// etcd's own requests state no version. A member starts etcd only after its peers have answered these.
+	if request.URL.Path == statusPath || request.URL.Path == rejoinPath {
+		if err := rpc.CheckClientVersion(request.TLS, request.RemoteAddr); err != nil {
+			http.Error(writer, err.Error(), http.StatusPreconditionFailed)
+			return
+		}
+	}
 	running := member.running.Load()
 	switch {
 	case request.URL.Path == statusPath:

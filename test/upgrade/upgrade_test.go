@@ -1,0 +1,191 @@
+package upgrade
+
+import (
+	"archive/tar"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/go-sql-driver/mysql"
+	"github.com/klauspost/compress/zstd"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/localcluster"
+	"rangefill/internal/localcluster/clustertest"
+	"rangefill/internal/node"
+)
+
+const (
+	progressTimeout = 2 * time.Minute
+	pollInterval    = 100 * time.Millisecond
+	// lockAddress is held by the test that uses the archive's fixed ports.
+	lockAddress = "127.0.0.1:9721"
+)
+
+func extractArchive(t *testing.T, archivePath string) (directory string) {
+	directory = t.TempDir()
+	file, err := os.Open(archivePath)
+	require.NoError(t, err)
+	defer file.Close()
+	decompressor, err := zstd.NewReader(file)
+	require.NoError(t, err)
+	defer decompressor.Close()
+	for archive := tar.NewReader(decompressor); ; {
+		header, err := archive.Next()
+		if errors.Is(err, io.EOF) {
+			return directory
+		}
+		require.NoError(t, err)
+		path := filepath.Join(directory, header.Name)
+		if header.FileInfo().IsDir() {
+			require.NoError(t, os.Mkdir(path, 0o700))
+			continue
+		}
+		extracted, err := os.Create(path)
+		require.NoError(t, err)
+		_, err = io.Copy(extracted, archive)
+		require.NoError(t, errors.Join(err, extracted.Close()))
+	}
+}
+
+type upgradedCluster struct{ *localcluster.Cluster }
+
+func startFromArchive(t *testing.T, archivePath string) upgradedCluster {
+	var lock net.Listener
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		var err error
+		lock, err = net.Listen("tcp", lockAddress)
+		require.NoError(t, err)
+	}, 2*progressTimeout, pollInterval)
+	t.Cleanup(func() { lock.Close() })
+	directory := extractArchive(t, archivePath)
+	require.NoError(t, node.CreateCredentials(filepath.Join(directory, "certs")))
+	return upgradedCluster{clustertest.Start(t, localcluster.Config{Directory: directory})}
+}
+
+func (cluster upgradedCluster) runCommand(t *testing.T, arguments ...string) string {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), progressTimeout)
+	defer cancel()
+	var errorOutput strings.Builder
+	command := exec.CommandContext(ctx, clustertest.BuildBinary(t), append(arguments, "--dir", cluster.Directory)...)
+	command.Stderr = &errorOutput
+	output, err := command.Output()
+	require.NoError(t, err, "rangefill %q: %s%s", arguments, output, &errorOutput)
+	return string(output)
+}
+
+// queryRows returns the rows of the one result of statements, with tabs between the columns.
+func (cluster upgradedCluster) queryRows(t *testing.T, statements string) []string {
+	t.Helper()
+	return strings.Split(strings.TrimSpace(cluster.runCommand(t, "sql", "-e", statements)), "\n")[1:]
+}
+
+func readFile(t *testing.T, pathElements ...string) string {
+	contents, err := os.ReadFile(filepath.Join(pathElements...))
+	require.NoError(t, err)
+	return strings.TrimSpace(string(contents))
+}
+
+func (cluster upgradedCluster) checkAnswersOfRelease(t *testing.T) {
+	for index, query := range strings.Split(readFile(t, "testdata", "queries.sql"), "\n") {
+		output := cluster.runCommand(t, "sql", "-e", query)
+		expectedDigest := readFile(t, cluster.Directory, "expected", strconv.Itoa(index+1))
+		assert.Equal(t, expectedDigest, fmt.Sprintf("%x", sha256.Sum256([]byte(output))), "%s: %.1000q", query, output)
+		assert.Greater(t, strings.Count(output, "\n"), 1, "%s returns no row", query)
+	}
+}
+
+func (cluster upgradedCluster) checkInterruptedTransactions(t *testing.T) {
+	require.Equal(t, []string{"1\t-5"}, cluster.queryRows(t, "SELECT * FROM app.debits"))
+	require.Equal(t, []string{"1\t5"}, cluster.queryRows(t, "SELECT * FROM app.credits"))
+	require.Equal(t, []string{"1\tapplied", "2\tonly in the Raft log"}, cluster.queryRows(t, "SELECT * FROM app.recent ORDER BY id"))
+}
+
+func (cluster upgradedCluster) waitForInterruptedBuilds(t *testing.T) {
+	for _, jobID := range cluster.queryRows(t, "SELECT id FROM rangefill.jobs") {
+		cluster.runCommand(t, "job", "watch", jobID)
+	}
+}
+
+func (cluster upgradedCluster) verifyIndexes(t *testing.T) {
+	for table, indexes := range map[string]string{
+		"app.types":     "created_with_table by_integers by_fractions by_times by_name by_collations by_prefixes by_members by_json by_arithmetic",
+		"app.customers": "by_email by_lower_email interrupted_in_ingest",
+		"shop.orders":   "by_customer interrupted_in_scan",
+		"app.text_keys": "by_total", "app.events": "by_source", "app.imported": "by_name", "app.debits": "by_amount", "app.credits": "by_amount",
+	} {
+		for index := range strings.FieldsSeq(indexes) {
+			cluster.runCommand(t, "index", "verify", table, index)
+		}
+	}
+	cluster.runCommand(t, "range", "check")
+}
+
+func (cluster upgradedCluster) checkAccounts(t *testing.T) {
+	countRows := func(password, table string) (rowCount int, err error) {
+		database, err := cluster.OpenDatabase(func(config *mysql.Config) { config.User, config.Passwd = "analyst", password })
+		require.NoError(t, err)
+		defer database.Close()
+		err = database.QueryRowContext(t.Context(), "SELECT COUNT(*) FROM "+table).Scan(&rowCount)
+		return rowCount, err
+	}
+	for table, expectedCount := range map[string]int{"app.customers": 50, "app.events": 4} {
+		rowCount, err := countRows("example-password", table)
+		require.NoError(t, err)
+		require.Equal(t, expectedCount, rowCount)
+	}
+	_, err := countRows("example-password", "app.types")
+	require.ErrorContains(t, err, "denied")
+	_, err = countRows("wrong-password", "app.events")
+	require.ErrorContains(t, err, "1045")
+}
+
+func (cluster upgradedCluster) writeRows(t *testing.T) {
+	database := clustertest.OpenDatabase(t, cluster.Cluster)
+	for statement, expectedError := range map[string]string{
+		"INSERT INTO app.customers (email) VALUES ('USER9@example.com')":  "1062",
+		"INSERT INTO app.types (id, name) VALUES (1000, 'strasse')":       "1062",
+		"INSERT INTO app.text_keys VALUES ('SUD', '2024-03-01', 0)":       "1062",
+		"INSERT INTO app.customers (email, credit) VALUES ('debtor', -1)": "constraint",
+	} {
+		_, err := database.ExecContext(t.Context(), statement)
+		require.ErrorContains(t, err, expectedError, statement)
+	}
+	require.Equal(t, []string{"1\t7\t5"}, cluster.queryRows(t, `
+		INSERT INTO app.customers (email) VALUES ('new@example.com');
+		INSERT INTO app.events VALUES (1, 'repeated');
+		UPDATE app.types SET medium = 1, name = CONCAT(name, '?'), body = 'short', document = '{"name": "new"}' WHERE id % 3 = 1;
+		DELETE FROM app.types WHERE id % 3 = 0 OR id = 2;
+		UPDATE shop.orders SET customer_id = 1, amount_cents = amount_cents + 1 WHERE id % 2 = 0;
+		DELETE FROM app.imported WHERE id < 100;
+		SELECT id > 50, credit, (SELECT COUNT(*) FROM app.events) FROM app.customers WHERE email = 'new@example.com'`))
+}
+
+func TestDirectoriesOfRelease22dcf4d(t *testing.T) {
+	cluster := startFromArchive(t, filepath.Join("testdata", "22dcf4d.tar.zst"))
+	for _, member := range cluster.GetNodes(node.RoleMeta, node.RoleStore) {
+		require.NotContains(t, readFile(t, member.DataDirectory, "node.json"), `"format_version":2,`, "22dcf4d would still open %s", member.Name)
+	}
+	t.Run("answers", cluster.checkAnswersOfRelease)
+	require.NoError(t, cluster.KillAll())
+	require.NoError(t, cluster.StartAll(t.Context()))
+	t.Run("interrupted transactions", cluster.checkInterruptedTransactions)
+	t.Run("interrupted builds", cluster.waitForInterruptedBuilds)
+	t.Run("answers after a second SIGKILL", cluster.checkAnswersOfRelease)
+	t.Run("accounts", cluster.checkAccounts)
+	t.Run("indexes", cluster.verifyIndexes)
+	t.Run("writes", cluster.writeRows)
+	t.Run("indexes after writes", cluster.verifyIndexes)
+}
