@@ -5,6 +5,7 @@
 //   - A transaction is committed if and only if its primary key, always a table row, is committed.
 //   - The commit timestamp is taken after all locks are durable. A one-phase commit locks no key in
 //     the range of its primary key, whose leader refuses a commit timestamp that a read has passed.
+//   - A start timestamp names at most one commit, and no outcome is recorded without one (type identity).
 //   - A prewrite waits only for older transactions, and a reader holds no locks, so no wait cycle exists.
 //   - Commit returns an error other than ErrOutcomeUnknown only if the transaction can never commit.
 package txn
@@ -49,8 +50,8 @@ type Client struct {
 	active map[*Transaction]uint64
 	// floorTimestamp was issued before any transaction that is not in active starts.
 	floorTimestamp uint64
-	// spareTimestamps are recent commit timestamps that no transaction has used as its start timestamp.
-	spareTimestamps []uint64
+	// spareIdentities are recent commit timestamps that no transaction has used as its start timestamp.
+	spareIdentities []identity
 }
 
 // NewClient returns a client. Run must be running for long transactions to succeed.
@@ -80,22 +81,6 @@ func (client *Client) newTransaction() *Transaction {
 	defer client.mutex.Unlock()
 	client.active[transaction] = client.floorTimestamp
 	return transaction
-}
-
-func (transaction *Transaction) takeSnapshot(ctx context.Context) error {
-	startTimestamp, err := transaction.client.getTimestamp(ctx)
-	if err != nil {
-		return fmt.Errorf("get a start timestamp: %w", err)
-	}
-	transaction.setStartTimestamp(startTimestamp)
-	return nil
-}
-
-func (transaction *Transaction) setStartTimestamp(startTimestamp uint64) {
-	client := transaction.client
-	client.mutex.Lock()
-	defer client.mutex.Unlock()
-	transaction.startTimestamp, client.active[transaction] = startTimestamp, startTimestamp
 }
 
 func (client *Client) getTimestamp(ctx context.Context) (uint64, error) {

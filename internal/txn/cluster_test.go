@@ -282,21 +282,19 @@ func acceptSnapshot(uint64) error { return nil }
 
 // runWithRetries commits the writes of write, retrying conflicts as an autocommit statement does.
 func runWithRetries(ctx context.Context, client *txn.Client, write func(*txn.Transaction) error) error {
-	for err := error(nil); ; {
-		transaction, beginErr := client.BeginRetry(ctx, err, acceptSnapshot)
-		if beginErr != nil {
-			return beginErr
-		}
+	transaction, err := client.Begin(ctx)
+	for ; err == nil; transaction, err = client.BeginRetry(ctx, *transaction.GetRetryPlan(), acceptSnapshot) {
 		transaction.MarkRetryable()
 		if err = write(transaction); err != nil {
 			err = transaction.Abort(err)
 		} else {
 			err = transaction.Commit(ctx, nil)
 		}
-		if !errors.As(err, new(*txn.ConflictError)) {
-			return err
+		if !txn.IsRetryable(err) {
+			break
 		}
 	}
+	return err
 }
 
 // incrementRows adds 1 to rows that always have equal values.
@@ -455,19 +453,18 @@ func testFailedGroup(t *testing.T, fixture *fixture) {
 	for hasJoined := false; !hasJoined; {
 		losers := []*txn.Transaction{fixture.beginWriting(1, "a"), fixture.beginWriting(1, "a")}
 		require.NoError(t, fixture.beginWriting(2, "a").Commit(ctx, nil))
-		var conflicts []error
 		for _, loser := range losers {
 			loser.MarkRetryable()
-			conflicts = append(conflicts, loser.Commit(ctx, nil))
+			require.Error(t, loser.Commit(ctx, nil))
 		}
-		first, err := client.BeginRetry(ctx, conflicts[0], acceptSnapshot)
+		first, err := client.BeginRetry(ctx, *losers[0].GetRetryPlan(), acceptSnapshot)
 		require.NoError(t, err)
 		first.MarkRetryable()
 		require.NoError(t, first.Put(fixture.makeKey("a"), encodeValue(3)))
 		firstResult := make(chan error, 1)
 		time.AfterFunc(20*time.Millisecond, func() { firstResult <- first.Commit(ctx, nil) })
 
-		last, err := client.BeginRetry(ctx, conflicts[1], acceptSnapshot)
+		last, err := client.BeginRetry(ctx, *losers[1].GetRetryPlan(), acceptSnapshot)
 		require.NoError(t, err)
 		hasJoined = last.HasWrites()
 		require.NoError(t, last.Insert(fixture.makeKey("b"), encodeValue(3)))

@@ -37,7 +37,7 @@ var commitCounter = promauto.NewCounterVec(prometheus.CounterOpts{
 // Commit makes the writes durable and finishes the transaction, whatever it returns. Once all locks
 // are held it calls checkTimestamp, if not nil, whose error aborts the commit and is returned.
 //
-// It returns a *ConflictError, a *KeyExistsError, an error that wraps ErrOutcomeUnknown, or another
+// It returns a *ConflictError, ErrHotRow, a *KeyExistsError, an error that wraps ErrOutcomeUnknown, or another
 // error. Only after ErrOutcomeUnknown may the transaction be committed.
 func (transaction *Transaction) Commit(ctx context.Context, checkTimestamp func(commitTimestamp uint64) error) error {
 	writes, wasRunning := transaction.markFinished()
@@ -72,11 +72,10 @@ func (transaction *Transaction) commitWrites(ctx context.Context, writes *btree.
 }
 
 func getOutcomeLabel(err error) string {
-	_, isConflict := errors.AsType[*ConflictError](err)
 	switch {
 	case err == nil:
 		return "committed"
-	case isConflict:
+	case IsRetryable(err):
 		return "conflict"
 	case errors.Is(err, ErrOutcomeUnknown):
 		return "unknown"
@@ -114,7 +113,7 @@ func newCommitter(transaction *Transaction, writes *btree.BTreeG[write]) (*commi
 			commit.primaryIndex = len(commit.keys)
 		}
 		if transaction.isRetryable && transaction.retry.RowKeys == nil && transaction.client.queues.isHeld(buffered.key) {
-			err = &ConflictError{Key: buffered.key, Reason: "earlier transactions are queued for the key"}
+			transaction.nextRetry.HotKey, err = buffered.key, ErrHotRow
 		}
 		commit.keys = append(commit.keys, buffered.key)
 		commit.mutations = append(commit.mutations, &pb.Mutation{
@@ -170,30 +169,32 @@ func (commit *committer) prepareCommit(ctx context.Context, checkTimestamp func(
 	}
 	ctx, cancel := runtime.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	return commit.getCommitTimestamp(ctx, checkTimestamp)
+	issued, err := commit.issueCommitTimestamp(ctx, checkTimestamp)
+	return issued.timestamp, err
 }
 
-func (commit *committer) getCommitTimestamp(ctx context.Context, checkTimestamp func(uint64) error) (uint64, error) {
+// issueCommitTimestamp returns a timestamp that one transaction may also use as its identity.
+func (commit *committer) issueCommitTimestamp(ctx context.Context, checkTimestamp func(uint64) error) (identity, error) {
 	if err := faults.Reach(ctx, "txn.after_prewrite"); err != nil {
-		return 0, err
+		return identity{}, err
 	}
-	commitTimestamp, err := commit.transaction.client.getTimestamp(ctx)
+	issued, err := commit.transaction.client.issueIdentity(ctx)
 	if err != nil {
-		return 0, fmt.Errorf("get a commit timestamp: %w", err)
+		return identity{}, fmt.Errorf("get a commit timestamp: %w", err)
 	}
 	if checkTimestamp != nil {
-		if err := checkTimestamp(commitTimestamp); err != nil {
-			return 0, err
+		if err := checkTimestamp(issued.timestamp); err != nil {
+			return identity{}, err
 		}
 	}
-	return commitTimestamp, faults.Reach(ctx, "txn.before_commit_primary")
+	return issued, faults.Reach(ctx, "txn.before_commit_primary")
 }
 
 // getLockExpiry returns the expiry for locks that are written now.
 func (commit *committer) getLockExpiry(ctx context.Context) (uint64, error) {
 	transaction := commit.transaction
 	if age := transaction.client.runtime.Now().Sub(transaction.beginTime); 0 <= age && age < maintenanceInterval {
-		return keys.AddDuration(transaction.startTimestamp, age+lockTTL), nil
+		return keys.AddDuration(transaction.identity.timestamp, age+lockTTL), nil
 	}
 	currentTimestamp, err := commit.kv.GetTimestamp(ctx)
 	return keys.AddDuration(currentTimestamp, lockTTL), err
@@ -217,7 +218,7 @@ func (commit *committer) prewritePage(ctx context.Context, pageFirst, pageEnd in
 		BuildRequest: func(first, end int) *pb.KVRequest {
 			addSendCount(first, end, 1)
 			return &pb.KVRequest{Request: &pb.KVRequest_Prewrite{Prewrite: &pb.PrewriteRequest{
-				StartTimestamp: commit.transaction.startTimestamp, PrimaryKey: commit.keys[commit.primaryIndex],
+				StartTimestamp: commit.transaction.identity.timestamp, PrimaryKey: commit.keys[commit.primaryIndex],
 				ExpiryTimestamp: expiryTimestamp, Mutations: mutations[first:end],
 			}}}
 		},
@@ -261,7 +262,7 @@ func (commit *committer) handleLocks(ctx context.Context, locks []*pb.Lock) erro
 		return err
 	}
 	for _, lock := range pendingLocks {
-		if lock.StartTimestamp > commit.transaction.startTimestamp {
+		if lock.StartTimestamp > commit.transaction.identity.timestamp {
 			return &ConflictError{Key: lock.Key, Reason: "a concurrent transaction is committing"}
 		}
 	}
@@ -276,7 +277,7 @@ func (commit *committer) resolvePrimary(ctx context.Context, commitTimestamp uin
 	defer cancel()
 	response, keyCount, err := commit.kv.SendForFirstKeys(ctx, commit.keys[commit.primaryIndex:], func(sentKeys [][]byte) *pb.KVRequest {
 		return &pb.KVRequest{Request: &pb.KVRequest_Resolve{Resolve: &pb.ResolveRequest{
-			StartTimestamp: commit.transaction.startTimestamp, CommitTimestamp: commitTimestamp, PrimaryKey: sentKeys[0], Keys: sentKeys,
+			StartTimestamp: commit.transaction.identity.timestamp, CommitTimestamp: commitTimestamp, PrimaryKey: sentKeys[0], Keys: sentKeys,
 		}}}
 	})
 	if err != nil {
@@ -296,8 +297,8 @@ func makeUnknownOutcomeError(cause error) error {
 // startCleanup applies the outcome to the remaining locks in the background. If that fails, the
 // next reader or the garbage collector does it.
 func (commit *committer) startCleanup(ctx context.Context, commitTimestamp uint64) {
-	client, startTimestamp := commit.transaction.client, commit.transaction.startTimestamp
-	client.kv.RecordOutcome(startTimestamp, commitTimestamp)
+	client, startTimestamp := commit.transaction.client, commit.transaction.identity.timestamp
+	commit.transaction.recordOutcome(commitTimestamp)
 	var lockedKeys [][]byte
 	for index, sendCount := range commit.sendCounts {
 		if sendCount > 0 {
@@ -339,9 +340,9 @@ func (commit *committer) startCleanup(ctx context.Context, commitTimestamp uint6
 func (client *Client) extendLocks(ctx context.Context) {
 	var requests []*pb.ExtendLockRequest
 	client.mutex.Lock()
-	for transaction, startTimestamp := range client.active {
+	for transaction := range client.active {
 		if primaryKey := transaction.extendedPrimaryKey.Load(); primaryKey != nil {
-			requests = append(requests, &pb.ExtendLockRequest{PrimaryKey: *primaryKey, StartTimestamp: startTimestamp})
+			requests = append(requests, &pb.ExtendLockRequest{PrimaryKey: *primaryKey, StartTimestamp: transaction.identity.timestamp})
 		}
 	}
 	client.mutex.Unlock()

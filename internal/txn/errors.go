@@ -14,12 +14,20 @@ var ErrFinished = errors.New("the transaction is finished")
 // ErrTooLarge is wrapped by the errors for a key, row or transaction that exceeds its limit.
 var ErrTooLarge = errors.New("size limit exceeded")
 
+// ErrHotRow ends the first attempt of a retryable transaction, whose retry queues for the row.
+var ErrHotRow = errors.New("other transactions are queued for the row")
+
+// IsRetryable reports whether err aborted a transaction that may succeed if it runs again.
+func IsRetryable(err error) bool {
+	_, isConflict := errors.AsType[*ConflictError](err)
+	return isConflict || errors.Is(err, ErrHotRow)
+}
+
 // ConflictError means that the transaction cannot commit, and that running it again may succeed.
 type ConflictError struct {
 	// Key is the key that another transaction wrote; nil for other causes.
 	Key    []byte
 	Reason string
-	retry  retryPlan
 }
 
 func (err *ConflictError) Error() string {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/google/btree"
@@ -46,11 +47,11 @@ func (client *Client) joinGroup(group *commitGroup, checkSnapshot func(uint64) e
 	transaction, predecessor := client.newTransaction(), group.predecessor
 	transaction.group, transaction.beginTime = group, predecessor.beginTime
 	if predecessor.speculation == nil {
-		transaction.setStartTimestamp(predecessor.startTimestamp)
+		transaction.setIdentity(predecessor.identity)
 	} else {
 		state := *predecessor.speculation
 		state.checkSnapshot = checkSnapshot
-		transaction.startTimestamp, transaction.speculation = predecessor.startTimestamp, &state
+		transaction.lowerBound, transaction.speculation = predecessor.lowerBound, &state
 	}
 	transaction.RollbackTo(group.inherited)
 	return transaction
@@ -67,7 +68,7 @@ func (transaction *Transaction) finishWrites(ctx context.Context, writes Savepoi
 		group = &commitGroup{creationTime: client.runtime.Now(), finished: client.runtime.NewEvent()}
 	}
 	if group == nil {
-		return attachRetryPlan(transaction.commitWrites(ctx, writes.writes, checkTimestamp), plan)
+		return transaction.planRetryAfter(transaction.commitWrites(ctx, writes.writes, checkTimestamp), plan)
 	}
 	if group.inherited = writes; checkTimestamp != nil {
 		group.checks = append(group.checks, checkTimestamp)
@@ -76,25 +77,25 @@ func (transaction *Transaction) finishWrites(ctx context.Context, writes Savepoi
 	if canPass && client.runtime.Now().Sub(group.creationTime) < maxGroupDuration && client.queues.passKey(plan.RowKeys[0], group) {
 		transaction.retry.RowKeys = nil
 		_ = group.finished.Wait(context.WithoutCancel(ctx))
-		return group.getMemberError(plan)
+		return transaction.planRetryAfter(group.getMemberError(plan.RowKeys[0]), plan)
 	}
 	if transaction.group == nil {
 		// No other transaction has joined.
-		return attachRetryPlan(transaction.commitWrites(ctx, writes.writes, checkTimestamp), plan)
+		return transaction.planRetryAfter(transaction.commitWrites(ctx, writes.writes, checkTimestamp), plan)
 	}
 	// One member's cancellation must not fail the others.
 	group.err = transaction.commitWrites(context.WithoutCancel(ctx), writes.writes, group.checkTimestamp)
 	group.finished.Set()
-	return group.getMemberError(plan)
+	return transaction.planRetryAfter(group.getMemberError(plan.RowKeys[0]), plan)
 }
 
 // getMemberError turns a failure into a conflict, even for the member that caused it: what that
 // member wrote may depend on inherited writes, which are now never committed.
-func (group *commitGroup) getMemberError(plan retryPlan) error {
+func (group *commitGroup) getMemberError(rowKey []byte) error {
 	if group.err == nil || errors.Is(group.err, ErrOutcomeUnknown) {
 		return group.err
 	}
-	return attachRetryPlan(&ConflictError{Key: plan.RowKeys[0], Reason: "the commit of its group failed: " + group.err.Error()}, plan)
+	return &ConflictError{Key: rowKey, Reason: "the commit of its group failed: " + group.err.Error()}
 }
 
 // leaveGroup finishes a member without its own writes. It returns a *ConflictError unless what the
@@ -106,7 +107,7 @@ func (transaction *Transaction) leaveGroup() error {
 	if err == nil && plan.IsGroupable {
 		return nil
 	}
-	return &ConflictError{Key: plan.RowKeys[0], Reason: "the transaction read uncommitted writes of its group", retry: plan}
+	return transaction.planRetryAfter(&ConflictError{Key: plan.RowKeys[0], Reason: "the transaction read uncommitted writes of its group"}, plan)
 }
 
 // hasReadNoOtherKey reports whether the transaction has read no key other than key.
@@ -127,8 +128,8 @@ func (group *commitGroup) checkTimestamp(commitTimestamp uint64) error {
 
 // planRetry queues a small transaction for all its rows. The conflicting key alone is a poor choice:
 // it may be an index entry, which differs with each version of its row.
-func (transaction *Transaction) planRetry(writes *btree.BTreeG[write]) retryPlan {
-	plan := retryPlan{sequence: transaction.retry.sequence}
+func (transaction *Transaction) planRetry(writes *btree.BTreeG[write]) RetryPlan {
+	plan := RetryPlan{sequence: transaction.retry.sequence}
 	var lastRow write
 	writes.Ascend(func(buffered write) bool {
 		if buffered.isRow {
@@ -143,14 +144,21 @@ func (transaction *Transaction) planRetry(writes *btree.BTreeG[write]) retryPlan
 	return plan
 }
 
-// attachRetryPlan returns err, or for a conflict on a key a copy that BeginRetry queues by plan.
-func attachRetryPlan(err error, plan retryPlan) error {
-	conflict, isConflict := errors.AsType[*ConflictError](err)
-	if !isConflict || conflict.Key == nil {
+// planRetryAfter returns err. If that is contention for a key, GetRetryPlan then returns plan.
+func (transaction *Transaction) planRetryAfter(err error, plan RetryPlan) error {
+	if conflict, isConflict := errors.AsType[*ConflictError](err); isConflict {
+		plan.HotKey = conflict.Key
+	} else if errors.Is(err, ErrHotRow) {
+		plan.HotKey = transaction.nextRetry.HotKey
+	}
+	switch {
+	case plan.HotKey == nil:
 		return err
+	case len(plan.RowKeys) > maxRetryKeyCount:
+		plan.RowKeys = [][]byte{plan.HotKey}
+	case !slices.ContainsFunc(plan.RowKeys, func(key []byte) bool { return bytes.Equal(key, plan.HotKey) }):
+		plan.HotKey = plan.RowKeys[0]
 	}
-	if len(plan.RowKeys) > maxRetryKeyCount {
-		plan.RowKeys = [][]byte{conflict.Key}
-	}
-	return &ConflictError{Key: conflict.Key, Reason: conflict.Reason, retry: plan}
+	transaction.nextRetry = plan
+	return err
 }

@@ -1,8 +1,6 @@
 package txn
 
 import (
-	"bytes"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -49,30 +47,4 @@ func (rows *HotRows) SetHot(rowKey []byte, isHot bool) {
 	}
 	slot.expiry.Store(int64(rows.runtime.Now().Sub(rows.creationTime) + hotDuration))
 	slot.hash.Store(hash)
-}
-
-// Contention names the rows for which the retry of a conflict queues.
-type Contention struct {
-	// RowKeys ascend.
-	RowKeys [][]byte
-	// IsGroupable marks a transaction that changes the row RowKeys[0], and reads or writes no other.
-	IsGroupable bool
-}
-
-// GetContention returns the rows for which BeginRetry would queue, and the one among them that is
-// most likely hot. hotKey is nil if there are none.
-func (err *ConflictError) GetContention() (contention Contention, hotKey []byte) {
-	contention = err.retry.Contention
-	if slices.ContainsFunc(contention.RowKeys, func(key []byte) bool { return bytes.Equal(key, err.Key) }) {
-		return contention, err.Key
-	}
-	if len(contention.RowKeys) == 0 {
-		return contention, nil
-	}
-	return contention, contention.RowKeys[0]
-}
-
-// MakeConflict returns a cause with which BeginRetry queues for the rows, of which there is at least one.
-func (contention Contention) MakeConflict() error {
-	return &ConflictError{Key: contention.RowKeys[0], Reason: "the row is hot", retry: retryPlan{Contention: contention}}
 }

@@ -8,7 +8,6 @@ import (
 	"bytes"
 	"context"
 	"slices"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -16,12 +15,6 @@ import (
 	"rangefill/internal/keys"
 	"rangefill/internal/kvclient"
 	"rangefill/internal/rpc/pb"
-)
-
-const (
-	// An old start timestamp shortens the life of its locks and causes needless conflicts.
-	maxSpareTimestampAge   = 100 * time.Millisecond
-	maxSpareTimestampCount = 1024
 )
 
 var onePhaseCounter = promauto.NewCounterVec(prometheus.CounterOpts{
@@ -58,15 +51,16 @@ func (commit *committer) tryOnePhase(ctx context.Context, checkTimestamp func(ui
 		}
 		commit.unlockedKeyCount = keyCount
 	}
-	commitTimestamp, err := commit.getCommitTimestamp(ctx, checkTimestamp)
+	issued, err := commit.issueCommitTimestamp(ctx, checkTimestamp)
 	if err != nil {
 		return 0, err
 	}
 	if !hasStartTimestamp {
-		transaction.setStartTimestamp(commitTimestamp)
+		transaction.setIdentity(issued)
 	} else if hasSecondaryKeys {
-		defer transaction.client.addSpareTimestamp(commitTimestamp)
+		defer transaction.client.addSpareIdentity(issued)
 	}
+	commitTimestamp := issued.timestamp
 	isCommitted, err := commit.sendOnePhaseRequest(ctx, keyCount, commitTimestamp)
 	switch {
 	case err != nil:
@@ -100,16 +94,16 @@ func (commit *committer) endSpeculation(ctx context.Context, hasSecondaryKeys bo
 		return false, nil
 	}
 	if len(commit.keys) <= maxSmallKeyCount {
-		if spareTimestamp := transaction.client.takeSpareTimestamp(state.conflictTimestamp); spareTimestamp != 0 {
+		if spare, isFound := transaction.client.takeSpareIdentity(state.conflictTimestamp); isFound {
 			commit.hasSpareTimestamp = true
-			transaction.setStartTimestamp(spareTimestamp)
+			transaction.setIdentity(spare)
 			return true, nil
 		}
 	}
 	if err := transaction.takeSnapshot(ctx); err != nil {
 		return false, err
 	}
-	return true, state.checkSnapshot(transaction.startTimestamp)
+	return true, state.checkSnapshot(transaction.identity.timestamp)
 }
 
 // sendOnePhaseRequest sends the first keyCount keys. Without an error, false leaves the outcome open.
@@ -117,7 +111,7 @@ func (commit *committer) sendOnePhaseRequest(ctx context.Context, keyCount int, 
 	response, _, err := commit.kv.SendForFirstKeys(ctx, commit.keys[:keyCount], func(sentKeys [][]byte) *pb.KVRequest {
 		commit.onePhaseSendCount++
 		request := &pb.PrewriteRequest{
-			StartTimestamp: commit.transaction.startTimestamp, PrimaryKey: commit.keys[0], CommitTimestamp: commitTimestamp,
+			StartTimestamp: commit.transaction.identity.timestamp, PrimaryKey: commit.keys[0], CommitTimestamp: commitTimestamp,
 			ExpiryTimestamp: keys.AddDuration(commitTimestamp, lockTTL), Mutations: commit.mutations[:len(sentKeys)],
 		}
 		if len(sentKeys) < keyCount {
@@ -147,31 +141,4 @@ func (commit *committer) sendOnePhaseRequest(ctx context.Context, keyCount int, 
 	// The last request has failed for a reason that is permanent.
 	commit.onePhaseSendCount--
 	return false, err
-}
-
-// addSpareTimestamp saves a later transaction a request to the oracle. A speculative transaction reads
-// nothing at its start timestamp, which only has to be unique and above the versions of its keys.
-func (client *Client) addSpareTimestamp(timestamp uint64) {
-	client.mutex.Lock()
-	defer client.mutex.Unlock()
-	if len(client.spareTimestamps) == maxSpareTimestampCount {
-		client.spareTimestamps = client.spareTimestamps[:0]
-	}
-	client.spareTimestamps = append(client.spareTimestamps, timestamp)
-}
-
-// takeSpareTimestamp returns 0 unless it has a recent timestamp at or above minTimestamp.
-func (client *Client) takeSpareTimestamp(minTimestamp uint64) uint64 {
-	client.mutex.Lock()
-	defer client.mutex.Unlock()
-	last := len(client.spareTimestamps) - 1
-	if last < 0 {
-		return 0
-	}
-	timestamp := client.spareTimestamps[last]
-	client.spareTimestamps = client.spareTimestamps[:last]
-	if timestamp < max(minTimestamp, client.floorTimestamp, keys.AddDuration(client.newestTimestamp.Load(), -maxSpareTimestampAge)) {
-		return 0
-	}
-	return timestamp
 }

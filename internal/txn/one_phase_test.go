@@ -112,6 +112,7 @@ func TestOnePhaseCommit(t *testing.T) {
 		"a delayed request cannot undo an abort":         testDelayedRequest,
 		"an outdated speculative read is never revealed": testOutdatedRead,
 		"a speculative transaction checks its snapshot":  testSnapshotCheck,
+		"an early failure rolls back no other commit":    testEarlyFailure,
 		"a speculative update takes one timestamp":       testTimestampCount,
 	} {
 		t.Run(name, func(t *testing.T) { run(t, newOnePhaseFixture(newFixture(t, meta))) })

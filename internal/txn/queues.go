@@ -18,13 +18,6 @@ const (
 	maxYieldDuration          = 50 * time.Millisecond
 )
 
-// retryPlan says how to repeat a transaction after a conflict.
-type retryPlan struct {
-	Contention
-	// sequence orders the queues. It is 0 until the first retry, and later retries keep it.
-	sequence uint64
-}
-
 // grant is what a waiter receives with its key. At most one field is set.
 type grant struct {
 	// group is joined by the waiter.
@@ -34,7 +27,7 @@ type grant struct {
 }
 
 type keyWaiter struct {
-	plan    retryPlan
+	plan    RetryPlan
 	granted concurrency.Event
 	grant   grant
 }
@@ -65,7 +58,7 @@ func newKeyQueues(runtime concurrency.Runtime) *keyQueues {
 }
 
 // acquireKeys acquires all keys of plan or none, in ascending order, which prevents deadlock.
-func (set *keyQueues) acquireKeys(ctx context.Context, plan retryPlan) (granted grant, err error) {
+func (set *keyQueues) acquireKeys(ctx context.Context, plan RetryPlan) (granted grant, err error) {
 	for index, key := range plan.RowKeys {
 		if granted, err = set.acquireKey(ctx, key, plan); err != nil {
 			set.releaseKeys(plan.RowKeys[:index], false, nil)
@@ -75,7 +68,7 @@ func (set *keyQueues) acquireKeys(ctx context.Context, plan retryPlan) (granted 
 	return granted, nil
 }
 
-func (set *keyQueues) acquireKey(ctx context.Context, key []byte, plan retryPlan) (grant, error) {
+func (set *keyQueues) acquireKey(ctx context.Context, key []byte, plan RetryPlan) (grant, error) {
 	set.mutex.Lock()
 	queue := set.queues[string(key)]
 	if queue == nil {

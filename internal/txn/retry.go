@@ -3,10 +3,28 @@ package txn
 import (
 	"bytes"
 	"context"
-	"errors"
 
 	"rangefill/internal/rpc/pb"
 )
+
+// RetryPlan says how to repeat a transaction. The zero value queues for nothing.
+type RetryPlan struct {
+	// RowKeys are the ascending rows for which the retry queues.
+	RowKeys [][]byte
+	// HotKey is the one among them that is most likely contended, or nil if there are none.
+	HotKey []byte
+	// IsGroupable marks a transaction that changes the row RowKeys[0], and reads or writes no other.
+	IsGroupable bool
+	// sequence orders the queues. It is 0 until the first retry, and later retries keep it.
+	sequence uint64
+}
+
+// GetRetryPlan returns the argument of BeginRetry after the transaction has failed.
+func (transaction *Transaction) GetRetryPlan() *RetryPlan {
+	plan := transaction.nextRetry
+	plan.sequence = transaction.retry.sequence
+	return &plan
+}
 
 // knownRow is the state of a row as the last holder of its key read or committed it. The next holder
 // uses it as a speculative read, so a busy row is never read and its cycle is one commit.
@@ -15,18 +33,14 @@ type knownRow struct {
 	conflictTimestamp uint64
 }
 
-// BeginRetry starts a transaction that repeats one that failed with cause. After a ConflictError it
-// first queues behind this client's other retries for the same rows, so that a hot row serves them in
+// BeginRetry starts a transaction that repeats a failed one. It
+// first queues behind this client's other retries for plan.RowKeys, so that a hot row serves them in
 // order and they do not abort each other. The transaction should be short, like an autocommit statement.
 //
 // The retry of a transaction that called MarkRetryable and changed one row is speculative, with the
 // rules of BeginSpeculative. It may also join a commit group, and then reads uncommitted writes.
-func (client *Client) BeginRetry(ctx context.Context, cause error, checkSnapshot func(timestamp uint64) error) (*Transaction, error) {
-	var plan retryPlan
-	if conflict, isConflict := errors.AsType[*ConflictError](cause); isConflict {
-		plan = conflict.retry
-	}
-	if plan.sequence == 0 && cause != nil {
+func (client *Client) BeginRetry(ctx context.Context, plan RetryPlan, checkSnapshot func(timestamp uint64) error) (*Transaction, error) {
+	if plan.sequence == 0 {
 		plan.sequence = client.queues.lastSequence.Add(1)
 	}
 	granted, err := client.queues.acquireKeys(ctx, plan)
@@ -55,7 +69,7 @@ func (client *Client) BeginRetry(ctx context.Context, cause error, checkSnapshot
 
 // HoldRow makes this client's retries for a row wait until release is called.
 func (client *Client) HoldRow(ctx context.Context, rowKey []byte) (release func(), err error) {
-	plan := retryPlan{Contention: Contention{RowKeys: [][]byte{rowKey}}, sequence: client.queues.lastSequence.Add(1)}
+	plan := RetryPlan{RowKeys: [][]byte{rowKey}, sequence: client.queues.lastSequence.Add(1)}
 	if _, err := client.queues.acquireKeys(ctx, plan); err != nil {
 		return nil, err
 	}
@@ -66,7 +80,9 @@ func (client *Client) HoldRow(ctx context.Context, rowKey []byte) (release func(
 func (transaction *Transaction) checkHotRow(sortedKeys [][]byte) error {
 	if key := sortedKeys[0]; transaction.isRetryable && transaction.retry.sequence == 0 &&
 		transaction.client.queues.hotRows.IsHot(key) && transaction.hasReadNoOtherKey(key) {
-		return Contention{RowKeys: [][]byte{bytes.Clone(key)}, IsGroupable: true}.MakeConflict()
+		key = bytes.Clone(key)
+		transaction.nextRetry = RetryPlan{RowKeys: [][]byte{key}, HotKey: key, IsGroupable: true}
+		return ErrHotRow
 	}
 	return nil
 }

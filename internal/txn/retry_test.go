@@ -13,8 +13,8 @@ import (
 func testChainedRetry(t *testing.T, fixture *fixture) {
 	ctx, client, rowKey := fixture.ctx, fixture.client, fixture.makeKey("a")
 	require.NoError(t, fixture.beginWriting(1, "a").Commit(ctx, nil))
-	conflict := txn.Contention{RowKeys: [][]byte{rowKey}, IsGroupable: true}.MakeConflict()
-	first, err := client.BeginRetry(ctx, conflict, acceptSnapshot)
+	plan := txn.RetryPlan{RowKeys: [][]byte{rowKey}, IsGroupable: true}
+	first, err := client.BeginRetry(ctx, plan, acceptSnapshot)
 	require.NoError(t, err)
 	first.MarkRetryable()
 	require.NoError(t, first.Put(rowKey, encodeValue(2)))
@@ -22,7 +22,7 @@ func testChainedRetry(t *testing.T, fixture *fixture) {
 	// The successor queues during the commit, so it does not join the group.
 	queueSuccessor := sync.OnceFunc(func() {
 		go func() {
-			successor, _ := client.BeginRetry(ctx, conflict, acceptSnapshot)
+			successor, _ := client.BeginRetry(ctx, plan, acceptSnapshot)
 			successors <- successor
 		}()
 		require.Eventually(t, func() bool { return client.GetHotRows().IsHot(rowKey) }, waitTimeout, pollInterval)

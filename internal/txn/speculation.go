@@ -25,18 +25,18 @@ type speculation struct {
 }
 
 // BeginSpeculative is Begin, without a request to the oracle, for a transaction that probably reads at
-// most one row and writes it. Until it has a snapshot, GetStartTimestamp returns a lower bound; it then
+// most one row and writes it. When it takes a snapshot, it
 // calls checkSnapshot, whose error fails the operation.
 //
 // The caller must reveal nothing that it has read, not even through an error, before Commit or Abort
 // has returned, and must report their result.
 func (client *Client) BeginSpeculative(ctx context.Context, checkSnapshot func(timestamp uint64) error) (*Transaction, error) {
-	lowerBound := client.newestTimestamp.Load()
-	if lowerBound == 0 {
+	bound := lowerBound(client.newestTimestamp.Load())
+	if bound == 0 {
 		return client.Begin(ctx)
 	}
 	transaction := client.newTransaction()
-	transaction.startTimestamp, transaction.speculation = lowerBound, &speculation{checkSnapshot: checkSnapshot}
+	transaction.lowerBound, transaction.speculation = bound, &speculation{checkSnapshot: checkSnapshot}
 	return transaction, nil
 }
 
@@ -91,10 +91,10 @@ func (transaction *Transaction) compareWithSnapshot(ctx context.Context, state *
 	if err := transaction.takeSnapshot(ctx); err != nil {
 		return err
 	}
-	if err := state.checkSnapshot(transaction.startTimestamp); err != nil || state.key == nil {
+	if err := state.checkSnapshot(transaction.identity.timestamp); err != nil || state.key == nil {
 		return err
 	}
-	pairs, err := transaction.client.kv.Get(ctx, transaction.startTimestamp, [][]byte{state.key})
+	pairs, err := transaction.client.kv.Get(ctx, transaction.identity.timestamp, [][]byte{state.key})
 	if err != nil {
 		return convertError(err)
 	}

@@ -42,13 +42,17 @@ func (buffered write) getSizeBytes() int {
 // Transaction reads one snapshot and buffers its writes until Commit. It is safe for concurrent
 // use. It keeps the key and value slices passed to it; returned slices must not be modified.
 type Transaction struct {
-	client         *Client
-	startTimestamp uint64
+	client   *Client
+	identity identity
+	// lowerBound is set if the transaction began speculatively.
+	lowerBound lowerBound
 	// commitTimestamp is set once this transaction, and not a later member of its group, has committed.
 	commitTimestamp uint64
 	beginTime       time.Time
 	// retry is the plan of BeginRetry. The transaction holds its keys.
-	retry retryPlan
+	retry RetryPlan
+	// nextRetry is set by a failure that another attempt can avoid by queueing.
+	nextRetry RetryPlan
 	// group is set if the transaction has inherited the writes of earlier members.
 	group       *commitGroup
 	isRetryable bool
@@ -68,11 +72,8 @@ type Transaction struct {
 	hasOtherReads bool
 }
 
-// GetStartTimestamp returns the timestamp of the snapshot.
-func (transaction *Transaction) GetStartTimestamp() uint64 { return transaction.startTimestamp }
-
 // MarkRetryable declares that the transaction writes, and that the caller retries a conflict with
-// BeginRetry. A first attempt then fails without a request to any store if it reads a hot row, or
+// BeginRetry. A first attempt then fails with ErrHotRow if it reads a hot row, or
 // commits a row for which retries are queued.
 func (transaction *Transaction) MarkRetryable() { transaction.isRetryable = true }
 
@@ -273,7 +274,7 @@ func (transaction *Transaction) readKeys(ctx context.Context, sortedKeys [][]byt
 	if pairs, isRead, err := transaction.readSpeculatively(ctx, sortedKeys); isRead || err != nil {
 		return pairs, err
 	}
-	pairs, err := transaction.client.kv.Get(ctx, transaction.startTimestamp, sortedKeys)
+	pairs, err := transaction.client.kv.Get(ctx, transaction.identity.timestamp, sortedKeys)
 	return pairs, convertError(err)
 }
 
@@ -321,7 +322,7 @@ func (transaction *Transaction) Abort(cause error) error {
 		return cmp.Or(transaction.leaveGroup(), cause)
 	}
 	transaction.releaseKeys(Savepoint{})
-	if _, isConflict := errors.AsType[*ConflictError](cause); cause != nil && !isConflict && !errors.Is(cause, context.Canceled) {
+	if cause != nil && !IsRetryable(cause) && !errors.Is(cause, context.Canceled) {
 		cause = cmp.Or(transaction.confirmSnapshot(context.Background()), cause)
 	}
 	return cause

@@ -47,27 +47,22 @@ type forwardingState struct {
 	// statement and bindings are those being executed.
 	statement *sqlparse.Statement
 	bindings  Bindings
-	// firstCause is set while the session runs another gateway's statement, which is not forwarded again.
-	firstCause error
+	// firstPlan is set while the session runs another gateway's statement, which is not forwarded again.
+	firstPlan *txn.RetryPlan
 }
 
 // forwardRetry runs the retry of the current statement on the home gateway of the row that caused
 // it, or returns errNotForwarded.
-func (session *Session) forwardRetry(ctx *sql.Context, cause error) (types.OkResult, error) {
-	conflict, isConflict := errors.AsType[*txn.ConflictError](cause)
-	if !isConflict || session.executor.router == nil || session.forwarding.firstCause != nil || session.tableLocks != nil {
-		return types.OkResult{}, errNotForwarded
-	}
-	contention, hotKey := conflict.GetContention()
-	if hotKey == nil {
+func (session *Session) forwardRetry(ctx *sql.Context, plan *txn.RetryPlan) (types.OkResult, error) {
+	if plan == nil || plan.HotKey == nil || session.executor.router == nil || session.forwarding.firstPlan != nil || session.tableLocks != nil {
 		return types.OkResult{}, errNotForwarded
 	}
 	hotRows := session.executor.cluster.Transactions.GetHotRows()
-	response := session.executor.router.Forward(ctx, hotKey, func() *pb.ForwardRequest {
-		request := session.makeForwardRequest(contention)
+	response := session.executor.router.Forward(ctx, plan.HotKey, func() *pb.ForwardRequest {
+		request := session.makeForwardRequest(plan)
 		if request != nil {
 			// The home may not commit, and respond, until the other gateways stop making their own attempts.
-			hotRows.SetHot(contention.RowKeys[0], true)
+			hotRows.SetHot(plan.RowKeys[0], true)
 		}
 		return request
 	})
@@ -77,9 +72,9 @@ func (session *Session) forwardRetry(ctx *sql.Context, cause error) (types.OkRes
 	case response.Outcome == pb.ForwardOutcome_FORWARD_OUTCOME_FAILED:
 		return types.OkResult{}, errFailedRemotely
 	case response.Outcome != pb.ForwardOutcome_FORWARD_OUTCOME_SUCCEEDED:
-		return types.OkResult{}, fmt.Errorf("%w: the statement was forwarded to the home gateway of key %x", ErrOutcomeUnknown, hotKey)
+		return types.OkResult{}, fmt.Errorf("%w: the statement was forwarded to the home gateway of key %x", ErrOutcomeUnknown, plan.HotKey)
 	}
-	hotRows.SetHot(contention.RowKeys[0], response.IsHot)
+	hotRows.SetHot(plan.RowKeys[0], response.IsHot)
 	session.setLastQueryInfo(response.LastQueryInfo)
 	for _, warning := range response.Warnings {
 		session.Warn(&sql.Warning{Level: warning.Level, Code: int(warning.Code), Message: string(warning.Message)})
@@ -92,13 +87,11 @@ func (session *Session) forwardRetry(ctx *sql.Context, cause error) (types.OkRes
 }
 
 // holdRemoteRows keeps a statement from starving if it cannot run on the home gateways of all its rows.
-func (session *Session) holdRemoteRows(ctx context.Context, cause error, attempt int) (release func()) {
-	conflict, isConflict := errors.AsType[*txn.ConflictError](cause)
-	if !isConflict || session.executor.router == nil || attempt < minHoldingAttempt {
+func (session *Session) holdRemoteRows(ctx context.Context, plan *txn.RetryPlan, attempt int) (release func()) {
+	if plan == nil || session.executor.router == nil || attempt < minHoldingAttempt {
 		return func() {}
 	}
-	contention, _ := conflict.GetContention()
-	return session.executor.router.HoldRows(ctx, contention.RowKeys)
+	return session.executor.router.HoldRows(ctx, plan.RowKeys)
 }
 
 type resultInfo string
@@ -106,7 +99,7 @@ type resultInfo string
 func (info resultInfo) String() string { return string(info) }
 
 // makeForwardRequest returns nil if the statement must run on this gateway.
-func (session *Session) makeForwardRequest(contention txn.Contention) *pb.ForwardRequest {
+func (session *Session) makeForwardRequest(plan *txn.RetryPlan) *pb.ForwardRequest {
 	state, client := &session.forwarding, session.Client()
 	// A statement of PREPARE keeps the syntax of an earlier sql_mode, and the home parses with the current one.
 	if state.statement.ParserOptions != session.GetParserOptions() {
@@ -117,7 +110,7 @@ func (session *Session) makeForwardRequest(contention txn.Contention) *pb.Forwar
 	}
 	request := &pb.ForwardRequest{
 		Text: []byte(state.statement.Text), IsPrepared: state.bindings != nil, LastQueryInfo: session.encodeLastQueryInfo(),
-		RowKeys: contention.RowKeys, IsGroupable: contention.IsGroupable,
+		RowKeys: plan.RowKeys, IsGroupable: plan.IsGroupable,
 		Settings: &pb.SessionSettings{
 			User: client.User, Host: client.Address, Capabilities: client.Capabilities,
 			Database: session.GetCurrentDatabase(), Variables: session.settings.changedVariables,

@@ -71,7 +71,7 @@ func (executor *Executor) tryForwarded(ctx context.Context, request *pb.ForwardR
 		return nil, err
 	}
 	session.setLastQueryInfo(request.LastQueryInfo)
-	session.forwarding.firstCause = txn.Contention{RowKeys: request.RowKeys, IsGroupable: request.IsGroupable}.MakeConflict()
+	session.forwarding.firstPlan = &txn.RetryPlan{RowKeys: request.RowKeys, IsGroupable: request.IsGroupable}
 	var writer okWriter
 	if err := session.Execute(ctx, statement, bindings, &writer); err != nil {
 		return nil, err

@@ -14,6 +14,7 @@ import (
 
 	"rangefill/internal/gateway/sqlerror"
 	"rangefill/internal/gateway/sqltable"
+	"rangefill/internal/txn"
 )
 
 const (
@@ -173,19 +174,23 @@ func (session *Session) runAutocommit(ctx *sql.Context, kind sqltable.StatementK
 	if kind.IsWrite && session.takeReadOnlyMode() {
 		return types.OkResult{}, errReadOnly
 	}
-	cause := session.forwarding.firstCause
+	plan := session.forwarding.firstPlan
 	hasDiscardedValues := false
 	for attempt, startTime := 0, time.Now(); ; attempt++ {
-		result, err := session.forwardRetry(ctx, cause)
+		result, err := session.forwardRetry(ctx, plan)
 		if errors.Is(err, errNotForwarded) {
-			releaseRows := session.holdRemoteRows(ctx, cause, attempt)
-			result, err = session.tryAutocommit(ctx, kind, cause, run)
+			releaseRows := session.holdRemoteRows(ctx, plan, attempt)
+			transaction := session.executor.cluster.NewTransaction(true, plan)
+			if result, err = session.tryAutocommit(ctx, transaction, kind, run); err != nil {
+				plan = transaction.GetRetryPlan()
+			}
 			releaseRows()
 		}
 		switch {
 		case err == nil || ctx.Err() != nil:
 			return result, err
 		case errors.Is(err, errFailedRemotely):
+			plan = new(txn.RetryPlan)
 		case sqltable.IsRetryable(err) && (attempt < minRetryCount || time.Since(startTime) < retryTimeout):
 		case isPrimaryKeyDuplicate(err) && !hasDiscardedValues && session.statement.DiscardGeneratedValues():
 			hasDiscardedValues = true
@@ -195,7 +200,6 @@ func (session *Session) runAutocommit(ctx *sql.Context, kind sqltable.StatementK
 		if !writer.Reset() {
 			return result, err
 		}
-		cause = err
 		session.ClearWarnings()
 		retryCount.Inc()
 	}
@@ -206,8 +210,7 @@ func isPrimaryKeyDuplicate(err error) bool {
 	return ok && sqlError.Num == int(sqlerror.DuplicateEntry) && strings.HasSuffix(sqlError.Message, ".PRIMARY'")
 }
 
-func (session *Session) tryAutocommit(ctx *sql.Context, kind sqltable.StatementKind, cause error, run statementFunction) (types.OkResult, error) {
-	transaction := session.executor.cluster.NewTransaction(true, cause)
+func (session *Session) tryAutocommit(ctx *sql.Context, transaction *sqltable.Transaction, kind sqltable.StatementKind, run statementFunction) (types.OkResult, error) {
 	defer transaction.Rollback()
 	result, err := session.runStatement(ctx, transaction, kind, run)
 	if err != nil {

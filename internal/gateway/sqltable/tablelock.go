@@ -2,6 +2,7 @@ package sqltable
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,7 +12,6 @@ import (
 	"rangefill/internal/gateway/sqlerror"
 	"rangefill/internal/metakv"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/txn"
 )
 
 const (
@@ -21,6 +21,8 @@ const (
 	// lockPollInterval is the period at which a session that waits for a table lock tries again.
 	lockPollInterval = 50 * time.Millisecond
 )
+
+var errTableLocked = errors.New("another session holds LOCK TABLES")
 
 type tableAccess struct {
 	tableID uint64
@@ -116,7 +118,7 @@ func (cluster *Cluster) CheckLocks(ctx context.Context, held *TableLocks, table 
 	if err := concurrency.Sleep(ctx, concurrency.System, lockPollInterval); err != nil {
 		return err
 	}
-	return &txn.ConflictError{Reason: fmt.Sprintf("another session holds LOCK TABLES on %s", table.Name)}
+	return fmt.Errorf("%w on %s", errTableLocked, table.Name)
 }
 
 func (locks *TableLocks) checkAccess(ctx context.Context, table *pb.Table, isWrite bool) error {

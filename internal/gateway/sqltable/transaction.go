@@ -45,7 +45,8 @@ func NewCluster(meta *metaclient.Client, leaseTTL time.Duration) *Cluster {
 type Transaction struct {
 	cluster      *Cluster
 	isAutocommit bool
-	retryCause   error
+	// retry is nil in the first attempt.
+	retry *txn.RetryPlan
 	// started is nil until Start.
 	started    *txn.Transaction
 	tables     []leasedTable
@@ -65,15 +66,22 @@ type savepoint struct {
 }
 
 // NewTransaction returns a transaction. An autocommit transaction has one statement, and its caller
-// retries a conflict with that error as retryCause.
-func (cluster *Cluster) NewTransaction(isAutocommit bool, retryCause error) *Transaction {
-	return &Transaction{cluster: cluster, isAutocommit: isAutocommit, retryCause: retryCause}
+// passes the GetRetryPlan of a failed attempt as retry.
+func (cluster *Cluster) NewTransaction(isAutocommit bool, retry *txn.RetryPlan) *Transaction {
+	return &Transaction{cluster: cluster, isAutocommit: isAutocommit, retry: retry}
 }
 
 // IsRetryable reports whether err aborted a transaction that may succeed if it runs again.
 func IsRetryable(err error) bool {
-	_, isConflict := errors.AsType[*txn.ConflictError](err)
-	return isConflict || errors.Is(err, catalog.ErrSchemaChanged)
+	return txn.IsRetryable(err) || errors.Is(err, catalog.ErrSchemaChanged) || errors.Is(err, errTableLocked)
+}
+
+// GetRetryPlan returns how to repeat the transaction after it has failed.
+func (transaction *Transaction) GetRetryPlan() *txn.RetryPlan {
+	if transaction.started == nil {
+		return new(txn.RetryPlan)
+	}
+	return transaction.started.GetRetryPlan()
 }
 
 // IsStarted reports whether the transaction has a snapshot.
@@ -86,10 +94,13 @@ func (transaction *Transaction) Start(ctx context.Context) (_ *txn.Transaction, 
 	}
 	client := transaction.cluster.Transactions
 	isRetryable := transaction.isAutocommit && transaction.statement != nil && transaction.statement.IsWrite
-	if isRetryable && transaction.retryCause == nil {
+	switch {
+	case transaction.retry != nil:
+		transaction.started, err = client.BeginRetry(ctx, *transaction.retry, transaction.checkLeases)
+	case isRetryable:
 		transaction.started, err = client.BeginSpeculative(ctx, transaction.checkLeases)
-	} else {
-		transaction.started, err = client.BeginRetry(ctx, transaction.retryCause, transaction.checkLeases)
+	default:
+		transaction.started, err = client.Begin(ctx)
 	}
 	if err == nil && isRetryable {
 		transaction.started.MarkRetryable()
@@ -117,7 +128,7 @@ func (transaction *Transaction) getSchema(ctx context.Context, database, name st
 	if err != nil {
 		return nil, err
 	}
-	lease, err := transaction.cluster.Leases.Acquire(ctx, database, name, started.GetStartTimestamp())
+	lease, err := transaction.cluster.Leases.Acquire(ctx, database, name, started.GetMinTimestamp())
 	if err != nil {
 		return nil, err
 	}
