@@ -2,6 +2,7 @@
 //
 // Invariants:
 //   - Every connection authenticates, as root or as an account that all gateways share.
+//   - A session is used by one goroutine, and a statement has ended before the next command is read.
 //   - When the outcome of a statement is unknown, the connection is closed without a reply. An SQL
 //     error therefore means that the statement committed nothing.
 package gateway
@@ -9,15 +10,16 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
+	"os"
+	"runtime/debug"
 	"sync"
 	"time"
 
-	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/log"
 	"github.com/sirupsen/logrus"
 
@@ -25,12 +27,15 @@ import (
 	"rangefill/internal/gateway/sqlexec"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/node"
+	"rangefill/internal/rpc"
 )
 
-// DefaultMaxHeapBytes leaves room for a transaction of the maximum size.
-const DefaultMaxHeapBytes = 4 << 30
-
 const (
+	// maxDefaultHeapBytes leaves room for a transaction of the maximum size.
+	maxDefaultHeapBytes       = 4 << 30
+	maxDefaultConnectionCount = 10_000
+	// heapBytesPerConnection keeps idle sessions within a third of the heap.
+	heapBytesPerConnection = 384 << 10
 	// serverVersion is what clients use to choose their SQL dialect.
 	serverVersion = "8.0.33-rangefill"
 	// drainTimeout is how long a stopping gateway lets running statements and transactions finish.
@@ -41,8 +46,11 @@ const (
 type Options struct {
 	// RequiresTLS refuses connections without TLS, which is otherwise offered.
 	RequiresTLS bool
-	// MaxHeapBytes is the live heap above which statements are interrupted. 0 = DefaultMaxHeapBytes.
+	// MaxHeapBytes is the live heap above which statements are interrupted. 0 = half of the
+	// available memory, at most maxDefaultHeapBytes.
 	MaxHeapBytes uint64
+	// MaxConnectionCount includes the connections that have not authenticated. 0 = derived from MaxHeapBytes.
+	MaxConnectionCount int
 }
 
 // Run serves SQL on the node's listen address until ctx ends.
@@ -50,6 +58,9 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	redirectLibraryLogs()
 	cluster := sqltable.NewCluster(environment.Meta, environment.Config.LeaseTTL)
 	executor, err := sqlexec.NewExecutor(cluster, environment.RootPassword)
+	if err == nil {
+		err = applyLimits(&options, executor)
+	}
 	if err != nil {
 		return err
 	}
@@ -65,24 +76,13 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	executor.EnableForwarding(router)
 	background.Go(func() { router.Run(executorContext) })
 
-	connections := newHandler(executor)
-	background.Go(func() {
-		connections.watchConnections(executorContext, cmp.Or(options.MaxHeapBytes, DefaultMaxHeapBytes))
-	})
-	socket, err := new(net.ListenConfig).Listen(ctx, "tcp", environment.Config.ListenAddress)
+	connections := newServer(executor, options, environment.Credentials.MakeTLSConfig().Certificates)
+	background.Go(func() { connections.watchConnections(executorContext) })
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", environment.Config.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen for SQL on %s: %w", environment.Config.ListenAddress, err)
 	}
-	defer socket.Close()
-	listener, err := mysql.NewListenerWithConfig(mysql.ListenerConfig{
-		Listener: coalescingListener{socket}, AuthServer: executor.GetAccounts(), Handler: connections,
-		ConnReadBufferSize: mysql.DefaultConnBufferSize,
-	})
-	if err != nil {
-		return err
-	}
-	listener.ServerVersion, listener.RequireSecureTransport = serverVersion, options.RequiresTLS
-	listener.TLSConfig = &tls.Config{MinVersion: tls.VersionTLS12, Certificates: environment.Credentials.MakeTLSConfig().Certificates}
+	defer listener.Close()
 
 	if err := executor.WaitUntilReady(ctx); err != nil {
 		if ctx.Err() != nil {
@@ -90,7 +90,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		}
 		return fmt.Errorf("load the SQL accounts: %w", err)
 	}
-	background.Go(listener.Accept)
+	background.Go(func() { rpc.AcceptConnections(listener, connections.serveSocket) })
 	stopForwarding := forwarding.StartServer(environment.PeerListener, forwarding.Backend{
 		ExecuteStatement: executor.ExecuteForwarded, HoldRow: cluster.Transactions.HoldRow,
 	})
@@ -104,13 +104,28 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	return nil
 }
 
-// redirectLibraryLogs quiets the engine and the protocol library, which log ordinary client
-// errors and disconnections.
+// applyLimits replaces the zero values of options with defaults that fit the available memory, and
+// configures executor and the garbage collector.
+func applyLimits(options *Options, executor *sqlexec.Executor) error {
+	if options.MaxConnectionCount < 0 {
+		return fmt.Errorf("max-connections=%d, expected a positive number", options.MaxConnectionCount)
+	}
+	options.MaxHeapBytes = cmp.Or(options.MaxHeapBytes, uint64(min(node.GetAvailableMemoryBytes()/2, maxDefaultHeapBytes)))
+	options.MaxConnectionCount = cmp.Or(options.MaxConnectionCount, int(min(options.MaxHeapBytes/heapBytesPerConnection+1, maxDefaultConnectionCount)))
+	// The last third is for sessions, transactions, caches and errors of estimation.
+	executor.Memory.LimitBytes = int64(options.MaxHeapBytes / 3 * 2)
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(int64(options.MaxHeapBytes/2*3) + node.GetHeapReserveBytes())
+	}
+	return sql.SystemVariables.AssignValues(map[string]any{"max_connections": int64(options.MaxConnectionCount)})
+}
+
+// redirectLibraryLogs quiets the engine and its parser, which log ordinary client errors.
 func redirectLibraryLogs() {
 	logrus.SetOutput(io.Discard)
 	logrus.SetLevel(logrus.PanicLevel)
 	logDebug := func(format string, arguments ...any) {
-		slog.Debug("MySQL protocol", "message", fmt.Sprintf(format, arguments...))
+		slog.Debug("SQL parser", "message", fmt.Sprintf(format, arguments...))
 	}
 	log.Infof, log.Warningf, log.Errorf = logDebug, logDebug, logDebug
 }

@@ -3,104 +3,101 @@ package gateway
 import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
-	"github.com/dolthub/vitess/go/sqltypes"
+	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/proto/query"
+
+	"rangefill/internal/gateway/wire"
 )
 
-// flushBytes is how much of a result is held back. Up to this size a failed statement can be
-// retried or return its error; the protocol library can only close the connection afterwards.
-const (
-	flushBytes         = 256 << 10
-	valueOverheadBytes = 32
-)
+// flushBytes is how much of a result is buffered. Up to this size a failed statement can be retried.
+const flushBytes = 256 << 10
 
-// maxBlockRowCount is the most rows whose values are allocated at once.
-const maxBlockRowCount = 64
-
-// resultWriter converts one statement's result to the protocol's form and sends it in batches.
+// resultWriter encodes one statement's result, and sends it or stores it in a cursor.
 type resultWriter struct {
-	send    func(*sqltypes.Result) error
-	columns sql.Schema
-	batch   sqltypes.Result
-	// batchBytes approximates the memory of batch.
-	batchBytes int
-	isFlushed  bool
-	// values and text are the unused ends of blocks that the rows of batch share.
-	values []sqltypes.Value
-	text   []byte
+	connection *connection
+	// start is the position of the output before the result. It is invalid once isFlushed is set.
+	start     wire.Position
+	isFlushed bool
+	// cursor receives the rows, unless it is nil.
+	cursor     *cursor
+	extraFlags uint16
+	columns    sql.Schema
+	fields     []*query.Field
+	outcome    wire.Outcome
 	// scratch is where the engine prints a value.
 	scratch [64]byte
 }
 
+func (connection *connection) newResultWriter(isBinary bool) *resultWriter {
+	connection.encoder.IsBinary = isBinary
+	return &resultWriter{connection: connection, start: connection.protocol.GetPosition()}
+}
+
 // WriteOK has no effect on a result that has columns.
 func (writer *resultWriter) WriteOK(result types.OkResult) error {
-	if writer.columns == nil {
-		writer.batch = sqltypes.Result{RowsAffected: result.RowsAffected, InsertID: result.InsertID}
-		if result.Info != nil {
-			writer.batch.Info = result.Info.String()
-		}
+	writer.outcome = wire.Outcome{AffectedRowCount: result.RowsAffected, InsertID: result.InsertID}
+	if result.Info != nil {
+		writer.outcome.Info = result.Info.String()
 	}
 	return nil
 }
 
 func (writer *resultWriter) StartRows(ctx *sql.Context, columns sql.Schema) {
-	writer.columns, writer.batch.Fields = columns, describeFields(ctx, columns)
+	writer.columns, writer.fields = columns, describeFields(ctx, columns)
+	if writer.connection.protocol.WriteResultHeader(writer.fields); writer.cursor == nil {
+		writer.connection.protocol.WriteEndOfColumns(writer.connection.getStatus(writer.extraFlags))
+	}
 }
 
 func (writer *resultWriter) WriteRow(ctx *sql.Context, row sql.Row) error {
-	columnCount := len(writer.columns)
-	if len(writer.values) < columnCount {
-		writer.values = make([]sqltypes.Value, columnCount*min(len(writer.batch.Rows)+1, maxBlockRowCount))
-	}
-	values := writer.values[:columnCount:columnCount]
-	writer.values = writer.values[columnCount:]
-	for position, column := range writer.columns {
-		if row[position] == nil {
+	encoder, protocol := &writer.connection.encoder, writer.connection.protocol
+	encoder.StartRow(len(writer.columns))
+	for index, column := range writer.columns {
+		if row[index] == nil {
+			encoder.AppendNull(index)
 			continue
 		}
-		value, err := column.Type.SQL(ctx, writer.scratch[:0], row[position])
+		value, err := column.Type.SQL(ctx, writer.scratch[:0], row[index])
 		if err != nil {
 			return err
 		}
-		values[position] = writer.copyFromScratch(value)
-		writer.batchBytes += value.Len()
+		if value.IsNull() {
+			encoder.AppendNull(index)
+		} else if err := encoder.AppendValue(writer.fields[index].Type, value.Raw()); err != nil {
+			return err
+		}
 	}
-	writer.batch.Rows = append(writer.batch.Rows, values)
-	if writer.batchBytes += valueOverheadBytes * len(values); writer.batchBytes < flushBytes {
+	if writer.cursor != nil {
+		return writer.cursor.appendRow(encoder.Payload)
+	}
+	if protocol.WritePacket(encoder.Payload); protocol.GetPosition().Offset < flushBytes {
 		return nil
 	}
-	// A server-side cursor keeps the batch.
-	flushed := writer.batch
-	writer.batch.Rows, writer.batchBytes, writer.isFlushed = nil, 0, true
-	return writer.send(&flushed)
-}
-
-// copyFromScratch returns value in memory that the next value does not overwrite.
-func (writer *resultWriter) copyFromScratch(value sqltypes.Value) sqltypes.Value {
-	length := value.Len()
-	if length == 0 || length > len(writer.scratch) {
-		return value
-	}
-	if len(writer.text) < length {
-		writer.text = make([]byte, len(writer.scratch)*min(len(writer.batch.Rows)+1, maxBlockRowCount))
-	}
-	text := writer.text[:length:length]
-	writer.text = writer.text[copy(text, value.Raw()):]
-	return sqltypes.MakeTrusted(value.Type(), text)
+	writer.isFlushed = true
+	return writer.connection.flushOutput()
 }
 
 func (writer *resultWriter) Reset() bool {
-	if !writer.isFlushed {
-		*writer = resultWriter{send: writer.send}
+	if writer.isFlushed {
+		return false
 	}
-	return !writer.isFlushed
+	if writer.cursor != nil {
+		writer.cursor.discardRows()
+	}
+	writer.connection.protocol.TruncateOutput(writer.start)
+	writer.columns, writer.outcome = nil, wire.Outcome{}
+	return true
 }
 
-func (writer *resultWriter) finishResult() error {
-	if writer.isFlushed && len(writer.batch.Rows) == 0 {
-		return nil
+func (writer *resultWriter) finishResult() {
+	switch protocol, status := writer.connection.protocol, writer.connection.getStatus(writer.extraFlags); {
+	case writer.columns == nil:
+		protocol.WriteOK(writer.outcome, status)
+	case writer.cursor != nil:
+		protocol.WriteEndOfRows(writer.connection.getStatus(mysql.ServerCursorExists))
+	default:
+		protocol.WriteEndOfRows(status)
 	}
-	return writer.send(&writer.batch)
 }
 
 func describeFields(ctx *sql.Context, columns sql.Schema) []*query.Field {
@@ -120,9 +117,7 @@ func describeFields(ctx *sql.Context, columns sql.Schema) []*query.Field {
 		} else if collated, ok := column.Type.(sql.TypeWithCollation); ok {
 			field.Charset = uint32(collated.Collation().CharacterSet())
 		}
-		// The protocol library derives the flags from the type only if there are none.
-		_, typeFlags := sqltypes.TypeToMySQL(field.Type)
-		field.Flags = uint32(typeFlags) | selectFlag(!column.Nullable, query.MySqlFlag_NOT_NULL_FLAG) |
+		field.Flags = selectFlag(!column.Nullable, query.MySqlFlag_NOT_NULL_FLAG) |
 			selectFlag(column.AutoIncrement, query.MySqlFlag_AUTO_INCREMENT_FLAG) | selectFlag(column.PrimaryKey, query.MySqlFlag_PRI_KEY_FLAG)
 		if types.IsDecimal(column.Type) {
 			field.Decimals = uint32(column.Type.(sql.DecimalType).Scale())

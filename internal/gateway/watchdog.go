@@ -1,19 +1,25 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
+	"math"
+	"net"
 	"runtime"
 	"runtime/metrics"
+	"slices"
 	"time"
 
 	"rangefill/internal/concurrency"
+	"rangefill/internal/gateway/sqlmemory"
+	"rangefill/internal/node"
 )
 
 const (
 	watchInterval = 100 * time.Millisecond
-	// sendTimeout is how long a client may leave a result unread.
-	sendTimeout = 10 * time.Minute
+	// transferTimeout is how long a client may leave a result unread or a large packet incomplete.
+	transferTimeout = 10 * time.Minute
 )
 
 var processStartTime = time.Now()
@@ -21,45 +27,68 @@ var processStartTime = time.Now()
 // getUptime is the monotonic clock of a connection's atomic fields, for which 0 means unset.
 func getUptime() int64 { return int64(time.Since(processStartTime)) + 1 }
 
+// runningStatement is a statement that has sent no output for watchInterval.
+type runningStatement struct {
+	connectionID                uint32
+	computingSince, memoryBytes int64
+}
+
 // watchConnections ends the work that would hold memory, or a snapshot and with it garbage
-// collection, without bound. It runs until ctx ends.
-func (handler *handler) watchConnections(ctx context.Context, maxHeapBytes uint64) {
-	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	isHeapFull := func() bool {
+// collection, without bound. It covers the memory that package sqlmemory does not account for, and
+// runs until ctx ends.
+func (server *server) watchConnections(ctx context.Context) {
+	liveHeap, reserveBytes := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, node.GetHeapReserveBytes()
+	getHeapUtilization := func() float64 {
 		metrics.Read(liveHeap)
-		return liveHeap[0].Value.Uint64() > maxHeapBytes
+		return float64(int64(liveHeap[0].Value.Uint64())-reserveBytes) / float64(server.options.MaxHeapBytes)
 	}
 	for concurrency.WaitForTick(ctx, watchInterval) == nil {
-		if isHeapFull() {
-			// The figure dates from the last collection, and may include a statement that has ended.
-			runtime.GC()
+		if len(server.checkConnections()) == 0 || getHeapUtilization() <= 1 {
+			continue
 		}
-		if silent := handler.checkConnections(); silent != nil && isHeapFull() && !silent.isOverMemoryLimit.Swap(true) {
-			slog.Warn("interrupting a statement to free memory", "connection_id", silent.protocol.ConnectionID, "max_heap_bytes", maxHeapBytes)
-			handler.executor.InterruptStatement(silent.protocol.ConnectionID)
+		// The figure dates from the last collection, and may include a statement that has ended.
+		runtime.GC()
+		if excess := getHeapUtilization() - 1; excess > 0 {
+			server.interruptLargest(server.checkConnections(), min(2*excess, 1))
 		}
 	}
 }
 
-// checkConnections closes the connections whose client is late or gone. It returns the one whose
-// statement has run longest without output, as a sort, a grouping or a hash join does, or nil.
-func (handler *handler) checkConnections() (silent *connection) {
+// interruptLargest interrupts a fraction of statements: first those with the most accounted memory,
+// then the oldest.
+func (server *server) interruptLargest(statements []runningStatement, fraction float64) {
+	slices.SortFunc(statements, func(left, right runningStatement) int {
+		return cmp.Or(cmp.Compare(right.memoryBytes>>20, left.memoryBytes>>20), cmp.Compare(left.computingSince, right.computingSince))
+	})
+	for _, statement := range statements[:int(math.Ceil(fraction*float64(len(statements))))] {
+		slog.Warn("interrupting a statement to free memory", "connection_id", statement.connectionID, "max_heap_bytes", server.options.MaxHeapBytes)
+		server.executor.InterruptStatement(statement.connectionID, sqlmemory.ErrExhausted)
+	}
+}
+
+// checkConnections closes the connections whose client is late or gone, and returns the running
+// statements of the others.
+func (server *server) checkConnections() (statements []runningStatement) {
 	now := getUptime()
-	earliestTime := now - int64(watchInterval)
-	for _, value := range handler.connections.Range {
+	for _, value := range server.connections.Range {
 		current := value.(*connection)
 		deadline, computingSince := current.clientDeadline.Load(), current.computingSince.Load()
 		switch {
 		case deadline != 0 && now > deadline:
-			slog.Warn("closing a connection whose client has left a transaction idle or a result unread", "connection_id", current.protocol.ConnectionID)
+			slog.Warn("closing a connection whose client has left a transaction idle or a transfer incomplete", "connection_id", current.id)
 			current.clientDeadline.Store(0)
 			current.close()
 		case computingSince == 0 || now-computingSince < int64(watchInterval):
-		case hasPeerClosed(current.socket):
+		case current.hasClientDisconnected():
 			current.cancel()
-		case computingSince < earliestTime:
-			silent, earliestTime = current, computingSince
+		default:
+			statements = append(statements, runningStatement{current.id, computingSince, server.executor.GetStatementMemoryBytes(current.id)})
 		}
 	}
-	return silent
+	return statements
+}
+
+func (connection *connection) hasClientDisconnected() bool {
+	descriptor, err := connection.socket.(*net.TCPConn).SyscallConn()
+	return err == nil && hasPeerClosed(descriptor)
 }

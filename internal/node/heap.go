@@ -15,9 +15,14 @@ const (
 // collect about every 1,000 statements. The reserve is never written and takes no physical memory.
 // It is omitted if GOGC or GOMEMLIMIT is set. See journal/local-clusters.md.
 func reserveHeap() (release func()) {
-	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
-		return func() {}
-	}
-	reserve := make([]byte, min(runtime.GOMAXPROCS(0)*heapReservePerThreadBytes, maxHeapReserveBytes))
+	reserve := make([]byte, GetHeapReserveBytes())
 	return func() { runtime.KeepAlive(reserve) }
+}
+
+// GetHeapReserveBytes returns the part of a node's live heap that reserveHeap holds.
+func GetHeapReserveBytes() int64 {
+	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+		return 0
+	}
+	return int64(min(runtime.GOMAXPROCS(0)*heapReservePerThreadBytes, maxHeapReserveBytes))
 }

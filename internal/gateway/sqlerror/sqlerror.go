@@ -13,51 +13,72 @@ type Code int
 
 // The error numbers, with the meanings that MySQL gives them.
 const (
-	DatabaseExists       Code = 1007
-	DatabaseNotDropped   Code = 1008
-	IllegalOption        Code = 1031
-	OutOfMemory          Code = 1038
-	TableExists          Code = 1050
-	UnknownTable         Code = 1051
-	ServerShutdown       Code = 1053
-	IdentifierTooLong    Code = 1059
-	DuplicateColumn      Code = 1060
-	DuplicateKeyName     Code = 1061
-	DuplicateEntry       Code = 1062
-	WrongColumnSpecifier Code = 1063
-	Syntax               Code = 1064
-	TooManyKeys          Code = 1069
-	TooManyKeyParts      Code = 1070
-	KeyTooLong           Code = 1071
-	UnknownKeyColumn     Code = 1072
-	WrongPrefix          Code = 1089
-	KeyNotDropped        Code = 1091
-	TableNotWritable     Code = 1099
-	TableNotLocked       Code = 1100
-	RowTooLarge          Code = 1118
-	NoSuchTable          Code = 1146
-	NullablePrimaryKey   Code = 1171
-	UnknownKey           Code = 1176
-	TransactionTooLarge  Code = 1197
-	LockWaitTimeout      Code = 1205
-	WrongArguments       Code = 1210
-	Conflict             Code = 1213
-	PrivilegeRequired    Code = 1227
-	WrongVariableValue   Code = 1231
-	NotSupported         Code = 1235
-	WrongIndexName       Code = 1280
-	UnknownSavepoint     Code = 1305
-	Interrupted          Code = 1317
-	EmptyKeyPart         Code = 1391
-	AutoIncrementFailed  Code = 1467
-	ReadOnlyTransaction  Code = 1792
-	InvalidKey           Code = 3758
+	DatabaseExists         Code = 1007
+	DatabaseNotDropped     Code = 1008
+	IllegalOption          Code = 1031
+	OutOfMemory            Code = 1038
+	TooManyConnections     Code = 1040
+	BadHandshake           Code = 1043
+	AccessDenied           Code = 1045
+	UnknownCommand         Code = 1047
+	TableExists            Code = 1050
+	UnknownTable           Code = 1051
+	ServerShutdown         Code = 1053
+	IdentifierTooLong      Code = 1059
+	DuplicateColumn        Code = 1060
+	DuplicateKeyName       Code = 1061
+	DuplicateEntry         Code = 1062
+	WrongColumnSpecifier   Code = 1063
+	Syntax                 Code = 1064
+	TooManyKeys            Code = 1069
+	TooManyKeyParts        Code = 1070
+	KeyTooLong             Code = 1071
+	UnknownKeyColumn       Code = 1072
+	WrongPrefix            Code = 1089
+	KeyNotDropped          Code = 1091
+	UnknownConnection      Code = 1094
+	KillDenied             Code = 1095
+	TableNotWritable       Code = 1099
+	TableNotLocked         Code = 1100
+	TableFull              Code = 1114
+	TooManyColumns         Code = 1117
+	RowTooLarge            Code = 1118
+	TableAccessDenied      Code = 1142
+	NoSuchTable            Code = 1146
+	PacketTooLarge         Code = 1153
+	NullablePrimaryKey     Code = 1171
+	UnknownKey             Code = 1176
+	TransactionTooLarge    Code = 1197
+	LockWaitTimeout        Code = 1205
+	WrongArguments         Code = 1210
+	Conflict               Code = 1213
+	PrivilegeRequired      Code = 1227
+	WrongVariableValue     Code = 1231
+	NotSupported           Code = 1235
+	UnknownStatement       Code = 1243
+	WrongIndexName         Code = 1280
+	UnknownSavepoint       Code = 1305
+	Interrupted            Code = 1317
+	TooManyParameters      Code = 1390
+	EmptyKeyPart           Code = 1391
+	AccountOperationFailed Code = 1396
+	NoOpenCursor           Code = 1421
+	StatementTooDeep       Code = 1436
+	TooManyStatements      Code = 1461
+	AutoIncrementFailed    Code = 1467
+	ReadOnlyTransaction    Code = 1792
+	MalformedPacket        Code = 1835
+	QueryTimeout           Code = 3024
+	InsecureTransport      Code = 3159
+	InvalidKey             Code = 3758
 )
 
 var sqlStates = map[Code]string{
 	TableExists: "42S01", UnknownTable: "42S02", NoSuchTable: "42S02", DuplicateColumn: "42S21",
 	DuplicateEntry: "23000", Conflict: "40001", Interrupted: "70100", ReadOnlyTransaction: "25006", ServerShutdown: "08S01",
 	Syntax: "42000", NotSupported: "42000", UnknownKey: "42000", DuplicateKeyName: "42000", PrivilegeRequired: "42000",
+	TooManyConnections: "08004", BadHandshake: "08S01", UnknownCommand: "08S01", PacketTooLarge: "08S01",
+	AccessDenied: "28000", TableAccessDenied: "42000", TooManyStatements: "42000",
 }
 
 // New returns the error with this code. Do not wrap it: the protocol layer needs its type.

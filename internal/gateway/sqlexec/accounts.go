@@ -11,63 +11,91 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 
 	"rangefill/internal/concurrency"
-	"rangefill/internal/gateway/sqlerror"
 	"rangefill/internal/metakv"
 	"rangefill/internal/node"
 )
 
-// accountsKey holds all users, roles and grants except root, in the engine's format.
-const accountsKey = "sql/accounts"
+const (
+	// accountsKey holds all users, roles and grants except root, in the engine's format.
+	accountsKey = "sql/accounts"
+	anyHost     = "%"
+)
 
-// accounts keeps the engine's in-memory accounts equal to the copy in etcd. A change is made in
-// memory and then stored by compare-and-swap; if it fails, the stored copy is loaded again.
+type accountName = mysql_db.UserPrimaryKey
+
+// account is an immutable user, with the privileges of its roles and their roles.
+type account struct {
+	*mysql_db.User
+	privileges mysql_db.PrivilegeSet
+}
+
+// accounts keeps the gateway's accounts equal to the copy in etcd. A change is made on a private copy
+// and stored by compare-and-swap, so no session sees one that has not committed.
 type accounts struct {
-	database     *mysql_db.MySQLDb
-	metadata     metakv.Store
-	mirror       *metakv.Mirror
-	rootPassword string
+	// database serves the mysql schema and information_schema.
+	database *mysql_db.MySQLDb
+	metadata metakv.Store
+	mirror   *metakv.Mirror
+	// root is never stored, so that no statement can lock the command-line tools out.
+	root *mysql_db.User
 
-	// loadCount changes whenever privileges may have.
-	loadCount atomic.Uint64
+	byName atomic.Pointer[map[accountName]*account]
 
-	// mutex serializes loads and changes, and guards the fields below.
-	mutex sync.Mutex
-	// loaded is the entry that database reflects.
-	loaded metakv.Entry
-	// changedValue is what the running change has serialized, or nil.
-	changedValue []byte
+	// mutex serializes loads, and guards loadedRevision.
+	mutex          sync.Mutex
+	loadedRevision int64
 }
 
 func newAccounts(database *mysql_db.MySQLDb, metadata metakv.Store, rootPassword string) *accounts {
-	created := &accounts{database: database, metadata: metadata, rootPassword: rootPassword}
+	created := &accounts{database: database, metadata: metadata, root: makeRoot(rootPassword)}
 	created.mirror = metakv.NewMirror(concurrency.System, metadata, accountsKey, func([]metakv.Entry) {
 		if err := created.loadIfNewer(created.mirror.Get(accountsKey)); err != nil {
 			slog.Error("failed to load the SQL accounts", "error", err)
 		}
 	})
-	database.SetPersister(created)
 	editor := database.Editor()
 	defer editor.Close()
-	created.addRoot(editor)
-	// This records the serialized form of no accounts, to which a failed first change returns.
-	_ = database.Persist(sql.NewEmptyContext(), editor)
-	created.loaded.Value = created.changedValue
+	created.publishAccounts(editor)
 	return created
 }
 
-// addRoot defines root from the certificate directory. It is never stored, so that no statement
-// can lock the command-line tools out.
-func (accounts *accounts) addRoot(editor *mysql_db.Editor) {
-	for _, user := range editor.GetUsersByUsername(node.RootUser) {
-		editor.RemoveUser(mysql_db.UserPrimaryKey{Host: user.Host, User: user.User})
-	}
-	accounts.database.AddEphemeralSuperUser(editor, node.RootUser, "%", accounts.rootPassword)
+func makeRoot(password string) *mysql_db.User {
+	database := mysql_db.CreateEmptyMySQLDb()
+	editor := database.Editor()
+	defer editor.Close()
+	database.AddEphemeralSuperUser(editor, node.RootUser, anyHost, password)
+	return editor.GetUsersByUsername(node.RootUser)[0]
 }
 
-// Persist implements mysql_db.MySQLDbPersistence. The engine calls it only during applyChange.
-func (accounts *accounts) Persist(_ *sql.Context, value []byte) error {
-	accounts.changedValue = value
-	return nil
+func (accounts *accounts) publishAccounts(editor *mysql_db.Editor) {
+	editor.PutUser(accounts.root)
+	byName := map[accountName]*account{}
+	editor.VisitUsers(func(user *mysql_db.User) {
+		name, privileges := accountName{User: user.User, Host: user.Host}, mysql_db.NewPrivilegeSet()
+		collectPrivileges(editor, name, privileges, map[accountName]bool{})
+		byName[name] = &account{user, privileges}
+	})
+	accounts.byName.Store(&byName)
+}
+
+func collectPrivileges(editor *mysql_db.Editor, name accountName, privileges mysql_db.PrivilegeSet, isVisited map[accountName]bool) {
+	user, exists := editor.GetUser(name)
+	if !exists || isVisited[name] {
+		return
+	}
+	isVisited[name] = true
+	privileges.UnionWith(user.PrivilegeSet)
+	for _, edge := range editor.GetToUserRoleEdges(mysql_db.RoleEdgesToKey{ToUser: name.User, ToHost: name.Host}) {
+		collectPrivileges(editor, accountName{User: edge.FromUser, Host: edge.FromHost}, privileges, isVisited)
+	}
+}
+
+// findAccount returns the account as which client has logged in, or nil if it has been dropped.
+func (accounts *accounts) findAccount(client sql.Client) *account {
+	if client.User == node.RootUser {
+		client.Address = anyHost
+	}
+	return (*accounts.byName.Load())[accountName{User: client.User, Host: client.Address}]
 }
 
 // reloadAccounts loads the current accounts.
@@ -82,77 +110,57 @@ func (accounts *accounts) reloadAccounts(ctx context.Context) error {
 func (accounts *accounts) loadIfNewer(entry metakv.Entry) error {
 	accounts.mutex.Lock()
 	defer accounts.mutex.Unlock()
-	if !entry.Exists() || entry.ModRevision <= accounts.loaded.ModRevision {
+	if entry.ModRevision <= accounts.loadedRevision {
 		return nil
 	}
-	return accounts.loadEntry(entry)
-}
-
-func (accounts *accounts) loadEntry(entry metakv.Entry) error {
 	editor := accounts.database.Editor()
 	defer editor.Close()
 	if err := accounts.database.OverwriteUsersAndGrantData(sql.NewEmptyContext(), editor, entry.Value); err != nil {
 		return fmt.Errorf("load %s at revision %d: %w", accountsKey, entry.ModRevision, err)
 	}
-	accounts.addRoot(editor)
-	accounts.loaded = entry
-	accounts.loadCount.Add(1)
+	accounts.publishAccounts(editor)
+	accounts.loadedRevision = entry.ModRevision
 	return nil
 }
 
-// applyChange runs an account statement, again if another gateway has changed the accounts meanwhile.
-func (accounts *accounts) applyChange(ctx context.Context, runStatement func() error) error {
+// accountDraft is a private copy of the stored accounts.
+type accountDraft struct {
+	database *mysql_db.MySQLDb
+	// changedValue is the serialized form after a change, or nil.
+	changedValue []byte
+}
+
+// Persist implements mysql_db.MySQLDbPersistence.
+func (draft *accountDraft) Persist(_ *sql.Context, value []byte) error {
+	draft.changedValue = value
+	return nil
+}
+
+// applyChange runs an account statement, again if another has changed the accounts meanwhile.
+func (accounts *accounts) applyChange(ctx *sql.Context, changeDraft func(draft *mysql_db.MySQLDb) error) error {
 	for {
-		if err := accounts.reloadAccounts(ctx); err != nil {
+		stored, err := accounts.metadata.Get(ctx, accountsKey)
+		if err == nil {
+			// The statement is authorized against accounts that are at least as new as those it changes.
+			err = accounts.loadIfNewer(stored)
+		}
+		draft := &accountDraft{database: mysql_db.CreateEmptyMySQLDb()}
+		if draft.database.SetPersister(draft); err == nil && stored.Exists() {
+			err = draft.database.LoadData(ctx, stored.Value)
+		}
+		if err == nil {
+			err = changeDraft(draft.database)
+		}
+		if err != nil || draft.changedValue == nil {
 			return err
 		}
-		if isApplied, err := accounts.tryChange(ctx, runStatement); err != nil || isApplied {
-			return err
+		result, err := accounts.metadata.Commit(ctx, []metakv.Condition{metakv.RequireModifiedAt(accountsKey, stored.ModRevision)},
+			metakv.Put(accountsKey, draft.changedValue))
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+		}
+		if result.IsApplied {
+			return accounts.loadIfNewer(metakv.Entry{Value: draft.changedValue, ModRevision: result.Revision})
 		}
 	}
-}
-
-func (accounts *accounts) tryChange(ctx context.Context, runStatement func() error) (isApplied bool, err error) {
-	accounts.mutex.Lock()
-	defer accounts.mutex.Unlock()
-	stored := accounts.loaded
-	defer func() {
-		if loadError := accounts.loadEntry(stored); err == nil {
-			err = loadError
-		}
-	}()
-	accounts.changedValue = nil
-	root := accounts.describeRoot()
-	if err := runStatement(); err != nil || accounts.changedValue == nil {
-		return true, err
-	}
-	if accounts.describeRoot() != root {
-		return true, sqlerror.NewNotSupported("changing %s; its password is in the certificate directory", node.RootUser)
-	}
-	result, err := accounts.metadata.Commit(ctx, []metakv.Condition{metakv.RequireModifiedAt(accountsKey, stored.ModRevision)},
-		metakv.Put(accountsKey, accounts.changedValue))
-	if err != nil {
-		return false, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
-	}
-	if result.IsApplied {
-		stored = metakv.Entry{Value: accounts.changedValue, ModRevision: result.Revision}
-	}
-	return result.IsApplied, nil
-}
-
-// describeRoot returns a text that differs after any change to an account named root.
-func (accounts *accounts) describeRoot() (description string) {
-	reader := accounts.database.Reader()
-	defer reader.Close()
-	for _, user := range reader.GetUsersByUsername(node.RootUser) {
-		description += fmt.Sprintln(user.Host, user.Plugin, user.AuthString, user.Locked, user.PrivilegeSet.ToSlice(), len(user.PrivilegeSet.GetDatabases()))
-	}
-	return description
-}
-
-func (accounts *accounts) requireSuper(ctx *sql.Context) error {
-	if !accounts.database.UserHasPrivileges(ctx, sql.NewPrivilegedOperation(sql.PrivilegeCheckSubject{}, sql.PrivilegeType_Super)) {
-		return sqlerror.PrivilegeRequired.New("Access denied; you need the SUPER privilege for this operation")
-	}
-	return nil
 }

@@ -24,7 +24,7 @@ var reservedDatabaseNames = []string{sql.InformationSchemaDatabaseName, "mysql",
 // executeDDL commits the open transaction first, as MySQL does. That also releases the session's
 // schema leases, for which the schema change would wait.
 func (session *Session) executeDDL(ctx *sql.Context, statement *sqlparse.Statement) error {
-	if ddl, ok := statement.Tree.(*ast.DDL); ok && ddl.Authentication != nil {
+	if hasPassword(statement.Tree) {
 		return session.changeAccounts(ctx, statement)
 	}
 	if session.transaction != nil && session.isReadOnly {

@@ -91,6 +91,9 @@ func convertError(ctx context.Context, err error) error {
 		}
 		return sqlerror.KeyTooLong.New("%v", err)
 	}
+	if cause, ok := errors.AsType[*mysql.SQLError](context.Cause(ctx)); ok {
+		return cause
+	}
 	if ctx.Err() != nil {
 		return sqlerror.Interrupted.New("Query execution was interrupted")
 	}

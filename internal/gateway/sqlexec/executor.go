@@ -8,6 +8,7 @@
 //   - A statement that returns an error other than txn.ErrOutcomeUnknown has changed no rows.
 //   - A result is complete only after its statement has committed.
 //   - An autocommit statement is retried only while the client has received none of its rows.
+//   - Every plan is authorized when it is bound, and a change to any account invalidates cached plans.
 //   - A statement is executed only if its kind is listed in Session.dispatchStatement or Session.executeCommand.
 package sqlexec
 
@@ -25,6 +26,7 @@ import (
 
 	"rangefill/internal/backfill/queue"
 	"rangefill/internal/concurrency"
+	"rangefill/internal/gateway/sqlmemory"
 	"rangefill/internal/gateway/sqlplan"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/rowcodec"
@@ -32,6 +34,9 @@ import (
 
 // Executor holds what the sessions of one gateway share. It is safe for concurrent use.
 type Executor struct {
+	// Memory is the budget of all statements and connections.
+	Memory sqlmemory.Budget
+
 	cluster     *sqltable.Cluster
 	jobs        *queue.Client
 	engine      *sqle.Engine
@@ -47,11 +52,15 @@ type Executor struct {
 // NewExecutor returns an executor whose only account is root. The caller runs Run.
 func NewExecutor(cluster *sqltable.Cluster, rootPassword string) (*Executor, error) {
 	executor := &Executor{cluster: cluster, jobs: queue.NewClient(concurrency.System, cluster.Metadata)}
-	engineAnalyzer := analyzer.NewDefault(newProvider(executor))
+	executor.processList.budget = &executor.Memory
+	databases := newProvider(executor)
+	engineAnalyzer := analyzer.NewDefault(databases)
+	databases.accounts = engineAnalyzer.Catalog.MySQLDb
 	sqltable.InstallRules(engineAnalyzer)
 	engineAnalyzer.Catalog.InfoSchema = sqltable.InformationSchema{Database: engineAnalyzer.Catalog.InfoSchema}
 	engineAnalyzer.ExecBuilder.PriorityBuilder = sqlplan.NewBuilder()
 	executor.engine = sqle.New(engineAnalyzer, &sqle.Config{VersionPostfix: "rangefill"})
+	engineAnalyzer.Catalog.AuthHandler = authorizer{}
 	executor.accounts = newAccounts(engineAnalyzer.Catalog.MySQLDb, cluster.Metadata, rootPassword)
 	if err := defineVariables(executor.jobs); err != nil {
 		return nil, fmt.Errorf("define system variables: %w", err)
@@ -76,14 +85,13 @@ func (executor *Executor) WaitUntilReady(ctx context.Context) error {
 	return executor.accounts.reloadAccounts(ctx)
 }
 
-// GetAccounts returns the accounts against which connections authenticate.
-func (executor *Executor) GetAccounts() *mysql_db.MySQLDb { return executor.accounts.database }
-
-// provider adds the system database and its procedures to the cluster's databases.
+// provider adds the system database and its procedures to the cluster's databases, and hides what the
+// session's account may not see. The engine's own filter stays disabled.
 type provider struct {
 	*sqltable.Cluster
 	sql.ExternalStoredProcedureRegistry
-	system *systemDatabase
+	system   *systemDatabase
+	accounts *mysql_db.MySQLDb
 }
 
 func newProvider(executor *Executor) *provider {
@@ -97,19 +105,35 @@ func newProvider(executor *Executor) *provider {
 	return created
 }
 
-func (provider *provider) Database(ctx *sql.Context, name string) (sql.Database, error) {
-	if strings.EqualFold(name, systemDatabaseName) {
-		return provider.system, nil
+func (provider *provider) Database(ctx *sql.Context, name string) (database sql.Database, err error) {
+	if strings.EqualFold(name, accountsDatabaseName) {
+		// Every account statement resolves this database. recordTable protects its tables.
+		return provider.accounts, nil
 	}
-	return provider.Cluster.Database(ctx, name)
+	if err = (authorizer{}).CheckDatabase(ctx, nil, name); err != nil {
+		return nil, err
+	}
+	if strings.EqualFold(name, systemDatabaseName) {
+		database = provider.system
+	} else if database, err = provider.Cluster.Database(ctx, name); err != nil {
+		return nil, err
+	}
+	return mysql_db.NewPrivilegedDatabase(provider.accounts, database, authorizer{}), nil
 }
 
 func (provider *provider) HasDatabase(ctx *sql.Context, name string) bool {
-	return strings.EqualFold(name, systemDatabaseName) || provider.Cluster.HasDatabase(ctx, name)
+	_, err := provider.Database(ctx, name)
+	return err == nil
 }
 
-func (provider *provider) AllDatabases(ctx *sql.Context) []sql.Database {
-	return append(provider.Cluster.AllDatabases(ctx), provider.system)
+func (provider *provider) AllDatabases(ctx *sql.Context) (visible []sql.Database) {
+	account := getAccount(ctx)
+	for _, database := range append(provider.Cluster.AllDatabases(ctx), provider.system) {
+		if account.privileges.Has(sql.PrivilegeType_ShowDB) || account.canSee(sql.PrivilegeCheckSubject{Database: database.Name()}) {
+			visible = append(visible, mysql_db.NewPrivilegedDatabase(provider.accounts, database, authorizer{}))
+		}
+	}
+	return visible
 }
 
 func (provider *provider) ExternalStoredProcedure(_ *sql.Context, name string, parameterCount int) (*sql.ExternalStoredProcedureDetails, error) {

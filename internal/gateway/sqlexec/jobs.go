@@ -68,7 +68,7 @@ func makeJobProcedures(executor *Executor) []sql.ExternalStoredProcedureDetails 
 		procedures = append(procedures, sql.ExternalStoredProcedureDetails{
 			Name: name, ReadOnly: true, Schema: sql.Schema{{Name: "id", Type: types.Uint64}, {Name: "state", Type: types.Text}},
 			Function: func(ctx *sql.Context, jobID uint64) (sql.RowIter, error) {
-				if err := executor.accounts.requireSuper(ctx); err != nil {
+				if err := requireSuper(ctx); err != nil {
 					return nil, err
 				}
 				if err := control(ctx, jobID); err != nil {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
-	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/go-mysql-server/sql/rowexec"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -20,11 +19,14 @@ import (
 
 // bindStatement resolves the names of a statement and checks the session's privileges.
 func (session *Session) bindStatement(ctx *sql.Context, statement *sqlparse.Statement, bindings Bindings) (sql.Node, *sql.QueryFlags, error) {
-	binder := planbuilder.New(ctx, session.executor.engine.Analyzer.Catalog, nil)
+	binder := session.newBinder(ctx, statement.Tree)
 	if len(bindings) > 0 {
 		binder.SetBindingsWithExpr(bindings)
 	}
 	node, flags, err := binder.BindOnly(statement.Tree, statement.Text, nil)
+	if err == nil {
+		err = session.authorizePlan(ctx, statement.Tree, node)
+	}
 	if err == nil && len(bindings) > 0 && len(binder.BindCtx().UnusedBindings()) > 0 {
 		err = sqlerror.WrongArguments.New("Incorrect arguments to EXECUTE: the statement has fewer than %d parameters", len(bindings))
 	}

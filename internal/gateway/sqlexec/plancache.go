@@ -111,8 +111,7 @@ type planKey struct {
 	statement *sqlparse.Statement
 	database  string
 	// signature encodes the parameters' types, and the values of those in LIMIT.
-	signature        string
-	accountLoadCount uint64
+	signature string
 }
 
 type cachedPlan struct {
@@ -159,7 +158,7 @@ func (session *Session) makePlanKey(statement *sqlparse.Statement, bindings Bind
 			signature = fmt.Appendf(signature, "%#v;", literal.Value())
 		}
 	}
-	return planKey{statement, session.GetCurrentDatabase(), string(signature), session.executor.accounts.loadCount.Load()}, true
+	return planKey{statement, session.GetCurrentDatabase(), string(signature)}, true
 }
 
 // cacheableTypes are the parameter types that have no length or scale.

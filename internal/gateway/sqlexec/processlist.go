@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
+
+	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/gateway/sqlmemory"
 )
 
 // slowQueryDuration is the value of long_query_time, which cannot be changed.
@@ -19,13 +22,16 @@ var ErrKilled = errors.New("the statement was killed")
 // processList serves SHOW PROCESSLIST and KILL. It replaces the engine's list, in which every
 // statement takes one global mutex twice and creates a context.
 type processList struct {
-	sql.EmptyProcessList
+	budget *sqlmemory.Budget
 	// processes maps a connection id to its *process.
 	processes sync.Map
 }
 
 // process is one session's entry in the list.
 type process struct {
+	// memory is that of the running statement.
+	memory sqlmemory.Account
+
 	mutex       sync.Mutex
 	description sql.Process
 	// ctx derives from parent, and serves consecutive statements until one is killed.
@@ -37,6 +43,7 @@ func (list *processList) addProcess(connectionID uint32, client sql.Client) *pro
 	added := &process{cancel: func(error) {}, description: sql.Process{
 		Connection: connectionID, Command: sql.ProcessCommandSleep, Host: client.Address, User: client.User, StartedAt: time.Now(),
 	}}
+	added.memory.Budget = list.budget
 	list.processes.Store(connectionID, added)
 	sql.StatusVariables.IncrementGlobal("Threads_connected", 1)
 	return added
@@ -49,29 +56,45 @@ func (list *processList) removeProcess(removed *process) {
 	removed.cancel(nil)
 }
 
+// visibleProcesses is the process list of one session: without PROCESS, it has only the sessions of
+// the same account.
+type visibleProcesses struct {
+	sql.EmptyProcessList
+	session *Session
+}
+
 // Processes implements sql.ProcessList.
-func (list *processList) Processes() (descriptions []sql.Process) {
-	for _, value := range list.processes.Range {
-		current := value.(*process)
-		current.mutex.Lock()
-		descriptions = append(descriptions, current.description)
-		current.mutex.Unlock()
+func (view visibleProcesses) Processes() (descriptions []sql.Process) {
+	account := view.session.account
+	for _, value := range view.session.executor.processList.processes.Range {
+		if current := value.(*process); current.belongsTo(account) || account.privileges.Has(sql.PrivilegeType_Process) {
+			current.mutex.Lock()
+			descriptions = append(descriptions, current.description)
+			current.mutex.Unlock()
+		}
 	}
 	return descriptions
 }
 
-// Kill implements sql.ProcessList. It has no effect on a session between statements.
-func (list *processList) Kill(connectionID uint32) { list.interruptStatement(connectionID, ErrKilled) }
+// Kill implements sql.ProcessList. authorizeKill has allowed it.
+func (view visibleProcesses) Kill(connectionID uint32) {
+	view.session.executor.InterruptStatement(connectionID, ErrKilled)
+}
 
-func (list *processList) interruptStatement(connectionID uint32, cause error) {
-	if value, isFound := list.processes.Load(connectionID); isFound {
-		current := value.(*process)
-		current.mutex.Lock()
-		defer current.mutex.Unlock()
-		if current.description.Command == sql.ProcessCommandQuery {
-			current.cancel(cause)
-		}
+// belongsTo reads only fields that never change.
+func (current *process) belongsTo(account *account) bool {
+	return current.description.User == account.User.User && current.description.Host == account.Host
+}
+
+func (session *Session) authorizeKill(connectionID uint32) error {
+	target, exists := session.executor.processList.processes.Load(connectionID)
+	if !exists {
+		return sqlerror.UnknownConnection.New("Unknown thread id: %d", connectionID)
 	}
+	if !target.(*process).belongsTo(session.account) && !session.account.privileges.Has(sql.PrivilegeType_Super) {
+		return sqlerror.KillDenied.New("You are not owner of thread %d", connectionID)
+	}
+	return nil
 }
 
 // beginStatement returns a context that Kill cancels until endStatement.
@@ -90,6 +113,7 @@ func (current *process) beginStatement(parent context.Context, text string) cont
 
 func (current *process) endStatement(ctx *sql.Context) {
 	sql.StatusVariables.IncrementGlobal("Threads_running", -1)
+	current.memory.ReleaseAll()
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
 	description, endTime := &current.description, time.Now()
@@ -99,7 +123,22 @@ func (current *process) endStatement(ctx *sql.Context) {
 	description.Command, description.Query, description.StartedAt, description.Database = sql.ProcessCommandSleep, "", endTime, ctx.GetCurrentDatabase()
 }
 
-// InterruptStatement is KILL QUERY, except that an index build continues.
-func (executor *Executor) InterruptStatement(connectionID uint32) {
-	executor.processList.interruptStatement(connectionID, nil)
+// InterruptStatement cancels a connection's running statement, if any. It fails with cause if that is an SQL error.
+func (executor *Executor) InterruptStatement(connectionID uint32, cause error) {
+	if value, isFound := executor.processList.processes.Load(connectionID); isFound {
+		current := value.(*process)
+		current.mutex.Lock()
+		defer current.mutex.Unlock()
+		if current.description.Command == sql.ProcessCommandQuery {
+			current.cancel(cause)
+		}
+	}
+}
+
+// GetStatementMemoryBytes returns the accounted memory of a connection's running statement.
+func (executor *Executor) GetStatementMemoryBytes(connectionID uint32) int64 {
+	if value, isFound := executor.processList.processes.Load(connectionID); isFound {
+		return value.(*process).memory.GetUsedBytes()
+	}
+	return 0
 }

@@ -9,11 +9,11 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/gateway/sqlmemory"
 	"rangefill/internal/gateway/sqlparse"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/rowcodec"
@@ -39,6 +39,10 @@ type Session struct {
 	services sql.Services
 	process  *process
 	settings settings
+	// account is the session's account as of the start of the running statement.
+	account *account
+	// boundTables lists the table references of the plan that is being bound.
+	boundTables []sql.PrivilegeCheckSubject
 
 	// transaction is nil unless a multi-statement transaction is open.
 	transaction *sqltable.Transaction
@@ -50,7 +54,7 @@ type Session struct {
 	tableLocks *sqltable.TableLocks
 	planCache
 	// namedStatements holds the statements of PREPARE by lowercase name.
-	namedStatements map[string]*sqlparse.Statement
+	namedStatements map[string]namedStatement
 	forwarding      forwardingState
 }
 
@@ -58,7 +62,7 @@ type Session struct {
 func (executor *Executor) NewSession(connectionID uint32, client sql.Client, services sql.Services) *Session {
 	session := &Session{
 		BaseSession: newBaseSession(connectionID, client), executor: executor, services: services,
-		namedStatements: map[string]*sqlparse.Statement{},
+		namedStatements: map[string]namedStatement{},
 	}
 	session.clearPlans()
 	session.process = executor.processList.addProcess(connectionID, client)
@@ -95,7 +99,7 @@ func (session *Session) IsInTransaction() bool { return session.transaction != n
 func (session *Session) runCommand(parent context.Context, text string, run func(ctx *sql.Context) error) (err error) {
 	executor := session.executor
 	ctx := sql.NewContext(session.process.beginStatement(parent, text), sql.WithSession(session), sql.WithPid(executor.processID.Add(1)), sql.WithQuery(text),
-		sql.WithMemoryManager(executor.engine.MemoryManager), sql.WithProcessList(&executor.processList), sql.WithServices(session.services))
+		sql.WithMemoryManager(executor.engine.MemoryManager), sql.WithProcessList(visibleProcesses{session: session}), sql.WithServices(session.services))
 	defer func() {
 		if cause := recover(); cause != nil {
 			slog.Error("statement panicked", "panic", cause, "stack", string(debug.Stack()))
@@ -105,7 +109,37 @@ func (session *Session) runCommand(parent context.Context, text string, run func
 		session.process.endStatement(ctx)
 		session.statement = nil
 	}()
+	if err := session.refreshAccount(); err != nil {
+		return err
+	}
 	return run(ctx)
+}
+
+// refreshAccount makes the latest grants apply to the session.
+func (session *Session) refreshAccount() error {
+	current := session.executor.accounts.findAccount(session.Client())
+	if current == nil {
+		return sqlerror.AccessDenied.New("Access denied for user '%s': the account no longer exists", session.Client().User)
+	}
+	if current != session.account {
+		session.account = current
+		session.SetPrivilegeSet(current.privileges, 0)
+		clear(session.plans)
+	}
+	return nil
+}
+
+// GetMemoryAccount implements sqlmemory.Session.
+func (session *Session) GetMemoryAccount() *sqlmemory.Account { return &session.process.memory }
+
+// EnterDatabase makes database the default until restore is called. It has no effect for "".
+func (session *Session) EnterDatabase(database string) (restore func()) {
+	previous := session.GetCurrentDatabase()
+	if database == "" || database == previous {
+		return func() {}
+	}
+	session.SetCurrentDatabase(database)
+	return func() { session.SetCurrentDatabase(previous) }
 }
 
 func (session *Session) beginMetadataStatement(allowsCachedSchema bool) {
@@ -126,7 +160,7 @@ func (session *Session) SelectDatabase(parent context.Context, name string) erro
 // DescribeResult checks a statement that is being prepared and calls describe with the columns of
 // its result, if it is a query.
 func (session *Session) DescribeResult(parent context.Context, statement *sqlparse.Statement, describe func(*sql.Context, sql.Schema)) error {
-	return session.runCommand(parent, statement.Text, func(ctx *sql.Context) error {
+	return session.runCommand(parent, "", func(ctx *sql.Context) error {
 		switch statement.Tree.(type) {
 		case ast.SelectStatement, *ast.Show, *ast.Explain, *ast.Insert, *ast.Update, *ast.Delete:
 		default:
@@ -156,6 +190,13 @@ func (session *Session) Execute(parent context.Context, statement *sqlparse.Stat
 	text := statement.Text
 	if statement == session.lastTemplate {
 		text = session.lastText
+	} else if hasPassword(statement.Tree) {
+		text = "CREATE USER or ALTER USER <secret>"
+	}
+	if timeout := session.getExecutionTimeout(session.ResolveNamed(statement)); timeout > 0 {
+		var cancel context.CancelFunc
+		parent, cancel = context.WithTimeoutCause(parent, timeout, errExecutionTimeout)
+		defer cancel()
 	}
 	return session.runCommand(parent, text, func(ctx *sql.Context) error {
 		if show, ok := statement.Tree.(*ast.Show); !ok || !strings.EqualFold(show.Type, "warnings") && !strings.EqualFold(show.Type, "errors") {
@@ -246,60 +287,6 @@ func (session *Session) executeCommand(ctx *sql.Context, statement *sqlparse.Sta
 	}
 	words := strings.Fields(strings.ToUpper(ast.String(statement.Tree)))
 	return sqlerror.NewNotSupported("the statement %s", strings.Join(words[:min(len(words), 2)], " "))
-}
-
-func (session *Session) changeAccounts(ctx *sql.Context, statement *sqlparse.Statement) error {
-	if err := session.commitTransaction(ctx); err != nil {
-		return err
-	}
-	return session.executor.accounts.applyChange(ctx, func() error {
-		node, flags, err := session.planStatement(ctx, statement, nil)
-		if err == nil {
-			_, err = session.runPlan(ctx, node, flags, discardingWriter{})
-		}
-		return err
-	})
-}
-
-func (session *Session) prepareNamed(ctx *sql.Context, prepare *ast.Prepare) error {
-	text := prepare.Expr
-	if name, isVariable := strings.CutPrefix(text, "@"); isVariable {
-		_, value, err := session.GetUserVariable(ctx, name)
-		if err != nil {
-			return err
-		}
-		text = fmt.Sprint(value)
-	}
-	statement, remainder, err := sqlparse.Parse(ctx, text, session.GetParserOptions())
-	if errors.Is(err, sqlparse.ErrEmpty) || remainder != "" {
-		return sqlerror.Syntax.New("PREPARE needs exactly one statement")
-	} else if err != nil {
-		return err
-	}
-	if _, isExecute := statement.Tree.(*ast.Execute); isExecute {
-		return sqlerror.NewNotSupported("preparing EXECUTE")
-	}
-	session.namedStatements[strings.ToLower(prepare.Name)] = statement
-	return nil
-}
-
-func (session *Session) executeNamed(ctx *sql.Context, execute *ast.Execute, writer ResultWriter) error {
-	statement, ok := session.namedStatements[strings.ToLower(execute.Name)]
-	if !ok {
-		return sql.ErrUnknownPreparedStatement.New(execute.Name)
-	}
-	bindings := Bindings{}
-	for position, name := range execute.VarList {
-		valueType, value, err := session.GetUserVariable(ctx, strings.TrimPrefix(name, "@"))
-		if err != nil {
-			return err
-		}
-		if valueType == nil {
-			valueType = types.Null
-		}
-		bindings[fmt.Sprint("v", position+1)] = expression.NewLiteral(value, valueType)
-	}
-	return session.dispatchStatement(ctx, statement, bindings, writer)
 }
 
 // discardingWriter drops a result.

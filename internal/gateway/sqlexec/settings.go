@@ -13,11 +13,11 @@ import (
 // settings are the session variables that every statement reads. The engine keeps them in a map of
 // several hundred entries per session, which is seldom in the processor's cache.
 type settings struct {
-	isAutocommit, isReadOnly bool
-	idleTimeout              time.Duration
-	parserOptions            ast.ParserOptions
-	collation                sql.CollationID
-	resultCharacterSet       sql.CharacterSetID
+	isAutocommit, isReadOnly      bool
+	idleTimeout, executionTimeout time.Duration
+	parserOptions                 ast.ParserOptions
+	collation                     sql.CollationID
+	resultCharacterSet            sql.CharacterSetID
 	// changedVariables is nil until a statement is forwarded.
 	changedVariables []*pb.NamedValue
 }
@@ -29,8 +29,11 @@ func (session *Session) loadSettings() {
 	}
 	idleTimeout, _ := session.GetSessionVariable(nil, idleTimeoutVariable)
 	idleSeconds, _ := idleTimeout.(int64)
+	executionTimeout, _ := session.GetSessionVariable(nil, executionTimeoutVariable)
+	executionMilliseconds, _ := executionTimeout.(int64)
 	session.settings = settings{
-		isAutocommit: isEnabled(sql.AutoCommitSessionVar), isReadOnly: isEnabled("transaction_read_only") || isEnabled("tx_read_only"),
+		executionTimeout: time.Duration(executionMilliseconds) * time.Millisecond,
+		isAutocommit:     isEnabled(sql.AutoCommitSessionVar), isReadOnly: isEnabled("transaction_read_only") || isEnabled("tx_read_only"),
 		idleTimeout: time.Duration(idleSeconds) * time.Second, parserOptions: sql.LoadSqlMode(&sql.Context{Session: session}).ParserOptions(),
 		collation: session.BaseSession.GetCollation(), resultCharacterSet: session.BaseSession.GetCharacterSetResults(),
 	}

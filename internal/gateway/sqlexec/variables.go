@@ -33,6 +33,17 @@ const (
 	utcTimeZone = "+00:00"
 )
 
+// The limits of a connection that system variables report.
+const (
+	MaxPacketBytes            = 4 * keys.MaxValueBytes
+	LoginTimeout              = 10 * time.Second
+	MaxPreparedStatementCount = 16382
+)
+
+// ErrTooManyPreparedStatements is returned at MaxPreparedStatementCount.
+var ErrTooManyPreparedStatements = sqlerror.TooManyStatements.New(
+	"Can't create more than max_prepared_stmt_count statements on a connection (current value: %d)", MaxPreparedStatementCount)
+
 var rowLimitType = types.NewSystemUintType(queue.RowLimitSetting, 0, math.MaxInt64)
 
 // defineVariables changes the engine's system variables, which are global to the process.
@@ -51,6 +62,9 @@ func defineVariables(jobs *queue.Client) error {
 	}, &sql.MysqlSystemVariable{
 		Name: idleTimeoutVariable, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Both), Dynamic: true,
 		Type: types.NewSystemIntType(idleTimeoutVariable, 1, int64(maxIdleTimeout.Seconds()), false), Default: int64(defaultIdleTimeout.Seconds()),
+	}, &sql.MysqlSystemVariable{
+		Name: executionTimeoutVariable, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Both), Dynamic: true,
+		Type: types.NewSystemIntType(executionTimeoutVariable, 0, math.MaxUint32, false), Default: int64(0),
 	}}
 	for _, name := range []string{"transaction_isolation", "tx_isolation"} {
 		variables = append(variables, &sql.MysqlSystemVariable{
@@ -59,7 +73,7 @@ func defineVariables(jobs *queue.Client) error {
 		})
 	}
 	// The engine would accept other values for these, and ignore them.
-	for name, value := range map[string]int64{"auto_increment_increment": 1, "auto_increment_offset": 1, "sql_safe_updates": 0, "max_execution_time": 0} {
+	for name, value := range map[string]int64{"auto_increment_increment": 1, "auto_increment_offset": 1, "sql_safe_updates": 0} {
 		variables = append(variables, &sql.MysqlSystemVariable{
 			Name: name, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Both), Dynamic: true,
 			Type: types.NewSystemIntType(name, value, value, false), Default: value,
@@ -68,7 +82,8 @@ func defineVariables(jobs *queue.Client) error {
 	sql.SystemVariables.AddSystemVariables(variables)
 	return sql.SystemVariables.AssignValues(map[string]any{
 		// No path lies under this one. The parser also rejects every clause that names a file.
-		"secure_file_priv": os.DevNull, "max_allowed_packet": int64(4 * keys.MaxValueBytes), "version_comment": "rangefill",
+		"secure_file_priv": os.DevNull, "max_allowed_packet": int64(MaxPacketBytes), "version_comment": "rangefill",
+		"connect_timeout": int64(LoginTimeout.Seconds()), "max_prepared_stmt_count": int64(MaxPreparedStatementCount),
 		"lower_case_table_names": int64(2), "collation_server": rowcodec.DefaultCollation.Name(),
 	})
 }
@@ -140,7 +155,7 @@ func (session *Session) setGlobal(ctx *sql.Context, set *plan.Set) (isGlobal boo
 		if !ok || variable.Scope.IsSessionOnly() {
 			continue
 		}
-		if err := session.executor.accounts.requireSuper(ctx); err != nil {
+		if err := requireSuper(ctx); err != nil {
 			return true, err
 		}
 		if !strings.EqualFold(variable.Name, queue.RowLimitSetting) {

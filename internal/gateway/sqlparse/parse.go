@@ -48,6 +48,9 @@ func Parse(ctx context.Context, text string, options ast.ParserOptions) (stateme
 	if strings.Contains(text, `\_`) || strings.Contains(text, `\%`) {
 		text = wildcardEscapes.Replace(text)
 	}
+	if err := checkComplexity(ctx, text, options); err != nil {
+		return nil, "", err
+	}
 	tree, end, err := ast.ParseOneWithOptions(ctx, text, options)
 	if end <= 0 || end > len(text) {
 		end = len(text)
@@ -67,6 +70,9 @@ func parseRewritten(ctx context.Context, text string, options ast.ParserOptions)
 	source, remainder := maskFirstStatement(text)
 	statement := &Statement{ParserOptions: options}
 	optionCount, err := rewriteSource(source, statement)
+	if err == nil && source.text != text {
+		err = checkComplexity(ctx, source.text, options)
+	}
 	if err != nil {
 		return nil, "", err
 	}

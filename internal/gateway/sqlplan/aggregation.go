@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
+	"rangefill/internal/gateway/sqlmemory"
 	"rangefill/internal/gateway/sqltable"
 )
 
@@ -20,6 +21,7 @@ type groupedRows struct {
 	// groups are in the order of their first rows.
 	groups [][]sql.AggregationBuffer
 	isRead bool
+	memory sqlmemory.Reservation
 }
 
 func (rows *groupedRows) Next(ctx *sql.Context) (_ sql.Row, err error) {
@@ -62,6 +64,9 @@ func (rows *groupedRows) readGroups(ctx *sql.Context) error {
 		groupHash, err := hasher.HashOf(ctx, values)
 		group, isKnown := groupsByHash[groupHash]
 		if !isKnown && err == nil {
+			err = rows.memory.AddBytes(ctx, sqlmemory.EstimateRowBytes(values)+sqlmemory.EntryBytes*int64(len(rows.outputs)))
+		}
+		if !isKnown && err == nil {
 			group, err = rows.addGroup(ctx)
 			groupsByHash[groupHash] = group
 		}
@@ -90,6 +95,7 @@ func (rows *groupedRows) addGroup(ctx *sql.Context) (group []sql.AggregationBuff
 }
 
 func (rows *groupedRows) Close(ctx *sql.Context) error {
+	rows.memory.ReleaseAll(ctx)
 	for _, group := range rows.groups {
 		for _, buffer := range group {
 			buffer.Dispose(ctx)

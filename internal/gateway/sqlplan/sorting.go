@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
 	"rangefill/internal/gateway/accesspath"
+	"rangefill/internal/gateway/sqlmemory"
 	"rangefill/internal/rowcodec"
 	"rangefill/internal/sqlengine/scalar"
 )
@@ -27,6 +28,7 @@ type sortedRows struct {
 
 	keyTypes []sql.Type
 	entries  []sortEntry
+	memory   sqlmemory.Reservation
 	// err is the first error of a comparison.
 	err error
 }
@@ -38,6 +40,9 @@ type sortEntry struct {
 
 // weightString is a key that is compared as bytes.
 type weightString []byte
+
+// GetByteCount serves sqlmemory.EstimateRowBytes.
+func (weights weightString) GetByteCount() int { return cap(weights) }
 
 func (builder operatorBuilder) buildTopRows(ctx *sql.Context, node *plan.TopN, outerRow sql.Row) (sql.RowIter, error) {
 	limit, err := iters.GetInt64Value(ctx, node.Limit)
@@ -62,6 +67,11 @@ func (rows *sortedRows) Next(ctx *sql.Context) (sql.Row, error) {
 	return row, nil
 }
 
+func (rows *sortedRows) Close(ctx *sql.Context) error {
+	rows.memory.ReleaseAll(ctx)
+	return rows.RowIter.Close(ctx)
+}
+
 func (rows *sortedRows) readEntries(ctx *sql.Context) error {
 	rows.keyTypes = make([]sql.Type, len(rows.conditions))
 	for index, condition := range rows.conditions {
@@ -83,6 +93,11 @@ func (rows *sortedRows) readEntries(ctx *sql.Context) error {
 		}
 		if cutoff != nil && rows.compareKeys(ctx, keys, cutoff) >= 0 {
 			continue
+		}
+		if int64(len(rows.entries)) < rows.limit {
+			if err := rows.memory.AddBytes(ctx, sqlmemory.EstimateRowBytes(row)+sqlmemory.EstimateRowBytes(keys)); err != nil {
+				return err
+			}
 		}
 		if rows.entries = append(rows.entries, sortEntry{row, slices.Clone(keys)}); int64(len(rows.entries)/2) >= rows.limit {
 			rows.sortEntries(ctx)

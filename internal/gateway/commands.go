@@ -1,0 +1,180 @@
+package gateway
+
+import (
+	"errors"
+	"log/slog"
+	"strings"
+	"time"
+
+	"github.com/dolthub/vitess/go/mysql"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/gateway/sqlexec"
+	"rangefill/internal/gateway/sqlparse"
+	"rangefill/internal/gateway/wire"
+)
+
+var (
+	statementSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "rangefill_gateway_statement_seconds", Help: "Duration of statements, retries included.",
+		Buckets: prometheus.ExponentialBuckets(0.0001, 1.5, 32),
+	}, []string{"kind"})
+	readSeconds  = statementSeconds.WithLabelValues("read")
+	writeSeconds = statementSeconds.WithLabelValues("write")
+	otherSeconds = statementSeconds.WithLabelValues("other")
+
+	failureCount = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "rangefill_gateway_statement_errors_total", Help: "Statements that returned an error or had an unknown outcome.",
+	})
+)
+
+// runCommand buffers the reply to a command, or returns the error that ends the reply.
+func (connection *connection) runCommand(arguments *wire.Decoder) error {
+	switch command := arguments.ReadInteger(1); command {
+	case mysql.ComQuery:
+		return connection.runQuery(string(arguments.Remainder))
+	case mysql.ComPrepare:
+		return connection.prepareStatement(string(arguments.Remainder))
+	case mysql.ComStmtExecute, mysql.ComStmtFetch, mysql.ComStmtReset:
+		return connection.runStatementCommand(command, arguments)
+	case mysql.ComStmtSendLongData:
+		connection.appendLongData(arguments)
+	case mysql.ComStmtClose:
+		connection.closeStatement(uint32(arguments.ReadInteger(4)))
+	case mysql.ComPing:
+		connection.writeOK()
+	case mysql.ComInitDB:
+		if err := connection.session.SelectDatabase(connection.ctx, string(arguments.Remainder)); err != nil {
+			return err
+		}
+		connection.writeOK()
+	case mysql.ComFieldList:
+		return connection.listFields(arguments.ReadNullTerminated(), string(arguments.Remainder))
+	case mysql.ComSetOption:
+		return connection.setOption(arguments)
+	case mysql.ComResetConnection:
+		client, database := connection.session.Client(), connection.session.GetCurrentDatabase()
+		connection.closeSession()
+		connection.openSession(client)
+		connection.session.SetCurrentDatabase(database)
+		connection.writeOK()
+	case changeUserCommand:
+		connection.logIn(func() (wire.Login, error) { return connection.protocol.DecodeChangeUser(arguments) })
+	case mysql.ComQuit:
+		connection.close()
+	default:
+		return sqlerror.UnknownCommand.New("Unknown command 0x%02x", command)
+	}
+	return nil
+}
+
+const changeUserCommand = 0x11
+
+func (connection *connection) setOption(arguments *wire.Decoder) error {
+	const enableMultiStatements, disableMultiStatements = 0, 1
+	option := arguments.ReadInteger(2)
+	if arguments.Err != nil || option > disableMultiStatements {
+		return wire.ErrMalformed
+	}
+	if connection.protocol.Capabilities &^= mysql.CapabilityClientMultiStatements; option == enableMultiStatements {
+		connection.protocol.Capabilities |= mysql.CapabilityClientMultiStatements
+	}
+	connection.protocol.WriteEndOfRows(connection.getStatus(0))
+	return nil
+}
+
+func (connection *connection) listFields(table, pattern string) error {
+	if pattern != "" && pattern != "%" {
+		return sqlerror.NewNotSupported("COM_FIELD_LIST with a pattern; use SHOW COLUMNS")
+	}
+	statement, _, err := sqlparse.Parse(connection.ctx, "SELECT * FROM `"+strings.ReplaceAll(table, "`", "``")+"`", ast.ParserOptions{})
+	if err != nil {
+		return err
+	}
+	fields, err := connection.describeResult(statement)
+	if err == nil {
+		connection.protocol.WriteFieldList(fields, connection.getStatus(0))
+	}
+	return err
+}
+
+// runQuery runs the statements of text up to the first that fails.
+func (connection *connection) runQuery(text string) error {
+	for packetBytes := connection.packetMemory.GetUsedBytes(); ; {
+		// This releases the previous statement's syntax tree.
+		connection.packetMemory.ReleaseBytes(connection.packetMemory.GetUsedBytes() - packetBytes)
+		statement, bindings, remainder, err := connection.session.Parse(connection.ctx, text)
+		writer := connection.newResultWriter(false)
+		if remainder != "" {
+			if !connection.protocol.HasCapability(mysql.CapabilityClientMultiStatements) {
+				return makeRemainderError(remainder)
+			}
+			writer.extraFlags = mysql.ServerMoreResultsExists
+		}
+		if errors.Is(err, sqlparse.ErrEmpty) {
+			writer.finishResult()
+			err = nil
+		} else if err == nil {
+			err = connection.executeStatement(statement, bindings, writer)
+		}
+		if text = remainder; err != nil || text == "" {
+			return err
+		}
+		if err := connection.flushOutput(); err != nil {
+			return err
+		}
+	}
+}
+
+func makeRemainderError(remainder string) error {
+	return sqlerror.Syntax.New("syntax error near '%.80s': the connection does not allow multiple statements", remainder)
+}
+
+func (connection *connection) executeStatement(statement *sqlparse.Statement, bindings sqlexec.Bindings, writer *resultWriter) error {
+	if connection.server.isDraining.Load() && !connection.session.IsInTransaction() {
+		return sqlerror.ServerShutdown.New("Server shutdown in progress")
+	}
+	tree := connection.session.ResolveNamed(statement).Tree
+	startTime, durationMetric := time.Now(), getDurationMetric(tree)
+	// The watchdog lets schema changes and commands run to their end.
+	if _, isSet := tree.(*ast.Set); isSet || durationMetric != otherSeconds {
+		connection.computingSince.Store(getUptime())
+		defer connection.computingSince.Store(0)
+	}
+	err := connection.session.Execute(connection.ctx, statement, bindings, writer)
+	durationMetric.Observe(time.Since(startTime).Seconds())
+	if err == nil {
+		writer.finishResult()
+		return nil
+	}
+	failureCount.Inc()
+	writer.Reset()
+	if errors.Is(err, sqlexec.ErrOutcomeUnknown) {
+		slog.Warn("closing a connection whose statement has an unknown outcome", "connection_id", connection.id, "error", err)
+		connection.close()
+	}
+	return err
+}
+
+// flushOutput sends a part of a reply. The time that it waits for the client does not count as computing.
+func (connection *connection) flushOutput() error {
+	if connection.computingSince.Swap(0) != 0 {
+		defer func() { connection.computingSince.Store(getUptime()) }()
+	}
+	connection.clientDeadline.Store(getUptime() + int64(transferTimeout))
+	defer connection.clientDeadline.Store(0)
+	return connection.protocol.Flush()
+}
+
+func getDurationMetric(tree ast.Statement) prometheus.Observer {
+	switch tree.(type) {
+	case ast.SelectStatement:
+		return readSeconds
+	case *ast.Insert, *ast.Update, *ast.Delete, *ast.Commit:
+		return writeSeconds
+	}
+	return otherSeconds
+}

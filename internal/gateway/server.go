@@ -1,0 +1,87 @@
+package gateway
+
+import (
+	"crypto/tls"
+	"math"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/gateway/sqlexec"
+	"rangefill/internal/gateway/sqlmemory"
+	"rangefill/internal/gateway/wire"
+)
+
+const drainPollInterval = 5 * time.Millisecond
+
+var connectionGauge = promauto.NewGauge(prometheus.GaugeOpts{Name: "rangefill_gateway_connections", Help: "Open SQL connections."})
+
+// server holds what the connections of a gateway share.
+type server struct {
+	executor  *sqlexec.Executor
+	options   Options
+	tlsConfig *tls.Config
+	// cursorFiles limits the bytes in the temporary files of all cursors.
+	cursorFiles sqlmemory.Budget
+	// connections maps a connection id to its *connection.
+	connections      sync.Map
+	connectionCount  atomic.Int64
+	lastConnectionID atomic.Uint32
+	isDraining       atomic.Bool
+}
+
+func newServer(executor *sqlexec.Executor, options Options, certificates []tls.Certificate) *server {
+	return &server{
+		executor: executor, options: options, cursorFiles: sqlmemory.Budget{LimitBytes: maxCursorFileBytes},
+		tlsConfig: &tls.Config{MinVersion: tls.VersionTLS12, Certificates: certificates},
+	}
+}
+
+// serveSocket runs a connection until it ends, and closes socket.
+func (server *server) serveSocket(socket net.Conn) {
+	defer socket.Close()
+	defer server.connectionCount.Add(-1)
+	if server.connectionCount.Add(1) > int64(server.options.MaxConnectionCount) {
+		refused := wire.NewConn(socket)
+		refused.WriteError(sqlerror.TooManyConnections.New("Too many connections: the gateway has --max-connections=%d", server.options.MaxConnectionCount))
+		_ = refused.Flush()
+		return
+	}
+	connectionGauge.Inc()
+	defer connectionGauge.Dec()
+	accepted := newConnection(server, socket)
+	// The ids wrap around, and those above math.MaxInt32 belong to forwarded statements.
+	for isTaken := true; isTaken; {
+		accepted.id = (server.lastConnectionID.Add(1)-1)%math.MaxInt32 + 1
+		_, isTaken = server.connections.LoadOrStore(accepted.id, accepted)
+	}
+	defer server.connections.Delete(accepted.id)
+	accepted.serveClient()
+}
+
+func (server *server) killConnection(connectionID uint32) error {
+	if target, ok := server.connections.Load(connectionID); ok {
+		target.(*connection).close()
+	}
+	return nil
+}
+
+// drainConnections closes each connection once it is idle, and all of them after timeout.
+func (server *server) drainConnections(timeout time.Duration) {
+	server.isDraining.Store(true)
+	deadline := time.Now().Add(timeout)
+	for isEmpty := false; !isEmpty && time.Since(deadline) < timeout; time.Sleep(drainPollInterval) {
+		isEmpty = true
+		for _, value := range server.connections.Range {
+			isEmpty = false
+			if current := value.(*connection); !current.isBusy.Load() || time.Now().After(deadline) {
+				current.close()
+			}
+		}
+	}
+}

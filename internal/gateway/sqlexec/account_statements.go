@@ -1,0 +1,269 @@
+package sqlexec
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/vitess/go/mysql"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/gateway/sqlparse"
+	"rangefill/internal/node"
+)
+
+func (session *Session) changeAccounts(ctx *sql.Context, statement *sqlparse.Statement) error {
+	if err := checkAccountClauses(statement); err != nil {
+		return err
+	}
+	if session.transaction != nil && session.isReadOnly {
+		return errReadOnly
+	}
+	if err := session.commitTransaction(ctx); err != nil {
+		return err
+	}
+	return session.executor.accounts.applyChange(ctx, func(draft *mysql_db.MySQLDb) error {
+		if err := session.refreshAccount(); err != nil {
+			return err
+		}
+		change, _, err := session.bindStatement(ctx, statement, nil)
+		if err == nil {
+			err = checkAccountNames(change, draft)
+		}
+		if err != nil {
+			return err
+		}
+		switch change := change.(type) {
+		case *plan.DropUser:
+			return moveAccounts(ctx, draft, change.Users, nil, change.IfExists)
+		case *plan.RenameUser:
+			return moveAccounts(ctx, draft, change.OldName, change.NewName, false)
+		case *plan.DropRole:
+			if err := session.checkDroppedRoles(change.Roles); err != nil {
+				return err
+			}
+		case *plan.Revoke:
+			revokesAllLevels := statement.Tree.(*ast.RevokePrivilege).Auth.AuthType == ast.AuthType_REVOKE_ALL
+			if level := change.PrivilegeLevel; revokesAllLevels || level.Database != "*" && level.TableRoutine == "*" {
+				return revokePrivileges(ctx, draft, change, revokesAllLevels)
+			}
+		}
+		if change, err = change.(sql.Databaser).WithDatabase(draft); err == nil {
+			_, err = session.runPlan(ctx, change, nil, discardingWriter{})
+		}
+		return err
+	})
+}
+
+// hasPassword reports whether the text of a statement may contain a password.
+func hasPassword(tree ast.Statement) bool {
+	ddl, isDDL := tree.(*ast.DDL)
+	_, isCreateUser := tree.(*ast.CreateUser)
+	return isCreateUser || isDDL && ddl.Auth.AuthType == ast.AuthType_ALTER_USER
+}
+
+// checkAccountClauses rejects the clauses that the engine would accept and ignore.
+func checkAccountClauses(statement *sqlparse.Statement) (err error) {
+	switch tree := statement.Tree.(type) {
+	case *ast.CreateUser:
+		if tree.AccountLimits != nil || tree.PasswordOptions != nil || tree.Locked || tree.Attribute != "" || len(tree.DefaultRoles) > 0 {
+			return sqlerror.NewNotSupported("resource limits, password options, ACCOUNT LOCK, COMMENT, ATTRIBUTE and DEFAULT ROLE in CREATE USER")
+		}
+		if options := tree.TLSOptions; options != nil && (options.X509 || options.Issuer != "" || options.Subject != "") {
+			return sqlerror.NewNotSupported("client certificates; use REQUIRE SSL")
+		}
+		for _, user := range tree.Users {
+			err = cmp.Or(err, checkAuthentication(user.Auth1))
+		}
+	case *ast.DDL:
+		// The syntax tree is the same without IDENTIFIED as with an empty password.
+		for token := range sqlparse.ScanTokens(statement.Text, statement.ParserOptions) {
+			if token == ast.BY && tree.AccountLimits == nil {
+				return checkAuthentication(tree.Authentication)
+			}
+		}
+		return sqlerror.NewNotSupported("ALTER USER with other clauses than IDENTIFIED [WITH plugin] BY 'password'")
+	case *ast.GrantPrivilege:
+		if tree.As != nil || tree.ObjectType == ast.GrantObjectType_Procedure && tree.WithGrantOption {
+			return sqlerror.NewNotSupported("GRANT ... AS, and WITH GRANT OPTION on a procedure")
+		}
+		return checkNoColumns(tree.Privileges)
+	case *ast.RevokePrivilege:
+		return checkNoColumns(tree.Privileges)
+	}
+	return err
+}
+
+func checkNoColumns(privileges []ast.Privilege) error {
+	if slices.ContainsFunc(privileges, func(privilege ast.Privilege) bool { return len(privilege.Columns) > 0 }) {
+		return sqlerror.NewNotSupported("privileges on columns")
+	}
+	return nil
+}
+
+func checkAuthentication(clause *ast.Authentication) error {
+	plugins := []string{"", string(mysql.MysqlNativePassword), string(mysql.CachingSha2Password)}
+	if clause != nil && (clause.RandomPassword || clause.Identity != "" || !slices.Contains(plugins, clause.Plugin)) {
+		return sqlerror.NewNotSupported("RANDOM PASSWORD, AS 'hash' and plugins other than %s and %s", plugins[1], plugins[2])
+	}
+	if clause != nil && clause.Plugin == string(mysql.CachingSha2Password) && len(clause.Password) > maxPasswordBytes {
+		return sqlerror.NewNotSupported("passwords of more than %d bytes under %s", maxPasswordBytes, clause.Plugin)
+	}
+	return nil
+}
+
+func getAccountName(name plan.UserName) accountName {
+	return accountName{User: name.Name, Host: cmp.Or(name.Host, anyHost)}
+}
+
+// checkAccountNames protects root, and makes GRANT and REVOKE name accounts exactly. The engine would
+// apply them to any account whose host pattern matches the name's host.
+func checkAccountNames(change sql.Node, draft *mysql_db.MySQLDb) error {
+	reader := draft.Reader()
+	defer reader.Close()
+	isUnknown := func(name plan.UserName) bool {
+		_, exists := reader.GetUser(getAccountName(name))
+		return !exists
+	}
+	var names, existingNames []plan.UserName
+	switch change := change.(type) {
+	case *plan.CreateUser:
+		for _, user := range change.Users {
+			names = append(names, user.UserName)
+		}
+	case *plan.AlterUser:
+		names = []plan.UserName{change.User.UserName}
+	case *plan.RenameUser:
+		names = slices.Concat(change.OldName, change.NewName)
+	case *plan.DropUser:
+		names = change.Users
+	case *plan.CreateRole:
+		names = change.Roles
+	case *plan.DropRole:
+		names = change.Roles
+	case *plan.Grant:
+		existingNames = change.Users
+	case *plan.GrantRole:
+		existingNames = slices.Concat(change.Roles, change.TargetUsers)
+	case *plan.Revoke:
+		if change.IgnoreUnknownUser {
+			change.Users = slices.DeleteFunc(change.Users, isUnknown)
+		}
+		existingNames = change.Users
+	case *plan.RevokeRole:
+		if change.IgnoreUnknownUser {
+			change.TargetUsers = slices.DeleteFunc(change.TargetUsers, isUnknown)
+		}
+		if change.IfExists {
+			change.Roles = slices.DeleteFunc(change.Roles, isUnknown)
+		}
+		existingNames = slices.Concat(change.Roles, change.TargetUsers)
+	default:
+		return sqlerror.NewNotSupported("this account statement")
+	}
+	if slices.ContainsFunc(slices.Concat(names, existingNames), func(name plan.UserName) bool { return name.Name == node.RootUser }) {
+		return sqlerror.NewNotSupported("changing %s; its password is in the certificate directory", node.RootUser)
+	}
+	for _, name := range existingNames {
+		exact, exists := reader.GetUser(getAccountName(name))
+		if !exists {
+			return makeUnknownAccountError(name)
+		}
+		if draft.GetUser(reader, name.Name, name.Host, false) != exact {
+			return sqlerror.NewNotSupported("grants to %s beside another account of that user; rename it to the host localhost", name.String("'"))
+		}
+	}
+	return nil
+}
+
+func makeUnknownAccountError(name plan.UserName) error {
+	return sqlerror.AccountOperationFailed.New("The account %s does not exist", name.String("'"))
+}
+
+// checkDroppedRoles keeps the DROP ROLE privilege from dropping users. Only roles are locked.
+func (session *Session) checkDroppedRoles(names []plan.UserName) error {
+	for _, name := range names {
+		if dropped := (*session.executor.accounts.byName.Load())[getAccountName(name)]; dropped != nil && !dropped.Locked {
+			return session.account.requirePrivileges(sql.PrivilegeCheckSubject{}, sql.PrivilegeType_CreateUser)
+		}
+	}
+	return nil
+}
+
+// moveAccounts renames accounts with their role grants, or drops them if newNames is nil.
+func moveAccounts(ctx *sql.Context, draft *mysql_db.MySQLDb, oldNames, newNames []plan.UserName, ignoresUnknown bool) error {
+	editor := draft.Editor()
+	defer editor.Close()
+	for index, name := range oldNames {
+		oldName := getAccountName(name)
+		user, exists := editor.GetUser(oldName)
+		if !exists && ignoresUnknown {
+			continue
+		} else if !exists {
+			return makeUnknownAccountError(name)
+		}
+		if newNames != nil {
+			if _, isTaken := editor.GetUser(getAccountName(newNames[index])); isTaken {
+				return sqlerror.AccountOperationFailed.New("The account %s already exists", newNames[index].String("'"))
+			}
+			copyAccount(editor, *user, getAccountName(newNames[index]))
+		}
+		editor.RemoveUser(oldName)
+		editor.RemoveRoleEdgesFromKey(mysql_db.RoleEdgesFromKey{FromUser: oldName.User, FromHost: oldName.Host})
+		editor.RemoveRoleEdgesToKey(mysql_db.RoleEdgesToKey{ToUser: oldName.User, ToHost: oldName.Host})
+	}
+	return draft.Persist(ctx, editor)
+}
+
+func copyAccount(editor *mysql_db.Editor, user mysql_db.User, newName accountName) {
+	var edges []*mysql_db.RoleEdge
+	editor.VisitRoleEdges(func(original *mysql_db.RoleEdge) {
+		edge := *original
+		if edge.FromUser == user.User && edge.FromHost == user.Host {
+			edge.FromUser, edge.FromHost = newName.User, newName.Host
+		}
+		if edge.ToUser == user.User && edge.ToHost == user.Host {
+			edge.ToUser, edge.ToHost = newName.User, newName.Host
+		}
+		if edge != *original {
+			edges = append(edges, &edge)
+		}
+	})
+	for _, edge := range edges {
+		editor.PutRoleEdge(edge)
+	}
+	user.User, user.Host = newName.User, newName.Host
+	editor.PutUser(&user)
+}
+
+// revokePrivileges executes REVOKE on a database, or on all levels. The engine would also remove the
+// grants on that database's tables, or only the global ones.
+func revokePrivileges(ctx *sql.Context, draft *mysql_db.MySQLDb, revoke *plan.Revoke, revokesAllLevels bool) error {
+	database := cmp.Or(revoke.PrivilegeLevel.Database, ctx.GetCurrentDatabase())
+	if database == "" {
+		return sql.ErrNoDatabaseSelected.New()
+	}
+	editor := draft.Editor()
+	defer editor.Close()
+	for _, name := range revoke.Users {
+		user, _ := editor.GetUser(getAccountName(name))
+		if revokesAllLevels {
+			user.PrivilegeSet.ClearAll()
+			continue
+		}
+		previous := user.PrivilegeSet.Copy().Database(database)
+		if err := revoke.HandleDatabasePrivileges(user, database); err != nil {
+			return err
+		}
+		for _, table := range previous.GetTables() {
+			user.PrivilegeSet.AddTable(database, table.Name(), table.ToSlice()...)
+		}
+		for _, routine := range previous.GetRoutines() {
+			user.PrivilegeSet.AddRoutine(database, routine.RoutineName(), true, routine.ToSlice()...)
+		}
+	}
+	return draft.Persist(ctx, editor)
+}

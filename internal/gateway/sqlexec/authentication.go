@@ -1,0 +1,94 @@
+package sqlexec
+
+import (
+	"cmp"
+	"crypto/subtle"
+	"net"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
+
+	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/gateway/wire"
+)
+
+// AuthenticateClient completes a login from the IP address host, and returns the account's name.
+func (executor *Executor) AuthenticateClient(conn *wire.Conn, login wire.Login, host string) (sql.Client, error) {
+	matched, plugin := executor.accounts.matchAccount(login.User, host), string(mysql.MysqlNativePassword)
+	if matched != nil {
+		plugin = matched.Plugin
+	}
+	// An unknown user gets the same exchange as a wrong password.
+	salt, response, err := conn.ReadScramble(login, plugin)
+	if err != nil {
+		return sql.Client{}, err
+	}
+	if matched == nil || matched.Locked || !matched.allowsTransport(conn.GetCipherSuite()) || !matched.verifyPassword(conn, salt, response) {
+		return sql.Client{}, sqlerror.AccessDenied.New("Access denied for user '%s'", login.User)
+	}
+	return sql.Client{User: matched.User.User, Address: matched.Host, Capabilities: conn.Capabilities & mysql.CapabilityClientFoundRows}, nil
+}
+
+// matchAccount returns the account of user with the most specific host pattern that matches host, or nil.
+func (accounts *accounts) matchAccount(user, host string) *account {
+	var matches []*account
+	for name, candidate := range *accounts.byName.Load() {
+		if name.User == user && (matchHost(name.Host, host) || net.ParseIP(host).IsLoopback() && matchHost(name.Host, "localhost")) {
+			matches = append(matches, candidate)
+		}
+	}
+	if len(matches) == 0 {
+		return nil
+	}
+	return slices.MaxFunc(matches, func(left, right *account) int {
+		// Without a wildcard, the index is -1 and converts to the maximum.
+		return cmp.Or(cmp.Compare(uint(strings.IndexAny(left.Host, "%_")), uint(strings.IndexAny(right.Host, "%_"))), cmp.Compare(left.Host, right.Host))
+	})
+}
+
+var hostWildcards = strings.NewReplacer("%", ".*", "_", ".")
+
+func matchHost(pattern, host string) bool {
+	if pattern == anyHost {
+		return true
+	}
+	isMatch, _ := regexp.MatchString("(?i)^"+hostWildcards.Replace(regexp.QuoteMeta(pattern))+"$", host)
+	return isMatch
+}
+
+// allowsTransport applies the account's REQUIRE clause. cipherSuite is "" without TLS.
+func (account *account) allowsTransport(cipherSuite string) bool {
+	switch account.SslType {
+	case "":
+		return true
+	case "ANY":
+		return cipherSuite != ""
+	}
+	return cipherSuite != "" && cipherSuite == account.SslCipher && account.X509Issuer == "" && account.X509Subject == ""
+}
+
+func (account *account) verifyPassword(conn *wire.Conn, salt, response []byte) bool {
+	switch {
+	case account.AuthString == "":
+		// A stored account with IDENTIFIED ... AS 'hash' has only an Identity, and must not count as passwordless.
+		return account.Identity == "" && (len(response) == 0 || string(response) == "\x00")
+	case account.Plugin == string(mysql.MysqlNativePassword):
+		hash, err := mysql.DecodeMysqlNativePasswordHex(account.AuthString)
+		return err == nil && len(response) == len(hash) && mysql.VerifyHashedMysqlNativePassword(response, salt, hash)
+	case account.Plugin != string(mysql.CachingSha2Password) || conn.GetCipherSuite() == "" || len(response) <= 1:
+		return false
+	}
+	password, readError := conn.ReadPassword()
+	_, iterationCount, storedSalt, _, err := mysql.DeserializeCachingSha2PasswordAuthString([]byte(account.AuthString))
+	if readError != nil || err != nil || len(password) > maxPasswordBytes {
+		return false
+	}
+	actual, err := mysql.SerializeCachingSha2PasswordAuthString(password, storedSalt, iterationCount)
+	return err == nil && subtle.ConstantTimeCompare(actual, []byte(account.AuthString)) == 1
+}
+
+// maxPasswordBytes is MySQL's limit for caching_sha2_password, whose cost is quadratic in the length.
+const maxPasswordBytes = 256

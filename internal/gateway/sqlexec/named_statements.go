@@ -1,0 +1,85 @@
+package sqlexec
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/gateway/sqlparse"
+)
+
+// namedStatement is a statement of PREPARE, with the default database of that time.
+type namedStatement struct {
+	*sqlparse.Statement
+	database       string
+	parameterCount int
+}
+
+// ResolveNamed returns the statement that an EXECUTE runs, and any other statement unchanged.
+func (session *Session) ResolveNamed(statement *sqlparse.Statement) *sqlparse.Statement {
+	if execute, isExecute := statement.Tree.(*ast.Execute); isExecute {
+		if named, exists := session.namedStatements[strings.ToLower(execute.Name)]; exists {
+			return named.Statement
+		}
+	}
+	return statement
+}
+
+func (session *Session) prepareNamed(ctx *sql.Context, prepare *ast.Prepare) error {
+	// As in MySQL, a failed PREPARE leaves no statement of that name.
+	if delete(session.namedStatements, strings.ToLower(prepare.Name)); len(session.namedStatements) >= MaxPreparedStatementCount {
+		return ErrTooManyPreparedStatements
+	}
+	text := prepare.Expr
+	if name, isVariable := strings.CutPrefix(text, "@"); isVariable {
+		_, value, err := session.GetUserVariable(ctx, name)
+		if err != nil {
+			return err
+		}
+		text = fmt.Sprint(value)
+	}
+	statement, remainder, err := sqlparse.Parse(ctx, text, session.GetParserOptions())
+	if errors.Is(err, sqlparse.ErrEmpty) || remainder != "" {
+		return sqlerror.Syntax.New("PREPARE needs exactly one statement")
+	} else if err != nil {
+		return err
+	}
+	if _, isExecute := statement.Tree.(*ast.Execute); isExecute {
+		return sqlerror.NewNotSupported("preparing EXECUTE")
+	}
+	parameterCount, err := statement.CountParameters()
+	if err != nil {
+		return err
+	}
+	session.namedStatements[strings.ToLower(prepare.Name)] = namedStatement{statement, session.GetCurrentDatabase(), parameterCount}
+	return nil
+}
+
+func (session *Session) executeNamed(ctx *sql.Context, execute *ast.Execute, writer ResultWriter) error {
+	statement, ok := session.namedStatements[strings.ToLower(execute.Name)]
+	if !ok {
+		return sql.ErrUnknownPreparedStatement.New(execute.Name)
+	}
+	if len(execute.VarList) != statement.parameterCount {
+		return sqlerror.WrongArguments.New("Incorrect arguments to EXECUTE: got %d parameters, expected %d", len(execute.VarList), statement.parameterCount)
+	}
+	defer session.EnterDatabase(statement.database)()
+	bindings := Bindings{}
+	for position, name := range execute.VarList {
+		valueType, value, err := session.GetUserVariable(ctx, strings.TrimPrefix(name, "@"))
+		if err != nil {
+			return err
+		}
+		if valueType == nil {
+			valueType = types.Null
+		}
+		bindings[fmt.Sprint("v", position+1)] = expression.NewLiteral(value, valueType)
+	}
+	return session.dispatchStatement(ctx, statement.Statement, bindings, writer)
+}

@@ -1,0 +1,149 @@
+package sqlexec
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/node"
+)
+
+const accountsDatabaseName = "mysql"
+
+// tablePrivileges are those of which any one reveals a table's name and definition.
+var tablePrivileges = []sql.PrivilegeType{
+	sql.PrivilegeType_Select, sql.PrivilegeType_Insert, sql.PrivilegeType_Update, sql.PrivilegeType_Delete, sql.PrivilegeType_Create,
+	sql.PrivilegeType_Drop, sql.PrivilegeType_Alter, sql.PrivilegeType_Index, sql.PrivilegeType_References,
+}
+
+// privilegesByAuthType lists what the statements that name their one target need on it.
+var privilegesByAuthType = map[string][]sql.PrivilegeType{
+	ast.AuthType_ALTER: {sql.PrivilegeType_Alter}, ast.AuthType_CREATE: {sql.PrivilegeType_Create}, ast.AuthType_DROP: {sql.PrivilegeType_Drop},
+	ast.AuthType_INDEX: {sql.PrivilegeType_Index}, ast.AuthType_INSERT: {sql.PrivilegeType_Insert}, ast.AuthType_SELECT: {sql.PrivilegeType_Select},
+	ast.AuthType_LOCK: {sql.PrivilegeType_Select, sql.PrivilegeType_LockTables}, ast.AuthType_CREATE_USER: {sql.PrivilegeType_CreateUser},
+	ast.AuthType_REPLICATION_CLIENT: {sql.PrivilegeType_ReplicationClient},
+}
+
+// getAccount returns the account of the running statement.
+func getAccount(ctx *sql.Context) *account { return ctx.Session.(*Session).account }
+
+// hasPrivilege differs from the engine's check in two ways: SUPER implies no other privilege, and an
+// empty subject is the global level, not the current database.
+func (account *account) hasPrivilege(subject sql.PrivilegeCheckSubject, privilege sql.PrivilegeType) bool {
+	if isGlobal := account.privileges.Has(privilege); isGlobal || subject.Database == "" {
+		return isGlobal
+	}
+	database := account.privileges.Database(subject.Database)
+	return database.Has(privilege) || subject.Table != "" && database.Table(subject.Table).Has(privilege) ||
+		subject.Routine != "" && database.Routine(subject.Routine, subject.IsProcedure).Has(privilege) ||
+		privilege == sql.PrivilegeType_Select && strings.EqualFold(subject.Database, sql.InformationSchemaDatabaseName)
+}
+
+func (account *account) requirePrivileges(subject sql.PrivilegeCheckSubject, privileges ...sql.PrivilegeType) error {
+	for _, privilege := range privileges {
+		if !account.hasPrivilege(subject, privilege) {
+			return sqlerror.TableAccessDenied.New("%s command denied to user %s on %s.%s",
+				privilege, account.UserHostToString("'"), cmp.Or(subject.Database, "*"), cmp.Or(subject.Table, subject.Routine, "*"))
+		}
+	}
+	return nil
+}
+
+func requireSuper(ctx *sql.Context) error {
+	if !getAccount(ctx).privileges.Has(sql.PrivilegeType_Super) {
+		return sqlerror.PrivilegeRequired.New("Access denied; you need the SUPER privilege for this operation")
+	}
+	return nil
+}
+
+// UserHasPrivileges implements sql.PrivilegedOperationChecker, for GRANT and REVOKE.
+func (account *account) UserHasPrivileges(ctx *sql.Context, operations ...sql.PrivilegedOperation) bool {
+	return account.User.User == node.RootUser || !slices.ContainsFunc(operations, func(operation sql.PrivilegedOperation) bool {
+		subject := sql.PrivilegeCheckSubject{Database: operation.Database, Table: operation.Table, Routine: operation.Routine, IsProcedure: operation.IsProcedure}
+		if subject.Table != "" || subject.Routine != "" {
+			subject.Database = cmp.Or(subject.Database, ctx.GetCurrentDatabase())
+		}
+		return len(operation.DynamicPrivileges) > 0 || account.requirePrivileges(subject, operation.StaticPrivileges...) != nil
+	})
+}
+
+// RoutineAdminCheck implements sql.PrivilegedOperationChecker.
+func (account *account) RoutineAdminCheck(ctx *sql.Context, operations ...sql.PrivilegedOperation) bool {
+	return account.UserHasPrivileges(ctx, operations...)
+}
+
+// authorizer implements sql.AuthorizationHandler for everything but the tables of a plan, which
+// plan_privileges.go checks. It denies what it does not list.
+type authorizer struct{}
+
+func (authorizer) NewQueryState(*sql.Context) sql.AuthorizationQueryState { return nil }
+
+func (authorizer authorizer) HandleAuth(ctx *sql.Context, _ sql.AuthorizationQueryState, required ast.AuthInformation) error {
+	account, names := getAccount(ctx), required.TargetNames
+	var subject sql.PrivilegeCheckSubject
+	privileges := privilegesByAuthType[required.AuthType]
+	switch required.AuthType {
+	case ast.AuthType_SHOW, ast.AuthType_PROCESS, ast.AuthType_IGNORE:
+		// Listings are filtered.
+		return nil
+	case ast.AuthType_VISIBLE:
+		return authorizer.CheckDatabase(ctx, nil, cmp.Or(names[0], ctx.GetCurrentDatabase()))
+	case ast.AuthType_CALL:
+		subject = sql.PrivilegeCheckSubject{Database: cmp.Or(names[0], ctx.GetCurrentDatabase()), Routine: names[1], IsProcedure: true}
+		return account.requirePrivileges(subject, sql.PrivilegeType_Execute)
+	case ast.AuthType_ALTER_USER, ast.AuthType_CREATE_ROLE, ast.AuthType_DROP_ROLE:
+		if required.AuthType == ast.AuthType_ALTER_USER && names[0] == account.User.User && cmp.Or(names[1], anyHost) == account.Host ||
+			required.AuthType == ast.AuthType_CREATE_ROLE && account.privileges.Has(sql.PrivilegeType_CreateRole) ||
+			required.AuthType == ast.AuthType_DROP_ROLE && account.privileges.Has(sql.PrivilegeType_DropRole) {
+			return nil
+		}
+		return account.requirePrivileges(subject, sql.PrivilegeType_CreateUser)
+	}
+	if grant, isGrant := required.Extra.(sql.AuthorizationCheckerNode); isGrant {
+		return authorizer.HandleAuthNode(ctx, nil, grant)
+	}
+	switch {
+	case required.TargetType == ast.AuthTargetType_DatabaseIdentifiers && len(names) == 1:
+		subject.Database = cmp.Or(names[0], ctx.GetCurrentDatabase())
+	case required.TargetType == ast.AuthTargetType_SingleTableIdentifier:
+		subject.Database, subject.Table = cmp.Or(names[0], ctx.GetCurrentDatabase()), names[1]
+	}
+	if privileges == nil {
+		return sql.ErrPrivilegeCheckFailed.New(account.UserHostToString("'"))
+	}
+	return account.requirePrivileges(subject, privileges...)
+}
+
+func (authorizer) HandleAuthNode(ctx *sql.Context, _ sql.AuthorizationQueryState, checker sql.AuthorizationCheckerNode) error {
+	if account := getAccount(ctx); !checker.CheckAuth(ctx, account) {
+		return sql.ErrPrivilegeCheckFailed.New(account.UserHostToString("'"))
+	}
+	return nil
+}
+
+func (account *account) canSee(subject sql.PrivilegeCheckSubject) bool {
+	return slices.ContainsFunc(tablePrivileges, func(privilege sql.PrivilegeType) bool { return account.hasPrivilege(subject, privilege) }) ||
+		subject.Table == "" && account.privileges.Database(subject.Database).HasPrivileges()
+}
+
+func (authorizer) CheckDatabase(ctx *sql.Context, _ sql.AuthorizationQueryState, database string) error {
+	if account := getAccount(ctx); !account.canSee(sql.PrivilegeCheckSubject{Database: database}) {
+		return sql.ErrDatabaseAccessDeniedForUser.New(account.UserHostToString("'"), database)
+	}
+	return nil
+}
+
+func (authorizer authorizer) CheckSchema(ctx *sql.Context, _ sql.AuthorizationQueryState, database, _ string) error {
+	return authorizer.CheckDatabase(ctx, nil, database)
+}
+
+func (authorizer) CheckTable(ctx *sql.Context, _ sql.AuthorizationQueryState, database, _, table string) error {
+	if account := getAccount(ctx); table == "" || !account.canSee(sql.PrivilegeCheckSubject{Database: database, Table: table}) {
+		return sql.ErrTableAccessDeniedForUser.New(account.UserHostToString("'"), table)
+	}
+	return nil
+}

@@ -1,0 +1,158 @@
+package sqlparse
+
+import (
+	"context"
+	"iter"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/gateway/sqlmemory"
+)
+
+const (
+	// maxTreeDepth bounds the recursion of the parser, the planner and the evaluator. Go cannot
+	// recover from a stack overflow.
+	maxTreeDepth = 20_000
+	// maxTokenizerDepth bounds the tokenizer's own recursion, on adjacent strings and executable comments.
+	maxTokenizerDepth = 200_000
+	// tokenBytes estimates the syntax tree and the plan of one token.
+	tokenBytes = 256
+)
+
+// ScanTokens returns the type and the text of each token of the first statement in text, comments included.
+func ScanTokens(text string, options ast.ParserOptions) iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		tokenizer := ast.NewStringTokenizer(text)
+		if options.AnsiQuotes {
+			tokenizer = ast.NewStringTokenizerForAnsiQuotes(text)
+		}
+		for {
+			if token, value := tokenizer.Scan(); token == 0 || token == ';' || token == ast.LEX_ERROR || !yield(token, value) {
+				return
+			}
+		}
+	}
+}
+
+// CountParameters returns the number of ? markers. The parser's walker omits some clauses.
+func (statement *Statement) CountParameters() (count int, err error) {
+	for token, name := range ScanTokens(statement.Text, statement.ParserOptions) {
+		if token != ast.VALUE_ARG {
+			continue
+		}
+		if count++; string(name) != ":v"+strconv.Itoa(count) {
+			return 0, sqlerror.NewNotSupported("named parameters, and parameters in executable comments")
+		}
+	}
+	if count > math.MaxUint16 {
+		return 0, sqlerror.TooManyParameters.New("Prepared statement has %d parameters, expected at most %d", count, math.MaxUint16)
+	}
+	return count, nil
+}
+
+// checkComplexity rejects a statement that could overflow the stack, and charges its syntax tree to
+// the memory account of ctx. It must see the same text as the parser.
+func checkComplexity(ctx context.Context, text string, options ast.ParserOptions) error {
+	if len(text) <= maxTreeDepth {
+		return nil
+	}
+	if len(text) > maxTokenizerDepth && strings.Count(text, "/*!")+strings.Count(text, "/*M!")+countAdjacentStrings(text) > maxTokenizerDepth {
+		return sqlerror.StatementTooDeep.New("The statement has more than %d adjacent strings or executable comments", maxTokenizerDepth)
+	}
+	levels, previousToken, tokenCount := nestingLevels{{}}, 0, int64(0)
+	for token := range ScanTokens(text, options) {
+		if levels = levels.addToken(previousToken, token); len(levels) > maxTreeDepth+1 {
+			break
+		}
+		previousToken, tokenCount = token, tokenCount+1
+	}
+	for len(levels) > 1 {
+		levels = levels.closeLevel()
+	}
+	if levels[0].getDepth() > maxTreeDepth {
+		return sqlerror.StatementTooDeep.New("The statement nests or chains more than %d operators, tables or queries; use IN lists or several statements", maxTreeDepth)
+	}
+	return sqlmemory.ChargeContext(ctx, tokenCount*tokenBytes)
+}
+
+// nestingLevel bounds the depth of the syntax tree inside one pair of parentheses or one CASE.
+type nestingLevel struct {
+	isCase, hasTableList bool
+	// chainLength counts the set operations, joins and common table expressions, which nest across commas.
+	chainLength int
+	// operatorCount and childDepth describe the current list item, and itemDepth the deepest earlier one.
+	operatorCount, childDepth, itemDepth int
+}
+
+func (level *nestingLevel) endItem() {
+	level.itemDepth, level.operatorCount, level.childDepth = max(level.itemDepth, level.operatorCount+level.childDepth), 0, 0
+}
+
+func (level *nestingLevel) getDepth() int {
+	return level.chainLength + max(level.itemDepth, level.operatorCount+level.childDepth)
+}
+
+type nestingLevels []nestingLevel
+
+func (levels nestingLevels) closeLevel() nestingLevels {
+	parent := &levels[len(levels)-2]
+	parent.childDepth = max(parent.childDepth, 1+levels[len(levels)-1].getDepth())
+	return levels[:len(levels)-1]
+}
+
+var tablePrefixes = []int{'(', ',', ast.FROM, ast.UPDATE, ast.IGNORE, ast.USING, ast.JOIN, ast.STRAIGHT_JOIN, ast.COMMENT}
+
+func (levels nestingLevels) addToken(previousToken, token int) nestingLevels {
+	switch level := &levels[len(levels)-1]; {
+	case token == '(' || token == ast.CASE:
+		// A parenthesized table list follows the same tokens as a table.
+		isTableList := level.hasTableList && slices.Contains(tablePrefixes, previousToken)
+		return append(levels, nestingLevel{isCase: token == ast.CASE, hasTableList: isTableList})
+	case token == ')' && len(levels) > 1, token == ast.END && level.isCase:
+		return levels.closeLevel()
+	case token == ',' && level.hasTableList, token == ast.UNION, token == ast.INTERSECT, token == ast.EXCEPT:
+		level.chainLength++
+		level.endItem()
+	case token == ',', token == ast.WHEN && level.isCase:
+		level.endItem()
+	case token == ast.FROM, token == ast.WITH, token == ast.UPDATE:
+		level.hasTableList = true
+	case token == ast.SELECT:
+		level.hasTableList = false
+	case token == ast.ID, token == '.', token == ast.STRING, token == ast.INTEGRAL, token == ast.FLOAT, token == ast.VALUE_ARG, token == ast.COMMENT:
+	default:
+		level.operatorCount++
+	}
+	return levels
+}
+
+// countAdjacentStrings returns an upper bound on the strings that follow each other with only white
+// space between. It treats every quote as a possible start, so it need not recognize comments.
+func countAdjacentStrings(text string) (maxCount int) {
+	// Each state holds the longest run of strings that reaches it, or 0. The arrays are indexed by quote.
+	var inside, escaped, closed [2]int
+	between := 0
+	for _, character := range []byte(text) {
+		ended := [2]int{max(between, closed[1]), max(between, closed[0])}
+		if between = 0; character <= ' ' {
+			between = max(ended[0], ended[1])
+		}
+		for index, quote := range [2]byte{'\'', '"'} {
+			switch character {
+			case quote:
+				inside[index], escaped[index], closed[index] = max(ended[index]+1, escaped[index], closed[index]), 0, inside[index]
+				maxCount = max(maxCount, inside[index])
+			case '\\':
+				inside[index], escaped[index], closed[index] = escaped[index], inside[index], 0
+			default:
+				inside[index], escaped[index], closed[index] = max(inside[index], escaped[index]), 0, 0
+			}
+		}
+	}
+	return maxCount
+}

@@ -1,0 +1,151 @@
+package wire
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"net"
+	"slices"
+
+	"github.com/dolthub/vitess/go/mysql"
+
+	"rangefill/internal/gateway/sqlerror"
+)
+
+const (
+	protocolVersion = 10
+	// defaultCollationID is utf8mb4_general_ci, which older clients also know.
+	defaultCollationID = 45
+	// maxHandshakeBytes leaves room for the 64 KiB of connection attributes that MySQL allows.
+	maxHandshakeBytes = 68 << 10
+
+	serverCapabilities = mysql.CapabilityClientLongPassword | mysql.CapabilityClientFoundRows | mysql.CapabilityClientLongFlag |
+		mysql.CapabilityClientConnectWithDB | mysql.CapabilityClientProtocol41 | mysql.CapabilityClientSSL | mysql.CapabilityClientTransactions |
+		mysql.CapabilityClientSecureConnection | mysql.CapabilityClientMultiStatements | mysql.CapabilityClientMultiResults |
+		mysql.CapabilityClientPluginAuth | mysql.CapabilityClientConnAttr | mysql.CapabilityClientPluginAuthLenencClientData |
+		mysql.CapabilityClientDeprecateEOF
+)
+
+// Login is a handshake response or a COM_CHANGE_USER.
+type Login struct {
+	User, Database string
+	plugin         string
+	response       []byte
+}
+
+// ReadLogin sends the greeting, starts TLS if the client requests it, and reads the client's response.
+func (conn *Conn) ReadLogin(ctx context.Context, serverVersion string, connectionID uint32, tlsConfig *tls.Config) (login Login, err error) {
+	if conn.salt, err = mysql.NewSalt(); err != nil {
+		return login, err
+	}
+	conn.writeGreeting(serverVersion, connectionID)
+	decoder := conn.exchangePackets()
+	capabilities := uint32(decoder.ReadInteger(4))
+	if capabilities&mysql.CapabilityClientSSL != 0 {
+		// The reader may already hold the ClientHello.
+		encrypted := tls.Server(bufferedSocket{conn.stream, conn.reader}, tlsConfig)
+		conn.stream, conn.reader = encrypted, bufio.NewReader(encrypted)
+		if err := encrypted.HandshakeContext(ctx); err != nil {
+			return login, err
+		}
+		decoder = conn.exchangePackets()
+		capabilities = uint32(decoder.ReadInteger(4))
+	}
+	conn.Capabilities = capabilities & serverCapabilities
+	decoder.ReadBytes(4 + 1 + 23) // The client's packet limit, its collation and a filler.
+	login.User = decoder.ReadNullTerminated()
+	if conn.HasCapability(mysql.CapabilityClientPluginAuthLenencClientData) {
+		login.response = slices.Clone(decoder.readLengthPrefixed())
+	} else {
+		login.response = slices.Clone(decoder.ReadBytes(decoder.ReadInteger(1)))
+	}
+	if conn.HasCapability(mysql.CapabilityClientConnectWithDB) {
+		login.Database = decoder.ReadNullTerminated()
+	}
+	login.plugin = conn.readPluginName(decoder)
+	if decoder.Err != nil || !conn.HasCapability(mysql.CapabilityClientProtocol41|mysql.CapabilityClientSecureConnection) {
+		return login, errBadHandshake
+	}
+	return login, nil
+}
+
+var errBadHandshake = sqlerror.BadHandshake.New("Bad handshake: expected protocol 4.1 and packets of at most %d bytes", maxHandshakeBytes)
+
+// DecodeChangeUser decodes the arguments of COM_CHANGE_USER.
+func (conn *Conn) DecodeChangeUser(decoder *Decoder) (login Login, err error) {
+	login.User = decoder.ReadNullTerminated()
+	login.response = slices.Clone(decoder.ReadBytes(decoder.ReadInteger(1)))
+	login.Database = decoder.ReadNullTerminated()
+	decoder.ReadBytes(uint64(min(len(decoder.Remainder), 2))) // The optional collation.
+	if !conn.HasCapability(mysql.CapabilityClientPluginAuth) {
+		// Other clients get a new salt, because drivers disagree on which earlier one applies.
+		login.plugin = string(mysql.MysqlNativePassword)
+	}
+	return login, decoder.Err
+}
+
+func (conn *Conn) readPluginName(decoder *Decoder) string {
+	if conn.HasCapability(mysql.CapabilityClientPluginAuth) {
+		return decoder.ReadNullTerminated()
+	}
+	return string(mysql.MysqlNativePassword)
+}
+
+func (conn *Conn) writeGreeting(serverVersion string, connectionID uint32) {
+	payload := append([]byte{protocolVersion}, serverVersion+"\x00"...)
+	payload = append(appendInteger(payload, uint64(connectionID), 4), conn.salt[:8]...)
+	payload = append(appendInteger(append(payload, 0), serverCapabilities, 2), defaultCollationID)
+	payload = appendInteger(appendInteger(payload, mysql.ServerStatusAutocommit, 2), serverCapabilities>>16, 2)
+	payload = append(append(payload, byte(len(conn.salt)+1)), make([]byte, 10)...)
+	conn.WritePacket(append(append(payload, conn.salt[8:]...), "\x00"+mysql.MysqlNativePassword+"\x00"...))
+}
+
+// exchangePackets sends the buffered output and reads one packet of an unauthenticated client.
+func (conn *Conn) exchangePackets() *Decoder {
+	conn.input = conn.input[:0]
+	if conn.Flush() == nil {
+		if frameBytes, err := conn.readHeader(); err == nil && frameBytes <= maxHandshakeBytes && conn.readFrame(frameBytes) == nil {
+			return &Decoder{Remainder: conn.input}
+		}
+	}
+	return &Decoder{Err: errBadHandshake}
+}
+
+// ReadScramble returns the client's response to salt under plugin, to which it switches if necessary.
+func (conn *Conn) ReadScramble(login Login, plugin string) (salt, response []byte, err error) {
+	if login.plugin == plugin {
+		return conn.salt, login.response, nil
+	}
+	if conn.salt, err = mysql.NewSalt(); err != nil {
+		return nil, nil, err
+	}
+	conn.WritePacket(slices.Concat([]byte{eofHeader}, []byte(plugin), []byte{0}, conn.salt, []byte{0}))
+	decoder := conn.exchangePackets()
+	return conn.salt, decoder.Remainder, decoder.Err
+}
+
+// ReadPassword requests the full authentication of caching_sha2_password. The caller checks for TLS.
+func (conn *Conn) ReadPassword() (string, error) {
+	const moreDataHeader, fullAuthentication = 1, 4
+	conn.WritePacket([]byte{moreDataHeader, fullAuthentication})
+	decoder := conn.exchangePackets()
+	return decoder.ReadNullTerminated(), decoder.Err
+}
+
+// GetCipherSuite returns "" for a connection without TLS.
+func (conn *Conn) GetCipherSuite() string {
+	if encrypted, isEncrypted := conn.stream.(*tls.Conn); isEncrypted {
+		return tls.CipherSuiteName(encrypted.ConnectionState().CipherSuite)
+	}
+	return ""
+}
+
+// HasCapability reports whether both sides support all of flags.
+func (conn *Conn) HasCapability(flags uint32) bool { return conn.Capabilities&flags == flags }
+
+type bufferedSocket struct {
+	net.Conn
+	reader *bufio.Reader
+}
+
+func (socket bufferedSocket) Read(buffer []byte) (int, error) { return socket.reader.Read(buffer) }

@@ -1,0 +1,101 @@
+package wire
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/dolthub/vitess/go/sqltypes"
+	"github.com/dolthub/vitess/go/vt/proto/query"
+)
+
+// Parameter is a value of COM_STMT_EXECUTE.
+type Parameter struct {
+	// Type is the type that the client has declared, without its sign.
+	Type query.Type
+	// Value is nil, an int64, a uint64 above math.MaxInt64, a float64 or a string.
+	Value any
+}
+
+// ParameterState is what the protocol keeps of a prepared statement's parameters between commands.
+type ParameterState struct {
+	Count int
+	// LongData holds the values of COM_STMT_SEND_LONG_DATA by parameter index.
+	LongData map[int][]byte
+	// types has two bytes per parameter. A client need not repeat them.
+	types []byte
+}
+
+// DecodeExecute decodes the part of COM_STMT_EXECUTE that follows the statement id.
+func (state *ParameterState) DecodeExecute(decoder *Decoder) (parameters []Parameter, requestsCursor bool, err error) {
+	const readOnlyCursorFlag, unsignedFlag = 0x01, 0x80
+	requestsCursor = decoder.ReadInteger(1)&readOnlyCursorFlag != 0
+	decoder.ReadBytes(4) // The iteration count, which is always 1.
+	if state.Count == 0 {
+		return nil, requestsCursor, decoder.Err
+	}
+	nullBitmap := decoder.ReadBytes(uint64(state.Count+7) / 8)
+	if decoder.ReadInteger(1) != 0 {
+		state.types = append(state.types[:0], decoder.ReadBytes(2*uint64(state.Count))...)
+	}
+	if decoder.Err != nil || len(state.types) == 0 {
+		return nil, false, ErrMalformed
+	}
+	parameters = make([]Parameter, state.Count)
+	for index := range parameters {
+		parameter := &parameters[index]
+		if parameter.Type, err = sqltypes.MySQLToType(int64(state.types[2*index]), 0); err != nil {
+			return nil, false, ErrMalformed
+		}
+		if data, isLong := state.LongData[index]; isLong {
+			parameter.Value = string(data)
+		} else if nullBitmap[index/8]>>(index%8)&1 == 0 {
+			parameter.Value = decoder.readValue(parameter.Type, state.types[2*index+1]&unsignedFlag != 0)
+		}
+	}
+	return parameters, requestsCursor, decoder.Err
+}
+
+func (decoder *Decoder) readValue(valueType query.Type, isUnsigned bool) any {
+	if sqltypes.IsIntegral(valueType) {
+		width := getIntegerBytes(valueType)
+		switch value, unusedBits := decoder.ReadInteger(uint64(width)), 64-8*width; {
+		case !isUnsigned:
+			return int64(value) << unusedBits >> unusedBits
+		case value > math.MaxInt64:
+			return value
+		default:
+			return int64(value)
+		}
+	}
+	switch valueType {
+	case sqltypes.Null:
+		return nil
+	case sqltypes.Float32:
+		return float64(math.Float32frombits(uint32(decoder.ReadInteger(4))))
+	case sqltypes.Float64:
+		return math.Float64frombits(decoder.ReadInteger(8))
+	case sqltypes.Date, sqltypes.Datetime, sqltypes.Timestamp:
+		// A client omits trailing fields that are zero, which is how fields reads them.
+		fields := Decoder{Remainder: decoder.readLengthPrefixed()}
+		date := fmt.Sprintf("%04d-%02d-%02d", fields.ReadInteger(2), fields.ReadInteger(1), fields.ReadInteger(1))
+		if valueType == sqltypes.Date {
+			return date
+		}
+		return date + " " + fields.readTime(0)
+	case sqltypes.Time:
+		fields, sign := Decoder{Remainder: decoder.readLengthPrefixed()}, ""
+		if fields.ReadInteger(1) != 0 {
+			sign = "-"
+		}
+		return sign + fields.readTime(fields.ReadInteger(4))
+	}
+	return string(decoder.readLengthPrefixed())
+}
+
+func (decoder *Decoder) readTime(dayCount uint64) string {
+	text := fmt.Sprintf("%02d:%02d:%02d", 24*dayCount+decoder.ReadInteger(1), decoder.ReadInteger(1), decoder.ReadInteger(1))
+	if microseconds := decoder.ReadInteger(4); microseconds != 0 {
+		text += fmt.Sprintf(".%06d", microseconds)
+	}
+	return text
+}
