@@ -21,7 +21,7 @@ func newClusterCommand() *cobra.Command {
 	return newParentCommand("cluster", "Start, inspect and change a cluster",
 		newClusterStartCommand(), newClusterStatusCommand(), newClusterStopCommand(), newAddNodeCommand(),
 		newRemoveNodeCommand(), newRestartNodeCommand(), newStopNodeCommand(), newRollingRestartCommand(),
-		newAcceptOldDiskCommand(), newAcceptOldMetaCommand())
+		newAcceptOldDiskCommand(), newAcceptOldMetaCommand(), newRecoverMetaCommand())
 }
 
 // addClusterSizeFlags adds the flags that describe a local cluster, with the values in config as defaults.

@@ -54,7 +54,9 @@ func newRemoveNodeCommand() *cobra.Command {
 		Long: `Remove a node from the cluster.
 
 A live store is drained: the command returns once its replicas have moved. A dead store is declared
-lost, and its replicas are rebuilt in the background. A meta node leaves the quorum.
+lost for good, with any write that only it holds, and its replicas are rebuilt in the background.
+That is refused if a range has no live quorum without it. NAME@ID gives up only one earlier disk of
+a store, as 'rangefill cluster status' names it. A meta node leaves the quorum.
 A local node is then stopped; any other node is yours to stop. The node's data directory is kept.`,
 		Example: "  rangefill cluster remove-node --dir /tmp/shop store-4",
 		Args:    cobra.ExactArgs(1),

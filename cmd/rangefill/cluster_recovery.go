@@ -2,10 +2,13 @@ package main
 
 import (
 	"fmt"
+	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"rangefill/internal/admin"
+	"rangefill/internal/meta"
 )
 
 const verificationAdvice = "Run `rangefill index verify` for every index, and rebuild those that fail."
@@ -48,4 +51,75 @@ directories are gone and 'rangefill cluster status' names this command.`,
 		_, err := fmt.Fprintln(command.OutOrStdout(), "The old data is accepted. Restart every gateway and worker that ran before the meta nodes were restored.", verificationAdvice)
 		return err
 	})
+}
+
+func newRecoverMetaCommand() *cobra.Command {
+	var dataDirectory string
+	var isLossAccepted bool
+	command := &cobra.Command{
+		Use:   "recover-meta --data-dir DIR --accept-data-loss",
+		Short: "Continue from one surviving meta node, which may lose data",
+		Long: `Make a stopped meta node the only member. Run this on its machine, and then start it as before.
+The other meta nodes, with empty or old disks, join it when they start.
+
+Schema changes that the survivor had not received are lost. Stores that have seen them then wait for
+'rangefill cluster accept-old-meta'. Use this only if the data of the other meta nodes is gone for good.`,
+		Example: "  rangefill cluster recover-meta --data-dir /tmp/shop/data/meta-1 --accept-data-loss",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if !isLossAccepted {
+				return newUsageError("schema changes that only the other meta nodes received would be lost; pass --accept-data-loss to continue")
+			}
+			if err := meta.RecoverFromSurvivor(dataDirectory); err != nil {
+				return err
+			}
+			_, err := fmt.Fprintln(command.OutOrStdout(), "This node is now the only member. Start it, then the other meta nodes, and check `rangefill cluster status`.")
+			return err
+		},
+	}
+	command.Flags().StringVar(&dataDirectory, "data-dir", "", "data directory of the surviving meta node")
+	command.Flags().BoolVar(&isLossAccepted, "accept-data-loss", false, "give up whatever only the other meta nodes hold")
+	requireFlags(command, "data-dir")
+	return command
+}
+
+func newRangeRecoverCommand() *cobra.Command {
+	var lostStoreNames []string
+	command := makeClientCommand(&cobra.Command{
+		Use:   "recover [--accept-loss-of STORE,...]",
+		Short: "Continue ranges without a quorum from a surviving replica, which may lose data",
+		Long: `Without a flag, list the ranges that have no quorum of live stores, and change nothing.
+
+With --accept-loss-of, give up the named dead stores for good. Every range that has no quorum without
+them continues from its most recent surviving replica, and is then replicated again. Writes that the
+survivor lacks are lost, so a transaction may be left in part and an index may differ from its table.`,
+		Example: `  rangefill range recover --dir /tmp/shop
+  rangefill range recover --dir /tmp/shop --accept-loss-of store-1,store-2`,
+	}, func(command *cobra.Command, client *admin.Client, _ []string) error {
+		if len(lostStoreNames) == 0 {
+			plan, err := client.PlanRangeRecovery(command.Context())
+			if err != nil {
+				return err
+			}
+			return printReport(command, plan, func(output io.Writer) { printRecoveryPlan(output, plan) })
+		}
+		rangeCount, err := client.RecoverRanges(command.Context(), lostStoreNames)
+		if err != nil {
+			return err
+		}
+		return printReport(command, map[string]int{"recovered_range_count": rangeCount}, func(output io.Writer) {
+			fmt.Fprintf(output, "Recovered %s ranges. %s\n", formatCount(rangeCount), verificationAdvice)
+		})
+	})
+	command.Flags().StringSliceVar(&lostStoreNames, "accept-loss-of", nil, "names of the dead stores whose data is gone for good")
+	return addJSONFlag(command)
+}
+
+func printRecoveryPlan(output io.Writer, plan admin.RecoveryPlan) {
+	fmt.Fprintf(output, "%s ranges have no quorum but a surviving replica, and %s have no replica on a live store.\n",
+		formatCount(len(plan.RecoverableRangeIDs)), formatCount(len(plan.UnrecoverableRangeIDs)))
+	if len(plan.DeadStores) > 0 {
+		fmt.Fprintf(output, "Start the dead stores if you can. To give up those that are gone for good, with every write that only they hold:\n"+
+			"  rangefill range recover --accept-loss-of %s\n", escapeText(strings.Join(plan.DeadStores, ",")))
+	}
 }

@@ -22,6 +22,8 @@ func getEnvironmentName(flagName string) string {
 func applyEnvironment(flags *pflag.FlagSet) error {
 	// A cluster named on the command line overrides one named in the other way in the environment.
 	isIgnored := map[string]bool{"help": true, "version": true, "dir": flags.Changed("join"), "join": flags.Changed("dir")}
+	// A loss is accepted only on the command line.
+	isIgnored["accept-data-loss"], isIgnored["accept-loss-of"] = true, true
 	var failures []error
 	flags.VisitAll(func(flag *pflag.Flag) {
 		name := getEnvironmentName(flag.Name)

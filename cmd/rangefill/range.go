@@ -16,8 +16,8 @@ import (
 )
 
 func newRangeCommand() *cobra.Command {
-	return newParentCommand("range", "List, split, move and check ranges",
-		newRangeListCommand(), newRangeSplitCommand(), newRangeMoveCommand(), newRangeCheckCommand())
+	return newParentCommand("range", "List, split, move, check and recover ranges",
+		newRangeListCommand(), newRangeSplitCommand(), newRangeMoveCommand(), newRangeCheckCommand(), newRangeRecoverCommand())
 }
 
 // keyspaceFlags select the ranges of a table's rows or of an index.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/admin"
 	"rangefill/internal/localcluster"
 	"rangefill/internal/localcluster/clustertest"
 	"rangefill/internal/node"
@@ -115,4 +116,46 @@ func TestRangeIsRecoveredFromItsLastReplica(t *testing.T) {
 	waitUntil(t, "an unavailable range", func() bool { return cluster.getStatus().UnavailableRangeCount == 1 })
 	require.Regexp(t, "(?s)UNAVAILABLE.*store-2 is dead.*rangefill range recover", cluster.run("cluster", "status"))
 	require.Contains(t, cluster.runFailing("cluster", "remove-node", "store-2"), "rangefill range recover")
+	require.Contains(t, cluster.run("range", "recover"), "--accept-loss-of store-1@")
+	require.Contains(t, cluster.runFailing("range", "recover", "--accept-loss-of", "store-3"), "is alive")
+
+	plan := runForJSON[admin.RecoveryPlan](cluster.commandRunner, "range", "recover")
+	require.Contains(t, cluster.run("range", "recover", "--accept-loss-of", strings.Join(plan.DeadStores, ",")), "Recovered 1 ranges")
+	cluster.run("sql", "-e", "INSERT INTO d.items VALUES (2)")
+	cluster.run("cluster", "start")
+	waitUntil(t, "the repair", func() bool { return len(cluster.getStatus().RangeProblems) == 0 })
+	require.NoError(t, cluster.KillNode("store-3"))
+	cluster.requireValues("d.items", "1", "2")
+}
+
+func TestMetaIsRecoveredFromItsLastMember(t *testing.T) {
+	cluster := startRecoveryCluster(t)
+	// Without meta-3, every commit needs meta-1.
+	require.NoError(t, cluster.StopNode(t.Context(), "meta-3"))
+	cluster.run("sql", "-e", "CREATE TABLE d.newer (value INT); INSERT INTO d.newer VALUES (7)")
+	require.NoError(t, cluster.KillNode("meta-2"))
+	arguments := []string{"cluster", "recover-meta", "--data-dir", cluster.GetNodes(node.RoleMeta)[0].DataDirectory, "--accept-data-loss"}
+	require.Contains(t, cluster.runFailing(arguments...), "stop its meta node")
+	require.NoError(t, cluster.KillNode("meta-1"))
+	cluster.destroyNodes("meta-2")
+	cluster.run(arguments...)
+	cluster.run("cluster", "restart-node", "meta-1")
+	cluster.requireValues("d.newer", "7")
+
+	// An empty disk and a former member's disk both rejoin.
+	cluster.run("cluster", "start")
+	require.NoError(t, cluster.StopNode(t.Context(), "meta-1"))
+	cluster.run("sql", "-e", "CREATE INDEX by_value ON d.newer (value)")
+	cluster.requireValues("d.newer", "7")
+}
+
+func TestCopyOfStoppedClusterIsRestored(t *testing.T) {
+	cluster := startRecoveryCluster(t)
+	restore := cluster.copyDirectories(node.RoleMeta, node.RoleStore)
+	cluster.run("cluster", "start")
+	cluster.run("sql", "-e", "DROP TABLE d.items")
+	restore()
+	cluster.run("cluster", "start")
+	cluster.run("sql", "-e", "INSERT INTO d.items VALUES (2)")
+	cluster.requireValues("d.items", "1", "2")
 }

@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -28,6 +29,8 @@ import (
 
 // replicaCount is the number of voters per range.
 const replicaCount = 3
+
+const memberDirectoryName = "meta"
 
 // The defaults of Options.
 const (
@@ -54,9 +57,9 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	options.StoreLostTimeout = cmp.Or(options.StoreLostTimeout, DefaultStoreLostTimeout)
 	config := environment.Config
 	etcdMember, err := member.New(member.Config{
-		Name: config.Name, Directory: filepath.Join(config.DataDirectory, "meta"),
+		Name: config.Name, Directory: filepath.Join(config.DataDirectory, memberDirectoryName),
 		ListenAddress: config.ListenAddress, AdvertiseAddress: config.AdvertiseAddress, JoinAddresses: config.JoinAddresses,
-		Credentials: environment.Credentials, Logger: environment.Logger,
+		Credentials: environment.Credentials, Logger: environment.Logger, ReportProblem: environment.ReportProblem,
 	})
 	if err != nil {
 		return err
@@ -73,4 +76,18 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	return etcdMember.Run(ctx, frames, func(registrar grpc.ServiceRegistrar) {
 		pb.RegisterMetaServer(registrar, service{server: server})
 	}, environment.MarkReady)
+}
+
+// RecoverFromSurvivor makes the stopped meta node with dataDirectory the only member from its next start on.
+func RecoverFromSurvivor(dataDirectory string) error {
+	directory := filepath.Join(dataDirectory, memberDirectoryName)
+	if _, err := os.Stat(directory); err != nil {
+		return fmt.Errorf("%s is not the data directory of a meta node: %w", dataDirectory, err)
+	}
+	lock, err := node.LockFile(filepath.Join(dataDirectory, node.LockFileName))
+	if err != nil {
+		return fmt.Errorf("data directory %s: %w; stop its meta node first", dataDirectory, err)
+	}
+	defer lock.Close()
+	return member.MarkAsSoleSurvivor(directory)
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"rangefill/internal/concurrency"
+	"rangefill/internal/keys"
 	"rangefill/internal/metakv"
 	"rangefill/internal/rpc/pb"
 )
@@ -46,6 +47,11 @@ func (client *Client) ListRanges(ctx context.Context, span *pb.Span) (reports []
 		span = &pb.Span{StartKey: reports[len(reports)-1].Route.Range.Span.EndKey, EndKey: span.EndKey}
 	}
 	return reports, nil
+}
+
+// ListAllRanges is ListRanges for all keyspaces.
+func (client *Client) ListAllRanges(ctx context.Context) ([]*pb.RangeReport, error) {
+	return client.ListRanges(ctx, &pb.Span{StartKey: keys.AppendPrefix(nil, 1), EndKey: keys.AppendPrefix(nil, math.MaxUint32)})
 }
 
 type rangeIDCache struct {

@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	lockFileName  = "node.lock"
+	// LockFileName is the file in a data directory that its running node keeps locked.
+	LockFileName  = "node.lock"
 	stampFileName = "node.json"
 	// formatVersion is raised by every release that stores something which an earlier one could misread.
 	formatVersion = 3
@@ -73,7 +74,7 @@ func openDataDirectory(config *Config) (*os.File, error) {
 	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
 		return nil, fmt.Errorf("create --data-dir: %w", err)
 	}
-	lock, err := LockFile(filepath.Join(config.DataDirectory, lockFileName))
+	lock, err := LockFile(filepath.Join(config.DataDirectory, LockFileName))
 	if errors.Is(err, ErrLocked) {
 		return nil, fmt.Errorf("data directory %s is in use by another process; stop that node or choose another --data-dir", config.DataDirectory)
 	}

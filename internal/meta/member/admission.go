@@ -15,6 +15,8 @@ const (
 	actionBootstrap
 	actionRestart
 	actionRejoin
+	// actionRecover starts as the only member.
+	actionRecover
 )
 
 // localState is what a starting member knows about its own disk.
@@ -29,6 +31,13 @@ type localState struct {
 // decideAdmission returns the next step, and the reason for a wait or a rejoin. peers are the other
 // members that answered; peerCount is the number of other members.
 func decideAdmission(local localState, peers []peerStatus, peerCount int) (action, string) {
+	if local.identity.IsInitialized && local.identity.IsSoleSurvivor {
+		return actionRecover, ""
+	}
+	if reason := findForeignPeer(local, peers); reason != "" {
+		return actionWait, reason
+	}
+	peers = selectCurrentPeers(local, peers)
 	hasLeader := slices.ContainsFunc(peers, func(peer peerStatus) bool { return peer.IsConfirmedLeader })
 	if reason := findReasonToRejoin(local, peers); reason != "" {
 		if hasLeader {
@@ -62,6 +71,29 @@ func decideAdmission(local localState, peers []peerStatus, peerCount int) (actio
 	}
 }
 
+// selectCurrentPeers leaves out the members from before a recovery, which know nothing about the current cluster.
+func selectCurrentPeers(local localState, peers []peerStatus) []peerStatus {
+	recoveryCount := local.identity.RecoveryCount
+	for _, peer := range peers {
+		recoveryCount = max(recoveryCount, peer.Identity.RecoveryCount)
+	}
+	return slices.DeleteFunc(slices.Clone(peers), func(peer peerStatus) bool {
+		return peer.Identity.IsInitialized && peer.Identity.RecoveryCount < recoveryCount
+	})
+}
+
+// findForeignPeer keeps a member's data from being replaced by, or mixed with, that of a cluster that
+// was founded at the same addresses.
+func findForeignPeer(local localState, peers []peerStatus) string {
+	isForeign := func(peer peerStatus) bool {
+		return peer.Identity.IsInitialized && peer.Identity.FoundationID != local.identity.FoundationID
+	}
+	if index := slices.IndexFunc(peers, isForeign); index >= 0 && local.identity.IsInitialized {
+		return peers[index].Name + " has the data of another cluster; stop the meta nodes that are not on this cluster's data directories"
+	}
+	return ""
+}
+
 func findReasonToRejoin(local localState, peers []peerStatus) string {
 	sequence := local.identity.Sequence
 	if sequence > 0 && local.identity.Address != local.address {
@@ -71,6 +103,8 @@ func findReasonToRejoin(local localState, peers []peerStatus) string {
 		switch recordedSequence := peer.Identity.PeerSequences[local.address]; {
 		case sequence == 0 && peer.Identity.IsInitialized:
 			return "the disk is empty and the cluster exists"
+		case local.identity.RecoveryCount < peer.Identity.RecoveryCount:
+			return "the cluster was recovered without this member"
 		case sequence < recordedSequence:
 			return fmt.Sprintf("the disk is old: sequence=%d, but %s recorded %d", sequence, peer.Name, recordedSequence)
 		case local.identity.IsInitialized && peer.MemberIDs[local.address] != 0 && peer.MemberIDs[local.address] != local.identity.MemberID:

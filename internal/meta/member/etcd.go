@@ -3,7 +3,6 @@ package member
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -14,8 +13,6 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/embed"
-	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
@@ -53,6 +50,7 @@ func (member *Member) makeEtcdConfig(initialMembers []memberAddress, isNewCluste
 		InitialPeerURLsMap:  initialURLs,
 		InitialClusterToken: clusterToken,
 		NewCluster:          isNewCluster,
+		ForceNewCluster:     member.identity.getIdentity().IsSoleSurvivor,
 		Logger:              newEtcdLogger(member.config.Logger),
 		PeerTLSInfo: transport.TLSInfo{
 			CertFile:      filepath.Join(certificateDirectory, rpc.CertificateFileName),
@@ -104,27 +102,4 @@ func newEtcdLogger(logger *slog.Logger) *zap.Logger {
 	}
 	core := zapcore.NewCore(zapcore.NewConsoleEncoder(zap.NewDevelopmentEncoderConfig()), zapcore.Lock(os.Stderr), level)
 	return zap.New(zapcore.NewSamplerWithOptions(core, 10*time.Second, 5, 0)).Named("etcd")
-}
-
-// readLastLogIndex returns the index of the last entry or snapshot in etcd's log.
-func (member *Member) readLastLogIndex() (uint64, error) {
-	directory := datadir.ToWALDir(member.getEtcdDirectory())
-	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), directory)
-	if err != nil {
-		return 0, err
-	}
-	if len(snapshots) == 0 {
-		return 0, fmt.Errorf("log in %s has no snapshot record", directory)
-	}
-	snapshot := snapshots[len(snapshots)-1]
-	log, err := wal.OpenForRead(zap.NewNop(), directory, snapshot)
-	if err != nil {
-		return 0, err
-	}
-	defer log.Close()
-	_, _, entries, err := log.ReadAll()
-	if len(entries) == 0 {
-		return snapshot.GetIndex(), err
-	}
-	return entries[len(entries)-1].GetIndex(), err
 }

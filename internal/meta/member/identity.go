@@ -37,6 +37,13 @@ type identity struct {
 	// PeerSequences holds the highest Sequence seen at each other address.
 	PeerSequences    map[string]uint64 `json:"peer_sequences"`
 	MarkerChangeTime int64             `json:"marker_change_time"`
+	// FoundationID is random and shared by the members of one cluster. etcd's own cluster id depends
+	// only on the addresses. It is 0 in a cluster founded with format version 2.
+	FoundationID uint64 `json:"foundation_id"`
+	// RecoveryCount is the number of times that the cluster has continued from one surviving member.
+	RecoveryCount uint64 `json:"recovery_count"`
+	// IsSoleSurvivor makes the next start remove all other members.
+	IsSoleSurvivor bool `json:"is_sole_survivor,omitempty"`
 }
 
 // identityFile exposes only values that are synced, so a peer never records a sequence that a crash can lose.
@@ -59,7 +66,7 @@ func openIdentityFile(directory string) (*identityFile, error) {
 		err = json.Unmarshal(contents, &file.current)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read %s: %w (empty the data directory to rejoin the cluster)", path, err)
+		return nil, fmt.Errorf("read %s: %w (if the other meta nodes have a leader, move the data directory away to rejoin them)", path, err)
 	}
 	return file, nil
 }

@@ -5,6 +5,7 @@
 //   - A new cluster starts only after all founding members have recorded each other.
 //   - A member whose disk is empty, or older than a peer has recorded, never votes under its old
 //     id. It rejoins as a learner with a new id and is promoted once it has caught up.
+//   - etcd's files are never deleted, and only an operator's command lets a minority continue.
 package member
 
 import (
@@ -38,7 +39,7 @@ const (
 )
 
 // ErrStopped means that etcd stopped by itself.
-var ErrStopped = errors.New("etcd stopped; if this node was removed from the cluster, empty its data directory to add it again")
+var ErrStopped = errors.New("etcd stopped; if this node was removed from the cluster, move its data directory away to add it again")
 
 // Config describes a member.
 type Config struct {
@@ -50,6 +51,8 @@ type Config struct {
 	JoinAddresses []string
 	Credentials   *rpc.Credentials
 	Logger        *slog.Logger
+	// ReportProblem receives the reason why the member cannot take part, and "" once it can.
+	ReportProblem func(problem string)
 }
 
 // Member is one etcd member. Its methods are safe for concurrent use.
@@ -118,7 +121,12 @@ func (member *Member) Run(ctx context.Context, frames *rpc.FrameServer, register
 	defer tasks.Wait()
 	taskContext, cancel := context.WithCancel(ctx)
 	defer cancel()
-	tasks.Go(func() { member.maintainSequences(taskContext, server) })
+	exclusion := make(chan error, 1)
+	tasks.Go(func() {
+		if err := member.maintainSequences(taskContext, server); err != nil {
+			exclusion <- err
+		}
+	})
 	tasks.Go(func() {
 		if becomeVoter(taskContext, server) == nil {
 			onReady()
@@ -128,6 +136,8 @@ func (member *Member) Run(ctx context.Context, frames *rpc.FrameServer, register
 	case <-ctx.Done():
 		member.transferLeadership(server)
 		return nil
+	case err := <-exclusion:
+		return err
 	case <-server.StopNotify():
 		return ErrStopped
 	}
@@ -154,7 +164,8 @@ func becomeVoter(ctx context.Context, server *etcdserver.EtcdServer) error {
 	}
 }
 
-func (member *Member) maintainSequences(ctx context.Context, server *etcdserver.EtcdServer) {
+// maintainSequences returns an error if the cluster has continued without this member.
+func (member *Member) maintainSequences(ctx context.Context, server *etcdserver.EtcdServer) error {
 	for concurrency.WaitForTick(ctx, sequenceInterval) == nil {
 		var addresses, voterAddresses []string
 		for _, peer := range server.Cluster().Members() {
@@ -165,6 +176,11 @@ func (member *Member) maintainSequences(ctx context.Context, server *etcdserver.
 		}
 		slices.Sort(voterAddresses)
 		peers, _ := member.probePeers(ctx, addresses, "")
+		for _, peer := range peers {
+			if peer.Identity.RecoveryCount > member.identity.getIdentity().RecoveryCount {
+				return fmt.Errorf("the cluster was recovered from %s without this node; start this node again to rejoin", peer.Name)
+			}
+		}
 		if err := member.identity.updateIdentity(func(next *identity) {
 			next.Sequence++
 			recordPeerSequences(next, peers)
@@ -176,6 +192,7 @@ func (member *Member) maintainSequences(ctx context.Context, server *etcdserver.
 			member.config.Logger.Error("cannot record the disk sequence", "error", err)
 		}
 	}
+	return nil
 }
 
 func isReady(server *etcdserver.EtcdServer) bool {

@@ -33,6 +33,9 @@ func TestDecideAdmission(t *testing.T) {
 	copiedFollower.IsCopy = true
 	replacingLeader := makeLeader(5, 0)
 	replacingLeader.MemberIDs = map[string]uint64{address: 77}
+	survivor, recovered, foreignLeader, recoveredLeader := original, original, makeLeader(9, 0), makeLeader(5, 0)
+	survivor.identity.IsSoleSurvivor, foreignLeader.Identity.FoundationID = true, 7
+	recovered.identity.RecoveryCount, recoveredLeader.Identity.RecoveryCount = 1, 1
 	for name, test := range map[string]struct {
 		local    localState
 		peers    []peerStatus
@@ -55,6 +58,10 @@ func TestDecideAdmission(t *testing.T) {
 		"interrupted rejoin":                 {original, []peerStatus{replacingLeader}, actionRejoin},
 		"copy with a majority":               {copied, []peerStatus{follower}, actionWait},
 		"copy before the others have voted":  {copied, []peerStatus{follower, follower}, actionWait},
+		"sole survivor":                      {survivor, nil, actionRecover},
+		"left out of a recovery":             {original, []peerStatus{follower, recoveredLeader}, actionRejoin},
+		"leader from before a recovery":      {recovered, []peerStatus{makeLeader(9, 0)}, actionWait},
+		"cluster founded again":              {original, []peerStatus{foreignLeader}, actionWait},
 		"current copy":                       {copied, []peerStatus{makeLeader(5, 100)}, actionRestart},
 		"whole cluster restored from copies": {copied, []peerStatus{copiedFollower, copiedFollower}, actionRestart},
 	} {

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"net/url"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -30,7 +32,7 @@ func (member *Member) loadLocalState() (local localState, err error) {
 		return local, nil
 	}
 	if !wal.Exist(datadir.ToWALDir(member.getEtcdDirectory())) {
-		return local, member.discardDisk()
+		return local, member.retireDisk()
 	}
 	if local.lastLogIndex, err = member.readLastLogIndex(); err != nil {
 		// etcd repairs a torn last record and refuses other damage, so the decision is left to it.
@@ -40,11 +42,16 @@ func (member *Member) loadLocalState() (local localState, err error) {
 	return local, nil
 }
 
-func (member *Member) discardDisk() error {
+// retireDisk sets etcd's files aside, in case they are the last copy of something. Only an operator deletes them.
+func (member *Member) retireDisk() error {
 	if err := member.identity.updateIdentity(func(next *identity) { next.Sequence, next.IsInitialized = 0, false }); err != nil {
 		return err
 	}
-	return os.RemoveAll(member.getEtcdDirectory())
+	retiredDirectory := filepath.Join(member.config.Directory, "retired-"+time.Now().UTC().Format("20060102T150405.000"))
+	if err := os.Rename(member.getEtcdDirectory(), retiredDirectory); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // createServer waits until this member may take part, and returns its etcd server, not yet started.
@@ -56,6 +63,7 @@ func (member *Member) createServer(ctx context.Context) (*etcdserver.EtcdServer,
 	if member.identity.getIdentity().IsInitialized && faults.IsDisabled(faults.OldDiskCheck) {
 		return member.openEtcd(nil, false, 0)
 	}
+	defer member.config.ReportProblem("")
 	backoff := concurrency.Backoff{Limit: maxAdmissionInterval}
 	for lastLogTime := time.Now(); ; {
 		addresses := member.config.JoinAddresses
@@ -71,7 +79,15 @@ func (member *Member) createServer(ctx context.Context) (*etcdserver.EtcdServer,
 		switch next {
 		case actionRestart:
 			return member.openEtcd(nil, false, 0)
+		case actionRecover:
+			if err := member.commitWholeLog(); err != nil {
+				return nil, fmt.Errorf("recover from the log in %s: %w", member.getEtcdDirectory(), err)
+			}
+			return member.openEtcd(member.listFoundingMembers(nil), false, 0)
 		case actionBootstrap:
+			if err := member.agreeOnFoundationID(peers); err != nil {
+				return nil, err
+			}
 			return member.openEtcd(member.listFoundingMembers(peers), true, 0)
 		case actionAnnounce:
 			if err := member.announceFoundation(peers); err != nil {
@@ -79,7 +95,7 @@ func (member *Member) createServer(ctx context.Context) (*etcdserver.EtcdServer,
 			}
 		case actionRejoin:
 			member.config.Logger.Warn("rejoining the meta cluster as a learner", "reason", reason)
-			server, err := member.rejoinAsLearner(ctx, peers)
+			server, err := member.rejoinAsLearner(ctx, selectCurrentPeers(local, peers))
 			if err == nil {
 				return server, nil
 			}
@@ -89,6 +105,10 @@ func (member *Member) createServer(ctx context.Context) (*etcdserver.EtcdServer,
 			if time.Since(lastLogTime) > waitLogInterval {
 				lastLogTime = time.Now()
 				member.config.Logger.Warn("waiting for the other meta nodes", "reason", reason, "error", errors.Join(failures...))
+				if local.identity.IsInitialized {
+					reason += "; if the other members' data is gone for good, stop this node and run `rangefill cluster recover-meta`"
+				}
+				member.config.ReportProblem("waiting for the other meta nodes: " + reason)
 			}
 		}
 		if err := backoff.Wait(ctx, concurrency.System); err != nil {
@@ -133,12 +153,21 @@ func listAddresses(members []memberAddress) (addresses []string) {
 
 func (member *Member) announceFoundation(peers []peerStatus) error {
 	return member.identity.updateIdentity(func(next *identity) {
-		next.Address, next.Sequence = member.config.AdvertiseAddress, 1
+		next.Address, next.Sequence, next.FoundationID = member.config.AdvertiseAddress, 1, concurrency.System.Uint64()
 		next.VoterAddresses = listAddresses(member.listFoundingMembers(peers))
 	})
 }
 
-// rejoinAsLearner replaces this member by a learner with an empty log. The disk is discarded only after a
+// agreeOnFoundationID adopts the greatest of the ids that the founding members have announced.
+func (member *Member) agreeOnFoundationID(peers []peerStatus) error {
+	return member.identity.updateIdentity(func(next *identity) {
+		for _, peer := range peers {
+			next.FoundationID = max(next.FoundationID, peer.Identity.FoundationID)
+		}
+	})
+}
+
+// rejoinAsLearner replaces this member by a learner with an empty log. The disk is retired only after a
 // quorum of the others has committed the change.
 func (member *Member) rejoinAsLearner(ctx context.Context, peers []peerStatus) (*etcdserver.EtcdServer, error) {
 	leader := peers[slices.IndexFunc(peers, func(peer peerStatus) bool { return peer.IsConfirmedLeader })]
@@ -147,7 +176,12 @@ func (member *Member) rejoinAsLearner(ctx context.Context, peers []peerStatus) (
 	if err := member.callPeer(ctx, url.URL{Host: leader.Address, Path: rejoinPath}, rejoinTimeout, self, &members); err != nil {
 		return nil, err
 	}
-	if err := member.discardDisk(); err != nil {
+	if err := member.retireDisk(); err != nil {
+		return nil, err
+	}
+	if err := member.identity.updateIdentity(func(next *identity) {
+		next.FoundationID, next.RecoveryCount, next.IsSoleSurvivor = leader.Identity.FoundationID, leader.Identity.RecoveryCount, false
+	}); err != nil {
 		return nil, err
 	}
 	// A peer that did not answer may have recorded a sequence slightly above the others'.
@@ -167,11 +201,11 @@ func (member *Member) rejoinAsLearner(ctx context.Context, peers []peerStatus) (
 func (member *Member) openEtcd(initialMembers []memberAddress, isNewCluster bool, minSequence uint64) (*etcdserver.EtcdServer, error) {
 	server, err := etcdserver.NewServer(member.makeEtcdConfig(initialMembers, isNewCluster))
 	if err != nil {
-		return nil, fmt.Errorf("open etcd in %s: %w (if its files are damaged, empty the data directory to rejoin the cluster)", member.getEtcdDirectory(), err)
+		return nil, fmt.Errorf("open etcd in %s: %w (if its files are damaged and the other meta nodes have a leader, move the data directory away to rejoin them)", member.getEtcdDirectory(), err)
 	}
 	err = member.identity.updateIdentity(func(next *identity) {
 		next.Address, next.MemberID, next.IsInitialized = member.config.AdvertiseAddress, uint64(server.MemberID()), true
-		next.Sequence = max(next.Sequence+1, minSequence)
+		next.Sequence, next.IsSoleSurvivor = max(next.Sequence+1, minSequence), false
 		if initialMembers != nil {
 			next.VoterAddresses = listAddresses(initialMembers)
 		}

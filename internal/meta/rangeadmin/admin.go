@@ -5,6 +5,7 @@
 package rangeadmin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -194,4 +195,24 @@ func (admin *Admin) TransferLeader(ctx context.Context, route *pb.RangeRoute, ta
 		return &pb.TransferLeaderRequest{Header: header, TargetStoreId: targetStoreID}
 	})
 	return err
+}
+
+// RecoverRange makes the most recent surviving replica the only voter of a range whose quorum has
+// ended through accepted losses. storeID holds any surviving replica.
+func (admin *Admin) RecoverRange(ctx context.Context, descriptor *pb.RangeDescriptor, storeID uint64) error {
+	for attemptCount := 1; ; attemptCount++ {
+		client, err := admin.meta.GetRangeAdminClient(ctx, storeID)
+		if err != nil {
+			return err
+		}
+		response, err := client.RecoverRange(ctx, &pb.RecoverRangeRequest{Range: descriptor, StoreId: storeID})
+		if err = cmp.Or(err, response.GetError().AsError()); err == nil {
+			return nil
+		}
+		betterStoreID := findRoute(response.GetError().GetRoutes(), descriptor.RangeId).GetLeaderStoreId()
+		if pb.GetErrorCode(err) != pb.ErrorCode_ERROR_CODE_NOT_LEADER || attemptCount == len(descriptor.Replicas) {
+			return fmt.Errorf("range %d on store %d: %w", descriptor.RangeId, storeID, err)
+		}
+		storeID = betterStoreID
+	}
 }

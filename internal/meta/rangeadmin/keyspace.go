@@ -175,7 +175,7 @@ func (admin *Admin) placeRange(ctx context.Context, route *pb.RangeRoute, storeI
 
 // MoveRange makes storeIDs the voters of the range with the id.
 func (admin *Admin) MoveRange(ctx context.Context, rangeID uint64, storeIDs []uint64) error {
-	reports, err := admin.meta.ListRanges(ctx, &pb.Span{StartKey: keys.AppendPrefix(nil, 1), EndKey: keys.AppendPrefix(nil, math.MaxUint32)})
+	reports, err := admin.meta.ListAllRanges(ctx)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,69 @@
+package health
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/keys"
+	"rangefill/internal/meta/directory"
+	"rangefill/internal/meta/registry"
+	"rangefill/internal/rpc/pb"
+)
+
+// makeView returns four stores, of which the first three hold range 7.
+func makeView(prepare func(stores []registry.Store)) View {
+	var stores []registry.Store
+	for storeID := uint64(1); storeID <= 4; storeID++ {
+		stores = append(stores, registry.Store{
+			StoreAddress: &pb.StoreAddress{StoreId: storeID, Name: fmt.Sprint("s", storeID), IsAlive: true}, Statistics: &pb.StoreStatistics{},
+		})
+	}
+	prepare(stores)
+	ranges := directory.New()
+	ranges.Update([]*pb.RangeReport{{Route: &pb.RangeRoute{Range: &pb.RangeDescriptor{
+		RangeId: 7, Epoch: 1, Span: keys.MakeKeyspaceSpan(1), Replicas: []*pb.Replica{{StoreId: 1}, {StoreId: 2}, {StoreId: 3}},
+	}}}}, time.Time{})
+	return NewView(ranges.TakeSnapshot(), stores)
+}
+
+func TestProblemsNameCauseAndRemedy(t *testing.T) {
+	for name, test := range map[string]struct {
+		prepare       func(stores []registry.Store)
+		isUnavailable bool
+		cause, remedy string
+	}{
+		"one dead store":  {func(stores []registry.Store) { stores[0].IsAlive = false }, false, "s1 is dead", "start s1"},
+		"one lost store":  {func(stores []registry.Store) { stores[0].IsAlive, stores[0].IsLost = false, true }, false, "s1 is dead", "wait for the repair"},
+		"two dead stores": {func(stores []registry.Store) { stores[0].IsAlive, stores[1].IsAlive = false, false }, true, "s1 is dead; s2 is dead", "range recover"},
+		"restart beside a replaced disk": {func(stores []registry.Store) {
+			stores[0].IsAlive, stores[0].IsLost, stores[0].IsReplaced = false, true, true
+			stores[1].Statistics = &pb.StoreStatistics{RecoveringRangeIds: []uint64{7}, AwaitedStoreIds: []uint64{1}}
+		}, true, "s2 has restarted", "remove-node s1@1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			view := makeView(test.prepare)
+			health := view.AssessRanges(3, 0)
+			require.Len(t, health.Problems, 1)
+			require.Equal(t, test.isUnavailable, health.UnavailableRangeCount == 1)
+			require.Equal(t, !test.isUnavailable, health.UnderReplicatedRangeCount == 1)
+			require.Equal(t, []uint64{7}, health.Problems[0].RangeIds)
+			require.Contains(t, health.Problems[0].Cause, test.cause)
+			require.Contains(t, health.Problems[0].Remedy, test.remedy)
+			require.Error(t, view.CheckServingQuorums(3))
+			require.NoError(t, view.CheckServingQuorums(4))
+		})
+	}
+}
+
+func TestHealthyRangeNeedsNoSingleStore(t *testing.T) {
+	view := makeView(func([]registry.Store) {})
+	require.Empty(t, view.AssessRanges(3, 0).Problems)
+	require.NoError(t, view.CheckServingQuorums(1))
+	require.NoError(t, view.CheckCoverage([]uint32{1}))
+	require.Error(t, view.CheckCoverage([]uint32{2}))
+	require.EqualValues(t, 1, view.AssessRanges(3, 1).UnavailableRangeCount)
+	require.Error(t, makeView(func(stores []registry.Store) { stores[1].Statistics = nil }).CheckServingQuorums(1), "a store without a heartbeat")
+}
