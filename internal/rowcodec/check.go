@@ -33,7 +33,14 @@ func (check *Check) CheckRow(fields [][]byte) error {
 		return fmt.Errorf("CHECK constraint %s: %w", check.name, err)
 	}
 	if violation != nil {
-		return fmt.Errorf("the row violates CHECK constraint %s: %s", check.name, check.text)
+		return &CheckViolationError{Name: check.name, Expression: check.text}
 	}
 	return nil
+}
+
+// CheckViolationError reports a constraint that is false for a row.
+type CheckViolationError struct{ Name, Expression string }
+
+func (err *CheckViolationError) Error() string {
+	return fmt.Sprintf("the row violates CHECK constraint %s: %s", err.Name, err.Expression)
 }

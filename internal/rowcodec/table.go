@@ -58,16 +58,6 @@ func (table *Table) makeKeyParts(key *pb.Index) ([]*KeyPart, error) {
 
 // EncodeFields converts one value per column to fields.
 func (table *Table) EncodeFields(ctx context.Context, values []any) ([][]byte, error) {
-	return table.encodeFields(ctx, values, (*Column).AppendField)
-}
-
-// RestoreFields is EncodeFields for values that DecodeField returned. It does not validate them, so
-// a value that the session's sql_mode would reject still yields its stored field.
-func (table *Table) RestoreFields(ctx context.Context, values []any) ([][]byte, error) {
-	return table.encodeFields(ctx, values, (*Column).AppendConvertedField)
-}
-
-func (table *Table) encodeFields(ctx context.Context, values []any, appendField func(*Column, context.Context, []byte, any) ([]byte, error)) ([][]byte, error) {
 	if len(values) < len(table.Columns) {
 		return nil, fmt.Errorf("row has %d values, expected %d", len(values), len(table.Columns))
 	}
@@ -79,7 +69,7 @@ func (table *Table) encodeFields(ctx context.Context, values []any, appendField 
 		}
 		start := len(buffer)
 		var err error
-		if buffer, err = appendField(column, ctx, buffer, values[index]); err != nil {
+		if buffer, err = column.AppendField(ctx, buffer, values[index]); err != nil {
 			return nil, err
 		}
 		fields[index] = buffer[start:len(buffer):len(buffer)]

@@ -13,6 +13,7 @@ import (
 	"github.com/dolthub/go-mysql-server/enginetest/queries"
 	"github.com/dolthub/go-mysql-server/enginetest/scriptgen/setup"
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -142,6 +143,15 @@ func (harness *harness) EvaluateQueryResults(t *testing.T, expected []sql.Row, e
 				}
 			}
 		}
+	}
+	// The suites expect no warning count, and insert ids other than MySQL's. testWriteResults checks the ids.
+	if len(expected) == 1 && len(rows) == 1 && types.IsOkResult(expected[0]) && types.IsOkResult(rows[0]) {
+		result := types.GetOkResult(rows[0])
+		if info, isUpdate := result.Info.(plan.UpdateInfo); isUpdate {
+			result.Info = plan.UpdateInfo{Matched: info.Matched, Updated: info.Updated}
+		}
+		result.InsertID = types.GetOkResult(expected[0]).InsertID
+		rows[0][0] = result
 	}
 	enginetest.CheckResults(harness.NewContext(), t, nil, expected, expectedColumns, columns, rows, text, harness)
 }

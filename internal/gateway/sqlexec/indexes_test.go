@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/enginetest/scriptgen/setup"
 	"github.com/dolthub/go-mysql-server/sql"
@@ -78,7 +79,15 @@ func (harness *harness) testMaintenance(t *testing.T) {
 		require.Equal(t, "[[4]]", harness.run(ctx, "UPDATE t SET v = 11 WHERE id = 1", "DELETE FROM t WHERE id = 2",
 			"UPDATE t SET other = 1 WHERE id = 3", "INSERT INTO t VALUES (4, 40, 0)", "SELECT id FROM t WHERE v = 40"))
 		if state != pb.IndexState_INDEX_STATE_DELETE_ONLY {
-			require.Equal(t, "error 1062", harness.run(ctx, "REPLACE INTO t VALUES (5, 30, 0)"), "an index that is not public must not delete a row")
+			require.Equal(t, "error 1062", harness.run(ctx, "INSERT INTO t VALUES (5, 30, 0)"))
+		}
+		if state == pb.IndexState_INDEX_STATE_VALIDATING {
+			waitContext, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
+			require.Contains(t, harness.run(ctx.WithContext(waitContext), "REPLACE INTO t VALUES (5, 30, 0)"), "error", "validation could miss the duplicate")
+			cancel()
+		} else {
+			require.Equal(t, "[[3] [5]]", harness.run(ctx, "REPLACE INTO t VALUES (5, 30, 0)", "SELECT id FROM t WHERE v = 30"), "an index that is not public must not delete a row")
+			require.Empty(t, harness.run(ctx, "DELETE FROM t WHERE id = 5"))
 		}
 		harness.setIndexState(t, pb.IndexState_INDEX_STATE_PUBLIC)
 		require.Equal(t, expected, harness.run(ctx, readEntries), state)

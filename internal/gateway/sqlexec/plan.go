@@ -59,7 +59,7 @@ func (session *Session) analyzeStatement(ctx *sql.Context, statement *sqlparse.S
 	}
 	node, err = session.executor.engine.Analyzer.Analyze(ctx, node, nil, flags)
 	if err == nil && session.GetStatement().IsWrite {
-		node, err = sqltable.CheckAssignments(ctx, node)
+		node, err = sqltable.PlanWrite(ctx, node)
 	}
 	if err == nil {
 		node, _, err = sqlplan.NormalizeEqualities(ctx, node)
@@ -132,10 +132,6 @@ func (session *Session) writeResult(ctx *sql.Context, rows sql.RowIter, columns 
 			}
 		case types.IsOkResult(row):
 			result = types.GetOkResult(row)
-			if session.GetStatement().IsInsert && !session.GetStatement().UsesAutoIncrement {
-				// For REPLACE, the engine reports the value of an earlier statement.
-				result.InsertID = 0
-			}
 		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -15,13 +14,11 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"rangefill/internal/gateway/sqlparse"
 	"rangefill/internal/gateway/sqltable"
-	"rangefill/internal/rpc/pb"
 )
 
 // A session caches the plans of statements on one table, within these limits. A plan weighs
@@ -118,8 +115,6 @@ type cachedPlan struct {
 	node       sql.Node
 	schema     *sqltable.Schema
 	parameters []*parameter
-	// generatedParameters are those that an INSERT has for an AUTO_INCREMENT column.
-	generatedParameters []string
 	// columns is nil until the first execution.
 	columns sql.Schema
 	// tracker is the model of the iterator that sets ROW_COUNT() and FOUND_ROWS().
@@ -187,9 +182,6 @@ func (session *Session) runCached(ctx *sql.Context, statement *sqlparse.Statemen
 	if session.statement.IsInsert {
 		session.storePlan(key, cached, len(bindings))
 	}
-	if cached.dependsOnValues(bindings) {
-		return types.OkResult{}, sqltable.ErrPlanUnsuitable
-	}
 	result, err := session.runCachedPlan(ctx, cached, writer)
 	// Other values might not need the full scan.
 	if err == nil && !session.statement.IsInsert && !session.statement.HasScannedTable() {
@@ -233,15 +225,11 @@ func (session *Session) buildPlan(ctx *sql.Context, statement *sqlparse.Statemen
 	if cached.schema == nil {
 		return nil, nil //nolint:nilnil // See the function's comment.
 	}
-	cached.generatedParameters = findGeneratedParameters(statement, cached.schema)
 	cached.node, _, err = session.analyzeStatement(ctx, statement, node, flags)
 	return cached, err
 }
 
 func (session *Session) reusePlan(ctx *sql.Context, cached *cachedPlan, bindings Bindings, writer ResultWriter) (types.OkResult, error) {
-	if cached.dependsOnValues(bindings) {
-		return types.OkResult{}, sqltable.ErrPlanUnsuitable
-	}
 	for position, placeholder := range cached.parameters {
 		placeholder.Literal = bindings[parameterNames[position]].(*expression.Literal)
 	}
@@ -274,32 +262,4 @@ func (session *Session) runCachedPlan(ctx *sql.Context, cached *cachedPlan, writ
 	tracked := plan.NewTrackedRowIter(nil, rows, nil, nil)
 	tracked.QueryType, tracked.ShouldSetFoundRows = cached.tracker.QueryType, cached.tracker.ShouldSetFoundRows
 	return session.writeResult(ctx, tracked, cached.columns, writer)
-}
-
-// dependsOnValues reports whether planning must see the parameters as literals. An INSERT finds the
-// row of its first generated AUTO_INCREMENT value by a literal NULL or 0.
-func (cached *cachedPlan) dependsOnValues(bindings Bindings) bool {
-	return slices.ContainsFunc(cached.generatedParameters, func(name string) bool {
-		value, isInteger := bindings[name].(*expression.Literal).Value().(int64)
-		return !isInteger || value == 0
-	})
-}
-
-func findGeneratedParameters(statement *sqlparse.Statement, schema *sqltable.Schema) (names []string) {
-	insert, isInsert := statement.Tree.(*ast.Insert)
-	columnIndex := slices.IndexFunc(schema.Descriptor.Columns, (*pb.Column).GetIsAutoIncrement)
-	if !isInsert || columnIndex < 0 {
-		return nil
-	}
-	if columnName := schema.Descriptor.Columns[columnIndex].Name; len(insert.Columns) > 0 {
-		columnIndex = slices.IndexFunc(insert.Columns, func(column ast.ColIdent) bool { return column.EqualString(columnName) })
-	}
-	_ = ast.Walk(func(node ast.SQLNode) (bool, error) {
-		row, isRow := node.(ast.ValTuple)
-		if isRow && 0 <= columnIndex && columnIndex < len(row) {
-			names = slices.AppendSeq(names, maps.Keys(ast.GetBindvars(&ast.Insert{Rows: ast.Values{row[columnIndex : columnIndex+1]}})))
-		}
-		return !isRow, nil
-	}, insert.Rows)
-	return names
 }

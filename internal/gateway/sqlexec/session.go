@@ -52,6 +52,7 @@ type Session struct {
 	statement                 *sqltable.Statement
 	// tableLocks is nil outside LOCK TABLES.
 	tableLocks *sqltable.TableLocks
+	undo       undoLog
 	planCache
 	// namedStatements holds the statements of PREPARE by lowercase name.
 	namedStatements map[string]namedStatement

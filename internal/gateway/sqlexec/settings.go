@@ -41,6 +41,7 @@ func (session *Session) loadSettings() {
 
 // SetSessionVariable implements sql.Session.
 func (session *Session) SetSessionVariable(ctx *sql.Context, name string, value any) error {
+	session.logSystemVariable(ctx, name)
 	defer session.loadSettings()
 	// Plans depend on variables such as sql_mode. Connection pools set autocommit for each transaction.
 	if !strings.EqualFold(name, sql.AutoCommitSessionVar) {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
-	"github.com/dolthub/vitess/go/mysql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -137,6 +136,7 @@ type statementFunction func() (types.OkResult, error)
 func (session *Session) runInTransaction(ctx *sql.Context, kind sqltable.StatementKind, writer ResultWriter, run statementFunction) error {
 	var result types.OkResult
 	var err error
+	session.startUndoLog()
 	switch {
 	case session.transaction != nil:
 		result, err = session.runInOpenTransaction(ctx, kind, run)
@@ -151,6 +151,8 @@ func (session *Session) runInTransaction(ctx *sql.Context, kind sqltable.Stateme
 		}
 	}
 	if err != nil {
+		session.undoAttempt(ctx)
+		session.GetLastQueryInfo().RowCount.Store(-1)
 		return err
 	}
 	return writer.WriteOK(result)
@@ -163,6 +165,11 @@ func (session *Session) runInOpenTransaction(ctx *sql.Context, kind sqltable.Sta
 		return types.OkResult{}, errReadOnly
 	}
 	result, err := session.runStatement(ctx, session.transaction, kind, run)
+	for startTime := time.Now(); session.skipTakenValues(ctx, err, startTime); {
+		session.undoAttempt(ctx)
+		session.ClearWarnings()
+		result, err = session.runStatement(ctx, session.transaction, kind, run)
+	}
 	if sqltable.IsRetryable(err) {
 		// Error 1213 tells the client that its whole transaction was rolled back.
 		session.rollBackTransaction()
@@ -175,7 +182,6 @@ func (session *Session) runAutocommit(ctx *sql.Context, kind sqltable.StatementK
 		return types.OkResult{}, errReadOnly
 	}
 	plan := session.forwarding.firstPlan
-	hasDiscardedValues := false
 	for attempt, startTime := 0, time.Now(); ; attempt++ {
 		result, err := session.forwardRetry(ctx, plan)
 		if errors.Is(err, errNotForwarded) {
@@ -192,22 +198,22 @@ func (session *Session) runAutocommit(ctx *sql.Context, kind sqltable.StatementK
 		case errors.Is(err, errFailedRemotely):
 			plan = new(txn.RetryPlan)
 		case sqltable.IsRetryable(err) && (attempt < minRetryCount || time.Since(startTime) < retryTimeout):
-		case isPrimaryKeyDuplicate(err) && !hasDiscardedValues && session.statement.DiscardGeneratedValues():
-			hasDiscardedValues = true
+		case session.skipTakenValues(ctx, err, startTime):
 		default:
 			return result, err
 		}
 		if !writer.Reset() {
 			return result, err
 		}
+		session.undoAttempt(ctx)
 		session.ClearWarnings()
 		retryCount.Inc()
 	}
 }
 
-func isPrimaryKeyDuplicate(err error) bool {
-	sqlError, ok := errors.AsType[*mysql.SQLError](err)
-	return ok && sqlError.Num == int(sqlerror.DuplicateEntry) && strings.HasSuffix(sqlError.Message, ".PRIMARY'")
+// skipTakenValues reports whether the statement is to run again with other AUTO_INCREMENT values.
+func (session *Session) skipTakenValues(ctx *sql.Context, cause error, startTime time.Time) bool {
+	return errors.Is(cause, sqltable.ErrGeneratedValueTaken) && time.Since(startTime) < retryTimeout && session.statement.SkipTakenValues(ctx) == nil
 }
 
 func (session *Session) tryAutocommit(ctx *sql.Context, transaction *sqltable.Transaction, kind sqltable.StatementKind, run statementFunction) (types.OkResult, error) {

@@ -33,13 +33,6 @@ type statementBuilder struct {
 }
 
 func (builder statementBuilder) Build(ctx *sql.Context, node sql.Node, outerRow sql.Row) (sql.RowIter, error) {
-	if source, ok := node.(*plan.UpdateSource); ok {
-		rows, err := builder.base.Build(ctx, source, outerRow)
-		if err != nil {
-			return nil, err
-		}
-		return sqltable.LockUnchangedRows(ctx, source, rows)
-	}
 	if show, ok := node.(*plan.ShowCreateTable); ok && !show.IsView {
 		if table := sqltable.FindTable(show.Child); table != nil {
 			text, err := table.FormatCreateTable(ctx)

@@ -3,10 +3,13 @@ package sqltable
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
+	"rangefill/internal/catalog"
+	"rangefill/internal/concurrency"
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/gateway/sqlerror"
 	"rangefill/internal/keys"
@@ -21,7 +24,7 @@ const maxConcurrentChecks = 64
 type uniqueCheck struct {
 	key           *accesspath.Key
 	entry, prefix []byte
-	rowKey        []byte
+	change        *rowChange
 }
 
 // applyChanges writes the rows and their index entries to the transaction, and checks uniqueness.
@@ -32,6 +35,9 @@ func (editor *editor) applyChanges(ctx context.Context) error {
 		if err := editor.checkPrimaryKeys(ctx); err != nil {
 			return err
 		}
+	}
+	if err := editor.checkSequence(ctx); err != nil {
+		return err
 	}
 	var checks []uniqueCheck
 	for _, change := range editor.changes {
@@ -69,7 +75,7 @@ func (editor *editor) checkPrimaryKeys(ctx context.Context) error {
 	tuples, err := editor.statement.transaction.started.BatchGet(ctx, rowKeys)
 	for position, tuple := range tuples {
 		if tuple != nil {
-			return editor.makePrimaryKeyError(editor.byRowKey[string(rowKeys[position])].after)
+			return editor.makePrimaryKeyError(editor.byRowKey[string(rowKeys[position])])
 		}
 	}
 	return err
@@ -88,7 +94,11 @@ func (editor *editor) writeRow(change *rowChange) error {
 		return err
 	}
 	if change.before == nil && !change.isChecked && transaction.isAutocommit {
-		return transaction.started.Insert(change.rowKey, tuple)
+		err := transaction.started.Insert(change.rowKey, tuple)
+		if _, isDuplicate := errors.AsType[*txn.KeyExistsError](err); isDuplicate {
+			return editor.makePrimaryKeyError(change)
+		}
+		return err
 	}
 	return transaction.started.Put(change.rowKey, tuple)
 }
@@ -132,7 +142,7 @@ func (editor *editor) writeEntries(checks []uniqueCheck, key *accesspath.Key, ch
 		return checks, nil
 	}
 	if !change.isChecked || !isPublic(key) {
-		checks = append(checks, uniqueCheck{key: key, entry: newEntry, prefix: prefix, rowKey: change.rowKey})
+		checks = append(checks, uniqueCheck{key: key, entry: newEntry, prefix: prefix, change: change})
 	}
 	// The guard makes two transactions that add one value conflict; neither sees the other's entry.
 	return checks, transaction.LockEntry(prefix)
@@ -140,19 +150,47 @@ func (editor *editor) writeEntries(checks []uniqueCheck, key *accesspath.Key, ch
 
 func hasEqualFields(left, right [][]byte, columnIndexes []uint32) bool {
 	for _, index := range columnIndexes {
-		if !bytes.Equal(left[index], right[index]) || (left[index] == nil) != (right[index] == nil) {
+		if !isEqualField(left[index], right[index]) {
 			return false
 		}
 	}
 	return true
 }
 
+func isEqualField(left, right []byte) bool {
+	return bytes.Equal(left, right) && (left == nil) == (right == nil)
+}
+
 func (editor *editor) checkUnique(ctx context.Context, check uniqueCheck) error {
-	other, err := editor.findStoredRow(ctx, check.key, check.prefix, func(rowKey []byte) bool { return bytes.Equal(rowKey, check.rowKey) })
-	if other != nil {
+	schema, change := editor.schema, check.change
+	other, err := editor.findStoredRow(ctx, check.key, check.prefix, func(rowKey []byte) bool { return bytes.Equal(rowKey, change.rowKey) })
+	switch {
+	case other == nil:
+		return err
+	case editor.statement.HandlesDuplicates && !isPublic(check.key):
+		return editor.admitDuplicate(ctx, check.key)
+	case change.isGenerated && schema.getInsertID(other) == schema.getInsertID(change.after):
+		return ErrGeneratedValueTaken
+	default:
 		return sqlerror.DuplicateEntry.New("%s", check.key.Encoder.FormatDuplicate(check.entry))
 	}
-	return err
+}
+
+// admitDuplicate decides on a duplicate that IGNORE, REPLACE or ON DUPLICATE KEY UPDATE adds to an index
+// that is not public. Such a statement succeeds with and without the index, so it must not fail in between.
+//
+// In write_only it runs as it would without the index, and a build's validation then finds the duplicate.
+// A validation that has begun could miss it, so the statement is then repeated until the state changes.
+func (editor *editor) admitDuplicate(ctx context.Context, key *accesspath.Key) error {
+	table := editor.schema.Descriptor
+	if key.Descriptor.State == pb.IndexState_INDEX_STATE_WRITE_ONLY {
+		// An index that is being dropped is still public in the previous version.
+		return editor.statement.transaction.cluster.Catalog.WaitForOlderLeases(ctx, table.TableId, table.Version)
+	}
+	if err := concurrency.Sleep(ctx, concurrency.System, lockPollInterval); err != nil {
+		return err
+	}
+	return fmt.Errorf("%w: index %s is being validated, and holds a value that the statement adds", catalog.ErrSchemaChanged, key.Descriptor.Name)
 }
 
 // findStoredRow returns a row of the transaction that has a unique value and is not excluded, or nil.

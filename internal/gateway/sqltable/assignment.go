@@ -66,12 +66,7 @@ func CheckAssignments(ctx *sql.Context, root sql.Node) (sql.Node, error) {
 	root, _, err := transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 		switch write := node.(type) {
 		case *plan.UpdateSource:
-			markSubqueryTables(ctx, write, false)
-			exact, err := projectExactTypes(ctx, write)
-			if err != nil {
-				return nil, transform.SameTree, err
-			}
-			checked, _, err := checkSetFields(ctx, exact, write.Ignore)
+			checked, _, err := checkSetFields(ctx, write, write.Ignore)
 			return checked, transform.NewTree, err
 		case *plan.InsertInto:
 			checked, _, err := checkSetFields(ctx, checkInsertedValues(ctx, write), write.Ignore)
@@ -105,17 +100,6 @@ func checkInsertedValues(ctx *sql.Context, original *plan.InsertInto) *plan.Inse
 			}
 		}
 		insert.Source = &checked
-	}
-	destination, isDestination := insert.Destination.(*plan.InsertDestination)
-	insertable, _ := plan.GetInsertable(insert.Destination)
-	if table, isStored := insertable.(*Table); isDestination && isStored && insert.OnDupExprs.HasUpdates() {
-		// As in Table.Schema, a change from 'a' to 'A' is a change.
-		exact := *destination
-		exact.Sch = columns.Copy()
-		for index, column := range exact.Sch {
-			column.Type = table.schema.exactColumns[index].Type
-		}
-		insert.Destination = &exact
 	}
 	return &insert
 }

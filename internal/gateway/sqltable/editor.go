@@ -3,6 +3,7 @@ package sqltable
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -22,6 +23,8 @@ type rowChange struct {
 	before, after [][]byte
 	// isChecked is set if after is known to violate neither the primary key nor a public index.
 	isChecked bool
+	// isGenerated is set if the statement generated the AUTO_INCREMENT value of after.
+	isGenerated bool
 }
 
 // editor collects one statement's changes to one table. Duplicates are normally detected when the
@@ -36,127 +39,64 @@ type editor struct {
 	// prefetched maps a row key or a unique value to the row that the transaction held for it before
 	// the statement, which is nil if there was none.
 	prefetched map[string][][]byte
+	// duplicate is the existing row with which the last changeRow failed, or nil.
+	duplicate [][]byte
 }
 
-var (
-	_ sql.InsertableTable    = (*Table)(nil)
-	_ sql.UpdatableTable     = (*Table)(nil)
-	_ sql.DeletableTable     = (*Table)(nil)
-	_ sql.ReplaceableTable   = (*Table)(nil)
-	_ sql.AutoIncrementTable = (*Table)(nil)
-)
-
-// Inserter implements sql.InsertableTable.
-func (table *Table) Inserter(*sql.Context) sql.RowInserter {
-	return table.session.GetStatement().getEditor(table.schema)
-}
-
-// Updater implements sql.UpdatableTable.
-func (table *Table) Updater(*sql.Context) sql.RowUpdater {
-	return table.session.GetStatement().getEditor(table.schema)
-}
-
-// Deleter implements sql.DeletableTable.
-func (table *Table) Deleter(*sql.Context) sql.RowDeleter {
-	return table.session.GetStatement().getEditor(table.schema)
-}
-
-// Replacer implements sql.ReplaceableTable.
-func (table *Table) Replacer(*sql.Context) sql.RowReplacer {
-	return table.session.GetStatement().getEditor(table.schema)
-}
-
-// The engine calls these methods inconsistently, so Statement.Apply decides what is kept. A failed
-// edit changes nothing, which is all that IGNORE requires.
-func (editor *editor) StatementBegin(*sql.Context)              {}
-func (editor *editor) DiscardChanges(*sql.Context, error) error { return nil }
-func (editor *editor) StatementComplete(*sql.Context) error     { return nil }
-func (editor *editor) Close(*sql.Context) error                 { return nil }
-
-func (editor *editor) Insert(ctx *sql.Context, row sql.Row) error {
-	if last := len(row) - 1; editor.schema.hasRowID && row[last] == nil {
-		rowID, err := editor.statement.transaction.cluster.generateValue(ctx, editor.schema.Descriptor, last)
-		if err != nil {
-			return editor.statement.recordError(err)
-		}
-		row[last] = rowID
-	}
-	return editor.Update(ctx, nil, row)
-}
-
-func (editor *editor) Delete(ctx *sql.Context, row sql.Row) error {
-	// An outer join supplies a row of NULLs where the table has no match.
-	if row[editor.schema.Descriptor.PrimaryKey[0].ColumnIndex] == nil {
-		return nil
-	}
-	return editor.Update(ctx, row, nil)
-}
-
-func (editor *editor) Update(ctx *sql.Context, oldRow, newRow sql.Row) error {
+// changeRow replaces the row before, whose key is oldKey, with after. Either may be nil. It returns the change that holds after.
+func (editor *editor) changeRow(ctx context.Context, oldKey []byte, before, after [][]byte) (change *rowChange, err error) {
+	statement := editor.statement
+	editor.duplicate = nil
 	if len(editor.changes) == 0 {
-		if err := editor.statement.requireLease(ctx, editor.schema, true); err != nil {
-			return err
+		if err := statement.requireLease(ctx, editor.schema, true); err != nil {
+			return nil, err
 		}
 	}
-	oldKey, oldFields, err := editor.encodeRow(ctx, oldRow, editor.schema.Codec.RestoreFields)
-	if err != nil {
-		return err
+	// An update holds two copies of each row.
+	if statement.sizeBytes += getRowSize(before) + getRowSize(after); statement.sizeBytes > 2*txn.MaxTransactionBytes {
+		return nil, fmt.Errorf("%w: the statement writes more than %d bytes; split it into smaller statements", txn.ErrTooLarge, txn.MaxTransactionBytes)
 	}
-	newKey, newFields, err := editor.encodeRow(ctx, newRow, editor.schema.Codec.EncodeFields)
-	if err != nil {
-		return err
-	}
-	if newRow != nil && editor.statement.HandlesDuplicates {
-		if err := editor.findDuplicate(ctx, oldKey, newKey, newFields); err != nil {
-			return err
+	var newKey []byte
+	if after != nil {
+		if newKey, err = editor.schema.Codec.AppendRowKey(make([]byte, 0, 16), after); err == nil && statement.HandlesDuplicates {
+			err = editor.findDuplicate(ctx, oldKey, newKey, after)
+		}
+		if err != nil {
+			return nil, err
 		}
 	}
-	if oldRow != nil {
-		change := editor.getChange(oldKey)
+	if before != nil {
+		change = editor.getChange(oldKey)
 		switch {
-		case change.isChecked:
-			// oldRow is a row that this statement wrote.
+		case change.isChecked && statement.IsInsert:
+			// before is a row that this statement wrote.
 			editor.setUniquePrefixes(change, nil)
-			change.after, change.isChecked = nil, false
-		case change.before != nil && newRow != nil:
-			return sqlerror.NewNotSupported("updating one row through two references to table %s", editor.schema.Descriptor.Name)
+			change.after, change.isChecked, change.isGenerated = nil, false, false
+		case change.before != nil && after != nil:
+			return nil, sqlerror.NewNotSupported("updating one row through two references to table %s", editor.schema.Descriptor.Name)
 		default:
-			change.before = oldFields
+			change.before = before
 		}
 	}
-	if newRow != nil {
-		change := editor.getChange(newKey)
-		if change.after != nil {
-			return editor.makePrimaryKeyError(newFields)
+	if after != nil {
+		if change = editor.getChange(newKey); change.after != nil {
+			return nil, editor.makePrimaryKeyError(&rowChange{after: after})
 		}
-		if change.after, change.isChecked = newFields, editor.statement.HandlesDuplicates; change.isChecked {
+		if change.after, change.isChecked = after, statement.HandlesDuplicates; change.isChecked {
 			editor.setUniquePrefixes(change, change)
 		}
 	}
-	return nil
+	return change, nil
 }
 
-func (editor *editor) encodeRow(ctx context.Context, row sql.Row, encodeFields func(context.Context, []any) ([][]byte, error)) (rowKey []byte, fields [][]byte, err error) {
-	if row == nil {
-		return nil, nil, nil
+func getRowSize(fields [][]byte) (sizeBytes int) {
+	if fields == nil {
+		return 0
 	}
-	if fields, err = encodeFields(ctx, row); err != nil {
-		return nil, nil, err
+	for _, field := range fields {
+		sizeBytes += len(field)
 	}
-	editor.statement.sizeBytes += rowOverheadBytes
-	for columnIndex, field := range fields {
-		// The engine omits this check for ON DUPLICATE KEY UPDATE.
-		if column := editor.schema.Descriptor.Columns[columnIndex]; field == nil && !column.IsNullable {
-			return nil, nil, sql.ErrInsertIntoNonNullableProvidedNull.New(column.Name)
-		}
-		editor.statement.sizeBytes += len(field)
-	}
-	// An update holds two copies of each row.
-	if editor.statement.sizeBytes > 2*txn.MaxTransactionBytes {
-		return nil, nil, fmt.Errorf("%w: the statement writes more than %d bytes; split it into smaller statements", txn.ErrTooLarge, txn.MaxTransactionBytes)
-	}
-	rowKey, err = editor.schema.Codec.AppendRowKey(make([]byte, 0, 16), fields)
-	return rowKey, fields, err
+	return sizeBytes + rowOverheadBytes
 }
 
 func (editor *editor) getChange(rowKey []byte) *rowChange {
@@ -168,8 +108,13 @@ func (editor *editor) getChange(rowKey []byte) *rowChange {
 	return change
 }
 
-func (editor *editor) makePrimaryKeyError(fields [][]byte) error {
-	value := editor.schema.Codec.FormatPrimaryKey(fields)
+func (editor *editor) makePrimaryKeyError(change *rowChange) error {
+	if change.isGenerated && slices.ContainsFunc(editor.schema.Descriptor.PrimaryKey, func(part *pb.KeyPart) bool {
+		return int(part.ColumnIndex) == editor.schema.generatedColumn
+	}) {
+		return ErrGeneratedValueTaken
+	}
+	value := editor.schema.Codec.FormatPrimaryKey(change.after)
 	return sqlerror.DuplicateEntry.New("%s", rowcodec.FormatDuplicate(value, editor.schema.Descriptor.Name, accesspath.PrimaryKeyName))
 }
 
@@ -210,6 +155,7 @@ func (editor *editor) findDuplicate(ctx context.Context, oldKey, newKey []byte, 
 		if existing == nil {
 			continue
 		}
+		editor.duplicate = existing
 		row, err := editor.schema.decodeRow(existing, editor.schema.columnIndexes)
 		if err != nil {
 			return err

@@ -61,8 +61,8 @@ func newRowReader(ctx context.Context, statement *Statement, table *Table, path 
 	reader := &rowReader{
 		statement: statement, table: table, transaction: statement.transaction.started, path: path, spans: path.Spans, batchSize: firstBatchSize,
 		isCovering: path.Key.IsCovering(table.columnIndexes), fields: make([][]byte, len(table.schema.columnIndexes)),
-		// The locks of an autocommit statement would be released at once.
-		isLocking: table.isLocking && !statement.transaction.isAutocommit,
+		// The locks of an autocommit query would be released at once.
+		isLocking: table.isLocking && (statement.IsWrite || !statement.transaction.isAutocommit),
 	}
 	if table.rowLimit > 0 {
 		reader.batchSize = min(table.rowLimit, maxBatchSize)
@@ -80,7 +80,7 @@ func (reader *rowReader) Next(ctx *sql.Context) (sql.Row, error) {
 	if reader.isLocking {
 		reader.statement.lockedRowKeys = append(reader.statement.lockedRowKeys, rowKey)
 	}
-	return reader.table.schema.decodeRow(reader.fields, reader.table.columnIndexes)
+	return reader.statement.decodeRow(reader.table.schema, reader.fields, reader.table.columnIndexes)
 }
 
 // readFields loads the next row into fields. It returns the row key if the reader is locking.
@@ -106,6 +106,7 @@ func (reader *rowReader) readFields(ctx context.Context) (rowKey []byte, err err
 	}
 	readRowCount.Inc()
 	if len(reader.table.columnIndexes) > 0 {
+		reader.statement.recordTuple(rowKey, tuple)
 		reader.fields, err = reader.table.schema.Codec.SplitTuple(reader.fields, tuple)
 	}
 	return rowKey, err

@@ -11,16 +11,12 @@
 package sqltable
 
 import (
-	"bytes"
-	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/rowcodec"
@@ -37,8 +33,6 @@ type Schema struct {
 	Collation  sql.CollationID
 	// Columns is the engine's description of the columns.
 	Columns sql.PrimaryKeySchema
-	// exactColumns is Columns with types that tell all values apart; see Table.Schema.
-	exactColumns sql.Schema
 	// columnIndexes lists all columns.
 	columnIndexes []int
 
@@ -123,43 +117,7 @@ func (schema *Schema) describeColumns() error {
 		}
 	}
 	schema.Columns = sql.NewPrimaryKeySchema(columns, ordinals...)
-
-	schema.exactColumns = make(sql.Schema, len(columns))
-	for index, column := range columns {
-		exact := *column
-		var err error
-		if exact.Type, err = makeExactType(column.Type); err != nil {
-			return err
-		}
-		schema.exactColumns[index] = &exact
-	}
 	return nil
-}
-
-// makeExactType returns a type with the same values, under which no two of them are equal.
-func makeExactType(columnType sql.Type) (sql.Type, error) {
-	if collated, isCollated := columnType.(sql.TypeWithCollation); isCollated && types.IsTextOnly(columnType) {
-		return collated.WithNewCollation(collated.Collation().CharacterSet().BinaryCollation())
-	}
-	if types.IsJSON(columnType) {
-		return exactJSONType{}, nil
-	}
-	return columnType, nil
-}
-
-// exactJSONType compares documents by their text. The engine compares their numbers as float64 values.
-type exactJSONType struct{ types.JsonType }
-
-func (exact exactJSONType) Compare(ctx context.Context, left, right any) (int, error) {
-	order, err := exact.JsonType.Compare(ctx, left, right)
-	leftDocument, isLeftDocument := left.(sql.JSONWrapper)
-	rightDocument, isRightDocument := right.(sql.JSONWrapper)
-	if order != 0 || err != nil || !isLeftDocument || !isRightDocument {
-		return order, err
-	}
-	leftText, leftErr := types.MarshallJson(ctx, leftDocument)
-	rightText, rightErr := types.MarshallJson(ctx, rightDocument)
-	return bytes.Compare(leftText, rightText), errors.Join(leftErr, rightErr)
 }
 
 // GetDeclaredKeys returns the declared primary key, if any, and the public indexes.

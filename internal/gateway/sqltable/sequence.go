@@ -158,7 +158,10 @@ func (sequence *sequence) readGreatestValue(ctx context.Context) (uint64, error)
 	path := accesspath.NewFullScan(leadingKeys[0])
 	path.IsReverse = !path.Key.Parts[0].Descriptor.IsDescending
 	table := &Table{schema: schema, columnIndexes: []int{sequence.id.columnIndex}, rowLimit: 1}
-	reader, err := newRowReader(ctx, transaction.NewStatement(StatementKind{}), table, path)
+	// The statement that needs the value checks the table locks, which its own session may hold.
+	statement := transaction.NewStatement(StatementKind{})
+	statement.permitted = []tableAccess{{tableID: schema.Descriptor.TableId}}
+	reader, err := newRowReader(ctx, statement, table, path)
 	if err != nil {
 		return 0, err
 	}
@@ -180,24 +183,16 @@ func convertToUnsigned(ctx context.Context, number any) uint64 {
 	return 0
 }
 
-// DiscardGeneratedValues gives up the block from which the statement generated AUTO_INCREMENT
-// values, and reports whether there was one. After a duplicate key the statement may then succeed,
-// because a client of another gateway can insert an explicit value that lies in this block.
-func (statement *Statement) DiscardGeneratedValues() bool {
-	schema := statement.generatingSchema
-	if schema != nil {
-		statement.transaction.cluster.sequences.Delete(sequenceID{schema.Descriptor.KeyspaceId, schema.generatedColumn})
-	}
-	return schema != nil
-}
-
 // GetNextAutoIncrementValue implements sql.AutoIncrementTable.
 func (table *Table) GetNextAutoIncrementValue(ctx *sql.Context, given any) (value uint64, err error) {
 	schema, cluster := table.schema, table.session.GetStatement().transaction.cluster
-	table.session.GetStatement().UsesAutoIncrement = true
 	if given == nil {
-		table.session.GetStatement().generatingSchema = schema
+		inserter := table.getInserter()
+		if inserter.generatedValues == nil {
+			inserter.generatedValues = map[uint64]bool{}
+		}
 		value, err = cluster.generateValue(ctx, schema.Descriptor, schema.generatedColumn)
+		inserter.generatedValues[value] = true
 	} else if converted, inRange, _ := schema.Codec.Columns[schema.generatedColumn].Type.Convert(ctx, given); inRange == sql.InRange {
 		// The engine reports a value that the column cannot hold.
 		value = convertToUnsigned(ctx, converted)

@@ -39,8 +39,6 @@ type Table struct {
 	isRestrictedLate bool
 	// prefetched is nil unless the table is the inner side of a lookup join. It is replaced, never changed.
 	prefetched *prefetchedReads
-	// isInSubquery is set only in an UPDATE; see Schema.
-	isInSubquery bool
 }
 
 var (
@@ -97,14 +95,9 @@ func (table *Table) Comment() string { return table.schema.Descriptor.Comment }
 // Collation implements sql.Table.
 func (table *Table) Collation() sql.CollationID { return table.schema.Collation }
 
-// Schema implements sql.Table. The engine skips the update of a row whose old and new values are
-// equal under this schema, which would lose a change from 'a' to 'A' in a case-insensitive column.
-// So once an UPDATE is planned, the schema has binary collations, except in a subquery.
+// Schema implements sql.Table.
 func (table *Table) Schema(*sql.Context) sql.Schema {
 	columns := table.schema.Columns.Schema
-	if table.session.GetStatement().isExecuting && table.session.GetStatement().IsUpdate && !table.isInSubquery {
-		columns = table.schema.exactColumns
-	}
 	if table.projection == nil {
 		return columns
 	}

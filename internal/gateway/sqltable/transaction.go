@@ -153,7 +153,7 @@ func (transaction *Transaction) Commit(ctx context.Context) error {
 	if existing, ok := errors.AsType[*txn.KeyExistsError](err); ok {
 		for _, editor := range transaction.statement.editors {
 			if change := editor.byRowKey[string(existing.Key)]; change != nil {
-				return editor.makePrimaryKeyError(change.after)
+				return editor.makePrimaryKeyError(change)
 			}
 		}
 	}
@@ -242,8 +242,6 @@ type Statement struct {
 	// ReadsOneTable is set if the statement is known to have no join and no subquery.
 	ReadsOneTable   bool
 	hasScannedTable bool
-	// UsesAutoIncrement is set once a row has had a value for an AUTO_INCREMENT column.
-	UsesAutoIncrement bool
 	// permitted lists the accesses for which the table locks have been checked.
 	permitted   []tableAccess
 	transaction *Transaction
@@ -255,9 +253,11 @@ type Statement struct {
 	editors       []*editor
 	lockedRowKeys [][]byte
 	sizeBytes     int
-	// generatingSchema is the table for which AUTO_INCREMENT values were generated, or nil.
-	generatingSchema *Schema
-	storageError     error
+	reads         readLog
+	inserter      inserter
+	// hasSetInsertID is set once LAST_INSERT_ID has been evaluated with an argument.
+	hasSetInsertID bool
+	storageError   error
 }
 
 // NewStatement starts a statement. Its changes are discarded unless Apply is called.

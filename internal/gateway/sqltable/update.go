@@ -1,160 +1,197 @@
 package sqltable
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/hash"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/plan"
-	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/rowcodec"
 )
 
-// updateTarget is a table that an UPDATE assigns to, whose columns start at offset in the source's rows.
-type updateTarget struct {
-	table  *Table
-	offset int
-	// rowKeysByHash holds the matched rows by the engine's hash. It is nil without a join.
-	rowKeysByHash map[uint64]string
+// rowUpdater is one execution of an UPDATE.
+type rowUpdater struct {
+	statement  *Statement
+	isIgnoring bool
+	// checks are the constraints of a single table. The engine binds those of a join to the wrong columns.
+	checks sql.CheckConstraints
+	counts plan.UpdateInfo
 }
 
-// checkHashCollision fails if oldRow has the hash of another matched row. The engine updates a joined
-// row once per hash, so it would skip oldRow. ('a\0', 'b') and ('a', '\0b') have the same hash.
-func (target updateTarget) checkHashCollision(ctx *sql.Context, oldRow sql.Row, rowKey []byte) error {
-	rowHash, err := hash.HashOf(ctx, nil, oldRow)
+func (write *writeNode) executeUpdate(ctx *sql.Context, builder sql.NodeExecBuilder, node *plan.Update) (result types.OkResult, err error) {
+	updater, child := rowUpdater{statement: getStatement(ctx), isIgnoring: node.Ignore, checks: node.Checks()}, node.Child
+	// matchedKeys is nil without a join. A row that joins several others is updated once.
+	type targetKey struct {
+		targetIndex int
+		rowKey      string
+	}
+	var matchedKeys map[targetKey]bool
+	if join, isJoin := child.(*plan.UpdateJoin); isJoin {
+		child, updater.checks, matchedKeys = join.Child, nil, map[targetKey]bool{}
+	}
+	source := *child.(*plan.UpdateSource)
+	assignments := source.UpdateExprs.ExplicitUpdateExprs()
+	if write.targets == nil {
+		if write.targets, err = findUpdateTargets(ctx, source.Child, assignments, matchedKeys != nil); err != nil {
+			return result, err
+		}
+	}
+	matches := &matchedRows{Node: source.Child, targets: write.targets}
+	source.Child, source.UpdateExprs = matches, plan.NewUpdateExprs(assignments, len(assignments))
+	err = consumeRows(ctx, builder, &source, func(oldAndNewRow sql.Row) error {
+		for index, stored := range matches.current.stored {
+			if matchedKeys != nil {
+				key := targetKey{index, string(stored.key)}
+				if stored.key == nil || matchedKeys[key] {
+					continue
+				}
+				matchedKeys[key] = true
+			}
+			target := write.targets[index]
+			if err := updater.updateRow(ctx, target, stored, target.selectValues(oldAndNewRow[len(oldAndNewRow)/2:])); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	updater.counts.Warnings = int(ctx.WarningCount())
+	result = types.OkResult{RowsAffected: uint64(selectValue(countsFoundRows(ctx), updater.counts.Matched, updater.counts.Updated)), Info: updater.counts}
+	ctx.GetLastQueryInfo().FoundRows.Store(int64(updater.counts.Matched))
+	if updater.statement.hasSetInsertID {
+		result.InsertID = uint64(ctx.GetLastQueryInfo().LastInsertId.Load())
+	}
+	return result, err
+}
+
+func findUpdateTargets(ctx *sql.Context, source sql.Node, assignments []sql.Expression, isJoin bool) ([]*writeTarget, error) {
+	var names []string
+	for _, assignment := range assignments {
+		names = append(names, getAssignedField(assignment).Table())
+	}
+	targets, err := findTargets(ctx, source, names)
+	if err != nil {
+		return nil, err
+	}
+	for _, target := range targets {
+		for _, assignment := range assignments {
+			if field := getAssignedField(assignment); strings.EqualFold(field.Table(), target.name) {
+				target.assignedColumns = append(target.assignedColumns, target.schema.Columns.IndexOfColName(field.Name()))
+			}
+		}
+		if isJoin {
+			if target.checks, err = target.schema.Codec.CompileChecks(); err != nil {
+				return nil, sqlerror.NewNotSupported("a multi-table UPDATE of %s (%v); use a single-table UPDATE", target.name, err)
+			}
+		}
+	}
+	return targets, nil
+}
+
+func getAssignedField(assignment sql.Expression) *expression.GetField {
+	return assignment.Children()[0].(*expression.GetField)
+}
+
+func (updater *rowUpdater) updateRow(ctx *sql.Context, target *writeTarget, stored storedRow, values sql.Row) error {
+	statement, schema := updater.statement, target.schema
+	updater.counts.Matched++
+	before, err := schema.Codec.SplitTuple(make([][]byte, 0, len(values)), stored.tuple)
 	if err != nil {
 		return err
 	}
-	if otherKey, isPresent := target.rowKeysByHash[rowHash]; isPresent && otherKey != string(rowKey) {
-		return sqlerror.NewNotSupported("a multi-table UPDATE of two rows of %s with the same hash, such as rows that differ only in the position of a NUL byte; use a single-table UPDATE", target.table.Name())
+	after, isChanged, err := schema.assignFields(ctx, before, values, target.assignedColumns, updater.isIgnoring)
+	if err != nil {
+		return err
 	}
-	target.rowKeysByHash[rowHash] = string(rowKey)
+	if !isChanged {
+		// The row must still conflict with a concurrent writer.
+		statement.lockedRowKeys = append(statement.lockedRowKeys, stored.key)
+		return statement.requireLease(ctx, schema, true)
+	}
+	if err = updater.checkConstraints(ctx, target, values, after); err == nil {
+		_, err = statement.getEditor(schema).changeRow(ctx, stored.key, before, after)
+	}
+	switch {
+	case err == nil:
+		updater.counts.Updated++
+	case updater.isIgnoring && (sql.ErrCheckConstraintViolated.Is(err) || sql.ErrPrimaryKeyViolation.Is(err) || sql.ErrUniqueKeyViolation.Is(err)):
+		addWarning(ctx, err)
+		return nil
+	}
+	return err
+}
+
+func addWarning(ctx *sql.Context, ignored error) {
+	ctx.Warn(sql.CastSQLError(ignored).Num, "%v", ignored)
+}
+
+func (updater *rowUpdater) checkConstraints(ctx *sql.Context, target *writeTarget, values sql.Row, fields [][]byte) error {
+	for _, check := range updater.checks {
+		if !check.Enforced {
+			continue
+		}
+		if outcome, err := sql.EvaluateCondition(ctx, check.Expr, values); err != nil {
+			return err
+		} else if sql.IsFalse(outcome) {
+			return sql.ErrCheckConstraintViolated.New(check.Name)
+		}
+	}
+	for _, check := range target.checks {
+		err := check.CheckRow(fields)
+		if violation, isViolation := errors.AsType[*rowcodec.CheckViolationError](err); isViolation {
+			return sql.ErrCheckConstraintViolated.New(violation.Name)
+		} else if err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
-// unchangedRowLocker records the rows that an UPDATE matches and leaves as they are. The engine
-// does not pass those to the editor, so they would not conflict with a concurrent writer.
-type unchangedRowLocker struct {
-	sql.RowIter
-	columns sql.Schema
-	targets []updateTarget
-}
-
-// LockUnchangedRows wraps the rows of source, each of which is an old row followed by a new one.
-func LockUnchangedRows(ctx *sql.Context, source *plan.UpdateSource, rows sql.RowIter) (sql.RowIter, error) {
-	columns, err := source.GetChildSchema(ctx)
-	if err != nil {
-		return nil, err
-	}
-	locker := &unchangedRowLocker{RowIter: rows, columns: columns}
-	isAssigned := func(name string) bool {
-		return slices.ContainsFunc(source.UpdateExprs.ExplicitUpdateExprs(), func(assignment sql.Expression) bool {
-			field, isField := assignment.Children()[0].(*expression.GetField)
-			return isField && strings.EqualFold(field.Table(), name)
-		})
-	}
-	transform.InspectWithOpaque(ctx, source.Child, func(_ *sql.Context, node sql.Node) bool {
-		named, isLeaf := node.(plan.TableIdNode)
-		if !isLeaf || !isAssigned(named.Name()) {
-			return !isLeaf
-		}
-		updatable, _ := plan.GetUpdatable(node)
-		if table, isStored := updatable.(*Table); isStored {
-			// Without a join, the columns have the table's name and not its alias.
-			offset := slices.IndexFunc(columns, func(column *sql.Column) bool { return strings.EqualFold(column.Source, named.Name()) })
-			target := updateTarget{table: table, offset: max(offset, 0)}
-			if len(columns) > len(table.schema.columnIndexes) {
-				target.rowKeysByHash = map[uint64]string{}
+// assignFields returns a copy of before that has the assigned columns of values. If that changes the
+// row, it sets the unassigned ON UPDATE columns in the copy and in values.
+func (schema *Schema) assignFields(ctx *sql.Context, before [][]byte, values sql.Row, assignedColumns []int, isIgnoring bool) (after [][]byte, isChanged bool, err error) {
+	after = slices.Clone(before)
+	for _, index := range assignedColumns {
+		column := schema.Codec.Columns[index]
+		if values[index] == nil && !column.Descriptor.IsNullable {
+			err := sql.ErrInsertIntoNonNullableProvidedNull.New(column.Descriptor.Name)
+			if !isIgnoring {
+				return nil, false, err
 			}
-			locker.targets = append(locker.targets, target)
+			addWarning(ctx, err)
+			values[index] = column.Type.Zero()
 		}
-		return false
-	})
-	return locker, nil
-}
-
-func (locker *unchangedRowLocker) Next(ctx *sql.Context) (sql.Row, error) {
-	row, err := locker.RowIter.Next(ctx)
-	if err != nil {
-		return nil, err
+		if after[index] = nil; values[index] != nil {
+			if after[index], err = column.AppendField(ctx, nil, values[index]); err != nil {
+				return nil, false, err
+			}
+		}
+		isChanged = isChanged || !isEqualField(before[index], after[index])
 	}
-	for _, target := range locker.targets {
-		schema := target.table.schema
-		start, end := target.offset, target.offset+len(schema.columnIndexes)
-		oldRow, newRow := row[start:end], row[len(row)/2:][start:end]
-		isUnchanged, err := oldRow.Equals(ctx, newRow, locker.columns[start:end])
-		if err != nil {
-			return nil, err
-		}
-		// An outer join supplies a row of NULLs where the table has no match.
-		if !isUnchanged && target.rowKeysByHash == nil || oldRow[schema.Descriptor.PrimaryKey[0].ColumnIndex] == nil {
+	for index, column := range schema.Codec.Columns {
+		if !isChanged || column.Descriptor.OnUpdateExpression == "" || slices.Contains(assignedColumns, index) {
 			continue
 		}
-		statement := target.table.session.GetStatement()
-		rowKey, _, err := statement.getEditor(schema).encodeRow(ctx, oldRow, schema.Codec.RestoreFields)
-		if err == nil && target.rowKeysByHash != nil {
-			err = target.checkHashCollision(ctx, oldRow, rowKey)
-		}
-		if err == nil && isUnchanged {
-			err = statement.requireLease(ctx, schema, true)
+		if values[index], err = getCurrentTime(ctx, column.Type); err == nil {
+			after[index], err = column.AppendField(ctx, nil, values[index])
 		}
 		if err != nil {
-			return nil, err
-		}
-		if isUnchanged {
-			statement.lockedRowKeys = append(statement.lockedRowKeys, rowKey)
+			return nil, false, err
 		}
 	}
-	return row, nil
+	return after, isChanged, nil
 }
 
-// markSubqueryTables sets isInSubquery for the tables below node that an UPDATE cannot assign to.
-func markSubqueryTables(ctx *sql.Context, node sql.Node, isInSubquery bool) {
-	switch node := node.(type) {
-	case *plan.SubqueryAlias, *plan.Distinct:
-		isInSubquery = true
-	case sql.TableNode:
-		if table, isStored := node.UnderlyingTable().(*Table); isStored {
-			table.isInSubquery = isInSubquery
-		}
+// getCurrentTime evaluates ON UPDATE, which is always CURRENT_TIMESTAMP at the precision of its column.
+func getCurrentTime(ctx *sql.Context, columnType sql.Type) (any, error) {
+	now, err := function.NewNow(ctx, expression.NewLiteral(int64(columnType.(sql.DatetimeType).Precision()), types.Int64))
+	if err != nil {
+		return nil, err
 	}
-	if owner, hasExpressions := node.(sql.Expressioner); hasExpressions {
-		for _, root := range owner.Expressions() {
-			transform.InspectExpr(ctx, root, func(ctx *sql.Context, current sql.Expression) bool {
-				if subquery, isSubquery := current.(*plan.Subquery); isSubquery {
-					markSubqueryTables(ctx, subquery.Query, true)
-				}
-				return false
-			})
-		}
-	}
-	for _, child := range node.Children() {
-		markSubqueryTables(ctx, child, isInSubquery)
-	}
-}
-
-// projectExactTypes does for a projection what Table.Schema does for a table. The planner adds one to
-// restore the column order of a join, and the engine would skip a change from 'a' to 'A' under its types.
-func projectExactTypes(ctx *sql.Context, source *plan.UpdateSource) (sql.Node, error) {
-	hasProjection := false
-	transform.InspectWithOpaque(ctx, source.Child, func(_ *sql.Context, node sql.Node) bool {
-		_, isProjection := node.(*plan.Project)
-		hasProjection = hasProjection || isProjection
-		return !hasProjection
-	})
-	if !hasProjection {
-		return source, nil
-	}
-	var fields []sql.Expression
-	for index, column := range source.Child.Schema(ctx) {
-		exactType, err := makeExactType(column.Type)
-		if err != nil {
-			return nil, err
-		}
-		fields = append(fields, expression.NewGetFieldWithTable(index, 0, exactType, column.DatabaseSource, column.Source, column.Name, column.Nullable))
-	}
-	return source.WithChildren(ctx, plan.NewProject(ctx, fields, source.Child))
+	return now.Eval(ctx, nil)
 }

@@ -54,8 +54,8 @@ COMMIT => error 1213
 -- A multi-table UPDATE fails instead of skipping a row that has the hash of another.
 CREATE TABLE pairs (head VARBINARY(9), tail VARBINARY(9), v INT, PRIMARY KEY (head, tail))
 INSERT INTO pairs VALUES ('a\0', 'b', 0), ('a', '\0b', 0)
-UPDATE pairs JOIN other ON other.id = 1 SET pairs.v = 1 => error 1235
-SELECT v FROM pairs => 0 | 0
+UPDATE pairs JOIN other ON other.id = 1 SET pairs.v = 1
+SELECT v FROM pairs => 1 | 1
 UPDATE pairs SET v = 1
 UPDATE pairs JOIN other ON head = 'a' SET pairs.v = pairs.v + 1
 SELECT v FROM pairs ORDER BY head => 2 | 1

@@ -1,0 +1,54 @@
+package sqlexec
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+)
+
+// undoLog holds the session state from before the current statement, so that neither a retry nor the
+// next statement sees the effects of a failed attempt.
+type undoLog struct {
+	rowCount, foundRowCount, insertID int64
+	insertUUID                        string
+	// restorations undo the assignments to variables, when they run in reverse order.
+	restorations []func(*sql.Context) error
+}
+
+func (session *Session) startUndoLog() {
+	info := session.GetLastQueryInfo()
+	insertUUID, _ := info.LastInsertUUID.Load().(string)
+	session.undo = undoLog{rowCount: info.RowCount.Load(), foundRowCount: info.FoundRows.Load(), insertID: info.LastInsertId.Load(), insertUUID: insertUUID}
+}
+
+func (session *Session) undoAttempt(ctx *sql.Context) {
+	info, undo := session.GetLastQueryInfo(), &session.undo
+	info.RowCount.Store(undo.rowCount)
+	info.FoundRows.Store(undo.foundRowCount)
+	info.LastInsertId.Store(undo.insertID)
+	info.LastInsertUUID.Store(undo.insertUUID)
+	for _, restoreVariable := range slices.Backward(undo.restorations) {
+		// The variable has had this value, or could not be set in the first place.
+		_ = restoreVariable(ctx)
+	}
+	undo.restorations = nil
+}
+
+// SetUserVariable implements sql.Session.
+func (session *Session) SetUserVariable(ctx *sql.Context, name string, value any, valueType sql.Type) error {
+	if oldType, oldValue, err := session.GetUserVariable(ctx, name); err == nil {
+		session.undo.restorations = append(session.undo.restorations, func(ctx *sql.Context) error {
+			return session.BaseSession.SetUserVariable(ctx, name, oldValue, oldType)
+		})
+	}
+	return session.BaseSession.SetUserVariable(ctx, name, value, valueType)
+}
+
+// logSystemVariable is called before a session variable changes.
+func (session *Session) logSystemVariable(ctx *sql.Context, name string) {
+	if oldValue, err := session.GetSessionVariable(ctx, name); err == nil {
+		session.undo.restorations = append(session.undo.restorations, func(ctx *sql.Context) error {
+			return session.SetSessionVariable(ctx, name, oldValue)
+		})
+	}
+}
