@@ -27,6 +27,9 @@ func SkewTime(now time.Time) time.Time { return now }
 // WrapFS adds injected disk faults to a store's file system.
 func WrapFS(fileSystem vfs.FS) vfs.FS { return fileSystem }
 
+// RemoveAtPowerLoss names a file in memory, which an injected power loss removes.
+func RemoveAtPowerLoss(string) {}
+
 // WrapConn adds injected partitions and delays to a connection dialled to address.
 func WrapConn(connection net.Conn, _ string) net.Conn { return connection }
 

@@ -108,10 +108,18 @@ func (writes *unsyncedWrites) discardAll() (discardedBytes int64, revertedEntryC
 	return discardedBytes, revertedEntryCount
 }
 
+var volatilePaths sync.Map
+
+// RemoveAtPowerLoss names a file in memory, which an injected power loss removes.
+func RemoveAtPowerLoss(path string) { volatilePaths.Store(path, nil) }
+
 // simulatePowerLoss discards the unsynced writes and kills the process.
 func simulatePowerLoss() {
 	unsynced.powerMutex.Lock()
 	discardedBytes, revertedEntryCount := unsynced.discardAll()
+	for path := range volatilePaths.Range {
+		_ = os.Remove(path.(string))
+	}
 	slog.Info("injected power loss", "discarded_bytes", discardedBytes, "reverted_entry_count", revertedEntryCount)
 	_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
 	select {}

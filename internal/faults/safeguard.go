@@ -23,6 +23,7 @@ const (
 	HeartbeatLogCheck     Safeguard = "heartbeat_log_check"
 	// Without TransactionIdentity, a speculative transaction that fails early is recorded under its lower bound.
 	TransactionIdentity Safeguard = "transaction_identity"
+	PeerFence           Safeguard = "peer_fence"
 	// ImmediateRetry affects speed only. Without it, a stale epoch is followed by 2/4/8/16 s backoff.
 	ImmediateRetry Safeguard = "immediate_retry"
 )

@@ -48,11 +48,12 @@ type leader struct {
 
 // server is the part of a meta node that outlives leadership.
 type server struct {
-	options Options
-	logger  *slog.Logger
-	meta    *metaclient.Client
-	kv      *kvclient.Client
-	member  *member.Member
+	options  Options
+	logger   *slog.Logger
+	meta     *metaclient.Client
+	kv       *kvclient.Client
+	member   *member.Member
+	baseline registry.Baseline
 	// leader is nil unless this node leads and is ready to serve.
 	leader atomic.Pointer[leader]
 }
@@ -122,6 +123,7 @@ func (server *server) loadLeader(ctx context.Context) (_ *leader, err error) {
 	}
 	if leader.registry, err = registry.Load(ctx, registry.Config{
 		Store: server.meta.KV, Logger: server.logger, GetHighWaterMark: leader.oracle.GetHighWaterMark, CheckRedundancy: leader.checkRedundancy,
+		Baseline: &server.baseline,
 	}); err != nil {
 		return nil, err
 	}

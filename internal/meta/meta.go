@@ -20,6 +20,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"rangefill/internal/concurrency"
 	"rangefill/internal/kvclient"
 	"rangefill/internal/meta/member"
 	"rangefill/internal/node"
@@ -70,6 +71,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	defer duties.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	duties.Go(func() { server.baseline.Load(ctx, concurrency.System, environment.Meta.KV) })
 	duties.Go(func() { server.followLeadership(ctx) })
 	frames := rpc.NewFrameServer(map[string]rpc.FrameHandler{rpc.TimestampProtocol: service{server: server}.serveTimestamps})
 	defer frames.Stop()

@@ -12,6 +12,7 @@ import (
 
 	"rangefill/internal/concurrency"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/identity"
 	"rangefill/internal/store/replica"
 )
 
@@ -100,7 +101,7 @@ func (sender *heartbeatSender) sendPeriodically(ctx context.Context) error {
 				page.requeue()
 			}
 		case response.IsRetired:
-			return errRetired
+			return identity.ErrRetired
 		case response.Refusal != "":
 			sender.store.environment.ReportProblem(response.Refusal)
 			return errRefused
@@ -115,19 +116,20 @@ func (sender *heartbeatSender) sendHeartbeat(ctx context.Context, reports []*pb.
 	statistics := &pb.StoreStatistics{IsDiskFull: store.diskSpace.isFull.Load()}
 	store.manager.FillStatistics(statistics)
 	store.service.FillStatistics(statistics)
-	statistics.IsDiskStalled = statistics.IsDiskStalled || store.identity.isWriteStalled()
+	statistics.IsDiskStalled = statistics.IsDiskStalled || store.identity.IsWriteStalled()
 	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
-	return store.environment.Meta.Heartbeat(ctx, &pb.HeartbeatRequest{
-		StoreId: store.identity.storeID, DiskSequence: store.identity.durableSequence.Load(), Statistics: statistics,
-		Reports: reports, KeyspaceIds: store.manager.ListKeyspaceIDs(), StoreListVersion: sender.storeListVersion,
-		MetaPosition: store.identity.metaPosition.Load(),
-	})
+	request := store.identity.MakeHeartbeat()
+	request.Statistics, request.Reports, request.KeyspaceIds, request.StoreListVersion = statistics, reports, store.manager.ListKeyspaceIDs(), sender.storeListVersion
+	response, err := store.environment.Meta.Heartbeat(ctx, request)
+	if err == nil && !response.IsRetired && response.Refusal == "" {
+		store.identity.ApplyHeartbeat(request, response)
+	}
+	return response, err
 }
 
 func (sender *heartbeatSender) applyResponse(response *pb.HeartbeatResponse) {
 	store := sender.store
-	store.identity.metaPosition.Store(response.MetaPosition)
 	if response.DirectoryId != sender.directoryID {
 		sender.directoryID = response.DirectoryId
 		store.manager.QueueFullReport()
@@ -145,6 +147,26 @@ func (sender *heartbeatSender) applyResponse(response *pb.HeartbeatResponse) {
 		}
 	}
 	sender.markAcknowledged()
+}
+
+// maintainDisk advances the disk sequence and tracks free space. It blocks while the disk hangs.
+func (sender *heartbeatSender) maintainDisk(ctx context.Context) error {
+	for store := sender.store; ctx.Err() == nil; {
+		store.manager.SetDiskFull(store.diskSpace.checkFreeSpace())
+		tickContext, cancel := context.WithTimeout(ctx, concurrency.GetTickDelay(heartbeatInterval))
+		_ = store.identity.Fences.Withdrawals.Wait(tickContext)
+		cancel()
+		if err := store.identity.Advance(ctx, func() error { return store.manager.Sync(ctx) }); err != nil && ctx.Err() == nil {
+			return fmt.Errorf("advance the disk sequence: %w", err)
+		}
+		if store.identity.MakeHeartbeat().ShouldPersistSequence {
+			select {
+			case sender.pages <- reportPage{}:
+			default:
+			}
+		}
+	}
+	return nil
 }
 
 func (sender *heartbeatSender) dropKeyspaces(ctx context.Context) error {

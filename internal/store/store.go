@@ -2,7 +2,6 @@
 // the heartbeat to meta.
 //
 // Invariants:
-//   - A disk serves only after meta has accepted its sequence number. A reported number is durable.
 //   - A retired disk never serves again. Its data is set aside, and the node joins under a new id.
 //   - A full or hung disk stalls the store without stopping the process or its heartbeats.
 package store
@@ -22,7 +21,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
-	"rangefill/internal/concurrency"
 	"rangefill/internal/faults"
 	"rangefill/internal/keys"
 	"rangefill/internal/kvclient"
@@ -31,7 +29,7 @@ import (
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/dataservice"
 	"rangefill/internal/store/files"
-	"rangefill/internal/store/raftlog"
+	"rangefill/internal/store/identity"
 	"rangefill/internal/store/rafttransport"
 	"rangefill/internal/store/replica"
 )
@@ -46,12 +44,8 @@ const (
 	handOverTimeout = 2 * time.Second
 )
 
-var (
-	// errRetired means that no range needs the disk any more.
-	errRetired = errors.New("the store is retired")
-	// errRefused means that the store must register again.
-	errRefused = errors.New("meta refuses the store")
-)
+// errRefused means that the store must register again.
+var errRefused = errors.New("meta refuses the store")
 
 // Options holds the settings of a store. The zero value selects the defaults.
 type Options struct {
@@ -67,7 +61,7 @@ type storeNode struct {
 	diskSpace   *diskSpaceGuard
 	blockCache  *pebble.Cache
 	db          *pebble.DB
-	identity    *identity
+	identity    *identity.Identity
 	service     *dataservice.Service
 	manager     *replica.Manager
 }
@@ -91,7 +85,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		if errors.Is(err, errRefused) {
 			continue
 		}
-		if !errors.Is(err, errRetired) {
+		if !errors.Is(err, identity.ErrRetired) {
 			if errors.Is(err, context.Canceled) && ctx.Err() != nil {
 				return nil
 			}
@@ -146,11 +140,11 @@ func (store *storeNode) openAndServe(ctx context.Context, options Options) (err 
 		return fmt.Errorf("open the database in %s: %w", store.directory, err)
 	}
 	defer func() { err = errors.Join(err, store.db.Close()) }()
-	if store.identity, err = registerDisk(ctx, store.db, environment); err != nil {
+	if err := store.registerDisk(ctx); err != nil {
 		return err
 	}
 	store.service, err = dataservice.New(dataservice.Config{
-		DB: store.db, FS: fileSystem, Directory: fileSystem.PathJoin(store.directory, "files"), StoreID: store.identity.storeID,
+		DB: store.db, FS: fileSystem, Directory: fileSystem.PathJoin(store.directory, "files"), StoreID: store.identity.StoreID,
 		Metadata: environment.Meta.KV, GetBulkClient: environment.Meta.GetBulkClient,
 		ResolveKeys: kvclient.Connect(environment.Meta).ResolveKeys, Logger: environment.Logger,
 	})
@@ -160,23 +154,18 @@ func (store *storeNode) openAndServe(ctx context.Context, options Options) (err 
 	defer func() { err = errors.Join(err, store.service.Close()) }()
 	transport := rafttransport.New(environment.Meta, environment.Credentials)
 	defer transport.Close()
-	wal, err := raftlog.OpenWAL(raftlog.WALConfig{FS: store.diskSpace, Directory: fileSystem.PathJoin(store.directory, "journal"), DB: store.db, Random: concurrency.System})
-	if err != nil {
-		return err
-	}
-	if damage := wal.GetDamage(); damage != nil {
-		environment.Logger.Error("the write-ahead log is damaged; the replicas recover from their peers", slog.Any("error", damage))
-	}
+	proof := store.identity.Proof
 	store.manager, err = replica.Open(replica.Config{
-		StoreID: store.identity.storeID, ProcessID: environment.Meta.GetProcessID(), IsHistoryComplete: store.identity.isNew, DB: store.db, PebbleOptions: pebbleOptions, FS: fileSystem,
-		WAL:              wal,
+		StoreID: store.identity.StoreID, ProcessID: environment.Meta.GetProcessID(), DB: store.db, PebbleOptions: pebbleOptions, FS: fileSystem,
+		WAL: store.identity.WAL, IsHistoryComplete: proof.IsHistoryComplete, IsStateComplete: proof.IsStateComplete, FencedStoreIDs: proof.FencedStoreIDs,
 		ScratchDirectory: fileSystem.PathJoin(store.directory, "snapshots"), StateMachine: store.service.GetStateMachine(),
-		Transport: transport, FlushResponses: store.service.FlushResponses,
+		Transport: fencedTransport{transport, store.identity.Fences}, FlushResponses: store.service.FlushResponses,
 		LocateStores: store.locateStores, GetTimestamp: environment.Meta.GetTimestamp, Logger: environment.Logger,
 	})
 	if err != nil {
 		return fmt.Errorf("load the replicas: %w", err)
 	}
+	store.identity.EnableProofs()
 	transport.SetManager(store.manager)
 	store.service.SetRanges(store.manager)
 	frames := rpc.NewFrameServer(map[string]rpc.FrameHandler{rpc.RaftProtocol: transport.ReceiveBatches, rpc.KVProtocol: store.service.ServeKV})
@@ -198,7 +187,7 @@ func (store *storeNode) serveRequests(ctx context.Context, server *grpc.Server, 
 	group, taskContext := errgroup.WithContext(taskContext)
 	heartbeat := newHeartbeatSender(store)
 	for _, runTask := range []func(context.Context) error{
-		store.manager.Run, store.service.Run, store.maintainDisk, store.releaseIdleMemory,
+		store.manager.Run, store.service.Run, heartbeat.maintainDisk, store.releaseIdleMemory,
 		heartbeat.sendPeriodically, heartbeat.collectReports, heartbeat.dropKeyspaces,
 	} {
 		group.Go(func() error { return runTask(taskContext) })
@@ -223,7 +212,10 @@ func (store *storeNode) serveRequests(ctx context.Context, server *grpc.Server, 
 	stopTasks()
 	frames.Stop()
 	server.Stop()
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return store.identity.RecordCleanStop()
 }
 
 // markReadyAfterRecovery delays readiness until the replicas can vote, so that a rolling restart
@@ -238,22 +230,9 @@ func (store *storeNode) markReadyAfterRecovery(ctx context.Context, isAcknowledg
 	for deadline := time.Now().Add(recoveryTimeout); store.manager.GetRecoveringCount() > 0 && time.Now().Before(deadline) && ctx.Err() == nil; {
 		time.Sleep(pollInterval)
 	}
-	store.environment.Logger.Info("store is serving", slog.Uint64("store_id", store.identity.storeID),
+	store.environment.Logger.Info("store is serving", slog.Uint64("store_id", store.identity.StoreID),
 		slog.Int("recovering_replica_count", store.manager.GetRecoveringCount()))
 	store.environment.MarkReady()
-}
-
-// maintainDisk advances the disk sequence and tracks free space. It blocks while the disk hangs.
-func (store *storeNode) maintainDisk(ctx context.Context) error {
-	for {
-		store.manager.SetDiskFull(store.diskSpace.checkFreeSpace())
-		if concurrency.WaitForTick(ctx, heartbeatInterval) != nil {
-			return nil //nolint:nilerr
-		}
-		if err := store.identity.advanceSequence(func() error { return store.manager.Sync(ctx) }); err != nil && ctx.Err() == nil {
-			return fmt.Errorf("advance the disk sequence: %w", err)
-		}
-	}
 }
 
 func (store *storeNode) locateStores(ctx context.Context, key []byte) []uint64 {

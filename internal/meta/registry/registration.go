@@ -118,8 +118,10 @@ func (registry *Registry) planRestart(request *pb.RegisterStoreRequest, response
 	if err != nil {
 		return nil, err
 	}
-	registry.recordContact(state, request.DiskSequence)
 	next := state.record
+	next.DiskRecency = registry.assessRecency(next, request)
+	response.DiskRecency = next.DiskRecency
+	registry.recordContact(state, request.DiskSequence)
 	next.Name, next.Address, next.Zone, next.ProcessID = request.Name, request.Address, request.Zone, request.ProcessId
 	next.IsPresumedLost, next.IsReplaced = false, false
 	return append(records, next), nil
@@ -208,6 +210,11 @@ func (registry *Registry) RecordHeartbeat(request *pb.HeartbeatRequest) (*pb.Hea
 		hasReturned, response.MetaPosition = state.record.IsPresumedLost, registry.history.position.Load()
 	}
 	registry.condition.Unlock()
+	if request.ShouldPersistSequence {
+		if err := registry.persistSequences(); err != nil {
+			return nil, err
+		}
+	}
 	switch {
 	case response.Refusal != "":
 		// The write fails if the position is unknown only because this leader is deposed.

@@ -58,6 +58,8 @@ type record struct {
 	RegistrationID uint64 `json:"registration_id"`
 	// ProcessID identifies the process that registered last.
 	ProcessID uint64 `json:"process_id"`
+	// DiskRecency answers a repetition of that process's registration.
+	DiskRecency pb.DiskRecency `json:"disk_recency,omitempty"`
 }
 
 func (record record) isLost() bool {
@@ -105,6 +107,8 @@ type Config struct {
 	GetHighWaterMark func() uint64
 	// CheckRedundancy returns an error unless every range has a serving quorum without the store.
 	CheckRedundancy func(storeID uint64) error
+	// Baseline belongs to the meta process, and outlives a registry.
+	Baseline *Baseline
 }
 
 type storeState struct {
@@ -185,11 +189,8 @@ func (registry *Registry) readRecords(ctx context.Context, store metakv.Store) e
 		state.isAlive = !state.record.isLost()
 		registry.stores[state.record.ID] = state
 	}
-	sequences, err := store.Get(ctx, sequencesKey)
-	if err != nil || !sequences.Exists() {
-		return err
-	}
-	return json.Unmarshal(sequences.Value, &registry.sequences)
+	registry.sequences, err = readSequences(ctx, store)
+	return err
 }
 
 // Run tracks liveness and persists the disk sequences, until the registry's context ends or another

@@ -21,6 +21,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// DiskRecency says whether another process has served as the store since the one that a disk names.
+type DiskRecency int32
+
+const (
+	DiskRecency_DISK_RECENCY_UNKNOWN DiskRecency = 0
+	// etcd names no later process, but it may have been restored together with the disk.
+	DiskRecency_DISK_RECENCY_LAST_RECORDED DiskRecency = 1
+	// The meta leader's process was also running when the disk's process last reported, so etcd has
+	// not been restored since.
+	DiskRecency_DISK_RECENCY_LAST_OBSERVED DiskRecency = 2
+)
+
+// Enum value maps for DiskRecency.
+var (
+	DiskRecency_name = map[int32]string{
+		0: "DISK_RECENCY_UNKNOWN",
+		1: "DISK_RECENCY_LAST_RECORDED",
+		2: "DISK_RECENCY_LAST_OBSERVED",
+	}
+	DiskRecency_value = map[string]int32{
+		"DISK_RECENCY_UNKNOWN":       0,
+		"DISK_RECENCY_LAST_RECORDED": 1,
+		"DISK_RECENCY_LAST_OBSERVED": 2,
+	}
+)
+
+func (x DiskRecency) Enum() *DiskRecency {
+	p := new(DiskRecency)
+	*p = x
+	return p
+}
+
+func (x DiskRecency) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DiskRecency) Descriptor() protoreflect.EnumDescriptor {
+	return file_meta_proto_enumTypes[0].Descriptor()
+}
+
+func (DiskRecency) Type() protoreflect.EnumType {
+	return &file_meta_proto_enumTypes[0]
+}
+
+func (x DiskRecency) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DiskRecency.Descriptor instead.
+func (DiskRecency) EnumDescriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{0}
+}
+
 // TimestampRequest is a frame of the protocol rangefill.Timestamp.
 type TimestampRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -152,8 +205,10 @@ type RegisterStoreRequest struct {
 	RegistrationId uint64        `protobuf:"varint,7,opt,name=registration_id,json=registrationId,proto3" json:"registration_id,omitempty"`
 	ProcessId      uint64        `protobuf:"varint,8,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	MetaPosition   *MetaPosition `protobuf:"bytes,9,opt,name=meta_position,json=metaPosition,proto3" json:"meta_position,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The process that has last written the disk's identity. 0 = unknown.
+	DiskProcessId uint64 `protobuf:"fixed64,10,opt,name=disk_process_id,json=diskProcessId,proto3" json:"disk_process_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegisterStoreRequest) Reset() {
@@ -249,6 +304,13 @@ func (x *RegisterStoreRequest) GetMetaPosition() *MetaPosition {
 	return nil
 }
 
+func (x *RegisterStoreRequest) GetDiskProcessId() uint64 {
+	if x != nil {
+		return x.DiskProcessId
+	}
+	return 0
+}
+
 type RegisterStoreResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StoreId uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
@@ -259,6 +321,7 @@ type RegisterStoreResponse struct {
 	// If set, the cause and the remedy: the store must leave its data unchanged and ask again later.
 	Refusal       string        `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	MetaPosition  *MetaPosition `protobuf:"bytes,5,opt,name=meta_position,json=metaPosition,proto3" json:"meta_position,omitempty"`
+	DiskRecency   DiskRecency   `protobuf:"varint,6,opt,name=disk_recency,json=diskRecency,proto3,enum=rangefill.DiskRecency" json:"disk_recency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -326,6 +389,13 @@ func (x *RegisterStoreResponse) GetMetaPosition() *MetaPosition {
 		return x.MetaPosition
 	}
 	return nil
+}
+
+func (x *RegisterStoreResponse) GetDiskRecency() DiskRecency {
+	if x != nil {
+		return x.DiskRecency
+	}
+	return DiskRecency_DISK_RECENCY_UNKNOWN
 }
 
 type RangeReport struct {
@@ -606,10 +676,12 @@ type HeartbeatRequest struct {
 	// The value of store_list_version that the store has.
 	StoreListVersion uint64 `protobuf:"varint,6,opt,name=store_list_version,json=storeListVersion,proto3" json:"store_list_version,omitempty"`
 	// Set by the meta client, from the store's registration.
-	ClusterId     string        `protobuf:"bytes,7,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	MetaPosition  *MetaPosition `protobuf:"bytes,8,opt,name=meta_position,json=metaPosition,proto3" json:"meta_position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterId    string        `protobuf:"bytes,7,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	MetaPosition *MetaPosition `protobuf:"bytes,8,opt,name=meta_position,json=metaPosition,proto3" json:"meta_position,omitempty"`
+	// Meta answers only once disk_sequence is in etcd.
+	ShouldPersistSequence bool `protobuf:"varint,9,opt,name=should_persist_sequence,json=shouldPersistSequence,proto3" json:"should_persist_sequence,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -696,6 +768,13 @@ func (x *HeartbeatRequest) GetMetaPosition() *MetaPosition {
 		return x.MetaPosition
 	}
 	return nil
+}
+
+func (x *HeartbeatRequest) GetShouldPersistSequence() bool {
+	if x != nil {
+		return x.ShouldPersistSequence
+	}
+	return false
 }
 
 type HeartbeatResponse struct {
@@ -1529,7 +1608,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x0ffirst_timestamp\x18\x01 \x01(\x04R\x0efirstTimestamp\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\x04R\trequestId\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05error\"\xbd\x02\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\"\xe5\x02\n" +
 	"\x14RegisterStoreRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1541,7 +1620,9 @@ const file_meta_proto_rawDesc = "" +
 	"\x0fregistration_id\x18\a \x01(\x04R\x0eregistrationId\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\b \x01(\x04R\tprocessId\x12<\n" +
-	"\rmeta_position\x18\t \x01(\v2\x17.rangefill.MetaPositionR\fmetaPosition\"\xc8\x01\n" +
+	"\rmeta_position\x18\t \x01(\v2\x17.rangefill.MetaPositionR\fmetaPosition\x12&\n" +
+	"\x0fdisk_process_id\x18\n" +
+	" \x01(\x06R\rdiskProcessId\"\x83\x02\n" +
 	"\x15RegisterStoreResponse\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1d\n" +
 	"\n" +
@@ -1549,7 +1630,8 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\tR\tclusterId\x12\x18\n" +
 	"\arefusal\x18\x04 \x01(\tR\arefusal\x12<\n" +
-	"\rmeta_position\x18\x05 \x01(\v2\x17.rangefill.MetaPositionR\fmetaPosition\"\x8a\x01\n" +
+	"\rmeta_position\x18\x05 \x01(\v2\x17.rangefill.MetaPositionR\fmetaPosition\x129\n" +
+	"\fdisk_recency\x18\x06 \x01(\x0e2\x16.rangefill.DiskRecencyR\vdiskRecency\"\x8a\x01\n" +
 	"\vRangeReport\x12+\n" +
 	"\x05route\x18\x01 \x01(\v2\x15.rangefill.RangeRouteR\x05route\x12\x1d\n" +
 	"\n" +
@@ -1575,7 +1657,7 @@ const file_meta_proto_rawDesc = "" +
 	"\tRangeLoad\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12.\n" +
 	"\x13requests_per_second\x18\x02 \x01(\x04R\x11requestsPerSecond\x12\x1b\n" +
-	"\tsplit_key\x18\x03 \x01(\fR\bsplitKey\"\xee\x02\n" +
+	"\tsplit_key\x18\x03 \x01(\fR\bsplitKey\"\xa6\x03\n" +
 	"\x10HeartbeatRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12#\n" +
 	"\rdisk_sequence\x18\x02 \x01(\x04R\fdiskSequence\x12:\n" +
@@ -1587,7 +1669,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x12store_list_version\x18\x06 \x01(\x04R\x10storeListVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\a \x01(\tR\tclusterId\x12<\n" +
-	"\rmeta_position\x18\b \x01(\v2\x17.rangefill.MetaPositionR\fmetaPosition\"\x8b\x03\n" +
+	"\rmeta_position\x18\b \x01(\v2\x17.rangefill.MetaPositionR\fmetaPosition\x126\n" +
+	"\x17should_persist_sequence\x18\t \x01(\bR\x15shouldPersistSequence\"\x8b\x03\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"is_retired\x18\x01 \x01(\bR\tisRetired\x12!\n" +
@@ -1650,7 +1733,11 @@ const file_meta_proto_rawDesc = "" +
 	"\x15is_data_loss_accepted\x18\x02 \x01(\bR\x12isDataLossAccepted\"S\n" +
 	"\x13RemoveStoreResponse\x12\x17\n" +
 	"\ais_lost\x18\x01 \x01(\bR\x06isLost\x12#\n" +
-	"\rreplica_count\x18\x02 \x01(\x04R\freplicaCount2\xb9\x05\n" +
+	"\rreplica_count\x18\x02 \x01(\x04R\freplicaCount*g\n" +
+	"\vDiskRecency\x12\x18\n" +
+	"\x14DISK_RECENCY_UNKNOWN\x10\x00\x12\x1e\n" +
+	"\x1aDISK_RECENCY_LAST_RECORDED\x10\x01\x12\x1e\n" +
+	"\x1aDISK_RECENCY_LAST_OBSERVED\x10\x022\xb9\x05\n" +
 	"\x04Meta\x12R\n" +
 	"\rRegisterStore\x12\x1f.rangefill.RegisterStoreRequest\x1a .rangefill.RegisterStoreResponse\x12F\n" +
 	"\tHeartbeat\x12\x1b.rangefill.HeartbeatRequest\x1a\x1c.rangefill.HeartbeatResponse\x12=\n" +
@@ -1677,78 +1764,81 @@ func file_meta_proto_rawDescGZIP() []byte {
 	return file_meta_proto_rawDescData
 }
 
+var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_meta_proto_goTypes = []any{
-	(*TimestampRequest)(nil),      // 0: rangefill.TimestampRequest
-	(*TimestampResponse)(nil),     // 1: rangefill.TimestampResponse
-	(*RegisterStoreRequest)(nil),  // 2: rangefill.RegisterStoreRequest
-	(*RegisterStoreResponse)(nil), // 3: rangefill.RegisterStoreResponse
-	(*RangeReport)(nil),           // 4: rangefill.RangeReport
-	(*StoreStatistics)(nil),       // 5: rangefill.StoreStatistics
-	(*RangeLoad)(nil),             // 6: rangefill.RangeLoad
-	(*HeartbeatRequest)(nil),      // 7: rangefill.HeartbeatRequest
-	(*HeartbeatResponse)(nil),     // 8: rangefill.HeartbeatResponse
-	(*StoreStatus)(nil),           // 9: rangefill.StoreStatus
-	(*RangeProblem)(nil),          // 10: rangefill.RangeProblem
-	(*RangeHealth)(nil),           // 11: rangefill.RangeHealth
-	(*ListStoresResponse)(nil),    // 12: rangefill.ListStoresResponse
-	(*LookupRangesRequest)(nil),   // 13: rangefill.LookupRangesRequest
-	(*LookupRangesResponse)(nil),  // 14: rangefill.LookupRangesResponse
-	(*CreateKeyspaceRequest)(nil), // 15: rangefill.CreateKeyspaceRequest
-	(*PollStoresRequest)(nil),     // 16: rangefill.PollStoresRequest
-	(*PollStoresResponse)(nil),    // 17: rangefill.PollStoresResponse
-	(*StoreName)(nil),             // 18: rangefill.StoreName
-	(*RemoveStoreRequest)(nil),    // 19: rangefill.RemoveStoreRequest
-	(*RemoveStoreResponse)(nil),   // 20: rangefill.RemoveStoreResponse
-	(*MetaPosition)(nil),          // 21: rangefill.MetaPosition
-	(*RangeRoute)(nil),            // 22: rangefill.RangeRoute
-	(*StoreAddress)(nil),          // 23: rangefill.StoreAddress
-	(*Span)(nil),                  // 24: rangefill.Span
-	(*Empty)(nil),                 // 25: rangefill.Empty
+	(DiskRecency)(0),              // 0: rangefill.DiskRecency
+	(*TimestampRequest)(nil),      // 1: rangefill.TimestampRequest
+	(*TimestampResponse)(nil),     // 2: rangefill.TimestampResponse
+	(*RegisterStoreRequest)(nil),  // 3: rangefill.RegisterStoreRequest
+	(*RegisterStoreResponse)(nil), // 4: rangefill.RegisterStoreResponse
+	(*RangeReport)(nil),           // 5: rangefill.RangeReport
+	(*StoreStatistics)(nil),       // 6: rangefill.StoreStatistics
+	(*RangeLoad)(nil),             // 7: rangefill.RangeLoad
+	(*HeartbeatRequest)(nil),      // 8: rangefill.HeartbeatRequest
+	(*HeartbeatResponse)(nil),     // 9: rangefill.HeartbeatResponse
+	(*StoreStatus)(nil),           // 10: rangefill.StoreStatus
+	(*RangeProblem)(nil),          // 11: rangefill.RangeProblem
+	(*RangeHealth)(nil),           // 12: rangefill.RangeHealth
+	(*ListStoresResponse)(nil),    // 13: rangefill.ListStoresResponse
+	(*LookupRangesRequest)(nil),   // 14: rangefill.LookupRangesRequest
+	(*LookupRangesResponse)(nil),  // 15: rangefill.LookupRangesResponse
+	(*CreateKeyspaceRequest)(nil), // 16: rangefill.CreateKeyspaceRequest
+	(*PollStoresRequest)(nil),     // 17: rangefill.PollStoresRequest
+	(*PollStoresResponse)(nil),    // 18: rangefill.PollStoresResponse
+	(*StoreName)(nil),             // 19: rangefill.StoreName
+	(*RemoveStoreRequest)(nil),    // 20: rangefill.RemoveStoreRequest
+	(*RemoveStoreResponse)(nil),   // 21: rangefill.RemoveStoreResponse
+	(*MetaPosition)(nil),          // 22: rangefill.MetaPosition
+	(*RangeRoute)(nil),            // 23: rangefill.RangeRoute
+	(*StoreAddress)(nil),          // 24: rangefill.StoreAddress
+	(*Span)(nil),                  // 25: rangefill.Span
+	(*Empty)(nil),                 // 26: rangefill.Empty
 }
 var file_meta_proto_depIdxs = []int32{
-	21, // 0: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
-	21, // 1: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
-	22, // 2: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
-	6,  // 3: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
-	5,  // 4: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
-	4,  // 5: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
-	21, // 6: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
-	23, // 7: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
-	21, // 8: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
-	23, // 9: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
-	5,  // 10: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
-	10, // 11: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
-	9,  // 12: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
-	11, // 13: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
-	24, // 14: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
-	4,  // 15: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
-	23, // 16: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
-	2,  // 17: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
-	7,  // 18: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
-	25, // 19: rangefill.Meta.ListStores:input_type -> rangefill.Empty
-	13, // 20: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
-	15, // 21: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
-	16, // 22: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
-	19, // 23: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
-	18, // 24: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
-	25, // 25: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.Empty
-	18, // 26: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
-	3,  // 27: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
-	8,  // 28: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
-	12, // 29: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
-	14, // 30: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
-	25, // 31: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
-	17, // 32: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
-	20, // 33: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
-	25, // 34: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.Empty
-	25, // 35: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.Empty
-	25, // 36: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
-	27, // [27:37] is the sub-list for method output_type
-	17, // [17:27] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	22, // 0: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
+	22, // 1: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
+	0,  // 2: rangefill.RegisterStoreResponse.disk_recency:type_name -> rangefill.DiskRecency
+	23, // 3: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
+	7,  // 4: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
+	6,  // 5: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
+	5,  // 6: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
+	22, // 7: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
+	24, // 8: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
+	22, // 9: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
+	24, // 10: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
+	6,  // 11: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
+	11, // 12: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
+	10, // 13: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
+	12, // 14: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
+	25, // 15: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
+	5,  // 16: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
+	24, // 17: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
+	3,  // 18: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
+	8,  // 19: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
+	26, // 20: rangefill.Meta.ListStores:input_type -> rangefill.Empty
+	14, // 21: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
+	16, // 22: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
+	17, // 23: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
+	20, // 24: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
+	19, // 25: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
+	26, // 26: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.Empty
+	19, // 27: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
+	4,  // 28: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
+	9,  // 29: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
+	13, // 30: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
+	15, // 31: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
+	26, // 32: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
+	18, // 33: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
+	21, // 34: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
+	26, // 35: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.Empty
+	26, // 36: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.Empty
+	26, // 37: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
+	28, // [28:38] is the sub-list for method output_type
+	18, // [18:28] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -1762,13 +1852,14 @@ func file_meta_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_meta_proto_goTypes,
 		DependencyIndexes: file_meta_proto_depIdxs,
+		EnumInfos:         file_meta_proto_enumTypes,
 		MessageInfos:      file_meta_proto_msgTypes,
 	}.Build()
 	File_meta_proto = out.File

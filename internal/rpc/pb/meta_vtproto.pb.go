@@ -72,6 +72,7 @@ func (m *RegisterStoreRequest) CloneVT() *RegisterStoreRequest {
 	r.RegistrationId = m.RegistrationId
 	r.ProcessId = m.ProcessId
 	r.MetaPosition = m.MetaPosition.CloneVT()
+	r.DiskProcessId = m.DiskProcessId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -93,6 +94,7 @@ func (m *RegisterStoreResponse) CloneVT() *RegisterStoreResponse {
 	r.ClusterId = m.ClusterId
 	r.Refusal = m.Refusal
 	r.MetaPosition = m.MetaPosition.CloneVT()
+	r.DiskRecency = m.DiskRecency
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -200,6 +202,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.StoreListVersion = m.StoreListVersion
 	r.ClusterId = m.ClusterId
 	r.MetaPosition = m.MetaPosition.CloneVT()
+	r.ShouldPersistSequence = m.ShouldPersistSequence
 	if rhs := m.Reports; rhs != nil {
 		tmpContainer := make([]*RangeReport, len(rhs))
 		for k, v := range rhs {
@@ -602,6 +605,9 @@ func (this *RegisterStoreRequest) EqualVT(that *RegisterStoreRequest) bool {
 	if !this.MetaPosition.EqualVT(that.MetaPosition) {
 		return false
 	}
+	if this.DiskProcessId != that.DiskProcessId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -631,6 +637,9 @@ func (this *RegisterStoreResponse) EqualVT(that *RegisterStoreResponse) bool {
 		return false
 	}
 	if !this.MetaPosition.EqualVT(that.MetaPosition) {
+		return false
+	}
+	if this.DiskRecency != that.DiskRecency {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -822,6 +831,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 		return false
 	}
 	if !this.MetaPosition.EqualVT(that.MetaPosition) {
+		return false
+	}
+	if this.ShouldPersistSequence != that.ShouldPersistSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1382,6 +1394,12 @@ func (m *RegisterStoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DiskProcessId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DiskProcessId))
+		i--
+		dAtA[i] = 0x51
+	}
 	if m.MetaPosition != nil {
 		size, err := m.MetaPosition.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1472,6 +1490,11 @@ func (m *RegisterStoreResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DiskRecency != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskRecency))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.MetaPosition != nil {
 		size, err := m.MetaPosition.MarshalToSizedBufferVT(dAtA[:i])
@@ -1799,6 +1822,16 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ShouldPersistSequence {
+		i--
+		if m.ShouldPersistSequence {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.MetaPosition != nil {
 		size, err := m.MetaPosition.MarshalToSizedBufferVT(dAtA[:i])
@@ -2732,6 +2765,9 @@ func (m *RegisterStoreRequest) SizeVT() (n int) {
 		l = m.MetaPosition.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.DiskProcessId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2759,6 +2795,9 @@ func (m *RegisterStoreResponse) SizeVT() (n int) {
 	if m.MetaPosition != nil {
 		l = m.MetaPosition.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DiskRecency != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskRecency))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2904,6 +2943,9 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	if m.MetaPosition != nil {
 		l = m.MetaPosition.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ShouldPersistSequence {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3678,6 +3720,16 @@ func (m *RegisterStoreRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskProcessId", wireType)
+			}
+			m.DiskProcessId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DiskProcessId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3868,6 +3920,25 @@ func (m *RegisterStoreResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskRecency", wireType)
+			}
+			m.DiskRecency = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskRecency |= DiskRecency(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4872,6 +4943,26 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShouldPersistSequence", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ShouldPersistSequence = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

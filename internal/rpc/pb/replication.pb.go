@@ -1534,13 +1534,21 @@ func (x *RangeTombstone) GetSuccessor() *RangeDescriptor {
 
 // StoreIdentity is what a disk proves to meta.
 type StoreIdentity struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StoreId       uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	ClusterId     string                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	DiskSequence  uint64                 `protobuf:"varint,3,opt,name=disk_sequence,json=diskSequence,proto3" json:"disk_sequence,omitempty"`
-	MetaPosition  *MetaPosition          `protobuf:"bytes,4,opt,name=meta_position,json=metaPosition,proto3" json:"meta_position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	StoreId      uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	ClusterId    string                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	DiskSequence uint64                 `protobuf:"varint,3,opt,name=disk_sequence,json=diskSequence,proto3" json:"disk_sequence,omitempty"`
+	MetaPosition *MetaPosition          `protobuf:"bytes,4,opt,name=meta_position,json=metaPosition,proto3" json:"meta_position,omitempty"`
+	// The process that has written this identity.
+	ProcessId uint64 `protobuf:"fixed64,5,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// That process has sent no message since.
+	IsCleanStop bool `protobuf:"varint,6,opt,name=is_clean_stop,json=isCleanStop,proto3" json:"is_clean_stop,omitempty"`
+	// Every start of the store has proved that the disk was complete.
+	IsHistoryComplete bool `protobuf:"varint,7,opt,name=is_history_complete,json=isHistoryComplete,proto3" json:"is_history_complete,omitempty"`
+	// The process sends these peers nothing until meta has persisted a later disk_sequence.
+	FencedStoreIds []uint64 `protobuf:"varint,8,rep,packed,name=fenced_store_ids,json=fencedStoreIds,proto3" json:"fenced_store_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoreIdentity) Reset() {
@@ -1597,6 +1605,34 @@ func (x *StoreIdentity) GetDiskSequence() uint64 {
 func (x *StoreIdentity) GetMetaPosition() *MetaPosition {
 	if x != nil {
 		return x.MetaPosition
+	}
+	return nil
+}
+
+func (x *StoreIdentity) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *StoreIdentity) GetIsCleanStop() bool {
+	if x != nil {
+		return x.IsCleanStop
+	}
+	return false
+}
+
+func (x *StoreIdentity) GetIsHistoryComplete() bool {
+	if x != nil {
+		return x.IsHistoryComplete
+	}
+	return false
+}
+
+func (x *StoreIdentity) GetFencedStoreIds() []uint64 {
+	if x != nil {
+		return x.FencedStoreIds
 	}
 	return nil
 }
@@ -1949,13 +1985,18 @@ const file_replication_proto_rawDesc = "" +
 	"\x0eRangeTombstone\x12$\n" +
 	"\x0emin_replica_id\x18\x01 \x01(\x04R\fminReplicaId\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x128\n" +
-	"\tsuccessor\x18\x03 \x01(\v2\x1a.rangefill.RangeDescriptorR\tsuccessor\"\xac\x01\n" +
+	"\tsuccessor\x18\x03 \x01(\v2\x1a.rangefill.RangeDescriptorR\tsuccessor\"\xc9\x02\n" +
 	"\rStoreIdentity\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12#\n" +
 	"\rdisk_sequence\x18\x03 \x01(\x04R\fdiskSequence\x12<\n" +
-	"\rmeta_position\x18\x04 \x01(\v2\x17.rangefill.MetaPositionR\fmetaPosition\"\xb0\x01\n" +
+	"\rmeta_position\x18\x04 \x01(\v2\x17.rangefill.MetaPositionR\fmetaPosition\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x05 \x01(\x06R\tprocessId\x12\"\n" +
+	"\ris_clean_stop\x18\x06 \x01(\bR\visCleanStop\x12.\n" +
+	"\x13is_history_complete\x18\a \x01(\bR\x11isHistoryComplete\x12(\n" +
+	"\x10fenced_store_ids\x18\b \x03(\x04R\x0efencedStoreIds\"\xb0\x01\n" +
 	"\x0eSnapshotHeader\x12\x1e\n" +
 	"\vto_store_id\x18\x01 \x01(\x04R\ttoStoreId\x12\"\n" +
 	"\rto_replica_id\x18\x02 \x01(\x04R\vtoReplicaId\x12\x14\n" +

@@ -96,6 +96,17 @@ func TestDamageIsReported(t *testing.T) {
 	}
 }
 
+func TestDamageAtEndOfRetiredFileIsReported(t *testing.T) {
+	disk := openDiskWithEntry(t)
+	disk.appendFrames(t, testFileFrameCount)
+	disk.wal.addEntries(testRangeID, 0, makeEntries(disk.log.Record.LastIndex+1, 1, 1))
+	hasRetiredFile, err := disk.wal.Sync()
+	require.True(t, hasRetiredFile && err == nil, "err=%v", err)
+	damaged := disk.copyFiles()
+	editFile(t, damaged, disk.wal.makePath(disk.wal.files[0].sequence), func(contents []byte) []byte { return contents[:len(contents)-files.AlignUp(1)] })
+	require.ErrorContains(t, openTemporaryDisk(t, damaged).wal.GetDamage(), "the preceding file ends at frame_count=2 (expected 3)")
+}
+
 // A file-by-file copy pairs the database of one moment with the WAL of another.
 func TestFilesOfDifferentMomentsLoseNoEntryWithoutReport(t *testing.T) {
 	disk := openDiskWithEntry(t)

@@ -14,6 +14,9 @@ package raftlog
 //	| range id | replica id | term | index | data length | data |
 //	+----------+------------+------+-------+-------------+------+
 //
+// The first frame of a file ends with a link: an entry of range 0 whose index is the number of frames
+// that the store has synced before. Files of format version 2 have none.
+//
 // A file is overwritten in place under a new name, so its last frame is followed by at most one torn
 // frame, and then by the frames of its earlier uses, which have other sequence numbers.
 
@@ -29,7 +32,10 @@ import (
 	"rangefill/internal/store/files"
 )
 
-const frameHeaderLength = 8 + 8 + 4
+const (
+	frameHeaderLength = 8 + 8 + 4
+	linkRangeID       = 0
+)
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
@@ -93,6 +99,17 @@ func parseFile(data []byte, sequence uint64) (bodies [][]byte, damage error) {
 		expectedOffset = offset
 	}
 	return bodies, damage
+}
+
+// findPrecedingFrameCount returns the count in a frame's link, or 0.
+func findPrecedingFrameCount(body []byte) (frameCount uint64) {
+	// Replay reports a frame that cannot be decoded.
+	_ = decodeEntries(body, func(entry WALEntry) {
+		if entry.RangeID == linkRangeID {
+			frameCount = entry.Entry.GetIndex()
+		}
+	})
+	return frameCount
 }
 
 func decodeEntries(body []byte, visit func(WALEntry)) error {

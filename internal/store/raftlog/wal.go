@@ -66,7 +66,9 @@ type WAL struct {
 	record       *pb.WALRecord
 	syncCounts   SyncCounts
 	pendingFrame []byte
-	spare        *walFile
+	// isFrameInFlight is true while Sync writes a frame.
+	isFrameInFlight bool
+	spare           *walFile
 	// files holds the retired files, oldest first, and after Start also the active file.
 	files        []*walFile
 	lastSequence uint64
@@ -144,7 +146,12 @@ func (wal *WAL) readFile(sequence uint64) error {
 		return err
 	}
 	bodies, damage := parseFile(data, sequence)
-	if damage != nil {
+	if len(bodies) > 0 {
+		if precedingCount := findPrecedingFrameCount(bodies[0]); precedingCount > wal.syncCounts.FrameCount {
+			damage = fmt.Errorf("the preceding file ends at frame_count=%d (expected %d)", wal.syncCounts.FrameCount, precedingCount)
+		}
+	}
+	if damage != nil && wal.damage == nil {
 		wal.damage = fmt.Errorf("%s: %w", wal.makePath(sequence), damage)
 	}
 	wal.survivingFrames = append(wal.survivingFrames, bodies...)
@@ -169,10 +176,26 @@ func (wal *WAL) GetSyncCounts() SyncCounts {
 	return wal.syncCounts
 }
 
+// GetAddedFrameCount returns the FrameCount at which all entries added so far are durable.
+func (wal *WAL) GetAddedFrameCount() uint64 {
+	wal.mutex.Lock()
+	defer wal.mutex.Unlock()
+	frameCount := wal.syncCounts.FrameCount + uint64(min(len(wal.pendingFrame), 1))
+	if wal.isFrameInFlight {
+		frameCount++
+	}
+	return frameCount
+}
+
 // Replay passes the surviving entries to visit, in the order in which they were added.
 func (wal *WAL) Replay(visit func(WALEntry)) error {
 	for _, body := range wal.survivingFrames {
-		if err := decodeEntries(body, visit); err != nil {
+		err := decodeEntries(body, func(entry WALEntry) {
+			if entry.RangeID != linkRangeID {
+				visit(entry)
+			}
+		})
+		if err != nil {
 			return fmt.Errorf("replay %s: %w", wal.config.Directory, err)
 		}
 	}
@@ -243,6 +266,9 @@ func (wal *WAL) Sync() (hasRetiredFile bool, err error) {
 		wal.files, wal.spare = append(wal.files, wal.spare), nil
 	}
 	active := wal.files[len(wal.files)-1]
+	if wal.isFrameInFlight = len(frame) > 0; wal.isFrameInFlight && active.frameCount == 0 {
+		frame = appendToFrame(frame, linkRangeID, 0, []*raftpb.Entry{{Index: new(wal.syncCounts.FrameCount)}})
+	}
 	wal.mutex.Unlock()
 	if cap(frame) <= maxRetainedBufferBytes {
 		wal.unusedFrame = frame
@@ -269,6 +295,7 @@ func (wal *WAL) writeFrame(active *walFile, frame []byte) error {
 	wal.mutex.Lock()
 	defer wal.mutex.Unlock()
 	wal.syncCounts.FrameCount++
+	wal.isFrameInFlight = false
 	wal.reportSync()
 	return nil
 }

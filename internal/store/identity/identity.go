@@ -1,0 +1,183 @@
+// Package identity registers a store's disk with meta, and proves after a restart that the disk has
+// forgotten nothing, or nothing that involves certain peers. Without a proof, a disk may be a recent
+// copy, or may have lost the end of its log. See journal/restart-proofs.md.
+//
+// The identity lives in the database, so a copy of the replicas' state is never older than the disk
+// sequence that it holds.
+//
+// Invariants:
+//   - A disk serves only after meta has accepted its sequence number. A reported number is durable.
+//   - A proof covers only the previous process. What earlier ones may have forgotten is recorded in
+//     each replica's log, which must be durable before this process offers a proof of its own.
+//   - No proof depends on a clock.
+package identity
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"rangefill/internal/concurrency"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/raftlog"
+)
+
+// ErrRetired means that no range needs the disk any more.
+var ErrRetired = errors.New("the store is retired")
+
+// Config holds the dependencies of an Identity.
+type Config struct {
+	Runtime   concurrency.Runtime
+	ProcessID uint64
+	// WAL configures the write-ahead log that Open opens. Its DB holds the identity.
+	WAL raftlog.WALConfig
+	// Register completes a request with the node's name and address, and repeats it while meta refuses it.
+	Register func(context.Context, *pb.RegisterStoreRequest) (*pb.RegisterStoreResponse, error)
+	// MapSyncRecord returns the store's record. It is zero if this machine has none.
+	MapSyncRecord func(clusterID string, storeID uint64) *SyncRecord
+}
+
+// Identity is one process's hold on a registered disk. Its methods are safe for concurrent use,
+// except that Advance and RecordCleanStop must not overlap.
+type Identity struct {
+	StoreID uint64
+	Proof   Proof
+	WAL     *raftlog.WAL
+	Fences  *Fences
+
+	config     Config
+	clusterID  string
+	syncRecord *SyncRecord
+	// ownsSyncRecord is false while syncRecord describes an earlier process.
+	ownsSyncRecord  atomic.Bool
+	durableSequence atomic.Uint64
+	// metaPosition is the latest one that meta has sent. It is written with the next sequence.
+	metaPosition atomic.Pointer[pb.MetaPosition]
+	// writeStartUptime is nil unless a new sequence is being written.
+	writeStartUptime atomic.Pointer[time.Duration]
+}
+
+// Open reads the write-ahead log, registers the disk and evaluates the proofs. It may return ErrRetired.
+func Open(ctx context.Context, config Config) (_ *Identity, err error) {
+	identity, stored := &Identity{config: config}, &pb.StoreIdentity{}
+	if err := raftlog.ReadMessage(config.WAL.DB, raftlog.MakeIdentityKey(), stored); err != nil {
+		return nil, fmt.Errorf("read the store identity: %w", err)
+	}
+	config.WAL.ObserveSync = identity.recordSync
+	if identity.WAL, err = raftlog.OpenWAL(config.WAL); err != nil {
+		return nil, err
+	}
+	response, err := config.Register(ctx, &pb.RegisterStoreRequest{
+		StoreId: stored.StoreId, ClusterId: stored.ClusterId, DiskSequence: stored.DiskSequence, MetaPosition: stored.MetaPosition, DiskProcessId: stored.ProcessId,
+	})
+	if err != nil {
+		return nil, errors.Join(ctx.Err(), fmt.Errorf("register with meta: %w", err))
+	}
+	if response.IsRetired {
+		return nil, ErrRetired
+	}
+	identity.StoreID, identity.clusterID = response.StoreId, response.ClusterId
+	identity.syncRecord = config.MapSyncRecord(response.ClusterId, response.StoreId)
+	identity.Proof = findProof(stored, response.DiskRecency, identity.WAL, identity.syncRecord)
+	identity.Fences = newFences(config.Runtime, stored.FencedStoreIds, len(identity.Proof.FencedStoreIDs) > 0)
+	identity.durableSequence.Store(stored.DiskSequence)
+	identity.metaPosition.Store(response.MetaPosition)
+	if err := identity.writeSequence(identity.WAL.SyncDatabase, false); err != nil {
+		return nil, err
+	}
+	if identity.Proof.IsStateComplete {
+		identity.EnableProofs()
+	}
+	return identity, nil
+}
+
+// EnableProofs lets the next process prove that it has this one's state. The caller has durably marked
+// every replica that must recover, and nothing syncs concurrently.
+func (identity *Identity) EnableProofs() {
+	if !identity.ownsSyncRecord.Swap(true) {
+		identity.syncRecord.assignTo(identity.config.ProcessID, identity.WAL.GetSyncCounts())
+	}
+}
+
+func (identity *Identity) recordSync(counts raftlog.SyncCounts) {
+	if identity.ownsSyncRecord.Load() {
+		identity.syncRecord.setCounts(counts)
+	}
+}
+
+// Advance writes the next disk sequence, with the changes of the fences. syncDatabase must also sync
+// every write to the database that belongs to a message which replication has already sent.
+func (identity *Identity) Advance(ctx context.Context, syncDatabase func() error) error {
+	identity.writeStartUptime.Store(new(identity.config.Runtime.GetUptime()))
+	defer identity.writeStartUptime.Store(nil)
+	if identity.Fences.blockSilentPeers() {
+		// A leader sends an entry before it has synced it, and may count the peer's acknowledgement later.
+		for frameCount := identity.WAL.GetAddedFrameCount(); identity.WAL.GetSyncCounts().FrameCount < frameCount; {
+			if err := concurrency.Sleep(ctx, identity.config.Runtime, time.Millisecond); err != nil {
+				return err
+			}
+		}
+		if err := syncDatabase(); err != nil {
+			return err
+		}
+	}
+	return identity.writeSequence(syncDatabase, false)
+}
+
+// RecordCleanStop marks the disk as final. Replication must have stopped, and the process must exit.
+func (identity *Identity) RecordCleanStop() error {
+	// The first sync records the end of the write-ahead log, so that no disk has the mark without it.
+	if err := identity.WAL.SyncDatabase(); err != nil {
+		return err
+	}
+	return identity.writeSequence(identity.WAL.SyncDatabase, true)
+}
+
+func (identity *Identity) writeSequence(syncDatabase func() error, isCleanStop bool) error {
+	sequence := identity.durableSequence.Load() + 1
+	value, err := (&pb.StoreIdentity{
+		StoreId: identity.StoreID, ClusterId: identity.clusterID, DiskSequence: sequence, MetaPosition: identity.metaPosition.Load(),
+		ProcessId: identity.config.ProcessID, IsCleanStop: isCleanStop, IsHistoryComplete: identity.Proof.IsHistoryComplete,
+		FencedStoreIds: identity.Fences.listForSequence(sequence),
+	}).MarshalVT()
+	if err != nil {
+		return err
+	}
+	if err := identity.config.WAL.DB.Set(raftlog.MakeIdentityKey(), value, pebble.NoSync); err != nil {
+		return err
+	}
+	if err := syncDatabase(); err != nil {
+		return err
+	}
+	identity.durableSequence.Store(sequence)
+	return nil
+}
+
+// MakeHeartbeat returns a heartbeat with the fields that describe the disk.
+func (identity *Identity) MakeHeartbeat() *pb.HeartbeatRequest {
+	sequence := identity.durableSequence.Load()
+	return &pb.HeartbeatRequest{
+		StoreId: identity.StoreID, DiskSequence: sequence, MetaPosition: identity.metaPosition.Load(),
+		ShouldPersistSequence: identity.Fences.isReleasedBy(sequence),
+	}
+}
+
+// ApplyHeartbeat takes the response with which meta has accepted request.
+func (identity *Identity) ApplyHeartbeat(request *pb.HeartbeatRequest, response *pb.HeartbeatResponse) {
+	identity.metaPosition.Store(response.MetaPosition)
+	if request.ShouldPersistSequence {
+		identity.Fences.releasePeers(request.DiskSequence)
+	}
+	identity.Fences.updateStores(identity.StoreID, response.Stores)
+}
+
+// IsWriteStalled also detects a stall that has blocked replication's event loop, which cannot report it.
+func (identity *Identity) IsWriteStalled() bool {
+	const stallDuration = 3 * time.Second
+	startUptime := identity.writeStartUptime.Load()
+	return startUptime != nil && identity.config.Runtime.GetUptime()-*startUptime > stallDuration
+}

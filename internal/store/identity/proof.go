@@ -1,0 +1,48 @@
+package identity
+
+import (
+	"rangefill/internal/faults"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/raftlog"
+)
+
+// Proof says what a disk is known to hold. The zero value proves nothing.
+type Proof struct {
+	// IsStateComplete means that the disk holds every vote and acknowledged entry of the previous process.
+	IsStateComplete bool
+	// IsHistoryComplete means that IsStateComplete has held at every start of the store.
+	IsHistoryComplete bool
+	// FencedStoreIDs lists the peers to which the previous process has sent nothing that the disk lacks.
+	FencedStoreIDs []uint64
+	// Reason explains IsStateComplete to an operator.
+	Reason string
+}
+
+func findProof(stored *pb.StoreIdentity, recency pb.DiskRecency, wal *raftlog.WAL, record *SyncRecord) Proof {
+	recordProcessID, recordCounts := record.load()
+	counts, hasRecord := wal.GetSyncCounts(), recordProcessID != 0
+	if faults.IsDisabled(faults.LogDamageCheck) {
+		recordCounts.FrameCount = 0
+	}
+	proof := Proof{FencedStoreIDs: stored.FencedStoreIds}
+	switch {
+	case stored.StoreId == 0:
+		return Proof{IsStateComplete: true, IsHistoryComplete: true, Reason: "the disk is new"}
+	case wal.GetDamage() != nil:
+		return Proof{Reason: "the write-ahead log is damaged"}
+	case recency == pb.DiskRecency_DISK_RECENCY_UNKNOWN || hasRecord && recordProcessID != stored.ProcessId:
+		return Proof{Reason: "the disk does not name the store's last process"}
+	case recency == pb.DiskRecency_DISK_RECENCY_LAST_RECORDED && !hasRecord:
+		return Proof{Reason: "meta has restarted since the store last ran, so both may be copies"}
+	case hasRecord && (counts.FrameCount < recordCounts.FrameCount || counts.DatabaseSyncCount < recordCounts.DatabaseSyncCount):
+		proof.Reason = "the disk lacks writes that the last process has synced"
+	case hasRecord:
+		proof.IsStateComplete, proof.Reason = true, "the disk holds every sync that shared memory has counted"
+	case stored.IsCleanStop:
+		proof.IsStateComplete, proof.Reason = true, "the last process has stopped cleanly"
+	default:
+		proof.Reason = "the last process has not stopped cleanly, and shared memory holds no record of it"
+	}
+	proof.IsHistoryComplete = proof.IsStateComplete && stored.IsHistoryComplete
+	return proof
+}

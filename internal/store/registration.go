@@ -1,0 +1,72 @@
+package store
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"rangefill/internal/concurrency"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/identity"
+	"rangefill/internal/store/raftlog"
+	"rangefill/internal/store/replica"
+)
+
+const (
+	// walDirectoryName is part of the format of the data directory.
+	walDirectoryName          = "journal"
+	registrationRetryInterval = time.Second
+)
+
+func (store *storeNode) registerDisk(ctx context.Context) (err error) {
+	store.identity, err = identity.Open(ctx, identity.Config{
+		Runtime: concurrency.System, ProcessID: store.environment.Meta.GetProcessID(), Register: store.registerUntilAdmitted, MapSyncRecord: store.mapSyncRecord,
+		WAL: raftlog.WALConfig{FS: store.diskSpace, Directory: store.fileSystem.PathJoin(store.directory, walDirectoryName), DB: store.db, Random: concurrency.System},
+	})
+	if err != nil {
+		return err
+	}
+	logger, proof := store.environment.Logger, store.identity.Proof
+	if damage := store.identity.WAL.GetDamage(); damage != nil {
+		logger.Error("the write-ahead log is damaged; the replicas recover from their peers", slog.Any("error", damage))
+	}
+	logger.Info("registered the disk", slog.Bool("is_proved_complete", proof.IsStateComplete), slog.String("reason", proof.Reason),
+		slog.Any("fenced_store_ids", proof.FencedStoreIDs))
+	return nil
+}
+
+func (store *storeNode) registerUntilAdmitted(ctx context.Context, request *pb.RegisterStoreRequest) (*pb.RegisterStoreResponse, error) {
+	environment := store.environment
+	request.Name, request.Address, request.Zone = environment.Config.Name, environment.Config.AdvertiseAddress, environment.Config.Zone
+	for {
+		response, err := environment.Meta.RegisterStore(ctx, request)
+		if environment.ReportProblem(response.GetRefusal()); response.GetRefusal() == "" {
+			return response, err
+		}
+		if err := concurrency.Sleep(ctx, concurrency.System, registrationRetryInterval); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (store *storeNode) mapSyncRecord(clusterID string, storeID uint64) *identity.SyncRecord {
+	record, err := identity.MapSyncRecord(store.environment.Config.DataDirectory, clusterID, storeID)
+	if err != nil {
+		store.environment.Logger.Warn("cannot use shared memory; after a crash the store may have to wait for all of its peers", slog.Any("error", err))
+		return new(identity.SyncRecord)
+	}
+	return record
+}
+
+// fencedTransport drops the batches to fenced peers. A snapshot may pass, since it holds only committed state.
+type fencedTransport struct {
+	replica.Transport
+	fences *identity.Fences
+}
+
+// Send implements replica.Transport.
+func (transport fencedTransport) Send(batch *pb.RaftBatch) {
+	if transport.fences.AdmitBatch(batch) {
+		transport.Transport.Send(batch)
+	}
+}
