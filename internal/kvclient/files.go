@@ -44,25 +44,30 @@ func (err *ExtentError) Error() string {
 // Unwrap returns the rejection.
 func (err *ExtentError) Unwrap() error { return err.Rejection }
 
-// ReadFiles makes one attempt to append the request's extents to destination. After an error, the
-// result holds the bytes received so far. A rejection is an *ExtentError.
-func (client *Client) ReadFiles(ctx context.Context, storeID uint64, request *pb.ReadFilesRequest, destination []byte) ([]byte, error) {
-	expectedLength := uint64(len(destination))
-	for _, extent := range request.Extents {
-		expectedLength += extent.Length
-	}
+// ReadFiles makes one attempt to read the request's extents. It fills one result of getNextBuffer
+// after the other, and expects an empty one exactly at the end of the response. A rejection is an *ExtentError.
+func (client *Client) ReadFiles(ctx context.Context, storeID uint64, request *pb.ReadFilesRequest, getNextBuffer func() []byte) error {
+	unfilled := getNextBuffer()
 	err := client.transport.ReadFiles(ctx, storeID, request, fileIdleTimeout, func(response *pb.ReadFilesResponse) error {
-		destination = append(destination, response.Data...)
+		for data := response.Data; len(data) > 0; {
+			if len(unfilled) == 0 {
+				return fmt.Errorf("read files from store_id=%d: %d unexpected bytes", storeID, len(data))
+			}
+			count := copy(unfilled, data)
+			if data, unfilled = data[count:], unfilled[count:]; len(unfilled) == 0 {
+				unfilled = getNextBuffer()
+			}
+		}
 		if response.Error != nil {
 			return &ExtentError{ExtentIndex: int(response.FailedExtentIndex), Rejection: response.Error}
 		}
 		return nil
 	})
 	client.recordAttempt(ctx, storeID, err)
-	if err == nil && uint64(len(destination)) != expectedLength {
-		err = fmt.Errorf("read files from store_id=%d: length=%d (expected %d)", storeID, len(destination), expectedLength)
+	if err == nil && len(unfilled) > 0 {
+		return errIncompleteResponse
 	}
-	return destination, err
+	return err
 }
 
 // DeleteRuns makes one attempt to delete run files from one store.

@@ -1,7 +1,6 @@
 package sortrun
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -101,7 +100,7 @@ func BenchmarkMergeIntoSegment(b *testing.B) {
 				for b.Loop() {
 					var sources []io.Reader
 					for _, run := range runs {
-						sources = append(sources, bytes.NewReader(run[manifestEntryBytes:]))
+						sources = append(sources, openSlice(run, getOnlySlice(b, run)))
 					}
 					merger.Reset(sources)
 					writer.Reset()

@@ -1,7 +1,7 @@
 // Package sortrun sorts index entries into runs and merges runs. It performs no I/O of its own.
 //
-// A run is a manifest with one fixed-size entry per partition, followed by one slice per partition.
-// A slice is a sequence of blocks, each preceded by its 4-byte length.
+// A run is a manifest with one fixed-size entry per partition, one slice per partition, and the
+// seek indexes of the large slices. A slice is a sequence of blocks, each preceded by its 4-byte length.
 //
 // Invariants:
 //   - Partition i holds the keys in [boundaries[i-1], boundaries[i]); the first and the last are unbounded.
@@ -20,7 +20,8 @@ import (
 )
 
 const (
-	// An entry is offset, length, row count and checksum (8 bytes each), and a CRC-32 of those.
+	// An entry is the offsets of the slice and of its seek index, their lengths (4 bytes each), the
+	// row count and the checksum (8 bytes each), and a CRC-32 of those.
 	manifestEntryBytes = 36
 	// A slice takes about this much beside its keys: its manifest entry and the header of one more block.
 	sliceOverheadBytes = manifestEntryBytes + 64
@@ -55,6 +56,21 @@ func (digest *Digest) Add(other Digest) {
 type Slice struct {
 	Offset, Length uint64
 	Digest
+	// IndexLength is 0 if the slice has no seek index.
+	IndexOffset, IndexLength uint64
+}
+
+// JoinSlices returns adjacent slices as one. Only a single slice keeps its seek index.
+func JoinSlices(adjacent []Slice) (joined Slice) {
+	for position, slice := range adjacent {
+		if position == 0 {
+			joined = slice
+			continue
+		}
+		joined.Length, joined.IndexLength = joined.Length+slice.Length, 0
+		joined.Add(slice.Digest)
+	}
+	return joined
 }
 
 // LocateManifest returns the extent of the manifest entries of partitions [firstPartition, endPartition).
@@ -73,26 +89,37 @@ func DecodeManifest(data []byte) ([]Slice, error) {
 		if crc32.ChecksumIEEE(entry[:32]) != binary.LittleEndian.Uint32(entry[32:]) {
 			return nil, fmt.Errorf("%w: manifest entry %d fails its checksum", block.ErrCorrupt, index)
 		}
-		getField := func(field int) uint64 { return binary.LittleEndian.Uint64(entry[8*field:]) }
-		slices[index] = Slice{getField(0), getField(1), Digest{getField(2), getField(3)}}
+		getField := func(field int) uint64 { return uint64(binary.LittleEndian.Uint32(entry[4*field:])) }
+		slices[index] = Slice{
+			Offset: getField(0), IndexOffset: getField(1), Length: getField(2), IndexLength: getField(3),
+			Digest: Digest{binary.LittleEndian.Uint64(entry[16:]), binary.LittleEndian.Uint64(entry[24:])},
+		}
 	}
 	return slices, nil
+}
+
+func (slice Slice) putManifestEntry(entry []byte) {
+	for field, value := range [...]uint64{slice.Offset | slice.IndexOffset<<32, slice.Length | slice.IndexLength<<32, slice.RowCount, slice.Checksum} {
+		binary.LittleEndian.PutUint64(entry[8*field:], value)
+	}
+	binary.LittleEndian.PutUint32(entry[32:], crc32.ChecksumIEEE(entry[:32]))
 }
 
 // RunWriter builds a run in memory from sorted keys. Call Reset first.
 type RunWriter struct {
 	data       []byte
 	boundaries [][]byte
-	partition  int
+	finished   []Slice
 	slice      Slice
-	total      Digest
+	seekIndex  seekIndexWriter
 	pending    block.Rows
 }
 
 // Reset starts a run of len(boundaries)+1 partitions, overwriting buffer.
 func (writer *RunWriter) Reset(buffer []byte, boundaries [][]byte) {
 	writer.data = append(buffer[:0], make([]byte, (len(boundaries)+1)*manifestEntryBytes)...)
-	writer.boundaries, writer.partition, writer.total = boundaries, 0, Digest{}
+	writer.boundaries, writer.finished = boundaries, writer.finished[:0]
+	writer.seekIndex.reset()
 	writer.slice = Slice{Offset: uint64(len(writer.data))}
 	writer.pending.Reset()
 }
@@ -105,8 +132,8 @@ func (writer *RunWriter) AddKeys(keys *block.Vector) {
 	rowsPerBlock := getRowsPerBlock(keys)
 	for from := 0; from < keys.Len(); {
 		end := keys.Len()
-		if writer.partition < len(writer.boundaries) {
-			end, _ = keys.Search(writer.boundaries[writer.partition])
+		if partition := len(writer.finished); partition < len(writer.boundaries) {
+			end, _ = keys.Search(writer.boundaries[partition])
 		}
 		for from < end {
 			to := min(from+max(rowsPerBlock-writer.pending.Len(), 0), end)
@@ -125,6 +152,7 @@ func (writer *RunWriter) flushBlock() {
 	if writer.pending.Len() == 0 {
 		return
 	}
+	writer.seekIndex.addBlock(writer.pending.Keys.At(0), uint64(len(writer.data))-writer.slice.Offset, writer.slice.Digest)
 	writer.slice.AddKeys(&writer.pending.Keys)
 	writer.data = appendBlock(writer.data, &writer.pending)
 	writer.pending.Reset()
@@ -144,23 +172,22 @@ func getRowsPerBlock(keys *block.Vector) int {
 
 func (writer *RunWriter) finishSlice() {
 	writer.flushBlock()
-	slice, end := writer.slice, uint64(len(writer.data))
-	entry := writer.data[writer.partition*manifestEntryBytes:]
-	for field, value := range [...]uint64{slice.Offset, end - slice.Offset, slice.RowCount, slice.Checksum} {
-		binary.LittleEndian.PutUint64(entry[8*field:], value)
-	}
-	binary.LittleEndian.PutUint32(entry[32:], crc32.ChecksumIEEE(entry[:32]))
-	writer.total.Add(slice.Digest)
-	writer.slice = Slice{Offset: end}
-	writer.partition++
+	end := uint64(len(writer.data))
+	writer.slice.Length = end - writer.slice.Offset
+	writer.slice.IndexOffset, writer.slice.IndexLength = writer.seekIndex.finishSlice()
+	writer.finished, writer.slice = append(writer.finished, writer.slice), Slice{Offset: end}
 }
 
 // Finish returns the run and the digest of all its keys.
-func (writer *RunWriter) Finish() ([]byte, Digest) {
-	for writer.partition <= len(writer.boundaries) {
+func (writer *RunWriter) Finish() (data []byte, total Digest) {
+	for len(writer.finished) <= len(writer.boundaries) {
 		writer.finishSlice()
 	}
-	data := writer.data
-	writer.data = nil
-	return data, writer.total
+	data, writer.data = writer.data, nil
+	for partition, slice := range writer.finished {
+		slice.IndexOffset += uint64(len(data))
+		slice.putManifestEntry(data[partition*manifestEntryBytes:])
+		total.Add(slice.Digest)
+	}
+	return append(data, writer.seekIndex.encoded...), total
 }

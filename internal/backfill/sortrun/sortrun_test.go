@@ -109,7 +109,7 @@ func TestRunOfManyBatchesIsSorted(t *testing.T) {
 				expected[index] = keys.At(index)
 			}
 			slices.SortFunc(expected, bytes.Compare)
-			actual, _, err := mergeAll([]io.Reader{bytes.NewReader(run[manifestEntryBytes:])})
+			actual, _, err := mergeAll([]io.Reader{openSlice(run, getOnlySlice(t, run))})
 			require.NoError(t, err)
 			require.True(t, slices.EqualFunc(expected, actual, bytes.Equal))
 		})

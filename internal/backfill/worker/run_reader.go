@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"time"
@@ -38,7 +36,7 @@ type runFile struct {
 	runKey string
 }
 
-// extent is a read of a run file. fetchExtents sets data and storeID.
+// extent is a read of a run file. fetchExtents sets storeID and fills data, which it allocates if it is nil.
 type extent struct {
 	file           runFile
 	offset, length uint64
@@ -55,9 +53,9 @@ func (task *execution) markCopyBad(fileName string, storeID uint64, cause error)
 	task.badCopies[runCopy{fileName, storeID}] = true
 }
 
-// fetchExtents reads the extents with one request per store, into buffer if they fit. If a run has
-// no readable copy, it removes the run from the queue, which ends the claim.
-func (task *execution) fetchExtents(ctx context.Context, extents []*extent, buffer []byte) error {
+// fetchExtents reads the extents with one request per store. If a run has no readable copy,
+// it removes the run from the queue, which ends the claim.
+func (task *execution) fetchExtents(ctx context.Context, extents []*extent) error {
 	runtime := task.worker.Runtime
 	failureCounts, rejectionCounts := map[uint64]int{}, map[uint64]int{}
 	lossDeadline := runtime.Now().Add(runLossTimeout)
@@ -94,9 +92,7 @@ func (task *execution) fetchExtents(ctx context.Context, extents []*extent, buff
 		errs := make([]error, len(storeIDs))
 		group, _ := concurrency.NewGroup(ctx, runtime, maxParallelFetches)
 		for index, storeID := range storeIDs {
-			var destination []byte
-			destination, buffer = takeBytes(buffer, sumLengths(batches[storeID]))
-			group.Go(func() error { errs[index] = task.fetchBatch(ctx, storeID, batches[storeID], destination); return nil })
+			group.Go(func() error { errs[index] = task.fetchBatch(ctx, storeID, batches[storeID]); return nil })
 		}
 		_ = group.Wait()
 		if ctx.Err() != nil {
@@ -154,34 +150,22 @@ func (task *execution) routeExtents(extents []*extent, failureCounts map[uint64]
 	return batches, failing, lost
 }
 
-func sumLengths(extents []*extent) (length uint64) {
-	for _, current := range extents {
-		length += current.length
-	}
-	return length
-}
-
-// takeBytes returns an empty slice with the capacity, from the front of buffer if possible.
-func takeBytes(buffer []byte, capacity uint64) (taken, rest []byte) {
-	if uint64(len(buffer)) < capacity {
-		return make([]byte, 0, capacity), buffer
-	}
-	return buffer[:0:capacity], buffer[capacity:]
-}
-
-func (task *execution) fetchBatch(ctx context.Context, storeID uint64, batch []*extent, destination []byte) error {
+func (task *execution) fetchBatch(ctx context.Context, storeID uint64, batch []*extent) error {
 	request := &pb.ReadFilesRequest{Kind: pb.FileKind_FILE_KIND_RUN, JobId: task.id.jobID}
-	for _, current := range batch {
+	destinations := make([][]byte, len(batch))
+	for index, current := range batch {
 		request.Extents = append(request.Extents, &pb.FileExtent{Name: current.file.FileName, Offset: current.offset, Length: current.length})
+		if current.data == nil {
+			current.data = make([]byte, current.length)
+		}
+		destinations[index], current.storeID = current.data, storeID
 	}
-	data, err := task.worker.KV.ReadFiles(ctx, storeID, request, destination)
-	if err != nil {
-		return err
-	}
-	for _, current := range batch {
-		current.data, current.storeID, data = data[:current.length:current.length], storeID, data[current.length:]
-	}
-	return nil
+	return task.worker.KV.ReadFiles(ctx, storeID, request, func() (destination []byte) {
+		if len(destinations) > 0 {
+			destination, destinations = destinations[0], destinations[1:]
+		}
+		return destination
+	})
 }
 
 // findFailedStores returns the stores that are dead or have a stalled disk, and whether most of those
@@ -216,35 +200,4 @@ func (task *execution) removeLostRuns(ctx context.Context, runKeys []string) err
 		queue.AddSubtaskEvent(subtask, task.worker.Runtime.Now(), "lost_run", "subtask %d found no readable copy of %d runs", subtask.Id, len(operations))
 	}, operations...)
 	return cmp.Or(err, errClaimEnded)
-}
-
-// sliceReader streams adjacent slices of one run file. Its first extent is fetched in a batch with
-// those of the other files; it fetches more only if the slices exceed the merge's memory.
-type sliceReader struct {
-	context context.Context
-	task    *execution
-	extent
-	unread    []byte
-	endOffset uint64
-}
-
-// Read implements io.Reader.
-func (reader *sliceReader) Read(destination []byte) (int, error) {
-	if len(reader.unread) == 0 {
-		if reader.offset+reader.length == reader.endOffset {
-			return 0, io.EOF
-		}
-		reader.offset += reader.length
-		reader.length = min(reader.length, reader.endOffset-reader.offset)
-		if err := reader.task.fetchExtents(reader.context, []*extent{&reader.extent}, reader.data); err != nil {
-			return 0, fmt.Errorf("read run %s: %w", reader.file.FileName, err)
-		}
-		if err := reader.task.reportActivity(reader.context); err != nil {
-			return 0, err
-		}
-		reader.unread = reader.data
-	}
-	count := copy(destination, reader.unread)
-	reader.unread = reader.unread[count:]
-	return count, nil
 }

@@ -879,58 +879,6 @@ func (x *Job) GetFinishedUnixMilliseconds() int64 {
 	return 0
 }
 
-type EntryDigest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	EntryCount    uint64                 `protobuf:"varint,1,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
-	Checksum      uint64                 `protobuf:"fixed64,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *EntryDigest) Reset() {
-	*x = EntryDigest{}
-	mi := &file_job_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *EntryDigest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*EntryDigest) ProtoMessage() {}
-
-func (x *EntryDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_job_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use EntryDigest.ProtoReflect.Descriptor instead.
-func (*EntryDigest) Descriptor() ([]byte, []int) {
-	return file_job_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *EntryDigest) GetEntryCount() uint64 {
-	if x != nil {
-		return x.EntryCount
-	}
-	return 0
-}
-
-func (x *EntryDigest) GetChecksum() uint64 {
-	if x != nil {
-		return x.Checksum
-	}
-	return 0
-}
-
 // Subtask is a span of work with its last checkpoint.
 type Subtask struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -945,9 +893,6 @@ type Subtask struct {
 	// For a combine: the row keys of the input runs, and the output so far.
 	InputSpan   *Span      `protobuf:"bytes,6,opt,name=input_span,json=inputSpan,proto3" json:"input_span,omitempty"`
 	OutputParts []*RunPart `protobuf:"bytes,7,rep,name=output_parts,json=outputParts,proto3" json:"output_parts,omitempty"`
-	// If next_key is inside a partition: the digests of its entries below next_key and of all its slices.
-	MergedDigest    *EntryDigest `protobuf:"bytes,8,opt,name=merged_digest,json=mergedDigest,proto3" json:"merged_digest,omitempty"`
-	PartitionDigest *EntryDigest `protobuf:"bytes,9,opt,name=partition_digest,json=partitionDigest,proto3" json:"partition_digest,omitempty"`
 	// The last worker to claim the subtask. Cleared by a release, but not by expiry or revocation.
 	Worker                     string       `protobuf:"bytes,10,opt,name=worker,proto3" json:"worker,omitempty"`
 	Counters                   *JobCounters `protobuf:"bytes,11,opt,name=counters,proto3" json:"counters,omitempty"`
@@ -969,7 +914,7 @@ type Subtask struct {
 
 func (x *Subtask) Reset() {
 	*x = Subtask{}
-	mi := &file_job_proto_msgTypes[7]
+	mi := &file_job_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +926,7 @@ func (x *Subtask) String() string {
 func (*Subtask) ProtoMessage() {}
 
 func (x *Subtask) ProtoReflect() protoreflect.Message {
-	mi := &file_job_proto_msgTypes[7]
+	mi := &file_job_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +939,7 @@ func (x *Subtask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subtask.ProtoReflect.Descriptor instead.
 func (*Subtask) Descriptor() ([]byte, []int) {
-	return file_job_proto_rawDescGZIP(), []int{7}
+	return file_job_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Subtask) GetId() uint64 {
@@ -1042,20 +987,6 @@ func (x *Subtask) GetInputSpan() *Span {
 func (x *Subtask) GetOutputParts() []*RunPart {
 	if x != nil {
 		return x.OutputParts
-	}
-	return nil
-}
-
-func (x *Subtask) GetMergedDigest() *EntryDigest {
-	if x != nil {
-		return x.MergedDigest
-	}
-	return nil
-}
-
-func (x *Subtask) GetPartitionDigest() *EntryDigest {
-	if x != nil {
-		return x.PartitionDigest
 	}
 	return nil
 }
@@ -1143,7 +1074,7 @@ type RunPart struct {
 
 func (x *RunPart) Reset() {
 	*x = RunPart{}
-	mi := &file_job_proto_msgTypes[8]
+	mi := &file_job_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1086,7 @@ func (x *RunPart) String() string {
 func (*RunPart) ProtoMessage() {}
 
 func (x *RunPart) ProtoReflect() protoreflect.Message {
-	mi := &file_job_proto_msgTypes[8]
+	mi := &file_job_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1099,7 @@ func (x *RunPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunPart.ProtoReflect.Descriptor instead.
 func (*RunPart) Descriptor() ([]byte, []int) {
-	return file_job_proto_rawDescGZIP(), []int{8}
+	return file_job_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RunPart) GetFileName() string {
@@ -1210,7 +1141,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_job_proto_msgTypes[9]
+	mi := &file_job_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1153,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_job_proto_msgTypes[9]
+	mi := &file_job_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1166,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_job_proto_rawDescGZIP(), []int{9}
+	return file_job_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Run) GetSpan() *Span {
@@ -1267,7 +1198,7 @@ type WorkerRegistration struct {
 
 func (x *WorkerRegistration) Reset() {
 	*x = WorkerRegistration{}
-	mi := &file_job_proto_msgTypes[10]
+	mi := &file_job_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1210,7 @@ func (x *WorkerRegistration) String() string {
 func (*WorkerRegistration) ProtoMessage() {}
 
 func (x *WorkerRegistration) ProtoReflect() protoreflect.Message {
-	mi := &file_job_proto_msgTypes[10]
+	mi := &file_job_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1223,7 @@ func (x *WorkerRegistration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerRegistration.ProtoReflect.Descriptor instead.
 func (*WorkerRegistration) Descriptor() ([]byte, []int) {
-	return file_job_proto_rawDescGZIP(), []int{10}
+	return file_job_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WorkerRegistration) GetName() string {
@@ -1387,11 +1318,7 @@ const file_job_proto_rawDesc = "" +
 	"\bcounters\x18\x11 \x01(\v2\x16.rangefill.JobCountersR\bcounters\x12+\n" +
 	"\x06events\x18\x12 \x03(\v2\x13.rangefill.JobEventR\x06events\x12:\n" +
 	"\x19created_unix_milliseconds\x18\x13 \x01(\x03R\x17createdUnixMilliseconds\x12<\n" +
-	"\x1afinished_unix_milliseconds\x18\x14 \x01(\x03R\x18finishedUnixMilliseconds\"J\n" +
-	"\vEntryDigest\x12\x1f\n" +
-	"\ventry_count\x18\x01 \x01(\x04R\n" +
-	"entryCount\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xf6\x06\n" +
+	"\x1afinished_unix_milliseconds\x18\x14 \x01(\x03R\x18finishedUnixMilliseconds\"\x82\x06\n" +
 	"\aSubtask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x16.rangefill.SubtaskKindR\x04kind\x12#\n" +
@@ -1400,9 +1327,7 @@ const file_job_proto_rawDesc = "" +
 	"\tis_rescan\x18\x05 \x01(\bR\bisRescan\x12.\n" +
 	"\n" +
 	"input_span\x18\x06 \x01(\v2\x0f.rangefill.SpanR\tinputSpan\x125\n" +
-	"\foutput_parts\x18\a \x03(\v2\x12.rangefill.RunPartR\voutputParts\x12;\n" +
-	"\rmerged_digest\x18\b \x01(\v2\x16.rangefill.EntryDigestR\fmergedDigest\x12A\n" +
-	"\x10partition_digest\x18\t \x01(\v2\x16.rangefill.EntryDigestR\x0fpartitionDigest\x12\x16\n" +
+	"\foutput_parts\x18\a \x03(\v2\x12.rangefill.RunPartR\voutputParts\x12\x16\n" +
 	"\x06worker\x18\n" +
 	" \x01(\tR\x06worker\x122\n" +
 	"\bcounters\x18\v \x01(\v2\x16.rangefill.JobCountersR\bcounters\x129\n" +
@@ -1413,7 +1338,8 @@ const file_job_proto_rawDesc = "" +
 	"\bwrite_id\x18\x10 \x01(\x06R\awriteId\x124\n" +
 	"\x16last_read_microseconds\x18\x11 \x01(\x04R\x14lastReadMicroseconds\x126\n" +
 	"\x17start_unix_microseconds\x18\x12 \x01(\x03R\x15startUnixMicroseconds\x12I\n" +
-	"!last_checkpoint_unix_microseconds\x18\x13 \x01(\x03R\x1elastCheckpointUnixMicroseconds\"\x91\x01\n" +
+	"!last_checkpoint_unix_microseconds\x18\x13 \x01(\x03R\x1elastCheckpointUnixMicrosecondsJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\"\x91\x01\n" +
 	"\aRunPart\x12\x1b\n" +
 	"\tfile_name\x18\x01 \x01(\tR\bfileName\x12\x1b\n" +
 	"\tstore_ids\x18\x02 \x03(\x04R\bstoreIds\x12'\n" +
@@ -1477,7 +1403,7 @@ func file_job_proto_rawDescGZIP() []byte {
 }
 
 var file_job_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_job_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_job_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_job_proto_goTypes = []any{
 	(JobState)(0),              // 0: rangefill.JobState
 	(JobStep)(0),               // 1: rangefill.JobStep
@@ -1489,41 +1415,38 @@ var file_job_proto_goTypes = []any{
 	(*PlanPage)(nil),           // 7: rangefill.PlanPage
 	(*JobCounters)(nil),        // 8: rangefill.JobCounters
 	(*Job)(nil),                // 9: rangefill.Job
-	(*EntryDigest)(nil),        // 10: rangefill.EntryDigest
-	(*Subtask)(nil),            // 11: rangefill.Subtask
-	(*RunPart)(nil),            // 12: rangefill.RunPart
-	(*Run)(nil),                // 13: rangefill.Run
-	(*WorkerRegistration)(nil), // 14: rangefill.WorkerRegistration
-	(*Table)(nil),              // 15: rangefill.Table
-	(*Index)(nil),              // 16: rangefill.Index
-	(*Span)(nil),               // 17: rangefill.Span
+	(*Subtask)(nil),            // 10: rangefill.Subtask
+	(*RunPart)(nil),            // 11: rangefill.RunPart
+	(*Run)(nil),                // 12: rangefill.Run
+	(*WorkerRegistration)(nil), // 13: rangefill.WorkerRegistration
+	(*Table)(nil),              // 14: rangefill.Table
+	(*Index)(nil),              // 15: rangefill.Index
+	(*Span)(nil),               // 16: rangefill.Span
 }
 var file_job_proto_depIdxs = []int32{
 	2,  // 0: rangefill.JobFailure.kind:type_name -> rangefill.FailureKind
-	15, // 1: rangefill.JobPlan.table:type_name -> rangefill.Table
-	16, // 2: rangefill.Job.indexes:type_name -> rangefill.Index
+	14, // 1: rangefill.JobPlan.table:type_name -> rangefill.Table
+	15, // 2: rangefill.Job.indexes:type_name -> rangefill.Index
 	0,  // 3: rangefill.Job.state:type_name -> rangefill.JobState
 	1,  // 4: rangefill.Job.step:type_name -> rangefill.JobStep
 	4,  // 5: rangefill.Job.failure:type_name -> rangefill.JobFailure
 	6,  // 6: rangefill.Job.plan:type_name -> rangefill.JobPlan
-	17, // 7: rangefill.Job.table_span:type_name -> rangefill.Span
+	16, // 7: rangefill.Job.table_span:type_name -> rangefill.Span
 	8,  // 8: rangefill.Job.counters:type_name -> rangefill.JobCounters
 	5,  // 9: rangefill.Job.events:type_name -> rangefill.JobEvent
 	3,  // 10: rangefill.Subtask.kind:type_name -> rangefill.SubtaskKind
-	17, // 11: rangefill.Subtask.span:type_name -> rangefill.Span
-	17, // 12: rangefill.Subtask.input_span:type_name -> rangefill.Span
-	12, // 13: rangefill.Subtask.output_parts:type_name -> rangefill.RunPart
-	10, // 14: rangefill.Subtask.merged_digest:type_name -> rangefill.EntryDigest
-	10, // 15: rangefill.Subtask.partition_digest:type_name -> rangefill.EntryDigest
-	8,  // 16: rangefill.Subtask.counters:type_name -> rangefill.JobCounters
-	5,  // 17: rangefill.Subtask.events:type_name -> rangefill.JobEvent
-	17, // 18: rangefill.Run.span:type_name -> rangefill.Span
-	12, // 19: rangefill.Run.parts:type_name -> rangefill.RunPart
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	16, // 11: rangefill.Subtask.span:type_name -> rangefill.Span
+	16, // 12: rangefill.Subtask.input_span:type_name -> rangefill.Span
+	11, // 13: rangefill.Subtask.output_parts:type_name -> rangefill.RunPart
+	8,  // 14: rangefill.Subtask.counters:type_name -> rangefill.JobCounters
+	5,  // 15: rangefill.Subtask.events:type_name -> rangefill.JobEvent
+	16, // 16: rangefill.Run.span:type_name -> rangefill.Span
+	11, // 17: rangefill.Run.parts:type_name -> rangefill.RunPart
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_job_proto_init() }
@@ -1539,7 +1462,7 @@ func file_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_job_proto_rawDesc), len(file_job_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   11,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

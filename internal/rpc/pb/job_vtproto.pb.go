@@ -189,24 +189,6 @@ func (m *Job) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *EntryDigest) CloneVT() *EntryDigest {
-	if m == nil {
-		return (*EntryDigest)(nil)
-	}
-	r := new(EntryDigest)
-	r.EntryCount = m.EntryCount
-	r.Checksum = m.Checksum
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *EntryDigest) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
 func (m *Subtask) CloneVT() *Subtask {
 	if m == nil {
 		return (*Subtask)(nil)
@@ -217,8 +199,6 @@ func (m *Subtask) CloneVT() *Subtask {
 	r.Span = m.Span.CloneVT()
 	r.IsRescan = m.IsRescan
 	r.InputSpan = m.InputSpan.CloneVT()
-	r.MergedDigest = m.MergedDigest.CloneVT()
-	r.PartitionDigest = m.PartitionDigest.CloneVT()
 	r.Worker = m.Worker
 	r.Counters = m.Counters.CloneVT()
 	r.LastCheckpointRowCount = m.LastCheckpointRowCount
@@ -597,28 +577,6 @@ func (this *Job) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *EntryDigest) EqualVT(that *EntryDigest) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.EntryCount != that.EntryCount {
-		return false
-	}
-	if this.Checksum != that.Checksum {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *EntryDigest) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*EntryDigest)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
 func (this *Subtask) EqualVT(that *Subtask) bool {
 	if this == that {
 		return true
@@ -659,12 +617,6 @@ func (this *Subtask) EqualVT(that *Subtask) bool {
 				return false
 			}
 		}
-	}
-	if !this.MergedDigest.EqualVT(that.MergedDigest) {
-		return false
-	}
-	if !this.PartitionDigest.EqualVT(that.PartitionDigest) {
-		return false
 	}
 	if this.Worker != that.Worker {
 		return false
@@ -1319,50 +1271,6 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *EntryDigest) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *EntryDigest) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *EntryDigest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Checksum != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Checksum))
-		i--
-		dAtA[i] = 0x11
-	}
-	if m.EntryCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EntryCount))
-		i--
-		dAtA[i] = 0x8
-	}
-	return len(dAtA) - i, nil
-}
-
 func (m *Subtask) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1465,26 +1373,6 @@ func (m *Subtask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Worker)))
 		i--
 		dAtA[i] = 0x52
-	}
-	if m.PartitionDigest != nil {
-		size, err := m.PartitionDigest.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x4a
-	}
-	if m.MergedDigest != nil {
-		size, err := m.MergedDigest.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x42
 	}
 	if len(m.OutputParts) > 0 {
 		for iNdEx := len(m.OutputParts) - 1; iNdEx >= 0; iNdEx-- {
@@ -1950,22 +1838,6 @@ func (m *Job) SizeVT() (n int) {
 	return n
 }
 
-func (m *EntryDigest) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.EntryCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.EntryCount))
-	}
-	if m.Checksum != 0 {
-		n += 9
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
 func (m *Subtask) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1998,14 +1870,6 @@ func (m *Subtask) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.MergedDigest != nil {
-		l = m.MergedDigest.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.PartitionDigest != nil {
-		l = m.PartitionDigest.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.Worker)
 	if l > 0 {
@@ -3476,86 +3340,6 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *EntryDigest) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: EntryDigest: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: EntryDigest: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EntryCount", wireType)
-			}
-			m.EntryCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.EntryCount |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Checksum", wireType)
-			}
-			m.Checksum = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Checksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
 func (m *Subtask) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -3780,78 +3564,6 @@ func (m *Subtask) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OutputParts = append(m.OutputParts, &RunPart{})
 			if err := m.OutputParts[len(m.OutputParts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 8:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MergedDigest", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.MergedDigest == nil {
-				m.MergedDigest = &EntryDigest{}
-			}
-			if err := m.MergedDigest.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 9:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PartitionDigest", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.PartitionDigest == nil {
-				m.PartitionDigest = &EntryDigest{}
-			}
-			if err := m.PartitionDigest.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
