@@ -197,6 +197,7 @@ func (catalog *Catalog) commitVersion(ctx context.Context, current, next *pb.Tab
 	if next.ActivationTimestamp, err = catalog.cluster.GetTimestamp(ctx); err != nil {
 		return Table{}, err
 	}
+	setReadTimestamps(current, next)
 	if err := catalog.addKeyspaceChanges(ctx, &pending, current, next, next.ActivationTimestamp); err != nil {
 		return Table{}, err
 	}

@@ -2,6 +2,7 @@ package sqltable
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -125,7 +126,10 @@ func (database *database) getTable(ctx *sql.Context, name string, options sqlpar
 		return newIndexListing(ctx, schema), true, nil
 	}
 	table, err := newTable(ctx.Session.(Session), schema, options)
-	if err != nil {
+	if err != nil && schema.isReadOnlyView {
+		// A hint may name an index that a new snapshot can read.
+		return nil, false, statement.recordError(fmt.Errorf("%w: %s", catalog.ErrSchemaChanged, err.Error()))
+	} else if err != nil {
 		return nil, false, err
 	}
 	return table, true, nil

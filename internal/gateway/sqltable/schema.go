@@ -44,6 +44,8 @@ type Schema struct {
 	// generatedColumn is the index of the AUTO_INCREMENT column, or -1.
 	generatedColumn int
 	hasRowID        bool
+	// isReadOnlyView is set if the indexes that are newer than a transaction's snapshot are omitted.
+	isReadOnlyView bool
 }
 
 // NewSchema prepares a table version.

@@ -121,6 +121,9 @@ func (transaction *Transaction) checkLeases(timestamp uint64) error {
 func (transaction *Transaction) getSchema(ctx context.Context, database, name string) (*Schema, error) {
 	for _, table := range transaction.tables {
 		if descriptor := table.schema.Descriptor; strings.EqualFold(descriptor.Name, name) && strings.EqualFold(descriptor.Database, database) {
+			if table.schema.isReadOnlyView && !transaction.isReading() {
+				return nil, fmt.Errorf("%w: the indexes of %s are newer than the transaction's snapshot", catalog.ErrSchemaChanged, name)
+			}
 			return table.schema, nil
 		}
 	}
@@ -128,17 +131,12 @@ func (transaction *Transaction) getSchema(ctx context.Context, database, name st
 	if err != nil {
 		return nil, err
 	}
-	lease, err := transaction.cluster.Leases.Acquire(ctx, database, name, started.GetMinTimestamp())
+	table, err := transaction.leaseTable(ctx, database, name, started.GetMinTimestamp())
 	if err != nil {
 		return nil, err
 	}
-	schema, err := transaction.cluster.schemas.getSchema(lease.Table.Table)
-	if err != nil {
-		lease.Release()
-		return nil, err
-	}
-	transaction.tables = append(transaction.tables, leasedTable{lease, schema})
-	return schema, nil
+	transaction.tables = append(transaction.tables, table)
+	return table.schema, nil
 }
 
 // Commit ends the transaction, whatever it returns. Only after txn.ErrOutcomeUnknown may a failed
@@ -299,7 +297,7 @@ func (statement *Statement) recordError(err error) error {
 func (statement *Statement) requireLease(ctx context.Context, schema *Schema, isWrite bool) error {
 	planned := schema.Descriptor
 	leased, err := statement.transaction.getSchema(ctx, planned.Database, planned.Name)
-	if err == nil && (leased.Descriptor.TableId != planned.TableId || leased.Descriptor.Version != planned.Version) {
+	if err == nil && (leased.Descriptor.TableId != planned.TableId || leased.Descriptor.Version != planned.Version || leased.isReadOnlyView != schema.isReadOnlyView) {
 		err = fmt.Errorf("%w: table %s changed while the statement was planned", catalog.ErrSchemaChanged, planned.Name)
 	}
 	if access := (tableAccess{planned.TableId, isWrite}); err == nil && (planned.MayBeLocked || statement.Locks != nil) && !slices.Contains(statement.permitted, access) {

@@ -397,15 +397,17 @@ type Index struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The index id. Never reused.
-	KeyspaceId    uint32      `protobuf:"varint,2,opt,name=keyspace_id,json=keyspaceId,proto3" json:"keyspace_id,omitempty"`
-	Parts         []*KeyPart  `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
-	IsUnique      bool        `protobuf:"varint,4,opt,name=is_unique,json=isUnique,proto3" json:"is_unique,omitempty"`
-	IsInvisible   bool        `protobuf:"varint,5,opt,name=is_invisible,json=isInvisible,proto3" json:"is_invisible,omitempty"`
-	State         IndexState  `protobuf:"varint,6,opt,name=state,proto3,enum=rangefill.IndexState" json:"state,omitempty"`
-	Comment       string      `protobuf:"bytes,7,opt,name=comment,proto3" json:"comment,omitempty"`
-	Encoding      KeyEncoding `protobuf:"varint,8,opt,name=encoding,proto3,enum=rangefill.KeyEncoding" json:"encoding,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeyspaceId  uint32      `protobuf:"varint,2,opt,name=keyspace_id,json=keyspaceId,proto3" json:"keyspace_id,omitempty"`
+	Parts       []*KeyPart  `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
+	IsUnique    bool        `protobuf:"varint,4,opt,name=is_unique,json=isUnique,proto3" json:"is_unique,omitempty"`
+	IsInvisible bool        `protobuf:"varint,5,opt,name=is_invisible,json=isInvisible,proto3" json:"is_invisible,omitempty"`
+	State       IndexState  `protobuf:"varint,6,opt,name=state,proto3,enum=rangefill.IndexState" json:"state,omitempty"`
+	Comment     string      `protobuf:"bytes,7,opt,name=comment,proto3" json:"comment,omitempty"`
+	Encoding    KeyEncoding `protobuf:"varint,8,opt,name=encoding,proto3,enum=rangefill.KeyEncoding" json:"encoding,omitempty"`
+	// The activation timestamp of the version in which a build made the index public.
+	PublicTimestamp uint64 `protobuf:"varint,20,opt,name=public_timestamp,json=publicTimestamp,proto3" json:"public_timestamp,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Index) Reset() {
@@ -494,6 +496,13 @@ func (x *Index) GetEncoding() KeyEncoding {
 	return KeyEncoding_KEY_ENCODING_V1
 }
 
+func (x *Index) GetPublicTimestamp() uint64 {
+	if x != nil {
+		return x.PublicTimestamp
+	}
+	return 0
+}
+
 // Check is a CHECK constraint.
 type Check struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -578,8 +587,11 @@ type Table struct {
 	MayBeLocked        bool        `protobuf:"varint,13,opt,name=may_be_locked,json=mayBeLocked,proto3" json:"may_be_locked,omitempty"`
 	Checks             []*Check    `protobuf:"bytes,14,rep,name=checks,proto3" json:"checks,omitempty"`
 	PrimaryKeyEncoding KeyEncoding `protobuf:"varint,15,opt,name=primary_key_encoding,json=primaryKeyEncoding,proto3,enum=rangefill.KeyEncoding" json:"primary_key_encoding,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The name and the keyspace have not changed since this timestamp, so a snapshot at or after it may
+	// read the rows. 0 = activation_timestamp.
+	ReadableTimestamp uint64 `protobuf:"varint,20,opt,name=readable_timestamp,json=readableTimestamp,proto3" json:"readable_timestamp,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
@@ -717,6 +729,13 @@ func (x *Table) GetPrimaryKeyEncoding() KeyEncoding {
 	return KeyEncoding_KEY_ENCODING_V1
 }
 
+func (x *Table) GetReadableTimestamp() uint64 {
+	if x != nil {
+		return x.ReadableTimestamp
+	}
+	return 0
+}
+
 type Database struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -793,7 +812,7 @@ const file_schema_proto_rawDesc = "" +
 	"\rprefix_length\x18\x03 \x01(\rR\fprefixLength\x12\x1e\n" +
 	"\n" +
 	"expression\x18\x04 \x01(\tR\n" +
-	"expression\"\xa1\x02\n" +
+	"expression\"\xcc\x02\n" +
 	"\x05Index\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vkeyspace_id\x18\x02 \x01(\rR\n" +
@@ -803,14 +822,15 @@ const file_schema_proto_rawDesc = "" +
 	"\fis_invisible\x18\x05 \x01(\bR\visInvisible\x12+\n" +
 	"\x05state\x18\x06 \x01(\x0e2\x15.rangefill.IndexStateR\x05state\x12\x18\n" +
 	"\acomment\x18\a \x01(\tR\acomment\x122\n" +
-	"\bencoding\x18\b \x01(\x0e2\x16.rangefill.KeyEncodingR\bencoding\"\\\n" +
+	"\bencoding\x18\b \x01(\x0e2\x16.rangefill.KeyEncodingR\bencoding\x12)\n" +
+	"\x10public_timestamp\x18\x14 \x01(\x04R\x0fpublicTimestamp\"\\\n" +
 	"\x05Check\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
 	"expression\x18\x02 \x01(\tR\n" +
 	"expression\x12\x1f\n" +
 	"\vis_enforced\x18\x03 \x01(\bR\n" +
-	"isEnforced\"\xbd\x04\n" +
+	"isEnforced\"\xec\x04\n" +
 	"\x05Table\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x04R\atableId\x12\x1a\n" +
 	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x12\n" +
@@ -830,7 +850,8 @@ const file_schema_proto_rawDesc = "" +
 	"is_offline\x18\f \x01(\bR\tisOffline\x12\"\n" +
 	"\rmay_be_locked\x18\r \x01(\bR\vmayBeLocked\x12(\n" +
 	"\x06checks\x18\x0e \x03(\v2\x10.rangefill.CheckR\x06checks\x12H\n" +
-	"\x14primary_key_encoding\x18\x0f \x01(\x0e2\x16.rangefill.KeyEncodingR\x12primaryKeyEncoding\"<\n" +
+	"\x14primary_key_encoding\x18\x0f \x01(\x0e2\x16.rangefill.KeyEncodingR\x12primaryKeyEncoding\x12-\n" +
+	"\x12readable_timestamp\x18\x14 \x01(\x04R\x11readableTimestamp\"<\n" +
 	"\bDatabase\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tcollation\x18\x02 \x01(\tR\tcollation*\x96\x02\n" +

@@ -77,6 +77,7 @@ func (m *Index) CloneVT() *Index {
 	r.State = m.State
 	r.Comment = m.Comment
 	r.Encoding = m.Encoding
+	r.PublicTimestamp = m.PublicTimestamp
 	if rhs := m.Parts; rhs != nil {
 		tmpContainer := make([]*KeyPart, len(rhs))
 		for k, v := range rhs {
@@ -130,6 +131,7 @@ func (m *Table) CloneVT() *Table {
 	r.IsOffline = m.IsOffline
 	r.MayBeLocked = m.MayBeLocked
 	r.PrimaryKeyEncoding = m.PrimaryKeyEncoding
+	r.ReadableTimestamp = m.ReadableTimestamp
 	if rhs := m.Columns; rhs != nil {
 		tmpContainer := make([]*Column, len(rhs))
 		for k, v := range rhs {
@@ -305,6 +307,9 @@ func (this *Index) EqualVT(that *Index) bool {
 	if this.Encoding != that.Encoding {
 		return false
 	}
+	if this.PublicTimestamp != that.PublicTimestamp {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -445,6 +450,9 @@ func (this *Table) EqualVT(that *Table) bool {
 		}
 	}
 	if this.PrimaryKeyEncoding != that.PrimaryKeyEncoding {
+		return false
+	}
+	if this.ReadableTimestamp != that.ReadableTimestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -679,6 +687,13 @@ func (m *Index) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PublicTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PublicTimestamp))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Encoding != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Encoding))
 		i--
@@ -829,6 +844,13 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReadableTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadableTimestamp))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.PrimaryKeyEncoding != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PrimaryKeyEncoding))
@@ -1105,6 +1127,9 @@ func (m *Index) SizeVT() (n int) {
 	if m.Encoding != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Encoding))
 	}
+	if m.PublicTimestamp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PublicTimestamp))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1196,6 +1221,9 @@ func (m *Table) SizeVT() (n int) {
 	}
 	if m.PrimaryKeyEncoding != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PrimaryKeyEncoding))
+	}
+	if m.ReadableTimestamp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReadableTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1906,6 +1934,25 @@ func (m *Index) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PublicTimestamp", wireType)
+			}
+			m.PublicTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PublicTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2487,6 +2534,25 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PrimaryKeyEncoding |= KeyEncoding(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadableTimestamp", wireType)
+			}
+			m.ReadableTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadableTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
