@@ -2,11 +2,7 @@ package main
 
 import (
 	"errors"
-	"fmt"
 	"io"
-	"regexp"
-	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -14,18 +10,18 @@ import (
 
 	"rangefill/internal/admin"
 	"rangefill/internal/backfill"
+	"rangefill/internal/gateway/sqlexec"
 	"rangefill/internal/rpc/pb"
 )
 
-var keyPartPattern = regexp.MustCompile(`^\s*(.*?)\s*(?:\((\d{1,5})\))?\s*$`)
-
 func newIndexEstimateCommand() *cobra.Command {
-	index := &pb.Index{Name: "estimate"}
+	var isUnique bool
 	command := makeClientCommand(&cobra.Command{
-		Use:   "estimate DB.TABLE COLUMN[,COLUMN...]",
+		Use:   "estimate DB.TABLE KEY_PART[,KEY_PART...]",
 		Short: "Estimate the duration and the space of a build before starting it",
 		Long: `Estimate the duration, the index size and the temporary space of a build from a sample of the table.
-A column may have a prefix length, as in title(20). The exit status is 1 if the build would not fit.`,
+The key parts are those of CREATE INDEX, such as 'title(20), id DESC, (LOWER(email))'.
+The exit status is 1 if the build would not fit.`,
 		Example: "  rangefill index estimate --dir /tmp/shop shop.orders customer_id,created_at",
 		Args:    cobra.MinimumNArgs(2),
 	}, func(command *cobra.Command, client *admin.Client, arguments []string) error {
@@ -33,9 +29,11 @@ A column may have a prefix length, as in title(20). The exit status is 1 if the 
 		if err != nil {
 			return err
 		}
-		if index.Parts, err = parseKeyParts(table.Table, arguments[1:]); err != nil {
+		index, err := sqlexec.ParseIndex(command.Context(), table.Table, strings.ReplaceAll(strings.Join(arguments[1:], "\n,"), ",\n,", ","))
+		if err != nil {
 			return err
 		}
+		index.IsUnique = isUnique
 		estimate, err := backfill.EstimateBuild(command.Context(), client.Meta, table.Table, []*pb.Index{index})
 		if err != nil {
 			return err
@@ -53,29 +51,6 @@ A column may have a prefix length, as in title(20). The exit status is 1 if the 
 		}
 		return err
 	})
-	command.Flags().BoolVar(&index.IsUnique, "unique", false, "include the validation of a UNIQUE index")
+	command.Flags().BoolVar(&isUnique, "unique", false, "include the validation of a UNIQUE index")
 	return addJSONFlag(command)
-}
-
-func parseKeyParts(table *pb.Table, arguments []string) ([]*pb.KeyPart, error) {
-	var columnNames []string
-	for _, column := range table.Columns {
-		if !column.IsHidden {
-			columnNames = append(columnNames, column.Name)
-		}
-	}
-	var parts []*pb.KeyPart
-	for _, text := range strings.FieldsFunc(strings.Join(arguments, ","), func(character rune) bool { return character == ',' || character == '\n' }) {
-		match := keyPartPattern.FindStringSubmatch(text)
-		columnIndex := slices.IndexFunc(table.Columns, func(column *pb.Column) bool { return strings.EqualFold(column.Name, match[1]) })
-		if columnIndex < 0 {
-			return nil, fmt.Errorf("table %s.%s has no column %q; its columns are %q", table.Database, table.Name, match[1], columnNames)
-		}
-		prefixLength, _ := strconv.Atoi(match[2]) // 0 if absent.
-		parts = append(parts, &pb.KeyPart{ColumnIndex: uint32(columnIndex), PrefixLength: uint32(prefixLength)})
-	}
-	if len(parts) == 0 {
-		return nil, newUsageError("expected at least one column")
-	}
-	return parts, nil
 }

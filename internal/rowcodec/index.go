@@ -199,11 +199,16 @@ func (encoder *IndexEncoder) FormatEntry(entry []byte) string {
 
 // FormatDuplicate returns MySQL's message for error 1062 on the declared parts of entry.
 func (encoder *IndexEncoder) FormatDuplicate(entry []byte) string {
-	value := fmt.Sprintf("0x%x", entry)
-	if values, err := encoder.formatParts(entry); err == nil {
-		value = strings.Join(values[:len(encoder.Parts)], "-")
+	return FormatDuplicate(encoder.FormatUniqueValue(entry), encoder.table.Descriptor.Name, encoder.Descriptor.Name)
+}
+
+// FormatUniqueValue returns the declared parts of entry as MySQL prints them in error 1062.
+func (encoder *IndexEncoder) FormatUniqueValue(entry []byte) string {
+	values, err := encoder.formatParts(entry)
+	if err != nil {
+		return fmt.Sprintf("0x%x", entry)
 	}
-	return FormatDuplicate(value, encoder.table.Descriptor.Name, encoder.Descriptor.Name)
+	return strings.Join(values[:len(encoder.Parts)], "-")
 }
 
 // FormatDuplicate returns MySQL's message for error 1062.

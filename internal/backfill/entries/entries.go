@@ -25,9 +25,13 @@ type Encoder struct {
 
 // NewEncoder returns the encoder of the indexes on table.
 func NewEncoder(table *pb.Table, indexes []*pb.Index) (*Encoder, error) {
+	codec, err := rowcodec.NewTable(table)
+	if err != nil {
+		return nil, pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INTERNAL, "table %s: %v", table.Name, err)
+	}
 	encoder := &Encoder{}
 	for _, index := range indexes {
-		indexEncoder, err := rowcodec.NewIndexEncoder(table, index)
+		indexEncoder, err := codec.NewIndexEncoder(index)
 		if err != nil {
 			return nil, makeFailure(index, err)
 		}

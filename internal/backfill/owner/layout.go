@@ -79,6 +79,7 @@ type layout struct {
 	// the keyspace prefix.
 	partitionSuffixes [][][]byte
 	scanKeys          [][]byte
+	sample            *tableSample
 }
 
 // tableSample holds the sorted row keys and entries of sampled rows.
@@ -308,6 +309,7 @@ func computeLayout(ctx context.Context, client *kvclient.Client, table *pb.Table
 			return nil, err
 		}
 	}
+	result.sample = sample
 	result.scanKeys = chooseWeightedCutKeys(sample.rowKeys, makeScanWeights(scanCount, result.slotCount))
 	for _, sorted := range sample.entries {
 		suffixes := chooseCutKeys(sorted, partitionCount)

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"rangefill/internal/backfill/entries"
 	"rangefill/internal/backfill/queue"
 	"rangefill/internal/catalog"
 	"rangefill/internal/concurrency"
@@ -46,8 +47,10 @@ func (driver *driver) planJob(ctx context.Context) error {
 	startTime := driver.Runtime.Now()
 	var layout *layout
 	err = driver.runWithWaitReason(ctx, "sampling the table", func() (err error) {
-		layout, err = driver.chooseLayout(ctx, table.Table, indexes)
-		return err
+		if layout, err = driver.chooseLayout(ctx, table.Table, indexes); err != nil {
+			return err
+		}
+		return driver.checkSampleUniqueness(ctx, table.Table, indexes, layout.sample)
 	})
 	if err != nil {
 		return err
@@ -118,6 +121,22 @@ func checkNewIndexes(table catalog.Table, indexes []*pb.Index) error {
 	}
 	if len(table.Indexes)+len(indexes) > pb.MaxIndexCount {
 		return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_TOO_MANY_INDEXES, "Too many keys specified; max %d keys allowed", pb.MaxIndexCount)
+	}
+	return nil
+}
+
+// checkSampleUniqueness ends a build that is bound to fail before it rejects any write.
+func (driver *driver) checkSampleUniqueness(ctx context.Context, table *pb.Table, indexes []*pb.Index, sample *tableSample) error {
+	for position := range indexes {
+		encoder, err := entries.NewEncoder(table, indexes[position:position+1])
+		if err != nil {
+			return err
+		}
+		finder := encoder.NewDuplicateFinder()
+		finder.AddEntries(sample.entries[position])
+		if err := finder.ConfirmDuplicates(ctx, driver.KV); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -15,6 +15,9 @@ const batchBytes = 768 << 10
 // cache, and merges the batches at the end. A key therefore takes only its encoded size in memory, and
 // is never accessed at random outside the cache. The zero value is empty. Reset keeps all buffers.
 type RunBuilder struct {
+	// OnSorted, if set, sees the consecutive batches of the sorted keys during EncodeRun.
+	OnSorted func(keys *block.Vector)
+
 	sorter Sorter
 	// batches holds the full batches, each encoded as a slice.
 	batches                      [][]byte
@@ -90,5 +93,8 @@ func (builder *RunBuilder) EncodeRun(buffer []byte, boundaries [][]byte, merger 
 			panic(fmt.Sprintf("sortrun: a batch does not decode after encoding: %v", err))
 		}
 		builder.writer.AddKeys(&builder.rows.Keys)
+		if builder.OnSorted != nil {
+			builder.OnSorted(&builder.rows.Keys)
+		}
 	}
 }

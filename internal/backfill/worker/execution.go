@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"rangefill/internal/backfill/entries"
 	"rangefill/internal/backfill/queue"
 	"rangefill/internal/backfill/sortrun"
 	"rangefill/internal/block"
@@ -87,6 +88,7 @@ type execution struct {
 	checkpointStart    time.Time
 	checkpointInterval time.Duration
 	stageStart         time.Time
+	encoder            *entries.Encoder
 	runCount           int
 	badCopies          map[runCopy]bool
 	retryCounters      kvclient.Counters
@@ -138,6 +140,9 @@ func (task *execution) runAttempt(ctx context.Context) (err error) {
 		}
 	}()
 	task.buffers.freeUnusedBuffers(task.kind)
+	if task.encoder, err = entries.NewEncoder(task.job.Plan.Table, task.job.Indexes); err != nil {
+		return err
+	}
 	task.startCheckpoint()
 	switch task.kind {
 	case pb.SubtaskKind_SUBTASK_KIND_SCAN:

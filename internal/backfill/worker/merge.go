@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"rangefill/internal/backfill/entries"
 	"rangefill/internal/backfill/queue"
 	"rangefill/internal/backfill/sortrun"
 	"rangefill/internal/block"
@@ -37,11 +38,12 @@ type merge struct {
 	manifests              [][]sortrun.Slice
 	firstCached, endCached int
 
-	window window
+	window     window
+	duplicates *entries.DuplicateFinder
 }
 
 func (task *execution) newMerge(runs []queue.Run, output mergeOutput) *merge {
-	result := &merge{execution: task, output: output, entriesPerRow: uint64(len(task.job.Indexes))}
+	result := &merge{execution: task, output: output, entriesPerRow: uint64(len(task.job.Indexes)), duplicates: task.encoder.NewDuplicateFinder()}
 	for _, run := range runs {
 		for _, part := range run.Record.Parts {
 			result.files = append(result.files, runFile{RunPart: part, runKey: run.Key})
@@ -79,6 +81,9 @@ func (merge *merge) commitNextEntries(ctx context.Context) (err error) {
 		err = fill()
 	} else {
 		err = merge.worker.computeLimit.runLimited(ctx, fill)
+	}
+	if err == nil {
+		err = merge.duplicates.ConfirmDuplicates(ctx, merge.worker.KV)
 	}
 	if err != nil {
 		return err
@@ -126,6 +131,7 @@ func (merge *merge) fillOutput(ctx context.Context) (nextKey []byte, entryCount 
 		if err := merge.output.addKeys(merged); err != nil {
 			return nil, 0, fmt.Errorf("%w: %w", errDefect, err)
 		}
+		merge.duplicates.AddEntries(merged)
 		nextKey = keys.MakeSuccessor(merged.At(merged.Len() - 1))
 		entryCount += uint64(merged.Len())
 		grantedCount -= min(grantedCount, uint64(merged.Len()))

@@ -17,13 +17,9 @@ import (
 
 // runScan turns the rows of the subtask's span into one run per checkpoint.
 func (task *execution) runScan(ctx context.Context) error {
-	encoder, err := entries.NewEncoder(task.job.Plan.Table, task.job.Indexes)
-	if err != nil {
-		return err
-	}
 	for {
 		startKey := task.subtask.NextKey
-		nextKey, rowCount, err := task.readRows(ctx, encoder)
+		nextKey, rowCount, err := task.readRows(ctx)
 		if err != nil {
 			return err
 		}
@@ -56,7 +52,7 @@ func (task *execution) runScan(ctx context.Context) error {
 //
 // Each read has its own timestamp, above the barrier timestamp. Any row that changed since the
 // barrier has newer versions of its entries in delta, so it does not matter which version is read.
-func (task *execution) readRows(ctx context.Context, encoder *entries.Encoder) (nextKey []byte, rowCount uint64, err error) {
+func (task *execution) readRows(ctx context.Context) (nextKey []byte, rowCount uint64, err error) {
 	worker, builder, plan := task.worker, &task.buffers.builder, task.job.Plan
 	rowLimit, sortBytes := entries.GetRunCapacity(task.slotBytes, plan)
 	rowLimit = min(rowLimit, plan.CheckpointRowLimit)
@@ -80,10 +76,10 @@ func (task *execution) readRows(ctx context.Context, encoder *entries.Encoder) (
 		if err != nil {
 			return nil, 0, err
 		}
-		options := kvclient.ScanOptions{Span: span, Timestamp: timestamp, FieldIndexes: encoder.GetFieldIndexes(), RowLimit: grant, JobID: task.id.jobID}
+		options := kvclient.ScanOptions{Span: span, Timestamp: timestamp, FieldIndexes: task.encoder.GetFieldIndexes(), RowLimit: grant, JobID: task.id.jobID}
 		options.Duration = max(task.checkpointInterval-worker.Runtime.Now().Sub(task.checkpointStart), time.Millisecond)
 		reachedKey, err := worker.KV.ScanBlocks(ctx, options, func(chunk *pb.ScanChunk) error {
-			chunkRowCount, err := task.encodeChunk(encoder, chunk)
+			chunkRowCount, err := task.encodeChunk(chunk)
 			if err != nil {
 				return err
 			}
@@ -109,13 +105,13 @@ func (task *execution) readRows(ctx context.Context, encoder *entries.Encoder) (
 	return span.StartKey, rowCount, nil
 }
 
-func (task *execution) encodeChunk(encoder *entries.Encoder, chunk *pb.ScanChunk) (rowCount uint64, err error) {
+func (task *execution) encodeChunk(chunk *pb.ScanChunk) (rowCount uint64, err error) {
 	rows := &task.buffers.rows
 	for _, rowBlock := range chunk.Blocks {
 		if err := entries.DecodeRowBlock(rows, rowBlock); err != nil {
 			return 0, err
 		}
-		if err := encoder.AppendEntries(task.buffers.builder.GetKeys(), rows); err != nil {
+		if err := task.encoder.AppendEntries(task.buffers.builder.GetKeys(), rows); err != nil {
 			return 0, err
 		}
 		task.buffers.builder.EncodeFullBatch()
@@ -133,10 +129,15 @@ func (task *execution) sortAndWriteRun(ctx context.Context, name string) ([]*pb.
 	}
 	buffers := task.buffers
 	var digest sortrun.Digest
+	finder := task.encoder.NewDuplicateFinder()
+	buffers.builder.OnSorted = finder.AddEntries
 	err := task.worker.computeLimit.runLimited(ctx, func() error {
 		buffers.file, digest = buffers.builder.EncodeRun(buffers.file, task.plan.PartitionKeys[1:], &buffers.merger)
 		return nil
 	})
+	if err == nil {
+		err = finder.ConfirmDuplicates(ctx, task.worker.KV)
+	}
 	if err != nil {
 		return nil, err
 	}

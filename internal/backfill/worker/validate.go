@@ -3,15 +3,11 @@ package worker
 import (
 	"bytes"
 	"context"
-	"fmt"
-	"slices"
 
 	"rangefill/internal/backfill/entries"
-	"rangefill/internal/block"
 	"rangefill/internal/faults"
 	"rangefill/internal/keys"
 	"rangefill/internal/kvclient"
-	"rangefill/internal/rowcodec"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -20,17 +16,11 @@ import (
 // No transaction can add a duplicate any more, so a duplicate that remains exists at every
 // timestamp from now on. Each checkpoint therefore reads at its own timestamp.
 func (task *execution) runValidate(ctx context.Context) error {
-	keyspaceID := keys.GetKeyspaceID(task.subtask.Span.StartKey)
-	position := slices.IndexFunc(task.job.Indexes, func(index *pb.Index) bool { return index.KeyspaceId == keyspaceID })
-	encoder, err := rowcodec.NewIndexEncoder(task.job.Plan.Table, task.job.Indexes[position])
-	if err != nil {
-		return fmt.Errorf("%w: %w", errDefect, err)
-	}
 	for {
 		if err := faults.Reach(ctx, "worker.validate.before_read"); err != nil {
 			return err
 		}
-		finder := &duplicateFinder{encoder: encoder, buffers: task.buffers}
+		finder := &chunkValidator{DuplicateFinder: task.encoder.NewDuplicateFinder(), buffers: task.buffers}
 		nextKey, err := task.validateNextEntries(ctx, finder)
 		if err != nil {
 			return err
@@ -46,7 +36,7 @@ func (task *execution) runValidate(ctx context.Context) error {
 }
 
 // validateNextEntries checks that no entry below nextKey has a later duplicate.
-func (task *execution) validateNextEntries(ctx context.Context, finder *duplicateFinder) (nextKey []byte, err error) {
+func (task *execution) validateNextEntries(ctx context.Context, finder *chunkValidator) (nextKey []byte, err error) {
 	client := task.worker.KV
 	timestamp, err := client.GetTimestamp(ctx)
 	if err != nil {
@@ -59,11 +49,11 @@ func (task *execution) validateNextEntries(ctx context.Context, finder *duplicat
 		}
 		return kvclient.ErrStopScan
 	})
-	if err != nil || len(finder.previousPrefix) == 0 {
+	if err != nil || len(finder.GetLastPrefix()) == 0 {
 		return nextKey, err
 	}
 	// The duplicate of the last entry may lie in the next checkpoint or subtask.
-	options.Span, options.RowLimit = &pb.Span{StartKey: nextKey, EndKey: keys.MakePrefixEnd(finder.previousPrefix)}, 1
+	options.Span, options.RowLimit = &pb.Span{StartKey: nextKey, EndKey: keys.MakePrefixEnd(finder.GetLastPrefix())}, 1
 	for entryCount := finder.entryCount; err == nil && finder.entryCount == entryCount && !options.Span.IsEmpty(); {
 		var reachedKey []byte
 		reachedKey, err = client.ScanBlocks(ctx, options, finder.checkChunk)
@@ -72,15 +62,14 @@ func (task *execution) validateNextEntries(ctx context.Context, finder *duplicat
 	return nextKey, err
 }
 
-type duplicateFinder struct {
-	encoder *rowcodec.IndexEncoder
-	buffers *slotBuffers
-	// previousPrefix is the unique prefix of the last entry, or empty if that has a NULL.
-	previousPrefix []byte
-	entryCount     uint64
+// chunkValidator passes scanned entries to a finder in ascending order.
+type chunkValidator struct {
+	*entries.DuplicateFinder
+	buffers    *slotBuffers
+	entryCount uint64
 }
 
-func (finder *duplicateFinder) checkChunk(chunk *pb.ScanChunk) error {
+func (finder *chunkValidator) checkChunk(chunk *pb.ScanChunk) error {
 	rows, sorter := &finder.buffers.rows, &finder.buffers.sorter
 	sorter.Reset()
 	isSorted := true
@@ -93,30 +82,10 @@ func (finder *duplicateFinder) checkChunk(chunk *pb.ScanChunk) error {
 		}
 		sorter.Add(&rows.Keys)
 	}
-	if isSorted {
-		return finder.checkEntries(sorter.GetKeys())
+	if finder.entryCount += uint64(sorter.Len()); isSorted {
+		finder.AddEntries(sorter.GetKeys())
+	} else {
+		sorter.VisitSorted(finder.AddEntries)
 	}
-	var err error
-	sorter.VisitSorted(func(sorted *block.Vector) {
-		if err == nil {
-			err = finder.checkEntries(sorted)
-		}
-	})
-	return err
-}
-
-func (finder *duplicateFinder) checkEntries(sorted *block.Vector) error {
-	previous := finder.previousPrefix
-	for index := range sorted.Len() {
-		prefix, hasNull := finder.encoder.GetUniquePrefix(sorted.At(index))
-		if hasNull {
-			prefix = nil
-		} else if bytes.Equal(prefix, previous) {
-			return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_DUPLICATE_KEY, "%s", finder.encoder.FormatDuplicate(sorted.At(index)))
-		}
-		previous = prefix
-	}
-	finder.previousPrefix = append(finder.previousPrefix[:0], previous...)
-	finder.entryCount += uint64(sorted.Len())
-	return nil
+	return finder.ReportDuplicates()
 }

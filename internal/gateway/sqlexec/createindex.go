@@ -14,6 +14,7 @@ import (
 	"rangefill/internal/backfill/queue"
 	"rangefill/internal/catalog"
 	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/gateway/sqlparse"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -118,4 +119,24 @@ func (session *Session) buildIndexes(ctx *sql.Context, table catalog.Table, clau
 		return err
 	}
 	return jobs.Wait(connectionContext, jobID)
+}
+
+// ParseIndex returns the index that CREATE INDEX would build for a list of key parts, such as
+// "a DESC, b(10), (LOWER(c))".
+func ParseIndex(ctx context.Context, table *pb.Table, keyParts string) (*pb.Index, error) {
+	statement, remainder, err := sqlparse.Parse(ctx, "ALTER TABLE t ADD INDEX ("+keyParts+")", ast.ParserOptions{})
+	if err != nil {
+		return nil, fmt.Errorf("key parts %q: %w", keyParts, err)
+	}
+	alter, ok := statement.Tree.(*ast.AlterTable)
+	if !ok || len(alter.Statements) != 1 || remainder != "" {
+		return nil, fmt.Errorf("%q is not a list of key parts", keyParts)
+	}
+	index, err := makeIndex(table, alter.Statements[0].IndexSpec)
+	if err != nil {
+		return nil, err
+	}
+	definition := table.CloneVT()
+	index.State, definition.Indexes = pb.IndexState_INDEX_STATE_WRITE_ONLY, append(definition.Indexes, index)
+	return index, checkDefinition(definition)
 }

@@ -29,3 +29,20 @@ SHOW CREATE TABLE renamed !~> \bt`?\.
 
 CREATE INDEX by_parts ON renamed (a DESC, b(10)) INVISIBLE
 SELECT column_name, collation, sub_part, is_visible, expression FROM information_schema.statistics WHERE table_schema = 'key_parts' AND table_name = 'renamed' AND non_unique = 1 ORDER BY index_name, seq_in_index => NULL,A,NULL,YES,LOWER(b) | a,D,NULL,NO,NULL | b,A,10,NO,NULL
+
+-- A failed build lists its duplicates.
+CREATE TABLE repeated (id INT PRIMARY KEY, v INT)
+INSERT INTO repeated VALUES (1, 7), (2, 7), (3, 7), (4, 8), (5, 9), (6, 9), (7, NULL), (8, NULL)
+CREATE UNIQUE INDEX by_value ON repeated (v) ~> error 1062 .*'7' for key 'repeated.by_value'; also duplicated: "9"$
+
+-- A snapshot reads a table that has gained an index since, but neither uses that index nor writes.
+START TRANSACTION WITH CONSISTENT SNAPSHOT
+b> DELETE FROM repeated WHERE id = 1
+b> CREATE INDEX by_value ON repeated (v)
+SELECT id FROM repeated WHERE v = 7 ORDER BY id => 1 | 2 | 3
+INSERT INTO repeated VALUES (9, 7) => error 1213
+ROLLBACK
+SELECT id FROM repeated WHERE v = 7 ORDER BY id => 2 | 3
+START TRANSACTION WITH CONSISTENT SNAPSHOT
+b> TRUNCATE repeated
+SELECT id FROM repeated => error 1213

@@ -1,0 +1,131 @@
+package entries
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"rangefill/internal/block"
+	"rangefill/internal/keys"
+	"rangefill/internal/kvclient"
+	"rangefill/internal/rowcodec"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	// maxListedDuplicateCount values fit in a MySQL error message.
+	maxListedDuplicateCount = 10
+	maxMessageBytes         = 512
+)
+
+// DuplicateFinder finds adjacent entries of a job's unique indexes that have the same value. It is
+// not safe for concurrent use.
+type DuplicateFinder struct {
+	encoders []*rowcodec.IndexEncoder
+	// previous is the last entry. Its first prefixLength bytes are its value; 0 if that cannot collide.
+	previous     []byte
+	prefixLength int
+	pairs        []entryPair
+}
+
+// entryPair holds two entries with one value. Different pairs have different values.
+type entryPair struct {
+	encoder *rowcodec.IndexEncoder
+	entries [2][]byte
+}
+
+// NewDuplicateFinder returns a finder for those of the encoder's indexes that are unique.
+func (encoder *Encoder) NewDuplicateFinder() *DuplicateFinder {
+	return &DuplicateFinder{encoders: slices.DeleteFunc(slices.Clone(encoder.encoders), func(index *rowcodec.IndexEncoder) bool { return !index.Descriptor.IsUnique })}
+}
+
+// AddEntries inspects the next of the distinct, ascending entries.
+func (finder *DuplicateFinder) AddEntries(sorted *block.Vector) {
+	previous, previousPrefix := finder.previous, finder.GetLastPrefix()
+	for _, encoder := range finder.encoders {
+		span := keys.MakeKeyspaceSpan(encoder.Descriptor.KeyspaceId)
+		from, _ := sorted.Search(span.StartKey)
+		to, _ := sorted.Search(span.EndKey)
+		for index := from; index < to; index++ {
+			entry := sorted.At(index)
+			prefix, hasNull := encoder.GetUniquePrefix(entry)
+			if hasNull {
+				prefix = nil
+			} else if count := len(finder.pairs); bytes.Equal(prefix, previousPrefix) && count < maxListedDuplicateCount &&
+				(count == 0 || !bytes.HasPrefix(finder.pairs[count-1].entries[0], prefix)) {
+				finder.pairs = append(finder.pairs, entryPair{encoder, [2][]byte{bytes.Clone(previous), bytes.Clone(entry)}})
+			}
+			previous, previousPrefix = entry, prefix
+		}
+	}
+	finder.previous, finder.prefixLength = append(finder.previous[:0], previous...), len(previousPrefix)
+}
+
+// GetLastPrefix returns the bytes with which a duplicate of the last entry starts, or none.
+func (finder *DuplicateFinder) GetLastPrefix() []byte { return finder.previous[:finder.prefixLength] }
+
+// ReportDuplicates returns nil, or a *pb.JobFailure that lists the duplicates. The entries must
+// come from one snapshot.
+func (finder *DuplicateFinder) ReportDuplicates() error {
+	if len(finder.pairs) == 0 {
+		return nil
+	}
+	first, separator := finder.pairs[0], "; also duplicated: "
+	message := first.encoder.FormatDuplicate(first.entries[1])
+	for _, pair := range finder.pairs[1:] {
+		if item := fmt.Sprintf("%s%.64q", separator, pair.encoder.FormatUniqueValue(pair.entries[1])); pair.encoder == first.encoder && len(message)+len(item) < maxMessageBytes {
+			message, separator = message+item, ", "
+		}
+	}
+	return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_DUPLICATE_KEY, "%s", message)
+}
+
+// ConfirmDuplicates is ReportDuplicates for entries of different times, between which a value may
+// have moved to another row. It forgets each pair whose rows do not collide at one new snapshot.
+func (finder *DuplicateFinder) ConfirmDuplicates(ctx context.Context, client *kvclient.Client) error {
+	var confirmed []entryPair
+	for _, pair := range finder.pairs {
+		isDuplicate, err := pair.compareRows(ctx, client)
+		if err != nil {
+			return err
+		}
+		if isDuplicate {
+			confirmed = append(confirmed, pair)
+		}
+	}
+	finder.pairs = confirmed
+	return finder.ReportDuplicates()
+}
+
+func (pair entryPair) compareRows(ctx context.Context, client *kvclient.Client) (isDuplicate bool, err error) {
+	options := kvclient.ScanOptions{FieldIndexes: pair.encoder.GetFieldIndexes(), RowLimit: 1}
+	if options.Timestamp, err = client.GetTimestamp(ctx); err != nil {
+		return false, err
+	}
+	var rows block.Rows
+	var current block.Vector
+	addChunk := func(chunk *pb.ScanChunk) (err error) {
+		for _, rowBlock := range chunk.Blocks {
+			if err = DecodeRowBlock(&rows, rowBlock); err != nil {
+				return err
+			}
+			// The scan reports a row that has no valid entry.
+			_ = pair.encoder.AppendEntries(&current, &rows)
+		}
+		return nil
+	}
+	for _, entry := range pair.entries {
+		rowKey, err := pair.encoder.AppendRowKey(nil, entry)
+		// A sample may hold two spellings of one row's value.
+		if err != nil || bytes.Equal(rowKey, options.Span.GetStartKey()) {
+			return false, err
+		}
+		options.Span = &pb.Span{StartKey: rowKey, EndKey: keys.MakeSuccessor(rowKey)}
+		if _, err := client.ScanBlocks(ctx, options, addChunk); err != nil {
+			return false, err
+		}
+	}
+	prefix, _ := pair.encoder.GetUniquePrefix(pair.entries[0])
+	return current.Len() == 2 && bytes.HasPrefix(current.At(0), prefix) && bytes.HasPrefix(current.At(1), prefix), nil
+}
