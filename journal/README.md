@@ -46,6 +46,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [build-sizing](build-sizing.md): subtask memory, run sizes, size estimates and the ETA.
 - [build-timeline](build-timeline.md): keeping the disk busy, with huge pages, a limit per stage and tapered subtasks.
 - [sort-and-merge](sort-and-merge.md): sorting by distinguishing bits in cache-sized batches, and merging by sorting.
+- [unique-keys](unique-keys.md): unique prefixes, failing a unique build early, and size estimates for frequent values.
 - [stale-epoch-retry](stale-epoch-retry.md): retrying a rejected ingest without backoff.
 - [index-verification](index-verification.md): comparing an index with its table in bounded memory.
 

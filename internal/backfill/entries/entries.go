@@ -57,6 +57,11 @@ func (encoder *Encoder) GetFieldIndexes() []uint32 { return encoder.fieldIndexes
 // GetIndexCount returns the number of indexes.
 func (encoder *Encoder) GetIndexCount() int { return len(encoder.encoders) }
 
+// GetIndexEncoder returns the encoder of the index at position.
+func (encoder *Encoder) GetIndexEncoder(position int) *rowcodec.IndexEncoder {
+	return encoder.encoders[position]
+}
+
 // AppendEntries appends one entry per row and index, in no particular order.
 func (encoder *Encoder) AppendEntries(entries *block.Vector, rows *block.Rows) error {
 	for position := range encoder.encoders {

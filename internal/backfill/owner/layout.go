@@ -322,7 +322,7 @@ func computeLayout(ctx context.Context, client *kvclient.Client, table *pb.Table
 		result.runBytes += uint64(float64(rowCount) * model.predictBytesPerEntry(min(rowCount/scanCount, runRowCount)))
 	}
 	if minSampleRowCount >= estimateSampleRowCount {
-		result.runBytes, err = result.measureRunBytes(ctx, client, table, indexes, min(rowCount/scanCount, runRowCount))
+		err = result.measureTrialRuns(ctx, client, table, indexes, min(rowCount/scanCount, runRowCount))
 	}
 	return result, err
 }

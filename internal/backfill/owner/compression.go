@@ -1,0 +1,182 @@
+package owner
+
+import (
+	"bytes"
+	"context"
+	"math"
+
+	"rangefill/internal/backfill/entries"
+	"rangefill/internal/backfill/sortrun"
+	"rangefill/internal/block"
+	"rangefill/internal/keys"
+	"rangefill/internal/kvclient"
+	"rangefill/internal/rowcodec"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/segment"
+)
+
+const (
+	thinningFactor         = 4
+	minExtrapolationFactor = 0.4
+	// Sizes are measured on trialRunCount real runs, each from at most maxTrialRunBytes of the table.
+	trialRunCount    = 3
+	maxTrialRunBytes = 128 << 20
+	// A value is frequent if a run is expected to have it this often.
+	minFrequentCountPerRun = 128
+)
+
+// measureTrialRuns refines the sizes of the runs and the indexes. It encodes a few runs as a scan would,
+// because adjacent rows compress better than a sample of the whole table.
+func (layout *layout) measureTrialRuns(ctx context.Context, client *kvclient.Client, table *pb.Table, indexes []*pb.Index, runRowCount uint64) error {
+	encoder, err := entries.NewEncoder(table, indexes)
+	if err != nil {
+		return err
+	}
+	tableRowCount, tableSpan := layout.plan.EstimatedRowCount, keys.MakeKeyspaceSpan(table.KeyspaceId)
+	options := kvclient.ScanOptions{
+		FieldIndexes: encoder.GetFieldIndexes(),
+		RowLimit:     max(min(runRowCount, maxTrialRunBytes/(layout.tableBytes/max(tableRowCount, 1)+1)), 1),
+	}
+	startKeys := append([][]byte{tableSpan.StartKey}, layout.scanKeys...)
+	builders := make([]sortrun.RunBuilder, len(indexes))
+	frequent := make([]*frequentValues, len(indexes))
+	for position := range indexes {
+		frequent[position] = findFrequentValues(encoder.GetIndexEncoder(position), layout.sample.entries[position], options.RowLimit)
+		builders[position].OnSorted = frequent[position].addTrialEntries
+	}
+	var merger sortrun.Merger
+	var rows block.Rows
+	var rowCount, sizeBytes uint64
+	getKeys := func(position int) *block.Vector { return builders[position].GetKeys() }
+	addChunk := func(chunk *pb.ScanChunk) error {
+		rowCount += chunk.RowCount
+		for _, rowBlock := range chunk.Blocks {
+			if err := appendEntriesByIndex(encoder, getKeys, &rows, rowBlock); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	for trial, trialCount := 0, min(trialRunCount, len(startKeys)); trial < trialCount; trial++ {
+		options.Span = &pb.Span{StartKey: startKeys[(2*trial+1)*len(startKeys)/(2*trialCount)], EndKey: tableSpan.EndKey}
+		if options.Timestamp, err = client.GetTimestamp(ctx); err != nil {
+			return err
+		}
+		if _, err := client.ScanBlocks(ctx, options, addChunk); err != nil {
+			return err
+		}
+		for position, suffixes := range layout.partitionSuffixes {
+			var boundaries [][]byte
+			for _, suffix := range suffixes {
+				boundaries = append(boundaries, append(keys.AppendPrefix(nil, indexes[position].KeyspaceId), suffix...))
+			}
+			run, _ := builders[position].EncodeRun(nil, boundaries, &merger)
+			sizeBytes += uint64(len(run))
+			builders[position].Reset()
+			frequent[position].finishTrial()
+		}
+	}
+	layout.runBytes, layout.indexBytes = uint64(float64(sizeBytes)/float64(max(rowCount, 1))*float64(tableRowCount)), 0
+	for _, values := range frequent {
+		layout.indexBytes += values.predictIndexBytes(tableRowCount)
+	}
+	return nil
+}
+
+// frequentValues predicts the size of an index in two parts. The entries of a frequent value, such as
+// NULL or a status, are adjacent rows in the index as in a run. Only the others follow compressionModel.
+type frequentValues struct {
+	encoder  *rowcodec.IndexEncoder
+	prefixes map[string]bool
+	sample   *block.Vector
+	// rare holds the sampled entries of other values, and trial the frequent ones of the current run.
+	rare, trial                 block.Vector
+	trialBytes, trialEntryCount float64
+}
+
+func findFrequentValues(encoder *rowcodec.IndexEncoder, sample *block.Vector, runRowCount uint64) *frequentValues {
+	values := &frequentValues{encoder: encoder, prefixes: map[string]bool{}, sample: sample}
+	for from, to := 0, 0; from < sample.Len(); from = to {
+		prefix, _ := encoder.GetUniquePrefix(sample.At(from))
+		for to < sample.Len() && bytes.HasPrefix(sample.At(to), prefix) {
+			to++
+		}
+		if to-from > 1 && uint64(to-from)*runRowCount >= minFrequentCountPerRun*uint64(sample.Len()) {
+			values.prefixes[string(prefix)] = true
+		} else {
+			values.rare.AppendRange(sample, from, to)
+		}
+	}
+	return values
+}
+
+func (values *frequentValues) addTrialEntries(sorted *block.Vector) {
+	for index := range sorted.Len() {
+		if prefix, _ := values.encoder.GetUniquePrefix(sorted.At(index)); values.prefixes[string(prefix)] {
+			values.trial.Append(sorted.At(index))
+		}
+	}
+}
+
+func (values *frequentValues) finishTrial() {
+	values.trialBytes += measureEncodedBytes(&values.trial) * float64(values.trial.Len())
+	values.trialEntryCount += float64(values.trial.Len())
+	values.trial.Reset()
+}
+
+func (values *frequentValues) predictIndexBytes(rowCount uint64) uint64 {
+	if values.trialEntryCount == 0 {
+		return uint64(float64(rowCount) * newCompressionModel(values.sample).predictBytesPerEntry(rowCount))
+	}
+	rareCount := float64(rowCount) * float64(values.rare.Len()) / float64(values.sample.Len())
+	return uint64(rareCount*newCompressionModel(&values.rare).predictBytesPerEntry(uint64(rareCount)) +
+		(float64(rowCount)-rareCount)*values.trialBytes/values.trialEntryCount)
+}
+
+// appendEntriesByIndex decodes a block into rows, and adds each index's entries to its vector.
+func appendEntriesByIndex(encoder *entries.Encoder, getKeys func(position int) *block.Vector, rows *block.Rows, rowBlock *pb.RowBlock) error {
+	if err := entries.DecodeRowBlock(rows, rowBlock); err != nil {
+		return err
+	}
+	for position := range encoder.GetIndexCount() {
+		// A sampled row may be an old version, so only the scan decides that an entry is invalid.
+		_ = encoder.AppendIndexEntries(position, getKeys(position), rows)
+	}
+	return nil
+}
+
+// compressionModel predicts the encoded bytes per entry of a sorted file from a sample of its entries.
+//
+// Neighbors in a sample share shorter prefixes than in the file, and so compress less. The model
+// measures how much a denser sample saves, and extrapolates geometrically.
+type compressionModel struct {
+	sampleCount int
+	sampleBytes float64
+	// densityFactor multiplies the bytes per entry each time the density grows by thinningFactor.
+	densityFactor float64
+}
+
+func newCompressionModel(sorted *block.Vector) compressionModel {
+	model := compressionModel{sampleCount: sorted.Len(), sampleBytes: measureEncodedBytes(sorted), densityFactor: 1}
+	if sorted.Len() >= firstSampleRowCount/2 {
+		var thinned block.Vector
+		for index := 0; index < sorted.Len(); index += thinningFactor {
+			thinned.Append(sorted.At(index))
+		}
+		model.densityFactor = min(model.sampleBytes/measureEncodedBytes(&thinned), 1)
+	}
+	return model
+}
+
+func measureEncodedBytes(sorted *block.Vector) float64 {
+	var writer segment.Writer
+	if sorted.Len() == 0 || writer.AddKeys(sorted) != nil {
+		return 0
+	}
+	return float64(len(writer.Finish())) / float64(sorted.Len())
+}
+
+func (model compressionModel) predictBytesPerEntry(entryCount uint64) float64 {
+	densityRatio := max(float64(entryCount)/float64(max(model.sampleCount, 1)), 1)
+	return model.sampleBytes * max(math.Pow(model.densityFactor, math.Log(densityRatio)/math.Log(thinningFactor)), minExtrapolationFactor)
+}
