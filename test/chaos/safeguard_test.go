@@ -28,6 +28,7 @@ var safeguardTests = map[faults.Safeguard]struct{ name, expectedFailure string }
 	faults.ActivationTimestamp:   {"TestSnapshotOlderThanIndexDoesNotUseIt", "an old snapshot read the index"},
 	faults.GarbageCollectionHold: {"TestGarbageCollectionBetweenScanAndIngestResurrectsNothing", wrongEntryPattern},
 	faults.ReadTracking:          {"TestOnePhaseCommitAfterBuildMaintainsIndex", wrongEntryPattern},
+	faults.TransactionIdentity:   {"TestBatchesUnderFaults", "part of a batch is lost"},
 	faults.IngestSync:            {"TestPublicIndexSurvivesPowerLossAndDestroyedStore", damagedSegmentMessage},
 	faults.OldDiskCheck:          {"TestOldOrEmptyDiskDoesNotFormQuorum/store/old", "an acknowledged write is lost"},
 }
