@@ -39,7 +39,7 @@ func (fixture *fixture) startJob(statement string, jobCount int) (connectionID s
 	return connectionID, waitForResult
 }
 
-// blockSchemaChanges holds an outdated schema lease on table t until the next ROLLBACK.
+// blockSchemaChanges holds an outdated schema lease on table t until the transaction ends.
 func (fixture *fixture) blockSchemaChanges(indexName string) {
 	fixture.query("BEGIN")
 	fixture.query("SELECT * FROM t FOR UPDATE")
@@ -52,14 +52,15 @@ func (fixture *fixture) blockSchemaChanges(indexName string) {
 
 func testRepeatedCreateIndex(fixture *fixture) {
 	fixture.query("CREATE TABLE t (id INT PRIMARY KEY, code INT, KEY other (id))")
-	fixture.query("INSERT INTO t VALUES (1, 7), (2, 7)")
 	fixture.blockSchemaChanges("other")
+	// The duplicates stay uncommitted, so that the job's sample cannot end it.
+	fixture.query("INSERT INTO t VALUES (1, 7), (2, 7)")
 	_, waitForFirst := fixture.startJob("CREATE UNIQUE INDEX by_code ON t (code)", 1)
 	_, waitForRepeated := fixture.startStatement("CREATE UNIQUE INDEX by_code ON t (code)")
 	_, waitForConditional := fixture.startStatement("CREATE UNIQUE INDEX IF NOT EXISTS by_code ON t (code)")
 	_, waitForDifferent := fixture.startStatement("CREATE INDEX by_code ON t (code)")
 	require.Equal(fixture, 1061, waitForDifferent())
-	fixture.query("ROLLBACK")
+	fixture.query("COMMIT")
 	require.Equal(fixture, []int{1062, 1062, 1062}, []int{waitForFirst(), waitForRepeated(), waitForConditional()})
 }
 
