@@ -14,13 +14,14 @@ import (
 
 	"rangefill/internal/admin"
 	"rangefill/internal/localcluster"
+	"rangefill/internal/meta/events"
 	"rangefill/internal/node"
 )
 
 func newClusterCommand() *cobra.Command {
 	return newParentCommand("cluster", "Start, inspect and change a cluster",
-		newClusterStartCommand(), newClusterStatusCommand(), newClusterStopCommand(), newAddNodeCommand(),
-		newRemoveNodeCommand(), newRestartNodeCommand(), newStopNodeCommand(), newRollingRestartCommand(),
+		newClusterStartCommand(), newClusterStatusCommand(), newClusterEventsCommand(), newClusterStopCommand(), newAddNodeCommand(),
+		newRemoveNodeCommand(), newRestartNodeCommand(), newStopNodeCommand(), newRollingRestartCommand(), newWaitUntilStoppableCommand(),
 		newAcceptOldDiskCommand(), newAcceptOldMetaCommand(), newRecoverMetaCommand())
 }
 
@@ -152,6 +153,25 @@ func formatNodeDetails(member admin.NodeStatus) string {
 	default:
 		return fmt.Sprintf("%s replicas, %s leaders, %s free", formatCount(store.ReplicaCount), formatCount(store.LeaderCount), humanize.IBytes(store.AvailableBytes))
 	}
+}
+
+func newClusterEventsCommand() *cobra.Command {
+	return addJSONFlag(makeClientCommand(&cobra.Command{
+		Use:     "events",
+		Short:   "List the latest node failures, restarts and outages",
+		Example: "  rangefill cluster events --dir /tmp/shop",
+	}, func(command *cobra.Command, client *admin.Client, _ []string) error {
+		list, err := events.ListEvents(command.Context(), client.Meta.KV)
+		if err != nil {
+			return err
+		}
+		return printReport(command, list, func(output io.Writer) {
+			printRow(output, "TIME", "KIND", "EVENT")
+			for _, event := range list {
+				printRow(output, event.Time.Format(time.RFC3339), event.Kind, event.Message)
+			}
+		})
+	}))
 }
 
 func newClusterStopCommand() *cobra.Command {

@@ -24,5 +24,6 @@ they must be started together the first time.`,
 	addByteSizeFlag(command, &options.RangeMaxBytes, "range-max-bytes", "size above which a range is split (default 96MiB)")
 	command.Flags().DurationVar(&options.StoreLostTimeout, "store-lost-timeout", 0, "time after which a dead store's replicas are replaced (default 5m)")
 	command.Flags().DurationVar(&options.GCRetention, "gc-retention", 0, "time for which old row versions are kept (default 1m)")
+	addByteSizeFlag(command, &options.DatabaseMaxBytes, "database-max-bytes", "limit on the size of the meta database file (default 8GiB)")
 	return command
 }

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -125,6 +126,7 @@ func TestRangeIsRecoveredFromItsLastReplica(t *testing.T) {
 	cluster.run("cluster", "start")
 	waitUntil(t, "the repair", func() bool { return len(cluster.getStatus().RangeProblems) == 0 })
 	require.NoError(t, cluster.KillNode("store-3"))
+	require.Regexp(t, "(?s)store-2 is dead.*1 ranges are unavailable.*all ranges are available again", cluster.run("cluster", "events"))
 	cluster.requireValues("d.items", "1", "2")
 }
 
@@ -158,4 +160,16 @@ func TestCopyOfStoppedClusterIsRestored(t *testing.T) {
 	cluster.run("cluster", "start")
 	cluster.run("sql", "-e", "INSERT INTO d.items VALUES (2)")
 	cluster.requireValues("d.items", "1", "2")
+}
+
+func TestRollingRestartWaitsForAPausedStore(t *testing.T) {
+	cluster := startRecoveryCluster(t)
+	metaPID, storePID := cluster.GetPID("meta-3"), cluster.GetPID("store-1")
+	require.NoError(t, cluster.PauseNode("store-3"))
+	_, wait := cluster.start("cluster", "rolling-restart")
+	waitUntil(t, "the last meta node's restart", func() bool { return cluster.GetLatestPID("meta-3") != metaPID })
+	require.Never(t, func() bool { return cluster.GetPID("store-1") != storePID }, 4*time.Second, 50*time.Millisecond)
+	require.NoError(t, cluster.ResumeNode("store-3"))
+	wait(0)
+	require.NotEqual(t, storePID, cluster.GetPID("store-1"))
 }

@@ -35,7 +35,7 @@ func (client *Client) RemoveNode(ctx context.Context, name string, onProgress fu
 		return client.removeStore(ctx, &pb.RemoveStoreRequest{Name: name}, onProgress)
 	}
 	if member == nil {
-		return fmt.Errorf("there is no node %q; `rangefill cluster status` lists the nodes", name)
+		return makeUnknownNodeError(name)
 	}
 	isLocal := member.LogPath != ""
 	switch {
@@ -99,4 +99,39 @@ func (client *Client) removeMetaMember(ctx context.Context, name string) error {
 		return fmt.Errorf("%s is the last meta node; add another one first", name)
 	}
 	return client.Meta.RemoveMember(ctx, members[index].ID)
+}
+
+// WaitUntilStoppable returns once every range and the meta nodes have a quorum without the node with
+// the name. It calls onWait with each new reason to wait.
+func (client *Client) WaitUntilStoppable(ctx context.Context, name string, onWait func(reason string)) error {
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	member := status.FindNode(name)
+	if member == nil {
+		return makeUnknownNodeError(name)
+	}
+	for previousReason := ""; ; {
+		switch member.Role {
+		case node.RoleStore:
+			err = client.Meta.CheckStoreStop(ctx, name)
+		case node.RoleMeta:
+			err = client.Meta.CheckMemberStop(ctx, name)
+		}
+		if err == nil || grpcstatus.Code(err) == codes.NotFound {
+			return nil
+		}
+		if reason := err.Error(); reason != previousReason && ctx.Err() == nil {
+			previousReason = reason
+			onWait(reason)
+		}
+		if err := concurrency.Sleep(ctx, concurrency.System, drainPollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+func makeUnknownNodeError(name string) error {
+	return fmt.Errorf("there is no node %q; `rangefill cluster status` lists the nodes", name)
 }

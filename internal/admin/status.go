@@ -256,6 +256,9 @@ func (member *NodeStatus) addMetaView(view metaView) {
 	switch {
 	case store.Refusal != "":
 		member.State, member.IsAlive, member.Problem = "waiting", false, store.Refusal
+	case member.State == "dead" && member.LogPath == "" && store.Store.IsAlive && len(statistics.GetRecoveringRangeIds()) > 0:
+		// A node enters the node registry only once it is ready.
+		member.State, member.Problem = "waiting", "some replicas cannot vote until they have heard from other stores"
 	case store.Store.IsLost:
 		member.State = "lost"
 	case store.Store.IsDraining:

@@ -51,6 +51,24 @@ func TestRangeCountStaysNearItsInitialValue(t *testing.T) {
 	}
 }
 
+func TestMovesKeepOneReplicaPerZone(t *testing.T) {
+	var stores []*pb.StoreAddress
+	for storeID := uint64(1); storeID <= 7; storeID++ {
+		stores = append(stores, &pb.StoreAddress{StoreId: storeID, Zone: fmt.Sprint(storeID % 4), IsAlive: true})
+	}
+	random, voters, usedStoreIDs := rand.New(rand.NewPCG(1, 2)), []uint64{1, 2, 3}, map[uint64]bool{}
+	for range 1000 {
+		voters = chooseMove(random, stores, voters)
+		zones := map[uint64]bool{}
+		for _, storeID := range voters {
+			zones[storeID%4], usedStoreIDs[storeID] = true, true
+		}
+		require.Len(t, zones, 3)
+	}
+	require.Len(t, usedStoreIDs, len(stores))
+	require.Nil(t, chooseMove(random, stores[:3], []uint64{1, 2, 3}))
+}
+
 func TestChurnKeepsTableAndIndexIntact(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Config{StoreCount: 4, WorkerCount: 1, GatewayCount: 1})
 	database, meta := clustertest.OpenDatabase(t, cluster), clustertest.ConnectMeta(t, cluster)

@@ -119,7 +119,10 @@ func (generator *generator) splitRange(ctx context.Context, random *rand.Rand, r
 }
 
 func (generator *generator) isStoreUsable(storeID uint64) bool {
-	store := generator.meta.FindStore(storeID)
+	return isUsable(generator.meta.FindStore(storeID))
+}
+
+func isUsable(store *pb.StoreAddress) bool {
 	return store.GetIsAlive() && !store.GetIsDraining()
 }
 
@@ -136,19 +139,35 @@ func (generator *generator) mergeRanges(ctx context.Context, reports []*pb.Range
 	return generator.admin.Merge(ctx, left, right)
 }
 
+// chooseMove returns voters with one replaced, in no fewer zones than before, or nil.
+func chooseMove(random *rand.Rand, stores []*pb.StoreAddress, voters []uint64) []uint64 {
+	zones, voterCounts := map[uint64]string{}, map[string]int{}
+	for _, store := range stores {
+		if zones[store.StoreId] = store.Zone; slices.Contains(voters, store.StoreId) {
+			voterCounts[store.Zone]++
+		}
+	}
+	for _, index := range random.Perm(len(voters)) {
+		sourceZone := zones[voters[index]]
+		targets := slices.DeleteFunc(slices.Clone(stores), func(store *pb.StoreAddress) bool {
+			return !isUsable(store) || slices.Contains(voters, store.StoreId) || store.Zone != sourceZone && voterCounts[store.Zone] >= voterCounts[sourceZone]
+		})
+		if len(targets) > 0 {
+			return slices.Replace(slices.Clone(voters), index, index+1, targets[random.IntN(len(targets))].StoreId)
+		}
+	}
+	return nil
+}
+
 func (generator *generator) moveReplica(ctx context.Context, random *rand.Rand, route *pb.RangeRoute) error {
 	stores, err := generator.meta.GetStores(ctx)
 	if err != nil {
 		return err
 	}
-	targets := slices.DeleteFunc(slices.Clone(stores), func(store *pb.StoreAddress) bool {
-		return !generator.isStoreUsable(store.StoreId) || route.Range.FindReplica(store.StoreId) != nil
-	})
-	if len(targets) == 0 {
+	voters := chooseMove(random, stores, rangeadmin.ListVoters(route.Range))
+	if voters == nil {
 		return errNotApplicable
 	}
-	voters := rangeadmin.ListVoters(route.Range)
-	voters[random.IntN(len(voters))] = targets[random.IntN(len(targets))].StoreId
 	_, err = generator.admin.ChangeReplicas(ctx, route, voters)
 	return err
 }

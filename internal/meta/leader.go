@@ -48,6 +48,7 @@ type leader struct {
 
 // server is the part of a meta node that outlives leadership.
 type server struct {
+	name     string
 	options  Options
 	logger   *slog.Logger
 	meta     *metaclient.Client
@@ -102,6 +103,7 @@ func (server *server) serveAsLeader(ctx context.Context) error {
 		})
 		runTask(leader.scheduler.Run)
 		runTask(leader.monitorHealth)
+		group.Go(func() error { return leader.recordEvents(ctx, server.name) })
 		<-ctx.Done()
 		return nil
 	})

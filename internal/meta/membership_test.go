@@ -2,7 +2,9 @@ package meta_test
 
 import (
 	"context"
+	"errors"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"rangefill/internal/meta"
 	"rangefill/internal/metakv"
@@ -158,6 +161,24 @@ func TestDeadNodeIsReplacedUnderANewName(t *testing.T) {
 	cluster.startNode(3)
 	cluster.waitForNewVoter(3, 0)
 	cluster.stopNode(1)
+	cluster.requireValue("key", "saved")
+	cluster.getTimestamp()
+}
+
+func TestWritesResumeAfterTheDatabaseWasFull(t *testing.T) {
+	t.Parallel()
+	const maxBytes = 16 << 20
+	cluster := startCluster(t, 3, meta.Options{DatabaseMaxBytes: maxBytes})
+	var err error
+	for !errors.Is(err, rpctypes.ErrGRPCNoSpace) {
+		require.NoError(t, cluster.ctx.Err())
+		_, err = cluster.client.KV.Commit(cluster.ctx, nil, metakv.Put("key", make([]byte, maxBytes/5)))
+	}
+	// The writes together are twice the limit.
+	for range 16 {
+		cluster.putValue("key", strings.Repeat("x", maxBytes/8))
+	}
+	cluster.putValue("key", "saved")
 	cluster.requireValue("key", "saved")
 	cluster.getTimestamp()
 }

@@ -36,6 +36,7 @@ const memberDirectoryName = "meta"
 // The defaults of Options.
 const (
 	DefaultRangeMaxBytes    = 96 << 20
+	DefaultDatabaseMaxBytes = 8 << 30
 	DefaultStoreLostTimeout = 5 * time.Minute
 )
 
@@ -45,6 +46,8 @@ type Options struct {
 	RangeMaxBytes uint64
 	// StoreLostTimeout is the time without a heartbeat after which a store's replicas are replaced.
 	StoreLostTimeout time.Duration
+	// DatabaseMaxBytes is the size of etcd's file at which it refuses writes until space is reclaimed.
+	DatabaseMaxBytes int64
 	// GCRetention is how long old versions are kept when no reader needs them.
 	GCRetention time.Duration
 }
@@ -61,11 +64,12 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		Name: config.Name, Directory: filepath.Join(config.DataDirectory, memberDirectoryName),
 		ListenAddress: config.ListenAddress, AdvertiseAddress: config.AdvertiseAddress, JoinAddresses: config.JoinAddresses,
 		Credentials: environment.Credentials, Logger: environment.Logger, ReportProblem: environment.ReportProblem,
+		DatabaseMaxBytes: cmp.Or(options.DatabaseMaxBytes, DefaultDatabaseMaxBytes),
 	})
 	if err != nil {
 		return err
 	}
-	server := &server{options: options, logger: environment.Logger, meta: environment.Meta, kv: kvclient.Connect(environment.Meta), member: etcdMember}
+	server := &server{name: config.Name, options: options, logger: environment.Logger, meta: environment.Meta, kv: kvclient.Connect(environment.Meta), member: etcdMember}
 
 	var duties sync.WaitGroup
 	defer duties.Wait()
@@ -74,6 +78,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	duties.Go(func() { server.baseline.Load(ctx, concurrency.System, environment.Meta.KV) })
 	duties.Go(func() { server.followLeadership(ctx) })
 	frames := rpc.NewFrameServer(map[string]rpc.FrameHandler{rpc.TimestampProtocol: service{server: server}.serveTimestamps})
+	frames.RelayToPeers(environment.Meta.Pool)
 	defer frames.Stop()
 	return etcdMember.Run(ctx, frames, func(registrar grpc.ServiceRegistrar) {
 		pb.RegisterMetaServer(registrar, service{server: server})

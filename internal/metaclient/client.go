@@ -7,10 +7,12 @@
 package metaclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -64,11 +66,29 @@ func Connect(joinAddresses []string, credentials *rpc.Credentials) (*Client, err
 	client := &Client{Pool: rpc.NewPool(credentials), processID: rand.Uint64()}
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	client.members = rpc.NewFailover(client.Pool, joinAddresses)
+	client.Pool.SetPeerLister(client.listPeers)
 	client.KV = metakv.NewEtcd(client.members)
 	client.timestamps = newTimestampBatcher(client)
 	client.stores.condition = concurrency.NewCondition(concurrency.System)
 	client.startDiscovery = sync.OnceFunc(func() { go client.discoverMembers() })
 	return client, nil
+}
+
+// listPeers returns the other meta nodes for a meta node's address, and the other live stores for a live store's.
+func (client *Client) listPeers(address string) []string {
+	addresses := client.members.ListAddresses()
+	if !slices.Contains(addresses, address) {
+		addresses = nil
+		for _, store := range *cmp.Or(client.getStoreList(), new([]*pb.StoreAddress)) {
+			if store.IsAlive {
+				addresses = append(addresses, store.Address)
+			}
+		}
+	}
+	if !slices.Contains(addresses, address) {
+		return nil
+	}
+	return slices.DeleteFunc(addresses, func(other string) bool { return other == address })
 }
 
 // Close stops the background work and closes all connections.

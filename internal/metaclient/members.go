@@ -49,21 +49,20 @@ func (client *Client) ListMembers(ctx context.Context) (members []Member, err er
 	return members, err
 }
 
-// checkRemovalKeepsQuorum returns an error unless a majority of the other voters answers.
-func (client *Client) checkRemovalKeepsQuorum(ctx context.Context, memberID uint64) error {
+// probeOtherVoters counts the voters that are not excluded, and those of them that answer.
+func (client *Client) probeOtherVoters(ctx context.Context, isExcluded func(Member) bool) (voterCount, liveCount int, err error) {
 	members, err := client.ListMembers(ctx)
 	if err != nil {
-		return err
+		return 0, 0, err
 	}
-	voterCount, liveCount := 0, 0
 	for _, member := range members {
-		if member.ID == memberID || member.IsLearner {
+		if isExcluded(member) || member.IsLearner {
 			continue
 		}
 		voterCount++
 		connection, err := client.Pool.Get(member.Address, rpc.Foreground)
 		if err != nil {
-			return err
+			return 0, 0, err
 		}
 		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
 		// Without WaitForReady, a connection that is backing off from an earlier failure counts as a dead member.
@@ -72,10 +71,25 @@ func (client *Client) checkRemovalKeepsQuorum(ctx context.Context, memberID uint
 		}
 		cancel()
 	}
-	if liveCount <= voterCount/2 {
+	return voterCount, liveCount, nil
+}
+
+// CheckMemberStop returns an error if a majority of the voters could run without the meta node with the name, but does not.
+func (client *Client) CheckMemberStop(ctx context.Context, name string) error {
+	voterCount, liveCount, err := client.probeOtherVoters(ctx, func(member Member) bool { return member.Name == name })
+	if err == nil && liveCount < min((voterCount+1)/2+1, voterCount) {
+		return fmt.Errorf("only %d of the other %d meta nodes answer", liveCount, voterCount)
+	}
+	return err
+}
+
+// checkRemovalKeepsQuorum returns an error unless a majority of the other voters answers.
+func (client *Client) checkRemovalKeepsQuorum(ctx context.Context, memberID uint64) error {
+	voterCount, liveCount, err := client.probeOtherVoters(ctx, func(member Member) bool { return member.ID == memberID })
+	if err == nil && liveCount <= voterCount/2 {
 		return fmt.Errorf("only %d of the other %d meta nodes answer, which is no majority; restart or remove the dead ones first", liveCount, voterCount)
 	}
-	return nil
+	return err
 }
 
 // RemoveMember removes a meta node from etcd's membership, unless the rest would have no quorum.

@@ -68,6 +68,13 @@ func (failover *Failover) findOrAddAddress(address string) int {
 	return len(failover.addresses) - 1
 }
 
+// ListAddresses returns all known members.
+func (failover *Failover) ListAddresses() []string {
+	failover.mutex.Lock()
+	defer failover.mutex.Unlock()
+	return slices.Clone(failover.addresses)
+}
+
 // GetCurrentAddress returns the address of the current member.
 func (failover *Failover) GetCurrentAddress() string {
 	failover.mutex.Lock()

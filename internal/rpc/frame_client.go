@@ -112,7 +112,7 @@ func (client *FrameClient) dialPeer(ctx context.Context, delay time.Duration) (*
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	secure, err := DialTLS(ctx, client.pool.credentials, address, client.config.Protocol)
+	secure, err := client.pool.dialNode(ctx, address, client.config.Protocol)
 	if err != nil {
 		// The caller's context has not expired, so the error must not match context.DeadlineExceeded.
 		return nil, fmt.Errorf("connect to %s: %s", address, err.Error())

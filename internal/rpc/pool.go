@@ -62,6 +62,9 @@ type Pool struct {
 	credentials *Credentials
 	lifetime    context.Context //nolint:containedctx // Bounds the monitor and the frame connections.
 	cancel      context.CancelFunc
+	listPeers   func(address string) []string
+	// relayFailureTimes maps an address to the time.Time at which no relay could reach it.
+	relayFailureTimes sync.Map
 
 	mutex       sync.RWMutex
 	connections map[connectionKey]*pooledConnection // nil once closed
@@ -75,14 +78,14 @@ type pooledConnection struct {
 }
 
 type monitoredSocket struct {
-	net.Conn
+	*SecureConn
 	silentTickCount atomic.Int32
 	// hasUnansweredCall keeps the socket monitored after a caller has timed out.
 	hasUnansweredCall atomic.Bool
 }
 
 func (socket *monitoredSocket) Read(buffer []byte) (int, error) {
-	count, err := socket.Conn.Read(buffer)
+	count, err := socket.SecureConn.Read(buffer)
 	if count > 0 {
 		socket.silentTickCount.Store(0)
 		socket.hasUnansweredCall.Store(false)
@@ -138,11 +141,11 @@ func (pool *Pool) newConnection(address string) (*pooledConnection, error) {
 	options := append([]grpc.DialOption{
 		grpc.WithTransportCredentials(newTransportCredentials(pool.credentials, nil)),
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
-			socket, _, err := dialTCP(ctx, address)
+			secure, err := pool.dialNode(ctx, address, GRPCProtocol)
 			if err != nil {
 				return nil, err
 			}
-			monitored := &monitoredSocket{Conn: socket}
+			monitored := &monitoredSocket{SecureConn: secure}
 			connection.socket.Store(monitored)
 			return monitored, nil
 		}),
@@ -216,7 +219,7 @@ func (connection *pooledConnection) checkLiveness(ctx context.Context, class Tra
 	}
 	switch tickCount := socket.silentTickCount.Add(1); {
 	case tickCount >= tickLimit:
-		_ = socket.Close()
+		_ = socket.NetConn().Close()
 	case tickCount == probeTickCount:
 		go func() {
 			ctx, cancel := context.WithTimeout(ctx, time.Duration(tickLimit)*monitorInterval)

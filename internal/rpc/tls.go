@@ -185,8 +185,10 @@ func (transport transportCredentials) Clone() grpccredentials.TransportCredentia
 	return transport
 }
 
-func (transport transportCredentials) ClientHandshake(ctx context.Context, _ string, socket net.Conn) (net.Conn, grpccredentials.AuthInfo, error) {
-	return addAuthInfo(runClientHandshake(ctx, transport.credentials, socket, nil, []string{GRPCProtocol}))
+// ClientHandshake receives a connection whose handshake the pool has made.
+func (transport transportCredentials) ClientHandshake(_ context.Context, _ string, socket net.Conn) (net.Conn, grpccredentials.AuthInfo, error) {
+	_, authInfo, err := addAuthInfo(socket.(*monitoredSocket).SecureConn, nil)
+	return socket, authInfo, err
 }
 
 func (transport transportCredentials) ServerHandshake(socket net.Conn) (net.Conn, grpccredentials.AuthInfo, error) {

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
+	"rangefill/internal/concurrency"
 	"rangefill/internal/faults"
 	"rangefill/internal/keys"
 	"rangefill/internal/kvclient"
@@ -39,9 +40,9 @@ const (
 	activeDirectoryName  = "store"
 	retiredDirectoryName = "retired"
 
-	// recoveryTimeout bounds the delay of readiness by replicas whose peers are down.
-	recoveryTimeout = 2 * time.Second
-	handOverTimeout = 2 * time.Second
+	// recoveryReportDelay is the time after which replicas that wait for their peers are a problem.
+	recoveryReportDelay = 2 * time.Second
+	handOverTimeout     = 2 * time.Second
 )
 
 // errRefused means that the store must register again.
@@ -169,6 +170,7 @@ func (store *storeNode) openAndServe(ctx context.Context, options Options) (err 
 	transport.SetManager(store.manager)
 	store.service.SetRanges(store.manager)
 	frames := rpc.NewFrameServer(map[string]rpc.FrameHandler{rpc.RaftProtocol: transport.ReceiveBatches, rpc.KVProtocol: store.service.ServeKV})
+	frames.RelayToPeers(environment.Meta.Pool)
 	server := rpc.NewServer(environment.Credentials, frames.MakeServerOption(environment.Credentials), grpc.WaitForHandlers(true))
 	pb.RegisterRaftServer(server, transport)
 	pb.RegisterRangeAdminServer(server, replica.AdminServer{Manager: store.manager})
@@ -227,11 +229,16 @@ func (store *storeNode) markReadyAfterRecovery(ctx context.Context, isAcknowledg
 		return
 	}
 	const pollInterval = 5 * time.Millisecond
-	for deadline := time.Now().Add(recoveryTimeout); store.manager.GetRecoveringCount() > 0 && time.Now().Before(deadline) && ctx.Err() == nil; {
-		time.Sleep(pollInterval)
+	for startTime := time.Now(); store.manager.GetRecoveringCount() > 0; {
+		if time.Since(startTime) > recoveryReportDelay {
+			store.environment.ReportProblem("some replicas cannot vote until they have heard from other stores; `rangefill cluster status` names those and the next step")
+		}
+		if concurrency.Sleep(ctx, concurrency.System, pollInterval) != nil {
+			return
+		}
 	}
-	store.environment.Logger.Info("store is serving", slog.Uint64("store_id", store.identity.StoreID),
-		slog.Int("recovering_replica_count", store.manager.GetRecoveringCount()))
+	store.environment.ReportProblem("")
+	store.environment.Logger.Info("store is serving", slog.Uint64("store_id", store.identity.StoreID))
 	store.environment.MarkReady()
 }
 

@@ -76,7 +76,7 @@ var (
 	storeRole = []node.Role{node.RoleStore}
 )
 
-var faultKinds = []faultKind{
+var faultKinds = append([]faultKind{
 	{name: "kill", roles: allRoles, inject: func(_ *testCluster, target *nodeController, _ *rand.Rand) func() { return target.kill(false) }},
 	{name: "pause", roles: allRoles, inject: func(_ *testCluster, target *nodeController, _ *rand.Rand) func() { return target.pause() }},
 	{name: "power_loss", roles: storeRole, inject: func(_ *testCluster, target *nodeController, _ *rand.Rand) func() { return target.kill(true) }},
@@ -135,7 +135,7 @@ var faultKinds = []faultKind{
 		target.replaceDisk(copyPath)
 		return restart
 	}},
-}
+}, partialFaultKinds...)
 
 // crashPoints holds the prefixes of the points that lie between two steps of a protocol.
 var crashPoints = map[node.Role][]string{

@@ -26,7 +26,6 @@ const (
 	tickMilliseconds  = 100
 	electionTickCount = 10
 	historyRetention  = 5 * time.Minute
-	quotaBytes        = 8 << 30
 	maxLearnerCount   = 3
 )
 
@@ -70,7 +69,7 @@ func (member *Member) makeEtcdConfig(initialMembers []memberAddress, isNewCluste
 
 		AutoCompactionMode:      embed.CompactorModePeriodic,
 		AutoCompactionRetention: historyRetention,
-		QuotaBackendBytes:       quotaBytes,
+		QuotaBackendBytes:       member.config.DatabaseMaxBytes,
 		BackendFreelistType:     bbolt.FreelistMapType,
 		MaxTxnOps:               metakv.MaxOperationCount,
 		// The margin covers the encoding of the operations.
@@ -101,5 +100,5 @@ func newEtcdLogger(logger *slog.Logger) *zap.Logger {
 		level = zapcore.InfoLevel
 	}
 	core := zapcore.NewCore(zapcore.NewConsoleEncoder(zap.NewDevelopmentEncoderConfig()), zapcore.Lock(os.Stderr), level)
-	return zap.New(zapcore.NewSamplerWithOptions(core, 10*time.Second, 5, 0)).Named("etcd")
+	return zap.New(zapcore.NewSamplerWithOptions(core, 10*time.Second, 5, 0), zap.WithFatalHook(restartHook{zapcore.WriteThenFatal}), zap.WithPanicHook(restartHook{zapcore.WriteThenPanic})).Named("etcd")
 }

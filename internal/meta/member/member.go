@@ -48,9 +48,10 @@ type Config struct {
 	ListenAddress    string
 	AdvertiseAddress string
 	// JoinAddresses are the founding members, or any members of an existing cluster.
-	JoinAddresses []string
-	Credentials   *rpc.Credentials
-	Logger        *slog.Logger
+	JoinAddresses    []string
+	Credentials      *rpc.Credentials
+	Logger           *slog.Logger
+	DatabaseMaxBytes int64
 	// ReportProblem receives the reason why the member cannot take part, and "" once it can.
 	ReportProblem func(problem string)
 }
@@ -63,6 +64,7 @@ type Member struct {
 	wasCopy    bool
 	peerClient *http.Client
 	running    atomic.Pointer[runningEtcd]
+	disk       diskMonitor
 }
 
 type runningEtcd struct {
@@ -100,8 +102,10 @@ func (member *Member) Run(ctx context.Context, frames *rpc.FrameServer, register
 	go func() { _ = httpServer.Serve(httpListener) }()
 	go member.acceptConnections(listener, frames, httpListener, grpcListener)
 
+	member.waitForDiskSpace(ctx)
 	server, err := member.createServer(ctx)
 	if err != nil {
+		restartIfDiskFull(err.Error())
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -111,7 +115,7 @@ func (member *Member) Run(ctx context.Context, frames *rpc.FrameServer, register
 	member.probePeers(ctx, member.identity.getIdentity().VoterAddresses, recordParameter)
 	server.Start()
 	defer server.HardStop()
-	grpcServer := v3rpc.Server(server, nil, nil, rpc.GetServerOptions()...)
+	grpcServer := v3rpc.Server(server, nil, nil, append(rpc.GetServerOptions(), grpc.ChainStreamInterceptor(member.disk.endStreamOnStall))...)
 	defer grpcServer.Stop()
 	registerServices(grpcServer)
 	go func() { _ = grpcServer.Serve(grpcListener) }()
@@ -121,6 +125,8 @@ func (member *Member) Run(ctx context.Context, frames *rpc.FrameServer, register
 	defer tasks.Wait()
 	taskContext, cancel := context.WithCancel(ctx)
 	defer cancel()
+	tasks.Go(func() { member.monitorDisk(taskContext, server) })
+	tasks.Go(func() { member.maintainDatabase(taskContext, server) })
 	exclusion := make(chan error, 1)
 	tasks.Go(func() {
 		if err := member.maintainSequences(taskContext, server); err != nil {
@@ -181,16 +187,18 @@ func (member *Member) maintainSequences(ctx context.Context, server *etcdserver.
 				return fmt.Errorf("the cluster was recovered from %s without this node; start this node again to rejoin", peer.Name)
 			}
 		}
-		if err := member.identity.updateIdentity(func(next *identity) {
+		member.disk.writeStartTime.Store(new(time.Now()))
+		waitForDatabaseCommit(ctx, server)
+		err := member.identity.updateIdentity(func(next *identity) {
 			next.Sequence++
 			recordPeerSequences(next, peers)
 			// While etcd replays its log, its membership may be an old one.
 			if len(voterAddresses) > 0 && isReady(server) {
 				next.VoterAddresses = voterAddresses
 			}
-		}); err != nil {
-			member.config.Logger.Error("cannot record the disk sequence", "error", err)
-		}
+		})
+		member.disk.writeStartTime.Store(nil)
+		member.config.ReportProblem(describeWriteFailure(err))
 	}
 	return nil
 }

@@ -63,6 +63,8 @@ type Config struct {
 type Oracle struct {
 	config Config
 	writer *metakv.ExclusiveWriter
+	// inheritedMark is the high-water mark of the previous oracle, or 0.
+	inheritedMark uint64
 
 	mutex         sync.Mutex
 	physicalTime  time.Time
@@ -87,7 +89,7 @@ func Start(ctx context.Context, config Config) (*Oracle, error) {
 	}
 	firstTimestamp := max(highWaterMark, keys.MakeTimestamp(config.Runtime.Now()))
 	oracle := &Oracle{
-		config: config, writer: writer, nextTimestamp: firstTimestamp,
+		config: config, writer: writer, inheritedMark: highWaterMark, nextTimestamp: firstTimestamp,
 		physicalTime: keys.GetWallTime(firstTimestamp), lastReadTime: time.Now(),
 	}
 	return oracle, oracle.extendHighWaterMark(ctx)
@@ -126,6 +128,14 @@ func (oracle *Oracle) extendHighWaterMark(ctx context.Context) error {
 	defer oracle.mutex.Unlock()
 	oracle.highWaterMark = highWaterMark
 	return nil
+}
+
+// GetPredecessorEndTime returns the time of the previous oracle's last write, or the zero value.
+func (oracle *Oracle) GetPredecessorEndTime() time.Time {
+	if oracle.inheritedMark == 0 {
+		return time.Time{}
+	}
+	return keys.GetWallTime(oracle.inheritedMark).Add(-reservationDuration)
 }
 
 // GetHighWaterMark returns a bound on the timestamps granted so far.

@@ -1,0 +1,178 @@
+package rpc
+
+// A node that its peers can reach still leads its Raft groups, even if its clients cannot reach it.
+// Such a client connects through one of those peers, which copies the bytes of an end-to-end TLS
+// connection. Every protocol then works unchanged. See journal/partial-partitions.md.
+
+import (
+	"context"
+	"io"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"rangefill/internal/concurrency"
+)
+
+const (
+	// In relayProtocol the client's first TLS record is the target's address.
+	relayProtocol   = "rangefill.Relay"
+	maxAddressBytes = 512
+	// relayDelay is the head start of a direct dial, and of each relay over the next.
+	relayDelay    = 300 * time.Millisecond
+	maxRelayCount = 3
+	// relayRetryInterval limits the handshakes that the clients of a dead node cause on its peers.
+	relayRetryInterval = 2 * time.Second
+	// directRetryInterval separates the attempts to replace a relayed connection by a direct one.
+	directRetryInterval = 2 * time.Second
+)
+
+var relayedConnectionCount = promauto.NewGauge(prometheus.GaugeOpts{
+	Name: "rangefill_rpc_relayed_connections", Help: "Connections of this node that pass through a peer of their target.",
+})
+
+// SetPeerLister enables relays. listPeers returns the live nodes of the same role as the one at
+// address, and nothing for an unknown address. It must be set before the first dial.
+func (pool *Pool) SetPeerLister(listPeers func(address string) []string) { pool.listPeers = listPeers }
+
+// RelayToPeers makes the server relay connections to the nodes that pool knows. It must be called
+// before the server gets a connection.
+func (server *FrameServer) RelayToPeers(pool *Pool) {
+	server.handlers[relayProtocol] = func(ctx context.Context, connection *FrameConn) { pool.serveRelay(ctx, connection.secure) }
+}
+
+func (pool *Pool) serveRelay(ctx context.Context, client *SecureConn) {
+	buffer := make([]byte, maxAddressBytes)
+	length, err := client.Read(buffer)
+	address := string(buffer[:length])
+	if err != nil || len(pool.listPeers(address)) == 0 {
+		return
+	}
+	dialContext, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	target, _, err := dialTCP(dialContext, address)
+	if err != nil {
+		return
+	}
+	defer target.Close()
+	go func() {
+		_, _ = io.Copy(target, client)
+		_ = target.Close()
+	}()
+	defer context.AfterFunc(ctx, func() { _ = target.Close() })()
+	_, _ = io.Copy(client, target)
+}
+
+type dialResult struct {
+	connection *SecureConn
+	err        error
+	isDirect   bool
+}
+
+// dialNode returns the first connection that opens, directly or through a relay, or the error of the direct dial.
+func (pool *Pool) dialNode(ctx context.Context, address, protocol string) (_ *SecureConn, err error) {
+	// Raft must see partitions, because its elections move the leaders away from them.
+	if pool.listPeers == nil || protocol == RaftProtocol {
+		return DialTLS(ctx, pool.credentials, address, protocol)
+	}
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	results, pendingCount := make(chan dialResult, 1+maxRelayCount), 1
+	defer func() { go closeSurplusConnections(results, pendingCount) }()
+	go func() {
+		connection, err := DialTLS(ctx, pool.credentials, address, protocol)
+		results <- dialResult{connection, err, true}
+	}()
+	listRelays, relayCount := sync.OnceValue(func() []string { return pool.selectRelays(address) }), 0
+	var directError error
+	defer func() {
+		if err != nil && relayCount > 0 {
+			pool.relayFailureTimes.Store(address, time.Now())
+		}
+	}()
+	for pendingCount > 0 {
+		select {
+		case <-time.After(relayDelay):
+			if directError != nil && relayCount == len(listRelays()) {
+				return nil, directError // A paused relay must not delay the news of a refusal.
+			}
+		case result := <-results:
+			if pendingCount--; result.err == nil {
+				return result.connection, nil
+			}
+			if result.isDirect {
+				directError = result.err
+			}
+		}
+		if relays := listRelays(); relayCount < len(relays) {
+			relay := relays[relayCount]
+			relayCount, pendingCount = relayCount+1, pendingCount+1
+			go func() {
+				connection, err := pool.dialThroughRelay(ctx, relay, address, protocol)
+				results <- dialResult{connection, err, false}
+			}()
+		}
+	}
+	return nil, directError
+}
+
+func closeSurplusConnections(results <-chan dialResult, count int) {
+	for range count {
+		if result := <-results; result.err == nil {
+			_ = result.connection.NetConn().Close()
+		}
+	}
+}
+
+// selectRelays returns nothing soon after the relays have failed to reach address.
+func (pool *Pool) selectRelays(address string) []string {
+	if failureTime, isPresent := pool.relayFailureTimes.Load(address); isPresent && time.Since(failureTime.(time.Time)) < relayRetryInterval {
+		return nil
+	}
+	peers := pool.listPeers(address)
+	rand.Shuffle(len(peers), func(left, right int) { peers[left], peers[right] = peers[right], peers[left] })
+	return peers[:min(len(peers), maxRelayCount)]
+}
+
+// relayTunnel is the connection to a relay. Its Close does not wait for the relay.
+type relayTunnel struct {
+	*SecureConn
+	cancel context.CancelFunc
+}
+
+func (tunnel relayTunnel) Close() error {
+	tunnel.cancel()
+	return tunnel.NetConn().Close()
+}
+
+func (pool *Pool) dialThroughRelay(ctx context.Context, relayAddress, address, protocol string) (*SecureConn, error) {
+	outer, err := DialTLS(ctx, pool.credentials, relayAddress, relayProtocol)
+	if err != nil {
+		return nil, err
+	}
+	lifetime, cancel := context.WithCancel(pool.lifetime)
+	tunnel := relayTunnel{outer, cancel}
+	_, _ = tunnel.Write([]byte(address)) // A failure also fails the handshake, which closes the tunnel.
+	connection, err := runClientHandshake(ctx, pool.credentials, tunnel, nil, []string{protocol})
+	if err == nil {
+		go pool.closeOnceReachable(lifetime, tunnel, address, protocol)
+	}
+	return connection, err
+}
+
+// closeOnceReachable ends a relayed connection when a direct one opens. Its user then dials again.
+func (pool *Pool) closeOnceReachable(ctx context.Context, tunnel net.Conn, address, protocol string) {
+	relayedConnectionCount.Inc()
+	defer relayedConnectionCount.Dec()
+	defer tunnel.Close()
+	for concurrency.Sleep(ctx, concurrency.System, directRetryInterval) == nil {
+		if direct, err := DialTLS(ctx, pool.credentials, address, protocol); err == nil {
+			_ = direct.NetConn().Close()
+			return
+		}
+	}
+}
