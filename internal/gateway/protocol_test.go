@@ -21,6 +21,11 @@ import (
 var protocolTests = map[string]func(*fixture){
 	"write_results":         testWriteResults,
 	"autocommit_for_update": testAutocommitForUpdate,
+	"cursors":               testCursors,
+	"wire_commands":         testWireCommands,
+	"binary_values":         testBinaryValues,
+	"oversized_input":       testOversizedInput,
+	"account_logins":        testAccountLogins,
 	"logins":                testLogins,
 	"prepared_statements":   testPreparedStatements,
 	"cached_plans":          testCachedPlans,

@@ -6,6 +6,7 @@ import (
 	"crypto/subtle"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -13,6 +14,7 @@ import (
 	"net/http/pprof"
 	"os"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -77,6 +79,13 @@ func (environment *Environment) startHTTPServer(tlsConfig *tls.Config) error {
 	tlsConfig.NextProtos = []string{"http/1.1"}
 	multiplexer := cmux.New(listener)
 	multiplexer.SetReadTimeout(httpHeaderTimeout)
+	multiplexer.HandleError(func(err error) bool {
+		// Without file descriptors, the multiplexer would retry in a busy loop.
+		if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+			time.Sleep(rpc.AcceptRetryDelay)
+		}
+		return true
+	})
 	tlsListener := multiplexer.Match(cmux.TLS())
 	plainListener := multiplexer.Match(cmux.Any())
 	// These return only when the listener and the server are closed.

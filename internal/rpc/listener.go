@@ -10,6 +10,9 @@ import (
 	"github.com/soheilhy/cmux"
 )
 
+// AcceptRetryDelay is the pause after a failed accept, such as one without a free file descriptor.
+const AcceptRetryDelay = 100 * time.Millisecond
+
 // AcceptConnections calls serve concurrently with each connection, until listener is closed.
 func AcceptConnections(listener net.Listener, serve func(socket net.Conn)) {
 	for {
@@ -19,7 +22,7 @@ func AcceptConnections(listener net.Listener, serve func(socket net.Conn)) {
 		}
 		if err != nil {
 			slog.Warn("cannot accept a connection", "error", err)
-			time.Sleep(100 * time.Millisecond)
+			time.Sleep(AcceptRetryDelay)
 			continue
 		}
 		go serve(socket)

@@ -18,8 +18,8 @@ const (
 	// maxTreeDepth bounds the recursion of the parser, the planner and the evaluator. Go cannot
 	// recover from a stack overflow.
 	maxTreeDepth = 20_000
-	// maxTokenizerDepth bounds the tokenizer's own recursion, on adjacent strings and executable comments.
-	maxTokenizerDepth = 200_000
+	// maxTokenizerDepth bounds the tokenizer's own recursion. See estimateTokenizerDepth.
+	maxTokenizerDepth = 100_000
 	// tokenBytes estimates the syntax tree and the plan of one token.
 	tokenBytes = 256
 )
@@ -61,8 +61,8 @@ func checkComplexity(ctx context.Context, text string, options ast.ParserOptions
 	if len(text) <= maxTreeDepth {
 		return nil
 	}
-	if len(text) > maxTokenizerDepth && strings.Count(text, "/*!")+strings.Count(text, "/*M!")+countAdjacentStrings(text) > maxTokenizerDepth {
-		return sqlerror.StatementTooDeep.New("The statement has more than %d adjacent strings or executable comments", maxTokenizerDepth)
+	if len(text) > maxTokenizerDepth && estimateTokenizerDepth(text) > maxTokenizerDepth {
+		return sqlerror.StatementTooDeep.New("The statement has more than %d adjacent strings, consecutive NOT or executable comments", maxTokenizerDepth)
 	}
 	levels, previousToken, tokenCount := nestingLevels{{}}, 0, int64(0)
 	for token := range ScanTokens(text, options) {
@@ -129,6 +129,24 @@ func (levels nestingLevels) addToken(previousToken, token int) nestingLevels {
 		level.operatorCount++
 	}
 	return levels
+}
+
+// estimateTokenizerDepth counts the constructs on which the tokenizer calls itself.
+func estimateTokenizerDepth(text string) int {
+	return strings.Count(text, "/*!") + strings.Count(text, "/*M!") + countAdjacentStrings(text) + countLookaheads(text)
+}
+
+// countLookaheads counts the words NOT and FOR that follow two such words, which prose seldom has.
+func countLookaheads(text string) (count int) {
+	runLength := 0
+	for word := range strings.FieldsFuncSeq(text, func(character rune) bool { return character <= ' ' }) {
+		if runLength++; len(word) != 3 || !strings.EqualFold(word, "not") && !strings.EqualFold(word, "for") {
+			runLength = 0
+		} else if runLength > 2 {
+			count++
+		}
+	}
+	return count
 }
 
 // countAdjacentStrings returns an upper bound on the strings that follow each other with only white
