@@ -6,9 +6,37 @@ One goroutine looks at all connections every 100 ms, so a statement pays only a 
 |---|---|---|
 | An idle transaction, or an unread result, holds its snapshot and with it garbage collection | Close the connection after 10 minutes | Roll back and fail the next statement: a second goroutine would have to use the session |
 | A query outlives its client | `POLLRDHUP` on the socket of a statement that is older than 100 ms | A reading goroutine per statement costs a wakeup each time; peeking mistakes TLS's closing alert for a request |
-| A sort takes all memory | Above a live heap of 4 GiB, interrupt the statement that has gone longest without output | Accounting per operator: the engine's hash tables and aggregate buffers have no hook, and its own limit calls `runtime.ReadMemStats` |
 
-The victim is a guess. A dump keeps sending rows and is spared, but a long `COUNT(*)` can fail before the sort that is at fault.
+## Memory
+
+The first design had no accounting: above a live heap of 4 GiB it interrupted the one statement that had gone longest without output. One victim
+per collection cannot keep up with 100 allocating statements. Now sorts, groups, large packets, syntax trees and cursors reserve from one budget in
+256 KiB chunks. The heap check remains for the rest, and interrupts a fraction of the running statements: twice the relative excess.
+
+Measured once each, on a shared 32-core host, with `--max-heap-bytes 512MiB` and 100 clients that each process 40,000 rows of 4 kB:
+
+| Design | Statement | Peak resident memory | Succeeded |
+|---|---|---|---|
+| One victim per collection (22dcf4d) | Sort | 14.9 GB | 80 |
+| Budget, heap check and a soft limit for the collector | Sort | 0.79 GB | 1 |
+| Heap check and soft limit alone | Window, which reserved nothing | 0.90 GB | 1 |
+
+The heap check alone bounds memory almost as well, which was unexpected. The budget's gain is that it fails a statement that holds memory, where the
+heap check guesses and can fail a long `COUNT(*)`. Two of these sorts would fit, and one succeeds: all grow together and most fail together. Waiting for
+memory was not built, because statements that wait while they hold memory can deadlock.
+
+## Stack depth
+
+Go cannot recover from a stack overflow, so depth is bounded before parsing, from the tokens of any statement above 20,000 bytes. A check on the syntax
+tree would come too late, and so does one on tokens alone: the tokenizer calls itself for adjacent strings, executable comments, `NOT` and `FOR`. The
+first two were found by reading it. `NOT` was found when 3 million of them crashed the first fix. These are now counted on the raw bytes.
+
+Below the limit, planning can be slow and cannot be interrupted: with the SQL engine's planner, 19,000 additions took 15 s and 2,000 unions over 25 s.
+
+## File descriptors
+
+The protocol library left its accept loop at the first error. With `prlimit` on a running node of each role, every other listener recovered, but each
+node used a full core meanwhile; the HTTP port's multiplexer retries without a pause. It and the SQL listener now wait 100 ms and retry.
 
 ## Time zones
 

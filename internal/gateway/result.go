@@ -123,6 +123,8 @@ func describeFields(ctx *sql.Context, columns sql.Schema) []*query.Field {
 			field.Decimals = uint32(column.Type.(sql.DecimalType).Scale())
 		} else if datetime, ok := column.Type.(sql.DatetimeType); ok {
 			field.Decimals = uint32(datetime.Precision())
+		} else if types.IsTimespan(column.Type) {
+			field.Decimals = types.MaxDatetimePrecision
 		} else if types.IsFloat(column.Type) {
 			field.Decimals = unfixedDecimals
 		}

@@ -91,6 +91,10 @@ func checkAccountClauses(statement *sqlparse.Statement) (err error) {
 			return sqlerror.NewNotSupported("GRANT ... AS, and WITH GRANT OPTION on a procedure")
 		}
 		return checkNoColumns(tree.Privileges)
+	case *ast.GrantRole:
+		if tree.WithAdminOption {
+			return sqlerror.NewNotSupported("WITH ADMIN OPTION")
+		}
 	case *ast.RevokePrivilege:
 		return checkNoColumns(tree.Privileges)
 	}

@@ -17,7 +17,7 @@ import (
 	"rangefill/internal/gateway/sqlerror"
 )
 
-// The engine's information_schema asks for unfiltered databases when it lists indexes and constraints.
+// The engine's information_schema asks for unfiltered databases when it lists tables.
 func init() {
 	listDatabases := information_schema.AllDatabasesWithNames
 	information_schema.AllDatabasesWithNames = func(ctx *sql.Context, catalog sql.Catalog, _ bool) ([]information_schema.DbWithNames, error) {

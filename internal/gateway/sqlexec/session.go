@@ -124,7 +124,8 @@ func (session *Session) refreshAccount() error {
 	}
 	if current != session.account {
 		session.account = current
-		session.SetPrivilegeSet(current.privileges, 0)
+		// information_schema filters by this set, and takes version 0 for none.
+		session.SetPrivilegeSet(current.privileges, 1)
 		clear(session.plans)
 	}
 	return nil

@@ -55,6 +55,7 @@ writer> SHOW TABLE STATUS !~> secret
 writer> SELECT * FROM secre => error 1142
 writer> SELECT * FROM information_schema.tables !~> secret
 writer> SELECT * FROM information_schema.columns WHERE table_schema = 'access_control' !~> secret
+writer> SELECT * FROM information_schema.column_statistics !~> secret
 writer> SELECT * FROM information_schema.statistics !~> secret
 writer> SELECT * FROM information_schema.key_column_usage !~> secret
 writer> SELECT * FROM information_schema.table_constraints !~> secret
@@ -130,4 +131,5 @@ CREATE USER rejected DEFAULT ROLE outer_role => error 1235
 CREATE USER rejected COMMENT 'text' => error 1235
 CREATE USER rejected REQUIRE X509 => error 1235
 CREATE USER rejected IDENTIFIED WITH mysql_native_password AS '*00' => error 1235
+GRANT outer_role TO guest WITH ADMIN OPTION => error 1235
 GRANT SELECT (amount) ON t TO guest => error 1235
