@@ -51,3 +51,12 @@ func MakePrefixEnd(prefix []byte) []byte {
 	}
 	return nil
 }
+
+// MakeSpanEnd is MakePrefixEnd for a prefix that starts with a keyspace id. The result has a complete
+// keyspace id too, also if that of prefix ends with 0xff.
+func MakeSpanEnd(prefix []byte) []byte {
+	if end := MakePrefixEnd(prefix); len(end) >= PrefixLength {
+		return end
+	}
+	return AppendPrefix(nil, GetKeyspaceID(prefix)+1)
+}

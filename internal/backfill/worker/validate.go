@@ -53,7 +53,7 @@ func (task *execution) validateNextEntries(ctx context.Context, finder *chunkVal
 		return nextKey, err
 	}
 	// The duplicate of the last entry may lie in the next checkpoint or subtask.
-	options.Span, options.RowLimit = &pb.Span{StartKey: nextKey, EndKey: keys.MakePrefixEnd(finder.GetLastPrefix())}, 1
+	options.Span, options.RowLimit = &pb.Span{StartKey: nextKey, EndKey: keys.MakeSpanEnd(finder.GetLastPrefix())}, 1
 	for entryCount := finder.entryCount; err == nil && finder.entryCount == entryCount && !options.Span.IsEmpty(); {
 		var reachedKey []byte
 		reachedKey, err = client.ScanBlocks(ctx, options, finder.checkChunk)

@@ -169,7 +169,7 @@ func makePath(key *Key, restrictions []restriction) *Path {
 			if current.end != nil {
 				span.EndKey = slices.Concat(prefix, current.end)
 			} else {
-				span.EndKey = keys.MakePrefixEnd(prefix)
+				span.EndKey = keys.MakeSpanEnd(prefix)
 			}
 			if string(span.StartKey) < string(span.EndKey) {
 				path.Spans = append(path.Spans, span)

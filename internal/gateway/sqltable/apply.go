@@ -195,7 +195,7 @@ func (editor *editor) admitDuplicate(ctx context.Context, key *accesspath.Key) e
 
 // findStoredRow returns a row of the transaction that has a unique value and is not excluded, or nil.
 func (editor *editor) findStoredRow(ctx context.Context, key *accesspath.Key, prefix []byte, isExcluded func(rowKey []byte) bool) ([][]byte, error) {
-	span := &pb.Span{StartKey: prefix, EndKey: keys.MakePrefixEnd(prefix)}
+	span := &pb.Span{StartKey: prefix, EndKey: keys.MakeSpanEnd(prefix)}
 	entries := editor.statement.transaction.started.Scan(span, txn.ScanOptions{IsKeysOnly: true})
 	for {
 		entry, _, err := entries.Next(ctx)
