@@ -53,15 +53,11 @@ func newHeartbeatSender(store *storeNode) *heartbeatSender {
 
 func (sender *heartbeatSender) collectReports(ctx context.Context) error {
 	manager := sender.store.manager
-	timer := time.NewTimer(0)
-	defer timer.Stop()
 	for {
-		timer.Reset(concurrency.GetTickDelay(heartbeatInterval))
-		select {
-		case <-ctx.Done():
+		waitContext, cancel := context.WithTimeout(ctx, concurrency.GetTickDelay(heartbeatInterval))
+		manager.WaitForReports(waitContext)
+		if cancel(); ctx.Err() != nil {
 			return nil
-		case <-timer.C:
-		case <-manager.GetReportSignal():
 		}
 		var page reportPage
 		if page.reports, page.requeue = manager.CollectReports(reportPageSize); len(page.reports) == 0 {

@@ -18,7 +18,7 @@ func (server *bulkServer) ProbeLocks(ctx context.Context, request *pb.ProbeLocks
 		return response, nil
 	}
 	for headers := range slices.Chunk(request.Ranges, probeBatchLength) {
-		areLockFree, err := server.ranges.FindSettledReplicas(ctx, headers)
+		areLockFree, err := server.ranges.FindFullyAppliedReplicas(ctx, headers)
 		if err != nil {
 			return nil, err
 		}

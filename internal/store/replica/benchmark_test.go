@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"rangefill/internal/rpc/pb"
 )
 
@@ -22,17 +24,11 @@ func measureHeapBytes() float64 {
 	return float64(statistics.HeapAlloc)
 }
 
-// measureReplicaBytes returns the heap per replica that a store releases with its replicas. It
-// leaves the store unusable.
+// measureReplicaBytes returns the heap per replica that a store releases with its replicas.
 func (cluster *testCluster) measureReplicaBytes(storeID uint64) float64 {
-	heapBytes := measureHeapBytes()
-	cluster.inspectStore(storeID, func(manager *Manager) {
-		for _, replica := range manager.replicas {
-			manager.unregisterReplica(replica)
-			delete(manager.reports.changed, replica)
-		}
-	})
-	cluster.inspectStore(storeID, func(*Manager) {})
+	heapBytes, manager := measureHeapBytes(), cluster.getProcess(storeID).manager
+	require.Nil(cluster.t, AdminServer{Manager: manager}.dropKeyspace(cluster.t.Context(), testKeyspaceID))
+	manager.reports.takeReports(benchmarkRangeCount)
 	return (heapBytes - measureHeapBytes()) / benchmarkRangeCount
 }
 

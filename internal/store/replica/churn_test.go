@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/membership"
 )
 
 var churnDuration = flag.Duration("churn-duration", 4*time.Second, "duration of the faults in TestChurnWithFaults")
@@ -87,7 +88,7 @@ func (run *churnRun) runRangeChange() {
 		run.countSuccess("split", run.tryChange(key, run.makeSplit(key)))
 	case 1, 2:
 		if right := run.findRange(descriptor.Span.EndKey); right != nil {
-			_ = run.tryChange(right.Span.StartKey, run.makeMove(listFinalVoterStores(descriptor)...))
+			_ = run.tryChange(right.Span.StartKey, run.makeMove(membership.ListFinalVoterStores(descriptor)...))
 			run.countSuccess("merge", run.tryChange(key, run.makeMerge()))
 		}
 	case 3:
@@ -161,8 +162,8 @@ func (run *churnRun) injectFault() {
 func (run *churnRun) repairRandomReplica() {
 	if process := run.getProcess(1 + rand.Uint64N(churnStoreCount)); process != nil {
 		process.manager.events.postEvents(func() {
-			if replica := process.manager.findReplicaByKey(makeKey(rand.IntN(churnKeyCount))); replica != nil {
-				replica.startRepair(ErrDamaged)
+			if replica := process.manager.registry.FindReplicaByKey(makeKey(rand.IntN(churnKeyCount))); replica != nil {
+				replica.FinishSnapshot(nil, 0, ErrDamaged)
 			}
 		})
 	}

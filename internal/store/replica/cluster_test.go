@@ -23,12 +23,15 @@ import (
 	"rangefill/internal/concurrency"
 	"rangefill/internal/keys"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/membership"
+	"rangefill/internal/store/multiraft"
 	"rangefill/internal/store/raftlog"
 	"rangefill/internal/store/readtracker"
 )
 
 const (
 	testTickInterval = 10 * time.Millisecond
+	walLossMessage   = "the WAL has lost applied log entries"
 	testKeyspaceID   = 7
 	testTimeout      = 40 * time.Second
 )
@@ -80,7 +83,9 @@ func startCluster(t testing.TB, storeCount int, configure func(*Config)) *testCl
 	t.Cleanup(func() {
 		assert.Zero(t, cluster.walLossCount.Load(), walLossMessage)
 		if t.Failed() {
-			t.Log(cluster.describeReplicas())
+			for _, status := range cluster.listStatuses() {
+				t.Log(status)
+			}
 		}
 		for _, storeID := range cluster.listStoreIDs() {
 			cluster.crashStore(storeID)
@@ -208,7 +213,7 @@ func (cluster *testCluster) useStore(storeID uint64, use func(*testProcess) erro
 	defer process.users.RUnlock()
 	err := use(process)
 	if process.isCrashed.Load() {
-		return makeUnknownOutcomeError("the store crashed")
+		return multiraft.MakeUnknownOutcomeError("the store crashed")
 	}
 	return err
 }
@@ -247,7 +252,7 @@ func (cluster *testCluster) createRanges(splitNumbers []int, creatingStoreIDs ..
 	}
 	for _, storeID := range creatingStoreIDs {
 		request := &pb.CreateRangesRequest{StoreId: storeID, ProcessId: cluster.getProcess(storeID).manager.config.ProcessID, Routes: routes}
-		require.Nil(cluster.t, cluster.getProcess(storeID).manager.createRanges(cluster.t.Context(), request.CloneVT()))
+		require.Nil(cluster.t, AdminServer{Manager: cluster.getProcess(storeID).manager}.createRanges(cluster.t.Context(), request.CloneVT()))
 	}
 }
 
@@ -255,8 +260,8 @@ func (cluster *testCluster) createRanges(splitNumbers []int, creatingStoreIDs ..
 func (cluster *testCluster) findRange(key []byte) (newest *pb.RangeDescriptor) {
 	for _, storeID := range cluster.listStoreIDs() {
 		if process := cluster.getProcess(storeID); process != nil {
-			if replica := process.manager.findReplicaByKey(key); replica != nil {
-				if descriptor := replica.getPublishedState().state.Range; descriptor.Epoch > newest.GetEpoch() && descriptor.Span.ContainsKey(key) {
+			if replica := process.manager.registry.FindReplicaByKey(key); replica != nil {
+				if descriptor := replica.GetPublishedState().State.Range; descriptor.Epoch > newest.GetEpoch() && descriptor.Span.ContainsKey(key) {
 					newest = descriptor
 				}
 			}
@@ -291,10 +296,10 @@ func awaitCallback[Result any](manager *Manager, start func(finish func(Result, 
 	select {
 	case call := <-calls:
 		return call.result, call.err
-	case <-time.After(requestTimeoutTicks * manager.config.TickInterval):
-		return result, makeUnknownOutcomeError(context.DeadlineExceeded)
+	case <-time.After(multiraft.RequestTimeoutTicks * manager.config.TickInterval):
+		return result, multiraft.MakeUnknownOutcomeError(context.DeadlineExceeded)
 	case <-manager.lifetime.Done():
-		return result, makeUnknownOutcomeError(ErrStopped)
+		return result, multiraft.MakeUnknownOutcomeError(ErrStopped)
 	}
 }
 
@@ -409,15 +414,15 @@ func (cluster *testCluster) makeTransfer(storeID uint64) adminCall {
 	}
 }
 
-// checkConsistency succeeds if settled ranges tile the keyspace, their replicas are equal, and the
+// checkConsistency succeeds if ranges without a move tile the keyspace, their replicas are equal, and the
 // running stores hold no other replica and no other data.
 func (cluster *testCluster) checkConsistency() error {
 	expectedReplicaCounts, expectedPairCounts := map[uint64]int{}, map[uint64]int{}
 	whole := keys.MakeKeyspaceSpan(testKeyspaceID)
 	for key := whole.StartKey; !slices.Equal(key, whole.EndKey); {
 		descriptor := cluster.findRange(key)
-		if descriptor == nil || !slices.Equal(descriptor.Span.StartKey, key) || isMoving(descriptor) {
-			return fmt.Errorf("key %x starts no settled range: {%v}", key, descriptor)
+		if descriptor == nil || !slices.Equal(descriptor.Span.StartKey, key) || membership.IsMoving(descriptor) {
+			return fmt.Errorf("key %x starts no range without a move: {%v}", key, descriptor)
 		}
 		var contents []string
 		for _, member := range descriptor.Replicas {
@@ -444,7 +449,7 @@ func (cluster *testCluster) checkConsistency() error {
 	}
 	for _, storeID := range cluster.listStoreIDs() {
 		if process := cluster.getProcess(storeID); process != nil {
-			if replicaCount, pairCount := len(process.manager.listReplicas()), process.countPairs(KeyPrefixLimit, 0xff); replicaCount != expectedReplicaCounts[storeID] || pairCount != expectedPairCounts[storeID] {
+			if replicaCount, pairCount := len(process.manager.registry.ListReplicas()), process.countPairs(KeyPrefixLimit, 0xff); replicaCount != expectedReplicaCounts[storeID] || pairCount != expectedPairCounts[storeID] {
 				return fmt.Errorf("store_id=%d has %d replicas and %d pairs (expected %d and %d)",
 					storeID, replicaCount, pairCount, expectedReplicaCounts[storeID], expectedPairCounts[storeID])
 			}
@@ -478,30 +483,27 @@ func (cluster *testCluster) inspectStore(storeID uint64, inspect func(*Manager))
 
 func (cluster *testCluster) waitUntilQuiescent() {
 	cluster.t.Helper()
-	cluster.waitUntil("all replicas are quiescent", func() (err error) {
-		for _, storeID := range cluster.listStoreIDs() {
-			cluster.inspectStore(storeID, func(manager *Manager) {
-				if len(manager.awakeReplicas) > 0 {
-					err = fmt.Errorf("store_id=%d has %d awake replicas", storeID, len(manager.awakeReplicas))
-				}
-			})
+	cluster.waitUntil("all replicas are quiescent", func() error {
+		for _, status := range cluster.listStatuses() {
+			if !status.IsQuiescent {
+				return errors.New(status.String())
+			}
 		}
-		return err
+		return nil
 	})
 }
 
-func (cluster *testCluster) describeReplicas() string {
-	var lines []string
+func (cluster *testCluster) listStatuses() (statuses []multiraft.ReplicaStatus) {
 	for _, storeID := range cluster.listStoreIDs() {
-		cluster.inspectStore(storeID, func(manager *Manager) {
-			for _, replica := range manager.replicas {
-				descriptor := replica.getDescriptor()
-				lines = append(lines, fmt.Sprintf("%s range=%d store=%d replica=%d epoch=%d members=%v applied=%d log={%v} role=%v leader=%d awake=%t blocked=%t abstaining=%t statuses=%v merge=%t freeze={%v}",
-					descriptor.Span.FormatHex(), replica.rangeID, storeID, replica.replicaID, descriptor.Epoch, descriptor.Replicas, replica.applied.index, replica.log.Record,
-					replica.role, replica.leaderID, replica.isAwake, replica.isApplyBlocked, replica.isAbstaining, replica.voterStatuses, replica.applied.merge != nil, replica.applied.freeze))
-			}
-		})
+		if process := cluster.getProcess(storeID); process != nil {
+			found, _ := process.manager.ListReplicaStatuses(context.Background())
+			statuses = append(statuses, found...)
+		}
 	}
-	slices.Sort(lines)
-	return strings.Join(lines, "\n")
+	return statuses
+}
+
+func (cluster *testCluster) getStatus(storeID uint64, key []byte) (status multiraft.ReplicaStatus) {
+	cluster.inspectStore(storeID, func(manager *Manager) { status = manager.registry.FindReplicaByKey(key).GetStatus() })
+	return status
 }

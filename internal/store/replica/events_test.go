@@ -29,18 +29,14 @@ func TestBlockedCallbackStopsNoOtherRequestAndNoTick(t *testing.T) {
 		<-resume
 	})
 	<-blocked
-	getTick := func() uint64 {
-		ticks := make(chan uint64, 1)
-		leader.events.addEvents(func() { ticks <- leader.tick })
-		leader.ProcessEvents()
-		return <-ticks
-	}
-	firstTick := getTick()
-	cluster.waitUntil("the ticks continue", func() error {
-		if getTick() < firstTick+2 {
-			return errors.New("the tick is unchanged")
-		}
-		return nil
+	leader.events.postEvents(func() { leader.scheduler.remainingOffloadTicks = 2 })
+	cluster.waitUntil("the ticks continue", func() (err error) {
+		cluster.inspectStore(1, func(*Manager) {
+			if leader.scheduler.remainingOffloadTicks > 0 {
+				err = errors.New("fewer than two ticks have passed")
+			}
+		})
+		return err
 	})
 	require.Equal(t, count+1, cluster.incrementCounter(key))
 }
@@ -56,8 +52,8 @@ func TestSlowTasksMoveToWorkers(t *testing.T) {
 		})
 		time.Sleep(testTickInterval)
 		cluster.inspectStore(1, func(manager *Manager) {
-			manager.shortTasks = append(manager.shortTasks, func() {})
-			if len(manager.takeInlineTasks(make([]func(), 0, maxInlineTaskCount))) > 0 {
+			manager.scheduler.addTask(true, true, func() {})
+			if len(manager.scheduler.takeInlineTasks(make([]func(), 0, maxInlineTaskCount))) > 0 {
 				err = errors.New("a task runs inline")
 			}
 		})

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/multiraft"
 	"rangefill/internal/store/readtracker"
 )
 
@@ -57,18 +58,18 @@ func (view *View) Close() {
 }
 
 // ReadMode selects the replicas that may serve a read.
-type ReadMode int
+type ReadMode = multiraft.ReadMode
 
+// The read modes, which package multiraft describes.
 const (
-	// ReadFromLeader is linearizable and refused by followers.
-	ReadFromLeader ReadMode = iota
-	// ReadFromAnyReplica is linearizable; a follower obtains the read index from the leader.
-	ReadFromAnyReplica
-	// ReadFromPresumedLeader is refused by followers, and returns a leader's state without confirmation.
-	ReadFromPresumedLeader
-	// ReadStale returns the local state without confirmation, for estimates and maintenance.
-	ReadStale
+	ReadFromLeader         = multiraft.ReadFromLeader
+	ReadFromAnyReplica     = multiraft.ReadFromAnyReplica
+	ReadFromPresumedLeader = multiraft.ReadFromPresumedLeader
+	ReadStale              = multiraft.ReadStale
 )
+
+// ErrDamaged is wrapped by the errors of a StateMachine that another replica's data would not cause.
+var ErrDamaged = multiraft.ErrDamaged
 
 // Ranges is the replication layer as the data services see it. Rejections are *pb.Error values.
 type Ranges interface {
@@ -90,9 +91,9 @@ type Ranges interface {
 	// WaitUntilReplicated returns, on the leader, once everything that it has applied is applied
 	// and synced on every live voter and on a quorum. It may ignore the commands that follow a seal.
 	WaitUntilReplicated(ctx context.Context, header *pb.RangeHeader) error
-	// FindSettledReplicas reports, per header, whether the local replica is a voter at that epoch, is
+	// FindFullyAppliedReplicas reports, per header, whether the local replica is a voter at that epoch, is
 	// in no range change, and has applied every entry that it has ever acknowledged.
-	FindSettledReplicas(ctx context.Context, headers []*pb.RangeHeader) ([]bool, error)
+	FindFullyAppliedReplicas(ctx context.Context, headers []*pb.RangeHeader) ([]bool, error)
 	// RewriteLocally runs a change that leaves the logical contents at and above the safe point
 	// unchanged, serialized with Apply and committed atomically with the state that it returns.
 	RewriteLocally(ctx context.Context, rangeID uint64, rewrite func(*pebble.Batch, *pb.RangeState) (*pb.RangeState, error)) error

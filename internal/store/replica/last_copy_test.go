@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"rangefill/internal/rpc/pb"
 )
@@ -41,25 +40,6 @@ func (cluster *testCluster) recoverRange(storeID uint64, descriptor *pb.RangeDes
 	response, err := AdminServer{Manager: cluster.getProcess(storeID).manager}.RecoverRange(cluster.t.Context(), &pb.RecoverRangeRequest{Range: descriptor, StoreId: storeID})
 	require.NoError(cluster.t, err)
 	return response
-}
-
-func TestHeartbeatDoesNotCommitEntryOfAnotherTerm(t *testing.T) {
-	cluster, key := startCluster(t, 3, nil), makeKey(0)
-	cluster.createRanges(nil, 2)
-	data := encodeWithoutCheck(t, classTransactional, makeIncrement(key))
-	var commitIndex, term uint64
-	cluster.inspectStore(2, func(manager *Manager) {
-		follower := manager.findReplicaByKey(key)
-		follower.appendEntries([]*raftpb.Entry{{Index: new(uint64(initialIndex + 1)), Term: new(uint64(initialTerm)), Data: data}})
-		manager.handleMessage(receivedMessage{sender: manager.getPeer(1), RaftMessage: &pb.RaftMessage{
-			RangeId: follower.rangeID, FromReplicaId: 1, ToReplicaId: 2, RaftType: int32(raftpb.MsgHeartbeat),
-			Term: initialTerm + 1, LogTerm: initialTerm + 1, CommitIndex: initialIndex + 1,
-		}})
-		follower.processRaftOutput()
-		commitIndex, term = follower.log.Record.CommitIndex, follower.log.Record.Term
-	})
-	require.EqualValues(t, initialIndex, commitIndex)
-	require.EqualValues(t, initialTerm+2, term, "the leader's match index is wrong, so its term must end")
 }
 
 func TestLostStoreTimeoutDoesNotEndRecovery(t *testing.T) {

@@ -1,45 +1,36 @@
-// Package replica replicates the ranges of one store with one etcd-Raft group per range.
-//
-// The event loop, which one goroutine at a time runs, owns all Raft state. It appends to the logs of
-// all groups and never waits for a sync. Data commands are applied outside the loop. An idle group
-// has no timer and sends no message; failures are detected per store, and only while something is
-// expected from that store.
+// Package replica runs the replication of one store. Package multiraft makes the decisions; this one
+// drives it with an event loop, and supplies the database, the log syncs, the timers, the application
+// of data commands, the snapshot streams and the coordinators of range changes.
 //
 // Invariants:
-//   - An append or a vote is acknowledged only after it is synced.
-//   - Only synced entries are applied. Applied state and truncations share Pebble's write-ahead log,
-//     so after a crash the log continues from the applied index.
-//   - A command takes effect only if its epoch is the range's when it is applied.
-//   - The spans of a store's replicas are disjoint. There is no replica without applied state.
-//   - A range keeps its start key for life, and the epoch of the range that holds a key only rises.
-//   - A replica is destroyed only on the evidence of a newer applied descriptor or a dropped
-//     keyspace, and leaves a tombstone.
-//   - A replica that may have lost state takes no part in its group before it has recovered.
-//   - Ticks affect only progress.
+//   - One goroutine at a time runs the event loop, and never waits there for a sync or a peer.
+//   - All goroutines, timers, waits and random values come from Config.Runtime, so that a simulation
+//     can run the package deterministically.
 package replica
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"log/slog"
-	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/google/btree"
 
+	"rangefill/internal/concurrency"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/multiraft"
 	"rangefill/internal/store/raftlog"
-	"rangefill/internal/store/readtracker"
 )
 
-// DefaultTickInterval is the default of Config.TickInterval.
-const DefaultTickInterval = 100 * time.Millisecond
+const (
+	// DefaultTickInterval is the default of Config.TickInterval.
+	DefaultTickInterval = 100 * time.Millisecond
+	// maxPendingBatchCount bounds the memory of received batches while the event loop is blocked.
+	maxPendingBatchCount = 1 << 14
+)
 
 // Transport carries messages to other stores.
 type Transport interface {
@@ -86,176 +77,154 @@ type Config struct {
 	MaxLogBytes uint64
 	// MaxSnapshotBatchBytes is the size above which a snapshot is installed as tables. 0 = 2 MiB.
 	MaxSnapshotBatchBytes int
-	Logger                *slog.Logger
+	// Runtime is concurrency.System if nil.
+	Runtime concurrency.Runtime
+	Logger  *slog.Logger
 }
 
 // Manager holds the replicas of one store. Its exported methods are safe for concurrent use.
 type Manager struct {
-	config    Config
-	sessionID uint64
-	// lifetime ends when the manager stops.
-	lifetime context.Context //nolint:containedctx // Bounds the tasks that the event loop starts.
-	stop     context.CancelCauseFunc
-	tasks    sync.WaitGroup
+	config Config
+	*eventLoop
+	// registry and status are the parts of the core that any goroutine may use.
+	registry *multiraft.Registry
+	status   *multiraft.StoreStatus
 
-	events         eventQueue
-	wal            *raftlog.WAL
-	walSyncer      syncer
-	databaseSyncer syncer
-	taskState
-	pins    statePins
-	reports reportQueue
-	// The slots are semaphores that bound the memory and the disk traffic of snapshots.
-	outgoingSnapshotSlots chan struct{}
-	incomingSnapshotSlots chan struct{}
-
-	isDiskStalled atomic.Bool
-	isDiskFull    atomic.Bool
-	wasActive     atomic.Bool
-	leaderCount   atomic.Int64
-	// recoveringCount is the number of replicas that abstain.
-	recoveringCount atomic.Int64
-	recoveryReport  atomic.Pointer[recoveryReport]
+	storage     *storage
+	syncWorkers [2]syncWorker
+	snapshots   snapshotStreams
+	pins        statePins
+	reports     reportQueue
 	// pendingBatchCount is the number of received batches that the event loop has not handled.
 	pendingBatchCount atomic.Int64
-
-	// registryMutex guards the next three fields. The event loop is their only writer.
-	registryMutex sync.RWMutex
-	replicas      map[uint64]*replica
-	replicasByKey *btree.BTreeG[*replica]
-	// keyspaceReplicaCounts has an element per keyspace with replicas.
-	keyspaceReplicaCounts map[uint32]int
-
-	loopState
-	// keyReads belongs to the event loop.
-	keyReads readtracker.KeyReads
 }
-
-// loopState is the part of a Manager that only the event loop accesses.
-type loopState struct {
-	deferralState
-	checkpointState
-	tick      uint64
-	isTickDue bool
-	// nextID numbers proposals, reads and peer requests. It starts at a random value, so that a
-	// response from before a restart matches nothing.
-	nextID             uint64
-	batch              *pebble.Batch
-	dirtyReplicas      []*replica
-	awakeReplicas      map[*replica]struct{}
-	recoveringReplicas map[*replica]struct{}
-	deferredWakes      []*replica
-	peers              map[uint64]*peer
-	peersWithBatch     []*peer
-	calls              map[uint64]*peerCall
-	earlyMessages      map[uint64]*earlyMessages
-	fileFetches        map[string]map[uint64]receivedMessage
-	// installs holds the spans that snapshots are overwriting, by range id.
-	installs         map[uint64]*pb.Span
-	droppedKeyspaces map[uint32]struct{}
-	// auditKey is the start key of the replica that last checked whether it is obsolete.
-	auditKey        []byte
-	lastWarningTick uint64
-	isStopping      bool
-}
-
-// ErrStopped is the cause with which a manager stops when its context ends.
-var ErrStopped = errors.New("replication has stopped")
 
 // Open loads the replicas in config.DB. They serve once Run is called.
 func Open(config Config) (*Manager, error) {
 	config.TickInterval = cmp.Or(config.TickInterval, DefaultTickInterval)
-	config.MaxLogBytes = cmp.Or(config.MaxLogBytes, 16<<20)
 	config.MaxSnapshotBatchBytes = cmp.Or(config.MaxSnapshotBatchBytes, 2<<20)
-	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.Logger, config.Runtime = cmp.Or(config.Logger, slog.Default()), cmp.Or(config.Runtime, concurrency.System)
 	manager := &Manager{
-		config:         config,
-		wal:            config.WAL,
-		sessionID:      rand.Uint64() | 1,
-		events:         eventQueue{standbySignal: make(chan struct{}, 1)},
-		walSyncer:      syncer{queue: newMailbox[func()]()},
-		databaseSyncer: syncer{queue: newMailbox[func()]()},
-		taskState: taskState{
-			urgentWorkers:     workerPool{queue: newMailbox[func()](), workerCount: 8, maxTaskCount: 4},
-			backgroundWorkers: workerPool{queue: newMailbox[func()](), workerCount: 4, maxTaskCount: 64},
-		},
-		pins:                  statePins{counts: map[*pb.RangeState]int{}},
-		reports:               reportQueue{changed: map[*replica]bool{}, urgent: make(chan struct{}, 1)},
-		outgoingSnapshotSlots: make(chan struct{}, maxOutgoingSnapshotCount),
-		incomingSnapshotSlots: make(chan struct{}, maxIncomingSnapshotCount),
-		replicas:              map[uint64]*replica{},
-		keyspaceReplicaCounts: map[uint32]int{},
-		replicasByKey: btree.NewG(16, func(first, second *replica) bool {
-			return bytes.Compare(first.startKey, second.startKey) < 0
-		}),
-		loopState: loopState{
-			deferralState:      deferralState{deferralTimer: time.NewTimer(0)},
-			tick:               1,
-			nextID:             rand.Uint64() >> 1,
-			batch:              config.DB.NewBatch(),
-			awakeReplicas:      map[*replica]struct{}{},
-			recoveringReplicas: map[*replica]struct{}{},
-			peers:              map[uint64]*peer{},
-			calls:              map[uint64]*peerCall{},
-			earlyMessages:      map[uint64]*earlyMessages{},
-			fileFetches:        map[string]map[uint64]receivedMessage{},
-			installs:           map[uint64]*pb.Span{},
-			droppedKeyspaces:   map[uint32]struct{}{},
-		},
+		config:  config,
+		storage: &storage{Batch: config.DB.NewBatch(), db: config.DB, wal: config.WAL, stateMachine: config.StateMachine},
+		pins:    statePins{counts: map[*pb.RangeState]int{}},
+		reports: reportQueue{isRouteChanged: map[*multiraft.Replica]bool{}, urgent: config.Runtime.NewSignal()},
 	}
-	manager.lifetime, manager.stop = context.WithCancelCause(context.Background())
-	if err := config.FS.RemoveAll(config.ScratchDirectory); err != nil {
+	core := multiraft.New(multiraft.Config{
+		StoreID: config.StoreID, ProcessID: config.ProcessID, MaxLogBytes: cmp.Or(config.MaxLogBytes, 16<<20), Seed: config.Runtime.Uint64(),
+		Proof:   multiraft.RestartProof{IsHistoryComplete: config.IsHistoryComplete, IsStateComplete: config.IsStateComplete, FencedStoreIDs: config.FencedStoreIDs},
+		Storage: manager.storage, Driver: coreDriver{manager}, Logger: config.Logger,
+	})
+	manager.eventLoop, manager.registry, manager.status = newEventLoop(&manager.config, core), &core.Registry, &core.Status
+	manager.snapshots = makeSnapshotStreams(manager)
+	for target := range manager.syncWorkers {
+		manager.syncWorkers[target].signal = config.Runtime.NewSignal()
+	}
+	if err := errors.Join(config.FS.RemoveAll(config.ScratchDirectory), config.FS.MkdirAll(config.ScratchDirectory, 0o700)); err != nil {
 		return nil, err
 	}
-	if err := config.FS.MkdirAll(config.ScratchDirectory, 0o700); err != nil {
+	if err := manager.storage.loadReplicas(core); err != nil {
 		return nil, err
 	}
-	if err := manager.loadReplicas(); err != nil {
-		return nil, err
-	}
-	manager.publishRecoveryReport()
 	return manager, nil
 }
 
 // Run serves until ctx ends, and then returns nil, or until a local failure, which it returns.
 func (manager *Manager) Run(ctx context.Context) error {
-	defer context.AfterFunc(ctx, func() { manager.stop(ErrStopped) })()
-	manager.tasks.Go(func() { manager.runSyncer(&manager.walSyncer, manager.syncWAL) })
-	manager.tasks.Go(func() { manager.runSyncer(&manager.databaseSyncer, manager.wal.SyncDatabase) })
-	manager.startWorkers(&manager.urgentWorkers)
-	manager.startWorkers(&manager.backgroundWorkers)
-	manager.runStandby()
-	manager.tasks.Wait()
-	_ = manager.batch.Close()
-	manager.wal.Close()
-	if cause := context.Cause(manager.lifetime); !errors.Is(cause, ErrStopped) {
-		return cause
+	manager.tasks.Go(func() { manager.runSyncWorker(multiraft.SyncWAL, manager.syncWAL) })
+	manager.tasks.Go(func() { manager.runSyncWorker(multiraft.SyncDatabase, manager.config.WAL.SyncDatabase) })
+	err := manager.runUntilStopped(ctx)
+	_ = manager.storage.Close()
+	manager.config.WAL.Close()
+	return err
+}
+
+// QueueBatch accepts a batch from another store and keeps it. The caller then calls ProcessEvents.
+func (manager *Manager) QueueBatch(batch *pb.RaftBatch) {
+	if batch.ToStoreId != manager.config.StoreID || manager.status.IsDiskStalled.Load() ||
+		manager.pendingBatchCount.Load() >= maxPendingBatchCount {
+		return
 	}
-	return nil
+	manager.pendingBatchCount.Add(1)
+	manager.events.addEvents(func() {
+		manager.pendingBatchCount.Add(-1)
+		manager.core.HandleBatch(batch)
+	})
+}
+
+// ReportDisconnection tells the manager that the stream to a store has broken or, if isRefused,
+// that a new one could not be opened.
+func (manager *Manager) ReportDisconnection(storeID uint64, isRefused bool) {
+	manager.events.postEvents(func() { manager.core.HandleDisconnection(storeID, isRefused) })
+}
+
+// UpdateStores passes on meta's store list.
+func (manager *Manager) UpdateStores(stores []*pb.StoreAddress) {
+	manager.events.postEvents(func() { manager.core.UpdateStores(stores) })
+}
+
+// ReportDamage implements Ranges.
+func (manager *Manager) ReportDamage(rangeID uint64, file *pb.FileReference) {
+	if replica := manager.registry.FindReplica(rangeID); replica != nil {
+		manager.events.postEvents(func() { replica.ReportDamage(file) })
+	}
+}
+
+// HandOverLeadership stops this store from campaigning and transfers its leaders, for a graceful
+// stop. It returns when none is left that has a live successor, or when ctx ends.
+func (manager *Manager) HandOverLeadership(ctx context.Context) {
+	for ctx.Err() == nil {
+		remainingCount, err := callLoop(ctx, manager, func(finish func(int)) { finish(manager.core.HandOverLeadership()) })
+		if err != nil || remainingCount == 0 {
+			return
+		}
+		manager.sleepTicks(ctx, 1)
+	}
+}
+
+// VisitStates implements Ranges.
+func (manager *Manager) VisitStates(visit func(state *pb.RangeState, isLeader bool)) {
+	for _, replica := range manager.registry.ListReplicas() {
+		visit(replica.GetPublishedState().State, replica.IsLeader())
+	}
 }
 
 // SetDiskFull makes the store refuse, or again accept, the writes and snapshots that need space.
 func (manager *Manager) SetDiskFull(isFull bool) {
-	manager.isDiskFull.Store(isFull)
+	manager.status.IsDiskFull.Store(isFull)
 }
 
 // TakeActivityFlag reports whether the store has had a request or a log entry since the last call.
 func (manager *Manager) TakeActivityFlag() bool {
-	return manager.wasActive.Swap(false)
+	return manager.status.WasActive.Swap(false)
 }
 
-// GetRecoveringCount returns the number of replicas that abstain until they have heard from their group.
+// GetRecoveringCount returns the number of replicas that cannot vote until they have heard from their group.
 func (manager *Manager) GetRecoveringCount() int {
-	return int(manager.recoveringCount.Load())
+	return int(manager.status.RecoveringCount.Load())
+}
+
+// ListKeyspaceIDs returns the keyspaces in which the store has replicas.
+func (manager *Manager) ListKeyspaceIDs() []uint32 {
+	return manager.registry.ListKeyspaceIDs()
 }
 
 // FillStatistics sets the replica count, the leader count, is_disk_stalled and the state of recovery.
 func (manager *Manager) FillStatistics(statistics *pb.StoreStatistics) {
-	manager.registryMutex.RLock()
-	defer manager.registryMutex.RUnlock()
-	statistics.ReplicaCount = uint64(len(manager.replicas))
-	statistics.LeaderCount = uint64(manager.leaderCount.Load())
-	statistics.IsDiskStalled = manager.isDiskStalled.Load()
-	report := manager.recoveryReport.Load()
-	statistics.RecoveringRangeIds, statistics.AwaitedStoreIds = report.rangeIDs, report.awaitedStoreIDs
+	statistics.ReplicaCount = uint64(manager.registry.GetReplicaCount())
+	statistics.LeaderCount = uint64(manager.status.LeaderCount.Load())
+	statistics.IsDiskStalled = manager.status.IsDiskStalled.Load()
+	report := manager.status.RecoveryReport.Load()
+	statistics.RecoveringRangeIds, statistics.AwaitedStoreIds = report.RangeIDs, report.AwaitedStoreIDs
+}
+
+// ListReplicaStatuses describes all replicas, in key order, for diagnosis.
+func (manager *Manager) ListReplicaStatuses(ctx context.Context) ([]multiraft.ReplicaStatus, error) {
+	return callLoop(ctx, manager, func(finish func([]multiraft.ReplicaStatus)) {
+		var statuses []multiraft.ReplicaStatus
+		for _, replica := range manager.registry.ListReplicas() {
+			statuses = append(statuses, replica.GetStatus())
+		}
+		finish(statuses)
+	})
 }

@@ -16,84 +16,86 @@ import (
 	"slices"
 
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/multiraft"
+	"rangefill/internal/store/readtracker"
 )
 
-func (manager *Manager) mergeRanges(ctx context.Context, request *pb.MergeRequest) ([]*pb.RangeRoute, *pb.Error) {
-	return manager.runChange(ctx, request.Left, func(left *replica, applied appliedState) ([]*pb.RangeRoute, *pb.Error) {
-		leftDescriptor := applied.state.Range
-		rightDescriptor, rejection := manager.prepareMerge(ctx, leftDescriptor, request.Right)
+func (server AdminServer) mergeRanges(ctx context.Context, request *pb.MergeRequest) ([]*pb.RangeRoute, *pb.Error) {
+	return server.runChange(ctx, request.Left, func(left *multiraft.Replica, applied multiraft.AppliedState) ([]*pb.RangeRoute, *pb.Error) {
+		leftDescriptor := applied.State.Range
+		rightDescriptor, rejection := server.prepareMerge(ctx, leftDescriptor, request.Right)
 		if rejection != nil {
 			return nil, rejection
 		}
-		begin := manager.proposeCommand(ctx, left.rangeID,
+		begin := server.Manager.proposeCommand(ctx, left.RangeID,
 			&pb.RaftCommand{Epoch: leftDescriptor.Epoch, Command: &pb.RaftCommand_BeginMerge{BeginMerge: rightDescriptor}})
-		if begin.rejection != nil {
-			return nil, begin.rejection
+		if begin.Rejection != nil {
+			return nil, begin.Rejection
 		}
-		// From here on a failure leaves the record to finishAbandonedChange.
-		freeze := &pb.FreezeState{LeftRangeId: left.rangeID, LeftEpoch: leftDescriptor.Epoch, MergeId: begin.index}
-		if rejection := manager.freezeRange(ctx, rightDescriptor, freeze); rejection != nil {
+		// From here on a failure leaves the record to FinishAbandonedChange.
+		freeze := &pb.FreezeState{LeftRangeId: left.RangeID, LeftEpoch: leftDescriptor.Epoch, MergeId: begin.Index}
+		if rejection := server.freezeRange(ctx, rightDescriptor, freeze); rejection != nil {
 			return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "cannot freeze range_id=%d: %v", rightDescriptor.RangeId, rejection)
 		}
-		commit := manager.proposeCommand(ctx, left.rangeID, &pb.RaftCommand{Command: &pb.RaftCommand_CommitMerge{CommitMerge: begin.index}})
-		if commit.rejection != nil {
-			return nil, commit.rejection
+		commit := server.Manager.proposeCommand(ctx, left.RangeID, &pb.RaftCommand{Command: &pb.RaftCommand_CommitMerge{CommitMerge: begin.Index}})
+		if commit.Rejection != nil {
+			return nil, commit.Rejection
 		}
-		return []*pb.RangeRoute{left.makeRoute()}, nil
+		return []*pb.RangeRoute{left.MakeRoute()}, nil
 	})
 }
 
 // prepareMerge returns the right descriptor, unless the merge is bound to fail and would only block the ranges.
-func (manager *Manager) prepareMerge(ctx context.Context, left *pb.RangeDescriptor, header *pb.RangeHeader) (*pb.RangeDescriptor, *pb.Error) {
-	result := manager.submitRequest(ctx, header.GetRangeId(), &request{epoch: header.GetEpoch(), mode: ReadFromAnyReplica})
-	if result.rejection != nil {
-		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "right range_id=%d: %v", header.GetRangeId(), result.rejection)
+func (server AdminServer) prepareMerge(ctx context.Context, left *pb.RangeDescriptor, header *pb.RangeHeader) (*pb.RangeDescriptor, *pb.Error) {
+	read := makeRead(header, ReadFromAnyReplica, readtracker.Scope{})
+	result := server.Manager.runRequest(ctx, header.GetRangeId(), read)
+	if result.Rejection != nil {
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "right range_id=%d: %v", header.GetRangeId(), result.Rejection)
 	}
-	applied := result.replica.getPublishedState()
-	right := applied.state.Range
-	if rejection := checkExactEpoch(right, header.GetEpoch()); rejection != nil {
-		return nil, result.replica.addRoutes(rejection)
+	applied := read.replica.GetPublishedState()
+	right := applied.State.Range
+	if rejection := multiraft.CheckExactEpoch(right, header.GetEpoch()); rejection != nil {
+		return nil, read.replica.AddRoutes(rejection)
 	}
-	if applied.merge != nil {
-		return nil, makeBusyError(right.RangeId)
+	if applied.Merge != nil {
+		return nil, multiraft.MakeBusyError(right.RangeId)
 	}
-	if rejection := checkMergeable(left, right); rejection != nil {
+	if rejection := multiraft.CheckMergeable(left, right); rejection != nil {
 		return nil, rejection
 	}
-	for storeID, failure := range manager.waitOnVoters(ctx, right, applied.index) {
-		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "store_id=%d is not ready to merge range_id=%d: %v", storeID, right.RangeId, failure)
+	for _, failure := range server.Manager.waitOnVoters(ctx, right, applied.Index) {
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "store_id=%d is not ready to merge range_id=%d: %v", failure.storeID, right.RangeId, failure.rejection)
 	}
 	return right, nil
 }
 
-func (manager *Manager) freezeRange(ctx context.Context, right *pb.RangeDescriptor, freeze *pb.FreezeState) *pb.Error {
-	if rejection := manager.reachPoint(ctx, "replica.merge.before_freeze"); rejection != nil {
+func (server AdminServer) freezeRange(ctx context.Context, right *pb.RangeDescriptor, freeze *pb.FreezeState) *pb.Error {
+	if rejection := server.reachPoint(ctx, "replica.merge.before_freeze"); rejection != nil {
 		return rejection
 	}
-	response := manager.proposeOnLeader(ctx, right, &pb.RaftCommand{Epoch: right.Epoch, Command: &pb.RaftCommand_Freeze{Freeze: freeze}})
+	response := server.proposeOnLeader(ctx, right, &pb.RaftCommand{Epoch: right.Epoch, Command: &pb.RaftCommand_Freeze{Freeze: freeze}})
 	if response.Error != nil {
 		return response.Error
 	}
-	for _, failure := range manager.waitOnVoters(ctx, right, response.Index) {
-		return failure
+	for _, failure := range server.Manager.waitOnVoters(ctx, right, response.Index) {
+		return failure.rejection
 	}
-	return manager.reachPoint(ctx, "replica.merge.before_commit")
+	return server.reachPoint(ctx, "replica.merge.before_commit")
 }
 
-func (manager *Manager) abortMerge(ctx context.Context, left *replica, merge *pb.MergeState) *pb.Error {
+func (server AdminServer) abortMerge(ctx context.Context, left *multiraft.Replica, merge *pb.MergeState) *pb.Error {
 	if !merge.IsAborted {
-		abort := manager.proposeCommand(ctx, left.rangeID, &pb.RaftCommand{Command: &pb.RaftCommand_AbortMerge{AbortMerge: merge.MergeId}})
-		if abort.rejection != nil {
-			return abort.rejection
+		abort := server.Manager.proposeCommand(ctx, left.RangeID, &pb.RaftCommand{Command: &pb.RaftCommand_AbortMerge{AbortMerge: merge.MergeId}})
+		if abort.Rejection != nil {
+			return abort.Rejection
 		}
 	}
 	right := merge.Right
-	response := manager.proposeOnLeader(ctx, right, &pb.RaftCommand{Epoch: right.Epoch, Command: &pb.RaftCommand_Unfreeze{Unfreeze: &pb.Empty{}}})
+	response := server.proposeOnLeader(ctx, right, &pb.RaftCommand{Epoch: right.Epoch, Command: &pb.RaftCommand_Unfreeze{Unfreeze: &pb.Empty{}}})
 	if response.Error != nil && !hasLeftEpoch(right, response.Error) {
 		return response.Error
 	}
-	rangeEventCounter.WithLabelValues("merge_aborted").Inc()
-	return manager.proposeCommand(ctx, left.rangeID, &pb.RaftCommand{Command: &pb.RaftCommand_EndMerge{EndMerge: merge.MergeId}}).rejection
+	return server.Manager.proposeCommand(ctx, left.RangeID, &pb.RaftCommand{Command: &pb.RaftCommand_EndMerge{EndMerge: merge.MergeId}}).Rejection
 }
 
 // hasLeftEpoch reports whether a rejection proves that the range has a later epoch than
@@ -105,11 +107,11 @@ func hasLeftEpoch(descriptor *pb.RangeDescriptor, rejection *pb.Error) bool {
 }
 
 // proposeOnLeader proposes an idempotent command wherever the range's leader is.
-func (manager *Manager) proposeOnLeader(ctx context.Context, descriptor *pb.RangeDescriptor, command *pb.RaftCommand) *pb.PeerResponse {
+func (server AdminServer) proposeOnLeader(ctx context.Context, descriptor *pb.RangeDescriptor, command *pb.RaftCommand) *pb.PeerResponse {
 	request := &pb.PeerRequest{RangeId: descriptor.RangeId, Request: &pb.PeerRequest_Propose{Propose: command}}
-	storeID := manager.config.StoreID
+	storeID := server.Manager.config.StoreID
 	for attemptIndex := 0; ; attemptIndex++ {
-		response := manager.callPeer(ctx, storeID, request, peerCallTicks)
+		response := server.Manager.callPeer(ctx, storeID, request, peerCallTicks)
 		switch response.Error.GetCode() {
 		case pb.ErrorCode_ERROR_CODE_NOT_LEADER, pb.ErrorCode_ERROR_CODE_RANGE_NOT_FOUND, pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN:
 		default:

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rangefill/internal/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -69,10 +70,10 @@ func (testTransport) Flush() {}
 func (process *testProcess) getOutbox(storeID uint64) *mailbox[func()] {
 	outbox := process.outboxes[storeID]
 	if outbox == nil {
-		outbox = newMailbox[func()]()
+		outbox = newMailbox[func()](concurrency.System)
 		process.outboxes[storeID] = outbox
 		go func() {
-			for process.manager.waitForItems(outbox) {
+			for outbox.isReady.Wait(process.manager.lifetime) == nil {
 				for _, deliverBatch := range outbox.takeItems(nil, math.MaxInt) {
 					deliverBatch()
 				}

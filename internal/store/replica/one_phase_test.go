@@ -179,10 +179,7 @@ func TestReadWaitsForAppendedOnePhaseCommit(t *testing.T) {
 			cluster, key := startOnePhaseCluster(t), makeKey(1)
 			cluster.waitForFloor(makeKey(2))
 			leaderStoreID := cluster.findLeaderStore(key)
-			getLastIndex := func() (lastIndex uint64) {
-				cluster.inspectStore(leaderStoreID, func(manager *Manager) { lastIndex = manager.findReplicaByKey(key).log.Record.LastIndex })
-				return lastIndex
-			}
+			getLastIndex := func() uint64 { return cluster.getStatus(leaderStoreID, key).Log.LastIndex }
 			readingStoreID := (leaderStoreID-1+storeOffset)%3 + 1
 			cluster.readKey(readingStoreID, makeKey(2))
 			cluster.waitForFloor(makeKey(2))

@@ -90,8 +90,8 @@ func TestReplicaWithLostWALRecoversFromAppliedState(t *testing.T) {
 		cluster.requireConsistency()
 		err := errors.New("the database holds every applied entry")
 		cluster.inspectStore(2, func(manager *Manager) {
-			if member := manager.findReplicaByKey(key); !member.log.IsSaved() && member.applied.index == member.log.Record.LastIndex {
-				err, disk = manager.wal.SyncDatabase(), cluster.copyDisk(2)
+			if status := manager.registry.FindReplicaByKey(key).GetStatus(); !status.IsLogSaved && status.Applied.Index == status.Log.LastIndex {
+				err, disk = manager.config.WAL.SyncDatabase(), cluster.copyDisk(2)
 			}
 		})
 		return err
@@ -100,7 +100,7 @@ func TestReplicaWithLostWALRecoversFromAppliedState(t *testing.T) {
 	require.NoError(t, disk.RemoveAll("wal"))
 	cluster.getStore(2).disk = disk
 	cluster.startStore(2)
-	require.ErrorContains(t, cluster.getProcess(2).manager.wal.GetDamage(), "is missing")
+	require.ErrorContains(t, cluster.getProcess(2).manager.config.WAL.GetDamage(), "is missing")
 	require.Equal(t, int64(1), cluster.walLossCount.Swap(0))
 	require.Equal(t, count+1, cluster.incrementCounter(key))
 	cluster.requireConsistency()
@@ -147,51 +147,6 @@ func TestRestartedReplicasIgnoreStoreWhoseLossIsAccepted(t *testing.T) {
 	cluster.requireConsistency()
 }
 
-// A leader sends an entry before it has synced it, so a power loss can leave the entry on a learner alone.
-func TestRestartedVotersElectLeaderDespiteLongerLogOfLearner(t *testing.T) {
-	cluster, key := startWithRanges(t, 4), makeKey(0)
-	cluster.changeRange(key, cluster.makeTransfer(1))
-	count := cluster.incrementCounter(key)
-	current, leader := cluster.findRange(key), cluster.getProcess(1).manager
-	// isChanging keeps the leader from undoing the move.
-	cluster.inspectStore(1, func(manager *Manager) { manager.replicas[current.RangeId].isChanging = true })
-	addLearner := &pb.RaftCommand_ChangeReplicas{ChangeReplicas: planMembershipStep(current, []uint64{1, 2, 4})}
-	result := leader.proposeCommand(t.Context(), current.RangeId, &pb.RaftCommand{Epoch: current.Epoch, Command: addLearner})
-	require.Nil(t, result.rejection)
-	require.Empty(t, leader.waitOnVoters(t.Context(), current, result.index))
-	getLastIndex := func(storeID uint64) (lastIndex uint64) {
-		cluster.inspectStore(storeID, func(manager *Manager) {
-			if member := manager.replicas[current.RangeId]; member != nil && len(member.syncWaiters) == 0 {
-				lastIndex = member.log.Record.LastIndex
-			}
-		})
-		return lastIndex
-	}
-	waitForLearner := func() {
-		cluster.waitUntil("the learner has synced the leader's log", func() error {
-			if lastIndex := getLastIndex(4); lastIndex == 0 || lastIndex != getLastIndex(1) {
-				return errors.New("the last indexes differ")
-			}
-			return nil
-		})
-	}
-	waitForLearner()
-	oldDisk, oldLastIndex := cluster.copyDisk(1), getLastIndex(1)
-	cluster.crashStore(2)
-	cluster.crashStore(3)
-	cluster.inspectStore(1, func(manager *Manager) { require.NoError(t, manager.replicas[current.RangeId].loadNode().Propose(nil)) })
-	waitForLearner()
-	require.Greater(t, getLastIndex(4), oldLastIndex)
-	cluster.crashStore(1)
-	cluster.getStore(1).disk = oldDisk
-	cluster.startStore(1)
-	cluster.startStore(2)
-	cluster.requireNoQuorum(key)
-	cluster.startStore(3)
-	cluster.requireCounter(key, count)
-	cluster.requireConsistency()
-}
-
 func TestOldDiskCatchesUpAcrossMerge(t *testing.T) {
 	cluster := startWithRanges(t, 3, 10)
 	cluster.requireConsistency()
@@ -214,7 +169,7 @@ func TestRecoveryRepeatsLostStatusRequestWhileLeaderIsKnown(t *testing.T) {
 	cluster.startStore(3)
 	cluster.waitUntil("store 3 knows the leader", func() (err error) {
 		cluster.inspectStore(3, func(manager *Manager) {
-			if manager.findReplicaByKey(key).leaderID == 0 {
+			if manager.registry.FindReplicaByKey(key).GetStatus().LeaderID == 0 {
 				err = errors.New("no leader")
 			}
 		})
@@ -253,7 +208,7 @@ func TestOldDiskGetsBackReplicaOfIdleRange(t *testing.T) {
 	cluster.getStore(4).disk = oldDisk
 	cluster.startStore(4)
 	cluster.waitUntil("store 4 has the replica", func() error {
-		if cluster.getProcess(4).manager.findReplicaByKey(key) == nil {
+		if cluster.getProcess(4).manager.registry.FindReplicaByKey(key) == nil {
 			return errors.New("no replica")
 		}
 		return nil
@@ -291,12 +246,12 @@ func TestNewRangeOnRestartedStoresNeedsOnlyQuorum(t *testing.T) {
 	require.EqualValues(t, 1, cluster.incrementCounter(makeKey(1)))
 }
 
-func TestNewRangeAbstainsIfRequestedOfEarlierProcess(t *testing.T) {
+func TestNewRangeRecoversIfRequestedOfEarlierProcess(t *testing.T) {
 	cluster := startCluster(t, 3, func(config *Config) { config.IsHistoryComplete, config.ProcessID = false, 7 })
 	cluster.crashStore(3)
 	cluster.createRanges(nil, 1)
 	manager := cluster.getProcess(2).manager
 	request := &pb.CreateRangesRequest{StoreId: 2, ProcessId: 6, Routes: []*pb.RangeRoute{{Range: cluster.findRange(makeKey(1))}}}
-	require.Nil(t, manager.createRanges(t.Context(), request))
+	require.Nil(t, AdminServer{Manager: manager}.createRanges(t.Context(), request))
 	cluster.requireNoQuorum(makeKey(1))
 }

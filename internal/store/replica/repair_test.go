@@ -11,7 +11,9 @@ import (
 
 // corruptBase makes the base of a key unreadable on one store, and returns its file.
 func (cluster *testCluster) corruptBase(storeID uint64, key []byte) (file *pb.FileReference) {
-	cluster.inspectStore(storeID, func(manager *Manager) { file = manager.findReplicaByKey(key).applied.state.Segments[0].File })
+	cluster.inspectStore(storeID, func(manager *Manager) {
+		file = manager.registry.FindReplicaByKey(key).GetPublishedState().State.Segments[0].File
+	})
 	cluster.getStore(storeID).files.Store(file.Name, damagedContents)
 	return file
 }
@@ -37,7 +39,7 @@ func TestDamagedReplicasAreReplacedInPlace(t *testing.T) {
 				cluster.incrementCounter(makeKey(1000))
 				for _, storeID := range storeIDs {
 					process := cluster.getProcess(storeID)
-					_, exportErr := process.machine.ExportSegment(process.manager.findReplicaByKey(key).getPublishedState().state.Segments[0])
+					_, exportErr := process.machine.ExportSegment(process.manager.registry.FindReplicaByKey(key).GetPublishedState().State.Segments[0])
 					err = errors.Join(err, exportErr)
 				}
 				return err

@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/membership"
+	"rangefill/internal/store/multiraft"
 	"rangefill/internal/store/raftlog"
 	"rangefill/internal/store/readtracker"
 )
@@ -122,7 +124,7 @@ func TestMoveReplacesEveryReplica(t *testing.T) {
 			}
 			cluster.requireCounter(key, count)
 			cluster.requireConsistency()
-			require.Equal(t, []uint64{4, 5, 6}, listFinalVoterStores(cluster.findRange(key)))
+			require.Equal(t, []uint64{4, 5, 6}, membership.ListFinalVoterStores(cluster.findRange(key)))
 		})
 	}
 }
@@ -132,7 +134,7 @@ func TestMoveToDeadStoreIsUndone(t *testing.T) {
 	cluster.crashStore(4)
 	require.Error(t, cluster.tryChange(key, cluster.makeMove(1, 2, 4)))
 	cluster.requireConsistency()
-	require.Equal(t, []uint64{1, 2, 3}, listFinalVoterStores(cluster.findRange(key)))
+	require.Equal(t, []uint64{1, 2, 3}, membership.ListFinalVoterStores(cluster.findRange(key)))
 }
 
 func TestReplicaRemovedWhileDownIsDestroyed(t *testing.T) {
@@ -164,12 +166,12 @@ func TestMergeIsAbortedAfterCoordinatorCrash(t *testing.T) {
 		if err := cluster.tryChange(makeKey(0), cluster.makeTransfer(1)); err != nil {
 			return err
 		}
-		cluster.inspectStore(1, func(manager *Manager) { manager.replicas[left.RangeId].isChanging = true })
+		cluster.inspectStore(1, func(manager *Manager) { _ = manager.registry.FindReplica(left.RangeId).BeginChange() })
 		begin := manager.proposeCommand(t.Context(), left.RangeId, &pb.RaftCommand{Epoch: left.Epoch, Command: &pb.RaftCommand_BeginMerge{BeginMerge: right}})
-		if begin.rejection != nil {
-			return begin.rejection
+		if begin.Rejection != nil {
+			return begin.Rejection
 		}
-		return manager.freezeRange(t.Context(), right, &pb.FreezeState{LeftRangeId: left.RangeId, LeftEpoch: left.Epoch, MergeId: begin.index}).AsError()
+		return AdminServer{Manager: manager}.freezeRange(t.Context(), right, &pb.FreezeState{LeftRangeId: left.RangeId, LeftEpoch: left.Epoch, MergeId: begin.Index}).AsError()
 	})
 	cluster.crashStore(1)
 	cluster.incrementCounter(makeKey(10))
@@ -272,7 +274,7 @@ func TestSealCompletesAlthoughFollowerFallsBehindWrites(t *testing.T) {
 		require.NoError(t, err)
 		return leader.WaitUntilReplicated(t.Context(), header)
 	})
-	require.True(t, cluster.getProcess(3).manager.findReplica(header.RangeId).getPublishedState().state.IsSealed)
+	require.True(t, cluster.getProcess(3).manager.registry.FindReplica(header.RangeId).GetPublishedState().State.IsSealed)
 }
 
 func TestDroppedKeyspaceStaysDropped(t *testing.T) {
@@ -280,7 +282,7 @@ func TestDroppedKeyspaceStaysDropped(t *testing.T) {
 	cluster.incrementCounter(key)
 	cluster.requireConsistency()
 	header, manager := cluster.findRange(key).MakeHeader(), cluster.getProcess(1).manager
-	require.Nil(t, manager.dropKeyspace(t.Context(), testKeyspaceID))
+	require.Nil(t, AdminServer{Manager: manager}.dropKeyspace(t.Context(), testKeyspaceID))
 	require.NoError(t, manager.Sync(t.Context()))
 	cluster.crashStore(1)
 	cluster.startStore(1)
@@ -325,7 +327,7 @@ func TestHandOverLeavesNoLeader(t *testing.T) {
 	}
 	manager := cluster.getProcess(1).manager
 	manager.HandOverLeadership(t.Context())
-	require.Zero(t, manager.leaderCount.Load())
+	require.Zero(t, manager.status.LeaderCount.Load())
 }
 
 func TestFullReportIsPagedAndRequeued(t *testing.T) {
@@ -361,7 +363,7 @@ func TestFollowerReportsSplitChild(t *testing.T) {
 	cluster.changeRange(key, cluster.makeSplit(makeKey(10)))
 	cluster.waitUntil("store 2 applies the split", func() (err error) {
 		cluster.inspectStore(2, func(manager *Manager) {
-			if len(manager.replicas) < 2 {
+			if manager.registry.GetReplicaCount() < 2 {
 				err = errors.New("no child")
 			}
 		})
@@ -379,7 +381,7 @@ func TestLeaderRefusesWritesBeyondItsBacklog(t *testing.T) {
 	cluster.incrementCounter(key)
 	cluster.changeRange(key, cluster.makeTransfer(1))
 	expectedCount, descriptor := cluster.incrementCounter(key), cluster.findRange(key)
-	results, manager := make(chan error, 3*maxBacklogCount), cluster.getProcess(1).manager
+	results, manager := make(chan error, 3*multiraft.MaxBacklogCount), cluster.getProcess(1).manager
 	// Requests that start during an iteration all arrive in the next one.
 	cluster.inspectStore(1, func(*Manager) {
 		for range cap(results) {
@@ -395,7 +397,7 @@ func TestLeaderRefusesWritesBeyondItsBacklog(t *testing.T) {
 			expectedCount++
 		}
 	}
-	require.GreaterOrEqual(t, overloadCount, maxBacklogCount)
+	require.GreaterOrEqual(t, overloadCount, multiraft.MaxBacklogCount)
 	require.Less(t, overloadCount, cap(results))
 	cluster.requireCounter(key, expectedCount)
 }

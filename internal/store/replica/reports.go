@@ -2,38 +2,63 @@ package replica
 
 import (
 	"context"
-	"maps"
+	"slices"
 	"sync"
 
+	"rangefill/internal/concurrency"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/multiraft"
 )
 
 // reportQueue holds the replicas that meta's directory should hear about.
 type reportQueue struct {
-	urgent chan struct{}
+	urgent concurrency.Signal
 	mutex  sync.Mutex
-	// changed is true for a replica whose route has changed, and false if only its size may have.
-	changed map[*replica]bool
+	// replicas are the keys of isRouteChanged, oldest first.
+	replicas []*multiraft.Replica
+	// isRouteChanged is false for a replica of which only the size may have changed.
+	isRouteChanged map[*multiraft.Replica]bool
 }
 
-func (queue *reportQueue) addReplica(changed *replica, isRouteChanged bool) {
+type queuedReport struct {
+	replica        *multiraft.Replica
+	isRouteChanged bool
+}
+
+func (queue *reportQueue) addReplica(changed *multiraft.Replica, isRouteChanged bool) {
 	queue.mutex.Lock()
-	queue.changed[changed] = queue.changed[changed] || isRouteChanged
-	queue.mutex.Unlock()
+	defer queue.mutex.Unlock()
+	wasRouteChanged, isQueued := queue.isRouteChanged[changed]
+	if queue.isRouteChanged[changed] = wasRouteChanged || isRouteChanged; !isQueued {
+		queue.replicas = append(queue.replicas, changed)
+	}
 	if isRouteChanged {
-		sendSignal(queue.urgent)
+		queue.urgent.Notify()
 	}
 }
 
-// GetReportSignal returns a channel that receives when CollectReports has a changed route.
-func (manager *Manager) GetReportSignal() <-chan struct{} {
-	return manager.reports.urgent
+func (queue *reportQueue) takeReports(limit int) (taken []queuedReport) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	for _, replica := range queue.replicas[:min(limit, len(queue.replicas))] {
+		taken = append(taken, queuedReport{replica, queue.isRouteChanged[replica]})
+		delete(queue.isRouteChanged, replica)
+	}
+	if queue.replicas = slices.Delete(queue.replicas, 0, len(taken)); len(queue.replicas) > 0 {
+		queue.urgent.Notify()
+	}
+	return taken
+}
+
+// WaitForReports returns once CollectReports has a changed route, or when ctx ends.
+func (manager *Manager) WaitForReports(ctx context.Context) {
+	_ = manager.reports.urgent.Wait(ctx)
 }
 
 // QueueFullReport makes CollectReports return every replica. Followers are included because they
 // cannot know that an idle leader is alive.
 func (manager *Manager) QueueFullReport() {
-	for _, replica := range manager.listReplicas() {
+	for _, replica := range manager.registry.ListReplicas() {
 		manager.reports.addReplica(replica, true)
 	}
 }
@@ -41,38 +66,24 @@ func (manager *Manager) QueueFullReport() {
 // CollectReports takes at most limit reports from the queue. requeue puts them back after a failed
 // delivery. It must not be called concurrently.
 func (manager *Manager) CollectReports(limit int) (reports []*pb.RangeReport, requeue func()) {
-	queue := &manager.reports
-	taken := map[*replica]bool{}
-	queue.mutex.Lock()
-	for replica, isRouteChanged := range queue.changed {
-		if len(taken) == limit {
-			sendSignal(queue.urgent)
-			break
+	const minChangeFraction = 32
+	var reported []*multiraft.Replica
+	for _, queued := range manager.reports.takeReports(limit) {
+		replica := queued.replica
+		if manager.registry.FindReplica(replica.RangeID) != replica {
+			continue
 		}
-		taken[replica] = isRouteChanged
-		delete(queue.changed, replica)
-	}
-	queue.mutex.Unlock()
-	maps.DeleteFunc(taken, func(replica *replica, isRouteChanged bool) bool {
-		if manager.findReplica(replica.rangeID) != replica {
-			return true
-		}
-		state := replica.getPublishedState().state
+		route, state := replica.MakeRoute(), replica.GetPublishedState().State
 		sizeBytes, rowCount := manager.config.StateMachine.EstimateSize(state)
-		const minChangeFraction = 32
-		if !isRouteChanged && max(sizeBytes, replica.lastReportedSize)-min(sizeBytes, replica.lastReportedSize) <= sizeBytes/minChangeFraction {
-			return true
+		if changedBytes := max(sizeBytes, replica.LastReportedSizeBytes) - min(sizeBytes, replica.LastReportedSizeBytes); queued.isRouteChanged || changedBytes > sizeBytes/minChangeFraction {
+			replica.LastReportedSizeBytes, route.Range = sizeBytes, state.Range
+			reports = append(reports, &pb.RangeReport{Route: route, SizeBytes: sizeBytes, RowCount: rowCount, Term: replica.GetTerm()})
+			reported = append(reported, replica)
 		}
-		replica.lastReportedSize = sizeBytes
-		reports = append(reports, &pb.RangeReport{
-			Route:     &pb.RangeRoute{Range: state.Range, LeaderStoreId: replica.leaderStoreHint.Load()},
-			SizeBytes: sizeBytes, RowCount: rowCount, Term: replica.reportedTerm.Load(),
-		})
-		return false
-	})
+	}
 	return reports, func() {
-		for replica := range taken {
-			queue.addReplica(replica, true)
+		for _, replica := range reported {
+			manager.reports.addReplica(replica, true)
 		}
 	}
 }
@@ -103,10 +114,10 @@ func (manager *Manager) ListReferencedFiles() (map[string]struct{}, error) {
 	// Files move from logs and pins to published states, and from those to pins. Only the event
 	// loop truncates logs and publishes snapshots, so one event sees every file somewhere.
 	states, err := callLoop(context.Background(), manager, func(finish func([]*pb.RangeState)) {
-		states := make([]*pb.RangeState, 0, len(manager.replicas))
-		for _, replica := range manager.replicas {
-			states = append(states, replica.getPublishedState().state)
-			for _, file := range replica.log.Record.Files {
+		states := make([]*pb.RangeState, 0, manager.registry.GetReplicaCount())
+		for _, replica := range manager.registry.ListReplicas() {
+			states = append(states, replica.GetPublishedState().State)
+			for _, file := range replica.ListLogFiles() {
 				names[file.Name] = struct{}{}
 			}
 		}
@@ -116,7 +127,7 @@ func (manager *Manager) ListReferencedFiles() (map[string]struct{}, error) {
 			states = append(states, state)
 		}
 		// The sync makes the removal of every earlier reference durable.
-		manager.databaseSyncer.runAfterSync(false, func() { finish(states) })
+		manager.core.RunAfterDatabaseSync(false, func() { finish(states) })
 	})
 	if err != nil {
 		return nil, err

@@ -4,125 +4,103 @@ import (
 	"context"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/multiraft"
+	"rangefill/internal/store/raftcommand"
 	"rangefill/internal/store/rangestate"
 	"rangefill/internal/store/readtracker"
 )
 
-// request is a proposal or, if command is nil, a read.
+// request implements multiraft.Client.
 type request struct {
-	epoch   uint64
-	mode    ReadMode
-	scope   readtracker.Scope
-	command *pb.RaftCommand
-	data    []byte
+	multiraft.Request
 	// finish receives the only result, outside the event loop unless isAwaited.
-	finish func(requestResult)
+	finish func(multiraft.Result)
 	// isAwaited means that finish only wakes a goroutine.
 	isAwaited bool
 
-	replica   *replica
-	startTime time.Time
-	startTick uint64
-	// proposalID and term identify a proposal's log entry.
-	proposalID uint64
-	term       uint64
+	manager   *Manager
+	replica   *multiraft.Replica
+	startTime time.Duration
 }
 
-type requestResult struct {
-	replica   *replica
-	response  *pb.KVResponse
-	index     uint64
-	rejection *pb.Error
+func makeRead(header *pb.RangeHeader, mode ReadMode, scope readtracker.Scope) *request {
+	return &request{Request: multiraft.Request{Epoch: header.GetEpoch(), Mode: mode, Scope: scope}}
 }
 
-// rejectRequest is finishRequest with a rejection.
-func (pending *request) rejectRequest(rejection *pb.Error) {
-	pending.finishRequest(requestResult{rejection: rejection})
+func makeDataCommand(header *pb.RangeHeader, command *pb.DataCommand) *pb.RaftCommand {
+	return &pb.RaftCommand{Epoch: header.GetEpoch(), Command: &pb.RaftCommand_Data{Data: command}}
 }
 
-// finishRequest supplies, in the event loop, the only result of the request.
-func (pending *request) finishRequest(result requestResult) {
+func (pending *request) FinishInLoop(result multiraft.Result) {
 	if pending.isAwaited {
 		pending.finish(result)
-		return
+	} else {
+		pending.manager.scheduler.addTask(true, true, func() { pending.FinishAfterApply(result) })
 	}
-	manager := pending.replica.manager
-	manager.shortTasks = append(manager.shortTasks, func() { pending.runCallback(result) })
 }
 
-// runCallback is finishRequest outside the event loop.
-func (pending *request) runCallback(result requestResult) {
+func (pending *request) FinishAfterApply(result multiraft.Result) {
 	if !pending.isAwaited {
 		result = pending.completeResult(result)
 	}
 	pending.finish(result)
 }
 
-func (pending *request) completeResult(result requestResult) requestResult {
+func (pending *request) completeResult(result multiraft.Result) multiraft.Result {
 	durations := proposalDurationHistogram
-	if pending.command == nil {
+	if pending.Command == nil {
 		durations = readDurationHistogram
 	}
-	durations.Observe(time.Since(pending.startTime).Seconds())
-	result.replica, result.rejection = pending.replica, pending.replica.addRoutes(result.rejection)
+	durations.Observe((pending.manager.runtime.GetUptime() - pending.startTime).Seconds())
+	result.Rejection = pending.replica.AddRoutes(result.Rejection)
 	return result
 }
 
-func makeUnknownOutcomeError(cause any) *pb.Error {
-	return pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "the command may still be applied: %v", cause)
+// routeRequest finds the replica of a request.
+func (manager *Manager) routeRequest(rangeID uint64, pending *request) *pb.Error {
+	if pending.replica = manager.registry.FindReplica(rangeID); pending.replica == nil {
+		return manager.registry.MakeMissingRangeError(rangeID)
+	}
+	if manager.status.IsDiskStalled.Load() {
+		return manager.registry.MakeStallError()
+	}
+	pending.Client, pending.manager, pending.startTime = pending, manager, manager.runtime.GetUptime()
+	return nil
 }
 
-// makeRequestEvent returns the event that submits a request.
-func (manager *Manager) makeRequestEvent(rangeID uint64, pending *request) (event func(), rejection *pb.Error) {
-	replica := manager.findReplica(rangeID)
-	if replica == nil {
-		return nil, manager.makeMissingRangeError(rangeID)
-	}
-	if manager.isDiskStalled.Load() {
-		return nil, manager.makeStallError()
-	}
-	pending.startTime = time.Now()
-	return func() { replica.deferRequest(pending) }, nil
+func (pending *request) submitToCore() {
+	pending.replica.SubmitRequest(&pending.Request)
 }
 
 // startRequest queues a request for the caller's next ProcessEvents.
 func (manager *Manager) startRequest(rangeID uint64, pending *request) {
-	if event, rejection := manager.makeRequestEvent(rangeID, pending); rejection != nil {
-		pending.finish(requestResult{rejection: rejection})
+	if rejection := manager.routeRequest(rangeID, pending); rejection != nil {
+		pending.finish(multiraft.Result{Rejection: rejection})
 	} else {
-		manager.events.addEvents(event)
+		manager.events.addEvents(pending.submitToCore)
 	}
 }
 
-// submitRequest returns within requestTimeoutTicks even if the event loop is blocked.
-func (manager *Manager) submitRequest(ctx context.Context, rangeID uint64, pending *request) requestResult {
-	event, rejection := manager.makeRequestEvent(rangeID, pending)
-	if rejection != nil {
-		return requestResult{rejection: rejection}
+// runRequest returns within RequestTimeoutTicks even if the event loop is blocked.
+func (manager *Manager) runRequest(ctx context.Context, rangeID uint64, pending *request) multiraft.Result {
+	if rejection := manager.routeRequest(rangeID, pending); rejection != nil {
+		return multiraft.Result{Rejection: rejection}
 	}
-	results := make(chan requestResult, 1)
-	pending.finish, pending.isAwaited = func(result requestResult) { results <- result }, true
-	manager.events.postEvents(event)
-	timer := time.NewTimer(requestTimeoutTicks * manager.config.TickInterval)
-	defer timer.Stop()
-	var cause error
-	select {
-	case result := <-results:
+	ctx, cancel := manager.withTickTimeout(ctx, multiraft.RequestTimeoutTicks)
+	defer cancel()
+	result, err := callLoop(ctx, manager, func(finish func(multiraft.Result)) {
+		pending.finish, pending.isAwaited = finish, true
+		pending.submitToCore()
+	})
+	switch {
+	case err == nil:
 		return pending.completeResult(result)
-	case <-ctx.Done():
-		cause = ctx.Err()
-	case <-timer.C:
-		cause = context.DeadlineExceeded
-	case <-manager.lifetime.Done():
-		cause = ErrStopped
+	case pending.Command != nil:
+		return multiraft.Result{Rejection: multiraft.MakeUnknownOutcomeError(err)}
+	default:
+		return multiraft.Result{Rejection: manager.registry.MakeUnavailableError(err)}
 	}
-	if pending.command != nil {
-		return requestResult{rejection: makeUnknownOutcomeError(cause)}
-	}
-	return requestResult{rejection: manager.makeUnavailableError(cause)}
 }
 
 // Propose implements Ranges.
@@ -133,26 +111,23 @@ func (manager *Manager) Propose(ctx context.Context, header *pb.RangeHeader, com
 	if rejection := manager.obtainFile(ctx, header, command.GetIngest().GetFile()); rejection != nil {
 		return nil, rejection
 	}
-	result := manager.proposeCommand(ctx, header.GetRangeId(), &pb.RaftCommand{Epoch: header.GetEpoch(), Command: &pb.RaftCommand_Data{Data: command}})
-	return result.response, result.rejection.AsError()
+	result := manager.proposeCommand(ctx, header.GetRangeId(), makeDataCommand(header, command))
+	return result.Response, result.Rejection.AsError()
 }
 
 // StartProposal implements Ranges.
 func (manager *Manager) StartProposal(header *pb.RangeHeader, command *pb.DataCommand, finish func(*pb.KVResponse, error)) {
-	pending, rejection := makeProposal(&pb.RaftCommand{Epoch: header.GetEpoch(), Command: &pb.RaftCommand_Data{Data: command}})
-	if rejection == nil && commandClass(pending.data[0]) != classTransactional {
+	pending := &request{}
+	rejection := pending.SetCommand(makeDataCommand(header, command))
+	if rejection == nil && pending.GetClass() != raftcommand.ClassTransactional {
 		rejection = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_REQUEST, "command type=%T for range_id=%d is not transactional", command.GetCommand(), header.GetRangeId())
 	}
 	if rejection != nil {
 		finish(nil, rejection)
 		return
 	}
-	pending.finish = func(result requestResult) { finish(result.response, result.rejection.AsError()) }
+	pending.finish = func(result multiraft.Result) { finish(result.Response, result.Rejection.AsError()) }
 	manager.startRequest(header.GetRangeId(), pending)
-}
-
-func (manager *Manager) makeDiskFullError() *pb.Error {
-	return pb.NewError(pb.ErrorCode_ERROR_CODE_DISK_FULL, "the disk of store_id=%d is full", manager.config.StoreID)
 }
 
 // obtainFile ensures that a leader has the file of an ingest before it appends the entry.
@@ -165,163 +140,75 @@ func (manager *Manager) obtainFile(ctx context.Context, header *pb.RangeHeader, 
 	if rejection != nil {
 		return rejection
 	}
-	if err := manager.config.StateMachine.FetchFile(ctx, file, replica.listOtherStores(0)); err != nil {
+	if err := manager.config.StateMachine.FetchFile(ctx, file, replica.ListOtherStores(0)); err != nil {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_FILE_NOT_FOUND, "no replica of range_id=%d supplied file %q: %v", header.RangeId, file.Name, err)
 	}
 	return nil
 }
 
-func makeProposal(command *pb.RaftCommand) (*request, *pb.Error) {
-	data, err := encodeCommand(command)
-	if err != nil {
-		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_REQUEST, "encode command: %v", err)
-	}
-	return &request{epoch: command.Epoch, mode: ReadFromLeader, command: command, data: data}, nil
-}
-
-func (manager *Manager) proposeCommand(ctx context.Context, rangeID uint64, command *pb.RaftCommand) requestResult {
-	pending, rejection := makeProposal(command)
+func (manager *Manager) proposeCommand(ctx context.Context, rangeID uint64, command *pb.RaftCommand) multiraft.Result {
+	pending := &request{}
+	rejection := pending.SetCommand(command)
 	if rejection != nil {
-		return requestResult{rejection: rejection}
+		return multiraft.Result{Rejection: rejection}
 	}
-	return manager.submitRequest(ctx, rangeID, pending)
+	return manager.runRequest(ctx, rangeID, pending)
 }
 
 // confirmLeadership returns the local replica and a state that was current during the call, if the
 // replica leads the range at the header's epoch.
-func (manager *Manager) confirmLeadership(ctx context.Context, header *pb.RangeHeader) (*replica, appliedState, *pb.Error) {
-	result := manager.submitRequest(ctx, header.GetRangeId(), &request{epoch: header.GetEpoch(), mode: ReadFromLeader})
-	if result.rejection != nil {
-		return nil, appliedState{}, result.rejection
+func (manager *Manager) confirmLeadership(ctx context.Context, header *pb.RangeHeader) (*multiraft.Replica, multiraft.AppliedState, *pb.Error) {
+	read := makeRead(header, ReadFromLeader, readtracker.Scope{})
+	if rejection := manager.runRequest(ctx, header.GetRangeId(), read).Rejection; rejection != nil {
+		return nil, multiraft.AppliedState{}, rejection
 	}
-	applied := result.replica.getPublishedState()
-	return result.replica, applied, result.replica.addRoutes(checkExactEpoch(applied.state.Range, header.GetEpoch()))
-}
-
-// checkExactEpoch guards descriptor changes. Unlike rangestate.CheckEpoch, tests cannot disable it.
-func checkExactEpoch(descriptor *pb.RangeDescriptor, epoch uint64) *pb.Error {
-	if epoch == descriptor.Epoch {
-		return nil
-	}
-	return pb.NewError(pb.ErrorCode_ERROR_CODE_STALE_EPOCH, "range_id=%d: epoch=%d (expected %d)", descriptor.RangeId, epoch, descriptor.Epoch)
-}
-
-func makeFrozenError(rangeID uint64) *pb.Error {
-	return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "range_id=%d is frozen for a merge", rangeID)
+	applied := read.replica.GetPublishedState()
+	return read.replica, applied, read.replica.AddRoutes(multiraft.CheckExactEpoch(applied.State.Range, header.GetEpoch()))
 }
 
 // OpenView implements Ranges.
 func (manager *Manager) OpenView(ctx context.Context, header *pb.RangeHeader, mode ReadMode, scope readtracker.Scope) (*View, error) {
-	var replica *replica
-	if mode == ReadStale {
-		if replica = manager.findReplica(header.GetRangeId()); replica == nil {
-			return nil, manager.makeMissingRangeError(header.GetRangeId())
-		}
-	} else {
-		result := manager.submitRequest(ctx, header.GetRangeId(), &request{epoch: header.GetEpoch(), mode: mode, scope: scope})
-		if result.rejection != nil {
-			return nil, result.rejection
-		}
-		replica = result.replica
+	read := makeRead(header, mode, scope)
+	if mode != ReadStale {
+		return read.openView(manager.runRequest(ctx, header.GetRangeId(), read))
 	}
-	return replica.openViewAtEpoch(header.GetEpoch(), mode)
+	if read.manager, read.replica = manager, manager.registry.FindReplica(header.GetRangeId()); read.replica == nil {
+		return nil, manager.registry.MakeMissingRangeError(header.GetRangeId())
+	}
+	return read.openView(multiraft.Result{})
 }
 
 // StartRead implements Ranges.
 func (manager *Manager) StartRead(header *pb.RangeHeader, mode ReadMode, scope readtracker.Scope, finish func(*View, error)) {
-	manager.startRequest(header.GetRangeId(), &request{epoch: header.GetEpoch(), mode: mode, scope: scope, finish: func(result requestResult) {
-		if result.rejection != nil {
-			finish(nil, result.rejection)
-		} else {
-			finish(result.replica.openViewAtEpoch(header.GetEpoch(), mode))
-		}
-	}})
+	read := makeRead(header, mode, scope)
+	read.finish = func(result multiraft.Result) { finish(read.openView(result)) }
+	manager.startRequest(header.GetRangeId(), read)
 }
 
-func (replica *replica) openViewAtEpoch(epoch uint64, mode ReadMode) (*View, error) {
-	view, applied, rejection := replica.openView()
+// openView completes a read.
+func (pending *request) openView(result multiraft.Result) (*View, error) {
+	if result.Rejection != nil {
+		return nil, result.Rejection
+	}
+	view, applied, rejection := pending.manager.openView(pending.replica)
 	if rejection != nil {
 		return nil, rejection
 	}
-	rejection = rangestate.CheckEpoch(applied.state, epoch)
-	if rejection == nil && applied.freeze != nil && mode != ReadStale {
-		rejection = makeFrozenError(replica.rangeID)
+	rejection = rangestate.CheckEpoch(applied.State, pending.Epoch)
+	if rejection == nil && applied.Freeze != nil && pending.Mode != ReadStale {
+		rejection = multiraft.MakeFrozenError(pending.replica.RangeID)
 	}
 	if rejection != nil {
 		view.Close()
-		return nil, replica.addRoutes(rejection)
+		return nil, pending.replica.AddRoutes(rejection)
 	}
 	return view, nil
 }
 
-// openView may be called from any goroutine.
-func (replica *replica) openView() (*View, appliedState, *pb.Error) {
-	manager := replica.manager
-	replica.viewMutex.Lock()
-	defer replica.viewMutex.Unlock()
-	if replica.isHidden {
-		return nil, appliedState{}, pb.NewError(pb.ErrorCode_ERROR_CODE_RANGE_NOT_FOUND,
-			"store_id=%d is replacing or removing its replica of range_id=%d", manager.config.StoreID, replica.rangeID)
-	}
-	manager.pins.pinState(replica.published.state)
-	return &View{State: replica.published.state, Reader: manager.config.DB.NewSnapshot(), manager: manager}, replica.published, nil
-}
-
-// RewriteLocally implements Ranges.
-func (manager *Manager) RewriteLocally(ctx context.Context, rangeID uint64, rewrite func(*pebble.Batch, *pb.RangeState) (*pb.RangeState, error)) error {
-	replica := manager.findReplica(rangeID)
-	if replica == nil {
-		return manager.makeMissingRangeError(rangeID)
-	}
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	// The wait ignores ctx, because a caller that left would never release the replica.
-	rejection := manager.waitInLoop(context.WithoutCancel(ctx), func(finish func(*pb.Error)) {
-		replica.runWhenIdle(func() {
-			if replica.isDestroyed {
-				finish(manager.makeMissingRangeError(rangeID))
-				return
-			}
-			replica.isBusy = true
-			finish(nil)
-		})
+func (manager *Manager) openView(replica *multiraft.Replica) (view *View, applied multiraft.AppliedState, rejection *pb.Error) {
+	applied, rejection = replica.OpenView(func(state *pb.RangeState) {
+		manager.pins.pinState(state)
+		view = &View{State: state, Reader: manager.config.DB.NewSnapshot(), manager: manager}
 	})
-	if rejection != nil {
-		return rejection
-	}
-	defer manager.events.postEvents(func() {
-		replica.applied = replica.getPublishedState()
-		replica.markIdle()
-		if replica.isLeader.Load() {
-			manager.reports.addReplica(replica, false)
-		}
-	})
-	applied := replica.getPublishedState()
-	batch := manager.config.DB.NewIndexedBatch()
-	defer func() { _ = batch.Close() }()
-	state, err := rewrite(batch, applied.state)
-	if err != nil {
-		return err
-	}
-	applied.state = state
-	if err := applied.writeAll(batch); err != nil {
-		return err
-	}
-	return replica.commitAndPublish(batch, applied)
-}
-
-// watchReplica waits until evaluate, which runs in the event loop, is satisfied or rejects.
-func (manager *Manager) watchReplica(ctx context.Context, replica *replica, evaluate func() (bool, *pb.Error)) *pb.Error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	return manager.waitInLoop(ctx, func(finish func(*pb.Error)) {
-		if replica.isDestroyed {
-			finish(manager.makeMissingRangeError(replica.rangeID))
-			return
-		}
-		replica.watchers = append(replica.watchers, watcher{ctx.Done(), evaluate, finish})
-		replica.wakeUp()
-		replica.markDirty()
-	})
+	return view, applied, rejection
 }

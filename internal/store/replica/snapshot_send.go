@@ -1,19 +1,14 @@
 package replica
 
-// A snapshot is a copy of applied, hence committed, state. It is valid whoever sends it and in
-// whatever term, so it bypasses Raft. That lets a candidate restore the replica whose vote it needs.
-
 import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
-	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
+	"rangefill/internal/concurrency"
 	"rangefill/internal/keys"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/multiraft"
 )
 
 const (
@@ -32,91 +27,37 @@ type SnapshotSender interface {
 	Recv() (*pb.SnapshotResponse, error)
 }
 
-type outgoingSnapshot struct {
-	storeID uint64
-	cancel  context.CancelFunc
+// snapshotStreams moves the bytes of snapshots. Its slots bound their memory and disk traffic.
+type snapshotStreams struct {
+	manager                      *Manager
+	outgoingSlots, incomingSlots *concurrency.Semaphore
 }
 
-// startSnapshot sends the applied state to a member unless that is already under way.
-func (replica *replica) startSnapshot(target *pb.Replica) {
-	manager := replica.manager
-	if replica.snapshots[target.ReplicaId] != nil || !manager.isStoreAlive(target.StoreId) {
-		return
-	}
-	if replica.snapshots == nil {
-		replica.snapshots = map[uint64]*outgoingSnapshot{}
-	}
-	ctx, cancel := context.WithCancel(manager.lifetime)
-	replica.snapshots[target.ReplicaId] = &outgoingSnapshot{storeID: target.StoreId, cancel: cancel}
-	replica.wakeUp()
-	manager.tasks.Go(func() {
-		defer cancel()
-		index, err := replica.sendSnapshot(ctx, target)
-		if err != nil {
-			manager.config.Logger.Debug("snapshot failed", slog.Uint64("range_id", replica.rangeID),
-				slog.Uint64("peer_store_id", target.StoreId), slog.Any("error", err))
-			manager.sleepTicks(ctx, snapshotRetryTicks)
-		}
-		manager.events.postEvents(func() { replica.finishSnapshot(target, index, err) })
-	})
-}
-
-func (replica *replica) finishSnapshot(target *pb.Replica, index uint64, err error) {
-	if delete(replica.snapshots, target.ReplicaId); len(replica.snapshots) == 0 {
-		replica.snapshots = nil
-	}
-	if !replica.isActive() {
-		return
-	}
-	replica.markDirty()
-	if errors.Is(err, ErrDamaged) {
-		replica.startRepair(err)
-	}
-	if err != nil {
-		replica.snapshotFailureCount++
-		replica.quiescedIndex = 0 // The next announcement makes the target ask again.
-		if replica.snapshotError, _ = errors.AsType[*pb.Error](err); replica.snapshotError == nil {
-			replica.snapshotError = replica.manager.makeUnavailableError(err)
-		}
-		return
-	}
-	if replica.processRaftOutput(); replica.isLeader.Load() {
-		replica.isProbingFollower, replica.quiescedIndex = true, 0
-		replica.stepMessage(&raftpb.Message{
-			Type: raftpb.MsgAppResp.Enum(), From: &target.ReplicaId, Term: new(replica.log.Record.Term), Index: &index,
-		})
-	}
-}
-
-func (replica *replica) cancelSnapshotsToDeadStores() {
-	for _, snapshot := range replica.snapshots {
-		target := replica.manager.getPeer(snapshot.storeID)
-		replica.manager.expectReply(target)
-		if target.isDead {
-			snapshot.cancel()
-		}
+func makeSnapshotStreams(manager *Manager) snapshotStreams {
+	return snapshotStreams{
+		manager:       manager,
+		outgoingSlots: concurrency.NewSemaphore(manager.runtime, maxOutgoingSnapshotCount),
+		incomingSlots: concurrency.NewSemaphore(manager.runtime, maxIncomingSnapshotCount),
 	}
 }
 
 // sendSnapshot returns the index up to which the target durably has the range.
-func (replica *replica) sendSnapshot(ctx context.Context, target *pb.Replica) (uint64, error) {
-	manager := replica.manager
-	select {
-	case manager.outgoingSnapshotSlots <- struct{}{}:
-		defer func() { <-manager.outgoingSnapshotSlots }()
-	case <-ctx.Done():
-		return 0, ctx.Err()
+func (streams *snapshotStreams) sendSnapshot(ctx context.Context, replica *multiraft.Replica, target *pb.Replica) (uint64, error) {
+	manager := streams.manager
+	if err := streams.outgoingSlots.Acquire(ctx); err != nil {
+		return 0, err
 	}
+	defer streams.outgoingSlots.Release()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	idleTimeout := snapshotIdleTicks * manager.config.TickInterval
-	idleTimer := time.AfterFunc(idleTimeout, cancel)
+	idleTimer := manager.runtime.AfterFunc(idleTimeout, cancel)
 	defer idleTimer.Stop()
 	stream, err := manager.config.Transport.OpenSnapshotStream(ctx, target.StoreId)
 	if err != nil {
 		return 0, err
 	}
-	view, applied, rejection := replica.openView()
+	view, applied, rejection := manager.openView(replica)
 	if rejection != nil {
 		return 0, rejection
 	}
@@ -134,26 +75,26 @@ func (replica *replica) sendSnapshot(ctx context.Context, target *pb.Replica) (u
 		return response.GetIsComplete(), errors.Join(err, response.GetError().AsError())
 	}
 	isComplete, err := exchangeChunk(&pb.SnapshotChunk{Header: &pb.SnapshotHeader{
-		ToStoreId: target.StoreId, ToReplicaId: target.ReplicaId, Index: applied.index, Term: applied.term, Record: applied.makeRecord(),
+		ToStoreId: target.StoreId, ToReplicaId: target.ReplicaId, Index: applied.Index, Term: applied.Term, Record: applied.MakeRecord(),
 	}})
 	if isComplete || err != nil {
-		return applied.index, err
+		return applied.Index, err
 	}
-	if err := manager.sendSnapshotBody(view, sendChunk); err != nil {
+	if err := streams.sendSnapshotBody(view, sendChunk); err != nil {
 		return 0, err
 	}
 	if isComplete, err = exchangeChunk(&pb.SnapshotChunk{IsLast: true}); err == nil && !isComplete {
 		err = fmt.Errorf("store_id=%d did not confirm the snapshot", target.StoreId)
 	}
-	return applied.index, err
+	return applied.Index, err
 }
 
-func (manager *Manager) sendSnapshotBody(view *View, sendChunk func(*pb.SnapshotChunk) error) error {
+func (streams *snapshotStreams) sendSnapshotBody(view *View, sendChunk func(*pb.SnapshotChunk) error) error {
 	for _, segment := range view.State.Segments {
 		if segment.File == nil {
 			continue
 		}
-		data, err := manager.config.StateMachine.ExportSegment(segment)
+		data, err := streams.manager.config.StateMachine.ExportSegment(segment)
 		for isSegmentEnd := false; !isSegmentEnd && err == nil; {
 			length := min(len(data), snapshotChunkBytes)
 			isSegmentEnd = length == len(data)
@@ -165,7 +106,7 @@ func (manager *Manager) sendSnapshotBody(view *View, sendChunk func(*pb.Snapshot
 		}
 	}
 	var pairs []byte
-	for spanIndex, physicalSpan := range manager.config.StateMachine.GetPhysicalSpans(view.State.Range.Span) {
+	for spanIndex, physicalSpan := range streams.manager.config.StateMachine.GetPhysicalSpans(view.State.Range.Span) {
 		flushPairs := func() error {
 			chunk := &pb.SnapshotChunk{Pairs: pairs, PhysicalSpanIndex: uint32(spanIndex)}
 			pairs = pairs[:0]

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,6 +14,7 @@ import (
 
 	"rangefill/internal/keys"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/multiraft"
 )
 
 // changeSet collects writes for a batch or a table. A nil value is a deletion.
@@ -49,6 +49,8 @@ type snapshotStaging struct {
 	manager       *Manager
 	state         *pb.RangeState
 	physicalSpans []pebble.KeyRange
+	// records holds the changes of the logs and the records of the replaced replicas.
+	records changeSet
 
 	// pendingSegments still name the sender's files.
 	pendingSegments []*pb.Segment
@@ -65,7 +67,7 @@ type snapshotStaging struct {
 func newSnapshotStaging(manager *Manager, header *pb.SnapshotHeader) *snapshotStaging {
 	state := header.Record.State
 	return &snapshotStaging{
-		manager: manager, state: state, physicalSpans: manager.config.StateMachine.GetPhysicalSpans(state.Range.Span),
+		manager: manager, state: state, records: changeSet{}, physicalSpans: manager.config.StateMachine.GetPhysicalSpans(state.Range.Span),
 		pendingSegments: slices.DeleteFunc(slices.Clone(state.Segments), func(segment *pb.Segment) bool { return segment.File == nil }),
 	}
 }
@@ -130,7 +132,7 @@ func (staging *snapshotStaging) importSegment() (err error) {
 
 func (staging *snapshotStaging) createTable() (*sstable.Writer, error) {
 	config := staging.manager.config
-	path := config.FS.PathJoin(config.ScratchDirectory, fmt.Sprintf("%016x.sst", rand.Uint64()))
+	path := config.FS.PathJoin(config.ScratchDirectory, fmt.Sprintf("%016x.sst", config.Runtime.Uint64()))
 	file, err := config.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
@@ -155,17 +157,17 @@ func (staging *snapshotStaging) closeWriters() (err error) {
 	return err
 }
 
-// commit atomically clears plan.clearedSpan and writes the pairs and plan.changes.
-func (staging *snapshotStaging) commit(ctx context.Context, plan *installPlan) error {
+// commit atomically clears plan.ClearedSpan and writes the pairs and the records.
+func (staging *snapshotStaging) commit(ctx context.Context, plan *multiraft.InstallPlan) error {
 	if len(staging.tablePaths) > 0 {
 		return staging.ingestTables(ctx, plan)
 	}
 	batch := staging.manager.config.DB.NewBatch()
 	defer func() { _ = batch.Close() }()
 	err := errors.Join(
-		staging.manager.clearSpan(batch, plan.clearedSpan),
+		staging.manager.storage.clearSpanInBatch(batch, plan.ClearedSpan),
 		staging.drainPairs(func(_ uint32, key, value []byte) error { return batch.Set(key, value, nil) }),
-		plan.changes.replayInOrder(func(key, value []byte) error { return batch.Set(key, value, nil) }, func(key []byte) error { return batch.Delete(key, nil) }),
+		staging.records.replayInOrder(func(key, value []byte) error { return batch.Set(key, value, nil) }, func(key []byte) error { return batch.Delete(key, nil) }),
 	)
 	if err != nil {
 		return err
@@ -173,7 +175,7 @@ func (staging *snapshotStaging) commit(ctx context.Context, plan *installPlan) e
 	return batch.Commit(pebble.NoSync)
 }
 
-func (staging *snapshotStaging) ingestTables(ctx context.Context, plan *installPlan) error {
+func (staging *snapshotStaging) ingestTables(ctx context.Context, plan *multiraft.InstallPlan) error {
 	manager := staging.manager
 	writeTable := func(fill func(*sstable.Writer) error) error {
 		writer, err := staging.createTable()
@@ -182,8 +184,8 @@ func (staging *snapshotStaging) ingestTables(ctx context.Context, plan *installP
 		}
 		return errors.Join(fill(writer), writer.Close())
 	}
-	err := writeTable(func(writer *sstable.Writer) error { return plan.changes.replayInOrder(writer.Set, writer.Delete) })
-	if tail := (&pb.Span{StartKey: staging.state.Range.Span.EndKey, EndKey: plan.clearedSpan.EndKey}); !tail.IsEmpty() {
+	err := writeTable(func(writer *sstable.Writer) error { return staging.records.replayInOrder(writer.Set, writer.Delete) })
+	if tail := (&pb.Span{StartKey: staging.state.Range.Span.EndKey, EndKey: plan.ClearedSpan.EndKey}); !tail.IsEmpty() {
 		for _, physicalSpan := range manager.config.StateMachine.GetPhysicalSpans(tail) {
 			err = errors.Join(err, writeTable(func(writer *sstable.Writer) error { return writer.DeleteRange(physicalSpan.Start, physicalSpan.End) }))
 		}

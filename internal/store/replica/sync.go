@@ -1,148 +1,135 @@
 package replica
 
-// Ordinary appends become durable through the WAL, and everything else through Pebble's
-// write-ahead log. Each has its own syncer, so that an append never waits for a sync of applied data.
-
 import (
+	"context"
 	"fmt"
-	"math"
 	"slices"
-	"time"
+	"sync/atomic"
+
+	"rangefill/internal/concurrency"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/membership"
+	"rangefill/internal/store/multiraft"
 )
 
-const (
-	// diskStallTicks is the duration of a sync after which the store falls silent, so that its
-	// peers replace its leaders.
-	diskStallTicks = 20
-	// maxSavedLogsPerIteration spreads a checkpoint over iterations.
-	maxSavedLogsPerIteration = 16
-)
-
-// syncer batches the syncs of one file.
-type syncer struct {
-	queue *mailbox[func()]
-
-	// The remaining fields belong to the event loop.
-
-	// callbacks wait for a sync that has not been requested yet.
-	callbacks     []func()
-	isUrgent      bool
-	pendingCount  int
-	waitTickCount int
+// syncWorker serves the calls of StartSync for one target.
+type syncWorker struct {
+	signal       concurrency.Signal
+	requestCount atomic.Int64
 }
 
-// checkpointState belongs to the event loop. A checkpoint saves to Pebble the logs that depend on
-// a retired file of the WAL, so that the file can be reused.
-type checkpointState struct {
-	// replicasInWAL have used the WAL since their last checkpoint.
-	replicasInWAL []*replica
-	// unsavedCount of those, from the first, belong to the running checkpoint.
-	unsavedCount    int
-	isCheckpointDue bool
-}
-
-// runAfterSync calls callback in the event loop once all writes to the file so far are durable.
-// Callbacks run in order. Unless one is urgent, the sync waits for the deferral timer.
-func (syncer *syncer) runAfterSync(isUrgent bool, callback func()) {
-	syncer.callbacks = append(syncer.callbacks, callback)
-	syncer.isUrgent = syncer.isUrgent || isUrgent
-}
-
-func (manager *Manager) requestSync(syncer *syncer) {
-	callbacks := syncer.callbacks
-	if len(callbacks) == 0 || !syncer.isUrgent && !manager.isDeferralOver {
-		return
-	}
-	syncer.callbacks, syncer.isUrgent = nil, false
-	syncer.pendingCount++
-	syncer.queue.putItems(func() {
-		syncer.pendingCount--
-		syncer.waitTickCount = 0
-		manager.isDiskStalled.Store(manager.isSyncOverdue())
-		for _, callback := range callbacks {
-			callback()
-		}
-	})
-}
-
-func (manager *Manager) isSyncOverdue() bool {
-	return max(manager.walSyncer.waitTickCount, manager.databaseSyncer.waitTickCount) >= diskStallTicks
-}
-
-func (syncer *syncer) countWaitTick() {
-	if syncer.pendingCount > 0 {
-		syncer.waitTickCount++
-	}
-}
-
-// runSyncer calls syncFile once for all iterations that have queued a callback.
-func (manager *Manager) runSyncer(syncer *syncer, syncFile func() error) {
-	var callbacks []func()
-	for manager.waitForItems(syncer.queue) {
-		if callbacks = syncer.queue.takeItems(callbacks, math.MaxInt); len(callbacks) == 0 {
+// runSyncWorker calls syncTarget once for all the requests that precede the call.
+func (manager *Manager) runSyncWorker(target multiraft.SyncTarget, syncTarget func() error) {
+	worker := &manager.syncWorkers[target]
+	for worker.signal.Wait(manager.lifetime) == nil {
+		requestCount := int(worker.requestCount.Swap(0))
+		if requestCount == 0 {
 			continue
 		}
-		startTime := time.Now()
-		if err := syncFile(); err != nil {
-			manager.stop(fmt.Errorf("sync log: %w", err))
+		startTime := manager.runtime.GetUptime()
+		if err := syncTarget(); err != nil {
+			manager.stopWithCause(fmt.Errorf("sync log: %w", err))
 			return
 		}
-		syncDurationHistogram.Observe(time.Since(startTime).Seconds())
-		manager.events.addEvents(callbacks...)
+		syncDurationHistogram.Observe((manager.runtime.GetUptime() - startTime).Seconds())
+		manager.events.addEvents(func() { manager.core.FinishSyncs(target, requestCount) })
 		manager.ProcessEvents()
 	}
 }
 
 func (manager *Manager) syncWAL() error {
-	hasRetiredFile, err := manager.wal.Sync()
+	hasRetiredFile, err := manager.config.WAL.Sync()
 	if hasRetiredFile {
-		manager.events.addEvents(func() { manager.isCheckpointDue, manager.unsavedCount = true, len(manager.replicasInWAL) })
+		manager.events.addEvents(manager.core.StartCheckpoint)
 	}
 	return err
 }
 
-func (manager *Manager) advanceCheckpoint() {
-	if !manager.isCheckpointDue {
-		return
-	}
-	count := min(manager.unsavedCount, maxSavedLogsPerIteration)
-	for _, replica := range manager.replicasInWAL[:count] {
-		replica.isInWAL = false
-		if replica.isActive() && !replica.log.IsSaved() {
-			requireSuccess(replica.log.Save(manager.batch))
-			replica.evictEntries()
-		}
-	}
-	manager.replicasInWAL = slices.Delete(manager.replicasInWAL, 0, count)
-	if manager.unsavedCount -= count; manager.unsavedCount > 0 {
-		return
-	}
-	manager.isCheckpointDue = false
-	manager.databaseSyncer.runAfterSync(true, func() {
-		manager.tasks.Go(func() {
-			if err := manager.wal.RecycleFile(); err != nil {
-				manager.stop(fmt.Errorf("recycle a journal file: %w", err))
-			}
-		})
+// Sync returns once everything committed to the database before the call is durable. A slow call
+// counts as a disk stall.
+func (manager *Manager) Sync(ctx context.Context) error {
+	return manager.syncDatabase(ctx).AsError()
+}
+
+func (manager *Manager) syncDatabase(ctx context.Context) *pb.Error {
+	return manager.waitInLoop(ctx, func(finish func(*pb.Error)) {
+		manager.core.RunAfterDatabaseSync(true, func() { finish(nil) })
 	})
 }
 
-// syncWaiter is a callback of a replica that runs after its sync and after all earlier ones.
-type syncWaiter struct {
-	isSynced bool
-	callback func()
+// waitOnStore makes one attempt to wait until a store has applied and synced an index of a range.
+func (manager *Manager) waitOnStore(ctx context.Context, storeID, rangeID, index uint64) *pb.Error {
+	return manager.callPeer(ctx, storeID, &pb.PeerRequest{RangeId: rangeID, Request: &pb.PeerRequest_WaitForIndex{WaitForIndex: index}}, peerCallTicks).Error
 }
 
-// runAfterSync also holds back every response that the replica produces until then.
-func (replica *replica) runAfterSync(syncer *syncer, callback func()) {
-	waiter := &syncWaiter{callback: callback}
-	replica.syncWaiters = append(replica.syncWaiters, waiter)
-	syncer.runAfterSync(!replica.isFollowingLazily, func() {
-		waiter.isSynced = true
-		for len(replica.syncWaiters) > 0 && replica.syncWaiters[0].isSynced {
-			first := replica.syncWaiters[0]
-			replica.syncWaiters = slices.Delete(replica.syncWaiters, 0, 1)
-			first.callback()
+func (manager *Manager) waitUntilSynced(ctx context.Context, rangeID, index uint64) *pb.Error {
+	replica := manager.registry.FindReplica(rangeID)
+	if replica == nil {
+		return manager.registry.MakeMissingRangeError(rangeID)
+	}
+	if rejection := manager.waitForCondition(ctx, replica, replica.MakeAppliedCondition(index)); rejection != nil {
+		return rejection
+	}
+	return manager.syncDatabase(ctx)
+}
+
+type voterFailure struct {
+	storeID   uint64
+	rejection *pb.Error
+}
+
+// waitOnVoters calls waitOnStore for all voters at once.
+func (manager *Manager) waitOnVoters(ctx context.Context, descriptor *pb.RangeDescriptor, index uint64) []voterFailure {
+	failures, group := make([]voterFailure, len(descriptor.Replicas)), concurrency.NewWaitGroup(manager.runtime)
+	for position, member := range descriptor.Replicas {
+		if member.Role != membership.Learner {
+			group.Go(func() {
+				failures[position] = voterFailure{member.StoreId, manager.waitOnStore(ctx, member.StoreId, descriptor.RangeId, index)}
+			})
 		}
+	}
+	group.Wait()
+	return slices.DeleteFunc(failures, func(failure voterFailure) bool { return failure.rejection == nil })
+}
+
+// WaitUntilReplicated implements Ranges. It makes one attempt; the caller retries ERROR_CODE_UNAVAILABLE.
+func (manager *Manager) WaitUntilReplicated(ctx context.Context, header *pb.RangeHeader) error {
+	replica, applied, rejection := manager.confirmLeadership(ctx, header)
+	if rejection != nil {
+		return rejection
+	}
+	descriptor := applied.State.Range
+	manager.events.postEvents(replica.AnnounceCommitIndex)
+	index := replica.ChooseReplicationTarget(applied)
+	failures := manager.waitOnVoters(ctx, descriptor, index)
+	if len(failures) == 0 {
+		return nil
+	}
+	if rejection := multiraft.CheckExactEpoch(replica.GetPublishedState().State.Range, descriptor.Epoch); rejection != nil {
+		return replica.AddRoutes(rejection)
+	}
+	return manager.runInLoop(ctx, func() *pb.Error {
+		isDurable := descriptor.HasQuorum(func(member *pb.Replica) bool {
+			return !slices.ContainsFunc(failures, func(failure voterFailure) bool { return failure.storeID == member.StoreId })
+		})
+		for _, failure := range failures {
+			if !isDurable || manager.core.IsStoreAlive(failure.storeID) {
+				return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "store_id=%d has not synced index=%d of range_id=%d: %v",
+					failure.storeID, index, descriptor.RangeId, failure.rejection)
+			}
+		}
+		return nil
+	}).AsError()
+}
+
+// FindFullyAppliedReplicas implements Ranges.
+func (manager *Manager) FindFullyAppliedReplicas(ctx context.Context, headers []*pb.RangeHeader) ([]bool, error) {
+	return callLoop(ctx, manager, func(finish func([]bool)) {
+		areFullyApplied := make([]bool, len(headers))
+		for index, header := range headers {
+			replica := manager.registry.FindReplica(header.GetRangeId())
+			areFullyApplied[index] = replica != nil && replica.IsFullyApplied(header.Epoch)
+		}
+		finish(areFullyApplied)
 	})
 }

@@ -1,0 +1,59 @@
+package multiraft
+
+// A leader passes its reads and one-phase commits through a readtracker.Tracker, whose package
+// comment has the argument. See journal/one-phase-commit.md.
+
+import (
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/readtracker"
+)
+
+// leaderTracker is created by the first one-phase commit of a term and an epoch.
+type leaderTracker struct {
+	*readtracker.Tracker
+	term, epoch uint64
+}
+
+// recordRead returns the index that a read must wait for, if this replica has confirmed it as the leader of term.
+func (queue *requestQueue) recordRead(term uint64, scope readtracker.Scope) (minIndex uint64) {
+	if queue.tracker == nil || queue.tracker.term != term {
+		return 0
+	}
+	return queue.tracker.RecordRead(scope)
+}
+
+// admitPrewrite is the last check before a leader appends a command. request may be nil.
+func (queue *requestQueue) admitPrewrite(epoch uint64, request *pb.PrewriteRequest) *pb.Error {
+	if request.GetCommitTimestamp() != 0 && !queue.admitCommit(epoch, request) {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_STALE_COMMIT_TIMESTAMP, "range_id=%d may have served a read at or above commit_timestamp=%d",
+			queue.replica.RangeID, request.CommitTimestamp)
+	}
+	// A prewrite that finds an existing row reports it to the client, so it is a read too.
+	for _, mutation := range request.GetMutations() {
+		if mutation.IsExpectedAbsent {
+			queue.recordRead(queue.replica.log.Record.Term,
+				readtracker.Scope{Timestamp: max(request.StartTimestamp, request.CommitTimestamp), Keys: [][]byte{mutation.Key}})
+		}
+	}
+	return nil
+}
+
+func (queue *requestQueue) admitCommit(epoch uint64, prewrite *pb.PrewriteRequest) bool {
+	replica := queue.replica
+	core, term := replica.core, replica.log.Record.Term
+	// A later epoch may add the keys of a merged range, whose reads another leader has served.
+	if epoch != replica.getDescriptor().Epoch {
+		return false
+	}
+	if tracker := queue.tracker; tracker == nil || tracker.term != term || tracker.epoch != epoch {
+		queue.tracker = &leaderTracker{Tracker: readtracker.New(&core.keyReads), term: term, epoch: epoch}
+	}
+	if request := queue.tracker.RequestFloor(); request != nil {
+		core.driver.RequestTimestamp(request)
+	}
+	keys := make([][]byte, len(prewrite.Mutations))
+	for index, mutation := range prewrite.Mutations {
+		keys[index] = mutation.Key
+	}
+	return queue.tracker.AdmitCommit(prewrite.CommitTimestamp, keys)
+}

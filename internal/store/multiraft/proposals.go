@@ -1,0 +1,103 @@
+package multiraft
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/membership"
+	"rangefill/internal/store/raftcommand"
+)
+
+// MaxBacklogCount unapplied commands take a fraction of a client's timeout to apply.
+const MaxBacklogCount = 1024
+
+// isOverloaded bounds the unapplied log. Without it, clients time out and resend commands that are
+// still queued, and the range never catches up. Commands that release locks are refused last.
+func (queue *requestQueue) isOverloaded(command *pb.DataCommand) bool {
+	backlogCount := max(uint64(len(queue.proposals)), queue.replica.log.Record.LastIndex-queue.replica.applied.Index)
+	switch command.GetCommand().(type) {
+	case *pb.DataCommand_Prewrite, *pb.DataCommand_ExtendLock:
+		return backlogCount >= MaxBacklogCount
+	case *pb.DataCommand_Resolve, *pb.DataCommand_CheckTransaction:
+		return backlogCount >= 2*MaxBacklogCount
+	default:
+		return false
+	}
+}
+
+// handOverFromFullDisk keeps a range writable while a quorum has space, and otherwise rejects the request.
+func (queue *requestQueue) handOverFromFullDisk(pending *Request) *pb.Error {
+	replica := queue.replica
+	core := replica.core
+	hasSpace := func(member *pb.Replica) bool {
+		return member.ReplicaId != replica.ReplicaID && core.peers.isStoreAlive(member.StoreId) && !core.peers.getPeer(member.StoreId).isDiskFull
+	}
+	successor := replica.election.chooseSuccessor()
+	// A request that has already waited for a transfer does not start another.
+	if successor == nil || !replica.getDescriptor().HasQuorum(hasSpace) || core.tick > pending.startTick+maxParkedTicks {
+		return core.makeDiskFullError()
+	}
+	replica.election.startTransfer(successor)
+	return nil
+}
+
+func (queue *requestQueue) makeEntry(pending *Request) *raftpb.Entry {
+	replica := queue.replica
+	pending.proposalID, pending.term = replica.core.allocateID(), replica.log.Record.Term
+	raftcommand.SetProposalID(pending.data, pending.proposalID)
+	queue.proposals = append(queue.proposals, pending)
+	if pending.GetClass() == raftcommand.ClassAdmin {
+		replica.replication.sendCommitsEagerly()
+	}
+	next := pending.Command.GetChangeReplicas()
+	if next == nil {
+		return &raftpb.Entry{Data: pending.data}
+	}
+	replica.changes.pendingMembershipIndex = replica.log.Record.LastIndex + 1
+	return makeMembershipEntry(replica.getDescriptor(), next, pending.data)
+}
+
+func makeMembershipEntry(current, next *pb.RangeDescriptor, command []byte) *raftpb.Entry {
+	change := membership.MakeConfChange(current, next)
+	change.Context = command
+	data, err := proto.Marshal(change)
+	requireSuccess(err)
+	return &raftpb.Entry{Type: raftpb.EntryConfChangeV2.Enum(), Data: data}
+}
+
+// proposeEntries takes the entries of the last len(entries) proposals.
+func (queue *requestQueue) proposeEntries(entries []*raftpb.Entry) {
+	replica := queue.replica
+	proposalCounter.Add(float64(len(entries)))
+	err := replica.loadNode().Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &replica.ReplicaID, Entries: entries})
+	if err == nil {
+		return
+	}
+	replica.changes.pendingMembershipIndex = min(replica.changes.pendingMembershipIndex, replica.log.Record.LastIndex)
+	keptCount := len(queue.proposals) - len(entries)
+	for _, dropped := range queue.proposals[keptCount:] {
+		dropped.rejectRequest(pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "range_id=%d: %v", replica.RangeID, err))
+	}
+	queue.proposals = slices.Delete(queue.proposals, keptCount, len(queue.proposals))
+}
+
+// takeProposal returns the local proposal of a committed entry, or nil. It rejects the proposals
+// of earlier terms, which can no longer commit.
+func (queue *requestQueue) takeProposal(term, proposalID uint64) *Request {
+	for len(queue.proposals) > 0 {
+		first := queue.proposals[0]
+		if first.proposalID != proposalID && first.term >= term {
+			break
+		}
+		queue.proposals[0] = nil
+		queue.proposals = queue.proposals[1:]
+		if first.proposalID == proposalID {
+			return first
+		}
+		first.rejectRequest(queue.replica.makeNotLeaderError())
+	}
+	return nil
+}

@@ -1,0 +1,68 @@
+package multiraft
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"rangefill/internal/rpc/pb"
+)
+
+// readRound is a batch of reads that share one confirmation of leadership.
+type readRound struct {
+	roundID  uint64
+	sentTick uint64
+	// index is 0 until the round is confirmed.
+	index uint64
+	// minIndex covers the uncommitted one-phase commits that the reads must see.
+	minIndex uint64
+	reads    []*Request
+}
+
+func (queue *requestQueue) startReadRound(reads []*Request) {
+	replica := queue.replica
+	round := &readRound{roundID: replica.core.allocateID(), sentTick: replica.core.tick, reads: reads}
+	queue.readRounds = append(queue.readRounds, round)
+	readIndexCounter.Inc()
+	token := binary.BigEndian.AppendUint64(nil, round.roundID)
+	if replica.IsLeader() {
+		replica.processRaftOutput()
+		for _, read := range reads {
+			round.minIndex = max(round.minIndex, queue.recordRead(replica.log.Record.Term, read.Scope))
+		}
+		replica.loadNode().ReadIndex(token)
+		replica.replication.isStartingRead = true
+		replica.processRaftOutput()
+		replica.replication.isStartingRead = false
+		return
+	}
+	replica.sendMessage(replica.findStoreID(replica.election.leaderID), replica.election.leaderID,
+		&pb.RaftMessage{RaftType: int32(raftpb.MsgReadIndex), Entries: []*pb.RaftEntry{{Data: token}}})
+}
+
+// confirmReads gives a read index to a round, and to the earlier rounds, for which it is late enough too.
+func (queue *requestQueue) confirmReads(token []byte, index uint64) {
+	roundID := binary.BigEndian.Uint64(token)
+	position := slices.IndexFunc(queue.readRounds, func(round *readRound) bool { return round.roundID == roundID })
+	for _, round := range queue.readRounds[:position+1] {
+		if round.index == 0 {
+			round.index = max(index, round.minIndex)
+		}
+	}
+	queue.replica.markDirty()
+}
+
+// restartReads parks the unconfirmed reads again, and those that wait for an entry that may never commit.
+func (queue *requestQueue) restartReads() {
+	queue.readRounds = slices.DeleteFunc(queue.readRounds, func(round *readRound) bool {
+		isRestarted := round.index == 0 || round.index > queue.replica.log.Record.CommitIndex
+		if isRestarted {
+			queue.parkedRequests = append(queue.parkedRequests, round.reads...)
+		}
+		return isRestarted
+	})
+	if len(queue.parkedRequests) > 0 {
+		queue.replica.markDirty()
+	}
+}

@@ -1,0 +1,83 @@
+package multiraft
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/membership"
+)
+
+// The steps of a move from stores 1, 2, 3 to stores 1, 2, 4.
+const (
+	learnerStep = iota
+	jointStep
+	demotedStep
+)
+
+// writeMove gives each store the first entryCounts[store] entries of a log that enters the joint
+// configuration, leaves it and ends with an empty entry. The store has applied appliedSteps[store].
+func writeMove(t *testing.T, entryCounts, appliedSteps [4]int) *testCluster {
+	descriptors := []*pb.RangeDescriptor{membership.PlanStep(makeDescriptor(3), []uint64{1, 2, 4})}
+	var entries []*raftpb.Entry
+	for step := range demotedStep {
+		current, request := descriptors[step], &Request{}
+		next := membership.PlanStep(current, []uint64{1, 2, 4})
+		require.Nil(t, request.SetCommand(&pb.RaftCommand{Epoch: current.Epoch, Command: &pb.RaftCommand_ChangeReplicas{ChangeReplicas: next}}))
+		descriptors, entries = append(descriptors, next), append(entries, makeMembershipEntry(current, next, request.data))
+	}
+	entries = append(entries, &raftpb.Entry{})
+	cluster := newCluster(t, 4)
+	for position, store := range cluster.stores {
+		store.writeReplica(descriptors[appliedSteps[position]], entries[:entryCounts[position]], appliedSteps[position])
+		store.startStore(RestartProof{})
+	}
+	return cluster
+}
+
+// The incoming voter alone has the last entry, and does not know that its promotion has committed.
+func TestIncomingVoterWithLongestLogLearnsOfItsPromotion(t *testing.T) {
+	require.True(t, writeMove(t, [4]int{1, 1, 1, 2}, [4]int{jointStep, learnerStep, learnerStep, learnerStep}).tryWrite())
+}
+
+// The outgoing voter alone has the last entry, and applies its demotion after the others have recovered.
+func TestVotersStopRequiringLogOfDemotedVoter(t *testing.T) {
+	cluster := writeMove(t, [4]int{2, 2, 3, 2}, [4]int{jointStep, jointStep, jointStep, jointStep})
+	outgoing := cluster.getStore(3)
+	outgoing.core.isStopping = true // It does not campaign.
+	require.False(t, cluster.tryWrite())
+	outgoing.addEvent(func() { outgoing.getReplica().forceCommitIndex(initialIndex + demotedStep) })
+	require.True(t, cluster.tryWrite())
+}
+
+// A leader sends an entry before it has synced it, so a power loss can leave the entry on a learner alone.
+func TestRestartedVotersElectLeaderDespiteLongerLogOfLearner(t *testing.T) {
+	cluster, descriptor := newCluster(t, 4), membership.PlanStep(makeDescriptor(3), []uint64{1, 2, 4})
+	for _, store := range cluster.stores[:3] {
+		store.writeReplica(descriptor, nil, 0)
+	}
+	cluster.getStore(4).writeReplica(descriptor, []*raftpb.Entry{{}}, 0)
+	for _, storeID := range []uint64{1, 2, 4} {
+		cluster.getStore(storeID).startStore(RestartProof{})
+	}
+	require.False(t, cluster.tryWrite())
+	cluster.getStore(3).startStore(RestartProof{})
+	require.True(t, cluster.tryWrite())
+}
+
+func TestHeartbeatDoesNotCommitEntryOfAnotherTerm(t *testing.T) {
+	store := newCluster(t, 3).getStore(2)
+	store.writeReplica(makeDescriptor(3), []*raftpb.Entry{{}}, 0)
+	store.startStore(RestartProof{IsStateComplete: true})
+	require.NoError(t, store.core.RunIteration([]func(){func() {
+		store.core.HandleBatch(&pb.RaftBatch{FromStoreId: 1, SessionId: 1, Messages: []*pb.RaftMessage{{
+			RangeId: 1, FromReplicaId: 1, ToReplicaId: 2, RaftType: int32(raftpb.MsgHeartbeat),
+			Term: initialTerm + 1, LogTerm: initialTerm + 1, CommitIndex: initialIndex + 1,
+		}}})
+	}}))
+	record := store.getReplica().log.Record
+	require.EqualValues(t, initialIndex, record.CommitIndex)
+	require.EqualValues(t, initialTerm+2, record.Term, "the leader's match index is wrong, so its term must end")
+}

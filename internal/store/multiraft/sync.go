@@ -1,0 +1,218 @@
+package multiraft
+
+// Ordinary appends become durable through the WAL, and everything else through Pebble's
+// write-ahead log. Each has its own syncer, so that an append never waits for a sync of applied data.
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/raftcommand"
+)
+
+const (
+	// diskStallTicks is the duration of a sync after which the store falls silent, so that its
+	// peers replace its leaders.
+	diskStallTicks = 20
+	// maxSavedLogsPerIteration spreads a checkpoint over iterations.
+	maxSavedLogsPerIteration = 16
+)
+
+// SyncTarget is a file whose writes a sync makes durable.
+type SyncTarget int
+
+// The targets of a sync.
+const (
+	SyncWAL SyncTarget = iota
+	SyncDatabase
+)
+
+// syncer batches the syncs of one target.
+type syncer struct {
+	target SyncTarget
+	// callbacks wait for a sync that has not been requested yet.
+	callbacks []func()
+	isUrgent  bool
+	// requested has the callbacks of each unfinished StartSync, oldest first.
+	requested     [][]func()
+	waitTickCount int
+}
+
+// checkpointState tracks a checkpoint, which saves to Pebble the logs that depend on
+// a retired file of the WAL, so that the file can be reused.
+type checkpointState struct {
+	// replicasInWAL have used the WAL since their last checkpoint.
+	replicasInWAL []*Replica
+	// unsavedCount of those, from the first, belong to the running checkpoint.
+	unsavedCount    int
+	isCheckpointDue bool
+}
+
+// runAfterSync calls callback in the event loop once all writes to the file so far are durable.
+// Callbacks run in order. Unless one is urgent, the sync waits for the deferral timer.
+func (syncer *syncer) runAfterSync(isUrgent bool, callback func()) {
+	syncer.callbacks = append(syncer.callbacks, callback)
+	syncer.isUrgent = syncer.isUrgent || isUrgent
+}
+
+func (core *Core) requestSync(syncer *syncer) {
+	if len(syncer.callbacks) > 0 && (syncer.isUrgent || core.isDeferralOver) {
+		syncer.requested = append(syncer.requested, syncer.callbacks)
+		syncer.callbacks, syncer.isUrgent = nil, false
+		core.driver.StartSync(syncer.target)
+	}
+}
+
+// FinishSyncs reports that the oldest requestCount calls of Driver.StartSync for target are done.
+func (core *Core) FinishSyncs(target SyncTarget, requestCount int) {
+	syncer := &core.walSyncer
+	if target == SyncDatabase {
+		syncer = &core.databaseSyncer
+	}
+	syncer.waitTickCount = 0
+	core.Status.IsDiskStalled.Store(core.isSyncOverdue())
+	for _, callbacks := range syncer.requested[:requestCount] {
+		for _, callback := range callbacks {
+			callback()
+		}
+	}
+	syncer.requested = slices.Delete(syncer.requested, 0, requestCount)
+}
+
+// RunAfterDatabaseSync calls callback once everything committed to the database so far is durable.
+func (core *Core) RunAfterDatabaseSync(isUrgent bool, callback func()) {
+	core.databaseSyncer.runAfterSync(isUrgent, callback)
+}
+
+func (core *Core) isSyncOverdue() bool {
+	return max(core.walSyncer.waitTickCount, core.databaseSyncer.waitTickCount) >= diskStallTicks
+}
+
+func (syncer *syncer) countWaitTick() {
+	if len(syncer.requested) > 0 {
+		syncer.waitTickCount++
+	}
+}
+
+// detectDiskStall runs once per tick. While it returns true, the core's time stands still.
+func (core *Core) detectDiskStall() (isStalled bool) {
+	core.walSyncer.countWaitTick()
+	core.databaseSyncer.countWaitTick()
+	if isStalled = core.isSyncOverdue(); isStalled && !core.Status.IsDiskStalled.Swap(true) {
+		core.config.Logger.Warn("disk sync is stalled; the store stops serving until it completes")
+		for _, replica := range core.tickingReplicas {
+			replica.requests.failRequests(core.MakeStallError())
+		}
+	}
+	return isStalled
+}
+
+// StartCheckpoint reports that the WAL has retired a file.
+func (core *Core) StartCheckpoint() {
+	core.isCheckpointDue, core.unsavedCount = true, len(core.replicasInWAL)
+}
+
+func (core *Core) advanceCheckpoint() {
+	if !core.isCheckpointDue {
+		return
+	}
+	count := min(core.unsavedCount, maxSavedLogsPerIteration)
+	for _, replica := range core.replicasInWAL[:count] {
+		replica.isInWAL = false
+		if replica.isActive() && !replica.log.IsSaved() {
+			requireSuccess(replica.log.Save(core.storage))
+			replica.replication.evictEntries()
+		}
+	}
+	core.replicasInWAL = slices.Delete(core.replicasInWAL, 0, count)
+	if core.unsavedCount -= count; core.unsavedCount > 0 {
+		return
+	}
+	core.isCheckpointDue = false
+	core.databaseSyncer.runAfterSync(true, core.driver.RecycleWALFile)
+}
+
+// getIngestedFile returns the file of an ingest entry, or nil.
+func getIngestedFile(entryType raftpb.EntryType, data []byte) *pb.FileReference {
+	if raftcommand.GetClass(entryType, data) != raftcommand.ClassIngest {
+		return nil
+	}
+	_, command, err := raftcommand.Decode(entryType, data)
+	requireSuccess(err)
+	return command.GetData().GetIngest().GetFile()
+}
+
+// appendEntries returns the syncer that makes the entries and the hard state durable.
+func (replica *Replica) appendEntries(entries []*raftpb.Entry) *syncer {
+	core := replica.core
+	for _, entry := range entries {
+		if file := getIngestedFile(entry.GetType(), entry.Data); file != nil {
+			replica.log.AddFile(entry.GetIndex(), file.Name)
+		}
+		if entry.GetType() != raftpb.EntryNormal {
+			replica.changes.pendingMembershipIndex = entry.GetIndex()
+		}
+	}
+	core.Status.WasActive.Store(true)
+	isInWAL, err := core.storage.AppendToLog(replica.log, entries)
+	requireSuccess(err)
+	if replica.requests.tracker != nil {
+		replica.requests.tracker.RecordAppend(replica.log.Record.LastIndex)
+	}
+	if !isInWAL {
+		return &core.databaseSyncer
+	}
+	if !replica.isInWAL {
+		replica.isInWAL = true
+		core.replicasInWAL = append(core.replicasInWAL, replica)
+	}
+	return &core.walSyncer
+}
+
+// deliverAfterSync delivers acknowledgements and votes once all the replica's writes are durable.
+// requiredSyncer is nil if there are no new writes.
+func (replica *Replica) deliverAfterSync(responses []*raftpb.Message, requiredSyncer *syncer) {
+	node := replica.node
+	deliverResponses := func() {
+		if replica.node != node {
+			return
+		}
+		for _, response := range responses {
+			if response.GetTo() == replica.ReplicaID {
+				replica.stepMessage(response)
+			} else {
+				replica.replication.sendRaftMessage(response)
+			}
+		}
+	}
+	switch {
+	case requiredSyncer != nil:
+		replica.runAfterSync(requiredSyncer, deliverResponses)
+	case len(replica.syncWaiters) > 0:
+		replica.runAfterSync(&replica.core.walSyncer, deliverResponses)
+	default:
+		deliverResponses()
+	}
+}
+
+// syncWaiter is a callback of a replica that runs after its sync and after all earlier ones.
+type syncWaiter struct {
+	isSynced bool
+	callback func()
+}
+
+// runAfterSync also holds back every response that the replica produces until then.
+func (replica *Replica) runAfterSync(syncer *syncer, callback func()) {
+	waiter := &syncWaiter{callback: callback}
+	replica.syncWaiters = append(replica.syncWaiters, waiter)
+	syncer.runAfterSync(!replica.replication.isFollowingLazily, func() {
+		waiter.isSynced = true
+		for len(replica.syncWaiters) > 0 && replica.syncWaiters[0].isSynced {
+			first := replica.syncWaiters[0]
+			replica.syncWaiters = slices.Delete(replica.syncWaiters, 0, 1)
+			first.callback()
+		}
+	})
+}

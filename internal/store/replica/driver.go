@@ -1,0 +1,126 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+
+	"rangefill/internal/faults"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/membership"
+	"rangefill/internal/store/multiraft"
+	"rangefill/internal/store/readtracker"
+)
+
+const (
+	// deferralsPerTick makes the deferral period 4 ms at the default tick.
+	deferralsPerTick  = 25
+	fetchTimeoutTicks = 300
+)
+
+// coreDriver implements multiraft.Driver.
+type coreDriver struct{ *Manager }
+
+func (driver coreDriver) SendBatch(batch *pb.RaftBatch) {
+	driver.transport.Send(batch)
+}
+
+func (driver coreDriver) StartSync(target multiraft.SyncTarget) {
+	worker := &driver.syncWorkers[target]
+	worker.requestCount.Add(1)
+	worker.signal.Notify()
+}
+
+func (driver coreDriver) RecycleWALFile() {
+	driver.tasks.Go(func() {
+		if err := driver.config.WAL.RecycleFile(); err != nil {
+			driver.stopWithCause(fmt.Errorf("recycle a WAL file: %w", err))
+		}
+	})
+}
+
+func (driver coreDriver) StartDeferralTimer() {
+	driver.startTimer(&driver.deferralTimer, driver.tickInterval/deferralsPerTick, driver.core.EndDeferral)
+}
+
+func (driver coreDriver) StartApply(task *multiraft.ApplyTask) {
+	driver.scheduler.addTask(task.IsUrgent, task.IsShort, func() { driver.runApplyTask(task) })
+}
+
+func (driver coreDriver) SendSnapshot(sender *multiraft.Replica, target *pb.Replica) (cancel func()) {
+	ctx, cancel := context.WithCancel(driver.lifetime)
+	driver.tasks.Go(func() {
+		defer cancel()
+		index, err := driver.snapshots.sendSnapshot(ctx, sender, target)
+		if err != nil {
+			driver.config.Logger.Debug("snapshot failed", slog.Uint64("range_id", sender.RangeID), slog.Uint64("peer_store_id", target.StoreId), slog.Any("error", err))
+			driver.sleepTicks(ctx, snapshotRetryTicks)
+		}
+		driver.events.postEvents(func() { sender.FinishSnapshot(target, index, err) })
+	})
+	return cancel
+}
+
+func (driver coreDriver) FetchFile(file *pb.FileReference, storeIDs []uint64) {
+	driver.startTask(fetchTimeoutTicks, func(ctx context.Context) {
+		err := faults.Reach(ctx, "replica.ingest.before_fetch")
+		if err == nil {
+			err = driver.config.StateMachine.FetchFile(ctx, file, storeIDs)
+		}
+		if err != nil {
+			driver.config.Logger.Debug("cannot fetch an ingested file", slog.String("file", file.Name), slog.Any("error", err))
+			// The leader resends the entry; this pause bounds the rate of attempts.
+			driver.sleepTicks(ctx, 1)
+		}
+		driver.events.postEvents(func() { driver.core.FinishFetch(file, err == nil) })
+	})
+}
+
+func (driver coreDriver) LocateStores(requester *multiraft.Replica, key []byte) {
+	if driver.config.LocateStores == nil {
+		return
+	}
+	driver.startTask(multiraft.RequestTimeoutTicks, func(ctx context.Context) {
+		storeIDs := driver.config.LocateStores(ctx, key)
+		driver.events.postEvents(func() { requester.RequestStatuses(storeIDs) })
+	})
+}
+
+func (driver coreDriver) RequestTimestamp(request *readtracker.FloorRequest) {
+	driver.startTask(multiraft.RequestTimeoutTicks, func(ctx context.Context) {
+		timestamp, err := driver.config.GetTimestamp(ctx)
+		if err != nil {
+			timestamp = 0
+		}
+		driver.events.postEvents(func() { request.SetFloor(timestamp) })
+	})
+}
+
+func (driver coreDriver) ServePeerRequest(storeID uint64, request *pb.PeerRequest) {
+	driver.startTask(multiraft.RequestTimeoutTicks, func(ctx context.Context) {
+		response := driver.executePeerRequest(ctx, request)
+		response.RequestId = request.RequestId
+		driver.events.postEvents(func() { driver.core.SendPeerResponse(storeID, response) })
+	})
+}
+
+func (driver coreDriver) FinishAbandonedChange(leader *multiraft.Replica, applied multiraft.AppliedState) {
+	driver.startTask(multiraft.RequestTimeoutTicks, func(ctx context.Context) {
+		var rejection *pb.Error
+		if server := (AdminServer{Manager: driver.Manager}); applied.Merge != nil {
+			rejection = server.abortMerge(ctx, leader, applied.Merge)
+		} else {
+			_, rejection = server.moveRange(ctx, leader, membership.ListFinalVoterStores(applied.State.Range))
+		}
+		driver.config.Logger.Debug("finished an abandoned change", slog.Uint64("range_id", leader.RangeID), slog.Any("error", rejection.AsError()))
+		driver.events.postEvents(leader.EndChange)
+	})
+}
+
+func (driver coreDriver) ReportReplica(changed *multiraft.Replica, isRouteChanged bool) {
+	driver.reports.addReplica(changed, isRouteChanged)
+}
+
+func (driver coreDriver) ReachFaultPoint(name string) {
+	_ = faults.Reach(driver.lifetime, name)
+}

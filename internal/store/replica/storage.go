@@ -1,0 +1,146 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/multiraft"
+	"rangefill/internal/store/raftcommand"
+	"rangefill/internal/store/raftlog"
+)
+
+// maxPointDeletionCount is the number of keys above which a span is cleared by a range deletion.
+const maxPointDeletionCount = 256
+
+// storage implements multiraft.Storage.
+type storage struct {
+	// Batch is the pending batch, which belongs to the event loop.
+	*pebble.Batch
+	db           *pebble.DB
+	wal          *raftlog.WAL
+	stateMachine StateMachine
+}
+
+func (storage *storage) CommitBatch() error {
+	if storage.Empty() {
+		return nil
+	}
+	committed := storage.Batch
+	storage.Batch = storage.db.NewBatch()
+	return errors.Join(committed.Commit(pebble.NoSync), committed.Close())
+}
+
+func (storage *storage) OpenLog(rangeID uint64, record *pb.LogRecord) *raftlog.Log {
+	return raftlog.New(storage.db, rangeID, record)
+}
+
+func (storage *storage) AppendToLog(log *raftlog.Log, entries []*raftpb.Entry) (isInWAL bool, err error) {
+	return log.Append(storage.Batch, storage.wal, entries)
+}
+
+func (storage *storage) HasFile(file *pb.FileReference) bool {
+	return storage.stateMachine.HasFile(file)
+}
+
+func (storage *storage) ReadTombstone(rangeID uint64) (*pb.RangeTombstone, error) {
+	value, closer, err := storage.db.Get(raftlog.MakeTombstoneKey(rangeID))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil //nolint:nilnil // The getters of a nil tombstone permit every replica.
+	}
+	if err != nil {
+		return nil, err
+	}
+	tombstone := &pb.RangeTombstone{}
+	return tombstone, errors.Join(tombstone.UnmarshalVT(value), closer.Close())
+}
+
+func (storage *storage) ClearSpan(span *pb.Span) error {
+	return storage.clearSpanInBatch(storage.Batch, span)
+}
+
+// clearSpanInBatch deletes the Pebble data of a logical span.
+func (storage *storage) clearSpanInBatch(batch *pebble.Batch, span *pb.Span) error {
+	errTooManyKeys := errors.New("too many keys for point deletions")
+	for _, physicalSpan := range storage.stateMachine.GetPhysicalSpans(span) {
+		keyCount := 0
+		err := visitPairs(storage.db, physicalSpan, func(key, _ []byte) error {
+			if keyCount++; keyCount > maxPointDeletionCount {
+				return errTooManyKeys
+			}
+			return batch.Delete(key, nil)
+		})
+		if errors.Is(err, errTooManyKeys) {
+			err = batch.DeleteRange(physicalSpan.Start, physicalSpan.End, nil)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// visitPairs calls visit, in key order, until it returns an error.
+func visitPairs(reader pebble.Reader, span pebble.KeyRange, visit func(key, value []byte) error) error {
+	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+	if err != nil {
+		return err
+	}
+	for isValid := iterator.First(); isValid && err == nil; isValid = err == nil && iterator.Next() {
+		var value []byte
+		if value, err = iterator.ValueAndErr(); err == nil {
+			err = visit(iterator.Key(), value)
+		}
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+func makePrefixSpan(prefix byte) pebble.KeyRange {
+	return pebble.KeyRange{Start: []byte{prefix}, End: []byte{prefix + 1}}
+}
+
+func (storage *storage) loadReplicas(core *multiraft.Core) error {
+	db := storage.db
+	err := visitPairs(db, makePrefixSpan(raftlog.DroppedKeyspacePrefix), func(key, _ []byte) error {
+		core.LoadDroppedKeyspace(binary.BigEndian.Uint32(key[1:]))
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	var logRecord *pb.LogRecord
+	var record *pb.ReplicaRecord
+	err = visitPairs(db, makePrefixSpan(raftlog.RecordPrefix), func(key, value []byte) error {
+		switch raftlog.GetRecordKind(key) {
+		case raftlog.LogRecordKind:
+			logRecord, record = &pb.LogRecord{}, nil
+			return logRecord.UnmarshalVT(value)
+		case raftlog.ReplicaRecordKind:
+			record = &pb.ReplicaRecord{}
+			return errors.Join(record.UnmarshalVT(value), raftcommand.CheckReplicaRecord(record))
+		default:
+		}
+		progress := &pb.AppliedRecord{}
+		if err := progress.UnmarshalVT(value); err != nil || logRecord == nil || record == nil {
+			return errors.Join(fmt.Errorf("incomplete replica records at key %x", key), err)
+		}
+		record.State.DeltaStatistics = progress.DeltaStatistics
+		core.LoadReplica(logRecord, multiraft.AppliedState{State: record.State, Merge: record.Merge, Freeze: record.Freeze, Index: progress.Index, Term: progress.Term})
+		logRecord = nil
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if err := storage.wal.Replay(core.ReplayEntry); err != nil {
+		return err
+	}
+	if err := core.FinishLoading(); err != nil {
+		return err
+	}
+	return storage.wal.Start()
+}
