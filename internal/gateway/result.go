@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/proto/query"
 
 	"rangefill/internal/gateway/wire"
+	"rangefill/internal/sqlengine/scalar"
 )
 
 // flushBytes is how much of a result is buffered. Up to this size a failed statement can be retried.
@@ -57,7 +58,7 @@ func (writer *resultWriter) WriteRow(ctx *sql.Context, row sql.Row) error {
 			encoder.AppendNull(index)
 			continue
 		}
-		value, err := column.Type.SQL(ctx, writer.scratch[:0], row[index])
+		value, err := scalar.FormatResult(ctx, column.Type, writer.scratch[:0], row[index])
 		if err != nil {
 			return err
 		}
@@ -121,8 +122,8 @@ func describeFields(ctx *sql.Context, columns sql.Schema) []*query.Field {
 			selectFlag(column.AutoIncrement, query.MySqlFlag_AUTO_INCREMENT_FLAG) | selectFlag(column.PrimaryKey, query.MySqlFlag_PRI_KEY_FLAG)
 		if types.IsDecimal(column.Type) {
 			field.Decimals = uint32(column.Type.(sql.DecimalType).Scale())
-		} else if datetime, ok := column.Type.(sql.DatetimeType); ok {
-			field.Decimals = uint32(datetime.Precision())
+		} else if temporal, ok := column.Type.(interface{ Precision() int }); ok {
+			field.Decimals = uint32(temporal.Precision())
 		} else if types.IsTimespan(column.Type) {
 			field.Decimals = types.MaxDatetimePrecision
 		} else if types.IsFloat(column.Type) {

@@ -12,13 +12,12 @@ import (
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression/function"
-	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/proto/query"
 
 	"rangefill/internal/rowcodec"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/scalar"
 )
 
 const (
@@ -51,27 +50,18 @@ func evaluateDefault(column *rowcodec.Column) (field []byte, err error) {
 	if descriptor.DefaultExpression == "" {
 		return nil, nil
 	}
-	// The plan builder reports errors by panicking.
-	defer func() {
-		if recover() != nil {
-			err = fmt.Errorf("whose default %s is neither a constant nor the current time", descriptor.DefaultExpression)
-		}
-	}()
-	functions := sql.MapCatalog{Funcs: map[string]sql.Function{}}
-	for _, builtIn := range function.BuiltIns {
-		if name := builtIn.FunctionName(); name == "now" || name == "current_timestamp" {
-			functions.Funcs[name] = builtIn
-		}
-	}
-	ctx := sql.NewEmptyContext()
-	if err := ctx.SetSessionVariable(ctx, "time_zone", "+00:00"); err != nil {
+	ctx, err := scalar.NewDefaultContext()
+	if err != nil {
 		return nil, err
 	}
-	schema := planbuilder.New(ctx, functions, nil).ResolveSchemaDefaults("", "", sql.Schema{{
-		Name: descriptor.Name, Type: column.Type, Nullable: descriptor.IsNullable,
-		Default: sql.NewUnresolvedColumnDefaultValue(descriptor.DefaultExpression),
-	}})
-	value, err := schema[0].Default.Eval(ctx, nil)
+	source, err := scalar.BindText(ctx, descriptor.DefaultExpression, nil)
+	if err != nil || scalar.IsVolatile(ctx, source) {
+		return nil, fmt.Errorf("whose default %s is neither a constant nor the current time", descriptor.DefaultExpression)
+	}
+	var value any
+	if source, err = scalar.NewAssignment(ctx, source, descriptor.Name, column.Type); err == nil {
+		value, err = source.Eval(ctx, nil)
+	}
 	if err == nil && value != nil {
 		field, err = column.AppendField(ctx, nil, value)
 	}

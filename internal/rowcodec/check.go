@@ -1,6 +1,10 @@
 package rowcodec
 
-import "fmt"
+import (
+	"fmt"
+
+	"rangefill/internal/rpc/pb"
+)
 
 // Check is a CHECK constraint, for rows that do not pass through the SQL engine. It is safe for
 // concurrent use.
@@ -17,7 +21,7 @@ func (table *Table) CompileChecks() ([]*Check, error) {
 		if !descriptor.IsEnforced {
 			continue
 		}
-		violation, result, err := compileExpression(table, "IF(("+descriptor.Expression+") IS FALSE, 1, NULL)")
+		violation, result, err := compileExpression(table, "IF(("+descriptor.Expression+") IS FALSE, 1, NULL)", pb.CurrentKeyEncoding)
 		if err != nil {
 			return nil, fmt.Errorf("CHECK constraint %s: %w", descriptor.Name, err)
 		}

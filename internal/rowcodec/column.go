@@ -11,12 +11,11 @@ import (
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/sqlnumeric"
+	"rangefill/internal/sqlengine/scalar"
 )
 
 // Column converts the values of one column to and from fields.
@@ -30,7 +29,7 @@ type Column struct {
 
 // MakeColumn returns the descriptor of a column of a MySQL type such as "datetime(6)".
 func MakeColumn(name, sqlType string, isNullable bool) (*pb.Column, error) {
-	columnType, err := planbuilder.ParseColumnTypeString(context.Background(), sqlType)
+	columnType, err := scalar.ParseColumnType(sqlType)
 	if err != nil {
 		return nil, fmt.Errorf("column %s: invalid type %q: %w", name, sqlType, err)
 	}
@@ -86,7 +85,7 @@ func NewColumn(descriptor *pb.Column) (*Column, error) {
 	if descriptor.Collation != "" {
 		definition += " COLLATE " + descriptor.Collation
 	}
-	columnType, err := planbuilder.ParseColumnTypeString(context.Background(), definition)
+	columnType, err := scalar.ParseColumnType(definition)
 	if err != nil {
 		return nil, fmt.Errorf("column %s: invalid type %q: %w", descriptor.Name, definition, err)
 	}
@@ -111,9 +110,11 @@ func NewColumn(descriptor *pb.Column) (*Column, error) {
 func (column *Column) AppendField(ctx context.Context, destination []byte, value any) ([]byte, error) {
 	if text, isText := value.(string); isText && column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_JSON {
 		var err error
-		if value, err = sqlnumeric.ParseJSON(ctx, []byte(text)); err != nil {
-			return nil, err
+		if value, err = scalar.ParseJSON([]byte(text)); err != nil {
+			return nil, sql.ErrInvalidJson.New(err.Error())
 		}
+	} else if isText && column.Type.Type() == sqltypes.Char {
+		value = strings.TrimRight(text, " ")
 	}
 	converted, inRange, err := column.Type.Convert(ctx, value)
 	if err != nil {
@@ -154,8 +155,7 @@ func (column *Column) AppendConvertedField(ctx context.Context, destination []by
 		}
 	case pb.ColumnKind_COLUMN_KIND_JSON:
 		if document, ok := value.(sql.JSONWrapper); ok {
-			text, err := types.MarshallJson(ctx, document)
-			return append(destination, text...), err
+			return scalar.EncodeJSON(ctx, destination, document)
 		}
 	default:
 		switch value := value.(type) {
@@ -234,7 +234,7 @@ func (column *Column) DecodeField(field []byte) (any, error) {
 	case pb.ColumnKind_COLUMN_KIND_TEXT:
 		return string(field), nil
 	case pb.ColumnKind_COLUMN_KIND_JSON:
-		return sqlnumeric.ParseJSON(context.Background(), field)
+		return scalar.DecodeJSON(field)
 	default:
 		return bytes.Clone(field), nil
 	}
@@ -283,7 +283,7 @@ func (column *Column) FormatField(field []byte) string {
 	case column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_BINARY:
 		return strings.Trim(fmt.Sprintf("%+q", field), `"`)
 	default:
-		if text, err := column.Type.SQL(sql.NewEmptyContext(), nil, value); err == nil {
+		if text, err := scalar.FormatResult(sql.NewEmptyContext(), column.Type, nil, value); err == nil {
 			return text.ToString()
 		}
 	}

@@ -2,52 +2,27 @@ package rowcodec
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/expression/function"
-	"github.com/dolthub/go-mysql-server/sql/plan"
-	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	_ "github.com/dolthub/go-mysql-server/sql/variables" // Defines collation_connection.
 	"github.com/dolthub/vitess/go/sqltypes"
 
-	// Defines the system variables that expressions read.
-	_ "github.com/dolthub/go-mysql-server/sql/variables"
-
+	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/scalar"
-	"rangefill/internal/sqlnumeric"
+	"rangefill/internal/sqlengine/scalarv1"
 )
-
-// indexableFunctions depend only on their arguments: not on the clock, the time zone, the session
-// or the machine. Gateways and workers must compute the same entry for a row.
-var indexableFunctions = strings.Fields(`abs ascii bin bit_count bit_length ceil ceiling char_length character_length
-	coalesce concat concat_ws crc32 date datediff day dayofmonth dayofweek dayofyear floor greatest hex hour if ifnull
-	instr isnull json_extract json_length json_type json_unquote json_valid lcase least left length locate lower lpad ltrim md5
-	microsecond mid minute mod month nullif octet_length ord quarter regexp_like replace reverse right round rpad rtrim second sha
-	sha1 sha2 sign substr substring substring_index to_days truncate ucase unhex upper weekday year`)
-
-var getFunctionCatalog = sync.OnceValue(func() sql.Catalog {
-	catalog := sql.MapCatalog{Funcs: map[string]sql.Function{}}
-	for _, builtIn := range function.BuiltIns {
-		if slices.Contains(indexableFunctions, builtIn.FunctionName()) {
-			catalog.Funcs[builtIn.FunctionName()] = builtIn
-			if corrected, ok := FindCorrectedFunction(builtIn.FunctionName()); ok {
-				catalog.Funcs[builtIn.FunctionName()] = corrected
-			}
-		}
-	}
-	return catalog
-})
 
 // compiledExpression evaluates an index expression.
 type compiledExpression struct {
-	table         *Table
-	text          string
+	table    *Table
+	text     string
+	encoding pb.KeyEncoding
+	// canonicalText is empty if a query may compute other values than the entries hold.
 	canonicalText string
 	columnIndexes []uint32
 	// evaluators holds *evaluator values; the engine's expressions cache state and cannot be shared.
@@ -61,12 +36,12 @@ type evaluator struct {
 }
 
 // compileExpression also returns a column with the type of the expression's values.
-func compileExpression(table *Table, text string) (*compiledExpression, *Column, error) {
-	first, err := newEvaluator(table, text)
+func compileExpression(table *Table, text string, encoding pb.KeyEncoding) (*compiledExpression, *Column, error) {
+	first, err := newEvaluator(table, text, encoding)
 	if err != nil {
 		return nil, nil, err
 	}
-	compiled := &compiledExpression{table: table, text: text, canonicalText: formatCanonically(first.ctx, first.root)}
+	compiled := &compiledExpression{table: table, text: text, encoding: encoding}
 	sql.Inspect(first.ctx, first.root, func(_ *sql.Context, node sql.Expression) bool {
 		if field, ok := node.(*expression.GetField); ok {
 			compiled.columnIndexes = append(compiled.columnIndexes, uint32(field.Index()))
@@ -98,6 +73,12 @@ func compileExpression(table *Table, text string) (*compiledExpression, *Column,
 		return nil, nil, err
 	}
 	column, err := NewColumn(descriptor)
+	if encoding != pb.KeyEncoding_KEY_ENCODING_V1 {
+		compiled.canonicalText = formatCanonically(first.ctx, first.root)
+	} else if current, bindErr := newEvaluator(table, text, pb.CurrentKeyEncoding); bindErr == nil && scalarv1.HasSameValues(current.ctx, current.root) &&
+		scalar.GetTextCollation(current.root.Type(current.ctx)) == scalar.GetTextCollation(valueType) {
+		compiled.canonicalText = formatCanonically(current.ctx, current.root)
+	}
 	return compiled, column, err
 }
 
@@ -106,53 +87,40 @@ func SetLiteralCollation(ctx *sql.Context) error {
 	return ctx.SetSessionVariable(ctx, "collation_connection", DefaultCollation.Name())
 }
 
-func newEvaluator(table *Table, text string) (created *evaluator, err error) {
-	// The plan builder reports errors by panicking.
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("invalid index expression %s (only deterministic functions are allowed): %v", text, cause)
-		}
-	}()
-	ctx := sql.NewEmptyContext()
-	if err := SetLiteralCollation(ctx); err != nil {
+func newEvaluator(table *Table, text string, encoding pb.KeyEncoding) (created *evaluator, err error) {
+	created = &evaluator{row: make(sql.Row, len(table.Columns))}
+	if created.ctx, err = scalar.NewDefaultContext(); err != nil {
 		return nil, err
 	}
-	schema := make(sql.Schema, 0, len(table.Columns)+1)
-	for _, column := range table.Columns {
-		schema = append(schema, &sql.Column{Name: column.Descriptor.Name, Type: column.Type, Nullable: column.Descriptor.IsNullable})
+	schema := make(sql.Schema, len(table.Columns))
+	for index, column := range table.Columns {
+		schema[index] = &sql.Column{Name: column.Descriptor.Name, Type: column.Type, Nullable: column.Descriptor.IsNullable}
 	}
-	schema = append(schema, &sql.Column{
-		Name: sql.HiddenSystemColumnPrefix, Type: types.LongText, Nullable: true, Virtual: true,
-		Generated: sql.NewUnresolvedColumnDefaultValue("(" + text + ")"),
-	})
-	resolved := planbuilder.New(ctx, getFunctionCatalog(), nil).ResolveSchemaDefaults("", table.Descriptor.Name, schema)
-	root, _, err := transform.Expr(ctx, resolved[len(table.Columns)].Generated.Expr,
-		func(_ *sql.Context, node sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-			switch node := node.(type) {
-			case *expression.GetField:
-				return node.WithIndex(schema.IndexOfColName(node.Name())), transform.NewTree, nil
-			case *expression.UserVar, *expression.SystemVar, *expression.BindVar, *plan.Subquery, sql.Aggregation:
-			default:
-				if volatile, ok := node.(sql.NonDeterministicExpression); !ok || !volatile.IsNonDeterministic() {
-					return sqlnumeric.CheckOverflow(ctx, node)
-				}
-			}
-			return nil, transform.SameTree, fmt.Errorf("invalid index expression %s: %s is not deterministic", text, node)
-		})
-	return &evaluator{ctx: ctx, root: root, row: make(sql.Row, len(table.Columns))}, err
+	if encoding == pb.KeyEncoding_KEY_ENCODING_V1 {
+		created.root, err = scalarv1.Bind(created.ctx, table.Descriptor.Name, schema, text)
+	} else if created.root, err = scalar.BindText(created.ctx, text, schema); err == nil && !scalar.IsDeterministic(created.ctx, created.root) {
+		err = fmt.Errorf("invalid expression %s: it is not deterministic", text)
+	}
+	return created, err
 }
 
 // evaluateRow returns the expression's value for a row as a field of result.
 func (compiled *compiledExpression) evaluateRow(fields [][]byte, result *Column) (field []byte, err error) {
 	current, ok := compiled.evaluators.Get().(*evaluator)
 	if !ok {
-		if current, err = newEvaluator(compiled.table, compiled.text); err != nil {
+		if current, err = newEvaluator(compiled.table, compiled.text, compiled.encoding); err != nil {
 			return nil, err
 		}
 	}
 	defer compiled.evaluators.Put(current)
 	for _, columnIndex := range compiled.columnIndexes {
-		if current.row[columnIndex], err = compiled.table.Columns[columnIndex].DecodeField(fields[columnIndex]); err != nil {
+		column, stored := compiled.table.Columns[columnIndex], fields[columnIndex]
+		if compiled.encoding == pb.KeyEncoding_KEY_ENCODING_V1 && column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_JSON && stored != nil {
+			current.row[columnIndex], err = scalarv1.ParseJSON(current.ctx, stored)
+		} else {
+			current.row[columnIndex], err = column.DecodeField(stored)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -184,7 +152,9 @@ func formatCanonically(ctx *sql.Context, root sql.Expression) string {
 // or expression.
 func (part *KeyPart) IsComputedBy(ctx *sql.Context, candidate sql.Expression) bool {
 	if part.expression != nil {
-		return formatCanonically(ctx, candidate) == part.expression.canonicalText
+		// The collation of the session can change that of a function's result.
+		return part.expression.canonicalText != "" && formatCanonically(ctx, candidate) == part.expression.canonicalText &&
+			scalar.GetTextCollation(candidate.Type(ctx)) == scalar.GetTextCollation(part.Column.Type)
 	}
 	field, ok := candidate.(*expression.GetField)
 	return ok && strings.EqualFold(field.Name(), part.Column.Descriptor.Name)

@@ -52,7 +52,7 @@ func newKeyPart(table *Table, key *pb.Index, descriptor *pb.KeyPart) (*KeyPart, 
 		part.Descriptor = descriptor.CloneVT()
 		part.Descriptor.Expression = removeQualifiers(descriptor.Expression)
 		var err error
-		if part.expression, part.Column, err = compileExpression(table, part.Descriptor.Expression); err != nil {
+		if part.expression, part.Column, err = compileExpression(table, part.Descriptor.Expression, key.Encoding); err != nil {
 			return nil, err
 		}
 	case int(descriptor.ColumnIndex) < len(table.Columns):

@@ -175,7 +175,7 @@ func TestInvalidKeyPartsAreRejected(t *testing.T) {
 		{Expression: "c0 + rand()"}, {Expression: "datediff(now(), c2)"}, {Expression: "unix_timestamp(c2)"}, {Expression: "c0 + @offset"},
 		{Expression: "c0 + @@auto_increment_offset"}, {Expression: "c0 + (select 1)"}, {Expression: "sum(c0)"}, {Expression: "json_extract(c1, '$.a')"},
 	} {
-		_, err := table.NewIndexEncoder(&pb.Index{Parts: []*pb.KeyPart{part}})
+		_, err := table.NewIndexEncoder(&pb.Index{Parts: []*pb.KeyPart{part}, Encoding: pb.CurrentKeyEncoding})
 		require.Error(t, err, "part %v", part)
 	}
 }

@@ -10,19 +10,8 @@ import (
 
 	"rangefill/internal/keys"
 	"rangefill/internal/rowcodec"
-	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/scalar"
 )
-
-// operator is the set of comparison results that satisfy a predicate.
-type operator struct {
-	allowsLess, allowsEqual, allowsGreater, isNullSafe bool
-}
-
-// Equivalent is an expression that evaluates another predicate in a faster way.
-type Equivalent interface {
-	GetPredicate() sql.Expression
-}
 
 // partAnalysis derives restrictions on one key part from predicates.
 type partAnalysis struct {
@@ -41,8 +30,6 @@ func (analysis partAnalysis) restrictAll(conjuncts ...sql.Expression) restrictio
 
 func (analysis partAnalysis) restrictOne(predicate sql.Expression) restriction {
 	switch predicate := predicate.(type) {
-	case Equivalent:
-		return analysis.restrictOne(predicate.GetPredicate())
 	case *expression.And:
 		return analysis.restrictAll(predicate.LeftChild, predicate.RightChild)
 	case *expression.Or:
@@ -52,32 +39,27 @@ func (analysis partAnalysis) restrictOne(predicate sql.Expression) restriction {
 		}
 		return mergeRestrictions(alternatives...)
 	case *expression.Equals:
-		return analysis.restrictComparison(predicate.Left(), operator{allowsEqual: true}, predicate.Right())
-	case *expression.NullSafeEquals:
-		return analysis.restrictComparison(predicate.Left(), operator{allowsEqual: true, isNullSafe: true}, predicate.Right())
-	case *expression.LessThan:
-		return analysis.restrictComparison(predicate.Left(), operator{allowsLess: true}, predicate.Right())
-	case *expression.LessThanOrEqual:
-		return analysis.restrictComparison(predicate.Left(), operator{allowsLess: true, allowsEqual: true}, predicate.Right())
-	case *expression.GreaterThan:
-		return analysis.restrictComparison(predicate.Left(), operator{allowsGreater: true}, predicate.Right())
-	case *expression.GreaterThanOrEqual:
-		return analysis.restrictComparison(predicate.Left(), operator{allowsGreater: true, allowsEqual: true}, predicate.Right())
-	case *expression.Between:
-		return analysis.restrictAll(expression.NewGreaterThanOrEqual(predicate.Val, predicate.Lower),
-			expression.NewLessThanOrEqual(predicate.Val, predicate.Upper))
-	case *expression.InTuple:
-		return analysis.restrictList(predicate.Left(), predicate.Right())
-	case *expression.HashInTuple:
-		return analysis.restrictList(predicate.Left(), predicate.Right())
-	case *expression.Like:
-		return analysis.restrictPattern(predicate)
+		// The sides of a join's equality already have one type.
+		if equality, err := scalar.NewCall(analysis.ctx, "=", predicate.Left(), predicate.Right()); err == nil {
+			return analysis.restrictOne(equality)
+		}
 	case *expression.IsNull:
 		if analysis.isPart(predicate.Child) {
 			return restrictToNull(analysis.part)
 		}
 	}
-	return restriction{}
+	bounds := scalar.ListBounds(predicate, analysis.isPart)
+	if len(bounds) == 0 {
+		return restriction{}
+	}
+	if len(bounds) == 1 {
+		return analysis.restrictBound(bounds[0])
+	}
+	alternatives := make([]restriction, len(bounds))
+	for index, bound := range bounds {
+		alternatives[index] = analysis.restrictBound(bound)
+	}
+	return mergeRestrictions(alternatives...)
 }
 
 // isPart reports whether candidate computes the key part from this table's row.
@@ -92,60 +74,19 @@ func (analysis partAnalysis) isPart(candidate sql.Expression) bool {
 		}))
 }
 
-func (analysis partAnalysis) restrictList(left, list sql.Expression) restriction {
-	elements, ok := list.(expression.Tuple)
-	if _, isRow := left.(expression.Tuple); !ok || !isRow && !analysis.isPart(left) {
+func (analysis partAnalysis) restrictBound(bound scalar.Bound) restriction {
+	switch value, isConstant := analysis.evaluateConstant(bound.Value); {
+	case !isConstant:
 		return restriction{}
+	case bound.IsPattern:
+		return analysis.restrictPattern(value)
+	default:
+		return restrictValue(analysis.ctx, analysis.part, bound, value)
 	}
-	alternatives := make([]restriction, len(elements))
-	for index, element := range elements {
-		alternatives[index] = analysis.restrictComparison(left, operator{allowsEqual: true}, element)
-	}
-	return mergeRestrictions(alternatives...)
-}
-
-func (analysis partAnalysis) restrictComparison(left sql.Expression, comparison operator, right sql.Expression) restriction {
-	if leftRow, ok := left.(expression.Tuple); ok {
-		return analysis.restrictRowComparison(leftRow, comparison, right)
-	}
-	if !analysis.isPart(left) {
-		if !analysis.isPart(right) {
-			return restriction{}
-		}
-		left, right, comparison.allowsLess, comparison.allowsGreater = right, left, comparison.allowsGreater, comparison.allowsLess
-	}
-	if (comparison.allowsLess || comparison.allowsGreater) && !isInKeyOrder(left, analysis.part) {
-		return restriction{}
-	}
-	value, ok := analysis.evaluateConstant(right)
-	if !ok {
-		return restriction{}
-	}
-	return restrictValue(analysis.ctx, analysis.part, comparison, value)
-}
-
-// restrictRowComparison handles (a, b) = (x, y), and the first elements of (a, b) > (x, y).
-func (analysis partAnalysis) restrictRowComparison(left expression.Tuple, comparison operator, right sql.Expression) restriction {
-	var result restriction
-	rightRow, ok := right.(expression.Tuple)
-	if !ok || len(left) != len(rightRow) || len(left) == 0 {
-		return result
-	}
-	if comparison.allowsLess || comparison.allowsGreater {
-		comparison.allowsEqual, left = true, left[:1]
-	}
-	for index := range left {
-		result = intersectRestrictions(result, analysis.restrictComparison(left[index], comparison, rightRow[index]))
-	}
-	return result
 }
 
 // restrictPattern handles the constant prefix of a LIKE pattern.
-func (analysis partAnalysis) restrictPattern(like *expression.Like) restriction {
-	if like.Escape != nil || analysis.part.Column.Descriptor.Kind != pb.ColumnKind_COLUMN_KIND_TEXT || !analysis.isPart(like.LeftChild) {
-		return restriction{}
-	}
-	value, _ := analysis.evaluateConstant(like.RightChild)
+func (analysis partAnalysis) restrictPattern(value any) restriction {
 	pattern, _ := value.(string)
 	if end := strings.IndexAny(pattern, `%_\`); end >= 0 {
 		pattern = pattern[:end]
@@ -181,7 +122,7 @@ func (analysis partAnalysis) evaluateConstant(candidate sql.Expression) (any, bo
 		volatile, ok := node.(sql.NonDeterministicExpression)
 		return ok && volatile.IsNonDeterministic()
 	})
-	if isVariable {
+	if isVariable || scalar.IsVolatile(analysis.ctx, candidate) {
 		return nil, false
 	}
 	value, err := candidate.Eval(analysis.ctx, nil)
@@ -198,14 +139,18 @@ func restrictToNull(part *rowcodec.KeyPart) restriction {
 }
 
 // restrictValue restricts a part by comparing it with a value.
-func restrictValue(ctx *sql.Context, part *rowcodec.KeyPart, comparison operator, value any) restriction {
+func restrictValue(ctx *sql.Context, part *rowcodec.KeyPart, comparison scalar.Bound, value any) restriction {
 	if value == nil {
-		if comparison.isNullSafe {
+		if comparison.IsNullSafe {
 			return restrictToNull(part)
 		}
 		return restrictTo()
 	}
-	isRange := comparison.allowsLess || comparison.allowsGreater
+	isRange := comparison.AllowsLess || comparison.AllowsGreater
+	if text, isText := value.(string); isText && isRange {
+		value = scalar.WidenBound(scalar.GetTextCollation(part.Column.Type), text, comparison.AllowsLess)
+		comparison.AllowsEqual = comparison.AllowsEqual || value != text
+	}
 	field, isExact, ok := convertBound(ctx, part, value)
 	if !ok || isRange && isEnumerated(part.Column) {
 		return restriction{}
@@ -214,9 +159,9 @@ func restrictValue(ctx *sql.Context, part *rowcodec.KeyPart, comparison operator
 	if !isRange {
 		return restrictTo(interval{start: first, end: keys.MakePrefixEnd(last), isPoint: string(first) == string(last)})
 	}
-	isInclusive := comparison.allowsEqual || !isExact || part.Descriptor.PrefixLength != 0
+	isInclusive := comparison.AllowsEqual || !isExact || part.Descriptor.PrefixLength != 0
 	result := restrictBelow(last, isInclusive)
-	if comparison.allowsGreater != part.Descriptor.IsDescending {
+	if comparison.AllowsGreater != part.Descriptor.IsDescending {
 		result = restrictAbove(first, isInclusive)
 	}
 	switch {

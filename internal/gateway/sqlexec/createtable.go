@@ -20,6 +20,7 @@ import (
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/rowcodec"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/scalar"
 )
 
 // rowIDColumnName is the hidden primary key of a table that declares none.
@@ -99,9 +100,14 @@ func (session *Session) makeDefinition(ctx *sql.Context, statement *sqlparse.Sta
 		spec.TableOpts = append(spec.TableOpts, &ast.TableOption{Name: "collate", Value: database.Collation})
 	}
 	var generatedColumns []int
+	// timeTypes has the TIME columns by their indexes. The engine knows only TIME(6).
+	timeTypes := map[int]sql.Type{}
 	for columnIndex, column := range spec.Columns {
 		if strings.EqualFold(column.Type.Type, "serial") {
 			return nil, 0, sqlerror.NewNotSupported("SERIAL; write BIGINT UNSIGNED NOT NULL AUTO_INCREMENT UNIQUE")
+		}
+		if length := cmp.Or(column.Type.Length, ast.NewIntVal([]byte("0"))).Val; strings.EqualFold(column.Type.Type, "time") && len(length) == 1 && length[0] < '6' {
+			timeTypes[columnIndex], column.Type.Length = scalar.MakeTimeType(int(length[0]-'0')), nil
 		}
 		if column.Type.Autoincrement {
 			column.Type.Autoincrement, generatedColumns = false, append(generatedColumns, columnIndex)
@@ -118,6 +124,9 @@ func (session *Session) makeDefinition(ctx *sql.Context, statement *sqlparse.Sta
 	definition, err := describeTable(ctx, create)
 	if err != nil {
 		return nil, 0, err
+	}
+	for columnIndex, timeType := range timeTypes {
+		definition.Columns[columnIndex].SqlType = timeType.String()
 	}
 	for _, columnIndex := range generatedColumns {
 		definition.Columns[columnIndex].IsAutoIncrement, definition.Columns[columnIndex].IsNullable = true, false

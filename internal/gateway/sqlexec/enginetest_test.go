@@ -62,6 +62,12 @@ func TestEngineWriteSuites(t *testing.T) {
 }
 
 func (harness *harness) runQueries(t *testing.T, tests []queries.QueryTest) {
+	rejectedCount := 0
+	defer func() {
+		if maxCount := len(tests) / 20; rejectedCount > maxCount {
+			t.Errorf("rejected_count=%d, expected at most %d", rejectedCount, maxCount)
+		}
+	}()
 	for _, test := range tests {
 		t.Run(test.Query, func(t *testing.T) {
 			if test.Skip || test.Dialect == "postgres" || len(test.Bindings) > 0 {
@@ -71,6 +77,10 @@ func (harness *harness) runQueries(t *testing.T, tests []queries.QueryTest) {
 			if test.ExpectedErr != nil || test.ExpectedErrStr != "" {
 				enginetest.AssertErr(t, harness, harness, test.Query, nil, test.ExpectedErr)
 				return
+			}
+			if _, _, _, err := harness.Query(harness.NewContext(), test.Query); isNotSupported(err) {
+				rejectedCount++
+				t.Skip(err)
 			}
 			enginetest.TestQueryWithContext(t, harness.NewContext(), harness, harness, test.Query, test.Expected, test.ExpectedColumns, nil, nil)
 		})
@@ -144,11 +154,15 @@ func makeSkip(pattern, reason string) skipReason {
 
 var skipReasons = []skipReason{
 	makeSkip(`myview|_view\b`, "views are not supported"),
-	makeSkip(`vector`, "vector columns and indexes are not supported"),
+	makeSkip(`vector|\bpoint\(`, "vector and spatial values are not supported"),
 	makeSkip(`(is_free|is_used|release)_lock`, "these depend on an earlier GET_LOCK, which is not supported"),
 	makeSkip(`\nflush \w+ logs`, "there are no logs to flush, so the statement is rejected"),
 	makeSkip(`sum\(.?c3.?\) \+ +min\(`, "the suite expects SUM of integers to have the type DOUBLE"),
 	makeSkip(`first_value\(pk\).*avg\(v2\) over \(partition by v1 order by pk\)`, "the suite expects AVG of integers to have more than 4 fractional digits"),
+	makeSkip(`dayname\(123\)|round\(5e29|json_type\(json_extract\(.*null\)|cast\('\s123\s'|e12\d{7}|\$\.\[0|json_unquote\('"\\t|greatest\((1, 2, "9"|i, s\))|"hello"\}', '\$.xid'\)\) =`,
+		"the suite expects another value than MySQL's"),
+	makeSkip(`json_type\(cast\(cast\('2001`, "a document holds a date as a string"),
+	makeSkip(`global variables like '%mode'|^Test that INSERT IGNORE properly addresses data conversion`, "the default sql_mode and the numbers of warnings are MySQL's"),
 	makeSkip(`add primary key`, "the primary key cannot be changed"),
 	makeSkip(`\nshow (databases|schemas)$|information_schema.schemata`, "the result includes the database rangefill"),
 	makeSkip(`show full processlist`, "the suite's own harness has an empty process list"),

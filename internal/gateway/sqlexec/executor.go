@@ -29,7 +29,7 @@ import (
 	"rangefill/internal/gateway/sqlmemory"
 	"rangefill/internal/gateway/sqlplan"
 	"rangefill/internal/gateway/sqltable"
-	"rangefill/internal/rowcodec"
+	"rangefill/internal/sqlengine/scalar"
 )
 
 // Executor holds what the sessions of one gateway share. It is safe for concurrent use.
@@ -54,7 +54,8 @@ func NewExecutor(cluster *sqltable.Cluster, rootPassword string) (*Executor, err
 	executor := &Executor{cluster: cluster, jobs: queue.NewClient(concurrency.System, cluster.Metadata)}
 	executor.processList.budget = &executor.Memory
 	databases := newProvider(executor)
-	engineAnalyzer := analyzer.NewDefault(databases)
+	engineAnalyzer := analyzer.NewBuilder(databases).
+		AddOverrides(sql.EngineOverrides{Builder: sql.BuilderOverrides{Parser: scalar.DefinitionParser{Parser: sql.DefaultMySQLParser}}}).Build()
 	databases.accounts = engineAnalyzer.Catalog.MySQLDb
 	sqltable.InstallRules(engineAnalyzer)
 	engineAnalyzer.Catalog.InfoSchema = sqltable.InformationSchema{Database: engineAnalyzer.Catalog.InfoSchema}
@@ -146,5 +147,5 @@ func (provider *provider) ExternalStoredProcedures(_ *sql.Context, name string) 
 
 // Function implements sql.FunctionProvider, which takes precedence over the engine's functions.
 func (*provider) Function(_ *sql.Context, _, name string) (sql.Function, bool) {
-	return rowcodec.FindCorrectedFunction(name)
+	return scalar.FindFunction(name)
 }

@@ -15,6 +15,7 @@ import (
 	"rangefill/internal/gateway/sqlparse"
 	"rangefill/internal/gateway/sqlplan"
 	"rangefill/internal/gateway/sqltable"
+	"rangefill/internal/sqlengine/scalar"
 )
 
 // bindStatement resolves the names of a statement and checks the session's privileges.
@@ -23,7 +24,7 @@ func (session *Session) bindStatement(ctx *sql.Context, statement *sqlparse.Stat
 	if len(bindings) > 0 {
 		binder.SetBindingsWithExpr(bindings)
 	}
-	node, flags, err := binder.BindOnly(statement.Tree, statement.Text, nil)
+	node, flags, err := binder.BindOnly(scalar.Lower(statement.Tree), statement.Text, nil)
 	if err == nil {
 		err = session.authorizePlan(ctx, statement.Tree, node)
 	}
@@ -47,15 +48,12 @@ func (session *Session) analyzeStatement(ctx *sql.Context, statement *sqlparse.S
 		if err := checkWriteTargets(ctx, node); err != nil {
 			return nil, nil, err
 		}
-		if node, _, err = sqlplan.UseSubqueryLists(ctx, node); err != nil {
-			return nil, nil, err
-		}
 		if node, _, err = sqlplan.CorrectComparisons(ctx, node); err != nil {
 			return nil, nil, err
 		}
-	}
-	if node, _, err = sqlplan.CheckOverflows(ctx, node); err != nil {
-		return nil, nil, err
+		if node, _, err = sqlplan.UseSubqueryLists(ctx, node); err != nil {
+			return nil, nil, err
+		}
 	}
 	node, err = session.executor.engine.Analyzer.Analyze(ctx, node, nil, flags)
 	if err == nil && session.GetStatement().IsWrite {
@@ -63,9 +61,6 @@ func (session *Session) analyzeStatement(ctx *sql.Context, statement *sqlparse.S
 	}
 	if err == nil {
 		node, _, err = sqlplan.NormalizeEqualities(ctx, node)
-	}
-	if err == nil && !session.GetStatement().IsExplain {
-		node, _, err = sqlplan.OptimizeFilters(ctx, node)
 	}
 	if explain, ok := node.(*plan.DescribeQuery); ok && err == nil {
 		node, err = sqltable.ExposeIndexScans(ctx, explain)

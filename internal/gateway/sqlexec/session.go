@@ -215,9 +215,9 @@ func (session *Session) dispatchStatement(ctx *sql.Context, statement *sqlparse.
 	switch tree := statement.Tree.(type) {
 	case ast.SelectStatement:
 	case *ast.Insert:
-		kind = sqltable.StatementKind{IsWrite: true, IsInsert: true, HandlesDuplicates: tree.Action == ast.ReplaceStr || tree.Ignore != "" || len(tree.OnDup) > 0}
+		kind = sqltable.StatementKind{IsWrite: true, IsInsert: true, IsIgnoring: tree.Ignore != "", HandlesDuplicates: tree.Action == ast.ReplaceStr || tree.Ignore != "" || len(tree.OnDup) > 0}
 	case *ast.Update:
-		kind = sqltable.StatementKind{IsWrite: true, IsUpdate: true, HandlesDuplicates: tree.Ignore != ""}
+		kind = sqltable.StatementKind{IsWrite: true, IsUpdate: true, IsIgnoring: tree.Ignore != "", HandlesDuplicates: tree.Ignore != ""}
 	case *ast.Delete:
 		kind.IsWrite = true
 	case *ast.Explain:

@@ -8,6 +8,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/scalar"
 )
 
 // settings are the session variables that every statement reads. The engine keeps them in a map of
@@ -41,6 +42,9 @@ func (session *Session) loadSettings() {
 
 // SetSessionVariable implements sql.Session.
 func (session *Session) SetSessionVariable(ctx *sql.Context, name string, value any) error {
+	if err := scalar.CheckSetting(name, value); err != nil {
+		return err
+	}
 	session.logSystemVariable(ctx, name)
 	defer session.loadSettings()
 	// Plans depend on variables such as sql_mode. Connection pools set autocommit for each transaction.
@@ -48,6 +52,12 @@ func (session *Session) SetSessionVariable(ctx *sql.Context, name string, value 
 		session.clearPlans()
 	}
 	return session.BaseSession.SetSessionVariable(ctx, name, value)
+}
+
+// IsWritingWithoutIgnore implements scalar.WritingSession.
+func (session *Session) IsWritingWithoutIgnore() bool {
+	statement := session.GetStatement()
+	return statement != nil && statement.IsWrite && !statement.IsIgnoring
 }
 
 // IsAutocommit returns the value of the autocommit variable.

@@ -19,6 +19,7 @@ import (
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/keys"
 	"rangefill/internal/rowcodec"
+	"rangefill/internal/sqlengine/scalar"
 )
 
 const (
@@ -84,7 +85,7 @@ func defineVariables(jobs *queue.Client) error {
 		// No path lies under this one. The parser also rejects every clause that names a file.
 		"secure_file_priv": os.DevNull, "max_allowed_packet": int64(MaxPacketBytes), "version_comment": "rangefill",
 		"connect_timeout": int64(LoginTimeout.Seconds()), "max_prepared_stmt_count": int64(MaxPreparedStatementCount),
-		"lower_case_table_names": int64(2), "collation_server": rowcodec.DefaultCollation.Name(),
+		"lower_case_table_names": int64(2), "collation_server": rowcodec.DefaultCollation.Name(), "sql_mode": scalar.DefaultMode,
 	})
 }
 

@@ -121,8 +121,6 @@ func (builder operatorBuilder) buildGroupBy(ctx *sql.Context, node *plan.GroupBy
 			}
 		} else if concatenation, ok := selected.(*aggregation.GroupConcat); ok {
 			corrected.SelectDeps[position], isChanged = correctedGroupConcat{concatenation}, true
-		} else if extremum := correctExtremum(ctx, selected); extremum != nil {
-			corrected.SelectDeps[position], isChanged = extremum, true
 		}
 	}
 	if len(node.GroupByExprs) > 0 {
@@ -140,9 +138,6 @@ func (builder operatorBuilder) buildWindow(ctx *sql.Context, node *plan.Window, 
 	corrected, isChanged := *node, false
 	corrected.SelectExprs = slices.Clone(node.SelectExprs)
 	for position, selected := range node.SelectExprs {
-		if extremum := correctExtremum(ctx, selected); extremum != nil {
-			selected, corrected.SelectExprs[position], isChanged = extremum, extremum, true
-		}
 		if call, ok := selected.(sql.WindowAdaptableExpression); ok && call.Window() != nil {
 			window := *call.Window()
 			var isPartitionChanged, isOrderChanged bool

@@ -1,13 +1,11 @@
 package sqlplan
 
 import (
-	"context"
 	"math"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -53,8 +51,9 @@ func normalizeEquality(ctx *sql.Context, current sql.Expression) (sql.Expression
 			return &subqueryMembership{left: current.LeftChild, subquery: subquery}, transform.NewTree, nil
 		}
 	case *expression.Equals:
-		if operands := current.Children(); normalizeStrings(ctx, operands) {
-			return expression.NewEquals(operands[0], operands[1]), transform.NewTree, nil
+		if !types.IsTuple(current.Left().Type(ctx)) {
+			equality, err := scalar.NewCall(ctx, "=", current.Children()...)
+			return equality, transform.NewTree, err
 		}
 	}
 	return current, transform.SameTree, nil
@@ -76,19 +75,6 @@ func findComparisonCollation(ctx *sql.Context, operands []sql.Expression) (_ sql
 		collation = scalar.GetTextCollation(firstType)
 	}
 	return collation, true
-}
-
-// normalizeStrings replaces the operands of one comparison if all are strings and its collation
-// needs normalization.
-func normalizeStrings(ctx *sql.Context, operands []sql.Expression) bool {
-	collation, isText := findComparisonCollation(ctx, operands)
-	if _, isNormalized := operands[0].(*accesspath.Normalized); isNormalized || !isText || !scalar.NeedsNormalization(collation) {
-		return false
-	}
-	for index, operand := range operands {
-		operands[index] = accesspath.Normalize(operand, collation)
-	}
-	return true
 }
 
 // normalizeKeys normalizes each operand under its own collation. It also descends into tuples.
@@ -123,71 +109,9 @@ func normalizeOrder(ctx *sql.Context, conditions sql.SortConditions) (_ sql.Sort
 	return conditions.FromExpressions(ctx, keys...), isChanged
 }
 
-// correctExtremum returns MIN or MAX of text or an ENUM with an operand that compares normalized values, or nil.
-func correctExtremum(ctx *sql.Context, call sql.Expression) sql.Expression {
-	switch call.(type) {
-	case *aggregation.Min, *aggregation.Max:
-		operands := call.Children()
-		if types.IsEnum(operands[0].Type(ctx)) {
-			// The engine would compare positions in the list of members.
-			corrected, _ := call.WithChildren(ctx, enumText{expression.NewEnumToString(operands[0])})
-			return corrected
-		}
-		if text, isText := operands[0].Type(ctx).(sql.StringType); isText && scalar.NeedsNormalization(scalar.GetTextCollation(text)) {
-			if _, isCorrected := text.(normalizingType); !isCorrected {
-				operands[0] = &extremumOperand{operands[0], normalizingType{text}}
-				corrected, _ := call.WithChildren(ctx, operands...)
-				return corrected
-			}
-		}
+func removeNormalization(operand sql.Expression) sql.Expression {
+	if normalized, isNormalized := operand.(*accesspath.Normalized); isNormalized {
+		return normalized.Child
 	}
-	return nil
+	return operand
 }
-
-// extremumOperand changes only the type of the embedded expression.
-type extremumOperand struct {
-	sql.Expression
-	valueType normalizingType
-}
-
-func (operand *extremumOperand) Type(*sql.Context) sql.Type { return operand.valueType }
-
-func (operand *extremumOperand) Children() []sql.Expression {
-	return []sql.Expression{operand.Expression}
-}
-
-func (operand *extremumOperand) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return &extremumOperand{children[0], operand.valueType}, nil
-}
-
-type normalizingType struct{ sql.StringType }
-
-func (text normalizingType) Compare(ctx context.Context, left, right any) (int, error) {
-	leftText, isLeftText := left.(string)
-	rightText, isRightText := right.(string)
-	if isLeftText && isRightText {
-		left, right = scalar.NormalizeText(text.Collation(), leftText), scalar.NormalizeText(text.Collation(), rightText)
-	}
-	return text.StringType.Compare(ctx, left, right)
-}
-
-// columnCoercibility is the value of COERCIBILITY for a column.
-const columnCoercibility = 2
-
-// enumText is the member of an ENUM as text with the column's collation, which the engine would drop.
-type enumText struct{ *expression.EnumToString }
-
-func (text enumText) Type(ctx *sql.Context) sql.Type {
-	return types.CreateText(text.Enum.Type(ctx).(sql.EnumType).Collation())
-}
-
-func (text enumText) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
-	return text.Enum.Type(ctx).(sql.EnumType).Collation(), columnCoercibility
-}
-
-func (enumText) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return enumText{expression.NewEnumToString(children[0])}, nil
-}
-
-// String differs from the column's name, by which the engine would find an index for the comparison.
-func (text enumText) String() string { return "text(" + text.Enum.String() + ")" }

@@ -71,7 +71,7 @@ func digestOperands(ctx *sql.Context, operands []sql.Expression) (_ []sql.Expres
 		case *stringDigest, *expression.Star:
 		default:
 			valueType := operand.Type(ctx)
-			if _, isString := valueType.(sql.StringType); isString || types.IsTimespan(valueType) {
+			if _, isString := valueType.(sql.StringType); isString || valueType.Type() == types.Time.Type() {
 				operands[position], isChanged = &stringDigest{operand, valueType}, true
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/sqlengine/scalar"
 )
 
 // emptyMarker replaces an empty string, which the engine's GROUP_CONCAT would omit with its separator.
@@ -58,6 +59,7 @@ func (buffer *groupConcatBuffer) Update(ctx *sql.Context, row sql.Row) error {
 	var element strings.Builder
 	texts, columns := make(sql.Row, len(buffer.operands)), make(rowHasher, len(buffer.operands))
 	for index, operand := range buffer.operands {
+		operand = scalar.NewText(ctx, operand)
 		value, err := operand.Eval(ctx, row)
 		if err != nil || value == nil {
 			return err

@@ -25,7 +25,7 @@ type subqueryList struct {
 	subquery *plan.Subquery
 	isScalar bool
 	// test is nil until the subquery has run.
-	test *membershipTest
+	test sql.Expression
 }
 
 // UseSubqueryLists gives a subqueryList to each filter of a bound plan whose table has no other restriction.
@@ -91,8 +91,8 @@ func restrictBySubquery(ctx *sql.Context, node *plan.Filter, outerRow sql.Row) e
 	for _, conjunct := range expression.SplitConjunction(ctx, filter.Expression) {
 		if list, isList := conjunct.(*subqueryList); isList {
 			err := list.runSubquery(ctx, slices.Concat(outerRow, make(sql.Row, len(filter.Child.Schema(ctx)))))
-			if err == nil && len(list.test.elements) <= maxLookupValueCount {
-				table.RestrictScan(list.test.Expression)
+			if err == nil && len(list.test.Children()) <= maxLookupValueCount {
+				table.RestrictScan(list.test)
 			}
 			return err
 		}
@@ -115,8 +115,9 @@ func (list *subqueryList) runSubquery(ctx *sql.Context, row sql.Row) error {
 	for index, value := range values {
 		elements[index] = expression.NewLiteral(value, valueType)
 	}
-	list.test = &membershipTest{Expression: expression.NewInTuple(list.column, elements), column: list.column, elements: elements}
-	return nil
+	// The NULL keeps the list from being empty.
+	list.test, err = scalar.NewCall(ctx, "in", slices.Concat([]sql.Expression{list.column, expression.NewLiteral(nil, valueType)}, elements)...)
+	return err
 }
 
 // Eval does not tell false from NULL, which a conjunct of a filter need not.

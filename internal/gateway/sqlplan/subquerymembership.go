@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"rangefill/internal/sqlengine/scalar"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
@@ -59,10 +61,12 @@ func (membership *subqueryMembership) buildEquality(ctx *sql.Context) error {
 		if types.IsTextOnly(operand.Type(ctx)) && types.IsTextOnly(right.Type(ctx)) {
 			left = operandField{left.(*expression.GetField), operand}
 		}
-		pair := []sql.Expression{correctOperand(ctx, left, right, false), correctOperand(ctx, right, left, false)}
-		lefts, rights = append(lefts, pair[0]), append(rights, pair[1])
-		normalizeStrings(ctx, pair)
-		equalities = append(equalities, expression.NewEquals(pair[0], pair[1]))
+		equality, err := scalar.NewCall(ctx, "=", left, right)
+		if err != nil {
+			return err
+		}
+		leftSide, rightSide, _ := scalar.SplitEquality(equality)
+		lefts, rights, equalities = append(lefts, leftSide), append(rights, rightSide), append(equalities, equality)
 	}
 	membership.equality = expression.JoinAnd(equalities...)
 	membership.leftKey, membership.rightKey = newEqualityKeys(ctx, lefts, rights)

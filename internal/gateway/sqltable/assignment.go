@@ -9,67 +9,22 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"rangefill/internal/sqlnumeric"
+	"rangefill/internal/sqlengine/scalar"
 )
-
-// outOfRangeWarning is MySQL's ER_WARN_DATA_OUT_OF_RANGE.
-const outOfRangeWarning = 1264
-
-// assignedValue is a value on its way into a column. Left to the engine, an assignment would clamp
-// or wrap a number that is out of range without an error, and JSON text would lose digits.
-type assignedValue struct {
-	sql.Expression
-	columnType sql.Type
-	isIgnoring bool
-}
-
-func (assigned assignedValue) Children() []sql.Expression {
-	return []sql.Expression{assigned.Expression}
-}
-
-func (assigned assignedValue) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	assigned.Expression = children[0]
-	return assigned, nil
-}
-
-func (assigned assignedValue) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	value, err := assigned.Expression.Eval(ctx, row)
-	if err != nil || value == nil {
-		return nil, err
-	}
-	// The engine converts the result again, and reports every error of that.
-	if types.IsJSON(assigned.columnType) {
-		if text, isText := value.(string); isText {
-			if document, err := sqlnumeric.ParseJSON(ctx, []byte(text)); err == nil {
-				return document, nil
-			}
-		}
-		return value, nil
-	}
-	clamped, inRange, err := assigned.columnType.Convert(ctx, value)
-	if err != nil || inRange == sql.InRange {
-		return value, nil //nolint:nilerr
-	}
-	err = sql.ErrValueOutOfRange.New(value, assigned.columnType)
-	if !assigned.isIgnoring {
-		return nil, err
-	}
-	ctx.Warn(outOfRangeWarning, "%v", err)
-	if inRange == sql.Underflow && types.IsUnsigned(assigned.columnType) {
-		return assigned.columnType.Zero(), nil
-	}
-	return clamped, nil
-}
 
 // CheckAssignments corrects how an analyzed INSERT or UPDATE converts values to its columns' types.
 func CheckAssignments(ctx *sql.Context, root sql.Node) (sql.Node, error) {
 	root, _, err := transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 		switch write := node.(type) {
 		case *plan.UpdateSource:
-			checked, _, err := checkSetFields(ctx, write, write.Ignore)
+			checked, _, err := checkSetFields(ctx, write)
 			return checked, transform.NewTree, err
 		case *plan.InsertInto:
-			checked, _, err := checkSetFields(ctx, checkInsertedValues(ctx, write), write.Ignore)
+			insert, err := checkInsertedValues(ctx, write)
+			if err != nil {
+				return nil, transform.SameTree, err
+			}
+			checked, _, err := checkSetFields(ctx, insert)
 			return checked, transform.NewTree, err
 		}
 		return node, transform.SameTree, nil
@@ -77,29 +32,75 @@ func CheckAssignments(ctx *sql.Context, root sql.Node) (sql.Node, error) {
 	return root, err
 }
 
-func checkSetFields(ctx *sql.Context, node sql.Node, isIgnoring bool) (sql.Node, transform.TreeIdentity, error) {
+func checkSetFields(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	return transform.OneNodeExpressions(ctx, node, func(ctx *sql.Context, current sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 		if assignment, ok := current.(*expression.SetField); ok {
-			if columnType := assignment.LeftChild.Type(ctx); types.IsInteger(columnType) || types.IsFloat(columnType) || types.IsJSON(columnType) {
-				return expression.NewSetField(assignment.LeftChild, assignedValue{assignment.RightChild, columnType, isIgnoring}), transform.NewTree, nil
+			if field, isField := assignment.LeftChild.(*expression.GetField); isField {
+				value, err := assignValue(ctx, assignment.RightChild, &sql.Column{Name: field.Name(), Type: field.Type(ctx)})
+				return expression.NewSetField(field, value), transform.NewTree, err
 			}
 		}
 		return current, transform.SameTree, nil
 	})
 }
 
-func checkInsertedValues(ctx *sql.Context, original *plan.InsertInto) *plan.InsertInto {
+// assignValue converts source to the type of column, below the nodes that the engine finds by their Go types.
+func assignValue(ctx *sql.Context, source sql.Expression, column *sql.Column) (sql.Expression, error) {
+	switch source := source.(type) {
+	case *expression.Wrapper:
+		if source.Unwrap() == nil {
+			return source, nil
+		}
+		value, err := assignValue(ctx, source.Unwrap(), column)
+		return expression.WrapExpression(value), err
+	case *sql.ColumnDefaultValue:
+		// A default of 0000-00-00 is valid under any sql_mode.
+		if source == nil || source.IsLiteral() && types.IsTime(column.Type) {
+			return source, nil
+		}
+		value, err := assignValue(ctx, source.Expr, column)
+		converted := *source
+		converted.Expr = value
+		return &converted, err
+	}
+	return scalar.NewAssignment(ctx, source, column.Name, column.Type)
+}
+
+// assignProjections converts the values of an INSERT, which source arranges in the order of columns.
+func assignProjections(ctx *sql.Context, source *plan.Project, columns sql.Schema) (_ sql.Node, err error) {
+	assigned := *source
+	assigned.Projections = slices.Clone(source.Projections)
+	values, isValues := source.Child.(*plan.Values)
+	for index := 0; index < len(columns) && err == nil; index++ {
+		projection := &assigned.Projections[index]
+		if generator, isGenerated := (*projection).(*expression.AutoIncrement); isGenerated {
+			projection = &generator.Child
+		}
+		switch field, isField := (*projection).(*expression.GetField); {
+		case isField && isValues:
+			// Each row of VALUES has types of its own.
+			for _, row := range values.ExpressionTuples {
+				if row[field.Index()], err = assignValue(ctx, row[field.Index()], columns[index]); err != nil {
+					break
+				}
+			}
+		case isField:
+			// The engine gives the field the type of the column instead of that of the query.
+			selected := expression.NewGetField(field.Index(), source.Child.Schema(ctx)[field.Index()].Type, field.Name(), true)
+			*projection, err = assignValue(ctx, selected, columns[index])
+		default:
+			*projection, err = assignValue(ctx, *projection, columns[index])
+		}
+	}
+	return &assigned, err
+}
+
+func checkInsertedValues(ctx *sql.Context, original *plan.InsertInto) (_ *plan.InsertInto, err error) {
 	insert, columns := *original, original.Destination.Schema(ctx)
 	if source, ok := insert.Source.(*plan.Project); ok && len(source.Projections) == len(columns) {
-		checked := *source
-		checked.Projections = slices.Clone(source.Projections)
-		for index, column := range columns {
-			// Without IGNORE, an insert checks ranges itself.
-			if types.IsJSON(column.Type) || insert.Ignore && types.IsUnsigned(column.Type) && !column.AutoIncrement {
-				checked.Projections[index] = assignedValue{source.Projections[index], column.Type, insert.Ignore}
-			}
+		if insert.Source, err = assignProjections(ctx, source, columns); err != nil {
+			return nil, err
 		}
-		insert.Source = &checked
 	}
-	return &insert
+	return &insert, nil
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/memo"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
@@ -276,11 +275,8 @@ func limitExtremumScans(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _
 func LimitExtremumInput(ctx *sql.Context, group *plan.GroupBy) (input sql.Node) {
 	for _, selected := range group.SelectDeps {
 		var condition sql.SortCondition
-		switch aggregate := selected.(type) {
-		case *aggregation.Max:
-			condition = sql.SortCondition{Expr: aggregate.Child, Order: sql.Descending}
-		case *aggregation.Min:
-			condition = sql.SortCondition{Expr: aggregate.Child, Order: sql.Ascending}
+		if aggregate, isCall := selected.(sql.FunctionExpression); isCall && (aggregate.FunctionName() == "max" || aggregate.FunctionName() == "min") {
+			condition = sql.SortCondition{Expr: aggregate.Children()[0], Order: selectValue(aggregate.FunctionName() == "max", sql.Descending, sql.Ascending)}
 		}
 		field, ok := condition.Expr.(*expression.GetField)
 		if !ok || len(group.GroupByExprs) > 0 || types.IsEnum(field.Type(ctx)) || types.IsSet(field.Type(ctx)) {

@@ -225,6 +225,8 @@ type StatementKind struct {
 	IsMetadataOnly bool
 	// AllowsCachedSchema lets such a statement use the version that the gateway last leased.
 	AllowsCachedSchema bool
+	// IsIgnoring is set for IGNORE.
+	IsIgnoring bool
 	// HandlesDuplicates is set for IGNORE, REPLACE and ON DUPLICATE KEY UPDATE.
 	HandlesDuplicates                      bool
 	IsWrite, IsInsert, IsUpdate, IsExplain bool

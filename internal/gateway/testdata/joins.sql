@@ -41,4 +41,4 @@ DELETE FROM children WHERE id IN (SELECT id FROM (SELECT id FROM children ORDER 
 SELECT COUNT(*), SUM(amount) FROM children => 390,79509
 
 -- An aggregate that fails ends its statement, however many rows are left to read.
-SELECT p.id % 2, SUM(SLEEP(0.2) + 9223372036854775807 + p.id + 1) FROM parents p, children c GROUP BY 1 => error 1264
+SELECT p.id % 2, SUM(SLEEP(0.2) + 9223372036854775807 + p.id + 1) FROM parents p, children c GROUP BY 1 => error 1690

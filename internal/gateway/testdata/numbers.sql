@@ -2,29 +2,29 @@ CREATE TABLE t (id INT PRIMARY KEY, tiny TINYINT, stock TINYINT UNSIGNED, big BI
 INSERT INTO t VALUES (1, 1, 200, 9223372036854775807, 10000000000000000000, 123456789012345678.91, 1, '{"id": 9007199254740993}')
 
 -- Integer arithmetic is exact or fails.
-SELECT 200 - 250, stock - 250, -stock, huge + 1, huge - big, big - 1, -big - 1 FROM t => -50,-50,-200,10000000000000000001,776627963145224193,9223372036854775806,-9223372036854775808
+SELECT 200 - 250, stock - 150, -stock, huge + 1, huge - big, big - 1, -big - 1 FROM t => -50,50,-200,10000000000000000001,776627963145224193,9223372036854775806,-9223372036854775808
 SELECT 200 - 250 AS difference FROM t ORDER BY id, difference => -50
 SELECT * FROM (SELECT 200 - 250 AS difference) derived => -50
 SELECT id FROM t WHERE tiny > 200 - 250 => 1
-SELECT (SELECT stock - 250) FROM t => -50
-SELECT big + 1 FROM t => error 1264
-SELECT big * 2 FROM t => error 1264
-SELECT -big - 2 FROM t => error 1264
-SELECT huge + huge FROM t => error 1264
-SELECT 1 - huge FROM t => error 1264
-SELECT -huge FROM t => error 1264
-SELECT SUM(big + 1) FROM t GROUP BY tiny => error 1264
-INSERT INTO t (id, big) VALUES (2, 9223372036854775807 + 1) => error 1264
-INSERT INTO t (id) VALUES (1) ON DUPLICATE KEY UPDATE big = big + 1 => error 1264
+SELECT (SELECT stock - 250) FROM t => error 1690
+SELECT big + 1 FROM t => error 1690
+SELECT big * 2 FROM t => error 1690
+SELECT -big - 2 FROM t => error 1690
+SELECT huge + huge FROM t => error 1690
+SELECT 1 - huge FROM t => error 1690
+SELECT -huge FROM t => error 1690
+SELECT SUM(big + 1) FROM t GROUP BY tiny => error 1690
+INSERT INTO t (id, big) VALUES (2, 9223372036854775807 + 1) => error 1690
+INSERT INTO t (id) VALUES (1) ON DUPLICATE KEY UPDATE big = big + 1 => error 1690
 
 -- An index computes what a query does.
-CREATE INDEX shortage ON t ((stock - 250))
-SELECT id FROM t FORCE INDEX (shortage) WHERE stock - 250 = -50 => 1
+CREATE INDEX shortage ON t ((tiny - 250))
+SELECT id FROM t FORCE INDEX (shortage) WHERE tiny - 250 = -249 => 1
 
 -- An assignment that is out of range fails, and with IGNORE stores the nearest value.
 UPDATE t SET tiny = 300 => error 1264
-UPDATE t SET stock = stock - 201 => error 1264
-UPDATE t SET big = big + 1 => error 1264
+UPDATE t SET stock = stock - 201 => error 1690
+UPDATE t SET big = big + 1 => error 1690
 UPDATE t SET big = 1e30 => error 1264
 UPDATE t SET huge = -1 => error 1264
 UPDATE t SET ratio = 1e300 => error 1264
@@ -34,7 +34,7 @@ UPDATE IGNORE t SET stock = -2, tiny = 300
 INSERT IGNORE INTO t (id, stock, tiny, big, price) VALUES (2, -2, -300, 9223372036854775807, 0.01)
 SELECT stock, tiny FROM t ORDER BY id => 0,127 | 0,-128
 SELECT ABS(tiny) FROM t WHERE id = 2 => 128
-SELECT ABS(-big - 1) FROM t => error 1264
+SELECT ABS(-big - 1) FROM t => error 1690
 
 -- GREATEST and LEAST do not pass through a float.
 SELECT GREATEST(big - 2, 1), LEAST(huge, big), GREATEST(price, 0), LEAST(price, 1), GREATEST(big, NULL) FROM t WHERE id = 1 => 9223372036854775805,9223372036854775807,123456789012345678.91,1.00,NULL
@@ -60,10 +60,10 @@ SELECT JSON_MERGE_PATCH('{"a": 9007199254740993}', '{"b": 9007199254740995}') =>
 -- Rounding and DIV are exact or fail.
 SELECT ROUND(huge), ROUND(huge + 15, -1), TRUNCATE(huge + 15, -1), CEIL(huge + 1), FLOOR(huge + 1) FROM t WHERE id = 1 => 10000000000000000000,10000000000000000020,10000000000000000010,10000000000000000001,10000000000000000001
 SELECT ROUND(18446744073709551615), ROUND(big, 2), ROUND(-big, -2), ROUND(big, NULL), ROUND(big, -25), ROUND(200 - 255, -1) FROM t WHERE id = 1 => 18446744073709551615,9223372036854775807,-9223372036854775800,NULL,0,-60
-SELECT ROUND(big, -1) FROM t WHERE id = 1 => error 1264
-SELECT ROUND(18446744073709551615, -1) => error 1264
-SELECT (-big - 1) DIV -1 FROM t WHERE id = 1 => error 1264
-SELECT huge DIV -1 FROM t WHERE id = 1 => error 1264
+SELECT ROUND(big, -1) FROM t WHERE id = 1 => error 1690
+SELECT ROUND(18446744073709551615, -1) => error 1690
+SELECT (-big - 1) DIV -1 FROM t WHERE id = 1 => error 1690
+SELECT huge DIV -1 FROM t WHERE id = 1 => error 1690
 SELECT (-big - 1) DIV 1, huge DIV 1, -500 DIV 200, '-7' DIV 2, 7.5 DIV 2, big DIV 0 FROM t WHERE id = 1 => -9223372036854775808,10000000000000000000,-2,-3,3,NULL
 
 -- AVG and windowed aggregates of integers and decimals are exact.
@@ -74,7 +74,7 @@ SELECT SUM(big) OVER (ORDER BY id) FROM t ORDER BY id => 9223372036854775807 | 1
 SELECT SUM(price) OVER (ORDER BY id ROWS 1 PRECEDING) FROM t ORDER BY id => 123456789012345678.91 | 123456789012345678.92 | 0.01 | NULL
 SELECT AVG(big) OVER (PARTITION BY id > 2) FROM t ORDER BY id => 9223372036854775807.0000 | 9223372036854775807.0000 | 4611686018421215064.5000 | 4611686018421215064.5000
 SELECT SUM(ratio) OVER (PARTITION BY id), AVG(ratio) OVER (PARTITION BY id) FROM t WHERE id < 3 ORDER BY id => 1,1 | NULL,NULL
-SELECT SUM(big + 1) OVER () FROM t => error 1264
+SELECT SUM(big + 1) OVER () FROM t => error 1690
 
 -- GREATEST and LEAST compare text under its collation.
 CREATE TABLE words (id INT PRIMARY KEY, folded VARCHAR(9), exact VARCHAR(9) COLLATE utf8mb4_0900_bin)

@@ -43,7 +43,9 @@ func StartServer(t testing.TB) *mysql.Config {
 	config.User, config.Net, config.Addr = "root", "unix", filepath.Join(directory, "socket")
 	logPath := filepath.Join(directory, "error.log")
 	server := exec.Command(program, append(arguments, "--socket="+config.Addr, "--log-error="+logPath, "--skip-networking", "--mysqlx=0",
-		"--skip-log-bin", "--performance-schema=0", "--innodb-flush-log-at-trx-commit=0", "--default-time-zone=+00:00")...)
+		"--skip-log-bin", "--performance-schema=0", "--innodb-flush-log-at-trx-commit=0", "--default-time-zone=+00:00",
+		// Some builds of MySQL are compiled with other defaults.
+		"--character-set-server=utf8mb4", "--collation-server=utf8mb4_0900_ai_ci")...)
 	if err := server.Start(); err != nil {
 		t.Fatal(err)
 	}

@@ -1,4 +1,4 @@
-package sqlnumeric
+package scalarv1
 
 import (
 	"github.com/cockroachdb/apd/v3"
@@ -56,20 +56,20 @@ func (division *checkedDivision) Eval(ctx *sql.Context, row sql.Row) (any, error
 	return nil, sql.ErrValueOutOfRange.New(division, division.resultType)
 }
 
-// RoundingFunction corrects ROUND, TRUNCATE, CEIL or FLOOR of a 64-bit integer, whose result the
+// roundingFunction corrects ROUND, TRUNCATE, CEIL or FLOOR of a 64-bit integer, whose result the
 // engine clamps to the range of a signed one.
-type RoundingFunction struct {
+type roundingFunction struct {
 	sql.Function
 }
 
 // NewInstance returns a call whose result has the type of its first argument, if that is a 64-bit integer.
-func (builtIn RoundingFunction) NewInstance(ctx *sql.Context, arguments []sql.Expression) (sql.Expression, error) {
+func (builtIn roundingFunction) NewInstance(ctx *sql.Context, arguments []sql.Expression) (sql.Expression, error) {
 	call, err := builtIn.Function.NewInstance(ctx, arguments)
 	if err != nil || !call.Resolved() {
 		return call, err
 	}
-	// The operand gets its final type only from CheckOverflow.
-	operand, _, err := transform.Expr(ctx, arguments[0], CheckOverflow)
+	// The operand gets its final type only from checkOverflow.
+	operand, _, err := transform.Expr(ctx, arguments[0], checkOverflow)
 	if err != nil {
 		return nil, err
 	}

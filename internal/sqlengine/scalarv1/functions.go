@@ -1,4 +1,4 @@
-package rowcodec
+package scalarv1
 
 import (
 	"slices"
@@ -8,8 +8,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
-
-	"rangefill/internal/sqlnumeric"
 )
 
 // implicitCoercibility is that of a column. Only a COLLATE clause has a lower one.
@@ -27,20 +25,12 @@ var getCorrectedFunctions = sync.OnceValue(func() map[string]sql.Function {
 		if slices.Contains(collatingFunctions, builtIn.FunctionName()) {
 			functions[builtIn.FunctionName()] = collatingFunction{builtIn}
 		} else if slices.Contains(roundingFunctions, builtIn.FunctionName()) {
-			functions[builtIn.FunctionName()] = sqlnumeric.RoundingFunction{Function: builtIn}
+			functions[builtIn.FunctionName()] = roundingFunction{Function: builtIn}
 		}
 	}
-	functions["sum"], functions["avg"] = sqlnumeric.Sum, sqlnumeric.Average
-	functions["greatest"], functions["least"] = collatingFunction{sqlnumeric.Greatest}, collatingFunction{sqlnumeric.Least}
+	functions["greatest"], functions["least"] = collatingFunction{Greatest}, collatingFunction{Least}
 	return functions
 })
-
-// FindCorrectedFunction returns the replacement of a built-in function, if it has one. Queries and
-// index expressions must use the same functions, or an index would be ordered differently from a predicate.
-func FindCorrectedFunction(name string) (sql.Function, bool) {
-	corrected, isFound := getCorrectedFunctions()[strings.ToLower(name)]
-	return corrected, isFound
-}
 
 type collatingFunction struct {
 	sql.Function

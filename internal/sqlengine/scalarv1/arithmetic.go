@@ -1,11 +1,4 @@
-// Package sqlnumeric replaces the SQL engine's numeric evaluation where that silently wraps around
-// or loses digits.
-//
-// Invariants:
-//   - The result of an operation on integers is exact or an out-of-range error.
-//   - A replacement prints like the expression that it replaces, because the engine matches
-//     expressions by their text.
-package sqlnumeric
+package scalarv1
 
 import (
 	"math"
@@ -82,9 +75,9 @@ func (value integer) convertToType(resultType sql.Type) any {
 	return nil
 }
 
-// CheckOverflow is a transform.ExprFunc that replaces +, -, * and % on integers, DIV, the negation of
+// checkOverflow is a transform.ExprFunc that replaces +, -, * and % on integers, DIV, the negation of
 // an unsigned integer, ABS of a signed one, and the parsing of JSON text by a function or a cast.
-func CheckOverflow(ctx *sql.Context, node sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+func checkOverflow(ctx *sql.Context, node sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 	switch node := node.(type) {
 	case *expression.Arithmetic:
 		// An INTERVAL operand has an integer type too, but the sum is a date.
@@ -131,7 +124,7 @@ func isUint32Column(ctx *sql.Context, operand sql.Expression) bool {
 func replaceChildren(ctx *sql.Context, original sql.Expression, children []sql.Expression) (sql.Expression, error) {
 	replaced, err := original.WithChildren(ctx, children...)
 	if err == nil {
-		replaced, _, err = CheckOverflow(ctx, replaced)
+		replaced, _, err = checkOverflow(ctx, replaced)
 	}
 	return replaced, err
 }

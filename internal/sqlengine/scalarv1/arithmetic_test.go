@@ -1,4 +1,4 @@
-package sqlnumeric
+package scalarv1
 
 import (
 	"fmt"
@@ -26,7 +26,7 @@ func TestArithmeticIsExactOrOutOfRange(t *testing.T) {
 	for operator, compute := range map[string]func(result, left, right *big.Int) *big.Int{"+": (*big.Int).Add, "-": (*big.Int).Sub, "*": (*big.Int).Mul} {
 		t.Run(operator, rapid.MakeCheck(func(t *rapid.T) {
 			left, right := literals.Draw(t, "left"), literals.Draw(t, "right")
-			checked, _, err := CheckOverflow(ctx, expression.NewArithmetic(left, right, operator))
+			checked, _, err := checkOverflow(ctx, expression.NewArithmetic(left, right, operator))
 			require.NoError(t, err)
 			expected := compute(new(big.Int), convertToBig(left.Value()), convertToBig(right.Value()))
 			actual, err := checked.Eval(ctx, nil)

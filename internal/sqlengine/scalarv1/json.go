@@ -1,4 +1,4 @@
-package sqlnumeric
+package scalarv1
 
 import (
 	"bytes"

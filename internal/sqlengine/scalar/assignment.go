@@ -1,0 +1,319 @@
+package scalar
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/big"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/cockroachdb/apd/v3"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/sqltypes"
+	"github.com/dolthub/vitess/go/vt/proto/query"
+
+	"rangefill/internal/gateway/sqlerror"
+)
+
+// assignment converts a value to the type of a column. A value that does not fit is an error in strict
+// mode, and otherwise becomes the nearest one with a warning.
+type assignment struct {
+	from, to   operand
+	columnName string
+}
+
+// NewAssignment returns source as it is stored in a column.
+func NewAssignment(ctx *sql.Context, source sql.Expression, columnName string, columnType sql.Type) (sql.Expression, error) {
+	return newBinder(ctx).bindAssignment(source, columnName, columnType)
+}
+
+func (binder binder) bindAssignment(source sql.Expression, columnName string, columnType sql.Type) (sql.Expression, error) {
+	bound := &assignment{describeOperand(binder.ctx, source), describeType(columnType), columnName}
+	if candidate := (signature{"assignment", bound.to.kind.String(), bound.from.kind}); !binder.isAccepted(candidate) {
+		return nil, sqlerror.NewNotSupported("assigning a value of type %s to the %s column %s; %s", bound.from.kind, bound.to.kind, columnName, suggestCasts(candidate))
+	}
+	return bound, nil
+}
+
+func (bound *assignment) Resolved() bool             { return bound.from.source.Resolved() }
+func (bound *assignment) String() string             { return bound.from.source.String() }
+func (bound *assignment) Type(*sql.Context) sql.Type { return bound.to.valueType }
+func (*assignment) IsNullable(*sql.Context) bool     { return true }
+func (bound *assignment) Children() []sql.Expression { return []sql.Expression{bound.from.source} }
+
+func (bound *assignment) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	changed := *bound
+	changed.from.source = children[0]
+	return &changed, nil
+}
+
+// assigner is one evaluation of an assignment.
+type assigner struct {
+	evaluation
+	*assignment
+	value any
+}
+
+func (bound *assignment) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	state := assigner{evaluation: evaluation{ctx: ctx}, assignment: bound}
+	if state.value = state.evaluateUnrounded(&bound.from, row); state.value == nil {
+		return nil, state.err
+	}
+	var stored any
+	switch bound.to.kind {
+	case kindSigned, kindUnsigned:
+		stored = state.assignInteger()
+	case kindDecimal:
+		number, isInRange := fitDecimal(state.readNumber(), bound.to.digitCount, bound.to.scale)
+		state.checkRange(isInRange)
+		stored = number
+	case kindFloat, kindDouble:
+		stored = state.assignFloat()
+	case kindYear:
+		stored = state.assignYear()
+	case kindBit:
+		stored = state.assignBits()
+	case kindText:
+		stored = state.assignText()
+	case kindBinary:
+		stored = state.assignBytes()
+	case kindEnum:
+		stored = state.assignEnum()
+	case kindSet:
+		stored = state.assignSet()
+	case kindDate, kindDatetime:
+		stored = state.assignDatetime()
+	case kindTime:
+		span, status := state.readTime(state.value, &bound.from)
+		state.checkValue(status == parseValid, codeWrongValue)
+		stored = roundTime(span, bound.to.scale)
+	default:
+		stored = state.assignDocument()
+	}
+	return stored, state.err
+}
+
+func (state *assigner) checkRange(isInRange bool) {
+	if !isInRange {
+		state.addWarning(codeColumnOutOfRange, "Out of range value for column '%s': %.64s", state.columnName, state.convertToText(state.value, &state.from))
+	}
+}
+
+func (state *assigner) checkValue(isValid bool, code sqlerror.Code) {
+	switch {
+	case isValid:
+	case code == codeDataTooLong:
+		state.addWarning(code, "Data too long for column '%s' of type %s", state.columnName, state.to.valueType)
+	case code == codeDataTruncated:
+		state.addWarning(code, "Data truncated for column '%s': %.64q", state.columnName, state.convertToText(state.value, &state.from))
+	default:
+		state.addWarning(code, "Incorrect %s value: %.64q for column '%s'", state.to.valueType, state.convertToText(state.value, &state.from), state.columnName)
+	}
+}
+
+func (state *assigner) readNumber() *apd.Decimal {
+	reduced := state.reduceToNumber(state.value, &state.from)
+	if number, isDouble := reduced.(float64); isDouble && state.to.kind.isInteger() {
+		reduced = strconv.FormatFloat(number, 'f', 0, 64)
+	}
+	text, isText := reduced.(string)
+	if !isText {
+		return state.convertToDecimal(reduced, &state.from)
+	}
+	number, hasRest := splitNumber(text, false)
+	state.checkValue(number != "" && !hasRest, selectValue(state.to.kind == kindDecimal || number == "" && state.to.kind.isExact(), codeWrongColumnValue, codeDataTruncated))
+	return parseDecimal(number)
+}
+
+var integerWidths = map[query.Type]int{
+	sqltypes.Int8: 8, sqltypes.Uint8: 8, sqltypes.Int16: 16, sqltypes.Uint16: 16, sqltypes.Int24: 24, sqltypes.Uint24: 24,
+	sqltypes.Int32: 32, sqltypes.Uint32: 32, sqltypes.Int64: 64, sqltypes.Uint64: 64,
+}
+
+func (state *assigner) assignInteger() any {
+	number, isInRange := readInteger(state.value)
+	if !isInRange {
+		number, isInRange = roundToInteger(state.readNumber(), apd.RoundHalfUp)
+	}
+	width, isUnsigned := integerWidths[state.to.valueType.Type()], state.to.kind == kindUnsigned
+	limit := uint64(math.MaxUint64) >> (64 - width + selectValue(isUnsigned, 0, 1))
+	if number.isNegative {
+		limit = selectValue(isUnsigned, 0, limit+1)
+	}
+	state.checkRange(isInRange && number.magnitude <= limit)
+	stored, _, err := state.to.valueType.Convert(state.ctx, attachSign(min(number.magnitude, limit), number.isNegative).makeValue(isUnsigned))
+	state.setError(err)
+	return stored
+}
+
+func (state *assigner) assignFloat() any {
+	number, isDouble := state.value.(float64)
+	if !isDouble {
+		// The result is infinite if it is out of range.
+		number, _ = state.readNumber().Float64()
+	}
+	limit := selectValue(state.to.kind == kindFloat, math.MaxFloat32, math.MaxFloat64)
+	state.checkRange(math.Abs(number) <= limit)
+	number = max(min(number, limit), -limit)
+	return selectValue[any](state.to.kind == kindFloat, float32(number), number)
+}
+
+func (state *assigner) assignYear() any {
+	number, _ := roundToInteger(state.readNumber(), apd.RoundHalfUp)
+	year := int(number.clampSigned())
+	if text, isText := state.reduceToNumber(state.value, &state.from).(string); 0 < year && year < 100 || year == 0 && isText && len(text) != 4 && strings.Contains(text, "0") {
+		year = expandYear(year)
+	}
+	isInRange := year == 0 || 1901 <= year && year <= 2155
+	state.checkRange(isInRange)
+	return int16(selectValue(isInRange, year, 0))
+}
+
+func (state *assigner) assignBits() any {
+	number := new(big.Int)
+	if state.from.kind.isNumber() {
+		number.SetUint64(state.convertToInteger(state.value, &state.from).getBits())
+	} else {
+		number.SetBytes([]byte(state.convertToBytes(state.value, &state.from)))
+	}
+	width := int(state.to.valueType.(types.BitType).NumberOfBits())
+	state.checkValue(number.BitLen() <= width, codeDataTooLong)
+	return selectValue(number.BitLen() <= width, number.Uint64(), math.MaxUint64>>(64-width))
+}
+
+// readString fails for a floating-point number that MySQL would round to maxLength characters.
+func (state *assigner) readString(maxLength int) string {
+	if number, isDecimal := state.value.(*apd.Decimal); isDecimal {
+		return number.Text('f')
+	}
+	if state.from.kind == kindBit {
+		return fmt.Sprint(state.value)
+	}
+	text := state.convertToText(state.value, &state.from)
+	if (state.from.kind == kindFloat || state.from.kind == kindDouble) && len(text) > maxLength {
+		state.rejectValue("rounding %s to the length of the column %s; use ROUND", text, state.columnName)
+	}
+	return text
+}
+
+func (state *assigner) assignText() any {
+	columnType := state.to.valueType.(sql.StringType)
+	maxLength := int(columnType.MaxCharacterLength())
+	text := state.readString(maxLength)
+	isValid := utf8.ValidString(text)
+	if state.from.collation == sql.Collation_binary {
+		text, isValid = decodeText(state.to.collation, text)
+	}
+	if !isValid {
+		state.checkValue(false, codeWrongColumnValue)
+		return state.rejectValue("storing the valid part of invalid text in the column %s; use a BLOB column", state.columnName)
+	}
+	restricted := restrictText(state.to.collation, text)
+	state.checkValue(restricted == text, codeWrongColumnValue)
+	if text = restricted; len(text) > maxLength {
+		end := measureCharacters(text, maxLength)
+		if columnType.Type() == sqltypes.Text && columnType.CharacterSet().MaxLength() > 1 {
+			end = min(len(text), int(columnType.MaxByteLength()))
+			for end < len(text) && !utf8.RuneStart(text[end]) {
+				end--
+			}
+		}
+		state.checkValue(strings.TrimRight(text[end:], " ") == "", codeDataTooLong)
+		text = text[:end]
+	}
+	if columnType.Type() == sqltypes.Char {
+		text = strings.TrimRight(text, " ")
+	}
+	if original, isText := state.value.(string); isText && original == text {
+		return state.value
+	}
+	return text
+}
+
+func (state *assigner) assignBytes() any {
+	maxLength := int(state.to.valueType.(sql.StringType).MaxByteLength())
+	data := []byte(encodeText(state.from.collation, state.readString(maxLength)))
+	state.checkValue(len(data) <= maxLength, codeDataTooLong)
+	if state.to.valueType.Type() == sqltypes.Binary {
+		data = append(data, make([]byte, max(maxLength-len(data), 0))...)
+	}
+	return data[:min(len(data), maxLength)]
+}
+
+// findMember returns the index of a member of an ENUM or a SET, or -1.
+func (state *assigner) findMember(members []string, text string) int {
+	return slices.IndexFunc(members, func(member string) bool { return compareText(state.to.collation, member, text) == 0 })
+}
+
+// readMemberNumber returns the position or the bit mask that the value gives as a number.
+func (state *assigner) readMemberNumber() (_ uint64, isNumber bool) {
+	if state.from.kind.isNumber() {
+		number, _ := roundToInteger(state.convertToDecimal(state.value, &state.from), apd.RoundDown)
+		return number.getBits(), true
+	}
+	number, err := strconv.ParseUint(strings.Trim(state.convertToText(state.value, &state.from), " "), 10, 64)
+	return number, err == nil
+}
+
+func (state *assigner) assignEnum() any {
+	members := state.to.valueType.(sql.EnumType).Values()
+	if state.from.kind == kindEnum && state.value == uint16(0) {
+		return state.value
+	}
+	if index := state.findMember(members, strings.TrimRight(state.convertToText(state.value, &state.from), " ")); index >= 0 && !state.from.kind.isNumber() {
+		return uint16(index + 1)
+	}
+	position, isNumber := state.readMemberNumber()
+	isValid := isNumber && 1 <= position && position <= uint64(len(members))
+	state.checkValue(isValid, codeDataTruncated)
+	return uint16(selectValue(isValid, position, 0))
+}
+
+func (state *assigner) assignSet() any {
+	members := state.to.valueType.(sql.SetType).Values()
+	allMembers := uint64(math.MaxUint64) >> (64 - len(members))
+	mask, isValid := uint64(0), !state.from.kind.isNumber()
+	if text := strings.TrimRight(state.convertToText(state.value, &state.from), " "); isValid && text != "" {
+		for member := range strings.SplitSeq(text, ",") {
+			if index := state.findMember(members, member); index >= 0 {
+				mask |= 1 << index
+			} else {
+				isValid = false
+			}
+		}
+	}
+	if number, isNumber := state.readMemberNumber(); !isValid && isNumber && (number <= allMembers || state.from.kind.isNumber()) {
+		mask, isValid = number&allMembers, number <= allMembers
+	}
+	state.checkValue(isValid, codeDataTruncated)
+	return mask
+}
+
+func (state *assigner) assignDatetime() any {
+	instant, _, status := state.readDatetime(state.value, &state.from)
+	if instant = instant.Round(getResolution(state.to.scale)); state.to.kind == kindDate {
+		instant = truncateToDate(instant)
+	}
+	isTimestamp := state.to.valueType.Type() == sqltypes.Timestamp
+	if !instant.Equal(types.ZeroTime) && (instant.Year() > maxYear || isTimestamp && (instant.Unix() < 1 || instant.Unix() > math.MaxInt32)) {
+		status = parseInvalid
+	}
+	state.checkValue(status == parseValid, codeWrongValue)
+	return selectValue(status < parseInvalid, instant, types.ZeroTime)
+}
+
+// assignDocument fails also outside of strict mode.
+func (state *assigner) assignDocument() any {
+	parser := evaluation{ctx: state.ctx}
+	document := parser.convertToDocument(state.value, &state.from)
+	if cause, isInvalid := errors.AsType[*mysql.SQLError](parser.err); isInvalid {
+		return state.setError(codeInvalidJSONColumn.New("%s in the value for column '%s'", cause.Message, state.columnName))
+	}
+	state.setError(parser.err)
+	return document
+}

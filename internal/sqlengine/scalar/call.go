@@ -1,0 +1,324 @@
+package scalar
+
+import (
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"rangefill/internal/gateway/sqlerror"
+
+	"github.com/cockroachdb/apd/v3"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+// definition describes an operator or a function.
+type definition struct {
+	// parameters has one parameterClass for each parameter. Those after '?' are optional, and the
+	// group after '*' is repeated any number of times.
+	parameters string
+	// inferType is given a call whose operands and shared collation are set.
+	inferType typeRule
+	// compute returns nil for NULL.
+	compute func(in *invocation) any
+	// isLazy leaves the evaluation of arguments to compute. Otherwise any NULL argument gives NULL.
+	isLazy bool
+	// readsConstants is set if inferType depends on the value of a constant operand.
+	readsConstants bool
+	// readsClock is set if the value depends on when the statement started, and isVolatile if it differs from row to row.
+	readsClock, isVolatile bool
+	// format prints a call as SQL, if that is not name(arguments).
+	format func(arguments []string) string
+}
+
+type typeRule func(ctx *sql.Context, bound *call) (sql.Type, error)
+
+func defineFunction(parameters string, inferType typeRule, compute func(*invocation) any) *definition {
+	return &definition{parameters: parameters, inferType: inferType, compute: compute}
+}
+
+func (function *definition) markLazy() *definition {
+	function.isLazy = true
+	return function
+}
+
+func (function *definition) markReadingConstants() *definition {
+	function.readsConstants = true
+	return function
+}
+
+// setSyntax takes a format with one %s for each argument.
+func (function *definition) setSyntax(syntax string) *definition {
+	function.format = func(arguments []string) string {
+		values := make([]any, len(arguments))
+		for index, argument := range arguments {
+			values[index] = argument
+		}
+		return fmt.Sprintf(syntax, values...)
+	}
+	return function
+}
+
+// listSlots returns the index in parameters of each argument, and false for a wrong argumentCount.
+func (function *definition) listSlots(argumentCount int) (slots []int, isValid bool) {
+	parameters := function.parameters
+	marker := strings.IndexAny(parameters, "?*")
+	switch extraCount, groupLength := argumentCount-marker, len(parameters)-marker-1; {
+	case marker < 0:
+		marker, isValid = len(parameters), argumentCount == len(parameters)
+	case parameters[marker] == '?':
+		isValid = extraCount >= 0 && extraCount <= groupLength
+	default:
+		isValid = extraCount >= 0 && extraCount%groupLength == 0
+	}
+	for index := 0; index < argumentCount && isValid; index++ {
+		if slots = append(slots, index); index >= marker {
+			slots[index] = marker + 1 + (index-marker)%(len(parameters)-marker-1)
+		}
+	}
+	return slots, isValid
+}
+
+func returnType(resultType sql.Type) typeRule {
+	return func(*sql.Context, *call) (sql.Type, error) { return resultType, nil }
+}
+
+var (
+	returnSigned   = returnType(types.Int64)
+	returnUnsigned = returnType(types.Uint64)
+	returnBoolean  = returnType(types.Boolean)
+	returnDouble   = returnType(types.Float64)
+	returnBinary   = returnType(types.LongBlob)
+	returnDate     = returnType(types.Date)
+	returnJSON     = returnType(types.JSON)
+)
+
+// returnText is a string in the collation of the classText arguments, or else of the connection.
+func returnText(_ *sql.Context, bound *call) (sql.Type, error) {
+	return makeStringType(bound.shared.collation), nil
+}
+
+// call is an operator or a function with its operands.
+type call struct {
+	name     string
+	function *definition
+	operands []operand
+	classes  []parameterClass
+	// shared is the collation of the classText operands, and of a result that is a string.
+	shared derivation
+	result operand
+	// lastPattern saves compiling a regular expression for each row.
+	lastPattern *regexp.Regexp
+}
+
+var _ sql.FunctionExpression = (*call)(nil)
+
+func (binder binder) bindCall(name string, function *definition, arguments []sql.Expression) (_ sql.Expression, err error) {
+	slots, isValid := function.listSlots(len(arguments))
+	if !isValid {
+		return nil, codeArgumentCount.New("Incorrect parameter count in the call to native function '%s'", name)
+	}
+	bound := &call{name: name, function: function, operands: describeOperands(binder.ctx, arguments)}
+	var texts, untyped []operand
+	isConstant := !function.isVolatile
+	for index, described := range bound.operands {
+		class := function.parameters[slots[index]]
+		bound.classes, isConstant = append(bound.classes, class), isConstant && described.isConstant
+		if class == classText {
+			texts = append(texts, described)
+		}
+		// A parameter that is the only one of its class decides no type together with another.
+		if class == classAny && strings.Count(function.parameters, string(classAny)) > 1 {
+			untyped = append(untyped, described)
+		} else if err := binder.checkArgument(name, slots[index], described.kind); err != nil {
+			return nil, err
+		}
+	}
+	if err := binder.checkOperands(name, untyped); err != nil {
+		return nil, err
+	}
+	if bound.shared, err = mergeDerivations(binder.ctx, texts...); err != nil {
+		return nil, err
+	}
+	resultType, err := function.inferType(binder.ctx, bound)
+	if err != nil {
+		return nil, err
+	}
+	bound.result = describeType(resultType)
+	bound.result.isChosen, bound.result.keepsScale = function.isLazy && len(untyped) > 0, name == "if" || name == "case"
+	if bound.result.isConstant = isConstant; bound.result.kind.isString() {
+		bound.result.coercibility = bound.shared.coercibility
+	}
+	return bound, nil
+}
+
+func (bound *call) Resolved() bool               { return areResolved(bound.operands) }
+func (bound *call) Type(*sql.Context) sql.Type   { return bound.result.valueType }
+func (bound *call) IsNullable(*sql.Context) bool { return true }
+func (bound *call) FunctionName() string         { return bound.name }
+func (bound *call) Description() string          { return bound.name }
+func (bound *call) Children() []sql.Expression   { return listSources(bound.operands) }
+
+// IsNonDeterministic implements sql.NonDeterministicExpression.
+func (bound *call) IsNonDeterministic() bool { return bound.function.isVolatile }
+
+func (bound *call) CollationCoercibility(*sql.Context) (sql.CollationID, byte) {
+	return bound.result.collation, bound.result.coercibility
+}
+
+func (bound *call) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	changed := *bound
+	changed.operands = replaceSources(bound.operands, children)
+	return &changed, nil
+}
+
+// String returns SQL that is bound to the same call. Defaults and CHECK constraints are stored in this form.
+func (bound *call) String() string {
+	if bound.function.format != nil {
+		return bound.function.format(formatOperands(bound.operands))
+	}
+	return bound.name + "(" + strings.Join(formatOperands(bound.operands), ",") + ")"
+}
+
+func areResolved(operands []operand) bool {
+	return !slices.ContainsFunc(operands, func(described operand) bool { return !described.source.Resolved() })
+}
+
+func listSources(operands []operand) []sql.Expression {
+	sources := make([]sql.Expression, len(operands))
+	for index := range operands {
+		sources[index] = operands[index].source
+	}
+	return sources
+}
+
+func replaceSources(operands []operand, sources []sql.Expression) []operand {
+	operands = slices.Clone(operands)
+	for index := range operands {
+		operands[index].source = sources[index]
+	}
+	return operands
+}
+
+func formatOperands(operands []operand) []string {
+	texts := make([]string, len(operands))
+	for index, described := range operands {
+		texts[index] = described.source.String()
+		if _, isConstant := described.source.(constant); isConstant && described.kind == kindDouble && !strings.Contains(texts[index], "e") {
+			texts[index] += "e0"
+		}
+	}
+	return texts
+}
+
+// invocation is one evaluation of a call.
+type invocation struct {
+	evaluation
+	*call
+	row sql.Row
+	// values are the converted arguments of a function that is not lazy.
+	values  []any
+	storage [3]any
+}
+
+func (bound *call) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	value, err := bound.computeValue(ctx, row)
+	if number, isDecimal := value.(*apd.Decimal); isDecimal {
+		if number = bound.result.roundToScale(number); number.NumDigits() > maxPrecision {
+			return nil, sqlerror.NewNotSupported("more than %d digits in the value of %s; CAST an operand to DOUBLE", maxPrecision, bound)
+		}
+		return number, err
+	}
+	return value, err
+}
+
+func (bound *call) computeValue(ctx *sql.Context, row sql.Row) (any, error) {
+	in := &invocation{evaluation: evaluation{ctx: ctx}, call: bound, row: row}
+	if in.values = in.storage[:0]; !bound.function.isLazy {
+		for index := range bound.operands {
+			in.values = append(in.values, in.evaluateArgument(index))
+		}
+		if in.err != nil || slices.Contains(in.values, nil) {
+			return nil, in.err
+		}
+	}
+	value := in.finishValue(bound.function.compute(in))
+	if in.err != nil {
+		return nil, in.err
+	}
+	return value, nil
+}
+
+// finishValue gives a result the Go type and the precision of the call's type.
+func (in *invocation) finishValue(value any) any {
+	switch typed := value.(type) {
+	case int:
+		return int64(typed)
+	case integer:
+		if value = typed.makeValue(in.result.kind == kindUnsigned); value == nil {
+			return in.reportOverflow()
+		}
+	case float64:
+		if math.IsInf(typed, 0) || math.IsNaN(typed) {
+			return in.reportOverflow()
+		}
+	case string:
+		if in.result.kind == kindBinary {
+			return narrowCharacters(typed)
+		}
+	case time.Time:
+		if in.result.kind == kindDate {
+			return truncateToDate(typed)
+		}
+		if typed = typed.Round(getResolution(in.result.scale)); typed.Year() > maxYear {
+			return in.warnOfDatetimeOverflow()
+		}
+		return typed
+	case types.Timespan:
+		return roundTime(typed, in.result.scale)
+	}
+	return value
+}
+
+func (in *invocation) reportOverflow() any {
+	return in.setError(codeOutOfRange.New("%s value is out of range in '%s'", strings.ToUpper(in.result.valueType.String()), in.call))
+}
+
+func (in *invocation) warnOfDatetimeOverflow() any {
+	return in.addWarning(codeDatetimeOverflow, "Datetime function: datetime field overflow in '%s'", in.call)
+}
+
+// allowsLength adds a warning if a result of byteCount bytes is too long.
+func (in *invocation) allowsLength(byteCount int) bool {
+	if byteCount > maxStringBytes {
+		in.addWarning(codePacketOverflow, "Result of %s() was larger than max_allowed_packet (%d) - truncated", in.name, maxStringBytes)
+	}
+	return byteCount <= maxStringBytes
+}
+
+// evaluateArgument returns an argument converted to the class of its parameter.
+func (in *invocation) evaluateArgument(index int) any {
+	described := &in.operands[index]
+	return in.convertValue(in.evaluateUnrounded(described, in.row), described, in.classes[index], in.shared.collation)
+}
+
+func (in *invocation) getText(index int) string          { return in.values[index].(string) }
+func (in *invocation) getBits(index int) uint64          { return in.values[index].(uint64) }
+func (in *invocation) getDouble(index int) float64       { return in.values[index].(float64) }
+func (in *invocation) getDecimal(index int) *apd.Decimal { return in.values[index].(*apd.Decimal) }
+func (in *invocation) getInstant(index int) time.Time    { return in.values[index].(time.Time) }
+func (in *invocation) getMicroseconds(index int) int64 {
+	return int64(in.values[index].(types.Timespan))
+}
+func (in *invocation) getDocument(index int) any { return in.values[index].(types.JSONDocument).Val }
+
+// getCount returns a classInteger argument within 32 bits, or 0 for an omitted one.
+func (in *invocation) getCount(index int) int {
+	if index >= len(in.values) {
+		return 0
+	}
+	return int(max(min(in.values[index].(int64), math.MaxInt32), -math.MaxInt32))
+}

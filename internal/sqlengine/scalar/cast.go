@@ -1,0 +1,164 @@
+package scalar
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/gateway/sqlerror"
+)
+
+func parseLength(length *ast.SQLVal, omitted int) int {
+	if length == nil {
+		return omitted
+	}
+	number, _ := readDigits(string(length.Val), 18)
+	return number
+}
+
+func getFirstArgument(in *invocation) any { return in.values[0] }
+
+func (binder binder) bindCast(target *ast.ConvertType, arguments []sql.Expression) (sql.Expression, error) {
+	var function *definition
+	name, length := strings.ToLower(target.Type), parseLength(target.Length, 0)
+	switch name {
+	case "signed":
+		function = defineFunction("u", returnSigned, func(in *invocation) any { return int64(in.getBits(0)) })
+	case "unsigned":
+		function = defineFunction("u", returnUnsigned, getFirstArgument)
+	case "double", "real":
+		name, function = "double", defineFunction("f", returnDouble, getFirstArgument)
+	case "float":
+		function = defineFunction("f", returnType(types.Float32), castToFloat)
+	case "decimal":
+		precision, scale := cmp.Or(length, 10), parseLength(target.Scale, 0)
+		if precision > maxPrecision || scale > min(precision, maxScale) {
+			return nil, codeTooBigPrecision.New("Invalid DECIMAL(%d,%d): expected precision <= %d and scale <= min(precision, %d)", precision, scale, maxPrecision, maxScale)
+		}
+		function = defineFunction("d", returnType(types.MustCreateColumnDecimalType(uint8(precision), uint8(scale))), castToDecimal)
+	case "date":
+		function = calendarFunctions["date"]
+	case "datetime", "time":
+		if length > maxFractionDigits {
+			return nil, codeTooBigPrecision.New("Too-big precision %d specified for 'CAST'. Maximum is %d.", length, maxFractionDigits)
+		}
+		if function = defineFunction("t", returnType(makeDatetimeType(length)), getFirstArgument); name == "time" {
+			function = defineFunction("c", returnType(MakeTimeType(length)), getFirstArgument)
+		}
+	case "json":
+		function = defineFunction("x", returnJSON, castToJSON)
+	case "char", "nchar", "binary":
+		collation, err := findDefaultCollation(binder.ctx, map[string]string{"char": target.Charset, "nchar": "utf8mb3", "binary": "binary"}[name])
+		if err != nil {
+			return nil, err
+		}
+		name, function = selectValue(collation == sql.Collation_binary, "binary", "char"), defineStringCast(collation, parseLength(target.Length, -1))
+	default:
+		return nil, sqlerror.NewNotSupported("CAST to %s; use the function %[1]s", strings.ToUpper(name))
+	}
+	cast := *function
+	return binder.bindCall("cast to "+name, cast.setSyntax("cast(%s as "+ast.String(target)+")"), arguments)
+}
+
+// findDefaultCollation returns the collation of the connection for an empty characterSetName.
+func findDefaultCollation(ctx *sql.Context, characterSetName string) (sql.CollationID, error) {
+	if characterSetName == "" {
+		return ctx.GetCollation(), nil
+	}
+	characterSet, err := sql.ParseCharacterSet(strings.ToLower(characterSetName))
+	if err == nil && characterSet.Encoder() == nil {
+		err = sqlerror.NewNotSupported("the character set %s; use utf8mb4", characterSetName)
+	}
+	return selectValue(characterSet == sql.CharacterSet_utf8mb4, defaultCollation, characterSet.DefaultCollation()), err
+}
+
+func castToFloat(in *invocation) any {
+	if math.Abs(in.getDouble(0)) > math.MaxFloat32 {
+		return in.reportOverflow()
+	}
+	return float32(in.getDouble(0))
+}
+
+func castToDecimal(in *invocation) any {
+	number, isInRange := fitDecimal(in.getDecimal(0), in.result.digitCount, in.result.scale)
+	if !isInRange {
+		in.addWarning(codeColumnOutOfRange, "Out of range value for '%s'", in.call)
+	}
+	return number
+}
+
+func castToJSON(in *invocation) any {
+	return in.convertValue(in.values[0], &in.operands[0], selectValue(in.operands[0].kind.isString(), classDocument, classJSONValue), defaultCollation)
+}
+
+func returnDerivation(result derivation) typeRule {
+	return func(_ *sql.Context, bound *call) (sql.Type, error) {
+		bound.shared = result
+		return makeStringType(result.collation), nil
+	}
+}
+
+// defineStringCast takes a negative length for no limit.
+func defineStringCast(collation sql.CollationID, length int) *definition {
+	return defineFunction("x", returnDerivation(derivation{collation, implicitCoercibility}), func(in *invocation) any {
+		from := &in.operands[0]
+		text := in.convertToText(in.values[0], from)
+		switch {
+		case collation == sql.Collation_binary && !in.allowsLength(length):
+			return nil
+		case collation == sql.Collation_binary:
+			data := encodeText(from.collation, text)
+			text = widenBytes(data) + strings.Repeat("\x00", max(length-len(data), 0))
+		case from.collation == sql.Collation_binary:
+			decoded, isValid := decodeText(collation, text)
+			if !isValid {
+				return in.addWarning(codeInvalidString, "Invalid %s character string: '%.32X'", collation.CharacterSet(), text)
+			}
+			text = decoded
+		default:
+			text = restrictText(collation, text)
+		}
+		if length >= 0 && utf8.RuneCountInString(text) > length {
+			in.warnOfTruncation(fmt.Sprintf("CHAR(%d)", length), text)
+			return sliceCharacters(text, 0, length)
+		}
+		return text
+	})
+}
+
+func (binder binder) bindCollate(name string, arguments []sql.Expression) (sql.Expression, error) {
+	collation, err := sql.ParseCollation("", strings.ToLower(name), false)
+	if err != nil {
+		return nil, err
+	}
+	if characterSet := describeOperand(binder.ctx, arguments[0]).collation.CharacterSet(); characterSet != collation.CharacterSet() {
+		return nil, codeCollationMismatch.New("COLLATION '%s' is not valid for CHARACTER SET '%s'", name, characterSet)
+	}
+	function := defineFunction("s", returnDerivation(derivation{collation, explicitCoercibility}), getFirstArgument)
+	return binder.bindCall("collate", function.setSyntax("(%s COLLATE "+collation.Name()+")"), arguments)
+}
+
+// bindIntroducer reads the bytes of a literal in a character set, as in _utf8mb4'text'.
+func (binder binder) bindIntroducer(characterSetName string, arguments []sql.Expression) (sql.Expression, error) {
+	collation, err := findDefaultCollation(binder.ctx, characterSetName)
+	if err != nil {
+		return nil, err
+	}
+	function := defineFunction("n", returnDerivation(derivation{collation, literalCoercibility}), func(in *invocation) any {
+		if collation == sql.Collation_binary {
+			return []byte(in.getText(0))
+		}
+		text, isValid := decodeText(collation, in.getText(0))
+		if !isValid {
+			return in.setError(codeInvalidString.New("Invalid %s character string: '%.32X'", characterSetName, in.getText(0)))
+		}
+		return text
+	})
+	return binder.bindCall("introducer", function.setSyntax("_"+characterSetName+" %s"), arguments)
+}

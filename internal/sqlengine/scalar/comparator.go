@@ -1,0 +1,281 @@
+package scalar
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"rangefill/internal/gateway/sqlerror"
+
+	"github.com/cockroachdb/apd/v3"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+// comparator is the domain in which MySQL compares two operands.
+type comparator struct {
+	// domain is kindDecimal for all exact numbers, or kindDouble, kindYear, kindText, kindDate, kindDatetime, kindTime or kindJSON.
+	domain    kind
+	collation sql.CollationID
+	// droppedDigitCount is how many fractional digits the TIME column lacks with which a constant is compared.
+	droppedDigitCount int
+}
+
+func chooseComparator(ctx *sql.Context, left, right *operand) (comparator, error) {
+	for _, pair := range [][2]*operand{{left, right}, {right, left}} {
+		if column, other := pair[0], pair[1]; column.isColumn && column.kind.isInteger() && other.kind == kindJSON && other.isConstant ||
+			column.kind == kindTime && other.kind.isString() && !other.isConstant {
+			return comparator{}, sqlerror.NewNotSupported("comparing the %s value %s with the %s value %s; CAST that to %[1]s", column.kind, column.source, other.kind, other.source)
+		}
+	}
+	domain := chooseDomain(left, right)
+	if domain == kindTime && left.kind != right.kind {
+		return comparator{domain: domain, droppedDigitCount: maxFractionDigits - selectValue(left.kind == kindTime, left, right).scale}, nil
+	}
+	if domain != kindText {
+		return comparator{domain: domain}, nil
+	}
+	merged, err := mergeDerivations(ctx, *left, *right)
+	return comparator{domain: domain, collation: merged.collation}, err
+}
+
+func chooseDomain(left, right *operand) kind {
+	if left.isConstant && !right.isConstant || left.kind == kindNull {
+		left, right = right, left
+	}
+	if right.kind == kindNull {
+		right = left
+	}
+	// A constant is converted to the type of a column.
+	isConverted := left.isColumn && right.isConstant
+	switch first, second := left.kind, right.kind; {
+	case first == kindJSON || second == kindJSON:
+		return kindJSON
+	case first == kindTime && (second == kindTime || isConverted && !second.hasDate()):
+		return kindTime
+	case first == kindDate && isConverted && second.isNumber(), left.isColumn && right.isColumn && min(first, second) == kindText && max(first, second) == kindDate:
+		return kindDate
+	case first.hasDate() && (!second.isNumber() || isConverted), second.hasDate() && !first.isNumber():
+		return kindDatetime
+	case !first.isNumber() && !second.isNumber():
+		return kindText
+	case first == kindYear && isConverted:
+		return kindYear
+	case first.isExact() && second.isExact(), first.isInteger() && isConverted && (second.isString() || left.digitCount >= 19),
+		first == kindDecimal && second.isString() && right.isConstant && !left.isConstant:
+		return kindDecimal
+	}
+	return kindDouble
+}
+
+func (rule comparator) getType() sql.Type {
+	switch rule.domain {
+	case kindText:
+		return makeStringType(rule.collation)
+	case kindDate, kindDatetime:
+		return types.DatetimeMaxPrecision
+	case kindTime:
+		return types.Time
+	case kindJSON:
+		return types.JSON
+	case kindDouble:
+		return types.Float64
+	}
+	return types.InternalDecimalType
+}
+
+// convertOperand returns a value for compareValues, or nil if the comparison is NULL.
+func (rule comparator) convertOperand(state *evaluation, value any, from *operand) any {
+	if value == nil {
+		return nil
+	}
+	switch rule.domain {
+	case kindDecimal:
+		if _, isInteger := readInteger(value); isInteger {
+			return value
+		}
+		if number, isDouble := value.(float64); isDouble && 1<<53 <= math.Abs(number) && math.Abs(number) <= 1<<64 {
+			// MySQL compares such a literal exactly, and such a parameter approximately.
+			return state.rejectValue("comparing a BIGINT with the DOUBLE %v; pass an integer or a string", number)
+		}
+		return state.convertToDecimal(value, from)
+	case kindYear:
+		number := state.convertToDecimal(value, from)
+		if whole, _ := roundToInteger(number, apd.RoundHalfUp); whole.makeDecimal().Cmp(number) != 0 || from.kind == kindText && countDigits(value.(string)) < max(len(value.(string)), 1) {
+			return state.rejectValue("comparing a YEAR with %.64q; write an integer", fmt.Sprint(value))
+		} else if from.isConstant && !whole.isNegative && whole.magnitude < 100 && (whole.magnitude > 0 || from.kind.isString() && value != "0000") {
+			return int64(expandYear(int(whole.magnitude)))
+		}
+		return number
+	case kindDouble:
+		if document, isDocument := value.(sql.JSONWrapper); isDocument && appendJSONKey(nil, state.unwrapDocument(document))[0] != jsonNumberTag {
+			return state.rejectValue("the JSON value %.64s as a number in BETWEEN or FIELD; use ->>", state.convertToText(value, from))
+		}
+		return state.convertToDouble(value, from)
+	case kindText:
+		if _, isText := value.(string); isText && from.collation == rule.collation {
+			return value
+		}
+		return state.convertToCollation(value, from, rule.collation)
+	case kindJSON:
+		return types.JSONDocument{Val: state.convertToJSONValue(value, from)}
+	case kindTime:
+		if span, status := state.readTime(value, from); span != roundTime(span, maxFractionDigits-rule.droppedDigitCount) {
+			// MySQL rounds such a literal, but not such a parameter.
+			return state.rejectValue("comparing a TIME column with %.64q, which has more fractional digits; CAST that to TIME", state.convertToText(value, from))
+		} else if status == parseValid {
+			return span
+		}
+	default:
+		if _, isInstant := value.(time.Time); isInstant {
+			return value
+		}
+		if instant := state.convertToDatetime(value, from); instant != nil {
+			return selectValue[any](rule.domain == kindDate, truncateToDate(instant.(time.Time)), instant)
+		}
+	}
+	return state.rejectValue("comparing a %s with the invalid value %.64q; correct it, or CAST the other operand to CHAR", rule.domain, state.convertToText(value, from))
+}
+
+// compareValues orders two results of convertOperand that are not nil.
+func (rule comparator) compareValues(state *evaluation, left, right any) int {
+	switch rule.domain {
+	case kindDouble:
+		return cmp.Compare(left.(float64), right.(float64))
+	case kindText:
+		return state.compareTextExactly(rule.collation, left.(string), right.(string))
+	case kindDate, kindDatetime:
+		return left.(time.Time).Compare(right.(time.Time))
+	case kindTime:
+		return cmp.Compare(left.(types.Timespan), right.(types.Timespan))
+	case kindJSON:
+		return compareJSON(left.(types.JSONDocument).Val, right.(types.JSONDocument).Val)
+	}
+	leftInteger, isLeftInteger := readInteger(left)
+	if rightInteger, isRightInteger := readInteger(right); isLeftInteger && isRightInteger {
+		return compareIntegers(leftInteger, rightInteger)
+	}
+	return state.convertToDecimal(left, nil).Cmp(state.convertToDecimal(right, nil))
+}
+
+// compareOperands returns false if the order is unknown.
+func (rule comparator) compareOperands(state *evaluation, leftValue, rightValue any, left, right *operand) (order int, isKnown bool) {
+	leftValue, rightValue = rule.convertOperand(state, leftValue, left), rule.convertOperand(state, rightValue, right)
+	if leftValue == nil || rightValue == nil {
+		return 0, false
+	}
+	return rule.compareValues(state, leftValue, rightValue), true
+}
+
+// followsKeyOrder reports whether the rule orders an operand as a key on it does. For an equality,
+// it is enough that the rule has the key's equal values.
+func (rule comparator) followsKeyOrder(described *operand, isEquality bool) bool {
+	switch group := described.kind; rule.domain {
+	case kindText:
+		return described.collation == rule.collation && (group == kindText || group == kindBinary || group == kindEnum && isEquality)
+	case kindDate, kindDatetime:
+		return group.hasDate()
+	case kindTime:
+		return group == kindTime
+	default:
+		return group.isNumber() && rule.domain != kindJSON
+	}
+}
+
+// makeOperandExpression returns an operand as a value of the rule's type.
+func (rule comparator) makeOperandExpression(described operand) sql.Expression {
+	if _, isCall := described.source.(*call); isCall && described.kind == kindDecimal {
+		// The value is compared before it is rounded to its type.
+		return &comparedOperand{described, rule}
+	}
+	if described.kind == kindText && rule.domain == kindText && described.collation == rule.collation ||
+		rule.domain == kindDecimal && (described.kind == kindSigned || described.kind == kindUnsigned || described.kind == kindDecimal) ||
+		rule.domain.hasDate() && described.kind.hasDate() || rule.domain == described.kind && rule.domain != kindText ||
+		described.kind == kindBinary && rule.collation == sql.Collation_binary {
+		return described.source
+	}
+	return &comparedOperand{described, rule}
+}
+
+// comparedOperand is an operand in the domain of a comparison.
+type comparedOperand struct {
+	operand operand
+	rule    comparator
+}
+
+func (compared *comparedOperand) Resolved() bool { return compared.operand.source.Resolved() }
+func (compared *comparedOperand) String() string {
+	return "compared(" + compared.operand.source.String() + ")"
+}
+func (compared *comparedOperand) Type(*sql.Context) sql.Type { return compared.rule.getType() }
+func (*comparedOperand) IsNullable(*sql.Context) bool        { return true }
+func (compared *comparedOperand) Children() []sql.Expression {
+	return []sql.Expression{compared.operand.source}
+}
+
+func (compared *comparedOperand) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	changed := *compared
+	changed.operand.source = children[0]
+	return &changed, nil
+}
+
+func (compared *comparedOperand) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	state := evaluation{ctx: ctx}
+	value := compared.rule.convertOperand(&state, state.evaluateUnrounded(&compared.operand, row), &compared.operand)
+	if text, isText := value.(string); isText && compared.rule.collation == sql.Collation_binary {
+		value = []byte(text)
+	}
+	return value, state.err
+}
+
+// AppendKey appends a key for a value that is neither NULL nor text with a collation. Keys are ordered
+// as ORDER BY orders the values, equal values have equal keys, and no key is a prefix of another.
+func AppendKey(ctx *sql.Context, destination []byte, value any, valueType sql.Type) ([]byte, error) {
+	state := evaluation{ctx: ctx}
+	switch value := value.(type) {
+	case string:
+		return appendStringKey(destination, value), nil
+	case []byte:
+		return appendStringKey(destination, string(value)), nil
+	case time.Time:
+		return binary.BigEndian.AppendUint64(destination, uint64(value.UnixMicro())^1<<63), nil
+	case types.Timespan:
+		return binary.BigEndian.AppendUint64(destination, uint64(value)^1<<63), nil
+	case sql.JSONWrapper:
+		destination = appendJSONKey(destination, state.unwrapDocument(value))
+	default:
+		if number, isInteger := readInteger(value); isInteger {
+			var buffer [20]byte
+			return appendDigitsKey(destination, strconv.AppendUint(buffer[:0], number.magnitude, 10), 0, number.isNegative), nil
+		}
+		destination = appendDecimalKey(destination, state.convertToDecimal(value, &operand{valueType: valueType}))
+	}
+	return destination, state.err
+}
+
+func appendStringKey(destination []byte, text string) []byte {
+	return append(append(destination, strings.ReplaceAll(text, "\x00", "\x00\xff")...), 0, 0)
+}
+
+func appendDecimalKey(destination []byte, number *apd.Decimal) []byte {
+	return appendDigitsKey(destination, number.Coeff.Append(nil, 10), int(number.Exponent), number.Negative)
+}
+
+// appendDigitsKey writes the sign, the position of the first digit, and the digits without trailing zeros.
+func appendDigitsKey(destination, digits []byte, exponent int, isNegative bool) []byte {
+	if digits[0] == '0' {
+		return append(destination, 0x80)
+	}
+	start := len(destination)
+	destination = binary.BigEndian.AppendUint16(destination, uint16(0xc000+exponent+len(digits)))
+	destination = append(append(destination, bytes.TrimRight(digits, "0")...), 0)
+	for index := start; index < len(destination) && isNegative; index++ {
+		destination[index] ^= 0xff
+	}
+	return destination
+}

@@ -1,0 +1,268 @@
+package scalar
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"rangefill/internal/gateway/sqlerror"
+)
+
+// comparisonResults holds the result of each operator if the left operand is less, equal and greater.
+var comparisonResults = map[string][3]bool{
+	"=": {false, true, false}, "<=>": {false, true, false}, "in": {false, true, false},
+	"<": {true, false, false}, "<=": {true, true, false}, ">": {false, false, true}, ">=": {false, true, true},
+}
+
+// minSortedElementCount is the length from which sorting a list of constants costs less than scanning it for each row.
+const minSortedElementCount = 8
+
+// comparison compares its first operand with the second, or for IN with each of the others.
+type comparison struct {
+	operator string
+	results  [3]bool
+	operands []operand
+	// rules has one element for each operand after the first.
+	rules []comparator
+	// isConstantList is set if all operands after the first are constants under one rule.
+	isConstantList bool
+
+	// The fields below describe such a list in the statement that statementID names.
+	statementID uint64
+	// constants are converted, not NULL, and sorted from minSortedElementCount elements on.
+	constants []any
+}
+
+func (binder binder) bindComparison(operator string, arguments ...sql.Expression) (sql.Expression, error) {
+	if slices.ContainsFunc(arguments, isRow) {
+		return binder.bindRowComparison(operator, arguments[0], arguments[1:])
+	}
+	if operator == "in" && len(arguments) == 2 {
+		operator = "="
+	}
+	operands := describeOperands(binder.ctx, arguments)
+	rules := make([]comparator, len(operands)-1)
+	// For IN, MySQL converts constants only to the type of a column on the left that is not a YEAR.
+	operands[0].isColumn = operands[0].isColumn && (operator != "in" || operands[0].kind != kindYear)
+	for index := range rules {
+		operands[index+1].isColumn = operands[index+1].isColumn && operator != "in"
+		err := binder.checkPair(selectValue(operator == "in", operator, "comparison"), operands[0].kind, operands[index+1].kind)
+		if err == nil {
+			rules[index], err = chooseComparator(binder.ctx, &operands[0], &operands[index+1])
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return newComparison(operator, operands, rules...), nil
+}
+
+func newComparison(operator string, operands []operand, rules ...comparator) *comparison {
+	bound := &comparison{operator: operator, results: comparisonResults[operator], operands: operands, rules: rules, isConstantList: operator != "<=>"}
+	for index, rule := range rules {
+		bound.isConstantList = bound.isConstantList && operands[index+1].isConstant && rule == rules[0]
+	}
+	return bound
+}
+
+// bindBetween compares all three operands in one domain.
+func (binder binder) bindBetween(arguments []sql.Expression) (sql.Expression, error) {
+	operands := describeOperands(binder.ctx, arguments)
+	value, lower, upper := operands[0], operands[1], operands[2]
+	if err := cmp.Or(binder.checkPair("between", value.kind, lower.kind), binder.checkPair("between", value.kind, upper.kind)); err != nil {
+		return nil, err
+	}
+	lower.isColumn, upper.isColumn = false, false
+	lowerDomain, upperDomain := chooseDomain(&value, &lower), chooseDomain(&value, &upper)
+	rule := comparator{domain: selectValue(lower.kind == kindNull, upperDomain, lowerDomain)}
+	hasKind := func(matches func(kind) bool) bool {
+		return matches(value.kind) || matches(lower.kind) || matches(upper.kind)
+	}
+	switch isMixed := lowerDomain != upperDomain && lower.kind != kindNull && upper.kind != kindNull && value.kind != kindNull; {
+	case isMixed && (hasKind(kind.isTemporal) || value.kind == kindYear):
+		return nil, sqlerror.NewNotSupported("%s BETWEEN %s AND %s; CAST both bounds to one type", value.kind, lower.kind, upper.kind)
+	case isMixed, rule.domain == kindJSON:
+		rule.domain = selectValue(hasKind(kind.isNumber), kindDouble, kindText)
+	}
+	if rule.domain == kindTime && (lower.kind != kindTime || upper.kind != kindTime) {
+		rule.droppedDigitCount = maxFractionDigits - value.scale
+	}
+	if rule.domain == kindText {
+		merged, err := mergeDerivations(binder.ctx, operands...)
+		if err != nil {
+			return nil, err
+		}
+		rule.collation = merged.collation
+	}
+	if IsVolatile(binder.ctx, value.source) {
+		return nil, sqlerror.NewNotSupported("BETWEEN on the volatile expression %s; select it in a derived table", value.source)
+	}
+	return expression.NewAnd(newComparison(">=", []operand{value, lower}, rule), newComparison("<=", []operand{value, upper}, rule)), nil
+}
+
+func isRow(candidate sql.Expression) bool {
+	_, isTuple := candidate.(expression.Tuple)
+	return isTuple
+}
+
+// bindRowComparison expands a comparison of rows into comparisons of their elements.
+func (binder binder) bindRowComparison(operator string, leftRow sql.Expression, rightRows []sql.Expression) (sql.Expression, error) {
+	if middle := len(rightRows) / 2; middle > 0 {
+		first, firstErr := binder.bindRowComparison(operator, leftRow, rightRows[:middle])
+		second, secondErr := binder.bindRowComparison(operator, leftRow, rightRows[middle:])
+		return expression.NewOr(first, second), cmp.Or(firstErr, secondErr)
+	}
+	left, _ := leftRow.(expression.Tuple)
+	right, _ := rightRows[0].(expression.Tuple)
+	if len(left) != len(right) || len(left) == 0 {
+		return nil, codeOperandColumns.New("Operand should contain %d column(s)", max(len(left), 1))
+	}
+	isOrdering := comparisonResults[operator] != comparisonResults["="]
+	expanded, err := binder.bindComparison(operator, left[len(left)-1], right[len(left)-1])
+	for index := len(left) - 2; index >= 0 && err == nil; index-- {
+		var isTied, isOrdered sql.Expression
+		isTied, err = binder.bindComparison(selectValue(isOrdering, "=", operator), left[index], right[index])
+		if expanded = expression.NewAnd(isTied, expanded); isOrdering && err == nil {
+			isOrdered, err = binder.bindComparison(operator[:1], left[index], right[index])
+			expanded = expression.NewOr(isOrdered, expanded)
+		}
+	}
+	return expanded, err
+}
+
+func (bound *comparison) Resolved() bool               { return areResolved(bound.operands) }
+func (*comparison) Type(*sql.Context) sql.Type         { return types.Boolean }
+func (bound *comparison) IsNullable(*sql.Context) bool { return bound.operator != "<=>" }
+func (bound *comparison) Children() []sql.Expression   { return listSources(bound.operands) }
+
+func (bound *comparison) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return newComparison(bound.operator, replaceSources(bound.operands, children), bound.rules...), nil
+}
+
+func (bound *comparison) String() string {
+	texts := formatOperands(bound.operands)
+	if bound.operator == "in" {
+		return "(" + texts[0] + " IN (" + strings.Join(texts[1:], ", ") + "))"
+	}
+	return "(" + texts[0] + " " + bound.operator + " " + texts[1] + ")"
+}
+
+func (bound *comparison) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	state := evaluation{ctx: ctx}
+	left := &bound.operands[0]
+	leftValue := state.evaluateUnrounded(left, row)
+	if leftValue == nil && bound.operator != "<=>" {
+		return nil, state.err
+	}
+	if bound.isConstantList {
+		result := bound.searchConstants(&state, bound.rules[0].convertOperand(&state, leftValue, left))
+		return result, state.err
+	}
+	var result any = false
+	for index, rule := range bound.rules {
+		right := &bound.operands[index+1]
+		rightValue := state.evaluateUnrounded(right, row)
+		switch order, isKnown := rule.compareOperands(&state, leftValue, rightValue, left, right); {
+		case isKnown && bound.results[order+1]:
+			return true, state.err
+		case !isKnown && bound.operator == "<=>":
+			result = leftValue == nil && rightValue == nil
+		case !isKnown:
+			result = nil
+		}
+	}
+	return result, state.err
+}
+
+func (bound *comparison) convertConstants(ctx *sql.Context) error {
+	state, rule := &evaluation{ctx: ctx}, bound.rules[0]
+	bound.statementID, bound.constants = 0, bound.constants[:0]
+	for index := range bound.rules {
+		element := &bound.operands[index+1]
+		if value := rule.convertOperand(state, state.evaluateUnrounded(element, nil), element); value != nil {
+			bound.constants = append(bound.constants, value)
+		}
+	}
+	if len(bound.constants) >= minSortedElementCount {
+		slices.SortFunc(bound.constants, func(left, right any) int { return rule.compareValues(state, left, right) })
+	}
+	if state.err == nil {
+		bound.statementID = ctx.Pid()
+	}
+	return state.err
+}
+
+func (bound *comparison) searchConstants(state *evaluation, value any) any {
+	if bound.statementID != state.ctx.Pid() || bound.statementID == 0 {
+		state.setError(bound.convertConstants(state.ctx))
+	}
+	if value == nil || state.err != nil {
+		return nil
+	}
+	rule, candidates := bound.rules[0], bound.constants
+	if len(candidates) >= minSortedElementCount {
+		position, _ := slices.BinarySearchFunc(candidates, value, func(left, right any) int { return rule.compareValues(state, left, right) })
+		candidates = candidates[position:min(position+1, len(candidates))]
+	}
+	for _, candidate := range candidates {
+		if bound.results[rule.compareValues(state, value, candidate)+1] {
+			return true
+		}
+	}
+	return selectValue[any](len(bound.constants) < len(bound.rules), nil, false)
+}
+
+// SplitEquality returns the sides of an equality, converted so that they are equal if their keys are.
+func SplitEquality(predicate sql.Expression) (left, right sql.Expression, isEquality bool) {
+	bound, isComparison := predicate.(*comparison)
+	if !isComparison || bound.operator != "=" {
+		return nil, nil, false
+	}
+	return bound.rules[0].makeOperandExpression(bound.operands[0]), bound.rules[0].makeOperandExpression(bound.operands[1]), true
+}
+
+// Bound is a comparison of a key part, on the left, with a value.
+type Bound struct {
+	AllowsLess, AllowsEqual, AllowsGreater, IsNullSafe bool
+	// IsPattern means that Value is a LIKE pattern whose escape character is the backslash.
+	IsPattern bool
+	Value     sql.Expression
+}
+
+// ListBounds returns alternatives of which one holds wherever predicate is true. It returns nil unless
+// predicate compares an expression that isPart accepts in the order of a key on it.
+func ListBounds(predicate sql.Expression, isPart func(sql.Expression) bool) []Bound {
+	if like, isCall := predicate.(*call); isCall && like.name == "like" && len(like.operands) == 2 {
+		if subject, pattern := &like.operands[0], &like.operands[1]; subject.kind == kindText && pattern.kind == kindText && subject.collation == like.shared.collation && isPart(subject.source) {
+			return []Bound{{IsPattern: true, Value: pattern.source}}
+		}
+	}
+	bound, isComparison := predicate.(*comparison)
+	if !isComparison {
+		return nil
+	}
+	part, values, results := &bound.operands[0], bound.operands[1:], bound.results
+	if !isPart(part.source) {
+		if len(values) > 1 || !isPart(values[0].source) {
+			return nil
+		}
+		part, values, results = &values[0], bound.operands[:1], [3]bool{results[2], results[1], results[0]}
+	}
+	bounds := make([]Bound, len(values))
+	for index, rule := range bound.rules {
+		if !rule.followsKeyOrder(part, !results[0] && !results[2]) {
+			return nil
+		}
+		// A key holds a computed decimal rounded to its type, and so perhaps to the value itself.
+		isRounded := part.kind == kindDecimal && !part.isColumn
+		bounds[index] = Bound{
+			AllowsLess: results[0], AllowsEqual: results[1] || isRounded, AllowsGreater: results[2], IsNullSafe: bound.operator == "<=>",
+			Value: rule.makeOperandExpression(values[index]),
+		}
+	}
+	return bounds
+}

@@ -1,0 +1,232 @@
+package scalar
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"rangefill/internal/gateway/sqlerror"
+)
+
+var controlFunctions = map[string]*definition{
+	"coalesce": defineFunction("x*x", inferCommonType, computeFirstValue).markLazy(),
+	"ifnull":   defineFunction("xx", inferCommonType, computeFirstValue).markLazy(),
+	"if":       defineFunction("lxx", inferCommonType, computeBranch).markLazy(),
+	"greatest": defineFunction("xx*x", inferCommonType, computeExtremum),
+	"least":    defineFunction("xx*x", inferCommonType, computeExtremum),
+	// The ELSE value comes first, and is followed by the pairs of a condition and a value.
+	"case": {parameters: "x*lx", inferType: inferCommonType, compute: computeCase, isLazy: true, format: formatCase},
+
+	"condition": defineFunction("l", returnBoolean, func(in *invocation) any { return in.values[0] }).setSyntax("%s"),
+	"xor":       defineFunction("ll", returnBoolean, func(in *invocation) any { return in.values[0] != in.values[1] }).setSyntax("(%s XOR %s)"),
+	"is true":   defineFunction("l", returnBoolean, func(in *invocation) any { return in.evaluateArgument(0) == true }).markLazy().setSyntax("(%s IS TRUE)"),
+	"is false":  defineFunction("l", returnBoolean, func(in *invocation) any { return in.evaluateArgument(0) == false }).markLazy().setSyntax("(%s IS FALSE)"),
+}
+
+// bindCondition returns an expression whose value is a bool or NULL.
+func (binder binder) bindCondition(argument sql.Expression) (sql.Expression, error) {
+	if _, isColumn := argument.(*expression.GetField); !isColumn && argument.Type(binder.ctx) == types.Boolean {
+		return argument, nil
+	}
+	return binder.bindCall("condition", controlFunctions["condition"], []sql.Expression{argument})
+}
+
+// mergeKinds returns the kind of a result that may come from either of two operands.
+func mergeKinds(left, right kind) kind {
+	switch low, high := min(left, right), max(left, right); {
+	case low == kindNull && high.isString(), low == high && high.isString():
+		return kindText
+	case low == kindNull, low == high:
+		return high
+	case low.isTemporal() && high.isTemporal():
+		return kindDatetime
+	case !low.isNumber() || !high.isNumber():
+		return kindText
+	case high == kindFloat && low != kindDecimal:
+		return kindFloat
+	case high >= kindFloat:
+		return kindDouble
+	case high == kindDecimal:
+		return kindDecimal
+	default:
+		return selectValue(low == kindSigned, kindSigned, kindUnsigned)
+	}
+}
+
+// findCommonType returns the type of a result that may come from any of operands.
+func findCommonType(ctx *sql.Context, operands []operand) (sql.Type, derivation, error) {
+	merged, digitCount, scale := kindNull, 0, 0
+	var widest sql.Type = types.Null
+	for _, described := range operands {
+		if merged = mergeKinds(merged, described.kind); described.kind != kindNull {
+			widest = described.valueType
+		}
+		if scale = max(scale, described.scale); described.kind.isExact() {
+			digitCount = max(digitCount, described.digitCount)
+		}
+	}
+	switch {
+	case merged == kindText:
+		shared, err := mergeDerivations(ctx, operands...)
+		return makeStringType(shared.collation), shared, err
+	case merged == kindDecimal, merged == kindSigned && digitCount > 19:
+		widest = makeDecimalType(digitCount, scale)
+	case merged == kindSigned, merged == kindUnsigned:
+		widest = makeIntegerType(merged == kindUnsigned)
+	case merged == kindFloat, merged == kindDouble:
+		widest = selectValue(merged == kindFloat && (operands[0].kind == kindFloat && digitCount != 10 || digitCount < 10 && !slices.ContainsFunc(operands, isIntegerConstant)), types.Float32, types.Float64)
+	case merged == kindDatetime:
+		widest = makeDatetimeType(scale)
+	case merged == kindTime:
+		widest = MakeTimeType(scale)
+	}
+	return widest, derivation{defaultCollation, numericCoercibility}, nil
+}
+
+func isIntegerConstant(described operand) bool {
+	return described.isConstant && described.kind.isInteger()
+}
+
+func inferCommonType(ctx *sql.Context, bound *call) (resultType sql.Type, err error) {
+	var results []operand
+	for index, described := range bound.operands {
+		if bound.classes[index] == classAny {
+			results = append(results, described)
+		}
+	}
+	if bound.name == "case" {
+		results = append(results[1:], results[0])
+	}
+	resultType, bound.shared, err = findCommonType(ctx, results)
+	return resultType, err
+}
+
+func (in *invocation) evaluateAsResult(index int) any {
+	return in.convertToType(in.evaluateArgument(index), &in.operands[index], &in.result)
+}
+
+func computeFirstValue(in *invocation) any {
+	for index := range in.operands {
+		if value := in.evaluateAsResult(index); value != nil {
+			return value
+		}
+	}
+	return nil
+}
+
+func computeBranch(in *invocation) any {
+	return in.evaluateAsResult(selectValue(in.evaluateArgument(0) == true, 1, 2))
+}
+
+func computeCase(in *invocation) any {
+	for index := 1; index < len(in.operands); index += 2 {
+		if in.evaluateArgument(index) == true {
+			return in.evaluateAsResult(index + 1)
+		}
+	}
+	return in.evaluateAsResult(0)
+}
+
+func formatCase(arguments []string) string {
+	var branches strings.Builder
+	for pair := range slices.Chunk(arguments[1:], 2) {
+		fmt.Fprintf(&branches, " WHEN %s THEN %s", pair[0], pair[1])
+	}
+	return "(CASE" + branches.String() + " ELSE " + arguments[0] + " END)"
+}
+
+// bindSimpleCase takes the arguments of "case" with values in the place of conditions, and then the subject.
+func (binder binder) bindSimpleCase(arguments []sql.Expression) (sql.Expression, error) {
+	subject, arguments := arguments[len(arguments)-1], slices.Clone(arguments[:len(arguments)-1])
+	if IsVolatile(binder.ctx, subject) {
+		return nil, sqlerror.NewNotSupported("CASE on the volatile expression %s; use ELT, or select it in a derived table", subject)
+	}
+	for index := 1; index < len(arguments); index += 2 {
+		operands := describeOperands(binder.ctx, []sql.Expression{subject, arguments[index]})
+		if err := binder.checkPair("simple case", operands[0].kind, operands[1].kind); err != nil {
+			return nil, err
+		}
+		// Unlike for =, a constant is not converted to the type of a column.
+		operands[0].isColumn, operands[1].isColumn = false, false
+		rule, err := chooseComparator(binder.ctx, &operands[0], &operands[1])
+		if err != nil {
+			return nil, err
+		}
+		arguments[index] = newComparison("=", operands, rule)
+	}
+	return binder.bindCall("case", controlFunctions["case"], arguments)
+}
+
+func (binder binder) bindNullIf(value, excluded sql.Expression) (sql.Expression, error) {
+	if IsVolatile(binder.ctx, value) {
+		return nil, sqlerror.NewNotSupported("NULLIF of the volatile expression %s; select it in a derived table", value)
+	}
+	isExcluded, err := binder.bindComparison("=", value, excluded)
+	if err != nil {
+		return nil, err
+	}
+	return binder.bindCall("case", controlFunctions["case"], []sql.Expression{value, isExcluded, expression.NewLiteral(nil, types.Null)})
+}
+
+// computeExtremum is GREATEST or LEAST.
+func computeExtremum(in *invocation) any {
+	rule := comparator{domain: chooseDomain(&in.result, &in.result), collation: in.result.collation}
+	// A date and a string are compared as dates, and the result is printed in the type of the date.
+	temporal := operand{kind: kindDate}
+	for _, described := range in.operands {
+		if described.kind.hasDate() && in.result.kind == kindText {
+			rule.domain, temporal.kind = kindDatetime, max(temporal.kind, described.kind)
+		}
+	}
+	var extremum, extremumKey any
+	for index, value := range in.values {
+		value = in.convertToType(value, &in.operands[index], &in.result)
+		key := rule.convertOperand(&in.evaluation, value, &in.result)
+		if key == nil {
+			return nil
+		}
+		if index == 0 || rule.compareValues(&in.evaluation, key, extremumKey) == selectValue(in.name == "least", -1, 1) {
+			extremum, extremumKey = value, key
+		}
+	}
+	if rule.domain == kindDatetime && in.result.kind == kindText {
+		for index := range in.operands {
+			temporal.scale = max(temporal.scale, countFractionDigits(in.ctx, &in.operands[index], classDatetime))
+		}
+		return in.convertToText(extremumKey, &temporal)
+	}
+	return extremum
+}
+
+// FindCommonType returns the type of a column that has the values of all sources, as in a UNION.
+func FindCommonType(ctx *sql.Context, sources ...sql.Expression) (sql.Type, error) {
+	operands := describeOperands(ctx, sources)
+	if err := newBinder(ctx).checkOperands("coalesce", operands); err != nil {
+		return nil, err
+	}
+	commonType, _, err := findCommonType(ctx, operands)
+	return commonType, err
+}
+
+var implicitConversion = defineFunction("x", nil, computeFirstValue).markLazy().setSyntax("%s")
+
+// NewConversion returns source in a type that FindCommonType has returned for it.
+func NewConversion(ctx *sql.Context, source sql.Expression, commonType sql.Type) sql.Expression {
+	return &call{
+		name: "conversion", function: implicitConversion, classes: []parameterClass{classAny},
+		operands: []operand{describeOperand(ctx, source)}, result: describeType(commonType),
+	}
+}
+
+// NewText returns source as a string in its own collation.
+func NewText(ctx *sql.Context, source sql.Expression) sql.Expression {
+	described := describeOperand(ctx, source)
+	if described.kind == kindText || described.kind == kindBinary {
+		return source
+	}
+	return NewConversion(ctx, source, makeStringType(selectValue(described.kind == kindBit, sql.Collation_binary, described.collation)))
+}

@@ -1,0 +1,128 @@
+package scalar
+
+import (
+	"fmt"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"rangefill/internal/gateway/sqlerror"
+)
+
+// MySQL's numbers of the errors and warnings of expressions.
+const (
+	codeMisplacedAggregate sqlerror.Code = 1111
+	codeOperandColumns     sqlerror.Code = 1241
+	codeCollationMismatch  sqlerror.Code = 1253
+	codeColumnOutOfRange   sqlerror.Code = 1264
+	codeDataTruncated      sqlerror.Code = 1265
+	codeCollationMix       sqlerror.Code = 1267
+	codeWrongValue         sqlerror.Code = 1292
+	codeInvalidString      sqlerror.Code = 1300
+	codePacketOverflow     sqlerror.Code = 1301
+	codeDivisionByZero     sqlerror.Code = 1365
+	codeWrongColumnValue   sqlerror.Code = 1366
+	codeDataTooLong        sqlerror.Code = 1406
+	codeWrongArgument      sqlerror.Code = 1411
+	codeTooBigPrecision    sqlerror.Code = 1426
+	codeDatetimeOverflow   sqlerror.Code = 1441
+	codeWrongTemporal      sqlerror.Code = 1525
+	codeArgumentCount      sqlerror.Code = 1582
+	codeOutOfRange         sqlerror.Code = 1690
+	codeInvalidLogarithm   sqlerror.Code = 3020
+	codeInvalidJSONColumn  sqlerror.Code = 3140
+	codeInvalidJSONText    sqlerror.Code = 3141
+	codeInvalidJSONPath    sqlerror.Code = 3143
+	codeInvalidJSONType    sqlerror.Code = 3146
+	codeInvalidJSONCast    sqlerror.Code = 3156
+	codeJSONTooDeep        sqlerror.Code = 3157
+	codeJSONNullKey        sqlerror.Code = 3158
+	codeCannotConvert      sqlerror.Code = 3854
+)
+
+// WritingSession is a session that can tell whether strict mode applies to its statement.
+type WritingSession interface {
+	// IsWritingWithoutIgnore reports whether the statement changes rows and has no IGNORE.
+	IsWritingWithoutIgnore() bool
+}
+
+// evaluation holds the first error of one evaluation. After an error, values are arbitrary but valid.
+type evaluation struct {
+	ctx *sql.Context
+	err error
+	// isQuiet drops warnings.
+	isQuiet bool
+}
+
+// setError and the methods that call it return NULL.
+func (state *evaluation) setError(err error) any {
+	if state.err == nil {
+		state.err = err
+	}
+	return nil
+}
+
+func (state *evaluation) rejectValue(format string, arguments ...any) any {
+	return state.setError(sqlerror.NewNotSupported(format, arguments...))
+}
+
+func hasMode(ctx *sql.Context, mode string) bool {
+	modes := sql.LoadSqlMode(ctx)
+	return modes.ModeEnabled(mode) || modes.ModeEnabled("TRADITIONAL")
+}
+
+// addWarning sets an error instead in a write under strict mode.
+func (state *evaluation) addWarning(code sqlerror.Code, format string, arguments ...any) any {
+	if state.isQuiet {
+		return nil
+	}
+	if session, ok := state.ctx.Session.(WritingSession); ok && session.IsWritingWithoutIgnore() &&
+		(hasMode(state.ctx, "STRICT_TRANS_TABLES") || hasMode(state.ctx, "STRICT_ALL_TABLES")) {
+		return state.setError(code.New(format, arguments...))
+	}
+	if state.ctx.WarningCount() < maxWarningCount {
+		state.ctx.Warn(int(code), format, arguments...)
+	}
+	return nil
+}
+
+// maxWarningCount is the default of max_error_count.
+const maxWarningCount = 1024
+
+func (state *evaluation) warnOfTruncation(typeName string, value any) any {
+	return state.addWarning(codeWrongValue, "Truncated incorrect %s value: '%.128s'", typeName, fmt.Sprint(value))
+}
+
+func (state *evaluation) warnOfZeroDivisor() any {
+	if !hasMode(state.ctx, "ERROR_FOR_DIVISION_BY_ZERO") {
+		return nil
+	}
+	return state.addWarning(codeDivisionByZero, "Division by 0")
+}
+
+func (state *evaluation) evaluateOperand(described *operand, row sql.Row) any {
+	value, err := described.source.Eval(state.ctx, row)
+	if err != nil {
+		return state.setError(err)
+	}
+	return value
+}
+
+// evaluateUnrounded keeps the digits of a quotient beyond the scale of its type, as MySQL does within an expression.
+func (state *evaluation) evaluateUnrounded(described *operand, row sql.Row) any {
+	nested, isCall := described.source.(*call)
+	if !isCall {
+		return state.evaluateOperand(described, row)
+	}
+	value, err := nested.computeValue(state.ctx, row)
+	state.setError(err)
+	return value
+}
+
+// evaluateConstant returns the value of a constant operand during binding, and otherwise nil.
+func evaluateConstant(ctx *sql.Context, described *operand, class parameterClass) any {
+	if !described.isConstant {
+		return nil
+	}
+	state := evaluation{ctx: ctx, isQuiet: true}
+	return state.convertValue(state.evaluateOperand(described, nil), described, class, defaultCollation)
+}

@@ -1,0 +1,269 @@
+package scalar
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/cockroachdb/apd/v3"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+// A JSON element is nil, a bool, an int64, a uint64, a float64, an *apd.Decimal, a string, an []any or a map[string]any.
+
+const (
+	maxJSONDepth = 100
+	// storedDecimalSuffix distinguishes a DECIMAL from a DOUBLE in a stored document.
+	storedDecimalSuffix = "E0"
+)
+
+// ParseJSON returns the document of a JSON text.
+func ParseJSON(text []byte) (types.JSONDocument, error) { return parseJSON(text, false) }
+
+// DecodeJSON is the inverse of EncodeJSON.
+func DecodeJSON(field []byte) (types.JSONDocument, error) { return parseJSON(field, true) }
+
+// EncodeJSON appends the stored form of a document, which is a JSON text that keeps the types of numbers.
+func EncodeJSON(ctx context.Context, destination []byte, document sql.JSONWrapper) ([]byte, error) {
+	element, err := document.ToInterface(ctx)
+	return appendJSON(destination, element, true), err
+}
+
+func parseJSON(text []byte, isStored bool) (document types.JSONDocument, err error) {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.UseNumber()
+	if err := decoder.Decode(&document.Val); err != nil {
+		return document, err
+	}
+	if offset := decoder.InputOffset(); len(bytes.Trim(text[offset:], " \t\r\n")) > 0 || !isStored && !utf8.Valid(text) {
+		return document, fmt.Errorf("invalid UTF-8, or text after the value that ends at offset %d", offset)
+	}
+	if !isStored && measureJSONDepth(document.Val) > maxJSONDepth+1 {
+		return document, fmt.Errorf("the depth exceeds %d", maxJSONDepth)
+	}
+	document.Val, err = convertJSONNumbers(document.Val, isStored)
+	return document, err
+}
+
+func convertJSONNumbers(element any, isStored bool) (_ any, err error) {
+	switch element := element.(type) {
+	case map[string]any:
+		for key, member := range element {
+			if element[key], err = convertJSONNumbers(member, isStored); err != nil {
+				break
+			}
+		}
+	case []any:
+		for index := 0; index < len(element) && err == nil; index++ {
+			element[index], err = convertJSONNumbers(element[index], isStored)
+		}
+	case json.Number:
+		if signed, err := element.Int64(); err == nil && signed <= math.MaxUint32 {
+			return signed, nil
+		}
+		if unsigned, err := strconv.ParseUint(string(element), 10, 64); err == nil {
+			return unsigned, nil
+		}
+		if isStored && strings.HasSuffix(string(element), storedDecimalSuffix) {
+			return parseDecimal(string(element)), nil
+		}
+		return element.Float64()
+	}
+	return element, err
+}
+
+// listJSONKeys returns the keys of an object in MySQL's order.
+func listJSONKeys(object map[string]any) []string {
+	return slices.SortedFunc(maps.Keys(object), func(left, right string) int { return cmp.Or(len(left)-len(right), strings.Compare(left, right)) })
+}
+
+// listJSONChildren returns the elements of an array or the values of an object.
+func listJSONChildren(element any) []any {
+	children, _ := element.([]any)
+	if object, isObject := element.(map[string]any); isObject {
+		for _, key := range listJSONKeys(object) {
+			children = append(children, object[key])
+		}
+	}
+	return children
+}
+
+func measureJSONDepth(element any) (depth int) {
+	for _, child := range listJSONChildren(element) {
+		depth = max(depth, measureJSONDepth(child))
+	}
+	return depth + 1
+}
+
+func appendJSON(destination []byte, element any, isStored bool) []byte {
+	comma, colon := selectValue(isStored, ",", ", "), selectValue(isStored, ":", ": ")
+	switch element := element.(type) {
+	case nil:
+		return append(destination, "null"...)
+	case string:
+		return appendJSONString(destination, element)
+	case float64:
+		text := formatDouble(element)
+		return append(append(destination, text...), selectValue(strings.ContainsAny(text, ".e"), "", ".0")...)
+	case *apd.Decimal:
+		return append(element.Append(destination, 'f'), selectValue(isStored, storedDecimalSuffix, "")...)
+	case []any:
+		destination = append(destination, '[')
+		for index, child := range element {
+			destination = appendJSON(append(destination, selectValue(index > 0, comma, "")...), child, isStored)
+		}
+		return append(destination, ']')
+	case map[string]any:
+		destination = append(destination, '{')
+		for index, key := range listJSONKeys(element) {
+			destination = appendJSONString(append(destination, selectValue(index > 0, comma, "")...), key)
+			destination = appendJSON(append(destination, colon...), element[key], isStored)
+		}
+		return append(destination, '}')
+	}
+	return fmt.Append(destination, element)
+}
+
+func appendJSONString(destination []byte, text string) []byte {
+	destination = append(destination, '"')
+	for _, character := range []byte(text) {
+		if character >= ' ' && character != '"' && character != '\\' {
+			destination = append(destination, character)
+		} else if index := strings.IndexByte("\"\\\b\f\n\r\t", character); index >= 0 {
+			destination = append(destination, '\\', `"\bfnrt`[index])
+		} else {
+			destination = fmt.Appendf(destination, `\u%04x`, character)
+		}
+	}
+	return append(destination, '"')
+}
+
+func getJSONTypeName(element any) string {
+	switch element.(type) {
+	case nil:
+		return "NULL"
+	case bool:
+		return "BOOLEAN"
+	case uint64:
+		return "UNSIGNED INTEGER"
+	case float64:
+		return "DOUBLE"
+	case *apd.Decimal:
+		return "DECIMAL"
+	case string:
+		return "STRING"
+	case []any:
+		return "ARRAY"
+	case map[string]any:
+		return "OBJECT"
+	}
+	return "INTEGER"
+}
+
+// The first byte of a JSON key orders elements of different types.
+const (
+	jsonEndTag = iota
+	jsonNullTag
+	jsonNumberTag
+	jsonStringTag
+	jsonObjectTag
+	jsonArrayTag
+	jsonFalseTag
+	jsonTrueTag
+)
+
+// appendJSONKey is AppendKey for an element.
+func appendJSONKey(destination []byte, element any) []byte {
+	switch element := element.(type) {
+	case nil:
+		return append(destination, jsonNullTag)
+	case bool:
+		return append(destination, selectValue[byte](element, jsonTrueTag, jsonFalseTag))
+	case string:
+		return appendStringKey(append(destination, jsonStringTag), element)
+	case []any:
+		destination = append(destination, jsonArrayTag)
+		for _, child := range element {
+			destination = appendJSONKey(destination, child)
+		}
+	case map[string]any:
+		destination = append(destination, jsonObjectTag)
+		for _, key := range listJSONKeys(element) {
+			destination = appendJSONKey(appendJSONKey(destination, key), element[key])
+		}
+	default:
+		return appendDecimalKey(append(destination, jsonNumberTag), new(evaluation).convertToDecimal(element, nil))
+	}
+	return append(destination, jsonEndTag)
+}
+
+func compareJSON(left, right any) int {
+	return bytes.Compare(appendJSONKey(nil, left), appendJSONKey(nil, right))
+}
+
+func (state *evaluation) unwrapDocument(document sql.JSONWrapper) any {
+	element, err := document.ToInterface(state.ctx)
+	state.setError(err)
+	return element
+}
+
+// readScalarElement returns the element of a document that is converted to a number or a temporal value.
+func (state *evaluation) readScalarElement(document sql.JSONWrapper, from *operand) any {
+	if from.isChosen {
+		// MySQL converts the text of the document instead, with its quotes.
+		state.rejectValue("converting the JSON value of %s; use ->> on its operands", from.source)
+	}
+	return state.unwrapDocument(document)
+}
+
+// convertToDocument returns a types.JSONDocument or nil.
+func (state *evaluation) convertToDocument(value any, from *operand) any {
+	if document, isDocument := value.(sql.JSONWrapper); isDocument {
+		return types.JSONDocument{Val: state.unwrapDocument(document)}
+	}
+	if !from.kind.isString() && from.kind != kindJSON || from.collation == sql.Collation_binary {
+		return state.setError(codeInvalidJSONType.New("Invalid data type %s for JSON data; a JSON string or JSON type is required", from.kind))
+	}
+	text := state.convertToText(value, from)
+	document, err := ParseJSON([]byte(text))
+	if err != nil {
+		return state.setError(codeInvalidJSONText.New("Invalid JSON text %.64q: %v", text, err))
+	}
+	return document
+}
+
+// convertToJSONValue returns the element for an SQL value.
+func (state *evaluation) convertToJSONValue(value any, from *operand) any {
+	switch typed := value.(type) {
+	case sql.JSONWrapper:
+		return state.unwrapDocument(typed)
+	case bool, float64:
+		return value
+	case float32:
+		return float64(typed)
+	case *apd.Decimal:
+		return typed
+	case time.Time, types.Timespan:
+		if span, isSpan := value.(types.Timespan); isSpan && max(span, -span) >= dayLength {
+			return state.rejectValue("a TIME of 24 hours or more in a JSON document; CAST it to CHAR")
+		}
+		return state.convertToText(value, &operand{kind: from.kind, scale: maxFractionDigits})
+	}
+	if from.collation == sql.Collation_binary || from.kind == kindBit {
+		return state.rejectValue("a binary string in a JSON document; use HEX or TO_BASE64")
+	}
+	if number, isInteger := readInteger(value); isInteger && from.kind.isNumber() {
+		return number.makeValue(from.kind != kindSigned)
+	}
+	return state.convertToText(value, from)
+}

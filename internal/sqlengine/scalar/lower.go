@@ -1,0 +1,155 @@
+package scalar
+
+import (
+	"context"
+	"reflect"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// Lower returns a statement for which the engine's binder builds the expressions of this package. The
+// engine still binds columns, variables, subqueries and aggregates. The result shares the unchanged
+// parts of statement.
+func Lower(statement ast.Statement) ast.Statement {
+	if lowered, isChanged := lowerChildren(reflect.ValueOf(statement)); isChanged {
+		return lowered.Interface().(ast.Statement)
+	}
+	return statement
+}
+
+// injectedOperation is the engine's extension point for an expression that it does not bind itself.
+type injectedOperation struct {
+	operation
+	original ast.Expr
+}
+
+func (injected *injectedOperation) String() string { return ast.String(injected.original) }
+
+func (injected *injectedOperation) WithResolvedChildren(ctx context.Context, children []any) (any, error) {
+	arguments := make([]sql.Expression, len(children))
+	for index, child := range children {
+		arguments[index] = child.(sql.Expression)
+	}
+	return injected.bind(newBinder(ctx.(*sql.Context)), arguments)
+}
+
+func injectOperation(original ast.Expr, node operation) ast.Expr {
+	children := make(ast.Exprs, len(node.children))
+	for index, child := range node.children {
+		children[index] = lowerOperand(child)
+	}
+	return ast.InjectedExpr{Auth: ast.AuthInformation{AuthType: ast.AuthType_IGNORE}, Expression: &injectedOperation{node, original}, Children: children}
+}
+
+// lowerOperand also replaces a numeric literal, which elsewhere may be a position or a row count.
+func lowerOperand(tree ast.Expr) ast.Expr {
+	if literal, isLiteral := tree.(*ast.SQLVal); isLiteral && (literal.Type == ast.IntVal || literal.Type == ast.FloatVal || literal.Type == ast.BitVal) {
+		return injectOperation(tree, operation{bind: func(binder binder, _ []sql.Expression) (sql.Expression, error) {
+			return bindLiteral(binder.ctx, literal)
+		}})
+	}
+	lowered, _ := lowerExpression(tree)
+	return lowered
+}
+
+func lowerExpression(tree ast.Expr) (_ ast.Expr, isChanged bool) {
+	node := describeOperation(tree)
+	switch typed := tree.(type) {
+	case *ast.SQLVal:
+		if typed.Type == ast.BitVal {
+			return lowerOperand(tree), true
+		}
+		return tree, false
+	case nil, *ast.ColName, *ast.NullVal, ast.InjectedExpr:
+		return tree, false
+	case *ast.FuncExpr:
+		if _, isAggregate := aggregateFunctions[typed.Name.Lowered()]; !isAggregate && !slices.Contains(engineFunctionNames, typed.Name.Lowered()) {
+			node = describeFunction(typed)
+		}
+	case *ast.ComparisonExpr:
+		if isRowSubquery(typed.Left) || isRowSubquery(typed.Right) {
+			node = operation{}
+		}
+	}
+	if node.bind != nil {
+		return injectOperation(tree, node), true
+	}
+	lowered, isChanged := lowerChildren(reflect.ValueOf(tree))
+	return lowered.Interface().(ast.Expr), isChanged
+}
+
+func isRowSubquery(tree ast.Expr) bool {
+	if subquery, isSubquery := tree.(*ast.Subquery); isSubquery {
+		selection, isSelect := subquery.Select.(*ast.Select)
+		return isSelect && len(selection.SelectExprs) > 1
+	}
+	return false
+}
+
+// lowerField handles the clauses in which an expression has a special meaning.
+func lowerField(parent reflect.Value, index int) (_ reflect.Value, isChanged bool) {
+	field := parent.Field(index)
+	if field.Type() != reflect.TypeFor[ast.Expr]() || field.IsNil() {
+		return lowerChildren(field)
+	}
+	tree := field.Interface().(ast.Expr)
+	switch parent.Type() {
+	case reflect.TypeFor[ast.Where](), reflect.TypeFor[ast.JoinCondition]():
+		return reflect.ValueOf(injectOperation(tree, operation{[]ast.Expr{tree}, func(binder binder, arguments []sql.Expression) (sql.Expression, error) {
+			return binder.bindCondition(arguments[0])
+		}})), true
+	case reflect.TypeFor[ast.AliasedExpr]():
+		return reflect.ValueOf(lowerOperand(tree)), true
+	case reflect.TypeFor[ast.ColumnType]():
+		// The engine recognizes a default that is a literal or CURRENT_TIMESTAMP by its syntax.
+		if _, isExpression := tree.(*ast.ParenExpr); !isExpression {
+			return field, false
+		}
+	}
+	return lowerChildren(field)
+}
+
+// lowerChildren copies the nodes on the paths to the expressions that it replaces. The parser has no
+// function that rewrites a statement.
+func lowerChildren(node reflect.Value) (_ reflect.Value, isChanged bool) {
+	lowered := node
+	switch node.Kind() {
+	case reflect.Interface:
+		if tree, isExpression := node.Interface().(ast.Expr); isExpression {
+			tree, isChanged = lowerExpression(tree)
+			return reflect.ValueOf(tree), isChanged
+		}
+		return lowerChildren(node.Elem())
+	case reflect.Pointer:
+		var target reflect.Value
+		if target, isChanged = lowerChildren(node.Elem()); isChanged {
+			lowered = reflect.New(node.Type().Elem())
+			lowered.Elem().Set(target)
+		}
+	case reflect.Slice:
+		for index := range node.Len() {
+			if element, isReplaced := lowerChildren(node.Index(index)); isReplaced {
+				if !isChanged {
+					lowered, isChanged = reflect.AppendSlice(reflect.Zero(node.Type()), node), true
+				}
+				lowered.Index(index).Set(element)
+			}
+		}
+	case reflect.Struct:
+		for index := range node.NumField() {
+			if !node.Field(index).CanInterface() {
+				continue
+			}
+			if field, isReplaced := lowerField(node, index); isReplaced {
+				if !isChanged {
+					lowered, isChanged = reflect.New(node.Type()).Elem(), true
+					lowered.Set(node)
+				}
+				lowered.Field(index).Set(field)
+			}
+		}
+	}
+	return lowered, isChanged
+}

@@ -1,0 +1,166 @@
+package scalar
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"rangefill/internal/gateway/sqlerror"
+)
+
+var patternFunctions = map[string]*definition{
+	"like": {parameters: "ss?n", inferType: returnBoolean, compute: computeLike, format: func(arguments []string) string {
+		return "(" + arguments[0] + " LIKE " + strings.Join(arguments[1:], " ESCAPE ") + ")"
+	}},
+	"regexp_like": defineSearch("ss?n", returnBoolean, func(_ *invocation, search regexpSearch) any { return search.pattern.MatchString(search.text) }),
+	"regexp_substr": defineSearch("ss?iin", returnText, func(in *invocation, search regexpSearch) any {
+		if match := search.findOccurrence(in.getCount(3)); match != nil {
+			return search.text[match[0]:match[1]]
+		}
+		return nil
+	}),
+	"regexp_instr": defineSearch("ss?iiin", returnSigned, func(in *invocation, search regexpSearch) any {
+		if option := in.getCount(4); option != 0 && option != 1 {
+			return in.setError(sqlerror.WrongArguments.New("Incorrect arguments to regexp_instr: return_option=%d, expected 0 or 1", option))
+		} else if match := search.findOccurrence(in.getCount(3)); match != nil {
+			return utf8.RuneCountInString(search.skipped+search.text[:match[option]]) + 1
+		}
+		return 0
+	}),
+	"regexp_replace": defineSearch("sss?iin", returnText, replaceMatches),
+}
+
+// The elements of a LIKE pattern are weights, or one of these.
+const (
+	anyCharacter rune = -1 - iota
+	anySequence
+)
+
+func computeLike(in *invocation) any {
+	escape := []rune{'\\'}
+	if len(in.values) == 3 {
+		if escape = []rune(in.getText(2)); len(escape) > 1 || !in.operands[2].isConstant {
+			return in.setError(sqlerror.WrongArguments.New("Incorrect arguments to ESCAPE: expected a constant of one character"))
+		}
+	}
+	characters, weights := []rune(in.getText(1)), listWeights(in.shared.collation, in.getText(1))
+	pattern := weights[:0]
+	for index := 0; index < len(characters); index++ {
+		switch character := characters[index]; {
+		case character == '%':
+			pattern = append(pattern, anySequence)
+		case slices.Contains(escape, character) && index+1 < len(characters):
+			index++
+			pattern = append(pattern, weights[index])
+		default:
+			pattern = append(pattern, selectValue(character == '_', anyCharacter, weights[index]))
+		}
+	}
+	text := listWeights(in.shared.collation, in.getText(0))
+	// After a mismatch, the last % takes one more character.
+	patternIndex, retryPatternIndex, retryTextIndex := 0, -1, 0
+	for textIndex := 0; textIndex < len(text); {
+		switch hasElement := patternIndex < len(pattern); {
+		case hasElement && pattern[patternIndex] == anySequence:
+			patternIndex++
+			retryPatternIndex, retryTextIndex = patternIndex, textIndex
+		case hasElement && (pattern[patternIndex] == anyCharacter || pattern[patternIndex] == text[textIndex]):
+			patternIndex, textIndex = patternIndex+1, textIndex+1
+		case retryPatternIndex < 0, retryTextIndex%1024 == 1023 && in.isCancelled():
+			return false
+		default:
+			retryTextIndex++
+			patternIndex, textIndex = retryPatternIndex, retryTextIndex
+		}
+	}
+	return !slices.ContainsFunc(pattern[patternIndex:], func(element rune) bool { return element != anySequence })
+}
+
+// regexpSearch is a pattern and its subject, which is split at the position where the search starts.
+type regexpSearch struct {
+	pattern       *regexp.Regexp
+	skipped, text string
+}
+
+const maxRegexpBytes = 64 << 10
+
+// asciiClassPattern finds the classes that cover all of Unicode in MySQL, and only ASCII in Go.
+var asciiClassPattern = regexp.MustCompile(`\\[wWbBdDsS]|\[:`)
+
+// defineSearch takes parameters whose first classInteger is the position and whose last are the flags.
+func defineSearch(parameters string, inferType typeRule, compute func(*invocation, regexpSearch) any) *definition {
+	return defineFunction(parameters, inferType, func(in *invocation) any {
+		text, source, flags := in.getText(0), in.getText(1), selectValue(strings.HasSuffix(in.shared.collation.Name(), "_ci"), "(?i)", "")
+		if last := len(in.values) - 1; in.classes[last] == className {
+			for _, flag := range in.getText(last) {
+				setting, isKnown := map[rune]string{'c': "(?-i)", 'i': "(?i)", 'm': "(?m)", 'n': "(?s)", 'u': ""}[flag]
+				if !isKnown {
+					return in.setError(sqlerror.WrongArguments.New("Incorrect arguments to %s: match_type=%q", in.name, in.getText(last)))
+				}
+				flags += setting
+			}
+		}
+		if !IsPrintableASCII(text) && (len(text) != utf8.RuneCountInString(text) && asciiClassPattern.MatchString(source) ||
+			strings.ContainsAny(text, "\r\v\f\u0085\u2028\u2029") && strings.ContainsAny(source, ".^$") || strings.HasSuffix(text, "\n") && strings.Contains(source, "$")) {
+			return in.rejectValue("the regular expression %.64q on text with line terminators or characters outside of ASCII; list the characters in brackets", source)
+		}
+		if len(source) > maxRegexpBytes {
+			return in.rejectValue("a regular expression of %d bytes; use at most %d", len(source), maxRegexpBytes)
+		}
+		if in.lastPattern == nil || in.lastPattern.String() != flags+source {
+			pattern, err := regexp.Compile(flags + source)
+			if err != nil || source == "" || strings.Contains(source, "&&") {
+				return in.rejectValue("the regular expression %.64q; use the syntax of RE2", source)
+			}
+			in.lastPattern = pattern
+		}
+		offset := 0
+		if index := slices.Index(in.classes, classInteger); index >= 0 {
+			position := in.getCount(index)
+			if position < 1 || position > max(utf8.RuneCountInString(text), 1) || position > 1 && strings.ContainsAny(source, `^\`) {
+				return in.rejectValue("%s from position=%d with the pattern %.64q; search a SUBSTRING", strings.ToUpper(in.name), position, source)
+			}
+			offset = measureCharacters(text, position-1)
+		}
+		return compute(in, regexpSearch{in.lastPattern, text[:offset], text[offset:]})
+	})
+}
+
+func (search regexpSearch) findOccurrence(occurrence int) []int {
+	occurrence = max(occurrence, 1)
+	if matches := search.pattern.FindAllStringSubmatchIndex(search.text, occurrence); len(matches) == occurrence {
+		return matches[occurrence-1]
+	}
+	return nil
+}
+
+func replaceMatches(in *invocation, search regexpSearch) any {
+	if search.pattern.MatchString("") {
+		return in.rejectValue("REGEXP_REPLACE with the pattern %.64q, which matches an empty string; write + for *", in.getText(1))
+	}
+	result, copiedLength, replacement, occurrence := []byte(search.skipped), 0, in.getText(2), in.getCount(4)
+	for index, match := range search.pattern.FindAllStringSubmatchIndex(search.text, -1) {
+		if occurrence != 0 && index+1 != max(occurrence, 1) {
+			continue
+		}
+		result, copiedLength = append(result, search.text[copiedLength:match[0]]...), match[1]
+		for rest := replacement; rest != ""; {
+			switch {
+			case !in.allowsLength(len(result)):
+				return nil
+			case rest[0] == '$':
+				group, after := readDigits(rest[1:], selectValue(search.pattern.NumSubexp() < 10, 1, 0))
+				if len(after) == len(rest)-1 || group > search.pattern.NumSubexp() {
+					return in.rejectValue(`the replacement %.64q; write \$ for a dollar sign, and use at most 9 groups`, replacement)
+				}
+				result, rest = append(result, search.text[max(match[2*group], 0):max(match[2*group+1], 0)]...), after
+			case rest[0] == '\\':
+				result, rest = append(result, rest[1:min(2, len(rest))]...), rest[min(2, len(rest)):]
+			default:
+				result, rest = append(result, rest[0]), rest[1:]
+			}
+		}
+	}
+	return string(result) + search.text[copiedLength:]
+}

@@ -1,0 +1,82 @@
+package scalar
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"rangefill/internal/gateway/sqlerror"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	_ "github.com/dolthub/go-mysql-server/sql/variables" // Defines the system variables.
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// DefaultMode is MySQL's default sql_mode.
+const DefaultMode = "ONLY_FULL_GROUP_BY,STRICT_TRANS_TABLES,NO_ZERO_IN_DATE,NO_ZERO_DATE,ERROR_FOR_DIVISION_BY_ZERO,NO_ENGINE_SUBSTITUTION"
+
+// unsupportedModes would change the meaning of an expression or a type.
+var unsupportedModes = strings.Fields("ALLOW_INVALID_DATES HIGH_NOT_PRECEDENCE NO_BACKSLASH_ESCAPES NO_UNSIGNED_SUBTRACTION PAD_CHAR_TO_FULL_LENGTH TIME_TRUNCATE_FRACTIONAL")
+
+// fixedSettings are the system variables for which expressions always use the default.
+var fixedSettings = map[string]string{"div_precision_increment": "4", "default_week_format": "0", "lc_time_names": "en_US", "timestamp": "0"}
+
+// CheckSetting rejects a value of a system variable that expressions would ignore.
+func CheckSetting(name string, value any) error {
+	name = strings.ToLower(name)
+	text := strings.ToUpper(fmt.Sprint(value))
+	if fixed, isFixed := fixedSettings[name]; isFixed && text != strings.ToUpper(fixed) && text != "" {
+		return sqlerror.NewNotSupported("%s=%v; keep the value %s", name, value, fixed)
+	}
+	for _, mode := range unsupportedModes {
+		if name == "sql_mode" && strings.Contains(text, mode) {
+			return sqlerror.NewNotSupported("the sql_mode %s; omit it", mode)
+		}
+	}
+	return nil
+}
+
+// NewDefaultContext returns a context with MySQL's default settings, for expressions that belong to a table and not to a session.
+func NewDefaultContext() (*sql.Context, error) {
+	ctx := sql.NewEmptyContext()
+	return ctx, errors.Join(ctx.SetSessionVariable(ctx, "collation_connection", defaultCollation.Name()), ctx.SetSessionVariable(ctx, "sql_mode", DefaultMode))
+}
+
+// BindText returns the expression in text over a row with columns.
+func BindText(ctx *sql.Context, text string, columns sql.Schema) (sql.Expression, error) {
+	statement, err := ast.Parse("SELECT 1 FROM dual WHERE " + text)
+	selection, isSelect := statement.(*ast.Select)
+	if !isSelect {
+		return nil, errors.Join(fmt.Errorf("invalid expression %s", text), err)
+	}
+	return Bind(ctx, selection.Where.Expr, func(node ast.Expr) (field sql.Expression, err error) {
+		if name, isName := node.(*ast.ColName); isName {
+			index := columns.IndexOfColName(name.Name.String())
+			if index < 0 {
+				return nil, sql.ErrColumnNotFound.New(name.Name)
+			}
+			field = expression.NewGetField(index, columns[index].Type, columns[index].Name, columns[index].Nullable)
+		}
+		return field, nil
+	})
+}
+
+// DefinitionParser is the parser with which the engine reads stored defaults and CHECK constraints.
+type DefinitionParser struct{ sql.Parser }
+
+// ParseSimple is given "SELECT " and the stored expression.
+func (parser DefinitionParser) ParseSimple(query string) (ast.Statement, error) {
+	statement, err := parser.Parser.ParseSimple(query)
+	if err != nil {
+		return nil, err
+	}
+	if selection, isSelect := statement.(*ast.Select); isSelect {
+		if aliased, isExpression := selection.SelectExprs[0].(*ast.AliasedExpr); isExpression {
+			if function, isCall := aliased.Expr.(*ast.FuncExpr); isCall && isCurrentTimestamp(function.Name.Lowered()) {
+				return statement, nil
+			}
+		}
+	}
+	return Lower(statement), nil
+}
