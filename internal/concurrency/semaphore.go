@@ -2,7 +2,7 @@ package concurrency
 
 import "context"
 
-// Semaphore limits the number of concurrent holders. With one slot, it is a mutex whose holder may block.
+// Semaphore limits the number of concurrent holders.
 type Semaphore struct {
 	condition     *Condition
 	freeSlotCount int
@@ -41,3 +41,15 @@ func (semaphore *Semaphore) Release() {
 	semaphore.freeSlotCount++
 	semaphore.condition.Broadcast()
 }
+
+// Mutex is a sync.Locker whose holder may block.
+type Mutex struct{ semaphore *Semaphore }
+
+// NewMutex returns an unlocked Mutex.
+func NewMutex(runtime Runtime) Mutex { return Mutex{NewSemaphore(runtime, 1)} }
+
+// Lock implements sync.Locker.
+func (mutex Mutex) Lock() { _ = mutex.semaphore.Acquire(context.Background()) }
+
+// Unlock implements sync.Locker.
+func (mutex Mutex) Unlock() { mutex.semaphore.Release() }

@@ -29,3 +29,13 @@ func WaitForTick(ctx context.Context, interval time.Duration) error {
 func SleepUntilTick(ctx context.Context, runtime Runtime, interval time.Duration) error {
 	return Sleep(ctx, runtime, interval-runtime.GetUptime()%interval)
 }
+
+// GetMonotonicTime is time.Now on any Runtime, for measuring durations.
+func GetMonotonicTime(runtime Runtime) time.Time {
+	return processStartTime.Add(runtime.GetUptime())
+}
+
+// GetElapsedTime is time.Since for a result of GetMonotonicTime.
+func GetElapsedTime(runtime Runtime, startTime time.Time) time.Duration {
+	return GetMonotonicTime(runtime).Sub(startTime)
+}

@@ -8,6 +8,13 @@ import (
 // Flusher is a FrameConn or a FrameClient.
 type Flusher interface{ Flush() }
 
+// FrameStream has the methods of a FrameConn that a handler needs.
+type FrameStream interface {
+	Flusher
+	Queue(message Message) error
+	Receive(onFrame func(body []byte) error, onDrained func()) error
+}
+
 // FlushSet collects the connections with queued frames, so that each needs one write. It is safe for concurrent use.
 type FlushSet struct {
 	mutex       sync.Mutex

@@ -145,7 +145,7 @@ func (store *storeNode) openAndServe(ctx context.Context, options Options) (err 
 		return err
 	}
 	store.service, err = dataservice.New(dataservice.Config{
-		DB: store.db, FS: fileSystem, Directory: fileSystem.PathJoin(store.directory, "files"), StoreID: store.identity.StoreID,
+		Runtime: concurrency.System, DB: store.db, FS: fileSystem, Directory: fileSystem.PathJoin(store.directory, "files"), StoreID: store.identity.StoreID,
 		Metadata: environment.Meta.KV, GetBulkClient: environment.Meta.GetBulkClient,
 		ResolveKeys: kvclient.Connect(environment.Meta).ResolveKeys, Logger: environment.Logger,
 	})
@@ -169,7 +169,7 @@ func (store *storeNode) openAndServe(ctx context.Context, options Options) (err 
 	store.identity.EnableProofs()
 	transport.SetManager(store.manager)
 	store.service.SetRanges(store.manager)
-	frames := rpc.NewFrameServer(map[string]rpc.FrameHandler{rpc.RaftProtocol: transport.ReceiveBatches, rpc.KVProtocol: store.service.ServeKV})
+	frames := rpc.NewFrameServer(map[string]rpc.FrameHandler{rpc.RaftProtocol: transport.ReceiveBatches, rpc.KVProtocol: func(ctx context.Context, connection *rpc.FrameConn) { store.service.ServeKV(ctx, connection) }})
 	frames.RelayToPeers(environment.Meta.Pool)
 	server := rpc.NewServer(environment.Credentials, frames.MakeServerOption(environment.Credentials), grpc.WaitForHandlers(true))
 	pb.RegisterRaftServer(server, transport)

@@ -109,6 +109,7 @@ func copyDirectory(t *testing.T, source, destination string) {
 func TestRestartWithoutProofWaitsForPeer(t *testing.T) {
 	requireFullRun(t)
 	t.Parallel()
+	const metaRestoreName = "meta restored with the store"
 	// restoreFiles replaces part of the data directory by a copy from just before the write.
 	restoreFiles := func(path string, isCleanStop, isRebooted bool) func(*nodeController, func()) func() {
 		return func(store *nodeController, writeRows func()) (restart func()) {
@@ -126,11 +127,11 @@ func TestRestartWithoutProofWaitsForPeer(t *testing.T) {
 		}
 	}
 	for name, forgetWrite := range map[string]func(store *nodeController, writeRows func()) (restart func()){
-		"recent copy":                  restoreFiles("", false, false),
-		"recent copy and reboot":       restoreFiles("", false, true),
-		"old log after SIGKILL":        restoreFiles("store/journal", false, false),
-		"old log after a clean stop":   restoreFiles("store/journal", true, true),
-		"meta restored with the store": restoreWithMeta,
+		"recent copy":                restoreFiles("", false, false),
+		"recent copy and reboot":     restoreFiles("", false, true),
+		"old log after SIGKILL":      restoreFiles("store/journal", false, false),
+		"old log after a clean stop": restoreFiles("store/journal", true, true),
+		metaRestoreName:              restoreWithMeta,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -148,7 +149,11 @@ func TestRestartWithoutProofWaitsForPeer(t *testing.T) {
 			ctx, cancel := context.WithTimeout(cluster.ctx, 15*time.Second)
 			defer cancel()
 			t.Logf("without store-1: error=%v", cluster.checkMarkedRows(ctx, -2))
-			restartFirst()
+			if restartFirst(); name == metaRestoreName {
+				cluster.waitUntil("the operator has accepted the old meta", func(ctx context.Context) error {
+					return cluster.makeCommand(ctx, "cluster", "accept-old-meta").Run()
+				})
+			}
 			require.NoError(t, cluster.checkMarkedRows(cluster.makeStepContext(), -2))
 		})
 	}

@@ -57,12 +57,13 @@ const (
 
 // Controller admits background work. It is safe for concurrent use.
 type Controller struct {
+	runtime   concurrency.Runtime
 	latencies [classCount]recorder
 
 	mutex  sync.Mutex
 	policy policy
-	// waiters is a FIFO queue. Closing a channel passes a slot to its waiter.
-	waiters      []chan struct{}
+	// waiters is a FIFO queue. Setting an event passes a slot to its waiter.
+	waiters      []concurrency.Event
 	runningCount int
 	// heldCount also includes the slots that are idle after a unit.
 	heldCount    int
@@ -74,8 +75,8 @@ type Controller struct {
 }
 
 // NewController returns a controller with the full budget. Run adapts it.
-func NewController() *Controller {
-	return &Controller{policy: newPolicy()}
+func NewController(runtime concurrency.Runtime) *Controller {
+	return &Controller{runtime: runtime, policy: newPolicy()}
 }
 
 // RecordLatency records the service time of one foreground request.
@@ -89,7 +90,7 @@ func (controller *Controller) RunUnit(ctx context.Context, unit func() error) er
 	if err := controller.acquireSlot(ctx); err != nil {
 		return err
 	}
-	start := time.Now()
+	start := concurrency.GetMonotonicTime(controller.runtime)
 	controller.mutex.Lock()
 	controller.changeRunningCount(start, 1)
 	controller.mutex.Unlock()
@@ -123,7 +124,7 @@ func (controller *Controller) acquireSlot(ctx context.Context) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	granted := make(chan struct{})
+	granted := controller.runtime.NewEvent()
 	controller.mutex.Lock()
 	controller.waiters = append(controller.waiters, granted)
 	controller.grantSlots()
@@ -133,23 +134,23 @@ func (controller *Controller) acquireSlot(ctx context.Context) error {
 	if !isQueued {
 		return nil
 	}
-	start := time.Now()
-	defer func() { waitSeconds.Add(time.Since(start).Seconds()) }()
-	select {
-	case <-granted:
+	start := concurrency.GetMonotonicTime(controller.runtime)
+	defer func() { waitSeconds.Add(concurrency.GetElapsedTime(controller.runtime, start).Seconds()) }()
+	waitContext, cancel := controller.runtime.WithTimeout(ctx, maxWaitDuration)
+	defer cancel()
+	if granted.Wait(waitContext) == nil {
 		return nil
-	case <-time.After(maxWaitDuration):
-		controller.forceGrant(granted)
-		return nil
-	case <-ctx.Done():
-		controller.forceGrant(granted)
-		controller.releaseSlot()
-		return ctx.Err()
 	}
+	controller.forceGrant(granted)
+	err := ctx.Err()
+	if err != nil {
+		controller.releaseSlot()
+	}
+	return err
 }
 
 // forceGrant gives a waiter a slot beyond the budget, unless it already has one.
-func (controller *Controller) forceGrant(granted chan struct{}) {
+func (controller *Controller) forceGrant(granted concurrency.Event) {
 	controller.mutex.Lock()
 	defer controller.mutex.Unlock()
 	if index := slices.Index(controller.waiters, granted); index >= 0 {
@@ -159,7 +160,7 @@ func (controller *Controller) forceGrant(granted chan struct{}) {
 }
 
 func (controller *Controller) finishUnit(start time.Time) {
-	now := time.Now()
+	now := concurrency.GetMonotonicTime(controller.runtime)
 	controller.mutex.Lock()
 	controller.changeRunningCount(now, -1)
 	budget := controller.policy.budget
@@ -176,10 +177,10 @@ func (controller *Controller) releaseSlotAfter(idleDuration time.Duration) {
 		controller.releaseSlot()
 		return
 	}
-	deadline := time.Now().Add(idleDuration)
-	time.AfterFunc(idleDuration, func() {
+	deadline := concurrency.GetMonotonicTime(controller.runtime).Add(idleDuration)
+	controller.runtime.AfterFunc(idleDuration, func() {
 		controller.mutex.Lock()
-		controller.oversleptDuration = min(controller.oversleptDuration+time.Since(deadline), maxOversleptDuration)
+		controller.oversleptDuration = min(controller.oversleptDuration+concurrency.GetElapsedTime(controller.runtime, deadline), maxOversleptDuration)
 		controller.mutex.Unlock()
 		controller.releaseSlot()
 	})
@@ -194,7 +195,7 @@ func (controller *Controller) releaseSlot() {
 
 func (controller *Controller) grantSlots() {
 	for len(controller.waiters) > 0 && float64(controller.heldCount) < controller.policy.budget {
-		close(controller.waiters[0])
+		controller.waiters[0].Set()
 		controller.waiters = controller.waiters[1:]
 		controller.heldCount++
 	}
@@ -212,9 +213,9 @@ func (controller *Controller) changeRunningCount(now time.Time, change int) {
 
 // Run adapts the budget until ctx ends.
 func (controller *Controller) Run(ctx context.Context) {
-	windowStart := time.Now()
-	for concurrency.WaitForTick(ctx, windowDuration) == nil {
-		now := time.Now()
+	windowStart := concurrency.GetMonotonicTime(controller.runtime)
+	for concurrency.SleepUntilTick(ctx, controller.runtime, windowDuration) == nil {
+		now := concurrency.GetMonotonicTime(controller.runtime)
 		controller.closeWindow(now, now.Sub(windowStart))
 		windowStart = now
 	}

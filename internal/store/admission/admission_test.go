@@ -6,6 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"rangefill/internal/concurrency"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -101,7 +103,7 @@ func TestBucketsCoverLatenciesInOrder(t *testing.T) {
 
 func TestIdleStoreDoesNotDelayUnits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		controller := NewController()
+		controller := NewController(concurrency.System)
 		go controller.Run(t.Context())
 		require.Equal(t, time.Second, runUnits(t, controller, 100))
 	})
@@ -109,7 +111,7 @@ func TestIdleStoreDoesNotDelayUnits(t *testing.T) {
 
 func TestFractionalBudgetSetsTheDutyCycle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		controller := NewController()
+		controller := NewController(concurrency.System)
 		controller.policy.budget = 0.25
 		require.Equal(t, 4*time.Second-30*time.Millisecond, runUnits(t, controller, 100))
 
@@ -123,7 +125,7 @@ func TestFractionalBudgetSetsTheDutyCycle(t *testing.T) {
 
 func TestBlockedUnitDoesNotStarveOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		controller := NewController()
+		controller := NewController(concurrency.System)
 		controller.policy.budget = minBudget
 		require.NoError(t, controller.RunUnit(t.Context(), func() error {
 			require.Equal(t, maxWaitDuration+10*time.Millisecond, runUnits(t, controller, 1))

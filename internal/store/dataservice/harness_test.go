@@ -160,7 +160,8 @@ func startStores(t *testing.T) (stores [2]*testStore) {
 		database, err := pebble.Open("pebble", options)
 		require.NoError(t, err)
 		store.Service, err = New(Config{
-			DB: database, FS: store.fileSystem, Directory: "files", StoreID: uint64(index + 1), Metadata: metadata, Logger: slog.New(slog.DiscardHandler),
+			Runtime: concurrency.System,
+			DB:      database, FS: store.fileSystem, Directory: "files", StoreID: uint64(index + 1), Metadata: metadata, Logger: slog.New(slog.DiscardHandler),
 			GetBulkClient: func(_ context.Context, storeID uint64) (pb.BulkClient, error) { return stores[storeID-1].bulk, nil },
 		})
 		require.NoError(t, err)
@@ -181,7 +182,7 @@ func (store *testStore) serve() {
 	connection, err := grpc.NewClient("passthrough:store", grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }))
 	require.NoError(store.t, err)
-	store.bulk, store.kv = pb.NewBulkClient(connection), rpctest.StartServer(store.t, rpc.KVProtocol, store.ServeKV)
+	store.bulk, store.kv = pb.NewBulkClient(connection), rpctest.StartServer(store.t, rpc.KVProtocol, func(ctx context.Context, connection *rpc.FrameConn) { store.ServeKV(ctx, connection) })
 	store.t.Cleanup(func() {
 		_ = connection.Close()
 		server.Stop()

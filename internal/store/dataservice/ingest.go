@@ -2,9 +2,9 @@ package dataservice
 
 import (
 	"context"
-	"sync"
 	"time"
 
+	"rangefill/internal/concurrency"
 	"rangefill/internal/faults"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/files"
@@ -23,7 +23,7 @@ func (service *Service) confirmClaim(ctx context.Context, claim *pb.Claim) error
 	if claim.GetKey() == "" || claim.FencingToken <= 0 {
 		return makeInvalidRequestError("claim key=%q, fencing_token=%d (expected a key and a token > 0)", claim.GetKey(), claim.GetFencingToken())
 	}
-	readContext, cancel := context.WithTimeout(ctx, requestTimeout)
+	readContext, cancel := service.runtime.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	entry, err := service.config.Metadata.Get(readContext, claim.Key)
 	if err != nil {
@@ -50,7 +50,7 @@ func (service *Service) runPerRange(ctx context.Context, claim *pb.Claim, count 
 		if err != nil && first == 0 {
 			return &pb.BulkResponse{Error: service.makeRejection(err)}
 		}
-		var group sync.WaitGroup
+		group := concurrency.NewWaitGroup(service.runtime)
 		for index := first; index < end; index++ {
 			results[index] = &pb.RangeResult{Error: service.makeRejection(err)}
 			if err == nil {
@@ -104,7 +104,7 @@ func (server *bulkServer) Seal(ctx context.Context, request *pb.SealRequest) (*p
 		if _, err := server.proposeCommand(ctx, header, &pb.DataCommand{Command: &pb.DataCommand_Seal{Seal: &pb.Empty{}}}); err != nil {
 			return err
 		}
-		waitContext, cancel := context.WithTimeout(ctx, requestTimeout)
+		waitContext, cancel := server.runtime.WithTimeout(ctx, requestTimeout)
 		defer cancel()
 		return server.ranges.WaitUntilReplicated(waitContext, header)
 	})

@@ -77,33 +77,33 @@ func (service *Service) makeOperation(request *pb.KVRequest) (operation kvOperat
 
 // startAttempt is runAttempt without blocking. The attempt starts at the caller's next ProcessEvents.
 func (service *Service) startAttempt(operation *kvOperation, finish func(*pb.KVResponse, error)) {
-	startTime := time.Now()
+	startUptime := service.runtime.GetUptime()
 	if operation.command == nil {
 		service.ranges.StartRead(operation.header, operation.mode, operation.scope, func(view *replica.View, err error) {
-			finish(service.finishRead(operation, startTime, view, err))
+			finish(service.finishRead(operation, startUptime, view, err))
 		})
 		return
 	}
 	command := service.addResolves(operation)
 	service.ranges.StartProposal(operation.header, command, func(response *pb.KVResponse, err error) {
 		response, err = convertProposalResult(operation.header, response, err)
-		finish(service.finishWrite(operation.header, command, startTime, response, err))
+		finish(service.finishWrite(operation.header, command, startUptime, response, err))
 	})
 }
 
 // runAttempt evaluates a read on the leader, or replicates a command.
 func (service *Service) runAttempt(ctx context.Context, operation *kvOperation) (*pb.KVResponse, error) {
-	startTime := time.Now()
+	startUptime := service.runtime.GetUptime()
 	if operation.command == nil {
 		view, err := service.openView(ctx, operation.header, operation.mode, operation.scope)
-		return service.finishRead(operation, startTime, view, err)
+		return service.finishRead(operation, startUptime, view, err)
 	}
 	command := service.addResolves(operation)
 	response, err := service.proposeCommand(ctx, operation.header, command)
-	return service.finishWrite(operation.header, command, startTime, response, err)
+	return service.finishWrite(operation.header, command, startUptime, response, err)
 }
 
-func (service *Service) finishRead(operation *kvOperation, startTime time.Time, view *replica.View, err error) (response *pb.KVResponse, _ error) {
+func (service *Service) finishRead(operation *kvOperation, startUptime time.Duration, view *replica.View, err error) (response *pb.KVResponse, _ error) {
 	if err != nil {
 		return nil, err
 	}
@@ -112,14 +112,14 @@ func (service *Service) finishRead(operation *kvOperation, startTime time.Time, 
 		return err
 	})
 	if err == nil && !operation.isBackground {
-		latency := time.Since(startTime)
+		latency := service.runtime.GetUptime() - startUptime
 		service.admission.RecordLatency(admission.ClassRead, latency)
 		readDurations.Observe(latency.Seconds())
 	}
 	return response, err
 }
 
-func (service *Service) finishWrite(header *pb.RangeHeader, command *pb.DataCommand, startTime time.Time, response *pb.KVResponse, err error) (*pb.KVResponse, error) {
+func (service *Service) finishWrite(header *pb.RangeHeader, command *pb.DataCommand, startUptime time.Duration, response *pb.KVResponse, err error) (*pb.KVResponse, error) {
 	if err != nil {
 		if service.startResolves(header, command.Resolutions) {
 			service.ranges.ProcessEvents()
@@ -127,7 +127,7 @@ func (service *Service) finishWrite(header *pb.RangeHeader, command *pb.DataComm
 		return nil, err
 	}
 	service.lockWaits.notifyApplied(command, response)
-	latency := time.Since(startTime)
+	latency := service.runtime.GetUptime() - startUptime
 	service.admission.RecordLatency(admission.ClassWrite, latency)
 	writeDurations.Observe(latency.Seconds())
 	return response, nil
@@ -161,8 +161,9 @@ func (service *Service) retryWhileLocked(ctx context.Context, operation *kvOpera
 			service.ranges.ProcessEvents()
 		}
 	}
-	deadline := time.Now().Add(lockWaitTimeout)
-	for err == nil && operation.shouldWait(response) && service.lockWaits.waitForRelease(ctx, response.Locks[0], deadline, proposeDeferred) {
+	endUptime := service.runtime.GetUptime() + lockWaitTimeout
+	for err == nil && operation.shouldWait(response) &&
+		service.lockWaits.waitForRelease(ctx, service.runtime, response.Locks[0], endUptime-service.runtime.GetUptime(), proposeDeferred) {
 		response, err = attempt()
 	}
 	return response, err

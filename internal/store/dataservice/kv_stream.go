@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"rangefill/internal/concurrency"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 )
@@ -19,28 +20,29 @@ const (
 // it waits for a lock.
 type kvStream struct {
 	service    *Service
-	connection *rpc.FrameConn
-	// workerSlots and idleSlots are counting semaphores.
-	workerSlots, idleSlots chan struct{}
-	// handOff is unbuffered: a send succeeds only to an idle worker.
-	handOff chan func()
-	// mutex orders the start of a worker with the end of the stream.
-	mutex   sync.Mutex
-	workers sync.WaitGroup
+	connection rpc.FrameStream
+	workers    *concurrency.WaitGroup
+
+	// mutex also orders the start of a worker with the end of the stream.
+	mutex       sync.Mutex
+	workerCount int
+	idleWorkers []*kvWorker
 }
 
-// ServeKV is the rpc.FrameHandler of rpc.KVProtocol.
-func (service *Service) ServeKV(ctx context.Context, connection *rpc.FrameConn) {
-	session := &kvStream{
-		service: service, connection: connection, handOff: make(chan func()),
-		workerSlots: make(chan struct{}, maxStreamWorkerCount), idleSlots: make(chan struct{}, maxIdleWorkerCount),
-	}
+type kvWorker struct {
+	hasTask concurrency.Signal
+	task    func()
+}
+
+// ServeKV serves one connection of rpc.KVProtocol.
+func (service *Service) ServeKV(ctx context.Context, connection rpc.FrameStream) {
+	session := &kvStream{service: service, connection: connection, workers: concurrency.NewWaitGroup(service.runtime)}
 	ctx, cancel := context.WithCancel(ctx)
 	_ = connection.Receive(func(frame []byte) error {
 		request := new(pb.KVRequest)
 		err := request.UnmarshalVT(frame)
 		if err == nil {
-			service.loads.recordRequest(request)
+			service.loads.recordRequest(service.runtime, request)
 			session.startRequest(ctx, request)
 		}
 		return err
@@ -84,39 +86,46 @@ func (session *kvStream) completeOnWorker(ctx context.Context, request *pb.KVReq
 		session.queueResponse(request, response, err)
 		session.service.FlushResponses()
 	}
-	select {
-	case session.handOff <- task:
-		return
-	default:
-	}
-	select {
-	case session.workerSlots <- struct{}{}:
-		session.mutex.Lock()
-		defer session.mutex.Unlock()
-		if ctx.Err() == nil {
-			session.workers.Go(func() { session.runWorker(ctx, task) })
-		}
-	default:
+	if !session.startTask(ctx, task) {
 		session.queueResponse(request, nil, pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "the stream has %d requests in progress", maxStreamWorkerCount))
 	}
 }
 
-func (session *kvStream) runWorker(ctx context.Context, task func()) {
-	defer func() { <-session.workerSlots }()
-	for {
-		task()
-		select {
-		case session.idleSlots <- struct{}{}:
-		default:
-			return
-		}
-		select {
-		case task = <-session.handOff:
-			<-session.idleSlots
-		case <-ctx.Done():
-			return
-		}
+// startTask returns false if all workers are busy.
+func (session *kvStream) startTask(ctx context.Context, task func()) bool {
+	session.mutex.Lock()
+	defer session.mutex.Unlock()
+	switch lastIndex := len(session.idleWorkers) - 1; {
+	case ctx.Err() != nil:
+	case lastIndex >= 0:
+		worker := session.idleWorkers[lastIndex]
+		session.idleWorkers, worker.task = session.idleWorkers[:lastIndex], task
+		worker.hasTask.Notify()
+	case session.workerCount < maxStreamWorkerCount:
+		session.workerCount++
+		session.workers.Go(func() { session.runWorker(ctx, &kvWorker{hasTask: session.service.runtime.NewSignal(), task: task}) })
+	default:
+		return false
 	}
+	return true
+}
+
+func (session *kvStream) runWorker(ctx context.Context, worker *kvWorker) {
+	for worker.task(); session.keepWorker(worker) && worker.hasTask.Wait(ctx) == nil; {
+		worker.task()
+	}
+}
+
+// keepWorker lists a worker as idle, unless enough are.
+func (session *kvStream) keepWorker(worker *kvWorker) bool {
+	session.mutex.Lock()
+	defer session.mutex.Unlock()
+	if len(session.idleWorkers) == maxIdleWorkerCount {
+		session.workerCount--
+		return false
+	}
+	session.idleWorkers, worker.task = append(session.idleWorkers, worker), nil
+	return true
 }
 
 // queueResponse does not block. FlushResponses must follow. A client that misses a response repeats its request.

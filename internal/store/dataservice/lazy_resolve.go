@@ -5,12 +5,11 @@ package dataservice
 // or its leader has changed, the store forwards it. It may be lost, because the primary key holds the outcome. See journal/one-phase-commit.md.
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"rangefill/internal/concurrency"
 	"rangefill/internal/rpc/pb"
@@ -37,15 +36,15 @@ type deferredResolves struct {
 // resolveQueue holds the lazy resolves by range.
 type resolveQueue struct {
 	// hasWork is signalled when ranges becomes non-empty.
-	hasWork  chan struct{}
-	rejected chan *pb.ResolveRequest
+	hasWork  concurrency.Signal
+	rejected *concurrency.Queue[*pb.ResolveRequest]
 	mutex    sync.Mutex
 	ranges   map[rangeEpoch]deferredResolves
 }
 
-func newResolveQueue() *resolveQueue {
+func newResolveQueue(runtime concurrency.Runtime) *resolveQueue {
 	return &resolveQueue{
-		hasWork: make(chan struct{}, 1), rejected: make(chan *pb.ResolveRequest, maxRejectedResolveCount),
+		hasWork: runtime.NewSignal(), rejected: concurrency.NewQueue[*pb.ResolveRequest](runtime, maxRejectedResolveCount),
 		ranges: map[rangeEpoch]deferredResolves{},
 	}
 }
@@ -54,10 +53,7 @@ func (queue *resolveQueue) addResolve(header *pb.RangeHeader, request *pb.Resolv
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	if len(queue.ranges) == 0 {
-		select {
-		case queue.hasWork <- struct{}{}:
-		default:
-		}
+		queue.hasWork.Notify()
 	}
 	target := rangeEpoch{header.RangeId, header.Epoch}
 	deferred := queue.ranges[target]
@@ -85,6 +81,9 @@ func (queue *resolveQueue) listOldRanges() (headers []*pb.RangeHeader, isEmpty b
 		}
 		queue.ranges[target] = deferredResolves{requests: deferred.requests, isOld: true}
 	}
+	slices.SortFunc(headers, func(left, right *pb.RangeHeader) int {
+		return cmp.Or(cmp.Compare(left.RangeId, right.RangeId), cmp.Compare(left.Epoch, right.Epoch))
+	})
 	return headers, len(queue.ranges) == 0
 }
 
@@ -118,41 +117,27 @@ func (service *Service) startResolves(header *pb.RangeHeader, requests []*pb.Res
 			return
 		}
 		for _, request := range requests {
-			select {
-			case service.resolves.rejected <- request:
-			default:
-			}
+			service.resolves.rejected.TryPut(request)
 		}
 	})
 	return true
 }
 
 func (service *Service) forwardResolves(ctx context.Context) {
-	var group errgroup.Group
-	group.SetLimit(forwardParallelism)
-	for {
-		select {
-		case <-ctx.Done():
-			_ = group.Wait()
-			return
-		case request := <-service.resolves.rejected:
-			group.Go(func() error {
-				ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-				defer cancel()
-				return service.config.ResolveKeys(ctx, request)
-			})
-		}
-	}
+	group, _ := concurrency.NewGroup(ctx, service.runtime, forwardParallelism)
+	service.resolves.rejected.ConsumeItems(ctx, func(request *pb.ResolveRequest) {
+		group.Go(func() error {
+			ctx, cancel := service.runtime.WithTimeout(ctx, requestTimeout)
+			defer cancel()
+			return service.config.ResolveKeys(ctx, request)
+		})
+	})
+	_ = group.Wait()
 }
 
 func (service *Service) runResolveTimer(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-service.resolves.hasWork:
-		}
-		for isEmpty := false; !isEmpty && concurrency.Sleep(ctx, concurrency.System, resolveInterval) == nil; {
+	for service.resolves.hasWork.Wait(ctx) == nil {
+		for isEmpty := false; !isEmpty && concurrency.Sleep(ctx, service.runtime, resolveInterval) == nil; {
 			var headers []*pb.RangeHeader
 			headers, isEmpty = service.resolves.listOldRanges()
 			for _, header := range headers {

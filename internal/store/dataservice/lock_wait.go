@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"rangefill/internal/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -24,7 +25,7 @@ type lockWaitSlot struct {
 	mutex sync.Mutex
 	// resolvedTimestamp is the start timestamp of the last lock resolved, for a waiter that comes late.
 	resolvedTimestamp uint64
-	resolved          chan struct{}
+	resolved          concurrency.Event
 }
 
 func (table *lockWaitTable) findSlot(key []byte) *lockWaitSlot {
@@ -37,7 +38,7 @@ func (table *lockWaitTable) notifyResolved(startTimestamp uint64, keys ...[]byte
 		slot.mutex.Lock()
 		slot.resolvedTimestamp = startTimestamp
 		if slot.resolved != nil {
-			close(slot.resolved)
+			slot.resolved.Set()
 			slot.resolved = nil
 		}
 		slot.mutex.Unlock()
@@ -65,10 +66,9 @@ func (table *lockWaitTable) hasWaiter(key []byte) bool {
 	return slot.resolved != nil
 }
 
-// waitForRelease returns true if the lock may have been resolved before the deadline. It calls
+// waitForRelease returns true if the lock may have been resolved within timeout. It calls
 // beforeWait once hasWaiter is true.
-func (table *lockWaitTable) waitForRelease(ctx context.Context, lock *pb.Lock, deadline time.Time, beforeWait func()) bool {
-	timeout := time.Until(deadline)
+func (table *lockWaitTable) waitForRelease(ctx context.Context, runtime concurrency.Runtime, lock *pb.Lock, timeout time.Duration, beforeWait func()) bool {
 	if timeout <= 0 {
 		return false
 	}
@@ -79,17 +79,12 @@ func (table *lockWaitTable) waitForRelease(ctx context.Context, lock *pb.Lock, d
 		return true
 	}
 	if slot.resolved == nil {
-		slot.resolved = make(chan struct{})
+		slot.resolved = runtime.NewEvent()
 	}
 	resolved := slot.resolved
 	slot.mutex.Unlock()
 	beforeWait()
-	select {
-	case <-resolved:
-		return true
-	case <-time.After(timeout):
-		return false
-	case <-ctx.Done():
-		return false
-	}
+	ctx, cancel := runtime.WithTimeout(ctx, timeout)
+	defer cancel()
+	return resolved.Wait(ctx) == nil
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"golang.org/x/sync/errgroup"
 
 	"rangefill/internal/concurrency"
 	"rangefill/internal/faults"
@@ -28,7 +27,7 @@ const (
 )
 
 func (service *Service) runPeriodically(ctx context.Context, failureMessage string, runRound func(context.Context) error) {
-	for concurrency.WaitForTick(ctx, max(time.Duration(service.replicaCount.Load())*intervalPerReplica, minMaintenanceInterval).Truncate(minMaintenanceInterval)) == nil {
+	for concurrency.SleepUntilTick(ctx, service.runtime, max(time.Duration(service.replicaCount.Load())*intervalPerReplica, minMaintenanceInterval).Truncate(minMaintenanceInterval)) == nil {
 		if err := runRound(ctx); err != nil && ctx.Err() == nil {
 			service.logWarning(failureMessage, err)
 		}
@@ -36,7 +35,7 @@ func (service *Service) runPeriodically(ctx context.Context, failureMessage stri
 }
 
 func (service *Service) sweepSegments(context.Context) error {
-	return service.files.SweepSegments(time.Now(), service.ranges.ListReferencedFiles)
+	return service.files.SweepSegments(concurrency.GetMonotonicTime(service.runtime), service.ranges.ListReferencedFiles)
 }
 
 // sweepRuns deletes the runs of jobs without a run owner key. The key is written before a job's
@@ -84,12 +83,11 @@ func (service *Service) collectGarbage(ctx context.Context) error {
 	service.replicaCount.Store(replicaCount)
 
 	slices.SortFunc(estimates, func(left, right garbageEstimate) int { return cmp.Compare(right.recordCount, left.recordCount) })
-	var group errgroup.Group
+	group := concurrency.NewWaitGroup(service.runtime)
 	for _, estimate := range estimates[:min(len(estimates), maxSafePointAdvanceCount)] {
-		group.Go(func() error {
+		group.Go(func() {
 			// After a rejection, a later round tries again.
 			_, _ = service.proposeCommand(ctx, estimate.header, &pb.DataCommand{Command: &pb.DataCommand_AdvanceSafePoint{AdvanceSafePoint: safePoint}})
-			return nil
 		})
 	}
 	var lastError error
@@ -99,7 +97,8 @@ func (service *Service) collectGarbage(ctx context.Context) error {
 			lastError = err
 		}
 	}
-	return errors.Join(group.Wait(), lastError)
+	group.Wait()
+	return lastError
 }
 
 func (service *Service) collectRange(ctx context.Context, header *pb.RangeHeader) error {

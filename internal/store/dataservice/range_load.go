@@ -34,16 +34,16 @@ type loadTracker struct {
 	loads []*pb.RangeLoad
 }
 
-func (tracker *loadTracker) recordRequest(request *pb.KVRequest) {
-	if rand.Uint32()%loadSampleInterval != 0 {
+func (tracker *loadTracker) recordRequest(random rand.Source, request *pb.KVRequest) {
+	if random.Uint64()%loadSampleInterval != 0 {
 		return
 	}
 	// Commits follow their prewrites, and other requests are rare.
 	var key []byte
 	if mutations := request.GetPrewrite().GetMutations(); len(mutations) > 0 {
-		key = mutations[rand.IntN(len(mutations))].GetKey()
+		key = mutations[rand.New(random).IntN(len(mutations))].GetKey()
 	} else if readKeys := request.GetGet().GetKeys(); len(readKeys) > 0 {
-		key = readKeys[rand.IntN(len(readKeys))]
+		key = readKeys[rand.New(random).IntN(len(readKeys))]
 	} else if key = request.GetScan().GetSpan().GetStartKey(); key == nil {
 		return
 	}

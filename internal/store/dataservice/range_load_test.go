@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -32,9 +33,9 @@ func TestLoadTrackerProposesOnlyUsefulSplits(t *testing.T) {
 			require.Empty(t, tracker.getLoads(startTime))
 			for index := range uint64(requestCount) {
 				get := &pb.KVRequest_Get{Get: &pb.GetRequest{Keys: [][]byte{binary.BigEndian.AppendUint64(nil, test.drawKey(index))}}}
-				tracker.recordRequest(&pb.KVRequest{Header: &pb.RangeHeader{RangeId: 1}, Request: get})
+				tracker.recordRequest(concurrency.System, &pb.KVRequest{Header: &pb.RangeHeader{RangeId: 1}, Request: get})
 				if index%1000 == 0 {
-					tracker.recordRequest(&pb.KVRequest{Header: &pb.RangeHeader{RangeId: 2}, Request: get})
+					tracker.recordRequest(concurrency.System, &pb.KVRequest{Header: &pb.RangeHeader{RangeId: 2}, Request: get})
 				}
 			}
 			loads := tracker.getLoads(startTime.Add(loadWindow))

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"rangefill/internal/block"
+	"rangefill/internal/concurrency"
 	"rangefill/internal/faults"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/mvcc"
@@ -40,31 +41,38 @@ type bulkServer struct {
 type openedView struct {
 	view *replica.View
 	err  error
+	// isOpened is set once view or err is.
+	isOpened concurrency.Event
+}
+
+func (opened *openedView) waitUntilOpened() openedView {
+	_ = opened.isOpened.Wait(context.Background())
+	return *opened
 }
 
 // visitViews calls visit, in order, with a linearizable view of each span or the error from opening
 // it, until visit returns false. visit must close the view.
 func (service *Service) visitViews(ctx context.Context, spans []*pb.RangeSpan, visit func(index int, opened openedView) bool) {
 	ctx, cancel := context.WithCancel(ctx)
-	var pending []chan openedView
+	var pending []*openedView
 	defer func() {
 		cancel()
 		for _, result := range pending {
-			if opened := <-result; opened.err == nil {
+			if opened := result.waitUntilOpened(); opened.err == nil {
 				opened.view.Close()
 			}
 		}
 	}()
 	for index := range spans {
 		for len(pending) < viewPrefetchCount && index+len(pending) < len(spans) {
-			result, header := make(chan openedView, 1), spans[index+len(pending)].Header
+			result, header := &openedView{isOpened: service.runtime.NewEvent()}, spans[index+len(pending)].Header
 			pending = append(pending, result)
-			go func() {
-				view, err := service.openView(ctx, header, replica.ReadFromAnyReplica, readtracker.UnknownScope)
-				result <- openedView{view, err}
-			}()
+			service.runtime.Go(func() {
+				result.view, result.err = service.openView(ctx, header, replica.ReadFromAnyReplica, readtracker.UnknownScope)
+				result.isOpened.Set()
+			})
 		}
-		opened := <-pending[0]
+		opened := pending[0].waitUntilOpened()
 		pending = pending[1:]
 		if !visit(index, opened) {
 			return
@@ -97,7 +105,7 @@ func (server *bulkServer) ScanBlocks(request *pb.ScanBlocksRequest, stream pb.Bu
 	defer scannerPool.Put(scanner)
 	scan := &blockScan{
 		service: server.Service, request: request, stream: stream, scanner: scanner,
-		remainingRowCount: request.RowLimit, lastSendTime: time.Now(),
+		remainingRowCount: request.RowLimit, lastSendTime: concurrency.GetMonotonicTime(server.runtime),
 	}
 	if request.RowLimit == 0 {
 		scan.remainingRowCount = math.MaxUint64
@@ -148,7 +156,7 @@ func (scan *blockScan) addChunk(chunk *pb.ScanChunk, spanIndex int) {
 	scan.chunks = append(scan.chunks, chunk)
 	scan.remainingRowCount -= chunk.RowCount
 	if scan.scanner.GetOutputBytes() >= scanResponseBytes || len(scan.chunks) >= scanResponseChunkCount ||
-		time.Since(scan.lastSendTime) >= scanResponseInterval {
+		concurrency.GetElapsedTime(scan.service.runtime, scan.lastSendTime) >= scanResponseInterval {
 		scan.sendChunks()
 	}
 }
@@ -158,7 +166,7 @@ func (scan *blockScan) sendChunks() {
 		scan.sendError = scan.stream.Send(&pb.ScanBlocksResponse{Chunks: scan.chunks})
 		scan.countServedRows()
 	}
-	scan.chunks, scan.lastSendTime = nil, time.Now()
+	scan.chunks, scan.lastSendTime = nil, concurrency.GetMonotonicTime(scan.service.runtime)
 	scan.scanner.ResetOutput()
 }
 

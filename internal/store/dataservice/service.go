@@ -13,7 +13,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -23,6 +22,7 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
+	"rangefill/internal/concurrency"
 	"rangefill/internal/metakv"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
@@ -44,6 +44,7 @@ const (
 
 // Config holds the dependencies of a Service.
 type Config struct {
+	Runtime concurrency.Runtime
 	// DB was opened with mvcc.ConfigurePebble and at least pebble.FormatDeleteSizedAndObsolete.
 	DB *pebble.DB
 	FS vfs.FS
@@ -60,6 +61,7 @@ type Config struct {
 // Service is the data plane of one store.
 type Service struct {
 	config    Config
+	runtime   concurrency.Runtime
 	files     *files.Store
 	engine    *mvcc.Engine
 	admission *admission.Controller
@@ -72,23 +74,24 @@ type Service struct {
 	loads        loadTracker
 	resolves     *resolveQueue
 	// repairs is lossy: the next read of a damaged file requests its repair again.
-	repairs      chan repairRequest
+	repairs      *concurrency.Queue[repairRequest]
 	warningLimit rate.Sometimes
 }
 
 // New opens the store's files. Call SetRanges before Register and Run.
 func New(config Config) (*Service, error) {
-	fileStore, err := files.Open(config.DB, config.FS, config.Directory)
+	fileStore, err := files.Open(config.Runtime, config.DB, config.FS, config.Directory)
 	if err != nil {
 		return nil, err
 	}
 	return &Service{
 		config:       config,
+		runtime:      config.Runtime,
 		files:        fileStore,
 		engine:       mvcc.NewEngine(fileStore),
-		admission:    admission.NewController(),
-		resolves:     newResolveQueue(),
-		repairs:      make(chan repairRequest, 1),
+		admission:    admission.NewController(config.Runtime),
+		resolves:     newResolveQueue(config.Runtime),
+		repairs:      concurrency.NewQueue[repairRequest](config.Runtime, 1),
 		warningLimit: rate.Sometimes{Interval: 5 * time.Second},
 	}, nil
 }
@@ -110,7 +113,7 @@ func (service *Service) Register(server grpc.ServiceRegistrar) {
 
 // Run runs the background work until ctx ends, and then returns nil.
 func (service *Service) Run(ctx context.Context) error {
-	var group sync.WaitGroup
+	group := concurrency.NewWaitGroup(service.runtime)
 	group.Go(func() { service.admission.Run(ctx) })
 	group.Go(func() { service.runRepairs(ctx) })
 	group.Go(func() { service.runResolveTimer(ctx) })
@@ -146,7 +149,7 @@ func (service *Service) SetMedianBuildShare(share float64) {
 // FillStatistics sets the disk space, the build's share and the foreground load. It also sets
 // is_disk_full if the store refuses bulk data.
 func (service *Service) FillStatistics(statistics *pb.StoreStatistics) {
-	statistics.RangeLoads = service.loads.getLoads(time.Now())
+	statistics.RangeLoads = service.loads.getLoads(concurrency.GetMonotonicTime(service.runtime))
 	buildShare, foregroundP99 := service.admission.GetStatistics()
 	statistics.BuildShare, statistics.ForegroundP99Microseconds = buildShare, uint64(foregroundP99.Microseconds())
 	if info, err := service.config.FS.Stat(service.config.Directory); err == nil {
@@ -198,7 +201,7 @@ func (service *Service) logWarning(message string, err error) {
 
 // proposeCommand returns the response, or the rejection at proposal or at apply as an error.
 func (service *Service) proposeCommand(ctx context.Context, header *pb.RangeHeader, command *pb.DataCommand) (*pb.KVResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := service.runtime.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	response, err := service.ranges.Propose(ctx, header, command)
 	return convertProposalResult(header, response, err)

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/block"
+	"rangefill/internal/concurrency"
 	"rangefill/internal/keys"
 	"rangefill/internal/metakv"
 	"rangefill/internal/rpc/pb"
@@ -67,7 +68,7 @@ func TestCheckTransactionRollsBackOnlyAnExpiredLock(t *testing.T) {
 
 func TestRequestWaitsOnlyForAnOlderLock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		service, lock := &Service{resolves: newResolveQueue()}, &pb.Lock{Key: makeRowKey(1), StartTimestamp: 5}
+		service, lock := &Service{runtime: concurrency.System, resolves: newResolveQueue(concurrency.System)}, &pb.Lock{Key: makeRowKey(1), StartTimestamp: 5}
 		countAttempts := func(timestamp uint64) (attemptCount int) {
 			_, err := service.retryWhileLocked(t.Context(), &kvOperation{header: testHeader, waitTimestamp: timestamp}, nil, func() (*pb.KVResponse, error) {
 				if attemptCount++; attemptCount > 1 {

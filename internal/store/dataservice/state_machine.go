@@ -29,7 +29,7 @@ func (machine stateMachine) Apply(batch *pebble.Batch, state *pb.RangeState, com
 	service := machine.service
 	next, response, err := service.engine.Apply(batch, state, command)
 	if request := makeRepairRequest(state, err); request.file != nil {
-		ctx, cancel := context.WithTimeout(context.Background(), applyRepairTimeout)
+		ctx, cancel := service.runtime.WithTimeout(context.Background(), applyRepairTimeout)
 		defer cancel()
 		if service.repairFile(ctx, request) {
 			next, response, err = service.engine.Apply(batch, state, command)
@@ -105,24 +105,16 @@ func makeRepairRequest(state *pb.RangeState, err error) repairRequest {
 
 func (service *Service) requestRepair(state *pb.RangeState, err error) {
 	if request := makeRepairRequest(state, err); request.file != nil {
-		select {
-		case service.repairs <- request:
-		default:
-		}
+		service.repairs.TryPut(request)
 	}
 }
 
 func (service *Service) runRepairs(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case request := <-service.repairs:
-			if !service.repairFile(ctx, request) {
-				_ = concurrency.Sleep(ctx, concurrency.System, repairRetryInterval)
-			}
+	service.repairs.ConsumeItems(ctx, func(request repairRequest) {
+		if !service.repairFile(ctx, request) {
+			_ = concurrency.Sleep(ctx, service.runtime, repairRetryInterval)
 		}
-	}
+	})
 }
 
 // repairFile copies the file from a peer. A fold or a snapshot writes files that no peer may have,

@@ -6,7 +6,6 @@ import (
 	"io"
 	"slices"
 	"sync"
-	"time"
 
 	"rangefill/internal/faults"
 	"rangefill/internal/rpc/pb"
@@ -184,7 +183,7 @@ func (service *Service) fetchFileFromStore(ctx context.Context, file *pb.FileRef
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// A peer with a hung disk keeps its connection alive, so each message has a timeout.
-	watchdog := time.AfterFunc(requestTimeout, cancel)
+	watchdog := service.runtime.AfterFunc(requestTimeout, cancel)
 	defer watchdog.Stop()
 	client, err := service.config.GetBulkClient(ctx, storeID)
 	if err != nil {

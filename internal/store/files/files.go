@@ -24,6 +24,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"rangefill/internal/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -97,12 +98,13 @@ func (file *entry) matchesReference(reference *pb.FileReference) bool {
 	return file.sizeBytes == reference.SizeBytes && file.checksum == reference.Checksum
 }
 
-func (file *entry) updateLastUse() {
-	file.touchTime, file.idleSweepCount = time.Now(), 0
+func (file *entry) updateLastUse(runtime concurrency.Runtime) {
+	file.touchTime, file.idleSweepCount = concurrency.GetMonotonicTime(runtime), 0
 }
 
 // Store holds the files. It is safe for concurrent use.
 type Store struct {
+	runtime       concurrency.Runtime
 	database      *pebble.DB
 	fileSystem    vfs.FS
 	directory     string
@@ -117,8 +119,9 @@ type Store struct {
 }
 
 // Open lists the files in directory and in database, and deletes incomplete ones.
-func Open(database *pebble.DB, fileSystem vfs.FS, directory string) (*Store, error) {
+func Open(runtime concurrency.Runtime, database *pebble.DB, fileSystem vfs.FS, directory string) (*Store, error) {
 	store := &Store{
+		runtime:      runtime,
 		database:     database,
 		fileSystem:   fileSystem,
 		directory:    directory,
@@ -193,7 +196,7 @@ func (store *Store) setEntry(id ID, file *entry) {
 		fileBytes.WithLabelValues(kind).Sub(float64(previous.sizeBytes))
 	}
 	if file != nil {
-		file.updateLastUse()
+		file.updateLastUse(store.runtime)
 		store.entries[id] = file
 		fileCounts.WithLabelValues(kind).Inc()
 		fileBytes.WithLabelValues(kind).Add(float64(file.sizeBytes))
@@ -229,7 +232,7 @@ func (store *Store) HasFile(jobID uint64, reference *pb.FileReference) bool {
 	if file == nil || !file.matchesReference(reference) {
 		return false
 	}
-	file.updateLastUse()
+	file.updateLastUse(store.runtime)
 	return true
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/concurrency"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/segment"
 )
@@ -22,7 +23,7 @@ var testSizes = []int{0, 100, maxInlineBytes + 1, minDirectBytes + 100, writeBuf
 func openStore(t *testing.T, fileSystem vfs.FS, directory string) *Store {
 	database, err := pebble.Open(fileSystem.PathJoin(directory, "pebble"), &pebble.Options{FS: fileSystem, FormatMajorVersion: pebble.FormatNewest})
 	require.NoError(t, err)
-	store, err := Open(database, fileSystem, fileSystem.PathJoin(directory, "files"))
+	store, err := Open(concurrency.System, database, fileSystem, fileSystem.PathJoin(directory, "files"))
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		require.NoError(t, store.Close())

@@ -58,7 +58,7 @@ func (store *Store) ListRunJobs() []uint64 {
 			jobIDs[id.JobID] = struct{}{}
 		}
 	}
-	return slices.Collect(maps.Keys(jobIDs))
+	return slices.Sorted(maps.Keys(jobIDs))
 }
 
 // DeleteRuns deletes the named runs of a job, or all its runs if names is empty.

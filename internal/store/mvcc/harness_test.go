@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/block"
+	"rangefill/internal/concurrency"
 	"rangefill/internal/keys"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/segment"
@@ -38,7 +39,7 @@ func openTestStore(t require.TestingT, fileSystem vfs.FS, directory string) *tes
 	ConfigurePebble(options)
 	database, err := pebble.Open(fileSystem.PathJoin(directory, "pebble"), options)
 	require.NoError(t, err)
-	fileStore, err := files.Open(database, fileSystem, fileSystem.PathJoin(directory, "files"))
+	fileStore, err := files.Open(concurrency.System, database, fileSystem, fileSystem.PathJoin(directory, "files"))
 	require.NoError(t, err)
 	return &testStore{t: t, database: database, engine: NewEngine(fileStore)}
 }
