@@ -43,11 +43,11 @@ type Load struct {
 
 // Begin starts a load. The caller must Close it.
 func Begin(ctx context.Context, meta *metaclient.Client, kv *kvclient.Client) (*Load, error) {
-	session, err := metakv.NewSession(ctx, concurrency.System, meta.KV, leaseTTL)
+	session, err := metakv.NewSession(ctx, meta.Runtime, meta.KV, leaseTTL)
 	if err != nil {
 		return nil, err
 	}
-	load := &Load{meta: meta, kv: kv, catalog: catalog.New(concurrency.System, meta.KV, meta), session: session}
+	load := &Load{meta: meta, kv: kv, catalog: catalog.New(meta.Runtime, meta.KV, meta), session: session}
 	claimKey := fmt.Sprintf("%s%016x", claimPrefix, uint64(session.GetLease()))
 	claim, err := load.createKey(ctx, claimKey, nil, session.GetLease())
 	if err == nil {
@@ -74,7 +74,7 @@ func (load *Load) createKey(ctx context.Context, key string, value []byte, lease
 		case commitErr == nil || errors.Is(commitErr, metakv.ErrLeaseNotFound):
 			return entry, fmt.Errorf("write %s: the bulk load's lease has ended", key)
 		}
-		if err := backoff.Wait(ctx, concurrency.System); err != nil {
+		if err := backoff.Wait(ctx, load.meta.Runtime); err != nil {
 			return entry, err
 		}
 	}
@@ -82,7 +82,7 @@ func (load *Load) createKey(ctx context.Context, key string, value []byte, lease
 
 // Close ends the load and drops the keyspaces that were not published.
 func (load *Load) Close(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
+	ctx, cancel := load.meta.Runtime.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
 	defer cancel()
 	// If this fails, the lease expires.
 	_ = load.session.Close(ctx)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -37,8 +36,19 @@ const (
 
 // createKeyspace runs a request once; a duplicate gets the same result.
 func (leader *leader) createKeyspace(request *pb.CreateKeyspaceRequest) error {
-	create, _ := leader.creations.LoadOrStore(request.KeyspaceId, sync.OnceValue(func() error { return leader.createRanges(request) }))
-	return create.(func() error)()
+	value, isDuplicate := leader.creations.LoadOrStore(request.KeyspaceId, &creation{isDone: leader.runtime.NewEvent()})
+	current := value.(*creation)
+	if !isDuplicate {
+		current.err = leader.createRanges(request)
+		current.isDone.Set()
+	}
+	_ = current.isDone.Wait(context.Background())
+	return current.err
+}
+
+type creation struct {
+	isDone concurrency.Event
+	err    error
 }
 
 func makeSpans(request *pb.CreateKeyspaceRequest) ([]*pb.Span, error) {
@@ -81,7 +91,7 @@ func (leader *leader) createRanges(request *pb.CreateKeyspaceRequest) error {
 	if err != nil {
 		return status.Error(codes.Aborted, err.Error())
 	}
-	assigner := placement.NewAssigner(candidates, replicaCount, concurrency.System)
+	assigner := placement.NewAssigner(candidates, replicaCount, leader.runtime)
 	reports := make([]*pb.RangeReport, len(spans))
 	for index, span := range spans {
 		storeIDs, leaderStoreID := assigner.AssignRange()
@@ -95,7 +105,7 @@ func (leader *leader) createRanges(request *pb.CreateKeyspaceRequest) error {
 	if err := leader.createReplicas(reports, request.IsSealed); err != nil {
 		return status.Error(codes.Aborted, err.Error())
 	}
-	leader.directory.Update(reports, time.Now())
+	leader.directory.Update(reports, concurrency.GetMonotonicTime(leader.runtime))
 	if droppedIDs, err := leader.findDroppedKeyspaces(ctx, []uint32{request.KeyspaceId}); err != nil || len(droppedIDs) > 0 {
 		return status.Errorf(codes.Aborted, "keyspace %d may have been dropped during its creation", request.KeyspaceId)
 	}
@@ -122,7 +132,7 @@ func (leader *leader) markCreationStarted(keyspaceID uint32) error {
 // waitForCandidates returns the stores for new ranges. It waits until as many stores as replicas
 // have ever registered, so that an early table is not under-replicated, and a quorum is alive.
 func (leader *leader) waitForCandidates() ([]placement.Candidate, error) {
-	ctx, cancel := context.WithTimeout(leader.ctx, storeWaitTimeout)
+	ctx, cancel := leader.runtime.WithTimeout(leader.ctx, storeWaitTimeout)
 	defer cancel()
 	for {
 		if len(leader.registry.ListUnknownPositions()) > 0 {
@@ -169,26 +179,25 @@ func (leader *leader) createReplicas(reports []*pb.RangeReport, isSealed bool) e
 		storeID uint64
 		err     error
 	}
-	results := make(chan storeResult, len(routesByStore))
+	results := concurrency.NewQueue[storeResult](leader.runtime, len(routesByStore))
 	// The list is taken before the first request, as CreateRangesRequest.process_id requires.
 	for _, store := range leader.registry.ListStores() {
 		if routes := routesByStore[store.StoreId]; routes != nil {
-			go func() { results <- storeResult{store.StoreId, leader.sendRanges(store, routes, isSealed)} }()
+			leader.runtime.Go(func() { results.TryPut(storeResult{store.StoreId, leader.sendRanges(store, routes, isSealed)}) })
 		}
 	}
 	firstRangeID, quorum := reports[0].Route.Range.RangeId, len(reports[0].Route.Range.Replicas)/2+1
 	createdCounts, missingCount := make([]int, len(reports)), len(reports)
 	var failures []error
-	var stragglerDeadline <-chan time.Time
+	waitContext, stopWaiting := context.WithCancel(context.Background())
+	defer stopWaiting()
 	for range routesByStore {
-		var result storeResult
-		select {
-		case result = <-results:
-		case <-stragglerDeadline:
-			return nil
+		result, err := results.Take(waitContext)
+		if err != nil {
+			break
 		}
 		if result.err != nil {
-			leader.failureTimes.Store(result.storeID, time.Now())
+			leader.failureTimes.Store(result.storeID, concurrency.GetMonotonicTime(leader.runtime))
 			failures = append(failures, fmt.Errorf("create ranges on store %d: %w", result.storeID, result.err))
 			continue
 		}
@@ -198,8 +207,8 @@ func (leader *leader) createReplicas(reports []*pb.RangeReport, isSealed bool) e
 				missingCount--
 			}
 		}
-		if missingCount == 0 && stragglerDeadline == nil {
-			stragglerDeadline = time.After(stragglerTimeout)
+		if missingCount == 0 {
+			leader.runtime.AfterFunc(stragglerTimeout, stopWaiting)
 		}
 	}
 	if missingCount > 0 {
@@ -217,7 +226,7 @@ func (leader *leader) sendRanges(store registry.Store, routes []*pb.RangeRoute, 
 		return err
 	}
 	for batch := range slices.Chunk(routes, createBatchLength) {
-		ctx, cancel := context.WithTimeout(leader.ctx, createBatchTimeout)
+		ctx, cancel := leader.runtime.WithTimeout(leader.ctx, createBatchTimeout)
 		response, err := client.CreateRanges(ctx, &pb.CreateRangesRequest{StoreId: store.StoreId, ProcessId: store.ProcessID, Routes: batch, IsSealed: isSealed})
 		cancel()
 		if err := errors.Join(err, response.GetError().AsError()); err != nil {

@@ -22,22 +22,24 @@ const (
 
 // recordEvents writes the changes of nodes and ranges to the event log until ctx ends.
 func (leader *leader) recordEvents(ctx context.Context, nodeName string) error {
-	startTime := time.Now()
-	recorder, err := events.NewRecorder(ctx, leader.meta.KV)
+	startUptime := leader.runtime.GetUptime()
+	recorder, err := events.NewRecorder(ctx, leader.runtime, leader.meta.KV)
 	if err != nil {
 		return err
 	}
 	var records atomic.Pointer[[]node.Record]
 	records.Store(new([]node.Record))
-	go node.WatchRecords(ctx, leader.meta.KV, func(current []node.Record) { records.Store(&current) })
-	observations := observeTakeover(nodeName, leader.oracle.GetPredecessorEndTime(), startTime)
+	leader.runtime.Go(func() {
+		node.WatchRecords(ctx, leader.runtime, leader.meta.KV, func(current []node.Record) { records.Store(&current) })
+	})
+	observations := observeTakeover(nodeName, leader.oracle.GetPredecessorEndTime(), leader.runtime.Now())
 	for {
-		if err := cmp.Or(recorder.RecordChanges(ctx, observations), concurrency.WaitForTick(ctx, observationInterval)); err != nil {
+		if err := cmp.Or(recorder.RecordChanges(ctx, observations), concurrency.SleepUntilTick(ctx, leader.runtime, observationInterval)); err != nil {
 			return err
 		}
 		observations = append(observeNodes(*records.Load()), observeStores(leader.registry.ListStores())...)
 		// A new leader first takes every store for alive.
-		if health := leader.health.Load(); health.GetUnavailableRangeCount() > 0 || time.Since(startTime) > 2*registry.LivenessTimeout {
+		if health := leader.health.Load(); health.GetUnavailableRangeCount() > 0 || leader.runtime.GetUptime()-startUptime > 2*registry.LivenessTimeout {
 			observations = append(observations, observeRanges(health))
 		}
 	}

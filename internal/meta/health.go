@@ -33,9 +33,9 @@ var (
 
 // checkRedundancy returns an error unless every range has a serving quorum without the store.
 func (leader *leader) checkRedundancy(storeID uint64) error {
-	ctx, cancel := context.WithTimeout(leader.ctx, heartbeatWaitTimeout)
+	ctx, cancel := leader.runtime.WithTimeout(leader.ctx, heartbeatWaitTimeout)
 	defer cancel()
-	startTime := time.Now()
+	startTime := concurrency.GetMonotonicTime(leader.runtime)
 	_ = leader.registry.WaitForCurrentLiveness(ctx)
 	stores := leader.registry.ListStores()
 	for index, store := range stores {
@@ -52,8 +52,8 @@ func (leader *leader) monitorHealth(ctx context.Context) {
 	defer unavailableRangeCount.Set(0)
 	defer underReplicatedRangeCount.Set(0)
 	var holeTimes map[string]time.Time
-	for interval := minAssessmentInterval; concurrency.Sleep(ctx, concurrency.System, interval) == nil; {
-		startTime, snapshot := time.Now(), leader.directory.TakeSnapshot()
+	for interval := minAssessmentInterval; concurrency.Sleep(ctx, leader.runtime, interval) == nil; {
+		startTime, snapshot := concurrency.GetMonotonicTime(leader.runtime), leader.directory.TakeSnapshot()
 		previousHoleTimes, holeCount := holeTimes, 0
 		holeTimes = map[string]time.Time{}
 		for _, keyspaceID := range leader.listAdoptedKeyspaces() {
@@ -68,6 +68,6 @@ func (leader *leader) monitorHealth(ctx context.Context) {
 		leader.health.Store(current)
 		unavailableRangeCount.Set(float64(current.UnavailableRangeCount))
 		underReplicatedRangeCount.Set(float64(current.UnderReplicatedRangeCount))
-		interval = max(minAssessmentInterval, assessmentDutyDivisor*time.Since(startTime))
+		interval = max(minAssessmentInterval, assessmentDutyDivisor*concurrency.GetElapsedTime(leader.runtime, startTime))
 	}
 }

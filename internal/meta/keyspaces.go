@@ -4,9 +4,9 @@ import (
 	"context"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
+	"rangefill/internal/concurrency"
 	"rangefill/internal/metakv"
 	"rangefill/internal/rpc/pb"
 )
@@ -75,14 +75,14 @@ func (leader *leader) applyKeyspaceChanges(changes []metakv.Entry) {
 		}
 	}
 	if len(request.KeyspaceIds) > 0 {
-		go leader.pushDrop(request)
+		leader.runtime.Go(func() { leader.pushDrop(request) })
 	}
 }
 
 func (leader *leader) pushDrop(request *pb.DropKeyspacesRequest) {
-	ctx, cancel := context.WithTimeout(leader.ctx, dropTimeout)
+	ctx, cancel := leader.runtime.WithTimeout(leader.ctx, dropTimeout)
 	defer cancel()
-	var calls sync.WaitGroup
+	calls := concurrency.NewWaitGroup(leader.runtime)
 	defer calls.Wait()
 	for _, store := range leader.registry.ListStores() {
 		// Only a store that sends heartbeats is known to be at its address and in this cluster.

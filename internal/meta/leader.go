@@ -4,15 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"rangefill/internal/concurrency"
-	"rangefill/internal/kvclient"
 	"rangefill/internal/meta/directory"
-	"rangefill/internal/meta/member"
 	"rangefill/internal/meta/rangeadmin"
 	"rangefill/internal/meta/registry"
 	"rangefill/internal/meta/scheduler"
@@ -28,49 +25,37 @@ const takeoverRetryInterval = 100 * time.Millisecond
 // leader is the state of one period of leadership. Nothing in it outlives the period.
 type leader struct {
 	// ctx ends with the period.
-	ctx  context.Context
-	meta *metaclient.Client
+	ctx     context.Context
+	meta    *metaclient.Client
+	runtime concurrency.Runtime
 
 	oracle      *timestamp.Oracle
 	registry    *registry.Registry
 	directory   *directory.Directory
 	directoryID uint64
-	reportQueue chan reportPage
+	reportQueue *concurrency.Queue[reportPage]
 	scheduler   *scheduler.Scheduler
 	keyspaces   *metakv.Mirror
 	safePoint   atomic.Uint64
 	health      atomic.Pointer[pb.RangeHealth]
-	// creations maps a keyspace id to a func() error that creates its ranges once.
+	// creations maps a keyspace id to its *creation.
 	creations sync.Map
 	// failureTimes maps a store id to the time.Time of its last failure to create ranges.
 	failureTimes sync.Map
 }
 
-// server is the part of a meta node that outlives leadership.
-type server struct {
-	name     string
-	options  Options
-	logger   *slog.Logger
-	meta     *metaclient.Client
-	kv       *kvclient.Client
-	member   *member.Member
-	baseline registry.Baseline
-	// leader is nil unless this node leads and is ready to serve.
-	leader atomic.Pointer[leader]
-}
-
 // followLeadership runs the leader's duties whenever this node's etcd member leads.
-func (server *server) followLeadership(ctx context.Context) {
+func (server *Server) followLeadership(ctx context.Context) {
 	for server.member.WaitForLeadership(ctx, true) == nil {
 		if err := server.serveAsLeader(ctx); ctx.Err() == nil {
 			server.logger.Info("stopped leading", "cause", err)
 		}
-		_ = concurrency.Sleep(ctx, concurrency.System, takeoverRetryInterval)
+		_ = concurrency.Sleep(ctx, server.runtime, takeoverRetryInterval)
 	}
 }
 
-func (server *server) serveAsLeader(ctx context.Context) error {
-	group, ctx := concurrency.NewGroup(ctx, concurrency.System, 0)
+func (server *Server) serveAsLeader(ctx context.Context) error {
+	group, ctx := concurrency.NewGroup(ctx, server.runtime, 0)
 	runTask := func(task func(context.Context)) {
 		group.Go(func() error { task(ctx); return nil })
 	}
@@ -86,7 +71,7 @@ func (server *server) serveAsLeader(ctx context.Context) error {
 		group.Go(leader.registry.Run)
 		group.Go(leader.applyQueuedReports)
 		runTask(leader.keyspaces.Run)
-		runTask(metakv.NewMirror(concurrency.System, server.meta.KV, metakv.SafePointKey, leader.applySafePoint).Run)
+		runTask(metakv.NewMirror(server.runtime, server.meta.KV, metakv.SafePointKey, leader.applySafePoint).Run)
 		if err := leader.keyspaces.WaitForRevision(ctx, 1); err != nil {
 			return err
 		}
@@ -104,37 +89,35 @@ func (server *server) serveAsLeader(ctx context.Context) error {
 		runTask(leader.scheduler.Run)
 		runTask(leader.monitorHealth)
 		group.Go(func() error { return leader.recordEvents(ctx, server.name) })
-		<-ctx.Done()
+		_ = server.runtime.NewEvent().Wait(ctx)
 		return nil
 	})
 	return group.Wait()
 }
 
-func (server *server) loadLeader(ctx context.Context) (_ *leader, err error) {
+func (server *Server) loadLeader(ctx context.Context) (_ *leader, err error) {
 	leader := &leader{
-		ctx: ctx, meta: server.meta,
-		directory: directory.New(), directoryID: concurrency.System.Uint64() | 1, reportQueue: make(chan reportPage, reportQueueLength),
+		ctx: ctx, meta: server.meta, runtime: server.runtime,
+		directory: directory.New(), directoryID: server.runtime.Uint64() | 1, reportQueue: concurrency.NewQueue[reportPage](server.runtime, reportQueueLength),
 	}
-	// This node's etcd calls go to its own member, not to a predecessor that may be paused.
-	server.meta.PreferMember(server.member.GetLeaderAddress())
 	if leader.oracle, err = timestamp.Start(ctx, timestamp.Config{
-		Runtime: concurrency.System, Store: server.meta.KV,
-		ConfirmLeadership: server.member.NewLeadership(ctx).Confirm, ReadAsLeader: server.member.ReadAsLeader,
+		Runtime: server.runtime, Store: server.meta.KV,
+		ConfirmLeadership: server.member.BeginLeadership(ctx), ReadAsLeader: server.member.ReadAsLeader,
 	}); err != nil {
 		return nil, err
 	}
 	if leader.registry, err = registry.Load(ctx, registry.Config{
 		Store: server.meta.KV, Logger: server.logger, GetHighWaterMark: leader.oracle.GetHighWaterMark, CheckRedundancy: leader.checkRedundancy,
-		Baseline: &server.baseline,
+		Runtime: server.runtime, Baseline: &server.baseline,
 	}); err != nil {
 		return nil, err
 	}
-	leader.keyspaces = metakv.NewMirror(concurrency.System, server.meta.KV, metakv.KeyspacePrefix, leader.applyKeyspaceChanges)
+	leader.keyspaces = metakv.NewMirror(server.runtime, server.meta.KV, metakv.KeyspacePrefix, leader.applyKeyspaceChanges)
 	leader.scheduler = scheduler.New(scheduler.Config{
 		Options: scheduler.Options{
 			ReplicaCount: replicaCount, RangeMaxBytes: server.options.RangeMaxBytes, StoreLostTimeout: server.options.StoreLostTimeout,
 		},
-		Directory: leader.directory, Registry: leader.registry, Admin: rangeadmin.New(server.meta),
+		Runtime: server.runtime, Directory: leader.directory, Registry: leader.registry, Admin: rangeadmin.New(server.meta),
 		ListKeyspaces: leader.listAdoptedKeyspaces, Logger: server.logger,
 	})
 	return leader, nil

@@ -18,14 +18,11 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
-
-	"rangefill/internal/concurrency"
 	"rangefill/internal/kvclient"
 	"rangefill/internal/meta/member"
+	"rangefill/internal/metaclient"
 	"rangefill/internal/node"
 	"rangefill/internal/rpc"
-	"rangefill/internal/rpc/pb"
 )
 
 // replicaCount is the number of voters per range.
@@ -57,8 +54,6 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	if options.StoreLostTimeout < 0 || options.GCRetention < 0 {
 		return fmt.Errorf("invalid meta options %+v: expected no negative value", options)
 	}
-	options.RangeMaxBytes = cmp.Or(options.RangeMaxBytes, DefaultRangeMaxBytes)
-	options.StoreLostTimeout = cmp.Or(options.StoreLostTimeout, DefaultStoreLostTimeout)
 	config := environment.Config
 	etcdMember, err := member.New(member.Config{
 		Name: config.Name, Directory: filepath.Join(config.DataDirectory, memberDirectoryName),
@@ -69,20 +64,29 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	if err != nil {
 		return err
 	}
-	server := &server{name: config.Name, options: options, logger: environment.Logger, meta: environment.Meta, kv: kvclient.Connect(environment.Meta), member: etcdMember}
+	server := NewServer(config.Name, options, environment.Logger, environment.Meta, kvclient.Connect(environment.Meta), embeddedMember{etcdMember, environment.Meta})
 
 	var duties sync.WaitGroup
 	defer duties.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	duties.Go(func() { server.baseline.Load(ctx, concurrency.System, environment.Meta.KV) })
-	duties.Go(func() { server.followLeadership(ctx) })
+	duties.Go(func() { server.Run(ctx) })
 	frames := rpc.NewFrameServer(map[string]rpc.FrameHandler{rpc.TimestampProtocol: service{server: server}.serveTimestamps})
 	frames.RelayToPeers(environment.Meta.Pool)
 	defer frames.Stop()
-	return etcdMember.Run(ctx, frames, func(registrar grpc.ServiceRegistrar) {
-		pb.RegisterMetaServer(registrar, service{server: server})
-	}, environment.MarkReady)
+	return etcdMember.Run(ctx, frames, server.Register, environment.MarkReady)
+}
+
+type embeddedMember struct {
+	*member.Member
+	meta *metaclient.Client
+}
+
+// BeginLeadership implements Member.
+func (embedded embeddedMember) BeginLeadership(ctx context.Context) func() bool {
+	// This node's etcd calls go to its own member, not to a predecessor that may be paused.
+	embedded.meta.PreferMember(embedded.GetLeaderAddress())
+	return embedded.NewLeadership(ctx).Confirm
 }
 
 // RecoverFromSurvivor makes the stopped meta node with dataDirectory the only member from its next start on.

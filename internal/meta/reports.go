@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"rangefill/internal/concurrency"
 	"rangefill/internal/keys"
 	"rangefill/internal/meta/directory"
 	"rangefill/internal/rpc/pb"
@@ -24,7 +25,7 @@ const (
 
 type reportPage struct {
 	reports []*pb.RangeReport
-	applied chan struct{}
+	applied concurrency.Event
 }
 
 // acceptReports adds reports to the directory, or queues them. Errors are gRPC statuses.
@@ -36,34 +37,27 @@ func (leader *leader) acceptReports(reports []*pb.RangeReport) error {
 		leader.applyReports(reports)
 		return nil
 	}
-	page, timeout := reportPage{reports: reports, applied: make(chan struct{})}, time.After(reportQueueTimeout)
-	select {
-	case leader.reportQueue <- page:
-	case <-timeout:
+	page := reportPage{reports: reports, applied: leader.runtime.NewEvent()}
+	if !leader.reportQueue.TryPut(page) {
 		return status.Error(codes.ResourceExhausted, "the queue of range reports is full")
 	}
-	select {
-	case <-page.applied:
-	case <-timeout:
-	}
+	ctx, cancel := leader.runtime.WithTimeout(leader.ctx, reportQueueTimeout)
+	defer cancel()
+	_ = page.applied.Wait(ctx)
 	return nil
 }
 
 // applyQueuedReports applies one page at a time until the leadership ends.
 func (leader *leader) applyQueuedReports() error {
-	for {
-		select {
-		case page := <-leader.reportQueue:
-			leader.applyReports(page.reports)
-			close(page.applied)
-		case <-leader.ctx.Done():
-			return nil
-		}
-	}
+	leader.reportQueue.ConsumeItems(leader.ctx, func(page reportPage) {
+		leader.applyReports(page.reports)
+		page.applied.Set()
+	})
+	return nil
 }
 
 func (leader *leader) applyReports(reports []*pb.RangeReport) {
-	leader.directory.Update(reports, time.Now())
+	leader.directory.Update(reports, concurrency.GetMonotonicTime(leader.runtime))
 	keyspaceIDs := make([]uint32, len(reports))
 	for index, report := range reports {
 		keyspaceIDs[index] = keys.GetKeyspaceID(report.Route.Range.Span.StartKey)

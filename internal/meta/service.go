@@ -33,7 +33,7 @@ var (
 // service implements the Meta service on the leader and redirects elsewhere.
 type service struct {
 	pb.UnimplementedMetaServer
-	server *server
+	server *Server
 }
 
 func (service service) getLeader() (*leader, error) {
@@ -50,11 +50,8 @@ func (service service) serveTimestamps(ctx context.Context, connection *rpc.Fram
 		if err := request.UnmarshalVT(frame); err != nil {
 			return err
 		}
-		response := &pb.TimestampResponse{RequestId: request.RequestId}
-		leader, err := service.getLeader()
-		if err == nil {
-			response.FirstTimestamp, err = leader.oracle.Grant(ctx, request.Count)
-		}
+		firstTimestamp, err := service.server.GrantTimestamps(ctx, request.Count)
+		response := &pb.TimestampResponse{RequestId: request.RequestId, FirstTimestamp: firstTimestamp}
 		if err != nil {
 			response.Error = status.Convert(err).Message()
 		}

@@ -11,7 +11,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -34,11 +33,13 @@ const (
 
 // Client is safe for concurrent use.
 type Client struct {
+	Runtime concurrency.Runtime
 	// KV is the cluster's etcd.
 	KV metakv.Store
-	// Pool holds the connections to all nodes.
+	// Pool holds the connections to all nodes. It is nil in a client from New.
 	Pool *rpc.Pool
 
+	transport Transport
 	// members is shared by etcd and Meta calls, so that etcd calls also go to the leader.
 	members    *rpc.Failover
 	ctx        context.Context
@@ -52,6 +53,13 @@ type Client struct {
 	startDiscovery func()
 }
 
+// New returns a client that works until ctx ends, and needs no Close. It cannot list or change the meta nodes.
+func New(ctx context.Context, runtime concurrency.Runtime, kv metakv.Store, transport Transport) *Client {
+	client := &Client{Runtime: runtime, KV: kv, transport: transport, ctx: ctx, processID: runtime.Uint64()}
+	client.stores.condition = concurrency.NewCondition(runtime)
+	return client
+}
+
 // Connect returns a client for the cluster with a meta node at one of joinAddresses. It does not
 // block; connections are dialled on first use.
 func Connect(joinAddresses []string, credentials *rpc.Credentials) (*Client, error) {
@@ -63,13 +71,13 @@ func Connect(joinAddresses []string, credentials *rpc.Credentials) (*Client, err
 			return nil, fmt.Errorf("--join: %w", err)
 		}
 	}
-	client := &Client{Pool: rpc.NewPool(credentials), processID: rand.Uint64()}
-	client.ctx, client.cancel = context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(context.Background())
+	client := New(ctx, concurrency.System, nil, nil)
+	client.Pool, client.transport, client.cancel = rpc.NewPool(credentials), networkTransport{client}, cancel
 	client.members = rpc.NewFailover(client.Pool, joinAddresses)
 	client.Pool.SetPeerLister(client.listPeers)
 	client.KV = metakv.NewEtcd(client.members)
 	client.timestamps = newTimestampBatcher(client)
-	client.stores.condition = concurrency.NewCondition(concurrency.System)
 	client.startDiscovery = sync.OnceFunc(func() { go client.discoverMembers() })
 	return client, nil
 }
@@ -101,8 +109,7 @@ func (client *Client) Close() {
 func callLeader[Request, Response any](ctx context.Context, client *Client, timeout time.Duration,
 	method func(pb.MetaClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
 ) (response Response, err error) {
-	client.startDiscovery()
-	err = client.members.Call(ctx, timeout, func(ctx context.Context, connection *grpc.ClientConn) (err error) {
+	err = client.transport.CallLeader(ctx, timeout, func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
 		response, err = method(pb.NewMetaClient(connection), ctx, request)
 		return err
 	})
@@ -122,6 +129,11 @@ func removeStatusPrefix(err error) error {
 	return err
 }
 
+// GetTimestamp returns a new timestamp from the oracle.
+func (client *Client) GetTimestamp(ctx context.Context) (uint64, error) {
+	return client.transport.GetTimestamp(ctx)
+}
+
 // GetProcessID returns the id under which RegisterStore registers this process.
 func (client *Client) GetProcessID() uint64 {
 	return client.processID
@@ -129,7 +141,7 @@ func (client *Client) GetProcessID() uint64 {
 
 // RegisterStore registers a starting store. It sets request.RegistrationId and request.ProcessId.
 func (client *Client) RegisterStore(ctx context.Context, request *pb.RegisterStoreRequest) (*pb.RegisterStoreResponse, error) {
-	request.RegistrationId, request.ProcessId = rand.Uint64(), client.processID
+	request.RegistrationId, request.ProcessId = client.Runtime.Uint64(), client.processID
 	response, err := callLeader(ctx, client, 2*attemptTimeout, pb.MetaClient.RegisterStore, request)
 	if err == nil {
 		client.clusterID.Store(&response.ClusterId)

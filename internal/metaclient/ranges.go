@@ -69,7 +69,7 @@ func (client *Client) AllocateRangeIDs(ctx context.Context, count int) (firstID 
 		return firstID, nil
 	}
 	cache.mutex.Unlock()
-	if firstID, err = metakv.AllocateIDs(ctx, concurrency.System, client.KV, rangeCounterKey, uint64(count)+rangeIDBatchSize); err != nil {
+	if firstID, err = metakv.AllocateIDs(ctx, client.Runtime, client.KV, rangeCounterKey, uint64(count)+rangeIDBatchSize); err != nil {
 		return 0, err
 	}
 	cache.mutex.Lock()
@@ -82,7 +82,7 @@ func (client *Client) AllocateRangeIDs(ctx context.Context, count int) (firstID 
 // SkipForgottenIDs leaves out more keyspace and range ids than can have been issued since a copy of etcd was taken.
 func (client *Client) SkipForgottenIDs(ctx context.Context) error {
 	const keyspaceIDCount, rangeIDCount = 10_000_000, 1_000_000_000
-	_, err := metakv.AllocateIDs(ctx, concurrency.System, client.KV, metakv.KeyspaceCounterKey, keyspaceIDCount)
+	_, err := metakv.AllocateIDs(ctx, client.Runtime, client.KV, metakv.KeyspaceCounterKey, keyspaceIDCount)
 	if err == nil {
 		_, err = client.AllocateRangeIDs(ctx, rangeIDCount)
 	}
@@ -97,7 +97,7 @@ func (client *Client) SkipForgottenIDs(ctx context.Context) error {
 // transaction has put the record again without one. With lease 0 it is permanent at once.
 func (client *Client) CreateKeyspace(ctx context.Context, lease metakv.LeaseID, splitSuffixes [][]byte, isSealed bool) (uint32, error) {
 	for backoff := (concurrency.Backoff{}); ; {
-		id, err := metakv.AllocateIDs(ctx, concurrency.System, client.KV, metakv.KeyspaceCounterKey, 1)
+		id, err := metakv.AllocateIDs(ctx, client.Runtime, client.KV, metakv.KeyspaceCounterKey, 1)
 		if err != nil {
 			return 0, err
 		}
@@ -108,8 +108,8 @@ func (client *Client) CreateKeyspace(ctx context.Context, lease metakv.LeaseID, 
 		if err == nil {
 			return uint32(id), nil
 		}
-		go client.dropKeyspace(uint32(id))
-		if !isRetryable || backoff.Wait(ctx, concurrency.System) != nil {
+		client.Runtime.Go(func() { client.dropKeyspace(uint32(id)) })
+		if !isRetryable || backoff.Wait(ctx, client.Runtime) != nil {
 			return 0, fmt.Errorf("create keyspace: %w", err)
 		}
 	}
@@ -120,7 +120,7 @@ func (client *Client) tryCreateKeyspace(ctx context.Context, lease metakv.LeaseI
 		return !errors.Is(err, metakv.ErrLeaseNotFound), err
 	}
 	// The leader answers codes.Aborted if an earlier attempt has started on this keyspace id.
-	err = client.members.Call(ctx, createKeyspaceTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
+	err = client.transport.CallLeader(ctx, createKeyspaceTimeout, func(ctx context.Context, connection grpc.ClientConnInterface) error {
 		_, err := pb.NewMetaClient(connection).CreateKeyspace(ctx, request)
 		return err
 	})
@@ -131,7 +131,7 @@ func (client *Client) tryCreateKeyspace(ctx context.Context, lease metakv.LeaseI
 func (client *Client) dropKeyspace(keyspaceID uint32) {
 	for backoff := (concurrency.Backoff{}); ; {
 		_, err := client.KV.Commit(client.ctx, nil, metakv.Delete(metakv.MakeKeyspaceKey(keyspaceID)))
-		if err == nil || backoff.Wait(client.ctx, concurrency.System) != nil {
+		if err == nil || backoff.Wait(client.ctx, client.Runtime) != nil {
 			return
 		}
 	}

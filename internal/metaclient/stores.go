@@ -37,7 +37,7 @@ func (client *Client) pollStores() {
 	for client.ctx.Err() == nil {
 		response, err := callLeader(client.ctx, client, PollDuration+attemptTimeout, pb.MetaClient.PollStores, &pb.PollStoresRequest{StoreListVersion: version})
 		if err != nil {
-			_ = backoff.Wait(client.ctx, concurrency.System)
+			_ = backoff.Wait(client.ctx, client.Runtime)
 		} else if response.StoreListVersion != version {
 			version = response.StoreListVersion
 			client.stores.condition.Lock()
@@ -49,7 +49,7 @@ func (client *Client) pollStores() {
 }
 
 func (client *Client) getStoreList() *[]*pb.StoreAddress {
-	client.stores.startOnce.Do(func() { go client.pollStores() })
+	client.stores.startOnce.Do(func() { client.Runtime.Go(client.pollStores) })
 	return client.stores.list.Load()
 }
 
@@ -88,7 +88,7 @@ func (client *Client) FindStore(storeID uint64) *pb.StoreAddress {
 func (client *Client) GetStoreAddress(ctx context.Context, storeID uint64) (string, error) {
 	store := client.FindStore(storeID)
 	if store == nil {
-		waitContext, cancel := context.WithTimeout(ctx, unknownStoreTimeout)
+		waitContext, cancel := client.Runtime.WithTimeout(ctx, unknownStoreTimeout)
 		defer cancel()
 		if client.waitForStoreList(waitContext, func() bool { store = client.FindStore(storeID); return store != nil }) != nil {
 			return "", cmp.Or(ctx.Err(), pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "address of store %d is unknown", storeID).AsError())
@@ -102,12 +102,12 @@ func (client *Client) GetStoreAddress(ctx context.Context, storeID uint64) (stri
 }
 
 // GetStoreConnection returns a gRPC connection to the address from GetStoreAddress.
-func (client *Client) GetStoreConnection(ctx context.Context, storeID uint64, class rpc.TrafficClass) (*grpc.ClientConn, error) {
+func (client *Client) GetStoreConnection(ctx context.Context, storeID uint64, class rpc.TrafficClass) (grpc.ClientConnInterface, error) {
 	address, err := client.GetStoreAddress(ctx, storeID)
 	if err != nil {
 		return nil, err
 	}
-	return client.Pool.Get(address, class)
+	return client.transport.GetConnection(address, class)
 }
 
 // GetBulkClient returns the Bulk service of a store, on the bulk connection.

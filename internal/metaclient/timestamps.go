@@ -57,8 +57,8 @@ func newTimestampBatcher(client *Client) *timestampBatcher {
 	return batcher
 }
 
-// GetTimestamp returns a new timestamp from the oracle.
-func (client *Client) GetTimestamp(ctx context.Context) (uint64, error) {
+func (transport networkTransport) GetTimestamp(ctx context.Context) (uint64, error) {
+	client := transport.client
 	client.startDiscovery()
 	batcher := client.timestamps
 	batcher.mutex.Lock()

@@ -47,9 +47,9 @@ func ListRecords(ctx context.Context, store metakv.Store) ([]Record, error) {
 }
 
 // WatchRecords calls onChange with all records, at first and after each change, until ctx ends.
-func WatchRecords(ctx context.Context, store metakv.Store, onChange func([]Record)) {
+func WatchRecords(ctx context.Context, runtime concurrency.Runtime, store metakv.Store, onChange func([]Record)) {
 	var mirror *metakv.Mirror
-	mirror = metakv.NewMirror(concurrency.System, store, registryPrefix, func([]metakv.Entry) {
+	mirror = metakv.NewMirror(runtime, store, registryPrefix, func([]metakv.Entry) {
 		entries, _ := mirror.List()
 		if records, err := decodeRecords(entries); err != nil {
 			slog.Error("failed to read the node registry", "error", err)

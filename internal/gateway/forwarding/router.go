@@ -86,7 +86,7 @@ func NewRouter(environment *node.Environment) *Router {
 // Run follows the list of gateways until ctx ends, and then closes the connections.
 func (router *Router) Run(ctx context.Context) {
 	defer router.pool.Close()
-	node.WatchRecords(ctx, router.environment.Meta.KV, router.updatePeers)
+	node.WatchRecords(ctx, concurrency.System, router.environment.Meta.KV, router.updatePeers)
 }
 
 func (router *Router) updatePeers(records []node.Record) {

@@ -75,8 +75,8 @@ type Recorder struct {
 }
 
 // NewRecorder fences every earlier recorder.
-func NewRecorder(ctx context.Context, store metakv.Store) (*Recorder, error) {
-	writer, err := metakv.AcquireExclusiveWriter(ctx, concurrency.System, store, writerKey)
+func NewRecorder(ctx context.Context, runtime concurrency.Runtime, store metakv.Store) (*Recorder, error) {
+	writer, err := metakv.AcquireExclusiveWriter(ctx, runtime, store, writerKey)
 	if err != nil {
 		return nil, err
 	}

@@ -17,7 +17,7 @@ func TestEachChangeIsRecordedOnceAndOldEventsAreDeleted(t *testing.T) {
 		observations = append(observations, Observation{Subject: strconv.Itoa(index), State: "dead", Event: Event{Message: strconv.Itoa(index)}})
 	}
 	for _, state := range []string{"dead", "dead", "alive"} {
-		recorder, err := NewRecorder(t.Context(), store)
+		recorder, err := NewRecorder(t.Context(), concurrency.System, store)
 		require.NoError(t, err)
 		observations[5].State = state
 		require.NoError(t, recorder.RecordChanges(t.Context(), observations))

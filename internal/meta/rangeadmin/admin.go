@@ -120,7 +120,7 @@ func callLeader[Request any](ctx context.Context, admin *Admin, route *pb.RangeR
 		} else if code != pb.ErrorCode_ERROR_CODE_OVERLOADED {
 			storeID = findNextStore(descriptor, storeID)
 		}
-		if backoff.Wait(ctx, concurrency.System) != nil {
+		if backoff.Wait(ctx, admin.meta.Runtime) != nil {
 			return nil, fmt.Errorf("%w; last error: %w", ctx.Err(), err)
 		}
 	}

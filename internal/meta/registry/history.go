@@ -42,8 +42,8 @@ func makeHistoryKey(position *pb.MetaPosition) string {
 	return fmt.Sprintf("%s%016x", historyPrefix, position.LeadershipId)
 }
 
-func (history *history) readWriteCounts(ctx context.Context, store metakv.Store) error {
-	history.position.Store(&pb.MetaPosition{LeadershipId: concurrency.System.Uint64()})
+func (history *history) readWriteCounts(ctx context.Context, runtime concurrency.Runtime, store metakv.Store) error {
+	history.position.Store(&pb.MetaPosition{LeadershipId: runtime.Uint64()})
 	history.writeCounts = map[string]uint64{}
 	entries, _, err := store.List(ctx, historyPrefix)
 	for _, entry := range entries {
@@ -90,7 +90,7 @@ func (registry *Registry) refuseForOldMeta(name string, storeID uint64, position
 // listUnknownPositions requires condition.
 func (registry *Registry) listUnknownPositions() (positions []*pb.MetaPosition) {
 	for _, refused := range registry.refusals {
-		if refused.isCurrent() && !registry.history.containsPosition(refused.unknownPosition) {
+		if registry.isCurrent(refused) && !registry.history.containsPosition(refused.unknownPosition) {
 			positions = append(positions, refused.unknownPosition)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"rangefill/internal/concurrency"
 	"rangefill/internal/faults"
 	"rangefill/internal/rpc/pb"
 )
@@ -34,14 +35,16 @@ type refusedRequest struct {
 }
 
 // isCurrent reports whether the store still repeats the request.
-func (refused refusedRequest) isCurrent() bool { return time.Since(refused.time) < LivenessTimeout }
+func (registry *Registry) isCurrent(refused refusedRequest) bool {
+	return concurrency.GetElapsedTime(registry.config.Runtime, refused.time) < LivenessTimeout
+}
 
 // recordRefusal returns the text for the store. The caller holds condition.
 func (registry *Registry) recordRefusal(name string, refused refusedRequest) string {
 	if registry.refusals[name].Refusal != refused.Refusal {
 		registry.logger.Warn("store is refused", "store", name, "store_id", refused.storeID, "refusal", refused.String())
 	}
-	refused.time = time.Now()
+	refused.time = concurrency.GetMonotonicTime(registry.config.Runtime)
 	registry.refusals[name] = refused
 	return refused.String()
 }
@@ -234,7 +237,7 @@ func (registry *Registry) AcceptOldDisk(name string) error {
 	defer registry.writeMutex.Unlock()
 	registry.condition.Lock()
 	refused := registry.refusals[name]
-	isRefused := refused.isOldDisk && refused.isCurrent()
+	isRefused := refused.isOldDisk && registry.isCurrent(refused)
 	if isRefused {
 		registry.sequences[refused.storeID], registry.hasUnflushedSequences = refused.diskSequence, true
 	}

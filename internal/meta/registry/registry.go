@@ -10,14 +10,12 @@ package registry
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -101,8 +99,9 @@ func FindByName(stores []Store, name string) (Store, error) {
 
 // Config holds a registry's dependencies.
 type Config struct {
-	Store  metakv.Store
-	Logger *slog.Logger
+	Runtime concurrency.Runtime
+	Store   metakv.Store
+	Logger  *slog.Logger
 	// GetHighWaterMark returns a bound on the timestamps granted so far.
 	GetHighWaterMark func() uint64
 	// CheckRedundancy returns an error unless every range has a serving quorum without the store.
@@ -129,7 +128,7 @@ type Registry struct {
 	clusterID string
 
 	// writeMutex serializes the durable changes. It is acquired before condition.
-	writeMutex sync.Mutex
+	writeMutex concurrency.Mutex
 	writer     *metakv.ExclusiveWriter
 	// lastWrittenID is the highest store id that this registry has written or is writing.
 	lastWrittenID uint64
@@ -151,22 +150,23 @@ type Registry struct {
 // caller then calls Run.
 func Load(ctx context.Context, config Config) (*Registry, error) {
 	store := config.Store
-	writer, err := metakv.AcquireExclusiveWriter(ctx, concurrency.System, store, writerKey)
+	writer, err := metakv.AcquireExclusiveWriter(ctx, config.Runtime, store, writerKey)
 	if err != nil {
 		return nil, fmt.Errorf("take over the store registry: %w", err)
 	}
 	registry := &Registry{
-		ctx: ctx, config: config, logger: config.Logger, writer: writer, condition: concurrency.NewCondition(concurrency.System),
+		ctx: ctx, config: config, logger: config.Logger, writer: writer, condition: concurrency.NewCondition(config.Runtime),
 		stores: map[uint64]*storeState{}, sequences: map[uint64]uint64{}, refusals: map[string]refusedRequest{},
+		writeMutex: concurrency.NewMutex(config.Runtime),
 		// A random start keeps the versions of different leaders apart.
-		version: concurrency.System.Uint64() >> 1,
+		version: config.Runtime.Uint64() >> 1,
 	}
-	if err := errors.Join(registry.readRecords(ctx, store), registry.history.readWriteCounts(ctx, store)); err != nil {
+	if err := errors.Join(registry.readRecords(ctx, store), registry.history.readWriteCounts(ctx, config.Runtime, store)); err != nil {
 		return nil, fmt.Errorf("load the store registry: %w", err)
 	}
 	registry.publishAddresses()
 	if registry.clusterID == "" {
-		registry.clusterID = rand.Text()
+		registry.clusterID = fmt.Sprintf("%016X%016X", config.Runtime.Uint64(), config.Runtime.Uint64())
 	}
 	return registry, registry.commitOperations(metakv.Put(clusterIDKey, []byte(registry.clusterID)))
 }
@@ -182,7 +182,7 @@ func (registry *Registry) readRecords(ctx context.Context, store metakv.Store) e
 		return err
 	}
 	for _, entry := range entries {
-		state := &storeState{lastContactTime: time.Now()}
+		state := &storeState{lastContactTime: concurrency.GetMonotonicTime(registry.config.Runtime)}
 		if err := json.Unmarshal(entry.Value, &state.record); err != nil {
 			return fmt.Errorf("decode etcd key %q: %w", entry.Key, err)
 		}
@@ -196,15 +196,15 @@ func (registry *Registry) readRecords(ctx context.Context, store metakv.Store) e
 // Run tracks liveness and persists the disk sequences, until the registry's context ends or another
 // registry has been loaded.
 func (registry *Registry) Run() error {
-	group, ctx := concurrency.NewGroup(registry.ctx, concurrency.System, 0)
+	group, ctx := concurrency.NewGroup(registry.ctx, registry.config.Runtime, 0)
 	group.Go(func() error {
-		for concurrency.WaitForTick(ctx, livenessInterval) == nil {
-			registry.detectDeadStores(time.Now())
+		for concurrency.SleepUntilTick(ctx, registry.config.Runtime, livenessInterval) == nil {
+			registry.detectDeadStores(concurrency.GetMonotonicTime(registry.config.Runtime))
 		}
 		return ctx.Err()
 	})
 	group.Go(func() error {
-		for concurrency.WaitForTick(ctx, sequenceFlushInterval) == nil {
+		for concurrency.SleepUntilTick(ctx, registry.config.Runtime, sequenceFlushInterval) == nil {
 			if err := registry.flushSequences(); err != nil {
 				return err
 			}
@@ -280,10 +280,10 @@ func (registry *Registry) persistRecords(records ...record) error {
 	registry.condition.Lock()
 	defer registry.condition.Unlock()
 	for _, record := range records {
-		state := cmp.Or(registry.stores[record.ID], &storeState{isAlive: true, lastContactTime: time.Now()})
+		state := cmp.Or(registry.stores[record.ID], &storeState{isAlive: true, lastContactTime: concurrency.GetMonotonicTime(registry.config.Runtime)})
 		hasReturned := state.record.isLost() && !record.isLost()
 		if hasReturned {
-			state.lastContactTime = time.Now()
+			state.lastContactTime = concurrency.GetMonotonicTime(registry.config.Runtime)
 		}
 		if state.record.ProcessID != record.ProcessID {
 			state.statistics, state.isStarting = nil, true
@@ -308,7 +308,7 @@ func (registry *Registry) recordContact(state *storeState, diskSequence uint64) 
 	if diskSequence > registry.sequences[state.record.ID] {
 		registry.sequences[state.record.ID], registry.hasUnflushedSequences = diskSequence, true
 	}
-	state.lastContactTime = time.Now()
+	state.lastContactTime = concurrency.GetMonotonicTime(registry.config.Runtime)
 	if !state.isAlive && !state.record.isLost() {
 		state.isAlive = true
 		registry.logger.Info("store is alive", "store", state.record.Name, "store_id", state.record.ID)
@@ -349,7 +349,7 @@ func (registry *Registry) ListStores() []Store {
 	for index, address := range registry.addresses {
 		state := registry.stores[address.StoreId]
 		stores[index] = Store{StoreAddress: address, Statistics: state.statistics, LastContactTime: state.lastContactTime, ProcessID: state.record.ProcessID}
-		if refused := registry.refusals[address.Name]; refused.storeID == address.StoreId && refused.isCurrent() {
+		if refused := registry.refusals[address.Name]; refused.storeID == address.StoreId && registry.isCurrent(refused) {
 			stores[index].Refusal = refused.Refusal
 		}
 	}
@@ -360,12 +360,12 @@ func (registry *Registry) ListStores() []Store {
 // one that was killed a moment ago is not taken for a live one.
 func (registry *Registry) WaitForCurrentLiveness(ctx context.Context) error {
 	const pollInterval = 50 * time.Millisecond
-	for startTime := time.Now(); ; {
+	for startTime := concurrency.GetMonotonicTime(registry.config.Runtime); ; {
 		stores := registry.ListStores()
 		if !slices.ContainsFunc(stores, func(store Store) bool { return store.IsAlive && store.LastContactTime.Before(startTime) }) {
 			return nil
 		}
-		if err := concurrency.Sleep(ctx, concurrency.System, pollInterval); err != nil {
+		if err := concurrency.Sleep(ctx, registry.config.Runtime, pollInterval); err != nil {
 			return status.FromContextError(err).Err()
 		}
 	}

@@ -18,7 +18,8 @@ import (
 
 func loadRegistry(t *testing.T, store metakv.Store) *Registry {
 	registry, err := Load(t.Context(), Config{
-		Store: store, Logger: slog.New(slog.DiscardHandler), GetHighWaterMark: func() uint64 { return 1 }, CheckRedundancy: func(uint64) error { return nil },
+		Runtime: concurrency.System,
+		Store:   store, Logger: slog.New(slog.DiscardHandler), GetHighWaterMark: func() uint64 { return 1 }, CheckRedundancy: func(uint64) error { return nil },
 	})
 	require.NoError(t, err)
 	return registry

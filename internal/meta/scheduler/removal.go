@@ -29,13 +29,13 @@ func countStores(stores []registry.Store, isCounted func(registry.Store) bool) (
 // detectLostStores presumes the stores lost that are dead for too long. That discards nothing: a
 // replica is replaced only through its range's quorum, and the store may return with the others.
 func (scheduler *Scheduler) detectLostStores(ctx context.Context) {
-	for concurrency.Sleep(ctx, concurrency.System, lossCheckInterval) == nil {
+	for concurrency.Sleep(ctx, scheduler.config.Runtime, lossCheckInterval) == nil {
 		stores := scheduler.config.Registry.ListStores()
 		if countStores(stores, func(store registry.Store) bool { return store.IsAlive }) <= scheduler.config.ReplicaCount/2 {
 			continue // No range can be repaired.
 		}
 		for _, store := range stores {
-			if !store.IsLost && !store.IsAlive && time.Since(store.LastContactTime) >= scheduler.config.StoreLostTimeout {
+			if !store.IsLost && !store.IsAlive && concurrency.GetElapsedTime(scheduler.config.Runtime, store.LastContactTime) >= scheduler.config.StoreLostTimeout {
 				scheduler.config.Logger.Warn("store is presumed lost", "store", store.Name, "store_id", store.StoreId)
 				_ = scheduler.config.Registry.PresumeLost(store.StoreId) // It fails only when the leadership has ended.
 			}
@@ -95,8 +95,8 @@ func (scheduler *Scheduler) checkRedundancy(store registry.Store, stores []regis
 	if err == nil {
 		// Holes are normal for a moment after a split, and for some seconds after a failover.
 		err = view.CheckCoverage(scheduler.config.ListKeyspaces())
-		scheduler.firstHoleTime = cmp.Or(scheduler.firstHoleTime, time.Now())
-		if err != nil && time.Since(scheduler.firstHoleTime) < holeTimeout {
+		scheduler.firstHoleTime = cmp.Or(scheduler.firstHoleTime, concurrency.GetMonotonicTime(scheduler.config.Runtime))
+		if err != nil && concurrency.GetElapsedTime(scheduler.config.Runtime, scheduler.firstHoleTime) < holeTimeout {
 			return false, nil
 		}
 	}

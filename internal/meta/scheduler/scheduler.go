@@ -17,7 +17,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/semaphore"
 
 	"rangefill/internal/concurrency"
 	"rangefill/internal/meta/directory"
@@ -61,6 +60,7 @@ type Options struct {
 // Config holds a scheduler's dependencies.
 type Config struct {
 	Options
+	Runtime   concurrency.Runtime
 	Directory *directory.Directory
 	Registry  *registry.Registry
 	Admin     *rangeadmin.Admin
@@ -74,7 +74,7 @@ type Scheduler struct {
 	config Config
 
 	// removalMutex makes the check and the change of one removal step atomic.
-	removalMutex sync.Mutex
+	removalMutex concurrency.Mutex
 	// firstHoleTime is when a removal began to wait for a hole in the directory.
 	firstHoleTime time.Time
 
@@ -84,20 +84,20 @@ type Scheduler struct {
 
 // New returns a scheduler that is idle until Run.
 func New(config Config) *Scheduler {
-	return &Scheduler{config: config, pending: map[uint64]*operation{}}
+	return &Scheduler{config: config, removalMutex: concurrency.NewMutex(config.Runtime), pending: map[uint64]*operation{}}
 }
 
 // Run plans and executes operations until ctx ends.
 func (scheduler *Scheduler) Run(ctx context.Context) {
-	var executions sync.WaitGroup
+	executions := concurrency.NewWaitGroup(scheduler.config.Runtime)
 	defer executions.Wait()
 	executions.Go(func() { scheduler.detectLostStores(ctx) })
-	slots := map[uint64]*semaphore.Weighted{}
-	startTime := time.Now()
+	slots := map[uint64]*concurrency.Semaphore{}
+	startTime := concurrency.GetMonotonicTime(scheduler.config.Runtime)
 	var lastPassTime time.Time
 	var directoryVersion, storeVersion uint64
 	hasWork := true
-	for interval := minPassInterval; concurrency.Sleep(ctx, concurrency.System, interval) == nil; {
+	for interval := minPassInterval; concurrency.Sleep(ctx, scheduler.config.Runtime, interval) == nil; {
 		// The pending operations are read first: one that ends meanwhile is then still counted.
 		scheduler.mutex.Lock()
 		pending := maps.Clone(scheduler.pending)
@@ -106,20 +106,20 @@ func (scheduler *Scheduler) Run(ctx context.Context) {
 		currentStoreVersion, _ := scheduler.config.Registry.GetAddresses(storeVersion)
 		stores := scheduler.config.Registry.ListStores()
 		// Loads have no version.
-		hasWork = hasWork || len(collectRangeLoads(stores)) > 0 && time.Since(lastPassTime) > loadCooldown/4
-		if !hasWork && snapshot.Version == directoryVersion && currentStoreVersion == storeVersion && time.Since(lastPassTime) < idlePassInterval {
+		hasWork = hasWork || len(collectRangeLoads(stores)) > 0 && concurrency.GetElapsedTime(scheduler.config.Runtime, lastPassTime) > loadCooldown/4
+		if !hasWork && snapshot.Version == directoryVersion && currentStoreVersion == storeVersion && concurrency.GetElapsedTime(scheduler.config.Runtime, lastPassTime) < idlePassInterval {
 			continue
 		}
-		directoryVersion, storeVersion, lastPassTime = snapshot.Version, currentStoreVersion, time.Now()
-		pass := planner{options: scheduler.config.Options, now: lastPassTime, pending: pending, shouldBalance: time.Since(startTime) > warmUpDuration}
+		directoryVersion, storeVersion, lastPassTime = snapshot.Version, currentStoreVersion, concurrency.GetMonotonicTime(scheduler.config.Runtime)
+		pass := planner{options: scheduler.config.Options, now: lastPassTime, pending: pending, shouldBalance: concurrency.GetElapsedTime(scheduler.config.Runtime, startTime) > warmUpDuration}
 		pass.planOperations(snapshot, stores)
-		passSeconds.Observe(time.Since(lastPassTime).Seconds())
-		interval = max(minPassInterval, passDutyDivisor*time.Since(lastPassTime))
+		passSeconds.Observe(concurrency.GetElapsedTime(scheduler.config.Runtime, lastPassTime).Seconds())
+		interval = max(minPassInterval, passDutyDivisor*concurrency.GetElapsedTime(scheduler.config.Runtime, lastPassTime))
 		hasWork = pass.hasDeferredWork || len(pass.pending) > 0
 
 		for _, operation := range pass.operations {
 			if slots[operation.storeID] == nil {
-				slots[operation.storeID] = semaphore.NewWeighted(maxRunningPerStore)
+				slots[operation.storeID] = concurrency.NewSemaphore(scheduler.config.Runtime, maxRunningPerStore)
 			}
 			storeSlots := slots[operation.storeID]
 			scheduler.mutex.Lock()
@@ -130,19 +130,19 @@ func (scheduler *Scheduler) Run(ctx context.Context) {
 	}
 }
 
-func (scheduler *Scheduler) runOperation(ctx context.Context, operation *operation, slots *semaphore.Weighted) {
-	if slots.Acquire(ctx, 1) != nil {
+func (scheduler *Scheduler) runOperation(ctx context.Context, operation *operation, slots *concurrency.Semaphore) {
+	if slots.Acquire(ctx) != nil {
 		return
 	}
 	err := scheduler.executeOperation(ctx, operation)
-	slots.Release(1)
+	slots.Release()
 	rangeID, delay, result := operation.route.Range.RangeId, reportDelay, "success"
 	if err != nil {
 		delay, result = retryDelay, "failure"
 		scheduler.config.Logger.Debug("scheduler operation failed", "reason", operation.reason, "range_id", rangeID, "error", err)
 	}
 	operationCount.WithLabelValues(string(operation.reason), result).Inc()
-	_ = concurrency.Sleep(ctx, concurrency.System, delay)
+	_ = concurrency.Sleep(ctx, scheduler.config.Runtime, delay)
 	scheduler.mutex.Lock()
 	defer scheduler.mutex.Unlock()
 	delete(scheduler.pending, rangeID)
@@ -154,7 +154,7 @@ func (scheduler *Scheduler) executeOperation(ctx context.Context, operation *ope
 	if len(current) == 0 || current[0].Route.Range.Epoch != operation.route.Range.Epoch {
 		return rangeadmin.ErrRangeChanged
 	}
-	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	ctx, cancel := scheduler.config.Runtime.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	switch admin, route := scheduler.config.Admin, current[0].Route; operation.reason {
 	case reasonSplit:

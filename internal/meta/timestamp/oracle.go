@@ -90,7 +90,7 @@ func Start(ctx context.Context, config Config) (*Oracle, error) {
 	firstTimestamp := max(highWaterMark, keys.MakeTimestamp(config.Runtime.Now()))
 	oracle := &Oracle{
 		config: config, writer: writer, inheritedMark: highWaterMark, nextTimestamp: firstTimestamp,
-		physicalTime: keys.GetWallTime(firstTimestamp), lastReadTime: time.Now(),
+		physicalTime: keys.GetWallTime(firstTimestamp), lastReadTime: concurrency.GetMonotonicTime(config.Runtime),
 	}
 	return oracle, oracle.extendHighWaterMark(ctx)
 }
@@ -109,7 +109,7 @@ func (oracle *Oracle) Run(ctx context.Context) error {
 
 // readClock returns the first timestamp of the current physical time. The caller holds mutex.
 func (oracle *Oracle) readClock() uint64 {
-	now := time.Now()
+	now := concurrency.GetMonotonicTime(oracle.config.Runtime)
 	elapsed := now.Sub(oracle.lastReadTime)
 	expectedTime := oracle.physicalTime.Add(elapsed)
 	correction := min(max(oracle.config.Runtime.Now().Sub(expectedTime), -elapsed/slewDivisor), elapsed/slewDivisor)
@@ -157,7 +157,7 @@ func (oracle *Oracle) SkipPast(highWaterMark uint64) {
 
 // Grant returns the first of count consecutive timestamps.
 func (oracle *Oracle) Grant(ctx context.Context, count uint32) (uint64, error) {
-	startTime := time.Now()
+	startTime := concurrency.GetMonotonicTime(oracle.config.Runtime)
 	if !oracle.config.ConfirmLeadership() {
 		slowConfirmationCount.Inc()
 		value, err := oracle.config.ReadAsLeader(ctx, writerKey)
@@ -177,6 +177,6 @@ func (oracle *Oracle) Grant(ctx context.Context, count uint32) (uint64, error) {
 	}
 	oracle.nextTimestamp = firstTimestamp + uint64(count)
 	grantedCount.Add(float64(count))
-	grantSeconds.Observe(time.Since(startTime).Seconds())
+	grantSeconds.Observe(concurrency.GetElapsedTime(oracle.config.Runtime, startTime).Seconds())
 	return firstTimestamp, nil
 }

@@ -1,0 +1,70 @@
+package meta
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+
+	"rangefill/internal/concurrency"
+	"rangefill/internal/kvclient"
+	"rangefill/internal/meta/registry"
+	"rangefill/internal/metaclient"
+	"rangefill/internal/rpc/pb"
+)
+
+// Member is a meta node's etcd member.
+type Member interface {
+	// WaitForLeadership returns nil once isLeader says whether the member leads, or ctx.Err().
+	WaitForLeadership(ctx context.Context, isLeader bool) error
+	// BeginLeadership returns a timestamp.Config.ConfirmLeadership for the period that ends with ctx.
+	BeginLeadership(ctx context.Context) (confirm func() bool)
+	// ReadAsLeader is timestamp.Config.ReadAsLeader.
+	ReadAsLeader(ctx context.Context, key string) ([]byte, error)
+	GetLeaderAddress() string
+}
+
+// Server is the part of a meta node that outlives leadership, without etcd and the network.
+type Server struct {
+	name     string
+	options  Options
+	runtime  concurrency.Runtime
+	logger   *slog.Logger
+	meta     *metaclient.Client
+	kv       *kvclient.Client
+	member   Member
+	baseline registry.Baseline
+	// leader is nil unless this node leads and is ready to serve.
+	leader atomic.Pointer[leader]
+}
+
+// NewServer returns a server that is idle until Run.
+func NewServer(name string, options Options, logger *slog.Logger, meta *metaclient.Client, kv *kvclient.Client, member Member) *Server {
+	options.RangeMaxBytes = cmp.Or(options.RangeMaxBytes, DefaultRangeMaxBytes)
+	options.StoreLostTimeout = cmp.Or(options.StoreLostTimeout, DefaultStoreLostTimeout)
+	return &Server{name: name, options: options, runtime: meta.Runtime, logger: logger, meta: meta, kv: kv, member: member}
+}
+
+// Register adds the Meta service to a gRPC server.
+func (server *Server) Register(registrar grpc.ServiceRegistrar) {
+	pb.RegisterMetaServer(registrar, service{server: server})
+}
+
+// Run performs the node's duties until ctx ends.
+func (server *Server) Run(ctx context.Context) {
+	duties := concurrency.NewWaitGroup(server.runtime)
+	duties.Go(func() { server.baseline.Load(ctx, server.runtime, server.meta.KV) })
+	server.followLeadership(ctx)
+	duties.Wait()
+}
+
+// GrantTimestamps returns the first of count consecutive timestamps. Only the leader grants.
+func (server *Server) GrantTimestamps(ctx context.Context, count uint32) (uint64, error) {
+	leader, err := service{server: server}.getLeader()
+	if err != nil {
+		return 0, err
+	}
+	return leader.oracle.Grant(ctx, count)
+}
