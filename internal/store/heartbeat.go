@@ -1,10 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -31,13 +32,15 @@ type heartbeatSender struct {
 	store            *storeNode
 	directoryID      uint64
 	storeListVersion uint64
-	// isAcknowledged is closed by the first response.
-	isAcknowledged   chan struct{}
-	markAcknowledged func()
+	// isAcknowledged is set by the first response.
+	isAcknowledged concurrency.Event
 	// droppedKeyspaces is lossy: meta repeats a keyspace while the store reports it.
-	droppedKeyspaces chan []uint32
-	// pages carries reports from collectReports, which may have to read files, to the sender.
-	pages chan reportPage
+	droppedKeyspaces *concurrency.Queue[[]uint32]
+	// isDue asks for a heartbeat at once.
+	isDue concurrency.Signal
+	// nextPage carries reports from collectReports, which may have to read files, to the sender.
+	nextPage    atomic.Pointer[reportPage]
+	isPageTaken concurrency.Signal
 }
 
 type reportPage struct {
@@ -46,65 +49,66 @@ type reportPage struct {
 }
 
 func newHeartbeatSender(store *storeNode) *heartbeatSender {
-	sender := &heartbeatSender{store: store, isAcknowledged: make(chan struct{}), droppedKeyspaces: make(chan []uint32, 1), pages: make(chan reportPage)}
-	sender.markAcknowledged = sync.OnceFunc(func() { close(sender.isAcknowledged) })
-	return sender
+	return &heartbeatSender{
+		store: store, isAcknowledged: store.runtime.NewEvent(), droppedKeyspaces: concurrency.NewQueue[[]uint32](store.runtime, 1),
+		isDue: store.runtime.NewSignal(), isPageTaken: store.runtime.NewSignal(),
+	}
+}
+
+// waitUntilTick calls wait with a context that ends at the next multiple of heartbeatInterval. It
+// returns false once ctx has ended.
+func (sender *heartbeatSender) waitUntilTick(ctx context.Context, wait func(context.Context) error) bool {
+	runtime := sender.store.runtime
+	tickContext, cancel := runtime.WithTimeout(ctx, heartbeatInterval-runtime.GetUptime()%heartbeatInterval)
+	defer cancel()
+	_ = wait(tickContext)
+	return ctx.Err() == nil
 }
 
 func (sender *heartbeatSender) collectReports(ctx context.Context) error {
 	manager := sender.store.manager
-	for {
-		waitContext, cancel := context.WithTimeout(ctx, concurrency.GetTickDelay(heartbeatInterval))
-		manager.WaitForReports(waitContext)
-		if cancel(); ctx.Err() != nil {
-			return nil
-		}
+	for sender.waitUntilTick(ctx, func(ctx context.Context) error { manager.WaitForReports(ctx); return nil }) {
 		var page reportPage
 		if page.reports, page.requeue = manager.CollectReports(reportPageSize); len(page.reports) == 0 {
 			continue
 		}
-		select {
-		case <-ctx.Done():
-		case sender.pages <- page:
-		}
+		sender.nextPage.Store(&page)
+		sender.isDue.Notify()
+		_ = sender.isPageTaken.Wait(ctx)
 		pause := minHeartbeatInterval
 		if len(page.reports) > reportPageSize/2 {
 			pause = pageInterval
 		}
-		_ = concurrency.Sleep(ctx, concurrency.System, pause)
+		_ = concurrency.Sleep(ctx, sender.store.runtime, pause)
 	}
+	return nil
 }
 
 func (sender *heartbeatSender) sendPeriodically(ctx context.Context) error {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	for {
-		var page reportPage
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-timer.C:
-		case page = <-sender.pages:
+	for sender.isDue.Notify(); sender.waitUntilTick(ctx, sender.isDue.Wait); {
+		page := cmp.Or(sender.nextPage.Swap(nil), &reportPage{})
+		if len(page.reports) > 0 {
+			sender.isPageTaken.Notify()
 		}
 		response, err := sender.sendHeartbeat(ctx, page.reports)
-		timer.Reset(concurrency.GetTickDelay(heartbeatInterval))
 		switch {
 		case status.Code(err) == codes.FailedPrecondition:
 			return fmt.Errorf("heartbeat: %w", err)
 		case err != nil:
-			sender.store.environment.Logger.Debug("heartbeat failed", slog.Any("error", err))
+			sender.store.Logger.Debug("heartbeat failed", slog.Any("error", err))
 			if page.requeue != nil {
 				page.requeue()
 			}
 		case response.IsRetired:
 			return identity.ErrRetired
 		case response.Refusal != "":
-			sender.store.environment.ReportProblem(response.Refusal)
+			sender.store.Host.ReportProblem(response.Refusal)
 			return errRefused
 		default:
 			sender.applyResponse(response)
 		}
 	}
+	return nil
 }
 
 func (sender *heartbeatSender) sendHeartbeat(ctx context.Context, reports []*pb.RangeReport) (*pb.HeartbeatResponse, error) {
@@ -113,11 +117,11 @@ func (sender *heartbeatSender) sendHeartbeat(ctx context.Context, reports []*pb.
 	store.manager.FillStatistics(statistics)
 	store.service.FillStatistics(statistics)
 	statistics.IsDiskStalled = statistics.IsDiskStalled || store.identity.IsWriteStalled()
-	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	ctx, cancel := sender.store.runtime.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
 	request := store.identity.MakeHeartbeat()
 	request.Statistics, request.Reports, request.KeyspaceIds, request.StoreListVersion = statistics, reports, store.manager.ListKeyspaceIDs(), sender.storeListVersion
-	response, err := store.environment.Meta.Heartbeat(ctx, request)
+	response, err := store.Meta.Heartbeat(ctx, request)
 	if err == nil && !response.IsRetired && response.Refusal == "" {
 		store.identity.ApplyHeartbeat(request, response)
 	}
@@ -137,29 +141,23 @@ func (sender *heartbeatSender) applyResponse(response *pb.HeartbeatResponse) {
 	store.service.SetSafePoint(response.SafePoint)
 	store.service.SetMedianBuildShare(response.MedianBuildShare)
 	if len(response.DroppedKeyspaceIds) > 0 {
-		select {
-		case sender.droppedKeyspaces <- response.DroppedKeyspaceIds:
-		default:
-		}
+		sender.droppedKeyspaces.TryPut(response.DroppedKeyspaceIds)
 	}
-	sender.markAcknowledged()
+	sender.isAcknowledged.Set()
 }
 
 // maintainDisk advances the disk sequence and tracks free space. It blocks while the disk hangs.
 func (sender *heartbeatSender) maintainDisk(ctx context.Context) error {
 	for store := sender.store; ctx.Err() == nil; {
 		store.manager.SetDiskFull(store.diskSpace.checkFreeSpace())
-		tickContext, cancel := context.WithTimeout(ctx, concurrency.GetTickDelay(heartbeatInterval))
-		_ = store.identity.Fences.Withdrawals.Wait(tickContext)
-		cancel()
+		if !sender.waitUntilTick(ctx, store.identity.Fences.Withdrawals.Wait) {
+			break
+		}
 		if err := store.identity.Advance(ctx, func() error { return store.manager.Sync(ctx) }); err != nil && ctx.Err() == nil {
 			return fmt.Errorf("advance the disk sequence: %w", err)
 		}
 		if store.identity.MakeHeartbeat().ShouldPersistSequence {
-			select {
-			case sender.pages <- reportPage{}:
-			default:
-			}
+			sender.isDue.Notify()
 		}
 	}
 	return nil
@@ -167,13 +165,9 @@ func (sender *heartbeatSender) maintainDisk(ctx context.Context) error {
 
 func (sender *heartbeatSender) dropKeyspaces(ctx context.Context) error {
 	admin := replica.AdminServer{Manager: sender.store.manager}
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case keyspaceIDs := <-sender.droppedKeyspaces:
-			// The only rejection is that the store is stopping.
-			_, _ = admin.DropKeyspaces(ctx, &pb.DropKeyspacesRequest{KeyspaceIds: keyspaceIDs})
-		}
-	}
+	sender.droppedKeyspaces.ConsumeItems(ctx, func(keyspaceIDs []uint32) {
+		// The only rejection is that the store is stopping.
+		_, _ = admin.DropKeyspaces(ctx, &pb.DropKeyspacesRequest{KeyspaceIds: keyspaceIDs})
+	})
+	return nil
 }

@@ -14,19 +14,18 @@ const idleMemoryInterval = 15 * time.Second
 
 // releaseIdleMemory returns the caches and the collector's headroom to the operating system, once
 // per idle period. Both caches refill from the page cache. See journal/raft-scheduling.md.
-func (store *storeNode) releaseIdleMemory(ctx context.Context) error {
+func releaseIdleMemory(ctx context.Context, services Services) {
 	for isReleased := false; concurrency.WaitForTick(ctx, idleMemoryInterval) == nil; {
-		if store.manager.TakeActivityFlag() {
+		if services.Manager.TakeActivityFlag() {
 			isReleased = false
 		} else if !isReleased {
 			isReleased = true
-			store.service.EmptyFileCache()
-			cancelReservation := store.blockCache.Reserve(int(store.blockCache.MaxSize()))
+			services.Data.EmptyFileCache()
+			cancelReservation := services.BlockCache.Reserve(int(services.BlockCache.MaxSize()))
 			cancelReservation()
 			// A sync.Pool keeps its contents for one collection.
 			runtime.GC()
 			debug.FreeOSMemory()
 		}
 	}
-	return nil
 }

@@ -20,13 +20,13 @@ const (
 
 func (store *storeNode) registerDisk(ctx context.Context) (err error) {
 	store.identity, err = identity.Open(ctx, identity.Config{
-		Runtime: concurrency.System, ProcessID: store.environment.Meta.GetProcessID(), Register: store.registerUntilAdmitted, MapSyncRecord: store.mapSyncRecord,
-		WAL: raftlog.WALConfig{FS: store.diskSpace, Directory: store.fileSystem.PathJoin(store.directory, walDirectoryName), DB: store.db, Random: concurrency.System},
+		Runtime: store.runtime, ProcessID: store.Meta.GetProcessID(), Register: store.registerUntilAdmitted, MapSyncRecord: store.Host.MapSyncRecord,
+		WAL: raftlog.WALConfig{FS: store.diskSpace, Directory: store.FS.PathJoin(store.directory, walDirectoryName), DB: store.db, Random: store.runtime},
 	})
 	if err != nil {
 		return err
 	}
-	logger, proof := store.environment.Logger, store.identity.Proof
+	logger, proof := store.Logger, store.identity.Proof
 	if damage := store.identity.WAL.GetDamage(); damage != nil {
 		logger.Error("the write-ahead log is damaged; the replicas recover from their peers", slog.Any("error", damage))
 	}
@@ -36,26 +36,16 @@ func (store *storeNode) registerDisk(ctx context.Context) (err error) {
 }
 
 func (store *storeNode) registerUntilAdmitted(ctx context.Context, request *pb.RegisterStoreRequest) (*pb.RegisterStoreResponse, error) {
-	environment := store.environment
-	request.Name, request.Address, request.Zone = environment.Config.Name, environment.Config.AdvertiseAddress, environment.Config.Zone
+	request.Name, request.Address, request.Zone = store.Node.Name, store.Node.AdvertiseAddress, store.Node.Zone
 	for {
-		response, err := environment.Meta.RegisterStore(ctx, request)
-		if environment.ReportProblem(response.GetRefusal()); response.GetRefusal() == "" {
+		response, err := store.Meta.RegisterStore(ctx, request)
+		if store.Host.ReportProblem(response.GetRefusal()); response.GetRefusal() == "" {
 			return response, err
 		}
-		if err := concurrency.Sleep(ctx, concurrency.System, registrationRetryInterval); err != nil {
+		if err := concurrency.Sleep(ctx, store.runtime, registrationRetryInterval); err != nil {
 			return nil, err
 		}
 	}
-}
-
-func (store *storeNode) mapSyncRecord(clusterID string, storeID uint64) *identity.SyncRecord {
-	record, err := identity.MapSyncRecord(store.environment.Config.DataDirectory, clusterID, storeID)
-	if err != nil {
-		store.environment.Logger.Warn("cannot use shared memory; after a crash the store may have to wait for all of its peers", slog.Any("error", err))
-		return new(identity.SyncRecord)
-	}
-	return record
 }
 
 // fencedTransport drops the batches to fenced peers. A snapshot may pass, since it holds only committed state.

@@ -12,26 +12,21 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 
 	"rangefill/internal/concurrency"
-	"rangefill/internal/faults"
 	"rangefill/internal/keys"
 	"rangefill/internal/kvclient"
+	"rangefill/internal/metaclient"
 	"rangefill/internal/node"
-	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/dataservice"
 	"rangefill/internal/store/files"
 	"rangefill/internal/store/identity"
-	"rangefill/internal/store/rafttransport"
 	"rangefill/internal/store/replica"
 )
 
@@ -54,35 +49,62 @@ type Options struct {
 	CacheBytes int64
 }
 
-// storeNode is one life of a store, under one store id.
-type storeNode struct {
-	environment *node.Environment
-	fileSystem  vfs.FS
-	directory   string
-	diskSpace   *diskSpaceGuard
-	blockCache  *pebble.Cache
-	db          *pebble.DB
-	identity    *identity.Identity
-	service     *dataservice.Service
-	manager     *replica.Manager
+// Config holds a store's settings and dependencies.
+type Config struct {
+	Options
+	Node   node.Config
+	Logger *slog.Logger
+	Meta   *metaclient.Client
+	KV     *kvclient.Client
+	FS     vfs.FS
+	Host   Host
 }
 
-// Run serves as a store until ctx ends, and then hands over its leaders.
-func Run(ctx context.Context, environment *node.Environment, options Options) error {
-	// The port is only tested here. Until the store serves, a refused connection makes clients
-	// fail over faster than an unanswered one.
-	listener, err := openListener(ctx, environment)
-	if err != nil {
-		return err
-	}
-	_ = listener.Close()
-	fileSystem := faults.WrapFS(vfs.Default)
+// Host is the part of a store that depends on a real process and network.
+type Host interface {
+	OpenDatabase(directory string, options *pebble.Options) (*pebble.DB, error)
+	// MapSyncRecord is identity.Config.MapSyncRecord.
+	MapSyncRecord(clusterID string, storeID uint64) *identity.SyncRecord
+	NewTransport() Transport
+	// Serve accepts requests until ctx ends, and returns once their handlers have.
+	Serve(ctx context.Context, services Services) error
+	// ReportProblem and MarkReady are as in node.Environment.
+	ReportProblem(text string)
+	MarkReady()
+}
+
+// Transport carries the replication traffic of one manager.
+type Transport interface {
+	replica.Transport
+	SetManager(manager *replica.Manager)
+	Close()
+}
+
+// Services are the parts of a store that handle requests.
+type Services struct {
+	Transport  Transport
+	Manager    *replica.Manager
+	Data       *dataservice.Service
+	BlockCache *pebble.Cache
+}
+
+// storeNode is one life of a store, under one store id.
+type storeNode struct {
+	Config
+	runtime   concurrency.Runtime
+	directory string
+	diskSpace *diskSpaceGuard
+	db        *pebble.DB
+	identity  *identity.Identity
+	service   *dataservice.Service
+	manager   *replica.Manager
+}
+
+// Serve serves as a store until ctx ends, and then hands over its leaders.
+func Serve(ctx context.Context, config Config) error {
 	for {
-		store := &storeNode{
-			environment: environment, fileSystem: fileSystem,
-			directory: fileSystem.PathJoin(environment.Config.DataDirectory, activeDirectoryName),
-		}
-		err := store.openAndServe(ctx, options)
+		store := &storeNode{Config: config, runtime: config.Meta.Runtime, directory: config.FS.PathJoin(config.Node.DataDirectory, activeDirectoryName)}
+		err := store.openAndServe(ctx)
 		if errors.Is(err, errRefused) {
 			continue
 		}
@@ -98,70 +120,62 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	}
 }
 
-func openListener(ctx context.Context, environment *node.Environment) (net.Listener, error) {
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", environment.Config.ListenAddress)
-	if err != nil {
-		return nil, fmt.Errorf("--listen %s: %w", environment.Config.ListenAddress, err)
-	}
-	return listener, nil
-}
-
 // retireDirectory keeps the data, in case it is the last copy of something. Only an operator deletes it.
 func (store *storeNode) retireDirectory() error {
-	parent := store.environment.Config.DataDirectory
-	retiredDirectory := store.fileSystem.PathJoin(parent, retiredDirectoryName)
-	names, err := store.fileSystem.List(parent)
+	parent := store.Node.DataDirectory
+	retiredDirectory := store.FS.PathJoin(parent, retiredDirectoryName)
+	names, err := store.FS.List(parent)
 	if err != nil {
 		return err
 	}
-	for number := 2; slices.Contains(names, store.fileSystem.PathBase(retiredDirectory)); number++ {
-		retiredDirectory = store.fileSystem.PathJoin(parent, fmt.Sprintf("%s-%d", retiredDirectoryName, number))
+	for number := 2; slices.Contains(names, store.FS.PathBase(retiredDirectory)); number++ {
+		retiredDirectory = store.FS.PathJoin(parent, fmt.Sprintf("%s-%d", retiredDirectoryName, number))
 	}
-	store.environment.Logger.Warn("the store was removed or its disk is out of date; it joins again as a new, empty store",
+	store.Logger.Warn("the store was removed or its disk is out of date; it joins again as a new, empty store",
 		slog.String("old_data_directory", retiredDirectory))
-	if err := store.fileSystem.Rename(store.directory, retiredDirectory); err != nil {
+	if err := store.FS.Rename(store.directory, retiredDirectory); err != nil {
 		return err
 	}
-	return files.SyncDirectory(store.fileSystem, parent)
+	return files.SyncDirectory(store.FS, parent)
 }
 
-func (store *storeNode) openAndServe(ctx context.Context, options Options) (err error) {
-	environment, fileSystem := store.environment, store.fileSystem
+func (store *storeNode) openAndServe(ctx context.Context) (err error) {
+	fileSystem := store.FS
 	if err := fileSystem.MkdirAll(store.directory, 0o700); err != nil {
 		return err
 	}
-	if err := files.SyncDirectory(fileSystem, environment.Config.DataDirectory); err != nil {
+	if err := files.SyncDirectory(fileSystem, store.Node.DataDirectory); err != nil {
 		return err
 	}
-	store.diskSpace = newDiskSpaceGuard(fileSystem, store.directory, environment.Logger, ctx.Done())
-	store.blockCache = pebble.NewCache(cmp.Or(options.CacheBytes, defaultCacheBytes))
-	defer store.blockCache.Unref()
-	pebbleOptions := makePebbleOptions(store.diskSpace, store.blockCache, environment.Logger)
-	if store.db, err = pebble.Open(fileSystem.PathJoin(store.directory, "pebble"), pebbleOptions); err != nil {
-		return fmt.Errorf("open the database in %s: %w", store.directory, err)
+	store.diskSpace = newDiskSpaceGuard(fileSystem, store.directory, store.Logger, ctx.Done())
+	blockCache := pebble.NewCache(cmp.Or(store.CacheBytes, defaultCacheBytes))
+	defer blockCache.Unref()
+	pebbleOptions := makePebbleOptions(store.diskSpace, blockCache, store.Logger)
+	if store.db, err = store.Host.OpenDatabase(fileSystem.PathJoin(store.directory, "pebble"), pebbleOptions); err != nil {
+		return fmt.Errorf("open the database in %s: %w (if its files are damaged, move that directory aside to rejoin as an empty store)", store.directory, err)
 	}
 	defer func() { err = errors.Join(err, store.db.Close()) }()
 	if err := store.registerDisk(ctx); err != nil {
 		return err
 	}
 	store.service, err = dataservice.New(dataservice.Config{
-		Runtime: concurrency.System, DB: store.db, FS: fileSystem, Directory: fileSystem.PathJoin(store.directory, "files"), StoreID: store.identity.StoreID,
-		Metadata: environment.Meta.KV, GetBulkClient: environment.Meta.GetBulkClient,
-		ResolveKeys: kvclient.Connect(environment.Meta).ResolveKeys, Logger: environment.Logger,
+		Runtime: store.runtime, DB: store.db, FS: fileSystem, Directory: fileSystem.PathJoin(store.directory, "files"), StoreID: store.identity.StoreID,
+		Metadata: store.Meta.KV, GetBulkClient: store.Meta.GetBulkClient,
+		ResolveKeys: store.KV.ResolveKeys, Logger: store.Logger,
 	})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, store.service.Close()) }()
-	transport := rafttransport.New(environment.Meta, environment.Credentials)
+	transport := store.Host.NewTransport()
 	defer transport.Close()
 	proof := store.identity.Proof
 	store.manager, err = replica.Open(replica.Config{
-		StoreID: store.identity.StoreID, ProcessID: environment.Meta.GetProcessID(), DB: store.db, PebbleOptions: pebbleOptions, FS: fileSystem,
+		Runtime: store.runtime, StoreID: store.identity.StoreID, ProcessID: store.Meta.GetProcessID(), DB: store.db, PebbleOptions: pebbleOptions, FS: fileSystem,
 		WAL: store.identity.WAL, IsHistoryComplete: proof.IsHistoryComplete, IsStateComplete: proof.IsStateComplete, FencedStoreIDs: proof.FencedStoreIDs,
 		ScratchDirectory: fileSystem.PathJoin(store.directory, "snapshots"), StateMachine: store.service.GetStateMachine(),
 		Transport: fencedTransport{transport, store.identity.Fences}, FlushResponses: store.service.FlushResponses,
-		LocateStores: store.locateStores, GetTimestamp: environment.Meta.GetTimestamp, Logger: environment.Logger,
+		LocateStores: store.locateStores, GetTimestamp: store.Meta.GetTimestamp, Logger: store.Logger,
 	})
 	if err != nil {
 		return fmt.Errorf("load the replicas: %w", err)
@@ -169,51 +183,35 @@ func (store *storeNode) openAndServe(ctx context.Context, options Options) (err 
 	store.identity.EnableProofs()
 	transport.SetManager(store.manager)
 	store.service.SetRanges(store.manager)
-	frames := rpc.NewFrameServer(map[string]rpc.FrameHandler{rpc.RaftProtocol: transport.ReceiveBatches, rpc.KVProtocol: func(ctx context.Context, connection *rpc.FrameConn) { store.service.ServeKV(ctx, connection) }})
-	frames.RelayToPeers(environment.Meta.Pool)
-	server := rpc.NewServer(environment.Credentials, frames.MakeServerOption(environment.Credentials), grpc.WaitForHandlers(true))
-	pb.RegisterRaftServer(server, transport)
-	pb.RegisterRangeAdminServer(server, replica.AdminServer{Manager: store.manager})
-	store.service.Register(server)
-	return store.serveRequests(ctx, server, frames)
+	return store.serveRequests(ctx, Services{Transport: transport, Manager: store.manager, Data: store.service, BlockCache: blockCache})
 }
 
-func (store *storeNode) serveRequests(ctx context.Context, server *grpc.Server, frames *rpc.FrameServer) error {
-	listener, err := openListener(ctx, store.environment)
-	if err != nil {
-		return err
-	}
+func (store *storeNode) serveRequests(ctx context.Context, services Services) error {
 	// The tasks outlive ctx by the hand-over.
 	taskContext, stopTasks := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopTasks()
-	group, taskContext := errgroup.WithContext(taskContext)
+	ctx, stopWaiting := context.WithCancel(ctx)
+	defer stopWaiting()
+	group, taskContext := concurrency.NewGroup(taskContext, store.runtime, 0)
 	heartbeat := newHeartbeatSender(store)
 	for _, runTask := range []func(context.Context) error{
-		store.manager.Run, store.service.Run, heartbeat.maintainDisk, store.releaseIdleMemory,
-		heartbeat.sendPeriodically, heartbeat.collectReports, heartbeat.dropKeyspaces,
+		store.manager.Run, store.service.Run, heartbeat.maintainDisk, heartbeat.sendPeriodically, heartbeat.collectReports, heartbeat.dropKeyspaces,
+		func(ctx context.Context) error { return store.Host.Serve(ctx, services) },
 	} {
-		group.Go(func() error { return runTask(taskContext) })
+		group.Go(func() error {
+			defer stopWaiting()
+			return runTask(taskContext)
+		})
 	}
-	group.Go(func() error {
-		if err := server.Serve(listener); !errors.Is(err, grpc.ErrServerStopped) {
-			return err
-		}
-		return nil
-	})
 	group.Go(func() error {
 		store.markReadyAfterRecovery(taskContext, heartbeat.isAcknowledged)
 		return nil
 	})
-	select {
-	case <-ctx.Done():
-		handOverContext, cancel := context.WithTimeout(taskContext, handOverTimeout)
-		store.manager.HandOverLeadership(handOverContext)
-		cancel()
-	case <-taskContext.Done():
-	}
+	_ = store.runtime.NewEvent().Wait(ctx)
+	handOverContext, cancel := store.runtime.WithTimeout(taskContext, handOverTimeout)
+	store.manager.HandOverLeadership(handOverContext)
+	cancel()
 	stopTasks()
-	frames.Stop()
-	server.Stop()
 	if err := group.Wait(); err != nil {
 		return err
 	}
@@ -222,29 +220,27 @@ func (store *storeNode) serveRequests(ctx context.Context, server *grpc.Server, 
 
 // markReadyAfterRecovery delays readiness until the replicas can vote, so that a rolling restart
 // that waits for it never takes two voters of a range out at once.
-func (store *storeNode) markReadyAfterRecovery(ctx context.Context, isAcknowledged <-chan struct{}) {
-	select {
-	case <-isAcknowledged:
-	case <-ctx.Done():
+func (store *storeNode) markReadyAfterRecovery(ctx context.Context, isAcknowledged concurrency.Event) {
+	if isAcknowledged.Wait(ctx) != nil {
 		return
 	}
 	const pollInterval = 5 * time.Millisecond
-	for startTime := time.Now(); store.manager.GetRecoveringCount() > 0; {
-		if time.Since(startTime) > recoveryReportDelay {
-			store.environment.ReportProblem("some replicas cannot vote until they have heard from other stores; `rangefill cluster status` names those and the next step")
+	for startTime := concurrency.GetMonotonicTime(store.runtime); store.manager.GetRecoveringCount() > 0; {
+		if concurrency.GetElapsedTime(store.runtime, startTime) > recoveryReportDelay {
+			store.Host.ReportProblem("some replicas cannot vote until they have heard from other stores; `rangefill cluster status` names those and the next step")
 		}
-		if concurrency.Sleep(ctx, concurrency.System, pollInterval) != nil {
+		if concurrency.Sleep(ctx, store.runtime, pollInterval) != nil {
 			return
 		}
 	}
-	store.environment.ReportProblem("")
-	store.environment.Logger.Info("store is serving", slog.Uint64("store_id", store.identity.StoreID))
-	store.environment.MarkReady()
+	store.Host.ReportProblem("")
+	store.Logger.Info("store is serving", slog.Uint64("store_id", store.identity.StoreID))
+	store.Host.MarkReady()
 }
 
 func (store *storeNode) locateStores(ctx context.Context, key []byte) []uint64 {
 	// A failed lookup is repeated later.
-	response, _ := store.environment.Meta.LookupRanges(ctx, &pb.LookupRangesRequest{Span: &pb.Span{StartKey: key, EndKey: keys.MakeSuccessor(key)}, Limit: 1})
+	response, _ := store.Meta.LookupRanges(ctx, &pb.LookupRangesRequest{Span: &pb.Span{StartKey: key, EndKey: keys.MakeSuccessor(key)}, Limit: 1})
 	var storeIDs []uint64
 	for _, report := range response.GetRanges() {
 		for _, member := range report.Route.Range.Replicas {

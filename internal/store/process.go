@@ -1,0 +1,95 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"rangefill/internal/faults"
+	"rangefill/internal/kvclient"
+	"rangefill/internal/node"
+	"rangefill/internal/rpc"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/identity"
+	"rangefill/internal/store/rafttransport"
+	"rangefill/internal/store/replica"
+)
+
+// processHost is the Host of a real process.
+type processHost struct{ *node.Environment }
+
+// Run is Serve in a real process.
+func Run(ctx context.Context, environment *node.Environment, options Options) error {
+	host := processHost{environment}
+	// The port is only tested here. Until the store serves, a refused connection makes clients
+	// fail over faster than an unanswered one.
+	listener, err := host.openListener(ctx)
+	if err != nil {
+		return err
+	}
+	_ = listener.Close()
+	return Serve(ctx, Config{
+		Options: options, Node: environment.Config, Logger: environment.Logger, Meta: environment.Meta, KV: kvclient.Connect(environment.Meta),
+		FS: faults.WrapFS(vfs.Default), Host: host,
+	})
+}
+
+func (host processHost) openListener(ctx context.Context) (net.Listener, error) {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", host.Config.ListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("--listen %s: %w", host.Config.ListenAddress, err)
+	}
+	return listener, nil
+}
+
+func (processHost) OpenDatabase(directory string, options *pebble.Options) (*pebble.DB, error) {
+	return pebble.Open(directory, options)
+}
+
+func (host processHost) MapSyncRecord(clusterID string, storeID uint64) *identity.SyncRecord {
+	record, err := identity.MapSyncRecord(host.Config.DataDirectory, clusterID, storeID)
+	if err != nil {
+		host.Logger.Warn("cannot use shared memory; after a crash the store may have to wait for all of its peers", slog.Any("error", err))
+		return new(identity.SyncRecord)
+	}
+	return record
+}
+
+func (host processHost) NewTransport() Transport {
+	return rafttransport.New(host.Meta, host.Credentials)
+}
+
+func (host processHost) Serve(ctx context.Context, services Services) error {
+	listener, err := host.openListener(ctx)
+	if err != nil {
+		return err
+	}
+	transport := services.Transport.(*rafttransport.Transport)
+	frames := rpc.NewFrameServer(map[string]rpc.FrameHandler{
+		rpc.RaftProtocol: transport.ReceiveBatches,
+		rpc.KVProtocol:   func(ctx context.Context, connection *rpc.FrameConn) { services.Data.ServeKV(ctx, connection) },
+	})
+	frames.RelayToPeers(host.Meta.Pool)
+	server := rpc.NewServer(host.Credentials, frames.MakeServerOption(host.Credentials), grpc.WaitForHandlers(true))
+	pb.RegisterRaftServer(server, transport)
+	pb.RegisterRangeAdminServer(server, replica.AdminServer{Manager: services.Manager})
+	services.Data.Register(server)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		if err := server.Serve(listener); !errors.Is(err, grpc.ErrServerStopped) {
+			return err
+		}
+		return nil
+	})
+	releaseIdleMemory(ctx, services)
+	frames.Stop()
+	server.Stop()
+	return group.Wait()
+}
