@@ -21,6 +21,8 @@ it was written; [docs/](../docs/) describes the current product.
 - [range-changes](range-changes.md): the safety of merges, moves and snapshots.
 - [old-disks](old-disks.md): a replica that restarts from an old disk.
 - [meta-membership](meta-membership.md): meta members with empty or old disks.
+- [last-copy](last-copy.md): what a timer may give up, and detecting an old copy of meta.
+- [partial-partitions](partial-partitions.md): relays for unreachable nodes, and disk faults on meta nodes.
 - [timestamp-oracle](timestamp-oracle.md): serving timestamps from the meta leader.
 - [directory-and-scheduler](directory-and-scheduler.md): the directory and the scheduler at 400,000 ranges.
 - [transport](transport.md): frames for small messages, and detecting paused peers.

@@ -31,6 +31,20 @@ groups:
         annotations:
           summary: "{{ $value }} ranges have fewer than three serving replicas. `rangefill cluster status` names the cause and the next step."
 
+      - alert: RangefillMetaDatabaseFull
+        expr: max(rangefill_meta_database_usage_ratio) > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The meta database is at {{ $value | humanizePercentage }} of its limit, at which the cluster stops."
+
+      - alert: RangefillPartialPartition
+        expr: rangefill_rpc_relayed_connections > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reaches a store or a meta node only through another node."
+
       - alert: RangefillStoreUnhealthy
         expr: max(rangefill_cluster_unhealthy_nodes{role="store"}) > 0
         for: 2m
