@@ -12,6 +12,8 @@ import (
 // maxFindingCount limits the causes, and separately the remedies, of one problem.
 const maxFindingCount = 5
 
+const networkRemedy = "check the network between the stores"
+
 // diagnosis collects distinct causes and remedies.
 type diagnosis struct{ causes, remedies []string }
 
@@ -54,6 +56,10 @@ func (view View) describeProblem(failedStoreIDs []uint64, isUnavailable bool) *p
 	needsTarget := len(failedStoreIDs) == 0
 	for _, storeID := range failedStoreIDs {
 		store := view.getStore(storeID)
+		if store.isServing && len(store.cutStoreIDs) > 0 {
+			result.addFinding(store.Name+" cannot reach other live stores", networkRemedy)
+			continue
+		}
 		if store.isServing {
 			result.addFinding(store.Name+" has restarted and cannot vote until it has heard from the other replicas", "")
 			awaitedStoreIDs = append(awaitedStoreIDs, store.Statistics.GetAwaitedStoreIds()...)
@@ -70,7 +76,7 @@ func (view View) describeProblem(failedStoreIDs []uint64, isUnavailable bool) *p
 	case needsTarget:
 		result.addFinding("replicas are missing", "wait for the repair, which needs a live store with free space that has no replica of the range")
 	case len(downStores) == 0:
-		result.addFinding("", "check the network between the stores")
+		result.addFinding("", networkRemedy)
 	case !isUnavailable:
 	case len(downStores) == 1 && slices.Contains(awaitedStoreIDs, downStores[0].StoreId):
 		if store := downStores[0]; store.Refusal.Cause == "" {

@@ -1,7 +1,7 @@
 // Package health finds the ranges that are unavailable or under-replicated, with causes and remedies.
 // It performs no I/O and reads no clock.
 //
-// A replica serves if its store is alive, has a working disk and does not report it as recovering.
+// A replica serves if its store is alive, has a working disk, reaches a quorum and does not report it as recovering.
 package health
 
 import (
@@ -27,6 +27,8 @@ type storeView struct {
 	registry.Store
 	isServing          bool
 	recoveringRangeIDs map[uint64]bool
+	// cutStoreIDs holds the live stores that this one cannot reach.
+	cutStoreIDs map[uint64]bool
 }
 
 // View is the state of the stores and the directory at one time.
@@ -42,11 +44,16 @@ func NewView(snapshot directory.Snapshot, stores []registry.Store) View {
 	view.stores[0].StoreAddress = &pb.StoreAddress{Name: "an unregistered store"}
 	for _, store := range stores {
 		current := storeView{
-			Store: store, recoveringRangeIDs: map[uint64]bool{},
+			Store: store, recoveringRangeIDs: map[uint64]bool{}, cutStoreIDs: map[uint64]bool{},
 			isServing: store.IsAlive && store.Refusal.Cause == "" && !store.Statistics.GetIsDiskStalled(),
 		}
 		for _, rangeID := range store.Statistics.GetRecoveringRangeIds() {
 			current.recoveringRangeIDs[rangeID] = true
+		}
+		for _, storeID := range store.Statistics.GetUnreachableStoreIds() {
+			if storeID <= uint64(len(stores)) && stores[storeID-1].IsAlive {
+				current.cutStoreIDs[storeID] = true
+			}
 		}
 		view.stores[store.StoreId] = current
 	}
@@ -60,9 +67,12 @@ func (view View) getStore(storeID uint64) *storeView {
 	return &view.stores[storeID]
 }
 
-func (view View) isServing(rangeID uint64, member *pb.Replica) bool {
+func (view View) isServing(descriptor *pb.RangeDescriptor, member *pb.Replica) bool {
 	store := view.getStore(member.StoreId)
-	return store.isServing && !store.recoveringRangeIDs[rangeID]
+	return store.isServing && !store.recoveringRangeIDs[descriptor.RangeId] && (len(store.cutStoreIDs) == 0 ||
+		descriptor.HasQuorum(func(peer *pb.Replica) bool {
+			return view.getStore(peer.StoreId).IsAlive && !store.cutStoreIDs[peer.StoreId]
+		}))
 }
 
 // CheckCoverage returns an error if part of a keyspace is missing from the directory. The missing
@@ -78,25 +88,25 @@ func (view View) CheckCoverage(keyspaceIDs []uint32) error {
 
 // CheckServingQuorums returns an error if a range has no serving quorum without the store.
 func (view View) CheckServingQuorums(storeID uint64) error {
-	return view.checkQuorums(storeID, func(rangeID uint64, member *pb.Replica) bool {
-		return view.isServing(rangeID, member) && view.getStore(member.StoreId).Statistics != nil
+	return view.checkQuorums(storeID, func(descriptor *pb.RangeDescriptor, member *pb.Replica) bool {
+		return view.isServing(descriptor, member) && view.getStore(member.StoreId).Statistics != nil
 	})
 }
 
 // CheckLiveQuorums returns an error if a range has no quorum of live stores without the store.
 func (view View) CheckLiveQuorums(storeID uint64) error {
-	return view.checkQuorums(storeID, func(_ uint64, member *pb.Replica) bool {
+	return view.checkQuorums(storeID, func(_ *pb.RangeDescriptor, member *pb.Replica) bool {
 		store := view.getStore(member.StoreId)
 		return store.IsAlive && store.Refusal.Cause == ""
 	})
 }
 
-func (view View) checkQuorums(storeID uint64, isCounted func(rangeID uint64, member *pb.Replica) bool) error {
+func (view View) checkQuorums(storeID uint64, isCounted func(descriptor *pb.RangeDescriptor, member *pb.Replica) bool) error {
 	for entry := range view.snapshot.IterateEntries() {
 		descriptor := entry.GetRange()
 		if descriptor.FindReplica(storeID) != nil &&
 			!descriptor.HasQuorum(func(member *pb.Replica) bool {
-				return member.StoreId != storeID && isCounted(descriptor.RangeId, member)
+				return member.StoreId != storeID && isCounted(descriptor, member)
 			}) {
 			return fmt.Errorf("range %d has no quorum without it", descriptor.RangeId)
 		}
@@ -119,13 +129,13 @@ func (view View) AssessRanges(replicaCount, holeCount int) *pb.RangeHealth {
 		for _, member := range descriptor.Replicas {
 			switch {
 			case member.Role == pb.ReplicaRole_REPLICA_ROLE_LEARNER:
-			case view.isServing(descriptor.RangeId, member):
+			case view.isServing(descriptor, member):
 				servingCount++
 			default:
 				failedStoreIDs = append(failedStoreIDs, member.StoreId)
 			}
 		}
-		isUnavailable := len(failedStoreIDs) > 0 && !descriptor.HasQuorum(func(member *pb.Replica) bool { return view.isServing(descriptor.RangeId, member) })
+		isUnavailable := len(failedStoreIDs) > 0 && !descriptor.HasQuorum(func(member *pb.Replica) bool { return view.isServing(descriptor, member) })
 		switch {
 		case isUnavailable:
 			health.UnavailableRangeCount++

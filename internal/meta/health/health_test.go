@@ -38,6 +38,9 @@ func TestProblemsNameCauseAndRemedy(t *testing.T) {
 		"one dead store":  {func(stores []registry.Store) { stores[0].IsAlive = false }, false, "s1 is dead", "start s1"},
 		"one lost store":  {func(stores []registry.Store) { stores[0].IsAlive, stores[0].IsLost = false, true }, false, "s1 is dead", "wait for the repair"},
 		"two dead stores": {func(stores []registry.Store) { stores[0].IsAlive, stores[1].IsAlive = false, false }, true, "s1 is dead; s2 is dead", "range recover"},
+		"partition beside a dead store": {func(stores []registry.Store) {
+			stores[0].IsAlive, stores[1].Statistics.UnreachableStoreIds = false, []uint64{1, 3}
+		}, true, "s2 cannot reach", "check the network"},
 		"restart beside a replaced disk": {func(stores []registry.Store) {
 			stores[0].IsAlive, stores[0].IsLost, stores[0].IsReplaced = false, true, true
 			stores[1].Statistics = &pb.StoreStatistics{RecoveringRangeIds: []uint64{7}, AwaitedStoreIds: []uint64{1}}

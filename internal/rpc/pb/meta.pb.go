@@ -485,8 +485,10 @@ type StoreStatistics struct {
 	// The ranges whose replica on this store cannot vote yet, and the stores that they wait for.
 	RecoveringRangeIds []uint64 `protobuf:"varint,16,rep,packed,name=recovering_range_ids,json=recoveringRangeIds,proto3" json:"recovering_range_ids,omitempty"`
 	AwaitedStoreIds    []uint64 `protobuf:"varint,17,rep,packed,name=awaited_store_ids,json=awaitedStoreIds,proto3" json:"awaited_store_ids,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The stores that do not answer this store's Raft messages.
+	UnreachableStoreIds []uint64 `protobuf:"varint,18,rep,packed,name=unreachable_store_ids,json=unreachableStoreIds,proto3" json:"unreachable_store_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *StoreStatistics) Reset() {
@@ -599,6 +601,13 @@ func (x *StoreStatistics) GetRecoveringRangeIds() []uint64 {
 func (x *StoreStatistics) GetAwaitedStoreIds() []uint64 {
 	if x != nil {
 		return x.AwaitedStoreIds
+	}
+	return nil
+}
+
+func (x *StoreStatistics) GetUnreachableStoreIds() []uint64 {
+	if x != nil {
+		return x.UnreachableStoreIds
 	}
 	return nil
 }
@@ -1637,7 +1646,7 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x1b\n" +
 	"\trow_count\x18\x03 \x01(\x04R\browCount\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\"\x86\x04\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\"\xba\x04\n" +
 	"\x0fStoreStatistics\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\x12#\n" +
@@ -1653,7 +1662,8 @@ const file_meta_proto_rawDesc = "" +
 	"\vrange_loads\x18\x0e \x03(\v2\x14.rangefill.RangeLoadR\n" +
 	"rangeLoads\x120\n" +
 	"\x14recovering_range_ids\x18\x10 \x03(\x04R\x12recoveringRangeIds\x12*\n" +
-	"\x11awaited_store_ids\x18\x11 \x03(\x04R\x0fawaitedStoreIds\"s\n" +
+	"\x11awaited_store_ids\x18\x11 \x03(\x04R\x0fawaitedStoreIds\x122\n" +
+	"\x15unreachable_store_ids\x18\x12 \x03(\x04R\x13unreachableStoreIds\"s\n" +
 	"\tRangeLoad\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12.\n" +
 	"\x13requests_per_second\x18\x02 \x01(\x04R\x11requestsPerSecond\x12\x1b\n" +

@@ -262,8 +262,9 @@ func (recovery *recovery) repeatRecoveryIfVoterLeft(descriptor *pb.RangeDescript
 	}
 }
 
-// RecoveryReport names the ranges whose replica cannot vote freely yet, and the stores that they wait for.
-type RecoveryReport struct{ RangeIDs, AwaitedStoreIDs []uint64 }
+// RecoveryReport names the ranges whose replica cannot vote freely yet, the stores that they wait for,
+// and all stores that do not answer.
+type RecoveryReport struct{ RangeIDs, AwaitedStoreIDs, UnreachableStoreIDs []uint64 }
 
 func (core *Core) publishRecoveryReport() {
 	var report RecoveryReport
@@ -278,6 +279,11 @@ func (core *Core) publishRecoveryReport() {
 			if replica.recovery.isStatusNeeded(member) {
 				awaited[member.StoreId] = struct{}{}
 			}
+		}
+	}
+	for _, target := range core.peers.all {
+		if target.isDead && !target.isLossAccepted {
+			report.UnreachableStoreIDs = append(report.UnreachableStoreIDs, target.storeID)
 		}
 	}
 	slices.Sort(report.RangeIDs)

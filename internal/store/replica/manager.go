@@ -215,7 +215,7 @@ func (manager *Manager) FillStatistics(statistics *pb.StoreStatistics) {
 	statistics.LeaderCount = uint64(manager.status.LeaderCount.Load())
 	statistics.IsDiskStalled = manager.status.IsDiskStalled.Load()
 	report := manager.status.RecoveryReport.Load()
-	statistics.RecoveringRangeIds, statistics.AwaitedStoreIds = report.RangeIDs, report.AwaitedStoreIDs
+	statistics.RecoveringRangeIds, statistics.AwaitedStoreIds, statistics.UnreachableStoreIds = report.RangeIDs, report.AwaitedStoreIDs, report.UnreachableStoreIDs
 }
 
 // ListReplicaStatuses describes all replicas, in key order, for diagnosis.
