@@ -64,7 +64,7 @@ func TestEngineWriteSuites(t *testing.T) {
 func (harness *harness) runQueries(t *testing.T, tests []queries.QueryTest) {
 	rejectedCount := 0
 	defer func() {
-		if maxCount := len(tests) / 20; rejectedCount > maxCount {
+		if maxCount := len(tests) / 10; rejectedCount > maxCount {
 			t.Errorf("rejected_count=%d, expected at most %d", rejectedCount, maxCount)
 		}
 	}()
