@@ -190,7 +190,7 @@ func parseFormattedDate(in *invocation) any {
 	}
 	instant, rangeStatus := scanner.fields.makeInstant(int64(scanner.microseconds))
 	switch hasZeroField := slices.Contains(scanner.fields[:3], 0); {
-	case status == parseUnsupported, status == parseValid && hasZeroField && !hasMode(in.ctx, "NO_ZERO_DATE"):
+	case status == parseUnsupported, status == parseValid && hasZeroField && !hasMode(in.ctx, "NO_ZERO_IN_DATE"):
 		return in.rejectValue("STR_TO_DATE of %.64q with the format %.64q; give a year, a month and a day", in.getText(0), in.getText(1))
 	case status != parseValid || rangeStatus != parseValid || hasZeroField:
 		return in.addWarning(codeWrongArgument, "Incorrect datetime value: '%.128s' for function str_to_date", in.getText(0))

@@ -29,7 +29,7 @@ func newTestContext(isStrict bool) *sql.Context {
 	ctx := requireResult(NewDefaultContext())
 	ctx.Session = &testSession{ctx.Session, isStrict}
 	ctx.SetQueryTime(statementTime)
-	return ctx
+	return requireResult(ctx, ctx.SetSessionVariable(ctx, "sql_mode", DefaultMode+",NO_ZERO_DATE"))
 }
 
 func parseExpression(t testing.TB, text string) ast.Expr {
