@@ -2,7 +2,7 @@ package txn
 
 // A transaction of one page locks only its secondary keys, which are those outside the range of its primary
 // key. It then takes its commit timestamp, and one log entry checks and commits all other keys. If the
-// leader refuses that timestamp (package readtracker), the transaction continues in two phases.
+// leader refuses that timestamp (package timestampcache), the transaction continues in two phases.
 
 import (
 	"bytes"

@@ -5,18 +5,18 @@ import (
 	"slices"
 
 	"rangefill/internal/catalog"
-	"rangefill/internal/store/readtracker"
+	"rangefill/internal/store/timestampcache"
 )
 
 // leaderTracker is the read tracker of one leader and one epoch of a range.
 type leaderTracker struct {
-	*readtracker.Tracker
+	*timestampcache.Cache
 	storeID, epoch uint64
 }
 
 func (world *world) getTracker(current *simulatedRange) *leaderTracker {
 	if tracker := current.tracker; tracker == nil || tracker.storeID != current.leaderStoreID || tracker.epoch != current.state.Range.Epoch {
-		current.tracker = &leaderTracker{Tracker: readtracker.New(&world.keyReads), storeID: current.leaderStoreID, epoch: current.state.Range.Epoch}
+		current.tracker = &leaderTracker{Cache: timestampcache.New(&world.keyReads), storeID: current.leaderStoreID, epoch: current.state.Range.Epoch}
 	}
 	return current.tracker
 }
@@ -57,11 +57,11 @@ func (world *world) admitCommit(ctx context.Context, rowKey []byte, commitTimest
 	ranges := world.keyspaces[0].ranges
 	position := slices.IndexFunc(ranges, func(current *simulatedRange) bool { return current.state.Range.Span.ContainsKey(rowKey) })
 	tracker := world.getTracker(ranges[position])
-	if request := tracker.RequestFloor(); request != nil {
+	if request := tracker.RequestLowWaterMark(); request != nil {
 		floorTimestamp := world.issueTimestamp()
 		world.server.Go(func() {
 			_ = world.server.sleep(ctx, world.drawDelay())
-			request.SetFloor(floorTimestamp)
+			request.SetLowWaterMark(floorTimestamp)
 		})
 	}
 	return tracker.AdmitCommit(commitTimestamp, [][]byte{rowKey})

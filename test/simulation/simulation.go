@@ -26,7 +26,7 @@ import (
 	"rangefill/internal/metakv"
 	"rangefill/internal/rowcodec"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/store/readtracker"
+	"rangefill/internal/store/timestampcache"
 )
 
 const (
@@ -144,7 +144,7 @@ type world struct {
 	// keyspaces[i] has id i+1. The first is the table.
 	keyspaces   []*keyspace
 	lastRangeID uint64
-	keyReads    readtracker.KeyReads
+	keyReads    timestampcache.KeyReads
 	// segmentFiles holds the entries of every ingested file.
 	segmentFiles map[string][][]byte
 	runNames     []string

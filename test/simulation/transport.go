@@ -13,7 +13,7 @@ import (
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/segment"
 	"rangefill/internal/store/rangestate"
-	"rangefill/internal/store/readtracker"
+	"rangefill/internal/store/timestampcache"
 )
 
 const (
@@ -60,7 +60,7 @@ func (client *clusterClient) ListStores(ctx context.Context) ([]*pb.StoreStatus,
 }
 
 // readAt serves a read. Where a store would return locks, it waits until they are resolved.
-func (world *world) readAt(target *store, span *pb.RangeSpan, timestamp uint64, scope readtracker.Scope) ([]pair, *pb.Error) {
+func (world *world) readAt(target *store, span *pb.RangeSpan, timestamp uint64, scope timestampcache.Scope) ([]pair, *pb.Error) {
 	world.waitForLocks(span.Span, timestamp)
 	space, current, rejection := world.findRange(target.id, span.Header, false)
 	if rejection == nil {
@@ -80,7 +80,7 @@ func (world *world) readAt(target *store, span *pb.RangeSpan, timestamp uint64, 
 func (client *clusterClient) SendKV(ctx context.Context, storeID uint64, request *pb.KVRequest) (*pb.KVResponse, error) {
 	return callStore(ctx, client, storeID, func(target *store) *pb.KVResponse {
 		scan := request.GetScan()
-		pairs, rejection := client.world.readAt(target, &pb.RangeSpan{Header: request.Header, Span: scan.Span}, scan.Timestamp, readtracker.Scope{Timestamp: scan.Timestamp, IsSpan: true})
+		pairs, rejection := client.world.readAt(target, &pb.RangeSpan{Header: request.Header, Span: scan.Span}, scan.Timestamp, timestampcache.Scope{Timestamp: scan.Timestamp, IsSpan: true})
 		response := &pb.KVResponse{Error: rejection}
 		if len(pairs) > 0 {
 			response.Pairs = []*pb.KeyValue{{Key: pairs[len(pairs)-1].key}}
@@ -125,7 +125,7 @@ func (client *clusterClient) ScanBlocks(ctx context.Context, storeID uint64, req
 	chunks, err := callStore(ctx, client, storeID, func(target *store) (chunks []*pb.ScanChunk) {
 		remainingCount := int(request.RowLimit)
 		for spanIndex, span := range request.Spans {
-			pairs, rejection := world.readAt(target, span, request.Timestamp, readtracker.UnknownScope)
+			pairs, rejection := world.readAt(target, span, request.Timestamp, timestampcache.UnknownScope)
 			if rejection != nil {
 				chunks = append(chunks, &pb.ScanChunk{SpanIndex: uint32(spanIndex), Error: rejection})
 				continue

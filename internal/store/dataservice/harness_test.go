@@ -30,8 +30,8 @@ import (
 	"rangefill/internal/segment"
 	"rangefill/internal/store/mvcc"
 	"rangefill/internal/store/rangestate"
-	"rangefill/internal/store/readtracker"
 	"rangefill/internal/store/replica"
+	"rangefill/internal/store/timestampcache"
 )
 
 const testJobID = 3
@@ -76,7 +76,7 @@ func (ranges *singleRange) RewriteLocally(_ context.Context, _ uint64, rewrite f
 	return batch.Commit(pebble.NoSync)
 }
 
-func (ranges *singleRange) OpenView(_ context.Context, header *pb.RangeHeader, _ replica.ReadMode, _ readtracker.Scope) (*replica.View, error) {
+func (ranges *singleRange) OpenView(_ context.Context, header *pb.RangeHeader, _ replica.ReadMode, _ timestampcache.Scope) (*replica.View, error) {
 	ranges.mutex.Lock()
 	defer ranges.mutex.Unlock()
 	if rejection := rangestate.CheckEpoch(ranges.state, header.Epoch); rejection != nil {
@@ -89,7 +89,7 @@ func (ranges *singleRange) StartProposal(header *pb.RangeHeader, command *pb.Dat
 	finish(ranges.Propose(context.Background(), header, command))
 }
 
-func (ranges *singleRange) StartRead(header *pb.RangeHeader, mode replica.ReadMode, scope readtracker.Scope, finish func(*replica.View, error)) {
+func (ranges *singleRange) StartRead(header *pb.RangeHeader, mode replica.ReadMode, scope timestampcache.Scope, finish func(*replica.View, error)) {
 	finish(ranges.OpenView(context.Background(), header, mode, scope))
 }
 

@@ -8,8 +8,8 @@ import (
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/admission"
 	"rangefill/internal/store/mvcc"
-	"rangefill/internal/store/readtracker"
 	"rangefill/internal/store/replica"
+	"rangefill/internal/store/timestampcache"
 )
 
 // Larger requests would hold up their connection's reader or the Raft event loop.
@@ -21,7 +21,7 @@ type kvOperation struct {
 	command *pb.DataCommand
 
 	mode     replica.ReadMode
-	scope    readtracker.Scope
+	scope    timestampcache.Scope
 	evaluate func(mvcc.View) (*pb.KVResponse, error)
 	// isBackground keeps a read out of the foreground latency.
 	isBackground bool
@@ -45,11 +45,11 @@ func (service *Service) makeOperation(request *pb.KVRequest) (operation kvOperat
 		if body.Get.IsUnconfirmed {
 			operation.mode = replica.ReadFromPresumedLeader
 		} else {
-			operation.scope = readtracker.Scope{Timestamp: body.Get.Timestamp, Keys: body.Get.Keys}
+			operation.scope = timestampcache.Scope{Timestamp: body.Get.Timestamp, Keys: body.Get.Keys}
 		}
 	case *pb.KVRequest_Scan:
 		operation.evaluate = func(view mvcc.View) (*pb.KVResponse, error) { return service.engine.Scan(view, body.Scan) }
-		operation.waitTimestamp, operation.scope = body.Scan.Timestamp, readtracker.Scope{Timestamp: body.Scan.Timestamp, IsSpan: true}
+		operation.waitTimestamp, operation.scope = body.Scan.Timestamp, timestampcache.Scope{Timestamp: body.Scan.Timestamp, IsSpan: true}
 	case *pb.KVRequest_ScanLocks:
 		operation.evaluate = func(view mvcc.View) (*pb.KVResponse, error) { return service.engine.ScanLocks(view, body.ScanLocks) }
 		operation.isBackground = true

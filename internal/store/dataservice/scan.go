@@ -14,8 +14,8 @@ import (
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/mvcc"
 	"rangefill/internal/store/rangestate"
-	"rangefill/internal/store/readtracker"
 	"rangefill/internal/store/replica"
+	"rangefill/internal/store/timestampcache"
 )
 
 const (
@@ -68,7 +68,7 @@ func (service *Service) visitViews(ctx context.Context, spans []*pb.RangeSpan, v
 			result, header := &openedView{isOpened: service.runtime.NewEvent()}, spans[index+len(pending)].Header
 			pending = append(pending, result)
 			service.runtime.Go(func() {
-				result.view, result.err = service.openView(ctx, header, replica.ReadFromAnyReplica, readtracker.UnknownScope)
+				result.view, result.err = service.openView(ctx, header, replica.ReadFromAnyReplica, timestampcache.UnknownScope)
 				result.isOpened.Set()
 			})
 		}

@@ -29,8 +29,8 @@ import (
 	"rangefill/internal/store/admission"
 	"rangefill/internal/store/files"
 	"rangefill/internal/store/mvcc"
-	"rangefill/internal/store/readtracker"
 	"rangefill/internal/store/replica"
+	"rangefill/internal/store/timestampcache"
 )
 
 const (
@@ -218,7 +218,7 @@ func convertProposalResult(header *pb.RangeHeader, response *pb.KVResponse, err 
 	}
 }
 
-func (service *Service) openView(ctx context.Context, header *pb.RangeHeader, mode replica.ReadMode, scope readtracker.Scope) (*replica.View, error) {
+func (service *Service) openView(ctx context.Context, header *pb.RangeHeader, mode replica.ReadMode, scope timestampcache.Scope) (*replica.View, error) {
 	if header == nil {
 		return nil, errMissingHeader
 	}
@@ -227,7 +227,7 @@ func (service *Service) openView(ctx context.Context, header *pb.RangeHeader, mo
 
 // useStaleView calls use with the local state of a range.
 func (service *Service) useStaleView(ctx context.Context, header *pb.RangeHeader, use func(mvcc.View) error) error {
-	view, err := service.openView(ctx, header, replica.ReadStale, readtracker.Scope{})
+	view, err := service.openView(ctx, header, replica.ReadStale, timestampcache.Scope{})
 	if err != nil {
 		return err
 	}

@@ -28,7 +28,7 @@ import (
 	"math/rand/v2"
 
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/store/readtracker"
+	"rangefill/internal/store/timestampcache"
 )
 
 // Config holds the dependencies of a Core.
@@ -68,7 +68,7 @@ type Core struct {
 	databaseSyncer syncer
 	deferralState
 	checkpointState
-	keyReads readtracker.KeyReads
+	keyReads timestampcache.KeyReads
 
 	dirtyReplicas []*Replica
 	// tickingReplicas also holds the replicas that have quiesced since the last tick.

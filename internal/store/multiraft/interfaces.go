@@ -7,7 +7,7 @@ import (
 
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/raftlog"
-	"rangefill/internal/store/readtracker"
+	"rangefill/internal/store/timestampcache"
 )
 
 // Storage is the store's database and write-ahead log. No method waits for a sync.
@@ -47,8 +47,8 @@ type Driver interface {
 	FetchFile(file *pb.FileReference, storeIDs []uint64)
 	// LocateStores looks up the stores that may hold key: Replica.RequestStatuses, or nothing.
 	LocateStores(requester *Replica, key []byte)
-	// RequestTimestamp asks the oracle: request.SetFloor.
-	RequestTimestamp(request *readtracker.FloorRequest)
+	// RequestTimestamp asks the oracle: request.SetLowWaterMark.
+	RequestTimestamp(request *timestampcache.LowWaterMarkRequest)
 	// ServePeerRequest executes another store's request: Core.SendPeerResponse.
 	ServePeerRequest(storeID uint64, request *pb.PeerRequest)
 	// FinishAbandonedChange aborts the merge, or ends the move, that applied shows: Replica.EndChange.

@@ -1,25 +1,25 @@
 package multiraft
 
-// A leader passes its reads and one-phase commits through a readtracker.Tracker, whose package
+// A leader passes its reads and one-phase commits through a timestampcache.Cache, whose package
 // comment has the argument. See journal/one-phase-commit.md.
 
 import (
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/store/readtracker"
+	"rangefill/internal/store/timestampcache"
 )
 
-// leaderTracker is created by the first one-phase commit of a term and an epoch.
-type leaderTracker struct {
-	*readtracker.Tracker
+// leaderCache is created by the first one-phase commit of a term and an epoch.
+type leaderCache struct {
+	*timestampcache.Cache
 	term, epoch uint64
 }
 
 // recordRead returns the index that a read must wait for, if this replica has confirmed it as the leader of term.
-func (queue *requestQueue) recordRead(term uint64, scope readtracker.Scope) (minIndex uint64) {
-	if queue.tracker == nil || queue.tracker.term != term {
+func (queue *requestQueue) recordRead(term uint64, scope timestampcache.Scope) (minIndex uint64) {
+	if queue.timestampCache == nil || queue.timestampCache.term != term {
 		return 0
 	}
-	return queue.tracker.RecordRead(scope)
+	return queue.timestampCache.RecordRead(scope)
 }
 
 // admitPrewrite is the last check before a leader appends a command. request may be nil.
@@ -32,7 +32,7 @@ func (queue *requestQueue) admitPrewrite(epoch uint64, request *pb.PrewriteReque
 	for _, mutation := range request.GetMutations() {
 		if mutation.IsExpectedAbsent {
 			queue.recordRead(queue.replica.log.Record.Term,
-				readtracker.Scope{Timestamp: max(request.StartTimestamp, request.CommitTimestamp), Keys: [][]byte{mutation.Key}})
+				timestampcache.Scope{Timestamp: max(request.StartTimestamp, request.CommitTimestamp), Keys: [][]byte{mutation.Key}})
 		}
 	}
 	return nil
@@ -45,15 +45,15 @@ func (queue *requestQueue) admitCommit(epoch uint64, prewrite *pb.PrewriteReques
 	if epoch != replica.getDescriptor().Epoch {
 		return false
 	}
-	if tracker := queue.tracker; tracker == nil || tracker.term != term || tracker.epoch != epoch {
-		queue.tracker = &leaderTracker{Tracker: readtracker.New(&core.keyReads), term: term, epoch: epoch}
+	if cache := queue.timestampCache; cache == nil || cache.term != term || cache.epoch != epoch {
+		queue.timestampCache = &leaderCache{Cache: timestampcache.New(&core.keyReads), term: term, epoch: epoch}
 	}
-	if request := queue.tracker.RequestFloor(); request != nil {
+	if request := queue.timestampCache.RequestLowWaterMark(); request != nil {
 		core.driver.RequestTimestamp(request)
 	}
 	keys := make([][]byte, len(prewrite.Mutations))
 	for index, mutation := range prewrite.Mutations {
 		keys[index] = mutation.Key
 	}
-	return queue.tracker.AdmitCommit(prewrite.CommitTimestamp, keys)
+	return queue.timestampCache.AdmitCommit(prewrite.CommitTimestamp, keys)
 }

@@ -11,7 +11,7 @@ import (
 	"rangefill/internal/faults"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/membership"
-	"rangefill/internal/store/readtracker"
+	"rangefill/internal/store/timestampcache"
 )
 
 // logReplication exchanges Raft's messages with the other members, and decides how much of the log they need.
@@ -51,7 +51,7 @@ func (replication *logReplication) sendRaftMessage(message *raftpb.Message) {
 			return
 		}
 	case raftpb.MsgReadIndexResp:
-		message.Index = new(max(replica.election.clampReadIndex(message.GetIndex()), replica.requests.recordRead(message.GetTerm(), readtracker.UnknownScope)))
+		message.Index = new(max(replica.election.clampReadIndex(message.GetIndex()), replica.requests.recordRead(message.GetTerm(), timestampcache.UnknownScope)))
 	default:
 	}
 	encoded := &pb.RaftMessage{

@@ -9,7 +9,7 @@ import (
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/raftcommand"
 	"rangefill/internal/store/rangestate"
-	"rangefill/internal/store/readtracker"
+	"rangefill/internal/store/timestampcache"
 )
 
 const (
@@ -40,7 +40,7 @@ const (
 type Request struct {
 	Epoch   uint64
 	Mode    ReadMode
-	Scope   readtracker.Scope
+	Scope   timestampcache.Scope
 	Command *pb.RaftCommand
 	Client  Client
 
@@ -105,10 +105,10 @@ type requestQueue struct {
 	// parkedRequests have not been passed to Raft.
 	parkedRequests []*Request
 	// proposals are in log order.
-	proposals  []*Request
-	readRounds []*readRound
-	watchers   []watcher
-	tracker    *leaderTracker
+	proposals      []*Request
+	readRounds     []*readRound
+	watchers       []watcher
+	timestampCache *leaderCache
 }
 
 func (queue *requestQueue) hasRequests() bool {

@@ -158,8 +158,8 @@ func (replica *Replica) appendEntries(entries []*raftpb.Entry) *syncer {
 	core.Status.WasActive.Store(true)
 	isInWAL, err := core.storage.AppendToLog(replica.log, entries)
 	requireSuccess(err)
-	if replica.requests.tracker != nil {
-		replica.requests.tracker.RecordAppend(replica.log.Record.LastIndex)
+	if replica.requests.timestampCache != nil {
+		replica.requests.timestampCache.RecordAppend(replica.log.Record.LastIndex)
 	}
 	if !isInWAL {
 		return &core.databaseSyncer

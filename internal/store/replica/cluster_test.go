@@ -26,7 +26,7 @@ import (
 	"rangefill/internal/store/membership"
 	"rangefill/internal/store/multiraft"
 	"rangefill/internal/store/raftlog"
-	"rangefill/internal/store/readtracker"
+	"rangefill/internal/store/timestampcache"
 )
 
 const (
@@ -342,10 +342,10 @@ func (process *testProcess) readCounter(ctx context.Context, descriptor *pb.Rang
 		return readCounter(view.Reader, key)
 	}
 	if mode != ReadFromLeader || rand.IntN(2) == 0 {
-		return readView(process.manager.OpenView(ctx, descriptor.MakeHeader(), mode, readtracker.UnknownScope))
+		return readView(process.manager.OpenView(ctx, descriptor.MakeHeader(), mode, timestampcache.UnknownScope))
 	}
 	return awaitCallback(process.manager, func(finish func(uint64, error)) {
-		process.manager.StartRead(descriptor.MakeHeader(), mode, readtracker.UnknownScope, func(view *View, err error) { finish(readView(view, err)) })
+		process.manager.StartRead(descriptor.MakeHeader(), mode, timestampcache.UnknownScope, func(view *View, err error) { finish(readView(view, err)) })
 	})
 }
 
@@ -427,7 +427,7 @@ func (cluster *testCluster) checkConsistency() error {
 		var contents []string
 		for _, member := range descriptor.Replicas {
 			err := cluster.useStore(member.StoreId, func(process *testProcess) error {
-				view, err := process.manager.OpenView(cluster.t.Context(), descriptor.MakeHeader(), ReadFromAnyReplica, readtracker.UnknownScope)
+				view, err := process.manager.OpenView(cluster.t.Context(), descriptor.MakeHeader(), ReadFromAnyReplica, timestampcache.UnknownScope)
 				if err != nil {
 					return err
 				}

@@ -9,7 +9,7 @@ import (
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/membership"
 	"rangefill/internal/store/multiraft"
-	"rangefill/internal/store/readtracker"
+	"rangefill/internal/store/timestampcache"
 )
 
 const (
@@ -86,13 +86,13 @@ func (driver coreDriver) LocateStores(requester *multiraft.Replica, key []byte) 
 	})
 }
 
-func (driver coreDriver) RequestTimestamp(request *readtracker.FloorRequest) {
+func (driver coreDriver) RequestTimestamp(request *timestampcache.LowWaterMarkRequest) {
 	driver.startTask(multiraft.RequestTimeoutTicks, func(ctx context.Context) {
 		timestamp, err := driver.config.GetTimestamp(ctx)
 		if err != nil {
 			timestamp = 0
 		}
-		driver.events.postEvents(func() { request.SetFloor(timestamp) })
+		driver.events.postEvents(func() { request.SetLowWaterMark(timestamp) })
 	})
 }
 

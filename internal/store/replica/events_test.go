@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/store/readtracker"
+	"rangefill/internal/store/timestampcache"
 )
 
 // A callback that blocks, as on a hung disk, must hold neither the event loop nor its ticks.
@@ -21,7 +21,7 @@ func TestBlockedCallbackStopsNoOtherRequestAndNoTick(t *testing.T) {
 	blocked, resume := make(chan struct{}), make(chan struct{})
 	defer close(resume)
 	// Nobody calls ProcessEvents, so the standby goroutine finds the request.
-	leader.StartRead(cluster.findRange(key).MakeHeader(), ReadFromLeader, readtracker.UnknownScope, func(view *View, err error) {
+	leader.StartRead(cluster.findRange(key).MakeHeader(), ReadFromLeader, timestampcache.UnknownScope, func(view *View, err error) {
 		if err == nil {
 			view.Close()
 		}

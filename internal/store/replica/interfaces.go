@@ -7,7 +7,7 @@ import (
 
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/multiraft"
-	"rangefill/internal/store/readtracker"
+	"rangefill/internal/store/timestampcache"
 )
 
 // KeyPrefixLimit divides the store's Pebble keys: a first byte below it belongs to replication,
@@ -78,13 +78,13 @@ type Ranges interface {
 	Propose(ctx context.Context, header *pb.RangeHeader, command *pb.DataCommand) (*pb.KVResponse, error)
 	// OpenView returns a view at the header's epoch. If the view is linearizable, no one-phase commit
 	// that it lacks can change scope.
-	OpenView(ctx context.Context, header *pb.RangeHeader, mode ReadMode, scope readtracker.Scope) (*View, error)
+	OpenView(ctx context.Context, header *pb.RangeHeader, mode ReadMode, scope timestampcache.Scope) (*View, error)
 	// StartProposal is Propose for a transactional command, without a waiting goroutine. The request
 	// starts at the caller's next ProcessEvents. finish is called once, on any goroutine, unless the
 	// manager stops or its disk hangs. It may read the disk briefly, but must not wait for another request.
 	StartProposal(header *pb.RangeHeader, command *pb.DataCommand, finish func(*pb.KVResponse, error))
 	// StartRead is to OpenView what StartProposal is to Propose. mode is not ReadStale.
-	StartRead(header *pb.RangeHeader, mode ReadMode, scope readtracker.Scope, finish func(*View, error))
+	StartRead(header *pb.RangeHeader, mode ReadMode, scope timestampcache.Scope, finish func(*View, error))
 	// ProcessEvents has the started requests handled. It may run Raft and any request's finish on
 	// the calling goroutine, which must hold no lock that those need.
 	ProcessEvents()

@@ -17,7 +17,7 @@ import (
 
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/multiraft"
-	"rangefill/internal/store/readtracker"
+	"rangefill/internal/store/timestampcache"
 )
 
 func (server AdminServer) mergeRanges(ctx context.Context, request *pb.MergeRequest) ([]*pb.RangeRoute, *pb.Error) {
@@ -47,7 +47,7 @@ func (server AdminServer) mergeRanges(ctx context.Context, request *pb.MergeRequ
 
 // prepareMerge returns the right descriptor, unless the merge is bound to fail and would only block the ranges.
 func (server AdminServer) prepareMerge(ctx context.Context, left *pb.RangeDescriptor, header *pb.RangeHeader) (*pb.RangeDescriptor, *pb.Error) {
-	read := makeRead(header, ReadFromAnyReplica, readtracker.Scope{})
+	read := makeRead(header, ReadFromAnyReplica, timestampcache.Scope{})
 	result := server.Manager.runRequest(ctx, header.GetRangeId(), read)
 	if result.Rejection != nil {
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "right range_id=%d: %v", header.GetRangeId(), result.Rejection)

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/store/readtracker"
+	"rangefill/internal/store/timestampcache"
 )
 
 // onePhaseCluster has the ranges [.., 100) and [100, ..), and an oracle.
@@ -64,12 +64,12 @@ func (cluster *onePhaseCluster) tryCommit(key []byte, commitTimestamp uint64) er
 	return cluster.proposePrewrite(cluster.findLeaderStore(key), &pb.Mutation{Key: key}, commitTimestamp, commitTimestamp)
 }
 
-// waitForFloor commits key with new timestamps until its leader admits one.
-func (cluster *onePhaseCluster) waitForFloor(key []byte) {
+// waitForLowWaterMark commits key with new timestamps until its leader admits one.
+func (cluster *onePhaseCluster) waitForLowWaterMark(key []byte) {
 	cluster.waitUntil("a commit is admitted", func() error { return cluster.tryCommit(key, cluster.issueTimestamp()) })
 }
 
-func (cluster *onePhaseCluster) readAt(storeID uint64, key []byte, scope readtracker.Scope) (uint64, error) {
+func (cluster *onePhaseCluster) readAt(storeID uint64, key []byte, scope timestampcache.Scope) (uint64, error) {
 	view, err := cluster.getProcess(storeID).manager.OpenView(cluster.t.Context(), cluster.findRange(key).MakeHeader(), ReadFromAnyReplica, scope)
 	if err != nil {
 		return 0, err
@@ -79,7 +79,7 @@ func (cluster *onePhaseCluster) readAt(storeID uint64, key []byte, scope readtra
 }
 
 func (cluster *onePhaseCluster) readKey(storeID uint64, key []byte) {
-	scope := readtracker.Scope{Timestamp: cluster.issueTimestamp(), Keys: [][]byte{key}}
+	scope := timestampcache.Scope{Timestamp: cluster.issueTimestamp(), Keys: [][]byte{key}}
 	cluster.waitUntil("a read succeeds", func() error {
 		_, err := cluster.readAt(storeID, key, scope)
 		return err
@@ -104,7 +104,7 @@ func TestOnePhaseCommitBelowReadIsRefused(t *testing.T) {
 		"on the leader": func(cluster *onePhaseCluster, leaderStoreID uint64) { cluster.readKey(leaderStoreID, key) },
 		"on a follower": func(cluster *onePhaseCluster, leaderStoreID uint64) { cluster.readKey(leaderStoreID%3+1, key) },
 		"by a scan": func(cluster *onePhaseCluster, leaderStoreID uint64) {
-			_, err := cluster.readAt(leaderStoreID, key, readtracker.Scope{Timestamp: cluster.issueTimestamp(), IsSpan: true})
+			_, err := cluster.readAt(leaderStoreID, key, timestampcache.Scope{Timestamp: cluster.issueTimestamp(), IsSpan: true})
 			require.NoError(cluster.t, err)
 		},
 		"by an insert": func(cluster *onePhaseCluster, leaderStoreID uint64) {
@@ -131,12 +131,12 @@ func TestOnePhaseCommitBelowReadIsRefused(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster := startOnePhaseCluster(t)
-			cluster.waitForFloor(leftKey)
-			cluster.waitForFloor(key)
+			cluster.waitForLowWaterMark(leftKey)
+			cluster.waitForLowWaterMark(key)
 			commitTimestamp := cluster.issueTimestamp()
 			readKey(cluster, cluster.findLeaderStore(key))
 			cluster.requireRefusal(key, commitTimestamp)
-			cluster.waitForFloor(rightKey)
+			cluster.waitForLowWaterMark(rightKey)
 			cluster.requireRefusal(key, commitTimestamp)
 		})
 	}
@@ -146,7 +146,7 @@ func TestOnePhaseCommitBelowReadIsRefused(t *testing.T) {
 func TestReorderedInsertsOfDistinctKeysAreAdmitted(t *testing.T) {
 	const insertCount = 90
 	cluster := startOnePhaseCluster(t)
-	cluster.waitForFloor(makeKey(0))
+	cluster.waitForLowWaterMark(makeKey(0))
 	leaderStoreID, newestTimestamp := cluster.findLeaderStore(makeKey(0)), cluster.lastTimestamp.Add(insertCount)
 	for number := range insertCount {
 		timestamp := newestTimestamp - uint64(number)
@@ -154,12 +154,12 @@ func TestReorderedInsertsOfDistinctKeysAreAdmitted(t *testing.T) {
 	}
 }
 
-func TestFloorFromBeforeFollowerReadIsDiscarded(t *testing.T) {
+func TestLowWaterMarkFromBeforeFollowerReadIsDiscarded(t *testing.T) {
 	cluster, key, gate := startOnePhaseCluster(t), makeKey(1), make(chan struct{})
 	cluster.oracleGate.Store(&gate)
 	firstTimestamp := cluster.issueTimestamp()
 	cluster.requireRefusal(key, firstTimestamp)
-	cluster.waitUntil("the oracle issues the floor", func() error {
+	cluster.waitUntil("the oracle issues the low-water mark", func() error {
 		if cluster.lastTimestamp.Load() == firstTimestamp {
 			return errStoreDown
 		}
@@ -168,7 +168,7 @@ func TestFloorFromBeforeFollowerReadIsDiscarded(t *testing.T) {
 	commitTimestamp := cluster.issueTimestamp()
 	cluster.readKey(cluster.findLeaderStore(key)%3+1, key)
 	close(gate)
-	cluster.waitForFloor(makeKey(2))
+	cluster.waitForLowWaterMark(makeKey(2))
 	cluster.requireRefusal(key, commitTimestamp)
 }
 
@@ -177,12 +177,12 @@ func TestReadWaitsForAppendedOnePhaseCommit(t *testing.T) {
 	for name, storeOffset := range map[string]uint64{"on the leader": 0, "on a follower": 1} {
 		t.Run(name, func(t *testing.T) {
 			cluster, key := startOnePhaseCluster(t), makeKey(1)
-			cluster.waitForFloor(makeKey(2))
+			cluster.waitForLowWaterMark(makeKey(2))
 			leaderStoreID := cluster.findLeaderStore(key)
 			getLastIndex := func() uint64 { return cluster.getStatus(leaderStoreID, key).Log.LastIndex }
 			readingStoreID := (leaderStoreID-1+storeOffset)%3 + 1
 			cluster.readKey(readingStoreID, makeKey(2))
-			cluster.waitForFloor(makeKey(2))
+			cluster.waitForLowWaterMark(makeKey(2))
 			initialIndex, commitTimestamp, committed := getLastIndex(), cluster.issueTimestamp(), make(chan error, 1)
 			for _, store := range cluster.stores {
 				store.diskGate.Lock()
@@ -194,7 +194,7 @@ func TestReadWaitsForAppendedOnePhaseCommit(t *testing.T) {
 			for getLastIndex() == initialIndex && len(committed) == 0 {
 				time.Sleep(time.Millisecond)
 			}
-			scope := readtracker.Scope{Timestamp: cluster.issueTimestamp(), Keys: [][]byte{key}}
+			scope := timestampcache.Scope{Timestamp: cluster.issueTimestamp(), Keys: [][]byte{key}}
 			var count uint64
 			cluster.waitUntil("a read succeeds", func() (err error) {
 				count, err = cluster.readAt(readingStoreID, key, scope)

@@ -14,7 +14,7 @@ import (
 	"rangefill/internal/store/membership"
 	"rangefill/internal/store/multiraft"
 	"rangefill/internal/store/raftlog"
-	"rangefill/internal/store/readtracker"
+	"rangefill/internal/store/timestampcache"
 )
 
 // startWithRanges returns a cluster whose ranges are on stores 1 to 3.
@@ -223,7 +223,7 @@ func TestOpenViewKeepsItsFilesReferenced(t *testing.T) {
 	cluster.waitUntil("the ingest succeeds", func() error { return cluster.tryIngest(key, 1) })
 	cluster.requireConsistency()
 	manager := cluster.getProcess(1).manager
-	view, err := manager.OpenView(t.Context(), cluster.findRange(key).MakeHeader(), ReadStale, readtracker.Scope{})
+	view, err := manager.OpenView(t.Context(), cluster.findRange(key).MakeHeader(), ReadStale, timestampcache.Scope{})
 	require.NoError(t, err)
 	require.NoError(t, manager.RewriteLocally(t.Context(), view.State.Range.RangeId, func(_ *pebble.Batch, state *pb.RangeState) (*pb.RangeState, error) {
 		return &pb.RangeState{Range: state.Range}, nil

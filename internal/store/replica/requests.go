@@ -8,7 +8,7 @@ import (
 	"rangefill/internal/store/multiraft"
 	"rangefill/internal/store/raftcommand"
 	"rangefill/internal/store/rangestate"
-	"rangefill/internal/store/readtracker"
+	"rangefill/internal/store/timestampcache"
 )
 
 // request implements multiraft.Client.
@@ -24,7 +24,7 @@ type request struct {
 	startTime time.Duration
 }
 
-func makeRead(header *pb.RangeHeader, mode ReadMode, scope readtracker.Scope) *request {
+func makeRead(header *pb.RangeHeader, mode ReadMode, scope timestampcache.Scope) *request {
 	return &request{Request: multiraft.Request{Epoch: header.GetEpoch(), Mode: mode, Scope: scope}}
 }
 
@@ -158,7 +158,7 @@ func (manager *Manager) proposeCommand(ctx context.Context, rangeID uint64, comm
 // confirmLeadership returns the local replica and a state that was current during the call, if the
 // replica leads the range at the header's epoch.
 func (manager *Manager) confirmLeadership(ctx context.Context, header *pb.RangeHeader) (*multiraft.Replica, multiraft.AppliedState, *pb.Error) {
-	read := makeRead(header, ReadFromLeader, readtracker.Scope{})
+	read := makeRead(header, ReadFromLeader, timestampcache.Scope{})
 	if rejection := manager.runRequest(ctx, header.GetRangeId(), read).Rejection; rejection != nil {
 		return nil, multiraft.AppliedState{}, rejection
 	}
@@ -167,7 +167,7 @@ func (manager *Manager) confirmLeadership(ctx context.Context, header *pb.RangeH
 }
 
 // OpenView implements Ranges.
-func (manager *Manager) OpenView(ctx context.Context, header *pb.RangeHeader, mode ReadMode, scope readtracker.Scope) (*View, error) {
+func (manager *Manager) OpenView(ctx context.Context, header *pb.RangeHeader, mode ReadMode, scope timestampcache.Scope) (*View, error) {
 	read := makeRead(header, mode, scope)
 	if mode != ReadStale {
 		return read.openView(manager.runRequest(ctx, header.GetRangeId(), read))
@@ -179,7 +179,7 @@ func (manager *Manager) OpenView(ctx context.Context, header *pb.RangeHeader, mo
 }
 
 // StartRead implements Ranges.
-func (manager *Manager) StartRead(header *pb.RangeHeader, mode ReadMode, scope readtracker.Scope, finish func(*View, error)) {
+func (manager *Manager) StartRead(header *pb.RangeHeader, mode ReadMode, scope timestampcache.Scope, finish func(*View, error)) {
 	read := makeRead(header, mode, scope)
 	read.finish = func(result multiraft.Result) { finish(read.openView(result)) }
 	manager.startRequest(header.GetRangeId(), read)
