@@ -26,7 +26,7 @@ func checkDDL(ddl *ast.DDL, source *source) error {
 		return sqlerror.NewNotSupported("temporary tables")
 	case ddl.OptSelect != nil:
 		return sqlerror.NewNotSupported("CREATE TABLE ... SELECT; use CREATE TABLE and INSERT ... SELECT")
-	case partitionPattern.MatchString(source.masked):
+	case source.countMatches("PARTITION", "BY") > 0:
 		return sqlerror.NewNotSupported("PARTITION BY; tables are split into ranges automatically")
 	case ddl.TableSpec != nil:
 		return checkTableSpec(ddl.TableSpec, source)
@@ -47,7 +47,7 @@ func checkTableSpec(spec *ast.TableSpec, source *source) error {
 		}
 	}
 	// The parser drops INVISIBLE from a column, so every occurrence must be accounted for.
-	invisibleCount := len(invisiblePattern.FindAllStringIndex(source.masked, -1))
+	invisibleCount := source.countMatches("INVISIBLE")
 	for _, index := range spec.Indexes {
 		for _, option := range index.Options {
 			if strings.EqualFold(option.Name, "invisible") {

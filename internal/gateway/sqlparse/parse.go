@@ -18,10 +18,6 @@ import (
 // ErrEmpty is returned for text that holds only comments and white space.
 var ErrEmpty = ast.ErrEmpty
 
-// wildcardEscapes keeps the backslash of \_ and \% in a string, as MySQL does. The parser drops it,
-// which would turn a literal character of a LIKE pattern into a wildcard.
-var wildcardEscapes = strings.NewReplacer(`\\`, `\\`, `\_`, `\\_`, `\%`, `\\%`)
-
 // Statement is one parsed statement.
 type Statement struct {
 	Text string
@@ -34,6 +30,7 @@ type Statement struct {
 	LimitParameters []string
 	// VisibilityChanges are the ALTER INDEX clauses of an ALTER TABLE, which Tree lacks.
 	VisibilityChanges []VisibilityChange
+	isForwardable     bool
 }
 
 // VisibilityChange is ALTER INDEX name VISIBLE or INVISIBLE.
@@ -45,48 +42,27 @@ type VisibilityChange struct {
 // Parse parses the first statement of text and returns the text that follows it.
 func Parse(ctx context.Context, text string, options ast.ParserOptions) (statement *Statement, remainder string, err error) {
 	text = sql.RemoveSpaceAndDelimiter(text, ';')
-	if strings.Contains(text, `\_`) || strings.Contains(text, `\%`) {
-		text = wildcardEscapes.Replace(text)
-	}
 	if err := checkComplexity(ctx, text, options); err != nil {
 		return nil, "", err
 	}
-	tree, end, err := ast.ParseOneWithOptions(ctx, text, options)
-	if end <= 0 || end > len(text) {
-		end = len(text)
-	}
-	switch tree.(type) {
-	case ast.SelectStatement, *ast.Insert, *ast.Update, *ast.Delete:
-		if err == nil {
-			statement = &Statement{Text: sql.RemoveSpaceAndDelimiter(text[:end], ';'), Tree: tree, ParserOptions: options}
-			return statement, strings.TrimSpace(text[end:]), statement.annotateTree(tree)
-		}
-	}
-	return parseRewritten(ctx, text, options)
-}
-
-// parseRewritten handles the statements whose text must be inspected or changed before parsing.
-func parseRewritten(ctx context.Context, text string, options ast.ParserOptions) (*Statement, string, error) {
-	source, remainder := maskFirstStatement(text)
-	statement := &Statement{ParserOptions: options}
+	source, remainder := scanFirstStatement(text, options)
+	statement = &Statement{ParserOptions: options}
 	optionCount, err := rewriteSource(source, statement)
-	if err == nil && source.text != text {
-		err = checkComplexity(ctx, source.text, options)
+	if statement.Text = strings.TrimSpace(source.applyEdits()); err == nil && len(source.edits) > 0 {
+		err = checkComplexity(ctx, statement.Text, options)
 	}
 	if err != nil {
 		return nil, "", err
 	}
-	statement.Text = source.text
 	if statement.Tree, err = ast.ParseWithOptions(ctx, statement.Text, options); errors.Is(err, ErrEmpty) {
 		return nil, remainder, ErrEmpty
 	} else if err != nil {
 		return nil, "", sqlerror.Syntax.New("%s", strings.TrimPrefix(err.Error(), "Code: INVALID_ARGUMENT\n"))
 	}
 	switch tree := statement.Tree.(type) {
-	case *ast.Commit, *ast.Rollback:
-		if chainPattern.MatchString(source.masked) {
-			err = sqlerror.NewNotSupported("AND CHAIN and RELEASE")
-		}
+	case *ast.Insert, *ast.Update, *ast.Delete:
+		statement.isForwardable = !source.usesConnectionState()
+		err = statement.annotateTree(tree)
 	case *ast.DDL:
 		err = checkDDL(tree, source)
 	case *ast.AlterTable:

@@ -11,11 +11,14 @@ func TestParseSplitsStatements(t *testing.T) {
 	for text, expected := range map[string][2]string{
 		"SELECT ';'; SELECT 2":                               {"SELECT ';'", "SELECT 2"},
 		"SELECT 1;":                                          {"SELECT 1", ""},
-		"BEGIN /* ; */ -- ;\n; COMMIT":                       {"BEGIN /* ; */ -- ;\n", "COMMIT"},
+		"BEGIN /* ; */ -- ;\n; COMMIT":                       {"BEGIN /* ; */ -- ;", "COMMIT"},
 		`SET @a = 'it\'s;', @b = "x;"; SELECT 1`:             {`SET @a = 'it\'s;', @b = "x;"`, "SELECT 1"},
-		"/*!40101 SET @a = 1 */; SELECT 1":                   {"/*!40101 SET @a = 1 */", "SELECT 1"},
-		"CREATE INDEX `lock none` ON t (a) LOCK=NONE; BEGIN": {"CREATE INDEX `lock none` ON t (a) ", "BEGIN"},
-		"SELECT 1 FROM t FORCE KEY (a, PRIMARY); BEGIN":      {"SELECT 1 FROM t FORCE INDEX (a,`PRIMARY`)", "BEGIN"},
+		"/*!40101 SET @a = 1 */; SELECT 1":                   {"SET @a = 1", "SELECT 1"},
+		"UPDATE t SET n = n--1 WHERE id = 1---1; BEGIN":      {"UPDATE t SET n = n- -1 WHERE id = 1- - -1", "BEGIN"},
+		"SELECT 1 /*!90000 + 1 */ /*M! + 2 */":               {"SELECT 1", ""},
+		"SELECT ROW(1, 2) <> ALL (SELECT 3, 4)":              {"SELECT  (1, 2) <>  `all subquery`((SELECT 3, 4))", ""},
+		"CREATE INDEX `lock none` ON t (a) LOCK=NONE; BEGIN": {"CREATE INDEX `lock none` ON t (a)", "BEGIN"},
+		"SELECT 1 FROM t FORCE KEY (a, PRIMARY); BEGIN":      {"SELECT 1 FROM t FORCE INDEX (a, `PRIMARY`)", "BEGIN"},
 	} {
 		statement, remainder, err := Parse(t.Context(), text, ast.ParserOptions{})
 		require.NoError(t, err, text)
