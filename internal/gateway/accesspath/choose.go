@@ -1,7 +1,7 @@
 // Package accesspath chooses the key that a query reads and turns its predicates into key spans.
 //
 // Invariant: the spans of a path contain every row that satisfies the predicates, and may contain
-// more. The SQL engine applies the predicates to the rows again, so an index changes only how
+// more. Package query applies the predicates to the rows again, so an index changes only how
 // many rows a query reads, never its result.
 package accesspath
 
@@ -58,14 +58,19 @@ func (key *Key) IsCovering(columnIndexes []int) bool {
 
 // Query is what a statement requires of one table.
 type Query struct {
-	// Conjuncts are the predicates that every row must satisfy.
+	// Conjuncts are the predicates that every row must satisfy. None may call a function such as RAND.
 	Conjuncts []sql.Expression
-	// ColumnIDs identifies the table's columns in expressions. If it is empty, every column does.
+	// ColumnIDs identifies the table's columns in expressions.
 	ColumnIDs sql.ColSet
+	// Row has the values of all other columns. If it is nil, neither those nor subqueries restrict a key.
+	Row sql.Row
 	// ColumnIndexes are the columns that the statement reads.
 	ColumnIndexes []int
-	Order         sql.SortConditions
-	HasLimit      bool
+	// NeedsTuple is set if the statement changes the rows, so that no index covers it.
+	NeedsTuple bool
+	Order      sql.SortConditions
+	// RowLimit is the number of matching rows in that order after which the statement stops, or 0.
+	RowLimit int64
 }
 
 // Path is a way to read a table.
@@ -73,43 +78,54 @@ type Path struct {
 	Key *Key
 	// Spans are ascending and disjoint.
 	Spans []*pb.Span
-	// IsRowKeyList is set if the start of each span is a complete row key.
-	IsRowKeyList bool
+	// IsRowKeyList is set if the start of each span is a complete row key, and IsUniqueLookup if each span has at most one row.
+	IsRowKeyList, IsUniqueLookup bool
 	// IsOrdered is set if reading in the direction of IsReverse yields Query.Order.
 	IsOrdered, IsReverse bool
+	IsCovering           bool
+	// RowLimit is Query.RowLimit, or 0 if the rows must be sorted.
+	RowLimit int64
 
 	// equalPartCount counts the leading parts that are restricted to lists of values, and hasRange
 	// is set if the next part is restricted to intervals.
 	equalPartCount int
 	hasRange       bool
-	isUniqueLookup bool
 }
 
 // IsRestricted reports whether the path reads less than the whole key.
 func (path *Path) IsRestricted() bool { return path.equalPartCount > 0 || path.hasRange }
 
-// Choose returns the best path over the candidates, of which there must be at least one. It uses no
-// statistics; of equal paths it prefers the earlier candidate.
-func Choose(ctx *sql.Context, query Query, candidates []*Key) *Path {
-	var best *Path
-	var bestRank [7]int
+// ListPaths returns the paths over the candidates that may be the cheapest, of which there is at least
+// one. They are ordered by a guess that uses no statistics.
+func ListPaths(ctx *sql.Context, query *Query, candidates []*Key) (paths []*Path) {
 	for _, key := range candidates {
 		path := planPath(ctx, query, key)
-		if path.IsRowKeyList && len(path.Spans) <= 1 {
-			return path
+		if len(path.Spans) == 0 || path.IsUniqueLookup && len(path.Spans) == 1 {
+			return append(paths[:0], path)
 		}
-		isCovering := key.IsCovering(query.ColumnIndexes)
-		// Without a limit, a row lookup for every entry costs more than sorting.
-		isOrderUseful := path.IsOrdered && (query.HasLimit || isCovering || path.IsRestricted())
-		rank := [...]int{
-			toInteger(len(path.Spans) == 0), toInteger(path.isUniqueLookup), path.equalPartCount, toInteger(path.hasRange),
-			toInteger(isOrderUseful), toInteger(isCovering), toInteger(key.Encoder == nil),
-		}
-		if best == nil || slices.Compare(rank[:], bestRank[:]) > 0 {
-			best, bestRank = path, rank
-		}
+		paths = append(paths, path)
 	}
-	return best
+	slices.SortStableFunc(paths, func(left, right *Path) int { return slices.Compare(right.getRank(), left.getRank()) })
+	// A path that needs no row lookups and few seeks costs no more than any full scan.
+	hasScan := false
+	return slices.DeleteFunc(paths, func(path *Path) bool {
+		isFullScan := !path.IsRestricted() && !path.isOrderUseful()
+		isNeedless := isFullScan && hasScan
+		hasScan = hasScan || isFullScan || path.IsCovering && len(path.Spans) <= maxCheapSpanCount
+		return isNeedless
+	})
+}
+
+// isOrderUseful is false where a row lookup for every entry would cost more than sorting.
+func (path *Path) isOrderUseful() bool {
+	return path.IsOrdered && (path.RowLimit > 0 || path.IsCovering || path.IsRestricted())
+}
+
+func (path *Path) getRank() []int {
+	return []int{
+		toInteger(path.IsUniqueLookup), path.equalPartCount, toInteger(path.hasRange),
+		toInteger(path.isOrderUseful()), toInteger(path.IsCovering), toInteger(path.Key.Encoder == nil),
+	}
 }
 
 func toInteger(value bool) int {
@@ -124,14 +140,20 @@ func NewFullScan(key *Key) *Path {
 	return &Path{Key: key, Spans: []*pb.Span{keys.MakeKeyspaceSpan(key.Descriptor.KeyspaceId)}}
 }
 
-func planPath(ctx *sql.Context, query Query, key *Key) *Path {
+func planPath(ctx *sql.Context, query *Query, key *Key) *Path {
 	restrictions := make([]restriction, len(key.Parts))
 	for partIndex, part := range key.Parts {
-		restrictions[partIndex] = partAnalysis{ctx, part, query.ColumnIDs}.restrictAll(query.Conjuncts...)
+		restrictions[partIndex] = partAnalysis{ctx, part, query}.restrictAll(query.Conjuncts...)
+		if !restrictions[partIndex].isRestricted && len(query.Order) == 0 {
+			break
+		}
 	}
 	path := makePath(key, restrictions)
 	if len(query.Order) > 0 {
 		path.IsOrdered, path.IsReverse = matchOrder(ctx, query, key, restrictions)
+	}
+	if path.IsCovering = key.Encoder == nil || !query.NeedsTuple && key.IsCovering(query.ColumnIndexes); path.IsOrdered || len(query.Order) == 0 {
+		path.RowLimit = query.RowLimit
 	}
 	return path
 }
@@ -159,7 +181,7 @@ func makePath(key *Key, restrictions []restriction) *Path {
 		path.equalPartCount++
 	}
 	path.IsRowKeyList = key.Encoder == nil && path.equalPartCount == len(key.Parts)
-	path.isUniqueLookup = key.Descriptor.IsUnique && path.equalPartCount >= len(key.Descriptor.Parts) && !hasNull
+	path.IsUniqueLookup = key.Descriptor.IsUnique && path.equalPartCount >= len(key.Descriptor.Parts) && !hasNull
 	for _, prefix := range prefixes {
 		for _, current := range last {
 			span := &pb.Span{StartKey: prefix}
@@ -181,7 +203,7 @@ func makePath(key *Key, restrictions []restriction) *Path {
 
 // matchOrder reports whether the key's order, or its reverse, is the query's order. Parts that the
 // predicates restrict to one value do not affect either.
-func matchOrder(ctx *sql.Context, query Query, key *Key, restrictions []restriction) (isOrdered, isReverse bool) {
+func matchOrder(ctx *sql.Context, query *Query, key *Key, restrictions []restriction) (isOrdered, isReverse bool) {
 	isConstant := func(partIndex int) bool {
 		intervals := restrictions[partIndex].intervals
 		return len(intervals) == 1 && intervals[0].isPoint
@@ -189,7 +211,7 @@ func matchOrder(ctx *sql.Context, query Query, key *Key, restrictions []restrict
 	partIndex, hasDirection := 0, false
 	for _, condition := range query.Order {
 		isSortedBy := func(part *rowcodec.KeyPart) bool {
-			return part.Descriptor.PrefixLength == 0 && isInKeyOrder(condition.Expr, part) && partAnalysis{ctx, part, query.ColumnIDs}.isPart(condition.Expr)
+			return part.Descriptor.PrefixLength == 0 && partAnalysis{ctx, part, query}.isPart(condition.Expr)
 		}
 		if index := slices.IndexFunc(key.Parts, isSortedBy); index >= 0 && (index < partIndex || isConstant(index)) {
 			continue

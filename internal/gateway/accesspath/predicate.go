@@ -5,7 +5,6 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
 	"rangefill/internal/keys"
@@ -15,9 +14,21 @@ import (
 
 // partAnalysis derives restrictions on one key part from predicates.
 type partAnalysis struct {
-	ctx       *sql.Context
-	part      *rowcodec.KeyPart
-	columnIDs sql.ColSet
+	ctx   *sql.Context
+	part  *rowcodec.KeyPart
+	query *Query
+}
+
+// Subquery is an expression without children that reads the columns of enclosing queries.
+type Subquery interface {
+	GetColumnIDs() sql.ColSet
+}
+
+// Disjunction is a predicate that is true only where one of its alternatives is.
+type Disjunction interface {
+	// VisitAlternatives calls visit until it returns false. An alternative holds for row as it is during the
+	// call. The result is false unless all were visited and none depends on the row of the table with columnIDs.
+	VisitAlternatives(ctx *sql.Context, row sql.Row, columnIDs sql.ColSet, visit func(sql.Expression) bool) bool
 }
 
 func (analysis partAnalysis) restrictAll(conjuncts ...sql.Expression) restriction {
@@ -38,11 +49,15 @@ func (analysis partAnalysis) restrictOne(predicate sql.Expression) restriction {
 			alternatives = append(alternatives, analysis.restrictOne(disjunct))
 		}
 		return mergeRestrictions(alternatives...)
-	case *expression.Equals:
-		// The sides of a join's equality already have one type.
-		if equality, err := scalar.NewCall(analysis.ctx, "=", predicate.Left(), predicate.Right()); err == nil {
-			return analysis.restrictOne(equality)
+	case Disjunction:
+		var alternatives []restriction
+		if analysis.query.Row == nil || !predicate.VisitAlternatives(analysis.ctx, analysis.query.Row, analysis.query.ColumnIDs, func(alternative sql.Expression) bool {
+			alternatives = append(alternatives, analysis.restrictOne(alternative))
+			return alternatives[len(alternatives)-1].isRestricted
+		}) {
+			return restriction{}
 		}
+		return mergeRestrictions(alternatives...)
 	case *expression.IsNull:
 		if analysis.isPart(predicate.Child) {
 			return restrictToNull(analysis.part)
@@ -64,14 +79,10 @@ func (analysis partAnalysis) restrictOne(predicate sql.Expression) restriction {
 
 // isPart reports whether candidate computes the key part from this table's row.
 func (analysis partAnalysis) isPart(candidate sql.Expression) bool {
-	if normalized, ok := candidate.(*Normalized); ok && normalized.collation == scalar.GetTextCollation(analysis.part.Column.Type) {
-		candidate = normalized.Child
-	}
-	return analysis.part.IsComputedBy(analysis.ctx, candidate) && (analysis.columnIDs.Empty() ||
-		!transform.InspectExpr(analysis.ctx, candidate, func(_ *sql.Context, node sql.Expression) bool {
-			field, ok := node.(*expression.GetField)
-			return ok && !analysis.columnIDs.Contains(field.Id())
-		}))
+	return analysis.part.IsComputedBy(analysis.ctx, candidate) && !transform.InspectExpr(analysis.ctx, candidate, func(_ *sql.Context, node sql.Expression) bool {
+		field, ok := node.(*expression.GetField)
+		return ok && !analysis.query.ColumnIDs.Contains(field.Id())
+	})
 }
 
 func (analysis partAnalysis) restrictBound(bound scalar.Bound) restriction {
@@ -99,33 +110,25 @@ func (analysis partAnalysis) restrictPattern(value any) restriction {
 	return restrictTo(interval{start: unterminated, end: keys.MakePrefixEnd(unterminated)})
 }
 
-// statementConstants are the functions that the engine marks as non-deterministic although they
-// have one value per statement.
-var statementConstants = map[string]bool{
-	"now": true, "current_timestamp": true, "curdate": true, "current_date": true, "utc_timestamp": true, "last_insert_id": true,
-}
-
-// evaluateConstant returns the value of an expression that is the same for all rows and that does
-// not override the collation of the key part.
+// evaluateConstant returns the value of an expression that is the same for all rows of the table.
 func (analysis partAnalysis) evaluateConstant(candidate sql.Expression) (any, bool) {
 	if constant, ok := candidate.(interface{ Value() any }); ok {
 		return constant.Value(), true
 	}
+	query := analysis.query
 	isVariable := transform.InspectExpr(analysis.ctx, candidate, func(_ *sql.Context, node sql.Expression) bool {
-		switch node.(type) {
-		case *expression.GetField, *expression.CollatedExpression, *plan.Subquery, sql.Aggregation:
-			return true
+		switch node := node.(type) {
+		case *expression.GetField:
+			return query.Row == nil || query.ColumnIDs.Contains(node.Id())
+		case Subquery:
+			return query.Row == nil || query.ColumnIDs.Intersects(node.GetColumnIDs())
 		}
-		if function, ok := node.(sql.FunctionExpression); ok && statementConstants[function.FunctionName()] {
-			return false
-		}
-		volatile, ok := node.(sql.NonDeterministicExpression)
-		return ok && volatile.IsNonDeterministic()
+		return false
 	})
-	if isVariable || scalar.IsVolatile(analysis.ctx, candidate) {
+	if isVariable {
 		return nil, false
 	}
-	value, err := candidate.Eval(analysis.ctx, nil)
+	value, err := candidate.Eval(analysis.ctx, query.Row)
 	return value, err == nil
 }
 
@@ -174,28 +177,7 @@ func restrictValue(ctx *sql.Context, part *rowcodec.KeyPart, comparison scalar.B
 	}
 }
 
-// NewLookup returns the path to the rows whose leading key parts equal values. A nil value matches
-// NULL. The engine does not check the rows of a join lookup again, so the spans are exact; no part
-// may have a prefix length.
-func NewLookup(ctx *sql.Context, key *Key, values []any) *Path {
-	restrictions := make([]restriction, len(values))
-	for partIndex, value := range values {
-		part := key.Parts[partIndex]
-		if value == nil {
-			restrictions[partIndex] = restrictToNull(part)
-			continue
-		}
-		field, isExact, ok := convertBound(ctx, part, value)
-		if !ok {
-			// MySQL compares the numeric prefix of a string such as '12abc'.
-			converted, inRange, _ := part.Column.Type.Convert(ctx, value)
-			var err error
-			field, err = part.Column.AppendConvertedField(ctx, nil, converted)
-			isExact = err == nil && inRange == sql.InRange
-		}
-		if restrictions[partIndex] = restrictTo(); isExact {
-			restrictions[partIndex] = restrictTo(makePoint(part.Append(nil, field)))
-		}
-	}
-	return makePath(key, restrictions)
+// NewLookup returns the path to the rows whose first key part equals value.
+func NewLookup(ctx *sql.Context, key *Key, value any) *Path {
+	return makePath(key, []restriction{restrictValue(ctx, key.Parts[0], scalar.Bound{AllowsEqual: true}, value)})
 }

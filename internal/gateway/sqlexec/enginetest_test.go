@@ -153,6 +153,14 @@ func makeSkip(pattern, reason string) skipReason {
 }
 
 var skipReasons = []skipReason{
+	makeSkip(`\n(update|delete) [^\n]*(offset 1|join [^\n]*order by)`, "MySQL rejects OFFSET in a write, and ORDER BY in one with a join"),
+	makeSkip(`\(NULL\), \(\)`, "MySQL rejects rows of VALUES with different lengths"),
+	makeSkip(`^Try INSERT IGNORE with primary key, non null`, "a scalar subquery with several rows is an error even with IGNORE"),
+	makeSkip(`from b( as t)?\) on duplicate key update (a.i = b.j \+|b.i)`, "the suite expects error 1146 where MySQL returns 1054"),
+	makeSkip(`\(null, null\) <=> \(select`, "the suite expects an empty subquery to differ from a row of NULLs"),
+	makeSkip(`distinct (n from bigtable order by t|pk1 from two_pk order by pk2|pk2 from two_pk order by pk1)`, "MySQL returns error 3065"),
+	makeSkip(`FROM n GROUP BY i HAVING|union select 6\) union select k from c`, "MySQL rejects this common table expression"),
+	makeSkip(`desc limit \d\) union select j from a`, "the suite applies the LIMIT of an operand to the whole UNION"),
 	makeSkip(`myview|_view\b`, "views are not supported"),
 	makeSkip(`vector|\bpoint\(`, "vector and spatial values are not supported"),
 	makeSkip(`(is_free|is_used|release)_lock`, "these depend on an earlier GET_LOCK, which is not supported"),
@@ -167,7 +175,7 @@ var skipReasons = []skipReason{
 	makeSkip(`\nshow (databases|schemas)$|information_schema.schemata`, "the result includes the database rangefill"),
 	makeSkip(`show full processlist`, "the suite's own harness has an empty process list"),
 	makeSkip(`version\(\)|variable_name > 'version'`, "the version names rangefill"),
-	makeSkip(`\nexplain (plan select count|select 1$)`, "COUNT(*) reads the rows, and EXPLAIN prints the plan instead of a placeholder"),
+	makeSkip(`\nexplain (plan select count|(plan |format=tree )?select 1$)`, "COUNT(*) reads the rows, and EXPLAIN prints the plan instead of a placeholder"),
 	makeSkip(`^Insert into unique key that overlaps with primary key\n`, "uniqueness is checked at the end of a statement, so shifting values succeeds"),
 	makeSkip(`^multiple indexes over same set of columns\n`, "there is no warning for a redundant index"),
 	makeSkip(`^\w+ primary key prefix\n`, "the suite expects an error, but a primary key may have a prefix, as in MySQL"),

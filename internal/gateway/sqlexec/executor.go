@@ -1,5 +1,5 @@
-// Package sqlexec executes statements for sessions: it plans them with the SQL engine and package
-// sqlplan, and itself runs transaction control, schema changes, settings and account changes.
+// Package sqlexec executes statements for sessions: package query runs those that read or write rows,
+// the SQL engine SHOW and SET, and this package transaction control, schema changes, settings and account changes.
 //
 // The engine sees no transactions. Its own handling commits after some errors and drops the errors
 // of some commits.
@@ -27,7 +27,6 @@ import (
 	"rangefill/internal/backfill/queue"
 	"rangefill/internal/concurrency"
 	"rangefill/internal/gateway/sqlmemory"
-	"rangefill/internal/gateway/sqlplan"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/sqlengine/scalar"
 )
@@ -57,9 +56,7 @@ func NewExecutor(cluster *sqltable.Cluster, rootPassword string) (*Executor, err
 	engineAnalyzer := analyzer.NewBuilder(databases).
 		AddOverrides(sql.EngineOverrides{Builder: sql.BuilderOverrides{Parser: scalar.DefinitionParser{Parser: sql.DefaultMySQLParser}}}).Build()
 	databases.accounts = engineAnalyzer.Catalog.MySQLDb
-	sqltable.InstallRules(engineAnalyzer)
 	engineAnalyzer.Catalog.InfoSchema = sqltable.InformationSchema{Database: engineAnalyzer.Catalog.InfoSchema}
-	engineAnalyzer.ExecBuilder.PriorityBuilder = sqlplan.NewBuilder()
 	executor.engine = sqle.New(engineAnalyzer, &sqle.Config{VersionPostfix: "rangefill"})
 	engineAnalyzer.Catalog.AuthHandler = authorizer{}
 	executor.accounts = newAccounts(engineAnalyzer.Catalog.MySQLDb, cluster.Metadata, rootPassword)

@@ -2,9 +2,9 @@ package sqlexec
 
 import (
 	"io"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/rowexec"
 	"github.com/dolthub/go-mysql-server/sql/transform"
@@ -13,22 +13,25 @@ import (
 
 	"rangefill/internal/gateway/sqlerror"
 	"rangefill/internal/gateway/sqlparse"
-	"rangefill/internal/gateway/sqlplan"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/sqlengine/scalar"
 )
 
-// bindStatement resolves the names of a statement and checks the session's privileges.
+// bindStatement has the engine resolve a statement that package query does not plan. It checks the session's privileges.
 func (session *Session) bindStatement(ctx *sql.Context, statement *sqlparse.Statement, bindings Bindings) (sql.Node, *sql.QueryFlags, error) {
+	tree, err := session.evaluateSubqueries(ctx, statement.Tree, bindings)
+	if err != nil {
+		return nil, nil, err
+	}
 	binder := session.newBinder(ctx, statement.Tree)
 	if len(bindings) > 0 {
 		binder.SetBindingsWithExpr(bindings)
 	}
-	node, flags, err := binder.BindOnly(scalar.Lower(statement.Tree), statement.Text, nil)
+	node, flags, err := binder.BindOnly(scalar.Lower(tree), statement.Text, nil)
 	if err == nil {
 		err = session.authorizePlan(ctx, statement.Tree, node)
 	}
-	if err == nil && len(bindings) > 0 && len(binder.BindCtx().UnusedBindings()) > 0 {
+	if err == nil && tree == statement.Tree && len(bindings) > 0 && len(binder.BindCtx().UnusedBindings()) > 0 {
 		err = sqlerror.WrongArguments.New("Incorrect arguments to EXECUTE: the statement has fewer than %d parameters", len(bindings))
 	}
 	return node, flags, err
@@ -39,56 +42,35 @@ func (session *Session) planStatement(ctx *sql.Context, statement *sqlparse.Stat
 	if err != nil {
 		return nil, nil, err
 	}
-	return session.analyzeStatement(ctx, statement, node, flags)
-}
-
-func (session *Session) analyzeStatement(ctx *sql.Context, statement *sqlparse.Statement, node sql.Node, flags *sql.QueryFlags) (_ sql.Node, _ *sql.QueryFlags, err error) {
-	switch statement.Tree.(type) {
-	case ast.SelectStatement, *ast.Insert, *ast.Update, *ast.Delete, *ast.Explain, *ast.Show:
-		if err := checkWriteTargets(ctx, node); err != nil {
-			return nil, nil, err
-		}
-		if node, _, err = sqlplan.CorrectComparisons(ctx, node); err != nil {
-			return nil, nil, err
-		}
-		if node, _, err = sqlplan.UseSubqueryLists(ctx, node); err != nil {
-			return nil, nil, err
-		}
-	}
-	node, err = session.executor.engine.Analyzer.Analyze(ctx, node, nil, flags)
-	if err == nil && session.GetStatement().IsWrite {
-		node, err = sqltable.PlanWrite(ctx, node)
+	if _, isShow := statement.Tree.(*ast.Show); isShow {
+		node, _, err = transform.NodeExprs(ctx, node, replaceLike)
 	}
 	if err == nil {
-		node, _, err = sqlplan.NormalizeEqualities(ctx, node)
-	}
-	if explain, ok := node.(*plan.DescribeQuery); ok && err == nil {
-		node, err = sqltable.ExposeIndexScans(ctx, explain)
+		node, err = session.executor.engine.Analyzer.Analyze(ctx, node, nil, flags)
 	}
 	return node, flags, err
 }
 
-// checkWriteTargets rejects direct changes to the account tables, which would stay on this gateway.
-func checkWriteTargets(ctx *sql.Context, node sql.Node) (err error) {
-	switch write := node.(type) {
-	case *plan.InsertInto:
-		node = write.Destination
-	case *plan.Update, *plan.DeleteFrom:
-	default:
-		return nil
+// replaceLike replaces the filter of SHOW ... LIKE, whose escapes the engine's analyzer ignores.
+func replaceLike(ctx *sql.Context, current sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	like, isLike := current.(*expression.Like)
+	if !isLike {
+		return current, transform.SameTree, nil
 	}
-	transform.InspectWithOpaque(ctx, node, func(_ *sql.Context, current sql.Node) bool {
-		if table, ok := current.(*plan.ResolvedTable); ok && table.Database() != nil && strings.EqualFold(table.Database().Name(), "mysql") {
-			err = sqlerror.NewNotSupported("changing the tables of the mysql database; use CREATE USER and GRANT")
-		}
-		return err == nil
-	})
-	return err
+	replaced, err := scalar.NewCall(ctx, "like", like.LeftChild, like.RightChild)
+	return replaced, transform.NewTree, err
 }
 
 // runPlan writes the rows of a plan, or returns its result if it has no columns.
 func (session *Session) runPlan(ctx *sql.Context, node sql.Node, flags *sql.QueryFlags, writer ResultWriter) (types.OkResult, error) {
-	session.GetStatement().MarkExecuting()
+	if show, isShow := node.(*plan.ShowCreateTable); isShow && sqltable.FindTable(show.Child) != nil {
+		table := sqltable.FindTable(show.Child)
+		text, err := table.FormatCreateTable(ctx)
+		if err != nil {
+			return types.OkResult{}, err
+		}
+		return session.writeResult(ctx, sql.RowsToRowIter(sql.Row{table.Name(), text}), node.Schema(ctx), writer)
+	}
 	rows, err := session.executor.engine.Analyzer.ExecBuilder.Build(ctx, node, nil)
 	if err != nil {
 		return types.OkResult{}, err

@@ -2,15 +2,11 @@ package sqlexec
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/plan"
-	"github.com/dolthub/go-mysql-server/sql/rowexec"
-	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
@@ -19,6 +15,7 @@ import (
 
 	"rangefill/internal/gateway/sqlparse"
 	"rangefill/internal/gateway/sqltable"
+	"rangefill/internal/sqlengine/query"
 )
 
 // A session caches the plans of statements on one table, within these limits. A plan weighs
@@ -45,7 +42,6 @@ var (
 
 // planCache is the part of a session that saves parsing and planning.
 type planCache struct {
-	// plans has nil for a statement that cannot be cached.
 	plans       map[planKey]*cachedPlan
 	cacheWeight int
 	// templates holds statements by the result of sqlparse.Parameterize, and nil for those that cannot be cached.
@@ -112,23 +108,14 @@ type planKey struct {
 }
 
 type cachedPlan struct {
-	node       sql.Node
+	plan       *query.Plan
 	schema     *sqltable.Schema
 	parameters []*parameter
-	// columns is nil until the first execution.
-	columns sql.Schema
-	// tracker is the model of the iterator that sets ROW_COUNT() and FOUND_ROWS().
-	tracker *plan.TrackedRowIter
 }
 
 // parameter stands in a cached plan for the literal of the current execution.
 type parameter struct {
 	*expression.Literal
-}
-
-// Children keeps the engine from evaluating the parameter while it plans.
-func (*parameter) Children() []sql.Expression {
-	return []sql.Expression{expression.NewBindVar("parameter")}
 }
 
 func (placeholder *parameter) WithChildren(*sql.Context, ...sql.Expression) (sql.Expression, error) {
@@ -159,107 +146,38 @@ func (session *Session) makePlanKey(statement *sqlparse.Statement, bindings Bind
 // cacheableTypes are the parameter types that have no length or scale.
 var cacheableTypes = []querypb.Type{sqltypes.Null, sqltypes.Int64, sqltypes.Uint64, sqltypes.Float64, sqltypes.Text}
 
-// runCached runs a statement with a plan that is, or may then be, cached. If it returns
-// sqltable.ErrPlanUnsuitable, nothing has happened.
-func (session *Session) runCached(ctx *sql.Context, statement *sqlparse.Statement, bindings Bindings, writer ResultWriter) (types.OkResult, error) {
+// getPlan returns a cached plan with its parameters set to bindings, or binds the statement.
+func (session *Session) getPlan(ctx *sql.Context, statement *sqlparse.Statement, bindings Bindings) (*query.Plan, error) {
 	key, isCacheable := session.makePlanKey(statement, bindings)
-	cached, isKnown := session.plans[key]
-	if !isCacheable || isKnown && cached == nil {
-		return types.OkResult{}, sqltable.ErrPlanUnsuitable
+	if !isCacheable {
+		return session.bindQuery(ctx, statement.Tree, bindings)
 	}
-	if isKnown && session.statement.IsCurrent(ctx, cached.schema) {
-		return session.reusePlan(ctx, cached, bindings, writer)
+	if cached := session.plans[key]; cached != nil && session.statement.IsCurrent(ctx, cached.schema) {
+		for position, placeholder := range cached.parameters {
+			placeholder.Literal = bindings[parameterNames[position]].(*expression.Literal)
+		}
+		planReuseCount.Inc()
+		return cached.plan, nil
 	}
 	delete(session.plans, key)
-	cached, err := session.buildPlan(ctx, statement, bindings)
-	if err != nil {
-		return types.OkResult{}, err
+	parameters, placeholders := make([]*parameter, len(bindings)), make(Bindings, len(bindings))
+	for position, name := range parameterNames[:len(bindings)] {
+		parameters[position] = &parameter{bindings[name].(*expression.Literal)}
+		placeholders[name] = parameters[position]
 	}
-	if cached == nil {
-		session.storePlan(key, nil, 0)
-		return types.OkResult{}, sqltable.ErrPlanUnsuitable
+	bound, err := session.bindQuery(ctx, statement.Tree, placeholders)
+	if err == nil && bound.GetReusableSchema() != nil {
+		session.storePlan(key, &cachedPlan{bound, bound.GetReusableSchema(), parameters})
 	}
-	if session.statement.IsInsert {
-		session.storePlan(key, cached, len(bindings))
-	}
-	result, err := session.runCachedPlan(ctx, cached, writer)
-	// Other values might not need the full scan.
-	if err == nil && !session.statement.IsInsert && !session.statement.HasScannedTable() {
-		session.storePlan(key, cached, len(bindings))
-	}
-	return result, err
+	return bound, err
 }
 
-func (cache *planCache) storePlan(key planKey, cached *cachedPlan, parameterCount int) {
-	if cache.cacheWeight+planWeight+parameterCount > maxCacheWeight {
+func (cache *planCache) storePlan(key planKey, cached *cachedPlan) {
+	weight := planWeight + len(cached.parameters)
+	if cache.cacheWeight+weight > maxCacheWeight {
 		clear(cache.plans)
 		cache.cacheWeight = 0
 	}
 	cache.plans[key] = cached
-	cache.cacheWeight += planWeight + parameterCount
-}
-
-// buildPlan returns nil if the statement's table is not a stored one.
-func (session *Session) buildPlan(ctx *sql.Context, statement *sqlparse.Statement, bindings Bindings) (*cachedPlan, error) {
-	cached := &cachedPlan{parameters: make([]*parameter, len(bindings))}
-	placeholders := make(Bindings, len(bindings))
-	for position, name := range parameterNames[:len(bindings)] {
-		cached.parameters[position] = &parameter{bindings[name].(*expression.Literal)}
-		if placeholders[name] = cached.parameters[position]; slices.Contains(statement.LimitParameters, name) {
-			placeholders[name] = bindings[name]
-		}
-	}
-	node, flags, err := session.bindStatement(ctx, statement, placeholders)
-	if err != nil {
-		return nil, err
-	}
-	transform.InspectWithOpaque(ctx, node, func(_ *sql.Context, current sql.Node) bool {
-		if destination, ok := current.(*plan.InsertDestination); ok {
-			current = destination.Child
-		}
-		if table := sqltable.FindTable(current); table != nil {
-			cached.schema = table.GetSchema()
-		}
-		return true
-	})
-	if cached.schema == nil {
-		return nil, nil //nolint:nilnil // See the function's comment.
-	}
-	cached.node, _, err = session.analyzeStatement(ctx, statement, node, flags)
-	return cached, err
-}
-
-func (session *Session) reusePlan(ctx *sql.Context, cached *cachedPlan, bindings Bindings, writer ResultWriter) (types.OkResult, error) {
-	for position, placeholder := range cached.parameters {
-		placeholder.Literal = bindings[parameterNames[position]].(*expression.Literal)
-	}
-	session.statement.IsReusingPlan = true
-	result, err := session.runCachedPlan(ctx, cached, writer)
-	if errors.Is(err, sqltable.ErrPlanUnsuitable) {
-		writer.Reset()
-		session.statement.RestartPlanning()
-	} else {
-		planReuseCount.Inc()
-	}
-	return result, err
-}
-
-// runCachedPlan is runPlan without the six traversals of the plan that rowexec.FinalizeIters makes.
-func (session *Session) runCachedPlan(ctx *sql.Context, cached *cachedPlan, writer ResultWriter) (types.OkResult, error) {
-	session.statement.MarkExecuting()
-	session.statement.ReadsOneTable = true
-	rows, err := session.executor.engine.Analyzer.ExecBuilder.Build(ctx, cached.node, nil)
-	if err != nil {
-		return types.OkResult{}, err
-	}
-	rows, columns := rowexec.AddAccumulatorIter(ctx, rows)
-	if cached.tracker == nil {
-		if cached.columns = columns; columns == nil {
-			cached.columns = cached.node.Schema(ctx)
-		}
-		cached.tracker = plan.AddTrackedRowIter(ctx, cached.node, nil).(*plan.TrackedRowIter)
-	}
-	tracked := plan.NewTrackedRowIter(nil, rows, nil, nil)
-	tracked.QueryType, tracked.ShouldSetFoundRows = cached.tracker.QueryType, cached.tracker.ShouldSetFoundRows
-	return session.writeResult(ctx, tracked, cached.columns, writer)
+	cache.cacheWeight += weight
 }

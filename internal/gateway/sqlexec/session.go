@@ -2,7 +2,6 @@ package sqlexec
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"runtime/debug"
@@ -163,27 +162,17 @@ func (session *Session) SelectDatabase(parent context.Context, name string) erro
 // its result, if it is a query.
 func (session *Session) DescribeResult(parent context.Context, statement *sqlparse.Statement, describe func(*sql.Context, sql.Schema)) error {
 	return session.runCommand(parent, "", func(ctx *sql.Context) error {
-		switch statement.Tree.(type) {
-		case ast.SelectStatement, *ast.Show, *ast.Explain, *ast.Insert, *ast.Update, *ast.Delete:
-		default:
-			return nil
-		}
 		session.beginMetadataStatement(true)
-		node, _, err := session.bindStatement(ctx, statement, nil)
+		columns, err := session.describeStatement(ctx, statement)
 		if err != nil {
 			// The cached version of a table may be outdated.
 			session.beginMetadataStatement(false)
-			if node, _, err = session.bindStatement(ctx, statement, nil); err != nil {
-				return err
-			}
+			columns, err = session.describeStatement(ctx, statement)
 		}
-		switch statement.Tree.(type) {
-		case ast.SelectStatement, *ast.Show, *ast.Explain:
-			if !types.IsOkResultSchema(node.Schema(ctx)) {
-				describe(ctx, node.Schema(ctx))
-			}
+		if len(columns) > 0 {
+			describe(ctx, columns)
 		}
-		return nil
+		return err
 	})
 }
 
@@ -213,15 +202,13 @@ func (session *Session) dispatchStatement(ctx *sql.Context, statement *sqlparse.
 	defer func() { session.forwarding.statement, session.forwarding.bindings = nil, nil }()
 	var kind sqltable.StatementKind
 	switch tree := statement.Tree.(type) {
-	case ast.SelectStatement:
+	case ast.SelectStatement, *ast.Explain:
 	case *ast.Insert:
 		kind = sqltable.StatementKind{IsWrite: true, IsInsert: true, IsIgnoring: tree.Ignore != "", HandlesDuplicates: tree.Action == ast.ReplaceStr || tree.Ignore != "" || len(tree.OnDup) > 0}
 	case *ast.Update:
-		kind = sqltable.StatementKind{IsWrite: true, IsUpdate: true, IsIgnoring: tree.Ignore != "", HandlesDuplicates: tree.Ignore != ""}
+		kind = sqltable.StatementKind{IsWrite: true, IsIgnoring: tree.Ignore != "", HandlesDuplicates: tree.Ignore != ""}
 	case *ast.Delete:
 		kind.IsWrite = true
-	case *ast.Explain:
-		kind.IsExplain = true
 	case *ast.Show, *ast.ShowGrants, *ast.ShowPrivileges, *ast.Use, *ast.Kill, *ast.Call:
 		kind.IsMetadataOnly = true
 	case *ast.Set:
@@ -235,8 +222,8 @@ func (session *Session) dispatchStatement(ctx *sql.Context, statement *sqlparse.
 		return writer.WriteOK(types.OkResult{})
 	}
 	return session.runInTransaction(ctx, kind, writer, func() (types.OkResult, error) {
-		if result, err := session.runCached(ctx, statement, bindings, writer); !errors.Is(err, sqltable.ErrPlanUnsuitable) {
-			return result, err
+		if !kind.IsMetadataOnly {
+			return session.runQuery(ctx, statement, bindings, writer)
 		}
 		node, flags, err := session.planStatement(ctx, statement, bindings)
 		if err != nil {

@@ -1,6 +1,7 @@
 package sqlexec
 
 import (
+	"math"
 	"strings"
 	"time"
 
@@ -19,6 +20,8 @@ type settings struct {
 	parserOptions                 ast.ParserOptions
 	collation                     sql.CollationID
 	resultCharacterSet            sql.CharacterSetID
+	// selectLimit is sql_select_limit, or negative if that is not set.
+	selectLimit int64
 	// changedVariables is nil until a statement is forwarded.
 	changedVariables []*pb.NamedValue
 }
@@ -37,6 +40,11 @@ func (session *Session) loadSettings() {
 		isAutocommit:     isEnabled(sql.AutoCommitSessionVar), isReadOnly: isEnabled("transaction_read_only") || isEnabled("tx_read_only"),
 		idleTimeout: time.Duration(idleSeconds) * time.Second, parserOptions: sql.LoadSqlMode(&sql.Context{Session: session}).ParserOptions(),
 		collation: session.BaseSession.GetCollation(), resultCharacterSet: session.BaseSession.GetCharacterSetResults(),
+	}
+	selectLimit, _ := session.GetSessionVariable(nil, "sql_select_limit")
+	// The engine's default is the greatest 32-bit integer.
+	if session.settings.selectLimit, _ = selectLimit.(int64); session.settings.selectLimit >= math.MaxInt32 {
+		session.settings.selectLimit = -1
 	}
 }
 

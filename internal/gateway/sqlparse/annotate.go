@@ -82,10 +82,6 @@ func (statement *Statement) annotateTree(tree ast.Statement) error {
 		case *ast.Update:
 			return true, checkWrite(node.Returning, nil)
 		case *ast.Delete:
-			if node.Where == nil {
-				// The engine would list all tables in etcd, to see whether it can truncate this one.
-				node.Where = ast.NewWhere(ast.WhereStr, ast.BoolVal(true))
-			}
 			return true, checkWrite(node.Returning, node.Partitions)
 		case *ast.FuncExpr:
 			if node.Name.EqualString("load_file") {
@@ -94,8 +90,6 @@ func (statement *Statement) annotateTree(tree ast.Statement) error {
 			if node.Name.EqualString("get_lock") {
 				return false, sqlerror.NewNotSupported("GET_LOCK")
 			}
-		case *ast.ComparisonExpr:
-			node.Left, node.Right = protectDecimal(node.Left), protectDecimal(node.Right)
 		case *ast.AliasedTableExpr:
 			if tableCount++; tableCount > 1 {
 				statement.IsCacheable = false
@@ -105,15 +99,6 @@ func (statement *Statement) annotateTree(tree ast.Statement) error {
 		return true, nil
 	}
 	return ast.Walk(visit, tree)
-}
-
-// protectDecimal turns a decimal literal into a sum, because the engine rounds a literal to the
-// scale of the column with which it is compared.
-func protectDecimal(operand ast.Expr) ast.Expr {
-	if literal, ok := operand.(*ast.SQLVal); ok && literal.Type == ast.FloatVal {
-		return &ast.BinaryExpr{Left: literal, Operator: ast.PlusStr, Right: ast.NewIntVal([]byte("0"))}
-	}
-	return operand
 }
 
 func collectTables(tables map[*ast.AliasedTableExpr]bool, expressions ...ast.TableExpr) {

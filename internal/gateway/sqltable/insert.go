@@ -2,128 +2,147 @@ package sqltable
 
 import (
 	"context"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/plan"
-	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
-// inserter receives the rows of the engine's INSERT operator. That calls Update or Delete only for the
-// row that Insert has just reported as a duplicate, so their old rows are not used.
-type inserter struct {
+// Inserter is one execution of an INSERT or a REPLACE. Rows are indexed by column.
+type Inserter struct {
 	*editor
-	insert *plan.InsertInto
-	// generatedValues holds the AUTO_INCREMENT values of the rows that Insert has yet to receive.
-	generatedValues map[uint64]bool
-
 	affectedRowCount uint64
 	hasChangedRow    bool
 	// firstGeneratedID is that of an inserted row, or 0. lastID is the AUTO_INCREMENT value of the last row.
 	firstGeneratedID, lastID uint64
 }
 
-var (
-	_ sql.InsertableTable    = (*Table)(nil)
-	_ sql.UpdatableTable     = (*Table)(nil)
-	_ sql.DeletableTable     = (*Table)(nil)
-	_ sql.ReplaceableTable   = (*Table)(nil)
-	_ sql.AutoIncrementTable = (*Table)(nil)
-)
+// InsertOptions describes how a statement inserts its rows.
+type InsertOptions struct {
+	IsReplace, HasOneRow bool
+	Check                RowCheck
+	// UpdateDuplicate is ON DUPLICATE KEY UPDATE, or nil. It returns the existing row with new AssignedColumns.
+	UpdateDuplicate func(ctx *sql.Context, existing sql.Row) (sql.Row, error)
+	AssignedColumns []int
+}
 
-// Inserter implements sql.InsertableTable.
-func (table *Table) Inserter(*sql.Context) sql.RowInserter { return table.getInserter() }
-
-// Replacer implements sql.ReplaceableTable.
-func (table *Table) Replacer(*sql.Context) sql.RowReplacer { return table.getInserter() }
-
-// Updater implements sql.UpdatableTable, for ON DUPLICATE KEY UPDATE.
-func (table *Table) Updater(*sql.Context) sql.RowUpdater { return table.getInserter() }
-
-// Deleter implements sql.DeletableTable, which the engine requires to plan a DELETE.
-func (table *Table) Deleter(*sql.Context) sql.RowDeleter { return table.getInserter() }
-
-func (table *Table) getInserter() *inserter {
+// StartInsert returns the statement's inserter.
+func (table *Table) StartInsert() *Inserter {
 	statement := table.session.GetStatement()
 	statement.inserter.editor = statement.getEditor(table.schema)
 	return &statement.inserter
 }
 
-// executeInsert follows the rules of mysql_insert_id() and mysql_affected_rows().
-func executeInsert(ctx *sql.Context, builder sql.NodeExecBuilder, node *plan.InsertInto) (types.OkResult, error) {
-	statement, lastInsertID := getStatement(ctx), &ctx.GetLastQueryInfo().LastInsertId
-	inserter := &statement.inserter
-	inserter.insert = node
-	err := consumeRows(ctx, builder, node, func(sql.Row) error { return nil })
-	result := types.OkResult{RowsAffected: inserter.affectedRowCount}
+// SearchesDuplicates reports whether InsertRow reads the table, so that PrefetchDuplicates saves round trips.
+func (inserter *Inserter) SearchesDuplicates() bool { return inserter.statement.HandlesDuplicates }
+
+// PrefetchDuplicates is given the rows of the next calls of InsertRow.
+func (inserter *Inserter) PrefetchDuplicates(ctx *sql.Context, rows []sql.Row) error {
+	return inserter.statement.recordError(inserter.prefetchDuplicates(ctx, rows))
+}
+
+// GetResult follows the rules of mysql_insert_id() and mysql_affected_rows().
+func (inserter *Inserter) GetResult(ctx *sql.Context) types.OkResult {
+	result, lastInsertID := types.OkResult{RowsAffected: inserter.affectedRowCount}, &ctx.GetLastQueryInfo().LastInsertId
 	switch {
 	case inserter.firstGeneratedID != 0:
 		result.InsertID = inserter.firstGeneratedID
 		lastInsertID.Store(int64(result.InsertID))
-	case statement.hasSetInsertID:
+	case inserter.statement.hasSetInsertID:
 		result.InsertID = uint64(lastInsertID.Load())
 	case inserter.hasChangedRow:
 		result.InsertID = inserter.lastID
 	}
-	return result, err
+	return result
 }
 
-// The engine calls these methods inconsistently, so Statement.Apply decides what is kept. A failed
-// edit changes nothing, which is all that IGNORE requires.
-func (*inserter) StatementBegin(*sql.Context)              {}
-func (*inserter) DiscardChanges(*sql.Context, error) error { return nil }
-func (*inserter) StatementComplete(*sql.Context) error     { return nil }
-func (*inserter) Close(*sql.Context) error                 { return nil }
-
-func (inserter *inserter) Insert(ctx *sql.Context, row sql.Row) error {
+// InsertRow sets the generated values in row, and stores it.
+func (inserter *Inserter) InsertRow(ctx *sql.Context, row sql.Row, options *InsertOptions) error {
 	schema, statement := inserter.schema, inserter.statement
-	if last := len(row) - 1; schema.hasRowID && row[last] == nil {
-		rowID, err := statement.transaction.cluster.generateValue(ctx, schema.Descriptor, last)
-		if err != nil {
-			return statement.recordError(err)
-		}
-		row[last] = rowID
+	isGenerated, err := inserter.generateValues(ctx, row)
+	isLenient := func() bool { return statement.IsIgnoring || !options.HasOneRow && !sql.LoadSqlMode(ctx).Strict() }
+	for index := 0; index < len(row) && err == nil; index++ {
+		err = schema.replaceNull(ctx, row, index, isLenient)
+	}
+	if err == nil {
+		err = options.Check(ctx)
+	}
+	if err != nil {
+		return statement.ignoreViolation(ctx, err)
 	}
 	fields, err := schema.Codec.EncodeFields(ctx, row)
 	if err != nil {
 		return err
 	}
 	inserter.lastID = schema.getInsertID(fields)
-	isGenerated := inserter.generatedValues[inserter.lastID]
-	delete(inserter.generatedValues, inserter.lastID)
-	change, err := inserter.changeRow(ctx, nil, nil, fields)
-	if err != nil {
-		if isGenerated && inserter.duplicate != nil && schema.getInsertID(inserter.duplicate) == inserter.lastID {
+	for err == nil {
+		var change *rowChange
+		switch change, err = inserter.changeRow(ctx, nil, nil, fields); {
+		case err == nil:
+			if change.isGenerated = isGenerated; isGenerated && inserter.firstGeneratedID == 0 {
+				inserter.firstGeneratedID = inserter.lastID
+			}
+			inserter.affectedRowCount, inserter.hasChangedRow = inserter.affectedRowCount+1, true
+			return nil
+		case inserter.duplicate == nil:
+		case isGenerated && schema.getInsertID(inserter.duplicate) == inserter.lastID:
 			return statement.recordError(ErrGeneratedValueTaken)
+		case options.IsReplace:
+			inserter.affectedRowCount++
+			err = inserter.replaceDuplicate(ctx, nil)
+		case options.UpdateDuplicate != nil:
+			return statement.ignoreViolation(ctx, inserter.updateDuplicate(ctx, options))
 		}
+	}
+	return statement.ignoreViolation(ctx, err)
+}
+
+// generateValues sets the row id and the AUTO_INCREMENT column, and reports whether it generated the latter.
+func (inserter *Inserter) generateValues(ctx *sql.Context, row sql.Row) (isGenerated bool, err error) {
+	schema, statement := inserter.schema, inserter.statement
+	cluster, index := statement.transaction.cluster, schema.generatedColumn
+	if last := len(row) - 1; schema.hasRowID {
+		row[last], err = cluster.generateValue(ctx, schema.Descriptor, last)
+	}
+	if index < 0 || err != nil {
+		return false, statement.recordError(err)
+	}
+	columnType := schema.Codec.Columns[index].Type
+	if row[index] != nil {
+		if order, _ := columnType.Compare(ctx, row[index], 0); order != 0 || sql.LoadSqlMode(ctx).ModeEnabled(sql.NoAutoValueOnZero) {
+			return false, statement.recordError(cluster.AdvanceSequence(ctx, schema.Descriptor, index, convertToUnsigned(ctx, row[index])))
+		}
+	}
+	value, err := cluster.generateValue(ctx, schema.Descriptor, index)
+	if err != nil {
+		return false, statement.recordError(err)
+	}
+	converted, inRange, err := columnType.Convert(ctx, value)
+	if row[index] = converted; inRange != sql.InRange {
+		err = sql.ErrValueOutOfRange.New(value, columnType)
+	}
+	return true, err
+}
+
+func (inserter *Inserter) updateDuplicate(ctx *sql.Context, options *InsertOptions) error {
+	schema := inserter.schema
+	values, err := schema.decodeRow(inserter.duplicate, schema.columnIndexes)
+	if err == nil {
+		values, err = options.UpdateDuplicate(ctx, values)
+	}
+	if err != nil {
 		return err
 	}
-	if change.isGenerated = isGenerated; isGenerated && inserter.firstGeneratedID == 0 {
-		inserter.firstGeneratedID = inserter.lastID
+	after, isChanged, err := schema.assignFields(ctx, inserter.duplicate, values, options.AssignedColumns, inserter.statement.makeLeniencyTest(ctx))
+	if err == nil && isChanged {
+		err = options.Check(ctx)
 	}
-	inserter.affectedRowCount, inserter.hasChangedRow = inserter.affectedRowCount+1, true
-	return nil
-}
-
-func (inserter *inserter) Delete(ctx *sql.Context, _ sql.Row) error {
-	inserter.affectedRowCount++
-	return inserter.replaceDuplicate(ctx, nil)
-}
-
-func (inserter *inserter) Update(ctx *sql.Context, _, values sql.Row) error {
-	var assignedColumns []int
-	for _, assignment := range inserter.insert.OnDupExprs.ExplicitUpdateExprs() {
-		assignedColumns = append(assignedColumns, inserter.schema.Columns.IndexOfColName(getAssignedField(assignment).Name()))
-	}
-	after, isChanged, err := inserter.schema.assignFields(ctx, inserter.duplicate, values, assignedColumns, inserter.insert.Ignore)
 	if err == nil {
 		err = inserter.replaceDuplicate(ctx, after)
 	}
 	if err != nil {
 		return err
 	}
-	if inserter.lastID = inserter.schema.getInsertID(after); isChanged {
+	if inserter.lastID = schema.getInsertID(after); isChanged {
 		inserter.affectedRowCount, inserter.hasChangedRow = inserter.affectedRowCount+2, true
 	} else if countsFoundRows(ctx) {
 		inserter.affectedRowCount++
@@ -131,7 +150,7 @@ func (inserter *inserter) Update(ctx *sql.Context, _, values sql.Row) error {
 	return nil
 }
 
-func (inserter *inserter) replaceDuplicate(ctx *sql.Context, after [][]byte) error {
+func (inserter *Inserter) replaceDuplicate(ctx *sql.Context, after [][]byte) error {
 	rowKey, err := inserter.schema.Codec.AppendRowKey(nil, inserter.duplicate)
 	if err == nil {
 		_, err = inserter.changeRow(ctx, rowKey, inserter.duplicate, after)
@@ -153,42 +172,25 @@ func (schema *Schema) getInsertID(fields [][]byte) uint64 {
 	return uint64(signed)
 }
 
-// insertIDArgument is the argument of LAST_INSERT_ID, whose evaluation changes the statement's insert id.
-type insertIDArgument struct{ sql.Expression }
+// InsertIDArgument is the argument of LAST_INSERT_ID, whose evaluation changes the statement's insert id.
+type InsertIDArgument struct{ sql.Expression }
 
-func (argument insertIDArgument) Children() []sql.Expression {
+// Children implements sql.Expression.
+func (argument InsertIDArgument) Children() []sql.Expression {
 	return []sql.Expression{argument.Expression}
 }
 
-func (insertIDArgument) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return insertIDArgument{children[0]}, nil
+// WithChildren implements sql.Expression.
+func (InsertIDArgument) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return InsertIDArgument{children[0]}, nil
 }
 
-func (argument insertIDArgument) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+// Eval implements sql.Expression.
+func (argument InsertIDArgument) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	getStatement(ctx).hasSetInsertID = true
 	value, err := argument.Expression.Eval(ctx, row)
 	if value == nil {
 		ctx.GetLastQueryInfo().LastInsertId.Store(0)
 	}
 	return value, err
-}
-
-func trackInsertIDs(ctx *sql.Context, root sql.Node) (_ sql.Node, err error) {
-	if original, isInsert := root.(*plan.InsertInto); isInsert {
-		// The engine would change LAST_INSERT_ID() after the first row, and only if that is a literal.
-		insert := *original
-		insert.FirstGeneratedAutoIncRowIdx, root = -1, &insert
-		if insert.Source, err = trackInsertIDs(ctx, insert.Source); err != nil {
-			return nil, err
-		}
-	}
-	root, _, err = transform.NodeExprsWithOpaque(ctx, root, func(ctx *sql.Context, current sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-		call, isCall := current.(sql.FunctionExpression)
-		if !isCall || !strings.EqualFold(call.FunctionName(), "last_insert_id") || len(call.Children()) == 0 {
-			return current, transform.SameTree, nil
-		}
-		tracked, err := call.WithChildren(ctx, insertIDArgument{call.Children()[0]})
-		return tracked, transform.NewTree, err
-	})
-	return root, err
 }

@@ -2,25 +2,17 @@ package sqltable
 
 import (
 	"context"
-	"slices"
 
-	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/plan"
 	"golang.org/x/sync/errgroup"
 
-	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/txn"
 )
 
-const (
-	// firstJoinBatchSize is small, because a LIMIT may need few rows.
-	firstJoinBatchSize = 8
-	// maxPrefetchedPairCount is the most that is kept of one lookup. A larger one amortizes its own round trips.
-	maxPrefetchedPairCount = 32
-)
+// maxPrefetchedPairCount is the most that is kept of one lookup. A larger one amortizes its own round trips.
+const maxPrefetchedPairCount = 32
 
-// prefetchedReads holds what a lookup join will read of its inner table for a batch of outer rows.
+// prefetchedReads holds what a join will read of its inner table for a batch of outer rows, or what a probe has read.
 // A statement does not read its own writes, so these equal what the transaction would return.
 type prefetchedReads struct {
 	// tuples maps a row key to its tuple, which is nil if the row does not exist.
@@ -35,49 +27,20 @@ func makeSpanKey(span *pb.Span) [2]string {
 	return [2]string{string(span.StartKey), string(span.EndKey)}
 }
 
-// AddJoinPrefetching returns a lookup join whose outer side is a PrefetchingSource, or nil if join
-// needs none. parentRow is the row with which the join is built.
-func AddJoinPrefetching(ctx *sql.Context, join *plan.JoinNode, parentRow sql.Row) (sql.Node, error) {
-	access := findJoinLookup(join.Right())
-	if _, isPrefetching := join.Left().(*PrefetchingSource); isPrefetching || access == nil || !join.Op.IsLookup() {
-		return nil, nil //nolint:nilnil // See the function's comment.
-	}
-	// Reading ahead would lock outer rows that a LIMIT does not return.
-	table, isStored := access.Table.(*Table)
-	if !isStored || table.isLocking {
-		return nil, nil //nolint:nilnil // See the function's comment.
-	}
-	outerColumnCount := len(join.Left().Schema(ctx))
-	prefetch := func(ctx *sql.Context, outerRows []sql.Row) error {
-		var paths []*accesspath.Path
-		for _, row := range outerRows {
-			// The join reports these errors when it reaches the row.
-			if lookup, isInRange, err := access.GetLookup(ctx, slices.Concat(parentRow, row[len(row)-outerColumnCount:])); err == nil && isInRange {
-				if source, err := table.LookupPartitions(ctx, lookup); err == nil {
-					paths = append(paths, source.(*partition).path)
-				}
-			}
-		}
-		return table.prefetchPaths(ctx, paths)
-	}
-	return join.WithChildren(ctx, &PrefetchingSource{join.Left(), firstJoinBatchSize, prefetch}, join.Right())
+// getPrefetched returns the reads that statement has made ahead, or nil.
+func (table *Table) getPrefetched(statement *Statement) *prefetchedReads {
+	return statement.prefetched[table]
 }
 
-// findJoinLookup returns the access of node whose key comes from an outer row, or nil.
-func findJoinLookup(node sql.Node) *plan.IndexedTableAccess {
-	switch node := node.(type) {
-	case *plan.IndexedTableAccess:
-		if !node.IsStatic() {
-			return node
-		}
-	case *plan.TableAlias, *plan.Filter, *plan.Project, *plan.Limit:
-		return findJoinLookup(node.Children()[0])
+func (table *Table) setPrefetched(statement *Statement, reads *prefetchedReads) {
+	if statement.prefetched == nil {
+		statement.prefetched = map[*Table]*prefetchedReads{}
 	}
-	return nil
+	statement.prefetched[table] = reads
 }
 
-// prefetchPaths replaces table.prefetched. The paths are lookups on one key.
-func (table *Table) prefetchPaths(ctx context.Context, paths []*accesspath.Path) error {
+// PrefetchPaths reads the small ones of several lookups at once, for the readers that follow.
+func (table *Table) PrefetchPaths(ctx context.Context, paths []*Choice, columnIndexes []int) error {
 	statement := table.session.GetStatement()
 	if err := statement.requireLease(ctx, table.schema, false); err != nil || len(paths) == 0 {
 		return err
@@ -88,7 +51,7 @@ func (table *Table) prefetchPaths(ctx context.Context, paths []*accesspath.Path)
 	for _, path := range paths {
 		for _, span := range path.Spans {
 			switch {
-			case seenKeys[string(span.StartKey)]:
+			case seenKeys[string(span.StartKey)] || path.Key != paths[0].Key || !path.IsRestricted() || len(path.Spans) > maxProbedSpanCount:
 			case path.IsRowKeyList:
 				rowKeys = append(rowKeys, span.StartKey)
 			default:
@@ -98,7 +61,7 @@ func (table *Table) prefetchPaths(ctx context.Context, paths []*accesspath.Path)
 		}
 	}
 	key, transaction := paths[0].Key, statement.transaction.started
-	pages, err := readFirstPages(ctx, transaction, spans, table.readsKeysOnly(key))
+	pages, err := readFirstPages(ctx, transaction, spans, readsKeysOnly(key, columnIndexes), maxPrefetchedPairCount)
 	if err != nil {
 		return err
 	}
@@ -108,7 +71,7 @@ func (table *Table) prefetchPaths(ctx context.Context, paths []*accesspath.Path)
 			continue
 		}
 		prefetched.pairs[makeSpanKey(spans[index])] = pairs
-		if key.IsCovering(table.columnIndexes) || len(rowKeys) >= maxBatchSize {
+		if paths[0].IsCovering || len(rowKeys) >= maxBatchSize {
 			continue
 		}
 		for _, entry := range pairs {
@@ -123,19 +86,19 @@ func (table *Table) prefetchPaths(ctx context.Context, paths []*accesspath.Path)
 	for index, tuple := range tuples {
 		prefetched.tuples[string(rowKeys[index])] = tuple
 	}
-	table.prefetched = prefetched
+	table.setPrefetched(statement, prefetched)
 	return err
 }
 
-// readFirstPages returns up to maxPrefetchedPairCount+1 pairs of each span.
-func readFirstPages(ctx context.Context, transaction *txn.Transaction, spans []*pb.Span, isKeysOnly bool) ([][]keyValue, error) {
+// readFirstPages returns up to maxPairCount+1 pairs of each span.
+func readFirstPages(ctx context.Context, transaction *txn.Transaction, spans []*pb.Span, isKeysOnly bool, maxPairCount int) ([][]keyValue, error) {
 	pages := make([][]keyValue, len(spans))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentChecks)
 	for index, span := range spans {
 		group.Go(func() error {
-			iterator := transaction.Scan(span, txn.ScanOptions{IsKeysOnly: isKeysOnly, FirstPageRowCount: maxPrefetchedPairCount + 1})
-			for len(pages[index]) <= maxPrefetchedPairCount {
+			iterator := transaction.Scan(span, txn.ScanOptions{IsKeysOnly: isKeysOnly, FirstPageRowCount: maxPairCount + 1})
+			for len(pages[index]) <= maxPairCount {
 				key, value, err := iterator.Next(ctx)
 				if err != nil || key == nil {
 					return err

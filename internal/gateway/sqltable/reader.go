@@ -1,9 +1,11 @@
 package sqltable
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/prometheus/client_golang/prometheus"
@@ -34,14 +36,15 @@ var (
 	readEntryCount = readKeyCount.WithLabelValues("entry")
 )
 
-// rowReader returns the rows of an access path.
-type rowReader struct {
+// Reader returns the rows of an access path.
+type Reader struct {
 	statement   *Statement
 	table       *Table
 	transaction *txn.Transaction
 	path        *accesspath.Path
-	isCovering  bool
+	options     ReadOptions
 	isLocking   bool
+	prefetched  *prefetchedReads
 
 	// spans have not been started; scans have, and the first of them is being returned.
 	spans         []*pb.Span
@@ -54,40 +57,59 @@ type rowReader struct {
 	fields          [][]byte
 }
 
-func newRowReader(ctx context.Context, statement *Statement, table *Table, path *accesspath.Path) (*rowReader, error) {
+// ReadOptions describes how a statement uses a Reader.
+type ReadOptions struct {
+	ColumnIndexes []int
+	// MayStopEarly is set if the statement may need few rows although its path has no limit.
+	MayStopEarly bool
+}
+
+// StoredRow is a row as the transaction holds it. A write takes old keys, old entries and unassigned
+// columns from these bytes, never from decoded values.
+type StoredRow struct{ key, tuple []byte }
+
+// NewReader returns a reader of a path that was planned for options.ColumnIndexes.
+func (table *Table) NewReader(ctx context.Context, choice *Choice, options ReadOptions) (*Reader, error) {
+	return newReader(ctx, table.session.GetStatement(), table, choice, options)
+}
+
+func newReader(ctx context.Context, statement *Statement, table *Table, path *Choice, options ReadOptions) (*Reader, error) {
 	if err := statement.requireLease(ctx, table.schema, table.isLocking); err != nil {
 		return nil, err
 	}
-	reader := &rowReader{
-		statement: statement, table: table, transaction: statement.transaction.started, path: path, spans: path.Spans, batchSize: firstBatchSize,
-		isCovering: path.Key.IsCovering(table.columnIndexes), fields: make([][]byte, len(table.schema.columnIndexes)),
+	reader := &Reader{
+		statement: statement, table: table, transaction: statement.transaction.started, path: path.Path, spans: path.Spans, batchSize: firstBatchSize,
+		options: options, fields: make([][]byte, len(table.schema.columnIndexes)), prefetched: cmp.Or(path.probed, table.getPrefetched(statement)),
 		// The locks of an autocommit query would be released at once.
 		isLocking: table.isLocking && (statement.IsWrite || !statement.transaction.isAutocommit),
 	}
-	if table.rowLimit > 0 {
-		reader.batchSize = min(table.rowLimit, maxBatchSize)
+	if path.RowLimit > 0 {
+		reader.batchSize = int(min(path.RowLimit, maxBatchSize))
 	}
 	return reader, nil
 }
 
-func (reader *rowReader) Close(*sql.Context) error { return nil }
-
-func (reader *rowReader) Next(ctx *sql.Context) (sql.Row, error) {
-	rowKey, err := reader.readFields(ctx)
-	if err != nil {
-		return nil, reader.statement.recordError(err)
+// ReadRow sets the requested columns of values, which is indexed by column, or returns io.EOF. The
+// stored row has no tuple if the path is a covering index.
+func (reader *Reader) ReadRow(ctx context.Context, values sql.Row) (stored StoredRow, err error) {
+	if stored.key, stored.tuple, err = reader.readFields(ctx); err != nil {
+		return stored, reader.statement.recordError(err)
 	}
 	if reader.isLocking {
-		reader.statement.lockedRowKeys = append(reader.statement.lockedRowKeys, rowKey)
+		reader.statement.lockedRowKeys = append(reader.statement.lockedRowKeys, stored.key)
 	}
-	return reader.statement.decodeRow(reader.table.schema, reader.fields, reader.table.columnIndexes)
+	for _, index := range reader.options.ColumnIndexes {
+		if values[index], err = reader.table.schema.Codec.Columns[index].DecodeField(reader.fields[index]); err != nil {
+			break
+		}
+	}
+	return stored, err
 }
 
-// readFields loads the next row into fields. It returns the row key if the reader is locking.
-func (reader *rowReader) readFields(ctx context.Context) (rowKey []byte, err error) {
-	var tuple []byte
+// readFields loads the next row into fields. For an entry, it returns the row key only if the reader is locking.
+func (reader *Reader) readFields(ctx context.Context) (rowKey, tuple []byte, err error) {
 	switch encoder := reader.path.Key.Encoder; {
-	case reader.path.IsRowKeyList || !reader.isCovering:
+	case reader.path.IsRowKeyList || !reader.path.IsCovering:
 		rowKey, tuple, err = reader.lookUpNextRow(ctx)
 	case encoder == nil:
 		rowKey, tuple, err = reader.scanNextKey(ctx)
@@ -97,23 +119,27 @@ func (reader *rowReader) readFields(ctx context.Context) (rowKey []byte, err err
 			rowKey, err = encoder.AppendRowKey(nil, entry)
 		}
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		return rowKey, encoder.DecodeEntry(reader.fields, entry)
+		return rowKey, nil, encoder.DecodeEntry(reader.fields, entry)
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	readRowCount.Inc()
-	if len(reader.table.columnIndexes) > 0 {
-		reader.statement.recordTuple(rowKey, tuple)
+	if len(reader.options.ColumnIndexes) > 0 {
 		reader.fields, err = reader.table.schema.Codec.SplitTuple(reader.fields, tuple)
 	}
-	return rowKey, err
+	return rowKey, tuple, err
+}
+
+// readsKeysOnly reports whether a scan of key needs no values.
+func readsKeysOnly(key *accesspath.Key, columnIndexes []int) bool {
+	return key.Encoder != nil || len(columnIndexes) == 0
 }
 
 // takeSpan returns the next span in reading order, or nil.
-func (reader *rowReader) takeSpan() (span *pb.Span) {
+func (reader *Reader) takeSpan() (span *pb.Span) {
 	switch last := len(reader.spans) - 1; {
 	case last < 0:
 	case reader.path.IsReverse:
@@ -147,15 +173,19 @@ func (scan *spanScan) fetchNextRow(ctx context.Context) (err error) {
 
 // startScans reads the first page of the next spans at once, such as those of an IN list. The
 // number of spans doubles with each call, so that a LIMIT wastes at most half of the reads.
-func (reader *rowReader) startScans(ctx context.Context) error {
+func (reader *Reader) startScans(ctx context.Context) error {
 	reader.scanBatchSize = min(max(2*reader.scanBatchSize, 1), maxConcurrentScans)
 	for len(reader.scans) < reader.scanBatchSize && len(reader.spans) > 0 {
 		span := reader.takeSpan()
-		pairs, isPrefetched := reader.table.prefetched.findPairs(span)
+		pairs, isPrefetched := reader.prefetched.findPairs(span)
+		if reader.path.IsReverse {
+			pairs = slices.Clone(pairs)
+			slices.Reverse(pairs)
+		}
 		scan := &spanScan{prefetched: pairs}
-		if !isPrefetched || reader.path.IsReverse {
+		if !isPrefetched {
 			scan.iterator = reader.transaction.Scan(span, txn.ScanOptions{
-				IsReverse: reader.path.IsReverse, FirstPageRowCount: reader.getFirstPageRowCount(), IsKeysOnly: reader.table.readsKeysOnly(reader.path.Key),
+				IsReverse: reader.path.IsReverse, FirstPageRowCount: reader.getFirstPageRowCount(), IsKeysOnly: readsKeysOnly(reader.path.Key, reader.options.ColumnIndexes),
 			})
 		}
 		reader.scans = append(reader.scans, scan)
@@ -171,16 +201,15 @@ func (reader *rowReader) startScans(ctx context.Context) error {
 }
 
 // getFirstPageRowCount returns 0 for the default, which is small.
-func (reader *rowReader) getFirstPageRowCount() int {
-	// A subquery or a join may stop after one row, without a LIMIT.
-	if reader.table.rowLimit == 0 && reader.statement.ReadsOneTable && len(reader.path.Spans) == 1 {
+func (reader *Reader) getFirstPageRowCount() int {
+	if reader.path.RowLimit == 0 && !reader.options.MayStopEarly && len(reader.path.Spans) == 1 {
 		return unlimitedPageRowCount
 	}
-	return min(reader.table.rowLimit, maxBatchSize)
+	return int(min(reader.path.RowLimit, maxBatchSize))
 }
 
 // scanNextKey returns the next pair of the spans, or io.EOF.
-func (reader *rowReader) scanNextKey(ctx context.Context) (key, value []byte, err error) {
+func (reader *Reader) scanNextKey(ctx context.Context) (key, value []byte, err error) {
 	for err == nil {
 		switch {
 		case len(reader.scans) == 0 && len(reader.spans) == 0:
@@ -203,7 +232,7 @@ func (reader *rowReader) scanNextKey(ctx context.Context) (key, value []byte, er
 }
 
 // lookUpNextRow returns the next existing row that the path or its index entries name, or io.EOF.
-func (reader *rowReader) lookUpNextRow(ctx context.Context) (rowKey, tuple []byte, err error) {
+func (reader *Reader) lookUpNextRow(ctx context.Context) (rowKey, tuple []byte, err error) {
 	for tuple == nil {
 		if len(reader.rowKeys) == 0 {
 			if err := reader.fetchBatch(ctx); err != nil {
@@ -220,7 +249,7 @@ func (reader *rowReader) lookUpNextRow(ctx context.Context) (rowKey, tuple []byt
 	return rowKey, tuple, nil
 }
 
-func (reader *rowReader) fetchBatch(ctx context.Context) (err error) {
+func (reader *Reader) fetchBatch(ctx context.Context) (err error) {
 	for len(reader.rowKeys) < reader.batchSize {
 		rowKey, err := reader.getNextRowKey(ctx)
 		if err == io.EOF && len(reader.rowKeys) > 0 {
@@ -232,13 +261,13 @@ func (reader *rowReader) fetchBatch(ctx context.Context) (err error) {
 		reader.rowKeys = append(reader.rowKeys, rowKey)
 	}
 	reader.batchSize = min(2*reader.batchSize, maxBatchSize)
-	if reader.tuples = reader.table.prefetched.findTuples(reader.rowKeys); reader.tuples == nil {
+	if reader.tuples = reader.prefetched.findTuples(reader.rowKeys); reader.tuples == nil {
 		reader.tuples, err = reader.transaction.BatchGet(ctx, reader.rowKeys)
 	}
 	return err
 }
 
-func (reader *rowReader) getNextRowKey(ctx context.Context) ([]byte, error) {
+func (reader *Reader) getNextRowKey(ctx context.Context) ([]byte, error) {
 	if reader.path.IsRowKeyList {
 		if span := reader.takeSpan(); span != nil {
 			return span.StartKey, nil

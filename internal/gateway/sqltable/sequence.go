@@ -157,21 +157,21 @@ func (sequence *sequence) readGreatestValue(ctx context.Context) (uint64, error)
 	}
 	path := accesspath.NewFullScan(leadingKeys[0])
 	path.IsReverse = !path.Key.Parts[0].Descriptor.IsDescending
-	table := &Table{schema: schema, columnIndexes: []int{sequence.id.columnIndex}, rowLimit: 1}
+	path.IsCovering, path.RowLimit = true, 1
 	// The statement that needs the value checks the table locks, which its own session may hold.
 	statement := transaction.NewStatement(StatementKind{})
 	statement.permitted = []tableAccess{{tableID: schema.Descriptor.TableId}}
-	reader, err := newRowReader(ctx, statement, table, path)
+	reader, err := newReader(ctx, statement, &Table{schema: schema}, &Choice{Path: path}, ReadOptions{ColumnIndexes: []int{sequence.id.columnIndex}})
 	if err != nil {
 		return 0, err
 	}
-	row, err := reader.Next(sql.NewContext(ctx))
-	if errors.Is(err, io.EOF) {
+	row := make(sql.Row, len(schema.columnIndexes))
+	if _, err := reader.ReadRow(ctx, row); errors.Is(err, io.EOF) {
 		return 0, nil
 	} else if err != nil {
 		return 0, err
 	}
-	return convertToUnsigned(ctx, row[0]), nil
+	return convertToUnsigned(ctx, row[sequence.id.columnIndex]), nil
 }
 
 // convertToUnsigned returns 0 for NULL and for a negative number.
@@ -183,25 +183,7 @@ func convertToUnsigned(ctx context.Context, number any) uint64 {
 	return 0
 }
 
-// GetNextAutoIncrementValue implements sql.AutoIncrementTable.
-func (table *Table) GetNextAutoIncrementValue(ctx *sql.Context, given any) (value uint64, err error) {
-	schema, cluster := table.schema, table.session.GetStatement().transaction.cluster
-	if given == nil {
-		inserter := table.getInserter()
-		if inserter.generatedValues == nil {
-			inserter.generatedValues = map[uint64]bool{}
-		}
-		value, err = cluster.generateValue(ctx, schema.Descriptor, schema.generatedColumn)
-		inserter.generatedValues[value] = true
-	} else if converted, inRange, _ := schema.Codec.Columns[schema.generatedColumn].Type.Convert(ctx, given); inRange == sql.InRange {
-		// The engine reports a value that the column cannot hold.
-		value = convertToUnsigned(ctx, converted)
-		err = cluster.AdvanceSequence(ctx, schema.Descriptor, schema.generatedColumn, value)
-	}
-	return value, table.session.GetStatement().recordError(err)
-}
-
-// PeekNextAutoIncrementValue implements sql.AutoIncrementTable.
+// PeekNextAutoIncrementValue implements sql.AutoIncrementGetter.
 func (table *Table) PeekNextAutoIncrementValue(ctx *sql.Context) (value uint64, err error) {
 	if table.schema.generatedColumn < 0 {
 		return 0, sql.ErrNoAutoIncrementCol
@@ -219,16 +201,10 @@ func (table *Table) PeekNextAutoIncrementValue(ctx *sql.Context) (value uint64, 
 	return value, err
 }
 
+// GetNextAutoIncrementValue implements sql.AutoIncrementTable, which information_schema requires.
+func (table *Table) GetNextAutoIncrementValue(*sql.Context, any) (uint64, error) {
+	return 0, errEngineRead
+}
+
 // AutoIncrementSetter implements sql.AutoIncrementTable.
-func (table *Table) AutoIncrementSetter(*sql.Context) sql.AutoIncrementSetter {
-	return sequenceSetter{}
-}
-
-type sequenceSetter struct{}
-
-func (sequenceSetter) SetAutoIncrementValue(*sql.Context, uint64) error {
-	return sqlerror.NewNotSupported("changing AUTO_INCREMENT")
-}
-
-func (sequenceSetter) AcquireAutoIncrementLock(*sql.Context) (func(), error) { return func() {}, nil }
-func (sequenceSetter) Close(*sql.Context) error                              { return nil }
+func (table *Table) AutoIncrementSetter(*sql.Context) sql.AutoIncrementSetter { return nil }

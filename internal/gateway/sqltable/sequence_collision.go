@@ -71,7 +71,7 @@ func (editor *editor) checkSequence(ctx context.Context) error {
 	group.SetLimit(maxConcurrentChecks)
 	lookupContext := sql.NewContext(ctx)
 	for _, value := range generatedValues {
-		for _, span := range accesspath.NewLookup(lookupContext, leadingKeys[0], []any{value}).Spans {
+		for _, span := range accesspath.NewLookup(lookupContext, leadingKeys[0], value).Spans {
 			group.Go(func() error {
 				key, _, err := transaction.started.Scan(span, txn.ScanOptions{IsKeysOnly: true, FirstPageRowCount: 1}).Next(ctx)
 				if key != nil {

@@ -26,7 +26,8 @@ type Cluster struct {
 	Transactions *txn.Client
 	Metadata     metakv.Store
 
-	schemas schemaCache
+	schemas   schemaCache
+	estimator estimator
 	// sequences maps a sequenceID to its *sequence.
 	sequences sync.Map
 }
@@ -34,9 +35,10 @@ type Cluster struct {
 // NewCluster returns a Cluster whose schema leases last leaseTTL. The caller runs Leases and Transactions.
 func NewCluster(meta *metaclient.Client, leaseTTL time.Duration) *Cluster {
 	tables := catalog.New(concurrency.System, meta.KV, meta)
+	client := kvclient.Connect(meta)
 	return &Cluster{
 		Catalog: tables, Leases: catalog.NewLeaseManager(tables, leaseTTL),
-		Transactions: txn.NewClient(kvclient.Connect(meta), meta.KV), Metadata: meta.KV,
+		Transactions: txn.NewClient(client, meta.KV), Metadata: meta.KV, estimator: estimator{client: client},
 	}
 }
 
@@ -228,8 +230,8 @@ type StatementKind struct {
 	// IsIgnoring is set for IGNORE.
 	IsIgnoring bool
 	// HandlesDuplicates is set for IGNORE, REPLACE and ON DUPLICATE KEY UPDATE.
-	HandlesDuplicates                      bool
-	IsWrite, IsInsert, IsUpdate, IsExplain bool
+	HandlesDuplicates bool
+	IsWrite, IsInsert bool
 }
 
 // Statement is the state of one execution of a statement.
@@ -237,15 +239,9 @@ type Statement struct {
 	StatementKind
 	// Locks are the table locks of the statement's session, or nil.
 	Locks *TableLocks
-	// IsReusingPlan is set if the statement runs a plan that was built for other parameters.
-	IsReusingPlan bool
-	// ReadsOneTable is set if the statement is known to have no join and no subquery.
-	ReadsOneTable   bool
-	hasScannedTable bool
 	// permitted lists the accesses for which the table locks have been checked.
 	permitted   []tableAccess
 	transaction *Transaction
-	isExecuting bool
 	// listedTables is nil until information_schema begins to resolve all tables. From then on a table
 	// is leased only when its rows are used. It holds the listed versions by database and name.
 	listedTables map[[2]string]catalog.Table
@@ -253,8 +249,8 @@ type Statement struct {
 	editors       []*editor
 	lockedRowKeys [][]byte
 	sizeBytes     int
-	reads         readLog
-	inserter      inserter
+	inserter      Inserter
+	prefetched    map[*Table]*prefetchedReads
 	// hasSetInsertID is set once LAST_INSERT_ID has been evaluated with an argument.
 	hasSetInsertID bool
 	storageError   error
@@ -265,17 +261,6 @@ func (transaction *Transaction) NewStatement(kind StatementKind) *Statement {
 	transaction.statement = &Statement{StatementKind: kind, transaction: transaction}
 	return transaction.statement
 }
-
-// MarkExecuting records that planning is over.
-func (statement *Statement) MarkExecuting() { statement.isExecuting = true }
-
-// RestartPlanning undoes MarkExecuting after ErrPlanUnsuitable.
-func (statement *Statement) RestartPlanning() {
-	statement.isExecuting, statement.IsReusingPlan = false, false
-}
-
-// HasScannedTable reports whether the statement has read a table without an access path.
-func (statement *Statement) HasScannedTable() bool { return statement.hasScannedTable }
 
 // IsCurrent reports whether schema is the version that the statement's transaction uses.
 func (statement *Statement) IsCurrent(ctx context.Context, schema *Schema) bool {

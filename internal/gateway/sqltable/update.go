@@ -1,125 +1,85 @@
 package sqltable
 
 import (
-	"errors"
 	"slices"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
-
-	"rangefill/internal/gateway/sqlerror"
-	"rangefill/internal/rowcodec"
+	"github.com/dolthub/vitess/go/mysql"
 )
 
-// rowUpdater is one execution of an UPDATE.
-type rowUpdater struct {
-	statement  *Statement
-	isIgnoring bool
-	// checks are the constraints of a single table. The engine binds those of a join to the wrong columns.
-	checks sql.CheckConstraints
-	counts plan.UpdateInfo
+// RowCheck evaluates a table's CHECK constraints on the values of a new row.
+type RowCheck func(ctx *sql.Context) error
+
+// countsFoundRows reports whether the client counts the rows that are matched but unchanged as affected.
+func countsFoundRows(ctx *sql.Context) bool {
+	return ctx.Client().Capabilities&mysql.CapabilityClientFoundRows != 0
 }
 
-func (write *writeNode) executeUpdate(ctx *sql.Context, builder sql.NodeExecBuilder, node *plan.Update) (result types.OkResult, err error) {
-	updater, child := rowUpdater{statement: getStatement(ctx), isIgnoring: node.Ignore, checks: node.Checks()}, node.Child
-	// matchedKeys is nil without a join. A row that joins several others is updated once.
-	type targetKey struct {
-		targetIndex int
-		rowKey      string
+// GetKey identifies the row among those of all tables.
+func (stored *StoredRow) GetKey() string { return string(stored.key) }
+
+// DeleteRow deletes a row unless the statement has already done so.
+func (table *Table) DeleteRow(ctx *sql.Context, stored *StoredRow) (isDeleted bool, err error) {
+	editor := table.session.GetStatement().getEditor(table.schema)
+	if editor.byRowKey[string(stored.key)] != nil {
+		return false, nil
 	}
-	var matchedKeys map[targetKey]bool
-	if join, isJoin := child.(*plan.UpdateJoin); isJoin {
-		child, updater.checks, matchedKeys = join.Child, nil, map[targetKey]bool{}
+	fields, err := table.schema.Codec.SplitTuple(nil, stored.tuple)
+	if err == nil {
+		_, err = editor.changeRow(ctx, stored.key, fields, nil)
 	}
-	source := *child.(*plan.UpdateSource)
-	assignments := source.UpdateExprs.ExplicitUpdateExprs()
-	if write.targets == nil {
-		if write.targets, err = findUpdateTargets(ctx, source.Child, assignments, matchedKeys != nil); err != nil {
-			return result, err
-		}
-	}
-	matches := &matchedRows{Node: source.Child, targets: write.targets}
-	source.Child, source.UpdateExprs = matches, plan.NewUpdateExprs(assignments, len(assignments))
-	err = consumeRows(ctx, builder, &source, func(oldAndNewRow sql.Row) error {
-		for index, stored := range matches.current.stored {
-			if matchedKeys != nil {
-				key := targetKey{index, string(stored.key)}
-				if stored.key == nil || matchedKeys[key] {
-					continue
-				}
-				matchedKeys[key] = true
-			}
-			target := write.targets[index]
-			if err := updater.updateRow(ctx, target, stored, target.selectValues(oldAndNewRow[len(oldAndNewRow)/2:])); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	updater.counts.Warnings = int(ctx.WarningCount())
-	result = types.OkResult{RowsAffected: uint64(selectValue(countsFoundRows(ctx), updater.counts.Matched, updater.counts.Updated)), Info: updater.counts}
-	ctx.GetLastQueryInfo().FoundRows.Store(int64(updater.counts.Matched))
-	if updater.statement.hasSetInsertID {
-		result.InsertID = uint64(ctx.GetLastQueryInfo().LastInsertId.Load())
-	}
-	return result, err
+	return err == nil, err
 }
 
-func findUpdateTargets(ctx *sql.Context, source sql.Node, assignments []sql.Expression, isJoin bool) ([]*writeTarget, error) {
-	var names []string
-	for _, assignment := range assignments {
-		names = append(names, getAssignedField(assignment).Table())
-	}
-	targets, err := findTargets(ctx, source, names)
-	if err != nil {
-		return nil, err
-	}
-	for _, target := range targets {
-		for _, assignment := range assignments {
-			if field := getAssignedField(assignment); strings.EqualFold(field.Table(), target.name) {
-				target.assignedColumns = append(target.assignedColumns, target.schema.Columns.IndexOfColName(field.Name()))
-			}
-		}
-		if isJoin {
-			if target.checks, err = target.schema.Codec.CompileChecks(); err != nil {
-				return nil, sqlerror.NewNotSupported("a multi-table UPDATE of %s (%v); use a single-table UPDATE", target.name, err)
-			}
-		}
-	}
-	return targets, nil
-}
-
-func getAssignedField(assignment sql.Expression) *expression.GetField {
-	return assignment.Children()[0].(*expression.GetField)
-}
-
-func (updater *rowUpdater) updateRow(ctx *sql.Context, target *writeTarget, stored storedRow, values sql.Row) error {
-	statement, schema := updater.statement, target.schema
-	updater.counts.Matched++
+// UpdateRow stores the assigned columns of values, which is indexed by column.
+func (table *Table) UpdateRow(ctx *sql.Context, stored *StoredRow, values sql.Row, assignedColumns []int, check RowCheck) (isChanged bool, err error) {
+	statement, schema := table.session.GetStatement(), table.schema
 	before, err := schema.Codec.SplitTuple(make([][]byte, 0, len(values)), stored.tuple)
 	if err != nil {
-		return err
+		return false, err
 	}
-	after, isChanged, err := schema.assignFields(ctx, before, values, target.assignedColumns, updater.isIgnoring)
+	after, isChanged, err := schema.assignFields(ctx, before, values, assignedColumns, statement.makeLeniencyTest(ctx))
 	if err != nil {
-		return err
+		return false, err
 	}
 	if !isChanged {
 		// The row must still conflict with a concurrent writer.
 		statement.lockedRowKeys = append(statement.lockedRowKeys, stored.key)
-		return statement.requireLease(ctx, schema, true)
+		return false, statement.requireLease(ctx, schema, true)
 	}
-	if err = updater.checkConstraints(ctx, target, values, after); err == nil {
+	if err = check(ctx); err == nil {
 		_, err = statement.getEditor(schema).changeRow(ctx, stored.key, before, after)
 	}
-	switch {
-	case err == nil:
-		updater.counts.Updated++
-	case updater.isIgnoring && (sql.ErrCheckConstraintViolated.Is(err) || sql.ErrPrimaryKeyViolation.Is(err) || sql.ErrUniqueKeyViolation.Is(err)):
+	return err == nil, statement.ignoreViolation(ctx, err)
+}
+
+// MakeUpdateResult returns the result of an UPDATE.
+func (table *Table) MakeUpdateResult(ctx *sql.Context, counts plan.UpdateInfo) types.OkResult {
+	counts.Warnings = int(ctx.WarningCount())
+	result := types.OkResult{RowsAffected: uint64(selectValue(countsFoundRows(ctx), counts.Matched, counts.Updated)), Info: counts}
+	ctx.GetLastQueryInfo().FoundRows.Store(int64(counts.Matched))
+	if table.session.GetStatement().hasSetInsertID {
+		result.InsertID = uint64(ctx.GetLastQueryInfo().LastInsertId.Load())
+	}
+	return result
+}
+
+// makeLeniencyTest returns a function that reports whether a missing value is a warning instead of an error.
+func (statement *Statement) makeLeniencyTest(ctx *sql.Context) func() bool {
+	return func() bool { return statement.IsIgnoring || !sql.LoadSqlMode(ctx).Strict() }
+}
+
+func isDuplicateError(err error) bool {
+	return sql.ErrPrimaryKeyViolation.Is(err) || sql.ErrUniqueKeyViolation.Is(err)
+}
+
+// ignoreViolation turns a violated key or CHECK constraint into a warning if the statement has IGNORE.
+func (statement *Statement) ignoreViolation(ctx *sql.Context, err error) error {
+	if statement.IsIgnoring && (sql.ErrCheckConstraintViolated.Is(err) || isDuplicateError(err)) {
 		addWarning(ctx, err)
 		return nil
 	}
@@ -130,41 +90,27 @@ func addWarning(ctx *sql.Context, ignored error) {
 	ctx.Warn(sql.CastSQLError(ignored).Num, "%v", ignored)
 }
 
-func (updater *rowUpdater) checkConstraints(ctx *sql.Context, target *writeTarget, values sql.Row, fields [][]byte) error {
-	for _, check := range updater.checks {
-		if !check.Enforced {
-			continue
-		}
-		if outcome, err := sql.EvaluateCondition(ctx, check.Expr, values); err != nil {
-			return err
-		} else if sql.IsFalse(outcome) {
-			return sql.ErrCheckConstraintViolated.New(check.Name)
-		}
-	}
-	for _, check := range target.checks {
-		err := check.CheckRow(fields)
-		if violation, isViolation := errors.AsType[*rowcodec.CheckViolationError](err); isViolation {
-			return sql.ErrCheckConstraintViolated.New(violation.Name)
-		} else if err != nil {
+// replaceNull fails for NULL in a NOT NULL column, or with isLenient sets the zero value of its type.
+func (schema *Schema) replaceNull(ctx *sql.Context, values sql.Row, index int, isLenient func() bool) error {
+	if column := schema.Codec.Columns[index]; values[index] == nil && !column.Descriptor.IsNullable {
+		err := sql.ErrInsertIntoNonNullableProvidedNull.New(column.Descriptor.Name)
+		if !isLenient() {
 			return err
 		}
+		addWarning(ctx, err)
+		values[index] = column.Type.Zero()
 	}
 	return nil
 }
 
 // assignFields returns a copy of before that has the assigned columns of values. If that changes the
 // row, it sets the unassigned ON UPDATE columns in the copy and in values.
-func (schema *Schema) assignFields(ctx *sql.Context, before [][]byte, values sql.Row, assignedColumns []int, isIgnoring bool) (after [][]byte, isChanged bool, err error) {
+func (schema *Schema) assignFields(ctx *sql.Context, before [][]byte, values sql.Row, assignedColumns []int, isLenient func() bool) (after [][]byte, isChanged bool, err error) {
 	after = slices.Clone(before)
 	for _, index := range assignedColumns {
 		column := schema.Codec.Columns[index]
-		if values[index] == nil && !column.Descriptor.IsNullable {
-			err := sql.ErrInsertIntoNonNullableProvidedNull.New(column.Descriptor.Name)
-			if !isIgnoring {
-				return nil, false, err
-			}
-			addWarning(ctx, err)
-			values[index] = column.Type.Zero()
+		if err := schema.replaceNull(ctx, values, index, isLenient); err != nil {
+			return nil, false, err
 		}
 		if after[index] = nil; values[index] != nil {
 			if after[index], err = column.AppendField(ctx, nil, values[index]); err != nil {

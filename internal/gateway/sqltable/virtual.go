@@ -33,7 +33,7 @@ func (table *VirtualTable) Collation() sql.CollationID { return sql.Collation_De
 
 // Partitions implements sql.Table.
 func (table *VirtualTable) Partitions(*sql.Context) (sql.PartitionIter, error) {
-	return &partition{}, nil
+	return sql.PartitionsToPartitionIter(partition{}), nil
 }
 
 // PartitionRows implements sql.Table.
@@ -41,3 +41,8 @@ func (table *VirtualTable) PartitionRows(ctx *sql.Context, _ sql.Partition) (sql
 	rows, err := table.listRows(ctx)
 	return sql.RowsToRowIter(rows...), err
 }
+
+// partition is the only partition of a VirtualTable.
+type partition struct{}
+
+func (partition) Key() []byte { return nil }

@@ -9,7 +9,7 @@ SELECT GROUP_CONCAT(DISTINCT data ORDER BY id SEPARATOR '-') FROM t => a-A--b
 SELECT GROUP_CONCAT(name) IS NULL FROM t WHERE id IN (3, 5) GROUP BY id ORDER BY id => 0 | 1
 SET group_concat_max_len = 4
 SELECT GROUP_CONCAT(id ORDER BY id SEPARATOR '-') FROM t => 1-2-
-SELECT GROUP_CONCAT(name ORDER BY id) FROM t => error 1235
+SELECT GROUP_CONCAT(name ORDER BY id) FROM t => a,A,
 
 -- A window's PARTITION BY ignores trailing spaces under a PAD SPACE collation.
 SELECT COUNT(*) OVER (PARTITION BY padded), ROW_NUMBER() OVER (PARTITION BY padded ORDER BY id) FROM t ORDER BY id => 3,1 | 3,2 | 2,1 | 3,3 | 2,2

@@ -15,7 +15,7 @@ SELECT -id AS id FROM orders ORDER BY id LIMIT 2 => -5 | -4
 SELECT MAX(created_at) FROM orders WHERE customer_id = 7 => 2020-01-03 00:00:00.000000
 SELECT MIN(status) FROM orders => 1
 SELECT MAX(id) FROM orders WHERE id > 9 => NULL
-EXPLAIN PLAN SELECT MAX(id) FROM orders ~> Limit
+EXPLAIN PLAN SELECT MAX(id) FROM orders ~> first value of index: PRIMARY
 
 -- A predicate on an outer column of the same name does not restrict the inner table.
 SELECT id, (SELECT COUNT(*) FROM orders y WHERE x.id = 2) FROM orders x WHERE id < 3 => 1,0 | 2,5

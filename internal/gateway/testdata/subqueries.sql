@@ -25,7 +25,7 @@ SELECT id FROM x WHERE (a, id) NOT IN ((1, 1), (7, 3)) => 2
 SELECT id FROM x WHERE NOT ((a, s) NOT IN (SELECT a, s FROM y)) => 1
 
 -- A hash join on several columns compares each in its own type.
-EXPLAIN SELECT /*+ HASH_JOIN(x,y) */ x.id FROM x LEFT JOIN y ON x.a = y.a AND y.s = 'e' ~> HashLookup
+EXPLAIN SELECT x.id FROM x LEFT JOIN y USE INDEX () ON x.a = y.a AND y.s = 'e' ~> HashLookup
 SELECT /*+ HASH_JOIN(x,y) */ x.id, y.id FROM x LEFT JOIN y ON x.a = y.a AND y.s = 'e' ORDER BY 1 => 1,1 | 2,NULL | 3,NULL
 SELECT /*+ HASH_JOIN(x,y) */ x.id, y.id FROM x JOIN y ON x.id = y.id AND x.s = y.s ORDER BY 1 => 1,1 | 2,2
 SELECT /*+ HASH_JOIN(x,y) */ x.id, y.id FROM x JOIN y ON x.id = y.id AND x.m = y.u ORDER BY 1 => 2,2

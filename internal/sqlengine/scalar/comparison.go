@@ -123,6 +123,14 @@ func (binder binder) bindRowComparison(operator string, leftRow sql.Expression, 
 	}
 	left, right = binder.hideTimeColumns(left, right), binder.hideTimeColumns(right, left)
 	isOrdering := comparisonResults[operator] != comparisonResults["="]
+	left, right = slices.Clone(left), slices.Clone(right)
+	for index := 0; index < len(left) && isOrdering; index++ {
+		// In a row, MySQL orders a TIME and a string as two strings.
+		first, second := describeOperand(binder.ctx, left[index]).kind, describeOperand(binder.ctx, right[index]).kind
+		if first == kindTime && second.isString() || second == kindTime && first.isString() {
+			left[index], right[index] = NewText(binder.ctx, left[index]), NewText(binder.ctx, right[index])
+		}
+	}
 	expanded, err := binder.bindComparison(operator, left[len(left)-1], right[len(left)-1])
 	for index := len(left) - 2; index >= 0 && err == nil; index-- {
 		var isTied, isOrdered sql.Expression

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -81,6 +82,34 @@ func (engine *Engine) EstimateSpan(state *pb.RangeState, span *pb.Span) (Size, e
 	size.RowCount = uint64(max(float64(size.RowCount)+share*float64(statistics.RowCountChange), 0))
 	size.SizeBytes += uint64(share * float64(statistics.SizeBytes))
 	return size, nil
+}
+
+// maxCountedRowCount is the most rows of delta that CountSpan reads.
+const maxCountedRowCount = 4096
+
+// CountSpan is EstimateSpan, but it counts the rows that delta has in a part of the range, if they are few.
+func (engine *Engine) CountSpan(view View, span *pb.Span) (Size, error) {
+	size, err := engine.EstimateSpan(view.State, span)
+	addedCount := uint64(max(view.State.DeltaStatistics.GetRowCountChange(), 0))
+	if err != nil || addedCount == 0 || span.ContainsSpan(view.State.Range.Span) {
+		return size, err
+	}
+	cursor, err := openDeltaCursor(view.Reader, span, math.MaxUint64, false)
+	if err != nil {
+		return size, err
+	}
+	defer cursor.close()
+	var count uint64
+	for visitedCount := 0; cursor.isValid && visitedCount < maxCountedRowCount; cursor.next() {
+		if visitedCount++; cursor.record.operation == pb.Operation_OPERATION_PUT {
+			count++
+		}
+	}
+	base, err := engine.measureBase(view.State, span)
+	if counted := base.RowCount + min(count, addedCount); !cursor.isValid || counted > size.RowCount {
+		size.RowCount = counted
+	}
+	return size, cmp.Or(err, cursor.err)
 }
 
 // Sampler accumulates a sample of projected rows.

@@ -1,0 +1,242 @@
+package sqlexec
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/gateway/sqlparse"
+	"rangefill/internal/gateway/sqltable"
+	"rangefill/internal/sqlengine/query"
+)
+
+// environment resolves the tables, variables and parameters of one statement.
+type environment struct {
+	session *Session
+	// bindings is nil for a statement that is only described.
+	bindings Bindings
+}
+
+// bindWithEngine has the engine bind a SELECT without clauses.
+func (names environment) bindWithEngine(ctx *sql.Context, selected ast.SelectExpr, tables ...ast.TableExpr) (sql.Node, *sql.QueryFlags, error) {
+	tree := &ast.Select{SelectExprs: ast.SelectExprs{selected}, From: tables}
+	return names.session.newBinder(ctx, tree).BindOnly(tree, "", nil)
+}
+
+func (names environment) BindTable(ctx *sql.Context, syntax ast.TableExpr) (bound query.Table, err error) {
+	analyzer := names.session.executor.engine.Analyzer
+	if aliased, isNamed := syntax.(*ast.AliasedTableExpr); isNamed {
+		if bound, err = names.findTable(ctx, aliased); bound.Stored != nil || err != nil {
+			return bound, err
+		}
+	}
+	node, flags, err := names.bindWithEngine(ctx, &ast.StarExpr{}, syntax)
+	if err == nil {
+		node, err = analyzer.Analyze(ctx, node, nil, flags)
+	}
+	if err != nil {
+		return bound, err
+	}
+	bound.Columns, bound.OpenRows = node.Schema(ctx), func(ctx *sql.Context) (sql.RowIter, error) { return analyzer.ExecBuilder.Build(ctx, node, nil) }
+	return bound, nil
+}
+
+func (names environment) findTable(ctx *sql.Context, syntax *ast.AliasedTableExpr) (bound query.Table, err error) {
+	name, catalog := syntax.Expr.(ast.TableName), names.session.executor.engine.Analyzer.Catalog
+	bound.Database, bound.Name = cmp.Or(name.DbQualifier.String(), ctx.GetCurrentDatabase()), name.Name.String()
+	if bound.Database == "" {
+		return bound, sql.ErrNoDatabaseSelected.New()
+	}
+	database, err := catalog.Database(ctx, bound.Database)
+	if err = cmp.Or(err, authorizer{}.CheckTable(ctx, nil, bound.Database, "", bound.Name)); err != nil {
+		return bound, err
+	}
+	var table sql.Table
+	if syntax.AsOf == nil {
+		table, _, err = catalog.DatabaseTable(ctx, database, bound.Name)
+	} else {
+		table, _, err = catalog.DatabaseTableAsOf(ctx, database, bound.Name, string(syntax.AsOf.Time.(*ast.SQLVal).Val))
+	}
+	if bound.Stored, _ = table.(*sqltable.Table); bound.Stored != nil {
+		bound.Columns = table.Schema(ctx)
+	}
+	return bound, err
+}
+
+func (names environment) BindVariable(ctx *sql.Context, name *ast.ColName) (sql.Expression, error) {
+	node, _, err := names.bindWithEngine(ctx, &ast.AliasedExpr{Expr: name})
+	if err != nil {
+		return nil, err
+	}
+	return node.(*plan.Project).Projections[0], nil
+}
+
+func (names environment) BindParameter(name string) (sql.Expression, error) {
+	switch value := names.bindings[name]; {
+	case value != nil:
+		return value, nil
+	case names.session.GetStatement().IsMetadataOnly:
+		return expression.NewBindVar(name), nil
+	}
+	return nil, sqlerror.WrongArguments.New("The parameter %s has no value", name)
+}
+
+// bindQuery binds a SELECT, an INSERT, an UPDATE or a DELETE, and checks the session's privileges.
+func (session *Session) bindQuery(ctx *sql.Context, tree ast.Statement, bindings Bindings) (*query.Plan, error) {
+	bound, err := query.Bind(ctx, environment{session, bindings}, tree)
+	if err != nil {
+		return nil, err
+	}
+	for _, access := range bound.ListAccesses() {
+		if err := session.account.requirePrivileges(access.PrivilegeCheckSubject, access.Privileges...); err != nil {
+			return nil, err
+		}
+	}
+	if selection, isQuery := tree.(ast.SelectStatement); isQuery && selection.GetInto() == nil && session.settings.selectLimit >= 0 {
+		bound.SetDefaultLimit(session.settings.selectLimit)
+	}
+	return bound, nil
+}
+
+// describeStatement returns the columns of a statement's result, if it has any.
+func (session *Session) describeStatement(ctx *sql.Context, statement *sqlparse.Statement) (sql.Schema, error) {
+	switch tree := statement.Tree.(type) {
+	case *ast.Show:
+		node, _, err := session.bindStatement(ctx, statement, nil)
+		if err != nil {
+			return nil, err
+		}
+		return node.Schema(ctx), nil
+	case *ast.Explain:
+		if _, err := session.bindQuery(ctx, tree.Statement, nil); err != nil {
+			return nil, err
+		}
+		return plan.DescribePlanSchema, nil
+	case ast.SelectStatement, *ast.Insert, *ast.Update, *ast.Delete:
+		bound, err := session.bindQuery(ctx, tree, nil)
+		if selection, isQuery := tree.(ast.SelectStatement); err != nil || isQuery && selection.GetInto() != nil {
+			return nil, err
+		}
+		return bound.GetColumns(), nil
+	}
+	return nil, nil
+}
+
+// runQuery runs a SELECT, an INSERT, an UPDATE, a DELETE or an EXPLAIN.
+func (session *Session) runQuery(ctx *sql.Context, statement *sqlparse.Statement, bindings Bindings, writer ResultWriter) (result types.OkResult, err error) {
+	if explain, isExplain := statement.Tree.(*ast.Explain); isExplain {
+		return result, session.explainQuery(ctx, explain, bindings, writer)
+	}
+	bound, err := session.getPlan(ctx, statement, bindings)
+	if err != nil {
+		return result, err
+	}
+	switch selection, isQuery := statement.Tree.(ast.SelectStatement); {
+	case !isQuery:
+		result, err = bound.ChangeRows(ctx)
+	case selection.GetInto() != nil:
+		result, err = selectIntoVariables(ctx, bound, selection.GetInto().Variables)
+	default:
+		var rowCount int64
+		writer.StartRows(ctx, bound.GetColumns())
+		err = bound.ProduceRows(ctx, func(row sql.Row) error {
+			rowCount++
+			return writer.WriteRow(ctx, row)
+		})
+		if ctx.GetLastQueryInfo().RowCount.Store(-1); !bound.SetsFoundRows() {
+			ctx.GetLastQueryInfo().FoundRows.Store(rowCount)
+		}
+		return result, err
+	}
+	ctx.GetLastQueryInfo().RowCount.Store(int64(result.RowsAffected))
+	return result, err
+}
+
+// readSingleRow returns nil if the query has no row.
+func readSingleRow(ctx *sql.Context, bound *query.Plan) (only sql.Row, err error) {
+	err = bound.ProduceRows(ctx, func(row sql.Row) error {
+		if only != nil {
+			return sqlerror.TooManyRows.New("Result consisted of more than one row")
+		}
+		only = slices.Clone(row)
+		return nil
+	})
+	return only, err
+}
+
+func selectIntoVariables(ctx *sql.Context, bound *query.Plan, variables ast.Variables) (result types.OkResult, _ error) {
+	if len(variables) != len(bound.GetColumns()) {
+		return result, sqlerror.WrongColumnCount.New("INTO has %d variables for %d columns", len(variables), len(bound.GetColumns()))
+	}
+	row, err := readSingleRow(ctx, bound)
+	for index := 0; index < len(row) && err == nil; index++ {
+		name, isUserVariable := strings.CutPrefix(variables[index].String(), "@")
+		if !isUserVariable {
+			return result, sql.ErrUndeclaredVariable.New(name)
+		}
+		result.RowsAffected, err = 1, ctx.SetUserVariable(ctx, name, row[index], bound.GetColumns()[index].Type)
+	}
+	return result, err
+}
+
+func (session *Session) explainQuery(ctx *sql.Context, explain *ast.Explain, bindings Bindings, writer ResultWriter) error {
+	bound, err := session.bindQuery(ctx, explain.Statement, bindings)
+	if err == nil && explain.Analyze {
+		if bound.GetColumns() == nil {
+			return sqlerror.NewNotSupported("EXPLAIN ANALYZE of a write; analyze a SELECT with its WHERE clause")
+		}
+		bound.EnableMeasurements()
+		err = bound.ProduceRows(ctx, func(sql.Row) error { return nil })
+	}
+	if err != nil {
+		return err
+	}
+	lines, err := bound.DescribePlan(ctx)
+	writer.StartRows(ctx, plan.DescribePlanSchema)
+	for index := 0; index < len(lines) && err == nil; index++ {
+		err = writer.WriteRow(ctx, sql.Row{lines[index]})
+	}
+	return err
+}
+
+// evaluateSubqueries returns a SET whose values with subqueries have become literals, so that the engine
+// plans no query.
+func (session *Session) evaluateSubqueries(ctx *sql.Context, tree ast.Statement, bindings Bindings) (ast.Statement, error) {
+	set, isSet := tree.(*ast.Set)
+	if !isSet || !slices.ContainsFunc(set.Exprs, func(assignment *ast.SetVarExpr) bool { return hasSubquery(assignment.Expr) }) {
+		return tree, nil
+	}
+	evaluated := &ast.Set{}
+	for _, assignment := range set.Exprs {
+		replaced := *assignment
+		if evaluated.Exprs = append(evaluated.Exprs, &replaced); !hasSubquery(assignment.Expr) {
+			continue
+		}
+		bound, err := session.bindQuery(ctx, &ast.Select{SelectExprs: ast.SelectExprs{&ast.AliasedExpr{Expr: assignment.Expr}}, Into: &ast.Into{}}, bindings)
+		if err != nil {
+			return nil, err
+		}
+		row, err := readSingleRow(ctx, bound)
+		if err != nil {
+			return nil, err
+		}
+		replaced.Expr = query.InjectExpression(expression.NewLiteral(row[0], bound.GetColumns()[0].Type))
+	}
+	return evaluated, nil
+}
+
+func hasSubquery(tree ast.SQLNode) (isFound bool) {
+	_ = ast.Walk(func(node ast.SQLNode) (bool, error) {
+		_, isSubquery := node.(*ast.Subquery)
+		isFound = isFound || isSubquery
+		return !isFound, nil
+	}, tree)
+	return isFound
+}

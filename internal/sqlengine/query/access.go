@@ -1,0 +1,207 @@
+package query
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"rangefill/internal/gateway/accesspath"
+	"rangefill/internal/gateway/sqltable"
+)
+
+// Costs in the unit of package accesspath.
+const (
+	// hashedRowCost is that of adding a row to a hash table, and memoryRowCost that of reading it there.
+	hashedRowCost = 1.0
+	memoryRowCost = 0.1
+	// minEstimatedCost is what lookups may cost before the hash table is considered.
+	minEstimatedCost = 2000
+	// maxOptionalHashRowCount is the most rows that are hashed although a key could find them.
+	maxOptionalHashRowCount = 2_000_000
+)
+
+// errBudgetExceeded means that a tableAccess has given up an ordered path. Its next run reads the fallback.
+var errBudgetExceeded = errors.New("the path has exceeded its budget of rows")
+
+// tableAccess reads a stored table. It chooses its path whenever it runs, when parameters and outer
+// columns have values, so neither a cached plan nor a join is bound to the key that suited other values.
+type tableAccess struct {
+	table     *sqltable.Table
+	member    *source
+	query     accesspath.Query
+	conjuncts []*predicate
+	// isRepeated is set if the consumer may stop after a few rows without a limit.
+	isRepeated bool
+
+	// nextChoice, if not nil, is for the next run. lastChoice is that of the last run under EXPLAIN ANALYZE.
+	nextChoice, lastChoice *sqltable.Choice
+	isMeasured             bool
+
+	// hashed is nil unless conjuncts read outer slots. It holds the rows of uncorrelated, which ignores
+	// those conjuncts, and replaces the lookups once they have cost half as much as it does.
+	hashed       *hashLookup
+	uncorrelated *tableAccess
+	fullChoice   *sqltable.Choice
+	spentCost    float64
+	isHashing    bool
+}
+
+func (planner *planner) newTableAccess(member *source, consumer request) *tableAccess {
+	return &tableAccess{
+		table: member.table, member: member, query: makePathQuery(member, consumer), conjuncts: consumer.conjuncts,
+		isRepeated: consumer.isRepeated, isMeasured: planner.isMeasured,
+	}
+}
+
+func estimateChoice(ctx *sql.Context, table *sqltable.Table, query accesspath.Query) *sqltable.Choice {
+	choice := table.GuessChoice(ctx, &query)
+	table.EstimateChoice(ctx, choice)
+	return choice
+}
+
+func (access *tableAccess) guessPath(ctx *sql.Context, row sql.Row) *sqltable.Choice {
+	access.query.Row = row
+	return access.table.GuessChoice(ctx, &access.query)
+}
+
+// choosePath returns the final choice for the outer slots of row, or nil if the hash table is used.
+func (access *tableAccess) choosePath(ctx *sql.Context, row sql.Row) (*sqltable.Choice, error) {
+	choice := access.nextChoice
+	if access.nextChoice = nil; access.isHashing {
+		return nil, nil //nolint:nilnil // See the function's comment.
+	}
+	if choice == nil {
+		choice = access.guessPath(ctx, row)
+	} else if choice.IsFinal && choice.IsOrdered {
+		// The consumer relies on the order.
+		return choice, nil
+	}
+	err := access.table.ConfirmChoice(ctx, choice)
+	if access.isHashing = err == nil && access.hashed != nil && access.spentCost > 0 && access.prefersHashing(ctx, row, choice); access.isHashing {
+		choice = nil
+	}
+	return choice, err
+}
+
+func (access *tableAccess) prefersHashing(ctx *sql.Context, row sql.Row, choice *sqltable.Choice) bool {
+	if access.fullChoice == nil {
+		access.fullChoice = access.uncorrelated.guessPath(ctx, row)
+	}
+	full := access.fullChoice
+	if full.HasPath(choice.Path) && !choice.IsOrdered {
+		// The outer values restrict no key.
+		return true
+	}
+	if access.spentCost+choice.Cost < minEstimatedCost || access.table.IsLocking() {
+		return false
+	}
+	if !full.IsEstimated {
+		access.table.EstimateChoice(ctx, full)
+	}
+	return access.spentCost+choice.Cost > full.Cost/2 && full.MatchCount <= maxOptionalHashRowCount &&
+		(len(access.hashed.probeKeys) > 0 || choice.Cost > full.MatchCount*memoryRowCost)
+}
+
+func (access *tableAccess) prefetchPaths(ctx *sql.Context, choices []*sqltable.Choice) error {
+	if access.isHashing || len(choices) < 2 {
+		return nil
+	}
+	// The access is known to run again, so even its first run may build the hash table.
+	access.spentCost++
+	return access.table.PrefetchPaths(ctx, choices, access.query.ColumnIndexes)
+}
+
+func (access *tableAccess) produceRows(ctx *sql.Context, row sql.Row, emit func() error) error {
+	choice, err := access.choosePath(ctx, row)
+	if err != nil {
+		return err
+	}
+	if choice == nil {
+		return access.hashed.produceRows(ctx, row, emit)
+	}
+	if access.isMeasured {
+		access.lastChoice = choice
+	}
+	path, rowCount := choice.Path, int64(0)
+	defer func() { access.spentCost += path.EstimateCost(&access.query, float64(rowCount)) }()
+	reader, err := access.table.NewReader(ctx, choice, sqltable.ReadOptions{ColumnIndexes: access.query.ColumnIndexes, MayStopEarly: access.isRepeated})
+	for err == nil {
+		stored, readError := reader.ReadRow(ctx, row[access.member.columns[0].slot:])
+		if errors.Is(readError, io.EOF) {
+			return nil
+		} else if readError != nil {
+			return readError
+		}
+		if rowCount++; access.member.storedRow != 0 {
+			row[access.member.storedRow] = new(stored)
+		}
+		if err = emit(); err == nil && rowCount == choice.RowBudget {
+			err = access.reviseBudget(ctx, choice)
+		}
+	}
+	return err
+}
+
+// reviseBudget raises the exhausted budget of choice, or returns errBudgetExceeded.
+func (access *tableAccess) reviseBudget(ctx *sql.Context, choice *sqltable.Choice) error {
+	path, rowCount := choice.Path, choice.RowBudget
+	if !choice.IsEstimated {
+		access.table.EstimateChoice(ctx, choice)
+	}
+	if access.nextChoice = cmp.Or(choice.Fallback, choice); access.nextChoice.Path == path || choice.Path == path && choice.RowBudget > rowCount {
+		access.nextChoice = nil
+		return nil
+	}
+	return errBudgetExceeded
+}
+
+// describeChoice returns the choice of the last run, or the one that constants imply.
+func (access *tableAccess) describeChoice(ctx *sql.Context) *sqltable.Choice {
+	if access.lastChoice == nil {
+		access.lastChoice = access.guessPath(ctx, nil)
+		// The statement reports a failure of the stores.
+		_ = access.table.ConfirmChoice(ctx, access.lastChoice)
+	}
+	return access.lastChoice
+}
+
+// listEqualOperands returns the table's expressions that equal constants, and those that equal outer columns or subqueries.
+func (access *tableAccess) listEqualOperands() (constants, variables []sql.Expression) {
+	for _, conjunct := range access.conjuncts {
+		own, _ := conjunct.splitEquality(access.member.slots)
+		switch test, isList := conjunct.Expression.(*membership); {
+		case isList && !test.outerSlots.Intersects(access.member.slots):
+			variables = append(variables, test.left...)
+		case own != nil && (conjunct.hasSubquery || !conjunct.slots.SubsetOf(access.member.slots)):
+			variables = append(variables, own)
+		case own != nil:
+			constants = append(constants, own)
+		}
+	}
+	return constants, variables
+}
+
+func (access *tableAccess) findLookupKey(ctx *sql.Context) *accesspath.Key {
+	constants, variables := access.listEqualOperands()
+	return access.table.FindKeyOn(ctx, constants, variables)
+}
+
+func (access *tableAccess) describePlan(ctx *sql.Context) (string, []operator) {
+	choice, lookupKey := access.describeChoice(ctx), access.findLookupKey(ctx)
+	if access.isHashing || lookupKey == nil && access.hashed != nil && len(access.hashed.probeKeys) > 0 && !access.isMeasured {
+		return "", []operator{access.hashed}
+	}
+	key, spans := choice.Key, "full scan"
+	if _, variables := access.listEqualOperands(); lookupKey != nil && !choice.IsUniqueLookup && !access.isMeasured {
+		key, spans = lookupKey, "lookup of "+formatList(variables, ", ")
+	} else if choice.IsRestricted() {
+		spans = fmt.Sprintf("%d key spans", len(choice.Spans))
+	}
+	if choice.IsReverse {
+		spans += ", reverse"
+	}
+	return fmt.Sprintf("Table %s, index: %s, %s", access.member.name, key.Descriptor.Name, spans), nil
+}
