@@ -16,6 +16,8 @@ it was written; [docs/](../docs/) describes the current product.
 ## Replication and meta
 
 - [raft-scheduling](raft-scheduling.md): driving 20,000 Raft groups per store.
+- [replication-core](replication-core.md): replication's decisions apart from its I/O.
+- [slow-disks](slow-disks.md): a store whose disk is much slower than the others.
 - [raft-log-storage](raft-log-storage.md): a journal for Raft entries beside Pebble.
 - [raft-coalescing](raft-coalescing.md): the CPU cost of replication.
 - [range-changes](range-changes.md): the safety of merges, moves and snapshots.

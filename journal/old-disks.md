@@ -19,9 +19,12 @@ B cannot tell this from the harmless case in which C died and A never lost leade
 messages until every other voter that is not lost has answered. Answers need no leader and no loaded
 Raft state, so a whole cluster restarts in one round trip.
 
-The cost is availability. If a store restarts while another is down, the ranges that they share stop
-until that store returns or is declared lost. To keep this window short, replicas ask at startup and
-not at their first request, and a store reports ready only afterwards, or after 2 s.
+The cost is availability. If a store restarts while another is down, the ranges that they share stop,
+unless the store can prove that it has forgotten nothing. Replicas ask at startup and not at their first request.
+
+The wait used to end when the lost-store timer fired. That was wrong: the silent voter is exactly the one
+that may hold the last copy of a forgotten write, and the timer then discarded it. Now only an operator's
+acceptance of the loss ends the wait.
 
 ## Details that were not obvious
 
@@ -35,3 +38,43 @@ not at their first request, and a store reports ready only afterwards, or after 
   requested again while they forbid a vote.
 
 A retired data directory is renamed, not deleted, in case every store was restored from a backup.
+
+## A heartbeat that committed the wrong entries
+
+A heartbeat commits up to the follower's match index, which the leader learned before the follower's disk was
+replaced by a copy. If the copy held uncommitted entries of an older term at those indexes, they were applied.
+The status exchange compared the match index only while the sender still led, so a heartbeat that was held
+back during recovery passed unchecked. The fault tests missed it, since it needs a copy with a divergent log
+and a leader that loses its role between the heartbeat and the status response.
+
+Dropping the held message would fix that history, but not a heartbeat delayed in the network. Instead every
+heartbeat names the term of the entry that it commits, as an append does, and a follower with another entry
+there ends the leader's term.
+
+## A peer that fails well after the store
+
+Store S loses power, P dies a minute later, and S restarts. S has no proof of its own, and P cannot answer.
+But P could have answered in advance: once it has fenced S, it sends S nothing, so its term and log position
+from then on cover everything that the two did together. P leaves them with the third member, which relays
+them to S. S then applies the usual restrictions: no vote in that term, and none for a shorter log.
+
+S must know that P did not resume talking to S's old process after it sent the status.
+
+| Option | Cost |
+|---|---|
+| Batches carry a disk sequence that meta has recorded, and P ignores S up to the one at which S died | A second durable record at P, and up to 2 s more before a paused store is heard again (projected). |
+| **Reuse the fence.** P already withdraws a fence only through meta. Meta keeps the sequence of the last withdrawal, and tells S at its registration. | One number per store. Chosen. |
+
+A relayed status cannot show a later membership change. It therefore counts only if its epoch is not above
+the one that S knows, and every learner has answered for itself. It lives in memory, so it is gone if the
+third member restarts too.
+
+## The last surviving replica
+
+`RecoverRange` makes one replica the only voter. The survivor applies its whole log first, because an entry
+that it does not know to be committed may have been acknowledged; raising the epoch first would reject those
+entries. It stops before an entry that removes the survivor itself. If several replicas survive without a
+quorum, only the most recent log may continue.
+
+A survivor that has missed a split is refused. Its wider span at a higher epoch would make the healthy
+replicas of the other half look obsolete, and they would delete themselves.

@@ -77,6 +77,7 @@ type StoreStatus struct {
 	AvailableBytes uint64 `json:"available_bytes"`
 	IsDiskFull     bool   `json:"is_disk_full"`
 	IsDiskStalled  bool   `json:"is_disk_stalled"`
+	IsDiskSlow     bool   `json:"is_disk_slow"`
 	// BuildShare is the share of time in which the store admits build work.
 	BuildShare                float64 `json:"build_share"`
 	ForegroundP99Milliseconds float64 `json:"foreground_p99_ms"`
@@ -89,6 +90,8 @@ func (store *StoreStatus) GetProblem() string {
 		return "disk stalled"
 	case store != nil && store.IsDiskFull:
 		return "disk full"
+	case store != nil && store.IsDiskSlow:
+		return "disk slow"
 	}
 	return ""
 }
@@ -250,7 +253,7 @@ func (member *NodeStatus) addMetaView(view metaView) {
 	member.Store = &StoreStatus{
 		ID: store.Store.StoreId, ReplicaCount: statistics.GetReplicaCount(), LeaderCount: statistics.GetLeaderCount(),
 		CapacityBytes: statistics.GetCapacityBytes(), AvailableBytes: statistics.GetAvailableBytes(),
-		IsDiskFull: statistics.GetIsDiskFull(), IsDiskStalled: statistics.GetIsDiskStalled(),
+		IsDiskFull: statistics.GetIsDiskFull(), IsDiskStalled: statistics.GetIsDiskStalled(), IsDiskSlow: statistics.GetIsDiskSlow(),
 		BuildShare: statistics.GetBuildShare(), ForegroundP99Milliseconds: float64(statistics.GetForegroundP99Microseconds()) / 1000,
 	}
 	switch {

@@ -156,6 +156,7 @@ func (sender *heartbeatSender) maintainDisk(ctx context.Context) error {
 		if err := store.identity.Advance(ctx, func() error { return store.manager.Sync(ctx) }); err != nil && ctx.Err() == nil {
 			return fmt.Errorf("advance the disk sequence: %w", err)
 		}
+		store.manager.AnnounceFences(store.identity.GetDurableFences())
 		if store.identity.MakeHeartbeat().ShouldPersistSequence {
 			sender.isDue.Notify()
 		}

@@ -76,6 +76,11 @@ func TestStoreServesAfterRestartBesideDeadPeer(t *testing.T) {
 			time.Sleep(failureGap)
 			return store.kill(true)
 		},
+		"power loss before the death": func(store *nodeController, killPeer func()) func() {
+			defer killPeer()
+			defer time.Sleep(failureGap)
+			return store.kill(true)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if name != "SIGKILL" {

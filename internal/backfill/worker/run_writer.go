@@ -97,7 +97,7 @@ func (worker *worker) chooseRunStores(stores []*pb.StoreStatus, holders []uint64
 		}
 		getPenalty := func(status *pb.StoreStatus) int {
 			store, penalty := status.Store, 4*failureCounts[status.Store.StoreId]
-			if !store.IsAlive || store.IsDraining || status.Statistics.GetIsDiskFull() || status.Statistics.GetIsDiskStalled() ||
+			if !store.IsAlive || store.IsDraining || status.Statistics.GetIsDiskFull() || status.Statistics.GetIsDiskStalled() || status.Statistics.GetIsDiskSlow() ||
 				worker.KV.IsStoreSuspect(store.StoreId) {
 				penalty += 2
 			}

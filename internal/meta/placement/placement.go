@@ -21,7 +21,7 @@ const (
 // CanReceiveReplicas reports whether a store is a good target for a new replica. statistics may be nil.
 func CanReceiveReplicas(store *pb.StoreAddress, statistics *pb.StoreStatistics) bool {
 	return store.IsAlive && !store.IsDraining && !store.IsLost && !statistics.GetIsDiskFull() && !statistics.GetIsDiskStalled() &&
-		statistics.GetAvailableBytes() >= min(statistics.GetCapacityBytes()/minAvailableDivisor, maxReserveBytes)
+		!statistics.GetIsDiskSlow() && statistics.GetAvailableBytes() >= min(statistics.GetCapacityBytes()/minAvailableDivisor, maxReserveBytes)
 }
 
 // Candidate is a store that may hold replicas.

@@ -54,12 +54,24 @@ func (registry *Registry) assessRecency(current record, request *pb.RegisterStor
 	}
 }
 
-// persistSequences writes even if nothing seems to have changed, since an earlier write may have failed.
-func (registry *Registry) persistSequences() error {
+// recordFenceWithdrawal persists the sequence at which a store withdraws a fence. It writes even if
+// nothing seems to have changed, since an earlier write may have failed.
+func (registry *Registry) recordFenceWithdrawal(storeID, diskSequence uint64) error {
 	registry.writeMutex.Lock()
 	defer registry.writeMutex.Unlock()
 	registry.condition.Lock()
 	registry.hasUnflushedSequences = true
+	next := registry.stores[storeID].record
 	registry.condition.Unlock()
-	return registry.persistRecords()
+	next.FenceWithdrawalSequence = max(next.FenceWithdrawalSequence, diskSequence)
+	return registry.persistRecords(next)
+}
+
+// listMinFenceVersions requires condition.
+func (registry *Registry) listMinFenceVersions() (versions []*pb.FenceVersion) {
+	for _, address := range registry.addresses {
+		record := registry.stores[address.StoreId].record
+		versions = append(versions, &pb.FenceVersion{StoreId: record.ID, ProcessId: record.ProcessID, DiskSequence: record.FenceWithdrawalSequence})
+	}
+	return versions
 }

@@ -123,7 +123,7 @@ func (registry *Registry) planRestart(request *pb.RegisterStoreRequest, response
 	}
 	next := state.record
 	next.DiskRecency = registry.assessRecency(next, request)
-	response.DiskRecency = next.DiskRecency
+	response.DiskRecency, response.MinFenceVersions = next.DiskRecency, registry.listMinFenceVersions()
 	registry.recordContact(state, request.DiskSequence)
 	next.Name, next.Address, next.Zone, next.ProcessID = request.Name, request.Address, request.Zone, request.ProcessId
 	next.IsPresumedLost, next.IsReplaced = false, false
@@ -213,8 +213,8 @@ func (registry *Registry) RecordHeartbeat(request *pb.HeartbeatRequest) (*pb.Hea
 		hasReturned, response.MetaPosition = state.record.IsPresumedLost, registry.history.position.Load()
 	}
 	registry.condition.Unlock()
-	if request.ShouldPersistSequence {
-		if err := registry.persistSequences(); err != nil {
+	if request.ShouldPersistSequence && response.Refusal == "" {
+		if err := registry.recordFenceWithdrawal(request.StoreId, request.DiskSequence); err != nil {
 			return nil, err
 		}
 	}

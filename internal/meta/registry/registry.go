@@ -58,6 +58,8 @@ type record struct {
 	ProcessID uint64 `json:"process_id"`
 	// DiskRecency answers a repetition of that process's registration.
 	DiskRecency pb.DiskRecency `json:"disk_recency,omitempty"`
+	// FenceWithdrawalSequence is the latest disk sequence at which the store has resumed sending to a fenced peer.
+	FenceWithdrawalSequence uint64 `json:"fence_withdrawal_sequence,omitempty"`
 }
 
 func (record record) isLost() bool {

@@ -873,6 +873,67 @@ func (*Empty) Descriptor() ([]byte, []int) {
 	return file_common_proto_rawDescGZIP(), []int{10}
 }
 
+// FenceVersion identifies the set of peers to which a store sent nothing at one disk sequence.
+type FenceVersion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoreId       uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	ProcessId     uint64                 `protobuf:"varint,2,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	DiskSequence  uint64                 `protobuf:"varint,3,opt,name=disk_sequence,json=diskSequence,proto3" json:"disk_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceVersion) Reset() {
+	*x = FenceVersion{}
+	mi := &file_common_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceVersion) ProtoMessage() {}
+
+func (x *FenceVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_common_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceVersion.ProtoReflect.Descriptor instead.
+func (*FenceVersion) Descriptor() ([]byte, []int) {
+	return file_common_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *FenceVersion) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *FenceVersion) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *FenceVersion) GetDiskSequence() uint64 {
+	if x != nil {
+		return x.DiskSequence
+	}
+	return 0
+}
+
 var File_common_proto protoreflect.FileDescriptor
 
 const file_common_proto_rawDesc = "" +
@@ -930,7 +991,12 @@ const file_common_proto_rawDesc = "" +
 	"\vstore_count\x18\x03 \x01(\x04R\n" +
 	"storeCount\x12\x1c\n" +
 	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\"\a\n" +
-	"\x05Empty*\x81\x01\n" +
+	"\x05Empty\"m\n" +
+	"\fFenceVersion\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x02 \x01(\x04R\tprocessId\x12#\n" +
+	"\rdisk_sequence\x18\x03 \x01(\x04R\fdiskSequence*\x81\x01\n" +
 	"\vReplicaRole\x12\x16\n" +
 	"\x12REPLICA_ROLE_VOTER\x10\x00\x12\x18\n" +
 	"\x14REPLICA_ROLE_LEARNER\x10\x01\x12\x1f\n" +
@@ -969,7 +1035,7 @@ func file_common_proto_rawDescGZIP() []byte {
 }
 
 var file_common_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_common_proto_goTypes = []any{
 	(ReplicaRole)(0),        // 0: rangefill.ReplicaRole
 	(ErrorCode)(0),          // 1: rangefill.ErrorCode
@@ -984,6 +1050,7 @@ var file_common_proto_goTypes = []any{
 	(*StoreAddress)(nil),    // 10: rangefill.StoreAddress
 	(*MetaPosition)(nil),    // 11: rangefill.MetaPosition
 	(*Empty)(nil),           // 12: rangefill.Empty
+	(*FenceVersion)(nil),    // 13: rangefill.FenceVersion
 }
 var file_common_proto_depIdxs = []int32{
 	0, // 0: rangefill.Replica.role:type_name -> rangefill.ReplicaRole
@@ -1010,7 +1077,7 @@ func file_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_common_proto_rawDesc), len(file_common_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -319,11 +319,13 @@ type RegisterStoreResponse struct {
 	IsRetired bool   `protobuf:"varint,2,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
 	ClusterId string `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// If set, the cause and the remedy: the store must leave its data unchanged and ask again later.
-	Refusal       string        `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	MetaPosition  *MetaPosition `protobuf:"bytes,5,opt,name=meta_position,json=metaPosition,proto3" json:"meta_position,omitempty"`
-	DiskRecency   DiskRecency   `protobuf:"varint,6,opt,name=disk_recency,json=diskRecency,proto3,enum=rangefill.DiskRecency" json:"disk_recency,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Refusal      string        `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	MetaPosition *MetaPosition `protobuf:"bytes,5,opt,name=meta_position,json=metaPosition,proto3" json:"meta_position,omitempty"`
+	DiskRecency  DiskRecency   `protobuf:"varint,6,opt,name=disk_recency,json=diskRecency,proto3,enum=rangefill.DiskRecency" json:"disk_recency,omitempty"`
+	// Each store has withdrawn no fence since this version.
+	MinFenceVersions []*FenceVersion `protobuf:"bytes,7,rep,name=min_fence_versions,json=minFenceVersions,proto3" json:"min_fence_versions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RegisterStoreResponse) Reset() {
@@ -396,6 +398,13 @@ func (x *RegisterStoreResponse) GetDiskRecency() DiskRecency {
 		return x.DiskRecency
 	}
 	return DiskRecency_DISK_RECENCY_UNKNOWN
+}
+
+func (x *RegisterStoreResponse) GetMinFenceVersions() []*FenceVersion {
+	if x != nil {
+		return x.MinFenceVersions
+	}
+	return nil
 }
 
 type RangeReport struct {
@@ -475,6 +484,8 @@ type StoreStatistics struct {
 	LeaderCount    uint64                 `protobuf:"varint,4,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
 	IsDiskStalled  bool                   `protobuf:"varint,5,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
 	IsDiskFull     bool                   `protobuf:"varint,6,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	// Syncs take many times as long as on most other stores.
+	IsDiskSlow bool `protobuf:"varint,25,opt,name=is_disk_slow,json=isDiskSlow,proto3" json:"is_disk_slow,omitempty"`
 	// The share of time in which admission control admits build work, from 0 to 1.
 	BuildShare                float64 `protobuf:"fixed64,7,opt,name=build_share,json=buildShare,proto3" json:"build_share,omitempty"`
 	ForegroundP99Microseconds uint64  `protobuf:"varint,8,opt,name=foreground_p99_microseconds,json=foregroundP99Microseconds,proto3" json:"foreground_p99_microseconds,omitempty"`
@@ -559,6 +570,13 @@ func (x *StoreStatistics) GetIsDiskStalled() bool {
 func (x *StoreStatistics) GetIsDiskFull() bool {
 	if x != nil {
 		return x.IsDiskFull
+	}
+	return false
+}
+
+func (x *StoreStatistics) GetIsDiskSlow() bool {
+	if x != nil {
+		return x.IsDiskSlow
 	}
 	return false
 }
@@ -1631,7 +1649,7 @@ const file_meta_proto_rawDesc = "" +
 	"process_id\x18\b \x01(\x04R\tprocessId\x12<\n" +
 	"\rmeta_position\x18\t \x01(\v2\x17.rangefill.MetaPositionR\fmetaPosition\x12&\n" +
 	"\x0fdisk_process_id\x18\n" +
-	" \x01(\x06R\rdiskProcessId\"\x83\x02\n" +
+	" \x01(\x06R\rdiskProcessId\"\xca\x02\n" +
 	"\x15RegisterStoreResponse\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1d\n" +
 	"\n" +
@@ -1640,13 +1658,14 @@ const file_meta_proto_rawDesc = "" +
 	"cluster_id\x18\x03 \x01(\tR\tclusterId\x12\x18\n" +
 	"\arefusal\x18\x04 \x01(\tR\arefusal\x12<\n" +
 	"\rmeta_position\x18\x05 \x01(\v2\x17.rangefill.MetaPositionR\fmetaPosition\x129\n" +
-	"\fdisk_recency\x18\x06 \x01(\x0e2\x16.rangefill.DiskRecencyR\vdiskRecency\"\x8a\x01\n" +
+	"\fdisk_recency\x18\x06 \x01(\x0e2\x16.rangefill.DiskRecencyR\vdiskRecency\x12E\n" +
+	"\x12min_fence_versions\x18\a \x03(\v2\x17.rangefill.FenceVersionR\x10minFenceVersions\"\x8a\x01\n" +
 	"\vRangeReport\x12+\n" +
 	"\x05route\x18\x01 \x01(\v2\x15.rangefill.RangeRouteR\x05route\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x1b\n" +
 	"\trow_count\x18\x03 \x01(\x04R\browCount\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\"\xba\x04\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\"\xdc\x04\n" +
 	"\x0fStoreStatistics\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\x12#\n" +
@@ -1654,7 +1673,9 @@ const file_meta_proto_rawDesc = "" +
 	"\fleader_count\x18\x04 \x01(\x04R\vleaderCount\x12&\n" +
 	"\x0fis_disk_stalled\x18\x05 \x01(\bR\risDiskStalled\x12 \n" +
 	"\fis_disk_full\x18\x06 \x01(\bR\n" +
-	"isDiskFull\x12\x1f\n" +
+	"isDiskFull\x12 \n" +
+	"\fis_disk_slow\x18\x19 \x01(\bR\n" +
+	"isDiskSlow\x12\x1f\n" +
 	"\vbuild_share\x18\a \x01(\x01R\n" +
 	"buildShare\x12>\n" +
 	"\x1bforeground_p99_microseconds\x18\b \x01(\x04R\x19foregroundP99Microseconds\x12\x1b\n" +
@@ -1800,55 +1821,57 @@ var file_meta_proto_goTypes = []any{
 	(*RemoveStoreRequest)(nil),    // 20: rangefill.RemoveStoreRequest
 	(*RemoveStoreResponse)(nil),   // 21: rangefill.RemoveStoreResponse
 	(*MetaPosition)(nil),          // 22: rangefill.MetaPosition
-	(*RangeRoute)(nil),            // 23: rangefill.RangeRoute
-	(*StoreAddress)(nil),          // 24: rangefill.StoreAddress
-	(*Span)(nil),                  // 25: rangefill.Span
-	(*Empty)(nil),                 // 26: rangefill.Empty
+	(*FenceVersion)(nil),          // 23: rangefill.FenceVersion
+	(*RangeRoute)(nil),            // 24: rangefill.RangeRoute
+	(*StoreAddress)(nil),          // 25: rangefill.StoreAddress
+	(*Span)(nil),                  // 26: rangefill.Span
+	(*Empty)(nil),                 // 27: rangefill.Empty
 }
 var file_meta_proto_depIdxs = []int32{
 	22, // 0: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
 	22, // 1: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
 	0,  // 2: rangefill.RegisterStoreResponse.disk_recency:type_name -> rangefill.DiskRecency
-	23, // 3: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
-	7,  // 4: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
-	6,  // 5: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
-	5,  // 6: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
-	22, // 7: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
-	24, // 8: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
-	22, // 9: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
-	24, // 10: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
-	6,  // 11: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
-	11, // 12: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
-	10, // 13: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
-	12, // 14: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
-	25, // 15: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
-	5,  // 16: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
-	24, // 17: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
-	3,  // 18: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
-	8,  // 19: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
-	26, // 20: rangefill.Meta.ListStores:input_type -> rangefill.Empty
-	14, // 21: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
-	16, // 22: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
-	17, // 23: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
-	20, // 24: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
-	19, // 25: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
-	26, // 26: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.Empty
-	19, // 27: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
-	4,  // 28: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
-	9,  // 29: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
-	13, // 30: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
-	15, // 31: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
-	26, // 32: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
-	18, // 33: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
-	21, // 34: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
-	26, // 35: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.Empty
-	26, // 36: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.Empty
-	26, // 37: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
-	28, // [28:38] is the sub-list for method output_type
-	18, // [18:28] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	23, // 3: rangefill.RegisterStoreResponse.min_fence_versions:type_name -> rangefill.FenceVersion
+	24, // 4: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
+	7,  // 5: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
+	6,  // 6: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
+	5,  // 7: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
+	22, // 8: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
+	25, // 9: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
+	22, // 10: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
+	25, // 11: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
+	6,  // 12: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
+	11, // 13: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
+	10, // 14: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
+	12, // 15: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
+	26, // 16: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
+	5,  // 17: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
+	25, // 18: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
+	3,  // 19: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
+	8,  // 20: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
+	27, // 21: rangefill.Meta.ListStores:input_type -> rangefill.Empty
+	14, // 22: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
+	16, // 23: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
+	17, // 24: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
+	20, // 25: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
+	19, // 26: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
+	27, // 27: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.Empty
+	19, // 28: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
+	4,  // 29: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
+	9,  // 30: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
+	13, // 31: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
+	15, // 32: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
+	27, // 33: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
+	18, // 34: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
+	21, // 35: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
+	27, // 36: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.Empty
+	27, // 37: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.Empty
+	27, // 38: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
+	29, // [29:39] is the sub-list for method output_type
+	19, // [19:29] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }

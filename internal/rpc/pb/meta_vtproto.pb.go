@@ -95,6 +95,13 @@ func (m *RegisterStoreResponse) CloneVT() *RegisterStoreResponse {
 	r.Refusal = m.Refusal
 	r.MetaPosition = m.MetaPosition.CloneVT()
 	r.DiskRecency = m.DiskRecency
+	if rhs := m.MinFenceVersions; rhs != nil {
+		tmpContainer := make([]*FenceVersion, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.MinFenceVersions = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -137,6 +144,7 @@ func (m *StoreStatistics) CloneVT() *StoreStatistics {
 	r.LeaderCount = m.LeaderCount
 	r.IsDiskStalled = m.IsDiskStalled
 	r.IsDiskFull = m.IsDiskFull
+	r.IsDiskSlow = m.IsDiskSlow
 	r.BuildShare = m.BuildShare
 	r.ForegroundP99Microseconds = m.ForegroundP99Microseconds
 	r.DeviceId = m.DeviceId
@@ -647,6 +655,23 @@ func (this *RegisterStoreResponse) EqualVT(that *RegisterStoreResponse) bool {
 	if this.DiskRecency != that.DiskRecency {
 		return false
 	}
+	if len(this.MinFenceVersions) != len(that.MinFenceVersions) {
+		return false
+	}
+	for i, vx := range this.MinFenceVersions {
+		vy := that.MinFenceVersions[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &FenceVersion{}
+			}
+			if q == nil {
+				q = &FenceVersion{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -761,6 +786,9 @@ func (this *StoreStatistics) EqualVT(that *StoreStatistics) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IsDiskSlow != that.IsDiskSlow {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1505,6 +1533,18 @@ func (m *RegisterStoreResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.MinFenceVersions) > 0 {
+		for iNdEx := len(m.MinFenceVersions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.MinFenceVersions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3a
+		}
+	}
 	if m.DiskRecency != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskRecency))
 		i--
@@ -1639,6 +1679,18 @@ func (m *StoreStatistics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDiskSlow {
+		i--
+		if m.IsDiskSlow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
 	}
 	if len(m.UnreachableStoreIds) > 0 {
 		var pksize2 int
@@ -2835,6 +2887,12 @@ func (m *RegisterStoreResponse) SizeVT() (n int) {
 	if m.DiskRecency != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskRecency))
 	}
+	if len(m.MinFenceVersions) > 0 {
+		for _, e := range m.MinFenceVersions {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2922,6 +2980,9 @@ func (m *StoreStatistics) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.IsDiskSlow {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3982,6 +4043,40 @@ func (m *RegisterStoreResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinFenceVersions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MinFenceVersions = append(m.MinFenceVersions, &FenceVersion{})
+			if err := m.MinFenceVersions[len(m.MinFenceVersions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4617,6 +4712,26 @@ func (m *StoreStatistics) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableStoreIds", wireType)
 			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskSlow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskSlow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -34,6 +34,8 @@ const (
 	RaftMessageKind_RAFT_MESSAGE_KIND_SNAPSHOT_REQUEST RaftMessageKind = 4
 	// The sender needs a leader and may not campaign itself.
 	RaftMessageKind_RAFT_MESSAGE_KIND_LEADER_REQUEST RaftMessageKind = 5
+	// The sender's FencedStatus, for the addressee to relay.
+	RaftMessageKind_RAFT_MESSAGE_KIND_FENCED_STATUS RaftMessageKind = 6
 )
 
 // Enum value maps for RaftMessageKind.
@@ -45,6 +47,7 @@ var (
 		3: "RAFT_MESSAGE_KIND_STATUS_RESPONSE",
 		4: "RAFT_MESSAGE_KIND_SNAPSHOT_REQUEST",
 		5: "RAFT_MESSAGE_KIND_LEADER_REQUEST",
+		6: "RAFT_MESSAGE_KIND_FENCED_STATUS",
 	}
 	RaftMessageKind_value = map[string]int32{
 		"RAFT_MESSAGE_KIND_PROTOCOL":         0,
@@ -53,6 +56,7 @@ var (
 		"RAFT_MESSAGE_KIND_STATUS_RESPONSE":  3,
 		"RAFT_MESSAGE_KIND_SNAPSHOT_REQUEST": 4,
 		"RAFT_MESSAGE_KIND_LEADER_REQUEST":   5,
+		"RAFT_MESSAGE_KIND_FENCED_STATUS":    6,
 	}
 )
 
@@ -94,13 +98,15 @@ type RaftBatch struct {
 	Tick       uint64 `protobuf:"varint,4,opt,name=tick,proto3" json:"tick,omitempty"`
 	EchoedTick uint64 `protobuf:"varint,5,opt,name=echoed_tick,json=echoedTick,proto3" json:"echoed_tick,omitempty"`
 	// Asks for a batch in reply, even an empty one.
-	IsProbe       bool            `protobuf:"varint,6,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
-	Messages      []*RaftMessage  `protobuf:"bytes,7,rep,name=messages,proto3" json:"messages,omitempty"`
-	Requests      []*PeerRequest  `protobuf:"bytes,8,rep,name=requests,proto3" json:"requests,omitempty"`
-	Responses     []*PeerResponse `protobuf:"bytes,9,rep,name=responses,proto3" json:"responses,omitempty"`
-	IsDiskFull    bool            `protobuf:"varint,10,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsProbe    bool            `protobuf:"varint,6,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
+	Messages   []*RaftMessage  `protobuf:"bytes,7,rep,name=messages,proto3" json:"messages,omitempty"`
+	Requests   []*PeerRequest  `protobuf:"bytes,8,rep,name=requests,proto3" json:"requests,omitempty"`
+	Responses  []*PeerResponse `protobuf:"bytes,9,rep,name=responses,proto3" json:"responses,omitempty"`
+	IsDiskFull bool            `protobuf:"varint,10,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	// The typical duration of a sync of the sender's log. 0 = unknown.
+	SyncMicroseconds uint64 `protobuf:"varint,11,opt,name=sync_microseconds,json=syncMicroseconds,proto3" json:"sync_microseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RaftBatch) Reset() {
@@ -203,6 +209,13 @@ func (x *RaftBatch) GetIsDiskFull() bool {
 	return false
 }
 
+func (x *RaftBatch) GetSyncMicroseconds() uint64 {
+	if x != nil {
+		return x.SyncMicroseconds
+	}
+	return 0
+}
+
 // RaftMessage mirrors raftpb.Message without its per-field pointers, which cost an allocation each.
 type RaftMessage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -223,7 +236,7 @@ type RaftMessage struct {
 	Entries []*RaftEntry `protobuf:"bytes,13,rep,name=entries,proto3" json:"entries,omitempty"`
 	// From a leader: no replica needs the entries up to this index.
 	TruncatableIndex uint64 `protobuf:"varint,14,opt,name=truncatable_index,json=truncatableIndex,proto3" json:"truncatable_index,omitempty"`
-	// STATUS_RESPONSE only. term, log_term and index describe the responder's log.
+	// STATUS_RESPONSE and FENCED_STATUS only. In the first, term, log_term and index describe the responder's log.
 	Status *ReplicaStatus `protobuf:"bytes,15,opt,name=status,proto3" json:"status,omitempty"`
 	// STATUS_RESPONSE only: the session of the requester.
 	RequesterSessionId uint64 `protobuf:"fixed64,16,opt,name=requester_session_id,json=requesterSessionId,proto3" json:"requester_session_id,omitempty"`
@@ -460,10 +473,11 @@ type ReplicaStatus struct {
 	// The addressed replica has been destroyed, so its log position is unknown.
 	IsDestroyed bool `protobuf:"varint,4,opt,name=is_destroyed,json=isDestroyed,proto3" json:"is_destroyed,omitempty"`
 	// The last entry that the addressed replica has applied, and which is therefore committed.
-	AppliedIndex  uint64 `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	AppliedTerm   uint64 `protobuf:"varint,6,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AppliedIndex   uint64          `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	AppliedTerm    uint64          `protobuf:"varint,6,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	FencedStatuses []*FencedStatus `protobuf:"bytes,7,rep,name=fenced_statuses,json=fencedStatuses,proto3" json:"fenced_statuses,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -538,6 +552,106 @@ func (x *ReplicaStatus) GetAppliedTerm() uint64 {
 	return 0
 }
 
+func (x *ReplicaStatus) GetFencedStatuses() []*FencedStatus {
+	if x != nil {
+		return x.FencedStatuses
+	}
+	return nil
+}
+
+// FencedStatus is the term and the log of a replica after its store had stopped sending to another store.
+type FencedStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       *FenceVersion          `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	FencedStoreId uint64                 `protobuf:"varint,2,opt,name=fenced_store_id,json=fencedStoreId,proto3" json:"fenced_store_id,omitempty"`
+	ReplicaId     uint64                 `protobuf:"varint,3,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Term          uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	LastTerm      uint64                 `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex     uint64                 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FencedStatus) Reset() {
+	*x = FencedStatus{}
+	mi := &file_replication_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FencedStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FencedStatus) ProtoMessage() {}
+
+func (x *FencedStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FencedStatus.ProtoReflect.Descriptor instead.
+func (*FencedStatus) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FencedStatus) GetVersion() *FenceVersion {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *FencedStatus) GetFencedStoreId() uint64 {
+	if x != nil {
+		return x.FencedStoreId
+	}
+	return 0
+}
+
+func (x *FencedStatus) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *FencedStatus) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *FencedStatus) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *FencedStatus) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *FencedStatus) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // PeerRequest is a call to another store's replica of a range.
 type PeerRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -556,7 +670,7 @@ type PeerRequest struct {
 
 func (x *PeerRequest) Reset() {
 	*x = PeerRequest{}
-	mi := &file_replication_proto_msgTypes[4]
+	mi := &file_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +682,7 @@ func (x *PeerRequest) String() string {
 func (*PeerRequest) ProtoMessage() {}
 
 func (x *PeerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[4]
+	mi := &file_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +695,7 @@ func (x *PeerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRequest.ProtoReflect.Descriptor instead.
 func (*PeerRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{4}
+	return file_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PeerRequest) GetRequestId() uint64 {
@@ -684,7 +798,7 @@ type PeerResponse struct {
 
 func (x *PeerResponse) Reset() {
 	*x = PeerResponse{}
-	mi := &file_replication_proto_msgTypes[5]
+	mi := &file_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +810,7 @@ func (x *PeerResponse) String() string {
 func (*PeerResponse) ProtoMessage() {}
 
 func (x *PeerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[5]
+	mi := &file_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +823,7 @@ func (x *PeerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerResponse.ProtoReflect.Descriptor instead.
 func (*PeerResponse) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{5}
+	return file_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PeerResponse) GetRequestId() uint64 {
@@ -769,7 +883,7 @@ type RaftCommand struct {
 
 func (x *RaftCommand) Reset() {
 	*x = RaftCommand{}
-	mi := &file_replication_proto_msgTypes[6]
+	mi := &file_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +895,7 @@ func (x *RaftCommand) String() string {
 func (*RaftCommand) ProtoMessage() {}
 
 func (x *RaftCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[6]
+	mi := &file_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +908,7 @@ func (x *RaftCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftCommand.ProtoReflect.Descriptor instead.
 func (*RaftCommand) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{6}
+	return file_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RaftCommand) GetEpoch() uint64 {
@@ -967,7 +1081,7 @@ type MergeState struct {
 
 func (x *MergeState) Reset() {
 	*x = MergeState{}
-	mi := &file_replication_proto_msgTypes[7]
+	mi := &file_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1093,7 @@ func (x *MergeState) String() string {
 func (*MergeState) ProtoMessage() {}
 
 func (x *MergeState) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[7]
+	mi := &file_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1106,7 @@ func (x *MergeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeState.ProtoReflect.Descriptor instead.
 func (*MergeState) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{7}
+	return file_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MergeState) GetMergeId() uint64 {
@@ -1028,7 +1142,7 @@ type FreezeState struct {
 
 func (x *FreezeState) Reset() {
 	*x = FreezeState{}
-	mi := &file_replication_proto_msgTypes[8]
+	mi := &file_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1154,7 @@ func (x *FreezeState) String() string {
 func (*FreezeState) ProtoMessage() {}
 
 func (x *FreezeState) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[8]
+	mi := &file_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1167,7 @@ func (x *FreezeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeState.ProtoReflect.Descriptor instead.
 func (*FreezeState) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{8}
+	return file_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FreezeState) GetLeftRangeId() uint64 {
@@ -1089,7 +1203,7 @@ type ReplicaRecord struct {
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_replication_proto_msgTypes[9]
+	mi := &file_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1215,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[9]
+	mi := &file_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1228,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{9}
+	return file_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaRecord) GetState() *RangeState {
@@ -1151,7 +1265,7 @@ type AppliedRecord struct {
 
 func (x *AppliedRecord) Reset() {
 	*x = AppliedRecord{}
-	mi := &file_replication_proto_msgTypes[10]
+	mi := &file_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1277,7 @@ func (x *AppliedRecord) String() string {
 func (*AppliedRecord) ProtoMessage() {}
 
 func (x *AppliedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[10]
+	mi := &file_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1290,7 @@ func (x *AppliedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedRecord.ProtoReflect.Descriptor instead.
 func (*AppliedRecord) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{10}
+	return file_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AppliedRecord) GetIndex() uint64 {
@@ -1226,7 +1340,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_replication_proto_msgTypes[11]
+	mi := &file_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1352,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[11]
+	mi := &file_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1365,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{11}
+	return file_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LogRecord) GetReplicaId() uint64 {
@@ -1360,7 +1474,7 @@ type WALRecord struct {
 
 func (x *WALRecord) Reset() {
 	*x = WALRecord{}
-	mi := &file_replication_proto_msgTypes[12]
+	mi := &file_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1486,7 @@ func (x *WALRecord) String() string {
 func (*WALRecord) ProtoMessage() {}
 
 func (x *WALRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[12]
+	mi := &file_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1499,7 @@ func (x *WALRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WALRecord.ProtoReflect.Descriptor instead.
 func (*WALRecord) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{12}
+	return file_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WALRecord) GetFirstFileSequence() uint64 {
@@ -1427,7 +1541,7 @@ type LogFile struct {
 
 func (x *LogFile) Reset() {
 	*x = LogFile{}
-	mi := &file_replication_proto_msgTypes[13]
+	mi := &file_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1553,7 @@ func (x *LogFile) String() string {
 func (*LogFile) ProtoMessage() {}
 
 func (x *LogFile) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[13]
+	mi := &file_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1566,7 @@ func (x *LogFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFile.ProtoReflect.Descriptor instead.
 func (*LogFile) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{13}
+	return file_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LogFile) GetIndex() uint64 {
@@ -1483,7 +1597,7 @@ type RangeTombstone struct {
 
 func (x *RangeTombstone) Reset() {
 	*x = RangeTombstone{}
-	mi := &file_replication_proto_msgTypes[14]
+	mi := &file_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1609,7 @@ func (x *RangeTombstone) String() string {
 func (*RangeTombstone) ProtoMessage() {}
 
 func (x *RangeTombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[14]
+	mi := &file_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1622,7 @@ func (x *RangeTombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeTombstone.ProtoReflect.Descriptor instead.
 func (*RangeTombstone) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{14}
+	return file_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RangeTombstone) GetMinReplicaId() uint64 {
@@ -1553,7 +1667,7 @@ type StoreIdentity struct {
 
 func (x *StoreIdentity) Reset() {
 	*x = StoreIdentity{}
-	mi := &file_replication_proto_msgTypes[15]
+	mi := &file_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1679,7 @@ func (x *StoreIdentity) String() string {
 func (*StoreIdentity) ProtoMessage() {}
 
 func (x *StoreIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[15]
+	mi := &file_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1692,7 @@ func (x *StoreIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreIdentity.ProtoReflect.Descriptor instead.
 func (*StoreIdentity) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{15}
+	return file_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StoreIdentity) GetStoreId() uint64 {
@@ -1651,7 +1765,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1777,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1790,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{16}
+	return file_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SnapshotHeader) GetToStoreId() uint64 {
@@ -1730,7 +1844,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1856,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1869,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{17}
+	return file_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SnapshotChunk) GetHeader() *SnapshotHeader {
@@ -1811,7 +1925,7 @@ type SnapshotResponse struct {
 
 func (x *SnapshotResponse) Reset() {
 	*x = SnapshotResponse{}
-	mi := &file_replication_proto_msgTypes[18]
+	mi := &file_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +1937,7 @@ func (x *SnapshotResponse) String() string {
 func (*SnapshotResponse) ProtoMessage() {}
 
 func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[18]
+	mi := &file_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +1950,7 @@ func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{18}
+	return file_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SnapshotResponse) GetError() *Error {
@@ -1857,7 +1971,7 @@ var File_replication_proto protoreflect.FileDescriptor
 
 const file_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x11replication.proto\x12\trangefill\x1a\vadmin.proto\x1a\fcommon.proto\x1a\vstate.proto\"\xff\x02\n" +
+	"\x11replication.proto\x12\trangefill\x1a\vadmin.proto\x1a\fcommon.proto\x1a\vstate.proto\"\xac\x03\n" +
 	"\tRaftBatch\x12\"\n" +
 	"\rfrom_store_id\x18\x01 \x01(\x04R\vfromStoreId\x12\x1e\n" +
 	"\vto_store_id\x18\x02 \x01(\x04R\ttoStoreId\x12\x1d\n" +
@@ -1872,7 +1986,8 @@ const file_replication_proto_rawDesc = "" +
 	"\tresponses\x18\t \x03(\v2\x17.rangefill.PeerResponseR\tresponses\x12 \n" +
 	"\fis_disk_full\x18\n" +
 	" \x01(\bR\n" +
-	"isDiskFull\"\xf3\x04\n" +
+	"isDiskFull\x12+\n" +
+	"\x11sync_microseconds\x18\v \x01(\x04R\x10syncMicroseconds\"\xf3\x04\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +
@@ -1896,7 +2011,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xea\x01\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xac\x02\n" +
 	"\rReplicaStatus\x120\n" +
 	"\x05range\x18\x01 \x01(\v2\x1a.rangefill.RangeDescriptorR\x05range\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x1f\n" +
@@ -1904,7 +2019,18 @@ const file_replication_proto_rawDesc = "" +
 	"matchIndex\x12!\n" +
 	"\fis_destroyed\x18\x04 \x01(\bR\visDestroyed\x12#\n" +
 	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndex\x12!\n" +
-	"\fapplied_term\x18\x06 \x01(\x04R\vappliedTerm\"\xb2\x02\n" +
+	"\fapplied_term\x18\x06 \x01(\x04R\vappliedTerm\x12@\n" +
+	"\x0ffenced_statuses\x18\a \x03(\v2\x17.rangefill.FencedStatusR\x0efencedStatuses\"\xee\x01\n" +
+	"\fFencedStatus\x121\n" +
+	"\aversion\x18\x01 \x01(\v2\x17.rangefill.FenceVersionR\aversion\x12&\n" +
+	"\x0ffenced_store_id\x18\x02 \x01(\x04R\rfencedStoreId\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x03 \x01(\x04R\treplicaId\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x1b\n" +
+	"\tlast_term\x18\x05 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12\x14\n" +
+	"\x05epoch\x18\a \x01(\x04R\x05epoch\"\xb2\x02\n" +
 	"\vPeerRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x19\n" +
@@ -2013,14 +2139,15 @@ const file_replication_proto_rawDesc = "" +
 	"\x10SnapshotResponse\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.rangefill.ErrorR\x05error\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
-	"isComplete*\xeb\x01\n" +
+	"isComplete*\x90\x02\n" +
 	"\x0fRaftMessageKind\x12\x1e\n" +
 	"\x1aRAFT_MESSAGE_KIND_PROTOCOL\x10\x00\x12\x1d\n" +
 	"\x19RAFT_MESSAGE_KIND_QUIESCE\x10\x01\x12$\n" +
 	" RAFT_MESSAGE_KIND_STATUS_REQUEST\x10\x02\x12%\n" +
 	"!RAFT_MESSAGE_KIND_STATUS_RESPONSE\x10\x03\x12&\n" +
 	"\"RAFT_MESSAGE_KIND_SNAPSHOT_REQUEST\x10\x04\x12$\n" +
-	" RAFT_MESSAGE_KIND_LEADER_REQUEST\x10\x052T\n" +
+	" RAFT_MESSAGE_KIND_LEADER_REQUEST\x10\x05\x12#\n" +
+	"\x1fRAFT_MESSAGE_KIND_FENCED_STATUS\x10\x062T\n" +
 	"\x04Raft\x12L\n" +
 	"\x0fInstallSnapshot\x12\x18.rangefill.SnapshotChunk\x1a\x1b.rangefill.SnapshotResponse(\x010\x01B\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
 
@@ -2037,76 +2164,80 @@ func file_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_replication_proto_goTypes = []any{
 	(RaftMessageKind)(0),          // 0: rangefill.RaftMessageKind
 	(*RaftBatch)(nil),             // 1: rangefill.RaftBatch
 	(*RaftMessage)(nil),           // 2: rangefill.RaftMessage
 	(*RaftEntry)(nil),             // 3: rangefill.RaftEntry
 	(*ReplicaStatus)(nil),         // 4: rangefill.ReplicaStatus
-	(*PeerRequest)(nil),           // 5: rangefill.PeerRequest
-	(*PeerResponse)(nil),          // 6: rangefill.PeerResponse
-	(*RaftCommand)(nil),           // 7: rangefill.RaftCommand
-	(*MergeState)(nil),            // 8: rangefill.MergeState
-	(*FreezeState)(nil),           // 9: rangefill.FreezeState
-	(*ReplicaRecord)(nil),         // 10: rangefill.ReplicaRecord
-	(*AppliedRecord)(nil),         // 11: rangefill.AppliedRecord
-	(*LogRecord)(nil),             // 12: rangefill.LogRecord
-	(*WALRecord)(nil),             // 13: rangefill.WALRecord
-	(*LogFile)(nil),               // 14: rangefill.LogFile
-	(*RangeTombstone)(nil),        // 15: rangefill.RangeTombstone
-	(*StoreIdentity)(nil),         // 16: rangefill.StoreIdentity
-	(*SnapshotHeader)(nil),        // 17: rangefill.SnapshotHeader
-	(*SnapshotChunk)(nil),         // 18: rangefill.SnapshotChunk
-	(*SnapshotResponse)(nil),      // 19: rangefill.SnapshotResponse
-	(*RangeDescriptor)(nil),       // 20: rangefill.RangeDescriptor
-	(*ChangeReplicasRequest)(nil), // 21: rangefill.ChangeReplicasRequest
-	(*Empty)(nil),                 // 22: rangefill.Empty
-	(*Error)(nil),                 // 23: rangefill.Error
-	(*RangeRoute)(nil),            // 24: rangefill.RangeRoute
-	(*DataCommand)(nil),           // 25: rangefill.DataCommand
-	(*SplitRequest)(nil),          // 26: rangefill.SplitRequest
-	(*RangeState)(nil),            // 27: rangefill.RangeState
-	(*DeltaStatistics)(nil),       // 28: rangefill.DeltaStatistics
-	(*MetaPosition)(nil),          // 29: rangefill.MetaPosition
+	(*FencedStatus)(nil),          // 5: rangefill.FencedStatus
+	(*PeerRequest)(nil),           // 6: rangefill.PeerRequest
+	(*PeerResponse)(nil),          // 7: rangefill.PeerResponse
+	(*RaftCommand)(nil),           // 8: rangefill.RaftCommand
+	(*MergeState)(nil),            // 9: rangefill.MergeState
+	(*FreezeState)(nil),           // 10: rangefill.FreezeState
+	(*ReplicaRecord)(nil),         // 11: rangefill.ReplicaRecord
+	(*AppliedRecord)(nil),         // 12: rangefill.AppliedRecord
+	(*LogRecord)(nil),             // 13: rangefill.LogRecord
+	(*WALRecord)(nil),             // 14: rangefill.WALRecord
+	(*LogFile)(nil),               // 15: rangefill.LogFile
+	(*RangeTombstone)(nil),        // 16: rangefill.RangeTombstone
+	(*StoreIdentity)(nil),         // 17: rangefill.StoreIdentity
+	(*SnapshotHeader)(nil),        // 18: rangefill.SnapshotHeader
+	(*SnapshotChunk)(nil),         // 19: rangefill.SnapshotChunk
+	(*SnapshotResponse)(nil),      // 20: rangefill.SnapshotResponse
+	(*RangeDescriptor)(nil),       // 21: rangefill.RangeDescriptor
+	(*FenceVersion)(nil),          // 22: rangefill.FenceVersion
+	(*ChangeReplicasRequest)(nil), // 23: rangefill.ChangeReplicasRequest
+	(*Empty)(nil),                 // 24: rangefill.Empty
+	(*Error)(nil),                 // 25: rangefill.Error
+	(*RangeRoute)(nil),            // 26: rangefill.RangeRoute
+	(*DataCommand)(nil),           // 27: rangefill.DataCommand
+	(*SplitRequest)(nil),          // 28: rangefill.SplitRequest
+	(*RangeState)(nil),            // 29: rangefill.RangeState
+	(*DeltaStatistics)(nil),       // 30: rangefill.DeltaStatistics
+	(*MetaPosition)(nil),          // 31: rangefill.MetaPosition
 }
 var file_replication_proto_depIdxs = []int32{
 	2,  // 0: rangefill.RaftBatch.messages:type_name -> rangefill.RaftMessage
-	5,  // 1: rangefill.RaftBatch.requests:type_name -> rangefill.PeerRequest
-	6,  // 2: rangefill.RaftBatch.responses:type_name -> rangefill.PeerResponse
+	6,  // 1: rangefill.RaftBatch.requests:type_name -> rangefill.PeerRequest
+	7,  // 2: rangefill.RaftBatch.responses:type_name -> rangefill.PeerResponse
 	0,  // 3: rangefill.RaftMessage.kind:type_name -> rangefill.RaftMessageKind
 	3,  // 4: rangefill.RaftMessage.entries:type_name -> rangefill.RaftEntry
 	4,  // 5: rangefill.RaftMessage.status:type_name -> rangefill.ReplicaStatus
-	20, // 6: rangefill.ReplicaStatus.range:type_name -> rangefill.RangeDescriptor
-	7,  // 7: rangefill.PeerRequest.propose:type_name -> rangefill.RaftCommand
-	21, // 8: rangefill.PeerRequest.change_replicas:type_name -> rangefill.ChangeReplicasRequest
-	22, // 9: rangefill.PeerRequest.describe_log:type_name -> rangefill.Empty
-	23, // 10: rangefill.PeerResponse.error:type_name -> rangefill.Error
-	24, // 11: rangefill.PeerResponse.routes:type_name -> rangefill.RangeRoute
-	25, // 12: rangefill.RaftCommand.data:type_name -> rangefill.DataCommand
-	26, // 13: rangefill.RaftCommand.split:type_name -> rangefill.SplitRequest
-	20, // 14: rangefill.RaftCommand.change_replicas:type_name -> rangefill.RangeDescriptor
-	20, // 15: rangefill.RaftCommand.begin_merge:type_name -> rangefill.RangeDescriptor
-	9,  // 16: rangefill.RaftCommand.freeze:type_name -> rangefill.FreezeState
-	22, // 17: rangefill.RaftCommand.unfreeze:type_name -> rangefill.Empty
-	20, // 18: rangefill.MergeState.right:type_name -> rangefill.RangeDescriptor
-	27, // 19: rangefill.ReplicaRecord.state:type_name -> rangefill.RangeState
-	8,  // 20: rangefill.ReplicaRecord.merge:type_name -> rangefill.MergeState
-	9,  // 21: rangefill.ReplicaRecord.freeze:type_name -> rangefill.FreezeState
-	28, // 22: rangefill.AppliedRecord.delta_statistics:type_name -> rangefill.DeltaStatistics
-	14, // 23: rangefill.LogRecord.files:type_name -> rangefill.LogFile
-	20, // 24: rangefill.RangeTombstone.successor:type_name -> rangefill.RangeDescriptor
-	29, // 25: rangefill.StoreIdentity.meta_position:type_name -> rangefill.MetaPosition
-	10, // 26: rangefill.SnapshotHeader.record:type_name -> rangefill.ReplicaRecord
-	17, // 27: rangefill.SnapshotChunk.header:type_name -> rangefill.SnapshotHeader
-	23, // 28: rangefill.SnapshotResponse.error:type_name -> rangefill.Error
-	18, // 29: rangefill.Raft.InstallSnapshot:input_type -> rangefill.SnapshotChunk
-	19, // 30: rangefill.Raft.InstallSnapshot:output_type -> rangefill.SnapshotResponse
-	30, // [30:31] is the sub-list for method output_type
-	29, // [29:30] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	21, // 6: rangefill.ReplicaStatus.range:type_name -> rangefill.RangeDescriptor
+	5,  // 7: rangefill.ReplicaStatus.fenced_statuses:type_name -> rangefill.FencedStatus
+	22, // 8: rangefill.FencedStatus.version:type_name -> rangefill.FenceVersion
+	8,  // 9: rangefill.PeerRequest.propose:type_name -> rangefill.RaftCommand
+	23, // 10: rangefill.PeerRequest.change_replicas:type_name -> rangefill.ChangeReplicasRequest
+	24, // 11: rangefill.PeerRequest.describe_log:type_name -> rangefill.Empty
+	25, // 12: rangefill.PeerResponse.error:type_name -> rangefill.Error
+	26, // 13: rangefill.PeerResponse.routes:type_name -> rangefill.RangeRoute
+	27, // 14: rangefill.RaftCommand.data:type_name -> rangefill.DataCommand
+	28, // 15: rangefill.RaftCommand.split:type_name -> rangefill.SplitRequest
+	21, // 16: rangefill.RaftCommand.change_replicas:type_name -> rangefill.RangeDescriptor
+	21, // 17: rangefill.RaftCommand.begin_merge:type_name -> rangefill.RangeDescriptor
+	10, // 18: rangefill.RaftCommand.freeze:type_name -> rangefill.FreezeState
+	24, // 19: rangefill.RaftCommand.unfreeze:type_name -> rangefill.Empty
+	21, // 20: rangefill.MergeState.right:type_name -> rangefill.RangeDescriptor
+	29, // 21: rangefill.ReplicaRecord.state:type_name -> rangefill.RangeState
+	9,  // 22: rangefill.ReplicaRecord.merge:type_name -> rangefill.MergeState
+	10, // 23: rangefill.ReplicaRecord.freeze:type_name -> rangefill.FreezeState
+	30, // 24: rangefill.AppliedRecord.delta_statistics:type_name -> rangefill.DeltaStatistics
+	15, // 25: rangefill.LogRecord.files:type_name -> rangefill.LogFile
+	21, // 26: rangefill.RangeTombstone.successor:type_name -> rangefill.RangeDescriptor
+	31, // 27: rangefill.StoreIdentity.meta_position:type_name -> rangefill.MetaPosition
+	11, // 28: rangefill.SnapshotHeader.record:type_name -> rangefill.ReplicaRecord
+	18, // 29: rangefill.SnapshotChunk.header:type_name -> rangefill.SnapshotHeader
+	25, // 30: rangefill.SnapshotResponse.error:type_name -> rangefill.Error
+	19, // 31: rangefill.Raft.InstallSnapshot:input_type -> rangefill.SnapshotChunk
+	20, // 32: rangefill.Raft.InstallSnapshot:output_type -> rangefill.SnapshotResponse
+	32, // [32:33] is the sub-list for method output_type
+	31, // [31:32] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -2117,13 +2248,13 @@ func file_replication_proto_init() {
 	file_admin_proto_init()
 	file_common_proto_init()
 	file_state_proto_init()
-	file_replication_proto_msgTypes[4].OneofWrappers = []any{
+	file_replication_proto_msgTypes[5].OneofWrappers = []any{
 		(*PeerRequest_Propose)(nil),
 		(*PeerRequest_WaitForIndex)(nil),
 		(*PeerRequest_ChangeReplicas)(nil),
 		(*PeerRequest_DescribeLog)(nil),
 	}
-	file_replication_proto_msgTypes[6].OneofWrappers = []any{
+	file_replication_proto_msgTypes[7].OneofWrappers = []any{
 		(*RaftCommand_Data)(nil),
 		(*RaftCommand_Split)(nil),
 		(*RaftCommand_ChangeReplicas)(nil),
@@ -2140,7 +2271,7 @@ func file_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replication_proto_rawDesc), len(file_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

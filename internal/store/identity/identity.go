@@ -55,6 +55,7 @@ type Identity struct {
 	// ownsSyncRecord is false while syncRecord describes an earlier process.
 	ownsSyncRecord  atomic.Bool
 	durableSequence atomic.Uint64
+	durableFences   []uint64
 	// metaPosition is the latest one that meta has sent. It is written with the next sequence.
 	metaPosition atomic.Pointer[pb.MetaPosition]
 	// writeStartUptime is nil unless a new sequence is being written.
@@ -83,6 +84,9 @@ func Open(ctx context.Context, config Config) (_ *Identity, err error) {
 	identity.StoreID, identity.clusterID = response.StoreId, response.ClusterId
 	identity.syncRecord = config.MapSyncRecord(response.ClusterId, response.StoreId)
 	identity.Proof = findProof(stored, response.DiskRecency, identity.WAL, identity.syncRecord)
+	if response.DiskRecency == pb.DiskRecency_DISK_RECENCY_LAST_OBSERVED {
+		identity.Proof.MinFenceVersions = response.MinFenceVersions
+	}
 	identity.Fences = newFences(config.Runtime, stored.FencedStoreIds, len(identity.Proof.FencedStoreIDs) > 0)
 	identity.durableSequence.Store(stored.DiskSequence)
 	identity.metaPosition.Store(response.MetaPosition)
@@ -139,10 +143,11 @@ func (identity *Identity) RecordCleanStop() error {
 
 func (identity *Identity) writeSequence(syncDatabase func() error, isCleanStop bool) error {
 	sequence := identity.durableSequence.Load() + 1
+	fencedStoreIDs := identity.Fences.listForSequence(sequence)
 	value, err := (&pb.StoreIdentity{
 		StoreId: identity.StoreID, ClusterId: identity.clusterID, DiskSequence: sequence, MetaPosition: identity.metaPosition.Load(),
 		ProcessId: identity.config.ProcessID, IsCleanStop: isCleanStop, IsHistoryComplete: identity.Proof.IsHistoryComplete,
-		FencedStoreIds: identity.Fences.listForSequence(sequence),
+		FencedStoreIds: fencedStoreIDs,
 	}).MarshalVT()
 	if err != nil {
 		return err
@@ -154,7 +159,13 @@ func (identity *Identity) writeSequence(syncDatabase func() error, isCleanStop b
 		return err
 	}
 	identity.durableSequence.Store(sequence)
+	identity.durableFences = fencedStoreIDs
 	return nil
+}
+
+// GetDurableFences returns the peers that the disk lists, and its sequence. It must not overlap Advance.
+func (identity *Identity) GetDurableFences() (storeIDs []uint64, diskSequence uint64) {
+	return identity.durableFences, identity.durableSequence.Load()
 }
 
 // MakeHeartbeat returns a heartbeat with the fields that describe the disk.

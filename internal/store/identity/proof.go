@@ -14,6 +14,8 @@ type Proof struct {
 	IsHistoryComplete bool
 	// FencedStoreIDs lists the peers to which the previous process has sent nothing that the disk lacks.
 	FencedStoreIDs []uint64
+	// MinFenceVersions holds, per peer, the version since which it has kept all its fences.
+	MinFenceVersions []*pb.FenceVersion
 	// Reason explains IsStateComplete to an operator.
 	Reason string
 }

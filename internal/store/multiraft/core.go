@@ -66,6 +66,7 @@ type Core struct {
 	peers          peerSet
 	walSyncer      syncer
 	databaseSyncer syncer
+	disk           diskSpeed
 	deferralState
 	checkpointState
 	keyReads timestampcache.KeyReads
@@ -82,9 +83,10 @@ type Core struct {
 	installs         map[uint64]*pb.Span
 	droppedKeyspaces map[uint32]struct{}
 	// auditKey is the start key of the replica that last checked whether it is obsolete.
-	auditKey        []byte
-	lastWarningTick uint64
-	isStopping      bool
+	auditKey              []byte
+	lastWarningTick       uint64
+	lastFenceAnnouncement fenceAnnouncement
+	isStopping            bool
 }
 
 // New returns a core without replicas. The caller then loads them: see LoadReplica.
@@ -165,6 +167,7 @@ func (core *Core) handleTick() {
 	}
 	core.tick++
 	core.peers.tickPeers()
+	core.detectSlowDisk()
 	core.expireEarlyMessages()
 	core.unquiesceDeferredReplicas()
 	core.tickReplicas()

@@ -84,3 +84,30 @@ func TestLearnerReadIndexCoversEarlierTermsOfSingleVoter(t *testing.T) {
 	require.Len(t, readIndexes, 1)
 	require.GreaterOrEqual(t, readIndexes[0], uint64(acknowledgedIndex))
 }
+
+func TestLeaderHandsOverOnlyIfItsDiskIsMuchSlowerThanItsPeers(t *testing.T) {
+	for name, test := range map[string]struct {
+		ownMicroseconds, peerMicroseconds uint64
+		isHandedOver                      bool
+	}{
+		"one slow disk":    {400_000, 1000, true},
+		"all disks slow":   {400_000, 300_000, false},
+		"slower, but fast": {5000, 100, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startNewRange(t)
+			require.True(t, cluster.tryWrite())
+			leader := cluster.getStore(1)
+			require.True(t, leader.getReplica().IsLeader())
+			for range syncSampleCount {
+				leader.core.RecordSyncDuration(test.ownMicroseconds)
+				cluster.getStore(2).core.RecordSyncDuration(test.peerMicroseconds)
+				cluster.getStore(3).core.RecordSyncDuration(test.peerMicroseconds)
+			}
+			require.True(t, cluster.tryWrite())
+			cluster.runTicks(2 * slowDiskTicks)
+			require.Equal(t, test.isHandedOver, !leader.getReplica().IsLeader())
+			require.True(t, cluster.tryWrite())
+		})
+	}
+}

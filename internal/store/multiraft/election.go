@@ -32,6 +32,8 @@ type election struct {
 	idleCampaignTick uint64
 	// transferEndTick is 0 unless this leader is handing over.
 	transferEndTick uint64
+	// nextHandOverTick is the earliest tick of a transfer because of a slow disk.
+	nextHandOverTick uint64
 	// termStartIndex is the first index of this leader's term.
 	termStartIndex uint64
 }
@@ -57,6 +59,7 @@ func (election *election) handleRoleChange(state *raft.SoftState) {
 	replica.isLeader.Store(isLeader)
 	election.transferEndTick, election.silentTicks, replica.changes.abandonedTicks = 0, 0, 0
 	if isLeader {
+		election.nextHandOverTick = 0
 		replica.core.Status.LeaderCount.Add(1)
 		election.termStartIndex, replica.changes.pendingMembershipIndex = replica.log.Record.LastIndex, replica.log.Record.LastIndex
 		replica.core.driver.ReportReplica(replica, true)

@@ -176,6 +176,7 @@ func (*testStore) ReadTombstone(uint64) (*pb.RangeTombstone, error) { return nil
 func (*testStore) ClearSpan(*pb.Span) error                         { return nil }
 func (*testStore) HasFile(*pb.FileReference) bool                   { return true }
 func (*testStore) ReportReplica(*Replica, bool)                     {}
+func (*testStore) SendSnapshot(*Replica, *pb.Replica) func()        { return func() {} }
 func (*testStore) LocateStores(*Replica, []byte)                    {}
 func (*testStore) FinishAbandonedChange(*Replica, AppliedState)     {}
 

@@ -64,6 +64,7 @@ type StoreStatus struct {
 	// IsDiskFull is an input. It makes the store refuse the writes and snapshots that need space.
 	IsDiskFull    atomic.Bool
 	IsDiskStalled atomic.Bool
+	IsDiskSlow    atomic.Bool
 	// WasActive is set by every request and log entry.
 	WasActive   atomic.Bool
 	LeaderCount atomic.Int64

@@ -16,6 +16,7 @@ const (
 	kindStatusResponse  = pb.RaftMessageKind_RAFT_MESSAGE_KIND_STATUS_RESPONSE
 	kindSnapshotRequest = pb.RaftMessageKind_RAFT_MESSAGE_KIND_SNAPSHOT_REQUEST
 	kindLeaderRequest   = pb.RaftMessageKind_RAFT_MESSAGE_KIND_LEADER_REQUEST
+	kindFencedStatus    = pb.RaftMessageKind_RAFT_MESSAGE_KIND_FENCED_STATUS
 
 	// earlyMessageTicks is how long a missing replica may be about to result from a split or a
 	// snapshot. After that the store asks for a snapshot.
@@ -68,7 +69,7 @@ func (replica *Replica) sendMessage(storeID, replicaID uint64, message *pb.RaftM
 func (core *Core) handleMessage(message receivedMessage) {
 	replica := core.replicas[message.RangeId]
 	switch {
-	case message.Kind > kindLeaderRequest: // A newer binary's message counts as lost.
+	case message.Kind > kindFencedStatus: // A newer binary's message counts as lost.
 	case replica == nil || replica.ReplicaID != message.ToReplicaId:
 		core.handleMessageWithoutReplica(message)
 	case replica.isInstalling:
@@ -76,6 +77,8 @@ func (core *Core) handleMessage(message receivedMessage) {
 		replica.handleStatusResponse(message)
 	case message.Kind == kindStatusRequest || membership.IsRemoved(replica.getDescriptor(), message.FromReplicaId):
 		replica.handleStatusRequest(message)
+	case message.Kind == kindFencedStatus:
+		replica.recovery.keepFencedStatuses(message.Status.GetFencedStatuses())
 	case message.Kind == kindSnapshotRequest:
 		if member := membership.FindMember(replica.getDescriptor(), message.FromReplicaId); member != nil {
 			replica.snapshots.startSnapshot(member)

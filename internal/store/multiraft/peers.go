@@ -23,6 +23,8 @@ type peerSet struct {
 	all            []*peer
 	peersWithBatch []*peer
 	calls          map[uint64]*peerCall
+	// deadInMeta lists the stores that send no heartbeats to meta.
+	deadInMeta []uint64
 }
 
 // peer is this store's view of another. Its liveness is tested only while something is expected
@@ -38,9 +40,10 @@ type peer struct {
 	expectedEchoTick uint64
 	isDead           bool
 	// isLossAccepted means that an operator has given up the store's disk. No timer sets it.
-	isLossAccepted bool
-	isDiskFull     bool
-	batch          *pb.RaftBatch
+	isLossAccepted   bool
+	isDiskFull       bool
+	syncMicroseconds uint64
+	batch            *pb.RaftBatch
 	// isBatchUrgent is false while batch holds only deferrable messages.
 	isBatchUrgent bool
 }
@@ -69,6 +72,10 @@ func (peers *peerSet) isStoreAlive(storeID uint64) bool {
 func (peers *peerSet) isStoreLossAccepted(storeID uint64) bool {
 	found := peers.byStoreID[storeID]
 	return found != nil && found.isLossAccepted
+}
+
+func (peers *peerSet) isDeadInMeta(storeID uint64) bool {
+	return slices.Contains(peers.deadInMeta, storeID)
 }
 
 // IsStoreAlive reports whether a store has answered all that this one expected in time.
@@ -106,7 +113,7 @@ func (peers *peerSet) flushPeers() {
 		}
 		if !core.Status.IsDiskStalled.Load() && !target.isLossAccepted {
 			target.batch.Tick, target.batch.EchoedTick = core.tick, target.receivedTick
-			target.batch.IsDiskFull = core.Status.IsDiskFull.Load()
+			target.batch.IsDiskFull, target.batch.SyncMicroseconds = core.Status.IsDiskFull.Load(), core.disk.medianMicroseconds
 			core.driver.SendBatch(target.batch)
 		}
 		target.batch, target.isBatchUrgent = nil, false
@@ -189,6 +196,7 @@ func (core *Core) HandleDisconnection(storeID uint64, isRefused bool) {
 // UpdateStores passes on meta's store list. A store that meta considers dead is only probed.
 func (core *Core) UpdateStores(stores []*pb.StoreAddress) {
 	peers := &core.peers
+	peers.deadInMeta = nil
 	for _, store := range stores {
 		if store.StoreId == core.config.StoreID {
 			continue
@@ -199,6 +207,9 @@ func (core *Core) UpdateStores(stores []*pb.StoreAddress) {
 			peers.markPeerDead(target)
 		} else if target := peers.byStoreID[store.StoreId]; target != nil && !store.IsAlive {
 			peers.expectReply(target)
+		}
+		if !store.IsAlive {
+			peers.deadInMeta = append(peers.deadInMeta, store.StoreId)
 		}
 	}
 }
@@ -226,7 +237,7 @@ func (peers *peerSet) acceptBatch(sender *peer, batch *pb.RaftBatch) bool {
 			peers.markPeerAlive(sender)
 		}
 	}
-	sender.isDiskFull = batch.IsDiskFull
+	sender.isDiskFull, sender.syncMicroseconds = batch.IsDiskFull, batch.SyncMicroseconds
 	// A dead peer must echo a recent tick: under a one-way partition it repeats an old one.
 	if batch.EchoedTick >= sender.expectedEchoTick && batch.EchoedTick <= tick && (!sender.isDead || batch.EchoedTick+peerTimeoutTicks >= tick) {
 		sender.expectedEchoTick = 0

@@ -25,6 +25,8 @@ type RestartProof struct {
 	IsStateComplete bool
 	// FencedStoreIDs lists the peers to which the previous process has sent nothing that the disk lacks.
 	FencedStoreIDs []uint64
+	// MinFenceVersions holds, per peer, the version since which it had kept all its fences when this process registered.
+	MinFenceVersions []*pb.FenceVersion
 }
 
 // LogPosition is the last entry of a log.
@@ -58,6 +60,8 @@ type recovery struct {
 	canSkipFencedStores bool
 	// recoveredEpoch is that of the descriptor whose voters voterStatuses describes.
 	recoveredEpoch uint64
+	// fencedStatuses is held for the recovery of other members.
+	fencedStatuses []*pb.FencedStatus
 }
 
 func (core *Core) mayHaveForgotten() bool {
@@ -137,7 +141,11 @@ func (recovery *recovery) isStatusNeeded(member *pb.Replica) bool {
 	core := recovery.replica.core
 	return member.ReplicaId != recovery.replica.ReplicaID && member.Role != membership.Learner && !core.peers.isStoreLossAccepted(member.StoreId) &&
 		(!recovery.canSkipFencedStores || !slices.Contains(core.config.Proof.FencedStoreIDs, member.StoreId)) &&
-		!slices.ContainsFunc(recovery.voterStatuses, func(status voterStatus) bool { return status.replicaID == member.ReplicaId })
+		!recovery.hasStatus(member)
+}
+
+func (recovery *recovery) hasStatus(member *pb.Replica) bool {
+	return slices.ContainsFunc(recovery.voterStatuses, func(status voterStatus) bool { return status.replicaID == member.ReplicaId })
 }
 
 // findSilentVoter returns a voter whose status the recovering replica still needs, or nil.
@@ -172,6 +180,7 @@ func (recovery *recovery) recordVoterStatus(message receivedMessage) {
 		}
 	}
 	if recovery.isRecovering {
+		recovery.recordFencedStatuses(status.FencedStatuses)
 		recovery.finishRecoveryIfComplete()
 	}
 }

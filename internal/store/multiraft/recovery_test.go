@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -80,4 +81,42 @@ func TestHeartbeatDoesNotCommitEntryOfAnotherTerm(t *testing.T) {
 	record := store.getReplica().log.Record
 	require.EqualValues(t, initialIndex, record.CommitIndex)
 	require.EqualValues(t, initialTerm+2, record.Term, "the leader's match index is wrong, so its term must end")
+}
+
+// Store 2 fails, store 1 fences it and fails too, and store 2 restarts on a disk that has forgotten everything.
+func TestRelayedStatusStandsForVoterOnlyIfItKeptItsFence(t *testing.T) {
+	const diskSequence = 7
+	for name, test := range map[string]struct {
+		fencedStoreID            uint64
+		minVersion               *pb.FenceVersion
+		isThirdBehind, isElected bool
+	}{
+		"fence kept":                {fencedStoreID: 2, minVersion: &pb.FenceVersion{StoreId: 1, DiskSequence: diskSequence}, isElected: true},
+		"fence withdrawn":           {fencedStoreID: 2, minVersion: &pb.FenceVersion{StoreId: 1, DiskSequence: diskSequence + 1}},
+		"later process":             {fencedStoreID: 2, minVersion: &pb.FenceVersion{StoreId: 1, ProcessId: 1}},
+		"another store is fenced":   {fencedStoreID: 4, minVersion: &pb.FenceVersion{StoreId: 1}},
+		"third voter lacks a write": {fencedStoreID: 2, minVersion: &pb.FenceVersion{StoreId: 1}, isThirdBehind: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startNewRange(t)
+			cluster.filterBatch = func(batch *pb.RaftBatch) bool {
+				batch.Messages = slices.DeleteFunc(batch.Messages, func(message *pb.RaftMessage) bool {
+					return test.isThirdBehind && batch.ToStoreId == 3 && len(message.Entries) > 0
+				})
+				return true
+			}
+			require.True(t, cluster.tryWrite())
+			first, second := cluster.getStore(1), cluster.getStore(2)
+			second.core = nil
+			first.addEvent(func() { first.core.AnnounceFences([]uint64{test.fencedStoreID}, diskSequence) })
+			cluster.runTicks(1)
+			lastTerm := first.getReplica().log.Record.Term
+			first.core, test.isThirdBehind = nil, false
+			second.startStore(RestartProof{MinFenceVersions: []*pb.FenceVersion{test.minVersion}})
+			third := cluster.getStore(3)
+			third.addEvent(third.getReplica().election.forgetLeader)
+			cluster.runTicks(200)
+			require.Equal(t, test.isElected, third.getReplica().GetTerm() > lastTerm, "an election has passed its pre-vote")
+		})
+	}
 }

@@ -70,6 +70,7 @@ func (core *Core) auditNextReplica() {
 		return
 	}
 	core.auditKey = next.startKey
+	next.recovery.dropUnneededFencedStatuses()
 	core.driver.ReportReplica(next, true)
 	switch {
 	case next.IsLeader():
@@ -86,7 +87,7 @@ func (replica *Replica) handleStatusRequest(request receivedMessage) {
 	record := replica.log.Record
 	status := &pb.ReplicaStatus{
 		Range: replica.getDescriptor(), IsLeader: replica.IsLeader(), MatchIndex: replica.replication.getMatchIndex(request.FromReplicaId),
-		AppliedIndex: replica.applied.Index, AppliedTerm: replica.applied.Term,
+		AppliedIndex: replica.applied.Index, AppliedTerm: replica.applied.Term, FencedStatuses: replica.recovery.fencedStatuses,
 	}
 	if status.IsLeader && request.CommitIndex < record.CommitIndex {
 		replica.unquiesceLater()

@@ -135,6 +135,7 @@ func (replica *Replica) tickLeader() {
 		replica.applier.isReportDue = false
 		core.driver.ReportReplica(replica, false)
 	}
+	replica.election.handOverFromSlowDisk()
 	replica.changes.finishAbandonedChange()
 	isCaughtUp := replica.replication.inspectFollowers()
 	if isCaughtUp && replica.applied.Index == record.LastIndex && !replica.requests.hasRequests() &&

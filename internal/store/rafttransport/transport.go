@@ -96,7 +96,8 @@ func splitBatch(batch *pb.RaftBatch, send func(frame *pb.RaftBatch)) {
 		if frameBytes > maxFrameBytes {
 			send(&pb.RaftBatch{
 				FromStoreId: batch.FromStoreId, ToStoreId: batch.ToStoreId, SessionId: batch.SessionId,
-				Tick: batch.Tick, EchoedTick: batch.EchoedTick, IsDiskFull: batch.IsDiskFull, Messages: batch.Messages[:messageCount],
+				Tick: batch.Tick, EchoedTick: batch.EchoedTick, IsDiskFull: batch.IsDiskFull, SyncMicroseconds: batch.SyncMicroseconds,
+				Messages: batch.Messages[:messageCount],
 			})
 			batch.Messages, messageCount, frameBytes = batch.Messages[messageCount:], 0, 0
 		}

@@ -54,7 +54,9 @@ type Config struct {
 	IsStateComplete bool
 	// FencedStoreIDs lists the peers to which the previous process has sent nothing that the disk lacks.
 	FencedStoreIDs []uint64
-	DB             *pebble.DB
+	// MinFenceVersions is as in multiraft.RestartProof.
+	MinFenceVersions []*pb.FenceVersion
+	DB               *pebble.DB
 	// PebbleOptions are those of DB. They select the format of the tables of a large snapshot.
 	PebbleOptions *pebble.Options
 	FS            vfs.FS
@@ -112,7 +114,10 @@ func Open(config Config) (*Manager, error) {
 	}
 	core := multiraft.New(multiraft.Config{
 		StoreID: config.StoreID, ProcessID: config.ProcessID, MaxLogBytes: cmp.Or(config.MaxLogBytes, 16<<20), Seed: config.Runtime.Uint64(),
-		Proof:   multiraft.RestartProof{IsHistoryComplete: config.IsHistoryComplete, IsStateComplete: config.IsStateComplete, FencedStoreIDs: config.FencedStoreIDs},
+		Proof: multiraft.RestartProof{
+			IsHistoryComplete: config.IsHistoryComplete, IsStateComplete: config.IsStateComplete,
+			FencedStoreIDs: config.FencedStoreIDs, MinFenceVersions: config.MinFenceVersions,
+		},
 		Storage: manager.storage, Driver: coreDriver{manager}, Logger: config.Logger,
 	})
 	manager.eventLoop, manager.registry, manager.status = newEventLoop(&manager.config, core), &core.Registry, &core.Status
@@ -163,6 +168,11 @@ func (manager *Manager) UpdateStores(stores []*pb.StoreAddress) {
 	manager.events.postEvents(func() { manager.core.UpdateStores(stores) })
 }
 
+// AnnounceFences reports that the transport drops all batches to storeIDs, which the disk lists at diskSequence.
+func (manager *Manager) AnnounceFences(storeIDs []uint64, diskSequence uint64) {
+	manager.events.postEvents(func() { manager.core.AnnounceFences(storeIDs, diskSequence) })
+}
+
 // ReportDamage implements Ranges.
 func (manager *Manager) ReportDamage(rangeID uint64, file *pb.FileReference) {
 	if replica := manager.registry.FindReplica(rangeID); replica != nil {
@@ -209,11 +219,11 @@ func (manager *Manager) ListKeyspaceIDs() []uint32 {
 	return manager.registry.ListKeyspaceIDs()
 }
 
-// FillStatistics sets the replica count, the leader count, is_disk_stalled and the state of recovery.
+// FillStatistics sets the replica count, the leader count, the speed of the disk and the state of recovery.
 func (manager *Manager) FillStatistics(statistics *pb.StoreStatistics) {
 	statistics.ReplicaCount = uint64(manager.registry.GetReplicaCount())
 	statistics.LeaderCount = uint64(manager.status.LeaderCount.Load())
-	statistics.IsDiskStalled = manager.status.IsDiskStalled.Load()
+	statistics.IsDiskStalled, statistics.IsDiskSlow = manager.status.IsDiskStalled.Load(), manager.status.IsDiskSlow.Load()
 	report := manager.status.RecoveryReport.Load()
 	statistics.RecoveringRangeIds, statistics.AwaitedStoreIds, statistics.UnreachableStoreIds = report.RangeIDs, report.AwaitedStoreIDs, report.UnreachableStoreIDs
 }

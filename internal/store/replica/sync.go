@@ -31,8 +31,14 @@ func (manager *Manager) runSyncWorker(target multiraft.SyncTarget, syncTarget fu
 			manager.stopWithCause(fmt.Errorf("sync log: %w", err))
 			return
 		}
-		syncDurationHistogram.Observe((manager.runtime.GetUptime() - startTime).Seconds())
-		manager.events.addEvents(func() { manager.core.FinishSyncs(target, requestCount) })
+		duration := manager.runtime.GetUptime() - startTime
+		syncDurationHistogram.Observe(duration.Seconds())
+		manager.events.addEvents(func() {
+			if target == multiraft.SyncWAL {
+				manager.core.RecordSyncDuration(uint64(max(duration.Microseconds(), 1)))
+			}
+			manager.core.FinishSyncs(target, requestCount)
+		})
 		manager.ProcessEvents()
 	}
 }
