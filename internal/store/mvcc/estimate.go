@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -120,6 +121,8 @@ type Sampler struct {
 	// OnRow is called after each row is added, and may reset Rows.
 	OnRow     func()
 	projector projector
+	// delta is nil if the range has no versions.
+	delta *keyCursor
 }
 
 // drawCount rounds expectedCount up or down at random, without bias.
@@ -128,8 +131,14 @@ func (sampler *Sampler) drawCount(expectedCount float64) int {
 }
 
 // SampleSpan adds each row of span to the sample with about the given probability. Base rows come
-// from evenly spaced blocks, and their changes in delta are ignored.
-func (engine *Engine) SampleSpan(view View, span *pb.Span, probability float64, sampler *Sampler) error {
+// from evenly spaced blocks, and are replaced by their newest versions in delta.
+func (engine *Engine) SampleSpan(view View, span *pb.Span, probability float64, sampler *Sampler) (err error) {
+	if sampler.delta = nil; view.State.DeltaStatistics.GetVersionCount() > 0 {
+		if sampler.delta, err = openKeyCursor(view.Reader); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, sampler.delta.close()) }()
+	}
 	for _, part := range listVisibleSegments(view.State, span, math.MaxUint64) {
 		err := engine.useFile(part.File, func(reader *segment.Reader) error {
 			return sampler.sampleSegment(reader, part.Span, probability)
@@ -169,26 +178,46 @@ func (sampler *Sampler) sampleSegment(reader *segment.Reader, span *pb.Span, pro
 		if err != nil {
 			return err
 		}
-		sampler.sampleBlock(rows, span, sampler.drawCount(float64(count)*float64(stratumRowCount)/float64(rowCount)))
+		if err := sampler.sampleBlock(rows, span, sampler.drawCount(float64(count)*float64(stratumRowCount)/float64(rowCount))); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
 // sampleBlock draws count evenly spaced rows and keeps those within span.
-func (sampler *Sampler) sampleBlock(rows *block.Rows, span *pb.Span, count int) {
+func (sampler *Sampler) sampleBlock(rows *block.Rows, span *pb.Span, count int) error {
 	if count = min(count, rows.Len()); count == 0 {
-		return
+		return nil
 	}
 	offset := sampler.Random.IntN(rows.Len())
 	var fields [][]byte
 	for draw := range count {
 		row := (draw*rows.Len() + offset) / count
-		if key := rows.Keys.At(row); span.ContainsKey(key) {
+		switch key := rows.Keys.At(row); {
+		case !span.ContainsKey(key):
+		case !sampler.seekChange(key):
 			fields = appendFields(fields[:0], rows, row)
 			sampler.Rows.AppendRow(key, fields)
 			sampler.OnRow()
+		case sampler.delta.record.operation == pb.Operation_OPERATION_PUT:
+			if _, err := sampler.projector.appendRow(&sampler.Rows, key, sampler.delta.record.value, sampler.FieldIndexes); err != nil {
+				return err
+			}
+			sampler.OnRow()
 		}
 	}
+	return nil
+}
+
+// seekChange moves delta to the newest record that writes or deletes key.
+func (sampler *Sampler) seekChange(key []byte) bool {
+	for isValid := sampler.delta != nil && sampler.delta.seek(key, math.MaxUint64); isValid; isValid = sampler.delta.next() {
+		if operation := sampler.delta.record.operation; operation == pb.Operation_OPERATION_PUT || operation == pb.Operation_OPERATION_DELETE {
+			return true
+		}
+	}
+	return false
 }
 
 // sampleDelta draws count rows by reservoir sampling.
