@@ -1,0 +1,179 @@
+package differential
+
+import (
+	"context"
+	"database/sql"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"rangefill/internal/localcluster"
+	"rangefill/internal/localcluster/clustertest"
+	"rangefill/internal/localcluster/mysqltest"
+	"rangefill/internal/node"
+	"rangefill/internal/sqlclient"
+	"rangefill/internal/sqlengine/scalar"
+)
+
+var (
+	firstSeed       = flag.Uint64("seed", 1, "first seed; each seed has tables of its own")
+	seedCount       = flag.Uint64("seed-count", 9, "number of seeds")
+	statementCount  = flag.Int("statements", 1000, "executions for each seed")
+	workerCount     = flag.Int("workers", 4, "seeds that run at once")
+	outputDirectory = flag.String("output-directory", "", "if set, receives SEED.sql, which recreates the tables and lists each statement that was not answered as by MySQL")
+)
+
+// maxRejectedShare bounds the statements with matching types that only MySQL answers.
+const maxRejectedShare = 0.02
+
+// outcomeCounts counts executions by whether their types are mixed, and by outcome.
+type outcomeCounts struct {
+	sync.Mutex
+	counts map[bool]map[outcome]int
+}
+
+func TestDifferential(t *testing.T) {
+	reference, err := sql.Open("mysql", mysqltest.StartServer(t).FormatDSN())
+	require.NoError(t, err)
+	defer reference.Close()
+	cluster := clustertest.Start(t, localcluster.Config{StoreCount: 3, WorkerCount: 1, GatewayCount: 1, CoreCount: max(*workerCount/2, 4)})
+	gateway, err := sqlclient.Open(cluster.GetAddresses(node.RoleGateway), cluster.CertsDirectory)
+	require.NoError(t, err)
+	defer gateway.Close()
+
+	totals := &outcomeCounts{counts: map[bool]map[outcome]int{false: {}, true: {}}}
+	var group errgroup.Group
+	group.SetLimit(*workerCount)
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		group.Go(func() error {
+			return (&trial{T: t, schema: newSchema(seed), seed: seed, totals: totals}).runSeed(t.Context(), reference, gateway)
+		})
+	}
+	require.NoError(t, group.Wait())
+	for _, isMixed := range []bool{false, true} {
+		counts, executionCount := totals.counts[isMixed], 0
+		for _, count := range counts {
+			executionCount += count
+		}
+		for _, kind := range slices.Sorted(maps.Keys(counts)) {
+			t.Logf("mixed_types=%-5t %8d %6.2f%% %s", isMixed, counts[kind], 100*float64(counts[kind])/float64(executionCount), kind)
+		}
+		assert.Greater(t, counts[equalAnswers], executionCount/2, "too few statements are valid")
+		assert.True(t, isMixed || float64(counts[rejected]) < maxRejectedShare*float64(executionCount), "too many statements are rejected")
+	}
+}
+
+// trial is the run of one seed.
+type trial struct {
+	*testing.T
+	*schema
+	seed   uint64
+	totals *outcomeCounts
+	// sessions are MySQL, the cluster without secondary indexes, and the cluster with them.
+	sessions [3]*sql.Conn
+	script   strings.Builder
+}
+
+func (trial *trial) runSeed(ctx context.Context, reference, gateway *sql.DB) (err error) {
+	setup := trial.makeSetup()
+	trial.script.WriteString(strings.Join(setup, ";\n") + ";\n")
+	for index, pool := range []*sql.DB{reference, gateway, gateway} {
+		if trial.sessions[index], err = pool.Conn(ctx); err != nil {
+			return err
+		}
+		database := fmt.Sprintf("seed%d_%d", trial.seed, index)
+		defer func() {
+			_, _ = trial.sessions[index].ExecContext(ctx, "DROP DATABASE "+database)
+			_ = trial.sessions[index].Close()
+		}()
+		for _, text := range append([]string{"SET NAMES utf8mb4 COLLATE utf8mb4_0900_ai_ci", "SET sql_mode = '" + scalar.DefaultMode + "'", "CREATE DATABASE " + database, "USE " + database}, setup...) {
+			if index < 2 && strings.HasPrefix(text, "ALTER") {
+				continue
+			}
+			if _, err := trial.sessions[index].ExecContext(ctx, text); err != nil {
+				return fmt.Errorf("seed=%d session=%d: %.300s: %w", trial.seed, index, text, err)
+			}
+		}
+	}
+	for count := 0; count < *statementCount && err == nil; {
+		generated := trial.makeStatement(trial.isDrawn(50))
+		// A statement that runs again with other values reuses its plan.
+		executions, isPrepared := make([]execution, 1+min(len(generated.parameters), trial.IntN(3))), trial.isDrawn(40)
+		for index := range executions {
+			executions[index] = trial.bindParameters(generated)
+		}
+		count, err = count+len(executions), trial.runStatement(ctx, generated, executions, isPrepared)
+	}
+	if *outputDirectory != "" && err == nil {
+		err = os.WriteFile(filepath.Join(*outputDirectory, fmt.Sprint(trial.seed, ".sql")), []byte(trial.script.String()), 0o600)
+	}
+	return err
+}
+
+func (trial *trial) runEverywhere(ctx context.Context, text string) error {
+	for _, session := range trial.sessions {
+		if _, err := session.ExecContext(ctx, text); err != nil {
+			return fmt.Errorf("seed=%d: %s: %w", trial.seed, text, err)
+		}
+	}
+	return nil
+}
+
+func (trial *trial) runStatement(ctx context.Context, generated statement, executions []execution, isPrepared bool) error {
+	var runners [3]*runner
+	for index, session := range trial.sessions {
+		runners[index] = &runner{session: session, statement: generated, isPrepared: isPrepared}
+		defer runners[index].closeStatement()
+	}
+	for _, current := range executions {
+		var answers [3]answer
+		for index, runner := range runners {
+			answers[index] = runner.getAnswer(ctx, current)
+		}
+		result := compareAnswers(answers[0], answers[1], answers[2])
+		if result == wrongAnswer && generated.writtenTables == nil && slices.ContainsFunc(runners[0].getOtherAnswers(ctx, current), answers[1].isEqual) {
+			result = inconsistentReference
+		}
+		trial.recordOutcome(generated, current, isPrepared, result, answers)
+		// Most writes are undone, so that the tables keep their variety.
+		if ending := trial.pickFrom("COMMIT|ROLLBACK|ROLLBACK|ROLLBACK"); generated.writtenTables != nil {
+			if result != equalAnswers || strings.HasPrefix(generated.text, "DELETE") || answers[0].affectedRowCount > 3 {
+				ending = "ROLLBACK"
+			} else if ending == "COMMIT" {
+				trial.script.WriteString(current.text + ";\n")
+			}
+			if err := trial.runEverywhere(ctx, ending); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (trial *trial) recordOutcome(generated statement, current execution, isPrepared bool, result outcome, answers [3]answer) {
+	trial.totals.Lock()
+	trial.totals.counts[generated.isMixed][result]++
+	trial.totals.Unlock()
+	if result == equalAnswers {
+		return
+	}
+	expected, actual := answers[0], answers[1]
+	if result == changedByIndex || result == errorChangedByIndex {
+		expected, actual = answers[1], answers[2]
+	}
+	report := fmt.Sprintf("%s\tseed=%d mixed=%t prepared=%t\t%s\texpected %s\tactual %s", result, trial.seed, generated.isMixed, isPrepared, current.text,
+		expected.describeDifference(actual), actual.describeDifference(expected))
+	if trial.script.WriteString("-- " + report + "\n"); result == wrongAnswer || result == changedByIndex || result == crashed {
+		trial.Error(report)
+	}
+}
