@@ -144,7 +144,19 @@ func (connection *connection) executeStatement(statement *sqlparse.Statement, bi
 		connection.computingSince.Store(getUptime())
 		defer connection.computingSince.Store(0)
 	}
-	err := connection.session.Execute(connection.ctx, statement, bindings, writer)
+	var err error
+	// A transaction that has begun may hold locks, so it waits no more.
+	if _, isCommit := tree.(*ast.Commit); !isCommit && durationMetric != otherSeconds && !connection.session.HasSnapshot() {
+		queue := connection.server.writeQueue
+		if durationMetric == readSeconds {
+			queue = connection.server.readQueue
+		}
+		err = connection.admitStatement(queue)
+		defer connection.finishAdmission()
+	}
+	if err == nil {
+		err = connection.session.Execute(connection.ctx, statement, bindings, writer)
+	}
 	durationMetric.Observe(time.Since(startTime).Seconds())
 	if err == nil {
 		writer.finishResult()

@@ -15,6 +15,7 @@ import (
 	"rangefill/internal/gateway/sqlexec"
 	"rangefill/internal/gateway/sqlmemory"
 	"rangefill/internal/gateway/wire"
+	"rangefill/internal/kvclient"
 )
 
 // packetCopyCount is how often a packet's bytes are in memory while it runs: as the packet, as text
@@ -38,6 +39,8 @@ type connection struct {
 	packetMemory, retainedMemory sqlmemory.Account
 	preparedStatements
 
+	// ticket is set while a statement waits for admission or runs after it.
+	ticket atomic.Pointer[ticket]
 	// isBusy is set during a command or an open transaction.
 	isBusy atomic.Bool
 	// clientDeadline is set while a snapshot or a packet is held and the client must act. computingSince
@@ -47,7 +50,7 @@ type connection struct {
 
 func newConnection(server *server, socket net.Conn) *connection {
 	created := &connection{server: server, socket: socket, protocol: wire.NewConn(socket)}
-	created.ctx, created.cancel = context.WithCancel(sqlmemory.WithAccount(context.Background(), &created.packetMemory))
+	created.ctx, created.cancel = context.WithCancel(sqlmemory.WithAccount(kvclient.WithStallHandler(context.Background(), created.handleStall), &created.packetMemory))
 	created.packetMemory.Budget, created.retainedMemory.Budget = &server.executor.Memory, &server.executor.Memory
 	created.parsed, created.handles = map[parsedKey]*parsedStatement{}, map[uint32]*statementHandle{}
 	return created

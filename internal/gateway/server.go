@@ -29,15 +29,17 @@ type server struct {
 	// cursorFiles limits the bytes in the temporary files of all cursors.
 	cursorFiles sqlmemory.Budget
 	// connections maps a connection id to its *connection.
-	connections      sync.Map
-	connectionCount  atomic.Int64
-	lastConnectionID atomic.Uint32
-	isDraining       atomic.Bool
+	connections           sync.Map
+	connectionCount       atomic.Int64
+	lastConnectionID      atomic.Uint32
+	readQueue, writeQueue *admissionQueue
+	isDraining            atomic.Bool
 }
 
 func newServer(executor *sqlexec.Executor, options Options, certificates []tls.Certificate) *server {
 	return &server{
 		executor: executor, options: options, cursorFiles: sqlmemory.Budget{LimitBytes: maxCursorFileBytes},
+		readQueue: newAdmissionQueue(), writeQueue: newAdmissionQueue(),
 		tlsConfig: &tls.Config{MinVersion: tls.VersionTLS12, Certificates: certificates},
 	}
 }

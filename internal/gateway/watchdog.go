@@ -43,6 +43,9 @@ func (server *server) watchConnections(ctx context.Context) {
 		return float64(int64(liveHeap[0].Value.Uint64())-reserveBytes) / float64(server.options.MaxHeapBytes)
 	}
 	for concurrency.WaitForTick(ctx, watchInterval) == nil {
+		for _, queue := range []*admissionQueue{server.readQueue, server.writeQueue} {
+			queue.handleTick(time.Duration(getUptime()), server.executor.GetMinRoundTrip())
+		}
 		if len(server.checkConnections()) == 0 || getHeapUtilization() <= 1 {
 			continue
 		}
@@ -80,7 +83,7 @@ func (server *server) checkConnections() (statements []runningStatement) {
 			current.close()
 		case computingSince == 0 || now-computingSince < int64(watchInterval):
 		case current.hasClientDisconnected():
-			current.cancel()
+			current.abandonStatement(computingSince)
 		default:
 			statements = append(statements, runningStatement{current.id, computingSince, server.executor.GetStatementMemoryBytes(current.id)})
 		}

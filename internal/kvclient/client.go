@@ -97,6 +97,14 @@ func getCounters(ctx context.Context) *Counters {
 	return new(Counters)
 }
 
+type stallHandlerKey struct{}
+
+// WithStallHandler returns a context under which the client calls handleStall, on any goroutine, before
+// it waits for a range that is unavailable.
+func WithStallHandler(ctx context.Context, handleStall func()) context.Context {
+	return context.WithValue(ctx, stallHandlerKey{}, handleStall)
+}
+
 var backoffCounter = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "rangefill_kvclient_backoff_total",
 	Help: "Sleeps before a retry, by the error code of the preceding attempt.",

@@ -130,6 +130,9 @@ func (client *Client) recordLeader(used route, storeID uint64) {
 func (client *Client) waitForBackoff(ctx context.Context, backoff *concurrency.Backoff, cause error) error {
 	backoffCounter.WithLabelValues(pb.GetErrorCode(cause).String()).Inc()
 	getCounters(ctx).BackoffCount.Add(1)
+	if handleStall, isSet := ctx.Value(stallHandlerKey{}).(func()); isSet && pb.GetErrorCode(cause) != pb.ErrorCode_ERROR_CODE_OVERLOADED {
+		handleStall()
+	}
 	return backoff.Wait(ctx, client.runtime)
 }
 

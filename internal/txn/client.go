@@ -11,10 +11,12 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,6 +46,7 @@ type Client struct {
 	cleanups *taskCounter
 	// newestTimestamp is one of the last timestamps that the oracle has issued to this client.
 	newestTimestamp atomic.Uint64
+	minRoundTrip    atomic.Int64
 
 	mutex sync.Mutex
 	// active maps each running transaction to its start timestamp, or to a lower bound until it has one.
@@ -120,13 +123,22 @@ func (client *Client) Run(ctx context.Context) {
 	}
 }
 
+// GetMinRoundTrip returns the shortest time in which Run has obtained a timestamp, or 0.
+func (client *Client) GetMinRoundTrip() time.Duration {
+	return time.Duration(client.minRoundTrip.Load())
+}
+
 // publishHold writes a timestamp at or below the start of every running and future transaction.
 func (client *Client) publishHold(ctx context.Context, lease *metakv.LeaseID) error {
 	ctx, cancel := client.runtime.WithTimeout(ctx, holdLeaseTTL/6)
 	defer cancel()
+	startUptime := client.runtime.GetUptime()
 	holdTimestamp, err := client.getTimestamp(ctx)
 	if err != nil {
 		return err
+	}
+	if roundTrip := client.runtime.GetUptime() - startUptime; roundTrip < cmp.Or(client.GetMinRoundTrip(), math.MaxInt64) {
+		client.minRoundTrip.Store(int64(roundTrip))
 	}
 	client.mutex.Lock()
 	client.floorTimestamp = holdTimestamp

@@ -242,3 +242,13 @@ func (session *Session) runStatement(ctx *sql.Context, transaction *sqltable.Tra
 	}
 	return result, session.statement.Apply(ctx)
 }
+
+// HasSnapshot reports whether an open transaction has accessed a table.
+func (session *Session) HasSnapshot() bool {
+	return session.transaction != nil && session.transaction.IsStarted()
+}
+
+// GetMinRoundTrip returns the latency of the cluster's network without load, or 0.
+func (executor *Executor) GetMinRoundTrip() time.Duration {
+	return executor.cluster.Transactions.GetMinRoundTrip()
+}

@@ -1,0 +1,212 @@
+package gateway
+
+// Work that waits inside the cluster holds locks and timestamps, times out and is sent again, so goodput
+// falls as concurrency rises. Excess statements wait here instead, where they cost nothing. See journal/overload.md.
+
+import (
+	"container/list"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"rangefill/internal/gateway/sqlerror"
+)
+
+const (
+	minSlotCount, initialSlotCount, maxSlotCount = 16, 64, 2048
+	// While statements wait, each one that ends moves the slot count by slotStep, so that half of them meet the target latency.
+	slotStep = 0.25
+	// The target latency is targetRoundTripCount round trips to the meta leader, and at least minTargetLatency.
+	minTargetLatency     = 100 * time.Millisecond
+	targetRoundTripCount = 30
+	// A statement loses its slot after slotLifetimeFactor times the target latency, and runs on.
+	slotLifetimeFactor = 5
+	// Once minAbandonmentCount clients have left, waits are limited to half of their mean timeout. That
+	// ends sheddingDuration after the last departure or rejection.
+	minAbandonmentCount = 4
+	minWaitLimit        = 25 * time.Millisecond
+	sheddingDuration    = 10 * time.Second
+)
+
+var (
+	errOverloaded = sqlerror.LockWaitTimeout.New("The cluster is overloaded and clients are timing out; the statement was not started")
+
+	waitingGauge = promauto.NewGauge(prometheus.GaugeOpts{Name: "rangefill_gateway_waiting_statements", Help: "Statements that wait for admission."})
+	shedCount    = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "rangefill_gateway_shed_statements_total", Help: "Statements rejected because their client would probably have timed out.",
+	})
+)
+
+// admissionQueue limits the number of running statements of one class, and admits the others in order.
+type admissionQueue struct {
+	mutex         sync.Mutex
+	slotCount     float64
+	targetLatency time.Duration
+	// running and waiting hold *ticket values, oldest first.
+	running, waiting list.List
+	// meanClientTimeout is the moving average of the age of abandonmentCount abandoned statements.
+	abandonmentCount  int
+	meanClientTimeout time.Duration
+	sheddingEndUptime time.Duration
+}
+
+// ticket is a statement in an admissionQueue, whose mutex guards it.
+type ticket struct {
+	queue *admissionQueue
+	// owner is the list that holds element, or nil.
+	owner   *list.List
+	element *list.Element
+	// startUptime is when the ticket entered owner.
+	startUptime time.Duration
+	// result is nil if the statement was admitted at once, and otherwise receives one value.
+	result chan error
+}
+
+func newAdmissionQueue() *admissionQueue {
+	return &admissionQueue{slotCount: initialSlotCount, targetLatency: minTargetLatency}
+}
+
+func (entry *ticket) moveTo(owner *list.List, now time.Duration) {
+	if entry.owner == &entry.queue.waiting {
+		waitingGauge.Dec()
+	}
+	if entry.owner != nil {
+		entry.owner.Remove(entry.element)
+	}
+	if entry.owner, entry.startUptime = owner, now; owner != nil {
+		entry.element = owner.PushBack(entry)
+	}
+}
+
+// addTicket must be followed by releaseSlot.
+func (queue *admissionQueue) addTicket(now time.Duration) *ticket {
+	entry := &ticket{queue: queue}
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if queue.waiting.Len() == 0 && queue.running.Len() < int(queue.slotCount) {
+		entry.moveTo(&queue.running, now)
+	} else {
+		entry.result = make(chan error, 1)
+		entry.moveTo(&queue.waiting, now)
+		waitingGauge.Inc()
+	}
+	return entry
+}
+
+func (entry *ticket) waitForSlot(ctx context.Context) error {
+	if entry.result == nil {
+		return nil
+	}
+	select {
+	case err := <-entry.result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// releaseSlot may be called repeatedly. isFinished is false for a statement that waits for an unavailable
+// range, whose latency says nothing about load.
+func (entry *ticket) releaseSlot(now time.Duration, isFinished bool) {
+	queue := entry.queue
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if isFinished && entry.owner == &queue.running {
+		queue.adjustSlotCount(now - entry.startUptime)
+	}
+	entry.moveTo(nil, now)
+	queue.admitWaiters(now)
+}
+
+func (queue *admissionQueue) adjustSlotCount(latency time.Duration) {
+	switch {
+	case queue.waiting.Len() == 0:
+	case latency > queue.targetLatency:
+		queue.slotCount = max(queue.slotCount-slotStep, minSlotCount)
+	default:
+		queue.slotCount = min(queue.slotCount+slotStep, maxSlotCount)
+	}
+}
+
+func (queue *admissionQueue) admitWaiters(now time.Duration) {
+	for queue.waiting.Len() > 0 {
+		switch oldest := queue.waiting.Front().Value.(*ticket); {
+		case queue.abandonmentCount >= minAbandonmentCount && now-oldest.startUptime > max(queue.meanClientTimeout/2, minWaitLimit):
+			oldest.moveTo(nil, now)
+			oldest.result <- errOverloaded
+			queue.sheddingEndUptime = now + sheddingDuration
+			shedCount.Inc()
+		case queue.running.Len() < int(queue.slotCount):
+			oldest.moveTo(&queue.running, now)
+			oldest.result <- nil
+		default:
+			return
+		}
+	}
+}
+
+// recordAbandonment notes that a client has disconnected age after it sent a statement. Reconnecting costs
+// more than several statements, so the queue then answers such clients before they time out.
+func (queue *admissionQueue) recordAbandonment(now, age time.Duration) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if queue.waiting.Len() > 0 {
+		queue.abandonmentCount++
+		queue.meanClientTimeout += (age - queue.meanClientTimeout) / time.Duration(min(queue.abandonmentCount, 16))
+		queue.sheddingEndUptime = now + sheddingDuration
+	}
+}
+
+// handleTick expires slots and waits.
+func (queue *admissionQueue) handleTick(now, roundTrip time.Duration) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	queue.targetLatency = max(minTargetLatency, targetRoundTripCount*roundTrip)
+	if now > queue.sheddingEndUptime {
+		queue.abandonmentCount = 0
+	}
+	for queue.running.Len() > 0 {
+		oldest := queue.running.Front().Value.(*ticket)
+		if now-oldest.startUptime < slotLifetimeFactor*queue.targetLatency {
+			break
+		}
+		queue.adjustSlotCount(now - oldest.startUptime)
+		oldest.moveTo(nil, now)
+	}
+	queue.admitWaiters(now)
+}
+
+// admitStatement waits for a slot of queue. finishAdmission must follow.
+func (connection *connection) admitStatement(queue *admissionQueue) error {
+	arrivalUptime := time.Duration(getUptime())
+	entry := queue.addTicket(arrivalUptime)
+	connection.ticket.Store(entry)
+	err := entry.waitForSlot(connection.ctx)
+	if err == nil && entry.result != nil && time.Duration(getUptime())-arrivalUptime > minWaitLimit && connection.hasClientDisconnected() {
+		connection.abandonStatement(int64(arrivalUptime))
+		return connection.ctx.Err()
+	}
+	return err
+}
+
+func (connection *connection) finishAdmission() {
+	connection.ticket.Swap(nil).releaseSlot(time.Duration(getUptime()), true)
+}
+
+// handleStall keeps the statements for an unavailable range from taking the slots of all others.
+func (connection *connection) handleStall() {
+	if entry := connection.ticket.Load(); entry != nil {
+		entry.releaseSlot(time.Duration(getUptime()), false)
+	}
+}
+
+// abandonStatement cancels the statement of a client that has disconnected.
+func (connection *connection) abandonStatement(arrivalUptime int64) {
+	if entry, now := connection.ticket.Load(), getUptime(); entry != nil && connection.ctx.Err() == nil {
+		entry.queue.recordAbandonment(time.Duration(now), time.Duration(now-arrivalUptime))
+	}
+	connection.cancel()
+}

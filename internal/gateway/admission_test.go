@@ -1,0 +1,54 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func fillQueue(waitingCount int) (queue *admissionQueue, running, waiting []*ticket) {
+	queue = newAdmissionQueue()
+	for range initialSlotCount + waitingCount {
+		running = append(running, queue.addTicket(0))
+	}
+	return queue, running[:initialSlotCount], running[initialSlotCount:]
+}
+
+func TestAdmissionIsInOrderAndSkipsCancelledStatements(t *testing.T) {
+	_, running, waiting := fillQueue(3)
+	waiting[0].releaseSlot(0, true)
+	require.Empty(t, waiting[1].result)
+	// A stalled statement that later finishes frees one slot.
+	running[0].releaseSlot(0, false)
+	running[0].releaseSlot(0, true)
+	require.NoError(t, waiting[1].waitForSlot(t.Context()))
+	require.Empty(t, waiting[2].result)
+}
+
+func TestSlowStatementsLoseTheirSlotsAndNoneIsRejected(t *testing.T) {
+	queue, _, waiting := fillQueue(1000)
+	for now := time.Second; queue.waiting.Len() > 0; now += time.Second {
+		queue.handleTick(now, 0)
+	}
+	require.EqualValues(t, minSlotCount, queue.slotCount)
+	for _, entry := range waiting {
+		require.NoError(t, entry.waitForSlot(t.Context()))
+	}
+}
+
+func TestWaitsAreLimitedOnlyWhileClientsTimeOut(t *testing.T) {
+	const clientTimeout = 400 * time.Millisecond
+	queue, _, waiting := fillQueue(1)
+	for range minAbandonmentCount {
+		queue.recordAbandonment(0, clientTimeout)
+	}
+	queue.handleTick(clientTimeout/4, 0)
+	require.Empty(t, waiting[0].result)
+	queue.handleTick(clientTimeout*3/4, 0)
+	require.ErrorIs(t, waiting[0].waitForSlot(t.Context()), errOverloaded)
+
+	late := queue.addTicket(clientTimeout)
+	queue.handleTick(2*sheddingDuration, 0)
+	require.NoError(t, late.waitForSlot(t.Context()))
+}
