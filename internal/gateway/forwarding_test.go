@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
@@ -18,10 +17,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
-	"rangefill/internal/catalog"
-	"rangefill/internal/concurrency"
-	"rangefill/internal/keys"
-	"rangefill/internal/kvclient"
 	"rangefill/internal/localcluster"
 	"rangefill/internal/localcluster/clustertest"
 	"rangefill/internal/node"
@@ -208,27 +203,4 @@ func TestStatementOnSeveralHotRowsDoesNotStarve(t *testing.T) {
 		fixture.execute("UPDATE t SET m = m + 1", "UPDATE t SET m = m + @step")
 	}
 	require.Equal(t, fmt.Sprint(2*statementCount*rowCount), fixture.query("SELECT SUM(m) FROM t"))
-}
-
-func TestAbandonedHoldDelaysARowOnlyBriefly(t *testing.T) {
-	fixture := newFixture(t, clustertest.Start(t, localcluster.Config{MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 1}), "hot")
-	fixture.execute("CREATE TABLE t (id INT PRIMARY KEY, n BIGINT)", "INSERT INTO t VALUES (1, 0)")
-	meta := clustertest.ConnectMeta(t, fixture.cluster)
-	table, err := catalog.New(concurrency.System, meta.KV, meta).GetTable(t.Context(), "hot", "t")
-	require.NoError(t, err)
-	kv := kvclient.Connect(meta)
-	timestamp, err := kv.GetTimestamp(t.Context())
-	require.NoError(t, err)
-	rowKey, err := kv.GetLastKey(t.Context(), keys.MakeKeyspaceSpan(table.KeyspaceId), timestamp)
-	require.NoError(t, err)
-	connection, err := meta.Pool.Get(fixture.cluster.GetNodes(node.RoleGateway)[0].HTTPAddress, rpc.Foreground)
-	require.NoError(t, err)
-
-	requestTime := time.Now()
-	stream, err := pb.NewForwardingClient(connection).HoldRow(t.Context(), &pb.HoldRowRequest{RowKey: rowKey})
-	require.NoError(t, err)
-	_, err = stream.Recv()
-	require.NoError(t, err)
-	fixture.execute("UPDATE t SET n = n + 1 WHERE id = 1")
-	require.GreaterOrEqual(t, time.Since(requestTime), 500*time.Millisecond, "the statement did not wait for the hold")
 }

@@ -91,9 +91,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		return fmt.Errorf("load the SQL accounts: %w", err)
 	}
 	background.Go(func() { rpc.AcceptConnections(listener, connections.serveSocket) })
-	stopForwarding := forwarding.StartServer(environment.PeerListener, forwarding.Backend{
-		ExecuteStatement: executor.ExecuteForwarded, HoldRow: cluster.Transactions.HoldRow,
-	})
+	stopForwarding := forwarding.StartServer(environment.PeerListener, executor.ExecuteForwarded)
 	environment.MarkReady()
 	<-ctx.Done()
 	listener.Close()

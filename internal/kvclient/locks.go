@@ -185,15 +185,20 @@ func (client *Client) ResolveKeys(ctx context.Context, request *pb.ResolveReques
 // ResolveKeysLazily is ResolveKeys without waiting and without retries. A lock that it misses costs the
 // next reader a request to the primary key.
 func (client *Client) ResolveKeysLazily(ctx context.Context, request *pb.ResolveRequest) {
-	operation := KeyOperation{Keys: request.Keys}
-	for first := 0; first < len(request.Keys); {
-		current, isFound := client.cache.findRoute(routingKey{key: request.Keys[first]})
+	client.sendLazily(ctx, request.Keys, func(sentKeys [][]byte) *pb.KVRequest { return makeResolveRequest(request, sentKeys) })
+}
+
+// sendLazily sends one request to the presumed leader of each cached range of sortedKeys.
+func (client *Client) sendLazily(ctx context.Context, sortedKeys [][]byte, buildRequest func(sentKeys [][]byte) *pb.KVRequest) {
+	operation := KeyOperation{Keys: sortedKeys}
+	for first := 0; first < len(sortedKeys); {
+		current, isFound := client.cache.findRoute(routingKey{key: sortedKeys[first]})
 		if !isFound {
 			first++
 			continue
 		}
-		end := operation.findBatchEnd(current, first, len(request.Keys))
-		lazy := makeResolveRequest(request, request.Keys[first:end])
+		end := operation.findBatchEnd(current, first, len(sortedKeys))
+		lazy := buildRequest(sortedKeys[first:end])
 		lazy.Header, lazy.IsLazy, first = current.descriptor.MakeHeader(), true, end
 		_, _ = client.transport.SendKV(ctx, client.health.selectLeader(current, new(retryState)), lazy)
 	}

@@ -37,7 +37,11 @@ func (transport *networkTransport) SendKV(ctx context.Context, storeID uint64, r
 	if request.IsLazy {
 		// A lazy request may be lost.
 		_ = stream.frames.Queue(request)
-		stream.frames.FlushLazily()
+		if request.GetReleaseRows() != nil {
+			stream.frames.Flush()
+		} else {
+			stream.frames.FlushLazily()
+		}
 		return new(pb.KVResponse), nil
 	}
 	results := resultChannels.Get().(chan kvResult)

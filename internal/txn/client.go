@@ -68,9 +68,19 @@ func NewClient(kv *kvclient.Client, metadata metakv.Store) *Client {
 
 // Begin starts a transaction at a new snapshot, which garbage collection keeps until Commit or Rollback.
 func (client *Client) Begin(ctx context.Context) (*Transaction, error) {
+	return client.beginAfterLocks(ctx, nil)
+}
+
+func (client *Client) beginAfterLocks(ctx context.Context, sortedKeys [][]byte) (*Transaction, error) {
 	transaction := client.newTransaction()
 	ctx, cancel := client.runtime.WithTimeout(ctx, operationTimeout)
 	defer cancel()
+	for _, key := range sortedKeys {
+		if _, err := transaction.lockRow(ctx, key); err != nil {
+			transaction.Rollback()
+			return nil, convertError(err)
+		}
+	}
 	if err := transaction.takeSnapshot(ctx); err != nil {
 		transaction.Rollback()
 		return nil, err

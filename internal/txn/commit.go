@@ -37,7 +37,7 @@ var commitCounter = promauto.NewCounterVec(prometheus.CounterOpts{
 // Commit makes the writes durable and finishes the transaction, whatever it returns. Once all locks
 // are held it calls checkTimestamp, if not nil, whose error aborts the commit and is returned.
 //
-// It returns a *ConflictError, ErrHotRow, a *KeyExistsError, an error that wraps ErrOutcomeUnknown, or another
+// It returns a *ConflictError, a *KeyExistsError, an error that wraps ErrOutcomeUnknown, or another
 // error. Only after ErrOutcomeUnknown may the transaction be committed.
 func (transaction *Transaction) Commit(ctx context.Context, checkTimestamp func(commitTimestamp uint64) error) error {
 	writes, wasRunning := transaction.markFinished()
@@ -50,7 +50,7 @@ func (transaction *Transaction) Commit(ctx context.Context, checkTimestamp func(
 	}
 	if writes.sizeBytes == 0 {
 		// Statements that match no row must not wait for each other's snapshots.
-		transaction.releaseKeys(writes)
+		transaction.releaseKeys()
 		return transaction.confirmSnapshot(ctx)
 	}
 	err := transaction.finishWrites(ctx, writes, checkTimestamp)
@@ -107,24 +107,20 @@ func newCommitter(transaction *Transaction, writes *btree.BTreeG[write]) (*commi
 		transaction: transaction, kv: transaction.client.kv, primaryIndex: -1, unlockedKeyCount: keyCount,
 		keys: make([][]byte, 0, keyCount), mutations: make([]*pb.Mutation, 0, keyCount), sendCounts: make([]int32, keyCount),
 	}
-	var err error
 	writes.Ascend(func(buffered write) bool {
 		if buffered.isRow && commit.primaryIndex < 0 {
 			commit.primaryIndex = len(commit.keys)
-		}
-		if transaction.isRetryable && transaction.retry.RowKeys == nil && transaction.client.queues.isHeld(buffered.key) {
-			transaction.nextRetry.HotKey, err = buffered.key, ErrHotRow
 		}
 		commit.keys = append(commit.keys, buffered.key)
 		commit.mutations = append(commit.mutations, &pb.Mutation{
 			Operation: buffered.operation, Key: buffered.key, Value: buffered.value, IsExpectedAbsent: buffered.isExpectedAbsent,
 		})
-		return err == nil
+		return true
 	})
-	if err == nil && commit.primaryIndex < 0 {
-		err = fmt.Errorf("the transaction writes %d index keys and no row", keyCount)
+	if commit.primaryIndex < 0 {
+		return nil, fmt.Errorf("the transaction writes %d index keys and no row", keyCount)
 	}
-	return commit, err
+	return commit, nil
 }
 
 func (commit *committer) runProtocol(ctx context.Context, checkTimestamp func(uint64) error) error {
@@ -141,7 +137,6 @@ func (commit *committer) runProtocol(ctx context.Context, checkTimestamp func(ui
 		}
 	}
 	if !errors.Is(err, ErrOutcomeUnknown) {
-		commit.transaction.commitTimestamp = commitTimestamp
 		commit.startCleanup(ctx, commitTimestamp)
 	}
 	return err

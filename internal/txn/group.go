@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/google/btree"
@@ -36,6 +35,7 @@ type commitGroup struct {
 	predecessor *Transaction
 	// inherited holds the writes of the earlier members, and checks their timestamp checks.
 	inherited Savepoint
+	locks     rowLocks
 	checks    []func(uint64) error
 
 	finished concurrency.Event
@@ -45,7 +45,7 @@ type commitGroup struct {
 // joinGroup starts a member with its predecessor's writes, and with its snapshot or speculative read.
 func (client *Client) joinGroup(group *commitGroup, checkSnapshot func(uint64) error) *Transaction {
 	transaction, predecessor := client.newTransaction(), group.predecessor
-	transaction.group, transaction.beginTime = group, predecessor.beginTime
+	transaction.group, transaction.beginTime, transaction.locks = group, predecessor.beginTime, group.locks
 	if predecessor.speculation == nil {
 		transaction.setIdentity(predecessor.identity)
 	} else {
@@ -61,7 +61,7 @@ func (client *Client) joinGroup(group *commitGroup, checkSnapshot func(uint64) e
 // releases the transaction's keys.
 func (transaction *Transaction) finishWrites(ctx context.Context, writes Savepoint, checkTimestamp func(uint64) error) error {
 	client, group := transaction.client, transaction.group
-	defer transaction.releaseKeys(writes)
+	defer transaction.releaseKeys()
 	plan := transaction.planRetry(writes.writes)
 	canPass := plan.IsGroupable && len(transaction.retry.RowKeys) == 1 && bytes.Equal(plan.RowKeys[0], transaction.retry.RowKeys[0]) && writes.sizeBytes < maxGroupBytes
 	if group == nil && canPass {
@@ -73,9 +73,9 @@ func (transaction *Transaction) finishWrites(ctx context.Context, writes Savepoi
 	if group.inherited = writes; checkTimestamp != nil {
 		group.checks = append(group.checks, checkTimestamp)
 	}
-	group.predecessor = transaction
+	group.predecessor, group.locks = transaction, transaction.locks
 	if canPass && client.runtime.Now().Sub(group.creationTime) < maxGroupDuration && client.queues.passKey(plan.RowKeys[0], group) {
-		transaction.retry.RowKeys = nil
+		transaction.retry.RowKeys, transaction.locks = nil, rowLocks{}
 		_ = group.finished.Wait(context.WithoutCancel(ctx))
 		return transaction.planRetryAfter(group.getMemberError(plan.RowKeys[0]), plan)
 	}
@@ -144,21 +144,13 @@ func (transaction *Transaction) planRetry(writes *btree.BTreeG[write]) RetryPlan
 	return plan
 }
 
-// planRetryAfter returns err. If that is contention for a key, GetRetryPlan then returns plan.
+// planRetryAfter returns err. If that is a conflict on a key, GetRetryPlan then returns plan.
 func (transaction *Transaction) planRetryAfter(err error, plan RetryPlan) error {
-	if conflict, isConflict := errors.AsType[*ConflictError](err); isConflict {
-		plan.HotKey = conflict.Key
-	} else if errors.Is(err, ErrHotRow) {
-		plan.HotKey = transaction.nextRetry.HotKey
+	if conflict, isConflict := errors.AsType[*ConflictError](err); isConflict && conflict.Key != nil {
+		if len(plan.RowKeys) > maxRetryKeyCount {
+			plan.RowKeys = [][]byte{conflict.Key}
+		}
+		transaction.nextRetry = plan
 	}
-	switch {
-	case plan.HotKey == nil:
-		return err
-	case len(plan.RowKeys) > maxRetryKeyCount:
-		plan.RowKeys = [][]byte{plan.HotKey}
-	case !slices.ContainsFunc(plan.RowKeys, func(key []byte) bool { return bytes.Equal(key, plan.HotKey) }):
-		plan.HotKey = plan.RowKeys[0]
-	}
-	transaction.nextRetry = plan
 	return err
 }

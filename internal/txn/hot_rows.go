@@ -10,13 +10,13 @@ import (
 )
 
 const (
-	// hotDuration is how long a row stays hot after its last conflict or wait.
-	hotDuration     = 5 * time.Second
+	// hotDuration is how long a row stays hot after several writers have waited for it.
+	hotDuration     = 2 * time.Second
 	hotRowSlotCount = 1 << 14
 )
 
 // HotRows is a direct-mapped set of the rows that are contended. It is a hint: the first attempt of a
-// retryable transaction that reads a hot row fails at once, so that its retry queues for the row.
+// retryable transaction that locks a hot row fails at once, so that its retry queues for the row.
 type HotRows struct {
 	runtime      concurrency.Runtime
 	creationTime time.Time

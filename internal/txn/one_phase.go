@@ -70,6 +70,7 @@ func (commit *committer) tryOnePhase(ctx context.Context, checkTimestamp func(ui
 		return 0, nil
 	default:
 		onePhaseCommitCounter.Inc()
+		transaction.locks.forgetRows(commit.keys[:keyCount])
 		return commitTimestamp, nil
 	}
 }
@@ -118,7 +119,7 @@ func (commit *committer) sendOnePhaseRequest(ctx context.Context, keyCount int, 
 			// The range has split.
 			request.CommitTimestamp = 0
 		}
-		return &pb.KVRequest{Request: &pb.KVRequest_Prewrite{Prewrite: request}}
+		return &pb.KVRequest{Request: &pb.KVRequest_Prewrite{Prewrite: request}, RowLockOwner: commit.transaction.locks.ownerID}
 	})
 	if response.GetTransactionStatus().GetState() == pb.TransactionState_TRANSACTION_STATE_COMMITTED {
 		return true, nil

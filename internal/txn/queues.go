@@ -6,16 +6,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"rangefill/internal/concurrency"
-)
-
-const (
-	// After maxConsecutiveCommitCount commits, a queue pauses for twice the time that one takes. It
-	// starts its next transaction first, and would otherwise always win against explicit transactions, which do not queue.
-	maxConsecutiveCommitCount = 64
-	maxYieldDuration          = 50 * time.Millisecond
 )
 
 // grant is what a waiter receives with its key. At most one field is set.
@@ -34,11 +26,7 @@ type keyWaiter struct {
 
 type keyQueue struct {
 	// waiters ascend by sequence.
-	waiters                []*keyWaiter
-	consecutiveCommitCount int
-	acquireTime            time.Time
-	// holdDuration is how long the last holder that committed held the key.
-	holdDuration time.Duration
+	waiters []*keyWaiter
 }
 
 // keyQueues are mutexes by key that serve the oldest statement first, so that one which loses to
@@ -61,7 +49,7 @@ func newKeyQueues(runtime concurrency.Runtime) *keyQueues {
 func (set *keyQueues) acquireKeys(ctx context.Context, plan RetryPlan) (granted grant, err error) {
 	for index, key := range plan.RowKeys {
 		if granted, err = set.acquireKey(ctx, key, plan); err != nil {
-			set.releaseKeys(plan.RowKeys[:index], false, nil)
+			set.releaseKeys(plan.RowKeys[:index], nil)
 			return grant{}, err
 		}
 	}
@@ -72,7 +60,7 @@ func (set *keyQueues) acquireKey(ctx context.Context, key []byte, plan RetryPlan
 	set.mutex.Lock()
 	queue := set.queues[string(key)]
 	if queue == nil {
-		set.queues[string(key)] = &keyQueue{acquireTime: set.runtime.Now()}
+		set.queues[string(key)] = &keyQueue{}
 		set.mutex.Unlock()
 		return grant{}, nil
 	}
@@ -81,8 +69,10 @@ func (set *keyQueues) acquireKey(ctx context.Context, key []byte, plan RetryPlan
 		return cmp.Compare(other.plan.sequence, sequence)
 	})
 	queue.waiters = slices.Insert(queue.waiters, position, waiter)
+	if len(queue.waiters) >= minHotPredecessorCount {
+		set.hotRows.SetHot(key, true)
+	}
 	set.mutex.Unlock()
-	set.hotRows.SetHot(key, true)
 	err := waiter.granted.Wait(ctx)
 	set.mutex.Lock()
 	if waiter.grant.group != nil {
@@ -95,24 +85,15 @@ func (set *keyQueues) acquireKey(ctx context.Context, key []byte, plan RetryPlan
 		set.mutex.Unlock()
 		return grant{}, err
 	}
-	var yieldDuration time.Duration
-	if queue.consecutiveCommitCount >= maxConsecutiveCommitCount {
-		queue.consecutiveCommitCount, yieldDuration = 0, min(2*queue.holdDuration, maxYieldDuration)
-	}
-	queue.acquireTime = set.runtime.Now().Add(yieldDuration)
 	set.mutex.Unlock()
-	if err == nil && yieldDuration > 0 {
-		waiter.grant.row = nil
-		err = concurrency.Sleep(ctx, set.runtime, yieldDuration)
-	}
 	if err != nil {
-		set.releaseKeys([][]byte{key}, false, nil)
+		set.releaseKeys([][]byte{key}, nil)
 	}
 	return waiter.grant, err
 }
 
 // releaseKeys gives each key to its next waiter. row, if not nil, describes the only key.
-func (set *keyQueues) releaseKeys(heldKeys [][]byte, hasCommitted bool, row *knownRow) {
+func (set *keyQueues) releaseKeys(heldKeys [][]byte, row *knownRow) {
 	if len(heldKeys) == 0 {
 		return
 	}
@@ -126,12 +107,7 @@ func (set *keyQueues) releaseKeys(heldKeys [][]byte, hasCommitted bool, row *kno
 		}
 		next := queue.waiters[0]
 		queue.waiters = queue.waiters[1:]
-		if next.grant.row = row; hasCommitted {
-			queue.consecutiveCommitCount++
-			queue.holdDuration = set.runtime.Now().Sub(queue.acquireTime)
-		} else if row == nil {
-			queue.consecutiveCommitCount = 0
-		}
+		next.grant.row = row
 		next.granted.Set()
 	}
 }
@@ -148,10 +124,4 @@ func (set *keyQueues) passKey(key []byte, group *commitGroup) bool {
 	queue.waiters, next.grant.group = queue.waiters[1:], group
 	next.granted.Set()
 	return true
-}
-
-func (set *keyQueues) isHeld(key []byte) bool {
-	set.mutex.Lock()
-	defer set.mutex.Unlock()
-	return set.queues[string(key)] != nil
 }

@@ -11,8 +11,6 @@ import (
 type RetryPlan struct {
 	// RowKeys are the ascending rows for which the retry queues.
 	RowKeys [][]byte
-	// HotKey is the one among them that is most likely contended, or nil if there are none.
-	HotKey []byte
 	// IsGroupable marks a transaction that changes the row RowKeys[0], and reads or writes no other.
 	IsGroupable bool
 	// sequence orders the queues. It is 0 until the first retry, and later retries keep it.
@@ -26,15 +24,15 @@ func (transaction *Transaction) GetRetryPlan() *RetryPlan {
 	return &plan
 }
 
-// knownRow is the state of a row as the last holder of its key read or committed it. The next holder
-// uses it as a speculative read, so a busy row is never read and its cycle is one commit.
+// knownRow is the state of a row that the last holder of its key read and did not write. The next holder
+// uses it as a speculative read, so that statements which change nothing do not wait for each other's reads.
 type knownRow struct {
 	pairs             []*pb.KeyValue
 	conflictTimestamp uint64
 }
 
 // BeginRetry starts a transaction that repeats a failed one. It
-// first queues behind this client's other retries for plan.RowKeys, so that a hot row serves them in
+// first queues behind this client's other retries for plan.RowKeys, and then at their leaders, so that a hot row serves them in
 // order and they do not abort each other. The transaction should be short, like an autocommit statement.
 //
 // The retry of a transaction that called MarkRetryable and changed one row is speculative, with the
@@ -54,10 +52,10 @@ func (client *Client) BeginRetry(ctx context.Context, plan RetryPlan, checkSnaps
 	case plan.IsGroupable:
 		transaction, err = client.BeginSpeculative(ctx, checkSnapshot)
 	default:
-		transaction, err = client.Begin(ctx)
+		transaction, err = client.beginAfterLocks(ctx, plan.RowKeys)
 	}
 	if err != nil {
-		client.queues.releaseKeys(plan.RowKeys, false, nil)
+		client.queues.releaseKeys(plan.RowKeys, nil)
 		return nil, err
 	}
 	if state := transaction.speculation; state != nil && granted.row != nil {
@@ -67,42 +65,23 @@ func (client *Client) BeginRetry(ctx context.Context, plan RetryPlan, checkSnaps
 	return transaction, nil
 }
 
-// HoldRow makes this client's retries for a row wait until release is called.
-func (client *Client) HoldRow(ctx context.Context, rowKey []byte) (release func(), err error) {
-	plan := RetryPlan{RowKeys: [][]byte{rowKey}, sequence: client.queues.lastSequence.Add(1)}
-	if _, err := client.queues.acquireKeys(ctx, plan); err != nil {
-		return nil, err
-	}
-	return func() { client.queues.releaseKeys(plan.RowKeys, false, nil) }, nil
-}
-
 // checkHotRow fails the first attempt of a retryable transaction whose only read is a hot row.
-func (transaction *Transaction) checkHotRow(sortedKeys [][]byte) error {
-	if key := sortedKeys[0]; transaction.isRetryable && transaction.retry.sequence == 0 &&
-		transaction.client.queues.hotRows.IsHot(key) && transaction.hasReadNoOtherKey(key) {
-		key = bytes.Clone(key)
-		transaction.nextRetry = RetryPlan{RowKeys: [][]byte{key}, HotKey: key, IsGroupable: true}
+func (transaction *Transaction) checkHotRow(key []byte) error {
+	if transaction.isRetryable && transaction.retry.sequence == 0 && transaction.client.queues.hotRows.IsHot(key) && transaction.hasReadNoOtherKey(key) {
+		transaction.nextRetry = RetryPlan{RowKeys: [][]byte{bytes.Clone(key)}, IsGroupable: true}
 		return ErrHotRow
 	}
 	return nil
 }
 
-// releaseKeys lets the next retries run. After a commit, writes are those that were committed.
-func (transaction *Transaction) releaseKeys(writes Savepoint) {
+// releaseKeys lets the next writers of the transaction's rows run.
+func (transaction *Transaction) releaseKeys() {
 	rowKeys, state := transaction.retry.RowKeys, transaction.speculation
 	var row *knownRow
-	switch {
-	case len(rowKeys) != 1:
-	case transaction.commitTimestamp != 0 && writes.writes != nil:
-		if written, isWritten := writes.writes.Get(write{key: rowKeys[0]}); isWritten && written.operation != pb.Operation_OPERATION_LOCK {
-			row = &knownRow{conflictTimestamp: transaction.commitTimestamp + 1}
-			if written.operation == pb.Operation_OPERATION_PUT {
-				row.pairs = []*pb.KeyValue{{Key: written.key, Value: written.value}}
-			}
-		}
-	case state != nil && state.err == nil && bytes.Equal(state.key, rowKeys[0]):
+	if state.hasRead(rowKeys) && state.err == nil {
 		row = &knownRow{pairs: state.pairs, conflictTimestamp: state.conflictTimestamp}
 	}
-	transaction.client.queues.releaseKeys(rowKeys, transaction.commitTimestamp != 0, row)
+	transaction.unlockRows()
+	transaction.client.queues.releaseKeys(rowKeys, row)
 	transaction.retry.RowKeys = nil
 }

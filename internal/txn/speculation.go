@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"math"
 
 	"rangefill/internal/rpc/pb"
 )
@@ -40,24 +39,41 @@ func (client *Client) BeginSpeculative(ctx context.Context, checkSnapshot func(t
 	return transaction, nil
 }
 
+func (state *speculation) recordRead(key []byte, response *pb.KVResponse, err error) error {
+	if err != nil {
+		state.err = convertError(err)
+	} else if len(response.Locks) == 0 {
+		state.key, state.pairs, state.conflictTimestamp = bytes.Clone(key), response.Pairs, response.ConflictTimestamp
+	}
+	return state.err
+}
+
+// hasRead accepts a nil state.
+func (state *speculation) hasRead(sortedKeys [][]byte) bool {
+	return state != nil && len(sortedKeys) == 1 && bytes.Equal(sortedKeys[0], state.key)
+}
+
+func (transaction *Transaction) findSpeculativeRead(sortedKeys [][]byte) (pairs []*pb.KeyValue, isRead bool) {
+	transaction.snapshotMutex.Lock()
+	defer transaction.snapshotMutex.Unlock()
+	if !transaction.speculation.hasRead(sortedKeys) {
+		return nil, false
+	}
+	return transaction.speculation.pairs, true
+}
+
 // readSpeculatively returns false if the keys must be read from the snapshot, which then exists.
 func (transaction *Transaction) readSpeculatively(ctx context.Context, sortedKeys [][]byte) (pairs []*pb.KeyValue, isRead bool, err error) {
 	transaction.snapshotMutex.Lock()
 	defer transaction.snapshotMutex.Unlock()
 	state := transaction.speculation
 	if state != nil && state.err == nil && state.key == nil && len(sortedKeys) == 1 {
-		response, err := transaction.client.kv.SendForKey(ctx, sortedKeys[0], &pb.KVRequest{Request: &pb.KVRequest_Get{
-			Get: &pb.GetRequest{Timestamp: math.MaxUint64, Keys: sortedKeys, IsUnconfirmed: true},
-		}})
-		if err != nil {
-			state.err = convertError(err)
-			return nil, false, state.err
-		}
-		if len(response.Locks) == 0 {
-			state.key, state.pairs, state.conflictTimestamp = bytes.Clone(sortedKeys[0]), response.Pairs, response.ConflictTimestamp
+		response, err := transaction.client.kv.ReadLatest(ctx, sortedKeys[0], 0)
+		if err := state.recordRead(sortedKeys[0], response, err); err != nil {
+			return nil, false, err
 		}
 	}
-	if state != nil && len(sortedKeys) == 1 && bytes.Equal(sortedKeys[0], state.key) {
+	if state.hasRead(sortedKeys) {
 		return state.pairs, true, nil
 	}
 	return nil, false, transaction.confirmSnapshotLocked(ctx)
@@ -98,7 +114,7 @@ func (transaction *Transaction) compareWithSnapshot(ctx context.Context, state *
 	if err != nil {
 		return convertError(err)
 	}
-	if len(pairs) != len(state.pairs) || len(pairs) > 0 && !bytes.Equal(pairs[0].Value, state.pairs[0].Value) {
+	if !hasEqualPairs(pairs, state.pairs) {
 		return &ConflictError{Reason: fmt.Sprintf("key %x changed after it was read", state.key)}
 	}
 	return nil

@@ -46,9 +46,7 @@ type Transaction struct {
 	identity identity
 	// lowerBound is set if the transaction began speculatively.
 	lowerBound lowerBound
-	// commitTimestamp is set once this transaction, and not a later member of its group, has committed.
-	commitTimestamp uint64
-	beginTime       time.Time
+	beginTime  time.Time
 	// retry is the plan of BeginRetry. The transaction holds its keys.
 	retry RetryPlan
 	// nextRetry is set by a failure that another attempt can avoid by queueing.
@@ -70,11 +68,11 @@ type Transaction struct {
 	// readKey is the first key that was read from the snapshot; hasOtherReads covers all other keys.
 	readKey       []byte
 	hasOtherReads bool
+	locks         rowLocks
 }
 
 // MarkRetryable declares that the transaction writes, and that the caller retries a conflict with
-// BeginRetry. A first attempt then fails with ErrHotRow if it reads a hot row, or
-// commits a row for which retries are queued.
+// BeginRetry. A first attempt then fails with ErrHotRow if it locks a hot row.
 func (transaction *Transaction) MarkRetryable() { transaction.isRetryable = true }
 
 // HasWrites reports whether Commit has anything to do.
@@ -266,16 +264,15 @@ func (transaction *Transaction) readKeys(ctx context.Context, sortedKeys [][]byt
 		transaction.hasOtherReads = true
 	}
 	transaction.mutex.Unlock()
-	if err := transaction.checkHotRow(sortedKeys); err != nil {
-		return nil, err
+	if pairs, isRead := transaction.findSpeculativeRead(sortedKeys); isRead {
+		return pairs, nil
 	}
 	ctx, cancel := transaction.client.runtime.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	if pairs, isRead, err := transaction.readSpeculatively(ctx, sortedKeys); isRead || err != nil {
 		return pairs, err
 	}
-	pairs, err := transaction.client.kv.Get(ctx, transaction.identity.timestamp, sortedKeys)
-	return pairs, convertError(err)
+	return transaction.readSnapshot(ctx, sortedKeys)
 }
 
 // convertError turns the rejections that a new transaction would not meet into a ConflictError.
@@ -321,7 +318,7 @@ func (transaction *Transaction) Abort(cause error) error {
 	if transaction.group != nil {
 		return cmp.Or(transaction.leaveGroup(), cause)
 	}
-	transaction.releaseKeys(Savepoint{})
+	transaction.releaseKeys()
 	if cause != nil && !IsRetryable(cause) && !errors.Is(cause, context.Canceled) {
 		cause = cmp.Or(transaction.confirmSnapshot(context.Background()), cause)
 	}

@@ -189,20 +189,3 @@ func (router *Router) Forward(ctx context.Context, rowKey []byte, makeRequest fu
 	forwardCount.WithLabelValues(response.Outcome.String()).Inc()
 	return response
 }
-
-// HoldRows pauses the queues that other gateways have for the ascending rowKeys, until release is
-// called. It gives up after maxHoldDuration.
-func (router *Router) HoldRows(ctx context.Context, rowKeys [][]byte) (release func()) {
-	ctx, release = context.WithCancel(ctx)
-	waitTimer := time.AfterFunc(maxHoldDuration, release)
-	defer waitTimer.Stop()
-	for _, rowKey := range rowKeys {
-		if home := router.findHome(rowKey); home != nil {
-			// Without the hold, the caller's attempt is only more likely to conflict.
-			if stream, err := pb.NewForwardingClient(home.connection).HoldRow(ctx, &pb.HoldRowRequest{RowKey: rowKey}); err == nil {
-				_, _ = stream.Recv()
-			}
-		}
-	}
-	return release
-}

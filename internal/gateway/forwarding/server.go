@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
-	"rangefill/internal/concurrency"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 )
@@ -17,15 +16,8 @@ import (
 // workerCount goroutines keep the deep stacks that the SQL engine needs. Further requests get their own.
 const workerCount = 64
 
-// maxHoldDuration bounds the delay that a paused gateway, or a cycle of holders, causes for a row.
-const maxHoldDuration = 500 * time.Millisecond
-
-// Backend is the gateway that is the home of a row.
-type Backend struct {
-	// ExecuteStatement interrupts the statement when ctx ends.
-	ExecuteStatement func(ctx context.Context, request *pb.ForwardRequest) *pb.ForwardResponse
-	HoldRow          func(ctx context.Context, rowKey []byte) (release func(), err error)
-}
+// Backend runs a statement on the home gateway of its row, and interrupts it when ctx ends.
+type Backend func(ctx context.Context, request *pb.ForwardRequest) *pb.ForwardResponse
 
 type service struct {
 	pb.UnimplementedForwardingServer
@@ -65,17 +57,5 @@ func (service *service) Execute(stream pb.Forwarding_ExecuteServer) error {
 		_, _ = stream.Recv()
 		interrupt()
 	}()
-	return stream.Send(service.backend.ExecuteStatement(ctx, request))
-}
-
-func (service *service) HoldRow(request *pb.HoldRowRequest, stream pb.Forwarding_HoldRowServer) error {
-	release, err := service.backend.HoldRow(stream.Context(), request.RowKey)
-	if err != nil {
-		return err
-	}
-	defer release()
-	if err := stream.Send(&pb.Empty{}); err != nil {
-		return err
-	}
-	return concurrency.Sleep(stream.Context(), concurrency.System, maxHoldDuration)
+	return stream.Send(service.backend(ctx, request))
 }

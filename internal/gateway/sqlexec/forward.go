@@ -21,8 +21,6 @@ import (
 const (
 	// maxForwardedBytes keeps a request far below the transport's limit.
 	maxForwardedBytes = 32 << 20
-	// minHoldingAttempt is the first attempt that pauses the queues of its rows on other gateways.
-	minHoldingAttempt = 3
 )
 
 var (
@@ -35,7 +33,6 @@ var (
 // Router is implemented by forwarding.Router.
 type Router interface {
 	Forward(ctx context.Context, rowKey []byte, makeRequest func() *pb.ForwardRequest) *pb.ForwardResponse
-	HoldRows(ctx context.Context, rowKeys [][]byte) (release func())
 }
 
 // EnableForwarding makes the retries of autocommit writes run on the home gateway of their row. It
@@ -54,11 +51,11 @@ type forwardingState struct {
 // forwardRetry runs the retry of the current statement on the home gateway of the row that caused
 // it, or returns errNotForwarded.
 func (session *Session) forwardRetry(ctx *sql.Context, plan *txn.RetryPlan) (types.OkResult, error) {
-	if plan == nil || plan.HotKey == nil || session.executor.router == nil || session.forwarding.firstPlan != nil || session.tableLocks != nil {
+	if plan == nil || !plan.IsGroupable || session.executor.router == nil || session.forwarding.firstPlan != nil || session.tableLocks != nil {
 		return types.OkResult{}, errNotForwarded
 	}
 	hotRows := session.executor.cluster.Transactions.GetHotRows()
-	response := session.executor.router.Forward(ctx, plan.HotKey, func() *pb.ForwardRequest {
+	response := session.executor.router.Forward(ctx, plan.RowKeys[0], func() *pb.ForwardRequest {
 		request := session.makeForwardRequest(plan)
 		if request != nil {
 			// The home may not commit, and respond, until the other gateways stop making their own attempts.
@@ -72,7 +69,7 @@ func (session *Session) forwardRetry(ctx *sql.Context, plan *txn.RetryPlan) (typ
 	case response.Outcome == pb.ForwardOutcome_FORWARD_OUTCOME_FAILED:
 		return types.OkResult{}, errFailedRemotely
 	case response.Outcome != pb.ForwardOutcome_FORWARD_OUTCOME_SUCCEEDED:
-		return types.OkResult{}, fmt.Errorf("%w: the statement was forwarded to the home gateway of key %x", ErrOutcomeUnknown, plan.HotKey)
+		return types.OkResult{}, fmt.Errorf("%w: the statement was forwarded to the home gateway of key %x", ErrOutcomeUnknown, plan.RowKeys[0])
 	}
 	hotRows.SetHot(plan.RowKeys[0], response.IsHot)
 	session.setLastQueryInfo(response.LastQueryInfo)
@@ -84,14 +81,6 @@ func (session *Session) forwardRetry(ctx *sql.Context, plan *txn.RetryPlan) (typ
 		result.Info = resultInfo(response.Info)
 	}
 	return result, nil
-}
-
-// holdRemoteRows keeps a statement from starving if it cannot run on the home gateways of all its rows.
-func (session *Session) holdRemoteRows(ctx context.Context, plan *txn.RetryPlan, attempt int) (release func()) {
-	if plan == nil || session.executor.router == nil || attempt < minHoldingAttempt {
-		return func() {}
-	}
-	return session.executor.router.HoldRows(ctx, plan.RowKeys)
 }
 
 type resultInfo string
@@ -110,7 +99,7 @@ func (session *Session) makeForwardRequest(plan *txn.RetryPlan) *pb.ForwardReque
 	}
 	request := &pb.ForwardRequest{
 		Text: []byte(state.statement.Text), IsPrepared: state.bindings != nil, LastQueryInfo: session.encodeLastQueryInfo(),
-		RowKeys: plan.RowKeys, IsGroupable: plan.IsGroupable,
+		RowKey: plan.RowKeys[0],
 		Settings: &pb.SessionSettings{
 			User: client.User, Host: client.Address, Capabilities: client.Capabilities,
 			Database: session.GetCurrentDatabase(), Variables: session.settings.changedVariables,

@@ -54,8 +54,8 @@ func (executor *Executor) ExecuteForwarded(ctx context.Context, request *pb.Forw
 }
 
 func (executor *Executor) tryForwarded(ctx context.Context, request *pb.ForwardRequest) (*pb.ForwardResponse, error) {
-	if len(request.RowKeys) == 0 {
-		return nil, errors.New("the request has no row_keys")
+	if len(request.RowKey) == 0 {
+		return nil, errors.New("the request has no row_key")
 	}
 	bindings, err := decodeBindings(request)
 	if err != nil {
@@ -71,14 +71,14 @@ func (executor *Executor) tryForwarded(ctx context.Context, request *pb.ForwardR
 		return nil, err
 	}
 	session.setLastQueryInfo(request.LastQueryInfo)
-	session.forwarding.firstPlan = &txn.RetryPlan{RowKeys: request.RowKeys, IsGroupable: request.IsGroupable}
+	session.forwarding.firstPlan = &txn.RetryPlan{RowKeys: [][]byte{request.RowKey}, IsGroupable: true}
 	var writer okWriter
 	if err := session.Execute(ctx, statement, bindings, &writer); err != nil {
 		return nil, err
 	}
 	response := &pb.ForwardResponse{
 		Outcome: pb.ForwardOutcome_FORWARD_OUTCOME_SUCCEEDED, AffectedRowCount: writer.result.RowsAffected, InsertId: writer.result.InsertID,
-		LastQueryInfo: session.encodeLastQueryInfo(), IsHot: executor.cluster.Transactions.GetHotRows().IsHot(request.RowKeys[0]),
+		LastQueryInfo: session.encodeLastQueryInfo(), IsHot: executor.cluster.Transactions.GetHotRows().IsHot(request.RowKey),
 	}
 	if writer.result.Info != nil {
 		response.Info = writer.result.Info.String()

@@ -185,12 +185,10 @@ func (session *Session) runAutocommit(ctx *sql.Context, kind sqltable.StatementK
 	for attempt, startTime := 0, time.Now(); ; attempt++ {
 		result, err := session.forwardRetry(ctx, plan)
 		if errors.Is(err, errNotForwarded) {
-			releaseRows := session.holdRemoteRows(ctx, plan, attempt)
 			transaction := session.executor.cluster.NewTransaction(true, plan)
 			if result, err = session.tryAutocommit(ctx, transaction, kind, run); err != nil {
 				plan = transaction.GetRetryPlan()
 			}
-			releaseRows()
 		}
 		switch {
 		case err == nil || ctx.Err() != nil:

@@ -176,6 +176,9 @@ func (editor *editor) findConflictingRow(ctx context.Context, key *accesspath.Ke
 		if stored, isPrefetched := editor.prefetched[string(newKey)]; isPrefetched {
 			return stored, nil
 		}
+		if err := editor.statement.lockRows(ctx, [][]byte{newKey}); err != nil {
+			return nil, err
+		}
 		return editor.readRow(ctx, newKey)
 	}
 	prefix := getUniquePrefix(key, newKey, fields)

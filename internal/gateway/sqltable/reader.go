@@ -62,6 +62,8 @@ type ReadOptions struct {
 	ColumnIndexes []int
 	// MayStopEarly is set if the statement may need few rows although its path has no limit.
 	MayStopEarly bool
+	// IsWriteTarget is set if the statement updates or deletes the rows that match.
+	IsWriteTarget bool
 }
 
 // StoredRow is a row as the transaction holds it. A write takes old keys, old entries and unassigned
@@ -261,7 +263,13 @@ func (reader *Reader) fetchBatch(ctx context.Context) (err error) {
 		reader.rowKeys = append(reader.rowKeys, rowKey)
 	}
 	reader.batchSize = min(2*reader.batchSize, maxBatchSize)
-	if reader.tuples = reader.prefetched.findTuples(reader.rowKeys); reader.tuples == nil {
+	if reader.tuples = reader.prefetched.findTuples(reader.rowKeys); reader.tuples != nil {
+		return nil
+	}
+	if reader.path.IsRowKeyList && (reader.isLocking || reader.options.IsWriteTarget) {
+		err = reader.statement.lockRows(ctx, reader.rowKeys)
+	}
+	if err == nil {
 		reader.tuples, err = reader.transaction.BatchGet(ctx, reader.rowKeys)
 	}
 	return err

@@ -333,3 +333,8 @@ func (statement *Statement) Apply(ctx context.Context) (err error) {
 	}
 	return nil
 }
+
+// lockRows waits for the other writers of rows that the statement is about to read and then write or lock.
+func (statement *Statement) lockRows(ctx context.Context, rowKeys [][]byte) error {
+	return statement.transaction.started.LockRows(ctx, rowKeys)
+}

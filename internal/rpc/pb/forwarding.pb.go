@@ -71,50 +71,6 @@ func (ForwardOutcome) EnumDescriptor() ([]byte, []int) {
 	return file_forwarding_proto_rawDescGZIP(), []int{0}
 }
 
-type HoldRowRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RowKey        []byte                 `protobuf:"bytes,1,opt,name=row_key,json=rowKey,proto3" json:"row_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *HoldRowRequest) Reset() {
-	*x = HoldRowRequest{}
-	mi := &file_forwarding_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HoldRowRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HoldRowRequest) ProtoMessage() {}
-
-func (x *HoldRowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forwarding_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HoldRowRequest.ProtoReflect.Descriptor instead.
-func (*HoldRowRequest) Descriptor() ([]byte, []int) {
-	return file_forwarding_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *HoldRowRequest) GetRowKey() []byte {
-	if x != nil {
-		return x.RowKey
-	}
-	return nil
-}
-
 type SQLValue struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset for NULL.
@@ -135,7 +91,7 @@ type SQLValue struct {
 
 func (x *SQLValue) Reset() {
 	*x = SQLValue{}
-	mi := &file_forwarding_proto_msgTypes[1]
+	mi := &file_forwarding_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -147,7 +103,7 @@ func (x *SQLValue) String() string {
 func (*SQLValue) ProtoMessage() {}
 
 func (x *SQLValue) ProtoReflect() protoreflect.Message {
-	mi := &file_forwarding_proto_msgTypes[1]
+	mi := &file_forwarding_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -160,7 +116,7 @@ func (x *SQLValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SQLValue.ProtoReflect.Descriptor instead.
 func (*SQLValue) Descriptor() ([]byte, []int) {
-	return file_forwarding_proto_rawDescGZIP(), []int{1}
+	return file_forwarding_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *SQLValue) GetValue() isSQLValue_Value {
@@ -266,7 +222,7 @@ type NamedValue struct {
 
 func (x *NamedValue) Reset() {
 	*x = NamedValue{}
-	mi := &file_forwarding_proto_msgTypes[2]
+	mi := &file_forwarding_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -278,7 +234,7 @@ func (x *NamedValue) String() string {
 func (*NamedValue) ProtoMessage() {}
 
 func (x *NamedValue) ProtoReflect() protoreflect.Message {
-	mi := &file_forwarding_proto_msgTypes[2]
+	mi := &file_forwarding_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -291,7 +247,7 @@ func (x *NamedValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedValue.ProtoReflect.Descriptor instead.
 func (*NamedValue) Descriptor() ([]byte, []int) {
-	return file_forwarding_proto_rawDescGZIP(), []int{2}
+	return file_forwarding_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *NamedValue) GetName() string {
@@ -323,7 +279,7 @@ type SessionSettings struct {
 
 func (x *SessionSettings) Reset() {
 	*x = SessionSettings{}
-	mi := &file_forwarding_proto_msgTypes[3]
+	mi := &file_forwarding_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -335,7 +291,7 @@ func (x *SessionSettings) String() string {
 func (*SessionSettings) ProtoMessage() {}
 
 func (x *SessionSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_forwarding_proto_msgTypes[3]
+	mi := &file_forwarding_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -348,7 +304,7 @@ func (x *SessionSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionSettings.ProtoReflect.Descriptor instead.
 func (*SessionSettings) Descriptor() ([]byte, []int) {
-	return file_forwarding_proto_rawDescGZIP(), []int{3}
+	return file_forwarding_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SessionSettings) GetUser() string {
@@ -399,7 +355,7 @@ type LastQueryInfo struct {
 
 func (x *LastQueryInfo) Reset() {
 	*x = LastQueryInfo{}
-	mi := &file_forwarding_proto_msgTypes[4]
+	mi := &file_forwarding_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +367,7 @@ func (x *LastQueryInfo) String() string {
 func (*LastQueryInfo) ProtoMessage() {}
 
 func (x *LastQueryInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_forwarding_proto_msgTypes[4]
+	mi := &file_forwarding_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +380,7 @@ func (x *LastQueryInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastQueryInfo.ProtoReflect.Descriptor instead.
 func (*LastQueryInfo) Descriptor() ([]byte, []int) {
-	return file_forwarding_proto_rawDescGZIP(), []int{4}
+	return file_forwarding_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LastQueryInfo) GetRowCount() int64 {
@@ -462,16 +418,15 @@ type ForwardRequest struct {
 	Parameters    []*NamedValue          `protobuf:"bytes,3,rep,name=parameters,proto3" json:"parameters,omitempty"`
 	Settings      *SessionSettings       `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
 	LastQueryInfo *LastQueryInfo         `protobuf:"bytes,5,opt,name=last_query_info,json=lastQueryInfo,proto3" json:"last_query_info,omitempty"`
-	// The ascending rows for which the statement queues, and whether it may join a commit group.
-	RowKeys       [][]byte `protobuf:"bytes,6,rep,name=row_keys,json=rowKeys,proto3" json:"row_keys,omitempty"`
-	IsGroupable   bool     `protobuf:"varint,7,opt,name=is_groupable,json=isGroupable,proto3" json:"is_groupable,omitempty"`
+	// The hot row, which is the only one that the statement is expected to read or write.
+	RowKey        []byte `protobuf:"bytes,6,opt,name=row_key,json=rowKey,proto3" json:"row_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ForwardRequest) Reset() {
 	*x = ForwardRequest{}
-	mi := &file_forwarding_proto_msgTypes[5]
+	mi := &file_forwarding_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +438,7 @@ func (x *ForwardRequest) String() string {
 func (*ForwardRequest) ProtoMessage() {}
 
 func (x *ForwardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forwarding_proto_msgTypes[5]
+	mi := &file_forwarding_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +451,7 @@ func (x *ForwardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardRequest.ProtoReflect.Descriptor instead.
 func (*ForwardRequest) Descriptor() ([]byte, []int) {
-	return file_forwarding_proto_rawDescGZIP(), []int{5}
+	return file_forwarding_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ForwardRequest) GetText() []byte {
@@ -534,18 +489,11 @@ func (x *ForwardRequest) GetLastQueryInfo() *LastQueryInfo {
 	return nil
 }
 
-func (x *ForwardRequest) GetRowKeys() [][]byte {
+func (x *ForwardRequest) GetRowKey() []byte {
 	if x != nil {
-		return x.RowKeys
+		return x.RowKey
 	}
 	return nil
-}
-
-func (x *ForwardRequest) GetIsGroupable() bool {
-	if x != nil {
-		return x.IsGroupable
-	}
-	return false
 }
 
 type SQLWarning struct {
@@ -559,7 +507,7 @@ type SQLWarning struct {
 
 func (x *SQLWarning) Reset() {
 	*x = SQLWarning{}
-	mi := &file_forwarding_proto_msgTypes[6]
+	mi := &file_forwarding_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +519,7 @@ func (x *SQLWarning) String() string {
 func (*SQLWarning) ProtoMessage() {}
 
 func (x *SQLWarning) ProtoReflect() protoreflect.Message {
-	mi := &file_forwarding_proto_msgTypes[6]
+	mi := &file_forwarding_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +532,7 @@ func (x *SQLWarning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SQLWarning.ProtoReflect.Descriptor instead.
 func (*SQLWarning) Descriptor() ([]byte, []int) {
-	return file_forwarding_proto_rawDescGZIP(), []int{6}
+	return file_forwarding_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SQLWarning) GetLevel() string {
@@ -618,7 +566,7 @@ type ForwardResponse struct {
 	// Oldest first.
 	Warnings      []*SQLWarning  `protobuf:"bytes,5,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	LastQueryInfo *LastQueryInfo `protobuf:"bytes,6,opt,name=last_query_info,json=lastQueryInfo,proto3" json:"last_query_info,omitempty"`
-	// Statements have recently waited for the first of row_keys.
+	// Statements have recently waited for row_key.
 	IsHot         bool `protobuf:"varint,7,opt,name=is_hot,json=isHot,proto3" json:"is_hot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -626,7 +574,7 @@ type ForwardResponse struct {
 
 func (x *ForwardResponse) Reset() {
 	*x = ForwardResponse{}
-	mi := &file_forwarding_proto_msgTypes[7]
+	mi := &file_forwarding_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +586,7 @@ func (x *ForwardResponse) String() string {
 func (*ForwardResponse) ProtoMessage() {}
 
 func (x *ForwardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forwarding_proto_msgTypes[7]
+	mi := &file_forwarding_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +599,7 @@ func (x *ForwardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardResponse.ProtoReflect.Descriptor instead.
 func (*ForwardResponse) Descriptor() ([]byte, []int) {
-	return file_forwarding_proto_rawDescGZIP(), []int{7}
+	return file_forwarding_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ForwardResponse) GetOutcome() ForwardOutcome {
@@ -707,9 +655,7 @@ var File_forwarding_proto protoreflect.FileDescriptor
 
 const file_forwarding_proto_rawDesc = "" +
 	"\n" +
-	"\x10forwarding.proto\x12\trangefill\x1a\fcommon.proto\")\n" +
-	"\x0eHoldRowRequest\x12\x17\n" +
-	"\arow_key\x18\x01 \x01(\fR\x06rowKey\"\xb6\x01\n" +
+	"\x10forwarding.proto\x12\trangefill\"\xb6\x01\n" +
 	"\bSQLValue\x12\x18\n" +
 	"\x06signed\x18\x01 \x01(\x12H\x00R\x06signed\x12\x1c\n" +
 	"\bunsigned\x18\x02 \x01(\x04H\x00R\bunsigned\x12\x14\n" +
@@ -733,7 +679,7 @@ const file_forwarding_proto_rawDesc = "" +
 	"\x0ffound_row_count\x18\x02 \x01(\x12R\rfoundRowCount\x12\x1b\n" +
 	"\tinsert_id\x18\x03 \x01(\x12R\binsertId\x12\x1f\n" +
 	"\vinsert_uuid\x18\x04 \x01(\tR\n" +
-	"insertUuid\"\xb4\x02\n" +
+	"insertUuid\"\x8f\x02\n" +
 	"\x0eForwardRequest\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\fR\x04text\x12\x1f\n" +
 	"\vis_prepared\x18\x02 \x01(\bR\n" +
@@ -742,9 +688,8 @@ const file_forwarding_proto_rawDesc = "" +
 	"parameters\x18\x03 \x03(\v2\x15.rangefill.NamedValueR\n" +
 	"parameters\x126\n" +
 	"\bsettings\x18\x04 \x01(\v2\x1a.rangefill.SessionSettingsR\bsettings\x12@\n" +
-	"\x0flast_query_info\x18\x05 \x01(\v2\x18.rangefill.LastQueryInfoR\rlastQueryInfo\x12\x19\n" +
-	"\brow_keys\x18\x06 \x03(\fR\arowKeys\x12!\n" +
-	"\fis_groupable\x18\a \x01(\bR\visGroupable\"P\n" +
+	"\x0flast_query_info\x18\x05 \x01(\v2\x18.rangefill.LastQueryInfoR\rlastQueryInfo\x12\x17\n" +
+	"\arow_key\x18\x06 \x01(\fR\x06rowKey\"P\n" +
 	"\n" +
 	"SQLWarning\x12\x14\n" +
 	"\x05level\x18\x01 \x01(\tR\x05level\x12\x12\n" +
@@ -761,11 +706,10 @@ const file_forwarding_proto_rawDesc = "" +
 	"\x0eForwardOutcome\x12\x1b\n" +
 	"\x17FORWARD_OUTCOME_UNKNOWN\x10\x00\x12\x1d\n" +
 	"\x19FORWARD_OUTCOME_SUCCEEDED\x10\x01\x12\x1a\n" +
-	"\x16FORWARD_OUTCOME_FAILED\x10\x022\x8c\x01\n" +
+	"\x16FORWARD_OUTCOME_FAILED\x10\x022R\n" +
 	"\n" +
 	"Forwarding\x12D\n" +
-	"\aExecute\x12\x19.rangefill.ForwardRequest\x1a\x1a.rangefill.ForwardResponse(\x010\x01\x128\n" +
-	"\aHoldRow\x12\x19.rangefill.HoldRowRequest\x1a\x10.rangefill.Empty0\x01B\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
+	"\aExecute\x12\x19.rangefill.ForwardRequest\x1a\x1a.rangefill.ForwardResponse(\x010\x01B\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
 
 var (
 	file_forwarding_proto_rawDescOnce sync.Once
@@ -780,37 +724,33 @@ func file_forwarding_proto_rawDescGZIP() []byte {
 }
 
 var file_forwarding_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_forwarding_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_forwarding_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_forwarding_proto_goTypes = []any{
 	(ForwardOutcome)(0),     // 0: rangefill.ForwardOutcome
-	(*HoldRowRequest)(nil),  // 1: rangefill.HoldRowRequest
-	(*SQLValue)(nil),        // 2: rangefill.SQLValue
-	(*NamedValue)(nil),      // 3: rangefill.NamedValue
-	(*SessionSettings)(nil), // 4: rangefill.SessionSettings
-	(*LastQueryInfo)(nil),   // 5: rangefill.LastQueryInfo
-	(*ForwardRequest)(nil),  // 6: rangefill.ForwardRequest
-	(*SQLWarning)(nil),      // 7: rangefill.SQLWarning
-	(*ForwardResponse)(nil), // 8: rangefill.ForwardResponse
-	(*Empty)(nil),           // 9: rangefill.Empty
+	(*SQLValue)(nil),        // 1: rangefill.SQLValue
+	(*NamedValue)(nil),      // 2: rangefill.NamedValue
+	(*SessionSettings)(nil), // 3: rangefill.SessionSettings
+	(*LastQueryInfo)(nil),   // 4: rangefill.LastQueryInfo
+	(*ForwardRequest)(nil),  // 5: rangefill.ForwardRequest
+	(*SQLWarning)(nil),      // 6: rangefill.SQLWarning
+	(*ForwardResponse)(nil), // 7: rangefill.ForwardResponse
 }
 var file_forwarding_proto_depIdxs = []int32{
-	2,  // 0: rangefill.NamedValue.value:type_name -> rangefill.SQLValue
-	3,  // 1: rangefill.SessionSettings.variables:type_name -> rangefill.NamedValue
-	3,  // 2: rangefill.ForwardRequest.parameters:type_name -> rangefill.NamedValue
-	4,  // 3: rangefill.ForwardRequest.settings:type_name -> rangefill.SessionSettings
-	5,  // 4: rangefill.ForwardRequest.last_query_info:type_name -> rangefill.LastQueryInfo
-	0,  // 5: rangefill.ForwardResponse.outcome:type_name -> rangefill.ForwardOutcome
-	7,  // 6: rangefill.ForwardResponse.warnings:type_name -> rangefill.SQLWarning
-	5,  // 7: rangefill.ForwardResponse.last_query_info:type_name -> rangefill.LastQueryInfo
-	6,  // 8: rangefill.Forwarding.Execute:input_type -> rangefill.ForwardRequest
-	1,  // 9: rangefill.Forwarding.HoldRow:input_type -> rangefill.HoldRowRequest
-	8,  // 10: rangefill.Forwarding.Execute:output_type -> rangefill.ForwardResponse
-	9,  // 11: rangefill.Forwarding.HoldRow:output_type -> rangefill.Empty
-	10, // [10:12] is the sub-list for method output_type
-	8,  // [8:10] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	1, // 0: rangefill.NamedValue.value:type_name -> rangefill.SQLValue
+	2, // 1: rangefill.SessionSettings.variables:type_name -> rangefill.NamedValue
+	2, // 2: rangefill.ForwardRequest.parameters:type_name -> rangefill.NamedValue
+	3, // 3: rangefill.ForwardRequest.settings:type_name -> rangefill.SessionSettings
+	4, // 4: rangefill.ForwardRequest.last_query_info:type_name -> rangefill.LastQueryInfo
+	0, // 5: rangefill.ForwardResponse.outcome:type_name -> rangefill.ForwardOutcome
+	6, // 6: rangefill.ForwardResponse.warnings:type_name -> rangefill.SQLWarning
+	4, // 7: rangefill.ForwardResponse.last_query_info:type_name -> rangefill.LastQueryInfo
+	5, // 8: rangefill.Forwarding.Execute:input_type -> rangefill.ForwardRequest
+	7, // 9: rangefill.Forwarding.Execute:output_type -> rangefill.ForwardResponse
+	9, // [9:10] is the sub-list for method output_type
+	8, // [8:9] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_forwarding_proto_init() }
@@ -818,8 +758,7 @@ func file_forwarding_proto_init() {
 	if File_forwarding_proto != nil {
 		return
 	}
-	file_common_proto_init()
-	file_forwarding_proto_msgTypes[1].OneofWrappers = []any{
+	file_forwarding_proto_msgTypes[0].OneofWrappers = []any{
 		(*SQLValue_Signed)(nil),
 		(*SQLValue_Unsigned)(nil),
 		(*SQLValue_Real)(nil),
@@ -832,7 +771,7 @@ func file_forwarding_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_forwarding_proto_rawDesc), len(file_forwarding_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,7 +20,6 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Forwarding_Execute_FullMethodName = "/rangefill.Forwarding/Execute"
-	Forwarding_HoldRow_FullMethodName = "/rangefill.Forwarding/HoldRow"
 )
 
 // ForwardingClient is the client API for Forwarding service.
@@ -32,9 +31,6 @@ type ForwardingClient interface {
 	// Execute runs one autocommit write. A stream carries one request and one response, and is not
 	// idempotent. The client interrupts the statement by closing its direction of the stream.
 	Execute(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ForwardRequest, ForwardResponse], error)
-	// HoldRow responds once it is first in the row's queue, and keeps the queue waiting until the call
-	// ends, or for a short time. It only prevents starvation; no guarantee depends on it.
-	HoldRow(ctx context.Context, in *HoldRowRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Empty], error)
 }
 
 type forwardingClient struct {
@@ -58,25 +54,6 @@ func (c *forwardingClient) Execute(ctx context.Context, opts ...grpc.CallOption)
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Forwarding_ExecuteClient = grpc.BidiStreamingClient[ForwardRequest, ForwardResponse]
 
-func (c *forwardingClient) HoldRow(ctx context.Context, in *HoldRowRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Empty], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Forwarding_ServiceDesc.Streams[1], Forwarding_HoldRow_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[HoldRowRequest, Empty]{ClientStream: stream}
-	if err := x.ClientStream.SendMsg(in); err != nil {
-		return nil, err
-	}
-	if err := x.ClientStream.CloseSend(); err != nil {
-		return nil, err
-	}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Forwarding_HoldRowClient = grpc.ServerStreamingClient[Empty]
-
 // ForwardingServer is the server API for Forwarding service.
 // All implementations must embed UnimplementedForwardingServer
 // for forward compatibility.
@@ -86,9 +63,6 @@ type ForwardingServer interface {
 	// Execute runs one autocommit write. A stream carries one request and one response, and is not
 	// idempotent. The client interrupts the statement by closing its direction of the stream.
 	Execute(grpc.BidiStreamingServer[ForwardRequest, ForwardResponse]) error
-	// HoldRow responds once it is first in the row's queue, and keeps the queue waiting until the call
-	// ends, or for a short time. It only prevents starvation; no guarantee depends on it.
-	HoldRow(*HoldRowRequest, grpc.ServerStreamingServer[Empty]) error
 	mustEmbedUnimplementedForwardingServer()
 }
 
@@ -101,9 +75,6 @@ type UnimplementedForwardingServer struct{}
 
 func (UnimplementedForwardingServer) Execute(grpc.BidiStreamingServer[ForwardRequest, ForwardResponse]) error {
 	return status.Error(codes.Unimplemented, "method Execute not implemented")
-}
-func (UnimplementedForwardingServer) HoldRow(*HoldRowRequest, grpc.ServerStreamingServer[Empty]) error {
-	return status.Error(codes.Unimplemented, "method HoldRow not implemented")
 }
 func (UnimplementedForwardingServer) mustEmbedUnimplementedForwardingServer() {}
 func (UnimplementedForwardingServer) testEmbeddedByValue()                    {}
@@ -133,17 +104,6 @@ func _Forwarding_Execute_Handler(srv interface{}, stream grpc.ServerStream) erro
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Forwarding_ExecuteServer = grpc.BidiStreamingServer[ForwardRequest, ForwardResponse]
 
-func _Forwarding_HoldRow_Handler(srv interface{}, stream grpc.ServerStream) error {
-	m := new(HoldRowRequest)
-	if err := stream.RecvMsg(m); err != nil {
-		return err
-	}
-	return srv.(ForwardingServer).HoldRow(m, &grpc.GenericServerStream[HoldRowRequest, Empty]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Forwarding_HoldRowServer = grpc.ServerStreamingServer[Empty]
-
 // Forwarding_ServiceDesc is the grpc.ServiceDesc for Forwarding service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -157,11 +117,6 @@ var Forwarding_ServiceDesc = grpc.ServiceDesc{
 			Handler:       _Forwarding_Execute_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
-		},
-		{
-			StreamName:    "HoldRow",
-			Handler:       _Forwarding_HoldRow_Handler,
-			ServerStreams: true,
 		},
 	},
 	Metadata: "forwarding.proto",

@@ -21,27 +21,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-func (m *HoldRowRequest) CloneVT() *HoldRowRequest {
-	if m == nil {
-		return (*HoldRowRequest)(nil)
-	}
-	r := new(HoldRowRequest)
-	if rhs := m.RowKey; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.RowKey = tmpBytes
-	}
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *HoldRowRequest) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
 func (m *SQLValue) CloneVT() *SQLValue {
 	if m == nil {
 		return (*SQLValue)(nil)
@@ -184,7 +163,6 @@ func (m *ForwardRequest) CloneVT() *ForwardRequest {
 	r.IsPrepared = m.IsPrepared
 	r.Settings = m.Settings.CloneVT()
 	r.LastQueryInfo = m.LastQueryInfo.CloneVT()
-	r.IsGroupable = m.IsGroupable
 	if rhs := m.Text; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -197,14 +175,10 @@ func (m *ForwardRequest) CloneVT() *ForwardRequest {
 		}
 		r.Parameters = tmpContainer
 	}
-	if rhs := m.RowKeys; rhs != nil {
-		tmpContainer := make([][]byte, len(rhs))
-		for k, v := range rhs {
-			tmpBytes := make([]byte, len(v))
-			copy(tmpBytes, v)
-			tmpContainer[k] = tmpBytes
-		}
-		r.RowKeys = tmpContainer
+	if rhs := m.RowKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.RowKey = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -269,25 +243,6 @@ func (m *ForwardResponse) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (this *HoldRowRequest) EqualVT(that *HoldRowRequest) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if string(this.RowKey) != string(that.RowKey) {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *HoldRowRequest) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*HoldRowRequest)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
 func (this *SQLValue) EqualVT(that *SQLValue) bool {
 	if this == that {
 		return true
@@ -532,16 +487,7 @@ func (this *ForwardRequest) EqualVT(that *ForwardRequest) bool {
 	if !this.LastQueryInfo.EqualVT(that.LastQueryInfo) {
 		return false
 	}
-	if len(this.RowKeys) != len(that.RowKeys) {
-		return false
-	}
-	for i, vx := range this.RowKeys {
-		vy := that.RowKeys[i]
-		if string(vx) != string(vy) {
-			return false
-		}
-	}
-	if this.IsGroupable != that.IsGroupable {
+	if string(this.RowKey) != string(that.RowKey) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -630,46 +576,6 @@ func (this *ForwardResponse) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (m *HoldRowRequest) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *HoldRowRequest) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *HoldRowRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.RowKey) > 0 {
-		i -= len(m.RowKey)
-		copy(dAtA[i:], m.RowKey)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RowKey)))
-		i--
-		dAtA[i] = 0xa
-	}
-	return len(dAtA) - i, nil
-}
-
 func (m *SQLValue) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -988,24 +894,12 @@ func (m *ForwardRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsGroupable {
+	if len(m.RowKey) > 0 {
+		i -= len(m.RowKey)
+		copy(dAtA[i:], m.RowKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RowKey)))
 		i--
-		if m.IsGroupable {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x38
-	}
-	if len(m.RowKeys) > 0 {
-		for iNdEx := len(m.RowKeys) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.RowKeys[iNdEx])
-			copy(dAtA[i:], m.RowKeys[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RowKeys[iNdEx])))
-			i--
-			dAtA[i] = 0x32
-		}
+		dAtA[i] = 0x32
 	}
 	if m.LastQueryInfo != nil {
 		size, err := m.LastQueryInfo.MarshalToSizedBufferVT(dAtA[:i])
@@ -1198,20 +1092,6 @@ func (m *ForwardResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *HoldRowRequest) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	l = len(m.RowKey)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
 func (m *SQLValue) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1374,14 +1254,9 @@ func (m *ForwardRequest) SizeVT() (n int) {
 		l = m.LastQueryInfo.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.RowKeys) > 0 {
-		for _, b := range m.RowKeys {
-			l = len(b)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if m.IsGroupable {
-		n += 2
+	l = len(m.RowKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1444,91 +1319,6 @@ func (m *ForwardResponse) SizeVT() (n int) {
 	return n
 }
 
-func (m *HoldRowRequest) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: HoldRowRequest: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: HoldRowRequest: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RowKey", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.RowKey = append(m.RowKey[:0], dAtA[iNdEx:postIndex]...)
-			if m.RowKey == nil {
-				m.RowKey = []byte{}
-			}
-			iNdEx = postIndex
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
 func (m *SQLValue) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -2372,7 +2162,7 @@ func (m *ForwardRequest) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 6:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RowKeys", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RowKey", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -2399,29 +2189,11 @@ func (m *ForwardRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.RowKeys = append(m.RowKeys, make([]byte, postIndex-iNdEx))
-			copy(m.RowKeys[len(m.RowKeys)-1], dAtA[iNdEx:postIndex])
+			m.RowKey = append(m.RowKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.RowKey == nil {
+				m.RowKey = []byte{}
+			}
 			iNdEx = postIndex
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsGroupable", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsGroupable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -135,7 +135,11 @@ type KVRequest struct {
 	//	*KVRequest_CheckTransaction
 	//	*KVRequest_ScanLocks
 	//	*KVRequest_ExtendLock
+	//	*KVRequest_ReleaseRows
 	Request isKVRequest_Request `protobuf_oneof:"request"`
+	// If not 0, a get of one key first waits in the row's queue at the leader, and then holds the row for
+	// this owner. A prewrite that commits releases its rows. The queue only avoids conflicts.
+	RowLockOwner uint64 `protobuf:"fixed64,11,opt,name=row_lock_owner,json=rowLockOwner,proto3" json:"row_lock_owner,omitempty"`
 	// The request is sent with the next one or after a short delay, has no response, and may be lost.
 	IsLazy        bool `protobuf:"varint,15,opt,name=is_lazy,json=isLazy,proto3" json:"is_lazy,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -256,6 +260,22 @@ func (x *KVRequest) GetExtendLock() *ExtendLockRequest {
 	return nil
 }
 
+func (x *KVRequest) GetReleaseRows() *ReleaseRowsRequest {
+	if x != nil {
+		if x, ok := x.Request.(*KVRequest_ReleaseRows); ok {
+			return x.ReleaseRows
+		}
+	}
+	return nil
+}
+
+func (x *KVRequest) GetRowLockOwner() uint64 {
+	if x != nil {
+		return x.RowLockOwner
+	}
+	return 0
+}
+
 func (x *KVRequest) GetIsLazy() bool {
 	if x != nil {
 		return x.IsLazy
@@ -295,6 +315,11 @@ type KVRequest_ExtendLock struct {
 	ExtendLock *ExtendLockRequest `protobuf:"bytes,9,opt,name=extend_lock,json=extendLock,proto3,oneof"`
 }
 
+type KVRequest_ReleaseRows struct {
+	// Always lazy.
+	ReleaseRows *ReleaseRowsRequest `protobuf:"bytes,10,opt,name=release_rows,json=releaseRows,proto3,oneof"`
+}
+
 func (*KVRequest_Get) isKVRequest_Request() {}
 
 func (*KVRequest_Scan) isKVRequest_Request() {}
@@ -308,6 +333,8 @@ func (*KVRequest_CheckTransaction) isKVRequest_Request() {}
 func (*KVRequest_ScanLocks) isKVRequest_Request() {}
 
 func (*KVRequest_ExtendLock) isKVRequest_Request() {}
+
+func (*KVRequest_ReleaseRows) isKVRequest_Request() {}
 
 // KVResponse holds the fields that apply to its request.
 type KVResponse struct {
@@ -328,8 +355,12 @@ type KVResponse struct {
 	TransactionStatus *TransactionStatus `protobuf:"bytes,8,opt,name=transaction_status,json=transactionStatus,proto3" json:"transaction_status,omitempty"`
 	// get with is_unconfirmed: the Mutation.conflict_timestamp that verifies the read.
 	ConflictTimestamp uint64 `protobuf:"varint,9,opt,name=conflict_timestamp,json=conflictTimestamp,proto3" json:"conflict_timestamp,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// get with row_lock_owner: the number of owners that were ahead in the row's queue.
+	PredecessorCount uint32 `protobuf:"varint,10,opt,name=predecessor_count,json=predecessorCount,proto3" json:"predecessor_count,omitempty"`
+	// get with row_lock_owner: nothing was read. The owner keeps its position, and repeats the request.
+	IsQueued      bool `protobuf:"varint,11,opt,name=is_queued,json=isQueued,proto3" json:"is_queued,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KVResponse) Reset() {
@@ -425,6 +456,65 @@ func (x *KVResponse) GetConflictTimestamp() uint64 {
 	return 0
 }
 
+func (x *KVResponse) GetPredecessorCount() uint32 {
+	if x != nil {
+		return x.PredecessorCount
+	}
+	return 0
+}
+
+func (x *KVResponse) GetIsQueued() bool {
+	if x != nil {
+		return x.IsQueued
+	}
+	return false
+}
+
+// ReleaseRowsRequest removes KVRequest.row_lock_owner from the queues of keys.
+type ReleaseRowsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseRowsRequest) Reset() {
+	*x = ReleaseRowsRequest{}
+	mi := &file_transaction_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseRowsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseRowsRequest) ProtoMessage() {}
+
+func (x *ReleaseRowsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseRowsRequest.ProtoReflect.Descriptor instead.
+func (*ReleaseRowsRequest) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ReleaseRowsRequest) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type KeyValue struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -435,7 +525,7 @@ type KeyValue struct {
 
 func (x *KeyValue) Reset() {
 	*x = KeyValue{}
-	mi := &file_transaction_proto_msgTypes[2]
+	mi := &file_transaction_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +537,7 @@ func (x *KeyValue) String() string {
 func (*KeyValue) ProtoMessage() {}
 
 func (x *KeyValue) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[2]
+	mi := &file_transaction_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +550,7 @@ func (x *KeyValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyValue.ProtoReflect.Descriptor instead.
 func (*KeyValue) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{2}
+	return file_transaction_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *KeyValue) GetKey() []byte {
@@ -489,7 +579,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_transaction_proto_msgTypes[3]
+	mi := &file_transaction_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +591,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[3]
+	mi := &file_transaction_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +604,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{3}
+	return file_transaction_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetRequest) GetTimestamp() uint64 {
@@ -552,7 +642,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_transaction_proto_msgTypes[4]
+	mi := &file_transaction_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +654,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[4]
+	mi := &file_transaction_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +667,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{4}
+	return file_transaction_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ScanRequest) GetTimestamp() uint64 {
@@ -630,7 +720,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_transaction_proto_msgTypes[5]
+	mi := &file_transaction_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +732,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[5]
+	mi := &file_transaction_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +745,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{5}
+	return file_transaction_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Mutation) GetOperation() Operation {
@@ -706,7 +796,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_transaction_proto_msgTypes[6]
+	mi := &file_transaction_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +808,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[6]
+	mi := &file_transaction_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +821,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{6}
+	return file_transaction_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Lock) GetKey() []byte {
@@ -778,7 +868,7 @@ type PrewriteRequest struct {
 
 func (x *PrewriteRequest) Reset() {
 	*x = PrewriteRequest{}
-	mi := &file_transaction_proto_msgTypes[7]
+	mi := &file_transaction_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +880,7 @@ func (x *PrewriteRequest) String() string {
 func (*PrewriteRequest) ProtoMessage() {}
 
 func (x *PrewriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[7]
+	mi := &file_transaction_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +893,7 @@ func (x *PrewriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewriteRequest.ProtoReflect.Descriptor instead.
 func (*PrewriteRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{7}
+	return file_transaction_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PrewriteRequest) GetStartTimestamp() uint64 {
@@ -855,7 +945,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_transaction_proto_msgTypes[8]
+	mi := &file_transaction_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +957,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[8]
+	mi := &file_transaction_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +970,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{8}
+	return file_transaction_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ResolveRequest) GetStartTimestamp() uint64 {
@@ -926,7 +1016,7 @@ type CheckTransactionRequest struct {
 
 func (x *CheckTransactionRequest) Reset() {
 	*x = CheckTransactionRequest{}
-	mi := &file_transaction_proto_msgTypes[9]
+	mi := &file_transaction_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1028,7 @@ func (x *CheckTransactionRequest) String() string {
 func (*CheckTransactionRequest) ProtoMessage() {}
 
 func (x *CheckTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[9]
+	mi := &file_transaction_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1041,7 @@ func (x *CheckTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTransactionRequest.ProtoReflect.Descriptor instead.
 func (*CheckTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{9}
+	return file_transaction_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CheckTransactionRequest) GetPrimaryKey() []byte {
@@ -994,7 +1084,7 @@ type ExtendLockRequest struct {
 
 func (x *ExtendLockRequest) Reset() {
 	*x = ExtendLockRequest{}
-	mi := &file_transaction_proto_msgTypes[10]
+	mi := &file_transaction_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1096,7 @@ func (x *ExtendLockRequest) String() string {
 func (*ExtendLockRequest) ProtoMessage() {}
 
 func (x *ExtendLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[10]
+	mi := &file_transaction_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1109,7 @@ func (x *ExtendLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendLockRequest.ProtoReflect.Descriptor instead.
 func (*ExtendLockRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{10}
+	return file_transaction_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExtendLockRequest) GetPrimaryKey() []byte {
@@ -1054,7 +1144,7 @@ type ScanLocksRequest struct {
 
 func (x *ScanLocksRequest) Reset() {
 	*x = ScanLocksRequest{}
-	mi := &file_transaction_proto_msgTypes[11]
+	mi := &file_transaction_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1156,7 @@ func (x *ScanLocksRequest) String() string {
 func (*ScanLocksRequest) ProtoMessage() {}
 
 func (x *ScanLocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[11]
+	mi := &file_transaction_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1169,7 @@ func (x *ScanLocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanLocksRequest.ProtoReflect.Descriptor instead.
 func (*ScanLocksRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{11}
+	return file_transaction_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ScanLocksRequest) GetSpan() *Span {
@@ -1106,7 +1196,7 @@ type TransactionStatus struct {
 
 func (x *TransactionStatus) Reset() {
 	*x = TransactionStatus{}
-	mi := &file_transaction_proto_msgTypes[12]
+	mi := &file_transaction_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1208,7 @@ func (x *TransactionStatus) String() string {
 func (*TransactionStatus) ProtoMessage() {}
 
 func (x *TransactionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[12]
+	mi := &file_transaction_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1221,7 @@ func (x *TransactionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionStatus.ProtoReflect.Descriptor instead.
 func (*TransactionStatus) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{12}
+	return file_transaction_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TransactionStatus) GetState() TransactionState {
@@ -1152,7 +1242,7 @@ var File_transaction_proto protoreflect.FileDescriptor
 
 const file_transaction_proto_rawDesc = "" +
 	"\n" +
-	"\x11transaction.proto\x12\trangefill\x1a\fcommon.proto\"\x9a\x04\n" +
+	"\x11transaction.proto\x12\trangefill\x1a\fcommon.proto\"\x84\x05\n" +
 	"\tKVRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12.\n" +
@@ -1165,9 +1255,12 @@ const file_transaction_proto_rawDesc = "" +
 	"\n" +
 	"scan_locks\x18\b \x01(\v2\x1b.rangefill.ScanLocksRequestH\x00R\tscanLocks\x12?\n" +
 	"\vextend_lock\x18\t \x01(\v2\x1c.rangefill.ExtendLockRequestH\x00R\n" +
-	"extendLock\x12\x17\n" +
+	"extendLock\x12B\n" +
+	"\frelease_rows\x18\n" +
+	" \x01(\v2\x1d.rangefill.ReleaseRowsRequestH\x00R\vreleaseRows\x12$\n" +
+	"\x0erow_lock_owner\x18\v \x01(\x06R\frowLockOwner\x12\x17\n" +
 	"\ais_lazy\x18\x0f \x01(\bR\x06isLazyB\t\n" +
-	"\arequest\"\xa5\x03\n" +
+	"\arequest\"\xef\x03\n" +
 	"\n" +
 	"KVResponse\x12\x1d\n" +
 	"\n" +
@@ -1179,7 +1272,12 @@ const file_transaction_proto_rawDesc = "" +
 	"\x0fconflicting_key\x18\x06 \x01(\fR\x0econflictingKey\x12!\n" +
 	"\fexisting_key\x18\a \x01(\fR\vexistingKey\x12K\n" +
 	"\x12transaction_status\x18\b \x01(\v2\x1c.rangefill.TransactionStatusR\x11transactionStatus\x12-\n" +
-	"\x12conflict_timestamp\x18\t \x01(\x04R\x11conflictTimestamp\"2\n" +
+	"\x12conflict_timestamp\x18\t \x01(\x04R\x11conflictTimestamp\x12+\n" +
+	"\x11predecessor_count\x18\n" +
+	" \x01(\rR\x10predecessorCount\x12\x1b\n" +
+	"\tis_queued\x18\v \x01(\bR\bisQueued\"(\n" +
+	"\x12ReleaseRowsRequest\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"e\n" +
@@ -1260,51 +1358,53 @@ func file_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_transaction_proto_goTypes = []any{
 	(Operation)(0),                  // 0: rangefill.Operation
 	(TransactionState)(0),           // 1: rangefill.TransactionState
 	(*KVRequest)(nil),               // 2: rangefill.KVRequest
 	(*KVResponse)(nil),              // 3: rangefill.KVResponse
-	(*KeyValue)(nil),                // 4: rangefill.KeyValue
-	(*GetRequest)(nil),              // 5: rangefill.GetRequest
-	(*ScanRequest)(nil),             // 6: rangefill.ScanRequest
-	(*Mutation)(nil),                // 7: rangefill.Mutation
-	(*Lock)(nil),                    // 8: rangefill.Lock
-	(*PrewriteRequest)(nil),         // 9: rangefill.PrewriteRequest
-	(*ResolveRequest)(nil),          // 10: rangefill.ResolveRequest
-	(*CheckTransactionRequest)(nil), // 11: rangefill.CheckTransactionRequest
-	(*ExtendLockRequest)(nil),       // 12: rangefill.ExtendLockRequest
-	(*ScanLocksRequest)(nil),        // 13: rangefill.ScanLocksRequest
-	(*TransactionStatus)(nil),       // 14: rangefill.TransactionStatus
-	(*RangeHeader)(nil),             // 15: rangefill.RangeHeader
-	(*Error)(nil),                   // 16: rangefill.Error
-	(*Span)(nil),                    // 17: rangefill.Span
+	(*ReleaseRowsRequest)(nil),      // 4: rangefill.ReleaseRowsRequest
+	(*KeyValue)(nil),                // 5: rangefill.KeyValue
+	(*GetRequest)(nil),              // 6: rangefill.GetRequest
+	(*ScanRequest)(nil),             // 7: rangefill.ScanRequest
+	(*Mutation)(nil),                // 8: rangefill.Mutation
+	(*Lock)(nil),                    // 9: rangefill.Lock
+	(*PrewriteRequest)(nil),         // 10: rangefill.PrewriteRequest
+	(*ResolveRequest)(nil),          // 11: rangefill.ResolveRequest
+	(*CheckTransactionRequest)(nil), // 12: rangefill.CheckTransactionRequest
+	(*ExtendLockRequest)(nil),       // 13: rangefill.ExtendLockRequest
+	(*ScanLocksRequest)(nil),        // 14: rangefill.ScanLocksRequest
+	(*TransactionStatus)(nil),       // 15: rangefill.TransactionStatus
+	(*RangeHeader)(nil),             // 16: rangefill.RangeHeader
+	(*Error)(nil),                   // 17: rangefill.Error
+	(*Span)(nil),                    // 18: rangefill.Span
 }
 var file_transaction_proto_depIdxs = []int32{
-	15, // 0: rangefill.KVRequest.header:type_name -> rangefill.RangeHeader
-	5,  // 1: rangefill.KVRequest.get:type_name -> rangefill.GetRequest
-	6,  // 2: rangefill.KVRequest.scan:type_name -> rangefill.ScanRequest
-	9,  // 3: rangefill.KVRequest.prewrite:type_name -> rangefill.PrewriteRequest
-	10, // 4: rangefill.KVRequest.resolve:type_name -> rangefill.ResolveRequest
-	11, // 5: rangefill.KVRequest.check_transaction:type_name -> rangefill.CheckTransactionRequest
-	13, // 6: rangefill.KVRequest.scan_locks:type_name -> rangefill.ScanLocksRequest
-	12, // 7: rangefill.KVRequest.extend_lock:type_name -> rangefill.ExtendLockRequest
-	16, // 8: rangefill.KVResponse.error:type_name -> rangefill.Error
-	8,  // 9: rangefill.KVResponse.locks:type_name -> rangefill.Lock
-	4,  // 10: rangefill.KVResponse.pairs:type_name -> rangefill.KeyValue
-	17, // 11: rangefill.KVResponse.remaining_span:type_name -> rangefill.Span
-	14, // 12: rangefill.KVResponse.transaction_status:type_name -> rangefill.TransactionStatus
-	17, // 13: rangefill.ScanRequest.span:type_name -> rangefill.Span
-	0,  // 14: rangefill.Mutation.operation:type_name -> rangefill.Operation
-	7,  // 15: rangefill.PrewriteRequest.mutations:type_name -> rangefill.Mutation
-	17, // 16: rangefill.ScanLocksRequest.span:type_name -> rangefill.Span
-	1,  // 17: rangefill.TransactionStatus.state:type_name -> rangefill.TransactionState
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	16, // 0: rangefill.KVRequest.header:type_name -> rangefill.RangeHeader
+	6,  // 1: rangefill.KVRequest.get:type_name -> rangefill.GetRequest
+	7,  // 2: rangefill.KVRequest.scan:type_name -> rangefill.ScanRequest
+	10, // 3: rangefill.KVRequest.prewrite:type_name -> rangefill.PrewriteRequest
+	11, // 4: rangefill.KVRequest.resolve:type_name -> rangefill.ResolveRequest
+	12, // 5: rangefill.KVRequest.check_transaction:type_name -> rangefill.CheckTransactionRequest
+	14, // 6: rangefill.KVRequest.scan_locks:type_name -> rangefill.ScanLocksRequest
+	13, // 7: rangefill.KVRequest.extend_lock:type_name -> rangefill.ExtendLockRequest
+	4,  // 8: rangefill.KVRequest.release_rows:type_name -> rangefill.ReleaseRowsRequest
+	17, // 9: rangefill.KVResponse.error:type_name -> rangefill.Error
+	9,  // 10: rangefill.KVResponse.locks:type_name -> rangefill.Lock
+	5,  // 11: rangefill.KVResponse.pairs:type_name -> rangefill.KeyValue
+	18, // 12: rangefill.KVResponse.remaining_span:type_name -> rangefill.Span
+	15, // 13: rangefill.KVResponse.transaction_status:type_name -> rangefill.TransactionStatus
+	18, // 14: rangefill.ScanRequest.span:type_name -> rangefill.Span
+	0,  // 15: rangefill.Mutation.operation:type_name -> rangefill.Operation
+	8,  // 16: rangefill.PrewriteRequest.mutations:type_name -> rangefill.Mutation
+	18, // 17: rangefill.ScanLocksRequest.span:type_name -> rangefill.Span
+	1,  // 18: rangefill.TransactionStatus.state:type_name -> rangefill.TransactionState
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_transaction_proto_init() }
@@ -1321,6 +1421,7 @@ func file_transaction_proto_init() {
 		(*KVRequest_CheckTransaction)(nil),
 		(*KVRequest_ScanLocks)(nil),
 		(*KVRequest_ExtendLock)(nil),
+		(*KVRequest_ReleaseRows)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1328,7 +1429,7 @@ func file_transaction_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_transaction_proto_rawDesc), len(file_transaction_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

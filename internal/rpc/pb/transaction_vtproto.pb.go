@@ -5,6 +5,7 @@
 package pb
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -26,6 +27,7 @@ func (m *KVRequest) CloneVT() *KVRequest {
 	r := new(KVRequest)
 	r.RequestId = m.RequestId
 	r.Header = m.Header.CloneVT()
+	r.RowLockOwner = m.RowLockOwner
 	r.IsLazy = m.IsLazy
 	if m.Request != nil {
 		r.Request = m.Request.(interface{ CloneVT() isKVRequest_Request }).CloneVT()
@@ -104,6 +106,15 @@ func (m *KVRequest_ExtendLock) CloneVT() isKVRequest_Request {
 	return r
 }
 
+func (m *KVRequest_ReleaseRows) CloneVT() isKVRequest_Request {
+	if m == nil {
+		return (*KVRequest_ReleaseRows)(nil)
+	}
+	r := new(KVRequest_ReleaseRows)
+	r.ReleaseRows = m.ReleaseRows.CloneVT()
+	return r
+}
+
 func (m *KVResponse) CloneVT() *KVResponse {
 	if m == nil {
 		return (*KVResponse)(nil)
@@ -114,6 +125,8 @@ func (m *KVResponse) CloneVT() *KVResponse {
 	r.RemainingSpan = m.RemainingSpan.CloneVT()
 	r.TransactionStatus = m.TransactionStatus.CloneVT()
 	r.ConflictTimestamp = m.ConflictTimestamp
+	r.PredecessorCount = m.PredecessorCount
+	r.IsQueued = m.IsQueued
 	if rhs := m.Locks; rhs != nil {
 		tmpContainer := make([]*Lock, len(rhs))
 		for k, v := range rhs {
@@ -146,6 +159,31 @@ func (m *KVResponse) CloneVT() *KVResponse {
 }
 
 func (m *KVResponse) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ReleaseRowsRequest) CloneVT() *ReleaseRowsRequest {
+	if m == nil {
+		return (*ReleaseRowsRequest)(nil)
+	}
+	r := new(ReleaseRowsRequest)
+	if rhs := m.Keys; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Keys = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ReleaseRowsRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -450,6 +488,9 @@ func (this *KVRequest) EqualVT(that *KVRequest) bool {
 	if !this.Header.EqualVT(that.Header) {
 		return false
 	}
+	if this.RowLockOwner != that.RowLockOwner {
+		return false
+	}
 	if this.IsLazy != that.IsLazy {
 		return false
 	}
@@ -638,6 +679,31 @@ func (this *KVRequest_ExtendLock) EqualVT(thatIface isKVRequest_Request) bool {
 	return true
 }
 
+func (this *KVRequest_ReleaseRows) EqualVT(thatIface isKVRequest_Request) bool {
+	that, ok := thatIface.(*KVRequest_ReleaseRows)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ReleaseRows, that.ReleaseRows; p != q {
+		if p == nil {
+			p = &ReleaseRowsRequest{}
+		}
+		if q == nil {
+			q = &ReleaseRowsRequest{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *KVResponse) EqualVT(that *KVResponse) bool {
 	if this == that {
 		return true
@@ -699,11 +765,42 @@ func (this *KVResponse) EqualVT(that *KVResponse) bool {
 	if this.ConflictTimestamp != that.ConflictTimestamp {
 		return false
 	}
+	if this.PredecessorCount != that.PredecessorCount {
+		return false
+	}
+	if this.IsQueued != that.IsQueued {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *KVResponse) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*KVResponse)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *ReleaseRowsRequest) EqualVT(that *ReleaseRowsRequest) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.Keys) != len(that.Keys) {
+		return false
+	}
+	for i, vx := range this.Keys {
+		vy := that.Keys[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ReleaseRowsRequest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ReleaseRowsRequest)
 	if !ok {
 		return false
 	}
@@ -1077,6 +1174,12 @@ func (m *KVRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
+	if m.RowLockOwner != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RowLockOwner))
+		i--
+		dAtA[i] = 0x59
+	}
 	if m.Header != nil {
 		size, err := m.Header.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1228,6 +1331,25 @@ func (m *KVRequest_ExtendLock) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	}
 	return len(dAtA) - i, nil
 }
+func (m *KVRequest_ReleaseRows) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *KVRequest_ReleaseRows) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ReleaseRows != nil {
+		size, err := m.ReleaseRows.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
+	}
+	return len(dAtA) - i, nil
+}
 func (m *KVResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1257,6 +1379,21 @@ func (m *KVResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsQueued {
+		i--
+		if m.IsQueued {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.PredecessorCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PredecessorCount))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.ConflictTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConflictTimestamp))
@@ -1335,6 +1472,48 @@ func (m *KVResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestId))
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *ReleaseRowsRequest) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ReleaseRowsRequest) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ReleaseRowsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Keys) > 0 {
+		for iNdEx := len(m.Keys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Keys[iNdEx])
+			copy(dAtA[i:], m.Keys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Keys[iNdEx])))
+			i--
+			dAtA[i] = 0xa
+		}
 	}
 	return len(dAtA) - i, nil
 }
@@ -1983,6 +2162,9 @@ func (m *KVRequest) SizeVT() (n int) {
 	if vtmsg, ok := m.Request.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if m.RowLockOwner != 0 {
+		n += 9
+	}
 	if m.IsLazy {
 		n += 2
 	}
@@ -2074,6 +2256,18 @@ func (m *KVRequest_ExtendLock) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *KVRequest_ReleaseRows) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ReleaseRows != nil {
+		l = m.ReleaseRows.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *KVResponse) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2117,6 +2311,28 @@ func (m *KVResponse) SizeVT() (n int) {
 	}
 	if m.ConflictTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConflictTimestamp))
+	}
+	if m.PredecessorCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PredecessorCount))
+	}
+	if m.IsQueued {
+		n += 2
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *ReleaseRowsRequest) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.Keys) > 0 {
+		for _, b := range m.Keys {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2741,6 +2957,57 @@ func (m *KVRequest) UnmarshalVT(dAtA []byte) error {
 				m.Request = &KVRequest_ExtendLock{ExtendLock: v}
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleaseRows", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Request.(*KVRequest_ReleaseRows); ok {
+				if err := oneof.ReleaseRows.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ReleaseRowsRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Request = &KVRequest_ReleaseRows{ReleaseRows: v}
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RowLockOwner", wireType)
+			}
+			m.RowLockOwner = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RowLockOwner = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsLazy", wireType)
@@ -3094,6 +3361,128 @@ func (m *KVResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PredecessorCount", wireType)
+			}
+			m.PredecessorCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PredecessorCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsQueued", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsQueued = bool(v != 0)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ReleaseRowsRequest) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ReleaseRowsRequest: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ReleaseRowsRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Keys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Keys = append(m.Keys, make([]byte, postIndex-iNdEx))
+			copy(m.Keys[len(m.Keys)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -127,7 +127,9 @@ func (access *tableAccess) produceRows(ctx *sql.Context, row sql.Row, emit func(
 	}
 	path, rowCount := choice.Path, int64(0)
 	defer func() { access.spentCost += path.EstimateCost(&access.query, float64(rowCount)) }()
-	reader, err := access.table.NewReader(ctx, choice, sqltable.ReadOptions{ColumnIndexes: access.query.ColumnIndexes, MayStopEarly: access.isRepeated})
+	reader, err := access.table.NewReader(ctx, choice, sqltable.ReadOptions{
+		ColumnIndexes: access.query.ColumnIndexes, MayStopEarly: access.isRepeated, IsWriteTarget: access.member.storedRow != 0,
+	})
 	for err == nil {
 		stored, readError := reader.ReadRow(ctx, row[access.member.columns[0].slot:])
 		if errors.Is(readError, io.EOF) {

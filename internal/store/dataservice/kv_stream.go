@@ -56,41 +56,6 @@ func (service *Service) ServeKV(ctx context.Context, connection rpc.FrameStream)
 	session.workers.Wait()
 }
 
-// startRequest runs on the connection's reader, so it must not wait for another request.
-func (session *kvStream) startRequest(ctx context.Context, request *pb.KVRequest) {
-	service := session.service
-	if request.IsLazy {
-		service.deferResolve(request.Header, request.GetResolve())
-		return
-	}
-	operation, err := service.makeOperation(request)
-	switch {
-	case err != nil:
-		session.queueResponse(request, nil, err)
-	case !operation.isInline:
-		session.completeOnWorker(ctx, request, &operation, nil)
-	default:
-		service.startAttempt(&operation, func(response *pb.KVResponse, err error) {
-			if err == nil && operation.shouldWait(response) {
-				session.completeOnWorker(ctx, request, &operation, response)
-			} else {
-				session.queueResponse(request, response, err)
-			}
-		})
-	}
-}
-
-func (session *kvStream) completeOnWorker(ctx context.Context, request *pb.KVRequest, operation *kvOperation, blocked *pb.KVResponse) {
-	task := func() {
-		response, err := session.service.completeOperation(ctx, request, operation, blocked)
-		session.queueResponse(request, response, err)
-		session.service.FlushResponses()
-	}
-	if !session.startTask(ctx, task) {
-		session.queueResponse(request, nil, pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "the stream has %d requests in progress", maxStreamWorkerCount))
-	}
-}
-
 // startTask returns false if all workers are busy.
 func (session *kvStream) startTask(ctx context.Context, task func()) bool {
 	session.mutex.Lock()

@@ -72,6 +72,7 @@ type Service struct {
 	unflushed    rpc.FlushSet
 	lockWaits    lockWaitTable
 	loads        loadTracker
+	rows         *rowQueues
 	resolves     *resolveQueue
 	// repairs is lossy: the next read of a damaged file requests its repair again.
 	repairs      *concurrency.Queue[repairRequest]
@@ -91,6 +92,7 @@ func New(config Config) (*Service, error) {
 		engine:       mvcc.NewEngine(fileStore),
 		admission:    admission.NewController(config.Runtime),
 		resolves:     newResolveQueue(config.Runtime),
+		rows:         newRowQueues(config.Runtime),
 		repairs:      concurrency.NewQueue[repairRequest](config.Runtime, 1),
 		warningLimit: rate.Sometimes{Interval: 5 * time.Second},
 	}, nil
@@ -117,6 +119,7 @@ func (service *Service) Run(ctx context.Context) error {
 	group.Go(func() { service.admission.Run(ctx) })
 	group.Go(func() { service.runRepairs(ctx) })
 	group.Go(func() { service.runResolveTimer(ctx) })
+	group.Go(func() { service.runRowSweeper(ctx) })
 	group.Go(func() { service.forwardResolves(ctx) })
 	group.Go(func() { service.runPeriodically(ctx, "sweep of segments failed", service.sweepSegments) })
 	group.Go(func() { service.runPeriodically(ctx, "sweep of runs failed", service.sweepRuns) })

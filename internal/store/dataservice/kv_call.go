@@ -1,0 +1,98 @@
+package dataservice
+
+import (
+	"context"
+
+	"rangefill/internal/rpc/pb"
+)
+
+// kvCall is a request from its arrival to its response.
+type kvCall struct {
+	kvOperation
+	ctx     context.Context //nolint:containedctx // Ends with the stream.
+	session *kvStream
+	request *pb.KVRequest
+	// predecessorCount is the position at which the request entered its row's queue.
+	predecessorCount uint32
+}
+
+// startRequest runs on the connection's reader, so it must not wait for another request.
+func (session *kvStream) startRequest(ctx context.Context, request *pb.KVRequest) {
+	service := session.service
+	if request.IsLazy {
+		service.deferResolve(request.Header, request.GetResolve())
+		for _, key := range request.GetReleaseRows().GetKeys() {
+			service.rows.releaseRow(key, request.RowLockOwner)
+		}
+		return
+	}
+	call := &kvCall{ctx: ctx, session: session, request: request}
+	var err error
+	if call.kvOperation, err = service.makeOperation(request); err != nil {
+		session.queueResponse(request, nil, err)
+	} else if readKeys := request.GetGet().GetKeys(); request.RowLockOwner != 0 && len(readKeys) == 1 {
+		service.rows.acquireRow(readKeys[0], request.RowLockOwner, call, &call.predecessorCount)
+	} else {
+		call.startOperation()
+	}
+}
+
+func (call *kvCall) startRead() bool {
+	if call.ctx.Err() != nil {
+		return false
+	}
+	call.startOperation()
+	return true
+}
+
+func (call *kvCall) reportQueued() {
+	call.session.queueResponse(call.request, &pb.KVResponse{IsQueued: true, PredecessorCount: call.predecessorCount}, nil)
+}
+
+func (call *kvCall) startOperation() {
+	if !call.isInline {
+		call.completeOnWorker(nil)
+		return
+	}
+	call.session.service.startAttempt(&call.kvOperation, func(response *pb.KVResponse, err error) {
+		if err == nil && call.shouldWait(response) {
+			call.completeOnWorker(response)
+		} else {
+			call.finishCall(response, err)
+		}
+	})
+}
+
+func (call *kvCall) completeOnWorker(blocked *pb.KVResponse) {
+	service := call.session.service
+	task := func() {
+		call.finishCall(service.completeOperation(call.ctx, call.request, &call.kvOperation, blocked))
+		service.FlushResponses()
+	}
+	if !call.session.startTask(call.ctx, task) {
+		call.finishCall(nil, pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "the stream has %d requests in progress", maxStreamWorkerCount))
+	}
+}
+
+// finishCall queues the response. It releases the rows that the request has committed, or could not read.
+func (call *kvCall) finishCall(response *pb.KVResponse, err error) {
+	service, ownerID, hasStarted := call.session.service, call.request.RowLockOwner, false
+	if response != nil {
+		response.PredecessorCount = call.predecessorCount
+	}
+	call.session.queueResponse(call.request, response, err)
+	switch {
+	case ownerID == 0:
+	case err != nil:
+		for _, key := range call.request.GetGet().GetKeys() {
+			hasStarted = service.rows.releaseRow(key, ownerID) || hasStarted
+		}
+	case response.GetTransactionStatus() != nil:
+		for _, mutation := range call.request.GetPrewrite().GetMutations() {
+			hasStarted = service.rows.releaseRow(mutation.Key, ownerID) || hasStarted
+		}
+	}
+	if hasStarted {
+		service.ranges.ProcessEvents()
+	}
+}

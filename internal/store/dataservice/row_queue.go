@@ -1,0 +1,139 @@
+package dataservice
+
+// The writers of a row take turns at its leader, from their read to their commit. The queues are in
+// memory and advisory: the commit still checks for conflicts, so a lost turn costs only a retry. See journal/hot-rows.md.
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"rangefill/internal/concurrency"
+)
+
+const (
+	// maxRowHoldDuration bounds the delay that an idle, dead or deadlocked owner causes.
+	maxRowHoldDuration = 250 * time.Millisecond
+	// A waiting request is answered after maxRowWaitDuration, so that its client does not suspect the store.
+	maxRowWaitDuration = 500 * time.Millisecond
+	rowSweepInterval   = 50 * time.Millisecond
+)
+
+// rowRequest is a read that waits for its turn.
+type rowRequest interface {
+	// startRead returns false if the client has gone.
+	startRead() bool
+	reportQueued()
+}
+
+type rowOwner struct {
+	id uint64
+	// sinceUptime is the start of the turn or of the current wait.
+	sinceUptime time.Duration
+	// request is nil once it has been started or answered.
+	request rowRequest
+}
+
+// rowQueues holds the owners of each contended or held row. The first one holds the row. The caller of
+// a method then processes the started requests and flushes the responses.
+type rowQueues struct {
+	runtime concurrency.Runtime
+	// hasWork is notified when owners becomes non-empty.
+	hasWork concurrency.Signal
+	mutex   sync.Mutex
+	owners  map[string][]rowOwner
+}
+
+func newRowQueues(runtime concurrency.Runtime) *rowQueues {
+	return &rowQueues{runtime: runtime, hasWork: runtime.NewSignal(), owners: map[string][]rowOwner{}}
+}
+
+// acquireRow starts request when it is the owner's turn. It first stores the owner's position in predecessorCount.
+func (queues *rowQueues) acquireRow(key []byte, ownerID uint64, request rowRequest, predecessorCount *uint32) {
+	queues.mutex.Lock()
+	if len(queues.owners) == 0 {
+		queues.hasWork.Notify()
+	}
+	owners := queues.owners[string(key)]
+	index := slices.IndexFunc(owners, func(owner rowOwner) bool { return owner.id == ownerID })
+	if index < 0 {
+		index, owners = len(owners), append(owners, rowOwner{id: ownerID})
+		queues.owners[string(key)] = owners
+	}
+	if owners[index].sinceUptime, *predecessorCount = queues.runtime.GetUptime(), uint32(index); index > 0 {
+		owners[index].request = request
+	}
+	queues.mutex.Unlock()
+	if index == 0 && !request.startRead() {
+		queues.releaseRow(key, ownerID)
+	}
+}
+
+// releaseRow removes an owner, if it is present, and reports whether a request has started.
+func (queues *rowQueues) releaseRow(key []byte, ownerID uint64) bool {
+	for {
+		next := queues.removeOwner(key, ownerID)
+		if next.request == nil || next.request.startRead() {
+			return next.request != nil
+		}
+		ownerID = next.id
+	}
+}
+
+// removeOwner returns the owner whose turn begins, or the zero value.
+func (queues *rowQueues) removeOwner(key []byte, ownerID uint64) (next rowOwner) {
+	queues.mutex.Lock()
+	defer queues.mutex.Unlock()
+	owners := queues.owners[string(key)]
+	switch index := slices.IndexFunc(owners, func(owner rowOwner) bool { return owner.id == ownerID }); {
+	case index < 0:
+	case len(owners) == 1:
+		delete(queues.owners, string(key))
+	case index == 0:
+		next, owners[1] = owners[1], rowOwner{id: owners[1].id, sinceUptime: queues.runtime.GetUptime()}
+		queues.owners[string(key)] = owners[1:]
+	default:
+		queues.owners[string(key)] = slices.Delete(owners, index, index+1)
+	}
+	return next
+}
+
+// expireOwners ends the turns and answers the requests that are too old.
+func (queues *rowQueues) expireOwners() (isEmpty bool) {
+	var overdueRequests []rowRequest
+	var expiredKeys []string
+	var expiredIDs []uint64
+	queues.mutex.Lock()
+	now, rowKeys := queues.runtime.GetUptime(), slices.Sorted(maps.Keys(queues.owners))
+	for _, key := range rowKeys {
+		owners := queues.owners[key]
+		if now-owners[0].sinceUptime >= maxRowHoldDuration {
+			expiredKeys, expiredIDs = append(expiredKeys, key), append(expiredIDs, owners[0].id)
+		}
+		for index, owner := range owners {
+			if owner.request != nil && now-owner.sinceUptime >= maxRowWaitDuration {
+				overdueRequests, owners[index].request = append(overdueRequests, owner.request), nil
+			}
+		}
+	}
+	queues.mutex.Unlock()
+	for index, key := range expiredKeys {
+		queues.releaseRow([]byte(key), expiredIDs[index])
+	}
+	for _, request := range overdueRequests {
+		request.reportQueued()
+	}
+	return len(rowKeys) == 0
+}
+
+func (service *Service) runRowSweeper(ctx context.Context) {
+	for service.rows.hasWork.Wait(ctx) == nil {
+		for isEmpty := false; !isEmpty && concurrency.Sleep(ctx, service.runtime, rowSweepInterval) == nil; {
+			isEmpty = service.rows.expireOwners()
+			service.ranges.ProcessEvents()
+			service.FlushResponses()
+		}
+	}
+}

@@ -1,0 +1,129 @@
+package txn
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"rangefill/internal/rpc/pb"
+)
+
+// A transaction that is about to write a row first waits for its turn at the row's leader, so that it reads
+// the row after the previous writer's commit. No guarantee depends on that: the commit checks for conflicts.
+
+// A row with minHotPredecessorCount writers ahead is hot: sharing commits then pays for forwarding.
+const minHotPredecessorCount = 2
+
+// rowLocks are the turns that a transaction has requested. The members of a commit group pass them on.
+type rowLocks struct {
+	ownerID uint64
+	// rows ascend.
+	rows []*lockedRow
+}
+
+type lockedRow struct {
+	key []byte
+	// pairs is the row in the snapshot, if isRead is set.
+	pairs  []*pb.KeyValue
+	isRead bool
+}
+
+func (locks *rowLocks) findRow(key []byte) (index int, isFound bool) {
+	return slices.BinarySearchFunc(locks.rows, key, func(row *lockedRow, key []byte) int { return bytes.Compare(row.key, key) })
+}
+
+// LockRows is called before a read of rows that the transaction will write or lock, and not concurrently
+// with another method.
+func (transaction *Transaction) LockRows(ctx context.Context, rowKeys [][]byte) error {
+	if len(rowKeys) == 0 || len(transaction.locks.rows)+len(rowKeys) > maxRetryKeyCount || transaction.group != nil {
+		return nil
+	}
+	state := transaction.speculation
+	if transaction.isRetryable && (state == nil || state.key != nil || state.err != nil || len(rowKeys) > 1) {
+		// Locks for several rows would cost a round trip each, so only a retry takes them.
+		return nil
+	}
+	ctx, cancel := transaction.client.runtime.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	if state != nil {
+		if err := transaction.checkHotRow(rowKeys[0]); err != nil || state.key != nil {
+			return err
+		}
+		response, err := transaction.lockRow(ctx, rowKeys[0])
+		return state.recordRead(rowKeys[0], response, err)
+	}
+	for _, key := range slices.SortedFunc(slices.Values(rowKeys), bytes.Compare) {
+		if _, isLocked := transaction.locks.findRow(key); isLocked {
+			continue
+		}
+		if _, err := transaction.lockRow(ctx, key); err != nil {
+			return convertError(err)
+		}
+	}
+	return nil
+}
+
+func (transaction *Transaction) lockRow(ctx context.Context, key []byte) (*pb.KVResponse, error) {
+	client, locks := transaction.client, &transaction.locks
+	if locks.ownerID == 0 {
+		locks.ownerID = client.runtime.Uint64() | 1
+	}
+	if index, isFound := locks.findRow(key); !isFound {
+		locks.rows = slices.Insert(locks.rows, index, &lockedRow{key: bytes.Clone(key)})
+	}
+	response, err := client.kv.ReadLatest(ctx, key, locks.ownerID)
+	if response.GetPredecessorCount() >= minHotPredecessorCount {
+		client.queues.hotRows.SetHot(key, true)
+	}
+	return response, err
+}
+
+func hasEqualPairs(left, right []*pb.KeyValue) bool {
+	return slices.EqualFunc(left, right, (*pb.KeyValue).EqualVT)
+}
+
+// readSnapshot reads a locked row only once.
+func (transaction *Transaction) readSnapshot(ctx context.Context, sortedKeys [][]byte) ([]*pb.KeyValue, error) {
+	locks := &transaction.locks
+	transaction.mutex.Lock()
+	if index, isLocked := locks.findRow(sortedKeys[0]); isLocked && len(sortedKeys) == 1 && locks.rows[index].isRead {
+		defer transaction.mutex.Unlock()
+		return locks.rows[index].pairs, nil
+	}
+	transaction.mutex.Unlock()
+	pairs, err := transaction.client.kv.Get(ctx, transaction.identity.timestamp, sortedKeys)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	transaction.mutex.Lock()
+	defer transaction.mutex.Unlock()
+	remainingPairs := pairs
+	for _, key := range sortedKeys {
+		index, isLocked := locks.findRow(key)
+		if !isLocked {
+			break
+		}
+		row := locks.rows[index]
+		if row.pairs, row.isRead = nil, true; len(remainingPairs) > 0 && bytes.Equal(remainingPairs[0].Key, key) {
+			row.pairs, remainingPairs = remainingPairs[:1:1], remainingPairs[1:]
+		}
+	}
+	return pairs, nil
+}
+
+// forgetRows drops the locks that a one-phase commit of sortedKeys has released.
+func (locks *rowLocks) forgetRows(sortedKeys [][]byte) {
+	locks.rows = slices.DeleteFunc(locks.rows, func(row *lockedRow) bool {
+		_, isCommitted := slices.BinarySearchFunc(sortedKeys, row.key, bytes.Compare)
+		return isCommitted
+	})
+}
+
+func (transaction *Transaction) unlockRows() {
+	var rowKeys [][]byte
+	for _, row := range transaction.locks.rows {
+		rowKeys = append(rowKeys, row.key)
+	}
+	transaction.client.kv.ReleaseRows(context.Background(), rowKeys, transaction.locks.ownerID)
+	transaction.locks = rowLocks{}
+}
