@@ -91,9 +91,9 @@ func (transport *networkTransport) ChecksumRanges(ctx context.Context, storeID u
 }
 
 // withIdleTimer returns a context that times out when the timer fires.
-func withIdleTimer(ctx context.Context, idleTimeout time.Duration) (context.Context, *time.Timer, context.CancelFunc) {
+func (transport *networkTransport) withIdleTimer(ctx context.Context, idleTimeout time.Duration) (context.Context, concurrency.Timer, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	timer := time.AfterFunc(idleTimeout, func() { cancel(context.DeadlineExceeded) })
+	timer := transport.Runtime.AfterFunc(idleTimeout, func() { cancel(context.DeadlineExceeded) })
 	return ctx, timer, func() {
 		timer.Stop()
 		cancel(nil)
@@ -104,7 +104,7 @@ func receiveStream[Request, Response any](ctx context.Context, transport *networ
 	method func(pb.BulkClient, context.Context, *Request, ...grpc.CallOption) (grpc.ServerStreamingClient[Response], error),
 	idleTimeout time.Duration, onResponse func(*Response) error,
 ) error {
-	ctx, timer, cancel := withIdleTimer(ctx, idleTimeout)
+	ctx, timer, cancel := transport.withIdleTimer(ctx, idleTimeout)
 	defer cancel()
 	bulk, err := transport.GetBulkClient(ctx, storeID)
 	if err != nil {
@@ -143,7 +143,7 @@ func (transport *networkTransport) ReadFiles(ctx context.Context, storeID uint64
 }
 
 func (transport *networkTransport) PutFile(ctx context.Context, storeID uint64, request *pb.PutFileRequest, idleTimeout time.Duration) (*pb.BulkResponse, error) {
-	ctx, timer, cancel := withIdleTimer(ctx, idleTimeout)
+	ctx, timer, cancel := transport.withIdleTimer(ctx, idleTimeout)
 	defer cancel()
 	bulk, err := transport.GetBulkClient(ctx, storeID)
 	if err != nil {

@@ -108,14 +108,13 @@ func listStoreStatuses(stores *registry.Registry) (statuses []*pb.StoreStatus) {
 	return statuses
 }
 
-func (service service) PollStores(ctx context.Context, request *pb.PollStoresRequest) (*pb.PollStoresResponse, error) {
+func (service service) PollStores(_ context.Context, request *pb.PollStoresRequest) (*pb.PollStoresResponse, error) {
 	leader, err := service.getLeader()
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, metaclient.PollDuration)
+	ctx, cancel := leader.runtime.WithTimeout(leader.ctx, metaclient.PollDuration)
 	defer cancel()
-	defer context.AfterFunc(leader.ctx, cancel)()
 	leader.registry.WaitForChange(ctx, request.StoreListVersion)
 	response := &pb.PollStoresResponse{}
 	response.StoreListVersion, response.Stores = leader.registry.GetAddresses(request.StoreListVersion)

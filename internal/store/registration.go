@@ -21,7 +21,9 @@ const (
 func (store *storeNode) registerDisk(ctx context.Context) (err error) {
 	store.identity, err = identity.Open(ctx, identity.Config{
 		Runtime: store.runtime, ProcessID: store.Meta.GetProcessID(), Register: store.registerUntilAdmitted, MapSyncRecord: store.Host.MapSyncRecord,
-		WAL: raftlog.WALConfig{FS: store.diskSpace, Directory: store.FS.PathJoin(store.directory, walDirectoryName), DB: store.db, Random: store.runtime},
+		WAL: raftlog.WALConfig{
+			FS: store.diskSpace, Directory: store.FS.PathJoin(store.directory, walDirectoryName), DB: store.db, Random: store.runtime, MaxFileBytes: store.WALFileBytes,
+		},
 	})
 	if err != nil {
 		return err

@@ -52,12 +52,24 @@ type Options struct {
 // Config holds a store's settings and dependencies.
 type Config struct {
 	Options
+	Thresholds
 	Node   node.Config
 	Logger *slog.Logger
 	Meta   *metaclient.Client
 	KV     *kvclient.Client
 	FS     vfs.FS
 	Host   Host
+}
+
+// Thresholds holds the sizes at which a store changes how it keeps data. Zero fields select the defaults.
+type Thresholds struct {
+	// WALFileBytes is raftlog.WALConfig.MaxFileBytes.
+	WALFileBytes int
+	// MaxLogBytes and MaxSnapshotBatchBytes are as in replica.Config.
+	MaxLogBytes           uint64
+	MaxSnapshotBatchBytes int
+	// MinFoldVersionCount is as in mvcc.Engine.
+	MinFoldVersionCount uint64
 }
 
 // Host is the part of a store that depends on a real process and network.
@@ -161,7 +173,7 @@ func (store *storeNode) openAndServe(ctx context.Context) (err error) {
 	store.service, err = dataservice.New(dataservice.Config{
 		Runtime: store.runtime, DB: store.db, FS: fileSystem, Directory: fileSystem.PathJoin(store.directory, "files"), StoreID: store.identity.StoreID,
 		Metadata: store.Meta.KV, GetBulkClient: store.Meta.GetBulkClient,
-		ResolveKeys: store.KV.ResolveKeys, Logger: store.Logger,
+		ResolveKeys: store.KV.ResolveKeys, MinFoldVersionCount: store.MinFoldVersionCount, Logger: store.Logger,
 	})
 	if err != nil {
 		return err
@@ -174,6 +186,7 @@ func (store *storeNode) openAndServe(ctx context.Context) (err error) {
 		Runtime: store.runtime, StoreID: store.identity.StoreID, ProcessID: store.Meta.GetProcessID(), DB: store.db, PebbleOptions: pebbleOptions, FS: fileSystem,
 		WAL: store.identity.WAL, IsHistoryComplete: proof.IsHistoryComplete, IsStateComplete: proof.IsStateComplete,
 		FencedStoreIDs: proof.FencedStoreIDs, MinFenceVersions: proof.MinFenceVersions,
+		MaxLogBytes: store.MaxLogBytes, MaxSnapshotBatchBytes: store.MaxSnapshotBatchBytes,
 		ScratchDirectory: fileSystem.PathJoin(store.directory, "snapshots"), StateMachine: store.service.GetStateMachine(),
 		Transport: fencedTransport{transport, store.identity.Fences}, FlushResponses: store.service.FlushResponses,
 		LocateStores: store.locateStores, GetTimestamp: store.Meta.GetTimestamp, Logger: store.Logger,

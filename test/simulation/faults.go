@@ -1,177 +1,196 @@
 package simulation
 
 import (
-	"bytes"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
-	"rangefill/internal/backfill"
 	"rangefill/internal/backfill/queue"
-	"rangefill/internal/kvclient"
-	"rangefill/internal/rpc/pb"
 )
 
-// workerNode is one run of a worker process.
-type workerNode struct {
-	*process
-	stop context.CancelFunc
-}
+// maxFaultDuration exceeds the time after which a dead store is fenced, or presumed lost.
+const maxFaultDuration = 3 * leaseTTL
 
 // drawFault is drawChance until the faults end.
 func (world *world) drawFault(probability float64) bool {
 	return world.areFaultsActive && world.drawChance(probability)
 }
 
-// startWorker runs the production worker role in a new process.
-func (world *world) startWorker(position int, name string) {
-	ctx, stop := context.WithCancel(world.context)
-	node := &workerNode{process: &process{scheduler: world.scheduler, name: name}, stop: stop}
-	world.workers[position] = node
-	cluster := &clusterClient{world: world, process: node.process}
-	metadata := &metadataClient{world: world, process: node.process, onCommit: func(ctx context.Context) {
-		if world.hasActiveJob && world.drawFault(world.config.CommitFaultProbability) {
-			world.injectFault(position)
-			// A pause takes effect only where the process blocks.
-			_ = node.sleep(ctx, 0)
+// drawScaledDuration makes each of the two orders of magnitude below limit equally likely.
+func (world *world) drawScaledDuration(limit time.Duration) time.Duration {
+	return world.drawDuration(0, limit>>world.random.IntN(7))
+}
+
+func (world *world) startFaults() {
+	world.areFaultsActive, world.preemptionProbability = true, world.config.PreemptionProbability
+	world.mayLoseRuns = world.config.LossProbability+world.config.LongDelayProbability > 0
+	world.repeatFault(world.config.FaultInterval, func() { world.injectFault(drawElement(world.scheduler, world.workers)) })
+	world.repeatFault(world.config.ChurnInterval, func() { world.client.Go(func() { world.changeRandomRange(world.client.context) }) })
+}
+
+func (world *world) endFaults() {
+	world.logger.Debug("the faults end")
+	world.areFaultsActive, world.preemptionProbability = false, 0
+	for _, pending := range world.faultEndTimers {
+		if pending.fire != nil {
+			pending.fire()
 		}
-	}}
-	node.Go(func() {
-		backfill.RunNode(ctx, backfill.NodeConfig{
-			Runtime: node.process, Metadata: metadata, KV: kvclient.New(node.process, cluster), Cluster: cluster,
-			Logger: world.logger.With("worker", name), Sizing: world.config.Sizing, LeaseTTL: leaseTTL, LimitCPU: func(float64) int { return 1 },
-			Registration: &pb.WorkerRegistration{Name: name, SlotCount: world.config.SlotCount, SlotBytes: world.config.SlotBytes},
-		})
-	})
-}
-
-// holdFault applies a fault now and removes it after a random time of up to maxDuration.
-func (world *world) holdFault(isActive *bool, maxDuration time.Duration) {
-	if !*isActive {
-		*isActive = true
-		world.callAfter(world.drawDuration(0, maxDuration), func() { *isActive = false })
-	}
-}
-
-// injectFault applies one fault, chosen by the configured weights. A process fault hits the worker
-// at position.
-func (world *world) injectFault(position int) {
-	config := world.config
-	world.statistics.FaultCount++
-	switch choice := world.random.IntN(config.WorkerFaultWeight + config.StoreFaultWeight + config.ControlWeight + 1); {
-	case choice < config.WorkerFaultWeight:
-		world.injectWorkerFault(position)
-	case choice < config.WorkerFaultWeight+config.StoreFaultWeight:
-		world.injectStoreFault()
-	case choice < config.WorkerFaultWeight+config.StoreFaultWeight+config.ControlWeight:
-		world.client.Go(func() { world.controlJob(world.context) })
-	default:
-		world.holdFault(&drawElement(world.scheduler, world.gateways).isPaused, 2*leaseTTL)
-		world.metadata.Compact()
-	}
-}
-
-func (world *world) injectWorkerFault(position int) {
-	node := world.workers[position]
-	if node.stop == nil {
-		return
-	}
-	switch choice := world.random.IntN(11); {
-	case choice < 3:
-		// A crash, or a graceful stop.
-		node.isCrashed = choice > 0
-		node.stop()
-		node.stop = nil
-		world.statistics.RestartCount++
-		world.callAfter(world.drawDuration(0, 2*leaseTTL), func() { world.startWorker(position, node.name) })
-	case choice < 5:
-		world.holdFault(&node.isPaused, 3*leaseTTL)
-	case choice < 8:
-		// The lease expires unnoticed, at once, and the process continues as a zombie.
-		_ = world.metadata.RevokeLease(context.Background(), world.getEntry(queue.MakeWorkerKey(node.name)).Lease)
-	case choice < 9:
-		world.holdFault(&node.isPartitioned, 2*leaseTTL)
-	case choice < 10:
-		if world.config.MaxStoreCutDuration > 0 {
-			world.holdFault(&node.isCutOffFromStores, world.config.MaxStoreCutDuration)
-		}
-	default:
-		node.clockOffset += world.drawDuration(-time.Hour, time.Hour)
-	}
-}
-
-func (world *world) injectStoreFault() {
-	target := drawElement(world.scheduler, slices.DeleteFunc(slices.Clone(world.stores), func(candidate *store) bool { return candidate.isLost }))
-	switch choice := world.random.IntN(10); {
-	case choice < 3:
-		world.holdFault(&target.isDown, 5*leaseTTL)
-	case choice < 5:
-		world.holdFault(&target.isFull, 2*leaseTTL)
-	case choice < 7 && !target.isDown:
-		world.destroyStore(target)
-	case len(world.runNames) > 0:
-		// A run loses one or both copies, silently or not.
-		name := drawElement(world.scheduler, world.runNames)
-		for _, holder := range world.stores {
-			if data := bytes.Clone(holder.files[name]); data != nil && world.drawChance(0.7) {
-				data[world.random.IntN(len(data))] ^= 1 << world.random.IntN(8)
-				if holder.files[name] = data; world.drawChance(0.5) {
-					delete(holder.files, name)
-				}
-			}
-		}
-	}
-}
-
-// destroyStore loses a store with its disk, and repairs its ranges on the others.
-func (world *world) destroyStore(target *store) {
-	target.isDown, target.isLost, target.files = true, true, nil
-	world.addStore()
-	for _, space := range world.keyspaces {
-		for _, current := range space.ranges {
-			if current.state.Range.FindReplica(target.id) != nil {
-				world.moveRange(current)
-			}
-		}
-	}
-}
-
-// controlJob acts as an operator: it pauses and resumes, limits, or cancels.
-func (world *world) controlJob(ctx context.Context) {
-	if len(world.jobIDs) == 0 {
-		return
-	}
-	world.activeClientCount++
-	defer func() { world.activeClientCount-- }()
-	jobID := world.jobIDs[len(world.jobIDs)-1-world.random.IntN(min(len(world.jobIDs), 2))]
-	switch choice := world.random.IntN(20); {
-	case choice < 10:
-		if world.jobs.Pause(ctx, jobID) == nil {
-			world.statistics.PauseCount++
-			_ = world.client.sleep(ctx, world.drawDuration(0, leaseTTL))
-			_ = world.jobs.Resume(ctx, jobID)
-		}
-	case choice < 15:
-		_ = world.jobs.SetRowLimit(ctx, 1+world.random.Uint64N(50))
-		_ = world.client.sleep(ctx, world.drawDuration(0, 2*leaseTTL))
-		_ = world.jobs.SetRowLimit(ctx, 0)
-	case choice < 19 || !world.drawChance(0.3):
-		_ = world.jobs.Cancel(ctx, jobID)
-	default:
-		world.isTableDropped = true
-		_ = world.tables.DropTable(ctx, databaseName, tableName)
 	}
 }
 
 // repeatFault calls inject at random intervals with the given mean, until the faults end.
 func (world *world) repeatFault(meanInterval time.Duration, inject func()) {
-	if meanInterval == 0 {
-		return
-	}
-	world.callAfter(world.drawDuration(0, 2*meanInterval), func() {
-		if world.areFaultsActive {
+	if meanInterval > 0 {
+		world.injectAfter(world.drawDuration(0, 2*meanInterval), func() {
 			inject()
 			world.repeatFault(meanInterval, inject)
+		})
+	}
+}
+
+// injectAfter calls inject after delay, unless the faults have ended by then.
+func (world *world) injectAfter(delay time.Duration, inject func()) {
+	world.callAfter(delay, func() {
+		if world.areFaultsActive {
+			inject()
 		}
 	})
+}
+
+// healAfter calls heal after duration, or when the faults end if that is sooner.
+func (world *world) healAfter(duration time.Duration, kind, target string, heal func()) {
+	world.logger.Debug("fault", "kind", kind, "target", target, "duration", duration)
+	var pending *timer
+	pending = world.callAfter(duration, func() {
+		pending.fire = nil
+		heal()
+	})
+	world.faultEndTimers = append(world.faultEndTimers, pending)
+}
+
+func (world *world) healLater(kind, target string, heal func()) {
+	duration := world.drawScaledDuration(maxFaultDuration)
+	if world.drawChance(0.3) {
+		duration = world.drawDuration(0, maxFaultDuration)
+	}
+	world.healAfter(duration, kind, target, heal)
+}
+
+// injectFault applies one fault, chosen by the configured weights. A worker fault hits worker.
+func (world *world) injectFault(worker *machine) {
+	config := world.config
+	var chosen func()
+	totalWeight := 0
+	for _, kind := range []struct {
+		weight int
+		inject func()
+	}{
+		{config.WorkerWeight, func() { world.injectWorkerFault(worker) }},
+		{config.WorkerCutWeight, func() {
+			world.mayLoseRuns = true
+			world.healAfter(world.drawDuration(0, time.Minute), "cut from stores", worker.name, world.blockLinks([]string{worker.name}, world.listStoreNames(), true))
+		}},
+		{config.GatewayWeight, func() { world.injectProcessFault(drawElement(world.scheduler, world.gateways)) }},
+		{config.MetaWeight, world.injectMetaFault},
+		{config.StoreWeight, world.injectStoreFault},
+		{config.DiskLossWeight, world.injectDiskLoss},
+		{config.FileDamageWeight, world.damageFile},
+		{config.PartitionWeight, world.injectPartition},
+		{config.ControlWeight, func() { world.startClient(world.controlJob) }},
+	} {
+		if totalWeight += kind.weight; kind.weight > 0 && world.random.IntN(totalWeight) < kind.weight {
+			chosen = kind.inject
+		}
+	}
+	if chosen != nil {
+		world.statistics.FaultCount++
+		chosen()
+	}
+}
+
+// injectProcessFault kills, stops or pauses a process, or makes its wall clock jump.
+func (world *world) injectProcessFault(target *machine) {
+	switch choice := world.random.IntN(7); {
+	case target.current == nil:
+	case choice < 2:
+		world.statistics.RestartCount++
+		world.healLater("kill", target.name, target.holdDown())
+		target.killProcess()
+	case choice < 3:
+		world.stopProcess(target)
+	case choice < 6:
+		world.healLater("pause", target.name, target.current.pauseTasks())
+	default:
+		target.current.clockOffset += world.drawDuration(-time.Hour, time.Hour)
+		world.logger.Debug("fault", "kind", "clock jump", "target", target.name, "offset", target.current.clockOffset)
+	}
+}
+
+func (world *world) stopProcess(target *machine) {
+	world.statistics.RestartCount++
+	world.healLater("stop", target.name, target.holdDown())
+	target.current.stop()
+}
+
+func (world *world) injectWorkerFault(worker *machine) {
+	if !world.drawChance(0.3) {
+		world.injectProcessFault(worker)
+		return
+	}
+	// The lease expires unnoticed, at once, and the process continues as a zombie.
+	world.logger.Debug("fault", "kind", "lease expiry", "target", worker.name)
+	_ = world.metadata.RevokeLease(context.Background(), world.getEntry(queue.MakeWorkerKey(worker.name)).Lease)
+}
+
+func (world *world) injectMetaFault() {
+	world.injectProcessFault(drawElement(world.scheduler, world.metas))
+	if world.drawChance(0.5) {
+		world.logger.Debug("fault", "kind", "etcd election")
+		world.metaLeader = nil
+		world.metadata.Compact()
+	}
+}
+
+// blockLinks drops all messages from senders to receivers, and with isSymmetric also the reverse.
+func (world *world) blockLinks(senders, receivers []string, isSymmetric bool) (heal func()) {
+	changeCounts := func(change int) {
+		for _, sender := range senders {
+			for _, receiver := range receivers {
+				if world.blockedLinks[link{sender, receiver}] += change; isSymmetric {
+					world.blockedLinks[link{receiver, sender}] += change
+				}
+			}
+		}
+	}
+	changeCounts(1)
+	return func() { changeCounts(-1) }
+}
+
+func listNames(machines []*machine) (names []string) {
+	for _, listed := range machines {
+		names = append(names, listed.name)
+	}
+	return names
+}
+
+func (world *world) listStoreNames() (names []string) {
+	for _, store := range world.stores {
+		names = append(names, store.name)
+	}
+	return names
+}
+
+// injectPartition cuts one node from all others, from one role, or from a random half.
+func (world *world) injectPartition() {
+	names, storeNames := append(listNames(world.machines), world.etcd.name), world.listStoreNames()
+	isolated := []string{drawElement(world.scheduler, slices.Concat(listNames(world.machines), storeNames, storeNames))}
+	half := slices.DeleteFunc(slices.Clone(names), func(string) bool { return world.drawChance(0.5) })
+	others := drawElement(world.scheduler, [][]string{names, half, storeNames, listNames(world.gateways), append(listNames(world.metas), world.etcd.name)})
+	if world.drawChance(0.5) {
+		isolated, others = others, isolated
+	}
+	isSymmetric := world.drawChance(0.7)
+	world.mayLoseRuns = true
+	world.healLater("partition", fmt.Sprint(isolated, others, isSymmetric), world.blockLinks(isolated, others, isSymmetric))
 }

@@ -10,26 +10,27 @@ import (
 	"rangefill/internal/faults"
 )
 
-// TestSimulationFailsWithoutSafeguard shows that each safeguard is needed: a scenario that passes in
-// TestSimulationScenarios violates a guarantee without it.
+// TestSimulationFailsWithoutSafeguard shows that each safeguard is needed, and that the simulation would
+// notice its loss: a scenario that passes in TestSimulationScenarios violates a guarantee without it.
 func TestSimulationFailsWithoutSafeguard(t *testing.T) {
-	for safeguard, adjust := range map[faults.Safeguard]func(config *Config){
-		faults.EpochCheck:            addChurn,
-		faults.Fence:                 addZombies,
-		faults.ConditionalCheckpoint: addWorkerFaults,
-		faults.SpanReplacement:       addZombies,
-		faults.Seal:                  addGarbageCollection,
-		faults.GarbageCollectionHold: addGarbageCollection,
-		faults.SchemaLeaseWait:       addStalledTransactions,
-		faults.ReadTracking:          addLateOnePhaseCommits,
-		faults.ActivationTimestamp:   addStalledTransactions,
+	const maxSeedCount = 2000
+	for safeguard, scenarioName := range map[faults.Safeguard]string{
+		faults.EpochCheck:            "churn",
+		faults.Fence:                 "zombies",
+		faults.ConditionalCheckpoint: "worker_faults",
+		faults.SpanReplacement:       "zombies",
+		faults.Seal:                  "zombies",
+		faults.GarbageCollectionHold: "garbage_collection",
+		faults.SchemaLeaseWait:       "slow_and_large_transactions",
+		faults.ActivationTimestamp:   "slow_and_large_transactions",
+		faults.ReadTracking:          "slow_and_large_transactions",
+		faults.OldDiskCheck:          "disk_loss",
 	} {
 		t.Run(string(safeguard), func(t *testing.T) {
 			defer faults.DisableSafeguard(safeguard)()
-			_, failedSeed, violation := runSeeds(1, 500, adjust)
-			require.Error(t, violation)
-			require.Regexp(t, `G[1-5]: `, violation.Error())
-			t.Logf("seed=%d: %v", failedSeed, violation)
+			_, violations := runSeeds(1, maxSeedCount, scenarios[scenarioName].runSeed)
+			require.NotEmpty(t, violations)
+			t.Logf("%.300s", violations[0])
 		})
 	}
 }

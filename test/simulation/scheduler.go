@@ -7,10 +7,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"runtime/debug"
-	"slices"
 	"time"
-
-	"rangefill/internal/concurrency"
 )
 
 // scheduler runs tasks one at a time, in an order that depends only on its seed. Time advances only
@@ -21,11 +18,13 @@ type scheduler struct {
 	timers timerHeap
 	// timerCount orders timers with equal times.
 	timerCount uint64
+	// preemptionProbability delays a task that is about to run, as a busy machine does.
+	preemptionProbability float64
 
 	current  *task
 	runnable []*task
-	// waiting holds the blocked tasks, and those of paused processes.
-	waiting []*task
+	// activeProcesses may have ended a context since their blocked tasks were last polled.
+	activeProcesses []*process
 	// idle holds finished tasks, whose coroutines are reused.
 	idle      []*task
 	taskCount int
@@ -40,10 +39,14 @@ type task struct {
 	resume  func() (struct{}, bool)
 	stop    func()
 	yield   func(struct{}) bool
-	// A blocked task continues once event is set or context has ended.
+	// A blocked task continues once event is set or context has ended. event is nil otherwise.
 	event   *event
 	context context.Context
+	// blockedIndex is the task's index in process.blockedTasks.
+	blockedIndex int
 }
+
+const maxPreemptionDuration = 5 * time.Millisecond
 
 func newScheduler(seed uint64) *scheduler {
 	return &scheduler{random: rand.New(rand.NewPCG(seed, 0x72616e6765))}
@@ -64,7 +67,7 @@ func (scheduler *scheduler) startTask(process *process, run func()) {
 			}
 		})
 	}
-	started.process, started.run, started.event = process, run, nil
+	started.process, started.run = process, run
 	scheduler.taskCount++
 	scheduler.runnable = append(scheduler.runnable, started)
 }
@@ -72,7 +75,7 @@ func (scheduler *scheduler) startTask(process *process, run func()) {
 func (scheduler *scheduler) runToCompletion(current *task) {
 	defer func() {
 		if value := recover(); value != nil && scheduler.panicReport == "" {
-			scheduler.panicReport = fmt.Sprintf("panic: %v\n%s", value, debug.Stack())
+			scheduler.panicReport = fmt.Sprintf("at %s: panic in %s: %v\n%s", scheduler.now, current.process.name, value, debug.Stack())
 		}
 		current.run = nil
 		scheduler.taskCount--
@@ -85,39 +88,61 @@ func (scheduler *scheduler) runToCompletion(current *task) {
 // have run in all. It returns isDone's last result.
 func (scheduler *scheduler) runUntil(deadline time.Duration, stepLimit uint64, isDone func() bool) bool {
 	for scheduler.panicReport == "" && scheduler.stepCount < stepLimit {
-		if len(scheduler.runnable) == 0 {
-			if isDone() {
-				return true
-			}
-			if scheduler.wakeTasks(); len(scheduler.runnable) == 0 && !scheduler.fireTimer(deadline) {
-				break
-			}
-			continue
+		if len(scheduler.runnable) > 0 {
+			scheduler.runRandomTask()
+		} else if scheduler.pollContexts(); isDone() || len(scheduler.runnable) == 0 && !scheduler.fireTimer(deadline) {
+			break
 		}
-		position, last := scheduler.random.IntN(len(scheduler.runnable)), len(scheduler.runnable)-1
-		current := scheduler.runnable[position]
-		scheduler.runnable[position] = scheduler.runnable[last]
-		scheduler.runnable = scheduler.runnable[:last]
-		if current.process.isPaused {
-			scheduler.waiting = append(scheduler.waiting, current)
-			continue
-		}
-		scheduler.stepCount++
-		scheduler.current = current
-		current.resume()
 	}
 	return isDone()
 }
 
-// wakeTasks polls the blocked tasks, because a context has no deterministic way to notify them.
-func (scheduler *scheduler) wakeTasks() {
-	scheduler.waiting = slices.DeleteFunc(scheduler.waiting, func(blocked *task) bool {
-		isReady := (blocked.event == nil || blocked.event.isSet || blocked.context.Err() != nil) && !blocked.process.isPaused
-		if isReady {
-			scheduler.runnable = append(scheduler.runnable, blocked)
+func (scheduler *scheduler) runRandomTask() {
+	index, lastIndex := scheduler.random.IntN(len(scheduler.runnable)), len(scheduler.runnable)-1
+	current := scheduler.runnable[index]
+	scheduler.runnable[index] = scheduler.runnable[lastIndex]
+	scheduler.runnable = scheduler.runnable[:lastIndex]
+	switch {
+	case current.process.pauseCount > 0:
+		current.process.pausedTasks = append(current.process.pausedTasks, current)
+	case scheduler.drawChance(scheduler.preemptionProbability):
+		scheduler.callAfter(scheduler.drawDuration(0, maxPreemptionDuration), func() { scheduler.runnable = append(scheduler.runnable, current) })
+	default:
+		scheduler.stepCount++
+		scheduler.current = current
+		current.process.markActive()
+		current.resume()
+	}
+}
+
+// pollContexts wakes the tasks whose context has ended, since a context has no deterministic way to do that.
+func (scheduler *scheduler) pollContexts() {
+	for _, active := range scheduler.activeProcesses {
+		active.isActive = false
+		for index := len(active.blockedTasks) - 1; index >= 0; index-- {
+			if blocked := active.blockedTasks[index]; blocked.context.Err() != nil {
+				blocked.event.removeWaiter(blocked)
+				scheduler.wakeTask(blocked)
+			}
 		}
-		return isReady
-	})
+	}
+	scheduler.activeProcesses = scheduler.activeProcesses[:0]
+}
+
+func (scheduler *scheduler) blockCurrentTask(ctx context.Context, awaited *event) {
+	current := scheduler.current
+	current.event, current.context, current.blockedIndex = awaited, ctx, len(current.process.blockedTasks)
+	current.process.blockedTasks = append(current.process.blockedTasks, current)
+	awaited.waiters = append(awaited.waiters, current)
+	current.yield(struct{}{})
+}
+
+func (scheduler *scheduler) wakeTask(blocked *task) {
+	tasks := blocked.process.blockedTasks
+	last := tasks[len(tasks)-1]
+	tasks[blocked.blockedIndex], last.blockedIndex = last, blocked.blockedIndex
+	blocked.process.blockedTasks, blocked.event = tasks[:len(tasks)-1], nil
+	scheduler.runnable = append(scheduler.runnable, blocked)
 }
 
 func (scheduler *scheduler) fireTimer(deadline time.Duration) bool {
@@ -178,146 +203,4 @@ func (timers *timerHeap) Pop() any {
 	last := (*timers)[len(*timers)-1]
 	*timers = (*timers)[:len(*timers)-1]
 	return last
-}
-
-type event struct {
-	scheduler *scheduler
-	isSet     bool
-}
-
-// Set implements concurrency.Event.
-func (event *event) Set() { event.isSet = true }
-
-// Wait implements concurrency.Event.
-func (event *event) Wait(ctx context.Context) error {
-	if !event.isSet && ctx.Err() == nil {
-		current := event.scheduler.current
-		current.event, current.context = event, ctx
-		event.scheduler.waiting = append(event.scheduler.waiting, current)
-		current.yield(struct{}{})
-	}
-	if event.isSet {
-		return nil
-	}
-	return ctx.Err()
-}
-
-// startTime is the wall time at which every simulation starts.
-var startTime = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
-
-// process is the concurrency.Runtime of one simulated process.
-type process struct {
-	scheduler   *scheduler
-	name        string
-	clockOffset time.Duration
-	// The tasks of a paused process do not run, but its timers expire.
-	isPaused bool
-	// A crashed process sends nothing, so its tasks can end without any effect.
-	isCrashed     bool
-	isPartitioned bool
-	// A process that is cut off from the stores still renews its lease.
-	isCutOffFromStores bool
-}
-
-// Now implements concurrency.Runtime.
-func (process *process) Now() time.Time {
-	return startTime.Add(process.scheduler.now + process.clockOffset)
-}
-
-// Uint64 implements concurrency.Runtime.
-func (process *process) Uint64() uint64 { return process.scheduler.random.Uint64() }
-
-// Go implements concurrency.Runtime.
-func (process *process) Go(run func()) { process.scheduler.startTask(process, run) }
-
-// NewEvent implements concurrency.Runtime.
-func (process *process) NewEvent() concurrency.Event { return &event{scheduler: process.scheduler} }
-
-// GetUptime implements concurrency.Runtime.
-func (process *process) GetUptime() time.Duration { return process.scheduler.now }
-
-// NewSignal implements concurrency.Runtime.
-func (process *process) NewSignal() concurrency.Signal {
-	return &signal{event{scheduler: process.scheduler}}
-}
-
-type signal struct{ notified event }
-
-// Notify implements concurrency.Signal.
-func (signal *signal) Notify() { signal.notified.Set() }
-
-// Wait implements concurrency.Signal.
-func (signal *signal) Wait(ctx context.Context) error {
-	for !signal.notified.isSet {
-		if err := signal.notified.Wait(ctx); err != nil {
-			return err
-		}
-	}
-	signal.notified.isSet = false
-	return nil
-}
-
-// AfterFunc implements concurrency.Runtime.
-func (process *process) AfterFunc(delay time.Duration, run func()) concurrency.Timer {
-	created := &taskTimer{process: process, run: run, pending: &timer{}}
-	created.Reset(delay)
-	return created
-}
-
-type taskTimer struct {
-	process *process
-	run     func()
-	pending *timer
-}
-
-// Reset implements concurrency.Timer.
-func (timer *taskTimer) Reset(delay time.Duration) bool {
-	wasActive := timer.Stop()
-	timer.pending = timer.process.scheduler.callAfter(delay, func() {
-		timer.Stop()
-		timer.process.Go(timer.run)
-	})
-	return wasActive
-}
-
-// Stop implements concurrency.Timer.
-func (timer *taskTimer) Stop() bool {
-	wasActive := timer.pending.fire != nil
-	timer.pending.fire = nil
-	return wasActive
-}
-
-// WithTimeout implements concurrency.Runtime.
-func (process *process) WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
-	inner, cancel := context.WithCancel(ctx)
-	result := &timeoutContext{Context: inner}
-	expiry := process.scheduler.callAfter(timeout, func() {
-		result.hasExpired = inner.Err() == nil
-		cancel()
-	})
-	return result, func() {
-		expiry.fire = nil
-		cancel()
-	}
-}
-
-// sleep is a cheaper concurrency.Sleep.
-func (process *process) sleep(ctx context.Context, duration time.Duration) error {
-	elapsed := &event{scheduler: process.scheduler}
-	process.scheduler.callAfter(duration, elapsed.Set)
-	_ = elapsed.Wait(ctx)
-	return ctx.Err()
-}
-
-type timeoutContext struct {
-	context.Context
-	hasExpired bool
-}
-
-// Err implements context.Context.
-func (ctx *timeoutContext) Err() error {
-	if ctx.hasExpired {
-		return context.DeadlineExceeded
-	}
-	return ctx.Context.Err()
 }

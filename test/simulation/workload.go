@@ -1,267 +1,125 @@
 package simulation
 
 import (
-	"bytes"
 	"context"
-	"slices"
+	"errors"
 	"time"
 
-	"rangefill/internal/catalog"
-	"rangefill/internal/keys"
-	"rangefill/internal/rowcodec"
-	"rangefill/internal/rpc/pb"
+	"rangefill/internal/concurrency"
 )
 
 const (
-	databaseName = "shop"
-	tableName    = "orders"
-	// The columns: a primary key, a skewed customer, and a nullable code that is mostly unique.
-	idColumn, customerColumn, codeColumn = 0, 1, 2
-	customerCount                        = 20
+	hotRowCount = 2
+	// A burst has up to maxBurstLength concurrent statements on one hot row.
+	maxBurstLength = 4
+	// largeRowCount exceeds the number of secondary keys whose commits travel lazily.
+	largeRowCount = 24
 )
 
-func mustSucceed[Value any](value Value, err error) Value {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
+var errStatementFailed = errors.New("the statement fails after its read")
 
-var tableDefinition = &pb.Table{
-	Database: databaseName, Name: tableName, PrimaryKey: []*pb.KeyPart{{ColumnIndex: idColumn}},
-	Columns: []*pb.Column{
-		mustSucceed(rowcodec.MakeColumn("id", "bigint", false)),
-		mustSucceed(rowcodec.MakeColumn("customer", "bigint", false)),
-		mustSucceed(rowcodec.MakeColumn("code", "bigint", true)),
-	},
-}
-
-var tableCodec = mustSucceed(rowcodec.NewTable(tableDefinition))
-
-func (world *world) getEncoder(index *pb.Index) *rowcodec.IndexEncoder {
-	if world.encoders[index.KeyspaceId] == nil {
-		world.encoders[index.KeyspaceId] = mustSucceed(tableCodec.NewIndexEncoder(index))
-	}
-	return world.encoders[index.KeyspaceId]
-}
-
-func (world *world) makeEntry(index *pb.Index, row pair) []byte {
-	return mustSucceed(world.getEncoder(index).AppendEntry(nil, row.key, row.fields))
-}
-
-// drawRow returns a row whose id may exceed the initial ids, as that of an append does.
-func (world *world) drawRow(id int) pair {
-	fields := [][]byte{rowcodec.AppendInteger(nil, int64(id)), rowcodec.AppendInteger(nil, 0), nil}
-	if world.drawChance(0.6) {
-		fields[customerColumn] = rowcodec.AppendInteger(nil, world.random.Int64N(customerCount))
-	}
-	if world.drawChance(0.9) {
-		if world.lastCode++; world.drawChance(world.config.DuplicateCodeProbability) {
-			fields[codeColumn] = rowcodec.AppendInteger(nil, world.random.Int64N(world.lastCode))
-		} else {
-			fields[codeColumn] = rowcodec.AppendInteger(nil, world.lastCode)
-		}
-	}
-	return pair{key: append(keys.AppendPrefix(nil, world.table.KeyspaceId), fields[idColumn]...), fields: fields}
-}
-
-func (world *world) drawRowID() int { return world.random.IntN(world.config.RowCount*5/4 + 4) }
-
-// makeRandomKey returns a key that resembles those of the keyspace.
-func (world *world) makeRandomKey(space *keyspace) []byte {
-	row := world.drawRow(world.drawRowID())
-	if encoder := world.encoders[space.id]; encoder != nil {
-		return world.makeEntry(encoder.Descriptor, row)
-	}
-	return append(keys.AppendPrefix(nil, space.id), row.fields[idColumn]...)
-}
-
-// transaction holds the writes, and so the locks, of a transaction in its commit.
-type transaction struct {
-	startTimestamp uint64
-	writes         []write
-	// unlockedWriteCount is 1 while the row, which is the first write, blocks no read.
-	unlockedWriteCount int
-	// guards holds the unique prefixes of the entries that the transaction adds.
-	guards   [][]byte
-	resolved *event
-}
-
-type write struct {
-	key []byte
-	version
-}
-
-// waitForLocks returns once no transaction that could commit below timestamp locks a key of span.
-func (world *world) waitForLocks(span *pb.Span, timestamp uint64) {
-	for {
-		position := slices.IndexFunc(world.transactions, func(pending *transaction) bool {
-			return pending.startTimestamp <= timestamp && slices.ContainsFunc(pending.writes[pending.unlockedWriteCount:], func(current write) bool { return span.ContainsKey(current.key) })
-		})
-		if position < 0 || world.transactions[position].resolved.Wait(world.context) != nil {
-			return
-		}
-	}
-}
-
-// gateway runs transactions under production schema leases.
-type gateway struct {
-	world   *world
-	process *process
-	leases  *catalog.LeaseManager
-}
-
-func (world *world) startGateway(name string) {
-	current := &gateway{world: world, process: &process{scheduler: world.scheduler, name: name}}
-	world.gateways = append(world.gateways, current.process)
-	tables := catalog.New(current.process, &metadataClient{world: world, process: current.process}, &clusterClient{world: world, process: current.process})
-	current.leases = catalog.NewLeaseManager(tables, leaseTTL)
-	current.process.Go(func() { current.leases.Run(world.context) })
-	for range 2 {
-		current.process.Go(func() {
-			for current.process.sleep(world.context, world.drawDuration(0, 2*world.getWriteInterval())) == nil {
-				current.runTransaction(world.context)
+func (world *world) runGateway(_ int, node *nodeProcess) {
+	gateway := world.startGateway(node)
+	for range world.config.SessionCount {
+		gateway.tasks.Go(func() {
+			for node.sleep(node.context, world.drawDuration(0, 2*world.getStatementInterval())) == nil {
+				gateway.runRandomTransaction(node.context)
 			}
 		})
 	}
+	gateway.tasks.Wait()
 }
 
-// getWriteInterval slows the workload once the faults have ended, which keeps long waits cheap.
-func (world *world) getWriteInterval() time.Duration {
-	if world.now > world.config.FaultDuration || !world.hasActiveJob {
-		return time.Second
+// getStatementInterval slows the workload once the faults have ended, which keeps long waits cheap.
+func (world *world) getStatementInterval() time.Duration {
+	if !world.areFaultsActive {
+		return 3 * time.Second
 	}
-	return world.config.WriteInterval
+	return world.config.StatementInterval
 }
 
-func (gateway *gateway) runTransaction(ctx context.Context) {
+// stallSometimes keeps a transaction open across schema changes, and beyond its lease.
+func (gateway *gateway) stallSometimes(ctx context.Context) {
+	if world := gateway.world; world.drawFault(world.config.StallProbability) {
+		_ = gateway.sleep(ctx, world.drawDuration(0, 2*leaseTTL))
+	}
+}
+
+func (world *world) drawRowIDs(count int) []int {
+	rowIDs := world.random.Perm(world.getRowIDCount())
+	return rowIDs[:min(count, len(rowIDs))]
+}
+
+// runRandomTransaction ignores errors, which the history has recorded.
+func (gateway *gateway) runRandomTransaction(ctx context.Context) {
 	world := gateway.world
-	startTimestamp := world.issueTimestamp()
-	if world.drawFault(world.config.StallProbability) {
-		_ = gateway.process.sleep(ctx, world.drawDuration(0, leaseTTL))
+	makeUpdate := func(rowIDs []int) func(*transaction) error {
+		return func(attempt *transaction) error { return attempt.updateRows(ctx, rowIDs) }
 	}
-	lease, err := gateway.leases.Acquire(ctx, databaseName, tableName, startTimestamp)
+	switch choice := world.random.IntN(20); {
+	case world.drawChance(world.config.HotRowProbability):
+		burst, rowID := concurrency.NewWaitGroup(gateway), world.random.IntN(hotRowCount)
+		for range 1 + world.random.IntN(maxBurstLength) {
+			burst.Go(func() { _ = gateway.runAutocommit(ctx, makeUpdate([]int{rowID})) })
+		}
+		burst.Wait()
+	case world.drawChance(world.config.LargeTransactionProbability):
+		if gateway.runExplicit(ctx, makeUpdate(world.drawRowIDs(largeRowCount))) == nil {
+			world.statistics.LargeCommitCount++
+		}
+	case choice < 7:
+		_ = gateway.runAutocommit(ctx, makeUpdate(world.drawRowIDs(1)))
+	case choice < 9:
+		_ = gateway.runAutocommit(ctx, makeUpdate(world.drawRowIDs(2)))
+	case choice < 11:
+		_ = gateway.runAutocommit(ctx, func(attempt *transaction) error { return attempt.insertRow(ctx) })
+	case choice < 15:
+		_ = gateway.runExplicit(ctx, makeUpdate(world.drawRowIDs(1+world.random.IntN(4))))
+	case choice < 18:
+		_ = gateway.runExplicit(ctx, func(attempt *transaction) error {
+			_, err := attempt.readRows(ctx, world.drawRowIDs(1+world.random.IntN(8)))
+			return err
+		})
+	default:
+		_ = gateway.runExplicit(ctx, func(attempt *transaction) error { return attempt.compareIndexesWithTable(ctx) })
+	}
+}
+
+func (attempt *transaction) insertRow(ctx context.Context) error {
+	world := attempt.gateway.world
+	rowID := world.random.IntN(world.getRowIDCount())
+	for !world.mayInsertRow(rowID) {
+		rowID++
+	}
+	return attempt.writeRow(ctx, rowID, nil, world.drawRow(rowID, nil, attempt.record), false)
+}
+
+// updateRows reads the rows, and then updates, inserts, deletes, locks or skips each.
+func (attempt *transaction) updateRows(ctx context.Context, rowIDs []int) error {
+	world := attempt.gateway.world
+	rows, err := attempt.readRows(ctx, rowIDs)
 	if err != nil {
-		return
+		return err
 	}
-	defer lease.Release()
-	// A transaction can stay open across schema changes, and beyond its lease.
-	if world.drawFault(world.config.StallProbability) {
-		_ = gateway.process.sleep(ctx, world.drawDuration(0, 2*leaseTTL))
+	if attempt.record.hasSnapshot {
+		attempt.gateway.stallSometimes(ctx)
+		attempt.stallsInCommit = world.drawFault(world.config.StallProbability)
 	}
-	if world.drawChance(0.1) {
-		world.waitForLocks(&pb.Span{StartKey: []byte{0}, EndKey: []byte{0xff}}, startTimestamp)
-		if lease.CheckTimestamp(world.issueTimestamp()) == nil {
-			world.checkIndexes(lease.Table.Table, startTimestamp)
+	for index, previous := range rows {
+		switch rowID, choice := rowIDs[index], world.random.IntN(100); {
+		case choice < 5 && index == 0:
+			err = errStatementFailed
+		case choice < 8:
+			err = attempt.Lock(world.makeRowKey(rowID))
+		case choice < 11 || previous == nil && !world.mayInsertRow(rowID):
+		case choice < 35 && previous != nil && world.mayDeleteRow(rowID):
+			err = attempt.writeRow(ctx, rowID, previous, nil, true)
+		default:
+			err = attempt.writeRow(ctx, rowID, previous, world.drawRow(rowID, previous, attempt.record), true)
 		}
-		return
-	}
-	pending := world.prewrite(lease.Table.Table, startTimestamp)
-	if pending == nil {
-		return
-	}
-	if world.config.OnePhaseProbability > 0 && world.drawChance(world.config.OnePhaseProbability) {
-		gateway.commitInOnePhase(ctx, lease, pending)
-		return
-	}
-	// The outcome is decided and applied whatever happens to the gateway, as by lock resolution.
-	world.server.Go(func() {
-		_ = world.server.sleep(ctx, world.drawDuration(0, 10*time.Millisecond))
-		commitTimestamp := world.issueTimestamp()
-		if lease.CheckTimestamp(commitTimestamp) == nil {
-			_ = world.server.sleep(ctx, min(world.drawDelay(), time.Second))
-		} else {
-			commitTimestamp = 0
-		}
-		world.finishTransaction(pending, commitTimestamp)
-	})
-	_ = pending.resolved.Wait(ctx)
-}
-
-// finishTransaction commits the writes, unless commitTimestamp is 0, and releases the locks.
-func (world *world) finishTransaction(pending *transaction, commitTimestamp uint64) {
-	if commitTimestamp != 0 {
-		for _, current := range pending.writes {
-			current.timestamp = commitTimestamp
-			world.keyspaces[keys.GetKeyspaceID(current.key)-1].writeVersion(current.key, current.version)
-		}
-		world.statistics.CommitCount++
-		world.recordDuplicateCodes()
-	}
-	world.transactions = slices.DeleteFunc(world.transactions, func(other *transaction) bool { return other == pending })
-	pending.resolved.Set()
-}
-
-// prewrite locks the writes of a random insert, update or delete. It returns nil after a conflict.
-func (world *world) prewrite(table *pb.Table, startTimestamp uint64) *transaction {
-	row := world.drawRow(world.drawRowID())
-	pending := &transaction{startTimestamp: startTimestamp, resolved: &event{scheduler: world.scheduler}}
-	var previous version
-	if position, isFound := world.keyspaces[0].searchDelta(row.key); isFound {
-		previous, _ = world.keyspaces[0].delta[position].findVersion(world.lastTimestamp)
-	}
-	isDeleted := previous.fields != nil && world.drawChance(0.3)
-	if isDeleted {
-		row.fields = nil
-	} else if previous.fields != nil && world.drawChance(0.5) {
-		unchangedColumn := customerColumn + world.random.IntN(2)
-		row.fields[unchangedColumn] = previous.fields[unchangedColumn]
-	}
-	pending.writes = []write{{key: row.key, version: version{isDeleted: isDeleted, fields: row.fields}}}
-	for _, index := range table.Indexes {
-		var oldEntry, newEntry []byte
-		if previous.fields != nil {
-			oldEntry = world.makeEntry(index, pair{key: row.key, fields: previous.fields})
-		}
-		if !isDeleted {
-			newEntry = world.makeEntry(index, row)
-		}
-		if bytes.Equal(oldEntry, newEntry) {
-			continue
-		}
-		if oldEntry != nil {
-			pending.writes = append(pending.writes, write{key: oldEntry, version: version{isDeleted: true}})
-		}
-		if newEntry == nil || index.State < pb.IndexState_INDEX_STATE_WRITE_ONLY {
-			continue
-		}
-		pending.writes = append(pending.writes, write{key: newEntry})
-		if prefix, hasNull := world.getEncoder(index).GetUniquePrefix(newEntry); index.IsUnique && !hasNull {
-			if len(world.readSpan(&pb.Span{StartKey: prefix, EndKey: keys.MakePrefixEnd(prefix)}, world.lastTimestamp)) > 0 {
-				return nil
-			}
-			pending.guards = append(pending.guards, prefix)
+		if err != nil {
+			return err
 		}
 	}
-	if previous.timestamp > startTimestamp || startTimestamp < world.safePoint || slices.ContainsFunc(world.transactions, pending.conflictsWith) {
-		return nil
-	}
-	world.transactions = append(world.transactions, pending)
-	return pending
-}
-
-func (pending *transaction) conflictsWith(other *transaction) bool {
-	return bytes.Equal(pending.writes[0].key, other.writes[0].key) || slices.ContainsFunc(pending.guards, func(guard []byte) bool {
-		return slices.ContainsFunc(other.guards, func(otherGuard []byte) bool { return bytes.Equal(guard, otherGuard) })
-	})
-}
-
-// recordDuplicateCodes notes whether a unique index on the code could rightly fail.
-func (world *world) recordDuplicateCodes() {
-	if world.config.DuplicateCodeProbability > 0 && !world.hasHadDuplicateCodes {
-		world.hasHadDuplicateCodes = world.hasDuplicateCodes(world.lastTimestamp)
-	}
-}
-
-func (world *world) hasDuplicateCodes(timestamp uint64) bool {
-	codes := map[string]bool{}
-	for _, row := range world.readSpan(keys.MakeKeyspaceSpan(world.table.KeyspaceId), timestamp) {
-		if code := row.fields[codeColumn]; code != nil {
-			if codes[string(code)] {
-				return true
-			}
-			codes[string(code)] = true
-		}
-	}
-	return false
+	return nil
 }

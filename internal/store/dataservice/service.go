@@ -10,6 +10,7 @@
 package dataservice
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -55,7 +56,9 @@ type Config struct {
 	GetBulkClient func(ctx context.Context, storeID uint64) (pb.BulkClient, error)
 	// ResolveKeys routes a resolve to the current leaders of its keys.
 	ResolveKeys func(ctx context.Context, request *pb.ResolveRequest) error
-	Logger      *slog.Logger
+	// MinFoldVersionCount is as in mvcc.Engine. 0 = its default.
+	MinFoldVersionCount uint64
+	Logger              *slog.Logger
 }
 
 // Service is the data plane of one store.
@@ -85,11 +88,13 @@ func New(config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
+	engine := mvcc.NewEngine(fileStore)
+	engine.MinFoldVersionCount = cmp.Or(config.MinFoldVersionCount, engine.MinFoldVersionCount)
 	return &Service{
 		config:       config,
 		runtime:      config.Runtime,
 		files:        fileStore,
-		engine:       mvcc.NewEngine(fileStore),
+		engine:       engine,
 		admission:    admission.NewController(config.Runtime),
 		resolves:     newResolveQueue(config.Runtime),
 		rows:         newRowQueues(config.Runtime),

@@ -41,8 +41,8 @@ type View struct {
 // Engine reads and writes ranges. It is safe for concurrent use.
 type Engine struct {
 	files *files.Store
-	// minFoldVersionCount is the number of old versions below which delta is not folded into base.
-	minFoldVersionCount uint64
+	// MinFoldVersionCount is the number of old versions below which delta is not folded into base.
+	MinFoldVersionCount uint64
 	// foldedSegmentBytes is the size at which a fold starts a new segment.
 	foldedSegmentBytes int
 	// maxDeletionCount bounds the batch of one rewrite, during which the range applies nothing.
@@ -51,7 +51,7 @@ type Engine struct {
 
 // NewEngine returns an engine that keeps segments in fileStore.
 func NewEngine(fileStore *files.Store) *Engine {
-	return &Engine{files: fileStore, minFoldVersionCount: 256, foldedSegmentBytes: 16 << 20, maxDeletionCount: 1024}
+	return &Engine{files: fileStore, MinFoldVersionCount: 256, foldedSegmentBytes: 16 << 20, maxDeletionCount: 1024}
 }
 
 // GetPhysicalSpans returns the Pebble key spans of the markers, locks and versions in span.

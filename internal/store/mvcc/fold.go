@@ -22,7 +22,7 @@ func (pass *collection) foldIfLarge() error {
 	// A prewrite compares with the timestamp of an empty segment too, so all replicas must keep it.
 	hasNewSegment := slices.ContainsFunc(state.Segments, func(part *pb.Segment) bool { return part.Timestamp >= state.SafePoint })
 	if !pass.options.IsFoldAllowed || hasNewSegment ||
-		state.SafePoint <= statistics.GetCollectedSafePoint() || oldCount < pass.engine.minFoldVersionCount {
+		state.SafePoint <= statistics.GetCollectedSafePoint() || oldCount < pass.engine.MinFoldVersionCount {
 		return nil
 	}
 	base, err := pass.engine.measureBase(state, state.Range.Span)

@@ -50,7 +50,7 @@ func TestEngineMatchesReference(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		machine := &modelMachine{store: openTestStore(t, vfs.NewMem(), "store"), states: []*pb.RangeState{makeState()}, model: reference{}, now: 1}
 		defer machine.store.close()
-		machine.store.engine.minFoldVersionCount = rapid.SampledFrom([]uint64{0, 3, 1000}).Draw(t, "min_fold_version_count")
+		machine.store.engine.MinFoldVersionCount = rapid.SampledFrom([]uint64{0, 3, 1000}).Draw(t, "min_fold_version_count")
 		machine.store.engine.foldedSegmentBytes = rapid.SampledFrom([]int{50, 1 << 20}).Draw(t, "folded_segment_bytes")
 		machine.store.engine.maxDeletionCount = rapid.SampledFrom([]int{1, 1000}).Draw(t, "max_deletion_count")
 		actions := []func(*rapid.T){

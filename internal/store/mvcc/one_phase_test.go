@@ -61,7 +61,7 @@ func TestVerificationOfAReadIsIndependentOfFolds(t *testing.T) {
 	leader, follower := openMemoryStore(t), openMemoryStore(t)
 	states := map[*testStore]**pb.RangeState{leader: new(makeState()), follower: new(makeState())}
 	for store, state := range states {
-		store.engine.minFoldVersionCount = 0
+		store.engine.MinFoldVersionCount = 0
 		store.commit(state, 10, &pb.Mutation{Key: makeRowKey(1), Value: makeTuple(1)})
 		store.apply(state, makeIngest(&pb.Segment{Span: (*state).Range.Span, Timestamp: 30, FencingToken: 1}))
 		store.apply(state, &pb.DataCommand{Command: &pb.DataCommand_Seal{Seal: &pb.Empty{}}})

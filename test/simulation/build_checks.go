@@ -3,65 +3,18 @@ package simulation
 import (
 	"bytes"
 	"context"
-	"fmt"
-	"slices"
 	"strings"
 
-	"rangefill/internal/backfill/queue"
-	"rangefill/internal/keys"
 	"rangefill/internal/metakv"
 	"rangefill/internal/rpc/pb"
 )
-
-func (world *world) reportViolation(format string, arguments ...any) {
-	if world.violation == nil {
-		world.violation = fmt.Errorf("at %s: %s", world.now, fmt.Sprintf(format, arguments...))
-	}
-}
 
 func (world *world) getEntry(key string) metakv.Entry {
 	return mustSucceed(world.metadata.Get(context.Background(), key))
 }
 
-func decodeRecord[Record queue.Record](data []byte, record Record) Record {
-	if err := record.UnmarshalVT(data); err != nil {
-		panic(err)
-	}
-	return record
-}
-
-// checkIndexes checks G1, and with it G3 and G5: every public index equals the table at timestamp.
-func (world *world) checkIndexes(table *pb.Table, timestamp uint64) {
-	if timestamp < world.safePoint {
-		return
-	}
-	for _, index := range table.Indexes {
-		if index.State != pb.IndexState_INDEX_STATE_PUBLIC {
-			continue
-		}
-		world.statistics.ComparisonCount++
-		var expected, actual [][]byte
-		for _, row := range world.readSpan(keys.MakeKeyspaceSpan(table.KeyspaceId), timestamp) {
-			expected = append(expected, world.makeEntry(index, row))
-		}
-		slices.SortFunc(expected, bytes.Compare)
-		for _, entry := range world.readSpan(keys.MakeKeyspaceSpan(index.KeyspaceId), timestamp) {
-			actual = append(actual, entry.key)
-		}
-		for position := range max(len(expected), len(actual)) {
-			switch {
-			case position == len(expected) || (position < len(actual) && bytes.Compare(actual[position], expected[position]) < 0):
-				world.reportViolation("G1: index %s has the extra entry %q", index.Name, actual[position])
-				return
-			case position == len(actual) || !bytes.Equal(actual[position], expected[position]):
-				world.reportViolation("G1: index %s lacks the entry %q", index.Name, expected[position])
-				return
-			}
-		}
-		if index.IsUnique && world.hasDuplicateCodes(timestamp) {
-			world.reportViolation("G1: the unique index %s is public with duplicates", index.Name)
-		}
-	}
+func (world *world) isClaimLive(claim *pb.Claim) bool {
+	return world.getEntry(claim.Key).CreateRevision == claim.FencingToken
 }
 
 // commit applies a transaction to etcd and checks its effect on the queue.
@@ -88,6 +41,10 @@ func (world *world) commit(conditions []metakv.Condition, operations []metakv.Op
 		return result, err
 	}
 	for _, operation := range operations {
+		// The event log holds real times.
+		if strings.HasPrefix(operation.Key, "events/") {
+			continue
+		}
 		world.traceHash = (world.traceHash ^ uint64(world.now) ^ hashText(operation.Key) ^ hashText(string(operation.Value))) * 0x100000001b3
 		if operation.IsDelete {
 			continue
@@ -96,12 +53,12 @@ func (world *world) commit(conditions []metakv.Condition, operations []metakv.Op
 			world.recordOwner(string(operation.Value))
 		}
 		if strings.HasPrefix(operation.Key, "job-history/") {
-			world.checkFinalRecord(decodeRecord(operation.Value, &pb.Job{}))
+			world.checkFinalRecord(decodeMessage(operation.Value, &pb.Job{}))
 		}
 	}
 	for _, current := range subtaskWrites {
 		if current.previous.Exists() {
-			world.checkSubtaskWrite(decodeRecord(current.previous.Value, &pb.Subtask{}), decodeRecord(current.value, &pb.Subtask{}), current.claim)
+			world.checkSubtaskWrite(decodeMessage(current.previous.Value, &pb.Subtask{}), decodeMessage(current.value, &pb.Subtask{}), current.claim)
 		}
 	}
 	return result, nil
@@ -134,7 +91,7 @@ func (world *world) checkSubtaskWrite(previous, next *pb.Subtask, claim metakv.E
 	}
 	if next.WriteId == previous.WriteId {
 		if !bytes.Equal(next.Span.EndKey, previous.Span.EndKey) {
-			world.statistics.SplitCount++
+			world.statistics.SubtaskSplitCount++
 		}
 		return
 	}
@@ -154,6 +111,41 @@ func (world *world) checkSubtaskWrite(previous, next *pb.Subtask, claim metakv.E
 	}
 	if next.IsRescan {
 		world.statistics.RescanCheckpointCount++
+	}
+}
+
+// checkRequest checks what a worker sends to a store.
+func (world *world) checkRequest(request any) {
+	switch request := request.(type) {
+	case *pb.ScanBlocksRequest:
+		if request.JobId != 0 {
+			world.checkScanRequest(request)
+		}
+	case *pb.PutFileRequest:
+		if request.JobId != 0 {
+			world.checkFileRequest(request)
+		}
+	case *pb.IngestRequest:
+		if strings.HasPrefix(request.Claim.Key, "backfill/") {
+			world.checkIngestRequest(request)
+		}
+	}
+}
+
+func (world *world) countResponse(response any) {
+	if bulk, isBulk := response.(*pb.BulkResponse); isBulk {
+		for _, result := range bulk.Results {
+			world.countResponse(result)
+		}
+	}
+	if rejected, hasError := response.(interface{ GetError() *pb.Error }); hasError {
+		switch rejected.GetError().GetCode() {
+		case pb.ErrorCode_ERROR_CODE_STALE_EPOCH:
+			world.statistics.StaleEpochCount++
+		case pb.ErrorCode_ERROR_CODE_STALE_TOKEN:
+			world.statistics.StaleTokenCount++
+		default:
+		}
 	}
 }
 
@@ -180,7 +172,7 @@ func (world *world) checkIngestRequest(request *pb.IngestRequest) {
 	if !world.isClaimLive(request.Claim) {
 		return
 	}
-	subtask := decodeRecord(world.getEntry(strings.Replace(request.Claim.Key, "/claims/", "/subtasks/", 1)).Value, &pb.Subtask{})
+	subtask := decodeMessage(world.getEntry(strings.Replace(request.Claim.Key, "/claims/", "/subtasks/", 1)).Value, &pb.Subtask{})
 	for _, ingest := range request.Ingests {
 		if bytes.Compare(ingest.Segment.Span.StartKey, subtask.NextKey) < 0 {
 			world.reportViolation("G4: subtask %d ingests below its checkpoint", subtask.Id)
@@ -188,7 +180,7 @@ func (world *world) checkIngestRequest(request *pb.IngestRequest) {
 	}
 }
 
-// checkFinalRecord checks G2 and G5 at the moment a job ends.
+// checkFinalRecord checks G4 and G5 at the moment a job ends, and puts G2 to the test.
 func (world *world) checkFinalRecord(job *pb.Job) {
 	if job.IsDrop || world.finishedJobIDs[job.Id] {
 		return
@@ -199,58 +191,24 @@ func (world *world) checkFinalRecord(job *pb.Job) {
 			world.statistics.RevocationCount++
 		}
 	}
-	if job.Counters.RescannedRowCount > 0 && world.config.StoreFaultWeight == 0 {
+	if job.Counters.RescannedRowCount > 0 && !world.mayLoseRuns {
 		world.reportViolation("G4: job %d scanned %d rows again, although no store failed", job.Id, job.Counters.RescannedRowCount)
 	}
 	if job.State == pb.JobState_JOB_STATE_PUBLIC {
 		world.statistics.PublicCount++
-		for _, index := range job.Indexes {
-			for _, current := range world.keyspaces[index.KeyspaceId-1].ranges {
-				if !current.state.IsSealed {
-					world.reportViolation("G2: job %d is public, but range %d is not sealed", job.Id, current.state.Range.RangeId)
-				}
-			}
+		if world.drawFault(world.config.PublicationPowerLossProbability) {
+			world.cutPowerOfAllStores()
 		}
 		return
 	}
 	world.statistics.RollbackCount++
 	switch kind := job.Failure.GetKind(); {
 	case kind == pb.FailureKind_FAILURE_KIND_CANCELLED && world.config.ControlWeight > 0:
-	case kind == pb.FailureKind_FAILURE_KIND_DUPLICATE_KEY && world.hasHadDuplicateCodes:
+	case kind == pb.FailureKind_FAILURE_KIND_DUPLICATE_KEY && world.mayHaveDuplicateCodes:
 		world.statistics.DuplicateKeyCount++
+	case kind == pb.FailureKind_FAILURE_KIND_INSUFFICIENT_SPACE && world.wasDiskFull:
 	case kind == pb.FailureKind_FAILURE_KIND_TABLE_CHANGED && world.isTableDropped:
 	default:
 		world.reportViolation("G5: job %d rolled back without a reason: %v", job.Id, job.Failure)
-	}
-}
-
-// checkFinalState checks that exactly the indexes that clients were told about exist, and nothing else.
-func (world *world) checkFinalState(table *pb.Table) {
-	var names []string
-	keyspaceKeys := []string{metakv.MakeKeyspaceKey(world.table.KeyspaceId)}
-	for _, index := range table.GetIndexes() {
-		if index.State != pb.IndexState_INDEX_STATE_PUBLIC {
-			world.reportViolation("G5: index %s remains in state %s", index.Name, index.State)
-		}
-		names, keyspaceKeys = append(names, index.Name), append(keyspaceKeys, metakv.MakeKeyspaceKey(index.KeyspaceId))
-	}
-	slices.Sort(names)
-	slices.Sort(world.publicIndexNames)
-	if table != nil {
-		if !slices.Equal(names, world.publicIndexNames) {
-			world.reportViolation("G5: the table has the indexes %v, but clients were told %v", names, world.publicIndexNames)
-		}
-		timestamp := world.issueTimestamp()
-		world.waitForLocks(&pb.Span{StartKey: []byte{0}, EndKey: []byte{0xff}}, timestamp)
-		world.checkIndexes(table, timestamp)
-	}
-	for _, prefix := range []string{"backfill/status/", "backfill/data/", metakv.RunOwnerPrefix, metakv.KeyspacePrefix} {
-		entries, _, _ := world.metadata.List(context.Background(), prefix)
-		for _, entry := range entries {
-			// A keyspace under a lease is dropped with it.
-			if entry.Lease == 0 && !slices.Contains(keyspaceKeys, entry.Key) {
-				world.reportViolation("G5: key %q remains after all jobs have ended", entry.Key)
-			}
-		}
 	}
 }

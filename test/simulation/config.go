@@ -1,0 +1,132 @@
+package simulation
+
+import (
+	"io"
+	"math/rand/v2"
+	"reflect"
+	"time"
+
+	"rangefill/internal/backfill/owner"
+	"rangefill/internal/meta"
+	"rangefill/internal/store"
+)
+
+// Config describes one run.
+type Config struct {
+	Seed uint64
+	// LogOutput receives the faults, the transactions and the production logs. nil = none.
+	LogOutput io.Writer
+
+	StoreCount, WorkerCount int
+	Meta                    meta.Options
+	Thresholds              store.Thresholds
+	MaxSyncDuration         time.Duration
+	// MaxFlushInterval must be too short for a store to write a memtable of 2 MiB.
+	MaxFlushInterval time.Duration
+
+	// BuildCount clients each build indexes once, at the same time.
+	BuildCount int
+	SlotCount  uint32
+	SlotBytes  uint64
+	Sizing     owner.Sizing
+
+	Workload
+	// FaultDuration is also the least duration of the workload.
+	FaultDuration time.Duration
+	Faults
+}
+
+// Workload describes the table and its transactions.
+type Workload struct {
+	RowCount, MaxPayloadBytes int
+	// IsBulkLoaded puts the first rows in base instead of delta.
+	IsBulkLoaded bool
+	// Each gateway has SessionCount sessions, which wait for a mean of StatementInterval between transactions.
+	SessionCount      int
+	StatementInterval time.Duration
+	// The probabilities per transaction. A stalled one stays open, or holds its locks, for up to two leases.
+	HotRowProbability, LargeTransactionProbability, StallProbability float64
+	DuplicateCodeProbability                                         float64
+}
+
+// Faults is a mix of faults. The zero value has none.
+type Faults struct {
+	// The mean intervals between range changes, and between faults. 0 = never.
+	ChurnInterval, FaultInterval time.Duration
+	// CommitFaultProbability injects a fault just before or after an etcd write of a worker or owner.
+	CommitFaultProbability float64
+	// The relative frequencies of the kinds of fault.
+	WorkerWeight, WorkerCutWeight, GatewayWeight, MetaWeight                      int
+	StoreWeight, DiskLossWeight, FileDamageWeight, PartitionWeight, ControlWeight int
+	// The probabilities per message.
+	LossProbability, DuplicateProbability, LongDelayProbability, LatePrewriteProbability float64
+	// LateIngestProbability delays an ingest between the check of its claim and its proposal.
+	LateIngestProbability float64
+	// PreemptionProbability applies whenever a task is about to run.
+	PreemptionProbability float64
+	// PublicationPowerLossProbability cuts the power of all stores at the moment a job becomes public.
+	PublicationPowerLossProbability float64
+}
+
+// NewConfig derives the sizes and a mix of faults from seed. Each kind of fault is absent from some
+// runs, so that it cannot always mask another. The thresholds are low, so that small tables reach them.
+func NewConfig(seed uint64) Config {
+	random := rand.New(rand.NewPCG(seed, 1))
+	chooseCount := func(values ...int) int { return values[random.IntN(len(values))] }
+	chooseProbability := func(values ...float64) float64 { return values[random.IntN(len(values))] }
+	chooseMilliseconds := func(values ...int) time.Duration { return time.Duration(chooseCount(values...)) * time.Millisecond }
+	config := Config{
+		Seed: seed, StoreCount: chooseCount(3, 3, 4, 5), WorkerCount: chooseCount(1, 2, 3),
+		Meta: meta.Options{
+			RangeMaxBytes: uint64(chooseCount(0, 0, 32<<10)), StoreLostTimeout: chooseMilliseconds(0, 4000), GCRetention: chooseMilliseconds(0, 200),
+		},
+		Thresholds: store.Thresholds{
+			WALFileBytes: chooseCount(32<<10, 256<<10), MaxLogBytes: uint64(chooseCount(0, 2<<10)),
+			MaxSnapshotBatchBytes: chooseCount(0, 0, 256), MinFoldVersionCount: uint64(chooseCount(0, 4, 4)),
+		},
+		MaxSyncDuration: chooseMilliseconds(1, 10), MaxFlushInterval: 20 * time.Second,
+		BuildCount: chooseCount(1, 1, 1, 2), SlotCount: uint32(chooseCount(1, 2, 3)), SlotBytes: uint64(chooseCount(1<<10, 4<<10, 1<<20)),
+		Sizing: owner.Sizing{
+			CheckpointRowLimit: uint64(chooseCount(5, 10, 20, 1000)), SubtaskRowCount: uint64(chooseCount(0, 15, 40)), MaxMergeWidth: chooseCount(3, 8, 100, 100),
+		},
+		Workload: Workload{
+			RowCount: chooseCount(0, 4, 30, 30, 60, 60, 100), MaxPayloadBytes: chooseCount(0, 0, 0, 300, 4000), IsBulkLoaded: random.IntN(2) == 0,
+			SessionCount: chooseCount(2, 4), StatementInterval: chooseMilliseconds(100, 300),
+			HotRowProbability: chooseProbability(0, 0.1, 0.4), LargeTransactionProbability: chooseProbability(0, 0.05), StallProbability: chooseProbability(0, 0.05),
+			DuplicateCodeProbability: chooseProbability(0, 0, 0.01, 0.05),
+		},
+		FaultDuration: chooseMilliseconds(3000, 6000, 9000),
+		Faults: Faults{
+			ChurnInterval: chooseMilliseconds(0, 100, 500), FaultInterval: chooseMilliseconds(0, 300, 800, 2000), CommitFaultProbability: chooseProbability(0, 0.01, 0.04),
+			WorkerWeight: chooseCount(0, 10), GatewayWeight: chooseCount(0, 4), MetaWeight: chooseCount(0, 2), StoreWeight: chooseCount(0, 10, 10),
+			DiskLossWeight: chooseCount(0, 8), FileDamageWeight: chooseCount(0, 3), PartitionWeight: chooseCount(0, 8), ControlWeight: chooseCount(0, 0, 3),
+			LossProbability: chooseProbability(0, 0, 0.002, 0.01), DuplicateProbability: chooseProbability(0, 0.03), LongDelayProbability: chooseProbability(0, 0, 0.002),
+			LatePrewriteProbability: chooseProbability(0, 0, 0.03), LateIngestProbability: chooseProbability(0, 0, 0.1),
+			PreemptionProbability: chooseProbability(0, 0.05), PublicationPowerLossProbability: chooseProbability(0, 0, 0.5),
+		},
+	}
+	if config.MaxPayloadBytes > 1000 {
+		config.RowCount, config.MaxFlushInterval = min(config.RowCount, 30), 2*time.Second
+	}
+	return config
+}
+
+// Statistics counts what happened in runs, so that a test can show that it exercised its subject.
+type Statistics struct {
+	PublicCount, RollbackCount, DuplicateKeyCount, ComparisonCount                    int
+	CheckpointCount, CombineCheckpointCount, RescanCheckpointCount, SubtaskSplitCount int
+	PauseCount, ElectionCount, OwnerReturnCount, RevocationCount                      int
+	StaleEpochCount, StaleTokenCount, ZombieIngestCount, UnknownEtcdOutcomeCount      int
+	CommitCount, LargeCommitCount, QueuedCommitCount, AbortCount, UnknownOutcomeCount int
+	SplitCount, MergeCount, MoveCount, SnapshotCount, CompactedReplicaCount           int
+	FaultCount, RestartCount, TornWriteCount, FlippedBitCount, OldDiskCount           int
+	EmptyDiskCount, RemovedStoreCount, StepCount, SimulatedSeconds                    int
+}
+
+// Add adds the counts of other.
+func (statistics *Statistics) Add(other Statistics) {
+	total, added := reflect.ValueOf(statistics).Elem(), reflect.ValueOf(other)
+	for field := range total.NumField() {
+		total.Field(field).SetInt(total.Field(field).Int() + added.Field(field).Int())
+	}
+}

@@ -1,0 +1,217 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"rangefill/internal/keys"
+	"rangefill/internal/metakv"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/txn"
+)
+
+// compareIndexesWithTable checks G1, and with it G3 and G5: at one snapshot, every public index equals the table.
+func (attempt *transaction) compareIndexesWithTable(ctx context.Context) error {
+	world := attempt.gateway.world
+	rows := make([]row, world.getRowIDCount())
+	err := attempt.visitSpan(ctx, keys.MakeKeyspaceSpan(world.table.KeyspaceId), txn.ScanOptions{IsReverse: world.drawChance(0.3)}, func(key, tuple []byte) error {
+		rows[getRowID(key)] = world.decodeRow(getRowID(key), tuple)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for rowID, fields := range rows {
+		attempt.record.recordRead(getVersion(rowID, fields))
+	}
+	rows = slices.DeleteFunc(rows, func(fields row) bool { return fields == nil })
+	for _, index := range attempt.lease.Table.Indexes {
+		if index.State != pb.IndexState_INDEX_STATE_PUBLIC {
+			continue
+		}
+		var entries [][]byte
+		err := attempt.visitSpan(ctx, keys.MakeKeyspaceSpan(index.KeyspaceId), txn.ScanOptions{IsKeysOnly: true}, func(entry, _ []byte) error {
+			entries = append(entries, entry)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		if err := world.compareEntries(index, rows, entries); err != nil {
+			world.reportViolation("G1: in transaction %d, index %s %v", attempt.record.id, index.Name, err)
+		}
+	}
+	return nil
+}
+
+func (world *world) compareEntries(index *pb.Index, rows []row, actual [][]byte) error {
+	world.statistics.ComparisonCount++
+	var expected [][]byte
+	codes := map[string]bool{}
+	for _, fields := range rows {
+		if code := string(fields[codeColumn]); index.IsUnique && code != "" {
+			if codes[code] {
+				return fmt.Errorf("is unique, but has the code %x twice", code)
+			}
+			codes[code] = true
+		}
+		expected = append(expected, world.makeEntry(index, fields))
+	}
+	slices.SortFunc(expected, bytes.Compare)
+	for position := range max(len(expected), len(actual)) {
+		switch {
+		case position == len(expected) || (position < len(actual) && bytes.Compare(actual[position], expected[position]) < 0):
+			return fmt.Errorf("has the extra entry %x", actual[position])
+		case position == len(actual) || !bytes.Equal(actual[position], expected[position]):
+			return fmt.Errorf("lacks the entry %x", expected[position])
+		}
+	}
+	return nil
+}
+
+// retryUntilSuccess records the last failure as the phase, which a run that makes no progress reports.
+func (world *world) retryUntilSuccess(ctx context.Context, phase string, attempt func(context.Context) error) error {
+	const attemptTimeout = 10 * time.Second
+	for world.phase = phase; ctx.Err() == nil; _ = world.client.sleep(ctx, 2*pollInterval) {
+		attemptContext, cancel := world.client.WithTimeout(ctx, attemptTimeout)
+		err := attempt(attemptContext)
+		if cancel(); err == nil {
+			return nil
+		}
+		world.phase = fmt.Sprintf("%s: %v", phase, err)
+	}
+	return ctx.Err()
+}
+
+// checkFinalState runs once the faults and the jobs have ended.
+func (world *world) checkFinalState(ctx context.Context, checker *gateway) error {
+	world.phase = "read the table's schema"
+	table, err := world.tables.GetTable(ctx, databaseName, tableName)
+	if err != nil && !world.isTableDropped {
+		return err
+	}
+	if world.checkCatalog(table.Table); world.isTableDropped {
+		return nil
+	}
+	keyspaceIDs := []uint32{table.KeyspaceId}
+	for _, index := range table.Indexes {
+		keyspaceIDs = append(keyspaceIDs, index.KeyspaceId)
+	}
+	for _, keyspaceID := range keyspaceIDs {
+		err = errors.Join(err, world.retryUntilSuccess(ctx, "use every replica", func(ctx context.Context) error { return world.checkRanges(ctx, checker, keyspaceID) }))
+	}
+	world.countCompactedReplicas()
+	return errors.Join(err, world.retryUntilSuccess(ctx, "read the table and its indexes", func(ctx context.Context) error {
+		return checker.runExplicit(ctx, func(attempt *transaction) error {
+			if attempt.lease.Table.Version != table.Version {
+				return fmt.Errorf("leased version=%d (expected %d)", attempt.lease.Table.Version, table.Version)
+			}
+			return attempt.compareIndexesWithTable(ctx)
+		})
+	}))
+}
+
+// checkCatalog checks that exactly the indexes that clients were told about exist, and nothing else.
+func (world *world) checkCatalog(table *pb.Table) {
+	var names []string
+	keyspaceKeys := []string{metakv.MakeKeyspaceKey(world.table.KeyspaceId)}
+	for _, index := range table.GetIndexes() {
+		if index.State != pb.IndexState_INDEX_STATE_PUBLIC {
+			world.reportViolation("G5: index %s remains in state %s", index.Name, index.State)
+		}
+		names, keyspaceKeys = append(names, index.Name), append(keyspaceKeys, metakv.MakeKeyspaceKey(index.KeyspaceId))
+	}
+	slices.Sort(names)
+	if slices.Sort(world.publicIndexNames); table != nil && !slices.Equal(names, world.publicIndexNames) {
+		world.reportViolation("G5: the table has the indexes %v, but clients were told %v", names, world.publicIndexNames)
+	}
+	for _, prefix := range []string{"backfill/status/", "backfill/data/", metakv.RunOwnerPrefix, metakv.KeyspacePrefix} {
+		entries, _, _ := world.metadata.List(context.Background(), prefix)
+		for _, entry := range entries {
+			// A keyspace under a lease is dropped with it.
+			if entry.Lease == 0 && !slices.Contains(keyspaceKeys, entry.Key) {
+				world.reportViolation("G5: key %q remains after all jobs have ended", entry.Key)
+			}
+		}
+	}
+}
+
+// checkRanges returns nil once the directory covers the keyspace, each range accepts a write, and each
+// of its replicas serves a read. Replicas with different contents are a violation.
+func (world *world) checkRanges(ctx context.Context, checker *gateway, keyspaceID uint32) error {
+	remainder := keys.MakeKeyspaceSpan(keyspaceID)
+	reports, err := checker.meta.ListRanges(ctx, remainder)
+	if err != nil {
+		return err
+	}
+	err = checker.runExplicit(ctx, func(attempt *transaction) error {
+		// The scan resolves the locks.
+		if err := attempt.visitSpan(ctx, remainder, txn.ScanOptions{IsKeysOnly: true}, func(_, _ []byte) error { return nil }); err != nil {
+			return err
+		}
+		for _, report := range reports {
+			descriptor := report.Route.Range
+			if !bytes.Equal(descriptor.Span.StartKey, remainder.StartKey) {
+				break
+			}
+			if err := world.compareReplicas(ctx, descriptor, attempt.GetStartTimestamp()); err != nil {
+				return err
+			}
+			requireNoError(attempt.LockEntry(descriptor.Span.StartKey))
+			remainder.StartKey = descriptor.Span.EndKey
+		}
+		return attempt.Lock(world.makeRowKey(world.getRowIDCount()))
+	})
+	if err == nil && !remainder.IsEmpty() {
+		return fmt.Errorf("the directory has a hole at key %x", remainder.StartKey)
+	}
+	return err
+}
+
+func (world *world) compareReplicas(ctx context.Context, descriptor *pb.RangeDescriptor, timestamp uint64) error {
+	const replicaCount = 3
+	if len(descriptor.Replicas) < replicaCount {
+		return fmt.Errorf("the range {%v} is under-replicated", descriptor)
+	}
+	var first *pb.RangeChecksum
+	for _, member := range descriptor.Replicas {
+		response, err := world.client.transport.ChecksumRanges(ctx, member.StoreId, &pb.ChecksumRangesRequest{
+			Spans: []*pb.RangeSpan{{Header: descriptor.MakeHeader(), Span: descriptor.Span}}, Timestamp: timestamp,
+		})
+		if err == nil {
+			err = response.Checksums[0].Error.AsError()
+		}
+		if err == nil && len(response.Checksums[0].Locks) > 0 {
+			err = errors.New("a key is locked")
+		}
+		if err != nil {
+			return fmt.Errorf("read {%v} on store_id=%d: %w", descriptor, member.StoreId, err)
+		}
+		if checksum := response.Checksums[0]; first == nil {
+			first = checksum
+		} else if !proto.Equal(checksum, first) {
+			world.reportViolation("G6: range_id=%d has {%v} on store_id=%d, but {%v} on another replica", descriptor.RangeId, checksum, member.StoreId, first)
+		}
+	}
+	return nil
+}
+
+// countCompactedReplicas counts the table's replicas that have a base file without a bulk load.
+func (world *world) countCompactedReplicas() {
+	for _, machine := range world.stores {
+		if serving := machine.findServingProcess(); serving != nil && !world.config.IsBulkLoaded {
+			serving.services.Manager.VisitStates(func(state *pb.RangeState, _ bool) {
+				if keys.GetKeyspaceID(state.Range.Span.StartKey) == world.table.KeyspaceId &&
+					slices.ContainsFunc(state.Segments, func(segment *pb.Segment) bool { return segment.File != nil }) {
+					world.statistics.CompactedReplicaCount++
+				}
+			})
+		}
+	}
+}

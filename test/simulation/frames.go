@@ -1,0 +1,146 @@
+package simulation
+
+// Raft batches and KV requests travel as datagrams. Unlike the frames of a real connection, they are
+// lost, duplicated and reordered one by one.
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"google.golang.org/grpc"
+
+	"rangefill/internal/concurrency"
+	"rangefill/internal/kvclient"
+	"rangefill/internal/rpc"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/replica"
+)
+
+// raftTransport implements store.Transport and pb.RaftServer.
+type raftTransport struct {
+	pb.UnimplementedRaftServer
+	*nodeProcess
+	manager *replica.Manager
+}
+
+func (transport *raftTransport) SetManager(manager *replica.Manager) { transport.manager = manager }
+func (*raftTransport) Flush()                                        {}
+func (*raftTransport) Close()                                        {}
+
+func (transport *raftTransport) Send(batch *pb.RaftBatch) {
+	world, receiver := transport.world, transport.meta.FindStore(batch.ToStoreId)
+	if receiver == nil {
+		return
+	}
+	data, own := encodeMessage(batch), world.listeners[transport.name]
+	world.sendDatagram(transport.process, receiver.Address, func() {
+		if server := world.listeners[receiver.Address]; server.isOpen() {
+			server.handlers.Go(func() {
+				server.store.services.Manager.QueueBatch(decodeMessage(data, &pb.RaftBatch{}))
+				server.store.services.Manager.ProcessEvents()
+			})
+		} else if own.isOpen() && own.store.services.Manager == transport.manager {
+			own.handlers.Go(func() { transport.manager.ReportDisconnection(receiver.StoreId, true) })
+		}
+	})
+}
+
+func (transport *raftTransport) OpenSnapshotStream(ctx context.Context, storeID uint64) (replica.SnapshotSender, error) {
+	connection, err := transport.meta.GetStoreConnection(ctx, storeID, rpc.Bulk)
+	if err != nil {
+		return nil, err
+	}
+	return pb.NewRaftClient(connection).InstallSnapshot(ctx)
+}
+
+func (transport *raftTransport) InstallSnapshot(stream grpc.BidiStreamingServer[pb.SnapshotChunk, pb.SnapshotResponse]) error {
+	transport.world.statistics.SnapshotCount++
+	return transport.manager.ReceiveSnapshot(stream.Context(), stream)
+}
+
+// kvTransport is the production kvclient.Transport without its frame connections.
+type kvTransport struct {
+	kvclient.Transport
+	client      *nodeProcess
+	connections map[*listener]*kvConnection
+}
+
+// kvConnection implements rpc.FrameStream for the store.
+type kvConnection struct {
+	client   *nodeProcess
+	server   *listener
+	requests *concurrency.Queue[[]byte]
+	lastID   uint64
+	calls    map[uint64]*concurrency.Queue[[]byte]
+}
+
+var errStoreUnreachable = errors.New("the store does not accept connections")
+
+// SendKV implements kvclient.Transport.
+func (transport *kvTransport) SendKV(ctx context.Context, storeID uint64, request *pb.KVRequest) (*pb.KVResponse, error) {
+	client, world := transport.client, transport.client.world
+	address, err := client.meta.GetStoreAddress(ctx, storeID)
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	if err != nil || !world.listeners[address].isOpen() {
+		return nil, errors.Join(errStoreUnreachable, client.sleep(ctx, world.drawDelay()))
+	}
+	connection := transport.getConnection(world.listeners[address])
+	if !request.IsLazy {
+		connection.lastID++
+		request.RequestId = connection.lastID
+	}
+	data := encodeMessage(request)
+	deliver := func() { connection.requests.TryPut(data) }
+	if request.GetPrewrite() != nil && world.drawFault(world.config.LatePrewriteProbability) {
+		world.sendDatagram(client.process, address, func() { world.callAfter(world.drawDuration(0, maxLongDelay), deliver) })
+	} else {
+		world.sendDatagram(client.process, address, deliver)
+	}
+	if request.IsLazy {
+		return &pb.KVResponse{}, nil
+	}
+	responses := concurrency.NewQueue[[]byte](client, 1)
+	connection.calls[request.RequestId] = responses
+	defer delete(connection.calls, request.RequestId)
+	encoded, err := responses.Take(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return decodeMessage(encoded, &pb.KVResponse{}), nil
+}
+
+func (transport *kvTransport) getConnection(server *listener) *kvConnection {
+	if transport.connections[server] == nil {
+		connection := &kvConnection{
+			client: transport.client, server: server,
+			requests: concurrency.NewQueue[[]byte](server.process, math.MaxInt), calls: map[uint64]*concurrency.Queue[[]byte]{},
+		}
+		transport.connections[server] = connection
+		server.handlers.Go(func() { server.store.services.Data.ServeKV(server.context, connection) })
+	}
+	return transport.connections[server]
+}
+
+func (connection *kvConnection) Receive(onFrame func(body []byte) error, onDrained func()) error {
+	connection.requests.ConsumeItems(connection.server.context, func(data []byte) {
+		requireNoError(onFrame(data))
+		onDrained()
+	})
+	return errConnectionReset
+}
+
+func (connection *kvConnection) Queue(response rpc.Message) error {
+	world, requestID, data := connection.client.world, response.(*pb.KVResponse).RequestId, encodeMessage(response)
+	world.countResponse(response)
+	world.sendDatagram(connection.server.process, connection.client.name, func() {
+		if responses := connection.calls[requestID]; responses != nil {
+			responses.TryPut(data)
+		}
+	})
+	return nil
+}
+
+func (*kvConnection) Flush() {}

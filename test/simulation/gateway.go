@@ -1,0 +1,210 @@
+package simulation
+
+// The gateway stands for the SQL layer: it leases the schema, retries and maintains the indexes by
+// that layer's rules, on top of the production transaction client.
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"rangefill/internal/catalog"
+	"rangefill/internal/concurrency"
+	"rangefill/internal/keys"
+	"rangefill/internal/rowcodec"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/txn"
+)
+
+const maxAttemptCount = 6
+
+var errDuplicateEntry = errors.New("duplicate entry in a unique index")
+
+type gateway struct {
+	*nodeProcess
+	leases       *catalog.LeaseManager
+	transactions *txn.Client
+	tasks        *concurrency.WaitGroup
+}
+
+// transaction is one attempt.
+type transaction struct {
+	*txn.Transaction
+	gateway *gateway
+	lease   *catalog.Lease
+	record  *transactionRecord
+	// stallsInCommit makes the commit slow while it holds its locks.
+	stallsInCommit bool
+}
+
+func (world *world) startGateway(node *nodeProcess) *gateway {
+	started := &gateway{
+		nodeProcess: node, leases: catalog.NewLeaseManager(catalog.New(node, node.metadata, node.meta), leaseTTL),
+		transactions: txn.NewClient(node.kv, node.metadata), tasks: concurrency.NewWaitGroup(node),
+	}
+	started.tasks.Go(func() { started.leases.Run(node.context) })
+	started.tasks.Go(func() { started.transactions.Run(node.context) })
+	return started
+}
+
+// runExplicit runs body once, at a snapshot.
+func (gateway *gateway) runExplicit(ctx context.Context, body func(*transaction) error) (err error) {
+	attempt := &transaction{gateway: gateway, record: gateway.world.history.beginTransaction()}
+	attempt.record.hasSnapshot = true
+	if attempt.Transaction, err = gateway.transactions.Begin(ctx); err != nil {
+		return err
+	}
+	// A transaction can take its snapshot long before it first uses the table.
+	gateway.stallSometimes(ctx)
+	return attempt.runAndCommit(ctx, body)
+}
+
+// runAutocommit runs body without a snapshot, and repeats it after a conflict.
+func (gateway *gateway) runAutocommit(ctx context.Context, body func(*transaction) error) (err error) {
+	var plan *txn.RetryPlan
+	for range maxAttemptCount {
+		attempt := &transaction{gateway: gateway, record: gateway.world.history.beginTransaction()}
+		if plan == nil {
+			attempt.Transaction, err = gateway.transactions.BeginSpeculative(ctx, attempt.checkLease)
+		} else {
+			attempt.Transaction, err = gateway.transactions.BeginRetry(ctx, *plan, attempt.checkLease)
+		}
+		if err != nil {
+			return err
+		}
+		attempt.MarkRetryable()
+		if err = attempt.runAndCommit(ctx, body); err == nil && plan != nil && plan.IsGroupable {
+			gateway.world.statistics.QueuedCommitCount++
+		}
+		if !txn.IsRetryable(err) && !errors.Is(err, catalog.ErrSchemaChanged) {
+			return err
+		}
+		plan = attempt.GetRetryPlan()
+	}
+	return err
+}
+
+func (attempt *transaction) checkLease(timestamp uint64) error {
+	if attempt.lease == nil {
+		return nil
+	}
+	return attempt.lease.CheckTimestamp(timestamp)
+}
+
+func (attempt *transaction) runAndCommit(ctx context.Context, body func(*transaction) error) (err error) {
+	gateway := attempt.gateway
+	if attempt.lease, err = gateway.leases.Acquire(ctx, databaseName, tableName, attempt.GetMinTimestamp()); err == nil {
+		defer attempt.lease.Release()
+		err = body(attempt)
+	}
+	if err != nil {
+		err = attempt.Abort(err)
+	} else {
+		err = attempt.Commit(context.WithoutCancel(ctx), func(timestamp uint64) error {
+			err := attempt.checkLease(timestamp)
+			if attempt.stallsInCommit {
+				attempt.stallsInCommit = false
+				_ = gateway.sleep(ctx, gateway.world.drawScaledDuration(2*leaseTTL))
+			}
+			return err
+		})
+	}
+	attempt.recordOutcome(err)
+	return err
+}
+
+func (attempt *transaction) recordOutcome(err error) {
+	world, record := attempt.gateway.world, attempt.record
+	attempt.gateway.logger.Debug("transaction ends", "id", record.id, "start_timestamp", attempt.GetStartTimestamp(), "writes", record.writes, "error", err)
+	switch {
+	case attempt.gateway.isCrashed || errors.Is(err, txn.ErrOutcomeUnknown):
+		world.statistics.UnknownOutcomeCount++
+	case err != nil:
+		world.statistics.AbortCount++
+		world.history.finishTransaction(record, outcomeAborted)
+	default:
+		world.statistics.CommitCount++
+		world.history.finishTransaction(record, outcomeCommitted)
+	}
+}
+
+// readRows must precede the transaction's writes of those rows.
+func (attempt *transaction) readRows(ctx context.Context, rowIDs []int) (rows []row, err error) {
+	world := attempt.gateway.world
+	var rowKeys [][]byte
+	for _, rowID := range rowIDs {
+		rowKeys = append(rowKeys, world.makeRowKey(rowID))
+	}
+	tuples, err := attempt.BatchGet(ctx, rowKeys)
+	for index, tuple := range tuples {
+		rows = append(rows, world.decodeRow(rowIDs[index], tuple))
+		attempt.record.recordRead(getVersion(rowIDs[index], rows[index]))
+	}
+	return rows, err
+}
+
+func (attempt *transaction) visitSpan(ctx context.Context, span *pb.Span, options txn.ScanOptions, visit func(key, value []byte) error) error {
+	for iterator := attempt.Scan(span, options); ; {
+		key, value, err := iterator.Next(ctx)
+		if err == nil && key != nil {
+			err = visit(key, value)
+		}
+		if err != nil || key == nil {
+			return err
+		}
+	}
+}
+
+func getRowID(rowKey []byte) int { return int(rowcodec.DecodeInteger(rowKey[keys.PrefixLength:])) }
+
+// writeRow replaces previous by next. Unless isRead, the row is inserted on the condition that it is absent.
+func (attempt *transaction) writeRow(ctx context.Context, rowID int, previous, next row, isRead bool) error {
+	world := attempt.gateway.world
+	attempt.record.recordWrite(getVersion(rowID, previous), getVersion(rowID, next))
+	switch rowKey := world.makeRowKey(rowID); {
+	case next == nil:
+		requireNoError(attempt.Delete(rowKey))
+	case isRead:
+		requireNoError(attempt.Put(rowKey, mustSucceed(world.codec.MakeTuple(next))))
+	default:
+		requireNoError(attempt.Insert(rowKey, mustSucceed(world.codec.MakeTuple(next))))
+	}
+	for _, index := range attempt.lease.Table.Indexes {
+		if err := attempt.writeEntries(ctx, index, rowID, world.makeEntry(index, previous), world.makeEntry(index, next)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (attempt *transaction) writeEntries(ctx context.Context, index *pb.Index, rowID int, oldEntry, newEntry []byte) error {
+	if bytes.Equal(oldEntry, newEntry) {
+		return nil
+	}
+	if oldEntry != nil {
+		requireNoError(attempt.DeleteEntry(oldEntry))
+	}
+	if newEntry == nil || index.State == pb.IndexState_INDEX_STATE_DELETE_ONLY {
+		return nil
+	}
+	requireNoError(attempt.PutEntry(newEntry))
+	world := attempt.gateway.world
+	encoder := world.getEncoder(index)
+	prefix, hasNull := encoder.GetUniquePrefix(newEntry)
+	if !index.IsUnique || hasNull {
+		return nil
+	}
+	requireNoError(attempt.LockEntry(prefix))
+	return attempt.visitSpan(ctx, &pb.Span{StartKey: prefix, EndKey: keys.MakePrefixEnd(prefix)}, txn.ScanOptions{IsKeysOnly: true}, func(entry, _ []byte) error {
+		otherKey := mustSucceed(encoder.AppendRowKey(nil, entry))
+		if getRowID(otherKey) == rowID {
+			return nil
+		}
+		// Until the index is public, only the row is authoritative.
+		tuple, _, err := attempt.Get(ctx, otherKey)
+		if bytes.HasPrefix(world.makeEntry(index, world.decodeRow(getRowID(otherKey), tuple)), prefix) {
+			return errDuplicateEntry
+		}
+		return err
+	})
+}

@@ -1,0 +1,115 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// scenario concentrates on one kind of fault. The seed still chooses everything else.
+type scenario struct {
+	faults Faults
+	// adjust may be nil.
+	adjust func(*Config)
+	// getCounts returns statistics that show that the scenario has reached its subject.
+	getCounts func(Statistics) []int
+}
+
+func (scenario scenario) runSeed(config Config) Result {
+	config.Faults, config.FaultDuration = scenario.faults, 4*time.Second
+	config.RowCount, config.MaxPayloadBytes, config.DuplicateCodeProbability = 60, min(config.MaxPayloadBytes, 300), 0
+	config.WorkerCount, config.BuildCount, config.Sizing.CheckpointRowLimit = 2, 1, 10
+	if scenario.adjust != nil {
+		scenario.adjust(&config)
+	}
+	return Run(config)
+}
+
+var scenarios = map[string]scenario{
+	"worker_faults": {
+		faults:    Faults{WorkerWeight: 1, CommitFaultProbability: 0.08},
+		getCounts: func(total Statistics) []int { return []int{total.OwnerReturnCount, total.RestartCount} },
+	},
+	"zombies": {
+		faults: Faults{LateIngestProbability: 0.3, DuplicateProbability: 0.05},
+		adjust: func(config *Config) {
+			config.Meta.GCRetention, config.Thresholds.MinFoldVersionCount = 100*time.Millisecond, 1
+		},
+		getCounts: func(total Statistics) []int { return []int{total.ZombieIngestCount, total.StaleTokenCount} },
+	},
+	"churn": {
+		faults: Faults{ChurnInterval: 30 * time.Millisecond, PreemptionProbability: 0.05},
+		getCounts: func(total Statistics) []int {
+			return []int{total.StaleEpochCount, total.SplitCount, total.MergeCount, total.MoveCount, total.SnapshotCount}
+		},
+	},
+	"slow_and_large_transactions": {
+		faults: Faults{LatePrewriteProbability: 0.02},
+		adjust: func(config *Config) {
+			config.StallProbability, config.LargeTransactionProbability, config.SessionCount = 0.2, 0.1, 8
+		},
+		getCounts: func(total Statistics) []int { return []int{total.LargeCommitCount, total.AbortCount} },
+	},
+	"hot_rows": {
+		faults:    Faults{FaultInterval: 500 * time.Millisecond, GatewayWeight: 2, StoreWeight: 1, ChurnInterval: 300 * time.Millisecond},
+		adjust:    func(config *Config) { config.HotRowProbability, config.RowCount = 0.5, 8 },
+		getCounts: func(total Statistics) []int { return []int{total.QueuedCommitCount, total.UnknownOutcomeCount} },
+	},
+	"garbage_collection": {
+		faults: Faults{ChurnInterval: 500 * time.Millisecond, WorkerWeight: 1, CommitFaultProbability: 0.03},
+		adjust: func(config *Config) {
+			config.Meta.GCRetention, config.Thresholds.MinFoldVersionCount = 100*time.Millisecond, 1
+			config.RowCount, config.MaxPayloadBytes, config.MaxFlushInterval = 30, 4000, 2*time.Second
+		},
+		getCounts: func(total Statistics) []int { return []int{total.CompactedReplicaCount, total.ComparisonCount} },
+	},
+	"job_controls": {
+		faults:    Faults{ControlWeight: 10, WorkerWeight: 3, CommitFaultProbability: 0.03},
+		getCounts: func(total Statistics) []int { return []int{total.PauseCount, total.RollbackCount} },
+	},
+	"damaged_files": {
+		faults:    Faults{FileDamageWeight: 1, CommitFaultProbability: 0.1},
+		getCounts: func(total Statistics) []int { return []int{total.RescanCheckpointCount, total.CombineCheckpointCount} },
+	},
+	"lossy_network": {
+		faults:    Faults{LossProbability: 0.02, LongDelayProbability: 0.005, FaultInterval: time.Second, PartitionWeight: 2, MetaWeight: 1},
+		getCounts: func(total Statistics) []int { return []int{total.UnknownEtcdOutcomeCount} },
+	},
+	"duplicates": {
+		faults:    Faults{WorkerWeight: 1, CommitFaultProbability: 0.01},
+		adjust:    func(config *Config) { config.DuplicateCodeProbability = 0.02 },
+		getCounts: func(total Statistics) []int { return []int{total.DuplicateKeyCount} },
+	},
+	"worker_cut_from_stores": {
+		faults:    Faults{WorkerCutWeight: 1, CommitFaultProbability: 0.03},
+		adjust:    func(config *Config) { config.FaultDuration, config.StatementInterval = time.Minute, 5*time.Second },
+		getCounts: func(total Statistics) []int { return []int{total.RevocationCount} },
+	},
+	"stragglers": {
+		faults: Faults{LossProbability: 0.02},
+		adjust: func(config *Config) {
+			config.Sizing.CheckpointRowLimit, config.Sizing.SubtaskRowCount, config.FaultDuration, config.StatementInterval = 3, 60, 10*time.Second, time.Second
+		},
+		getCounts: func(total Statistics) []int { return []int{total.SubtaskSplitCount} },
+	},
+	"power_loss": {
+		faults:    Faults{FaultInterval: 700 * time.Millisecond, StoreWeight: 1, PublicationPowerLossProbability: 1, PreemptionProbability: 0.05},
+		getCounts: func(total Statistics) []int { return []int{total.TornWriteCount} },
+	},
+	"disk_loss": {
+		faults:    Faults{FaultInterval: 1500 * time.Millisecond, DiskLossWeight: 1},
+		adjust:    func(config *Config) { config.StoreCount, config.FaultDuration = 3, 10*time.Second },
+		getCounts: func(total Statistics) []int { return []int{total.OldDiskCount, total.FlippedBitCount} },
+	},
+}
+
+func TestSimulationScenarios(t *testing.T) {
+	for name, scenario := range scenarios {
+		t.Run(name, func(t *testing.T) {
+			total := requireNoViolation(t, 1, 16, scenario.runSeed)
+			require.Positive(t, total.PublicCount)
+			require.NotContains(t, scenario.getCounts(total), 0)
+		})
+	}
+}
