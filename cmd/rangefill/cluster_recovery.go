@@ -29,7 +29,7 @@ the current directories are gone and 'rangefill cluster status' names this comma
 				return err
 			}
 		}
-		_, err := fmt.Fprintln(command.OutOrStdout(), "The old data is accepted.", verificationAdvice)
+		_, err := fmt.Fprintln(command.OutOrStdout(), "The old data is accepted. If any other node ran before the copies were restored, stop all nodes and start them again.", verificationAdvice)
 		return err
 	})
 }

@@ -2,13 +2,11 @@ package kvclient
 
 import (
 	"bytes"
-	"context"
 	"sync"
 	"time"
 
 	"github.com/google/btree"
 
-	"rangefill/internal/concurrency"
 	"rangefill/internal/keys"
 	"rangefill/internal/rpc/pb"
 )
@@ -16,12 +14,6 @@ import (
 const (
 	// maxCachedRouteCount bounds the routes that dropped keyspaces leave behind.
 	maxCachedRouteCount = 1 << 20
-	pointLookupLimit    = 32
-	spanLookupLimit     = 1024
-	lookupTimeout       = 500 * time.Millisecond
-	// refreshInterval limits the lookups that failures of one range cause.
-	refreshInterval  = 20 * time.Millisecond
-	holeBackoffLimit = 400 * time.Millisecond
 )
 
 // route is the newest known descriptor for the keys [startKey, endKey). These are only a part of
@@ -174,60 +166,4 @@ func (client *Client) UpdateRoutes(routes []*pb.RangeRoute) {
 	for _, hint := range routes {
 		client.cache.insertRoute(hint, 0, time.Time{})
 	}
-}
-
-// lookupRoutes copies up to limit routes from the directory to the cache. It fails only if the
-// keyspace is dropped: an unreachable directory is the same as a hole.
-func (client *Client) lookupRoutes(ctx context.Context, target routingKey, limit uint32) error {
-	lookupContext, cancel := client.runtime.WithTimeout(ctx, lookupTimeout)
-	defer cancel()
-	request := target.makeLookupRequest(limit)
-	response, err := client.transport.LookupRanges(lookupContext, request)
-	now := client.runtime.Now()
-	if err != nil && ctx.Err() == nil {
-		client.lookupFailureTime.Store(&now)
-	}
-	if response.GetIsKeyspaceDropped() {
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_KEYSPACE_DROPPED, "keyspace_id=%d", keys.GetKeyspaceID(request.Span.StartKey))
-	}
-	for _, report := range response.GetRanges() {
-		client.cache.insertRoute(report.Route, report.RowCount, now)
-	}
-	return nil
-}
-
-// locateRange returns the route of target, waiting while the directory has a hole there.
-func (client *Client) locateRange(ctx context.Context, target routingKey, lookupLimit uint32) (route, error) {
-	backoff := concurrency.Backoff{Limit: holeBackoffLimit}
-	for lookupCount := 0; ; lookupCount++ {
-		if result, isFound := client.cache.findRoute(target); isFound {
-			return result, nil
-		}
-		if lookupCount > 0 {
-			// The routes beyond the hole are known. Fetching them at every retry would starve a new
-			// directory of the time to fill it.
-			lookupLimit = 1
-			cause := pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the range directory has no range for key %x", target.key)
-			if err := client.waitForBackoff(ctx, &backoff, cause); err != nil {
-				return route{}, makeInterruptedError(ctx, cause)
-			}
-		}
-		if err := client.lookupRoutes(ctx, target, lookupLimit); err != nil {
-			return route{}, err
-		}
-	}
-}
-
-// refreshRoute asks the directory about a route that failed, unless that was done very recently.
-func (client *Client) refreshRoute(ctx context.Context, target routingKey) error {
-	now := client.runtime.Now()
-	if failureTime := client.lookupFailureTime.Load(); failureTime != nil && isRecent(now, *failureTime, 2*lookupTimeout) {
-		return nil
-	}
-	current, isFound := client.cache.findRoute(target)
-	if !isFound || isRecent(now, current.refreshTime, refreshInterval) {
-		return nil
-	}
-	client.cache.updateRoute(current, func(cached *route) { cached.refreshTime = now })
-	return client.lookupRoutes(ctx, target, pointLookupLimit)
 }

@@ -50,6 +50,7 @@ type Client struct {
 	runtime        concurrency.Runtime
 	transport      Transport
 	cache          *rangeCache
+	lookups        sharedLookups
 	health         *storeHealth
 	outcomes       outcomeCache
 	commitWindows  commitWindows
@@ -61,7 +62,7 @@ type Client struct {
 // New returns a client with an empty range cache.
 func New(runtime concurrency.Runtime, transport Transport) *Client {
 	return &Client{
-		runtime: runtime, transport: transport, cache: newRangeCache(), health: newStoreHealth(runtime),
+		runtime: runtime, transport: transport, cache: newRangeCache(), lookups: sharedLookups{keyspaces: map[uint32]*keyspaceLookups{}}, health: newStoreHealth(runtime),
 		commitWindows: commitWindows{runtime: runtime},
 	}
 }

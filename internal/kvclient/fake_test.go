@@ -159,6 +159,11 @@ func (cluster *fakeCluster) LookupRanges(_ context.Context, request *pb.LookupRa
 		slices.Reverse(response.Ranges)
 	}
 	response.Ranges = response.Ranges[:min(len(response.Ranges), int(request.Limit))]
+	for _, hint := range cluster.directory {
+		if slices.ContainsFunc(request.FurtherKeys, hint.Range.Span.ContainsKey) {
+			response.Ranges = append(response.Ranges, &pb.RangeReport{Route: hint})
+		}
+	}
 	return response, nil
 }
 

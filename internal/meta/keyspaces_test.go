@@ -138,6 +138,28 @@ func TestKeyspaceIsScatteredAndSurvivesFailover(t *testing.T) {
 	require.Equal(t, codes.Aborted, status.Code(err), "the next leader does not create the ranges again")
 }
 
+func TestNewLeaderHasTheDirectoryWithoutAnyReport(t *testing.T) {
+	t.Parallel()
+	const rangeCount = 5000
+	cluster := startCluster(t, 3, meta.Options{})
+	stores := cluster.startFakeStores(3)
+	keyspaceID := cluster.createKeyspace(0, rangeCount)
+	stores.mutex.Lock()
+	clear(stores.routes)
+	stores.mutex.Unlock()
+	lastRange := cluster.listRanges(keyspaceID)[rangeCount-1].Route.Range
+	for _, address := range cluster.addresses {
+		connection, err := cluster.client.Pool.Get(address, rpc.Foreground)
+		require.NoError(t, err)
+		cluster.waitUntil("every node has the last range", func() bool {
+			response, _ := pb.NewMetaClient(connection).LookupRanges(cluster.ctx, &pb.LookupRangesRequest{Span: lastRange.Span, IsFollowerAllowed: true})
+			return len(response.GetRanges()) == 1
+		})
+	}
+	cluster.stopNode(cluster.findLeader())
+	require.Len(t, cluster.listRanges(keyspaceID), rangeCount)
+}
+
 func TestKeyspaceIsCreatedDespiteStoresThatJustDied(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 1, meta.Options{})

@@ -22,7 +22,7 @@ import (
 
 const takeoverRetryInterval = 100 * time.Millisecond
 
-// leader is the state of one period of leadership. Nothing in it outlives the period.
+// leader is the state of one period of leadership. Only the directory outlives the period.
 type leader struct {
 	// ctx ends with the period.
 	ctx     context.Context
@@ -38,6 +38,8 @@ type leader struct {
 	keyspaces   *metakv.Mirror
 	safePoint   atomic.Uint64
 	health      atomic.Pointer[pb.RangeHealth]
+	// isDirectoryInherited is true if the period began with a recent copy of the predecessor's directory.
+	isDirectoryInherited bool
 	// creations maps a keyspace id to its *creation.
 	creations sync.Map
 	// failureTimes maps a store id to the time.Time of its last failure to create ranges.
@@ -75,12 +77,14 @@ func (server *Server) serveAsLeader(ctx context.Context) error {
 		if err := leader.keyspaces.WaitForRevision(ctx, 1); err != nil {
 			return err
 		}
+		if _, err := leader.findDroppedKeyspaces(ctx, leader.directory.TakeSnapshot().ListKeyspaceIDs()); err != nil {
+			return err
+		}
 		server.leader.Store(leader)
 		isLeaderGauge.Set(1)
 		defer func() {
 			server.leader.Store(nil)
 			isLeaderGauge.Set(0)
-			directoryRangeCount.Set(0)
 		}()
 		server.logger.Info("leading")
 		runTask(func(ctx context.Context) {
@@ -98,7 +102,8 @@ func (server *Server) serveAsLeader(ctx context.Context) error {
 func (server *Server) loadLeader(ctx context.Context) (_ *leader, err error) {
 	leader := &leader{
 		ctx: ctx, meta: server.meta, runtime: server.runtime,
-		directory: directory.New(), directoryID: server.runtime.Uint64() | 1, reportQueue: concurrency.NewQueue[reportPage](server.runtime, reportQueueLength),
+		directory: server.directory, directoryID: server.runtime.Uint64() | 1, isDirectoryInherited: server.hasRecentDirectory(),
+		reportQueue: concurrency.NewQueue[reportPage](server.runtime, reportQueueLength),
 	}
 	if leader.oracle, err = timestamp.Start(ctx, timestamp.Config{
 		Runtime: server.runtime, Store: server.meta.KV,

@@ -63,8 +63,7 @@ func (leader *leader) applyReports(reports []*pb.RangeReport) {
 		keyspaceIDs[index] = keys.GetKeyspaceID(report.Route.Range.Span.StartKey)
 	}
 	slices.Sort(keyspaceIDs)
-	// It fails only when the leadership, and with it the directory, has ended.
+	// It fails only when the leadership has ended. The next leader repeats the check.
 	_, _ = leader.findDroppedKeyspaces(leader.ctx, slices.Compact(keyspaceIDs))
 	reportCount.Add(float64(len(reports)))
-	directoryRangeCount.Set(float64(leader.directory.GetRangeCount()))
 }

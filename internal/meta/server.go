@@ -5,11 +5,13 @@ import (
 	"context"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 
 	"rangefill/internal/concurrency"
 	"rangefill/internal/kvclient"
+	"rangefill/internal/meta/directory"
 	"rangefill/internal/meta/registry"
 	"rangefill/internal/metaclient"
 	"rangefill/internal/rpc/pb"
@@ -28,14 +30,17 @@ type Member interface {
 
 // Server is the part of a meta node that outlives leadership, without etcd and the network.
 type Server struct {
-	name     string
-	options  Options
-	runtime  concurrency.Runtime
-	logger   *slog.Logger
-	meta     *metaclient.Client
-	kv       *kvclient.Client
-	member   Member
-	baseline registry.Baseline
+	name      string
+	options   Options
+	runtime   concurrency.Runtime
+	logger    *slog.Logger
+	meta      *metaclient.Client
+	kv        *kvclient.Client
+	member    Member
+	baseline  registry.Baseline
+	directory *directory.Directory
+	// directoryCopyTime is when directory last had all of another leader's changes, or nil.
+	directoryCopyTime atomic.Pointer[time.Time]
 	// leader is nil unless this node leads and is ready to serve.
 	leader atomic.Pointer[leader]
 }
@@ -44,7 +49,7 @@ type Server struct {
 func NewServer(name string, options Options, logger *slog.Logger, meta *metaclient.Client, kv *kvclient.Client, member Member) *Server {
 	options.RangeMaxBytes = cmp.Or(options.RangeMaxBytes, DefaultRangeMaxBytes)
 	options.StoreLostTimeout = cmp.Or(options.StoreLostTimeout, DefaultStoreLostTimeout)
-	return &Server{name: name, options: options, runtime: meta.Runtime, logger: logger, meta: meta, kv: kv, member: member}
+	return &Server{name: name, options: options, runtime: meta.Runtime, logger: logger, meta: meta, kv: kv, member: member, directory: directory.New()}
 }
 
 // Register adds the Meta service to a gRPC server.
@@ -56,6 +61,7 @@ func (server *Server) Register(registrar grpc.ServiceRegistrar) {
 func (server *Server) Run(ctx context.Context) {
 	duties := concurrency.NewWaitGroup(server.runtime)
 	duties.Go(func() { server.baseline.Load(ctx, server.runtime, server.meta.KV) })
+	duties.Go(func() { server.followDirectory(ctx) })
 	server.followLeadership(ctx)
 	duties.Wait()
 }

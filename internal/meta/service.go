@@ -19,11 +19,14 @@ var (
 	reportCount = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "rangefill_meta_range_reports_total", Help: "Range reports received in heartbeats.",
 	})
+	lookupCount = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "rangefill_meta_lookups_total", Help: "Directory lookups.",
+	})
 	lookupRangeCount = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "rangefill_meta_lookup_ranges_total", Help: "Ranges returned by directory lookups.",
 	})
 	directoryRangeCount = promauto.NewGauge(prometheus.GaugeOpts{
-		Name: "rangefill_meta_directory_ranges", Help: "Ranges in the directory; 0 on a follower.",
+		Name: "rangefill_meta_directory_ranges", Help: "Ranges in this node's directory.",
 	})
 	isLeaderGauge = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "rangefill_meta_is_leader", Help: "1 if this node serves as the meta leader.",
@@ -79,7 +82,7 @@ func (service service) Heartbeat(ctx context.Context, request *pb.HeartbeatReque
 	if err != nil || response.IsRetired || response.Refusal != "" {
 		return response, err
 	}
-	response.DirectoryId, response.SafePoint = leader.directoryID, leader.safePoint.Load()
+	response.DirectoryId, response.IsDirectoryInherited, response.SafePoint = leader.directoryID, leader.isDirectoryInherited, leader.safePoint.Load()
 	if err := leader.acceptReports(request.Reports); err != nil {
 		return nil, err
 	}
@@ -146,17 +149,24 @@ func (service service) CheckStoreStop(_ context.Context, request *pb.StoreName) 
 
 func (service service) LookupRanges(ctx context.Context, request *pb.LookupRangesRequest) (*pb.LookupRangesResponse, error) {
 	leader, err := service.getLeader()
-	if err != nil {
+	if err != nil && (!request.IsFollowerAllowed || !service.server.hasRecentDirectory()) {
 		return nil, err
 	}
-	response := &pb.LookupRangesResponse{}
+	response, ranges := &pb.LookupRangesResponse{}, service.server.directory
 	if request.SampleSeed != 0 {
-		response.Ranges, response.Scales = leader.directory.TakeSnapshot().SampleRanges(request.Span, int(request.Limit), request.SampleSeed)
+		response.Ranges, response.Scales = ranges.TakeSnapshot().SampleRanges(request.Span, int(request.Limit), request.SampleSeed)
 	} else {
-		response.Ranges = leader.directory.Lookup(request.Span, int(request.Limit), request.IsReverse)
+		response.Ranges = ranges.Lookup(request.Span, int(request.Limit), request.IsReverse)
 	}
+	for _, key := range request.FurtherKeys {
+		// The keys are usually sorted, so one comparison finds the repetitions of a range.
+		if count := len(response.Ranges); count == 0 || !response.Ranges[count-1].Route.Range.Span.ContainsKey(key) {
+			response.Ranges = append(response.Ranges, ranges.Lookup(&pb.Span{StartKey: key, EndKey: keys.MakeSuccessor(key)}, 1, false)...)
+		}
+	}
+	lookupCount.Inc()
 	lookupRangeCount.Add(float64(len(response.Ranges)))
-	if startKey := request.Span.GetStartKey(); len(response.Ranges) == 0 && len(startKey) >= keys.PrefixLength {
+	if startKey := request.Span.GetStartKey(); leader != nil && len(response.Ranges) == 0 && len(startKey) >= keys.PrefixLength {
 		if response.IsKeyspaceDropped, err = leader.isKeyspaceDropped(ctx, keys.GetKeyspaceID(startKey)); err != nil {
 			return nil, status.Error(codes.Unavailable, err.Error())
 		}

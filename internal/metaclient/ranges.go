@@ -15,6 +15,7 @@ import (
 	"rangefill/internal/concurrency"
 	"rangefill/internal/keys"
 	"rangefill/internal/metakv"
+	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -29,7 +30,37 @@ const (
 // LookupRanges returns one page of the directory's ranges that overlap a span. It may have holes.
 // Limit 0 selects the largest page.
 func (client *Client) LookupRanges(ctx context.Context, request *pb.LookupRangesRequest) (*pb.LookupRangesResponse, error) {
+	if request.IsFollowerAllowed && client.members != nil {
+		if response := client.lookupOnFollower(ctx, request); len(response.GetRanges()) > 0 {
+			return response, nil
+		}
+	}
 	return callLeader(ctx, client, attemptTimeout, pb.MetaClient.LookupRanges, request)
+}
+
+// lookupOnFollower makes one attempt on a random follower, and returns nil if it fails.
+func (client *Client) lookupOnFollower(ctx context.Context, request *pb.LookupRangesRequest) *pb.LookupRangesResponse {
+	followers := client.listPeers(client.members.GetCurrentAddress())
+	if len(followers) == 0 {
+		return nil
+	}
+	connection, err := client.Pool.Get(followers[client.Runtime.Uint64()%uint64(len(followers))], rpc.Bulk)
+	if err != nil {
+		return nil
+	}
+	ctx, cancel := client.Runtime.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	response, _ := pb.NewMetaClient(connection).LookupRanges(ctx, request)
+	return response
+}
+
+// MaxDirectoryLag is the greatest age of the directory that a new meta leader inherits. A store
+// repeats the reports that it has sent within that time before its last heartbeat.
+const MaxDirectoryLag = 10 * time.Second
+
+// FollowDirectory returns one page of the changes of the leader's directory after position.
+func (client *Client) FollowDirectory(ctx context.Context, position *pb.DirectoryPosition) (*pb.DirectoryChanges, error) {
+	return callLeader(ctx, client, attemptTimeout, pb.MetaClient.FollowDirectory, position)
 }
 
 // ListRanges returns all of the directory's ranges that overlap span, in key order. The list may

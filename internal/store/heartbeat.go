@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"rangefill/internal/concurrency"
+	"rangefill/internal/metaclient"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/identity"
 	"rangefill/internal/store/replica"
@@ -25,6 +26,8 @@ const (
 	minHeartbeatInterval = 10 * time.Millisecond
 	pageInterval         = 100 * time.Millisecond
 	reportPageSize       = 1000
+	// A leader that has inherited its directory gets the full report in shards, one per heartbeatInterval.
+	reportShardCount = 127
 )
 
 // heartbeatSender reports the store to meta and applies the responses. It does not wait for the disk.
@@ -41,11 +44,17 @@ type heartbeatSender struct {
 	// nextPage carries reports from collectReports, which may have to read files, to the sender.
 	nextPage    atomic.Pointer[reportPage]
 	isPageTaken concurrency.Signal
+	// recentPages were acknowledged, but may not have reached the meta followers.
+	recentPages []*reportPage
+	// pendingShardCount shards of a full report are not queued yet. The next is due at nextShardUptime.
+	pendingShardCount uint64
+	nextShardUptime   time.Duration
 }
 
 type reportPage struct {
-	reports []*pb.RangeReport
-	requeue func()
+	reports               []*pb.RangeReport
+	requeue               func()
+	acknowledgementUptime time.Duration
 }
 
 func newHeartbeatSender(store *storeNode) *heartbeatSender {
@@ -105,6 +114,7 @@ func (sender *heartbeatSender) sendPeriodically(ctx context.Context) error {
 			sender.store.Host.ReportProblem(response.Refusal)
 			return errRefused
 		default:
+			sender.queueMissingReports(response, page)
 			sender.applyResponse(response)
 		}
 	}
@@ -128,12 +138,35 @@ func (sender *heartbeatSender) sendHeartbeat(ctx context.Context, reports []*pb.
 	return response, err
 }
 
+// queueMissingReports brings a new leader's directory up to date. response has acknowledged page.
+func (sender *heartbeatSender) queueMissingReports(response *pb.HeartbeatResponse, page *reportPage) {
+	manager, uptime := sender.store.manager, sender.store.runtime.GetUptime()
+	switch {
+	case response.DirectoryId == sender.directoryID:
+	case response.IsDirectoryInherited && sender.directoryID != 0:
+		for _, recent := range sender.recentPages {
+			recent.requeue()
+		}
+		sender.recentPages, sender.pendingShardCount = nil, reportShardCount
+	default:
+		manager.QueueReports(0, 1)
+	}
+	sender.directoryID = response.DirectoryId
+	if sender.pendingShardCount > 0 && uptime >= sender.nextShardUptime {
+		sender.pendingShardCount--
+		sender.nextShardUptime = uptime.Truncate(heartbeatInterval) + heartbeatInterval
+		manager.QueueReports(sender.pendingShardCount, reportShardCount)
+	}
+	for len(sender.recentPages) > 0 && uptime-sender.recentPages[0].acknowledgementUptime > metaclient.MaxDirectoryLag {
+		sender.recentPages = sender.recentPages[1:]
+	}
+	if page.requeue != nil {
+		sender.recentPages = append(sender.recentPages, &reportPage{requeue: page.requeue, acknowledgementUptime: uptime})
+	}
+}
+
 func (sender *heartbeatSender) applyResponse(response *pb.HeartbeatResponse) {
 	store := sender.store
-	if response.DirectoryId != sender.directoryID {
-		sender.directoryID = response.DirectoryId
-		store.manager.QueueFullReport()
-	}
 	if len(response.Stores) > 0 {
 		sender.storeListVersion = response.StoreListVersion
 		store.manager.UpdateStores(response.Stores)

@@ -35,7 +35,7 @@ type Cluster struct {
 // NewCluster returns a Cluster whose schema leases last leaseTTL. The caller runs Leases and Transactions.
 func NewCluster(meta *metaclient.Client, leaseTTL time.Duration) *Cluster {
 	tables := catalog.New(concurrency.System, meta.KV, meta)
-	client := kvclient.Connect(meta)
+	client := kvclient.Connect(meta).EnablePrefetch()
 	return &Cluster{
 		Catalog: tables, Leases: catalog.NewLeaseManager(tables, leaseTTL),
 		Transactions: txn.NewClient(client, meta.KV), Metadata: meta.KV, estimator: estimator{client: client},

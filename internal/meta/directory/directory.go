@@ -1,5 +1,5 @@
-// Package directory is the meta leader's in-memory map from keys to ranges, built from the stores'
-// reports. It is only a hint.
+// Package directory is a meta node's in-memory map from keys to ranges. The leader builds it from the
+// stores' reports, and the followers copy its changes. It is only a hint.
 //
 // Invariants:
 //   - Entries do not overlap. There may be holes.
@@ -31,6 +31,8 @@ type Entry struct {
 	Report *pb.RangeReport
 	// ChangeTime is when the directory learned the current epoch and leader.
 	ChangeTime time.Time
+	// isRemoved is guarded by the directory's mutex.
+	isRemoved bool
 }
 
 // item orders the tree. Most comparisons need only keyPrefix, which is in the tree's own memory.
@@ -79,6 +81,9 @@ type Directory struct {
 	entriesByID map[uint64]*Entry
 	loads       map[uint64]StoreLoad
 	version     uint64
+	changes     []change
+	// obsoleteCount is the number of changes whose entry has been removed.
+	obsoleteCount int
 }
 
 // New returns an empty directory.
@@ -152,12 +157,15 @@ func (directory *Directory) applyReport(report *pb.RangeReport, now time.Time) {
 	directory.entries.ReplaceOrInsert(makeItem(descriptor.Span.StartKey, entry))
 	directory.entriesByID[descriptor.RangeId] = entry
 	directory.adjustLoads(entry, 1)
+	directory.recordChange(change{entry: entry})
 }
 
 func (directory *Directory) removeEntry(entry *Entry) {
 	directory.entries.Delete(makeItem(entry.GetRange().Span.StartKey, nil))
 	delete(directory.entriesByID, entry.GetRange().RangeId)
 	directory.adjustLoads(entry, -1)
+	entry.isRemoved = true
+	directory.obsoleteCount++
 }
 
 func (directory *Directory) adjustLoads(entry *Entry, delta int) {
@@ -181,7 +189,9 @@ func (directory *Directory) RemoveKeyspace(keyspaceID uint32) {
 		for _, entry := range page {
 			directory.removeEntry(entry)
 		}
-		removedCount = len(page)
+		if removedCount = len(page); removedCount > 0 {
+			directory.recordChange(change{droppedKeyspaceID: keyspaceID})
+		}
 		directory.publishSnapshot()
 		directory.mutex.Unlock()
 	}

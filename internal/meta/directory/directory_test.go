@@ -53,8 +53,18 @@ func TestReportsConvergeInAnyOrder(t *testing.T) {
 			}
 			starts, live, history = slices.Insert(starts, index, position), slices.Replace(live, index-1, index, parts...), append(history, parts...)
 		}
-		directory := New()
-		directory.Update(rapid.Permutation(history).Draw(t, "order"), time.Time{})
+		// The checks apply to a follower that copies the leader's changes at random times.
+		leader, directory, version := New(), New(), uint64(0)
+		for index, report := range rapid.Permutation(history).Draw(t, "order") {
+			leader.Update([]*pb.RangeReport{report}, time.Time{})
+			if index == len(history)-1 || rapid.Bool().Draw(t, "is_copied") {
+				changes := leader.ListChanges(version)
+				directory.ApplyChanges(changes, time.Time{})
+				version = changes.Position.Version
+			}
+		}
+		require.Equal(t, live, leader.Lookup(makeSpan(0, keyCount), 0, false))
+		require.Equal(t, []uint32{keyspaceID}, directory.TakeSnapshot().ListKeyspaceIDs())
 		require.Empty(t, directory.TakeSnapshot().ListHoles(keyspaceID))
 		require.Equal(t, map[uint64]StoreLoad{1: {len(live), len(live)}, 2: {len(live), 0}}, directory.GetLoads())
 
@@ -64,6 +74,10 @@ func TestReportsConvergeInAnyOrder(t *testing.T) {
 		require.Equal(t, expected[:min(limit, len(expected))], directory.Lookup(span, limit, false))
 		slices.Reverse(expected)
 		require.Equal(t, expected[:min(limit, len(expected))], directory.Lookup(span, limit, true))
+
+		leader.RemoveKeyspace(keyspaceID)
+		directory.ApplyChanges(leader.ListChanges(version), time.Time{})
+		require.Zero(t, directory.GetRangeCount())
 	})
 }
 

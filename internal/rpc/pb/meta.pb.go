@@ -807,9 +807,11 @@ func (x *HeartbeatRequest) GetShouldPersistSequence() bool {
 type HeartbeatResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	IsRetired bool                   `protobuf:"varint,1,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
-	// Changes when the directory starts empty; the store then reports all its ranges, in pages.
-	DirectoryId        uint64   `protobuf:"varint,2,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
-	DroppedKeyspaceIds []uint32 `protobuf:"varint,3,rep,packed,name=dropped_keyspace_ids,json=droppedKeyspaceIds,proto3" json:"dropped_keyspace_ids,omitempty"`
+	// Changes with the meta leader; the store then reports all its ranges, in pages.
+	DirectoryId uint64 `protobuf:"varint,2,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
+	// The leader started with a copy of its predecessor's directory, so only recent reports are urgent.
+	IsDirectoryInherited bool     `protobuf:"varint,20,opt,name=is_directory_inherited,json=isDirectoryInherited,proto3" json:"is_directory_inherited,omitempty"`
+	DroppedKeyspaceIds   []uint32 `protobuf:"varint,3,rep,packed,name=dropped_keyspace_ids,json=droppedKeyspaceIds,proto3" json:"dropped_keyspace_ids,omitempty"`
 	// No lock and no running reader is below this timestamp.
 	SafePoint        uint64 `protobuf:"varint,4,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
 	StoreListVersion uint64 `protobuf:"varint,5,opt,name=store_list_version,json=storeListVersion,proto3" json:"store_list_version,omitempty"`
@@ -866,6 +868,13 @@ func (x *HeartbeatResponse) GetDirectoryId() uint64 {
 		return x.DirectoryId
 	}
 	return 0
+}
+
+func (x *HeartbeatResponse) GetIsDirectoryInherited() bool {
+	if x != nil {
+		return x.IsDirectoryInherited
+	}
+	return false
 }
 
 func (x *HeartbeatResponse) GetDroppedKeyspaceIds() []uint32 {
@@ -1185,9 +1194,13 @@ type LookupRangesRequest struct {
 	Limit     uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	IsReverse bool                   `protobuf:"varint,3,opt,name=is_reverse,json=isReverse,proto3" json:"is_reverse,omitempty"`
 	// If not 0, the response is a random sample of at most limit ranges, or empty if there are no more.
-	SampleSeed    uint64 `protobuf:"varint,4,opt,name=sample_seed,json=sampleSeed,proto3" json:"sample_seed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SampleSeed uint64 `protobuf:"varint,4,opt,name=sample_seed,json=sampleSeed,proto3" json:"sample_seed,omitempty"`
+	// The response ends with the ranges that hold these keys, which are in the keyspace of span.
+	FurtherKeys [][]byte `protobuf:"bytes,5,rep,name=further_keys,json=furtherKeys,proto3" json:"further_keys,omitempty"`
+	// A follower may answer from its copy of the directory.
+	IsFollowerAllowed bool `protobuf:"varint,6,opt,name=is_follower_allowed,json=isFollowerAllowed,proto3" json:"is_follower_allowed,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LookupRangesRequest) Reset() {
@@ -1248,6 +1261,141 @@ func (x *LookupRangesRequest) GetSampleSeed() uint64 {
 	return 0
 }
 
+func (x *LookupRangesRequest) GetFurtherKeys() [][]byte {
+	if x != nil {
+		return x.FurtherKeys
+	}
+	return nil
+}
+
+func (x *LookupRangesRequest) GetIsFollowerAllowed() bool {
+	if x != nil {
+		return x.IsFollowerAllowed
+	}
+	return false
+}
+
+type DirectoryPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DirectoryId   uint64                 `protobuf:"varint,1,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectoryPosition) Reset() {
+	*x = DirectoryPosition{}
+	mi := &file_meta_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectoryPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectoryPosition) ProtoMessage() {}
+
+func (x *DirectoryPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectoryPosition.ProtoReflect.Descriptor instead.
+func (*DirectoryPosition) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *DirectoryPosition) GetDirectoryId() uint64 {
+	if x != nil {
+		return x.DirectoryId
+	}
+	return 0
+}
+
+func (x *DirectoryPosition) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+type DirectoryChanges struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The position after these changes.
+	Position           *DirectoryPosition `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Reports            []*RangeReport     `protobuf:"bytes,2,rep,name=reports,proto3" json:"reports,omitempty"`
+	DroppedKeyspaceIds []uint32           `protobuf:"varint,3,rep,packed,name=dropped_keyspace_ids,json=droppedKeyspaceIds,proto3" json:"dropped_keyspace_ids,omitempty"`
+	HasMore            bool               `protobuf:"varint,4,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *DirectoryChanges) Reset() {
+	*x = DirectoryChanges{}
+	mi := &file_meta_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectoryChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectoryChanges) ProtoMessage() {}
+
+func (x *DirectoryChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectoryChanges.ProtoReflect.Descriptor instead.
+func (*DirectoryChanges) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *DirectoryChanges) GetPosition() *DirectoryPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *DirectoryChanges) GetReports() []*RangeReport {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
+func (x *DirectoryChanges) GetDroppedKeyspaceIds() []uint32 {
+	if x != nil {
+		return x.DroppedKeyspaceIds
+	}
+	return nil
+}
+
+func (x *DirectoryChanges) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
+}
+
 type LookupRangesResponse struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Ranges            []*RangeReport         `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
@@ -1260,7 +1408,7 @@ type LookupRangesResponse struct {
 
 func (x *LookupRangesResponse) Reset() {
 	*x = LookupRangesResponse{}
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1420,7 @@ func (x *LookupRangesResponse) String() string {
 func (*LookupRangesResponse) ProtoMessage() {}
 
 func (x *LookupRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1433,7 @@ func (x *LookupRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRangesResponse.ProtoReflect.Descriptor instead.
 func (*LookupRangesResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{14}
+	return file_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LookupRangesResponse) GetRanges() []*RangeReport {
@@ -1323,7 +1471,7 @@ type CreateKeyspaceRequest struct {
 
 func (x *CreateKeyspaceRequest) Reset() {
 	*x = CreateKeyspaceRequest{}
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1483,7 @@ func (x *CreateKeyspaceRequest) String() string {
 func (*CreateKeyspaceRequest) ProtoMessage() {}
 
 func (x *CreateKeyspaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1496,7 @@ func (x *CreateKeyspaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyspaceRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyspaceRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{15}
+	return file_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CreateKeyspaceRequest) GetKeyspaceId() uint32 {
@@ -1381,7 +1529,7 @@ type PollStoresRequest struct {
 
 func (x *PollStoresRequest) Reset() {
 	*x = PollStoresRequest{}
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1541,7 @@ func (x *PollStoresRequest) String() string {
 func (*PollStoresRequest) ProtoMessage() {}
 
 func (x *PollStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1554,7 @@ func (x *PollStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollStoresRequest.ProtoReflect.Descriptor instead.
 func (*PollStoresRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16}
+	return file_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PollStoresRequest) GetStoreListVersion() uint64 {
@@ -1427,7 +1575,7 @@ type PollStoresResponse struct {
 
 func (x *PollStoresResponse) Reset() {
 	*x = PollStoresResponse{}
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1587,7 @@ func (x *PollStoresResponse) String() string {
 func (*PollStoresResponse) ProtoMessage() {}
 
 func (x *PollStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1600,7 @@ func (x *PollStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollStoresResponse.ProtoReflect.Descriptor instead.
 func (*PollStoresResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17}
+	return file_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PollStoresResponse) GetStoreListVersion() uint64 {
@@ -1479,7 +1627,7 @@ type StoreName struct {
 
 func (x *StoreName) Reset() {
 	*x = StoreName{}
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1639,7 @@ func (x *StoreName) String() string {
 func (*StoreName) ProtoMessage() {}
 
 func (x *StoreName) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1652,7 @@ func (x *StoreName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreName.ProtoReflect.Descriptor instead.
 func (*StoreName) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StoreName) GetName() string {
@@ -1526,7 +1674,7 @@ type RemoveStoreRequest struct {
 
 func (x *RemoveStoreRequest) Reset() {
 	*x = RemoveStoreRequest{}
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1686,7 @@ func (x *RemoveStoreRequest) String() string {
 func (*RemoveStoreRequest) ProtoMessage() {}
 
 func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1699,7 @@ func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
 func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RemoveStoreRequest) GetName() string {
@@ -1579,7 +1727,7 @@ type RemoveStoreResponse struct {
 
 func (x *RemoveStoreResponse) Reset() {
 	*x = RemoveStoreResponse{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1739,7 @@ func (x *RemoveStoreResponse) String() string {
 func (*RemoveStoreResponse) ProtoMessage() {}
 
 func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1752,7 @@ func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreResponse.ProtoReflect.Descriptor instead.
 func (*RemoveStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RemoveStoreResponse) GetIsLost() bool {
@@ -1701,11 +1849,12 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\a \x01(\tR\tclusterId\x12<\n" +
 	"\rmeta_position\x18\b \x01(\v2\x17.rangefill.MetaPositionR\fmetaPosition\x126\n" +
-	"\x17should_persist_sequence\x18\t \x01(\bR\x15shouldPersistSequence\"\x8b\x03\n" +
+	"\x17should_persist_sequence\x18\t \x01(\bR\x15shouldPersistSequence\"\xc1\x03\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"is_retired\x18\x01 \x01(\bR\tisRetired\x12!\n" +
-	"\fdirectory_id\x18\x02 \x01(\x04R\vdirectoryId\x120\n" +
+	"\fdirectory_id\x18\x02 \x01(\x04R\vdirectoryId\x124\n" +
+	"\x16is_directory_inherited\x18\x14 \x01(\bR\x14isDirectoryInherited\x120\n" +
 	"\x14dropped_keyspace_ids\x18\x03 \x03(\rR\x12droppedKeyspaceIds\x12\x1d\n" +
 	"\n" +
 	"safe_point\x18\x04 \x01(\x04R\tsafePoint\x12,\n" +
@@ -1735,14 +1884,24 @@ const file_meta_proto_rawDesc = "" +
 	"\x06stores\x18\x01 \x03(\v2\x16.rangefill.StoreStatusR\x06stores\x12\x1f\n" +
 	"\vrange_count\x18\x02 \x01(\x04R\n" +
 	"rangeCount\x12.\n" +
-	"\x06health\x18\x03 \x01(\v2\x16.rangefill.RangeHealthR\x06health\"\x90\x01\n" +
+	"\x06health\x18\x03 \x01(\v2\x16.rangefill.RangeHealthR\x06health\"\xe3\x01\n" +
 	"\x13LookupRangesRequest\x12#\n" +
 	"\x04span\x18\x01 \x01(\v2\x0f.rangefill.SpanR\x04span\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
 	"is_reverse\x18\x03 \x01(\bR\tisReverse\x12\x1f\n" +
 	"\vsample_seed\x18\x04 \x01(\x04R\n" +
-	"sampleSeed\"\x8e\x01\n" +
+	"sampleSeed\x12!\n" +
+	"\ffurther_keys\x18\x05 \x03(\fR\vfurtherKeys\x12.\n" +
+	"\x13is_follower_allowed\x18\x06 \x01(\bR\x11isFollowerAllowed\"P\n" +
+	"\x11DirectoryPosition\x12!\n" +
+	"\fdirectory_id\x18\x01 \x01(\x04R\vdirectoryId\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xcb\x01\n" +
+	"\x10DirectoryChanges\x128\n" +
+	"\bposition\x18\x01 \x01(\v2\x1c.rangefill.DirectoryPositionR\bposition\x120\n" +
+	"\areports\x18\x02 \x03(\v2\x16.rangefill.RangeReportR\areports\x120\n" +
+	"\x14dropped_keyspace_ids\x18\x03 \x03(\rR\x12droppedKeyspaceIds\x12\x19\n" +
+	"\bhas_more\x18\x04 \x01(\bR\ahasMore\"\x8e\x01\n" +
 	"\x14LookupRangesResponse\x12.\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x16.rangefill.RangeReportR\x06ranges\x12.\n" +
 	"\x13is_keyspace_dropped\x18\x02 \x01(\bR\x11isKeyspaceDropped\x12\x16\n" +
@@ -1768,13 +1927,14 @@ const file_meta_proto_rawDesc = "" +
 	"\vDiskRecency\x12\x18\n" +
 	"\x14DISK_RECENCY_UNKNOWN\x10\x00\x12\x1e\n" +
 	"\x1aDISK_RECENCY_LAST_RECORDED\x10\x01\x12\x1e\n" +
-	"\x1aDISK_RECENCY_LAST_OBSERVED\x10\x022\xb9\x05\n" +
+	"\x1aDISK_RECENCY_LAST_OBSERVED\x10\x022\x87\x06\n" +
 	"\x04Meta\x12R\n" +
 	"\rRegisterStore\x12\x1f.rangefill.RegisterStoreRequest\x1a .rangefill.RegisterStoreResponse\x12F\n" +
 	"\tHeartbeat\x12\x1b.rangefill.HeartbeatRequest\x1a\x1c.rangefill.HeartbeatResponse\x12=\n" +
 	"\n" +
 	"ListStores\x12\x10.rangefill.Empty\x1a\x1d.rangefill.ListStoresResponse\x12O\n" +
-	"\fLookupRanges\x12\x1e.rangefill.LookupRangesRequest\x1a\x1f.rangefill.LookupRangesResponse\x12D\n" +
+	"\fLookupRanges\x12\x1e.rangefill.LookupRangesRequest\x1a\x1f.rangefill.LookupRangesResponse\x12L\n" +
+	"\x0fFollowDirectory\x12\x1c.rangefill.DirectoryPosition\x1a\x1b.rangefill.DirectoryChanges\x12D\n" +
 	"\x0eCreateKeyspace\x12 .rangefill.CreateKeyspaceRequest\x1a\x10.rangefill.Empty\x12I\n" +
 	"\n" +
 	"PollStores\x12\x1c.rangefill.PollStoresRequest\x1a\x1d.rangefill.PollStoresResponse\x12L\n" +
@@ -1796,7 +1956,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_meta_proto_goTypes = []any{
 	(DiskRecency)(0),              // 0: rangefill.DiskRecency
 	(*TimestampRequest)(nil),      // 1: rangefill.TimestampRequest
@@ -1813,65 +1973,71 @@ var file_meta_proto_goTypes = []any{
 	(*RangeHealth)(nil),           // 12: rangefill.RangeHealth
 	(*ListStoresResponse)(nil),    // 13: rangefill.ListStoresResponse
 	(*LookupRangesRequest)(nil),   // 14: rangefill.LookupRangesRequest
-	(*LookupRangesResponse)(nil),  // 15: rangefill.LookupRangesResponse
-	(*CreateKeyspaceRequest)(nil), // 16: rangefill.CreateKeyspaceRequest
-	(*PollStoresRequest)(nil),     // 17: rangefill.PollStoresRequest
-	(*PollStoresResponse)(nil),    // 18: rangefill.PollStoresResponse
-	(*StoreName)(nil),             // 19: rangefill.StoreName
-	(*RemoveStoreRequest)(nil),    // 20: rangefill.RemoveStoreRequest
-	(*RemoveStoreResponse)(nil),   // 21: rangefill.RemoveStoreResponse
-	(*MetaPosition)(nil),          // 22: rangefill.MetaPosition
-	(*FenceVersion)(nil),          // 23: rangefill.FenceVersion
-	(*RangeRoute)(nil),            // 24: rangefill.RangeRoute
-	(*StoreAddress)(nil),          // 25: rangefill.StoreAddress
-	(*Span)(nil),                  // 26: rangefill.Span
-	(*Empty)(nil),                 // 27: rangefill.Empty
+	(*DirectoryPosition)(nil),     // 15: rangefill.DirectoryPosition
+	(*DirectoryChanges)(nil),      // 16: rangefill.DirectoryChanges
+	(*LookupRangesResponse)(nil),  // 17: rangefill.LookupRangesResponse
+	(*CreateKeyspaceRequest)(nil), // 18: rangefill.CreateKeyspaceRequest
+	(*PollStoresRequest)(nil),     // 19: rangefill.PollStoresRequest
+	(*PollStoresResponse)(nil),    // 20: rangefill.PollStoresResponse
+	(*StoreName)(nil),             // 21: rangefill.StoreName
+	(*RemoveStoreRequest)(nil),    // 22: rangefill.RemoveStoreRequest
+	(*RemoveStoreResponse)(nil),   // 23: rangefill.RemoveStoreResponse
+	(*MetaPosition)(nil),          // 24: rangefill.MetaPosition
+	(*FenceVersion)(nil),          // 25: rangefill.FenceVersion
+	(*RangeRoute)(nil),            // 26: rangefill.RangeRoute
+	(*StoreAddress)(nil),          // 27: rangefill.StoreAddress
+	(*Span)(nil),                  // 28: rangefill.Span
+	(*Empty)(nil),                 // 29: rangefill.Empty
 }
 var file_meta_proto_depIdxs = []int32{
-	22, // 0: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
-	22, // 1: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
+	24, // 0: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
+	24, // 1: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
 	0,  // 2: rangefill.RegisterStoreResponse.disk_recency:type_name -> rangefill.DiskRecency
-	23, // 3: rangefill.RegisterStoreResponse.min_fence_versions:type_name -> rangefill.FenceVersion
-	24, // 4: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
+	25, // 3: rangefill.RegisterStoreResponse.min_fence_versions:type_name -> rangefill.FenceVersion
+	26, // 4: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
 	7,  // 5: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
 	6,  // 6: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
 	5,  // 7: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
-	22, // 8: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
-	25, // 9: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
-	22, // 10: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
-	25, // 11: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
+	24, // 8: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
+	27, // 9: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
+	24, // 10: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
+	27, // 11: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
 	6,  // 12: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
 	11, // 13: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
 	10, // 14: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
 	12, // 15: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
-	26, // 16: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
-	5,  // 17: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
-	25, // 18: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
-	3,  // 19: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
-	8,  // 20: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
-	27, // 21: rangefill.Meta.ListStores:input_type -> rangefill.Empty
-	14, // 22: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
-	16, // 23: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
-	17, // 24: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
-	20, // 25: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
-	19, // 26: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
-	27, // 27: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.Empty
-	19, // 28: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
-	4,  // 29: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
-	9,  // 30: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
-	13, // 31: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
-	15, // 32: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
-	27, // 33: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
-	18, // 34: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
-	21, // 35: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
-	27, // 36: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.Empty
-	27, // 37: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.Empty
-	27, // 38: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
-	29, // [29:39] is the sub-list for method output_type
-	19, // [19:29] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	28, // 16: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
+	15, // 17: rangefill.DirectoryChanges.position:type_name -> rangefill.DirectoryPosition
+	5,  // 18: rangefill.DirectoryChanges.reports:type_name -> rangefill.RangeReport
+	5,  // 19: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
+	27, // 20: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
+	3,  // 21: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
+	8,  // 22: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
+	29, // 23: rangefill.Meta.ListStores:input_type -> rangefill.Empty
+	14, // 24: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
+	15, // 25: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
+	18, // 26: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
+	19, // 27: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
+	22, // 28: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
+	21, // 29: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
+	29, // 30: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.Empty
+	21, // 31: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
+	4,  // 32: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
+	9,  // 33: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
+	13, // 34: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
+	17, // 35: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
+	16, // 36: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
+	29, // 37: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
+	20, // 38: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
+	23, // 39: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
+	29, // 40: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.Empty
+	29, // 41: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.Empty
+	29, // 42: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
+	32, // [32:43] is the sub-list for method output_type
+	21, // [21:32] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -1886,7 +2052,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,16 +19,17 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Meta_RegisterStore_FullMethodName  = "/rangefill.Meta/RegisterStore"
-	Meta_Heartbeat_FullMethodName      = "/rangefill.Meta/Heartbeat"
-	Meta_ListStores_FullMethodName     = "/rangefill.Meta/ListStores"
-	Meta_LookupRanges_FullMethodName   = "/rangefill.Meta/LookupRanges"
-	Meta_CreateKeyspace_FullMethodName = "/rangefill.Meta/CreateKeyspace"
-	Meta_PollStores_FullMethodName     = "/rangefill.Meta/PollStores"
-	Meta_RemoveStore_FullMethodName    = "/rangefill.Meta/RemoveStore"
-	Meta_AcceptOldDisk_FullMethodName  = "/rangefill.Meta/AcceptOldDisk"
-	Meta_AcceptOldMeta_FullMethodName  = "/rangefill.Meta/AcceptOldMeta"
-	Meta_CheckStoreStop_FullMethodName = "/rangefill.Meta/CheckStoreStop"
+	Meta_RegisterStore_FullMethodName   = "/rangefill.Meta/RegisterStore"
+	Meta_Heartbeat_FullMethodName       = "/rangefill.Meta/Heartbeat"
+	Meta_ListStores_FullMethodName      = "/rangefill.Meta/ListStores"
+	Meta_LookupRanges_FullMethodName    = "/rangefill.Meta/LookupRanges"
+	Meta_FollowDirectory_FullMethodName = "/rangefill.Meta/FollowDirectory"
+	Meta_CreateKeyspace_FullMethodName  = "/rangefill.Meta/CreateKeyspace"
+	Meta_PollStores_FullMethodName      = "/rangefill.Meta/PollStores"
+	Meta_RemoveStore_FullMethodName     = "/rangefill.Meta/RemoveStore"
+	Meta_AcceptOldDisk_FullMethodName   = "/rangefill.Meta/AcceptOldDisk"
+	Meta_AcceptOldMeta_FullMethodName   = "/rangefill.Meta/AcceptOldMeta"
+	Meta_CheckStoreStop_FullMethodName  = "/rangefill.Meta/CheckStoreStop"
 )
 
 // MetaClient is the client API for Meta service.
@@ -42,6 +43,8 @@ type MetaClient interface {
 	ListStores(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ListStoresResponse, error)
 	// LookupRanges returns the known ranges that overlap a span, in key order. It may have holes.
 	LookupRanges(ctx context.Context, in *LookupRangesRequest, opts ...grpc.CallOption) (*LookupRangesResponse, error)
+	// FollowDirectory returns the directory's changes. The other meta nodes keep a copy with it.
+	FollowDirectory(ctx context.Context, in *DirectoryPosition, opts ...grpc.CallOption) (*DirectoryChanges, error)
 	// CreateKeyspace creates the ranges of a new keyspace, scattered over the stores. It runs at most
 	// once per keyspace id; after a failure the caller drops the keyspace and uses a new id.
 	CreateKeyspace(ctx context.Context, in *CreateKeyspaceRequest, opts ...grpc.CallOption) (*Empty, error)
@@ -99,6 +102,16 @@ func (c *metaClient) LookupRanges(ctx context.Context, in *LookupRangesRequest, 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(LookupRangesResponse)
 	err := c.cc.Invoke(ctx, Meta_LookupRanges_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *metaClient) FollowDirectory(ctx context.Context, in *DirectoryPosition, opts ...grpc.CallOption) (*DirectoryChanges, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DirectoryChanges)
+	err := c.cc.Invoke(ctx, Meta_FollowDirectory_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -176,6 +189,8 @@ type MetaServer interface {
 	ListStores(context.Context, *Empty) (*ListStoresResponse, error)
 	// LookupRanges returns the known ranges that overlap a span, in key order. It may have holes.
 	LookupRanges(context.Context, *LookupRangesRequest) (*LookupRangesResponse, error)
+	// FollowDirectory returns the directory's changes. The other meta nodes keep a copy with it.
+	FollowDirectory(context.Context, *DirectoryPosition) (*DirectoryChanges, error)
 	// CreateKeyspace creates the ranges of a new keyspace, scattered over the stores. It runs at most
 	// once per keyspace id; after a failure the caller drops the keyspace and uses a new id.
 	CreateKeyspace(context.Context, *CreateKeyspaceRequest) (*Empty, error)
@@ -210,6 +225,9 @@ func (UnimplementedMetaServer) ListStores(context.Context, *Empty) (*ListStoresR
 }
 func (UnimplementedMetaServer) LookupRanges(context.Context, *LookupRangesRequest) (*LookupRangesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method LookupRanges not implemented")
+}
+func (UnimplementedMetaServer) FollowDirectory(context.Context, *DirectoryPosition) (*DirectoryChanges, error) {
+	return nil, status.Error(codes.Unimplemented, "method FollowDirectory not implemented")
 }
 func (UnimplementedMetaServer) CreateKeyspace(context.Context, *CreateKeyspaceRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateKeyspace not implemented")
@@ -318,6 +336,24 @@ func _Meta_LookupRanges_Handler(srv interface{}, ctx context.Context, dec func(i
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(MetaServer).LookupRanges(ctx, req.(*LookupRangesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Meta_FollowDirectory_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DirectoryPosition)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MetaServer).FollowDirectory(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Meta_FollowDirectory_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MetaServer).FollowDirectory(ctx, req.(*DirectoryPosition))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -452,6 +488,10 @@ var Meta_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "LookupRanges",
 			Handler:    _Meta_LookupRanges_Handler,
+		},
+		{
+			MethodName: "FollowDirectory",
+			Handler:    _Meta_FollowDirectory_Handler,
 		},
 		{
 			MethodName: "CreateKeyspace",

@@ -332,7 +332,7 @@ func TestHandOverLeavesNoLeader(t *testing.T) {
 
 func TestFullReportIsPagedAndRequeued(t *testing.T) {
 	manager := startWithRanges(t, 3, 1, 2).getProcess(2).manager
-	manager.QueueFullReport()
+	manager.QueueReports(0, 1)
 	reports, requeue := manager.CollectReports(2)
 	require.Len(t, reports, 2)
 	requeue()

@@ -55,11 +55,13 @@ func (manager *Manager) WaitForReports(ctx context.Context) {
 	_ = manager.reports.urgent.Wait(ctx)
 }
 
-// QueueFullReport makes CollectReports return every replica. Followers are included because they
-// cannot know that an idle leader is alive.
-func (manager *Manager) QueueFullReport() {
+// QueueReports makes CollectReports return one of shardCount shards of the replicas. Followers are
+// included because they cannot know that an idle leader is alive.
+func (manager *Manager) QueueReports(shardIndex, shardCount uint64) {
 	for _, replica := range manager.registry.ListReplicas() {
-		manager.reports.addReplica(replica, true)
+		if replica.RangeID%shardCount == shardIndex {
+			manager.reports.addReplica(replica, true)
+		}
 	}
 }
 
