@@ -22,6 +22,7 @@ they must be started together the first time.`,
 		return meta.Run(ctx, environment, options)
 	})
 	addByteSizeFlag(command, &options.RangeMaxBytes, "range-max-bytes", "size above which a range is split (default 96MiB)")
+	command.Flags().DurationVar(&options.RangeMergeDelay, "range-merge-delay", 0, "time for which a small range must be unchanged before it is merged (default 30s)")
 	command.Flags().DurationVar(&options.StoreLostTimeout, "store-lost-timeout", 0, "time after which a dead store's replicas are replaced (default 5m)")
 	command.Flags().DurationVar(&options.GCRetention, "gc-retention", 0, "time for which old row versions are kept (default 1m)")
 	addByteSizeFlag(command, &options.DatabaseMaxBytes, "database-max-bytes", "limit on the size of the meta database file (default 8GiB)")

@@ -43,7 +43,9 @@ type keyspaceLookups struct {
 }
 
 type lookupBatch struct {
-	keys   [][]byte
+	keys [][]byte
+	// limit is the number of routes to fetch from the least key on.
+	limit  uint32
 	isDone concurrency.Event
 	err    error
 }
@@ -62,13 +64,13 @@ func (client *Client) lookupRoutes(ctx context.Context, target routingKey, limit
 		_, err := client.fetchRoutes(ctx, lookupTimeout, target.makeLookupRequest(limit))
 		return err
 	}
-	if batch := client.joinLookupBatch(target.key); batch.isDone.Wait(ctx) == nil {
+	if batch := client.joinLookupBatch(target.key, limit); batch.isDone.Wait(ctx) == nil {
 		return batch.err
 	}
 	return nil
 }
 
-func (client *Client) joinLookupBatch(key []byte) *lookupBatch {
+func (client *Client) joinLookupBatch(key []byte, limit uint32) *lookupBatch {
 	lookups, keyspaceID := &client.lookups, keys.GetKeyspaceID(key)
 	lookups.mutex.Lock()
 	defer lookups.mutex.Unlock()
@@ -83,7 +85,10 @@ func (client *Client) joinLookupBatch(key []byte) *lookupBatch {
 		}
 	}
 	batch := state.batches[len(state.batches)-1]
-	batch.keys = append(batch.keys, bytes.Clone(key))
+	if lookups.isPrefetchEnabled && state.missCount >= prefetchMissCount {
+		limit = 1
+	}
+	batch.keys, batch.limit = append(batch.keys, bytes.Clone(key)), max(batch.limit, limit)
 	return batch
 }
 
@@ -92,13 +97,10 @@ func (client *Client) sendLookupBatches(state *keyspaceLookups) {
 	client.lookups.mutex.Lock()
 	defer client.lookups.mutex.Unlock()
 	for ; len(state.batches) > 0; state.batches = slices.Delete(state.batches, 0, 1) {
-		batch, limit := state.batches[0], uint32(pointLookupLimit)
-		if client.lookups.isPrefetchEnabled && state.missCount >= prefetchMissCount {
-			limit = 1
-		}
+		batch := state.batches[0]
 		client.lookups.mutex.Unlock()
 		slices.SortFunc(batch.keys, bytes.Compare)
-		request := routingKey{key: batch.keys[0]}.makeLookupRequest(limit)
+		request := routingKey{key: batch.keys[0]}.makeLookupRequest(batch.limit)
 		request.FurtherKeys = slices.CompactFunc(batch.keys, bytes.Equal)[1:]
 		_, batch.err = client.fetchRoutes(context.Background(), lookupTimeout, request)
 		batch.isDone.Set()

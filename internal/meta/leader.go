@@ -121,9 +121,10 @@ func (server *Server) loadLeader(ctx context.Context) (_ *leader, err error) {
 	leader.scheduler = scheduler.New(scheduler.Config{
 		Options: scheduler.Options{
 			ReplicaCount: replicaCount, RangeMaxBytes: server.options.RangeMaxBytes, StoreLostTimeout: server.options.StoreLostTimeout,
+			MergeDelay: cmp.Or(server.options.RangeMergeDelay, DefaultRangeMergeDelay),
 		},
 		Runtime: server.runtime, Directory: leader.directory, Registry: leader.registry, Admin: rangeadmin.New(server.meta),
-		ListKeyspaces: leader.listAdoptedKeyspaces, Logger: server.logger,
+		Store: server.meta.KV, ListKeyspaces: leader.listAdoptedKeyspaces, Logger: server.logger,
 	})
 	return leader, nil
 }

@@ -34,6 +34,7 @@ const memberDirectoryName = "meta"
 const (
 	DefaultRangeMaxBytes    = 96 << 20
 	DefaultDatabaseMaxBytes = 8 << 30
+	DefaultRangeMergeDelay  = 30 * time.Second
 	DefaultStoreLostTimeout = 5 * time.Minute
 )
 
@@ -41,6 +42,8 @@ const (
 type Options struct {
 	// RangeMaxBytes is the size above which a range is split.
 	RangeMaxBytes uint64
+	// RangeMergeDelay is the time for which a small range must be unchanged before it is merged.
+	RangeMergeDelay time.Duration
 	// StoreLostTimeout is the time without a heartbeat after which a store's replicas are replaced.
 	StoreLostTimeout time.Duration
 	// DatabaseMaxBytes is the size of etcd's file at which it refuses writes until space is reclaimed.

@@ -134,3 +134,18 @@ func TestStoreThatMissedACreationCatchesUpAndLongOutageLosesNothing(t *testing.T
 	require.NoError(t, processes.StartAll(cluster.ctx))
 	cluster.requireRowCount(database, rowCount)
 }
+
+func TestEmptiedRangesMergeAndSplitRangesStay(t *testing.T) {
+	t.Parallel()
+	const rowCount, rangeCount = 800, 8
+	processes, cluster := startProcesses(t, 4, "--range-merge-delay=200ms", "--gc-retention=1s")
+	database := clustertest.OpenDatabase(t, processes)
+	cluster.createTable(database, rowCount)
+	_, err := rangeadmin.New(cluster.client).SplitKeyspace(cluster.ctx, 1, rangeCount)
+	require.NoError(t, err)
+	_, err = database.ExecContext(cluster.ctx, "DELETE FROM shop.items WHERE id >= 370")
+	require.NoError(t, err)
+	cluster.waitUntil("the four empty ranges are one", func() bool { return len(cluster.listRanges(1)) == 5 })
+	require.Never(t, func() bool { return len(cluster.listRanges(1)) != 5 }, 2*time.Second, 100*time.Millisecond)
+	cluster.requireRowCount(database, 370)
+}

@@ -10,6 +10,8 @@ const (
 	KeyspaceCounterKey = "counters/keyspace"
 	// SequencePrefix holds the counters of AUTO_INCREMENT and row id columns.
 	SequencePrefix = "sql/sequences/"
+	// MergeLimitPrefix holds, per keyspace, the decimal size below which two ranges together are merged.
+	MergeLimitPrefix = "merge-limits/"
 	// RunOwnerPrefix holds one key per job whose runs must be kept. Stores delete all other runs.
 	RunOwnerPrefix = "run-owners/"
 	// ReaderHoldPrefix holds, under leases, decimal timestamps that the safe point must not pass.
@@ -25,6 +27,11 @@ const (
 // MakeKeyspaceKey returns the key of a keyspace's record.
 func MakeKeyspaceKey(keyspaceID uint32) string {
 	return fmt.Sprintf("%s%010d", KeyspacePrefix, keyspaceID)
+}
+
+// MakeMergeLimitKey returns the key of a keyspace's merge limit.
+func MakeMergeLimitKey(keyspaceID uint32) string {
+	return fmt.Sprintf("%s%010d", MergeLimitPrefix, keyspaceID)
 }
 
 // MakeRunOwnerKey returns the key that keeps a job's runs.

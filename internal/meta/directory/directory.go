@@ -280,6 +280,11 @@ func (snapshot Snapshot) IterateEntries() iter.Seq[*Entry] {
 	}
 }
 
+// IterateKeyspace yields the entries of a keyspace in key order.
+func (snapshot Snapshot) IterateKeyspace(keyspaceID uint32) iter.Seq[*Entry] {
+	return iterateForward(snapshot.entries, keys.MakeKeyspaceSpan(keyspaceID))
+}
+
 // ListHoles returns the first key of each part of a keyspace that no entry covers.
 func (snapshot Snapshot) ListHoles(keyspaceID uint32) (startKeys [][]byte) {
 	span := keys.MakeKeyspaceSpan(keyspaceID)

@@ -13,6 +13,7 @@ import (
 	"rangefill/internal/concurrency"
 	"rangefill/internal/keys"
 	"rangefill/internal/meta/placement"
+	"rangefill/internal/metakv"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -84,10 +85,27 @@ func allocateParts(sizes []uint64, totalCount int) []int {
 	return counts
 }
 
+// GetMergeLimit returns the merge limit of a keyspace that was deliberately cut into ranges of rangeBytes.
+func GetMergeLimit(rangeBytes uint64) uint64 { return rangeBytes / 2 }
+
+// setMergeLimit keeps the scheduler from undoing a split of reports into rangeCount ranges.
+func (admin *Admin) setMergeLimit(ctx context.Context, keyspaceID uint32, reports []*pb.RangeReport, rangeCount int) error {
+	var totalBytes uint64
+	for _, report := range reports {
+		totalBytes += report.SizeBytes
+	}
+	limit := metakv.EncodeNumber(GetMergeLimit(totalBytes / uint64(max(rangeCount, len(reports)))))
+	_, err := admin.meta.KV.Commit(ctx, nil, metakv.Put(metakv.MakeMergeLimitKey(keyspaceID), limit))
+	return err
+}
+
 // SplitKeyspace splits a keyspace into rangeCount ranges of about equal size, scatters them, and
 // returns their number. That is more if the keyspace had more, and less if it has too few rows.
 func (admin *Admin) SplitKeyspace(ctx context.Context, keyspaceID uint32, rangeCount int) (int, error) {
 	reports, err := admin.listKeyspace(ctx, keyspaceID, nil)
+	if err == nil {
+		err = admin.setMergeLimit(ctx, keyspaceID, reports, rangeCount)
+	}
 	for err == nil && len(reports) < rangeCount {
 		var outdated []*pb.RangeReport
 		if outdated, err = admin.splitRanges(ctx, reports, rangeCount); len(outdated) == 0 {
@@ -96,6 +114,10 @@ func (admin *Admin) SplitKeyspace(ctx context.Context, keyspaceID uint32, rangeC
 		if err == nil {
 			reports, err = admin.listKeyspace(ctx, keyspaceID, outdated)
 		}
+	}
+	if err == nil {
+		// The splits have made the stores report current sizes.
+		err = admin.setMergeLimit(ctx, keyspaceID, reports, rangeCount)
 	}
 	if err != nil {
 		return 0, err

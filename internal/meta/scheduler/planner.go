@@ -31,25 +31,34 @@ const (
 	reasonRepair         reason = "repair"
 	reasonZone           reason = "zone"
 	reasonSplit          reason = "split"
+	reasonMerge          reason = "merge"
 	reasonSplitLoad      reason = "split_load"
 	reasonSpreadLoad     reason = "spread_load"
 	reasonBalanceReplica reason = "balance_replicas"
 	reasonBalanceLeader  reason = "balance_leaders"
 )
 
-// operation is a split (partCount or splitKey), a leader transfer or a move to voters.
+// operation is a split (partCount or splitKey), a merge with rightRoute, a leader transfer or a move to voters.
 type operation struct {
-	reason    reason
-	route     *pb.RangeRoute
-	partCount int
-	splitKey  []byte
-	voters    []uint64
+	reason     reason
+	route      *pb.RangeRoute
+	rightRoute *pb.RangeRoute
+	partCount  int
+	splitKey   []byte
+	voters     []uint64
 	// storeID bears the work: the receiver of the replica or leadership, or the leader that splits.
 	storeID uint64
 }
 
 func (operation *operation) isLeaderTransfer() bool {
 	return operation.reason == reasonBalanceLeader || operation.reason == reasonSpreadLoad
+}
+
+func (operation *operation) listRangeIDs() []uint64 {
+	if operation.rightRoute != nil {
+		return []uint64{operation.route.Range.RangeId, operation.rightRoute.Range.RangeId}
+	}
+	return []uint64{operation.route.Range.RangeId}
 }
 
 type storeLoad struct {
@@ -80,6 +89,9 @@ type planner struct {
 	shouldBalance bool
 	// rangeLoads holds the busy ranges by id.
 	rangeLoads map[uint64]*pb.RangeLoad
+	// busyTimes outlives the pass. It holds, by range id, when a range was last busy.
+	busyTimes     map[uint64]time.Time
+	getMergeLimit func(keyspaceID uint32) uint64
 
 	// stores is indexed by store id. Ids are dense and start at 1.
 	stores          []*plannedStore
@@ -94,6 +106,7 @@ type planner struct {
 
 func (planner *planner) planOperations(snapshot directory.Snapshot, stores []registry.Store) {
 	planner.rangeLoads = collectRangeLoads(stores)
+	planner.updateBusyTimes()
 	planner.stores = make([]*plannedStore, len(stores)+1)
 	for _, store := range stores {
 		planned := &plannedStore{
@@ -129,6 +142,7 @@ func (planner *planner) planOperations(snapshot directory.Snapshot, stores []reg
 		return
 	}
 	for _, entries := range keyspaces {
+		planner.planMerges(entries)
 		planner.planKeyspace(entries, planner.planBalancing)
 	}
 }

@@ -26,10 +26,12 @@ type model struct {
 	stores     []registry.Store
 	now        time.Time
 	rangeCount uint64
+	mergeLimit uint64
+	busyTimes  map[uint64]time.Time
 }
 
 func newModel(storeCount, zoneCount int) *model {
-	model := &model{directory: directory.New()}
+	model := &model{directory: directory.New(), busyTimes: map[uint64]time.Time{}}
 	for index := range storeCount {
 		model.stores = append(model.stores, registry.Store{
 			StoreAddress: &pb.StoreAddress{StoreId: uint64(index + 1), Zone: strconv.Itoa(index % zoneCount), IsAlive: true},
@@ -51,14 +53,17 @@ func (model *model) addRange(keyspaceID uint32, storeIDs ...uint64) *pb.RangeRep
 	model.rangeCount++
 	startKey := binary.BigEndian.AppendUint64(keys.AppendPrefix(nil, keyspaceID), model.rangeCount)
 	report := &pb.RangeReport{Route: &pb.RangeRoute{LeaderStoreId: storeIDs[0], Range: &pb.RangeDescriptor{
-		RangeId: model.rangeCount, Span: &pb.Span{StartKey: startKey, EndKey: keys.MakeSuccessor(startKey)}, Replicas: makeReplicas(storeIDs),
+		RangeId: model.rangeCount, Span: &pb.Span{StartKey: startKey, EndKey: binary.BigEndian.AppendUint64(keys.AppendPrefix(nil, keyspaceID), model.rangeCount+1)}, Replicas: makeReplicas(storeIDs),
 	}}}
 	model.directory.Update([]*pb.RangeReport{report}, model.now)
 	return report
 }
 
 func (model *model) planOperations() []*operation {
-	pass := planner{options: Options{ReplicaCount: 3, RangeMaxBytes: testRangeMaxBytes}, now: model.now, pending: map[uint64]*operation{}, shouldBalance: true}
+	pass := planner{
+		options: Options{ReplicaCount: 3, RangeMaxBytes: testRangeMaxBytes, MergeDelay: time.Minute}, now: model.now, pending: map[uint64]*operation{},
+		shouldBalance: true, busyTimes: model.busyTimes, getMergeLimit: func(uint32) uint64 { return model.mergeLimit },
+	}
 	pass.planOperations(model.directory.TakeSnapshot(), model.stores)
 	return pass.operations
 }
@@ -154,6 +159,28 @@ func TestLargeRangeIsSplitAndAbandonedMoveIsSettled(t *testing.T) {
 	require.Equal(t, 6, operations[0].partCount)
 	model.now = model.now.Add(abandonedMoveAge)
 	require.Equal(t, []uint64{2, 3, 4}, model.planOperations()[1].voters)
+}
+
+func TestOnlySmallAndQuietNeighboursAreMerged(t *testing.T) {
+	model := newModel(3, 1)
+	model.mergeLimit = 100
+	for index, sizeBytes := range []uint64{100, 0, 10, 0, 90, 60, 60, 0, 0} {
+		model.addRange(1, uint64(index%3+1), uint64((index+1)%3+1), uint64((index+2)%3+1)).SizeBytes = sizeBytes
+	}
+	listMerges := func(delay time.Duration) (pairs [][]uint64) {
+		model.now = model.now.Add(delay)
+		for _, operation := range model.planOperations() {
+			pairs = append(pairs, operation.listRangeIDs())
+		}
+		return pairs
+	}
+	model.stores[0].Statistics.RangeLoads = []*pb.RangeLoad{{RangeId: 8, RequestsPerSecond: 600}}
+	require.Empty(t, listMerges(0))
+	model.stores[0].Statistics.RangeLoads = nil
+	require.Equal(t, [][]uint64{{2, 3}, {4, 5}}, listMerges(time.Minute))
+	require.Equal(t, [][]uint64{{2, 3}, {4, 5}, {7, 8}}, listMerges(busyDelayFactor*time.Minute))
+	model.stores[2].IsAlive = false
+	require.Empty(t, listMerges(0))
 }
 
 func BenchmarkPassOverBalancedCluster(b *testing.B) {

@@ -1,9 +1,9 @@
-// Package scheduler keeps ranges small, fully replicated, spread over zones and balanced by count and load, and
+// Package scheduler keeps ranges neither large nor tiny, fully replicated, spread over zones and balanced by count and load, and
 // decides when a store is lost.
 //
 // Invariants:
 //   - It runs at most one operation per range, and a bounded number per store.
-//   - It keeps no durable state. Each operation is checked by the range's own Raft group, so an
+//   - Its only durable state is the merge limits. Each operation is checked by the range's own Raft group, so an
 //     outdated directory or a second scheduler costs only work.
 //   - No timer gives up a store's data. Only RemoveStore accepts a loss.
 package scheduler
@@ -22,6 +22,7 @@ import (
 	"rangefill/internal/meta/directory"
 	"rangefill/internal/meta/rangeadmin"
 	"rangefill/internal/meta/registry"
+	"rangefill/internal/metakv"
 )
 
 const (
@@ -55,12 +56,15 @@ type Options struct {
 	ReplicaCount     int
 	RangeMaxBytes    uint64
 	StoreLostTimeout time.Duration
+	// MergeDelay is the time for which a range must be unchanged before it is merged.
+	MergeDelay time.Duration
 }
 
 // Config holds a scheduler's dependencies.
 type Config struct {
 	Options
 	Runtime   concurrency.Runtime
+	Store     metakv.Store
 	Directory *directory.Directory
 	Registry  *registry.Registry
 	Admin     *rangeadmin.Admin
@@ -71,7 +75,8 @@ type Config struct {
 
 // Scheduler is safe for concurrent use.
 type Scheduler struct {
-	config Config
+	config      Config
+	mergeLimits *metakv.Mirror
 
 	// removalMutex makes the check and the change of one removal step atomic.
 	removalMutex concurrency.Mutex
@@ -84,7 +89,10 @@ type Scheduler struct {
 
 // New returns a scheduler that is idle until Run.
 func New(config Config) *Scheduler {
-	return &Scheduler{config: config, removalMutex: concurrency.NewMutex(config.Runtime), pending: map[uint64]*operation{}}
+	return &Scheduler{
+		config: config, removalMutex: concurrency.NewMutex(config.Runtime), pending: map[uint64]*operation{},
+		mergeLimits: metakv.NewMirror(config.Runtime, config.Store, metakv.MergeLimitPrefix, nil),
+	}
 }
 
 // Run plans and executes operations until ctx ends.
@@ -92,7 +100,9 @@ func (scheduler *Scheduler) Run(ctx context.Context) {
 	executions := concurrency.NewWaitGroup(scheduler.config.Runtime)
 	defer executions.Wait()
 	executions.Go(func() { scheduler.detectLostStores(ctx) })
-	slots := map[uint64]*concurrency.Semaphore{}
+	executions.Go(func() { scheduler.mergeLimits.Run(ctx) })
+	executions.Go(func() { scheduler.recordMergeLimits(ctx) })
+	slots, busyTimes := map[uint64]*concurrency.Semaphore{}, map[uint64]time.Time{}
 	startTime := concurrency.GetMonotonicTime(scheduler.config.Runtime)
 	var lastPassTime time.Time
 	var directoryVersion, storeVersion uint64
@@ -111,7 +121,10 @@ func (scheduler *Scheduler) Run(ctx context.Context) {
 			continue
 		}
 		directoryVersion, storeVersion, lastPassTime = snapshot.Version, currentStoreVersion, concurrency.GetMonotonicTime(scheduler.config.Runtime)
-		pass := planner{options: scheduler.config.Options, now: lastPassTime, pending: pending, shouldBalance: concurrency.GetElapsedTime(scheduler.config.Runtime, startTime) > warmUpDuration}
+		pass := planner{
+			options: scheduler.config.Options, now: lastPassTime, pending: pending, busyTimes: busyTimes, getMergeLimit: scheduler.getMergeLimit,
+			shouldBalance: concurrency.GetElapsedTime(scheduler.config.Runtime, startTime) > warmUpDuration,
+		}
 		pass.planOperations(snapshot, stores)
 		passSeconds.Observe(concurrency.GetElapsedTime(scheduler.config.Runtime, lastPassTime).Seconds())
 		interval = max(minPassInterval, passDutyDivisor*concurrency.GetElapsedTime(scheduler.config.Runtime, lastPassTime))
@@ -123,7 +136,9 @@ func (scheduler *Scheduler) Run(ctx context.Context) {
 			}
 			storeSlots := slots[operation.storeID]
 			scheduler.mutex.Lock()
-			scheduler.pending[operation.route.Range.RangeId] = operation
+			for _, rangeID := range operation.listRangeIDs() {
+				scheduler.pending[rangeID] = operation
+			}
 			scheduler.mutex.Unlock()
 			executions.Go(func() { scheduler.runOperation(ctx, operation, storeSlots) })
 		}
@@ -145,7 +160,9 @@ func (scheduler *Scheduler) runOperation(ctx context.Context, operation *operati
 	_ = concurrency.Sleep(ctx, scheduler.config.Runtime, delay)
 	scheduler.mutex.Lock()
 	defer scheduler.mutex.Unlock()
-	delete(scheduler.pending, rangeID)
+	for _, rangeID := range operation.listRangeIDs() {
+		delete(scheduler.pending, rangeID)
+	}
 }
 
 func (scheduler *Scheduler) executeOperation(ctx context.Context, operation *operation) (err error) {
@@ -159,6 +176,8 @@ func (scheduler *Scheduler) executeOperation(ctx context.Context, operation *ope
 	switch admin, route := scheduler.config.Admin, current[0].Route; operation.reason {
 	case reasonSplit:
 		_, err = admin.SplitEvenly(ctx, route, operation.partCount)
+	case reasonMerge:
+		err = admin.Merge(ctx, route, operation.rightRoute)
 	case reasonSplitLoad:
 		_, err = admin.Split(ctx, route, [][]byte{operation.splitKey})
 	case reasonBalanceLeader, reasonSpreadLoad:
