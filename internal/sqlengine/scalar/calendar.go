@@ -308,8 +308,9 @@ func computeUnixDate(in *invocation) any {
 func convertTimeZone(in *invocation) any {
 	var offsets [2]time.Duration
 	for index := range offsets {
-		name, isValid := in.getText(index+1), false
-		if offsets[index], isValid = parseOffset(name); !isValid && !slices.Contains([]string{"UTC", "GMT", "SYSTEM"}, strings.ToUpper(name)) {
+		name := in.getText(index + 1)
+		offset, isValid := parseOffset(name)
+		if offsets[index] = offset; !isValid && !slices.Contains([]string{"UTC", "GMT", "SYSTEM"}, strings.ToUpper(name)) {
 			return in.rejectValue("the time zone %.64q in CONVERT_TZ; write an offset such as '+02:00'", name)
 		}
 	}

@@ -151,7 +151,8 @@ func (scanner *dateScanner) scanSpecifier(letter byte) parseStatus {
 		return selectValue(isValid, parseValid, selectValue(measureSign(text) > 0, parseUnsupported, parseInvalid))
 	}
 	scanner.rest = strings.TrimLeftFunc(text, unicode.IsLetter)
-	word, isValid := text[:len(text)-len(scanner.rest)], false
+	word := text[:len(text)-len(scanner.rest)]
+	var isValid bool
 	switch letter {
 	case 'f':
 		scanner.microseconds, scanner.rest = readDigits(text, maxFractionDigits)

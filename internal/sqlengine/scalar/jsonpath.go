@@ -30,10 +30,10 @@ func parseJSONPath(text string) (path jsonPath, isValid bool) {
 	rest, isValid := strings.CutPrefix(strings.Trim(text, whitespace), "$")
 	for isValid && rest != "" && len(path) <= maxJSONDepth {
 		var leg pathLeg
-		switch rest = strings.TrimLeft(rest, whitespace); {
-		case rest[0] == '.':
+		switch rest = strings.TrimLeft(rest, whitespace); rest[0] {
+		case '.':
 			leg, rest, isValid = parseMemberLeg(strings.TrimLeft(rest[1:], whitespace))
-		case rest[0] == '[':
+		case '[':
 			leg, rest, isValid = parseArrayLeg(rest[1:])
 		default:
 			rest, isValid = strings.CutPrefix(rest, "**")
