@@ -181,6 +181,11 @@ func describeTable(ctx *sql.Context, create *plan.CreateTable) (*pb.Table, error
 		if err != nil {
 			return nil, sqlerror.NotSupported.New("%v", err)
 		}
+		if collated, isCollated := column.Type.(sql.TypeWithCollation); isCollated {
+			if err := scalar.CheckCollation(collated.Collation()); err != nil {
+				return nil, err
+			}
+		}
 		described.DefaultExpression, described.OnUpdateExpression = column.Default.String(), column.OnUpdate.String()
 		described.Comment = column.Comment
 		definition.Columns = append(definition.Columns, described)

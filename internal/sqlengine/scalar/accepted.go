@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/dolthub/go-mysql-server/sql"
+
 	"rangefill/internal/gateway/sqlerror"
 )
 
@@ -61,6 +63,17 @@ func (binder binder) checkPair(construct string, left, right kind) error {
 	}
 	return nil
 }
+
+func (binder binder) checkCollation(collation sql.CollationID) error {
+	if collation != sql.Collation_binary && !binder.isAccepted(signature{"collation", collation.Name(), kindText}) {
+		return sqlerror.NewNotSupported("the collation %s; use %s or utf8mb4_0900_bin", collation.Name(), defaultCollation.Name())
+	}
+	return nil
+}
+
+// CheckCollation rejects a collation whose order has not been compared with MySQL's. The engine has
+// one weight for each character, which cannot express contractions or several levels.
+func CheckCollation(collation sql.CollationID) error { return newBinder(nil).checkCollation(collation) }
 
 // checkOperands checks each pair of the operands that together decide a type.
 func (binder binder) checkOperands(construct string, operands []operand) error {

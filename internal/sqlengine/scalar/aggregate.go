@@ -177,6 +177,8 @@ func (state *accumulator) Eval(*sql.Context) (any, error) {
 	value := state.finishValue(state.definition.computeResult(state))
 	if number, isDecimal := value.(*apd.Decimal); isDecimal {
 		value = roundDecimal(number, state.result.scale, apd.RoundHalfUp)
+	} else if number, isDouble := value.(float64); isDouble && state.result.kind == kindFloat {
+		value = float32(number)
 	}
 	return value, state.err
 }

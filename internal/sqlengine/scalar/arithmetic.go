@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
@@ -103,6 +104,8 @@ func inferArithmeticType(_ *sql.Context, bound *call) (sql.Type, error) {
 		return makeDecimalType(left.digitCount+right.scale, left.scale+divisionExtraScale), nil
 	case widest == kindDecimal && bound.name == "*":
 		return makeDecimalType(left.digitCount+right.digitCount, left.scale+right.scale), nil
+	case widest == kindDecimal && bound.name == "%":
+		return makeDecimalType(max(left.digitCount+left.scale, right.digitCount+right.scale)-max(left.scale, right.scale), max(left.scale, right.scale)), nil
 	case widest == kindDecimal:
 		return makeDecimalType(max(left.digitCount, right.digitCount)+1, max(left.scale, right.scale)), nil
 	}
@@ -183,6 +186,10 @@ func computeWithDecimals(in *invocation, left, right *apd.Decimal) any {
 	if in.setError(err); result.NumDigits() > maxIntermediateDigits {
 		return in.rejectValue("more than %d digits in the value of %s; ROUND an operand or CAST it to DOUBLE", maxIntermediateDigits, in.call)
 	}
+	if result.IsZero() && in.name != "+" && in.name != "-" {
+		// MySQL drops the fractional digits of such a zero.
+		return new(apd.Decimal)
+	}
 	return result
 }
 
@@ -211,10 +218,18 @@ func computeIntegerDivision(in *invocation) any {
 	return in.reportOverflow()
 }
 
-func inferSignType(_ *sql.Context, bound *call) (sql.Type, error) {
+func hasParameter(ctx *sql.Context, root sql.Expression) bool {
+	return transform.InspectExpr(ctx, root, func(_ *sql.Context, node sql.Expression) bool {
+		_, isConstant := node.(constant)
+		_, isLiteral := node.(*expression.Literal)
+		return isConstant && !isLiteral
+	})
+}
+
+func inferSignType(ctx *sql.Context, bound *call) (sql.Type, error) {
 	argument := &bound.operands[0]
-	if literal, isLiteral := argument.source.(*expression.Literal); isLiteral && bound.name == "negate" {
-		if number, isInteger := readInteger(literal.Value()); isInteger && (number.isNegative || number.magnitude > -math.MinInt64) {
+	if bound.name == "negate" && argument.kind.isInteger() && !hasParameter(ctx, argument.source) {
+		if number, isInteger := readInteger(evaluateConstant(ctx, argument, classAny)); isInteger && (number.isNegative || number.magnitude > -math.MinInt64) {
 			return makeDecimalType(20, 0), nil
 		}
 	}

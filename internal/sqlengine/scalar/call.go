@@ -149,6 +149,9 @@ func (binder binder) bindCall(name string, function *definition, arguments []sql
 	}
 	bound.result = describeType(resultType)
 	bound.result.isChosen, bound.result.keepsScale = function.isLazy && len(untyped) > 0, name == "if" || name == "case"
+	for _, described := range untyped {
+		bound.result.choiceKinds |= selectValue(bound.result.isChosen, 1<<described.kind|described.choiceKinds, 0)
+	}
 	if bound.result.isConstant = isConstant; bound.result.kind.isString() {
 		bound.result.coercibility = bound.shared.coercibility
 	}
@@ -232,6 +235,9 @@ func (bound *call) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		}
 		return number, err
 	}
+	if number, isDouble := value.(float64); isDouble && bound.result.kind == kindFloat {
+		return float32(number), err
+	}
 	return value, err
 }
 
@@ -301,8 +307,11 @@ func (in *invocation) allowsLength(byteCount int) bool {
 
 // evaluateArgument returns an argument converted to the class of its parameter.
 func (in *invocation) evaluateArgument(index int) any {
-	described := &in.operands[index]
-	return in.convertValue(in.evaluateUnrounded(described, in.row), described, in.classes[index], in.shared.collation)
+	described, class := &in.operands[index], in.classes[index]
+	if class == classText || class == classBytes || class == className {
+		described = in.findPrintedOperand(described)
+	}
+	return in.convertValue(in.evaluateUnrounded(described, in.row), described, class, in.shared.collation)
 }
 
 func (in *invocation) getText(index int) string          { return in.values[index].(string) }

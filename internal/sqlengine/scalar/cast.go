@@ -137,6 +137,9 @@ func (binder binder) bindCollate(name string, arguments []sql.Expression) (sql.E
 	if err != nil {
 		return nil, err
 	}
+	if err := binder.checkCollation(collation); err != nil {
+		return nil, err
+	}
 	if characterSet := describeOperand(binder.ctx, arguments[0]).collation.CharacterSet(); characterSet != collation.CharacterSet() {
 		return nil, codeCollationMismatch.New("COLLATION '%s' is not valid for CHARACTER SET '%s'", name, characterSet)
 	}

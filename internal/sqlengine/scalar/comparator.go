@@ -34,8 +34,8 @@ func chooseComparator(ctx *sql.Context, left, right *operand) (comparator, error
 		}
 	}
 	domain := chooseDomain(left, right)
-	if domain == kindTime && left.kind != right.kind {
-		return comparator{domain: domain, droppedDigitCount: maxFractionDigits - selectValue(left.kind == kindTime, left, right).scale}, nil
+	if domain == kindTime && (left.isColumn && right.isConstant || right.isColumn && left.isConstant) {
+		return comparator{domain: domain, droppedDigitCount: maxFractionDigits - selectValue(left.isColumn, left, right).scale}, nil
 	}
 	if domain != kindText {
 		return comparator{domain: domain}, nil

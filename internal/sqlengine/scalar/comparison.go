@@ -88,7 +88,7 @@ func (binder binder) bindBetween(arguments []sql.Expression) (sql.Expression, er
 	case isMixed, rule.domain == kindJSON:
 		rule.domain = selectValue(hasKind(kind.isNumber), kindDouble, kindText)
 	}
-	if rule.domain == kindTime && (lower.kind != kindTime || upper.kind != kindTime) {
+	if rule.domain == kindTime && value.isColumn && lower.isConstant && upper.isConstant {
 		rule.droppedDigitCount = maxFractionDigits - value.scale
 	}
 	if rule.domain == kindText {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cockroachdb/apd/v3"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -19,7 +21,7 @@ var controlFunctions = map[string]*definition{
 	"greatest": defineFunction("xx*x", inferCommonType, computeExtremum),
 	"least":    defineFunction("xx*x", inferCommonType, computeExtremum),
 	// The ELSE value comes first, and is followed by the pairs of a condition and a value.
-	"case": {parameters: "x*lx", inferType: inferCommonType, compute: computeCase, isLazy: true, format: formatCase},
+	"case": {parameters: "x*lx", inferType: inferCommonType, compute: computeBranch, isLazy: true, format: formatCase},
 
 	"condition": defineFunction("l", returnBoolean, func(in *invocation) any { return in.values[0] }).setSyntax("%s"),
 	"xor":       defineFunction("ll", returnBoolean, func(in *invocation) any { return in.values[0] != in.values[1] }).setSyntax("(%s XOR %s)"),
@@ -106,7 +108,23 @@ func inferCommonType(ctx *sql.Context, bound *call) (resultType sql.Type, err er
 }
 
 func (in *invocation) evaluateAsResult(index int) any {
-	return in.convertToType(in.evaluateArgument(index), &in.operands[index], &in.result)
+	described := &in.operands[index]
+	if in.result.kind.isString() {
+		described = in.findPrintedOperand(described)
+	}
+	return in.convertToType(in.evaluateUnrounded(described, in.row), described, &in.result)
+}
+
+// findPrintedOperand follows IF and CASE, which as a string are their branch in its own type and not in the common one.
+func (in *invocation) findPrintedOperand(described *operand) *operand {
+	branching, isCall := described.source.(*call)
+	if !isCall || !described.keepsScale {
+		return described
+	}
+	nested := invocation{evaluation: in.evaluation, call: branching, row: in.row}
+	described = &branching.operands[nested.chooseBranch()]
+	in.setError(nested.err)
+	return in.findPrintedOperand(described)
 }
 
 func computeFirstValue(in *invocation) any {
@@ -118,17 +136,26 @@ func computeFirstValue(in *invocation) any {
 	return nil
 }
 
-func computeBranch(in *invocation) any {
-	return in.evaluateAsResult(selectValue(in.evaluateArgument(0) == true, 1, 2))
-}
-
-func computeCase(in *invocation) any {
+// chooseBranch returns the index of the operand that is the value of IF or CASE.
+func (in *invocation) chooseBranch() int {
+	if in.name == "if" {
+		return selectValue(in.evaluateArgument(0) == true, 1, 2)
+	}
 	for index := 1; index < len(in.operands); index += 2 {
 		if in.evaluateArgument(index) == true {
-			return in.evaluateAsResult(index + 1)
+			return index + 1
 		}
 	}
-	return in.evaluateAsResult(0)
+	return 0
+}
+
+func computeBranch(in *invocation) any {
+	index := in.chooseBranch()
+	value := in.evaluateAsResult(index)
+	if number, isDecimal := value.(*apd.Decimal); isDecimal && -int(number.Exponent) < in.operands[index].scale {
+		return in.operands[index].roundToScale(number)
+	}
+	return value
 }
 
 func formatCase(arguments []string) string {
@@ -168,6 +195,11 @@ func (binder binder) bindNullIf(value, excluded sql.Expression) (sql.Expression,
 	isExcluded, err := binder.bindComparison("=", value, excluded)
 	if err != nil {
 		return nil, err
+	}
+	if describeOperand(binder.ctx, value).kind.isTemporal() {
+		if value, err = binder.bindCall("concat", stringFunctions["concat"], []sql.Expression{value}); err != nil {
+			return nil, err
+		}
 	}
 	return binder.bindCall("case", controlFunctions["case"], []sql.Expression{value, isExcluded, expression.NewLiteral(nil, types.Null)})
 }

@@ -90,7 +90,7 @@ func (state *evaluation) convertToText(value any, from *operand) string {
 	case *apd.Decimal:
 		return from.roundToScale(value).Text('f')
 	case float64:
-		return formatDouble(value)
+		return shortenDouble(value)
 	case float32:
 		return formatFloat(value)
 	case time.Time:
@@ -149,6 +149,22 @@ func formatDouble(number float64) string {
 		return strconv.FormatFloat(number, 'f', -1, 64)
 	}
 	return mantissa + "e" + strconv.Itoa(exponent)
+}
+
+// maxDoubleLength limits a DOUBLE that an expression converts to a string.
+const maxDoubleLength = 22
+
+// shortenDouble is formatDouble with an exponent, and then fewer digits, where that exceeds maxDoubleLength.
+func shortenDouble(number float64) string {
+	text := formatDouble(number)
+	for _, fractionDigits := range []int{-1, 15, 14} {
+		if len(text) > maxDoubleLength {
+			mantissa, exponentText, _ := strings.Cut(strconv.FormatFloat(number, 'e', fractionDigits, 64), "e")
+			exponent, _ := strconv.Atoi(exponentText)
+			text = strings.TrimRight(mantissa, "0.") + "e" + strconv.Itoa(exponent)
+		}
+	}
+	return text
 }
 
 // formatFloat prints 6 significant digits.
@@ -247,6 +263,11 @@ func convertDoubleToDecimal(number float64) *apd.Decimal {
 // reduceToNumber returns a Go integer, a decimal, a float64, or a string that is still to be parsed.
 func (state *evaluation) reduceToNumber(value any, from *operand) any {
 	switch value := value.(type) {
+	case string:
+		// MySQL uses the position of the weekday or of the member instead of the text.
+		if nested, isCall := from.source.(*call); isCall && (nested.name == "dayname" || from.keepsScale && from.choiceKinds&(1<<kindEnum|1<<kindSet) != 0) {
+			state.rejectValue("%s as a number; CAST it to CHAR first", nested)
+		}
 	case float32:
 		return float64(value)
 	case []byte:
@@ -359,10 +380,8 @@ func (state *evaluation) convertToType(value any, from, to *operand) any {
 		return state.convertToInteger(value, from).getBits()
 	case to.kind == kindDecimal:
 		return state.convertToDecimal(value, from)
-	case to.kind == kindDouble:
+	case to.kind == kindDouble, to.kind == kindFloat:
 		return state.convertToDouble(value, from)
-	case to.kind == kindFloat:
-		return float32(state.convertToDouble(value, from))
 	case to.kind == kindText:
 		return state.convertToCollation(value, from, to.collation)
 	case to.kind == kindBinary:

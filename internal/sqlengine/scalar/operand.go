@@ -91,6 +91,8 @@ type operand struct {
 	// isChosen is set for the result of COALESCE, IF and the like. keepsScale is set for IF and CASE,
 	// whose values may have fewer fractional digits than their type.
 	isChosen, keepsScale bool
+	// choiceKinds has a bit for the kind of each operand from which such a result may come.
+	choiceKinds uint32
 }
 
 // constant is a literal or a parameter.
@@ -132,7 +134,7 @@ func describeOperand(ctx *sql.Context, source sql.Expression) operand {
 		described.isColumn = true
 	case *call:
 		described.isConstant, described.isChosen, described.keepsScale = node.result.isConstant, node.result.isChosen, node.result.keepsScale
-		if described.kind.isString() {
+		if described.choiceKinds = node.result.choiceKinds; described.kind.isString() {
 			described.coercibility = node.result.coercibility
 		}
 	case constant:

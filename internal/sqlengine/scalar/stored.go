@@ -29,6 +29,9 @@ func CheckSetting(name string, value any) error {
 	if fixed, isFixed := fixedSettings[name]; isFixed && text != strings.ToUpper(fixed) && text != "" {
 		return sqlerror.NewNotSupported("%s=%v; keep the value %s", name, value, fixed)
 	}
+	if collation, err := sql.ParseCollation("", strings.ToLower(text), false); name == "collation_connection" && err == nil {
+		return CheckCollation(collation)
+	}
 	for _, mode := range unsupportedModes {
 		if name == "sql_mode" && strings.Contains(text, mode) {
 			return sqlerror.NewNotSupported("the sql_mode %s; omit it", mode)
