@@ -44,7 +44,7 @@ func (part *KeyPart) truncatesStoredText() bool {
 
 // IsOutdated reports whether a rebuild would encode the part differently.
 func (part *KeyPart) IsOutdated() bool {
-	return part.isUniqueTextPrefix() && !part.truncatesStoredText()
+	return part.isUniqueTextPrefix() && !part.truncatesStoredText() || part.expression != nil && part.expression.canonicalText == ""
 }
 
 func (part *KeyPart) checkPrefix(field []byte) error {

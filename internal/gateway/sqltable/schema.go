@@ -99,6 +99,7 @@ func (schema *Schema) describeColumns() error {
 		}
 		if descriptor.OnUpdateExpression != "" {
 			column.OnUpdate = sql.NewUnresolvedColumnDefaultValue(descriptor.OnUpdateExpression)
+			column.Extra = selectValue(strings.HasPrefix(descriptor.DefaultExpression, "CURRENT_TIMESTAMP"), "DEFAULT_GENERATED ", "") + "on update " + descriptor.OnUpdateExpression
 		}
 		if descriptor.IsAutoIncrement {
 			column.Extra = "auto_increment"

@@ -78,7 +78,7 @@ func (planner *planner) bindAggregateCall(names *scope, syntax *ast.FuncExpr) *a
 			return &counter{arguments: call.arguments}, nil
 		}
 	} else {
-		function := requireValue(scalar.NewCall(planner.ctx, call.name, call.arguments...)).(sql.Aggregation)
+		function := requireValue(scalar.NewCall(planner.ctx, call.name, call.arguments...)).(*scalar.Aggregate)
 		call.output = planner.addColumn(sql.Column{Name: call.name, Type: function.Type(planner.ctx), Nullable: true})
 		call.newAccumulator = func(ctx *sql.Context, _ *sqlmemory.Reservation) (accumulator, error) { return function.NewBuffer(ctx) }
 	}

@@ -9,8 +9,6 @@ import (
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
@@ -43,15 +41,11 @@ var aggregateFunctions = map[string]aggregateDefinition{
 	"json_objectagg": {"j", returnJSON, addToObject, getAccumulatedDocument},
 }
 
-// aggregate is a call of an aggregate function. The embedded call has its operand and its type.
-type aggregate struct {
+// Aggregate is a call of an aggregate function. The embedded call has its operand and its type.
+type Aggregate struct {
 	*call
 	definition aggregateDefinition
-	id         sql.ColumnId
-	window     *sql.WindowDefinition
 }
-
-var _ sql.Aggregation = aggregate{}
 
 func (binder binder) bindAggregate(name string, arguments []sql.Expression) (sql.Expression, error) {
 	if constructor, isJSON := strings.CutSuffix(name, "agg"); isJSON {
@@ -70,84 +64,17 @@ func (binder binder) bindAggregate(name string, arguments []sql.Expression) (sql
 	if err != nil {
 		return nil, err
 	}
-	return &aggregate{call: bound.(*call), definition: function}, nil
+	return &Aggregate{call: bound.(*call), definition: function}, nil
 }
 
-func (bound aggregate) Id() sql.ColumnId              { return bound.id } //nolint:revive // The engine names the method.
-func (bound aggregate) Window() *sql.WindowDefinition { return bound.window }
-
-func (bound aggregate) WithId(id sql.ColumnId) sql.IdExpression { //nolint:revive // The engine names the method.
-	bound.id = id
-	return &bound
-}
-
-func (bound aggregate) WithWindow(_ *sql.Context, window *sql.WindowDefinition) sql.WindowAdaptableExpression {
-	bound.window = window
-	return &bound
-}
-
-func (bound aggregate) String() string {
-	text := strings.ToUpper(bound.name) + "(" + bound.operands[0].source.String() + ")"
-	if bound.window != nil {
-		text += " " + bound.window.String()
-	}
-	return text
-}
-
-func (bound aggregate) Children() []sql.Expression {
-	return append(bound.call.Children(), bound.window.ToExpressions()...)
-}
-
-func (bound aggregate) WithChildren(ctx *sql.Context, children ...sql.Expression) (_ sql.Expression, err error) {
-	changed := *bound.call
-	changed.operands = replaceSources(changed.operands, children)
-	if bound.call = &changed; bound.window != nil && len(children) > 1 {
-		bound.window, err = bound.window.FromExpressions(ctx, children[1:])
-	}
-	return &bound, err
-}
-
-func (bound aggregate) Eval(*sql.Context, sql.Row) (any, error) {
+// Eval fails, because only a buffer has a value.
+func (bound *Aggregate) Eval(*sql.Context, sql.Row) (any, error) {
 	return nil, codeMisplacedAggregate.New("Invalid use of group function %s", bound)
 }
 
-func (bound aggregate) NewBuffer(ctx *sql.Context) (sql.AggregationBuffer, error) {
-	state := &accumulator{invocation: invocation{evaluation: evaluation{ctx: ctx}, call: bound.call}, definition: &bound.definition}
-	// A DISTINCT operand remembers its values, so each group needs its own.
-	if distinct, isDistinct := bound.operands[0].source.(*expression.DistinctExpression); isDistinct {
-		copied := *bound.call
-		copied.operands = replaceSources(copied.operands, []sql.Expression{expression.NewDistinctExpression(distinct.Child)})
-		state.call = &copied
-	}
-	return state, nil
-}
-
-func (bound aggregate) NewWindowFunction(ctx *sql.Context) (sql.WindowFunction, error) {
-	framing, err := aggregation.NewMax(bound.operands[0].source).WithWindow(ctx, bound.window).NewWindowFunction(ctx)
-	return &framedAggregate{WindowFunction: framing, aggregate: bound}, err
-}
-
-// framedAggregate takes only its frames from the embedded function.
-type framedAggregate struct {
-	sql.WindowFunction
-	aggregate aggregate
-	// buffer holds the rows of frame.
-	buffer sql.AggregationBuffer
-	frame  sql.WindowInterval
-}
-
-func (window *framedAggregate) Compute(ctx *sql.Context, frame sql.WindowInterval, rows sql.WindowBuffer) (_ any, err error) {
-	if window.buffer == nil || frame.Start != window.frame.Start || frame.End < window.frame.End {
-		window.frame = sql.WindowInterval{Start: frame.Start, End: frame.Start}
-		window.buffer, err = window.aggregate.NewBuffer(ctx)
-	}
-	for ; window.frame.End < frame.End && err == nil; window.frame.End++ {
-		err = window.buffer.Update(ctx, rows[window.frame.End])
-	}
-	if err != nil {
-		return nil, err
-	}
-	return window.buffer.Eval(ctx)
+// NewBuffer returns the state of one group.
+func (bound *Aggregate) NewBuffer(ctx *sql.Context) (sql.AggregationBuffer, error) {
+	return &accumulator{invocation: invocation{evaluation: evaluation{ctx: ctx}, call: bound.call}, definition: &bound.definition}, nil
 }
 
 // accumulator is the state of an aggregate in one group. Eval may be called between updates.
@@ -183,11 +110,7 @@ func (state *accumulator) Eval(*sql.Context) (any, error) {
 	return value, state.err
 }
 
-func (state *accumulator) Dispose(ctx *sql.Context) {
-	if distinct, isDistinct := state.operands[0].source.(*expression.DistinctExpression); isDistinct {
-		distinct.Dispose(ctx)
-	}
-}
+func (*accumulator) Dispose(*sql.Context) {}
 
 // sumExtraDigits is how many more digits a sum has than its operand.
 const sumExtraDigits = 22

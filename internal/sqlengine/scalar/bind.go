@@ -51,8 +51,8 @@ var getEngineFunctions = sync.OnceValue(func() map[string]sql.Function {
 	return builtIns
 })
 
-// FindFunction returns what replaces a function in the engine's catalog: an aggregate, a scalar
-// function, or one that fails with error 1235. It returns false if the engine's function remains.
+// FindFunction returns what replaces a function in the engine's catalog: one of this package,
+// or one that fails with error 1235. It returns false if the engine's function remains.
 func FindFunction(name string) (sql.Function, bool) {
 	name = strings.ToLower(name)
 	return sql.FunctionN{Name: name, Fn: func(ctx *sql.Context, arguments ...sql.Expression) (sql.Expression, error) {

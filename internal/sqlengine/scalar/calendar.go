@@ -220,6 +220,11 @@ func (in *invocation) readTimeOrDatetime(index int) any {
 }
 
 func computeTimeDifference(in *invocation) any {
+	if slices.ContainsFunc(in.operands, func(described operand) bool {
+		return described.kind == kindDatetime && described.choiceKinds&(1<<kindDate) != 0
+	}) {
+		return in.rejectValue("TIMEDIFF of a value that may be a DATE or a DATETIME; CAST it to DATETIME")
+	}
 	left, right := in.readTimeOrDatetime(0), in.readTimeOrDatetime(1)
 	if left != nil && right != nil && reflect.TypeOf(left) != reflect.TypeOf(right) {
 		return in.addWarning(codeWrongValue, "Only one operand of %s has a date", in.call)

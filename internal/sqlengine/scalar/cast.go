@@ -107,8 +107,12 @@ func returnDerivation(result derivation) typeRule {
 // defineStringCast takes a negative length for no limit.
 func defineStringCast(collation sql.CollationID, length int) *definition {
 	return defineFunction("x", returnDerivation(derivation{collation, implicitCoercibility}), func(in *invocation) any {
-		from := &in.operands[0]
-		text := in.convertToText(in.values[0], from)
+		from := in.findPrintedOperand(&in.operands[0])
+		value := in.evaluateUnrounded(from, in.row)
+		if value == nil {
+			return nil
+		}
+		text := in.convertToText(value, from)
 		switch {
 		case collation == sql.Collation_binary && !in.allowsLength(length):
 			return nil
@@ -129,7 +133,7 @@ func defineStringCast(collation sql.CollationID, length int) *definition {
 			return sliceCharacters(text, 0, length)
 		}
 		return text
-	})
+	}).markLazy()
 }
 
 func (binder binder) bindCollate(name string, arguments []sql.Expression) (sql.Expression, error) {

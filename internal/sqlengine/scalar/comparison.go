@@ -121,7 +121,6 @@ func (binder binder) bindRowComparison(operator string, leftRow sql.Expression, 
 	if len(left) != len(right) || len(left) == 0 {
 		return nil, codeOperandColumns.New("Operand should contain %d column(s)", max(len(left), 1))
 	}
-	left, right = binder.hideTimeColumns(left, right), binder.hideTimeColumns(right, left)
 	isOrdering := comparisonResults[operator] != comparisonResults["="]
 	left, right = slices.Clone(left), slices.Clone(right)
 	for index := 0; index < len(left) && isOrdering; index++ {
@@ -141,17 +140,6 @@ func (binder binder) bindRowComparison(operator string, leftRow sql.Expression, 
 		}
 	}
 	return expanded, err
-}
-
-// hideTimeColumns makes the TIME columns of row computed values, because in a row MySQL compares them with a string as text.
-func (binder binder) hideTimeColumns(row, other expression.Tuple) expression.Tuple {
-	row = slices.Clone(row)
-	for index, element := range row {
-		if describeOperand(binder.ctx, element).kind == kindTime && describeOperand(binder.ctx, other[index]).kind.isString() {
-			row[index] = NewConversion(binder.ctx, element, element.Type(binder.ctx))
-		}
-	}
-	return row
 }
 
 func (bound *comparison) Resolved() bool               { return areResolved(bound.operands) }

@@ -118,7 +118,7 @@ func (in *invocation) evaluateAsResult(index int) any {
 // findPrintedOperand follows IF and CASE, which as a string are their branch in its own type and not in the common one.
 func (in *invocation) findPrintedOperand(described *operand) *operand {
 	branching, isCall := described.source.(*call)
-	if !isCall || !described.keepsScale {
+	if !isCall || !described.keepsScale || described.kind.isTemporal() {
 		return described
 	}
 	nested := invocation{evaluation: in.evaluation, call: branching, row: in.row}
@@ -224,6 +224,9 @@ func computeExtremum(in *invocation) any {
 		if index == 0 || rule.compareValues(&in.evaluation, key, extremumKey) == selectValue(in.name == "least", -1, 1) {
 			extremum, extremumKey = value, key
 		}
+	}
+	if number, isDecimal := extremum.(*apd.Decimal); isDecimal && -int(number.Exponent) < in.result.scale {
+		return in.result.roundToScale(number)
 	}
 	if rule.domain == kindDatetime && in.result.kind == kindText {
 		for index := range in.operands {

@@ -9,9 +9,8 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
-// Lower returns a statement for which the engine's binder builds the expressions of this package. The
-// engine still binds columns, variables, subqueries and aggregates. The result shares the unchanged
-// parts of statement.
+// Lower returns a SET, SHOW or CREATE statement for which the engine's binder builds the expressions of
+// this package. The engine still binds columns and variables. The result shares the unchanged parts of statement.
 func Lower(statement ast.Statement) ast.Statement {
 	if lowered, isChanged := lowerChildren(reflect.ValueOf(statement)); isChanged {
 		return lowered.Interface().(ast.Statement)
@@ -65,12 +64,8 @@ func lowerExpression(tree ast.Expr) (_ ast.Expr, isChanged bool) {
 	case nil, *ast.ColName, *ast.NullVal, ast.InjectedExpr:
 		return tree, false
 	case *ast.FuncExpr:
-		if _, isAggregate := aggregateFunctions[typed.Name.Lowered()]; !isAggregate && !slices.Contains(engineFunctionNames, typed.Name.Lowered()) {
+		if !slices.Contains(engineFunctionNames, typed.Name.Lowered()) {
 			node = describeFunction(typed)
-		}
-	case *ast.ComparisonExpr:
-		if isRowSubquery(typed.Left) || isRowSubquery(typed.Right) {
-			node = operation{}
 		}
 	}
 	if node.bind != nil {
@@ -78,14 +73,6 @@ func lowerExpression(tree ast.Expr) (_ ast.Expr, isChanged bool) {
 	}
 	lowered, isChanged := lowerChildren(reflect.ValueOf(tree))
 	return lowered.Interface().(ast.Expr), isChanged
-}
-
-func isRowSubquery(tree ast.Expr) bool {
-	if subquery, isSubquery := tree.(*ast.Subquery); isSubquery {
-		selection, isSelect := subquery.Select.(*ast.Select)
-		return isSelect && len(selection.SelectExprs) > 1
-	}
-	return false
 }
 
 // lowerField handles the clauses in which an expression has a special meaning.
@@ -96,10 +83,6 @@ func lowerField(parent reflect.Value, index int) (_ reflect.Value, isChanged boo
 	}
 	tree := field.Interface().(ast.Expr)
 	switch parent.Type() {
-	case reflect.TypeFor[ast.Where](), reflect.TypeFor[ast.JoinCondition]():
-		return reflect.ValueOf(injectOperation(tree, operation{[]ast.Expr{tree}, func(binder binder, arguments []sql.Expression) (sql.Expression, error) {
-			return binder.bindCondition(arguments[0])
-		}})), true
 	case reflect.TypeFor[ast.AliasedExpr]():
 		return reflect.ValueOf(lowerOperand(tree)), true
 	case reflect.TypeFor[ast.ColumnType]():

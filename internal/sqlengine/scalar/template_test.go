@@ -323,7 +323,7 @@ func (local *localEvaluator) evaluateCell(cell []testOperand) outcome {
 	}
 	var value any
 	local.ctx.ClearWarnings()
-	if function, isAggregate := root.(sql.Aggregation); isAggregate {
+	if function, isAggregate := root.(*Aggregate); isAggregate {
 		buffer := requireResult(function.NewBuffer(local.ctx))
 		if err = buffer.Update(local.ctx, local.row); err == nil {
 			value, err = buffer.Eval(local.ctx)

@@ -1,0 +1,43 @@
+package rowcodec
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/rpc/pb"
+)
+
+// A query reads an index of the first encoding only if its entries are those of the current one.
+func TestFirstEncodingIsOutdatedUnlessValuesAgree(t *testing.T) {
+	table := makeTable(t, "bigint", "varchar(20) COLLATE utf8mb4_0900_ai_ci", "datetime(6)", "date", "json", "decimal(5,2)")
+	var fields [][]byte
+	for index, value := range []any{int64(-7), "Éa ß", "2024-12-31 23:59:59.75", "2024-01-31", `{"a": 1.0}`, "0.25"} {
+		field, err := table.Columns[index].AppendField(t.Context(), nil, value)
+		require.NoError(t, err)
+		fields = append(fields, field)
+	}
+	// An empty string means that both encodings have the same value.
+	for text, expectedOldValue := range map[string]string{
+		"lower(c1)": "", "upper(c1)": "", "concat(c1, 'x')": "", "reverse(c1)": "", "md5(c1)": "", "sha1(c1)": "", "length(c1)": "",
+		"date(c2)": "", "year(c2)": "", "month(c3)": "", "abs(c0 * 2 - 1) + c0": "",
+		"concat(c3, '')": "2024-01-31 00:00:00", "json_unquote(json_extract(c4, '$.a'))": "1", "sign(c5)": "0",
+	} {
+		var parts [2]*KeyPart
+		var values [2][]byte
+		for index, encoding := range []pb.KeyEncoding{pb.KeyEncoding_KEY_ENCODING_V1, pb.CurrentKeyEncoding} {
+			var err error
+			parts[index], err = newKeyPart(table, &pb.Index{Encoding: encoding}, &pb.KeyPart{Expression: text})
+			require.NoError(t, err, text)
+			values[index], err = parts[index].getField(fields)
+			require.NoError(t, err, text)
+		}
+		require.False(t, parts[1].IsOutdated(), text)
+		require.Equal(t, expectedOldValue != "", parts[0].IsOutdated(), text)
+		if expectedOldValue == "" {
+			require.Equal(t, values[1], values[0], text)
+		} else {
+			require.Equal(t, expectedOldValue, parts[0].Column.FormatField(values[0]), text)
+		}
+	}
+}
