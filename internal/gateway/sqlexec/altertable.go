@@ -195,7 +195,11 @@ func defineIndex(index *pb.Index, table *pb.Table, spec *ast.IndexSpec) error {
 func makeKeyPart(table *pb.Table, field *ast.IndexField) (*pb.KeyPart, error) {
 	part := &pb.KeyPart{IsDescending: strings.EqualFold(field.Order, ast.DescScr)}
 	if field.Expression != nil {
-		part.Expression = ast.String(field.Expression)
+		tree := field.Expression
+		for enclosing, isEnclosed := tree.(*ast.ParenExpr); isEnclosed; enclosing, isEnclosed = tree.(*ast.ParenExpr) {
+			tree = enclosing.Expr
+		}
+		part.Expression = ast.String(tree)
 		return part, ast.Walk(func(node ast.SQLNode) (bool, error) {
 			if column, ok := node.(*ast.ColName); ok && column != nil && !column.Qualifier.IsEmpty() && !strings.EqualFold(column.Qualifier.Name.String(), table.Name) {
 				return false, sql.ErrTableColumnNotFound.New(column.Qualifier.Name.String(), column.Name.String())

@@ -3,6 +3,8 @@ package sqlexec
 import (
 	"slices"
 
+	"rangefill/internal/sqlengine/scalar"
+
 	"github.com/dolthub/go-mysql-server/sql"
 )
 
@@ -36,6 +38,10 @@ func (session *Session) undoAttempt(ctx *sql.Context) {
 
 // SetUserVariable implements sql.Session.
 func (session *Session) SetUserVariable(ctx *sql.Context, name string, value any, valueType sql.Type) error {
+	value, valueType, err := scalar.ConvertForVariable(ctx, value, valueType)
+	if err != nil {
+		return err
+	}
 	if oldType, oldValue, err := session.GetUserVariable(ctx, name); err == nil {
 		session.undo.restorations = append(session.undo.restorations, func(ctx *sql.Context) error {
 			return session.BaseSession.SetUserVariable(ctx, name, oldValue, oldType)

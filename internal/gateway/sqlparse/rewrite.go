@@ -27,9 +27,32 @@ func rewriteSource(source *source, statement *Statement) (optionCount int, err e
 	case source.matchesAt(0, "COMMIT|ROLLBACK") && source.countMatches("AND", "CHAIN")+source.countMatches("COMMIT|ROLLBACK|WORK|CHAIN", "RELEASE") > 0:
 		return 0, sqlerror.NewNotSupported("AND CHAIN and RELEASE")
 	case source.matchesAt(0, "ALTER", "TABLE"), source.matchesAt(0, "CREATE|DROP", "INDEX"), source.matchesAt(0, "CREATE", "UNIQUE|FULLTEXT|SPATIAL", "INDEX"):
+		wrapKeyExpressions(source, 1)
 		return rewriteIndexOptions(source, statement)
+	case source.matchesAt(0, "CREATE", "TABLE"):
+		wrapKeyExpressions(source, 2)
 	}
 	return 0, rewriteQuerySyntax(source)
+}
+
+// wrapKeyExpressions doubles the parentheses around the elements of the lists at listDepth. In a key
+// part, the parser accepts a predicate such as n > 0 only inside a second pair.
+func wrapKeyExpressions(source *source, listDepth int) {
+	depth, isWrapping := 0, false
+	for index := range source.tokens {
+		switch source.getToken(index) {
+		case "(":
+			if depth++; depth == listDepth+1 && source.matchesAt(index-1, "(|,") {
+				isWrapping = true
+				source.replaceTokens(index, 1, "((")
+			}
+		case ")":
+			if depth--; depth == listDepth && isWrapping {
+				isWrapping = false
+				source.replaceTokens(index, 1, "))")
+			}
+		}
+	}
 }
 
 func rewriteIndexOptions(source *source, statement *Statement) (optionCount int, err error) {
@@ -119,6 +142,8 @@ func rewriteClause(source *source, index int) error {
 				source.replaceTokens(index+1, 1, "`PRIMARY`")
 			}
 		}
+	case source.matchesAt(index, "YEAR", "(", "4", ")") && source.matchesAt(0, "CREATE"):
+		source.replaceTokens(index+1, 3, " ")
 	case source.matchesAt(index, "FOR", "SHARE"):
 		source.replaceTokens(index, 2, "LOCK IN SHARE MODE")
 	case source.matchesAt(index-1, "IS", "UNKNOWN"), source.matchesAt(index-2, "IS", "NOT", "UNKNOWN"):

@@ -2,9 +2,9 @@
 CREATE TABLE t (id BIGINT UNSIGNED PRIMARY KEY, n INT, amount DECIMAL(5,2), ratio DOUBLE, weight FLOAT, status ENUM('new','paid'), code CHAR(4), day DATE, at DATETIME(6), starts TIME, lap TIME(2), y YEAR(4), document JSON)
 INSERT INTO t VALUES (1800000000000000001, 1, 0.25, 1e6, 0.1, 'paid', 'ab ', '2024-01-31', '2024-01-31 10:00:00.25', '10:00:00.6', '100:00:00.126', 24, '{"n": 9, "f": 1.0}')
 INSERT INTO t (id, n, status, code) VALUES (1800000000000000002, -7, 'new', '9')
-SELECT CONCAT(ratio), CONCAT(weight), code, starts, lap, y, document FROM t WHERE n = 1 => 1000000,0.1,ab,10:00:01,100:00:00.13,2024,{"f": 1.0, "n": 9}
+SELECT CONCAT(ratio), CONCAT(weight), code, starts, lap, y, document FROM t WHERE y = 24 => 1000000,0.1,ab,10:00:01,100:00:00.13,2024,{"f": 1.0, "n": 9}
 SELECT COALESCE(status, 'none'), JSON_OBJECT('s', status), FIELD(status, 'paid'), IFNULL(day, 'n/a'), id & 1 FROM t ORDER BY id => paid,{"s": "paid"},1,2024-01-31,1 | new,{"s": "new"},0,n/a,0
-SELECT n FROM t WHERE at + INTERVAL 1 DAY > '2024-02-01 12:00:00+02:00' AND day = 20240131 AND day LIKE '%-31' AND y = 24 AND starts = '10:00:01' => 
+SELECT n FROM t WHERE at + INTERVAL 1 DAY > '2024-02-01 10:00:00' AND at = '2024-01-31 12:00:00.25+02:00' AND day = 20240131 AND day LIKE '%-31' AND starts = '10:00:01' => 1
 SELECT n FROM t WHERE code BETWEEN 1 AND '10' OR status = '2' => -7
 SELECT n FROM t WHERE (status, id) > ('new', 1800000000000000001) ORDER BY n => -7 | 1
 SELECT CEIL(COUNT(*) / 20), STDDEV(n), SUM(CAST(n / 3 AS DECIMAL(5,0))), MAX(status), GROUP_CONCAT(day), JSON_ARRAYAGG(amount) FROM t => 1,4,-2,paid,2024-01-31,[0.25, null]
@@ -19,7 +19,7 @@ EXECUTE rounding USING @text, @format, @digits => 10.3
 SET @digits = 2
 EXECUTE rounding USING @text, @format, @digits => 10.25
 SET @day = CAST('2024-01-31' AS DATE), @status = (SELECT status FROM t WHERE n = 1), @small = 200, @quotient = 1 / 4, @document = JSON_ARRAY(1)
-SELECT @day, @status, @small - 300, @quotient * 2 = 0.5, JSON_ARRAY(@document) => 2024-01-31,paid,-100,1,["[1]"]
+SELECT @day, @status, @small - 300, @quotient * 2 = 0.5, JSON_ARRAY(@document), @status = 'PAID' => 2024-01-31,paid,-100,1,["[1]"],1
 
 -- Strict mode turns warnings into errors, and IGNORE stores the nearest value.
 INSERT INTO t (id, n) VALUES (1, '') => error 1366
@@ -37,12 +37,12 @@ UPDATE t SET n = 1e20 WHERE id = 1 => error 1264
 DELETE FROM t WHERE id = 1
 
 -- Assignments, defaults and CHECK constraints convert as queries do.
-CREATE TABLE copy (status ENUM('draft','new','paid'), label VARCHAR(20), day DATE, note VARCHAR(30) DEFAULT (CONCAT(day, ' ', status)), CHECK (SIGN(LENGTH(label) / 100) = 1))
-INSERT INTO copy (status, label, day) SELECT status, status, day FROM t WHERE n = 1
-INSERT INTO copy (label) VALUES ('') => error 3819
-SELECT * FROM copy => paid,paid,2024-01-31,2024-01-31 paid
-UPDATE copy SET label = day
-SELECT label FROM copy => 2024-01-31
+CREATE TABLE copied (status ENUM('draft','new','paid'), label VARCHAR(20), day DATE, note VARCHAR(30) DEFAULT (CONCAT(day, ' ', status)), CHECK (SIGN(LENGTH(label) / 100) = 1))
+INSERT INTO copied (status, label, day) SELECT status, status, day FROM t WHERE n = 1
+INSERT INTO copied (label) VALUES ('') => error 3819
+SELECT * FROM copied => paid,paid,2024-01-31,2024-01-31 paid
+UPDATE copied SET label = day
+SELECT label FROM copied => 2024-01-31
 UPDATE t SET document = JSON_SET(document, '$.amount', amount * 2) WHERE n = 1
 SELECT JSON_MERGE_PATCH(document, '{"n": null}'), document, FLOOR(amount), amount FROM t WHERE n = 1 => {"f": 1.0, "amount": 0.50},{"f": 1.0, "n": 9, "amount": 0.50},0,0.25
 

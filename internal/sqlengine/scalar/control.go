@@ -225,9 +225,6 @@ func computeExtremum(in *invocation) any {
 			extremum, extremumKey = value, key
 		}
 	}
-	if number, isDecimal := extremum.(*apd.Decimal); isDecimal && -int(number.Exponent) < in.result.scale {
-		return in.result.roundToScale(number)
-	}
 	if rule.domain == kindDatetime && in.result.kind == kindText {
 		for index := range in.operands {
 			temporal.scale = max(temporal.scale, countFractionDigits(in.ctx, &in.operands[index], classDatetime))

@@ -85,6 +85,12 @@ func lowerField(parent reflect.Value, index int) (_ reflect.Value, isChanged boo
 	switch parent.Type() {
 	case reflect.TypeFor[ast.AliasedExpr]():
 		return reflect.ValueOf(lowerOperand(tree)), true
+	case reflect.TypeFor[ast.SetVarExpr]():
+		if assignment := parent.Interface().(ast.SetVarExpr); assignment.Scope == ast.SetScope_User {
+			return reflect.ValueOf(injectOperation(tree, operation{[]ast.Expr{tree}, func(_ binder, arguments []sql.Expression) (sql.Expression, error) {
+				return variableSource{arguments[0]}, nil
+			}})), true
+		}
 	case reflect.TypeFor[ast.ColumnType]():
 		// The engine recognizes a default that is a literal or CURRENT_TIMESTAMP by its syntax.
 		if _, isExpression := tree.(*ast.ParenExpr); !isExpression {
