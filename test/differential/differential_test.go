@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -138,7 +139,10 @@ func (trial *trial) runStatement(ctx context.Context, generated statement, execu
 	for _, current := range executions {
 		var answers [3]answer
 		for index, runner := range runners {
-			answers[index] = runner.getAnswer(ctx, current)
+			start := time.Now()
+			if answers[index] = runner.getAnswer(ctx, current); time.Since(start) > time.Second {
+				fmt.Fprintf(&trial.script, "-- slow\tseed=%d session=%d duration=%s\t%s\n", trial.seed, index, time.Since(start), current.text)
+			}
 		}
 		result := compareAnswers(answers[0], answers[1], answers[2])
 		if result == wrongAnswer && generated.writtenTables == nil && slices.ContainsFunc(runners[0].getOtherAnswers(ctx, current), answers[1].isEqual) {
