@@ -18,6 +18,8 @@ import (
 type execution struct {
 	text, preparedText string
 	arguments          []any
+	// opaqueText is text with each condition inside COALESCE, which hides it from MySQL's optimizer.
+	opaqueText string
 }
 
 func (schema *schema) bindParameters(generated statement) (bound execution) {
@@ -31,6 +33,9 @@ func (schema *schema) bindParameters(generated statement) (bound execution) {
 		}
 		bound.text, bound.preparedText = bound.text+piece, bound.preparedText+piece
 	}
+	bound.opaqueText = strings.NewReplacer("⟦", "COALESCE(", "⟧", ")").Replace(bound.text)
+	markRemover := strings.NewReplacer("⟦", "", "⟧", "")
+	bound.text, bound.preparedText = markRemover.Replace(bound.text), markRemover.Replace(bound.preparedText)
 	return bound
 }
 
@@ -79,7 +84,7 @@ const (
 	// SQL does not specify for which rows an expression is evaluated, and so whether a value causes an error.
 	avoidedError        outcome = "only MySQL evaluates a failing value"
 	errorChangedByIndex outcome = "only one plan evaluates a failing value"
-	// MySQL gives the cluster's answer with other optimizer switches, or with literals for the parameters.
+	// MySQL gives the cluster's answer with fewer optimizations, or with literals for the parameters.
 	inconsistentReference outcome = "MySQL disagrees with itself"
 
 	wrongAnswer    outcome = "WRONG"
@@ -164,15 +169,17 @@ func (runner *runner) writeRows(ctx context.Context, current execution) (affecte
 	return result.RowsAffected()
 }
 
-// getOtherAnswers runs a query on MySQL as text, with and without its optimizer's transformations.
-func (runner *runner) getOtherAnswers(ctx context.Context, current execution) (answers []answer) {
+// getOtherAnswers runs a statement on MySQL as text, with and without its optimizer's transformations.
+func getOtherAnswers(ctx context.Context, runner runner, current execution) (answers []answer) {
 	const simple = "default,semijoin=off,materialization=off,derived_condition_pushdown=off,block_nested_loop=off"
+	runner.isPrepared = false
 	for _, switches := range []string{simple, simple + ",derived_merge=off", "default"} {
-		var other answer
-		if _, other.err = runner.session.ExecContext(ctx, "SET optimizer_switch = '"+switches+"'"); other.err == nil {
-			other.rows, other.err = runner.readRows(runner.session.QueryContext(ctx, current.text))
+		for _, text := range []string{current.text, current.opaqueText} {
+			// An error recurs in the answer.
+			_, _ = runner.session.ExecContext(ctx, "ROLLBACK")
+			_, _ = runner.session.ExecContext(ctx, "SET optimizer_switch = '"+switches+"'")
+			answers = append(answers, runner.getAnswer(ctx, execution{text: text}))
 		}
-		answers = append(answers, other)
 	}
 	return answers
 }

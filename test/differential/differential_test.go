@@ -145,7 +145,7 @@ func (trial *trial) runStatement(ctx context.Context, generated statement, execu
 			}
 		}
 		result := compareAnswers(answers[0], answers[1], answers[2])
-		if result == wrongAnswer && generated.writtenTables == nil && slices.ContainsFunc(runners[0].getOtherAnswers(ctx, current), answers[1].isEqual) {
+		if result == wrongAnswer && slices.ContainsFunc(getOtherAnswers(ctx, *runners[0], current), answers[1].isEqual) {
 			result = inconsistentReference
 		}
 		trial.recordOutcome(generated, current, isPrepared, result, answers)

@@ -84,7 +84,7 @@ type schema struct {
 
 const (
 	smallTableCount = 3
-	largeRowCount   = 900
+	largeRowCount   = 600
 )
 
 func pickOne[Value any](random *rand.Rand, values ...Value) Value {

@@ -39,10 +39,15 @@ func (generator *generator) makeTable(outer, preceding scope, depth int) (string
 	return table.name + " " + alias, qualifyColumns(table, alias)
 }
 
+// makeCondition returns a predicate within the marks that execution.opaqueText replaces.
+func (generator *generator) makeCondition(names scope, depth int) string {
+	return "⟦" + generator.makePredicate(names, depth) + "⟧"
+}
+
 // makeLink returns a comparison of a column of inner with one of outer.
 func (generator *generator) makeLink(outer, inner scope) string {
 	compared := generator.pickColumn(inner)
-	return fmt.Sprintf("%s %s %s", compared.name, generator.pickFrom("=|=|=|=|=|=|<=>|<|>="), generator.makeExpression(outer, generator.mixFamily(compared.family), generator.IntN(5)/4))
+	return fmt.Sprintf("⟦%s %s %s⟧", compared.name, generator.pickFrom("=|=|=|=|=|=|<=>|<|>="), generator.makeExpression(outer, generator.mixFamily(compared.family), generator.IntN(5)/4))
 }
 
 // makeSource returns FROM and WHERE.
@@ -62,7 +67,7 @@ func (generator *generator) makeSource(outer scope, depth int) (string, scope) {
 		condition := "ON " + generator.makeLink(names, joined)
 		switch draw := generator.IntN(100); {
 		case draw < 30:
-			condition += generator.pickFrom(" AND | AND | AND | OR ") + generator.makePredicate(slices.Concat(names, joined), depth-1)
+			condition += generator.pickFrom(" AND | AND | AND | OR ") + generator.makeCondition(slices.Concat(names, joined), depth-1)
 		case draw < 40 && index == 0 && len(joined) == len(names) && names[0].definition != "" && joined[0].definition != "" && operator != "STRAIGHT_JOIN":
 			condition = generator.pickFrom("USING (id)|USING (n)|USING (c0, N)")
 		}
@@ -73,7 +78,7 @@ func (generator *generator) makeSource(outer scope, depth int) (string, scope) {
 		conjuncts = append(conjuncts, generator.makeLink(outer, names))
 	}
 	if generator.isDrawn(60) {
-		conjuncts = append(conjuncts, generator.makePredicate(slices.Concat(outer, names), depth))
+		conjuncts = append(conjuncts, generator.makeCondition(slices.Concat(outer, names), depth))
 	}
 	if len(conjuncts) > 0 {
 		text += " WHERE " + strings.Join(conjuncts, " AND ")
@@ -88,7 +93,7 @@ func (generator *generator) makeScalarSubquery(outer scope, group family, depth 
 	}
 	table, alias := generator.pickSmallTable(), generator.makeName("a")
 	names = qualifyColumns(table, alias)
-	condition := generator.makePredicate(slices.Concat(outer, names), 0) + " ORDER BY " + alias + generator.pickFrom(".id|.id DESC") + " LIMIT 1"
+	condition := generator.makeCondition(slices.Concat(outer, names), 0) + " ORDER BY " + alias + generator.pickFrom(".id|.id DESC") + " LIMIT 1"
 	if generator.isDrawn(30) {
 		condition = alias + ".id = " + generator.makeExpression(outer, integers, 0)
 	}
@@ -124,6 +129,7 @@ func (generator *generator) makeItems(names scope, depth int) (items []column, c
 		}
 	}
 	items = []column{names[0]}
+	hasDerivedTable := slices.ContainsFunc(names, func(candidate column) bool { return candidate.definition == "" })
 	switch draw := generator.IntN(100); {
 	case draw < 30:
 		items[0].name = "COUNT(*)"
@@ -134,7 +140,12 @@ func (generator *generator) makeItems(names scope, depth int) (items []column, c
 				key.name, key.definition = fmt.Sprintf("COALESCE(%s, %s)", key.name, generator.makeLiteral(generator.mixFamily(key.family))), ""
 			}
 			generator.markRepresentative(&key)
-			items, keys = append(items, key), append(keys, pickOne(generator.Rand, key.name, key.name, fmt.Sprint(len(items)+1), fmt.Sprint("x", len(items))))
+			alias := fmt.Sprint("x", len(items))
+			if hasDerivedTable {
+				// The alias may also name a column.
+				alias = key.name
+			}
+			items, keys = append(items, key), append(keys, pickOne(generator.Rand, key.name, fmt.Sprint(len(items)+1), alias))
 		}
 		for range 1 + generator.IntN(2) {
 			items = append(items, generator.makeAggregate(names, false))
@@ -148,7 +159,7 @@ func (generator *generator) makeItems(names scope, depth int) (items []column, c
 		if generator.isDrawn(40) {
 			clauses += " HAVING " + generator.makeKeyPredicate(scope{{name: "x0"}, generator.makeAggregate(names, false)})
 		}
-	case draw < 45 && !slices.ContainsFunc(names, func(candidate column) bool { return candidate.definition == "" }):
+	case draw < 45 && !hasDerivedTable:
 		for range 1 + generator.IntN(2) {
 			items = append(items, generator.makeWindowCall(names, strings.Join(uniqueKeys, ", ")))
 		}
@@ -206,7 +217,7 @@ func (generator *generator) makeQuery(outer scope, depth int) relation {
 // makeLargeQuery returns a query that a cached plan, an estimate or a hash table may answer.
 func (generator *generator) makeLargeQuery() string {
 	names := qualifyColumns(generator.tables[smallTableCount], "large")
-	condition := generator.makeList(1+generator.IntN(2), generator.pickFrom(" AND | AND | OR "), func() string { return generator.makeKeyPredicate(names) })
+	condition := generator.makeList(1+generator.IntN(2), generator.pickFrom(" AND | AND | OR "), func() string { return "⟦" + generator.makeKeyPredicate(names) + "⟧" })
 	key, direction := generator.pickColumn(names), generator.pickFrom("| DESC")
 	order := fmt.Sprintf(" ORDER BY %slarge.id%s", generator.pickFrom("|"+key.name+direction+", |"+key.name+", "), direction)
 	small := generator.pickSmallTable()
@@ -249,18 +260,18 @@ func (generator *generator) makeWrite() string {
 	case 2:
 		assigned := pickOne(generator.Rand, table.columns[1:]...)
 		return fmt.Sprintf("%s INTO t0 (id, %s) SELECT id + 3, %s FROM %s WHERE %s", generator.pickFrom("INSERT IGNORE|REPLACE"), assigned.name,
-			generator.makeExpression(otherNames, generator.mixFamily(assigned.family), 1), other.name, generator.makePredicate(otherNames, 1))
+			generator.makeExpression(otherNames, generator.mixFamily(assigned.family), 1), other.name, generator.makeCondition(otherNames, 1))
 	case 3:
-		return fmt.Sprintf("DELETE FROM t0 WHERE %s%s", generator.makePredicate(names, 1), limit)
+		return fmt.Sprintf("DELETE FROM t0 WHERE %s%s", generator.makeCondition(names, 1), limit)
 	case 4:
 		return fmt.Sprintf("DELETE %s FROM t0 %s %s ON %s WHERE %s", generator.pickFrom("t0|t0, "+other.name), generator.pickFrom("JOIN|LEFT JOIN"), other.name,
-			generator.makeLink(names, otherNames), generator.makePredicate(slices.Concat(otherNames, names), 0))
+			generator.makeLink(names, otherNames), generator.makeCondition(slices.Concat(otherNames, names), 0))
 	case 5:
 		return fmt.Sprintf("UPDATE t0 %s %s ON %[2]s.id = t0.n SET %s WHERE %s", generator.pickFrom("JOIN|LEFT JOIN"), other.name,
-			makeAssignment(slices.Concat(otherNames, names)), generator.makePredicate(slices.Concat(otherNames, names), 1))
+			makeAssignment(slices.Concat(otherNames, names)), generator.makeCondition(slices.Concat(otherNames, names), 1))
 	}
 	return fmt.Sprintf("UPDATE t0 SET %s WHERE %s%s", generator.makeList(1+generator.IntN(2), ", ", func() string { return makeAssignment(names) }),
-		generator.makePredicate(names, 1), limit)
+		generator.makeCondition(names, 1), limit)
 }
 
 func (schema *schema) makeStatement(isMixed bool) statement {
@@ -268,9 +279,9 @@ func (schema *schema) makeStatement(isMixed bool) statement {
 	switch draw := schema.IntN(100); {
 	case draw < 10:
 		generator.text = generator.makeWrite()
-	case draw < 30:
+	case draw < 25:
 		generator.text = generator.makeLargeQuery()
-	case draw < 37:
+	case draw < 32:
 		common := generator.makeQuery(nil, 1)
 		if generator.isDrawn(30) {
 			common = relation{"SELECT id AS x0, 0 AS x1 FROM t0 WHERE id < 4 " + generator.pickFrom("UNION|UNION ALL") +

@@ -2,6 +2,7 @@ package sqltable
 
 import (
 	"context"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -87,7 +88,10 @@ func (inserter *Inserter) InsertRow(ctx *sql.Context, row sql.Row, options *Inse
 		case isGenerated && schema.getInsertID(inserter.duplicate) == inserter.lastID:
 			return statement.recordError(ErrGeneratedValueTaken)
 		case options.IsReplace:
-			inserter.affectedRowCount++
+			// MySQL does not count the deletion of an identical row.
+			if count := len(schema.Columns.Schema) - selectValue(schema.hasRowID, 1, 0); !slices.EqualFunc(inserter.duplicate[:count], fields[:count], isEqualField) {
+				inserter.affectedRowCount++
+			}
 			err = inserter.replaceDuplicate(ctx, nil)
 		case options.UpdateDuplicate != nil:
 			return statement.ignoreViolation(ctx, inserter.updateDuplicate(ctx, options))

@@ -17,6 +17,7 @@ const (
 	// hashedRowCost is that of adding a row to a hash table, and memoryRowCost that of reading it there.
 	hashedRowCost = 1.0
 	memoryRowCost = 0.1
+	roundTripCost = 300
 	// minEstimatedCost is what lookups may cost before the hash table is considered.
 	minEstimatedCost = 2000
 	// maxOptionalHashRowCount is the most rows that are hashed although a key could find them.
@@ -40,13 +41,14 @@ type tableAccess struct {
 	nextChoice, lastChoice *sqltable.Choice
 	isMeasured             bool
 
-	// hashed is nil unless conjuncts read outer slots. It holds the rows of uncorrelated, which ignores
-	// those conjuncts, and replaces the lookups once they have cost half as much as it does.
+	// hashed is nil unless the access runs many times. It holds the rows of uncorrelated, which ignores
+	// outer slots, and replaces the lookups once they have cost half as much as it does.
 	hashed       *hashLookup
 	uncorrelated *tableAccess
 	fullChoice   *sqltable.Choice
-	spentCost    float64
-	isHashing    bool
+	// spentCost is that of all runs so far, and lastCost that of the last.
+	spentCost, lastCost  float64
+	isHashing, isBatched bool
 }
 
 func (planner *planner) newTableAccess(member *source, consumer request) *tableAccess {
@@ -102,7 +104,7 @@ func (access *tableAccess) prefersHashing(ctx *sql.Context, row sql.Row, choice 
 		access.table.EstimateChoice(ctx, full)
 	}
 	return access.spentCost+choice.Cost > full.Cost/2 && full.MatchCount <= maxOptionalHashRowCount &&
-		(len(access.hashed.probeKeys) > 0 || choice.Cost > full.MatchCount*memoryRowCost)
+		(len(access.hashed.probeKeys) > 0 || max(choice.Cost, access.lastCost) > full.MatchCount*memoryRowCost)
 }
 
 func (access *tableAccess) prefetchPaths(ctx *sql.Context, choices []*sqltable.Choice) error {
@@ -110,7 +112,7 @@ func (access *tableAccess) prefetchPaths(ctx *sql.Context, choices []*sqltable.C
 		return nil
 	}
 	// The access is known to run again, so even its first run may build the hash table.
-	access.spentCost++
+	access.spentCost, access.isBatched = access.spentCost+1, true
 	return access.table.PrefetchPaths(ctx, choices, access.query.ColumnIndexes)
 }
 
@@ -126,7 +128,12 @@ func (access *tableAccess) produceRows(ctx *sql.Context, row sql.Row, emit func(
 		access.lastChoice = choice
 	}
 	path, rowCount := choice.Path, int64(0)
-	defer func() { access.spentCost += path.EstimateCost(&access.query, float64(rowCount)) }()
+	defer func() {
+		if access.lastCost = path.EstimateCost(&access.query, float64(rowCount)); !access.isBatched {
+			access.lastCost += roundTripCost
+		}
+		access.spentCost += access.lastCost
+	}()
 	reader, err := access.table.NewReader(ctx, choice, sqltable.ReadOptions{
 		ColumnIndexes: access.query.ColumnIndexes, MayStopEarly: access.isRepeated, IsWriteTarget: access.member.storedRow != 0,
 	})

@@ -82,6 +82,12 @@ func (planner *planner) bindAggregateCall(names *scope, syntax *ast.FuncExpr) *a
 		call.output = planner.addColumn(sql.Column{Name: call.name, Type: function.Type(planner.ctx), Nullable: true})
 		call.newAccumulator = func(ctx *sql.Context, _ *sqlmemory.Reservation) (accumulator, error) { return function.NewBuffer(ctx) }
 	}
+	if (call.name == "min" || call.name == "max") && isEnumerated(call.arguments[0].Type(planner.ctx)) {
+		planner.enumExtrema.Add(call.output.slot)
+	}
+	if call.name == "avg" {
+		planner.quotients.Add(call.output.slot)
+	}
 	if syntax.Distinct {
 		planner.omitDuplicateArguments(call, call.arguments)
 	}
@@ -231,3 +237,5 @@ func (concatenator *concatenator) Eval(ctx *sql.Context) (any, error) {
 	}
 	return result, nil
 }
+
+func isEnumerated(valueType sql.Type) bool { return types.IsEnum(valueType) || types.IsSet(valueType) }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/gateway/accesspath"
@@ -46,6 +48,10 @@ type planner struct {
 	tables []*source
 	// readsParameters is set if the plan depends on the value of a parameter outside LIMIT.
 	readsParameters bool
+	// enumExtrema are the slots that hold MIN or MAX of an ENUM or a SET, whose order depends on MySQL's plan.
+	enumExtrema sql.ColSet
+	// quotients are the slots that hold the result of a division, which MySQL keeps with more digits than its type has.
+	quotients sql.ColSet
 	// insertion is nil except in an INSERT.
 	insertion *insertion
 }
@@ -81,7 +87,25 @@ func (planner *planner) addColumn(description sql.Column) *column {
 }
 
 func (planner *planner) addColumnFor(name string, value sql.Expression) *column {
-	return planner.addColumn(sql.Column{Name: name, Type: value.Type(planner.ctx), Nullable: value.IsNullable(planner.ctx)})
+	added := planner.addColumn(sql.Column{Name: name, Type: value.Type(planner.ctx), Nullable: value.IsNullable(planner.ctx)})
+	if planner.enumExtrema.Contains(getFieldSlot(value)) {
+		planner.enumExtrema.Add(added.slot)
+	}
+	if types.IsDecimal(added.Type) && transform.InspectExpr(planner.ctx, value, func(_ *sql.Context, node sql.Expression) bool {
+		if inner, isSubquery := node.(*scalarSubquery); isSubquery {
+			return planner.quotients.Contains(inner.outputs[inner.columnIndex].slot)
+		}
+		call, isCall := node.(sql.FunctionExpression)
+		return isCall && call.FunctionName() == "/" || planner.quotients.Contains(getFieldSlot(node))
+	}) && !isRounding(value) {
+		planner.quotients.Add(added.slot)
+	}
+	return added
+}
+
+func isRounding(value sql.Expression) bool {
+	call, isCall := value.(sql.FunctionExpression)
+	return isCall && (call.FunctionName() == "round" || call.FunctionName() == "truncate" || strings.HasPrefix(call.FunctionName(), "cast"))
 }
 
 // injected is a bound expression in a syntax tree.

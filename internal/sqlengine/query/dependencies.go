@@ -96,7 +96,7 @@ func (block *block) appendDependencies(dependencies []dependency, outputSlots, o
 		dependencies = append(dependencies, dependency{block.keySlots.Union(outerSlots), outputSlots})
 	}
 	for _, selected := range block.items {
-		if selected.value != nil {
+		if selected.value != nil && (block.isSelectProjectJoin() || !findSlots(selected.value).Empty()) {
 			dependencies = append(dependencies, dependency{findSlots(selected.value).Union(outerSlots), sql.NewColSet(selected.output.slot)})
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"rangefill/internal/gateway/sqlmemory"
 	"rangefill/internal/gateway/sqltable"
@@ -85,7 +84,7 @@ func (grouping *grouping) findExtremumPaths(ctx *sql.Context, row sql.Row) (path
 		}
 		query, argument := grouping.driver.query, call.arguments[0]
 		// MIN and MAX compare these types as text, and a key orders them by number.
-		if valueType := argument.Type(ctx); !query.ColumnIDs.Contains(getFieldSlot(argument)) || types.IsEnum(valueType) || types.IsSet(valueType) {
+		if !query.ColumnIDs.Contains(getFieldSlot(argument)) || isEnumerated(argument.Type(ctx)) {
 			return nil
 		}
 		query.Row, query.RowLimit, query.Order = row, 1, sql.SortConditions{{Expr: argument, Order: sql.Ascending}}

@@ -90,7 +90,7 @@ func (planner *planner) planSource(member *source, consumer request) subplan {
 		return planner.planJoin(member.group, consumer, nil)
 	case member.table != nil:
 		access := planner.newTableAccess(member, consumer)
-		if len(correlated) > 0 {
+		if consumer.isRepeated {
 			access.uncorrelated = planner.newTableAccess(member, request{needed: consumer.needed, conjuncts: local})
 			access.hashed = planner.newHashLookup(planner.planFilter(access.uncorrelated, local), member.slots, consumer.needed, correlated)
 		}

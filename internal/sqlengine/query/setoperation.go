@@ -100,6 +100,11 @@ func (operand *setOperand) checkColumnCount(expectedCount int) {
 
 func (planner *planner) bindConversions(operand *setOperand, results []*column) {
 	for index, result := range results {
+		if output := operand.outputs[index]; planner.quotients.Contains(output.slot) {
+			if wider, isDecimal := result.Type.(sql.DecimalType); !isDecimal || wider.Scale() > output.Type.(sql.DecimalType).Scale() {
+				checkError(sqlerror.NewNotSupported("converting the quotient %s to %s in a set operation; ROUND or CAST it", output.Name, result.Type))
+			}
+		}
 		value := scalar.NewConversion(planner.ctx, operand.outputs[index].makeField(), result.Type)
 		operand.conversions = append(operand.conversions, &item{value: value, output: result})
 	}
