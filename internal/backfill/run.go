@@ -59,6 +59,9 @@ type Options struct {
 	SubtaskRowCount uint64
 	// MaxMergeWidth is the number of runs above which runs are combined. 0 = derived from memory.
 	MaxMergeWidth int
+	// RunCopyCount is 1 for one unsynced copy of each run, or 2 for two synced ones, with which a build
+	// never waits for a dead store. 0 = 1 for a short build and 2 for a long one (journal/run-copies.md).
+	RunCopyCount int
 }
 
 // makeRegistration divides four fifths of the free memory among the slots. The rest is for network
@@ -66,6 +69,9 @@ type Options struct {
 func (options Options) makeRegistration(name string) (*pb.WorkerRegistration, error) {
 	if options.MemoryBytes < minMemoryBytes || options.SlotCount < 0 {
 		return nil, fmt.Errorf("memory_bytes=%d (expected at least %d), slots=%d (expected at least 0)", options.MemoryBytes, minMemoryBytes, options.SlotCount)
+	}
+	if options.RunCopyCount < 0 || options.RunCopyCount > 2 {
+		return nil, fmt.Errorf("run_copies=%d (expected 0, 1 or 2)", options.RunCopyCount)
 	}
 	bufferBytes := max((options.MemoryBytes-codeBytes-idleHeapBytes)/5*4, options.MemoryBytes/8)
 	slotCount := uint64(options.SlotCount)
@@ -110,7 +116,9 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		Runtime: concurrency.System, Metadata: environment.Meta.KV, KV: client, Cluster: &cluster{Client: environment.Meta},
 		Logger: environment.Logger, Registration: registration, LeaseTTL: environment.Config.LeaseTTL, OnReady: environment.MarkReady,
 		LimitCPU: cpu.limitCores,
-		Sizing:   owner.Sizing{CheckpointRowLimit: options.CheckpointRowLimit, SubtaskRowCount: options.SubtaskRowCount, MaxMergeWidth: options.MaxMergeWidth},
+		Sizing: owner.Sizing{
+			CheckpointRowLimit: options.CheckpointRowLimit, SubtaskRowCount: options.SubtaskRowCount, MaxMergeWidth: options.MaxMergeWidth, RunCopyCount: options.RunCopyCount,
+		},
 	})
 	return nil
 }

@@ -11,11 +11,15 @@ import (
 
 const (
 	replicaCount = 3
-	runCopyCount = 2
 	// The duration model: a fixed cost, plus the slower of the workers and the stores' disks.
 	fixedSeconds            = 0.2
 	entriesPerSecondPerSlot = 700_000
 	diskBytesPerSecond      = 150 << 20
+
+	// Runs stay in memory if they are deleted before the kernel would write them back in bursts. A longer
+	// build is also more likely to lose a store. See journal/run-copies.md.
+	maxVolatileSeconds       = 15
+	maxVolatileBytesPerStore = 1 << 30
 
 	// estimateSampleRowCount is the sample for a size that a user sees. Planning needs far fewer rows.
 	estimateSampleRowCount = 256 << 10
@@ -52,7 +56,23 @@ func EstimateBuild(ctx context.Context, client *kvclient.Client, table *pb.Table
 	if err != nil {
 		return nil, err
 	}
+	layout.chooseRunCopies(len(resources.Stores), resources.RowLimit, 0)
 	return layout.makeEstimate(resources.Stores, resources.RowLimit), nil
+}
+
+// chooseRunCopies decides between one unsynced copy of each run and two synced ones. copyCount overrides that unless it is 0.
+func (layout *layout) chooseRunCopies(storeCount int, rowLimit uint64, copyCount int) {
+	isShort := layout.predictWorkerSeconds(rowLimit) <= maxVolatileSeconds && layout.runBytes <= uint64(storeCount)*maxVolatileBytesPerStore
+	layout.plan.HasVolatileRuns = copyCount == 1 || copyCount == 0 && isShort
+}
+
+func (layout *layout) predictWorkerSeconds(rowLimit uint64) float64 {
+	rowCount := float64(layout.plan.EstimatedRowCount)
+	seconds := rowCount * float64(len(layout.partitionSuffixes)) / float64(layout.slotCount*entriesPerSecondPerSlot)
+	if rowLimit > 0 {
+		return max(seconds, 2*rowCount/float64(rowLimit))
+	}
+	return seconds
 }
 
 func (layout *layout) makeEstimate(stores []*pb.StoreStatus, rowLimit uint64) *Estimate {
@@ -70,18 +90,12 @@ func (layout *layout) makeEstimate(stores []*pb.StoreStatus, rowLimit uint64) *E
 			isSpaceKnown = isSpaceKnown && status.Statistics.GetCapacityBytes() > 0
 		}
 	}
-	estimate.TemporaryBytes = min(runCopyCount, storeCount) * layout.runBytes
+	estimate.TemporaryBytes = min(uint64(layout.plan.GetRunCopyCount()), storeCount) * layout.runBytes
 	estimate.RequiredBytes = min(replicaCount, storeCount)*layout.indexBytes + estimate.TemporaryBytes
 	// A store that has not reported yet never refuses a build; a full disk would pause it later.
 	estimate.HasEnoughSpace = estimate.RequiredBytes <= estimate.AvailableBytes || !isSpaceKnown
 
-	rowCount := float64(estimate.RowCount)
-	seconds := max(
-		rowCount*float64(len(layout.partitionSuffixes))/float64(layout.slotCount*entriesPerSecondPerSlot),
-		float64(layout.tableBytes+estimate.RequiredBytes)/float64(max(storeCount, 1)*diskBytesPerSecond))
-	if rowLimit > 0 {
-		seconds = max(seconds, 2*rowCount/float64(rowLimit))
-	}
-	estimate.DurationSeconds = fixedSeconds + seconds
+	diskSeconds := float64(layout.tableBytes+estimate.RequiredBytes) / float64(max(storeCount, 1)*diskBytesPerSecond)
+	estimate.DurationSeconds = fixedSeconds + max(layout.predictWorkerSeconds(rowLimit), diskSeconds)
 	return estimate
 }

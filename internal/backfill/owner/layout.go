@@ -63,6 +63,8 @@ type Sizing struct {
 	SubtaskRowCount uint64
 	// MaxMergeWidth is the number of runs above which runs are combined. It is at least 2.
 	MaxMergeWidth int
+	// RunCopyCount is 1 for one unsynced copy of each run, or 2 for two synced ones.
+	RunCopyCount int
 }
 
 // layout is the division of a build, before its indexes have keyspaces.

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// runLossTimeout is how long all copies of a run must be on failed stores before it is recomputed.
-	runLossTimeout = 5 * time.Second
+	// A run is recomputed once all its copies have been on failed stores for lossTimeoutPerCopy each.
+	lossTimeoutPerCopy = 2500 * time.Millisecond
 	// maxRejectionCount is the number of other errors in a row after which a store counts as failed.
 	maxRejectionCount   = 8
 	maxParallelFetches  = 32
@@ -58,6 +58,7 @@ func (task *execution) markCopyBad(fileName string, storeID uint64, cause error)
 func (task *execution) fetchExtents(ctx context.Context, extents []*extent) error {
 	runtime := task.worker.Runtime
 	failureCounts, rejectionCounts := map[uint64]int{}, map[uint64]int{}
+	runLossTimeout := time.Duration(task.job.Plan.GetRunCopyCount()) * lossTimeoutPerCopy
 	lossDeadline := runtime.Now().Add(runLossTimeout)
 	var backoff concurrency.Backoff
 	for len(extents) > 0 {

@@ -14,15 +14,13 @@ import (
 	"rangefill/internal/segment"
 )
 
-const runCopyCount = 2
-
 // makeRunName returns a name that no other claim or attempt uses.
 func (task *execution) makeRunName() string {
 	task.runCount++
 	return fmt.Sprintf("run-%d-%d-%d-%d", task.id.jobID, task.id.subtaskID, task.claim.FencingToken, task.runCount)
 }
 
-// writeRun stores data durably on two stores and records them in part. It gives up only when the
+// writeRun stores the copies of data and records their stores in part. It gives up only when the
 // claim has ended or too few stores have space.
 func (task *execution) writeRun(ctx context.Context, part *pb.RunPart, data []byte, entryCount uint64) error {
 	worker := task.worker
@@ -38,7 +36,7 @@ func (task *execution) writeRun(ctx context.Context, part *pb.RunPart, data []by
 			return err
 		}
 		stores = slices.DeleteFunc(slices.Clone(stores), func(store *pb.StoreStatus) bool { return store.Store.IsLost })
-		missingCount := min(runCopyCount, max(len(stores), 1)) - len(part.StoreIds)
+		missingCount := min(task.job.Plan.GetRunCopyCount(), max(len(stores), 1)) - len(part.StoreIds)
 		if missingCount <= 0 {
 			task.finishStage("write")
 			return nil
@@ -57,7 +55,7 @@ func (task *execution) writeRun(ctx context.Context, part *pb.RunPart, data []by
 			// A merge reads the first copy while that works.
 			request := &pb.PutFileRequest{
 				File: file, Kind: pb.FileKind_FILE_KIND_RUN, JobId: task.id.jobID, Claim: task.claim, RowCount: entryCount, Data: data,
-				IsReadSoon: len(part.StoreIds)+index == 0,
+				IsReadSoon: len(part.StoreIds)+index == 0, IsVolatile: task.job.Plan.HasVolatileRuns,
 			}
 			group.Go(func() error { errs[index] = worker.KV.PutFile(ctx, storeID, request); return nil })
 		}

@@ -4,7 +4,7 @@
 //   - A worker keeps no durable state, and executes only claims that the queue shows under its lease.
 //   - A subtask has at most one checkpoint of uncommitted work: nothing is read or written for the
 //     next checkpoint until the previous one has committed.
-//   - A checkpoint commits only after its output is durable, and only while its claim is live.
+//   - A checkpoint commits only after its output is stored, and only while its claim is live.
 //   - An ingest replaces its whole span, so a successor erases what a predecessor left uncommitted.
 //   - A subtask uses a bounded share of the worker's memory, whatever the table or key size.
 package worker

@@ -793,7 +793,9 @@ type PutFileRequest struct {
 	RowCount uint64 `protobuf:"varint,5,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
 	Data     []byte `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
 	// A hint that this copy will soon be read in small extents, so the store should keep it cached.
-	IsReadSoon    bool `protobuf:"varint,7,opt,name=is_read_soon,json=isReadSoon,proto3" json:"is_read_soon,omitempty"`
+	IsReadSoon bool `protobuf:"varint,7,opt,name=is_read_soon,json=isReadSoon,proto3" json:"is_read_soon,omitempty"`
+	// For a run: the store leaves it in the page cache, and may lose or damage it in a power failure.
+	IsVolatile    bool `protobuf:"varint,8,opt,name=is_volatile,json=isVolatile,proto3" json:"is_volatile,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -873,6 +875,13 @@ func (x *PutFileRequest) GetData() []byte {
 func (x *PutFileRequest) GetIsReadSoon() bool {
 	if x != nil {
 		return x.IsReadSoon
+	}
+	return false
+}
+
+func (x *PutFileRequest) GetIsVolatile() bool {
+	if x != nil {
+		return x.IsVolatile
 	}
 	return false
 }
@@ -1574,7 +1583,7 @@ const file_bulk_proto_rawDesc = "" +
 	"\x05error\x18\x01 \x01(\v2\x10.rangefill.ErrorR\x05error\x12\x1b\n" +
 	"\trow_count\x18\x02 \x01(\x04R\browCount\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xf9\x01\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\x9a\x02\n" +
 	"\x0ePutFileRequest\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.rangefill.FileReferenceR\x04file\x12'\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x13.rangefill.FileKindR\x04kind\x12\x15\n" +
@@ -1583,7 +1592,9 @@ const file_bulk_proto_rawDesc = "" +
 	"\trow_count\x18\x05 \x01(\x04R\browCount\x12\x12\n" +
 	"\x04data\x18\x06 \x01(\fR\x04data\x12 \n" +
 	"\fis_read_soon\x18\a \x01(\bR\n" +
-	"isReadSoon\"P\n" +
+	"isReadSoon\x12\x1f\n" +
+	"\vis_volatile\x18\b \x01(\bR\n" +
+	"isVolatile\"P\n" +
 	"\n" +
 	"FileExtent\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +

@@ -341,6 +341,7 @@ func (m *PutFileRequest) CloneVT() *PutFileRequest {
 	r.Claim = m.Claim.CloneVT()
 	r.RowCount = m.RowCount
 	r.IsReadSoon = m.IsReadSoon
+	r.IsVolatile = m.IsVolatile
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1071,6 +1072,9 @@ func (this *PutFileRequest) EqualVT(that *PutFileRequest) bool {
 		return false
 	}
 	if this.IsReadSoon != that.IsReadSoon {
+		return false
+	}
+	if this.IsVolatile != that.IsVolatile {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2182,6 +2186,16 @@ func (m *PutFileRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsVolatile {
+		i--
+		if m.IsVolatile {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.IsReadSoon {
 		i--
 		if m.IsReadSoon {
@@ -3140,6 +3154,9 @@ func (m *PutFileRequest) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsReadSoon {
+		n += 2
+	}
+	if m.IsVolatile {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5351,6 +5368,26 @@ func (m *PutFileRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReadSoon = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsVolatile", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsVolatile = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

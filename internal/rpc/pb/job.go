@@ -47,3 +47,11 @@ func (plan *JobPlan) GetSlotBytes(kind SubtaskKind) uint64 {
 	}
 	return plan.GetMergeSlotBytes()
 }
+
+// GetRunCopyCount returns the number of stores that hold each run.
+func (plan *JobPlan) GetRunCopyCount() int {
+	if plan.GetHasVolatileRuns() {
+		return 1
+	}
+	return 2
+}

@@ -411,8 +411,10 @@ type JobPlan struct {
 	ScanSlotBytes uint64 `protobuf:"varint,9,opt,name=scan_slot_bytes,json=scanSlotBytes,proto3" json:"scan_slot_bytes,omitempty"`
 	// The same for the other kinds of subtask.
 	MergeSlotBytes uint64 `protobuf:"varint,10,opt,name=merge_slot_bytes,json=mergeSlotBytes,proto3" json:"merge_slot_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If set, a run has one copy that is not synced. Otherwise it has two synced copies.
+	HasVolatileRuns bool `protobuf:"varint,11,opt,name=has_volatile_runs,json=hasVolatileRuns,proto3" json:"has_volatile_runs,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *JobPlan) Reset() {
@@ -513,6 +515,13 @@ func (x *JobPlan) GetMergeSlotBytes() uint64 {
 		return x.MergeSlotBytes
 	}
 	return 0
+}
+
+func (x *JobPlan) GetHasVolatileRuns() bool {
+	if x != nil {
+		return x.HasVolatileRuns
+	}
+	return false
 }
 
 // PlanPage holds the next keys of the plan's two ascending lists.
@@ -1266,7 +1275,7 @@ const file_job_proto_rawDesc = "" +
 	"\bJobEvent\x12+\n" +
 	"\x11unix_milliseconds\x18\x01 \x01(\x03R\x10unixMilliseconds\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\tR\amessage\"\xbc\x03\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\"\xe8\x03\n" +
 	"\aJobPlan\x12&\n" +
 	"\x05table\x18\x01 \x01(\v2\x10.rangefill.TableR\x05table\x12\x1d\n" +
 	"\n" +
@@ -1279,7 +1288,8 @@ const file_job_proto_rawDesc = "" +
 	"\x11run_bytes_per_row\x18\b \x01(\x04R\x0erunBytesPerRow\x12&\n" +
 	"\x0fscan_slot_bytes\x18\t \x01(\x04R\rscanSlotBytes\x12(\n" +
 	"\x10merge_slot_bytes\x18\n" +
-	" \x01(\x04R\x0emergeSlotBytes\"N\n" +
+	" \x01(\x04R\x0emergeSlotBytes\x12*\n" +
+	"\x11has_volatile_runs\x18\v \x01(\bR\x0fhasVolatileRuns\"N\n" +
 	"\bPlanPage\x12%\n" +
 	"\x0epartition_keys\x18\x01 \x03(\fR\rpartitionKeys\x12\x1b\n" +
 	"\tscan_keys\x18\x02 \x03(\fR\bscanKeys\"\xb0\x03\n" +

@@ -72,6 +72,7 @@ func (m *JobPlan) CloneVT() *JobPlan {
 	r.RunBytesPerRow = m.RunBytesPerRow
 	r.ScanSlotBytes = m.ScanSlotBytes
 	r.MergeSlotBytes = m.MergeSlotBytes
+	r.HasVolatileRuns = m.HasVolatileRuns
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -387,6 +388,9 @@ func (this *JobPlan) EqualVT(that *JobPlan) bool {
 		return false
 	}
 	if this.MergeSlotBytes != that.MergeSlotBytes {
+		return false
+	}
+	if this.HasVolatileRuns != that.HasVolatileRuns {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -896,6 +900,16 @@ func (m *JobPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasVolatileRuns {
+		i--
+		if m.HasVolatileRuns {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.MergeSlotBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MergeSlotBytes))
@@ -1696,6 +1710,9 @@ func (m *JobPlan) SizeVT() (n int) {
 	if m.MergeSlotBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MergeSlotBytes))
 	}
+	if m.HasVolatileRuns {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2452,6 +2469,26 @@ func (m *JobPlan) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasVolatileRuns", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasVolatileRuns = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -41,6 +41,9 @@ func (service *Service) receiveFile(stream pb.Bulk_PutFileServer) error {
 		return err
 	}
 	defer writer.Close()
+	if request.IsVolatile {
+		writer.SkipSync()
+	}
 	if request.IsReadSoon {
 		writer.UsePageCache()
 	}

@@ -5,7 +5,7 @@
 //
 // Invariants:
 //   - A file is listed only after its size and CRC-32C were verified and it was synced, together
-//     with its directory entry.
+//     with its directory entry. Only a run may skip the sync.
 //   - A name never changes its contents.
 //   - An open Handle stays readable when its file is deleted.
 package files

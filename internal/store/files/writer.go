@@ -36,6 +36,7 @@ type Writer struct {
 	file          vfs.File
 	// isDirectRequested holds until the first write, which sets isDirect if the file system allows it.
 	isDirectRequested, isDirect bool
+	isVolatile                  bool
 }
 
 // Create starts to write a file. If the file exists, the new copy replaces it on Commit.
@@ -93,18 +94,30 @@ func (writer *Writer) IsInline() bool { return writer.target.isInline() }
 // UsePageCache writes the file through the page cache, whatever its size. Call it before Append.
 func (writer *Writer) UsePageCache() { writer.isDirectRequested = false }
 
+// SkipSync leaves a run in the page cache, so that it reaches the disk only if it lives long. It has
+// no effect on a segment. Call it before Append.
+func (writer *Writer) SkipSync() {
+	if writer.isVolatile = writer.target.id.JobID != 0; writer.isVolatile {
+		writer.UsePageCache()
+	}
+}
+
 // UseSmallWrites limits each write to SmallWriteBytes. That costs throughput, but shortens the wait
 // of a log sync that is queued behind one. Call it before Append.
 func (writer *Writer) UseSmallWrites() {
 	writer.buffer = writer.buffer[:0:min(cap(writer.buffer), SmallWriteBytes)]
 }
 
-// Append adds the next bytes of the file. It does not retain data.
+// Append adds the next bytes of the file. It does not retain data, but may overwrite that of a run.
 func (writer *Writer) Append(data []byte) error {
 	if writer.writtenBytes += uint64(len(data)); writer.writtenBytes > writer.target.sizeBytes {
 		return writer.makeCorruptionError()
 	}
 	writer.checksum = crc32.Update(writer.checksum, castagnoliTable, data)
+	if writer.isVolatile && !writer.IsInline() {
+		_, err := writer.file.Write(data)
+		return err
+	}
 	for len(data) > 0 {
 		count := min(len(data), cap(writer.buffer)-len(writer.buffer))
 		writer.buffer, data = append(writer.buffer, data[:count]...), data[count:]
@@ -168,7 +181,7 @@ func (writer *Writer) Commit() error {
 
 func (writer *Writer) persistFile() error {
 	store := writer.store
-	isSyncRequired := !faults.IsDisabled(faults.IngestSync)
+	isSyncRequired := !writer.isVolatile && !faults.IsDisabled(faults.IngestSync)
 	if writer.target.isInline() {
 		return store.database.Set(writer.target.makeInlineKey(), writer.buffer, &pebble.WriteOptions{Sync: isSyncRequired})
 	}
