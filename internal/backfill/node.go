@@ -3,6 +3,7 @@ package backfill
 import (
 	"context"
 	"log/slog"
+	"math"
 	"time"
 
 	"rangefill/internal/backfill/owner"
@@ -46,9 +47,14 @@ func RunNode(ctx context.Context, config NodeConfig) {
 		revokeLease(ctx, config, previous.Lease)
 	}
 	var backoff concurrency.Backoff
-	for ctx.Err() == nil {
-		if err := runSession(ctx, config, mirror); ctx.Err() == nil {
+	// A worker that is merely slow doubles its limit until it keeps its lease.
+	for missedLimit := uint64(minMissedHeartbeatLimit); ctx.Err() == nil; missedLimit = min(2*missedLimit, math.MaxUint32) {
+		startTime := config.Runtime.GetUptime()
+		if err := runSession(ctx, config, mirror, missedLimit); ctx.Err() == nil {
 			config.Logger.Warn("the worker's lease has ended; its claims are void", "error", err)
+		}
+		if config.Runtime.GetUptime()-startTime > toleranceDuration {
+			missedLimit = minMissedHeartbeatLimit
 		}
 		_ = backoff.Wait(ctx, config.Runtime)
 	}
@@ -60,7 +66,7 @@ func revokeLease(ctx context.Context, config NodeConfig, lease metakv.LeaseID) {
 	_ = config.Metadata.RevokeLease(ctx, lease)
 }
 
-func runSession(ctx context.Context, config NodeConfig, mirror *queue.Mirror) error {
+func runSession(ctx context.Context, config NodeConfig, mirror *queue.Mirror, missedLimit uint64) error {
 	if err := mirror.WaitForState(ctx, func(*queue.State) bool { return true }); err != nil {
 		return err
 	}
@@ -71,6 +77,8 @@ func runSession(ctx context.Context, config NodeConfig, mirror *queue.Mirror) er
 		return err
 	}
 	group, ctx := concurrency.NewGroup(session.GetContext(), config.Runtime, 0)
+	detector := &failureDetector{NodeConfig: config, mirror: mirror, lease: session.GetLease(), missedLimit: missedLimit}
+	group.Go(func() error { return detector.run(ctx) })
 	group.Go(func() error {
 		return worker.Run(ctx, worker.Config{
 			Runtime: config.Runtime, Metadata: config.Metadata, Mirror: mirror, KV: config.KV,
