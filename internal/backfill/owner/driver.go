@@ -222,8 +222,7 @@ func (driver *driver) addSubtasks(ctx context.Context, subtasks []*pb.Subtask, u
 // numberSubtasks gives new subtasks the next ids and returns the operations that store them.
 func (driver *driver) numberSubtasks(subtasks []*pb.Subtask) (operations []metakv.Operation) {
 	for position, subtask := range subtasks {
-		subtask.Id, subtask.NextKey, subtask.Counters = driver.job.SubtaskCount+uint64(position)+1, subtask.Span.StartKey, &pb.JobCounters{}
-		operations = append(operations, metakv.Put(queue.MakeSubtaskKey(driver.jobID, subtask.Id), queue.Encode(subtask)))
+		operations = append(operations, queue.PutNewSubtask(driver.jobID, driver.job.SubtaskCount+uint64(position)+1, subtask))
 	}
 	return operations
 }

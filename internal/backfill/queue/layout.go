@@ -122,6 +122,12 @@ func MakeJobOperations(job *pb.Job) []metakv.Operation {
 	return operations
 }
 
+// PutNewSubtask completes a subtask that has only its kind and its spans, and returns the operation that stores it.
+func PutNewSubtask(jobID, subtaskID uint64, subtask *pb.Subtask) metakv.Operation {
+	subtask.Id, subtask.NextKey, subtask.Counters = subtaskID, subtask.Span.StartKey, &pb.JobCounters{}
+	return metakv.Put(MakeSubtaskKey(jobID, subtaskID), Encode(subtask))
+}
+
 // AddJobEvent appends to the job's bounded timeline.
 func AddJobEvent(job *pb.Job, now time.Time, kind, format string, arguments ...any) {
 	job.Events = appendEvent(job.Events, maxJobEventCount/2, now, kind, fmt.Sprintf(format, arguments...))

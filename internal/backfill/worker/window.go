@@ -155,6 +155,12 @@ func (merge *merge) openWindow(ctx context.Context) error {
 			window.readers = append(window.readers, &sliceReader{extent: extent{file: file, offset: slice.Offset}, slice: slice, refill: refill})
 		}
 	}
+	if merge.kind == pb.SubtaskKind_SUBTASK_KIND_INGEST && window.span.ContainsSpan(partitions) {
+		if err := merge.splitLargePartition(ctx); err != nil {
+			return err
+		}
+		window.span = window.span.Intersect(merge.subtask.Span)
+	}
 	if !window.span.ContainsSpan(partitions) {
 		err := merge.visitSeekIndexes(ctx, func(reader *sliceReader, index *sortrun.SeekIndex) {
 			reader.slice = index.ClipSlice(window.span.StartKey, window.span.EndKey)

@@ -893,7 +893,7 @@ type Subtask struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Kind  SubtaskKind            `protobuf:"varint,2,opt,name=kind,proto3,enum=rangefill.SubtaskKind" json:"kind,omitempty"`
-	// Row keys for a scan, otherwise index entries. Only the owner changes it, by lowering end_key.
+	// Row keys for a scan, otherwise index entries. A split lowers end_key.
 	Span *Span `protobuf:"bytes,3,opt,name=span,proto3" json:"span,omitempty"`
 	// The work below next_key is committed. The subtask is done when next_key equals span.end_key.
 	NextKey []byte `protobuf:"bytes,4,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
