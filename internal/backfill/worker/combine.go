@@ -39,8 +39,8 @@ type combineOutput struct {
 	keyBytes uint64
 }
 
-func (output *combineOutput) reset(firstPartition, endPartition int) {
-	buffers := output.task.buffers
+func (output *combineOutput) reset(window *window) {
+	buffers, firstPartition, endPartition := output.task.buffers, window.firstPartition, window.endPartition
 	buffers.run.Reset(buffers.runFile, output.task.plan.PartitionKeys[firstPartition+1:endPartition])
 	output.part, output.keyBytes = &pb.RunPart{FirstPartition: uint32(firstPartition), EndPartition: uint32(endPartition)}, 0
 }

@@ -33,11 +33,11 @@ func (task *execution) getRuns() []queue.Run {
 // ingestOutput writes one segment file per checkpoint.
 type ingestOutput struct{ task *execution }
 
-func (output ingestOutput) reset(int, int) {
+func (output ingestOutput) reset(window *window) {
 	buffers := output.task.buffers
 	buffers.segment.Reset()
 	// A segment is denser than the slices that it is merged from.
-	buffers.segment.Grow(len(buffers.file))
+	buffers.segment.Grow(window.bufferBytes)
 }
 
 func (output ingestOutput) addKeys(keys *block.Vector) error {

@@ -18,8 +18,8 @@ const mergeBatchEntryCount = 8192
 
 // mergeOutput receives the merged entries of one checkpoint at a time.
 type mergeOutput interface {
-	// reset starts the output of entries within the partitions [firstPartition, endPartition).
-	reset(firstPartition, endPartition int)
+	// reset starts the output of entries within a window.
+	reset(window *window)
 	addKeys(keys *block.Vector) error
 	// getSizeBytes returns the memory that the output takes.
 	getSizeBytes() uint64
@@ -37,6 +37,9 @@ type merge struct {
 	// manifests[i] holds the slices of files[i], from firstCached or the file's first partition.
 	manifests              [][]sortrun.Slice
 	firstCached, endCached int
+	// prefetched[i] may hold the slice of files[i] for the window that is being opened.
+	prefetched []extent
+	memory     *prefetchMemory
 
 	window     window
 	duplicates *entries.DuplicateFinder
@@ -69,7 +72,7 @@ func (merge *merge) runMerge(ctx context.Context) error {
 
 // commitNextEntries merges, writes and commits one checkpoint of the window.
 func (merge *merge) commitNextEntries(ctx context.Context) (err error) {
-	merge.output.reset(merge.window.firstPartition, merge.window.endPartition)
+	merge.output.reset(&merge.window)
 	span := &pb.Span{StartKey: merge.subtask.NextKey}
 	var entryCount uint64
 	fill := func() (err error) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"rangefill/internal/backfill/queue"
@@ -20,7 +21,7 @@ const (
 	lossTimeoutPerCopy = 2500 * time.Millisecond
 	// maxRejectionCount is the number of other errors in a row after which a store counts as failed.
 	maxRejectionCount   = 8
-	maxParallelFetches  = 32
+	maxParallelFetches  = 128
 	maxLostRunsPerWrite = 512
 )
 
@@ -42,6 +43,24 @@ type extent struct {
 	offset, length uint64
 	data           []byte
 	storeID        uint64
+	// An extent of a manifest may bring its first slice along, if that fits in its request's share of prefetch.
+	prefetch *prefetchMemory
+	followed []byte
+}
+
+// prefetchMemory hands out the buffers of concurrent requests whose sizes are not known in advance.
+type prefetchMemory struct {
+	bytesPerExtent uint64
+	buffer         []byte
+	usedBytes      atomic.Uint64
+}
+
+func (memory *prefetchMemory) allocateBytes(length uint64) []byte {
+	end := memory.usedBytes.Add(length)
+	if end > uint64(len(memory.buffer)) {
+		return make([]byte, length)
+	}
+	return memory.buffer[end-length : end : end]
 }
 
 // markCopyBad keeps the execution from reading a missing or corrupt copy again.
@@ -153,19 +172,29 @@ func (task *execution) routeExtents(extents []*extent, failureCounts map[uint64]
 
 func (task *execution) fetchBatch(ctx context.Context, storeID uint64, batch []*extent) error {
 	request := &pb.ReadFilesRequest{Kind: pb.FileKind_FILE_KIND_RUN, JobId: task.id.jobID}
-	destinations := make([][]byte, len(batch))
-	for index, current := range batch {
+	for _, current := range batch {
 		request.Extents = append(request.Extents, &pb.FileExtent{Name: current.file.FileName, Offset: current.offset, Length: current.length})
-		if current.data == nil {
+		if current.storeID, current.followed = storeID, nil; current.data == nil {
 			current.data = make([]byte, current.length)
 		}
-		destinations[index], current.storeID = current.data, storeID
-	}
-	return task.worker.KV.ReadFiles(ctx, storeID, request, func() (destination []byte) {
-		if len(destinations) > 0 {
-			destination, destinations = destinations[0], destinations[1:]
+		if current.prefetch != nil {
+			request.MaxFollowedBytes += current.prefetch.bytesPerExtent
 		}
-		return destination
+	}
+	followableBytes := request.MaxFollowedBytes
+	var filled *extent
+	return task.worker.KV.ReadFiles(ctx, storeID, request, func() []byte {
+		if filled != nil && filled.followed == nil {
+			if _, length := pb.FollowPointer(filled.data, &followableBytes); length > 0 {
+				filled.followed = filled.prefetch.allocateBytes(length)
+				return filled.followed
+			}
+		}
+		if len(batch) == 0 {
+			return nil
+		}
+		filled, batch = batch[0], batch[1:]
+		return filled.data
 	})
 }
 

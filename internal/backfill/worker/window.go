@@ -27,6 +27,7 @@ type window struct {
 	readers                      []*sliceReader
 	// isStreaming is true if the slices do not fit in memory.
 	isStreaming bool
+	bufferBytes int
 	// expected is the sum over the readers, which may exceed span. merged covers what they have returned.
 	expected, merged sortrun.Digest
 }
@@ -59,8 +60,15 @@ func (reader *sliceReader) countUnfetchedBytes() uint64 {
 	return reader.slice.Offset + reader.slice.Length - reader.offset - reader.length
 }
 
-// loadManifests makes the manifest cache start at or before partition, and include it.
+// loadManifests makes the manifest cache start at or before partition, and include it. For an ingest,
+// the same requests bring the partition's slices, as far as they fit in memory.
 func (merge *merge) loadManifests(ctx context.Context, partition int) error {
+	buffers, plan := merge.buffers, merge.job.Plan
+	prefetchBytes := merge.getMemoryLimit() * 3 / 2
+	if expectedBytes := min(plan.EstimatedRowCount*plan.RunBytesPerRow/uint64(len(merge.plan.PartitionKeys)), merge.getMemoryLimit()); uint64(cap(buffers.file)) < expectedBytes*2/3 {
+		buffers.file = make([]byte, expectedBytes)
+	}
+	merge.memory, merge.prefetched = &prefetchMemory{buffer: buffers.file[:cap(buffers.file)]}, make([]extent, len(merge.files))
 	if partition < merge.endCached {
 		return nil
 	}
@@ -72,11 +80,16 @@ func (merge *merge) loadManifests(ctx context.Context, partition int) error {
 		}
 	}
 	endPartition = min(endPartition, partition+maxCachedSliceCount/fileCount+1)
+	var prefetch *prefetchMemory
+	if merge.kind == pb.SubtaskKind_SUBTASK_KIND_INGEST && merge.subtask.GetRemainingSpan().ContainsSpan(merge.plan.GetPartitionSpan(partition)) {
+		prefetch, endPartition = merge.memory, partition+1
+		prefetch.bytesPerExtent = prefetchBytes / uint64(fileCount)
+	}
 	extents := make([]*extent, len(merge.files))
 	for index, file := range merge.files {
 		first, end := max(partition, int(file.FirstPartition)), min(endPartition, int(file.EndPartition))
 		if first < end {
-			extents[index] = &extent{file: file}
+			extents[index] = &extent{file: file, prefetch: prefetch}
 			extents[index].offset, extents[index].length = sortrun.LocateManifest(first-int(file.FirstPartition), end-int(file.FirstPartition))
 		}
 	}
@@ -88,6 +101,7 @@ func (merge *merge) loadManifests(ctx context.Context, partition int) error {
 		if current == nil {
 			continue
 		}
+		merge.prefetched[index] = *current
 		var err error
 		if merge.manifests[index], err = sortrun.DecodeManifest(current.data); err != nil {
 			merge.markCopyBad(current.file.FileName, current.storeID, err)
@@ -152,7 +166,8 @@ func (merge *merge) openWindow(ctx context.Context) error {
 	refill := func() error { return merge.refillReaders(ctx) }
 	for index, file := range merge.files {
 		if slice := sortrun.JoinSlices(merge.getSlices(index, first, end)); slice.Length > 0 {
-			window.readers = append(window.readers, &sliceReader{extent: extent{file: file, offset: slice.Offset}, slice: slice, refill: refill})
+			fetched := extent{file: file, offset: slice.Offset, length: uint64(len(merge.prefetched[index].followed)), storeID: merge.prefetched[index].storeID}
+			window.readers = append(window.readers, &sliceReader{extent: fetched, slice: slice, unread: merge.prefetched[index].followed, refill: refill})
 		}
 	}
 	if merge.kind == pb.SubtaskKind_SUBTASK_KIND_INGEST && window.span.ContainsSpan(partitions) {
@@ -164,7 +179,7 @@ func (merge *merge) openWindow(ctx context.Context) error {
 	if !window.span.ContainsSpan(partitions) {
 		err := merge.visitSeekIndexes(ctx, func(reader *sliceReader, index *sortrun.SeekIndex) {
 			reader.slice = index.ClipSlice(window.span.StartKey, window.span.EndKey)
-			reader.offset = reader.slice.Offset
+			reader.offset, reader.length, reader.unread = reader.slice.Offset, 0, nil
 		})
 		if err != nil {
 			return err
@@ -210,29 +225,22 @@ func (merge *merge) visitSeekIndexes(ctx context.Context, visit func(*sliceReade
 	return nil
 }
 
-// assignBuffers divides the merge's memory among the readers, in proportion to their slices.
+// assignBuffers divides the remaining memory among the readers, in proportion to what they have yet to fetch.
 func (merge *merge) assignBuffers() {
-	window := &merge.window
-	var totalBytes, bufferBytes uint64
+	window, memory, limitBytes := &merge.window, merge.memory, merge.getMemoryLimit()
+	var totalBytes uint64
 	for _, reader := range window.readers {
-		totalBytes += reader.slice.Length
+		totalBytes += reader.countUnfetchedBytes()
 	}
-	share := min(float64(merge.getMemoryLimit())/float64(totalBytes), 1)
-	window.isStreaming = share < 1
-	getBufferBytes := func(reader *sliceReader) uint64 {
-		return min(reader.slice.Length, max(uint64(share*float64(reader.slice.Length)), minExtentBytes))
-	}
+	freeBytes := max(limitBytes-min(memory.usedBytes.Load(), limitBytes), limitBytes/2)
+	share := min(float64(freeBytes)/float64(totalBytes), 1)
 	for _, reader := range window.readers {
-		bufferBytes += getBufferBytes(reader)
+		unfetchedBytes := reader.countUnfetchedBytes()
+		reader.buffer = memory.allocateBytes(min(unfetchedBytes, max(uint64(share*float64(unfetchedBytes)), minExtentBytes)))[:0]
 	}
-	if uint64(cap(merge.buffers.file)) < bufferBytes {
-		merge.buffers.file = make([]byte, bufferBytes+bufferBytes/4)
-	}
-	merge.buffers.file = merge.buffers.file[:bufferBytes]
-	memory := merge.buffers.file
-	for _, reader := range window.readers {
-		capacity := getBufferBytes(reader)
-		reader.buffer, memory = memory[:0:capacity], memory[capacity:]
+	window.isStreaming, window.bufferBytes = share < 1, int(min(memory.usedBytes.Load(), limitBytes))
+	if window.bufferBytes > len(memory.buffer) {
+		merge.buffers.file = make([]byte, window.bufferBytes+window.bufferBytes/4)
 	}
 }
 

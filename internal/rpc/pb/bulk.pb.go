@@ -947,12 +947,15 @@ func (x *FileExtent) GetLength() uint64 {
 }
 
 type ReadFilesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          FileKind               `protobuf:"varint,1,opt,name=kind,proto3,enum=rangefill.FileKind" json:"kind,omitempty"`
-	JobId         uint64                 `protobuf:"varint,2,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
-	Extents       []*FileExtent          `protobuf:"bytes,3,rep,name=extents,proto3" json:"extents,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Kind    FileKind               `protobuf:"varint,1,opt,name=kind,proto3,enum=rangefill.FileKind" json:"kind,omitempty"`
+	JobId   uint64                 `protobuf:"varint,2,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	Extents []*FileExtent          `protobuf:"bytes,3,rep,name=extents,proto3" json:"extents,omitempty"`
+	// If not 0, each extent starts with a pointer to another extent of its file, which follows it in the
+	// response unless the followed extents would exceed this many bytes. See FollowPointer.
+	MaxFollowedBytes uint64 `protobuf:"varint,4,opt,name=max_followed_bytes,json=maxFollowedBytes,proto3" json:"max_followed_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReadFilesRequest) Reset() {
@@ -1004,6 +1007,13 @@ func (x *ReadFilesRequest) GetExtents() []*FileExtent {
 		return x.Extents
 	}
 	return nil
+}
+
+func (x *ReadFilesRequest) GetMaxFollowedBytes() uint64 {
+	if x != nil {
+		return x.MaxFollowedBytes
+	}
+	return 0
 }
 
 // A ReadFilesResponse with error ends the stream.
@@ -1599,11 +1609,12 @@ const file_bulk_proto_rawDesc = "" +
 	"FileExtent\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\x04R\x06length\"\x83\x01\n" +
+	"\x06length\x18\x03 \x01(\x04R\x06length\"\xb1\x01\n" +
 	"\x10ReadFilesRequest\x12'\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x13.rangefill.FileKindR\x04kind\x12\x15\n" +
 	"\x06job_id\x18\x02 \x01(\x04R\x05jobId\x12/\n" +
-	"\aextents\x18\x03 \x03(\v2\x15.rangefill.FileExtentR\aextents\"\x7f\n" +
+	"\aextents\x18\x03 \x03(\v2\x15.rangefill.FileExtentR\aextents\x12,\n" +
+	"\x12max_followed_bytes\x18\x04 \x01(\x04R\x10maxFollowedBytes\"\x7f\n" +
 	"\x11ReadFilesResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.rangefill.ErrorR\x05error\x12.\n" +

@@ -384,6 +384,7 @@ func (m *ReadFilesRequest) CloneVT() *ReadFilesRequest {
 	r := new(ReadFilesRequest)
 	r.Kind = m.Kind
 	r.JobId = m.JobId
+	r.MaxFollowedBytes = m.MaxFollowedBytes
 	if rhs := m.Extents; rhs != nil {
 		tmpContainer := make([]*FileExtent, len(rhs))
 		for k, v := range rhs {
@@ -1140,6 +1141,9 @@ func (this *ReadFilesRequest) EqualVT(that *ReadFilesRequest) bool {
 				return false
 			}
 		}
+	}
+	if this.MaxFollowedBytes != that.MaxFollowedBytes {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2331,6 +2335,11 @@ func (m *ReadFilesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxFollowedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxFollowedBytes))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Extents) > 0 {
 		for iNdEx := len(m.Extents) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Extents[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3200,6 +3209,9 @@ func (m *ReadFilesRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MaxFollowedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxFollowedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5632,6 +5644,25 @@ func (m *ReadFilesRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxFollowedBytes", wireType)
+			}
+			m.MaxFollowedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxFollowedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package dataservice
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -108,31 +109,48 @@ type extentReader struct {
 	files   *files.Store
 	jobID   uint64
 	extents []*pb.FileExtent
-	// index is the current extent, of which readBytes were read.
+	// index is the current extent. readBytes of it, or of followed if that is set, were read.
 	index     int
 	readBytes uint64
+	followed  *pb.FileExtent
+	// pointer holds the first bytes of the current extent.
+	pointer         []byte
+	followableBytes uint64
 }
 
 // fillBuffer returns the bytes read, also before an error.
 func (reader *extentReader) fillBuffer(buffer []byte) (byteCount int, err error) {
 	for reader.index < len(reader.extents) && byteCount < len(buffer) {
-		extent := reader.extents[reader.index]
-		length := min(extent.Length-reader.readBytes, uint64(len(buffer)-byteCount))
+		extent := cmp.Or(reader.followed, reader.extents[reader.index])
+		data := buffer[byteCount:][:min(extent.Length-reader.readBytes, uint64(len(buffer)-byteCount))]
 		handle, err := reader.files.Acquire(files.ID{JobID: reader.jobID, Name: extent.Name})
 		if err != nil {
 			return byteCount, err
 		}
-		err = handle.ReadExtent(buffer[byteCount:][:length], extent.Offset+reader.readBytes)
+		err = handle.ReadExtent(data, extent.Offset+reader.readBytes)
 		handle.Release()
-		if err != nil {
+		if err != nil && reader.followed != nil {
+			return byteCount, pb.NewError(pb.ErrorCode_ERROR_CODE_FILE_CORRUPT, "follow a pointer: %v", err)
+		} else if err != nil {
 			return byteCount, err
 		}
-		byteCount += int(length)
-		if reader.readBytes += length; reader.readBytes == extent.Length {
-			reader.index, reader.readBytes = reader.index+1, 0
+		byteCount += len(data)
+		reader.pointer = append(reader.pointer, data[:min(len(data), pb.PointerBytes-len(reader.pointer))]...)
+		if reader.readBytes += uint64(len(data)); reader.readBytes == extent.Length {
+			reader.finishExtent()
 		}
 	}
 	return byteCount, nil
+}
+
+func (reader *extentReader) finishExtent() {
+	if reader.readBytes = 0; reader.followed == nil {
+		if offset, length := pb.FollowPointer(reader.pointer, &reader.followableBytes); length > 0 {
+			reader.followed = &pb.FileExtent{Name: reader.extents[reader.index].Name, Offset: offset, Length: length}
+			return
+		}
+	}
+	reader.index, reader.followed, reader.pointer = reader.index+1, nil, reader.pointer[:0]
 }
 
 // ReadFiles implements pb.BulkServer. The receiver verifies the checksums within the files.
@@ -140,7 +158,7 @@ func (server *bulkServer) ReadFiles(request *pb.ReadFilesRequest, stream pb.Bulk
 	buffer := transferBufferPool.Get().(*[transferBufferBytes]byte)
 	defer transferBufferPool.Put(buffer)
 	jobID, readError := getFileJobID(request.Kind, request.JobId)
-	reader := &extentReader{files: server.files, jobID: jobID, extents: request.Extents}
+	reader := &extentReader{files: server.files, jobID: jobID, extents: request.Extents, followableBytes: request.MaxFollowedBytes}
 	runUnit := server.makeUnitRunner(stream.Context())
 	if request.Kind == pb.FileKind_FILE_KIND_SEGMENT {
 		// The peer's Raft log, and so the foreground writes to its range, wait for this file.
