@@ -33,7 +33,9 @@ const (
 	// statusPrefix/JOB/{job, subtasks/ID, claims/ID}
 	statusPrefix = rootPrefix + "status/"
 	// dataPrefix/JOB/{pages/INDEX, runs/NAME, obsolete/NAME}
-	dataPrefix    = rootPrefix + "data/"
+	dataPrefix = rootPrefix + "data/"
+	// partsPrefix/JOB/SUBTASK/NAME holds the output of an unfinished combine. No one watches it.
+	partsPrefix   = "combined-parts/"
 	historyPrefix = "job-history/"
 	rowLimitKey   = metakv.SettingPrefix + RowLimitSetting
 )
@@ -75,6 +77,13 @@ func MakeObsoleteKey(jobID uint64, name string) string {
 	return makeDataPrefix(jobID) + "obsolete/" + name
 }
 
+func makeJobPartsPrefix(jobID uint64) string { return fmt.Sprintf("%s%010d/", partsPrefix, jobID) }
+
+// MakePartsPrefix returns the prefix of the pb.RunPart records that a combine subtask has committed.
+func MakePartsPrefix(jobID, subtaskID uint64) string {
+	return fmt.Sprintf("%s%d/", makeJobPartsPrefix(jobID), subtaskID)
+}
+
 // MakeWorkerKey returns the key of a worker's registration.
 func MakeWorkerKey(name string) string { return workerPrefix + name }
 
@@ -108,6 +117,7 @@ func MakeJobOperations(job *pb.Job) []metakv.Operation {
 			metakv.Put(makeHistoryKey(job.Id), Encode(job)),
 			metakv.DeletePrefix(makeStatusPrefix(job.Id)),
 			metakv.DeletePrefix(makeDataPrefix(job.Id)),
+			metakv.DeletePrefix(makeJobPartsPrefix(job.Id)),
 			metakv.Delete(metakv.MakeRunOwnerKey(job.Id)),
 		}
 		if job.Id > historyLength {

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -20,11 +21,27 @@ func (task *execution) runCombine(ctx context.Context) error {
 		return task.newMerge(inputs, &combineOutput{task: task, inputs: inputs}).runMerge(ctx)
 	}
 	// An input was lost. The subtask ends without output, and the owner plans again after the rescan.
-	return task.commitCheckpoint(ctx, checkpoint{
-		nextKey:    task.subtask.Span.EndKey,
-		update:     func(subtask *pb.Subtask) { subtask.OutputParts = nil },
-		operations: []metakv.Operation{task.markObsolete(task.subtask.OutputParts)},
-	})
+	work := checkpoint{nextKey: task.subtask.Span.EndKey}
+	parts, err := task.takeOutputParts(ctx, &work)
+	if err != nil {
+		return err
+	}
+	work.operations = append(work.operations, task.markObsolete(parts))
+	return task.commitCheckpoint(ctx, work)
+}
+
+// takeOutputParts returns the parts of all earlier checkpoints, and has work delete their records.
+func (task *execution) takeOutputParts(ctx context.Context, work *checkpoint) ([]*pb.RunPart, error) {
+	prefix := queue.MakePartsPrefix(task.id.jobID, task.id.subtaskID)
+	records, _, err := task.worker.Metadata.List(ctx, prefix)
+	parts := slices.Clone(task.subtask.OutputParts)
+	for _, record := range records {
+		part := &pb.RunPart{}
+		parts, err = append(parts, part), cmp.Or(err, part.UnmarshalVT(record.Value))
+	}
+	work.update = func(subtask *pb.Subtask) { subtask.OutputParts = nil }
+	work.operations = append(work.operations, metakv.DeletePrefix(prefix))
+	return parts, err
 }
 
 func (task *execution) markObsolete(parts []*pb.RunPart) metakv.Operation {
@@ -55,7 +72,7 @@ func (output *combineOutput) getSizeBytes() uint64 { return output.keyBytes }
 
 func (output *combineOutput) write(ctx context.Context, span *pb.Span, entryCount uint64, work *checkpoint) error {
 	task := output.task
-	parts := slices.Clone(task.subtask.OutputParts)
+	var parts []*pb.RunPart
 	task.buffers.runFile, _ = task.buffers.run.Finish()
 	if entryCount > 0 {
 		output.part.FileName = task.makeRunName()
@@ -65,17 +82,22 @@ func (output *combineOutput) write(ctx context.Context, span *pb.Span, entryCoun
 		parts = append(parts, output.part)
 	}
 	if !bytes.Equal(span.EndKey, task.subtask.Span.EndKey) {
-		work.update = func(subtask *pb.Subtask) { subtask.OutputParts = parts }
+		for _, part := range parts {
+			work.operations = append(work.operations, metakv.Put(queue.MakePartsPrefix(task.id.jobID, task.id.subtaskID)+part.FileName, queue.Encode(part)))
+		}
 		return nil
 	}
-	work.update = func(subtask *pb.Subtask) { subtask.OutputParts = nil }
+	earlierParts, err := task.takeOutputParts(ctx, work)
+	if err != nil {
+		return err
+	}
 	var inputParts []*pb.RunPart
 	for _, input := range output.inputs {
 		work.conditions = append(work.conditions, metakv.RequireModifiedAt(input.Key, input.ModRevision))
 		work.operations = append(work.operations, metakv.Delete(input.Key))
 		inputParts = append(inputParts, input.Record.Parts...)
 	}
-	combined := &pb.Run{Span: task.subtask.InputSpan, Parts: parts}
+	combined := &pb.Run{Span: task.subtask.InputSpan, Parts: append(earlierParts, parts...)}
 	work.operations = append(work.operations,
 		metakv.Put(queue.MakeRunKey(task.id.jobID, task.makeRunName()), queue.Encode(combined)), task.markObsolete(inputParts))
 	return nil

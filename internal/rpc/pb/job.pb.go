@@ -899,8 +899,9 @@ type Subtask struct {
 	NextKey []byte `protobuf:"bytes,4,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
 	// True for a scan that replaces lost runs.
 	IsRescan bool `protobuf:"varint,5,opt,name=is_rescan,json=isRescan,proto3" json:"is_rescan,omitempty"`
-	// For a combine: the row keys of the input runs, and the output so far.
-	InputSpan   *Span      `protobuf:"bytes,6,opt,name=input_span,json=inputSpan,proto3" json:"input_span,omitempty"`
+	// For a combine: the row keys of the input runs.
+	InputSpan *Span `protobuf:"bytes,6,opt,name=input_span,json=inputSpan,proto3" json:"input_span,omitempty"`
+	// The output that a combine of format version 2 had committed. Later parts have their own keys.
 	OutputParts []*RunPart `protobuf:"bytes,7,rep,name=output_parts,json=outputParts,proto3" json:"output_parts,omitempty"`
 	// The last worker to claim the subtask. Cleared by a release, but not by expiry or revocation.
 	Worker                     string       `protobuf:"bytes,10,opt,name=worker,proto3" json:"worker,omitempty"`
