@@ -16,16 +16,16 @@ import (
 )
 
 const (
-	minSlotCount, initialSlotCount, maxSlotCount = 16, 64, 2048
+	minSlotCount, initialSlotCount, maxSlotCount = 48, 256, 2048
 	// While statements wait, each one that ends moves the slot count by slotStep, so that half of them meet the target latency.
 	slotStep = 0.25
 	// The target latency is targetRoundTripCount round trips to the meta leader, and at least minTargetLatency.
-	minTargetLatency     = 100 * time.Millisecond
+	minTargetLatency     = 250 * time.Millisecond
 	targetRoundTripCount = 30
 	// A statement loses its slot after slotLifetimeFactor times the target latency, and runs on.
-	slotLifetimeFactor = 5
-	// Once minAbandonmentCount clients have left, waits are limited to half of their mean timeout. That
-	// ends sheddingDuration after the last departure or rejection.
+	slotLifetimeFactor = 4
+	// Once minAbandonmentCount clients have left, waits are limited to a third of their mean timeout, and the
+// target latency to an eighth. That ends sheddingDuration after the last departure or rejection.
 	minAbandonmentCount = 4
 	minWaitLimit        = 25 * time.Millisecond
 	sheddingDuration    = 10 * time.Second
@@ -134,7 +134,7 @@ func (queue *admissionQueue) adjustSlotCount(latency time.Duration) {
 func (queue *admissionQueue) admitWaiters(now time.Duration) {
 	for queue.waiting.Len() > 0 {
 		switch oldest := queue.waiting.Front().Value.(*ticket); {
-		case queue.abandonmentCount >= minAbandonmentCount && now-oldest.startUptime > max(queue.meanClientTimeout/2, minWaitLimit):
+		case queue.abandonmentCount >= minAbandonmentCount && now-oldest.startUptime > max(queue.meanClientTimeout/3, minWaitLimit):
 			oldest.moveTo(nil, now)
 			oldest.result <- errOverloaded
 			queue.sheddingEndUptime = now + sheddingDuration
@@ -167,6 +167,8 @@ func (queue *admissionQueue) handleTick(now, roundTrip time.Duration) {
 	queue.targetLatency = max(minTargetLatency, targetRoundTripCount*roundTrip)
 	if now > queue.sheddingEndUptime {
 		queue.abandonmentCount = 0
+	} else if queue.abandonmentCount >= minAbandonmentCount {
+		queue.targetLatency = min(queue.targetLatency, max(queue.meanClientTimeout/8, targetRoundTripCount*roundTrip, minWaitLimit))
 	}
 	for queue.running.Len() > 0 {
 		oldest := queue.running.Front().Value.(*ticket)
