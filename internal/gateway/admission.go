@@ -24,9 +24,11 @@ const (
 	targetRoundTripCount = 30
 	// A statement loses its slot after slotLifetimeFactor times the target latency, and runs on.
 	slotLifetimeFactor = 4
-	// Once minAbandonmentCount clients have left, waits are limited to a third of their mean timeout, and the
-// target latency to an eighth. That ends sheddingDuration after the last departure or rejection.
-	minAbandonmentCount = 4
+	// Once clients have kept leaving for minAbandonmentSpan, unlike those of a process that exits,
+	// waits are limited to a third of their mean timeout, and the
+	// target latency to an eighth. That ends sheddingDuration after the last departure or rejection.
+	minAbandonmentSpan  = 250 * time.Millisecond
+	minAbandonmentCount = 8
 	minWaitLimit        = 25 * time.Millisecond
 	sheddingDuration    = 10 * time.Second
 )
@@ -48,9 +50,10 @@ type admissionQueue struct {
 	// running and waiting hold *ticket values, oldest first.
 	running, waiting list.List
 	// meanClientTimeout is the moving average of the age of abandonmentCount abandoned statements.
-	abandonmentCount  int
-	meanClientTimeout time.Duration
-	sheddingEndUptime time.Duration
+	abandonmentCount                          int
+	meanClientTimeout                         time.Duration
+	firstAbandonmentUptime, sheddingEndUptime time.Duration
+	isShedding                                bool
 }
 
 // ticket is a statement in an admissionQueue, whose mutex guards it.
@@ -134,7 +137,7 @@ func (queue *admissionQueue) adjustSlotCount(latency time.Duration) {
 func (queue *admissionQueue) admitWaiters(now time.Duration) {
 	for queue.waiting.Len() > 0 {
 		switch oldest := queue.waiting.Front().Value.(*ticket); {
-		case queue.abandonmentCount >= minAbandonmentCount && now-oldest.startUptime > max(queue.meanClientTimeout/3, minWaitLimit):
+		case queue.isShedding && now-oldest.startUptime > max(queue.meanClientTimeout/3, minWaitLimit):
 			oldest.moveTo(nil, now)
 			oldest.result <- errOverloaded
 			queue.sheddingEndUptime = now + sheddingDuration
@@ -154,7 +157,10 @@ func (queue *admissionQueue) recordAbandonment(now, age time.Duration) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	if queue.waiting.Len() > 0 {
-		queue.abandonmentCount++
+		if queue.abandonmentCount++; queue.abandonmentCount == 1 {
+			queue.firstAbandonmentUptime = now
+		}
+		queue.isShedding = queue.abandonmentCount >= minAbandonmentCount && now-queue.firstAbandonmentUptime >= minAbandonmentSpan
 		queue.meanClientTimeout += (age - queue.meanClientTimeout) / time.Duration(min(queue.abandonmentCount, 16))
 		queue.sheddingEndUptime = now + sheddingDuration
 	}
@@ -166,8 +172,8 @@ func (queue *admissionQueue) handleTick(now, roundTrip time.Duration) {
 	defer queue.mutex.Unlock()
 	queue.targetLatency = max(minTargetLatency, targetRoundTripCount*roundTrip)
 	if now > queue.sheddingEndUptime {
-		queue.abandonmentCount = 0
-	} else if queue.abandonmentCount >= minAbandonmentCount {
+		queue.abandonmentCount, queue.isShedding = 0, false
+	} else if queue.isShedding {
 		queue.targetLatency = min(queue.targetLatency, max(queue.meanClientTimeout/8, targetRoundTripCount*roundTrip, minWaitLimit))
 	}
 	for queue.running.Len() > 0 {

@@ -38,11 +38,13 @@ func TestSlowStatementsLoseTheirSlotsAndNoneIsRejected(t *testing.T) {
 }
 
 func TestWaitsAreLimitedOnlyWhileClientsTimeOut(t *testing.T) {
-	const clientTimeout = 400 * time.Millisecond
+	const clientTimeout = time.Second
 	queue, _, waiting := fillQueue(1)
 	for range minAbandonmentCount {
 		queue.recordAbandonment(0, clientTimeout)
 	}
+	require.False(t, queue.isShedding, "simultaneous departures are no timeouts")
+	queue.recordAbandonment(minAbandonmentSpan, clientTimeout)
 	queue.handleTick(clientTimeout/4, 0)
 	require.Empty(t, waiting[0].result)
 	queue.handleTick(clientTimeout*3/4, 0)

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/go-sql-driver/mysql"
+	"golang.org/x/sync/errgroup"
 
 	"rangefill/internal/localcluster"
 	"rangefill/internal/node"
@@ -87,22 +88,25 @@ func runPhases() error {
 	}
 	addresses := cluster.GetAddresses(node.RoleGateway)
 	current, arrivals := &statistics{failureCounts: map[uint16]int{}}, make(chan struct{})
+	var logins errgroup.Group
+	logins.SetLimit(64)
 	for index := range *connectionCount {
 		pool, err := sqlclient.Open([]string{addresses[index%len(addresses)]}, cluster.CertsDirectory, func(config *mysql.Config) {
 			config.InterpolateParams, config.ReadTimeout, config.CheckConnLiveness, config.Logger = true, *clientTimeout, false, &mysql.NopLogger{}
 		})
-		if err == nil {
-			err = pool.PingContext(context.Background())
-		}
 		if err != nil {
 			return err
 		}
+		logins.Go(func() error { return pool.PingContext(context.Background()) })
 		go func(pool *sql.DB) {
 			for range arrivals {
 				startTime := time.Now()
 				current.recordOutcome(startTime, runOperation(context.Background(), pool))
 			}
 		}(pool)
+	}
+	if err := logins.Wait(); err != nil {
+		return err
 	}
 	for text := range strings.SplitSeq(*rates, ",") {
 		rate, err := strconv.ParseFloat(text, 64)
