@@ -66,7 +66,11 @@ func (systemRuntime) Go(task func())  { go task() }
 func (systemRuntime) NewEvent() Event { return &systemEvent{done: make(chan struct{})} }
 
 func (systemRuntime) WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(ctx, timeout)
+	if timeout < minLazyTimeout {
+		return context.WithTimeout(ctx, timeout)
+	}
+	lazy := &lazyTimeout{parent: ctx, deadline: time.Now().Add(timeout)}
+	return lazy, lazy.cancelContext
 }
 
 func (systemRuntime) GetUptime() time.Duration { return time.Since(processStartTime) }

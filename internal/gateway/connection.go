@@ -16,6 +16,7 @@ import (
 	"rangefill/internal/gateway/sqlmemory"
 	"rangefill/internal/gateway/wire"
 	"rangefill/internal/kvclient"
+	"rangefill/internal/rpc"
 )
 
 // packetCopyCount is how often a packet's bytes are in memory while it runs: as the packet, as text
@@ -49,7 +50,7 @@ type connection struct {
 }
 
 func newConnection(server *server, socket net.Conn) *connection {
-	created := &connection{server: server, socket: socket, protocol: wire.NewConn(socket)}
+	created := &connection{server: server, socket: socket, protocol: wire.NewConn(rpc.UseRawSystemCalls(socket))}
 	created.ctx, created.cancel = context.WithCancel(sqlmemory.WithAccount(kvclient.WithStallHandler(context.Background(), created.handleStall), &created.packetMemory))
 	created.packetMemory.Budget, created.retainedMemory.Budget = &server.executor.Memory, &server.executor.Memory
 	created.parsed, created.handles = map[parsedKey]*parsedStatement{}, map[uint32]*statementHandle{}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 
+	"rangefill/internal/concurrency"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 )
@@ -54,11 +55,9 @@ func (transport *networkTransport) SendKV(ctx context.Context, storeID uint64, r
 		stream.finishCall(request.RequestId, kvResult{err: stream.describeFailure(err)})
 	}
 	stream.frames.Flush()
-	var result kvResult
-	select {
-	case result = <-results:
-	case <-ctx.Done():
-		stream.finishCall(request.RequestId, kvResult{err: ctx.Err()})
+	result, err := concurrency.Receive(ctx, results)
+	if err != nil {
+		stream.finishCall(request.RequestId, kvResult{err: err})
 		result = <-results
 	}
 	return result.response, result.err

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"rangefill/internal/concurrency"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 )
@@ -75,6 +76,9 @@ func (transport networkTransport) GetTimestamp(ctx context.Context) (uint64, err
 		batcher.mutex.Unlock()
 	}
 
+	if concurrency.WaitBriefly(batch.done) {
+		return batch.firstTimestamp + uint64(offset), nil
+	}
 	var err error
 	select {
 	case <-batch.done:

@@ -69,3 +69,6 @@ func (listener *ChannelListener) Close() error {
 
 // Addr implements net.Listener.
 func (listener *ChannelListener) Addr() net.Addr { return listener.address }
+
+// UseRawSystemCalls wraps an accepted socket that has one reader and one writer at a time. See tcpSocket.
+func UseRawSystemCalls(socket net.Conn) net.Conn { return wrapSocket(socket, "") }
