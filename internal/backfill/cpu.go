@@ -16,15 +16,12 @@ type cpuLimiter struct {
 }
 
 // limitCores implements worker.Config.LimitCPU.
-func (limiter *cpuLimiter) limitCores(coreCount float64) (computeCount int) {
-	threadCount := limiter.maxThreadCount
-	if coreCount > 0 {
-		threadCount = min(int(math.Ceil(coreCount)), threadCount)
-	}
+func (limiter *cpuLimiter) limitCores(share float64) (computeCount int) {
+	threadCount := max(int(math.Ceil(share*float64(limiter.maxThreadCount))), 1)
 	if threadCount != runtime.GOMAXPROCS(0) {
 		runtime.GOMAXPROCS(threadCount)
 	}
-	limiter.priority.updatePolicy(coreCount > 0)
+	limiter.priority.updatePolicy(share < 1)
 	// A quarter of the threads is left for decoding and for the network.
 	return threadCount - threadCount/4
 }

@@ -18,18 +18,24 @@ import (
 // revokeTimeout limits a graceful stop. If the revocation fails, the lease expires instead.
 const revokeTimeout = 2 * time.Second
 
+// Cluster is the meta leader as a worker node uses it.
+type Cluster interface {
+	owner.Cluster
+	PollBudget(ctx context.Context, known *pb.PacingBudget) (*pb.PacingBudget, error)
+}
+
 // NodeConfig holds everything that a worker node needs, so that a simulation can run one.
 type NodeConfig struct {
 	Runtime      concurrency.Runtime
 	Metadata     metakv.Store
 	KV           *kvclient.Client
-	Cluster      owner.Cluster
+	Cluster      Cluster
 	Logger       *slog.Logger
 	Registration *pb.WorkerRegistration
 	Sizing       owner.Sizing
 	LeaseTTL     time.Duration
 	// LimitCPU is worker.Config.LimitCPU.
-	LimitCPU func(coreCount float64) (computeCount int)
+	LimitCPU func(share float64) (computeCount int)
 	// OnReady, if set, is called whenever the worker has registered under a new lease.
 	OnReady func()
 }
@@ -83,7 +89,7 @@ func runSession(ctx context.Context, config NodeConfig, mirror *queue.Mirror, mi
 		return worker.Run(ctx, worker.Config{
 			Runtime: config.Runtime, Metadata: config.Metadata, Mirror: mirror, KV: config.KV,
 			Stores: config.Cluster, Logger: config.Logger, Registration: config.Registration, OnRegistered: config.OnReady,
-			LimitCPU: config.LimitCPU,
+			LimitCPU: config.LimitCPU, PollBudget: config.Cluster.PollBudget,
 		}, session.GetLease())
 	})
 	group.Go(func() error {

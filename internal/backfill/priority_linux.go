@@ -16,6 +16,8 @@ const (
 	workerTimeSlice = 30 * time.Millisecond
 	// minSpareShare is the share of the CPU time that must be left over for SCHED_IDLE to be safe.
 	minSpareShare = 0.2
+	// The kernel counts CPU time in ticks of 10 ms, so a shorter sample would be noise.
+	minSampleSeconds = 0.1
 )
 
 // priorityController keeps the worker from delaying the stores and gateways on its host.
@@ -79,6 +81,9 @@ func (controller *priorityController) hasSpareCPU() bool {
 		}
 	}
 	totalSeconds := spareSeconds + busySeconds
+	if totalSeconds-controller.totalSeconds < minSampleSeconds*float64(allowed.Count()) {
+		return controller.isIdle
+	}
 	hasSpare := spareSeconds-controller.spareSeconds > minSpareShare*(totalSeconds-controller.totalSeconds)
 	controller.spareSeconds, controller.totalSeconds = spareSeconds, totalSeconds
 	return hasSpare

@@ -15,6 +15,7 @@ import (
 	"rangefill/internal/gateway/sqlexec"
 	"rangefill/internal/gateway/sqlparse"
 	"rangefill/internal/gateway/wire"
+	"rangefill/internal/pacing"
 )
 
 var (
@@ -157,7 +158,14 @@ func (connection *connection) executeStatement(statement *sqlparse.Statement, bi
 	if err == nil {
 		err = connection.session.Execute(connection.ctx, statement, bindings, writer)
 	}
-	durationMetric.Observe(time.Since(startTime).Seconds())
+	duration := time.Since(startTime)
+	durationMetric.Observe(duration.Seconds())
+	switch durationMetric {
+	case readSeconds:
+		connection.server.latencies[pacing.ClassRead].RecordLatency(duration)
+	case writeSeconds:
+		connection.server.latencies[pacing.ClassWrite].RecordLatency(duration)
+	}
 	if err == nil {
 		writer.finishResult()
 		return nil

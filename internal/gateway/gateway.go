@@ -23,6 +23,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/log"
 	"github.com/sirupsen/logrus"
 
+	"rangefill/internal/concurrency"
 	"rangefill/internal/gateway/forwarding"
 	"rangefill/internal/gateway/sqlexec"
 	"rangefill/internal/gateway/sqltable"
@@ -78,6 +79,9 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 
 	connections := newServer(executor, options, environment.Credentials.MakeTLSConfig().Certificates)
 	background.Go(func() { connections.watchConnections(executorContext) })
+	background.Go(func() {
+		connections.latencies.Run(executorContext, concurrency.System, environment.Meta.ReportLatencies)
+	})
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", environment.Config.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen for SQL on %s: %w", environment.Config.ListenAddress, err)

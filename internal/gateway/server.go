@@ -15,6 +15,7 @@ import (
 	"rangefill/internal/gateway/sqlexec"
 	"rangefill/internal/gateway/sqlmemory"
 	"rangefill/internal/gateway/wire"
+	"rangefill/internal/pacing"
 )
 
 const drainPollInterval = 5 * time.Millisecond
@@ -34,6 +35,7 @@ type server struct {
 	lastConnectionID      atomic.Uint32
 	readQueue, writeQueue *admissionQueue
 	isDraining            atomic.Bool
+	latencies             pacing.Reporter
 }
 
 func newServer(executor *sqlexec.Executor, options Options, certificates []tls.Certificate) *server {

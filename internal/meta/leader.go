@@ -16,6 +16,7 @@ import (
 	"rangefill/internal/meta/timestamp"
 	"rangefill/internal/metaclient"
 	"rangefill/internal/metakv"
+	"rangefill/internal/pacing"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/txn"
 )
@@ -35,6 +36,7 @@ type leader struct {
 	directoryID uint64
 	reportQueue *concurrency.Queue[reportPage]
 	scheduler   *scheduler.Scheduler
+	pacing      *pacing.Controller
 	keyspaces   *metakv.Mirror
 	safePoint   atomic.Uint64
 	health      atomic.Pointer[pb.RangeHealth]
@@ -92,6 +94,7 @@ func (server *Server) serveAsLeader(ctx context.Context) error {
 		})
 		runTask(leader.scheduler.Run)
 		runTask(leader.monitorHealth)
+		runTask(leader.pacing.Run)
 		group.Go(func() error { return leader.recordEvents(ctx, server.name) })
 		_ = server.runtime.NewEvent().Wait(ctx)
 		return nil
@@ -117,6 +120,7 @@ func (server *Server) loadLeader(ctx context.Context) (_ *leader, err error) {
 	}); err != nil {
 		return nil, err
 	}
+	leader.pacing = pacing.NewController(leader.runtime)
 	leader.keyspaces = metakv.NewMirror(server.runtime, server.meta.KV, metakv.KeyspacePrefix, leader.applyKeyspaceChanges)
 	leader.scheduler = scheduler.New(scheduler.Config{
 		Options: scheduler.Options{

@@ -89,9 +89,6 @@ func (service service) Heartbeat(ctx context.Context, request *pb.HeartbeatReque
 	if response.DroppedKeyspaceIds, err = leader.findDroppedKeyspaces(ctx, request.KeyspaceIds); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	if request.Statistics.IsPacing() {
-		response.MedianBuildShare, _ = pb.GetMedianBuildShare(listStoreStatuses(leader.registry))
-	}
 	response.StoreListVersion, response.Stores = leader.registry.GetAddresses(request.StoreListVersion)
 	return response, nil
 }
@@ -122,6 +119,23 @@ func (service service) PollStores(_ context.Context, request *pb.PollStoresReque
 	response := &pb.PollStoresResponse{}
 	response.StoreListVersion, response.Stores = leader.registry.GetAddresses(request.StoreListVersion)
 	return response, nil
+}
+
+func (service service) ReportLatencies(_ context.Context, report *pb.LatencyReport) (*pb.Empty, error) {
+	leader, err := service.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	leader.pacing.AddLatencies(report)
+	return &pb.Empty{}, nil
+}
+
+func (service service) PollBudget(ctx context.Context, known *pb.PacingBudget) (*pb.PacingBudget, error) {
+	leader, err := service.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	return leader.pacing.PollBudget(ctx, known), nil
 }
 
 func (service service) RemoveStore(ctx context.Context, request *pb.RemoveStoreRequest) (*pb.RemoveStoreResponse, error) {

@@ -172,7 +172,6 @@ func (sender *heartbeatSender) applyResponse(response *pb.HeartbeatResponse) {
 		store.manager.UpdateStores(response.Stores)
 	}
 	store.service.SetSafePoint(response.SafePoint)
-	store.service.SetMedianBuildShare(response.MedianBuildShare)
 	if len(response.DroppedKeyspaceIds) > 0 {
 		sender.droppedKeyspaces.TryPut(response.DroppedKeyspaceIds)
 	}

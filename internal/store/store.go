@@ -172,7 +172,7 @@ func (store *storeNode) openAndServe(ctx context.Context) (err error) {
 	}
 	store.service, err = dataservice.New(dataservice.Config{
 		Runtime: store.runtime, DB: store.db, FS: fileSystem, Directory: fileSystem.PathJoin(store.directory, "files"), StoreID: store.identity.StoreID,
-		Metadata: store.Meta.KV, GetBulkClient: store.Meta.GetBulkClient,
+		Metadata: store.Meta.KV, GetBulkClient: store.Meta.GetBulkClient, PollBudget: store.Meta.PollBudget,
 		ResolveKeys: store.KV.ResolveKeys, MinFoldVersionCount: store.MinFoldVersionCount, Logger: store.Logger,
 	})
 	if err != nil {

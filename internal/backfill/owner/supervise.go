@@ -287,7 +287,7 @@ func describeSlowStores(stores []*pb.StoreStatus) string {
 		{"stalled disk", func(status *pb.StoreStatus) bool { return status.Statistics.GetIsDiskStalled() }},
 		{"full disk", func(status *pb.StoreStatus) bool { return status.Statistics.GetIsDiskFull() }},
 		{"unreachable store", func(status *pb.StoreStatus) bool { return !status.Store.IsAlive }},
-		{"pacing for foreground latency", func(status *pb.StoreStatus) bool { return status.Statistics.IsPacing() }},
+		{"pacing for foreground latency", func(status *pb.StoreStatus) bool { return status.Statistics != nil && status.Statistics.BuildShare < 1 }},
 	} {
 		var names []string
 		for _, status := range stores {

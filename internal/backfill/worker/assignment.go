@@ -2,6 +2,7 @@ package worker
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -30,8 +31,8 @@ const (
 type clusterLoad struct {
 	workers  []*pb.WorkerRegistration
 	rowLimit uint64
-	// pacedSlotCount limits the claims of all workers together. 0 = no limit.
-	pacedSlotCount float64
+	// pacedShare is the share of its slots that a worker may use. 0 = no limit.
+	pacedShare float64
 	// slotBytes is the most memory that a claimed or claimable subtask asks for.
 	slotBytes      uint64
 	subtaskCount   int
@@ -59,8 +60,8 @@ func (load *clusterLoad) getSlotCount(registration *pb.WorkerRegistration, kind 
 		return int(slotCount)
 	}
 	workerCount := uint64(max(len(load.workers), 1))
-	if load.pacedSlotCount > 0 {
-		slotCount = min(uint64(load.pacedSlotCount)/workerCount+1, slotCount)
+	if load.pacedShare > 0 {
+		slotCount = min(uint64(math.Ceil(load.pacedShare*float64(registration.SlotCount))), slotCount)
 	}
 	if load.rowLimit > 0 && isRowLimited(kind) {
 		slotCount = min(load.rowLimit/workerCount/rowsPerSecondPerSlot+1, slotCount)
@@ -74,7 +75,7 @@ func (load *clusterLoad) getCheckpointInterval() time.Duration {
 
 // updateLoad recomputes the load and this worker's share of the row limit.
 func (worker *worker) updateLoad(state *queue.State) {
-	load := clusterLoad{workers: state.ListWorkers(), rowLimit: state.RowLimit, pacedSlotCount: worker.pacedSlotCount, claimsByWorker: map[string]int{}}
+	load := clusterLoad{workers: state.ListWorkers(), rowLimit: state.RowLimit, pacedShare: worker.pacedShare, claimsByWorker: map[string]int{}}
 	var ownClaimCounts, claimCounts [kindCount]int
 	for _, job := range state.ListJobs() {
 		if job.Record.State != pb.JobState_JOB_STATE_RUNNING || job.Record.SubtaskCount == 0 {

@@ -21,6 +21,7 @@ import (
 	"rangefill/internal/faults"
 	"rangefill/internal/kvclient"
 	"rangefill/internal/metakv"
+	"rangefill/internal/pacing"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -45,9 +46,10 @@ type Config struct {
 	Stores       StoreLister
 	Logger       *slog.Logger
 	Registration *pb.WorkerRegistration
-	// LimitCPU restricts the process to about coreCount cores, or lifts the limit if coreCount is 0. It
+	PollBudget   pacing.PollFunction
+	// LimitCPU restricts the process to a share of its cores, from 0 to 1, but at least to one. It
 	// returns how many subtasks may sort or merge at once, at least 1. Calls are not concurrent.
-	LimitCPU func(coreCount float64) (computeCount int)
+	LimitCPU func(share float64) (computeCount int)
 	// OnRegistered, if set, is called once the owner can plan with this worker.
 	OnRegistered func()
 }
@@ -69,10 +71,10 @@ type worker struct {
 	lastJobID    uint64
 	// isChanged is set when the fields above need another scheduling pass.
 	isChanged bool
-	// pacedSlotCount limits the claims of all workers together. 0 = no limit.
-	pacedSlotCount float64
-	load           clusterLoad
-	limiters       [kindCount]rateLimiter
+	// pacedShare is the share of its slots that a worker may use. 0 = no limit.
+	pacedShare float64
+	load       clusterLoad
+	limiters   [kindCount]rateLimiter
 }
 
 type subtaskID struct{ jobID, subtaskID uint64 }
@@ -97,7 +99,7 @@ func Run(ctx context.Context, config Config, lease metakv.LeaseID) error {
 		config.OnRegistered()
 	}
 	group, ctx := concurrency.NewGroup(ctx, config.Runtime, 0)
-	group.Go(func() error { worker.followStoreBudgets(ctx); return nil })
+	group.Go(func() error { worker.followBudget(ctx); return nil })
 	worker.scheduleUntilDone(ctx, group)
 	return group.Wait()
 }

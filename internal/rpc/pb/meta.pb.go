@@ -74,6 +74,103 @@ func (DiskRecency) EnumDescriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{0}
 }
 
+// LatencyReport counts statements by latency bucket.
+type LatencyReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReadCounts    []uint32               `protobuf:"varint,1,rep,packed,name=read_counts,json=readCounts,proto3" json:"read_counts,omitempty"`
+	WriteCounts   []uint32               `protobuf:"varint,2,rep,packed,name=write_counts,json=writeCounts,proto3" json:"write_counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LatencyReport) Reset() {
+	*x = LatencyReport{}
+	mi := &file_meta_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LatencyReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LatencyReport) ProtoMessage() {}
+
+func (x *LatencyReport) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LatencyReport.ProtoReflect.Descriptor instead.
+func (*LatencyReport) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *LatencyReport) GetReadCounts() []uint32 {
+	if x != nil {
+		return x.ReadCounts
+	}
+	return nil
+}
+
+func (x *LatencyReport) GetWriteCounts() []uint32 {
+	if x != nil {
+		return x.WriteCounts
+	}
+	return nil
+}
+
+type PacingBudget struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Budget        float64                `protobuf:"fixed64,1,opt,name=budget,proto3" json:"budget,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PacingBudget) Reset() {
+	*x = PacingBudget{}
+	mi := &file_meta_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PacingBudget) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PacingBudget) ProtoMessage() {}
+
+func (x *PacingBudget) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PacingBudget.ProtoReflect.Descriptor instead.
+func (*PacingBudget) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PacingBudget) GetBudget() float64 {
+	if x != nil {
+		return x.Budget
+	}
+	return 0
+}
+
 // TimestampRequest is a frame of the protocol rangefill.Timestamp.
 type TimestampRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -85,7 +182,7 @@ type TimestampRequest struct {
 
 func (x *TimestampRequest) Reset() {
 	*x = TimestampRequest{}
-	mi := &file_meta_proto_msgTypes[0]
+	mi := &file_meta_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -97,7 +194,7 @@ func (x *TimestampRequest) String() string {
 func (*TimestampRequest) ProtoMessage() {}
 
 func (x *TimestampRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[0]
+	mi := &file_meta_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -110,7 +207,7 @@ func (x *TimestampRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimestampRequest.ProtoReflect.Descriptor instead.
 func (*TimestampRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{0}
+	return file_meta_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TimestampRequest) GetCount() uint32 {
@@ -140,7 +237,7 @@ type TimestampResponse struct {
 
 func (x *TimestampResponse) Reset() {
 	*x = TimestampResponse{}
-	mi := &file_meta_proto_msgTypes[1]
+	mi := &file_meta_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -152,7 +249,7 @@ func (x *TimestampResponse) String() string {
 func (*TimestampResponse) ProtoMessage() {}
 
 func (x *TimestampResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[1]
+	mi := &file_meta_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -165,7 +262,7 @@ func (x *TimestampResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimestampResponse.ProtoReflect.Descriptor instead.
 func (*TimestampResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{1}
+	return file_meta_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TimestampResponse) GetFirstTimestamp() uint64 {
@@ -213,7 +310,7 @@ type RegisterStoreRequest struct {
 
 func (x *RegisterStoreRequest) Reset() {
 	*x = RegisterStoreRequest{}
-	mi := &file_meta_proto_msgTypes[2]
+	mi := &file_meta_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -225,7 +322,7 @@ func (x *RegisterStoreRequest) String() string {
 func (*RegisterStoreRequest) ProtoMessage() {}
 
 func (x *RegisterStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[2]
+	mi := &file_meta_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -238,7 +335,7 @@ func (x *RegisterStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterStoreRequest.ProtoReflect.Descriptor instead.
 func (*RegisterStoreRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{2}
+	return file_meta_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RegisterStoreRequest) GetStoreId() uint64 {
@@ -330,7 +427,7 @@ type RegisterStoreResponse struct {
 
 func (x *RegisterStoreResponse) Reset() {
 	*x = RegisterStoreResponse{}
-	mi := &file_meta_proto_msgTypes[3]
+	mi := &file_meta_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +439,7 @@ func (x *RegisterStoreResponse) String() string {
 func (*RegisterStoreResponse) ProtoMessage() {}
 
 func (x *RegisterStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[3]
+	mi := &file_meta_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +452,7 @@ func (x *RegisterStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterStoreResponse.ProtoReflect.Descriptor instead.
 func (*RegisterStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{3}
+	return file_meta_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RegisterStoreResponse) GetStoreId() uint64 {
@@ -420,7 +517,7 @@ type RangeReport struct {
 
 func (x *RangeReport) Reset() {
 	*x = RangeReport{}
-	mi := &file_meta_proto_msgTypes[4]
+	mi := &file_meta_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -432,7 +529,7 @@ func (x *RangeReport) String() string {
 func (*RangeReport) ProtoMessage() {}
 
 func (x *RangeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[4]
+	mi := &file_meta_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -445,7 +542,7 @@ func (x *RangeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeReport.ProtoReflect.Descriptor instead.
 func (*RangeReport) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{4}
+	return file_meta_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RangeReport) GetRoute() *RangeRoute {
@@ -486,7 +583,7 @@ type StoreStatistics struct {
 	IsDiskFull     bool                   `protobuf:"varint,6,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	// Syncs take many times as long as on most other stores.
 	IsDiskSlow bool `protobuf:"varint,25,opt,name=is_disk_slow,json=isDiskSlow,proto3" json:"is_disk_slow,omitempty"`
-	// The share of time in which admission control admits build work, from 0 to 1.
+	// The share of the full budget that bulk work may use, from 0 to 1. It is 1 without such work.
 	BuildShare                float64 `protobuf:"fixed64,7,opt,name=build_share,json=buildShare,proto3" json:"build_share,omitempty"`
 	ForegroundP99Microseconds uint64  `protobuf:"varint,8,opt,name=foreground_p99_microseconds,json=foregroundP99Microseconds,proto3" json:"foreground_p99_microseconds,omitempty"`
 	// Stores on one host with the same device share their available bytes.
@@ -504,7 +601,7 @@ type StoreStatistics struct {
 
 func (x *StoreStatistics) Reset() {
 	*x = StoreStatistics{}
-	mi := &file_meta_proto_msgTypes[5]
+	mi := &file_meta_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +613,7 @@ func (x *StoreStatistics) String() string {
 func (*StoreStatistics) ProtoMessage() {}
 
 func (x *StoreStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[5]
+	mi := &file_meta_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +626,7 @@ func (x *StoreStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatistics.ProtoReflect.Descriptor instead.
 func (*StoreStatistics) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{5}
+	return file_meta_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoreStatistics) GetCapacityBytes() uint64 {
@@ -642,7 +739,7 @@ type RangeLoad struct {
 
 func (x *RangeLoad) Reset() {
 	*x = RangeLoad{}
-	mi := &file_meta_proto_msgTypes[6]
+	mi := &file_meta_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +751,7 @@ func (x *RangeLoad) String() string {
 func (*RangeLoad) ProtoMessage() {}
 
 func (x *RangeLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[6]
+	mi := &file_meta_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +764,7 @@ func (x *RangeLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLoad.ProtoReflect.Descriptor instead.
 func (*RangeLoad) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{6}
+	return file_meta_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RangeLoad) GetRangeId() uint64 {
@@ -713,7 +810,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +822,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +835,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{7}
+	return file_meta_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HeartbeatRequest) GetStoreId() uint64 {
@@ -817,8 +914,6 @@ type HeartbeatResponse struct {
 	StoreListVersion uint64 `protobuf:"varint,5,opt,name=store_list_version,json=storeListVersion,proto3" json:"store_list_version,omitempty"`
 	// Set only if store_list_version differs from the request's.
 	Stores []*StoreAddress `protobuf:"bytes,6,rep,name=stores,proto3" json:"stores,omitempty"`
-	// The median build_share of the stores in which it is below 1. Set only for such a store.
-	MedianBuildShare float64 `protobuf:"fixed64,7,opt,name=median_build_share,json=medianBuildShare,proto3" json:"median_build_share,omitempty"`
 	// If set, the store must stop serving and register again.
 	Refusal       string        `protobuf:"bytes,8,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	MetaPosition  *MetaPosition `protobuf:"bytes,9,opt,name=meta_position,json=metaPosition,proto3" json:"meta_position,omitempty"`
@@ -828,7 +923,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +935,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +948,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{8}
+	return file_meta_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HeartbeatResponse) GetIsRetired() bool {
@@ -905,13 +1000,6 @@ func (x *HeartbeatResponse) GetStores() []*StoreAddress {
 	return nil
 }
 
-func (x *HeartbeatResponse) GetMedianBuildShare() float64 {
-	if x != nil {
-		return x.MedianBuildShare
-	}
-	return 0
-}
-
 func (x *HeartbeatResponse) GetRefusal() string {
 	if x != nil {
 		return x.Refusal
@@ -938,7 +1026,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1038,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1051,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{9}
+	return file_meta_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoreStatus) GetStore() *StoreAddress {
@@ -1002,7 +1090,7 @@ type RangeProblem struct {
 
 func (x *RangeProblem) Reset() {
 	*x = RangeProblem{}
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1102,7 @@ func (x *RangeProblem) String() string {
 func (*RangeProblem) ProtoMessage() {}
 
 func (x *RangeProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1115,7 @@ func (x *RangeProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeProblem.ProtoReflect.Descriptor instead.
 func (*RangeProblem) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{10}
+	return file_meta_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RangeProblem) GetIsUnavailable() bool {
@@ -1079,7 +1167,7 @@ type RangeHealth struct {
 
 func (x *RangeHealth) Reset() {
 	*x = RangeHealth{}
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1179,7 @@ func (x *RangeHealth) String() string {
 func (*RangeHealth) ProtoMessage() {}
 
 func (x *RangeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1192,7 @@ func (x *RangeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeHealth.ProtoReflect.Descriptor instead.
 func (*RangeHealth) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{11}
+	return file_meta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RangeHealth) GetUnavailableRangeCount() uint64 {
@@ -1139,7 +1227,7 @@ type ListStoresResponse struct {
 
 func (x *ListStoresResponse) Reset() {
 	*x = ListStoresResponse{}
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1239,7 @@ func (x *ListStoresResponse) String() string {
 func (*ListStoresResponse) ProtoMessage() {}
 
 func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1252,7 @@ func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoresResponse.ProtoReflect.Descriptor instead.
 func (*ListStoresResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{12}
+	return file_meta_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListStoresResponse) GetStores() []*StoreStatus {
@@ -1205,7 +1293,7 @@ type LookupRangesRequest struct {
 
 func (x *LookupRangesRequest) Reset() {
 	*x = LookupRangesRequest{}
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1305,7 @@ func (x *LookupRangesRequest) String() string {
 func (*LookupRangesRequest) ProtoMessage() {}
 
 func (x *LookupRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1318,7 @@ func (x *LookupRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRangesRequest.ProtoReflect.Descriptor instead.
 func (*LookupRangesRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{13}
+	return file_meta_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LookupRangesRequest) GetSpan() *Span {
@@ -1285,7 +1373,7 @@ type DirectoryPosition struct {
 
 func (x *DirectoryPosition) Reset() {
 	*x = DirectoryPosition{}
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1385,7 @@ func (x *DirectoryPosition) String() string {
 func (*DirectoryPosition) ProtoMessage() {}
 
 func (x *DirectoryPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1398,7 @@ func (x *DirectoryPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryPosition.ProtoReflect.Descriptor instead.
 func (*DirectoryPosition) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{14}
+	return file_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DirectoryPosition) GetDirectoryId() uint64 {
@@ -1340,7 +1428,7 @@ type DirectoryChanges struct {
 
 func (x *DirectoryChanges) Reset() {
 	*x = DirectoryChanges{}
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1440,7 @@ func (x *DirectoryChanges) String() string {
 func (*DirectoryChanges) ProtoMessage() {}
 
 func (x *DirectoryChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1453,7 @@ func (x *DirectoryChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryChanges.ProtoReflect.Descriptor instead.
 func (*DirectoryChanges) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{15}
+	return file_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DirectoryChanges) GetPosition() *DirectoryPosition {
@@ -1408,7 +1496,7 @@ type LookupRangesResponse struct {
 
 func (x *LookupRangesResponse) Reset() {
 	*x = LookupRangesResponse{}
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1508,7 @@ func (x *LookupRangesResponse) String() string {
 func (*LookupRangesResponse) ProtoMessage() {}
 
 func (x *LookupRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1521,7 @@ func (x *LookupRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRangesResponse.ProtoReflect.Descriptor instead.
 func (*LookupRangesResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16}
+	return file_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LookupRangesResponse) GetRanges() []*RangeReport {
@@ -1471,7 +1559,7 @@ type CreateKeyspaceRequest struct {
 
 func (x *CreateKeyspaceRequest) Reset() {
 	*x = CreateKeyspaceRequest{}
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1571,7 @@ func (x *CreateKeyspaceRequest) String() string {
 func (*CreateKeyspaceRequest) ProtoMessage() {}
 
 func (x *CreateKeyspaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1584,7 @@ func (x *CreateKeyspaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyspaceRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyspaceRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17}
+	return file_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CreateKeyspaceRequest) GetKeyspaceId() uint32 {
@@ -1529,7 +1617,7 @@ type PollStoresRequest struct {
 
 func (x *PollStoresRequest) Reset() {
 	*x = PollStoresRequest{}
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1629,7 @@ func (x *PollStoresRequest) String() string {
 func (*PollStoresRequest) ProtoMessage() {}
 
 func (x *PollStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1642,7 @@ func (x *PollStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollStoresRequest.ProtoReflect.Descriptor instead.
 func (*PollStoresRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PollStoresRequest) GetStoreListVersion() uint64 {
@@ -1575,7 +1663,7 @@ type PollStoresResponse struct {
 
 func (x *PollStoresResponse) Reset() {
 	*x = PollStoresResponse{}
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1675,7 @@ func (x *PollStoresResponse) String() string {
 func (*PollStoresResponse) ProtoMessage() {}
 
 func (x *PollStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1688,7 @@ func (x *PollStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollStoresResponse.ProtoReflect.Descriptor instead.
 func (*PollStoresResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PollStoresResponse) GetStoreListVersion() uint64 {
@@ -1627,7 +1715,7 @@ type StoreName struct {
 
 func (x *StoreName) Reset() {
 	*x = StoreName{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1727,7 @@ func (x *StoreName) String() string {
 func (*StoreName) ProtoMessage() {}
 
 func (x *StoreName) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1740,7 @@ func (x *StoreName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreName.ProtoReflect.Descriptor instead.
 func (*StoreName) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StoreName) GetName() string {
@@ -1674,7 +1762,7 @@ type RemoveStoreRequest struct {
 
 func (x *RemoveStoreRequest) Reset() {
 	*x = RemoveStoreRequest{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1774,7 @@ func (x *RemoveStoreRequest) String() string {
 func (*RemoveStoreRequest) ProtoMessage() {}
 
 func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1787,7 @@ func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
 func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RemoveStoreRequest) GetName() string {
@@ -1727,7 +1815,7 @@ type RemoveStoreResponse struct {
 
 func (x *RemoveStoreResponse) Reset() {
 	*x = RemoveStoreResponse{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1827,7 @@ func (x *RemoveStoreResponse) String() string {
 func (*RemoveStoreResponse) ProtoMessage() {}
 
 func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1840,7 @@ func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreResponse.ProtoReflect.Descriptor instead.
 func (*RemoveStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RemoveStoreResponse) GetIsLost() bool {
@@ -1774,7 +1862,13 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\trangefill\x1a\fcommon.proto\"G\n" +
+	"meta.proto\x12\trangefill\x1a\fcommon.proto\"S\n" +
+	"\rLatencyReport\x12\x1f\n" +
+	"\vread_counts\x18\x01 \x03(\rR\n" +
+	"readCounts\x12!\n" +
+	"\fwrite_counts\x18\x02 \x03(\rR\vwriteCounts\"&\n" +
+	"\fPacingBudget\x12\x16\n" +
+	"\x06budget\x18\x01 \x01(\x01R\x06budget\"G\n" +
 	"\x10TimestampRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x1d\n" +
 	"\n" +
@@ -1849,7 +1943,7 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\a \x01(\tR\tclusterId\x12<\n" +
 	"\rmeta_position\x18\b \x01(\v2\x17.rangefill.MetaPositionR\fmetaPosition\x126\n" +
-	"\x17should_persist_sequence\x18\t \x01(\bR\x15shouldPersistSequence\"\xc1\x03\n" +
+	"\x17should_persist_sequence\x18\t \x01(\bR\x15shouldPersistSequence\"\x99\x03\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"is_retired\x18\x01 \x01(\bR\tisRetired\x12!\n" +
@@ -1859,10 +1953,9 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"safe_point\x18\x04 \x01(\x04R\tsafePoint\x12,\n" +
 	"\x12store_list_version\x18\x05 \x01(\x04R\x10storeListVersion\x12/\n" +
-	"\x06stores\x18\x06 \x03(\v2\x17.rangefill.StoreAddressR\x06stores\x12,\n" +
-	"\x12median_build_share\x18\a \x01(\x01R\x10medianBuildShare\x12\x18\n" +
+	"\x06stores\x18\x06 \x03(\v2\x17.rangefill.StoreAddressR\x06stores\x12\x18\n" +
 	"\arefusal\x18\b \x01(\tR\arefusal\x12<\n" +
-	"\rmeta_position\x18\t \x01(\v2\x17.rangefill.MetaPositionR\fmetaPosition\"\x92\x01\n" +
+	"\rmeta_position\x18\t \x01(\v2\x17.rangefill.MetaPositionR\fmetaPositionJ\x04\b\a\x10\b\"\x92\x01\n" +
 	"\vStoreStatus\x12-\n" +
 	"\x05store\x18\x01 \x01(\v2\x17.rangefill.StoreAddressR\x05store\x12:\n" +
 	"\n" +
@@ -1927,7 +2020,7 @@ const file_meta_proto_rawDesc = "" +
 	"\vDiskRecency\x12\x18\n" +
 	"\x14DISK_RECENCY_UNKNOWN\x10\x00\x12\x1e\n" +
 	"\x1aDISK_RECENCY_LAST_RECORDED\x10\x01\x12\x1e\n" +
-	"\x1aDISK_RECENCY_LAST_OBSERVED\x10\x022\x87\x06\n" +
+	"\x1aDISK_RECENCY_LAST_OBSERVED\x10\x022\x86\a\n" +
 	"\x04Meta\x12R\n" +
 	"\rRegisterStore\x12\x1f.rangefill.RegisterStoreRequest\x1a .rangefill.RegisterStoreResponse\x12F\n" +
 	"\tHeartbeat\x12\x1b.rangefill.HeartbeatRequest\x1a\x1c.rangefill.HeartbeatResponse\x12=\n" +
@@ -1937,7 +2030,10 @@ const file_meta_proto_rawDesc = "" +
 	"\x0fFollowDirectory\x12\x1c.rangefill.DirectoryPosition\x1a\x1b.rangefill.DirectoryChanges\x12D\n" +
 	"\x0eCreateKeyspace\x12 .rangefill.CreateKeyspaceRequest\x1a\x10.rangefill.Empty\x12I\n" +
 	"\n" +
-	"PollStores\x12\x1c.rangefill.PollStoresRequest\x1a\x1d.rangefill.PollStoresResponse\x12L\n" +
+	"PollStores\x12\x1c.rangefill.PollStoresRequest\x1a\x1d.rangefill.PollStoresResponse\x12=\n" +
+	"\x0fReportLatencies\x12\x18.rangefill.LatencyReport\x1a\x10.rangefill.Empty\x12>\n" +
+	"\n" +
+	"PollBudget\x12\x17.rangefill.PacingBudget\x1a\x17.rangefill.PacingBudget\x12L\n" +
 	"\vRemoveStore\x12\x1d.rangefill.RemoveStoreRequest\x1a\x1e.rangefill.RemoveStoreResponse\x127\n" +
 	"\rAcceptOldDisk\x12\x14.rangefill.StoreName\x1a\x10.rangefill.Empty\x123\n" +
 	"\rAcceptOldMeta\x12\x10.rangefill.Empty\x1a\x10.rangefill.Empty\x128\n" +
@@ -1956,85 +2052,91 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_meta_proto_goTypes = []any{
 	(DiskRecency)(0),              // 0: rangefill.DiskRecency
-	(*TimestampRequest)(nil),      // 1: rangefill.TimestampRequest
-	(*TimestampResponse)(nil),     // 2: rangefill.TimestampResponse
-	(*RegisterStoreRequest)(nil),  // 3: rangefill.RegisterStoreRequest
-	(*RegisterStoreResponse)(nil), // 4: rangefill.RegisterStoreResponse
-	(*RangeReport)(nil),           // 5: rangefill.RangeReport
-	(*StoreStatistics)(nil),       // 6: rangefill.StoreStatistics
-	(*RangeLoad)(nil),             // 7: rangefill.RangeLoad
-	(*HeartbeatRequest)(nil),      // 8: rangefill.HeartbeatRequest
-	(*HeartbeatResponse)(nil),     // 9: rangefill.HeartbeatResponse
-	(*StoreStatus)(nil),           // 10: rangefill.StoreStatus
-	(*RangeProblem)(nil),          // 11: rangefill.RangeProblem
-	(*RangeHealth)(nil),           // 12: rangefill.RangeHealth
-	(*ListStoresResponse)(nil),    // 13: rangefill.ListStoresResponse
-	(*LookupRangesRequest)(nil),   // 14: rangefill.LookupRangesRequest
-	(*DirectoryPosition)(nil),     // 15: rangefill.DirectoryPosition
-	(*DirectoryChanges)(nil),      // 16: rangefill.DirectoryChanges
-	(*LookupRangesResponse)(nil),  // 17: rangefill.LookupRangesResponse
-	(*CreateKeyspaceRequest)(nil), // 18: rangefill.CreateKeyspaceRequest
-	(*PollStoresRequest)(nil),     // 19: rangefill.PollStoresRequest
-	(*PollStoresResponse)(nil),    // 20: rangefill.PollStoresResponse
-	(*StoreName)(nil),             // 21: rangefill.StoreName
-	(*RemoveStoreRequest)(nil),    // 22: rangefill.RemoveStoreRequest
-	(*RemoveStoreResponse)(nil),   // 23: rangefill.RemoveStoreResponse
-	(*MetaPosition)(nil),          // 24: rangefill.MetaPosition
-	(*FenceVersion)(nil),          // 25: rangefill.FenceVersion
-	(*RangeRoute)(nil),            // 26: rangefill.RangeRoute
-	(*StoreAddress)(nil),          // 27: rangefill.StoreAddress
-	(*Span)(nil),                  // 28: rangefill.Span
-	(*Empty)(nil),                 // 29: rangefill.Empty
+	(*LatencyReport)(nil),         // 1: rangefill.LatencyReport
+	(*PacingBudget)(nil),          // 2: rangefill.PacingBudget
+	(*TimestampRequest)(nil),      // 3: rangefill.TimestampRequest
+	(*TimestampResponse)(nil),     // 4: rangefill.TimestampResponse
+	(*RegisterStoreRequest)(nil),  // 5: rangefill.RegisterStoreRequest
+	(*RegisterStoreResponse)(nil), // 6: rangefill.RegisterStoreResponse
+	(*RangeReport)(nil),           // 7: rangefill.RangeReport
+	(*StoreStatistics)(nil),       // 8: rangefill.StoreStatistics
+	(*RangeLoad)(nil),             // 9: rangefill.RangeLoad
+	(*HeartbeatRequest)(nil),      // 10: rangefill.HeartbeatRequest
+	(*HeartbeatResponse)(nil),     // 11: rangefill.HeartbeatResponse
+	(*StoreStatus)(nil),           // 12: rangefill.StoreStatus
+	(*RangeProblem)(nil),          // 13: rangefill.RangeProblem
+	(*RangeHealth)(nil),           // 14: rangefill.RangeHealth
+	(*ListStoresResponse)(nil),    // 15: rangefill.ListStoresResponse
+	(*LookupRangesRequest)(nil),   // 16: rangefill.LookupRangesRequest
+	(*DirectoryPosition)(nil),     // 17: rangefill.DirectoryPosition
+	(*DirectoryChanges)(nil),      // 18: rangefill.DirectoryChanges
+	(*LookupRangesResponse)(nil),  // 19: rangefill.LookupRangesResponse
+	(*CreateKeyspaceRequest)(nil), // 20: rangefill.CreateKeyspaceRequest
+	(*PollStoresRequest)(nil),     // 21: rangefill.PollStoresRequest
+	(*PollStoresResponse)(nil),    // 22: rangefill.PollStoresResponse
+	(*StoreName)(nil),             // 23: rangefill.StoreName
+	(*RemoveStoreRequest)(nil),    // 24: rangefill.RemoveStoreRequest
+	(*RemoveStoreResponse)(nil),   // 25: rangefill.RemoveStoreResponse
+	(*MetaPosition)(nil),          // 26: rangefill.MetaPosition
+	(*FenceVersion)(nil),          // 27: rangefill.FenceVersion
+	(*RangeRoute)(nil),            // 28: rangefill.RangeRoute
+	(*StoreAddress)(nil),          // 29: rangefill.StoreAddress
+	(*Span)(nil),                  // 30: rangefill.Span
+	(*Empty)(nil),                 // 31: rangefill.Empty
 }
 var file_meta_proto_depIdxs = []int32{
-	24, // 0: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
-	24, // 1: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
+	26, // 0: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
+	26, // 1: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
 	0,  // 2: rangefill.RegisterStoreResponse.disk_recency:type_name -> rangefill.DiskRecency
-	25, // 3: rangefill.RegisterStoreResponse.min_fence_versions:type_name -> rangefill.FenceVersion
-	26, // 4: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
-	7,  // 5: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
-	6,  // 6: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
-	5,  // 7: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
-	24, // 8: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
-	27, // 9: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
-	24, // 10: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
-	27, // 11: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
-	6,  // 12: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
-	11, // 13: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
-	10, // 14: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
-	12, // 15: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
-	28, // 16: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
-	15, // 17: rangefill.DirectoryChanges.position:type_name -> rangefill.DirectoryPosition
-	5,  // 18: rangefill.DirectoryChanges.reports:type_name -> rangefill.RangeReport
-	5,  // 19: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
-	27, // 20: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
-	3,  // 21: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
-	8,  // 22: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
-	29, // 23: rangefill.Meta.ListStores:input_type -> rangefill.Empty
-	14, // 24: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
-	15, // 25: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
-	18, // 26: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
-	19, // 27: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
-	22, // 28: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
-	21, // 29: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
-	29, // 30: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.Empty
-	21, // 31: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
-	4,  // 32: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
-	9,  // 33: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
-	13, // 34: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
-	17, // 35: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
-	16, // 36: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
-	29, // 37: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
-	20, // 38: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
-	23, // 39: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
-	29, // 40: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.Empty
-	29, // 41: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.Empty
-	29, // 42: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
-	32, // [32:43] is the sub-list for method output_type
-	21, // [21:32] is the sub-list for method input_type
+	27, // 3: rangefill.RegisterStoreResponse.min_fence_versions:type_name -> rangefill.FenceVersion
+	28, // 4: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
+	9,  // 5: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
+	8,  // 6: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
+	7,  // 7: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
+	26, // 8: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
+	29, // 9: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
+	26, // 10: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
+	29, // 11: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
+	8,  // 12: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
+	13, // 13: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
+	12, // 14: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
+	14, // 15: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
+	30, // 16: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
+	17, // 17: rangefill.DirectoryChanges.position:type_name -> rangefill.DirectoryPosition
+	7,  // 18: rangefill.DirectoryChanges.reports:type_name -> rangefill.RangeReport
+	7,  // 19: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
+	29, // 20: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
+	5,  // 21: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
+	10, // 22: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
+	31, // 23: rangefill.Meta.ListStores:input_type -> rangefill.Empty
+	16, // 24: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
+	17, // 25: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
+	20, // 26: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
+	21, // 27: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
+	1,  // 28: rangefill.Meta.ReportLatencies:input_type -> rangefill.LatencyReport
+	2,  // 29: rangefill.Meta.PollBudget:input_type -> rangefill.PacingBudget
+	24, // 30: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
+	23, // 31: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
+	31, // 32: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.Empty
+	23, // 33: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
+	6,  // 34: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
+	11, // 35: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
+	15, // 36: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
+	19, // 37: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
+	18, // 38: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
+	31, // 39: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
+	22, // 40: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
+	31, // 41: rangefill.Meta.ReportLatencies:output_type -> rangefill.Empty
+	2,  // 42: rangefill.Meta.PollBudget:output_type -> rangefill.PacingBudget
+	25, // 43: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
+	31, // 44: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.Empty
+	31, // 45: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.Empty
+	31, // 46: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
+	34, // [34:47] is the sub-list for method output_type
+	21, // [21:34] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
 	21, // [21:21] is the sub-list for extension extendee
 	0,  // [0:21] is the sub-list for field type_name
@@ -2052,7 +2154,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

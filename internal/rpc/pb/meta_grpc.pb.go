@@ -26,6 +26,8 @@ const (
 	Meta_FollowDirectory_FullMethodName = "/rangefill.Meta/FollowDirectory"
 	Meta_CreateKeyspace_FullMethodName  = "/rangefill.Meta/CreateKeyspace"
 	Meta_PollStores_FullMethodName      = "/rangefill.Meta/PollStores"
+	Meta_ReportLatencies_FullMethodName = "/rangefill.Meta/ReportLatencies"
+	Meta_PollBudget_FullMethodName      = "/rangefill.Meta/PollBudget"
 	Meta_RemoveStore_FullMethodName     = "/rangefill.Meta/RemoveStore"
 	Meta_AcceptOldDisk_FullMethodName   = "/rangefill.Meta/AcceptOldDisk"
 	Meta_AcceptOldMeta_FullMethodName   = "/rangefill.Meta/AcceptOldMeta"
@@ -50,6 +52,10 @@ type MetaClient interface {
 	CreateKeyspace(ctx context.Context, in *CreateKeyspaceRequest, opts ...grpc.CallOption) (*Empty, error)
 	// PollStores returns once the store list differs from the caller's, or after a short time.
 	PollStores(ctx context.Context, in *PollStoresRequest, opts ...grpc.CallOption) (*PollStoresResponse, error)
+	// ReportLatencies adds a gateway's recent statements to the pacing of bulk work.
+	ReportLatencies(ctx context.Context, in *LatencyReport, opts ...grpc.CallOption) (*Empty, error)
+	// PollBudget returns once the budget for bulk work differs from the caller's, or after a short time.
+	PollBudget(ctx context.Context, in *PacingBudget, opts ...grpc.CallOption) (*PacingBudget, error)
 	// RemoveStore drains a live store, or accepts the loss of a dead one. Repeat it until the store is lost.
 	RemoveStore(ctx context.Context, in *RemoveStoreRequest, opts ...grpc.CallOption) (*RemoveStoreResponse, error)
 	// AcceptOldDisk lets a store that was refused for its old disk serve what that disk holds.
@@ -138,6 +144,26 @@ func (c *metaClient) PollStores(ctx context.Context, in *PollStoresRequest, opts
 	return out, nil
 }
 
+func (c *metaClient) ReportLatencies(ctx context.Context, in *LatencyReport, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Meta_ReportLatencies_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *metaClient) PollBudget(ctx context.Context, in *PacingBudget, opts ...grpc.CallOption) (*PacingBudget, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PacingBudget)
+	err := c.cc.Invoke(ctx, Meta_PollBudget_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *metaClient) RemoveStore(ctx context.Context, in *RemoveStoreRequest, opts ...grpc.CallOption) (*RemoveStoreResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RemoveStoreResponse)
@@ -196,6 +222,10 @@ type MetaServer interface {
 	CreateKeyspace(context.Context, *CreateKeyspaceRequest) (*Empty, error)
 	// PollStores returns once the store list differs from the caller's, or after a short time.
 	PollStores(context.Context, *PollStoresRequest) (*PollStoresResponse, error)
+	// ReportLatencies adds a gateway's recent statements to the pacing of bulk work.
+	ReportLatencies(context.Context, *LatencyReport) (*Empty, error)
+	// PollBudget returns once the budget for bulk work differs from the caller's, or after a short time.
+	PollBudget(context.Context, *PacingBudget) (*PacingBudget, error)
 	// RemoveStore drains a live store, or accepts the loss of a dead one. Repeat it until the store is lost.
 	RemoveStore(context.Context, *RemoveStoreRequest) (*RemoveStoreResponse, error)
 	// AcceptOldDisk lets a store that was refused for its old disk serve what that disk holds.
@@ -234,6 +264,12 @@ func (UnimplementedMetaServer) CreateKeyspace(context.Context, *CreateKeyspaceRe
 }
 func (UnimplementedMetaServer) PollStores(context.Context, *PollStoresRequest) (*PollStoresResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method PollStores not implemented")
+}
+func (UnimplementedMetaServer) ReportLatencies(context.Context, *LatencyReport) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReportLatencies not implemented")
+}
+func (UnimplementedMetaServer) PollBudget(context.Context, *PacingBudget) (*PacingBudget, error) {
+	return nil, status.Error(codes.Unimplemented, "method PollBudget not implemented")
 }
 func (UnimplementedMetaServer) RemoveStore(context.Context, *RemoveStoreRequest) (*RemoveStoreResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveStore not implemented")
@@ -394,6 +430,42 @@ func _Meta_PollStores_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Meta_ReportLatencies_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LatencyReport)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MetaServer).ReportLatencies(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Meta_ReportLatencies_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MetaServer).ReportLatencies(ctx, req.(*LatencyReport))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Meta_PollBudget_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PacingBudget)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MetaServer).PollBudget(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Meta_PollBudget_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MetaServer).PollBudget(ctx, req.(*PacingBudget))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Meta_RemoveStore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RemoveStoreRequest)
 	if err := dec(in); err != nil {
@@ -500,6 +572,14 @@ var Meta_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "PollStores",
 			Handler:    _Meta_PollStores_Handler,
+		},
+		{
+			MethodName: "ReportLatencies",
+			Handler:    _Meta_ReportLatencies_Handler,
+		},
+		{
+			MethodName: "PollBudget",
+			Handler:    _Meta_PollBudget_Handler,
 		},
 		{
 			MethodName: "RemoveStore",

@@ -24,6 +24,7 @@ import (
 	"rangefill/internal/concurrency"
 	"rangefill/internal/keys"
 	"rangefill/internal/metakv"
+	"rangefill/internal/pacing"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/rpc/rpctest"
@@ -160,6 +161,12 @@ func startStores(t *testing.T) (stores [2]*testStore) {
 		database, err := pebble.Open("pebble", options)
 		require.NoError(t, err)
 		store.Service, err = New(Config{
+			PollBudget: func(ctx context.Context, known *pb.PacingBudget) (*pb.PacingBudget, error) {
+				if known.Budget == float64(pacing.Unlimited) {
+					<-ctx.Done()
+				}
+				return &pb.PacingBudget{Budget: float64(pacing.Unlimited)}, nil
+			},
 			Runtime: concurrency.System,
 			DB:      database, FS: store.fileSystem, Directory: "files", StoreID: uint64(index + 1), Metadata: metadata, Logger: slog.New(slog.DiscardHandler),
 			GetBulkClient: func(_ context.Context, storeID uint64) (pb.BulkClient, error) { return stores[storeID-1].bulk, nil },

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/store/admission"
 	"rangefill/internal/store/mvcc"
 	"rangefill/internal/store/replica"
 	"rangefill/internal/store/timestampcache"
@@ -113,7 +112,7 @@ func (service *Service) finishRead(operation *kvOperation, startUptime time.Dura
 	})
 	if err == nil && !operation.isBackground {
 		latency := service.runtime.GetUptime() - startUptime
-		service.admission.RecordLatency(admission.ClassRead, latency)
+		service.admission.Latencies.RecordLatency(latency)
 		readDurations.Observe(latency.Seconds())
 	}
 	return response, err
@@ -128,7 +127,7 @@ func (service *Service) finishWrite(header *pb.RangeHeader, command *pb.DataComm
 	}
 	service.lockWaits.notifyApplied(command, response)
 	latency := service.runtime.GetUptime() - startUptime
-	service.admission.RecordLatency(admission.ClassWrite, latency)
+	service.admission.Latencies.RecordLatency(latency)
 	writeDurations.Observe(latency.Seconds())
 	return response, nil
 }

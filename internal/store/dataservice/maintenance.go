@@ -113,7 +113,7 @@ func (service *Service) collectRange(ctx context.Context, header *pb.RangeHeader
 			return service.ranges.RewriteLocally(ctx, header.RangeId, rewrite)
 		}
 		deletedCount, err = service.engine.Collect(view, mvcc.CollectionOptions{
-			Rewrite: rewriteRange, RunUnit: service.makeUnitRunner(ctx), IsFoldAllowed: service.checkDiskSpace(0) == nil,
+			Rewrite: rewriteRange, RunUnit: makeUnitRunner(ctx, service.admission.Maintenance), IsFoldAllowed: service.checkDiskSpace(0) == nil,
 		})
 		return err
 	})

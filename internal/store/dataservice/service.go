@@ -25,6 +25,7 @@ import (
 
 	"rangefill/internal/concurrency"
 	"rangefill/internal/metakv"
+	"rangefill/internal/pacing"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/admission"
@@ -54,6 +55,7 @@ type Config struct {
 	StoreID       uint64
 	Metadata      metakv.Store
 	GetBulkClient func(ctx context.Context, storeID uint64) (pb.BulkClient, error)
+	PollBudget    pacing.PollFunction
 	// ResolveKeys routes a resolve to the current leaders of its keys.
 	ResolveKeys func(ctx context.Context, request *pb.ResolveRequest) error
 	// MinFoldVersionCount is as in mvcc.Engine. 0 = its default.
@@ -121,7 +123,7 @@ func (service *Service) Register(server grpc.ServiceRegistrar) {
 // Run runs the background work until ctx ends, and then returns nil.
 func (service *Service) Run(ctx context.Context) error {
 	group := concurrency.NewWaitGroup(service.runtime)
-	group.Go(func() { service.admission.Run(ctx) })
+	group.Go(func() { service.admission.Run(ctx, service.config.PollBudget) })
 	group.Go(func() { service.runRepairs(ctx) })
 	group.Go(func() { service.runResolveTimer(ctx) })
 	group.Go(func() { service.runRowSweeper(ctx) })
@@ -147,11 +149,6 @@ func (service *Service) EmptyFileCache() {
 // SetSafePoint records the cluster's safe point, up to which ranges may collect garbage.
 func (service *Service) SetSafePoint(safePoint uint64) {
 	service.safePoint.Store(safePoint)
-}
-
-// SetMedianBuildShare passes the other stores' pacing to admission control.
-func (service *Service) SetMedianBuildShare(share float64) {
-	service.admission.SetMedianShare(share)
 }
 
 // FillStatistics sets the disk space, the build's share and the foreground load. It also sets
@@ -250,6 +247,6 @@ func (service *Service) consumeView(view *replica.View, use func(mvcc.View) erro
 	return err
 }
 
-func (service *Service) makeUnitRunner(ctx context.Context) mvcc.UnitRunner {
-	return func(unit func() error) error { return service.admission.RunUnit(ctx, unit) }
+func makeUnitRunner(ctx context.Context, limiter *admission.Limiter) mvcc.UnitRunner {
+	return func(unit func() error) error { return limiter.RunUnit(ctx, unit) }
 }

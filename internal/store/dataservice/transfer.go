@@ -159,7 +159,7 @@ func (server *bulkServer) ReadFiles(request *pb.ReadFilesRequest, stream pb.Bulk
 	defer transferBufferPool.Put(buffer)
 	jobID, readError := getFileJobID(request.Kind, request.JobId)
 	reader := &extentReader{files: server.files, jobID: jobID, extents: request.Extents, followableBytes: request.MaxFollowedBytes}
-	runUnit := server.makeUnitRunner(stream.Context())
+	runUnit := makeUnitRunner(stream.Context(), server.admission.Limiter)
 	if request.Kind == pb.FileKind_FILE_KIND_SEGMENT {
 		// The peer's Raft log, and so the foreground writes to its range, wait for this file.
 		runUnit = func(unit func() error) error { return unit() }
