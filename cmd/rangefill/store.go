@@ -20,6 +20,6 @@ func newStoreCommand() *cobra.Command {
 	}, "127.0.0.1:7410", func(ctx context.Context, environment *node.Environment) error {
 		return store.Run(ctx, environment, options)
 	})
-	addByteSizeFlag(command, &options.CacheBytes, "cache-bytes", "size of the block cache")
+	addByteSizeFlag(command, &options.CacheBytes, "cache-bytes", "size of the block cache (default 256MiB, at most 1/8 of the available memory)")
 	return command
 }

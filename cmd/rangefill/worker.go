@@ -21,7 +21,7 @@ func newWorkerCommand() *cobra.Command {
 		return backfill.Run(ctx, environment, options)
 	})
 	flags := command.Flags()
-	addByteSizeFlag(command, &options.MemoryBytes, "memory-bytes", "memory budget (default 1GiB)")
+	addByteSizeFlag(command, &options.MemoryBytes, "memory-bytes", "memory budget (default 1GiB, at most 3/4 of the available memory)")
 	flags.IntVar(&options.SlotCount, "slots", 0, "subtasks that run at once (default: from the cores and the memory budget)")
 	flags.Uint64Var(&options.CheckpointRowLimit, "checkpoint-rows", 0, "most rows between two checkpoints (default: from the table, at most 4 million)")
 	flags.Uint64Var(&options.SubtaskRowCount, "subtask-rows", 0, "rows per subtask (default: from the table and the workers)")

@@ -26,11 +26,9 @@ import (
 	"rangefill/internal/verify"
 )
 
-// DefaultMemoryBytes is the default of Options.MemoryBytes.
-const DefaultMemoryBytes = 1 << 30
-
 const (
-	minMemoryBytes = 64 << 20
+	minMemoryBytes        = 64 << 20
+	maxDefaultMemoryBytes = 1 << 30
 	// The program's code and the idle process take about this much of the budget.
 	codeBytes, idleHeapBytes = 40 << 20, 24 << 20
 	// A subtask waits for stores and etcd about half of the time, so a core needs several.
@@ -49,7 +47,7 @@ const (
 // Options are the settings of the worker role. The zero value selects the defaults. The sizes of a
 // build come from the owner that plans it.
 type Options struct {
-	// MemoryBytes is the memory budget of the process.
+	// MemoryBytes is the memory budget of the process. 0 = 1 GiB, or three quarters of the available memory if that is less.
 	MemoryBytes uint64
 	// SlotCount is the number of subtasks that run at once. 0 = derived from cores, memory and the row limit.
 	SlotCount int
@@ -86,7 +84,7 @@ func (options Options) makeRegistration(name string) (*pb.WorkerRegistration, er
 
 // Run serves the worker role until ctx ends.
 func Run(ctx context.Context, environment *node.Environment, options Options) error {
-	options.MemoryBytes = cmp.Or(options.MemoryBytes, DefaultMemoryBytes)
+	options.MemoryBytes = cmp.Or(options.MemoryBytes, uint64(min(max(node.GetAvailableMemoryBytes()/4*3, minMemoryBytes), maxDefaultMemoryBytes)))
 	registration, err := options.makeRegistration(environment.Config.Name)
 	if err != nil {
 		return err

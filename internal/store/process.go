@@ -1,11 +1,14 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
+	"runtime/debug"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,6 +38,12 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		return err
 	}
 	_ = listener.Close()
+	availableBytes := node.GetAvailableMemoryBytes()
+	options.CacheBytes = cmp.Or(options.CacheBytes, min(defaultCacheBytes, availableBytes/8))
+	if os.Getenv("GOMEMLIMIT") == "" {
+		// Without a soft limit, garbage grows to the size of the live heap. The rest is for the page cache.
+		debug.SetMemoryLimit(max(availableBytes/4*3, 2*options.CacheBytes) + node.GetHeapReserveBytes())
+	}
 	return Serve(ctx, Config{
 		Options: options, Node: environment.Config, Logger: environment.Logger, Meta: environment.Meta, KV: kvclient.Connect(environment.Meta),
 		FS: faults.WrapFS(vfs.Default), Host: host,

@@ -45,7 +45,7 @@ var errRefused = errors.New("meta refuses the store")
 
 // Options holds the settings of a store. The zero value selects the defaults.
 type Options struct {
-	// CacheBytes is the size of Pebble's block cache. 0 = 256 MiB.
+	// CacheBytes is the size of Pebble's block cache. 0 = 256 MiB, or an eighth of the available memory if that is less.
 	CacheBytes int64
 }
 
