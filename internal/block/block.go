@@ -15,8 +15,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"sync"
-
-	"rangefill/internal/keys"
 )
 
 // MaxRowCount limits the rows of one block.
@@ -69,25 +67,6 @@ func (layout *Layout) Append(destination []byte) []byte {
 	return destination
 }
 
-// AppendProjection appends a block with the keys and the given fields, verifying their checksums.
-func (layout *Layout) AppendProjection(destination []byte, fieldIndexes []uint32) ([]byte, error) {
-	if err := layout.VerifyColumn(0); err != nil {
-		return nil, err
-	}
-	destination = appendColumn(appendHeader(destination, layout.RowCount, 1+len(fieldIndexes)), layout.Columns[0])
-	for _, fieldIndex := range fieldIndexes {
-		index := int(fieldIndex) + 1
-		if index >= len(layout.Columns) {
-			return nil, fmt.Errorf("field index %d exceeds the block's %d fields", fieldIndex, len(layout.Columns)-1)
-		}
-		if err := layout.VerifyColumn(index); err != nil {
-			return nil, err
-		}
-		destination = appendColumn(destination, layout.Columns[index])
-	}
-	return destination, nil
-}
-
 // VerifyColumn checks that a column is present and matches its checksum.
 func (layout *Layout) VerifyColumn(index int) error {
 	column := layout.Columns[index]
@@ -115,17 +94,6 @@ func (layout *Layout) appendColumnValues(vector *Vector, index int) error {
 		return fmt.Errorf("%w: column %d does not hold %d values", ErrCorrupt, index, layout.RowCount)
 	}
 	return nil
-}
-
-// AppendTuple appends the fields of one row to destination as a tuple. It overwrites scratch.
-func (layout *Layout) AppendTuple(destination []byte, row int, scratch *Vector) ([]byte, error) {
-	for index := 1; index < len(layout.Columns); index++ {
-		if err := layout.DecodeColumn(scratch, index); err != nil {
-			return nil, err
-		}
-		destination = keys.AppendField(destination, scratch.At(row))
-	}
-	return destination, nil
 }
 
 func computeChecksum(rowCount int, payload []byte) uint32 {

@@ -91,9 +91,8 @@ func TestDecodeReturnsEncodedRows(t *testing.T) {
 
 		var layout Layout
 		require.NoError(t, layout.Parse(encoded))
-		projected, err := layout.AppendProjection(nil, []uint32{7, 2})
-		require.NoError(t, err)
-		require.NoError(t, Decode(&decoded, projected))
+		layout.Columns = []Column{layout.Columns[0], layout.Columns[8], layout.Columns[3]}
+		require.NoError(t, Decode(&decoded, layout.Append(nil)))
 		require.Equal(t, [][][]byte{expected[0], expected[8], expected[3]}, getColumns(&decoded))
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"runtime"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"rangefill/internal/store/mvcc"
@@ -34,6 +35,9 @@ func makePebbleOptions(fileSystem vfs.FS, blockCache *pebble.Cache, logger *slog
 		MaxOpenFiles:                4096,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 3) },
 	}
+	// The default hands a long scan to the kernel's read-ahead, which may read megabytes past its end.
+	pebbleOptions.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
+	pebbleOptions.Local.ReadaheadConfig.Set(objstorageprovider.FadviseSequential, objstorageprovider.SysReadahead)
 	mvcc.ConfigurePebble(pebbleOptions)
 	pebbleOptions.EnsureDefaults()
 	return pebbleOptions

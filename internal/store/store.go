@@ -68,8 +68,8 @@ type Thresholds struct {
 	// MaxLogBytes and MaxSnapshotBatchBytes are as in replica.Config.
 	MaxLogBytes           uint64
 	MaxSnapshotBatchBytes int
-	// MinFoldVersionCount is as in mvcc.Engine.
-	MinFoldVersionCount uint64
+	// MinCompactedVersionCount is as in mvcc.Engine.
+	MinCompactedVersionCount uint64
 }
 
 // Host is the part of a store that depends on a real process and network.
@@ -173,7 +173,7 @@ func (store *storeNode) openAndServe(ctx context.Context) (err error) {
 	store.service, err = dataservice.New(dataservice.Config{
 		Runtime: store.runtime, DB: store.db, FS: fileSystem, Directory: fileSystem.PathJoin(store.directory, "files"), StoreID: store.identity.StoreID,
 		Metadata: store.Meta.KV, GetBulkClient: store.Meta.GetBulkClient, PollBudget: store.Meta.PollBudget,
-		ResolveKeys: store.KV.ResolveKeys, MinFoldVersionCount: store.MinFoldVersionCount, Logger: store.Logger,
+		ResolveKeys: store.KV.ResolveKeys, MinCompactedVersionCount: store.MinCompactedVersionCount, Logger: store.Logger,
 	})
 	if err != nil {
 		return err

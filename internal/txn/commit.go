@@ -112,9 +112,7 @@ func newCommitter(transaction *Transaction, writes *btree.BTreeG[write]) (*commi
 			commit.primaryIndex = len(commit.keys)
 		}
 		commit.keys = append(commit.keys, buffered.key)
-		commit.mutations = append(commit.mutations, &pb.Mutation{
-			Operation: buffered.operation, Key: buffered.key, Value: buffered.value, IsExpectedAbsent: buffered.isExpectedAbsent,
-		})
+		commit.mutations = append(commit.mutations, buffered.makeMutation())
 		return true
 	})
 	if commit.primaryIndex < 0 {

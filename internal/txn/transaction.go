@@ -33,6 +33,8 @@ type write struct {
 	isRow            bool
 	// isNewEntry marks an index entry that the transaction has added, and that did not exist before it.
 	isNewEntry bool
+	// changedIndexes, unless nil, lists the only fields in which value differs from the stored row.
+	changedIndexes []int
 }
 
 func (buffered write) getSizeBytes() int {
@@ -148,6 +150,7 @@ func (transaction *Transaction) addWrite(added write) error {
 		case previous.operation != pb.Operation_OPERATION_LOCK:
 			// The expectation concerns the store, so only the first write of a key decides it.
 			added.isExpectedAbsent, added.isNewEntry = previous.isExpectedAbsent, previous.isNewEntry
+			added.changedIndexes = uniteChangedIndexes(previous.changedIndexes, added.changedIndexes)
 		}
 		sizeBytes -= previous.getSizeBytes()
 	}

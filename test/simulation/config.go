@@ -82,7 +82,7 @@ func NewConfig(seed uint64) Config {
 		},
 		Thresholds: store.Thresholds{
 			WALFileBytes: chooseCount(32<<10, 256<<10), MaxLogBytes: uint64(chooseCount(0, 2<<10)),
-			MaxSnapshotBatchBytes: chooseCount(0, 0, 256), MinFoldVersionCount: uint64(chooseCount(0, 4, 4)),
+			MaxSnapshotBatchBytes: chooseCount(0, 0, 256), MinCompactedVersionCount: uint64(chooseCount(0, 4, 4)),
 		},
 		MaxSyncDuration: chooseMilliseconds(1, 10), MaxFlushInterval: 20 * time.Second,
 		BuildCount: chooseCount(1, 1, 1, 2), SlotCount: uint32(chooseCount(1, 2, 3)), SlotBytes: uint64(chooseCount(1<<10, 4<<10, 1<<20)),

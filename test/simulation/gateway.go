@@ -164,6 +164,8 @@ func (attempt *transaction) writeRow(ctx context.Context, rowID int, previous, n
 	switch rowKey := world.makeRowKey(rowID); {
 	case next == nil:
 		requireNoError(attempt.Delete(rowKey))
+	case isRead && previous != nil:
+		requireNoError(attempt.Update(rowKey, mustSucceed(world.codec.MakeTuple(next)), previous, next))
 	case isRead:
 		requireNoError(attempt.Put(rowKey, mustSucceed(world.codec.MakeTuple(next))))
 	default:

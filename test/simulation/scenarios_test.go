@@ -34,7 +34,7 @@ var scenarios = map[string]scenario{
 	"zombies": {
 		faults: Faults{LateIngestProbability: 0.3, DuplicateProbability: 0.05},
 		adjust: func(config *Config) {
-			config.Meta.GCRetention, config.Thresholds.MinFoldVersionCount = 100*time.Millisecond, 1
+			config.Meta.GCRetention, config.Thresholds.MinCompactedVersionCount = 100*time.Millisecond, 1
 		},
 		getCounts: func(total Statistics) []int { return []int{total.ZombieIngestCount, total.StaleTokenCount} },
 	},
@@ -59,7 +59,7 @@ var scenarios = map[string]scenario{
 	"garbage_collection": {
 		faults: Faults{ChurnInterval: 500 * time.Millisecond, WorkerWeight: 1, CommitFaultProbability: 0.03},
 		adjust: func(config *Config) {
-			config.Meta.GCRetention, config.Thresholds.MinFoldVersionCount = 100*time.Millisecond, 1
+			config.Meta.GCRetention, config.Thresholds.MinCompactedVersionCount = 100*time.Millisecond, 1
 			config.RowCount, config.MaxPayloadBytes, config.MaxFlushInterval = 30, 4000, 2*time.Second
 		},
 		getCounts: func(total Statistics) []int { return []int{total.CompactedReplicaCount, total.ComparisonCount} },

@@ -100,7 +100,10 @@ func (editor *editor) writeRow(change *rowChange) error {
 		}
 		return err
 	}
-	return transaction.started.Put(change.rowKey, tuple)
+	if change.before == nil {
+		return transaction.started.Put(change.rowKey, tuple)
+	}
+	return transaction.started.Update(change.rowKey, tuple, change.before, change.after)
 }
 
 // writeEntries maintains one index for one change, and appends the unique check that it needs.

@@ -1146,9 +1146,11 @@ type Segment struct {
 	// Only the file's rows within span are visible. Unset = the span is empty.
 	File *FileReference `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
 	// The MVCC timestamp of every row.
-	Timestamp     uint64 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	FencingToken  int64  `protobuf:"varint,4,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
-	Sequence      uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Timestamp    uint64 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	FencingToken int64  `protobuf:"varint,4,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
+	Sequence     uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Changes to the rows of file, from a compaction. Local to a replica, and never ingested.
+	PatchFile     *FileReference `protobuf:"bytes,6,opt,name=patch_file,json=patchFile,proto3" json:"patch_file,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1216,6 +1218,13 @@ func (x *Segment) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *Segment) GetPatchFile() *FileReference {
+	if x != nil {
+		return x.PatchFile
+	}
+	return nil
 }
 
 type RangeIngest struct {
@@ -1623,13 +1632,15 @@ const file_bulk_proto_rawDesc = "" +
 	"\x06job_id\x18\x01 \x01(\x04R\x05jobId\x121\n" +
 	"\vowner_claim\x18\x02 \x01(\v2\x10.rangefill.ClaimR\n" +
 	"ownerClaim\x12\x14\n" +
-	"\x05names\x18\x03 \x03(\tR\x05names\"\xbb\x01\n" +
+	"\x05names\x18\x03 \x03(\tR\x05names\"\xf4\x01\n" +
 	"\aSegment\x12#\n" +
 	"\x04span\x18\x01 \x01(\v2\x0f.rangefill.SpanR\x04span\x12,\n" +
 	"\x04file\x18\x02 \x01(\v2\x18.rangefill.FileReferenceR\x04file\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12#\n" +
 	"\rfencing_token\x18\x04 \x01(\x03R\ffencingToken\x12\x1a\n" +
-	"\bsequence\x18\x05 \x01(\x04R\bsequence\"k\n" +
+	"\bsequence\x18\x05 \x01(\x04R\bsequence\x127\n" +
+	"\n" +
+	"patch_file\x18\x06 \x01(\v2\x18.rangefill.FileReferenceR\tpatchFile\"k\n" +
 	"\vRangeIngest\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.rangefill.RangeHeaderR\x06header\x12,\n" +
 	"\asegment\x18\x02 \x01(\v2\x12.rangefill.SegmentR\asegment\"i\n" +
@@ -1738,39 +1749,40 @@ var file_bulk_proto_depIdxs = []int32{
 	30, // 20: rangefill.DeleteRunsRequest.owner_claim:type_name -> rangefill.Claim
 	26, // 21: rangefill.Segment.span:type_name -> rangefill.Span
 	29, // 22: rangefill.Segment.file:type_name -> rangefill.FileReference
-	25, // 23: rangefill.RangeIngest.header:type_name -> rangefill.RangeHeader
-	18, // 24: rangefill.RangeIngest.segment:type_name -> rangefill.Segment
-	30, // 25: rangefill.IngestRequest.claim:type_name -> rangefill.Claim
-	19, // 26: rangefill.IngestRequest.ingests:type_name -> rangefill.RangeIngest
-	30, // 27: rangefill.SealRequest.claim:type_name -> rangefill.Claim
-	25, // 28: rangefill.SealRequest.ranges:type_name -> rangefill.RangeHeader
-	3,  // 29: rangefill.ChecksumRangesRequest.spans:type_name -> rangefill.RangeSpan
-	24, // 30: rangefill.ChecksumRangesResponse.checksums:type_name -> rangefill.RangeChecksum
-	27, // 31: rangefill.RangeChecksum.error:type_name -> rangefill.Error
-	28, // 32: rangefill.RangeChecksum.locks:type_name -> rangefill.Lock
-	6,  // 33: rangefill.Bulk.ScanBlocks:input_type -> rangefill.ScanBlocksRequest
-	10, // 34: rangefill.Bulk.SampleRows:input_type -> rangefill.SampleRowsRequest
-	13, // 35: rangefill.Bulk.PutFile:input_type -> rangefill.PutFileRequest
-	15, // 36: rangefill.Bulk.ReadFiles:input_type -> rangefill.ReadFilesRequest
-	17, // 37: rangefill.Bulk.DeleteRuns:input_type -> rangefill.DeleteRunsRequest
-	20, // 38: rangefill.Bulk.Ingest:input_type -> rangefill.IngestRequest
-	21, // 39: rangefill.Bulk.Seal:input_type -> rangefill.SealRequest
-	22, // 40: rangefill.Bulk.ChecksumRanges:input_type -> rangefill.ChecksumRangesRequest
-	1,  // 41: rangefill.Bulk.ProbeLocks:input_type -> rangefill.ProbeLocksRequest
-	9,  // 42: rangefill.Bulk.ScanBlocks:output_type -> rangefill.ScanBlocksResponse
-	11, // 43: rangefill.Bulk.SampleRows:output_type -> rangefill.SampleRowsResponse
-	4,  // 44: rangefill.Bulk.PutFile:output_type -> rangefill.BulkResponse
-	16, // 45: rangefill.Bulk.ReadFiles:output_type -> rangefill.ReadFilesResponse
-	4,  // 46: rangefill.Bulk.DeleteRuns:output_type -> rangefill.BulkResponse
-	4,  // 47: rangefill.Bulk.Ingest:output_type -> rangefill.BulkResponse
-	4,  // 48: rangefill.Bulk.Seal:output_type -> rangefill.BulkResponse
-	23, // 49: rangefill.Bulk.ChecksumRanges:output_type -> rangefill.ChecksumRangesResponse
-	2,  // 50: rangefill.Bulk.ProbeLocks:output_type -> rangefill.ProbeLocksResponse
-	42, // [42:51] is the sub-list for method output_type
-	33, // [33:42] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	29, // 23: rangefill.Segment.patch_file:type_name -> rangefill.FileReference
+	25, // 24: rangefill.RangeIngest.header:type_name -> rangefill.RangeHeader
+	18, // 25: rangefill.RangeIngest.segment:type_name -> rangefill.Segment
+	30, // 26: rangefill.IngestRequest.claim:type_name -> rangefill.Claim
+	19, // 27: rangefill.IngestRequest.ingests:type_name -> rangefill.RangeIngest
+	30, // 28: rangefill.SealRequest.claim:type_name -> rangefill.Claim
+	25, // 29: rangefill.SealRequest.ranges:type_name -> rangefill.RangeHeader
+	3,  // 30: rangefill.ChecksumRangesRequest.spans:type_name -> rangefill.RangeSpan
+	24, // 31: rangefill.ChecksumRangesResponse.checksums:type_name -> rangefill.RangeChecksum
+	27, // 32: rangefill.RangeChecksum.error:type_name -> rangefill.Error
+	28, // 33: rangefill.RangeChecksum.locks:type_name -> rangefill.Lock
+	6,  // 34: rangefill.Bulk.ScanBlocks:input_type -> rangefill.ScanBlocksRequest
+	10, // 35: rangefill.Bulk.SampleRows:input_type -> rangefill.SampleRowsRequest
+	13, // 36: rangefill.Bulk.PutFile:input_type -> rangefill.PutFileRequest
+	15, // 37: rangefill.Bulk.ReadFiles:input_type -> rangefill.ReadFilesRequest
+	17, // 38: rangefill.Bulk.DeleteRuns:input_type -> rangefill.DeleteRunsRequest
+	20, // 39: rangefill.Bulk.Ingest:input_type -> rangefill.IngestRequest
+	21, // 40: rangefill.Bulk.Seal:input_type -> rangefill.SealRequest
+	22, // 41: rangefill.Bulk.ChecksumRanges:input_type -> rangefill.ChecksumRangesRequest
+	1,  // 42: rangefill.Bulk.ProbeLocks:input_type -> rangefill.ProbeLocksRequest
+	9,  // 43: rangefill.Bulk.ScanBlocks:output_type -> rangefill.ScanBlocksResponse
+	11, // 44: rangefill.Bulk.SampleRows:output_type -> rangefill.SampleRowsResponse
+	4,  // 45: rangefill.Bulk.PutFile:output_type -> rangefill.BulkResponse
+	16, // 46: rangefill.Bulk.ReadFiles:output_type -> rangefill.ReadFilesResponse
+	4,  // 47: rangefill.Bulk.DeleteRuns:output_type -> rangefill.BulkResponse
+	4,  // 48: rangefill.Bulk.Ingest:output_type -> rangefill.BulkResponse
+	4,  // 49: rangefill.Bulk.Seal:output_type -> rangefill.BulkResponse
+	23, // 50: rangefill.Bulk.ChecksumRanges:output_type -> rangefill.ChecksumRangesResponse
+	2,  // 51: rangefill.Bulk.ProbeLocks:output_type -> rangefill.ProbeLocksResponse
+	43, // [43:52] is the sub-list for method output_type
+	34, // [34:43] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_bulk_proto_init() }

@@ -28,6 +28,8 @@ const (
 	Operation_OPERATION_DELETE Operation = 1
 	// Conflicts like a write but changes no value: unique guards and SELECT ... FOR UPDATE.
 	Operation_OPERATION_LOCK Operation = 2
+	// Replaces some fields of the row, if it exists.
+	Operation_OPERATION_PATCH Operation = 3
 )
 
 // Enum value maps for Operation.
@@ -36,11 +38,13 @@ var (
 		0: "OPERATION_PUT",
 		1: "OPERATION_DELETE",
 		2: "OPERATION_LOCK",
+		3: "OPERATION_PATCH",
 	}
 	Operation_value = map[string]int32{
 		"OPERATION_PUT":    0,
 		"OPERATION_DELETE": 1,
 		"OPERATION_LOCK":   2,
+		"OPERATION_PATCH":  3,
 	}
 )
 
@@ -709,7 +713,7 @@ type Mutation struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Operation Operation              `protobuf:"varint,1,opt,name=operation,proto3,enum=rangefill.Operation" json:"operation,omitempty"`
 	Key       []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	// A tuple (package keys). Index entries have the empty tuple.
+	// A tuple (package keys). Index entries have the empty tuple. A patch is a head (package packedrow).
 	Value            []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
 	IsExpectedAbsent bool   `protobuf:"varint,4,opt,name=is_expected_absent,json=isExpectedAbsent,proto3" json:"is_expected_absent,omitempty"`
 	// If not 0, the versions from this timestamp on conflict too, although they precede start_timestamp.
@@ -1335,11 +1339,12 @@ const file_transaction_proto_rawDesc = "" +
 	"\rmax_timestamp\x18\x02 \x01(\x04R\fmaxTimestamp\"q\n" +
 	"\x11TransactionStatus\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.rangefill.TransactionStateR\x05state\x12)\n" +
-	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp*H\n" +
+	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp*]\n" +
 	"\tOperation\x12\x11\n" +
 	"\rOPERATION_PUT\x10\x00\x12\x14\n" +
 	"\x10OPERATION_DELETE\x10\x01\x12\x12\n" +
-	"\x0eOPERATION_LOCK\x10\x02*u\n" +
+	"\x0eOPERATION_LOCK\x10\x02\x12\x13\n" +
+	"\x0fOPERATION_PATCH\x10\x03*u\n" +
 	"\x10TransactionState\x12\x1d\n" +
 	"\x19TRANSACTION_STATE_PENDING\x10\x00\x12\x1f\n" +
 	"\x1bTRANSACTION_STATE_COMMITTED\x10\x01\x12!\n" +

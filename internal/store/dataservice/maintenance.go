@@ -22,8 +22,6 @@ const (
 	intervalPerReplica = 2 * time.Millisecond
 	// maxSafePointAdvanceCount limits the ranges that one round wakes. Those with the most garbage go first.
 	maxSafePointAdvanceCount = 64
-	// After compactionKeyCount deletions a range is compacted, so that scans do not step over them.
-	compactionKeyCount = 32 << 10
 )
 
 func (service *Service) runPeriodically(ctx context.Context, failureMessage string, runRound func(context.Context) error) {
@@ -92,8 +90,7 @@ func (service *Service) collectGarbage(ctx context.Context) error {
 	}
 	var lastError error
 	for _, header := range dueHeaders {
-		err := service.collectRange(ctx, header)
-		if err != nil && !errors.Is(err, mvcc.ErrRangeChanged) && pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_UNSPECIFIED {
+		if err := service.collectRange(ctx, header); isUnexpectedError(err) {
 			lastError = err
 		}
 	}
@@ -101,30 +98,27 @@ func (service *Service) collectGarbage(ctx context.Context) error {
 	return lastError
 }
 
-func (service *Service) collectRange(ctx context.Context, header *pb.RangeHeader) error {
-	var span *pb.Span
-	var deletedCount int
-	err := service.useStaleView(ctx, header, func(view mvcc.View) (err error) {
-		span = view.State.Range.Span
-		rewriteRange := func(rewrite func(*pebble.Batch, *pb.RangeState) (*pb.RangeState, error)) error {
+// isUnexpectedError is false for nil, and for a change of the range, after which a later round tries again.
+func isUnexpectedError(err error) bool {
+	return err != nil && !errors.Is(err, mvcc.ErrRangeChanged) && pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_UNSPECIFIED
+}
+
+func (service *Service) makeCollectionOptions(ctx context.Context, rangeID uint64) mvcc.CollectionOptions {
+	return mvcc.CollectionOptions{
+		Rewrite: func(rewrite func(*pebble.Batch, *pb.RangeState) (*pb.RangeState, error)) error {
 			if err := faults.Reach(ctx, "mvcc.collect"); err != nil {
 				return err
 			}
-			return service.ranges.RewriteLocally(ctx, header.RangeId, rewrite)
-		}
-		deletedCount, err = service.engine.Collect(view, mvcc.CollectionOptions{
-			Rewrite: rewriteRange, RunUnit: makeUnitRunner(ctx, service.admission.Maintenance), IsFoldAllowed: service.checkDiskSpace(0) == nil,
-		})
+			return service.ranges.RewriteLocally(ctx, rangeID, rewrite)
+		},
+		RunUnit: makeUnitRunner(ctx, service.admission.Maintenance), Random: service.runtime, IsCompactionAllowed: service.checkDiskSpace(0) == nil,
+	}
+}
+
+func (service *Service) collectRange(ctx context.Context, header *pb.RangeHeader) error {
+	return service.useStaleView(ctx, header, func(view mvcc.View) error {
+		deletedCount, err := service.engine.Collect(view, service.makeCollectionOptions(ctx, header.RangeId))
+		collectedKeyCount.Add(float64(deletedCount))
 		return err
 	})
-	collectedKeyCount.Add(float64(deletedCount))
-	if err != nil || deletedCount < compactionKeyCount {
-		return err
-	}
-	for _, keyRange := range service.engine.GetPhysicalSpans(span) {
-		if err := service.config.DB.Compact(ctx, keyRange.Start, keyRange.End, false); err != nil {
-			return err
-		}
-	}
-	return nil
 }

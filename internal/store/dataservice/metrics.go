@@ -32,6 +32,10 @@ var (
 		Help:    "Service time of KV requests, without waits for locks.",
 		Buckets: prometheus.ExponentialBuckets(0.0001, 2, 16),
 	}, []string{"class"})
+	unmigratedReplicaCount = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "rangefill_store_unmigrated_replicas",
+		Help: "Replicas that may still have wide segment files of format version 2.",
+	})
 	collectedKeyCount = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "rangefill_store_collected_versions_total",
 		Help: "Versions and rollback markers that garbage collection deleted.",

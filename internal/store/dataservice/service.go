@@ -58,9 +58,9 @@ type Config struct {
 	PollBudget    pacing.PollFunction
 	// ResolveKeys routes a resolve to the current leaders of its keys.
 	ResolveKeys func(ctx context.Context, request *pb.ResolveRequest) error
-	// MinFoldVersionCount is as in mvcc.Engine. 0 = its default.
-	MinFoldVersionCount uint64
-	Logger              *slog.Logger
+	// MinCompactedVersionCount is as in mvcc.Engine. 0 = its default.
+	MinCompactedVersionCount uint64
+	Logger                   *slog.Logger
 }
 
 // Service is the data plane of one store.
@@ -91,7 +91,7 @@ func New(config Config) (*Service, error) {
 		return nil, err
 	}
 	engine := mvcc.NewEngine(fileStore)
-	engine.MinFoldVersionCount = cmp.Or(config.MinFoldVersionCount, engine.MinFoldVersionCount)
+	engine.MinCompactedVersionCount = cmp.Or(config.MinCompactedVersionCount, engine.MinCompactedVersionCount)
 	return &Service{
 		config:       config,
 		runtime:      config.Runtime,
@@ -131,6 +131,12 @@ func (service *Service) Run(ctx context.Context) error {
 	group.Go(func() { service.runPeriodically(ctx, "sweep of segments failed", service.sweepSegments) })
 	group.Go(func() { service.runPeriodically(ctx, "sweep of runs failed", service.sweepRuns) })
 	group.Go(func() { service.runPeriodically(ctx, "garbage collection failed", service.collectGarbage) })
+	group.Go(func() {
+		service.runPeriodically(ctx, "reclamation of space failed", (&spaceReclaimer{Service: service}).reclaimSpace)
+	})
+	group.Go(func() {
+		service.runPeriodically(ctx, "migration of segments failed", (&layoutMigration{Service: service}).migrateRanges)
+	})
 	group.Go(func() { service.runPeriodically(ctx, "flush of memtables failed", service.flushQueuedMemTables) })
 	group.Wait()
 	return nil

@@ -117,7 +117,7 @@ func (service *Service) runRepairs(ctx context.Context) {
 	})
 }
 
-// repairFile copies the file from a peer. A fold or a snapshot writes files that no peer may have,
+// repairFile copies the file from a peer. A compaction or a snapshot writes files that no peer may have,
 // and then the whole replica is replaced.
 func (service *Service) repairFile(ctx context.Context, request repairRequest) (isRepaired bool) {
 	err := service.fetchFile(ctx, request.file, request.storeIDs)

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"rangefill/internal/keys"
+	"rangefill/internal/packedrow"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/files"
 )
@@ -11,7 +12,7 @@ import (
 const (
 	// maxCommandBytes limits one Raft entry. It is above the largest row with its keys.
 	maxCommandBytes = 32 << 20
-	maxFieldCount   = 4096
+	maxFieldCount   = packedrow.MaxFieldCount
 	// maxSampleRowCount and maxSampleBytes limit one SampleRows response.
 	maxSampleRowCount = 4 << 20
 	maxSampleBytes    = 48 << 20
@@ -52,13 +53,19 @@ func validatePrewrite(request *pb.PrewriteRequest) error {
 		if err := validateKeys(mutation.Key); err != nil {
 			return err
 		}
-		if mutation.Operation < pb.Operation_OPERATION_PUT || mutation.Operation > pb.Operation_OPERATION_LOCK {
+		if mutation.Operation < pb.Operation_OPERATION_PUT || mutation.Operation > pb.Operation_OPERATION_PATCH {
 			return makeInvalidRequestError("key=%x: unknown operation=%d", mutation.Key, mutation.Operation)
 		}
 		if len(mutation.Value) > keys.MaxValueBytes {
 			return makeInvalidRequestError("key=%x: value length=%d (expected <= %d)", mutation.Key, len(mutation.Value), keys.MaxValueBytes)
 		}
-		if _, err := keys.SplitTuple(buffer[:0], mutation.Value); err != nil {
+		var err error
+		if mutation.Operation == pb.Operation_OPERATION_PATCH {
+			err = packedrow.ValidatePatch(mutation.Value)
+		} else {
+			_, err = keys.SplitTuple(buffer[:0], mutation.Value)
+		}
+		if err != nil {
 			return makeInvalidRequestError("key=%x: %v", mutation.Key, err)
 		}
 	}
@@ -92,6 +99,8 @@ func validateIngest(ingest *pb.RangeIngest, claim *pb.Claim) error {
 		return makeInvalidRequestError("segment span=%s is empty", segment.GetSpan().FormatHex())
 	case segment.FencingToken != claim.FencingToken:
 		return makeInvalidRequestError("segment fencing_token=%d (expected the claim's %d)", segment.FencingToken, claim.FencingToken)
+	case segment.PatchFile != nil:
+		return makeInvalidRequestError("segment patch_file is set (expected none in an ingest)")
 	case segment.File != nil:
 		return files.CheckReference(segment.File).AsError()
 	default:

@@ -78,6 +78,14 @@ func (reader *diskReader) ReadAt(destination []byte, offset int64) (int, error) 
 	return reader.cachedFile.ReadAt(destination, offset)
 }
 
+// Prefetch starts to load an extent that ReadAt will read through the page cache.
+func (reader *diskReader) Prefetch(offset, length int64) error {
+	if length >= minDirectBytes {
+		return nil
+	}
+	return reader.cachedFile.Prefetch(offset, length)
+}
+
 func readDirect(file io.ReaderAt, destination []byte, offset int64) (copiedCount int, err error) {
 	buffer := getBufferPool().acquireBuffer()
 	defer getBufferPool().releaseBuffer(buffer)

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"rangefill/internal/block"
 	"rangefill/internal/rpc/pb"
@@ -85,8 +86,13 @@ func (store *Store) openHandle(source *entry) (handle *Handle, err error) {
 		handle.costBytes += len(data)
 		_ = closer.Close()
 	} else {
+		var openOptions []vfs.OpenOption
+		if source.id.JobID == 0 {
+			// A segment's cursor reads ahead by itself. The kernel would read on into the regions that it skips.
+			openOptions = append(openOptions, vfs.RandomReadsOption)
+		}
 		handle.disk = &diskReader{fileSystem: store.fileSystem, path: store.makePath(source.formatFileName())}
-		if handle.disk.cachedFile, err = store.fileSystem.Open(handle.disk.path); err != nil {
+		if handle.disk.cachedFile, err = store.fileSystem.Open(handle.disk.path, openOptions...); err != nil {
 			return nil, err
 		}
 		handle.reader = handle.disk
@@ -104,6 +110,9 @@ func (store *Store) openHandle(source *entry) (handle *Handle, err error) {
 
 // GetSegmentReader returns the reader of a segment file. It is valid until Release.
 func (handle *Handle) GetSegmentReader() *segment.Reader { return handle.segmentReader }
+
+// IsInMemory reports whether reads need no I/O.
+func (handle *Handle) IsInMemory() bool { return handle.disk == nil }
 
 // ReadExtent fills buffer from offset. It verifies no checksum.
 func (handle *Handle) ReadExtent(buffer []byte, offset uint64) error {

@@ -98,7 +98,9 @@ func (transfers *snapshotTransfers) cancelSnapshotsToDeadStores() {
 
 // ReportDamage has the replica replaced by a snapshot, if it still uses file.
 func (replica *Replica) ReportDamage(file *pb.FileReference) {
-	if slices.ContainsFunc(replica.applied.State.Segments, func(segment *pb.Segment) bool { return segment.File.GetName() == file.Name }) {
+	if slices.ContainsFunc(replica.applied.State.Segments, func(segment *pb.Segment) bool {
+		return segment.File.GetName() == file.Name || segment.PatchFile.GetName() == file.Name
+	}) {
 		replica.snapshots.startRepair(fmt.Errorf("%w: file name=%s", ErrDamaged, file.Name))
 	}
 }

@@ -11,12 +11,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"rangefill/internal/packedrow"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/rangestate"
 )
 
 // Apply applies a committed command through the indexed batch. A rejection is reported in the
-// response; an error is a local failure. The writes do not depend on local garbage collection.
+// response; an error is a local failure. Its effect on reads does not depend on local garbage collection.
 func (engine *Engine) Apply(batch *pebble.Batch, state *pb.RangeState, command *pb.DataCommand) (*pb.RangeState, *pb.KVResponse, error) {
 	response := &pb.KVResponse{}
 	switch command := command.Command.(type) {
@@ -33,7 +34,12 @@ func (engine *Engine) Apply(batch *pebble.Batch, state *pb.RangeState, command *
 	if err != nil {
 		return nil, nil, err
 	}
-	writer := &commandWriter{engine: engine, batch: batch, state: state, cursor: cursor, response: response}
+	writer := &commandWriter{
+		engine: engine, batch: batch, state: state, cursor: cursor, response: response,
+		base: engine.makeSegmentCursors(projection{}), buffers: valueBufferPool.Get().(*valueBuffers),
+	}
+	defer valueBufferPool.Put(writer.buffers)
+	defer writer.base.close()
 	if err := errors.Join(writer.applyCommand(command), cursor.close()); err != nil {
 		return nil, nil, err
 	}
@@ -54,6 +60,10 @@ type commandWriter struct {
 	added       pb.DeltaStatistics
 	keyBuffer   []byte
 	valueBuffer []byte
+	base        segmentCursors
+	buffers     *valueBuffers
+	// materializedBytes is the size of the rows that limitPatchChain has made.
+	materializedBytes int
 }
 
 func (writer *commandWriter) applyCommand(command *pb.DataCommand) error {
@@ -112,6 +122,9 @@ func (writer *commandWriter) applyPrewrite(request *pb.PrewriteRequest) error {
 			return nil
 		}
 		if isWritable {
+			if mutation, err = writer.limitPatchChain(mutation); err != nil {
+				return err
+			}
 			pending = append(pending, mutation)
 		}
 	}
@@ -132,7 +145,10 @@ func (writer *commandWriter) applyPrewrite(request *pb.PrewriteRequest) error {
 			primaryKey:      request.PrimaryKey,
 			value:           mutation.Value,
 		}
-		var err error
+		err := writer.writeGroups(mutation.Key, &lock)
+		if err != nil {
+			return err
+		}
 		if isOnePhase {
 			err = writer.writeVersion(mutation.Key, request.CommitTimestamp, lock)
 		} else {
@@ -164,12 +180,11 @@ func (writer *commandWriter) checkMutation(mutation *pb.Mutation, startTimestamp
 	var blockingLock *pb.Lock
 	hasConflict, conflictTimestamp := false, startTimestamp
 	if mutation.ConflictTimestamp != 0 {
-		// A fold writes segments only below the safe point, so every replica decides alike.
+		// A compaction writes segments only below the safe point, so every replica decides alike.
 		conflictTimestamp = min(mutation.ConflictTimestamp, startTimestamp)
 		hasConflict = rangestate.FindSegment(writer.state, key).GetTimestamp() >= conflictTimestamp
 	}
-	isValid := cursor.seek(key, math.MaxUint64)
-	for ; isValid && (cursor.record.isLock || cursor.timestamp >= conflictTimestamp); isValid = cursor.next() {
+	for isValid := cursor.seek(key, math.MaxUint64); isValid && (cursor.record.isLock || cursor.timestamp >= conflictTimestamp); isValid = cursor.next() {
 		switch {
 		case cursor.record.startTimestamp == startTimestamp:
 			return false, nil
@@ -193,11 +208,11 @@ func (writer *commandWriter) checkMutation(mutation *pb.Mutation, startTimestamp
 	case !mutation.IsExpectedAbsent:
 		return true, nil
 	}
-	_, exists, err := readValue(writer.state, &baseLookup{engine: writer.engine}, cursor, isValid, key, math.MaxUint64)
-	if exists {
+	row := keysOnly.makeRow()
+	if err = writer.base.resolveKey(&row, cursor, rangestate.FindSegment(writer.state, key), key); row.Kind == packedrow.Whole {
 		writer.response.ExistingKey = key
 	}
-	return !exists, err
+	return row.Kind != packedrow.Whole, err
 }
 
 func (writer *commandWriter) applyResolve(request *pb.ResolveRequest) error {
@@ -343,7 +358,7 @@ func (writer *commandWriter) writeVersion(key []byte, commitTimestamp uint64, ve
 	version.isLock = false
 	addUncollected(&writer.added, commitTimestamp)
 	writer.added.VersionCount++
-	writer.added.SizeBytes += estimateVersionSize(key, version.value)
+	writer.added.SizeBytes += version.estimateSize(key)
 	if version.isInsert {
 		writer.added.RowCountChange++
 	} else if version.operation == pb.Operation_OPERATION_DELETE {
@@ -352,10 +367,10 @@ func (writer *commandWriter) writeVersion(key []byte, commitTimestamp uint64, ve
 	return writer.writeRecord(key, commitTimestamp, &version)
 }
 
-// rollBackKey leaves a marker that rejects a delayed prewrite.
+// rollBackKey leaves a marker that rejects a delayed prewrite. If isLocked, the cursor is at the lock.
 func (writer *commandWriter) rollBackKey(key []byte, startTimestamp uint64, isLocked bool) error {
 	if isLocked {
-		if err := writer.deleteKey(versionPrefix, key, startTimestamp); err != nil {
+		if err := errors.Join(writer.deleteGroups(key, &writer.cursor.record), writer.deleteKey(versionPrefix, key, startTimestamp)); err != nil {
 			return err
 		}
 	}
@@ -386,8 +401,4 @@ func addUncollected(statistics *pb.DeltaStatistics, timestamp uint64) {
 	}
 	statistics.NewestUncollectedTimestamp = max(statistics.NewestUncollectedTimestamp, timestamp)
 	statistics.UncollectedCount++
-}
-
-func estimateVersionSize(key, value []byte) uint64 {
-	return uint64(len(key) + len(value) + 2*timestampLength)
 }

@@ -2,11 +2,12 @@ package mvcc
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"sort"
 
 	"rangefill/internal/block"
-	"rangefill/internal/keys"
+	"rangefill/internal/packedrow"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/segment"
 )
@@ -20,24 +21,27 @@ const (
 )
 
 // BlockScanner reads projected rows as blocks, one span after another. Base blocks are copied
-// without decoding; only the keys of a block that delta shadows or a bound cuts are decoded.
+// without decoding. The keys of a block are decoded if a change replaces one of its rows or a bound cuts
+// it, and its projected fields if a patch changes one of them.
 // Its buffers are reused, so it should be pooled. The zero value is ready for Start.
 type BlockScanner struct {
-	engine       *Engine
 	fieldIndexes []uint32
 	// position is the first key that no chunk has covered.
 	position, endKey []byte
 	// segments are the clipped, visible segments that end after position.
 	segments []*pb.Segment
 	delta    *deltaCursor
-	probe    baseProbe
+	base     segmentCursors
+	row      packedrow.Row
 
 	// output backs the blocks of all chunks since ResetOutput.
 	output       []byte
 	deltaRows    block.Rows
 	shadowedKeys block.Vector
-	blockKeys    block.Vector
-	projector    projector
+	// consumedKeyCount is the number of shadowedKeys before the current base block.
+	consumedKeyCount int
+	blockKeys        block.Vector
+	fields           [][]byte
 }
 
 // Start begins a span. Unless it fails, the caller must call Finish while view is open.
@@ -45,10 +49,11 @@ func (scanner *BlockScanner) Start(engine *Engine, view View, span *pb.Span, tim
 	if err := checkRead(view.State, span, timestamp); err != nil {
 		return err
 	}
-	scanner.engine, scanner.fieldIndexes = engine, fieldIndexes
+	scanner.fieldIndexes = fieldIndexes
 	scanner.position, scanner.endKey = span.StartKey, span.EndKey
 	scanner.segments = listVisibleSegments(view.State, span, timestamp)
-	scanner.probe.engine, scanner.probe.file = engine, nil
+	fields := projection{isPartial: true, fieldIndexes: fieldIndexes}
+	scanner.base, scanner.row = engine.makeSegmentCursors(fields), fields.makeRow()
 	scanner.delta, err = openDeltaCursor(view.Reader, span, timestamp, false)
 	return err
 }
@@ -56,6 +61,7 @@ func (scanner *BlockScanner) Start(engine *Engine, view View, span *pb.Span, tim
 // Finish ends the span. Its chunks stay valid.
 func (scanner *BlockScanner) Finish() {
 	scanner.delta.close()
+	scanner.base.close()
 	scanner.delta, scanner.segments = nil, nil
 }
 
@@ -125,26 +131,33 @@ func findKeyAt(chunk *pb.ScanChunk, index int) ([]byte, error) {
 func (scanner *BlockScanner) buildChunk(endKey []byte, baseRowLimit, deltaKeyLimit int) (*pb.ScanChunk, error) {
 	chunk := &pb.ScanChunk{EndKey: endKey}
 	if len(scanner.segments) == 0 {
-		return chunk, scanner.addDelta(chunk, nil, deltaKeyLimit)
+		scanner.base.setSegment(nil)
+		return chunk, scanner.addChanges(chunk, nil, deltaKeyLimit)
 	}
 	part := scanner.segments[0]
 	makeBaseSpan := func() *pb.Span {
 		return part.Span.Intersect(&pb.Span{StartKey: scanner.position, EndKey: chunk.EndKey})
 	}
-	return chunk, scanner.engine.useFile(part.File, func(reader *segment.Reader) error {
-		chunk.EndKey = findBaseEnd(reader, makeBaseSpan(), baseRowLimit)
-		if err := scanner.addDelta(chunk, part, deltaKeyLimit); err != nil {
-			return err
-		}
-		return scanner.addBase(chunk, reader, makeBaseSpan())
-	})
+	scanner.base.setSegment(part)
+	if _, err := scanner.base.rows.openFile(); err != nil {
+		return nil, err
+	}
+	reader := scanner.base.rows.cursor.GetReader()
+	chunk.EndKey = scanner.findBaseEnd(reader, makeBaseSpan(), baseRowLimit)
+	if err := scanner.startBaseSpan(makeBaseSpan()); err != nil {
+		return nil, err
+	}
+	if err := scanner.addChanges(chunk, part, deltaKeyLimit); err != nil {
+		return nil, err
+	}
+	return chunk, classifyFileError(part.File, scanner.addBase(chunk, reader, makeBaseSpan()))
 }
 
 // findBaseEnd returns the end of the whole blocks of span that fit a chunk. One block always fits.
-func findBaseEnd(reader *segment.Reader, span *pb.Span, rowLimit int) []byte {
+func (scanner *BlockScanner) findBaseEnd(reader *segment.Reader, span *pb.Span, rowLimit int) []byte {
 	first, end := reader.FindBlocks(span)
 	blockCount := max(1, sort.Search(end-first, func(index int) bool {
-		rowCount, sizeBytes := reader.MeasureBlocks(first, first+index+1)
+		rowCount, sizeBytes := reader.MeasureProjection(first, first+index+1, scanner.fieldIndexes)
 		return rowCount > int64(min(rowLimit, maxChunkBaseRowCount)) || sizeBytes > maxChunkBaseBytes
 	}))
 	if first+blockCount >= end {
@@ -153,28 +166,37 @@ func findBaseEnd(reader *segment.Reader, span *pb.Span, rowLimit int) []byte {
 	return reader.GetBlock(first + blockCount).FirstKey
 }
 
-// addDelta adds the delta rows below chunk.EndKey as one block and records the keys that shadow
-// rows of part, which may be nil. It lowers chunk.EndKey to a lock or to the key past a limit.
-func (scanner *BlockScanner) addDelta(chunk *pb.ScanChunk, part *pb.Segment, keyLimit int) error {
-	delta, rows := scanner.delta, &scanner.deltaRows
+// addChanges adds, as one block, the rows below chunk.EndKey that delta or the patch file of part has
+// changed, and records their keys. part may be nil. It lowers chunk.EndKey to a lock or to the key past a limit.
+func (scanner *BlockScanner) addChanges(chunk *pb.ScanChunk, part *pb.Segment, keyLimit int) (err error) {
+	patches, rows := &scanner.base.patches, &scanner.deltaRows
 	rows.Reset()
 	scanner.shadowedKeys.Reset()
-	keyLimit, sizeBytes := min(keyLimit, maxChunkDeltaKeyCount), 0
-	for keyCount := 0; delta.isValid && bytes.Compare(delta.key, chunk.EndKey) < 0; keyCount++ {
-		if delta.record.isLock || keyCount == keyLimit || sizeBytes >= maxChunkDeltaBytes {
-			chunk.EndKey = bytes.Clone(delta.key)
+	for keyCount, sizeBytes := 0, 0; err == nil && scanner.delta.err == nil; {
+		key, isPatched := patches.getKey(), patches.isValid
+		var delta *deltaCursor
+		if scanner.delta.isValid {
+			if order := bytes.Compare(scanner.delta.key, key); key == nil || order <= 0 {
+				delta, key, isPatched = scanner.delta, scanner.delta.key, order == 0
+			}
+		}
+		if key == nil || bytes.Compare(key, chunk.EndKey) >= 0 {
 			break
 		}
-		isShadowedByBase, err := scanner.compareWithBase(part)
-		if err == nil && !isShadowedByBase && delta.record.operation == pb.Operation_OPERATION_PUT {
-			var rowBytes int
-			rowBytes, err = scanner.projector.appendRow(rows, delta.key, delta.record.value, scanner.fieldIndexes)
-			sizeBytes += rowBytes
+		if delta != nil && delta.record.isLock || keyCount == min(keyLimit, maxChunkDeltaKeyCount) || sizeBytes >= maxChunkDeltaBytes {
+			chunk.EndKey = bytes.Clone(key)
+			break
 		}
-		if err != nil {
-			return err
+		var isChanged bool
+		if isChanged, err = scanner.addChange(key, part, delta, isPatched); isChanged {
+			keyCount, sizeBytes = keyCount+1, sizeBytes+len(key)+scanner.row.GetSizeBytes()
 		}
-		delta.next()
+		if err == nil && delta != nil {
+			delta.next()
+		}
+		if err == nil && isPatched {
+			err = patches.next()
+		}
 	}
 	if rows.Len() > 0 {
 		start := len(scanner.output)
@@ -182,21 +204,51 @@ func (scanner *BlockScanner) addDelta(chunk *pb.ScanChunk, part *pb.Segment, key
 		chunk.Blocks = append(chunk.Blocks, &pb.RowBlock{Data: scanner.output[start:]})
 		chunk.RowCount += uint64(rows.Len())
 	}
-	return delta.err
+	return errors.Join(err, scanner.delta.err)
 }
 
-// compareWithBase records the delta cursor's key if its version is newer than part.
-func (scanner *BlockScanner) compareWithBase(part *pb.Segment) (isShadowedByBase bool, err error) {
-	delta := scanner.delta
-	switch {
-	case part == nil || bytes.Compare(delta.key, part.Span.StartKey) < 0:
-		return false, nil
-	case delta.timestamp > part.Timestamp:
-		scanner.shadowedKeys.Append(delta.key)
-		return false, nil
-	default:
-		return scanner.probe.containsKey(part, delta.key)
+// startBaseSpan starts the reads of the projected columns of span, and moves to its first patch.
+func (scanner *BlockScanner) startBaseSpan(span *pb.Span) error {
+	if span.IsEmpty() {
+		return nil
 	}
+	scanner.base.rows.cursor.StartSpan(span, segment.BulkScan)
+	scanner.base.rows.cursor.PrefetchFields(scanner.fieldIndexes)
+	return scanner.base.patches.startSpan(span, segment.BulkScan)
+}
+
+// addChange resolves a key. It returns false, and reads nothing from the main file, if the projected
+// fields are as that file has them. delta is nil if it lacks the key.
+func (scanner *BlockScanner) addChange(key []byte, part *pb.Segment, delta *deltaCursor, isPatched bool) (isChanged bool, err error) {
+	row := &scanner.row
+	row.Reset()
+	isInSegment := part != nil && (isPatched || bytes.Compare(key, part.Span.StartKey) >= 0)
+	isChanged = true
+	err = resolveRow(row, delta, part.GetTimestamp(), func() error {
+		if !isInSegment {
+			return nil
+		}
+		if isPatched {
+			if err := scanner.base.patches.mergeRow(row); err != nil {
+				return err
+			}
+		}
+		hasOlderVersions := delta != nil && !delta.isPastKey && !isCompacted(part)
+		if isChanged = row.Kind != packedrow.Patch || len(row.Fields) > 0 || hasOlderVersions; !isChanged {
+			return nil
+		}
+		return scanner.base.rows.mergeKey(row, key)
+	})
+	if err != nil || !isChanged {
+		return false, err
+	}
+	if isInSegment {
+		scanner.shadowedKeys.Append(key)
+	}
+	if row.Kind == packedrow.Whole {
+		scanner.fields, err = appendProjectedRow(&scanner.deltaRows, scanner.fields, key, row, scanner.fieldIndexes)
+	}
+	return true, err
 }
 
 func (scanner *BlockScanner) addBase(chunk *pb.ScanChunk, reader *segment.Reader, span *pb.Span) error {
@@ -206,14 +258,14 @@ func (scanner *BlockScanner) addBase(chunk *pb.ScanChunk, reader *segment.Reader
 	first, end := reader.FindBlocks(span)
 	rowBlocks := make([]pb.RowBlock, end-first)
 	chunk.Blocks = slices.Grow(chunk.Blocks, end-first)
-	shadowed := interval{end: scanner.shadowedKeys.Len()}
-	return reader.ReadProjectedBlocks(first, end, scanner.fieldIndexes, func(index int, encoded []byte) error {
+	scanner.consumedKeyCount = 0
+	return scanner.base.rows.cursor.ReadProjectedBlocks(first, end, scanner.fieldIndexes, func(index int, encoded []byte) error {
 		info, rowBlock := reader.GetBlock(index), &rowBlocks[index-first]
-		if !isBlockWithin(info, span) || scanner.hasShadowedKey(shadowed, info) {
+		if !isBlockWithin(info, span) || scanner.hasShadowedKey(info) {
 			if err := block.DecodeKeys(&scanner.blockKeys, encoded); err != nil {
 				return err
 			}
-			rowBlock.ExcludedRows = scanner.listExcludedRows(span, info, &shadowed)
+			rowBlock.ExcludedRows = scanner.listExcludedRows(span, info)
 		}
 		if rowCount := info.RowCount - len(rowBlock.ExcludedRows); rowCount > 0 {
 			start := len(scanner.output)
@@ -226,19 +278,19 @@ func (scanner *BlockScanner) addBase(chunk *pb.ScanChunk, reader *segment.Reader
 	})
 }
 
-func (scanner *BlockScanner) hasShadowedKey(shadowed interval, info segment.BlockInfo) bool {
-	return !shadowed.isEmpty() && bytes.Compare(scanner.shadowedKeys.At(shadowed.first), info.LastKey) <= 0
+func (scanner *BlockScanner) hasShadowedKey(info segment.BlockInfo) bool {
+	return scanner.consumedKeyCount < scanner.shadowedKeys.Len() && bytes.Compare(scanner.shadowedKeys.At(scanner.consumedKeyCount), info.LastKey) <= 0
 }
 
 // listExcludedRows returns the rows of blockKeys that are outside span or shadowed, and consumes
 // the shadowed keys up to the block's last key.
-func (scanner *BlockScanner) listExcludedRows(span *pb.Span, info segment.BlockInfo, shadowed *interval) (excluded []uint32) {
-	first, end := findRows(&scanner.blockKeys, span)
+func (scanner *BlockScanner) listExcludedRows(span *pb.Span, info segment.BlockInfo) (excluded []uint32) {
+	first, end := segment.FindRows(&scanner.blockKeys, span)
 	for row := range first {
 		excluded = append(excluded, uint32(row))
 	}
-	for row := first; scanner.hasShadowedKey(*shadowed, info); {
-		key := scanner.shadowedKeys.At(shadowed.popIndex(false))
+	for row := first; scanner.hasShadowedKey(info); scanner.consumedKeyCount++ {
+		key := scanner.shadowedKeys.At(scanner.consumedKeyCount)
 		// In a table that is written through SQL, the next row is usually the shadowed one.
 		isFound := row < end && bytes.Equal(scanner.blockKeys.At(row), key)
 		if !isFound {
@@ -254,26 +306,16 @@ func (scanner *BlockScanner) listExcludedRows(span *pb.Span, info segment.BlockI
 	return excluded
 }
 
-// projector selects fields of tuples.
-type projector struct {
-	fields, selected [][]byte
+// appendProjectedRow appends key and the given fields of a whole row to rows. It reuses and returns buffer.
+func appendProjectedRow(rows *block.Rows, buffer [][]byte, key []byte, row *packedrow.Row, fieldIndexes []uint32) ([][]byte, error) {
+	fields, err := row.SelectFields(buffer[:0], fieldIndexes)
+	if err != nil {
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_REQUEST, "key=%x: %v", key, err)
+	}
+	rows.AppendRow(key, fields)
+	return fields, nil
 }
 
-// appendRow appends key and the selected fields of tuple to rows, and returns their size.
-func (buffers *projector) appendRow(rows *block.Rows, key, tuple []byte, fieldIndexes []uint32) (sizeBytes int, err error) {
-	buffers.selected = buffers.selected[:0]
-	if len(fieldIndexes) > 0 {
-		if buffers.fields, err = keys.SplitTuple(buffers.fields[:0], tuple); err != nil {
-			return 0, err
-		}
-	}
-	for _, index := range fieldIndexes {
-		if int(index) >= len(buffers.fields) {
-			return 0, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_REQUEST, "key=%x: field_index=%d (expected < %d)", key, index, len(buffers.fields))
-		}
-		buffers.selected = append(buffers.selected, buffers.fields[index])
-		sizeBytes += len(buffers.fields[index])
-	}
-	rows.AppendRow(key, buffers.selected)
-	return sizeBytes + len(key), nil
+func isBlockWithin(info segment.BlockInfo, span *pb.Span) bool {
+	return span.ContainsKey(info.FirstKey) && span.ContainsKey(info.LastKey)
 }

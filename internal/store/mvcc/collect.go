@@ -9,6 +9,7 @@ import (
 
 	"rangefill/internal/block"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/segment"
 	"rangefill/internal/store/rangestate"
 )
 
@@ -23,8 +24,9 @@ type CollectionOptions struct {
 	// Rewrite commits a batch and a state atomically, serialized with the range's Apply.
 	Rewrite func(rewrite func(*pebble.Batch, *pb.RangeState) (*pb.RangeState, error)) error
 	RunUnit UnitRunner
-	// IsFoldAllowed is false if there is no disk space for new segments.
-	IsFoldAllowed bool
+	Random  rand.Source
+	// IsCompactionAllowed is false if there is no disk space for new segments.
+	IsCompactionAllowed bool
 }
 
 // estimateNewlyOldCount assumes that uncollected timestamps are evenly distributed.
@@ -67,18 +69,22 @@ type collection struct {
 	// state is the result of the latest rewrite.
 	state *pb.RangeState
 	// deletions holds Pebble keys in a safe order: any prefix of them leaves all reads unchanged.
-	deletions    block.Vector
+	deletions block.Vector
+	// deletedSizes holds the size of the value of each of deletions.
+	deletedSizes []uint32
 	deletedCount int
 	retained     pb.DeltaStatistics
-	probe        baseProbe
+	filter       baseFilter
+	writer       segment.Writer
 }
 
 // Collect deletes the versions and rollback markers that no read at or above the view's safe point
-// needs, and recounts the statistics. If delta is large, it first folds its old versions into new
-// base segments. It returns the number of Pebble keys deleted. It may stop at any point.
+// needs, and recounts the statistics. If delta is large, it first compacts its old versions into
+// base. It returns the number of Pebble keys deleted. It may stop at any point.
 func (engine *Engine) Collect(view View, options CollectionOptions) (deletedCount int, err error) {
-	pass := &collection{engine: engine, view: view, options: options, state: view.State, probe: baseProbe{engine: engine}}
-	for _, step := range []func() error{pass.foldIfLarge, pass.deleteVersions, pass.deleteMarkers, pass.publishStatistics} {
+	pass := &collection{engine: engine, view: view, options: options, state: view.State, filter: makeBaseFilter(engine)}
+	defer pass.filter.close()
+	for _, step := range []func() error{pass.compactDelta, pass.deleteVersions, pass.deleteMarkers, pass.publishStatistics} {
 		if err := step(); err != nil {
 			return pass.deletedCount, err
 		}
@@ -96,14 +102,14 @@ func (pass *collection) commitChange(change func(*pb.RangeState) (*pb.RangeState
 		}
 		next = rangestate.Copy(current)
 		next.DeltaStatistics = rangestate.AddStatistics(current.DeltaStatistics, nil)
-		next.DeltaStatistics.RewriteId = rand.Uint64()
+		next.DeltaStatistics.RewriteId = pass.options.Random.Uint64()
 		if change != nil {
 			if next, err = change(next); err != nil {
 				return nil, err
 			}
 		}
 		for index := range pass.deletions.Len() {
-			if err := batch.Delete(pass.deletions.At(index), nil); err != nil {
+			if err := batch.DeleteSized(pass.deletions.At(index), pass.deletedSizes[index], nil); err != nil {
 				return nil, err
 			}
 		}
@@ -113,12 +119,22 @@ func (pass *collection) commitChange(change func(*pb.RangeState) (*pb.RangeState
 		pass.state = next
 		pass.deletedCount += pass.deletions.Len()
 		pass.deletions.Reset()
+		pass.deletedSizes = pass.deletedSizes[:0]
 	}
 	return err
 }
 
-func (pass *collection) deleteKey(physicalKey []byte) error {
-	if pass.deletions.Append(physicalKey); pass.deletions.Len() < pass.engine.maxDeletionCount {
+// deleteRecord deletes a Pebble key and, in the same batch, the groups of its record.
+func (pass *collection) deleteRecord(physicalKey, key []byte, entry *record) error {
+	pass.deletions.Append(physicalKey)
+	pass.deletedSizes = append(pass.deletedSizes, entry.encodedBytes)
+	for group, sizeBytes := range entry.groupSizes {
+		if sizeBytes > 0 {
+			pass.deletions.Append(appendGroupKey(make([]byte, 0, 64), group, key, entry.startTimestamp))
+			pass.deletedSizes = append(pass.deletedSizes, sizeBytes)
+		}
+	}
+	if pass.deletions.Len() < pass.engine.maxDeletionCount {
 		return nil
 	}
 	return pass.commitChange(nil)
@@ -132,12 +148,12 @@ func (pass *collection) visitRecords(prefix byte, visit func(*pebble.Iterator) e
 	}
 	move := iterator.First
 	next := iterator.Next
-	err = runInUnits(pass.options.RunUnit, func() (bool, error) {
+	err = runInUnits(pass.options.RunUnit, func() (int, bool, error) {
 		if !move() {
-			return false, nil
+			return 0, false, nil
 		}
 		move = next
-		return true, visit(iterator)
+		return 0, true, visit(iterator)
 	})
 	return errors.Join(err, iterator.Close())
 }
@@ -146,12 +162,15 @@ func (pass *collection) visitRecords(prefix byte, visit func(*pebble.Iterator) e
 type keyHistory struct {
 	prefix, key []byte
 	part        *pb.Segment
-	isInBase    bool
-	// hasNewest and hasOld are set once a value-changing version was seen, at all and below the safe point.
-	hasNewest, hasOld bool
-	// redundantKey is the newest old version if base or absence implies it. It is deleted after
-	// all older versions, which it hides.
-	redundantKey []byte
+	// isChanged is set once a value-changing version was seen that base does not include. isDeleted then
+	// describes the newest such version, and oldest is the last one so far, without its value.
+	isChanged, isDeleted bool
+	oldest               record
+	// areOlderHidden is set once no read at or above the safe point can reach the remaining versions.
+	areOlderHidden bool
+	// redundantKey is the version that hides them, if base or absence implies it. It is deleted after them.
+	redundantKey    []byte
+	redundantRecord record
 }
 
 func (pass *collection) deleteVersions() error {
@@ -160,9 +179,10 @@ func (pass *collection) deleteVersions() error {
 	err := pass.visitRecords(versionPrefix, func(iterator *pebble.Iterator) error {
 		physicalKey := iterator.Key()
 		if !bytes.Equal(trimTimestamp(physicalKey), history.prefix) {
-			if err := errors.Join(pass.finishKey(&history), pass.startKey(&history, physicalKey)); err != nil {
+			if err := pass.finishKey(&history); err != nil {
 				return err
 			}
+			pass.startKey(&history, physicalKey)
 		}
 		if err := version.readValue(iterator); err != nil || version.isLock {
 			return err
@@ -175,50 +195,63 @@ func (pass *collection) deleteVersions() error {
 	return pass.finishKey(&history)
 }
 
-func (pass *collection) startKey(history *keyHistory, physicalKey []byte) (err error) {
+func (pass *collection) startKey(history *keyHistory, physicalKey []byte) {
 	*history = keyHistory{
 		prefix:       append(history.prefix[:0], trimTimestamp(physicalKey)...),
 		key:          appendLogicalKey(history.key[:0], physicalKey),
 		redundantKey: history.redundantKey[:0],
 	}
 	history.part = rangestate.FindSegment(pass.state, history.key)
-	history.isInBase, err = pass.probe.containsKey(history.part, history.key)
-	return err
 }
 
-func (pass *collection) finishKey(history *keyHistory) error {
+func (pass *collection) finishKey(history *keyHistory) (err error) {
+	if history.isChanged {
+		existed := history.oldest.operation == pb.Operation_OPERATION_PATCH
+		if !existed && !history.oldest.isInsert {
+			if existed, err = pass.filter.mayContainKey(history.part, history.key); err != nil {
+				return err
+			}
+		}
+		if existed && history.isDeleted {
+			pass.retained.RowCountChange--
+		} else if !existed && !history.isDeleted {
+			pass.retained.RowCountChange++
+		}
+	}
 	if len(history.redundantKey) == 0 {
 		return nil
 	}
-	return pass.deleteKey(history.redundantKey)
+	return pass.deleteRecord(history.redundantKey, history.key, &history.redundantRecord)
 }
 
 func (pass *collection) collectVersion(history *keyHistory, physicalKey []byte, version *record) error {
 	safePoint, timestamp := pass.view.State.SafePoint, getTimestamp(physicalKey)
-	isPut := version.operation == pb.Operation_OPERATION_PUT
-	isOlderThanBase := history.isInBase && timestamp <= history.part.Timestamp
-	if version.changesValue() && !history.hasNewest {
-		history.hasNewest = true
-		if isPut && !history.isInBase {
-			pass.retained.RowCountChange++
-		} else if !isPut && history.isInBase && !isOlderThanBase {
-			pass.retained.RowCountChange--
-		}
+	isRedundant := isCompacted(history.part) && timestamp <= history.part.Timestamp
+	if version.changesValue() && !isRedundant {
+		history.isDeleted = history.isDeleted || !history.isChanged && version.operation == pb.Operation_OPERATION_DELETE
+		history.isChanged, history.oldest = true, *version
 	}
 	switch {
 	case timestamp >= safePoint:
 		addUncollected(&pass.retained, timestamp)
-	case history.hasOld || !version.changesValue():
-		return pass.deleteKey(physicalKey)
-	default:
-		history.hasOld = true
-		if (isOlderThanBase && history.part.Timestamp <= safePoint) || (!isPut && (!history.isInBase || isOlderThanBase)) {
-			history.redundantKey = append(history.redundantKey, physicalKey...)
+	case history.areOlderHidden || !version.changesValue() || isRedundant && version.operation == pb.Operation_OPERATION_PATCH:
+		return pass.deleteRecord(physicalKey, history.key, version)
+	case version.operation != pb.Operation_OPERATION_PATCH:
+		history.areOlderHidden = true
+		if !isRedundant && version.operation == pb.Operation_OPERATION_DELETE {
+			mayHideBase, err := pass.filter.mayContainKey(history.part, history.key)
+			if err != nil {
+				return err
+			}
+			isRedundant = !mayHideBase || timestamp <= history.part.Timestamp
+		}
+		if isRedundant {
+			history.redundantKey, history.redundantRecord = append(history.redundantKey, physicalKey...), *version
 			return nil
 		}
 	}
 	pass.retained.VersionCount++
-	pass.retained.SizeBytes += estimateVersionSize(history.key, version.value)
+	pass.retained.SizeBytes += version.estimateSize(history.key)
 	return nil
 }
 
@@ -232,7 +265,7 @@ func (pass *collection) deleteMarkers() error {
 			addUncollected(&pass.retained, timestamp)
 			return nil
 		}
-		return pass.deleteKey(iterator.Key())
+		return pass.deleteRecord(iterator.Key(), nil, &record{encodedBytes: 1})
 	})
 }
 

@@ -8,27 +8,36 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"rangefill/internal/packedrow"
 	"rangefill/internal/rpc/pb"
 )
 
 // maxStepCount is the number of iterator steps that cost about as much as one seek.
 const maxStepCount = 4
 
+// versionCursor is at a record of one key, or past the last.
+type versionCursor interface {
+	// mergeVersions consumes the key's versions above minTimestamp, for as long as row is a patch.
+	mergeVersions(row *packedrow.Row, minTimestamp uint64) error
+}
+
 // keyCursor visits the records of single keys, newest first. Its seeks use the Bloom filters.
 // After a failure every method returns false and err is set.
 type keyCursor struct {
-	iterator  *pebble.Iterator
-	seekKey   []byte
-	timestamp uint64
-	record    record
-	err       error
+	iterator     *pebble.Iterator
+	merger       recordMerger
+	key, seekKey []byte
+	isValid      bool
+	timestamp    uint64
+	record       record
+	err          error
 }
 
 var keyCursorOptions = pebble.IterOptions{LowerBound: []byte{markerPrefix}, UpperBound: []byte{versionPrefix + 1}, UseL6Filters: true}
 
 func openKeyCursor(reader pebble.Reader) (*keyCursor, error) {
 	iterator, err := reader.NewIter(&keyCursorOptions)
-	return &keyCursor{iterator: iterator}, err
+	return &keyCursor{iterator: iterator, merger: recordMerger{reader: reader}}, err
 }
 
 // refreshBatchView makes the cursor of a batch see the writes since it was opened.
@@ -37,12 +46,13 @@ func (cursor *keyCursor) refreshBatchView() {
 }
 
 func (cursor *keyCursor) close() error {
+	cursor.merger.close()
 	return errors.Join(cursor.err, cursor.iterator.Close())
 }
 
 // seek moves to the newest record of key at or below timestamp.
 func (cursor *keyCursor) seek(key []byte, timestamp uint64) bool {
-	cursor.seekKey = appendPhysicalKey(cursor.seekKey[:0], versionPrefix, key, timestamp)
+	cursor.key, cursor.seekKey = key, appendPhysicalKey(cursor.seekKey[:0], versionPrefix, key, timestamp)
 	return cursor.err == nil && cursor.loadKey(cursor.iterator.SeekPrefixGE(cursor.seekKey))
 }
 
@@ -51,13 +61,25 @@ func (cursor *keyCursor) next() bool {
 }
 
 func (cursor *keyCursor) loadKey(isValid bool) bool {
-	if !isValid {
+	if cursor.isValid = isValid; !isValid {
 		cursor.err = cursor.iterator.Error()
 		return false
 	}
 	cursor.timestamp = getTimestamp(cursor.iterator.Key())
 	cursor.err = cursor.record.readValue(cursor.iterator)
 	return cursor.err == nil
+}
+
+func (cursor *keyCursor) mergeVersions(row *packedrow.Row, minTimestamp uint64) error {
+	for cursor.err == nil && cursor.isValid && row.Kind == packedrow.Patch && cursor.timestamp > minTimestamp {
+		if cursor.record.changesValue() {
+			if err := cursor.merger.mergeRecord(row, cursor.key, &cursor.record); err != nil || row.Kind != packedrow.Patch {
+				return err
+			}
+		}
+		cursor.next()
+	}
+	return cursor.err
 }
 
 // seekTransaction moves to the lock or the version that a transaction wrote on key.
@@ -105,11 +127,14 @@ func hasMarker(iterator *pebble.Iterator, marker byte) (bool, error) {
 // that changes the key's value. Deletions are included. After a failure isValid is false and err is set.
 type deltaCursor struct {
 	iterator      *pebble.Iterator
+	merger        recordMerger
 	readTimestamp uint64
 	isReverse     bool
 	// prefix is the Pebble key of the current key without a timestamp.
 	prefix  []byte
 	seekKey []byte
+	// isPastKey means that mergeVersions has consumed all records of the current key.
+	isPastKey bool
 
 	isValid   bool
 	key       []byte
@@ -124,7 +149,7 @@ func openDeltaCursor(reader pebble.Reader, span *pb.Span, timestamp uint64, isRe
 	if err != nil {
 		return nil, err
 	}
-	cursor := &deltaCursor{iterator: iterator, readTimestamp: timestamp, isReverse: isReverse}
+	cursor := &deltaCursor{iterator: iterator, merger: recordMerger{reader: reader}, readTimestamp: timestamp, isReverse: isReverse}
 	if isReverse {
 		cursor.findBackward(iterator.Last())
 	} else {
@@ -134,6 +159,7 @@ func openDeltaCursor(reader pebble.Reader, span *pb.Span, timestamp uint64, isRe
 }
 
 func (cursor *deltaCursor) close() {
+	cursor.merger.close()
 	_ = cursor.iterator.Close()
 }
 
@@ -146,11 +172,28 @@ func (cursor *deltaCursor) seek(key []byte) {
 }
 
 func (cursor *deltaCursor) next() {
-	if cursor.isReverse {
+	switch {
+	case cursor.isReverse:
 		cursor.findBackward(cursor.iterator.SeekLT(cursor.prefix))
-		return
+	case cursor.isPastKey:
+		cursor.findForward(cursor.iterator.Valid())
+	default:
+		cursor.findForward(cursor.iterator.NextPrefix())
 	}
-	cursor.findForward(cursor.iterator.NextPrefix())
+}
+
+// mergeVersions accepts a nil cursor, which has no versions. It invalidates timestamp and record.
+func (cursor *deltaCursor) mergeVersions(row *packedrow.Row, minTimestamp uint64) error {
+	for cursor != nil && !cursor.isPastKey && row.Kind == packedrow.Patch && cursor.timestamp > minTimestamp {
+		if err := cursor.merger.mergeRecord(row, cursor.key, &cursor.record); err != nil || row.Kind != packedrow.Patch {
+			return err
+		}
+		cursor.isPastKey = !cursor.iterator.Next() || !cursor.isAtCurrentKey() || !cursor.findVisibleRecord()
+		if err := errors.Join(cursor.err, cursor.iterator.Error()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (cursor *deltaCursor) isAtCurrentKey() bool {
@@ -185,7 +228,7 @@ func (cursor *deltaCursor) markExhausted() {
 	cursor.isValid, cursor.err = false, errors.Join(cursor.err, cursor.iterator.Error())
 }
 
-// findVisibleRecord starts at the newest record of the current key. If it returns false, the
+// findVisibleRecord starts at a record of the current key. If it returns false, the
 // iterator is past that key.
 func (cursor *deltaCursor) findVisibleRecord() bool {
 	iterator := cursor.iterator
@@ -196,7 +239,7 @@ func (cursor *deltaCursor) findVisibleRecord() bool {
 				return false
 			}
 			if cursor.record.changesValue() {
-				cursor.isValid, cursor.key = true, appendLogicalKey(cursor.key[:0], iterator.Key())
+				cursor.isValid, cursor.isPastKey, cursor.key = true, false, appendLogicalKey(cursor.key[:0], iterator.Key())
 				return true
 			}
 		}

@@ -3,11 +3,11 @@ package mvcc
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
+	"rangefill/internal/packedrow"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -18,6 +18,10 @@ const (
 	markerPrefix = 0x10
 	// versionPrefix holds versions at their commit timestamp and locks at their start timestamp.
 	versionPrefix = 0x11
+	// firstGroupPrefix plus a group's index holds that group of a lock or version, at the start timestamp.
+	firstGroupPrefix = 0x12
+	// endPrefix is the first prefix after delta.
+	endPrefix = firstGroupPrefix + packedrow.GroupCount
 
 	terminator      = "\x00\x01"
 	timestampLength = 8
@@ -42,9 +46,21 @@ func ConfigurePebble(options *pebble.Options) {
 	comparer.Successor = func(destination, key []byte) []byte { return append(destination, key...) }
 	comparer.ImmediateSuccessor = appendPrefixSuccessor
 	options.Comparer = &comparer
+	options.Experimental.SpanPolicyFunc = endTableAtPrefix
 	for level := range options.Levels {
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
 	}
+}
+
+// endTableAtPrefix keeps the groups out of the tables of records, so that read-ahead and the compactions
+// of records do not touch them.
+func endTableAtPrefix(startKey []byte) (policy pebble.SpanPolicy, endKey []byte, err error) {
+	for _, boundary := range []byte{firstGroupPrefix, firstGroupPrefix + longGroup} {
+		if bytes.Compare(startKey, []byte{boundary}) < 0 {
+			return policy, []byte{boundary}, nil
+		}
+	}
+	return policy, nil, nil
 }
 
 func splitSuffix(physicalKey []byte) int {
@@ -123,89 +139,4 @@ func makePhysicalSpan(prefix byte, span *pb.Span) pebble.KeyRange {
 func openIterator(reader pebble.Reader, prefix byte, span *pb.Span) (*pebble.Iterator, error) {
 	bounds := makePhysicalSpan(prefix, span)
 	return reader.NewIter(&pebble.IterOptions{LowerBound: bounds.Start, UpperBound: bounds.End})
-}
-
-// The first byte of a record holds the operation and these flags.
-const (
-	operationMask = 0x03
-	flagLock      = 0x04
-	flagInsert    = 0x08
-)
-
-// record is a value under versionPrefix: a committed version or a lock. Its slices alias their source.
-type record struct {
-	operation pb.Operation
-	isLock    bool
-	// isInsert marks a put that probably adds a row. It affects only estimates.
-	isInsert       bool
-	startTimestamp uint64
-	// expiryTimestamp and primaryKey are set only in a lock.
-	expiryTimestamp uint64
-	primaryKey      []byte
-	value           []byte
-}
-
-func appendRecord(destination []byte, entry *record) []byte {
-	header := byte(entry.operation)
-	if entry.isLock {
-		header |= flagLock
-	}
-	if entry.isInsert {
-		header |= flagInsert
-	}
-	destination = binary.BigEndian.AppendUint64(append(destination, header), entry.startTimestamp)
-	if entry.isLock {
-		destination = binary.BigEndian.AppendUint64(destination, entry.expiryTimestamp)
-		destination = binary.BigEndian.AppendUint32(destination, uint32(len(entry.primaryKey)))
-		destination = append(destination, entry.primaryKey...)
-	}
-	return append(destination, entry.value...)
-}
-
-// readValue decodes the record at the iterator's position. It is valid until the iterator moves.
-func (entry *record) readValue(iterator *pebble.Iterator) error {
-	data, err := iterator.ValueAndErr()
-	if err == nil && !entry.decodeValue(data) {
-		return fmt.Errorf("corrupt MVCC record: pebble_key=%x, length=%d", iterator.Key(), len(data))
-	}
-	return err
-}
-
-// decodeValue is the inverse of appendRecord.
-func (entry *record) decodeValue(data []byte) (isValid bool) {
-	const versionHeaderLength, lockHeaderLength = 9, 21
-	if len(data) >= versionHeaderLength {
-		*entry = record{
-			operation:      pb.Operation(data[0] & operationMask),
-			isLock:         data[0]&flagLock != 0,
-			isInsert:       data[0]&flagInsert != 0,
-			startTimestamp: binary.BigEndian.Uint64(data[1:]),
-			value:          data[versionHeaderLength:],
-		}
-		if !entry.isLock {
-			return true
-		}
-	}
-	if len(data) >= lockHeaderLength {
-		if end := lockHeaderLength + int(binary.BigEndian.Uint32(data[17:])); end <= len(data) {
-			entry.expiryTimestamp = binary.BigEndian.Uint64(data[versionHeaderLength:])
-			entry.primaryKey, entry.value = data[lockHeaderLength:end], data[end:]
-			return true
-		}
-	}
-	return false
-}
-
-// changesValue is false for OPERATION_LOCK, which readers skip.
-func (entry *record) changesValue() bool {
-	return entry.operation != pb.Operation_OPERATION_LOCK
-}
-
-func (entry *record) makeLock(key []byte) *pb.Lock {
-	return &pb.Lock{
-		Key:             bytes.Clone(key),
-		PrimaryKey:      bytes.Clone(entry.primaryKey),
-		StartTimestamp:  entry.startTimestamp,
-		ExpiryTimestamp: entry.expiryTimestamp,
-	}
 }

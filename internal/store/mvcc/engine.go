@@ -2,7 +2,7 @@
 //
 // A range's data is its base (immutable segment files, listed in its pb.RangeState) and its delta
 // (versions in Pebble). A read merges both: the newest version at or below its timestamp wins, and
-// base wins a tie.
+// base wins a tie. A version that is a patch supplies only its fields, and the read continues below it.
 //
 // A lock is stored among its key's versions, at its start timestamp, so one seek finds the lock or
 // the visible version. No Pebble key is reused by another transaction, so a hot key accumulates no
@@ -13,24 +13,24 @@
 //   - Every lock has a marker. A rollback or extension marker stays until the safe point passes it.
 //   - Commands are idempotent, also when a duplicate is delayed past the end of its transaction.
 //   - Garbage collection is local to a replica. It changes no read at or above the safe point and
-//     no write of any command.
+//     the outcome of no command.
+//   - A record and its groups are written, and deleted, in one batch.
 package mvcc
 
 import (
-	"errors"
-	"fmt"
-	"syscall"
-
 	"github.com/cockroachdb/pebble/v2"
+	lru "github.com/hashicorp/golang-lru"
 
-	"rangefill/internal/block"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/segment"
 	"rangefill/internal/store/files"
 )
 
-// maxLockCount limits the locks in one response.
-const maxLockCount = 256
+const (
+	// maxLockCount limits the locks in one response.
+	maxLockCount = 256
+	// maxCachedSizeCount covers 512 GiB of full segments, in about 16 MiB.
+	maxCachedSizeCount = 32 << 10
+)
 
 // View is a consistent state and delta of one range.
 type View struct {
@@ -41,53 +41,39 @@ type View struct {
 // Engine reads and writes ranges. It is safe for concurrent use.
 type Engine struct {
 	files *files.Store
-	// MinFoldVersionCount is the number of old versions below which delta is not folded into base.
-	MinFoldVersionCount uint64
-	// foldedSegmentBytes is the size at which a fold starts a new segment.
-	foldedSegmentBytes int
+	// segmentSizes maps a *pb.Segment to its Size, so that the report of a changed range opens no file.
+	segmentSizes *lru.Cache
+	// MinCompactedVersionCount is the number of old versions from which a range of small rows is compacted.
+	MinCompactedVersionCount uint64
+	// segmentBytes is the size at which a compaction starts a new segment.
+	segmentBytes uint64
+	// A segment is rewritten once its patches replace 1/rewriteDivisor of its bytes. That bounds both
+	// its dead space and the bytes written per byte changed.
+	rewriteDivisor uint64
 	// maxDeletionCount bounds the batch of one rewrite, during which the range applies nothing.
 	maxDeletionCount int
+	// A patch that follows maxPatchChainLength others is stored as a whole row, which bounds the work of a read.
+	maxPatchChainLength int
 }
 
 // NewEngine returns an engine that keeps segments in fileStore.
 func NewEngine(fileStore *files.Store) *Engine {
-	return &Engine{files: fileStore, MinFoldVersionCount: 256, foldedSegmentBytes: 16 << 20, maxDeletionCount: 1024}
-}
-
-// GetPhysicalSpans returns the Pebble key spans of the markers, locks and versions in span.
-func (*Engine) GetPhysicalSpans(span *pb.Span) []pebble.KeyRange {
-	return []pebble.KeyRange{makePhysicalSpan(markerPrefix, span), makePhysicalSpan(versionPrefix, span)}
-}
-
-// DamagedFileError reports a segment file that is missing, is unreadable or fails a checksum.
-type DamagedFileError struct {
-	File  *pb.FileReference
-	Cause error
-}
-
-func (err *DamagedFileError) Error() string {
-	return fmt.Sprintf("segment file name=%s is damaged: %v", err.File.Name, err.Cause)
-}
-
-// useFile calls use with the reader of a segment file.
-func (engine *Engine) useFile(file *pb.FileReference, use func(*segment.Reader) error) error {
-	handle, err := engine.files.Acquire(files.ID{Name: file.Name})
-	if err == nil {
-		err = use(handle.GetSegmentReader())
-		handle.Release()
+	segmentSizes, _ := lru.New(maxCachedSizeCount) // It fails only for a capacity below 1.
+	return &Engine{
+		files: fileStore, segmentSizes: segmentSizes,
+		MinCompactedVersionCount: 256, segmentBytes: 16 << 20, rewriteDivisor: 10, maxDeletionCount: 1024, maxPatchChainLength: 16,
 	}
-	if err == nil {
-		return nil
-	}
-	code := pb.GetErrorCode(err)
-	if errors.Is(err, block.ErrCorrupt) || errors.Is(err, syscall.EIO) ||
-		code == pb.ErrorCode_ERROR_CODE_FILE_NOT_FOUND || code == pb.ErrorCode_ERROR_CODE_FILE_CORRUPT {
-		return &DamagedFileError{File: file, Cause: err}
-	}
-	return err
 }
 
-// isVisible reports whether a possibly nil segment has rows at timestamp.
-func isVisible(part *pb.Segment, timestamp uint64) bool {
-	return part.GetFile() != nil && part.Timestamp <= timestamp
+// GetPhysicalSpans returns the Pebble key spans of the markers, records and groups in span.
+func (*Engine) GetPhysicalSpans(span *pb.Span) (physicalSpans []pebble.KeyRange) {
+	for prefix := byte(markerPrefix); prefix < endPrefix; prefix++ {
+		physicalSpans = append(physicalSpans, makePhysicalSpan(prefix, span))
+	}
+	return physicalSpans
+}
+
+// GetDeltaSpan returns the Pebble key span of the delta of all ranges.
+func GetDeltaSpan() pebble.KeyRange {
+	return pebble.KeyRange{Start: []byte{markerPrefix}, End: []byte{endPrefix}}
 }

@@ -50,7 +50,7 @@ func (store *testStore) collectAt(state **pb.RangeState, safePoint uint64) {
 }
 
 func (store *testStore) countPebbleKeys(state *pb.RangeState) (count int) {
-	for _, prefix := range []byte{markerPrefix, versionPrefix} {
+	for prefix := byte(markerPrefix); prefix < endPrefix; prefix++ {
 		iterator, err := openIterator(store.database, prefix, state.Range.Span)
 		require.NoError(store.t, err)
 		for isValid := iterator.First(); isValid; isValid = iterator.Next() {
@@ -67,7 +67,7 @@ func (store *testStore) computeChecksum(state *pb.RangeState, timestamp uint64) 
 	return checksum
 }
 
-func TestFoldEmptiesDeltaAndReclaimsDeletedRows(t *testing.T) {
+func TestCompactionEmptiesDeltaAndReclaimsDeletedRows(t *testing.T) {
 	store := openMemoryStore(t)
 	state := store.loadTable(2000, 1000)
 	for id := range 500 {

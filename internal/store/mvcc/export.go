@@ -2,53 +2,60 @@ package mvcc
 
 import (
 	"bytes"
+	"fmt"
 
 	"rangefill/internal/block"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/segment"
+	"rangefill/internal/store/files"
 )
 
-// ExportSegment returns a segment file with the rows of part's file that are within its span.
+// ExportSegment returns one file, in the current layout, with the rows of part. It needs no patch file.
 func (engine *Engine) ExportSegment(part *pb.Segment) ([]byte, error) {
-	var writer segment.Writer
-	var rows block.Rows
-	var fields [][]byte
-	err := engine.useFile(part.File, func(reader *segment.Reader) error {
-		first, end := reader.FindBlocks(part.Span)
-		return reader.ReadBlocks(first, end, func(index int, encoded []byte) error {
-			if info := reader.GetBlock(index); isBlockWithin(info, part.Span) {
-				return writer.AddBlock(info, encoded)
-			}
-			if err := block.Decode(&rows, encoded); err != nil {
-				return err
-			}
-			for row, endRow := findRows(&rows.Keys, part.Span); row < endRow; row++ {
-				fields = appendFields(fields[:0], &rows, row)
-				if err := writer.Add(rows.Keys.At(row), fields); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-	})
+	data, err := engine.readReusableFile(part)
+	if data != nil || err != nil {
+		return data, classifyFileError(part.File, err)
+	}
+	return engine.encodeSegment(part, func(unit func() error) error { return unit() })
+}
+
+// readReusableFile returns the main file of part if that is already the result of an export, or nil.
+func (engine *Engine) readReusableFile(part *pb.Segment) ([]byte, error) {
+	handle, err := engine.files.Acquire(files.ID{Name: part.File.Name})
 	if err != nil {
 		return nil, err
 	}
-	return writer.Finish(), nil
+	defer handle.Release()
+	reader := handle.GetSegmentReader()
+	if count := reader.GetBlockCount(); part.PatchFile != nil || reader.IsOutdated() ||
+		count > 0 && (!isBlockWithin(reader.GetBlock(0), part.Span) || !isBlockWithin(reader.GetBlock(count-1), part.Span)) {
+		return nil, nil
+	}
+	data := make([]byte, part.File.SizeBytes)
+	if err = handle.ReadExtent(data, 0); err == nil && segment.Checksum(data) != part.File.Checksum {
+		err = fmt.Errorf("%w: file checksum=%08x (expected %08x)", block.ErrCorrupt, segment.Checksum(data), part.File.Checksum)
+	}
+	return data, err
 }
 
-func appendFields(fields [][]byte, rows *block.Rows, row int) [][]byte {
-	for index := range rows.Fields {
-		fields = append(fields, rows.Fields[index].At(row))
+func (engine *Engine) encodeSegment(part *pb.Segment, runUnit UnitRunner) ([]byte, error) {
+	cursor := &rowCursor{
+		rowCursorOptions: rowCursorOptions{pattern: segment.BulkScan}, segmentCursors: engine.makeSegmentCursors(projection{}),
+		delta: &deltaCursor{}, pendingSegments: []*pb.Segment{part},
 	}
-	return fields
+	defer cursor.segmentCursors.close()
+	var writer segment.Writer
+	if err := cursor.visitRows(runUnit, func() error { return writer.Add(cursor.key, cursor.row.Fields) }); err != nil {
+		return nil, err
+	}
+	return writer.Finish(), nil
 }
 
 // ImportSegment verifies every checksum of a segment file and syncs it.
 func (engine *Engine) ImportSegment(data []byte) (*pb.FileReference, error) {
 	reader, err := segment.Open(bytes.NewReader(data), int64(len(data)))
 	if err == nil {
-		err = reader.ReadBlocks(0, reader.GetBlockCount(), func(int, []byte) error { return nil })
+		err = reader.VerifyChecksums()
 	}
 	if err != nil {
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_FILE_CORRUPT, "imported segment of size_bytes=%d: %v", len(data), err)

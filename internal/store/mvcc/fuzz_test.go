@@ -13,8 +13,11 @@ func FuzzDecodeRecord(f *testing.F) {
 	f.Add(appendRecord(nil, &record{isLock: true, startTimestamp: 5, expiryTimestamp: 9, primaryKey: []byte("key"), value: []byte("value")}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if decoded := new(record); decoded.decodeValue(data) {
-			// The header's unused bits are not kept.
-			require.Equal(t, data[1:], appendRecord(nil, decoded)[1:])
+			var copied record
+			require.True(t, copied.decodeValue(appendRecord(nil, decoded)))
+			// A uvarint may have had redundant bytes.
+			copied.encodedBytes = decoded.encodedBytes
+			require.Equal(t, *decoded, copied)
 		}
 	})
 }

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -12,6 +13,7 @@ import (
 	"rangefill/internal/block"
 	"rangefill/internal/concurrency"
 	"rangefill/internal/keys"
+	"rangefill/internal/packedrow"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/segment"
 	"rangefill/internal/store/files"
@@ -82,7 +84,7 @@ func (store *testStore) collectGarbage(state **pb.RangeState, beforeRewrite func
 		return batch.Commit(pebble.NoSync)
 	}
 	_, err := store.engine.Collect(View{State: *state, Reader: snapshot},
-		CollectionOptions{Rewrite: rewriteRange, RunUnit: runUnitAtOnce, IsFoldAllowed: true})
+		CollectionOptions{Rewrite: rewriteRange, RunUnit: runUnitAtOnce, Random: concurrency.System, IsCompactionAllowed: true})
 	return err
 }
 
@@ -92,14 +94,11 @@ func runUnitAtOnce(unit func() error) error { return unit() }
 func (store *testStore) writeSegment(pairs []*pb.KeyValue, blockRowCount int) *pb.FileReference {
 	var writer segment.Writer
 	for blockPairs := range slices.Chunk(pairs, blockRowCount) {
-		var rows block.Rows
 		for _, pair := range blockPairs {
 			fields, err := keys.SplitTuple(nil, pair.Value)
-			require.NoError(store.t, err)
-			rows.AppendRow(pair.Key, fields)
+			require.NoError(store.t, errors.Join(err, writer.Add(pair.Key, fields)))
 		}
-		info := segment.BlockInfo{FirstKey: blockPairs[0].Key, LastKey: blockPairs[len(blockPairs)-1].Key, RowCount: len(blockPairs)}
-		require.NoError(store.t, writer.AddBlock(info, block.Encode(nil, &rows)))
+		writer.EndBlock()
 	}
 	file, err := store.engine.ImportSegment(writer.Finish())
 	require.NoError(store.t, err)
@@ -146,6 +145,27 @@ func makeTuple(values ...uint64) (tuple []byte) {
 		tuple = keys.AppendField(tuple, binary.BigEndian.AppendUint64(nil, value))
 	}
 	return tuple
+}
+
+// makePatch returns a mutation that sets the given fields to those of tuple.
+func makePatch(key, tuple []byte, fieldIndexes ...uint32) *pb.Mutation {
+	fields, _ := keys.SplitTuple(nil, tuple)
+	var packer packedrow.Packer
+	packer.PackRow(packedrow.Patch, fields, func(index int) packedrow.Location {
+		if slices.Contains(fieldIndexes, uint32(index)) {
+			return packedrow.InHead
+		}
+		return packedrow.Omitted
+	})
+	return &pb.Mutation{Operation: pb.Operation_OPERATION_PATCH, Key: key, Value: packer.Head}
+}
+
+func projectTuple(tuple []byte, fieldIndexes []uint32) (projected []byte) {
+	fields, _ := keys.SplitTuple(nil, tuple)
+	for _, index := range fieldIndexes {
+		projected = keys.AppendField(projected, fields[index])
+	}
+	return projected
 }
 
 // decodeChunk returns the rows of chunk in key order.

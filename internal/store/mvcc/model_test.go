@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -25,6 +27,10 @@ var modelKeys = func() (sortedKeys [][]byte) {
 	return sortedKeys
 }()
 
+var modelOperations = []pb.Operation{
+	pb.Operation_OPERATION_PATCH, pb.Operation_OPERATION_PUT, pb.Operation_OPERATION_PATCH, pb.Operation_OPERATION_DELETE, pb.Operation_OPERATION_LOCK,
+}
+
 var errInterrupted = errors.New("collection interrupted")
 
 type modelTransaction struct {
@@ -41,6 +47,9 @@ type modelMachine struct {
 	now          uint64
 	transactions []*modelTransaction
 	scanner      BlockScanner
+	isWide       bool
+	// patchChainLength applies once all ranges are sealed. Before, an ingest may change what a patch applies to.
+	patchChainLength int
 
 	unconfirmedReads      []unconfirmedRead
 	newestIngestTimestamp uint64
@@ -50,19 +59,62 @@ func TestEngineMatchesReference(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		machine := &modelMachine{store: openTestStore(t, vfs.NewMem(), "store"), states: []*pb.RangeState{makeState()}, model: reference{}, now: 1}
 		defer machine.store.close()
-		machine.store.engine.MinFoldVersionCount = rapid.SampledFrom([]uint64{0, 3, 1000}).Draw(t, "min_fold_version_count")
-		machine.store.engine.foldedSegmentBytes = rapid.SampledFrom([]int{50, 1 << 20}).Draw(t, "folded_segment_bytes")
+		machine.isWide = !rapid.Bool().Draw(t, "is_narrow")
+		machine.store.engine.MinCompactedVersionCount = rapid.SampledFrom([]uint64{0, 3, 1000}).Draw(t, "min_compacted_version_count")
+		machine.store.engine.segmentBytes = rapid.SampledFrom([]uint64{2000, 50, 1 << 20}).Draw(t, "segment_bytes")
+		machine.store.engine.rewriteDivisor = rapid.SampledFrom([]uint64{1, 3}).Draw(t, "rewrite_divisor")
+		machine.patchChainLength = rapid.SampledFrom([]int{1000, 1, 3}).Draw(t, "max_patch_chain_length")
+		machine.store.engine.maxPatchChainLength = 1000
 		machine.store.engine.maxDeletionCount = rapid.SampledFrom([]int{1, 1000}).Draw(t, "max_deletion_count")
 		actions := []func(*rapid.T){
 			machine.runTransaction, machine.runTransaction, machine.runTransaction, machine.sendAnyCommand, machine.sendAnyCommand,
 			machine.ingest, machine.sealRange, machine.split, machine.merge, machine.flush, machine.transferSegments,
 			machine.advanceSafePoint, machine.collectGarbage, machine.collectGarbage, machine.readUnconfirmed, machine.commitInOnePhase,
+			machine.compactNewestVersions,
 		}
 		for range 150 {
 			rapid.SampledFrom(actions).Draw(t, "action")(t)
 			machine.checkReads(t)
 		}
+		machine.checkGroups(t)
 	})
+}
+
+// checkGroups checks that every group in Pebble belongs to a record.
+func (machine *modelMachine) checkGroups(t *rapid.T) {
+	iterator, err := machine.store.database.NewIter(&pebble.IterOptions{LowerBound: []byte{versionPrefix}, UpperBound: []byte{endPrefix}})
+	require.NoError(t, err)
+	defer iterator.Close()
+	var expectedBytes, actualBytes uint64
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		if entry := new(record); iterator.Key()[0] == versionPrefix {
+			require.NoError(t, entry.readValue(iterator))
+			expectedBytes += entry.getGroupBytes()
+		} else {
+			actualBytes += uint64(len(iterator.Value()))
+		}
+	}
+	require.Equal(t, expectedBytes, actualBytes)
+}
+
+// makeValue returns two integers and, in a wide table, fields for every group, which may be NULL.
+func (machine *modelMachine) makeValue(number uint64) []byte {
+	tuple, random := makeTuple(machine.now, number), rand.NewChaCha8([32]byte{byte(machine.now), byte(machine.now >> 8), byte(number)})
+	for _, length := range []int{0, 20, 60, 300, 70} {
+		field := make([]byte, length)
+		if _, _ = random.Read(field); random.Uint64()%8 == 0 {
+			field = nil
+		}
+		if machine.isWide {
+			tuple = keys.AppendField(tuple, field)
+		}
+	}
+	return tuple
+}
+
+func (machine *modelMachine) drawFieldIndexes(t *rapid.T) []uint32 {
+	fields, _ := keys.SplitTuple(nil, machine.makeValue(0))
+	return rapid.SliceOfN(rapid.Uint32Range(0, uint32(len(fields)-1)), 0, 3).Draw(t, "field_indexes")
 }
 
 func (machine *modelMachine) takeTimestamp() uint64 {
@@ -89,9 +141,12 @@ func drawSpan(t *rapid.T, state *pb.RangeState) *pb.Span {
 func (machine *modelMachine) runTransaction(t *rapid.T) {
 	transaction := &modelTransaction{startTimestamp: machine.takeTimestamp()}
 	for _, key := range rapid.SliceOfNDistinct(rapid.SampledFrom(modelKeys), 1, 3, func(key []byte) string { return string(key) }).Draw(t, "keys") {
-		mutation := &pb.Mutation{Key: key, Operation: pb.Operation(rapid.IntRange(0, 3).Draw(t, "operation") % 3)}
+		mutation := &pb.Mutation{Key: key, Operation: rapid.SampledFrom(modelOperations).Draw(t, "operation")}
 		if mutation.Operation == pb.Operation_OPERATION_PUT {
-			mutation.Value, mutation.IsExpectedAbsent = makeTuple(machine.now, 7), rapid.Bool().Draw(t, "is_expected_absent")
+			mutation.Value, mutation.IsExpectedAbsent = machine.makeValue(7), rapid.Bool().Draw(t, "is_expected_absent")
+		}
+		if mutation.Operation == pb.Operation_OPERATION_PATCH {
+			mutation = makePatch(key, machine.makeValue(6), machine.drawFieldIndexes(t)...)
 		}
 		transaction.mutations = append(transaction.mutations, mutation)
 	}
@@ -212,7 +267,7 @@ func (machine *modelMachine) ingest(t *rapid.T) {
 	var pairs []*pb.KeyValue
 	for _, key := range modelKeys {
 		if rapid.Bool().Draw(t, "has_row") {
-			pairs = append(pairs, &pb.KeyValue{Key: key, Value: makeTuple(machine.now, 8)})
+			pairs = append(pairs, &pb.KeyValue{Key: key, Value: machine.makeValue(uint64(8 + len(pairs)))})
 		}
 	}
 	if len(pairs) > 0 {
@@ -236,6 +291,9 @@ func (machine *modelMachine) ingest(t *rapid.T) {
 func (machine *modelMachine) sealRange(t *rapid.T) {
 	if machine.now > 20 {
 		machine.store.apply(machine.drawState(t), &pb.DataCommand{Command: &pb.DataCommand_Seal{Seal: &pb.Empty{}}})
+	}
+	if !slices.ContainsFunc(machine.states, func(state *pb.RangeState) bool { return !state.IsSealed }) {
+		machine.store.engine.maxPatchChainLength = machine.patchChainLength
 	}
 }
 
@@ -281,6 +339,7 @@ func (machine *modelMachine) transferSegments(t *rapid.T) {
 		if part.File != nil {
 			data, err := machine.store.engine.ExportSegment(part)
 			require.NoError(t, err)
+			part.PatchFile = nil
 			part.File, err = machine.store.engine.ImportSegment(data)
 			require.NoError(t, err)
 		}
@@ -290,8 +349,11 @@ func (machine *modelMachine) transferSegments(t *rapid.T) {
 // advanceSafePoint usually resolves the locks below the safe point first, but a range must also
 // tolerate one that a delayed prewrite wrote afterwards.
 func (machine *modelMachine) advanceSafePoint(t *rapid.T) {
-	state := machine.drawState(t)
-	request := &pb.ScanLocksRequest{Span: (*state).Range.Span, MaxTimestamp: machine.now - rapid.Uint64Range(0, machine.now).Draw(t, "age")}
+	machine.advanceSafePointTo(t, machine.drawState(t), machine.now-rapid.Uint64Range(0, machine.now).Draw(t, "age"))
+}
+
+func (machine *modelMachine) advanceSafePointTo(t *rapid.T, state **pb.RangeState, safePoint uint64) {
+	request := &pb.ScanLocksRequest{Span: (*state).Range.Span, MaxTimestamp: safePoint}
 	response, err := machine.store.engine.ScanLocks(machine.store.makeView(*state), request)
 	require.NoError(t, err)
 	var expectedKeys, actualKeys [][]byte
@@ -309,6 +371,18 @@ func (machine *modelMachine) advanceSafePoint(t *rapid.T) {
 	}
 	require.Equal(t, expectedKeys, actualKeys)
 	machine.store.apply(state, makeSafePointAdvance(request.MaxTimestamp))
+}
+
+// compactNewestVersions makes repeated compactions of one segment likely.
+func (machine *modelMachine) compactNewestVersions(t *rapid.T) {
+	machine.sealRange(t)
+	for range 3 {
+		machine.runTransaction(t)
+		for index := range machine.states {
+			machine.advanceSafePointTo(t, &machine.states[index], machine.takeTimestamp())
+		}
+		machine.collectGarbage(t)
+	}
 }
 
 // collectGarbage interleaves transactions and reads with the collection's batches, and may stop it as a crash would.
@@ -375,14 +449,18 @@ func (machine *modelMachine) checkReads(t *rapid.T) {
 	}
 	compare("scan", pairs, response.Locks)
 
-	pairs, locks := machine.scanBlocks(t, view, span, timestamp, uint64(rowLimit))
+	fieldIndexes := machine.drawFieldIndexes(t)
+	for _, pair := range expected {
+		pair.Value = projectTuple(pair.Value, fieldIndexes)
+	}
+	pairs, locks := machine.scanBlocks(t, view, span, timestamp, uint64(rowLimit), fieldIndexes)
 	compare("block scan", pairs, locks)
 }
 
-func (machine *modelMachine) scanBlocks(t *rapid.T, view View, span *pb.Span, timestamp, rowLimit uint64) (pairs []*pb.KeyValue, locks []*pb.Lock) {
+func (machine *modelMachine) scanBlocks(t *rapid.T, view View, span *pb.Span, timestamp, rowLimit uint64, fieldIndexes []uint32) (pairs []*pb.KeyValue, locks []*pb.Lock) {
 	scanner := &machine.scanner
 	scanner.ResetOutput()
-	require.NoError(t, scanner.Start(machine.store.engine, view, span, timestamp, []uint32{0, 1}))
+	require.NoError(t, scanner.Start(machine.store.engine, view, span, timestamp, fieldIndexes))
 	defer scanner.Finish()
 	for covered := (&pb.Span{EndKey: span.StartKey}); !scanner.IsDone(); {
 		chunk, err := scanner.ReadChunk(rowLimit)

@@ -36,7 +36,7 @@ func (machine *modelMachine) commitInOnePhase(t *rapid.T) {
 	}
 	read := machine.unconfirmedReads[len(machine.unconfirmedReads)-rapid.IntRange(1, len(machine.unconfirmedReads)).Draw(t, "age")]
 	state, history, timestamp := machine.findState(read.key), machine.model.getKey(read.key), machine.takeTimestamp()
-	mutation := &pb.Mutation{Key: read.key, Value: makeTuple(timestamp, 9), ConflictTimestamp: read.response.ConflictTimestamp}
+	mutation := &pb.Mutation{Key: read.key, Value: machine.makeValue(9), ConflictTimestamp: read.response.ConflictTimestamp}
 	command := makePrewrite(&pb.PrewriteRequest{StartTimestamp: timestamp, CommitTimestamp: timestamp, PrimaryKey: read.key, Mutations: []*pb.Mutation{mutation}})
 	response := machine.store.apply(state, command)
 	switch {
@@ -56,12 +56,12 @@ func (machine *modelMachine) commitInOnePhase(t *rapid.T) {
 	}
 }
 
-// Replicas fold independently, and the leader that served the read may be the only one that has.
-func TestVerificationOfAReadIsIndependentOfFolds(t *testing.T) {
+// Replicas compact independently, and the leader that served the read may be the only one that has.
+func TestVerificationOfAReadIsIndependentOfCompactions(t *testing.T) {
 	leader, follower := openMemoryStore(t), openMemoryStore(t)
 	states := map[*testStore]**pb.RangeState{leader: new(makeState()), follower: new(makeState())}
 	for store, state := range states {
-		store.engine.MinFoldVersionCount = 0
+		store.engine.MinCompactedVersionCount = 0
 		store.commit(state, 10, &pb.Mutation{Key: makeRowKey(1), Value: makeTuple(1)})
 		store.apply(state, makeIngest(&pb.Segment{Span: (*state).Range.Span, Timestamp: 30, FencingToken: 1}))
 		store.apply(state, &pb.DataCommand{Command: &pb.DataCommand_Seal{Seal: &pb.Empty{}}})

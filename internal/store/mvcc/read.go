@@ -5,7 +5,9 @@ import (
 	"errors"
 
 	"rangefill/internal/keys"
+	"rangefill/internal/packedrow"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/segment"
 	"rangefill/internal/store/rangestate"
 )
 
@@ -28,10 +30,11 @@ func (engine *Engine) Get(view View, request *pb.GetRequest) (_ *pb.KVResponse, 
 	}
 	defer func() { err = errors.Join(err, cursor.close()) }()
 	response, sizeBytes := &pb.KVResponse{}, 0
-	base := baseLookup{engine: engine}
+	base := engine.makeSegmentCursors(projection{})
 	defer base.close()
-	for position, key := range request.Keys {
-		base.nextKey = request.Keys[min(position+1, len(request.Keys)-1)]
+	buffers := valueBufferPool.Get().(*valueBuffers)
+	defer valueBufferPool.Put(buffers)
+	for _, key := range request.Keys {
 		if rejection := rangestate.CheckKey(view.State, key); rejection != nil {
 			return nil, rejection
 		}
@@ -48,64 +51,21 @@ func (engine *Engine) Get(view View, request *pb.GetRequest) (_ *pb.KVResponse, 
 				response.ConflictTimestamp = max(response.ConflictTimestamp, cursor.timestamp+1)
 			}
 		}
-		value, exists, err := readValue(view.State, &base, cursor, isValid, key, request.Timestamp)
-		if err != nil {
+		buffers.row.Reset()
+		if err := base.resolveKey(&buffers.row, cursor, findVisibleSegment(view.State, key, request.Timestamp), key); err != nil {
 			return nil, err
 		}
+		if buffers.row.Kind != packedrow.Whole {
+			continue
+		}
+		value := buffers.row.AppendTuple([]byte{})
 		if sizeBytes += len(value); sizeBytes > MaxGetBytes {
 			return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_REQUEST,
 				"the values of key_count=%d keys exceed %d bytes", len(request.Keys), MaxGetBytes)
 		}
-		if exists {
-			response.Pairs = append(response.Pairs, &pb.KeyValue{Key: key, Value: value})
-		}
+		response.Pairs = append(response.Pairs, &pb.KeyValue{Key: key, Value: value})
 	}
 	return response, nil
-}
-
-// readValue merges base with the key's delta. If isValid, the cursor is at the key's newest record
-// at or below timestamp, which is not a lock that changes the value.
-func readValue(state *pb.RangeState, base *baseLookup, cursor *keyCursor, isValid bool, key []byte, timestamp uint64) (value []byte, exists bool, err error) {
-	for isValid && !cursor.record.changesValue() {
-		isValid = cursor.next()
-	}
-	if cursor.err != nil {
-		return nil, false, cursor.err
-	}
-	if part := rangestate.FindSegment(state, key); isVisible(part, timestamp) && (!isValid || cursor.timestamp <= part.Timestamp) {
-		if value, exists, err = base.getTuple(part.File, key); exists || err != nil {
-			return value, exists, err
-		}
-	}
-	if !isValid || cursor.record.operation != pb.Operation_OPERATION_PUT {
-		return nil, false, nil
-	}
-	return bytes.Clone(cursor.record.value), true, nil
-}
-
-// rowCursor merges base and delta. It stops at rows, deletions and locks.
-type rowCursor struct {
-	base      *baseCursor
-	delta     *deltaCursor
-	isReverse bool
-	// isAtBase and isAtDelta tell which cursors are at the current key.
-	isAtBase, isAtDelta bool
-}
-
-// openRowCursor ignores request.RowLimit.
-func (engine *Engine) openRowCursor(view View, request *pb.ScanRequest) (*rowCursor, error) {
-	if err := checkRead(view.State, request.Span, request.Timestamp); err != nil {
-		return nil, err
-	}
-	return engine.openUncheckedRowCursor(view, request)
-}
-
-func (engine *Engine) openUncheckedRowCursor(view View, request *pb.ScanRequest) (*rowCursor, error) {
-	delta, err := openDeltaCursor(view.Reader, request.Span, request.Timestamp, request.IsReverse)
-	if err != nil {
-		return nil, err
-	}
-	return &rowCursor{base: engine.openBaseCursor(view.State, request), delta: delta, isReverse: request.IsReverse}, nil
 }
 
 func checkRead(state *pb.RangeState, span *pb.Span, timestamp uint64) error {
@@ -115,65 +75,16 @@ func checkRead(state *pb.RangeState, span *pb.Span, timestamp uint64) error {
 	return rangestate.CheckTimestamp(state, timestamp).AsError()
 }
 
-func (cursor *rowCursor) close() {
-	cursor.base.close()
-	cursor.delta.close()
-}
-
-func (cursor *rowCursor) getError() error {
-	return errors.Join(cursor.base.err, cursor.delta.err)
-}
-
-// next moves to the first or the next key. It returns false at the end and after a failure.
-func (cursor *rowCursor) next() bool {
-	base, delta := cursor.base, cursor.delta
-	if cursor.isAtBase {
-		base.next()
-	}
-	if cursor.isAtDelta {
-		delta.next()
-	}
-	cursor.isAtBase, cursor.isAtDelta = base.isValid, delta.isValid
-	if base.isValid && delta.isValid {
-		order := bytes.Compare(base.getKey(), delta.key)
-		if cursor.isReverse {
-			order = -order
-		}
-		cursor.isAtBase, cursor.isAtDelta = order <= 0, order >= 0
-	}
-	return (cursor.isAtBase || cursor.isAtDelta) && base.err == nil && delta.err == nil
-}
-
-func (cursor *rowCursor) getKey() []byte {
-	if cursor.isAtBase {
-		return cursor.base.getKey()
-	}
-	return cursor.delta.key
-}
-
-func (cursor *rowCursor) isLocked() bool {
-	return cursor.isAtDelta && cursor.delta.record.isLock
-}
-
-func (cursor *rowCursor) isFromBase() bool {
-	return cursor.isAtBase && (!cursor.isAtDelta || cursor.delta.timestamp <= cursor.base.segment.Timestamp)
-}
-
-// hasRow is false at a deletion. The key must not be locked.
-func (cursor *rowCursor) hasRow() bool {
-	return cursor.isFromBase() || cursor.delta.record.operation == pb.Operation_OPERATION_PUT
-}
-
-func (cursor *rowCursor) appendValue(destination []byte) []byte {
-	if cursor.isFromBase() {
-		return cursor.base.rows.AppendTuple(destination, cursor.base.row)
-	}
-	return append(destination, cursor.delta.record.value...)
-}
-
 // Scan returns the first rows of a span in scan order, or the locks that block them.
 func (engine *Engine) Scan(view View, request *pb.ScanRequest) (*pb.KVResponse, error) {
-	cursor, err := engine.openRowCursor(view, request)
+	if err := checkRead(view.State, request.Span, request.Timestamp); err != nil {
+		return nil, err
+	}
+	options := rowCursorOptions{span: request.Span, timestamp: request.Timestamp, fields: projection{isPartial: request.IsKeysOnly}}
+	if request.IsReverse {
+		options.pattern = segment.ReverseScan
+	}
+	cursor, err := engine.openRowCursor(view, options)
 	if err != nil {
 		return nil, err
 	}
@@ -187,7 +98,7 @@ func (engine *Engine) Scan(view View, request *pb.ScanRequest) (*pb.KVResponse, 
 	var batch []pb.KeyValue
 	var buffer []byte
 	for keyCount, sizeBytes := 0, 0; cursor.next(); keyCount++ {
-		key := cursor.getKey()
+		key := cursor.key
 		if len(response.Pairs) == rowLimit || keyCount == maxScanKeyCount || sizeBytes >= maxScanBytes {
 			response.RemainingSpan = makeRemainingSpan(request, key)
 			break
@@ -196,7 +107,9 @@ func (engine *Engine) Scan(view View, request *pb.ScanRequest) (*pb.KVResponse, 
 			response = &pb.KVResponse{Locks: cursor.delta.collectLocks(rowLimit - len(response.Pairs))}
 			break
 		}
-		if !cursor.hasRow() {
+		if exists, err := cursor.readRow(); err != nil {
+			return nil, err
+		} else if !exists {
 			continue
 		}
 		if pairCount := len(response.Pairs); len(batch) == 0 {
@@ -205,12 +118,12 @@ func (engine *Engine) Scan(view View, request *pb.ScanRequest) (*pb.KVResponse, 
 		}
 		keyStart, valueStart := len(buffer), len(buffer)+len(key)
 		if buffer = append(buffer, key...); !request.IsKeysOnly {
-			buffer = cursor.appendValue(buffer)
+			buffer = cursor.row.AppendTuple(buffer)
 		}
 		batch[0].Key, batch[0].Value = buffer[keyStart:valueStart:valueStart], buffer[valueStart:len(buffer):len(buffer)]
 		response.Pairs, batch, sizeBytes = append(response.Pairs, &batch[0]), batch[1:], sizeBytes+len(buffer)-keyStart
 	}
-	return response, cursor.getError()
+	return response, cursor.err
 }
 
 // makeRemainingSpan returns the part of the request's span from nextKey on, in scan order.

@@ -1,10 +1,13 @@
 package mvcc
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
 
+	"rangefill/internal/keys"
+	"rangefill/internal/packedrow"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -43,16 +46,37 @@ func (model reference) listKeys(span *pb.Span) (sortedKeys [][]byte) {
 }
 
 func (history *referenceKey) readValue(timestamp uint64) (value []byte, exists bool) {
-	newest := referenceWrite{operation: pb.Operation_OPERATION_DELETE}
-	if history.base != nil && history.base.commitTimestamp <= timestamp {
-		newest = *history.base
+	writes := slices.Clone(history.versions)
+	if history.base != nil {
+		writes = append(writes, *history.base)
 	}
-	for _, version := range history.versions {
-		if version.commitTimestamp <= timestamp && version.commitTimestamp > newest.commitTimestamp && version.operation != pb.Operation_OPERATION_LOCK {
-			newest = version
+	// The order is stable, so base wins a tie.
+	slices.SortStableFunc(writes, func(left, right referenceWrite) int { return cmp.Compare(left.commitTimestamp, right.commitTimestamp) })
+	for _, write := range writes {
+		switch {
+		case write.commitTimestamp > timestamp || write.operation == pb.Operation_OPERATION_LOCK:
+		case write.operation != pb.Operation_OPERATION_PATCH:
+			value, exists = write.value, write.operation == pb.Operation_OPERATION_PUT
+		case exists:
+			value = applyPatch(value, write.value)
 		}
 	}
-	return newest.value, newest.operation == pb.Operation_OPERATION_PUT
+	return value, exists
+}
+
+func applyPatch(tuple, head []byte) (patched []byte) {
+	var patch packedrow.Row
+	fields, err := keys.SplitTuple(nil, tuple)
+	if err := cmp.Or(err, patch.MergePacked(head, nil)); err != nil {
+		panic(err)
+	}
+	for index, field := range fields {
+		if patch.IsSet(index) {
+			field = patch.Fields[index]
+		}
+		patched = keys.AppendField(patched, field)
+	}
+	return patched
 }
 
 func (history *referenceKey) isBlocked(timestamp uint64) bool {

@@ -196,6 +196,7 @@ func copySegment(segment *pb.Segment, span *pb.Span) *pb.Segment {
 	return &pb.Segment{
 		Span:         span,
 		File:         segment.File,
+		PatchFile:    segment.PatchFile,
 		Timestamp:    segment.Timestamp,
 		FencingToken: segment.FencingToken,
 		Sequence:     segment.Sequence,

@@ -139,6 +139,9 @@ func (manager *Manager) ListReferencedFiles() (map[string]struct{}, error) {
 			if segment.File != nil {
 				names[segment.File.Name] = struct{}{}
 			}
+			if segment.PatchFile != nil {
+				names[segment.PatchFile.Name] = struct{}{}
+			}
 		}
 	}
 	return names, nil

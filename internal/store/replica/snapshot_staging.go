@@ -119,7 +119,8 @@ func (staging *snapshotStaging) importSegment() (err error) {
 		return errors.New("snapshot has more files than segments")
 	}
 	segment := staging.pendingSegments[0]
-	staging.pendingSegments, segment.File = staging.pendingSegments[1:], nil
+	// The exported file includes the patches.
+	staging.pendingSegments, segment.File, segment.PatchFile = staging.pendingSegments[1:], nil, nil
 	if len(staging.segmentData) > 0 {
 		segment.File, err = staging.manager.config.StateMachine.ImportSegment(staging.segmentData)
 	}

@@ -1,0 +1,153 @@
+package mvcc
+
+import (
+	"errors"
+	"math"
+	"math/rand/v2"
+
+	"rangefill/internal/block"
+	"rangefill/internal/packedrow"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/rangestate"
+)
+
+const (
+	// A sample takes about sampleRowsPerBlock rows from each block that it reads, and more if it
+	// would otherwise read over 1/sampleBlockDivisor of a file's blocks.
+	sampleRowsPerBlock  = 8
+	sampleBlockDivisor  = 16
+	minSampleBlockLimit = 4
+)
+
+// Sampler accumulates a sample of projected rows.
+type Sampler struct {
+	Rows         block.Rows
+	FieldIndexes []uint32
+	Random       *rand.Rand
+	// OnRow is called after each row is added, and may reset Rows.
+	OnRow func()
+}
+
+// drawCount rounds expectedCount up or down at random, without bias.
+func (sampler *Sampler) drawCount(expectedCount float64) int {
+	return int(expectedCount + sampler.Random.Float64())
+}
+
+// spanSampler draws the keys of one span from the layer that added them, and reads their newest rows.
+type spanSampler struct {
+	*Sampler
+	view        View
+	probability float64
+	base        segmentCursors
+	delta       *keyCursor
+	row         packedrow.Row
+	fields      [][]byte
+}
+
+// SampleSpan adds the newest version of each row of span to the sample with about the given probability.
+// Base rows come from evenly spaced blocks.
+func (engine *Engine) SampleSpan(view View, span *pb.Span, probability float64, sampler *Sampler) (err error) {
+	fields := projection{isPartial: true, fieldIndexes: sampler.FieldIndexes}
+	sample := &spanSampler{Sampler: sampler, view: view, probability: probability, base: engine.makeSegmentCursors(fields), row: fields.makeRow()}
+	defer sample.base.close()
+	if sample.delta, err = openKeyCursor(view.Reader); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, sample.delta.close()) }()
+	for _, part := range listVisibleSegments(view.State, span, math.MaxUint64) {
+		sample.base.setSegment(part)
+		if err := errors.Join(sample.sampleFile(&sample.base.rows, part.Span), sample.sampleFile(&sample.base.patches, part.Span)); err != nil {
+			return err
+		}
+	}
+	if view.State.DeltaStatistics.GetRowCountChange() <= 0 {
+		return nil
+	}
+	return sample.sampleDelta(span)
+}
+
+func (sample *spanSampler) sampleFile(file *fileCursor, span *pb.Span) error {
+	if isOpen, err := file.openFile(); !isOpen {
+		return err
+	}
+	reader, isPatchFile := file.cursor.GetReader(), file == &sample.base.patches
+	first, end := reader.FindBlocks(span)
+	rowCount, _ := reader.MeasureBlocks(first, end)
+	count := sample.drawCount(sample.probability * float64(rowCount))
+	if count == 0 || isPatchFile && reader.RowCountChange <= 0 {
+		return nil
+	}
+	blockLimit := max((end-first)/sampleBlockDivisor, minSampleBlockLimit)
+	blockCount := min((count+sampleRowsPerBlock-1)/sampleRowsPerBlock, blockLimit, end-first)
+	if sample.probability >= 1 {
+		blockCount = end - first
+	}
+	var olderFiles []*fileCursor
+	if isPatchFile {
+		olderFiles = append(olderFiles, &sample.base.rows)
+	}
+	for stratum := range blockCount {
+		stratumFirst, stratumEnd := first+(end-first)*stratum/blockCount, first+(end-first)*(stratum+1)/blockCount
+		stratumRowCount, _ := reader.MeasureBlocks(stratumFirst, stratumEnd)
+		// The lookups of these keys stay within their block, so keys remains valid.
+		keys, err := file.cursor.ReadKeys(stratumFirst + sample.Random.IntN(stratumEnd-stratumFirst))
+		if err != nil {
+			return classifyFileError(file.file, err)
+		}
+		drawCount := min(sample.drawCount(float64(count)*float64(stratumRowCount)/float64(rowCount)), keys.Len())
+		offset := sample.Random.IntN(keys.Len())
+		for draw := 0; draw < drawCount && err == nil; draw++ {
+			if key := keys.At((draw*keys.Len() + offset) / drawCount); span.ContainsKey(key) {
+				err = sample.addRow(key, olderFiles...)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sampleDelta draws evenly spaced keys. It reads nothing if no row that delta adds is likely to be drawn.
+func (sample *spanSampler) sampleDelta(span *pb.Span) error {
+	addedCount := float64(sample.view.State.DeltaStatistics.GetRowCountChange())
+	probability := float64(sample.drawCount(sample.probability*addedCount)) / addedCount
+	if probability == 0 {
+		return nil
+	}
+	cursor, err := openDeltaCursor(sample.view.Reader, span, math.MaxUint64, false)
+	if err != nil {
+		return err
+	}
+	defer cursor.close()
+	// One key is drawn at a random offset from each stratum of 1/probability keys.
+	for position, offset := 0.0, sample.Random.Float64(); cursor.isValid && err == nil; cursor.next() {
+		if position += probability; position > offset {
+			position, offset = position-1, sample.Random.Float64()
+			sample.base.setSegment(rangestate.FindSegment(sample.view.State, cursor.key))
+			err = sample.addRow(cursor.key, &sample.base.patches, &sample.base.rows)
+		}
+	}
+	return errors.Join(err, cursor.err)
+}
+
+// addRow adds the row of key, unless it is deleted or olderFiles have it, from which it is drawn instead.
+func (sample *spanSampler) addRow(key []byte, olderFiles ...*fileCursor) (err error) {
+	row := &sample.row
+	row.Reset()
+	for _, file := range olderFiles {
+		if err := file.mergeKey(row, key); err != nil || row.Kind == packedrow.Whole {
+			return err
+		}
+	}
+	if row.Reset(); sample.view.State.DeltaStatistics.GetVersionCount() > 0 {
+		sample.delta.seek(key, math.MaxUint64)
+	}
+	if err := sample.base.resolveKey(row, sample.delta, rangestate.FindSegment(sample.view.State, key), key); err != nil || row.Kind != packedrow.Whole {
+		return err
+	}
+	if sample.fields, err = appendProjectedRow(&sample.Rows, sample.fields, key, row, sample.FieldIndexes); err == nil {
+		sample.OnRow()
+	}
+	return err
+}
