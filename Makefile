@@ -8,6 +8,9 @@ TOOLS := $(CURDIR)/.tools
 LINT_VERSION := v2.13.2
 LINT := $(TOOLS)/golangci-lint-$(LINT_VERSION)/golangci-lint
 
+# MySQL 8.4. Without it and without micromamba, the tests that compare answers with it are skipped.
+export RANGEFILL_MYSQLD ?= $(if $(shell command -v micromamba),$(TOOLS)/mysql/bin/mysqld)
+
 # The linter runs all of go vet's analyzers, so go test need not.
 TEST := go test -vet=off -timeout 15m
 RACE_TEST = $(if $(shell command -v $$(go env CC)),CGO_ENABLED=1 $(TEST) -race -gcflags=all=-dwarf=false,CGO_ENABLED=0 $(TEST))
@@ -20,7 +23,7 @@ SQL_ENGINE_USERS = $(shell go list -tags $(TAGS) -test -f '{{.ImportPath}} {{.De
 # This test has one goroutine, and the race detector would only slow it.
 MODEL_TEST := TestEngineMatchesReference
 
-.PHONY: build demo test lint test-unit test-process test-race chaos simulate bench-peers generate clean
+.PHONY: build demo test lint test-unit test-process test-race chaos simulate bench-peers bench-plans generate clean
 
 build:
 	$(BUILD) -tags $(TAGS) -o bin/rangefill ./cmd/rangefill
@@ -29,8 +32,9 @@ demo: build
 	bin/rangefill demo
 
 test: lint test-unit test-process
-	@for program in mariadb mariadb-dump mariadbd chromium; do PATH=$$PATH:/usr/sbin command -v $$program >/dev/null || \
+	@for program in mariadb mariadb-dump chromium; do command -v $$program >/dev/null || \
 		echo "skipped the tests that need $$program; .ci/run installs it"; done
+	@[ -n "$$RANGEFILL_MYSQLD" ] || echo "skipped the comparisons with MySQL 8.4; install micromamba or set RANGEFILL_MYSQLD"
 
 # The linter sets the tag faultinject, so go vet checks the one package that has other files without it.
 lint: $(LINT)
@@ -38,16 +42,16 @@ lint: $(LINT)
 	CGO_ENABLED=0 go vet -tags $(TAGS) ./internal/faults
 	CGO_ENABLED=0 $(LINT) run --allow-parallel-runners ./...
 
-test-unit:
+test-unit: $(RANGEFILL_MYSQLD)
 	@$(RACE_TEST) -tags $(TAGS) -skip $(MODEL_TEST) $(filter-out $(SQL_ENGINE_USERS),$(UNIT_TESTS))
 	CGO_ENABLED=0 $(TEST) -tags $(TAGS) -run $(MODEL_TEST) ./internal/store/mvcc
 	@CGO_ENABLED=0 $(TEST) -tags $(TAGS) $(filter $(SQL_ENGINE_USERS),$(UNIT_TESTS))
 	CGO_ENABLED=0 $(TEST) -tags $(TAGS),faultinject ./internal/faults ./test/simulation
 
-test-process: build
+test-process: build $(RANGEFILL_MYSQLD)
 	@RANGEFILL_TEST_BINARY=$(CURDIR)/bin/rangefill CGO_ENABLED=0 $(TEST) -tags $(TAGS) -count=1 -p 1 $(PROCESS_TESTS)
 
-test-race:
+test-race: $(RANGEFILL_MYSQLD)
 	@$(RACE_TEST) -tags $(TAGS) $(UNIT_TESTS)
 
 # The full fault suite. Example: make chaos SEED=1 SEEDS=200 PARALLEL=4
@@ -63,6 +67,14 @@ simulate:
 # rangefill against PostgreSQL on the same rows and cores. Example: make bench-peers ROWS=10000000 RUNS=3
 bench-peers: build
 	CGO_ENABLED=0 go run -tags $(TAGS) ./test/peers -binary bin/rangefill -rows $(or $(ROWS),100000000) -runs $(or $(RUNS),3) $(PEER_FLAGS)
+
+# How much one more index slows ordinary queries. Example: make bench-plans ROWS=2000000
+bench-plans: build
+	CGO_ENABLED=0 go run -tags $(TAGS) ./test/plans -binary bin/rangefill -rows $(or $(ROWS),10000000)
+
+# Only the server is needed, as the oracle of the differential tests.
+$(TOOLS)/mysql/bin/mysqld:
+	micromamba create --yes --quiet --override-channels --channel conda-forge --prefix $(TOOLS)/mysql mysql-server=8.4
 
 # The packages under github.com are mostly unused linters, which compile faster without optimization.
 $(LINT):

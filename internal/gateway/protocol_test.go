@@ -29,7 +29,6 @@ var protocolTests = map[string]func(*fixture){
 	"logins":                testLogins,
 	"prepared_statements":   testPreparedStatements,
 	"cached_plans":          testCachedPlans,
-	"differential":          testDifferential,
 	"disconnects":           testDisconnects,
 	"cancelled_query":       testDisconnectCancelsQuery,
 	"idle_transaction":      testIdleTransactionIsRolledBack,

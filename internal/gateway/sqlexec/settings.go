@@ -1,6 +1,7 @@
 package sqlexec
 
 import (
+	"fmt"
 	"math"
 	"strings"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"rangefill/internal/gateway/sqlerror"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/scalar"
 )
@@ -21,7 +23,8 @@ type settings struct {
 	collation                     sql.CollationID
 	resultCharacterSet            sql.CharacterSetID
 	// selectLimit is sql_select_limit, or negative if that is not set.
-	selectLimit int64
+	selectLimit          int64
+	usesInvisibleIndexes bool
 	// changedVariables is nil until a statement is forwarded.
 	changedVariables []*pb.NamedValue
 }
@@ -41,6 +44,8 @@ func (session *Session) loadSettings() {
 		idleTimeout: time.Duration(idleSeconds) * time.Second, parserOptions: sql.LoadSqlMode(&sql.Context{Session: session}).ParserOptions(),
 		collation: session.BaseSession.GetCollation(), resultCharacterSet: session.BaseSession.GetCharacterSetResults(),
 	}
+	optimizerSwitch, _ := session.GetSessionVariable(nil, optimizerSwitchVariable)
+	session.settings.usesInvisibleIndexes = optimizerSwitch == invisibleIndexesFlag+"=on"
 	selectLimit, _ := session.GetSessionVariable(nil, "sql_select_limit")
 	// The engine's default is the greatest 32-bit integer.
 	if session.settings.selectLimit, _ = selectLimit.(int64); session.settings.selectLimit >= math.MaxInt32 {
@@ -52,6 +57,14 @@ func (session *Session) loadSettings() {
 func (session *Session) SetSessionVariable(ctx *sql.Context, name string, value any) error {
 	if err := scalar.CheckSetting(name, value); err != nil {
 		return err
+	}
+	if strings.EqualFold(name, optimizerSwitchVariable) {
+		isOn, err := parseOptimizerSwitch(fmt.Sprint(value), session.settings.usesInvisibleIndexes)
+		if value = invisibleIndexesFlag + "=off"; err != nil {
+			return err
+		} else if isOn {
+			value = invisibleIndexesFlag + "=on"
+		}
 	}
 	session.logSystemVariable(ctx, name)
 	defer session.loadSettings()
@@ -84,3 +97,26 @@ func (session *Session) GetCollation() sql.CollationID { return session.settings
 func (session *Session) GetCharacterSetResults() sql.CharacterSetID {
 	return session.settings.resultCharacterSet
 }
+
+const (
+	optimizerSwitchVariable = "optimizer_switch"
+	invisibleIndexesFlag    = "use_invisible_indexes"
+)
+
+// parseOptimizerSwitch returns the value that flags give to invisibleIndexesFlag. MySQL's other flags
+// select among its own algorithms, so they have no effect.
+func parseOptimizerSwitch(flags string, isOn bool) (bool, error) {
+	for flag := range strings.SplitSeq(strings.ToLower(flags), ",") {
+		name, value, _ := strings.Cut(flag, "=")
+		if flag != "default" && value != "on" && value != "off" && value != "default" {
+			return false, sqlerror.WrongVariableValue.New("Variable '%s' can't be set to the value of '%s'", optimizerSwitchVariable, flag)
+		}
+		if flag == "default" || name == invisibleIndexesFlag {
+			isOn = value == "on"
+		}
+	}
+	return isOn, nil
+}
+
+// UsesInvisibleIndexes implements sqltable.Session.
+func (session *Session) UsesInvisibleIndexes() bool { return session.settings.usesInvisibleIndexes }

@@ -66,6 +66,9 @@ func defineVariables(jobs *queue.Client) error {
 	}, &sql.MysqlSystemVariable{
 		Name: executionTimeoutVariable, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Both), Dynamic: true,
 		Type: types.NewSystemIntType(executionTimeoutVariable, 0, math.MaxUint32, false), Default: int64(0),
+	}, &sql.MysqlSystemVariable{
+		Name: optimizerSwitchVariable, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Both), Dynamic: true,
+		Type: types.NewSystemStringType(optimizerSwitchVariable), Default: invisibleIndexesFlag + "=off",
 	}}
 	for _, name := range []string{"transaction_isolation", "tx_isolation"} {
 		variables = append(variables, &sql.MysqlSystemVariable{

@@ -55,6 +55,12 @@ func (statement *Statement) annotateTree(tree ast.Statement) error {
 	visit = func(node ast.SQLNode) (bool, error) {
 		statement.IsCacheable = statement.IsCacheable && isCacheable(node)
 		switch node := node.(type) {
+		case ast.Comments:
+			for _, comment := range node {
+				if text := strings.ToUpper(string(comment)); strings.HasPrefix(text, "/*+") && strings.Contains(text, "SET_VAR") {
+					return false, sqlerror.NewNotSupported("the hint SET_VAR; use SET")
+				}
+			}
 		case *ast.Limit:
 			statement.recordLimitParameters(node)
 		case *ast.Select:

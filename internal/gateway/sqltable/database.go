@@ -16,6 +16,7 @@ import (
 type Session interface {
 	// GetStatement returns the running statement.
 	GetStatement() *Statement
+	UsesInvisibleIndexes() bool
 }
 
 func getStatement(ctx *sql.Context) *Statement { return ctx.Session.(Session).GetStatement() }

@@ -34,9 +34,12 @@ func newTable(session Session, schema *Schema, options sqlparse.TableOptions) (*
 		schema: schema, session: session, candidates: schema.visibleKeys,
 		isLocking: options.IsLocking,
 	}
+	if session.UsesInvisibleIndexes() {
+		table.candidates = schema.publicKeys
+	}
 	var named []*accesspath.Key
 	for _, name := range options.HintIndexNames {
-		key := findKey(schema.visibleKeys, name)
+		key := findKey(table.candidates, name)
 		if key == nil {
 			return nil, sqlerror.UnknownKey.New("Key '%s' doesn't exist in table '%s'", name, table.Name())
 		}

@@ -83,7 +83,7 @@ func (planner *planner) bindAggregateCall(names *scope, syntax *ast.FuncExpr) *a
 		call.newAccumulator = func(ctx *sql.Context, _ *sqlmemory.Reservation) (accumulator, error) { return function.NewBuffer(ctx) }
 	}
 	if (call.name == "min" || call.name == "max") && isEnumerated(call.arguments[0].Type(planner.ctx)) {
-		planner.enumExtrema.Add(call.output.slot)
+		planner.unorderedSlots.Add(call.output.slot)
 	}
 	if call.name == "avg" {
 		planner.quotients.Add(call.output.slot)

@@ -48,8 +48,8 @@ type planner struct {
 	tables []*source
 	// readsParameters is set if the plan depends on the value of a parameter outside LIMIT.
 	readsParameters bool
-	// enumExtrema are the slots that hold MIN or MAX of an ENUM or a SET, whose order depends on MySQL's plan.
-	enumExtrema sql.ColSet
+	// unorderedSlots hold an ENUM or a SET from MIN, MAX, a window or a subquery, whose order depends on MySQL's plan.
+	unorderedSlots sql.ColSet
 	// quotients are the slots that hold the result of a division, which MySQL keeps with more digits than its type has.
 	quotients sql.ColSet
 	// insertion is nil except in an INSERT.
@@ -88,8 +88,8 @@ func (planner *planner) addColumn(description sql.Column) *column {
 
 func (planner *planner) addColumnFor(name string, value sql.Expression) *column {
 	added := planner.addColumn(sql.Column{Name: name, Type: value.Type(planner.ctx), Nullable: value.IsNullable(planner.ctx)})
-	if planner.enumExtrema.Contains(getFieldSlot(value)) {
-		planner.enumExtrema.Add(added.slot)
+	if _, isSubquery := value.(*scalarSubquery); planner.unorderedSlots.Contains(getFieldSlot(value)) || isSubquery && isEnumerated(added.Type) {
+		planner.unorderedSlots.Add(added.slot)
 	}
 	if types.IsDecimal(added.Type) && transform.InspectExpr(planner.ctx, value, func(_ *sql.Context, node sql.Expression) bool {
 		if inner, isSubquery := node.(*scalarSubquery); isSubquery {

@@ -160,8 +160,8 @@ func (planner *planner) bindBlock(names scope, syntax *ast.Select) *boundQuery {
 	if block.isGrouped() && len(block.groupKeys) == 0 {
 		block.order = nil
 	}
-	if slices.ContainsFunc(block.order, func(key sortKey) bool { return planner.enumExtrema.Contains(getFieldSlot(key.value)) }) {
-		checkError(sqlerror.NewNotSupported("ordering by MIN or MAX of an ENUM or a SET; write MIN(CAST(column AS CHAR)) or MIN(column + 0)"))
+	if slices.ContainsFunc(block.order, func(key sortKey) bool { return planner.unorderedSlots.Contains(getFieldSlot(key.value)) }) {
+		checkError(sqlerror.NewNotSupported("ordering by an ENUM or a SET from an aggregate, a window or a subquery; CAST the column to CHAR or add 0"))
 	}
 	if block.limit, block.hasLimit = noLimit, syntax.Limit != nil; block.hasLimit {
 		block.offset, block.limit = planner.bindCount(syntax.Limit.Offset, "OFFSET"), planner.bindCount(syntax.Limit.Rowcount, "LIMIT")

@@ -110,7 +110,9 @@ func (planner *planner) bindWindowArguments(names *scope, call *windowCall, synt
 		call.value = scalar.NewConversion(planner.ctx, call.value, result.Type)
 		call.fallback = scalar.NewConversion(planner.ctx, call.fallback, result.Type)
 	}
-	call.output = planner.addColumn(result)
+	if call.output = planner.addColumn(result); isEnumerated(result.Type) {
+		planner.unorderedSlots.Add(call.output.slot)
+	}
 }
 
 // resolveWindow merges a definition with the named windows that it refers to.
