@@ -6,6 +6,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"rangefill/internal/gateway/accesspath"
 )
 
 // Inserter is one execution of an INSERT or a REPLACE. Rows are indexed by column.
@@ -88,8 +90,7 @@ func (inserter *Inserter) InsertRow(ctx *sql.Context, row sql.Row, options *Inse
 		case isGenerated && schema.getInsertID(inserter.duplicate) == inserter.lastID:
 			return statement.recordError(ErrGeneratedValueTaken)
 		case options.IsReplace:
-			// MySQL does not count the deletion of an identical row.
-			if count := len(schema.Columns.Schema) - selectValue(schema.hasRowID, 1, 0); !slices.EqualFunc(inserter.duplicate[:count], fields[:count], isEqualField) {
+			if schema.countsReplacedRow(inserter.duplicate, fields) {
 				inserter.affectedRowCount++
 			}
 			err = inserter.replaceDuplicate(ctx, nil)
@@ -98,6 +99,13 @@ func (inserter *Inserter) InsertRow(ctx *sql.Context, row sql.Row, options *Inse
 		}
 	}
 	return statement.ignoreViolation(ctx, err)
+}
+
+// countsReplacedRow is false where MySQL turns a REPLACE into an update that changes nothing.
+func (schema *Schema) countsReplacedRow(before, after [][]byte) bool {
+	uniqueKeys := slices.DeleteFunc(slices.Clone(schema.GetDeclaredKeys()), func(key *accesspath.Key) bool { return !key.Descriptor.IsUnique })
+	columnCount := len(after) - selectValue(schema.hasRowID, 1, 0)
+	return len(uniqueKeys) > 1 || !slices.EqualFunc(before[:columnCount], after[:columnCount], isEqualField)
 }
 
 // generateValues sets the row id and the AUTO_INCREMENT column, and reports whether it generated the latter.
