@@ -26,8 +26,13 @@ type tableWriter struct {
 	integers    []byte
 }
 
-func (table *tableWriter) reset() {
-	table.firstRegion, table.otherRegions, table.columnBytes, table.pendingBytes = table.firstRegion[:0], nil, table.columnBytes[:0], 0
+// reset keeps the buffers.
+func (table *tableWriter) reset(otherRegionCount int) {
+	table.firstRegion, table.columnBytes, table.pendingBytes = table.firstRegion[:0], table.columnBytes[:0], 0
+	table.otherRegions = slices.Grow(table.otherRegions[:0], otherRegionCount)[:otherRegionCount]
+	for index, data := range table.otherRegions {
+		table.otherRegions[index] = data[:0]
+	}
 	table.index.Reset()
 	table.pending.Reset()
 }

@@ -59,16 +59,16 @@ func chooseLayout(fieldBytes []int, rowCount int) wideLayout {
 	return layout
 }
 
-// encodeWideFile returns a wide file with the rows of source, whose blocks are all finished.
-func encodeWideFile(source *tableWriter, rowCount int) []byte {
-	fieldBytes := source.columnBytes[1:]
+// encodeWideFile converts the narrow table, whose blocks are all finished.
+func (writer *Writer) encodeWideFile() []byte {
+	source, rowTable, columnTable := &writer.table, &writer.rowTable, &writer.columnTable
+	fieldBytes, rowCount, sizeBytes := source.columnBytes[1:], writer.rowCount, writer.GetSizeBytes()
 	layout := chooseLayout(fieldBytes, rowCount)
-	sourceBytes := len(source.firstRegion)
-	rowTable := tableWriter{firstRegion: make([]byte, 0, sourceBytes+sourceBytes/4), otherRegions: make([][]byte, layout.groupCount)}
-	if layout.groupCount > 0 {
-		rowTable.otherRegions[layout.groupCount-1] = make([]byte, 0, sourceBytes)
+	rowTable.reset(layout.groupCount)
+	columnTable.reset(len(layout.copiedFields))
+	if rowTable.firstRegion = slices.Grow(rowTable.firstRegion, sizeBytes+sizeBytes/4); layout.groupCount > 0 {
+		rowTable.otherRegions[layout.groupCount-1] = slices.Grow(rowTable.otherRegions[layout.groupCount-1], sizeBytes)
 	}
-	columnTable := tableWriter{otherRegions: make([][]byte, len(layout.copiedFields))}
 	var rows block.Rows
 	var packer packedrow.Packer
 	fields, columns := make([][]byte, len(fieldBytes)), [][]byte{}
@@ -104,7 +104,8 @@ func encodeWideFile(source *tableWriter, rowCount int) []byte {
 	}
 	file, rowIndex := rowTable.finish()
 	columnData, columnIndex := columnTable.finish()
-	return appendTrailer(append(file, columnData...), [...][]byte{rowIndexPart: rowIndex, columnIndexPart: columnIndex, propertiesPart: properties})
+	rowTable.firstRegion = appendTrailer(append(file, columnData...), [...][]byte{rowIndexPart: rowIndex, columnIndexPart: columnIndex, propertiesPart: properties})
+	return rowTable.firstRegion
 }
 
 // PatchWriter builds a patch file in memory. The zero value is ready to use.
@@ -116,7 +117,7 @@ type PatchWriter struct {
 // Add copies a patch, a whole row or a deletion. The keys must ascend strictly.
 func (writer *PatchWriter) Add(key []byte, row *packedrow.Row) {
 	if writer.table.otherRegions == nil {
-		writer.table.otherRegions = make([][]byte, 1)
+		writer.table.reset(1)
 	}
 	writer.packer.PackRow(row.Kind, row.Fields, func(field int) packedrow.Location {
 		switch {

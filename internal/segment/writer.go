@@ -18,11 +18,13 @@ type Writer struct {
 	// fieldBytes is the size of all fields before encoding.
 	fieldBytes int
 	lastKey    []byte
+	// rowTable and columnTable are those of a wide file.
+	rowTable, columnTable tableWriter
 }
 
 // Reset empties the writer and keeps its buffers, which invalidates the result of Finish.
 func (writer *Writer) Reset() {
-	writer.table.reset()
+	writer.table.reset(0)
 	writer.rowCount, writer.fieldBytes = 0, 0
 }
 
@@ -107,7 +109,7 @@ func (writer *Writer) EndBlock() { writer.table.endBlock() }
 // Finish returns the file. It is valid until Reset, which must precede any further use.
 func (writer *Writer) Finish() []byte {
 	if writer.EndBlock(); writer.isWide() {
-		return encodeWideFile(&writer.table, writer.rowCount)
+		return writer.encodeWideFile()
 	}
 	file, index := writer.table.finish()
 	writer.table.firstRegion = appendTrailer(file, [trailerPartCount][]byte{rowIndexPart: index})

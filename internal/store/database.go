@@ -26,6 +26,7 @@ func makePebbleOptions(fileSystem vfs.FS, blockCache *pebble.Cache, logger *slog
 		Logger:             pebbleLogger{logger},
 		FormatMajorVersion: pebbleFormat,
 		Cache:              blockCache,
+		Cleaner:            nonRecyclingCleaner{},
 		MemTableSize:       16 << 20,
 		// A write stall would block the event loop of every range, so both limits are generous.
 		MemTableStopWritesThreshold: 12,
@@ -42,6 +43,17 @@ func makePebbleOptions(fileSystem vfs.FS, blockCache *pebble.Cache, logger *slog
 	pebbleOptions.EnsureDefaults()
 	return pebbleOptions
 }
+
+// nonRecyclingCleaner deletes obsolete files. Pebble recycles no write-ahead logs for a cleaner that
+// embeds ArchiveCleaner; it would otherwise keep 13 of them, about 400 MB, after a burst of writes.
+// Recycling shortens a sync, but transactions sync the Raft WAL instead.
+type nonRecyclingCleaner struct {
+	pebble.DeleteCleaner
+	// The nesting gives the methods of DeleteCleaner precedence.
+	recyclingInhibitor
+}
+
+type recyclingInhibitor struct{ pebble.ArchiveCleaner }
 
 type pebbleLogger struct{ logger *slog.Logger }
 

@@ -9,7 +9,6 @@ import (
 
 	"rangefill/internal/block"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/segment"
 	"rangefill/internal/store/rangestate"
 )
 
@@ -75,7 +74,6 @@ type collection struct {
 	deletedCount int
 	retained     pb.DeltaStatistics
 	filter       baseFilter
-	writer       segment.Writer
 }
 
 // Collect deletes the versions and rollback markers that no read at or above the view's safe point

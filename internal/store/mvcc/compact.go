@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"sync"
 
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/segment"
@@ -18,6 +19,8 @@ const (
 	// From minCompactedBytes on, few versions of large rows are worth a compaction too.
 	minCompactedBytes = 1 << 20
 )
+
+var writerPool = sync.Pool{New: func() any { return new(segment.Writer) }}
 
 // compactionSpan is the unit of compaction: one large segment, or adjacent small ones and gaps.
 type compactionSpan struct {
@@ -143,7 +146,8 @@ func (pass *collection) rewriteSpan(span *pb.Span, maxFileBytes int) error {
 		return err
 	}
 	defer cursor.close()
-	writer, startKey := &pass.writer, span.StartKey
+	writer, startKey := writerPool.Get().(*segment.Writer), span.StartKey
+	defer writerPool.Put(writer)
 	writer.Reset()
 	finishSegment := func(endKey []byte) (err error) {
 		part := &pb.Segment{Span: &pb.Span{StartKey: startKey, EndKey: endKey}, Timestamp: cursor.timestamp}

@@ -70,6 +70,11 @@ func (store *testStore) apply(state **pb.RangeState, command *pb.DataCommand) *p
 func (store *testStore) collectGarbage(state **pb.RangeState, beforeRewrite func() error) error {
 	snapshot := store.database.NewSnapshot()
 	defer snapshot.Close()
+	_, err := store.engine.Collect(View{State: *state, Reader: snapshot}, store.makeCollectionOptions(state, beforeRewrite))
+	return err
+}
+
+func (store *testStore) makeCollectionOptions(state **pb.RangeState, beforeRewrite func() error) CollectionOptions {
 	rewriteRange := func(rewrite func(*pebble.Batch, *pb.RangeState) (*pb.RangeState, error)) error {
 		if err := beforeRewrite(); err != nil {
 			return err
@@ -83,9 +88,7 @@ func (store *testStore) collectGarbage(state **pb.RangeState, beforeRewrite func
 		*state = next
 		return batch.Commit(pebble.NoSync)
 	}
-	_, err := store.engine.Collect(View{State: *state, Reader: snapshot},
-		CollectionOptions{Rewrite: rewriteRange, RunUnit: runUnitAtOnce, Random: concurrency.System, IsCompactionAllowed: true})
-	return err
+	return CollectionOptions{Rewrite: rewriteRange, RunUnit: runUnitAtOnce, Random: concurrency.System, IsCompactionAllowed: true}
 }
 
 func runUnitAtOnce(unit func() error) error { return unit() }

@@ -1,0 +1,27 @@
+package store
+
+import (
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+func TestFlushedWriteAheadLogsAreDeleted(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	database, err := pebble.Open("pebble", makePebbleOptions(fileSystem, nil, slog.New(slog.DiscardHandler)))
+	require.NoError(t, err)
+	for range 3 {
+		require.NoError(t, database.Set([]byte("key"), nil, pebble.Sync))
+		require.NoError(t, database.Flush())
+	}
+	require.NoError(t, database.Close())
+	names, err := fileSystem.List("pebble")
+	require.NoError(t, err)
+	require.NotContains(t, names, "archive")
+	require.Len(t, slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".log") }), 1)
+}
