@@ -136,7 +136,10 @@ func TestWideFileBoundsTheReadsOfScansAndRows(t *testing.T) {
 		fieldIndex                      uint32
 		maxBytesPerRow, maxRowReadCount int
 	}{
-		"number beside a long field": {[]int{3000}, 2, 30, 4},
+		"number beside a long field":    {[]int{3000}, 2, 2, 1},
+		"number beside short fields":    {slices.Repeat([]int{55}, 60), 2, 2, 1},
+		"copied text":                   {[]int{3000, 20, 100}, 3, 22, 1},
+		"short text that is not copied": {[]int{1000, 100, 101}, 4, 230, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			file, tuples := writeFile(t, rowCount, test.paddingSizes...)

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -30,13 +31,31 @@ type wideLayout struct {
 	copiedFields []int
 }
 
-// chooseLayout divides the fields into four regions by their mean size, and copies none.
+// chooseLayout copies the narrowest fields. If that leaves a short one out, the long fields get their own
+// region: a second read for every row, but a scan of that field skips them. See journal/wide-rows.md.
 func chooseLayout(fieldBytes []int, rowCount int) wideLayout {
-	layout := wideLayout{groupCount: packedrow.GroupCount}
-	for _, sizeBytes := range fieldBytes {
-		class, _ := slices.BinarySearch([]int{8, 32, maxNarrowBytes}, sizeBytes/rowCount)
-		layout.locations = append(layout.locations, packedrow.InHead+packedrow.Location(class))
+	layout := wideLayout{locations: slices.Repeat([]packedrow.Location{packedrow.InHead}, len(fieldBytes))}
+	order, totalBytes := make([]int, len(fieldBytes)), 0
+	for field, sizeBytes := range fieldBytes {
+		order[field] = field
+		totalBytes += sizeBytes
 	}
+	slices.SortStableFunc(order, func(left, right int) int { return cmp.Compare(fieldBytes[left], fieldBytes[right]) })
+	remainingBytes := max(totalBytes/copyDivisor, minCopyBytesPerRow*rowCount)
+	areLongFieldsSeparate := totalBytes > maxPackedBlockBytes*rowCount
+	for _, field := range order {
+		isShort := fieldBytes[field] <= maxNarrowBytes*rowCount
+		remainingBytes -= fieldBytes[field]
+		switch {
+		case isShort && remainingBytes >= 0:
+			layout.copiedFields = append(layout.copiedFields, field)
+		case isShort:
+			areLongFieldsSeparate = true
+		case areLongFieldsSeparate:
+			layout.locations[field], layout.groupCount = 0, 1
+		}
+	}
+	slices.Sort(layout.copiedFields)
 	return layout
 }
 
