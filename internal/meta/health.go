@@ -3,6 +3,7 @@ package meta
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -47,16 +48,43 @@ func (leader *leader) checkRedundancy(storeID uint64) error {
 	return cmp.Or(view.CheckServingQuorums(storeID), view.CheckCoverage(leader.listAdoptedKeyspaces()))
 }
 
+// assessmentInput changes whenever the health of the ranges can.
+type assessmentInput struct {
+	layoutVersion uint64
+	keyspaceCount int
+	storeStates   string
+}
+
+// summarizeStores describes the stores that are not simply healthy.
+func summarizeStores(stores []registry.Store) string {
+	var summary []byte
+	for _, store := range stores {
+		recoveringCount, unreachableIDs := len(store.Statistics.GetRecoveringRangeIds()), store.Statistics.GetUnreachableStoreIds()
+		if !store.IsAlive || store.Refusal.Cause != "" || store.Statistics.GetIsDiskStalled() || recoveringCount+len(unreachableIDs) > 0 {
+			summary = fmt.Appendln(summary, store.StoreId, store.IsAlive, store.IsLost, store.IsReplaced, store.IsLossAccepted, store.Refusal.Cause,
+				store.Statistics.GetIsDiskStalled(), recoveringCount, store.Statistics.GetAwaitedStoreIds(), unreachableIDs)
+		}
+	}
+	return string(summary)
+}
+
 // monitorHealth keeps leader.health and the metrics current until ctx ends.
 func (leader *leader) monitorHealth(ctx context.Context) {
 	defer unavailableRangeCount.Set(0)
 	defer underReplicatedRangeCount.Set(0)
 	var holeTimes map[string]time.Time
+	var lastInput assessmentInput
 	for interval := minAssessmentInterval; concurrency.Sleep(ctx, leader.runtime, interval) == nil; {
 		startTime, snapshot := concurrency.GetMonotonicTime(leader.runtime), leader.directory.TakeSnapshot()
+		stores, keyspaceIDs := leader.registry.ListStores(), leader.listAdoptedKeyspaces()
+		input := assessmentInput{layoutVersion: snapshot.LayoutVersion, keyspaceCount: len(keyspaceIDs), storeStates: summarizeStores(stores)}
+		if interval = minAssessmentInterval; input == lastInput && len(holeTimes) == 0 {
+			continue
+		}
+		lastInput = input
 		previousHoleTimes, holeCount := holeTimes, 0
 		holeTimes = map[string]time.Time{}
-		for _, keyspaceID := range leader.listAdoptedKeyspaces() {
+		for _, keyspaceID := range keyspaceIDs {
 			for _, startKey := range snapshot.ListHoles(keyspaceID) {
 				holeTime := cmp.Or(previousHoleTimes[string(startKey)], startTime)
 				if holeTimes[string(startKey)] = holeTime; startTime.Sub(holeTime) >= minHoleAge {
@@ -64,7 +92,7 @@ func (leader *leader) monitorHealth(ctx context.Context) {
 				}
 			}
 		}
-		current := health.NewView(snapshot, leader.registry.ListStores()).AssessRanges(replicaCount, holeCount)
+		current := health.NewView(snapshot, stores).AssessRanges(replicaCount, holeCount)
 		leader.health.Store(current)
 		unavailableRangeCount.Set(float64(current.UnavailableRangeCount))
 		underReplicatedRangeCount.Set(float64(current.UnderReplicatedRangeCount))

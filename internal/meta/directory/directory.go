@@ -76,12 +76,13 @@ type Directory struct {
 	published atomic.Pointer[Snapshot]
 
 	// mutex guards the fields below.
-	mutex       sync.Mutex
-	entries     *btree.BTreeG[item]
-	entriesByID map[uint64]*Entry
-	loads       map[uint64]StoreLoad
-	version     uint64
-	changes     []change
+	mutex         sync.Mutex
+	entries       *btree.BTreeG[item]
+	entriesByID   map[uint64]*Entry
+	loads         map[uint64]StoreLoad
+	version       uint64
+	layoutVersion uint64
+	changes       []change
 	// obsoleteCount is the number of changes whose entry has been removed.
 	obsoleteCount int
 }
@@ -100,7 +101,7 @@ func New() *Directory {
 // publishSnapshot makes all changes visible, as a copy-on-write clone. The caller holds the mutex.
 func (directory *Directory) publishSnapshot() {
 	if previous := directory.published.Load(); previous == nil || previous.Version != directory.version {
-		directory.published.Store(&Snapshot{entries: directory.entries.Clone(), Version: directory.version})
+		directory.published.Store(&Snapshot{entries: directory.entries.Clone(), Version: directory.version, LayoutVersion: directory.layoutVersion})
 	}
 }
 
@@ -142,6 +143,10 @@ func (directory *Directory) applyReport(report *pb.RangeReport, now time.Time) {
 		if report.Route.LeaderStoreId == previous.Report.Route.LeaderStoreId {
 			now = previous.ChangeTime
 		}
+		// The descriptor is the same, so the new entry takes the old one's position.
+		directory.forgetEntry(previous)
+		directory.insertEntry(&Entry{Report: report, ChangeTime: now})
+		return
 	}
 	var overlaps []*Entry
 	for previous := range iterateBackward(directory.entries, descriptor.Span) {
@@ -153,7 +158,12 @@ func (directory *Directory) applyReport(report *pb.RangeReport, now time.Time) {
 	for _, previous := range overlaps {
 		directory.removeEntry(previous)
 	}
-	entry := &Entry{Report: report, ChangeTime: now}
+	directory.layoutVersion++
+	directory.insertEntry(&Entry{Report: report, ChangeTime: now})
+}
+
+func (directory *Directory) insertEntry(entry *Entry) {
+	descriptor := entry.GetRange()
 	directory.entries.ReplaceOrInsert(makeItem(descriptor.Span.StartKey, entry))
 	directory.entriesByID[descriptor.RangeId] = entry
 	directory.adjustLoads(entry, 1)
@@ -163,6 +173,11 @@ func (directory *Directory) applyReport(report *pb.RangeReport, now time.Time) {
 func (directory *Directory) removeEntry(entry *Entry) {
 	directory.entries.Delete(makeItem(entry.GetRange().Span.StartKey, nil))
 	delete(directory.entriesByID, entry.GetRange().RangeId)
+	directory.layoutVersion++
+	directory.forgetEntry(entry)
+}
+
+func (directory *Directory) forgetEntry(entry *Entry) {
 	directory.adjustLoads(entry, -1)
 	entry.isRemoved = true
 	directory.obsoleteCount++
@@ -264,8 +279,8 @@ func (directory *Directory) GetLoads() map[uint64]StoreLoad {
 // Snapshot is an immutable copy of a directory.
 type Snapshot struct {
 	entries *btree.BTreeG[item]
-	// Version changes with every change of the directory.
-	Version uint64
+	// Version changes with every change of the directory, and LayoutVersion with every change of a descriptor.
+	Version, LayoutVersion uint64
 }
 
 // TakeSnapshot returns the result of all finished updates, without waiting.
