@@ -13,8 +13,8 @@ wait_for_directory() {
 
 rangefill cluster start > /dev/null
 wait_for_directory
-rangefill workload run --json --rate "$statement_rate" --window 1s --duration 22s > "$RANGEFILL_DIR/traffic.json" 2> /dev/null &
-sleep 10
+rangefill workload run --json --rate "$statement_rate" --window 1s --duration 12s > "$RANGEFILL_DIR/traffic.json" 2> /dev/null &
+sleep 5
 kill "-$signal" "$(rangefill cluster status --json | jq '.nodes[] | select(.is_meta_leader) | .pid')"
 TIMEFORMAT="complete directory: %1R s"
 time wait_for_directory

@@ -91,16 +91,17 @@ func TestIdentityFileRecognizesACopy(t *testing.T) {
 func TestHasQuorumInTerm(t *testing.T) {
 	const term = 5
 	for name, test := range map[string]struct {
-		voterCount, localTerm, witnessID, witnessTerm uint64
+		voterCount, localTerm, followerID, followedID uint64
 		expected                                      bool
 	}{
-		"witness in the term":     {3, term, 2, term, true},
-		"witness in a later term": {3, term, 2, term + 1, false},
-		"witness is not a voter":  {3, term, 9, term, false},
-		"witness is the leader":   {3, term, 1, term, false},
-		"elected again":           {3, term + 2, 2, term, false},
-		"five voters":             {5, term, 2, term, false},
-		"one voter":               {1, term, 0, 0, true},
+		"follower":                   {3, term, 2, 1, true},
+		"follower of another leader": {3, term, 2, 3, false},
+		"follower without a leader":  {3, term, 2, 0, false},
+		"follower is not a voter":    {3, term, 9, 1, false},
+		"follower is the leader":     {3, term, 1, 1, false},
+		"elected again":              {3, term + 2, 2, 1, false},
+		"five voters":                {5, term, 2, 1, false},
+		"one voter":                  {1, term, 0, 0, true},
 	} {
 		var status raft.Status
 		status.ID, status.RaftState, status.HardState = 1, raft.StateLeader, &raftpb.HardState{Term: new(test.localTerm)}
@@ -108,6 +109,6 @@ func TestHasQuorumInTerm(t *testing.T) {
 		for index := range test.voterCount {
 			status.Config.Voters[0][index+1] = struct{}{}
 		}
-		require.Equal(t, test.expected, hasQuorumInTerm(status, term, test.witnessID, test.witnessTerm), name)
+		require.Equal(t, test.expected, hasQuorumInTerm(status, term, test.followerID, test.followedID), name)
 	}
 }

@@ -18,14 +18,14 @@ import (
 )
 
 const (
-	// witnessProtocol is the ALPN protocol in which a member answers each byte with its id and Raft term.
-	witnessProtocol   = "rangefill-term"
-	witnessReplyBytes = 16
-	// witnessConnectionCount is the number of concurrent rounds. Further callers share the next round.
-	witnessConnectionCount = 3
-	// A round times out after minWitnessTimeout plus the time that its connection took to open.
-	minWitnessTimeout = 50 * time.Millisecond
-	witnessRedialWait = 200 * time.Millisecond
+	// probeProtocol is the ALPN protocol in which a member answers each byte with its id and its leader's.
+	probeProtocol   = "rangefill-leader"
+	probeReplyBytes = 16
+	// probeConnectionCount is the number of concurrent rounds. Further callers share the next round.
+	probeConnectionCount = 3
+	// A round times out after minProbeTimeout plus the time that its connection took to open.
+	minProbeTimeout = 50 * time.Millisecond
+	probeRedialWait = 200 * time.Millisecond
 )
 
 // getRaftStatus returns the current state of server's Raft node. etcd exports it only as a variable
@@ -37,20 +37,17 @@ func getRaftStatus(server *etcdserver.EtcdServer) (status raft.Status, isAvailab
 	return status, status.ID == uint64(server.MemberID())
 }
 
-// serveWitness answers term requests until the connection fails.
-func serveWitness(connection net.Conn, server *etcdserver.EtcdServer) {
+// answerProbes answers probes until the connection fails.
+func answerProbes(connection net.Conn, server *etcdserver.EtcdServer) {
 	defer connection.Close()
-	var reply [witnessReplyBytes]byte
+	var reply [probeReplyBytes]byte
 	for {
 		if _, err := connection.Read(reply[:1]); err != nil {
 			return
 		}
-		status, isAvailable := getRaftStatus(server)
-		if !isAvailable {
-			return
-		}
-		binary.BigEndian.PutUint64(reply[:], status.ID)
-		binary.BigEndian.PutUint64(reply[8:], status.GetTerm())
+		binary.BigEndian.PutUint64(reply[:], uint64(server.MemberID()))
+		// etcd stores this value before it sends any message of a new term.
+		binary.BigEndian.PutUint64(reply[8:], server.Lead())
 		if _, err := connection.Write(reply[:]); err != nil {
 			return
 		}
@@ -68,20 +65,20 @@ type Leadership struct {
 	term   uint64
 	// roundSlots limits the concurrent rounds to the number of connections.
 	roundSlots      chan struct{}
-	idleConnections chan *witnessConnection
+	idleConnections chan *probeConnection
 
 	mutex     sync.Mutex
-	nextRound *witnessRound
+	nextRound *probeRound
 }
 
-type witnessConnection struct {
+type probeConnection struct {
 	*rpc.SecureConn
 	timeout time.Duration
 	// markFailed has the connection closed and replaced.
 	markFailed context.CancelFunc
 }
 
-type witnessRound struct {
+type probeRound struct {
 	done        chan struct{}
 	isConfirmed bool
 }
@@ -90,12 +87,12 @@ type witnessRound struct {
 func (member *Member) NewLeadership(ctx context.Context) *Leadership {
 	leadership := &Leadership{
 		member: member, server: member.running.Load().server,
-		roundSlots:      make(chan struct{}, witnessConnectionCount),
-		idleConnections: make(chan *witnessConnection, witnessConnectionCount),
+		roundSlots:      make(chan struct{}, probeConnectionCount),
+		idleConnections: make(chan *probeConnection, probeConnectionCount),
 	}
 	if status, isAvailable := getRaftStatus(leadership.server); isAvailable && status.RaftState == raft.StateLeader {
 		leadership.term = status.GetTerm()
-		for range witnessConnectionCount {
+		for range probeConnectionCount {
 			go leadership.maintainConnection(ctx)
 		}
 	}
@@ -111,14 +108,14 @@ func (leadership *Leadership) maintainConnection(ctx context.Context) {
 			<-connectionContext.Done()
 			_ = connection.NetConn().Close()
 		}
-		if concurrency.Sleep(ctx, concurrency.System, witnessRedialWait) != nil {
+		if concurrency.Sleep(ctx, concurrency.System, probeRedialWait) != nil {
 			return
 		}
 	}
 }
 
 // dialFastestFollower returns the first connection to a voter that opens, or nil.
-func (leadership *Leadership) dialFastestFollower(ctx context.Context) (fastest *witnessConnection) {
+func (leadership *Leadership) dialFastestFollower(ctx context.Context) (fastest *probeConnection) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var dials sync.WaitGroup
@@ -129,12 +126,12 @@ func (leadership *Leadership) dialFastestFollower(ctx context.Context) (fastest 
 			continue
 		}
 		dials.Go(func() {
-			connection, err := rpc.DialTLS(ctx, leadership.member.config.Credentials, getAddress(peer), witnessProtocol)
+			connection, err := rpc.DialTLS(ctx, leadership.member.config.Credentials, getAddress(peer), probeProtocol)
 			if err != nil {
 				return
 			}
 			selection.Do(func() {
-				fastest = &witnessConnection{SecureConn: connection, timeout: minWitnessTimeout + time.Since(startTime)}
+				fastest = &probeConnection{SecureConn: connection, timeout: minProbeTimeout + time.Since(startTime)}
 				cancel()
 			})
 			if fastest.SecureConn != connection {
@@ -159,7 +156,7 @@ func (leadership *Leadership) Confirm() bool {
 		<-round.done
 		return round.isConfirmed
 	}
-	round = &witnessRound{done: make(chan struct{})}
+	round = &probeRound{done: make(chan struct{})}
 	leadership.nextRound = round
 	leadership.mutex.Unlock()
 
@@ -174,20 +171,21 @@ func (leadership *Leadership) Confirm() bool {
 }
 
 func (leadership *Leadership) runRound() bool {
-	var connection *witnessConnection
+	var connection *probeConnection
 	select {
 	case connection = <-leadership.idleConnections:
 	default:
 		status, _ := getRaftStatus(leadership.server)
 		return hasQuorumInTerm(status, leadership.term, 0, 0)
 	}
-	var reply [witnessReplyBytes]byte
+	var reply [probeReplyBytes]byte
 	_ = connection.SetDeadline(time.Now().Add(connection.timeout))
 	_, err := connection.Write(reply[:1])
-	status, _ := getRaftStatus(leadership.server)
 	if err == nil {
 		_, err = io.ReadFull(connection, reply[:])
 	}
+	// Read after the reply, an unchanged term shows that the follower does not mean a later leadership of this member.
+	status, _ := getRaftStatus(leadership.server)
 	if err != nil || !hasQuorumInTerm(status, leadership.term, binary.BigEndian.Uint64(reply[:]), binary.BigEndian.Uint64(reply[8:])) {
 		// A late reply must never answer a later request.
 		connection.markFailed()
@@ -197,11 +195,11 @@ func (leadership *Leadership) runRound() bool {
 	return true
 }
 
-// hasQuorumInTerm reports whether the local node leads in term, and together with the witness is a
+// hasQuorumInTerm reports whether the local node leads in term, and together with a member that follows it is a
 // majority of the voters.
-func hasQuorumInTerm(local raft.Status, term, witnessID, witnessTerm uint64) bool {
+func hasQuorumInTerm(local raft.Status, term, followerID, followedID uint64) bool {
 	if local.RaftState != raft.StateLeader || local.GetTerm() != term {
 		return false
 	}
-	return local.Config.Voters.VoteResult(map[uint64]bool{witnessID: witnessTerm == term, local.ID: true}) == quorum.VoteWon
+	return local.Config.Voters.VoteResult(map[uint64]bool{followerID: followedID == local.ID, local.ID: true}) == quorum.VoteWon
 }
