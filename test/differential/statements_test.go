@@ -264,8 +264,12 @@ func (generator *generator) makeWrite() string {
 	case 3:
 		return fmt.Sprintf("DELETE FROM t0 WHERE %s%s", generator.makeCondition(names, 1), limit)
 	case 4:
-		return fmt.Sprintf("DELETE %s FROM t0 %s %s ON %s WHERE %s", generator.pickFrom("t0|t0, "+other.name), generator.pickFrom("JOIN|LEFT JOIN"), other.name,
+		source := fmt.Sprintf(" FROM t0 %s %s ON %s WHERE %s", generator.pickFrom("JOIN|LEFT JOIN"), other.name,
 			generator.makeLink(names, otherNames), generator.makeCondition(slices.Concat(otherNames, names), 0))
+		if !strings.Contains(source, "SELECT") && generator.isDrawn(50) {
+			return "DELETE t0, " + other.name + source
+		}
+		return "DELETE t0" + source
 	case 5:
 		return fmt.Sprintf("UPDATE t0 %s %s ON %[2]s.id = t0.n SET %s WHERE %s", generator.pickFrom("JOIN|LEFT JOIN"), other.name,
 			makeAssignment(slices.Concat(otherNames, names)), generator.makeCondition(slices.Concat(otherNames, names), 1))

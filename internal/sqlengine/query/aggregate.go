@@ -44,7 +44,7 @@ func (call *aggregate) findSlots() sql.ColSet {
 }
 
 func (planner *planner) bindAggregate(names *scope, syntax ast.Expr) sql.Expression {
-	inner := *names
+	inner, volatileCount := *names, planner.volatileCount
 	inner.isInAggregate = true
 	var call *aggregate
 	if concatenation, isConcatenation := syntax.(*ast.GroupConcatExpr); isConcatenation {
@@ -57,6 +57,9 @@ func (planner *planner) bindAggregate(names *scope, syntax ast.Expr) sql.Express
 	}
 	if !names.isAfterGrouping() {
 		checkError(sqlerror.AggregateMisused.New("Invalid use of group function"))
+	}
+	if call.name == "avg" && types.IsDecimal(call.output.Type) && planner.volatileCount == volatileCount {
+		return planner.bindAverage(names, call, syntax.(*ast.FuncExpr).Distinct)
 	}
 	names.block.aggregates = append(names.block.aggregates, call)
 	return call.output.makeField()

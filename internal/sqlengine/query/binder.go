@@ -8,8 +8,6 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/transform"
-	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/gateway/accesspath"
@@ -48,7 +46,7 @@ type planner struct {
 	tables []*source
 	// readsParameters is set if the plan depends on the value of a parameter outside LIMIT.
 	readsParameters bool
-	// unorderedSlots hold an ENUM or a SET from MIN, MAX, a window or a subquery, whose order depends on MySQL's plan.
+	// unorderedSlots hold an ENUM or a SET from MIN, MAX or a window, whose order depends on MySQL's plan.
 	unorderedSlots sql.ColSet
 	// quotients are the slots that hold the result of a division, which MySQL keeps with more digits than its type has.
 	quotients sql.ColSet
@@ -88,24 +86,13 @@ func (planner *planner) addColumn(description sql.Column) *column {
 
 func (planner *planner) addColumnFor(name string, value sql.Expression) *column {
 	added := planner.addColumn(sql.Column{Name: name, Type: value.Type(planner.ctx), Nullable: value.IsNullable(planner.ctx)})
-	if _, isSubquery := value.(*scalarSubquery); planner.unorderedSlots.Contains(getFieldSlot(value)) || isSubquery && isEnumerated(added.Type) {
+	if planner.unorderedSlots.Contains(getFieldSlot(value)) {
 		planner.unorderedSlots.Add(added.slot)
 	}
-	if types.IsDecimal(added.Type) && transform.InspectExpr(planner.ctx, value, func(_ *sql.Context, node sql.Expression) bool {
-		if inner, isSubquery := node.(*scalarSubquery); isSubquery {
-			return planner.quotients.Contains(inner.outputs[inner.columnIndex].slot)
-		}
-		call, isCall := node.(sql.FunctionExpression)
-		return isCall && call.FunctionName() == "/" || planner.quotients.Contains(getFieldSlot(node))
-	}) && !isRounding(value) {
+	if planner.isQuotient(value) {
 		planner.quotients.Add(added.slot)
 	}
 	return added
-}
-
-func isRounding(value sql.Expression) bool {
-	call, isCall := value.(sql.FunctionExpression)
-	return isCall && (call.FunctionName() == "round" || call.FunctionName() == "truncate" || strings.HasPrefix(call.FunctionName(), "cast"))
 }
 
 // injected is a bound expression in a syntax tree.
@@ -300,7 +287,10 @@ func (planner *planner) bindRow(names *scope, syntax ast.Expr, expectedLength in
 	case *ast.Subquery:
 		bound := planner.bindSubquery(names, node, scalarRowLimit)
 		for index := range bound.outputs {
-			elements = append(elements, &scalarSubquery{subqueryExpression{bound}, index})
+			// In MySQL an ENUM or a SET leaves a subquery as a string.
+			if elements = append(elements, &scalarSubquery{subqueryExpression{bound}, index}); isEnumerated(bound.outputs[index].Type) {
+				elements[index] = scalar.NewText(planner.ctx, elements[index])
+			}
 		}
 	default:
 		elements = append(elements, planner.bindExpression(names, node))

@@ -52,10 +52,8 @@ func (planner *planner) bindInsert(syntax *ast.Insert) (*boundQuery, *insertion)
 	case ast.Values:
 		values.Values = rows
 	case ast.SelectStatement:
-		bound.query, values.Values = planner.bindQuery(nil, names.commonTable, rows), ast.Values{nil}
-		for _, output := range bound.query.outputs {
-			values.Values[0] = append(values.Values[0], InjectExpression(output.makeField()))
-		}
+		bound.query = planner.bindQuery(nil, names.commonTable, rows)
+		values.Values = ast.Values{make(ast.ValTuple, len(bound.query.outputs))}
 	default:
 		checkError(sqlerror.NewNotSupported("inserting %.80s", ast.String(rows)))
 	}
@@ -85,7 +83,14 @@ func (planner *planner) bindInsertedRows(names *scope, bound *insertion, indexes
 			if keyword, isDefault := value.(*ast.Default); isDefault && keyword.ColName == "" {
 				continue
 			}
-			current := planner.bindAssignment(names, bound.target, indexes[position], value)
+			current := assignment{slot: bound.columns[indexes[position]].slot}
+			if bound.query == nil {
+				current = planner.bindAssignment(names, bound.target, indexes[position], value)
+			} else {
+				current.value = planner.convertOutput(bound.query, position, func(source sql.Expression) sql.Expression {
+					return planner.bindAssignment(names, bound.target, indexes[position], InjectExpression(source)).value
+				})
+			}
 			if planner.references.Intersects(bound.slots) {
 				findSlots(current.value).Intersection(bound.slots).ForEach(func(read slot) {
 					if index := read - bound.columns[0].slot; !isGiven[index] {

@@ -81,8 +81,8 @@ func (planner *planner) findInScope(names *scope, name *ast.ColName, isOuter boo
 	block := names.block
 	if names.clause == havingClause && !names.isInAggregate {
 		candidates := names.findCandidates(name)
-		if index := slices.IndexFunc(candidates, func(candidate *column) bool { return block.keySlots.Contains(candidate.slot) }); index >= 0 {
-			return candidates[index]
+		if keys, _ := partitionSlice(candidates, func(candidate *column) bool { return block.keySlots.Contains(candidate.slot) }); len(keys) > 0 {
+			return selectUnambiguous(keys, name, names.clause)
 		}
 		if aliased := block.findItem(name, names.clause); aliased != nil {
 			return planner.referToItem(names, aliased)

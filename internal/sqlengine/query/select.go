@@ -161,7 +161,7 @@ func (planner *planner) bindBlock(names scope, syntax *ast.Select) *boundQuery {
 		block.order = nil
 	}
 	if slices.ContainsFunc(block.order, func(key sortKey) bool { return planner.unorderedSlots.Contains(getFieldSlot(key.value)) }) {
-		checkError(sqlerror.NewNotSupported("ordering by an ENUM or a SET from an aggregate, a window or a subquery; CAST the column to CHAR or add 0"))
+		checkError(sqlerror.NewNotSupported("ordering by an ENUM or a SET from an aggregate or a window; CAST the column to CHAR or add 0"))
 	}
 	if block.limit, block.hasLimit = noLimit, syntax.Limit != nil; block.hasLimit {
 		block.offset, block.limit = planner.bindCount(syntax.Limit.Offset, "OFFSET"), planner.bindCount(syntax.Limit.Rowcount, "LIMIT")

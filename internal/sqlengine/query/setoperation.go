@@ -100,12 +100,9 @@ func (operand *setOperand) checkColumnCount(expectedCount int) {
 
 func (planner *planner) bindConversions(operand *setOperand, results []*column) {
 	for index, result := range results {
-		if output := operand.outputs[index]; planner.quotients.Contains(output.slot) {
-			if wider, isDecimal := result.Type.(sql.DecimalType); !isDecimal || wider.Scale() > output.Type.(sql.DecimalType).Scale() {
-				checkError(sqlerror.NewNotSupported("converting the quotient %s to %s in a set operation; ROUND or CAST it", output.Name, result.Type))
-			}
-		}
-		value := scalar.NewConversion(planner.ctx, operand.outputs[index].makeField(), result.Type)
+		value := planner.convertOutput(operand.boundQuery, index, func(source sql.Expression) sql.Expression {
+			return scalar.NewConversion(planner.ctx, source, result.Type)
+		})
 		operand.conversions = append(operand.conversions, &item{value: value, output: result})
 	}
 }

@@ -53,7 +53,9 @@ func (planner *planner) bindWindowCall(names *scope, syntax *ast.FuncExpr) sql.E
 	inner.isInWindow = true
 	if slices.Contains(aggregateNames, call.name) && !syntax.Distinct {
 		call.aggregate = planner.bindAggregateCall(&inner, syntax)
-		call.output, call.reads = call.aggregate.output, call.aggregate.findSlots()
+		if call.output, call.reads = call.aggregate.output, call.aggregate.findSlots(); planner.unorderedSlots.Contains(call.output.slot) {
+			checkError(sqlerror.NewNotSupported("MIN or MAX of an ENUM or a SET over a window; CAST the column to CHAR or add 0"))
+		}
 	} else {
 		planner.bindWindowArguments(&inner, call, syntax)
 	}
