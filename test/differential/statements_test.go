@@ -25,7 +25,11 @@ func (generator *generator) makeTable(outer, preceding scope, depth int) (string
 	case draw < 50 && len(generator.commonTables) > 0:
 		table = pickOne(generator.Rand, generator.commonTables...)
 	case draw < 8 && depth > 0 && len(preceding) > 0:
-		table = generator.makeQuery(slices.Concat(outer, preceding), depth-1)
+		// MySQL 8.4.2 returns wrong rows for a lateral table with these operators.
+		for isValid := false; !isValid; {
+			table = generator.makeQuery(slices.Concat(outer, preceding), depth-1)
+			isValid = !slices.ContainsFunc([]string{"EXCEPT", "INTERSECT", "OFFSET"}, func(keyword string) bool { return strings.Contains(table.name, keyword) })
+		}
 		table.name = "LATERAL (" + table.name + ")"
 	case draw < 22 && depth > 0:
 		table = generator.makeQuery(nil, depth-1)

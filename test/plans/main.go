@@ -36,12 +36,11 @@ var (
 //go:embed queries.sql
 var queryList string
 
-const (
-	// A query is timed in pairs of runs until it has taken measurementDuration.
-	measurementDuration = 500 * time.Millisecond
-	// The time without the index is measured only for the first index if it exceeds slowDuration.
-	slowDuration = time.Second
-)
+// A query is timed in pairs of runs, at least three, until it has taken measurementDuration.
+const measurementDuration = 300 * time.Millisecond
+
+// A query that takes longer than slowDuration runs only once in each session.
+const slowDuration = time.Second
 
 func main() {
 	flag.Parse()
@@ -146,10 +145,7 @@ func compareIndexes(ctx context.Context, without, with *sql.Conn) error {
 func (query *query) measureRatio(ctx context.Context, without, with *sql.Conn) (float64, error) {
 	var baselines, durations []time.Duration
 	for start := time.Now(); time.Since(start) < measurementDuration || len(durations) < 3 && baselines[0] < slowDuration; {
-		baseline, baselineError := query.baseline, error(nil)
-		if baseline < slowDuration {
-			baseline, baselineError = query.measureRun(ctx, without)
-		}
+		baseline, baselineError := query.measureRun(ctx, without)
 		duration, err := query.measureRun(ctx, with)
 		if err = errors.Join(baselineError, err); err != nil {
 			return 0, err
