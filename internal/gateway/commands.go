@@ -13,9 +13,9 @@ import (
 
 	"rangefill/internal/gateway/sqlerror"
 	"rangefill/internal/gateway/sqlexec"
-	"rangefill/internal/gateway/sqlparse"
 	"rangefill/internal/gateway/wire"
 	"rangefill/internal/pacing"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 var (

@@ -11,8 +11,8 @@ import (
 
 	"rangefill/internal/gateway/sqlerror"
 	"rangefill/internal/gateway/sqlexec"
-	"rangefill/internal/gateway/sqlparse"
 	"rangefill/internal/gateway/wire"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 const (

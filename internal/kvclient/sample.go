@@ -1,6 +1,7 @@
 package kvclient
 
 import (
+	"bytes"
 	"context"
 	"math"
 	"sync"
@@ -61,7 +62,8 @@ func (client *Client) EstimateSize(ctx context.Context, span *pb.Span, rangeLimi
 
 // drawRanges returns the directory's sample of span, without sizes, or nothing if it has none.
 func (client *Client) drawRanges(ctx context.Context, span *pb.Span, rangeLimit int) (parts []SpanEstimate, err error) {
-	if rangeLimit == 0 {
+	first, isCached := client.cache.findRoute(routingKey{key: span.StartKey})
+	if rangeLimit == 0 || isCached && bytes.Compare(span.EndKey, first.endKey) < 0 {
 		return nil, nil
 	}
 	response, err := client.transport.LookupRanges(ctx, &pb.LookupRangesRequest{Span: span, Limit: uint32(rangeLimit), SampleSeed: client.runtime.Uint64() | 1})

@@ -48,7 +48,7 @@ func TestDifferential(t *testing.T) {
 	require.NoError(t, err)
 	defer reference.Close()
 	checkNormalization(t, reference)
-	cluster := clustertest.Start(t, localcluster.Config{StoreCount: 3, WorkerCount: 1, GatewayCount: 1, CoreCount: max(*workerCount/2, 4)})
+	cluster := clustertest.Start(t, localcluster.Config{StoreCount: 3, WorkerCount: 1, GatewayCount: 1, CoreCount: min(max(*workerCount, 4), 8)})
 	gateway, err := sqlclient.Open(cluster.GetAddresses(node.RoleGateway), cluster.CertsDirectory)
 	require.NoError(t, err)
 	defer gateway.Close()

@@ -36,8 +36,9 @@ func (generator *generator) makeTable(outer, preceding scope, depth int) (string
 		table.name = "(" + table.name + ")"
 	case draw < 40:
 		if sources := preceding.selectColumns(func(candidate column) bool { return candidate.family == documents }); len(sources) > 0 {
-			table.name = fmt.Sprintf("JSON_TABLE(%s, '$.c[*]' COLUMNS (ordinal FOR ORDINALITY, element INT PATH '$'))", sources[0].name)
-			table.columns = []column{{name: "ordinal"}, {name: "element"}}
+			table.name = fmt.Sprintf("JSON_TABLE(%s, '%s' COLUMNS (ordinal FOR ORDINALITY, number INT %s, label VARCHAR(9) PATH '%s'))", sources[0].name,
+				generator.pickFrom("$|$.c[*]|$[*]|$.*"), generator.pickFrom("PATH '$.c[1]'|EXISTS PATH '$.a'"), generator.pickFrom("$|$.a"))
+			table.columns = []column{{name: "ordinal"}, {name: "number"}, {name: "label", columnType: columnType{family: texts}, isRepresentative: true}}
 		}
 	}
 	return table.name + " " + alias, qualifyColumns(table, alias)

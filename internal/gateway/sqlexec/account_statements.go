@@ -11,8 +11,8 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/gateway/sqlerror"
-	"rangefill/internal/gateway/sqlparse"
 	"rangefill/internal/node"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 func (session *Session) changeAccounts(ctx *sql.Context, statement *sqlparse.Statement) error {

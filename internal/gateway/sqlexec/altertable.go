@@ -13,9 +13,9 @@ import (
 	"rangefill/internal/catalog"
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/gateway/sqlerror"
-	"rangefill/internal/gateway/sqlparse"
 	"rangefill/internal/rowcodec"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 // MySQL's limits.

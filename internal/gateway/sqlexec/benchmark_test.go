@@ -9,7 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/gateway/sqlparse"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 // BenchmarkExecution measures statements on rows that the open transaction has written, so that no

@@ -14,8 +14,8 @@ import (
 	"rangefill/internal/backfill/queue"
 	"rangefill/internal/catalog"
 	"rangefill/internal/gateway/sqlerror"
-	"rangefill/internal/gateway/sqlparse"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 const cancelJobTimeout = time.Minute

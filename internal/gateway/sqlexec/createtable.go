@@ -16,11 +16,11 @@ import (
 	"rangefill/internal/catalog"
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/gateway/sqlerror"
-	"rangefill/internal/gateway/sqlparse"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/rowcodec"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/scalar"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 // rowIDColumnName is the hidden primary key of a table that declares none.

@@ -13,8 +13,8 @@ import (
 
 	"rangefill/internal/catalog"
 	"rangefill/internal/gateway/sqlerror"
-	"rangefill/internal/gateway/sqlparse"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 const maxIdentifierLength = 64

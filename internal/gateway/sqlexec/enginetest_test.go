@@ -11,7 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/enginetest/scriptgen/setup"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"rangefill/internal/gateway/sqlparse"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 // foreignKeyPattern removes foreign keys from the suites' shared tables.

@@ -25,11 +25,11 @@ import (
 	kinds "gopkg.in/src-d/go-errors.v1"
 
 	"rangefill/internal/gateway/sqlerror"
-	"rangefill/internal/gateway/sqlparse"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/localcluster"
 	"rangefill/internal/localcluster/clustertest"
 	"rangefill/internal/node"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 // harness runs the SQL engine's test suites through sessions of an Executor on a real cluster.

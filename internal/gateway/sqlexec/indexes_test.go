@@ -13,9 +13,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/gateway/sqlparse"
 	"rangefill/internal/metakv"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 // TestIndexes is not parallel, because it reads the process's metrics.
@@ -184,6 +184,8 @@ func (harness *harness) testReadCounts(t *testing.T) {
 		"SELECT COUNT(*) FROM t WHERE customer_id = 1":                                             {450, 0},
 		"SELECT MAX(created_at) FROM t WHERE customer_id = 1":                                      {1, 0},
 		"SELECT * FROM (SELECT * FROM t) AS derived WHERE id = 5":                                  {0, 1},
+		"UPDATE t SET status = 0 ORDER BY id DESC LIMIT 3":                                         {0, 3},
+		"UPDATE t SET status = 0 WHERE customer_id = 1 ORDER BY created_at LIMIT 4":                {4, 4},
 		"SELECT MIN(id), MAX(id) FROM t":                                                           {0, 2},
 		"SELECT id FROM t WHERE id IN (SELECT status + 1 FROM t WHERE id <= 3) ORDER BY id":        {0, 4},
 		"DELETE FROM t WHERE customer_id IN (SELECT id + 1 FROM t WHERE id = 3)":                   {0, 1},
@@ -196,6 +198,9 @@ func (harness *harness) testReadCounts(t *testing.T) {
 		after := getReadCounts(t)
 		require.Equal(t, expected, [2]float64{after["entry"] - before["entry"], after["row"] - before["row"]}, "entries and rows read by %s", query)
 	}
+	before := getReadCounts(t)
+	require.Empty(t, harness.run(ctx, "DELETE FROM t ORDER BY id LIMIT 5"))
+	require.Equal(t, 5, int(getReadCounts(t)["row"]-before["row"]))
 }
 
 // countingStore counts the reads whose context has a counter.

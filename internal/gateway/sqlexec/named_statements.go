@@ -11,7 +11,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/gateway/sqlerror"
-	"rangefill/internal/gateway/sqlparse"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 // namedStatement is a statement of PREPARE, with the default database of that time.

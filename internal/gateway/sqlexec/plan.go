@@ -12,9 +12,9 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/gateway/sqlerror"
-	"rangefill/internal/gateway/sqlparse"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/sqlengine/scalar"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 // bindStatement has the engine resolve a statement that package query does not plan. It checks the session's privileges.

@@ -13,9 +13,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"rangefill/internal/gateway/sqlparse"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/sqlengine/query"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 // A session caches the plans of statements on one table, within these limits. A plan weighs

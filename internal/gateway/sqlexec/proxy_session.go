@@ -14,8 +14,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"rangefill/internal/faults"
-	"rangefill/internal/gateway/sqlparse"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/sqlparse"
 	"rangefill/internal/txn"
 )
 

@@ -12,9 +12,9 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/gateway/sqlerror"
-	"rangefill/internal/gateway/sqlparse"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/sqlengine/query"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 // environment resolves the tables, variables and parameters of one statement.
@@ -30,12 +30,10 @@ func (names environment) bindWithEngine(ctx *sql.Context, selected ast.SelectExp
 	return names.session.newBinder(ctx, tree).BindOnly(tree, "", nil)
 }
 
-func (names environment) BindTable(ctx *sql.Context, syntax ast.TableExpr) (bound query.Table, err error) {
+func (names environment) BindTable(ctx *sql.Context, syntax *ast.AliasedTableExpr) (bound query.Table, err error) {
 	analyzer := names.session.executor.engine.Analyzer
-	if aliased, isNamed := syntax.(*ast.AliasedTableExpr); isNamed {
-		if bound, err = names.findTable(ctx, aliased); bound.Stored != nil || err != nil {
-			return bound, err
-		}
+	if bound, err = names.findTable(ctx, syntax); bound.Stored != nil || err != nil {
+		return bound, err
 	}
 	node, flags, err := names.bindWithEngine(ctx, &ast.StarExpr{}, syntax)
 	if err == nil {

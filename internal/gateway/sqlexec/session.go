@@ -13,9 +13,9 @@ import (
 
 	"rangefill/internal/gateway/sqlerror"
 	"rangefill/internal/gateway/sqlmemory"
-	"rangefill/internal/gateway/sqlparse"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/rowcodec"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 // Bindings are the parameters of a prepared statement, named v1, v2 and so on.

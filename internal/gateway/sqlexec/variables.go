@@ -15,11 +15,11 @@ import (
 
 	"rangefill/internal/backfill/queue"
 	"rangefill/internal/gateway/sqlerror"
-	"rangefill/internal/gateway/sqlparse"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/keys"
 	"rangefill/internal/rowcodec"
 	"rangefill/internal/sqlengine/scalar"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 const (

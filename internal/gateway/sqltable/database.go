@@ -8,8 +8,8 @@ import (
 
 	"rangefill/internal/catalog"
 	"rangefill/internal/gateway/sqlerror"
-	"rangefill/internal/gateway/sqlparse"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 // Session is the engine session of every context that reaches this package.

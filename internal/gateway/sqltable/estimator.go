@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// estimateTTL is how long a gateway reuses the size of a span.
-	estimateTTL = 10 * time.Second
+	// A gateway reuses the size of a span for a time between these.
+	minEstimateTTL = 500 * time.Millisecond
+	maxEstimateTTL = 10 * time.Second
 	// estimateTimeout bounds the delay that an unavailable range causes to a statement that need not read it.
 	estimateTimeout        = 500 * time.Millisecond
 	maxCachedEstimateCount = 1 << 14
@@ -52,11 +53,11 @@ func (estimator *estimator) findRowCount(span *pb.Span) (rowCount float64, isFre
 func (estimator *estimator) requestRowCount(ctx context.Context, span *pb.Span, assumedRowCount float64) float64 {
 	requestContext, cancel := context.WithTimeout(ctx, estimateTimeout)
 	defer cancel()
-	estimate := spanEstimate{assumedRowCount, time.Now().Add(estimateTTL)}
+	estimate := spanEstimate{assumedRowCount, time.Now().Add(maxEstimateTTL)}
 	if size, err := estimator.client.EstimateSize(requestContext, span, maxEstimatedRangeCount); err == nil {
 		estimate.rowCount = float64(size.RowCount)
 		// A small table may soon be many times larger.
-		estimate.expiry = time.Now().Add(min(time.Duration(size.RowCount+100)*100*time.Microsecond, estimateTTL))
+		estimate.expiry = time.Now().Add(min(minEstimateTTL+time.Duration(size.RowCount)*100*time.Microsecond, maxEstimateTTL))
 	} else if ctx.Err() != nil {
 		return assumedRowCount
 	}

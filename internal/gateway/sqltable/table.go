@@ -8,7 +8,7 @@ import (
 
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/gateway/sqlerror"
-	"rangefill/internal/gateway/sqlparse"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 // Table is one reference to a table in one statement. The engine sees only its description.

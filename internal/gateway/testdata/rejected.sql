@@ -57,3 +57,8 @@ SELECT 1 INTO DUMPFILE 'rangefill-test-file' => error 1235
 LOAD DATA INFILE 'rangefill-test-file' INTO TABLE t => error 1235
 SET GLOBAL secure_file_priv = '' ~> error
 SELECT @@secure_file_priv => /dev/null
+SELECT (SELECT SUM(outside.n)) FROM (SELECT 1 AS n) outside => error 1235
+SELECT n FROM (SELECT 1 AS n) numbers GROUP BY n WITH ROLLUP => error 1235
+SELECT SQL_CALC_FOUND_ROWS 1 UNION SELECT 2 LIMIT 1 => error 1235
+SELECT /*+ SET_VAR(group_concat_max_len = 4) */ 1 => error 1235
+SELECT * FROM JSON_TABLE('["x"]', '$[*]' COLUMNS (n INT PATH '$')) numbers => error 1235

@@ -35,6 +35,7 @@ func (column *column) makeField() sql.Expression {
 type planner struct {
 	Environment
 	ctx       *sql.Context
+	syntax    ast.Statement
 	slotCount int
 	// references has the slots of the columns that the innermost query has resolved so far.
 	references sql.ColSet

@@ -122,9 +122,7 @@ func (planner *planner) bindTable(preceding scope, group *joinGroup, syntax ast.
 	case *ast.JoinTableExpr:
 		return planner.bindJoin(preceding, group, node)
 	case *ast.JSONTableExpr:
-		document, call := &rowArgument{Expression: planner.bindExpression(&preceding, node.Data)}, *node
-		call.Data = InjectExpression(document)
-		created = planner.bindEngineTable(&call, node.Alias.String(), document)
+		created = planner.bindJSONTable(&preceding, node)
 	case *ast.AliasedTableExpr:
 		created = planner.bindAliasedTable(preceding, node)
 	default:
@@ -145,7 +143,7 @@ func (planner *planner) bindAliasedTable(preceding scope, node *ast.AliasedTable
 		if definition := preceding.commonTable.findDefinition(table); definition != nil {
 			return planner.bindCommonTable(definition, name)
 		}
-		return planner.bindEngineTable(&ast.AliasedTableExpr{Expr: table, AsOf: node.AsOf, Auth: node.Auth}, name, nil)
+		return planner.bindNamedTable(&ast.AliasedTableExpr{Expr: table, AsOf: node.AsOf, Auth: node.Auth}, name)
 	case *ast.Subquery:
 		parent := preceding.parent
 		if node.Lateral {
@@ -158,8 +156,8 @@ func (planner *planner) bindAliasedTable(preceding scope, node *ast.AliasedTable
 	panic(bindError{sqlerror.NewNotSupported("the table expression %s", ast.String(node))})
 }
 
-// bindEngineTable binds a stored table, a system table or JSON_TABLE. argument is nil except for the last.
-func (planner *planner) bindEngineTable(syntax ast.TableExpr, name string, argument *rowArgument) *source {
+// bindNamedTable binds a stored table or a system table.
+func (planner *planner) bindNamedTable(syntax *ast.AliasedTableExpr, name string) *source {
 	table := requireValue(planner.BindTable(planner.ctx, syntax))
 	created := &source{database: table.Database, name: name, table: table.Stored, tableName: table.Name, privileges: []sql.PrivilegeType{sql.PrivilegeType_Select}}
 	for _, description := range table.Columns {
@@ -167,13 +165,9 @@ func (planner *planner) bindEngineTable(syntax ast.TableExpr, name string, argum
 		added.Source, created.columns = name, append(created.columns, added)
 	}
 	if table.Stored == nil {
-		created.rows = &engineScan{name: name, openRows: table.OpenRows, firstSlot: created.columns[0].slot, argument: argument}
+		created.rows = &engineScan{name: name, openRows: table.OpenRows, firstSlot: created.columns[0].slot}
 	}
-	if argument != nil {
-		created.dependencies = findSlots(argument.Expression)
-	} else {
-		planner.tables = append(planner.tables, created)
-	}
+	planner.tables = append(planner.tables, created)
 	return created
 }
 

@@ -27,7 +27,7 @@ type insertion struct {
 }
 
 func (planner *planner) bindInsert(syntax *ast.Insert) (*boundQuery, *insertion) {
-	table := planner.bindEngineTable(&ast.AliasedTableExpr{Expr: syntax.Table}, syntax.Table.Name.String(), nil)
+	table := planner.bindNamedTable(&ast.AliasedTableExpr{Expr: syntax.Table}, syntax.Table.Name.String())
 	names := &scope{commonTable: defineCommonTables(nil, nil, syntax.With), block: &block{}, clause: setClause}
 	names.tableNames = names.block.from.addTable(table)
 	bound := &insertion{target: newTarget(table, sql.PrivilegeType_Insert), live: table.slots}

@@ -8,7 +8,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/gateway/sqlerror"
-	"rangefill/internal/gateway/sqlparse"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 // maxLookupValueCount is the most values of a subquery that are looked up in a key.

@@ -234,30 +234,9 @@ type engineScan struct {
 	name      string
 	openRows  func(*sql.Context) (sql.RowIter, error)
 	firstSlot slot
-	// argument is nil except for JSON_TABLE.
-	argument *rowArgument
-}
-
-// rowArgument is an expression that the engine evaluates on the statement's row instead of its own.
-type rowArgument struct {
-	sql.Expression
-	row sql.Row
-}
-
-func (argument *rowArgument) Eval(ctx *sql.Context, _ sql.Row) (any, error) {
-	return argument.Expression.Eval(ctx, argument.row)
-}
-
-func (*rowArgument) Children() []sql.Expression { return nil }
-
-func (argument *rowArgument) WithChildren(*sql.Context, ...sql.Expression) (sql.Expression, error) {
-	return argument, nil
 }
 
 func (scan *engineScan) produceRows(ctx *sql.Context, row sql.Row, emit func() error) error {
-	if scan.argument != nil {
-		scan.argument.row = row
-	}
 	rows, err := scan.openRows(ctx)
 	if err != nil {
 		return err

@@ -24,8 +24,7 @@ import (
 
 // Environment resolves what a query does not define itself.
 type Environment interface {
-	// BindTable resolves a table's name or JSON_TABLE.
-	BindTable(ctx *sql.Context, table ast.TableExpr) (Table, error)
+	BindTable(ctx *sql.Context, table *ast.AliasedTableExpr) (Table, error)
 	// BindVariable resolves @name or @@name.
 	BindVariable(ctx *sql.Context, name *ast.ColName) (sql.Expression, error)
 	BindParameter(name string) (sql.Expression, error)
@@ -58,7 +57,7 @@ type Plan struct {
 // Bind resolves the names and types of a statement. It ignores INTO. The caller checks ListAccesses.
 func Bind(ctx *sql.Context, environment Environment, syntax ast.Statement) (_ *Plan, err error) {
 	defer recoverBindError(&err)
-	planner := &planner{Environment: environment, ctx: ctx}
+	planner := &planner{Environment: environment, ctx: ctx, syntax: syntax}
 	plan := &Plan{planner: planner}
 	switch syntax := syntax.(type) {
 	case ast.SelectStatement:

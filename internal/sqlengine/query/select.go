@@ -136,7 +136,9 @@ func (planner *planner) bindOrderedResult(names scope, result *boundQuery, order
 func (planner *planner) bindBlock(names scope, syntax *ast.Select) *boundQuery {
 	block := names.block
 	block.namedWindows, block.isDistinct, block.countsRows = syntax.Window, syntax.QueryOpts.Distinct, syntax.QueryOpts.SQLCalcFoundRows
-	block.names = names.tableNames
+	if block.names = names.tableNames; block.countsRows && syntax != planner.syntax {
+		checkError(sqlerror.NewNotSupported("SQL_CALC_FOUND_ROWS in a set operation or a nested query; use COUNT(*)"))
+	}
 	block.from.keepsOrder = block.from.keepsOrder || syntax.QueryOpts.StraightJoinHint
 	if syntax.Where != nil {
 		block.from.conjuncts = planner.appendConjuncts(block.from.conjuncts, names.enterClause(whereClause), syntax.Where.Expr)
