@@ -43,7 +43,7 @@ func listWindows(windows []window, varyingBytes uint64) []window {
 
 // findVaryingBytes reads the padding after data.
 func findVaryingBytes(data []byte, width int) (varyingBytes uint64) {
-	for start := 0; start < width; start += PaddingBytes {
+	for start := 0; start < width; start += shortValueBytes {
 		for word, difference := range compareValues(data[start:], width) {
 			for offset := start + word*wordBytes; difference != 0 && offset < width; difference, offset = difference>>8, offset+1 {
 				if byte(difference) != 0 {
@@ -55,14 +55,14 @@ func findVaryingBytes(data []byte, width int) (varyingBytes uint64) {
 	return varyingBytes
 }
 
-// compareValues returns the bits in which the PaddingBytes at the multiples of stride differ.
+// compareValues returns the bits in which the shortValueBytes at the multiples of stride differ.
 //
 //go:noinline
-func compareValues(data []byte, stride int) [PaddingBytes / wordBytes]uint64 {
-	first := [PaddingBytes]byte(data[:PaddingBytes])
+func compareValues(data []byte, stride int) [shortValueBytes / wordBytes]uint64 {
+	first := [shortValueBytes]byte(data[:shortValueBytes])
 	var word0, word1, word2, word3 uint64
 	for position := 0; position < len(data); position += stride {
-		value := data[position : position+PaddingBytes : position+PaddingBytes]
+		value := data[position : position+shortValueBytes : position+shortValueBytes]
 		word0 |= binary.LittleEndian.Uint64(value) ^ binary.LittleEndian.Uint64(first[:])
 		word1 |= binary.LittleEndian.Uint64(value[8:]) ^ binary.LittleEndian.Uint64(first[8:])
 		word2 |= binary.LittleEndian.Uint64(value[16:]) ^ binary.LittleEndian.Uint64(first[16:])

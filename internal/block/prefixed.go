@@ -91,7 +91,7 @@ func (codec *columnCodec) encodePrefixed(destination []byte, vector *Vector) []b
 	codec.tails.Reset()
 	tails := codec.tails.ExtendUniform(count, tailLength)
 	for index, end := range codec.offsets[1:] {
-		copy(tails[index*tailLength:], vector.data[int(end)-tailLength:end])
+		copyPadded(tails, index*tailLength, vector.data, int(end)-tailLength, tailLength)
 	}
 	return codec.encodePacked(destination, tails, tailLength)
 }
@@ -121,35 +121,48 @@ func (codec *columnCodec) decodePrefixed(vector *Vector, input *cursor, count in
 		codec.decodePacked(&codec.tails, input, count)
 	}
 	start := len(vector.data)
-	ends, end := vector.extendEnds(count), start
-	var headLength, suffixBytes uint64
-	for index, prefixLength := range prefixLengths {
-		suffixLength := suffixLengths[index]
-		if prefixLength > headLength || suffixLength > uint64(len(suffixes))-suffixBytes || end-start > maxColumnBytes {
-			input.markFailed()
-			return
-		}
-		headLength, suffixBytes = prefixLength+suffixLength, suffixBytes+suffixLength
-		end += int(headLength) + tailLength
-		ends[index] = uint32(end)
-	}
-	if input.hasFailed || len(codec.tails.data) != count*tailLength {
+	ends := vector.extendEnds(count)
+	if input.hasFailed || len(codec.tails.data) != count*tailLength || !computeEnds(ends, start, prefixLengths, suffixLengths, len(suffixes), tailLength) {
 		input.markFailed()
 		return
 	}
-	joinValues(vector.extendData(end-start), prefixLengths, suffixLengths, suffixes, codec.tails.data, tailLength)
+	if count > 0 {
+		codec.payload = append(append(codec.payload[:0], suffixes...), make([]byte, PaddingBytes)...)
+		joinValues(vector.extendData(int(ends[count-1])-start), prefixLengths, suffixLengths, codec.payload, codec.tails.data, tailLength)
+	}
 	vector.finishEnds(count)
 }
 
-func joinValues(output []byte, prefixLengths, suffixLengths []uint64, suffixes, tails []byte, tailLength int) {
-	previousStart, position := 0, 0
-	for index, prefixLength := range prefixLengths {
-		copy(output[position:], output[previousStart:previousStart+int(prefixLength)])
-		previousStart, position = position, position+int(prefixLength)
-		if suffixLength := suffixLengths[index]; suffixLength > 0 {
-			position += copy(output[position:], suffixes[:suffixLength])
-			suffixes = suffixes[suffixLength:]
+// computeEnds reports false if the lengths are impossible.
+//
+//go:noinline
+func computeEnds(ends []uint32, start int, prefixLengths, suffixLengths []uint64, suffixBytes, tailLength int) bool {
+	prefixLengths, suffixLengths = prefixLengths[:len(ends)], suffixLengths[:len(ends)]
+	headLength, remainingBytes, end := uint64(0), uint64(suffixBytes), start
+	for index := range ends {
+		prefixLength, suffixLength := prefixLengths[index], suffixLengths[index]
+		if prefixLength > headLength || suffixLength > remainingBytes || end-start > maxColumnBytes {
+			return false
 		}
-		position += copy(output[position:], tails[index*tailLength:][:tailLength])
+		headLength, remainingBytes = prefixLength+suffixLength, remainingBytes-suffixLength
+		end += int(headLength) + tailLength
+		ends[index] = uint32(end)
+	}
+	return true
+}
+
+// joinValues requires padding after output, suffixes and tails.
+//
+//go:noinline
+func joinValues(output []byte, prefixLengths, suffixLengths []uint64, suffixes, tails []byte, tailLength int) {
+	previousStart, position, suffixOffset := 0, 0, 0
+	for index, prefixLength := range prefixLengths {
+		copyPadded(output, position, output, previousStart, int(prefixLength))
+		previousStart, position = position, position+int(prefixLength)
+		suffixLength := int(suffixLengths[index])
+		copyPadded(output, position, suffixes, suffixOffset, suffixLength)
+		position, suffixOffset = position+suffixLength, suffixOffset+suffixLength
+		copyPadded(output, position, tails, index*tailLength, tailLength)
+		position += tailLength
 	}
 }

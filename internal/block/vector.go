@@ -2,6 +2,8 @@ package block
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math/bits"
 	"slices"
 	"sort"
 )
@@ -12,7 +14,8 @@ const (
 	MaxVectorBytes = nullFlag - 1
 	// PaddingBytes of capacity follow the last value, so that a short value can be read or written in
 	// whole words.
-	PaddingBytes = 32
+	PaddingBytes    = shortValueBytes
+	shortValueBytes = 32
 )
 
 // Vector is a sequence of byte strings in one buffer. A nil value is NULL. The zero value is empty.
@@ -157,7 +160,10 @@ func (vector *Vector) AppendRange(source *Vector, from, to int) {
 // AppendSelected appends the values of source, none of them NULL, at the indexes selector&indexMask.
 func (vector *Vector) AppendSelected(source *Vector, selectors []uint64, indexMask uint64) {
 	data, width, isUniform := source.GetUniform()
-	if isUniform {
+	if isUniform && 0 < width && width <= shortValueBytes {
+		copyShortSelected(vector.ExtendUniform(len(selectors), width), data, selectors, indexMask, width)
+		return
+	} else if isUniform {
 		copySelected(vector.ExtendUniform(len(selectors), width), data, selectors, indexMask, width)
 		return
 	}
@@ -169,36 +175,47 @@ func (vector *Vector) AppendSelected(source *Vector, selectors []uint64, indexMa
 		ends[position] = end
 	}
 	vector.extendData(int(end) - start)
-	for position, selector := range selectors {
-		sourceEnd, end := int(source.ends[selector&indexMask]), int(ends[position])
-		copy(vector.data[start:end], data[sourceEnd-(end-start):])
-		start = end
-	}
+	copyVariableSelected(vector.data, start, ends, data, source.ends, selectors, indexMask)
 	vector.finishEnds(len(selectors))
 }
 
-func copySelected(output, data []byte, selectors []uint64, indexMask uint64, width int) {
-	if width <= PaddingBytes {
-		copyShortSelected(output, data, selectors, indexMask, width)
-		return
+// FindDisorder returns the first index whose value is not above its predecessor, or 0 if there is none.
+func (vector *Vector) FindDisorder() int {
+	index := 1
+	if len(vector.ends) == 0 && vector.count > 1 {
+		index = countAscending(vector.data, vector.width)
 	}
-	for position, selector := range selectors {
-		copy(output[position*width:][:width], data[int(selector&indexMask)*width:])
+	for ; index < vector.count; index++ {
+		if bytes.Compare(vector.At(index-1), vector.At(index)) >= 0 {
+			return index
+		}
 	}
+	return 0
 }
 
-// copyShortSelected copies PaddingBytes per value, in two moves that cost less than a call.
+// countAscending returns a number of leading values that ascend strictly. It subtracts neighbours
+// as integers of four words, without a branch that depends on the data. Words may overlap.
 //
 //go:noinline
-func copyShortSelected(output, data []byte, selectors []uint64, indexMask uint64, width int) {
-	end := PaddingBytes
-	for _, selector := range selectors {
-		start := int(selector&indexMask) * width
-		source, target := (*[PaddingBytes]byte)(data[start:start+PaddingBytes:start+PaddingBytes]), (*[PaddingBytes]byte)(output[end-PaddingBytes:end:end])
-		*(*[16]byte)(target[:16]) = *(*[16]byte)(source[:16])
-		*(*[16]byte)(target[16:]) = *(*[16]byte)(source[16:])
-		end += width
+func countAscending(data []byte, width int) (count int) {
+	if width < wordBytes || width > 4*wordBytes {
+		return 1
 	}
+	second, third, fourth := min(wordBytes, width-wordBytes), min(2*wordBytes, width-wordBytes), width-wordBytes
+	var previous0, previous1, previous2, previous3 uint64
+	for ; len(data) >= width; data = data[width:] {
+		word0, word1 := binary.BigEndian.Uint64(data), binary.BigEndian.Uint64(data[second:second+wordBytes])
+		word2, word3 := binary.BigEndian.Uint64(data[third:third+wordBytes]), binary.BigEndian.Uint64(data[fourth:fourth+wordBytes])
+		_, borrow := bits.Sub64(previous3, word3, 0)
+		_, borrow = bits.Sub64(previous2, word2, borrow)
+		_, borrow = bits.Sub64(previous1, word1, borrow)
+		if _, borrow = bits.Sub64(previous0, word0, borrow); borrow == 0 && count > 0 {
+			break
+		}
+		previous0, previous1, previous2, previous3 = word0, word1, word2, word3
+		count++
+	}
+	return count
 }
 
 // GetPaddedData returns the concatenated values and, unless there are none, PaddingBytes arbitrary bytes.

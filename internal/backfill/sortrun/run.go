@@ -13,6 +13,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"math/bits"
 
 	"github.com/zeebo/xxh3"
 
@@ -20,6 +21,8 @@ import (
 )
 
 const (
+	// formatVersion seeds the manifest's checksums, so a run of another format is recomputed like a corrupt one.
+	formatVersion = 3
 	// An entry is the offsets of the slice and of its seek index, their lengths (4 bytes each), the
 	// row count and the checksum (8 bytes each), and a CRC-32 of those.
 	manifestEntryBytes = 36
@@ -38,12 +41,37 @@ type Digest struct {
 
 // AddKeys adds keys to the multiset.
 func (digest *Digest) AddKeys(keys *block.Vector) {
-	checksum := digest.Checksum
-	for index := range keys.Len() {
-		checksum += xxh3.Hash(keys.At(index))
-	}
-	digest.Checksum = checksum
 	digest.RowCount += uint64(keys.Len())
+	if data, width, isUniform := keys.GetUniform(); isUniform && isShortKey(width) {
+		digest.Checksum += hashShortKeys(data, width)
+		return
+	}
+	for index := range keys.Len() {
+		if key := keys.At(index); isShortKey(len(key)) {
+			digest.Checksum += hashShortKeys(key, len(key))
+		} else {
+			digest.Checksum += xxh3.Hash(key)
+		}
+	}
+}
+
+func isShortKey(length int) bool { return 2*wordBytes <= length && length <= 4*wordBytes }
+
+// hashShortKeys sums the hashes of concatenated keys. A call per key would cost three times as much.
+func hashShortKeys(data []byte, width int) (sum uint64) {
+	for ; len(data) >= width; data = data[width:] {
+		head, tail := data[:2*wordBytes], data[width-2*wordBytes:][:2*wordBytes]
+		first := mixWords(binary.LittleEndian.Uint64(head), binary.LittleEndian.Uint64(head[wordBytes:]))
+		second := mixWords(binary.LittleEndian.Uint64(tail), binary.LittleEndian.Uint64(tail[wordBytes:]))
+		sum += mixWords(first+uint64(width), second)
+	}
+	return sum
+}
+
+// mixWords folds a 128-bit product. The constants are the fractions of the square roots of 2 and 3.
+func mixWords(left, right uint64) uint64 {
+	high, low := bits.Mul64(left^0x6a09e667f3bcc908, right^0xbb67ae8584caa73b)
+	return high ^ low
 }
 
 // Add adds another multiset.
@@ -86,7 +114,7 @@ func DecodeManifest(data []byte) ([]Slice, error) {
 	slices := make([]Slice, len(data)/manifestEntryBytes)
 	for index := range slices {
 		entry := data[index*manifestEntryBytes:]
-		if crc32.ChecksumIEEE(entry[:32]) != binary.LittleEndian.Uint32(entry[32:]) {
+		if crc32.Update(formatVersion, crc32.IEEETable, entry[:32]) != binary.LittleEndian.Uint32(entry[32:]) {
 			return nil, fmt.Errorf("%w: manifest entry %d fails its checksum", block.ErrCorrupt, index)
 		}
 		getField := func(field int) uint64 { return uint64(binary.LittleEndian.Uint32(entry[4*field:])) }
@@ -102,7 +130,7 @@ func (slice Slice) putManifestEntry(entry []byte) {
 	for field, value := range [...]uint64{slice.Offset | slice.IndexOffset<<32, slice.Length | slice.IndexLength<<32, slice.RowCount, slice.Checksum} {
 		binary.LittleEndian.PutUint64(entry[8*field:], value)
 	}
-	binary.LittleEndian.PutUint32(entry[32:], crc32.ChecksumIEEE(entry[:32]))
+	binary.LittleEndian.PutUint32(entry[32:], crc32.Update(formatVersion, crc32.IEEETable, entry[:32]))
 }
 
 // RunWriter builds a run in memory from sorted keys. Call Reset first.
