@@ -18,6 +18,9 @@ const (
 	// The residual is the difference from a multiple of another integer of the same row, as an
 	// auto-increment id is nearly a multiple of a creation time. The parameter is that slope, a float32.
 	modeLinear
+	// As modeOffset, but a value that repeats its predecessor has no residual. The parameter has one bit
+	// per value, which is set for the others.
+	modeRepeats
 )
 
 const (
@@ -27,6 +30,8 @@ const (
 	frameBytes      = frameLength * 8
 	// The mode is chosen from frameSampleCount values and their predecessors.
 	frameSampleCount = 8
+	// modeRepeats pays if the mean difference between neighbours has minRepeatWidth bits.
+	minRepeatWidth = 4
 )
 
 // frameCodec holds the scratch memory of one frame. The loops over a frame are functions that are not
@@ -73,9 +78,16 @@ func chooseMode(values, predictors []uint64) (mode uint, slope float32) {
 		return modeOffset, 0
 	}
 	step := (len(values) - 1) / frameSampleCount
-	offsets, deltas := makeEmptyBounds().addValue(0), makeEmptyBounds()
+	offsets, deltas, repeatCount := makeEmptyBounds().addValue(0), makeEmptyBounds(), 0
 	for index := step; index < len(values); index += step {
 		offsets, deltas = offsets.addValue(values[index]-values[0]), deltas.addValue(values[index]-values[index-1])
+		if values[index] == values[index-1] {
+			repeatCount++
+		}
+	}
+	// The sample may miss the few large differences between long repetitions.
+	if 4*repeatCount > frameSampleCount && offsets.addValue(values[len(values)-1]-values[0]).getSpread() >= frameLength<<minRepeatWidth {
+		return modeRepeats, 0
 	}
 	// The margins keep chance from selecting a mode that is slower and no narrower.
 	spread := offsets.getSpread()
@@ -116,12 +128,16 @@ func (codec *frameCodec) appendIntegers(destination []byte, values, predictors [
 		mode, slope := chooseMode(frame, framePredictors)
 		residuals := codec.residuals[:len(frame)]
 		var interval bounds
+		var changes [frameLength / 8]byte
 		switch mode {
 		case modeOffset:
 			interval = subtractConstant(residuals, frame, previous)
 		case modeDelta:
 			residuals = residuals[1:]
 			interval = subtractPrevious(residuals, frame)
+		case modeRepeats:
+			residuals = residuals[:codec.removeRepeats(frame, &changes)]
+			interval = subtractConstant(residuals, residuals, previous)
 		default:
 			interval = subtractPredictions(residuals, frame, framePredictors, makeLine(slope))
 		}
@@ -134,6 +150,8 @@ func (codec *frameCodec) appendIntegers(destination []byte, values, predictors [
 			destination = binary.AppendVarint(destination, int64(frame[0]-previous))
 		case modeLinear:
 			destination = binary.LittleEndian.AppendUint32(destination, math.Float32bits(slope))
+		case modeRepeats:
+			destination = append(destination, changes[:(len(frame)+7)/8]...)
 		}
 		destination = binary.AppendVarint(destination, interval.lowest)
 		destination = append(destination, codec.packFrame(residuals, uint64(interval.lowest), width)...)
@@ -203,7 +221,7 @@ func (codec *frameCodec) readIntegers(values, predictors []uint64, input *cursor
 	previous := uint64(0)
 	for len(values) > 0 && !input.hasFailed {
 		frame, framePredictors := takeFrame(&values), takeFrame(&predictors)
-		header := uint(input.readCount(4*64 + modeLinear))
+		header := uint(input.readCount(4*64 + modeRepeats))
 		switch width := header / 4; header % 4 {
 		case modeOffset:
 			codec.readResiduals(frame, input, previous, width)
@@ -219,8 +237,8 @@ func (codec *frameCodec) readIntegers(values, predictors []uint64, input *cursor
 			}
 			codec.readResiduals(frame, input, 0, width)
 			addPredictions(frame, framePredictors, makeLine(slope))
-		default:
-			input.markFailed()
+		case modeRepeats:
+			codec.readRepeats(frame, input, previous, width)
 		}
 		previous = frame[len(frame)-1]
 	}

@@ -2,6 +2,7 @@ package block
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math/rand/v2"
 	"testing"
 
@@ -21,4 +22,19 @@ func TestFindDisorderAgreesWithByteComparison(t *testing.T) {
 		}
 		require.Equal(t, expected, vector.FindDisorder())
 	}
+}
+
+func TestRepeatedWideValuesAreStoredOnce(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var rows, decoded Rows
+	for range 50 {
+		value := binary.BigEndian.AppendUint64(nil, random.Uint64())
+		for range 1 + random.IntN(20) {
+			rows.Keys.Append(value)
+		}
+	}
+	encoded := Encode(nil, &rows)
+	require.Less(t, len(encoded), 50*8+rows.Len()/2)
+	require.NoError(t, Decode(&decoded, encoded))
+	require.Equal(t, rows.Keys.data, decoded.Keys.data)
 }
