@@ -36,8 +36,10 @@ type KeyPart struct {
 	// Column gives the type of the part's values. For an expression it is not a column of the table.
 	Column *Column
 	// getWeight is nil if the part is ordered by its bytes.
-	getWeight  sql.CollationSorter
-	weights    *weightEncoder
+	getWeight sql.CollationSorter
+	weights   *weightEncoder
+	// uuids is set if the weights are converted to the UUID encoding.
+	uuids      *uuidEncoder
 	collation  sql.CollationID
 	expression *compiledExpression
 	// key is the index or the primary key that declares the part.
@@ -105,6 +107,9 @@ func (part *KeyPart) loadWeights() error {
 		return fmt.Errorf("column %s: collation %s is not supported", part.Column.Descriptor.Name, collation)
 	}
 	part.weights = getWeightEncoder(collation)
+	if part.key.Encoding >= pb.KeyEncoding_KEY_ENCODING_V2 && part.IsWholeColumn() && part.Column.Type.(sql.StringType).MaxCharacterLength() == uuidLength {
+		part.uuids = newUUIDEncoder(part.weights)
+	}
 	return nil
 }
 
@@ -153,6 +158,11 @@ func (part *KeyPart) appendField(destination, field []byte) (_ []byte, isDecodab
 		switch {
 		case part.Column.width != 0:
 			destination = append(destination, field...)
+		case part.uuids != nil:
+			if destination, isDecodable = appendLowercaseUUID(destination, field); !isDecodable {
+				withWeights, _ := part.appendWeights(destination, field)
+				destination = part.uuids.convertWeights(withWeights, len(destination))
+			}
 		case part.getWeight != nil:
 			destination, isDecodable = part.appendWeights(destination, field)
 		default:
@@ -211,9 +221,12 @@ func (part *KeyPart) measureEncoding(data []byte) (length int, isNull bool, err 
 	if part.Column.Descriptor.IsNullable {
 		length, isNull = 1, len(data) > 0 && data[0]^mask == nullMarker
 	}
+	if part.uuids != nil && !isNull {
+		length += uuidEncodingBytes
+	}
 	if part.Column.width != 0 || isNull {
 		length += part.Column.width
-	} else {
+	} else if part.uuids == nil || length <= len(data) && data[length-1]^mask != markerUUID {
 		for length < len(data) && data[length]^mask != terminator {
 			if part.weights == nil {
 				length++
@@ -236,6 +249,11 @@ func (part *KeyPart) decodeEncoding(encoding []byte) []byte {
 		encoding = encoding[1:]
 	}
 	mask := part.getMask()
+	if part.uuids != nil && len(encoding) == uuidEncodingBytes {
+		return formatUUID(encoding, mask)
+	} else if part.uuids != nil {
+		encoding = encoding[uuidEncodingBytes:]
+	}
 	if part.weights != nil {
 		return part.weights.decodeText(encoding[:len(encoding)-1], mask)
 	}

@@ -2,10 +2,13 @@ package rowcodec
 
 import (
 	"bytes"
+	"math"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/dolthub/vitess/go/mysql"
 
+	"rangefill/internal/keys"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/scalar"
 )
@@ -78,13 +81,23 @@ func (part *KeyPart) GetBounds(field []byte) (first, last []byte) {
 	return first, last
 }
 
-// GetSharedPrefix returns bytes that start the encoding of every text that starts with field.
-func (part *KeyPart) GetSharedPrefix(field []byte) []byte {
+// GetPrefixBounds returns an interval that holds the encoding of every text that starts with field.
+// A nil end is unlimited.
+func (part *KeyPart) GetPrefixBounds(field []byte) (start, end []byte) {
 	encoding := part.Append(nil, field)
+	if part.uuids != nil {
+		// No symbol is as high as the byte that replaces the terminator.
+		above, _ := part.appendWeights(nil, field)
+		above[len(above)-1] = math.MaxUint8
+		if above = part.completeEncoding(part.uuids.convertWeights(above, 0)); part.Descriptor.IsDescending {
+			return above, keys.MakePrefixEnd(encoding)
+		}
+		return encoding, above
+	}
 	if part.truncatesStoredText() {
 		encoding = part.encodeNormalizedText(part.getLowestText(field))
 	}
-	return encoding[:len(encoding)-1]
+	return encoding[:len(encoding)-1], keys.MakePrefixEnd(encoding[:len(encoding)-1])
 }
 
 // getLowestText returns a lower bound on the normalized prefixes of the values at or above field.
@@ -101,11 +114,16 @@ func (part *KeyPart) getLowestText(field []byte) []byte {
 	return bytes.TrimRightFunc(text, func(character rune) bool { return part.getWeight(character) == spaceWeight })
 }
 
-func (part *KeyPart) encodeNormalizedText(text []byte) (encoding []byte) {
+func (part *KeyPart) encodeNormalizedText(text []byte) []byte {
+	return part.completeEncoding(part.weights.appendText(nil, text))
+}
+
+// completeEncoding adds the marker and the direction to the ascending encoding of a value.
+func (part *KeyPart) completeEncoding(encoding []byte) []byte {
 	if part.Column.Descriptor.IsNullable {
-		encoding = append(encoding, valueMarker)
+		encoding = slices.Insert(encoding, 0, valueMarker)
 	}
-	if encoding = part.weights.appendText(encoding, text); part.Descriptor.IsDescending {
+	if part.Descriptor.IsDescending {
 		invertBytes(encoding)
 	}
 	return encoding

@@ -32,7 +32,7 @@ func TestUniquePrefixBoundsContainEveryMatchingValue(t *testing.T) {
 				}
 				key := part.Append(nil, []byte(string(stored)))
 				for end := range stored {
-					require.True(t, bytes.HasPrefix(key, part.GetSharedPrefix([]byte(string(stored[:end+1])))))
+					requireWithinPrefixBounds(t, part, key, string(stored[:end+1]))
 				}
 				for _, operand := range values {
 					first, last := part.GetBounds([]byte(string(operand)))

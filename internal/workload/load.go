@@ -94,6 +94,7 @@ type loader struct {
 
 func newLoader(dataset Dataset, partitionCount uint64) (*loader, error) {
 	definition := &pb.Table{Database: DatabaseName, Name: TableName, Comment: dataset.formatComment(), PrimaryKey: []*pb.KeyPart{{ColumnIndex: 0}}}
+	definition.PrimaryKeyEncoding = pb.CurrentKeyEncoding
 	definition.Collation = rowcodec.DefaultCollation.Name()
 	for _, column := range dataset.getColumns() {
 		descriptor, err := rowcodec.MakeColumn(column.name, column.sqlType, column.nullPercent > 0)

@@ -106,8 +106,8 @@ func (analysis partAnalysis) restrictPattern(value any) restriction {
 	if !ok || pattern == "" {
 		return restriction{}
 	}
-	unterminated := analysis.part.GetSharedPrefix(field)
-	return restrictTo(interval{start: unterminated, end: keys.MakePrefixEnd(unterminated)})
+	start, end := analysis.part.GetPrefixBounds(field)
+	return restrictTo(interval{start: start, end: end})
 }
 
 // evaluateConstant returns the value of an expression that is the same for all rows of the table.

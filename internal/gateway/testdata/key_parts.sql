@@ -46,3 +46,11 @@ SELECT id FROM repeated WHERE v = 7 ORDER BY id => 2 | 3
 START TRANSACTION WITH CONSISTENT SNAPSHOT
 b> TRUNCATE repeated
 SELECT id FROM repeated => error 1213
+
+-- A column of 36 characters has a compact encoding for UUIDs, and holds any other text too.
+CREATE TABLE tokens (id CHAR(36) PRIMARY KEY, n INT, KEY reversed (id DESC))
+INSERT INTO tokens VALUES ('a1000000-0000-0000-0000-00000000000b', 3), ('A1000000-0000-0000-0000-00000000000C', 4), ('a1', 2), ('', 1), ('a1z', 5), ('b', 6)
+INSERT INTO tokens VALUES ('a1000000-0000-0000-0000-00000000000c', 7) => error 1062
+SELECT n FROM tokens ORDER BY id => 1 | 2 | 3 | 4 | 5 | 6
+SELECT n FROM tokens FORCE INDEX (reversed) WHERE id LIKE 'A1%' ORDER BY id DESC => 5 | 4 | 3 | 2
+SELECT id FROM tokens FORCE INDEX (reversed) WHERE id > 'a1' AND id < 'a1z' ORDER BY id => a1000000-0000-0000-0000-00000000000b | A1000000-0000-0000-0000-00000000000C

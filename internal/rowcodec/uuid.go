@@ -1,0 +1,127 @@
+package rowcodec
+
+import (
+	"encoding/binary"
+	"slices"
+	"strings"
+)
+
+// A key part on a text column of uuidLength characters is encoded as the greatest UUID that is not above
+// the value, in 16 bytes, and a marker. The weights follow only if the value is not that UUID. The
+// order is that of the weights, and the entries of an index on UUIDs have one length.
+const (
+	uuidLength        = 36
+	uuidEncodingBytes = 16 + 1
+	// uuidDashPositions has bit i set if character i is a dash.
+	uuidDashPositions = 1<<8 | 1<<13 | 1<<18 | 1<<23
+	hexDigits         = "0123456789abcdef"
+)
+
+const (
+	markerBelowAllUUIDs = iota
+	markerUUID
+	markerAboveUUID
+)
+
+// uuidEncoder converts between weights and the UUID encoding.
+type uuidEncoder struct {
+	// digitSymbols ascend.
+	digitSymbols, dashSymbol []byte
+}
+
+// newUUIDEncoder returns nil if the collation does not order the hexadecimal digits by their values.
+func newUUIDEncoder(weights *weightEncoder) *uuidEncoder {
+	symbols := weights.appendText(nil, []byte("-"+hexDigits))[:1+len(hexDigits)]
+	for index := 2; index < len(symbols); index++ {
+		if symbols[index-1] >= symbols[index] {
+			return nil
+		}
+	}
+	if !weights.isDecodable([]byte("-" + hexDigits)) {
+		return nil
+	}
+	return &uuidEncoder{dashSymbol: symbols[:1], digitSymbols: symbols[1:]}
+}
+
+// digitValues maps a lowercase hexadecimal digit to its value, and any other byte to -1.
+var digitValues = func() (values [256]int8) {
+	for character := range values {
+		values[character] = int8(strings.IndexByte(hexDigits, byte(character)))
+	}
+	return values
+}()
+
+// appendLowercaseUUID is the short path for text that needs no weights. It reports false for other text.
+func appendLowercaseUUID(destination, text []byte) ([]byte, bool) {
+	if len(text) != uuidLength || text[8] != '-' || text[13] != '-' || text[18] != '-' || text[23] != '-' {
+		return destination, false
+	}
+	encoding, union := [uuidEncodingBytes]byte{16: markerUUID}, 0
+	for index, offset := range &[...]int{0, 4, 9, 14, 19, 24, 28, 32} {
+		digits := text[offset : offset+4 : offset+4]
+		value := int(digitValues[digits[0]])<<12 | int(digitValues[digits[1]])<<8 | int(digitValues[digits[2]])<<4 | int(digitValues[digits[3]])
+		binary.BigEndian.PutUint16(encoding[2*index:], uint16(value))
+		union |= value
+	}
+	if union < 0 {
+		return destination, false
+	}
+	return append(destination, encoding[:]...), true
+}
+
+// convertWeights replaces the weights at the end of destination, from start on, with their encoding.
+func (encoder *uuidEncoder) convertWeights(destination []byte, start int) []byte {
+	weights, encoding := destination[start:], [uuidEncodingBytes]byte{}
+	// order compares the weights with the UUID that is chosen so far.
+	order, digitCount := 0, 0
+	for position := range uuidLength {
+		isDash, symbols := uint64(uuidDashPositions)>>position&1 != 0, encoder.digitSymbols
+		if isDash {
+			symbols = encoder.dashSymbol
+		}
+		digit := max(order, 0) * (len(symbols) - 1)
+		if order == 0 {
+			var isFound bool
+			if digit, isFound = slices.BinarySearch(symbols, weights[position]); !isFound && digit == 0 {
+				order = -1
+			} else if !isFound {
+				digit, order = digit-1, 1
+			}
+		}
+		if !isDash {
+			encoding[digitCount/2] = encoding[digitCount/2]<<4 | byte(digit)
+			digitCount++
+		}
+	}
+	if order == 0 && weights[uuidLength] == terminator {
+		return append(append(destination[:start], encoding[:16]...), markerUUID)
+	}
+	if order >= 0 || decrementBytes(encoding[:16]) {
+		encoding[16] = markerAboveUUID
+	}
+	return slices.Insert(destination, start, encoding[:]...)
+}
+
+// decrementBytes subtracts 1 from a big-endian integer, unless it is 0.
+func decrementBytes(integer []byte) bool {
+	for index, value := range slices.Backward(integer) {
+		if value != 0 {
+			integer[index]--
+			invertBytes(integer[index+1:])
+			return true
+		}
+	}
+	return false
+}
+
+// formatUUID returns the text of an encoding with markerUUID, whose bytes are XORed with mask.
+func formatUUID(encoding []byte, mask byte) []byte {
+	text := make([]byte, 0, uuidLength)
+	for _, value := range encoding[:16] {
+		if uint64(uuidDashPositions)>>len(text)&1 != 0 {
+			text = append(text, '-')
+		}
+		text = append(text, hexDigits[(value^mask)>>4], hexDigits[(value^mask)&15])
+	}
+	return text
+}
