@@ -171,6 +171,12 @@ func (generator *generator) makeKeyPredicate(names scope) string {
 	case 5:
 		return fmt.Sprintf("%s(%s, %s) %s %s", generator.pickFrom("||ROW"), first.name, second.name, generator.pickFrom(comparisonOperators), makePair())
 	case 6:
+		// MySQL converts the rows of such a list to the types of the columns, with loss, and mishandles NULL if they
+		// are parameters. The result then differs from that of the equalities by which its manual defines IN.
+		if first.values == "" || second.values == "" {
+			break
+		}
+		makePair = func() string { return fmt.Sprintf("(%s, %s)", generator.pickFrom(first.values), generator.pickFrom(second.values)) }
 		return fmt.Sprintf("(%s, %s) %s (%s)", first.name, second.name, generator.pickFrom("IN|NOT IN"), generator.makeList(2, ", ", makePair))
 	case 7, 8:
 		if first.family == texts {

@@ -218,7 +218,7 @@ func bindLiteral(ctx *sql.Context, literal *ast.SQLVal) (sql.Expression, error) 
 	text := string(literal.Val)
 	switch literal.Type {
 	case ast.StrVal:
-		return expression.NewLiteral(text, makeStringType(ctx.GetCollation())), nil
+		return expression.NewLiteral(text, derivation{ctx.GetCollation(), literalCoercibility}.makeType()), nil
 	case ast.HexNum, ast.HexVal:
 		digits := strings.Trim(strings.TrimPrefix(strings.ToLower(text), "0x"), "x'")
 		data, err := hex.DecodeString(strings.Repeat("0", len(digits)%2) + digits)

@@ -154,6 +154,7 @@ func (binder binder) bindCall(name string, function *definition, arguments []sql
 	}
 	if bound.result.isConstant = isConstant; bound.result.kind.isString() {
 		bound.result.coercibility = bound.shared.coercibility
+		bound.result.valueType = bound.result.makeType()
 	}
 	return bound, nil
 }

@@ -6,6 +6,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	"golang.org/x/text/unicode/norm"
 
 	"rangefill/internal/gateway/sqlerror"
@@ -28,6 +29,21 @@ const (
 type derivation struct {
 	collation    sql.CollationID
 	coercibility byte
+}
+
+// derivedText is the type of text that does not come from a column. It keeps its coercibility
+// through derived tables, subqueries and set operations.
+type derivedText struct {
+	types.StringType
+	coercibility byte
+}
+
+func (derived derivation) makeType() sql.Type {
+	plain := makeStringType(derived.collation)
+	if derived.collation == sql.Collation_binary || derived.coercibility <= implicitCoercibility {
+		return plain
+	}
+	return derivedText{plain.(types.StringType), derived.coercibility}
 }
 
 // rankCharacterSet is higher for a character set to which the other can be converted.

@@ -46,6 +46,9 @@ func (binder binder) bindComparison(operator string, arguments ...sql.Expression
 	}
 	operands := describeOperands(binder.ctx, arguments)
 	rules := make([]comparator, len(operands)-1)
+	if err := checkTimeConstants(operands); err != nil {
+		return nil, err
+	}
 	// For IN, MySQL converts constants only to the type of a column on the left that is not a YEAR.
 	operands[0].isColumn = operands[0].isColumn && (operator != "in" || operands[0].kind != kindYear)
 	for index := range rules {
@@ -61,6 +64,17 @@ func (binder binder) bindComparison(operator string, arguments ...sql.Expression
 	return newComparison(operator, operands, rules...), nil
 }
 
+// checkTimeConstants rejects a list in which a NULL makes MySQL compare a TIME with the strings as text.
+func checkTimeConstants(operands []operand) error {
+	hasKind := func(group kind) bool {
+		return slices.ContainsFunc(operands, func(described operand) bool { return described.kind == group })
+	}
+	if operands[0].kind == kindTime && hasKind(kindNull) && hasKind(kindText) {
+		return sqlerror.NewNotSupported("comparing the TIME %s with both NULL and strings; omit the NULL", operands[0].source)
+	}
+	return nil
+}
+
 func newComparison(operator string, operands []operand, rules ...comparator) *comparison {
 	bound := &comparison{operator: operator, results: comparisonResults[operator], operands: operands, rules: rules, isConstantList: operator != "<=>"}
 	for index, rule := range rules {
@@ -73,7 +87,7 @@ func newComparison(operator string, operands []operand, rules ...comparator) *co
 func (binder binder) bindBetween(arguments []sql.Expression) (sql.Expression, error) {
 	operands := describeOperands(binder.ctx, arguments)
 	value, lower, upper := operands[0], operands[1], operands[2]
-	if err := cmp.Or(binder.checkPair("between", value.kind, lower.kind), binder.checkPair("between", value.kind, upper.kind)); err != nil {
+	if err := cmp.Or(checkTimeConstants(operands), binder.checkPair("between", value.kind, lower.kind), binder.checkPair("between", value.kind, upper.kind)); err != nil {
 		return nil, err
 	}
 	lower.isColumn, upper.isColumn = false, false

@@ -74,7 +74,7 @@ func findCommonType(ctx *sql.Context, operands []operand) (sql.Type, derivation,
 	switch {
 	case merged == kindText:
 		shared, err := mergeDerivations(ctx, operands...)
-		return makeStringType(shared.collation), shared, err
+		return shared.makeType(), shared, err
 	case merged == kindDecimal, merged == kindSigned && digitCount > 19:
 		widest = makeDecimalType(digitCount, scale)
 	case merged == kindSigned, merged == kindUnsigned:
@@ -191,6 +191,10 @@ func (binder binder) bindSimpleCase(arguments []sql.Expression) (sql.Expression,
 func (binder binder) bindNullIf(value, excluded sql.Expression) (sql.Expression, error) {
 	if IsVolatile(binder.ctx, value) {
 		return nil, sqlerror.NewNotSupported("NULLIF of the volatile expression %s; select it in a derived table", value)
+	}
+	// MySQL converts such a constant to the type of the column, and returns the converted value.
+	if first, second := describeOperand(binder.ctx, value), describeOperand(binder.ctx, excluded); first.isConstant && first.kind > kindUnsigned && second.isColumn && second.kind.isInteger() {
+		return nil, sqlerror.NewNotSupported("NULLIF of a %s constant and an integer column; write CASE WHEN", first.kind)
 	}
 	isExcluded, err := binder.bindComparison("=", value, excluded)
 	if err != nil {

@@ -113,6 +113,8 @@ func describeType(valueType sql.Type) operand {
 		described.scale = typed.Precision()
 	case types.TimeType:
 		described.scale = maxFractionDigits
+	case derivedText:
+		described.derivation = derivation{typed.Collation(), typed.coercibility}
 	case sql.TypeWithCollation:
 		described.derivation = derivation{typed.Collation(), implicitCoercibility}
 	}

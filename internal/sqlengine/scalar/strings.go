@@ -6,6 +6,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"rangefill/internal/gateway/sqlerror"
+
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 )
@@ -40,7 +42,7 @@ var stringFunctions = map[string]*definition{
 		slices.Reverse(characters)
 		return string(characters)
 	}),
-	"strcmp": defineFunction("ss", returnSigned, func(in *invocation) any {
+	"strcmp": defineFunction("ss", requireStrings, func(in *invocation) any {
 		return comparator{domain: kindText, collation: in.shared.collation}.compareValues(&in.evaluation, in.values[0], in.values[1])
 	}),
 	"instr": defineFunction("ss", useCollationOf(0, returnSigned), func(in *invocation) any { return in.findSubstring(in.getText(0), in.getText(1), 1) }),
@@ -65,6 +67,14 @@ var (
 	returnFirstText  = useCollationOf(0, returnText)
 	returnSystemText = returnDerivation(derivation{sql.Collation_utf8mb3_general_ci, systemCoercibility})
 )
+
+// requireStrings is the type of STRCMP, which in MySQL compares other operands as their own types.
+func requireStrings(ctx *sql.Context, bound *call) (sql.Type, error) {
+	if !areAllKinds(bound.operands, kind.isString) {
+		return nil, sqlerror.NewNotSupported("STRCMP of %s and %s; CAST both to CHAR", bound.operands[0].kind, bound.operands[1].kind)
+	}
+	return returnSigned(ctx, bound)
+}
 
 // useCollationOf converts all strings to the collation of one operand.
 func useCollationOf(index int, inferType typeRule) typeRule {

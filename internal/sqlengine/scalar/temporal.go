@@ -162,7 +162,7 @@ func parseDatetime(text string) (instant time.Time, hasTime bool, status parseSt
 		return types.ZeroTime, false, parseUnsupported
 	}
 	if fieldCount < 3 {
-		return types.ZeroTime, false, parseInvalid
+		return types.ZeroTime, false, selectValue(fieldCount > 0 && fields == datetimeFields{}, parseUnsupported, parseInvalid)
 	}
 	if yearLength == 2 && fields != (datetimeFields{}) {
 		fields[0] = expandYear(fields[0])
