@@ -163,6 +163,10 @@ func (generator *generator) makeKeyPredicate(names scope) string {
 	case 0:
 		return first.name + generator.pickFrom(" IS NULL| IS NOT NULL")
 	case 1, 2:
+		if first.family == times {
+			// Unlike for =, MySQL compares a TIME with the strings of a list as text, unless they are literals and it is a column.
+			makeValue = func() string { return fmt.Sprintf("CAST(%s AS TIME)", generator.pickFrom("'00:00:00'|'09:00:00'|'23:59:59'")) }
+		}
 		return fmt.Sprintf("%s %s (%s)", first.name, generator.pickFrom("IN|IN|NOT IN"), generator.makeList(pickOne(generator.Rand, 1, 2, 3, 10), ", ", makeValue))
 	case 3:
 		return fmt.Sprintf("%s %s %s AND %s", first.name, generator.pickFrom("BETWEEN|BETWEEN|NOT BETWEEN"), makeValue(), makeValue())
@@ -171,13 +175,13 @@ func (generator *generator) makeKeyPredicate(names scope) string {
 	case 5:
 		return fmt.Sprintf("%s(%s, %s) %s %s", generator.pickFrom("||ROW"), first.name, second.name, generator.pickFrom(comparisonOperators), makePair())
 	case 6:
-		// MySQL converts the rows of such a list to the types of the columns, with loss, and mishandles NULL if they
-		// are parameters. The result then differs from that of the equalities by which its manual defines IN.
+		// MySQL converts the rows of such a list to the types of the columns, with loss, and on some plans gives NULL
+		// for any row with a NULL. The result then differs from that of the equalities by which its manual defines IN.
 		if first.values == "" || second.values == "" {
 			break
 		}
 		makePair = func() string { return fmt.Sprintf("(%s, %s)", generator.pickFrom(first.values), generator.pickFrom(second.values)) }
-		return fmt.Sprintf("(%s, %s) %s (%s)", first.name, second.name, generator.pickFrom("IN|NOT IN"), generator.makeList(2, ", ", makePair))
+		return fmt.Sprintf("((%s, %s) %s (%s) AND %[1]s IS NOT NULL AND %[2]s IS NOT NULL)", first.name, second.name, generator.pickFrom("IN|NOT IN"), generator.makeList(2, ", ", makePair))
 	case 7, 8:
 		if first.family == texts {
 			return first.name + generator.pickFrom(" LIKE | LIKE | NOT LIKE ") + generator.addParameter(`'a%'|'AB%'|'a_'|'%b'|'a\_%'|'abc'|'s%'|'a %'|'%'`)

@@ -289,7 +289,7 @@ func (planner *planner) bindRow(names *scope, syntax ast.Expr, expectedLength in
 		bound := planner.bindSubquery(names, node, scalarRowLimit)
 		for index := range bound.outputs {
 			// In MySQL an ENUM or a SET leaves a subquery as a string.
-			if elements = append(elements, &scalarSubquery{subqueryExpression{bound}, index}); isEnumerated(bound.outputs[index].Type) {
+			if elements = append(elements, planner.keepQuotientDigits(&scalarSubquery{subqueryExpression{bound}, index})); isEnumerated(bound.outputs[index].Type) {
 				elements[index] = scalar.NewText(planner.ctx, elements[index])
 			}
 		}

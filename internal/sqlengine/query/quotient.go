@@ -56,3 +56,15 @@ func (planner *planner) bindAverage(names *scope, average *aggregate, isDistinct
 	}
 	return planner.bindExpression(names, &ast.BinaryExpr{Left: makeCall("sum"), Operator: ast.DivStr, Right: makeCall("count")})
 }
+
+// keepQuotientDigits lets the enclosing expression see the digits of a subquery's quotient beyond the scale of its type.
+func (planner *planner) keepQuotientDigits(leaf *scalarSubquery) sql.Expression {
+	output := leaf.outputs[leaf.columnIndex]
+	inner, isBlock := leaf.body.(*block)
+	if !isBlock || !planner.quotients.Contains(output.slot) {
+		return leaf
+	}
+	selected := inner.items[leaf.columnIndex]
+	selected.value = scalar.NewUnrounded(selected.value)
+	return scalar.NewConversion(planner.ctx, leaf, output.Type)
+}

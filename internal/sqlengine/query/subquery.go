@@ -6,13 +6,11 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/gateway/sqlerror"
 	"rangefill/internal/gateway/sqlmemory"
-	"rangefill/internal/sqlengine/scalar"
 )
 
 // subquery is a query in an expression. It keeps its last result until its outer slots change.
@@ -109,16 +107,12 @@ type scalarSubquery struct {
 
 func (leaf *scalarSubquery) String() string { return fmt.Sprintf("(subquery %d)", leaf.number) }
 
-// makeValue reads the subquery's row. An ENUM or a SET leaves a subquery as its text.
-func (leaf *scalarSubquery) makeValue(ctx *sql.Context) sql.Expression {
-	field := expression.NewGetField(leaf.columnIndex, leaf.outputs[leaf.columnIndex].Type, "", true)
-	if types.IsEnum(field.Type(ctx)) || types.IsSet(field.Type(ctx)) {
-		return scalar.NewText(ctx, field)
-	}
-	return field
-}
+func (leaf *scalarSubquery) Type(*sql.Context) sql.Type { return leaf.outputs[leaf.columnIndex].Type }
 
-func (leaf *scalarSubquery) Type(ctx *sql.Context) sql.Type { return leaf.makeValue(ctx).Type(ctx) }
+// CollationCoercibility implements sql.CollationCoercible.
+func (leaf *scalarSubquery) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
+	return sql.GetCoercibility(ctx, leaf.outputs[leaf.columnIndex].makeField())
+}
 
 func (leaf *scalarSubquery) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	if _, err := leaf.refreshRows(ctx, row); err != nil || len(leaf.rows) == 0 {
@@ -127,7 +121,7 @@ func (leaf *scalarSubquery) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	if len(leaf.rows) > 1 {
 		return nil, sqlerror.SubqueryRows.New("Subquery returns more than 1 row")
 	}
-	return leaf.makeValue(ctx).Eval(ctx, leaf.rows[0])
+	return leaf.rows[0][leaf.columnIndex], nil
 }
 
 // existence is EXISTS.

@@ -43,7 +43,7 @@ func TestCommonExpressionsAreAcceptedAndPrintAsSQL(t *testing.T) {
 			rebound, err := bindOverColumns(bound.String())
 			require.NoError(t, err, bound.String())
 			require.Equal(t, bound.String(), rebound.String())
-			require.True(t, bound.Type(nil).Equals(rebound.Type(nil)), text)
+			require.Equal(t, bound.Type(nil).String(), rebound.Type(nil).String(), text)
 		}
 	}
 }

@@ -97,7 +97,7 @@ func (binder binder) bindBetween(arguments []sql.Expression) (sql.Expression, er
 		return matches(value.kind) || matches(lower.kind) || matches(upper.kind)
 	}
 	switch isMixed := lowerDomain != upperDomain && lower.kind != kindNull && upper.kind != kindNull && value.kind != kindNull; {
-	case isMixed && (hasKind(kind.isTemporal) || value.kind == kindYear):
+	case isMixed && (hasKind(kind.isTemporal) || value.kind == kindYear || value.kind == kindBinary):
 		return nil, sqlerror.NewNotSupported("%s BETWEEN %s AND %s; CAST both bounds to one type", value.kind, lower.kind, upper.kind)
 	case isMixed, rule.domain == kindJSON:
 		rule.domain = selectValue(hasKind(kind.isNumber), kindDouble, kindText)
@@ -137,10 +137,13 @@ func (binder binder) bindRowComparison(operator string, leftRow sql.Expression, 
 	}
 	isOrdering := comparisonResults[operator] != comparisonResults["="]
 	left, right = slices.Clone(left), slices.Clone(right)
-	for index := 0; index < len(left) && isOrdering; index++ {
-		// In a row, MySQL orders a TIME and a string as two strings.
+	for index := range left {
 		first, second := describeOperand(binder.ctx, left[index]).kind, describeOperand(binder.ctx, right[index]).kind
-		if first == kindTime && second.isString() || second == kindTime && first.isString() {
+		if first.isTemporal() && second.isNumber() || second.isTemporal() && first.isNumber() {
+			return nil, sqlerror.NewNotSupported("comparing a %s with a %s in a row; CAST the number", first, second)
+		}
+		// In a row, MySQL orders a TIME and a string as two strings.
+		if isOrdering && (first == kindTime && second.isString() || second == kindTime && first.isString()) {
 			left[index], right[index] = NewText(binder.ctx, left[index]), NewText(binder.ctx, right[index])
 		}
 	}

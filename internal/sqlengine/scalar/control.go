@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/gateway/sqlerror"
 )
@@ -201,7 +202,7 @@ func (binder binder) bindNullIf(value, excluded sql.Expression) (sql.Expression,
 		return nil, err
 	}
 	if describeOperand(binder.ctx, value).kind.isTemporal() {
-		if value, err = binder.bindCall("concat", stringFunctions["concat"], []sql.Expression{value}); err != nil {
+		if value, err = binder.bindCast(&ast.ConvertType{Type: "char"}, []sql.Expression{value}); err != nil {
 			return nil, err
 		}
 	}
@@ -256,6 +257,22 @@ func NewConversion(ctx *sql.Context, source sql.Expression, commonType sql.Type)
 		name: "conversion", function: implicitConversion, classes: []parameterClass{classAny},
 		operands: []operand{describeOperand(ctx, source)}, result: describeType(commonType),
 	}
+}
+
+// unrounded is a decimal with the digits beyond the scale of its type.
+type unrounded struct{ *call }
+
+func (source unrounded) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	return source.computeValue(ctx, row)
+}
+
+// NewUnrounded returns source with the extra digits that MySQL passes from a quotient to an enclosing
+// expression. Whatever holds the value must be read through NewConversion, which rounds a final result.
+func NewUnrounded(source sql.Expression) sql.Expression {
+	if bound, isCall := source.(*call); isCall && bound.result.kind == kindDecimal {
+		return unrounded{bound}
+	}
+	return source
 }
 
 // NewText returns source as a string in its own collation.
