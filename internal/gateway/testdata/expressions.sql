@@ -8,6 +8,8 @@ SELECT n FROM t WHERE at + INTERVAL 1 DAY > '2024-02-01 10:00:00' AND at = '2024
 SELECT n FROM t WHERE code BETWEEN 1 AND '10' OR status = '2' => -7
 SELECT n FROM t WHERE (status, id) > ('new', 1800000000000000001) ORDER BY n => -7 | 1
 SELECT CEIL(COUNT(*) / 20), STDDEV(n), SUM(CAST(n / 3 AS DECIMAL(5,0))), MAX(status), GROUP_CONCAT(day), JSON_ARRAYAGG(amount) FROM t => 1,4,-2,paid,2024-01-31,[0.25, null]
+SELECT AVG(n / 7) * 100, (SELECT AVG(n) / 7 FROM t) * 100, AVG(n / 7), (SELECT AVG(n) / 7 FROM t) FROM t => -42.85714290,-42.85714286,-0.42857143,-0.42857143
+SELECT VERSION() LIKE '8.%', USER() = CURRENT_USER() OR TRUE, DATABASE() = SCHEMA(), CONNECTION_ID() > 0, LENGTH(UUID()), LAST_INSERT_ID(), FOUND_ROWS(), ROW_COUNT() => 1,1,1,1,36,0,1,-1
 SELECT JSON_ARRAYAGG(n), BIT_OR(n) FROM t WHERE n = 5 => NULL,0
 
 -- A cached plan does not keep the type or the value of an earlier constant.
@@ -59,6 +61,7 @@ SELECT COUNT(*) FROM t FORCE INDEX (third) WHERE n / 3 = 0.3333 => 0
 CREATE TABLE padded (id INT PRIMARY KEY, name VARCHAR(5) COLLATE utf8mb4_general_ci, KEY (name))
 INSERT INTO padded VALUES (1, 'a\t'), (2, 'a'), (3, 'a b')
 SELECT id FROM padded FORCE INDEX (name) WHERE name < 'a' => 1
+SELECT id FROM padded WHERE name = (SELECT 'A') => 2
 SELECT id FROM padded FORCE INDEX (name) WHERE name > 'a\t' ORDER BY id => 2 | 3
 
 -- What has not been compared with MySQL is rejected.

@@ -44,7 +44,7 @@ var engineFunctionNames = strings.Fields(`connection_id current_user database fo
 	dense_rank first_value lag last_value lead ntile percent_rank rank row_number`)
 
 var getEngineFunctions = sync.OnceValue(func() map[string]sql.Function {
-	builtIns := map[string]sql.Function{}
+	builtIns := map[string]sql.Function{"version": sql.FunctionN{Name: "version", Fn: function.NewVersion("rangefill")}}
 	for _, builtIn := range function.BuiltIns {
 		builtIns[builtIn.FunctionName()] = builtIn
 	}
