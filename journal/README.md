@@ -43,6 +43,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [subquery-plans](subquery-plans.md): the plans of subqueries and joins that changed results.
 - [key-encoding](key-encoding.md): the encoding of index entries.
 - [collations](collations.md): the default collation and the defects that it exposed.
+- [scalar-expressions](scalar-expressions.md): an evaluator checked against MySQL by a generated matrix.
 - [wire-protocol](wire-protocol.md): why the gateway implements the MySQL protocol, and how a cursor lost writes.
 - [privileges](privileges.md): checking the tables that the binder resolves, and account statements.
 - [gateway-limits](gateway-limits.md): bounds on what one client can hold in a gateway.
