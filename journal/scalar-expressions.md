@@ -12,7 +12,7 @@ corrections wrapped the engine's nodes after binding, in five packages, and each
 |---|---|
 | More wrappers after binding | Not built. The binder has already dropped casts, converted literals to the types of columns, and copied wrong types into derived tables. |
 | Keep the engine's functions, and reject the types for which they differ | Not built. The known cases alone would reject `COALESCE`, `CONCAT` and `CEIL` on ordinary columns. |
-| **An evaluator of our own, with a generated list of accepted types** | About 5,900 lines. A function declares the conversion of each parameter, so each conversion is written once. |
+| **An evaluator of our own, with a generated list of accepted types** | About 6,800 lines. A function declares the conversion of each parameter, so each conversion is written once. |
 
 The list is consulted during binding, so a cached plan pays nothing for it.
 

@@ -12,6 +12,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/sqlengine/scalar"
 )
 
 // isQuotient reports whether value may have such digits.
