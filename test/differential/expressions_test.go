@@ -165,7 +165,9 @@ func (generator *generator) makeKeyPredicate(names scope) string {
 	case 1, 2:
 		if first.family == times {
 			// Unlike for =, MySQL compares a TIME with the strings of a list as text, unless they are literals and it is a column.
-			makeValue = func() string { return fmt.Sprintf("CAST(%s AS TIME)", generator.pickFrom("'00:00:00'|'09:00:00'|'23:59:59'")) }
+			makeValue = func() string {
+				return fmt.Sprintf("CAST(%s AS TIME)", generator.pickFrom("'00:00:00'|'09:00:00'|'23:59:59'"))
+			}
 		}
 		return fmt.Sprintf("%s %s (%s)", first.name, generator.pickFrom("IN|IN|NOT IN"), generator.makeList(pickOne(generator.Rand, 1, 2, 3, 10), ", ", makeValue))
 	case 3:
@@ -180,7 +182,9 @@ func (generator *generator) makeKeyPredicate(names scope) string {
 		if first.values == "" || second.values == "" {
 			break
 		}
-		makePair = func() string { return fmt.Sprintf("(%s, %s)", generator.pickFrom(first.values), generator.pickFrom(second.values)) }
+		makePair = func() string {
+			return fmt.Sprintf("(%s, %s)", generator.pickFrom(first.values), generator.pickFrom(second.values))
+		}
 		return fmt.Sprintf("((%s, %s) %s (%s) AND %[1]s IS NOT NULL AND %[2]s IS NOT NULL)", first.name, second.name, generator.pickFrom("IN|NOT IN"), generator.makeList(2, ", ", makePair))
 	case 7, 8:
 		if first.family == texts {

@@ -62,6 +62,9 @@ func (planner *planner) bindAggregate(names *scope, syntax ast.Expr) sql.Express
 		return planner.bindAverage(names, call, syntax.(*ast.FuncExpr).Distinct)
 	}
 	names.block.aggregates = append(names.block.aggregates, call)
+	if call.name == "sum" && planner.isQuotient(call.arguments[0]) {
+		return scalar.NewConversion(planner.ctx, call.output.makeField(), call.output.Type)
+	}
 	return call.output.makeField()
 }
 
@@ -82,6 +85,7 @@ func (planner *planner) bindAggregateCall(names *scope, syntax *ast.FuncExpr) *a
 		}
 	} else {
 		function := requireValue(scalar.NewCall(planner.ctx, call.name, call.arguments...)).(*scalar.Aggregate)
+		function.IsUnrounded = syntax.Over == nil && call.name == "sum" && planner.isQuotient(call.arguments[0])
 		call.output = planner.addColumn(sql.Column{Name: call.name, Type: function.Type(planner.ctx), Nullable: true})
 		call.newAccumulator = func(ctx *sql.Context, _ *sqlmemory.Reservation) (accumulator, error) { return function.NewBuffer(ctx) }
 	}

@@ -45,6 +45,8 @@ var aggregateFunctions = map[string]aggregateDefinition{
 type Aggregate struct {
 	*call
 	definition aggregateDefinition
+	// IsUnrounded makes a buffer keep the extra digits of quotients; see NewUnrounded.
+	IsUnrounded bool
 }
 
 func (binder binder) bindAggregate(name string, arguments []sql.Expression) (sql.Expression, error) {
@@ -74,15 +76,16 @@ func (bound *Aggregate) Eval(*sql.Context, sql.Row) (any, error) {
 
 // NewBuffer returns the state of one group.
 func (bound *Aggregate) NewBuffer(ctx *sql.Context) (sql.AggregationBuffer, error) {
-	return &accumulator{invocation: invocation{evaluation: evaluation{ctx: ctx}, call: bound.call}, definition: &bound.definition}, nil
+	return &accumulator{invocation: invocation{evaluation: evaluation{ctx: ctx}, call: bound.call}, definition: &bound.definition, isUnrounded: bound.IsUnrounded}, nil
 }
 
 // accumulator is the state of an aggregate in one group. Eval may be called between updates.
 type accumulator struct {
 	invocation
-	definition *aggregateDefinition
-	valueCount int64
-	value      any
+	definition  *aggregateDefinition
+	isUnrounded bool
+	valueCount  int64
+	value       any
 	// An exact sum is total + partial. Integers are added to partial until it would overflow.
 	total   apd.Decimal
 	partial integer
@@ -102,7 +105,7 @@ func (state *accumulator) Update(ctx *sql.Context, row sql.Row) error {
 
 func (state *accumulator) Eval(*sql.Context) (any, error) {
 	value := state.finishValue(state.definition.computeResult(state))
-	if number, isDecimal := value.(*apd.Decimal); isDecimal {
+	if number, isDecimal := value.(*apd.Decimal); isDecimal && (!state.isUnrounded || -int(number.Exponent) < state.result.scale) {
 		value = roundDecimal(number, state.result.scale, apd.RoundHalfUp)
 	} else if number, isDouble := value.(float64); isDouble && state.result.kind == kindFloat {
 		value = float32(number)
