@@ -56,10 +56,12 @@ type Faults struct {
 	// CommitFaultProbability injects a fault just before or after an etcd write of a worker or owner.
 	CommitFaultProbability float64
 	// The relative frequencies of the kinds of fault.
-	WorkerWeight, WorkerCutWeight, GatewayWeight, MetaWeight                      int
-	StoreWeight, DiskLossWeight, FileDamageWeight, PartitionWeight, ControlWeight int
+	WorkerWeight, WorkerCutWeight, GatewayWeight, MetaWeight, ControlWeight            int
+	StoreWeight, DiskLossWeight, DivergentLogWeight, FileDamageWeight, PartitionWeight int
 	// The probabilities per message.
 	LossProbability, DuplicateProbability, LongDelayProbability, LatePrewriteProbability float64
+	// ExpiredLeaseProbability makes a commit find that its schema lease has just expired.
+	ExpiredLeaseProbability float64
 	// LateIngestProbability delays an ingest between the check of its claim and its proposal.
 	LateIngestProbability float64
 	// PreemptionProbability applies whenever a task is about to run.
@@ -95,13 +97,14 @@ func NewConfig(seed uint64) Config {
 			HotRowProbability: chooseProbability(0, 0.1, 0.4), LargeTransactionProbability: chooseProbability(0, 0.05), StallProbability: chooseProbability(0, 0.05),
 			DuplicateCodeProbability: chooseProbability(0, 0, 0.01, 0.05),
 		},
-		FaultDuration: chooseMilliseconds(3000, 6000, 9000),
+		FaultDuration: chooseMilliseconds(3000, 7000, 12000),
 		Faults: Faults{
 			ChurnInterval: chooseMilliseconds(0, 100, 500), FaultInterval: chooseMilliseconds(0, 300, 800, 2000), CommitFaultProbability: chooseProbability(0, 0.01, 0.04),
 			WorkerWeight: chooseCount(0, 10), GatewayWeight: chooseCount(0, 4), MetaWeight: chooseCount(0, 2), StoreWeight: chooseCount(0, 10, 10),
-			DiskLossWeight: chooseCount(0, 8), FileDamageWeight: chooseCount(0, 3), PartitionWeight: chooseCount(0, 8), ControlWeight: chooseCount(0, 0, 3),
+			DiskLossWeight: chooseCount(0, 8), DivergentLogWeight: chooseCount(0, 0, 8),
+			FileDamageWeight: chooseCount(0, 3), PartitionWeight: chooseCount(0, 8), ControlWeight: chooseCount(0, 0, 3),
 			LossProbability: chooseProbability(0, 0, 0.002, 0.01), DuplicateProbability: chooseProbability(0, 0.03), LongDelayProbability: chooseProbability(0, 0, 0.002),
-			LatePrewriteProbability: chooseProbability(0, 0, 0.03), LateIngestProbability: chooseProbability(0, 0, 0.1),
+			LatePrewriteProbability: chooseProbability(0, 0, 0.03), LateIngestProbability: chooseProbability(0, 0, 0.1), ExpiredLeaseProbability: chooseProbability(0, 0.15),
 			PreemptionProbability: chooseProbability(0, 0.05), PublicationPowerLossProbability: chooseProbability(0, 0, 0.5),
 		},
 	}

@@ -19,8 +19,8 @@ const sectorBytes = 512
 type inode struct {
 	children, syncedChildren map[string]*inode
 
-	data         []byte
-	syncedLength int
+	data                       []byte
+	syncedLength, lastWriteEnd int
 	// syncedSectors holds the synced contents of overwritten sectors, by offset.
 	syncedSectors map[int][]byte
 }
@@ -43,7 +43,7 @@ func (node *inode) writeData(data []byte, offset int) {
 		}
 	}
 	node.data = append(node.data, make([]byte, max(offset+len(data)-len(node.data), 0))...)
-	copy(node.data[offset:], data)
+	node.lastWriteEnd = offset + copy(node.data[offset:], data)
 }
 
 // copyTree keeps hard links, through copies.
@@ -53,7 +53,7 @@ func (node *inode) copyTree(copies map[*inode]*inode) *inode {
 	}
 	copied := &inode{
 		children: maps.Clone(node.children), syncedChildren: maps.Clone(node.syncedChildren),
-		data: slices.Clone(node.data), syncedLength: node.syncedLength, syncedSectors: maps.Clone(node.syncedSectors),
+		data: slices.Clone(node.data), syncedLength: node.syncedLength, lastWriteEnd: node.lastWriteEnd, syncedSectors: maps.Clone(node.syncedSectors),
 	}
 	copies[node] = copied
 	for _, children := range []map[string]*inode{copied.children, copied.syncedChildren} {

@@ -69,12 +69,15 @@ func (world *world) healAfter(duration time.Duration, kind, target string, heal 
 	world.faultEndTimers = append(world.faultEndTimers, pending)
 }
 
-func (world *world) healLater(kind, target string, heal func()) {
-	duration := world.drawScaledDuration(maxFaultDuration)
+func (world *world) drawFaultDuration() time.Duration {
 	if world.drawChance(0.3) {
-		duration = world.drawDuration(0, maxFaultDuration)
+		return world.drawDuration(0, maxFaultDuration)
 	}
-	world.healAfter(duration, kind, target, heal)
+	return world.drawScaledDuration(maxFaultDuration)
+}
+
+func (world *world) healLater(kind, target string, heal func()) {
+	world.healAfter(world.drawFaultDuration(), kind, target, heal)
 }
 
 // injectFault applies one fault, chosen by the configured weights. A worker fault hits worker.
@@ -94,7 +97,8 @@ func (world *world) injectFault(worker *machine) {
 		{config.GatewayWeight, func() { world.injectProcessFault(drawElement(world.scheduler, world.gateways)) }},
 		{config.MetaWeight, world.injectMetaFault},
 		{config.StoreWeight, world.injectStoreFault},
-		{config.DiskLossWeight, world.injectDiskLoss},
+		{config.DiskLossWeight, func() { world.runSequence((*faultSequence).loseAcknowledgedWrites) }},
+		{config.DivergentLogWeight, func() { world.runSequence((*faultSequence).restoreDivergentLog) }},
 		{config.FileDamageWeight, world.damageFile},
 		{config.PartitionWeight, world.injectPartition},
 		{config.ControlWeight, func() { world.startClient(world.controlJob) }},

@@ -101,6 +101,9 @@ func (attempt *transaction) runAndCommit(ctx context.Context, body func(*transac
 		err = attempt.Abort(err)
 	} else {
 		err = attempt.Commit(context.WithoutCancel(ctx), func(timestamp uint64) error {
+			if gateway.world.drawFault(gateway.world.config.ExpiredLeaseProbability) {
+				return catalog.ErrSchemaChanged
+			}
 			err := attempt.checkLease(timestamp)
 			if attempt.stallsInCommit {
 				attempt.stallsInCommit = false

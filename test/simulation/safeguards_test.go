@@ -24,7 +24,12 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.SchemaLeaseWait:       "slow_and_large_transactions",
 		faults.ActivationTimestamp:   "slow_and_large_transactions",
 		faults.ReadTracking:          "slow_and_large_transactions",
+		faults.TransactionIdentity:   "slow_and_large_transactions",
+		faults.IngestSync:            "power_loss",
 		faults.OldDiskCheck:          "disk_loss",
+		faults.LogDamageCheck:        "disk_loss",
+		faults.HeartbeatLogCheck:     "disk_loss",
+		faults.PeerFence:             "disk_loss",
 	} {
 		t.Run(string(safeguard), func(t *testing.T) {
 			defer faults.DisableSafeguard(safeguard)()

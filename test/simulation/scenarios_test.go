@@ -26,6 +26,10 @@ func (scenario scenario) runSeed(config Config) Result {
 	return Run(config)
 }
 
+func useWideRows(config *Config) {
+	config.RowCount, config.MaxPayloadBytes, config.MaxFlushInterval = 30, 4000, 2*time.Second
+}
+
 var scenarios = map[string]scenario{
 	"worker_faults": {
 		faults:    Faults{WorkerWeight: 1, CommitFaultProbability: 0.08},
@@ -45,7 +49,7 @@ var scenarios = map[string]scenario{
 		},
 	},
 	"slow_and_large_transactions": {
-		faults: Faults{LatePrewriteProbability: 0.02},
+		faults: Faults{LatePrewriteProbability: 0.02, ExpiredLeaseProbability: 0.2},
 		adjust: func(config *Config) {
 			config.StallProbability, config.LargeTransactionProbability, config.SessionCount = 0.2, 0.1, 8
 		},
@@ -60,7 +64,7 @@ var scenarios = map[string]scenario{
 		faults: Faults{ChurnInterval: 500 * time.Millisecond, WorkerWeight: 1, CommitFaultProbability: 0.03},
 		adjust: func(config *Config) {
 			config.Meta.GCRetention, config.Thresholds.MinCompactedVersionCount = 100*time.Millisecond, 1
-			config.RowCount, config.MaxPayloadBytes, config.MaxFlushInterval = 30, 4000, 2*time.Second
+			useWideRows(config)
 		},
 		getCounts: func(total Statistics) []int { return []int{total.CompactedReplicaCount, total.ComparisonCount} },
 	},
@@ -95,11 +99,21 @@ var scenarios = map[string]scenario{
 	},
 	"power_loss": {
 		faults:    Faults{FaultInterval: 700 * time.Millisecond, StoreWeight: 1, PublicationPowerLossProbability: 1, PreemptionProbability: 0.05},
+		adjust:    useWideRows,
 		getCounts: func(total Statistics) []int { return []int{total.TornWriteCount} },
 	},
+	"divergent_log": {
+		faults: Faults{FaultInterval: 200 * time.Millisecond, DivergentLogWeight: 1},
+		adjust: func(config *Config) {
+			config.StoreCount, config.FaultDuration, config.SessionCount, config.StatementInterval = 3, 7*time.Second, 16, 500*time.Millisecond
+		},
+		getCounts: func(total Statistics) []int { return []int{total.OldDiskCount} },
+	},
 	"disk_loss": {
-		faults:    Faults{FaultInterval: 1500 * time.Millisecond, DiskLossWeight: 1},
-		adjust:    func(config *Config) { config.StoreCount, config.FaultDuration = 3, 10*time.Second },
+		faults: Faults{FaultInterval: 200 * time.Millisecond, DiskLossWeight: 1},
+		adjust: func(config *Config) {
+			config.StoreCount, config.FaultDuration, config.SessionCount, config.StatementInterval = 3, 10*time.Second, 16, 700*time.Millisecond
+		},
 		getCounts: func(total Statistics) []int { return []int{total.OldDiskCount, total.FlippedBitCount} },
 	},
 }

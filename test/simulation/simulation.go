@@ -62,7 +62,7 @@ type world struct {
 	listeners                          map[string]*listener
 	blockedLinks                       map[link]int
 
-	areFaultsActive bool
+	areFaultsActive, isSequenceActive, isReadOnly bool
 	// faultEndTimers heal the faults.
 	faultEndTimers []*timer
 

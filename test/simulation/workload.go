@@ -56,7 +56,13 @@ func (gateway *gateway) runRandomTransaction(ctx context.Context) {
 	makeUpdate := func(rowIDs []int) func(*transaction) error {
 		return func(attempt *transaction) error { return attempt.updateRows(ctx, rowIDs) }
 	}
+	readRandomRows := func(attempt *transaction) error {
+		_, err := attempt.readRows(ctx, world.drawRowIDs(1+world.random.IntN(8)))
+		return err
+	}
 	switch choice := world.random.IntN(20); {
+	case world.isReadOnly && world.areFaultsActive:
+		_ = gateway.runExplicit(ctx, readRandomRows)
 	case world.drawChance(world.config.HotRowProbability):
 		burst, rowID := concurrency.NewWaitGroup(gateway), world.random.IntN(hotRowCount)
 		for range 1 + world.random.IntN(maxBurstLength) {
@@ -76,10 +82,7 @@ func (gateway *gateway) runRandomTransaction(ctx context.Context) {
 	case choice < 15:
 		_ = gateway.runExplicit(ctx, makeUpdate(world.drawRowIDs(1+world.random.IntN(4))))
 	case choice < 18:
-		_ = gateway.runExplicit(ctx, func(attempt *transaction) error {
-			_, err := attempt.readRows(ctx, world.drawRowIDs(1+world.random.IntN(8)))
-			return err
-		})
+		_ = gateway.runExplicit(ctx, readRandomRows)
 	default:
 		_ = gateway.runExplicit(ctx, func(attempt *transaction) error { return attempt.compareIndexesWithTable(ctx) })
 	}
