@@ -60,6 +60,8 @@ type Faults struct {
 	StoreWeight, DiskLossWeight, DivergentLogWeight, FileDamageWeight, PartitionWeight int
 	// The probabilities per message.
 	LossProbability, DuplicateProbability, LongDelayProbability, LatePrewriteProbability float64
+	// SlowWorkerDelay is added to every call of the first worker to a store or to meta.
+	SlowWorkerDelay time.Duration
 	// ExpiredLeaseProbability makes a commit find that its schema lease has just expired.
 	ExpiredLeaseProbability float64
 	// LateIngestProbability delays an ingest between the check of its claim and its proposal.
@@ -105,7 +107,7 @@ func NewConfig(seed uint64) Config {
 			FileDamageWeight: chooseCount(0, 3), PartitionWeight: chooseCount(0, 8), ControlWeight: chooseCount(0, 0, 3),
 			LossProbability: chooseProbability(0, 0, 0.002, 0.01), DuplicateProbability: chooseProbability(0, 0.03), LongDelayProbability: chooseProbability(0, 0, 0.002),
 			LatePrewriteProbability: chooseProbability(0, 0, 0.03), LateIngestProbability: chooseProbability(0, 0, 0.1), ExpiredLeaseProbability: chooseProbability(0, 0.15),
-			PreemptionProbability: chooseProbability(0, 0.05), PublicationPowerLossProbability: chooseProbability(0, 0, 0.5),
+			SlowWorkerDelay: chooseMilliseconds(0, 0, 0, 0, 400), PreemptionProbability: chooseProbability(0, 0.05), PublicationPowerLossProbability: chooseProbability(0, 0, 0.5),
 		},
 	}
 	if config.MaxPayloadBytes > 1000 {

@@ -33,6 +33,7 @@ func (transport *raftTransport) Send(batch *pb.RaftBatch) {
 	if receiver == nil {
 		return
 	}
+	world.stepCount += uint64(len(batch.Messages))
 	data, own := encodeMessage(batch), world.listeners[transport.name]
 	world.sendDatagram(transport.process, receiver.Address, func() {
 		if server := world.listeners[receiver.Address]; server.isOpen() {

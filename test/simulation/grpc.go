@@ -117,6 +117,9 @@ func (connection connection) startCall(ctx context.Context, method string) *clie
 		requests:  pipe{sender: client, receiver: connection.address, arrived: client.NewSignal()},
 		responses: pipe{receiver: client.name, arrived: client.NewSignal()},
 	}
+	if world.areFaultsActive && world.config.SlowWorkerDelay > 0 && client.name == world.workers[0].name {
+		started.requests.lastArrivalTime = world.now + world.config.SlowWorkerDelay
+	}
 	if server := world.listeners[connection.address]; server.isOpen() {
 		server.startHandler(started, server.methods[method])
 	} else {

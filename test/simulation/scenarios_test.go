@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -91,7 +92,7 @@ var scenarios = map[string]scenario{
 		getCounts: func(total Statistics) []int { return []int{total.RevocationCount} },
 	},
 	"stragglers": {
-		faults: Faults{LossProbability: 0.02},
+		faults: Faults{SlowWorkerDelay: 400 * time.Millisecond},
 		adjust: func(config *Config) {
 			config.Sizing.CheckpointRowLimit, config.Sizing.SubtaskRowCount, config.FaultDuration, config.StatementInterval = 3, 60, 10*time.Second, time.Second
 		},
@@ -121,8 +122,14 @@ var scenarios = map[string]scenario{
 func TestSimulationScenarios(t *testing.T) {
 	for name, scenario := range scenarios {
 		t.Run(name, func(t *testing.T) {
-			total := requireNoViolation(t, 1, 16, scenario.runSeed)
+			// Every change of the code reshuffles the runs, so a fixed number of seeds could miss a rare event.
+			const batchLength, maxSeedCount = 8, 400
+			var total Statistics
+			for seed := uint64(1); seed < maxSeedCount && slices.Contains(append(scenario.getCounts(total), total.PublicCount), 0); seed += batchLength {
+				total.Add(requireNoViolation(t, seed, batchLength, scenario.runSeed))
+			}
 			require.Positive(t, total.PublicCount)
+			t.Logf("counts=%v", scenario.getCounts(total))
 			require.NotContains(t, scenario.getCounts(total), 0)
 		})
 	}

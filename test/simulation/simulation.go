@@ -33,8 +33,10 @@ const (
 	// progressTimeout is the time after the last fault within which a run must finish.
 	progressTimeout = 3 * time.Minute
 	// stepLimit ends a run that spins without letting time pass.
-	stepLimit    = 10_000_000
-	pollInterval = 100 * time.Millisecond
+	stepLimit = 1_500_000
+	// maxStepsPerSecond is far above any workload, and below a storm of messages that feeds itself.
+	maxStepsPerSecond = 100_000
+	pollInterval      = 100 * time.Millisecond
 )
 
 // Result is the outcome of one run.
@@ -179,6 +181,16 @@ func (world *world) describeJobs() (description string) {
 	return description
 }
 
+func (world *world) watchStepRate() {
+	previousCount := world.stepCount
+	world.callAfter(time.Second, func() {
+		if count := world.stepCount - previousCount; count > maxStepsPerSecond {
+			world.reportViolation("step_count=%d in one second (expected at most %d)", count, maxStepsPerSecond)
+		}
+		world.watchStepRate()
+	})
+}
+
 func (world *world) startCluster() {
 	world.metas = world.addMachines("meta", metaCount, world.runMeta)
 	for _, added := range world.addMachines("store", world.config.StoreCount, world.runStore) {
@@ -190,6 +202,7 @@ func (world *world) startCluster() {
 func (world *world) runScenario(ctx context.Context) error {
 	world.phase = "create the table"
 	world.startCluster()
+	world.watchStepRate()
 	checker := world.startGateway(world.client)
 	if err := world.createTable(ctx, checker); err != nil {
 		return err
