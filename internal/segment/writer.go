@@ -81,15 +81,10 @@ func (writer *Writer) AddKeys(keys *block.Vector) error {
 	if keys.Len() == 0 {
 		return nil
 	}
-	previous := keys.At(0)
-	for index := 1; index < keys.Len(); index++ {
-		key := keys.At(index)
-		if bytes.Compare(previous, key) >= 0 {
-			return newOrderError(previous, key)
-		}
-		previous = key
+	if index := keys.FindDisorder(); index > 0 {
+		return newOrderError(keys.At(index-1), keys.At(index))
 	}
-	if err := writer.recordBatch(keys.At(0), previous, keys.Len()); err != nil {
+	if err := writer.recordBatch(keys.At(0), keys.At(keys.Len()-1), keys.Len()); err != nil {
 		return err
 	}
 	table, rowsPerBlock := &writer.table, min(keys.EstimateCount(maxBlockBytes), maxBlockRowCount)

@@ -22,8 +22,8 @@ import (
 // storeRowCounts is the work of all builds as the stores counted it, per copy.
 type storeRowCounts struct{ served, runs, segments int }
 
-func (cluster *testCluster) countStoreRows() storeRowCounts {
-	const runCopyCount, replicaCount = 2, 3
+func (cluster *testCluster) countStoreRows(runCopyCount int) storeRowCounts {
+	const replicaCount = 3
 	const receivedMetric = "rangefill_store_build_rows_received_total"
 	return storeRowCounts{
 		served:   cluster.sumMetric(node.RoleStore, "rangefill_store_build_rows_served_total", ""),
@@ -34,7 +34,7 @@ func (cluster *testCluster) countStoreRows() storeRowCounts {
 
 // requireRedoBound checks that each interrupted subtask of a phase redid at most one checkpoint.
 func (cluster *testCluster) requireRedoBound(status *queue.JobStatus, interruptedCounts map[string]int) {
-	t, rowCount, counts := cluster.t, cluster.options.rowCount, cluster.countStoreRows()
+	t, rowCount, counts := cluster.t, cluster.options.rowCount, cluster.countStoreRows(status.RunCopyCount)
 	t.Helper()
 	t.Logf("row_count=%d checkpoint_row_limit=%d interrupted_subtasks=%v store_counts=%+v", rowCount, status.CheckpointRowLimit, interruptedCounts, counts)
 	require.EqualValues(t, rowCount, status.RowsScanned)
@@ -167,7 +167,7 @@ func TestOwnerFailoverWithHundredsOfSubtasksInFlight(t *testing.T) {
 	status := build.waitForPublic()
 	require.EqualValues(t, cluster.options.rowCount, status.RowsScanned)
 	require.EqualValues(t, cluster.options.rowCount, status.RowsIngested)
-	require.LessOrEqual(t, cluster.countStoreRows().served, cluster.options.rowCount+interruptedCounts["scan"]*int(status.CheckpointRowLimit))
+	require.LessOrEqual(t, cluster.countStoreRows(status.RunCopyCount).served, cluster.options.rowCount+interruptedCounts["scan"]*int(status.CheckpointRowLimit))
 	cluster.checkReplicas("shop.orders")
 }
 

@@ -34,6 +34,7 @@ type JobStatus struct {
 	RowsValidated            uint64 `json:"rows_validated"`
 	RowsRescanned            uint64 `json:"rows_rescanned"`
 	CheckpointRowLimit       uint64 `json:"checkpoint_row_limit"`
+	RunCopyCount             int    `json:"run_copy_count"`
 	CheckpointCount          uint64 `json:"checkpoint_count"`
 	InterruptedClaimCount    uint64 `json:"interrupted_claim_count"`
 	StaleEpochRejectionCount uint64 `json:"stale_epoch_rejection_count"`
@@ -181,7 +182,7 @@ func (job *Job) makeStatus(environment statusEnvironment) *JobStatus {
 		Error:       summary.Failure.GetMessage(),
 		RowsScanned: counters.ScannedRowCount, RowsRescanned: counters.RescannedRowCount,
 		RowsIngested:       counters.IngestedEntryCount / uint64(len(summary.Indexes)),
-		CheckpointRowLimit: summary.Plan.GetCheckpointRowLimit(), CheckpointCount: counters.CheckpointCount,
+		CheckpointRowLimit: summary.Plan.GetCheckpointRowLimit(), RunCopyCount: summary.Plan.GetRunCopyCount(), CheckpointCount: counters.CheckpointCount,
 		InterruptedClaimCount:    counters.InterruptedClaimCount,
 		StaleEpochRejectionCount: counters.StaleEpochRejectionCount, StaleTokenRejectionCount: counters.StaleTokenRejectionCount,
 		CreatedAt:      time.UnixMilli(summary.CreatedUnixMilliseconds).UTC(),

@@ -21,6 +21,7 @@ const (
 	lossTimeoutPerCopy = 2500 * time.Millisecond
 	// maxRejectionCount is the number of other errors in a row after which a store counts as failed.
 	maxRejectionCount   = 8
+	maxFetchBackoff     = 100 * time.Millisecond
 	maxParallelFetches  = 128
 	maxLostRunsPerWrite = 512
 )
@@ -79,7 +80,7 @@ func (task *execution) fetchExtents(ctx context.Context, extents []*extent) erro
 	failureCounts, rejectionCounts := map[uint64]int{}, map[uint64]int{}
 	runLossTimeout := time.Duration(task.job.Plan.GetRunCopyCount()) * lossTimeoutPerCopy
 	lossDeadline := runtime.Now().Add(runLossTimeout)
-	var backoff concurrency.Backoff
+	backoff := concurrency.Backoff{Limit: maxFetchBackoff}
 	for len(extents) > 0 {
 		stores, err := task.worker.Stores.ListStores(ctx)
 		if err != nil {
