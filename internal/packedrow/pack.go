@@ -29,7 +29,7 @@ const (
 
 const (
 	// GroupCount is the number of groups beside the head.
-	GroupCount = 3
+	GroupCount = 4
 	// MaxFieldCount limits the fields of a row.
 	MaxFieldCount = 4096
 )

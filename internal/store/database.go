@@ -22,7 +22,7 @@ const (
 
 func makePebbleOptions(fileSystem vfs.FS, blockCache *pebble.Cache, logger *slog.Logger) *pebble.Options {
 	pebbleOptions := &pebble.Options{
-		FS:                 fileSystem,
+		FS:                 readAheadFS{fileSystem},
 		Logger:             pebbleLogger{logger},
 		FormatMajorVersion: pebbleFormat,
 		Cache:              blockCache,
@@ -36,9 +36,9 @@ func makePebbleOptions(fileSystem vfs.FS, blockCache *pebble.Cache, logger *slog
 		MaxOpenFiles:                4096,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 3) },
 	}
-	// The default hands a long scan to the kernel's read-ahead, which may read megabytes past its end.
+	// Only compactions use the read-ahead of the kernel. Iterators have that of readAheadFS.
 	pebbleOptions.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
-	pebbleOptions.Local.ReadaheadConfig.Set(objstorageprovider.FadviseSequential, objstorageprovider.SysReadahead)
+	pebbleOptions.Local.ReadaheadConfig.Set(objstorageprovider.FadviseSequential, objstorageprovider.NoReadahead)
 	mvcc.ConfigurePebble(pebbleOptions)
 	pebbleOptions.EnsureDefaults()
 	return pebbleOptions

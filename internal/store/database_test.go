@@ -25,3 +25,18 @@ func TestFlushedWriteAheadLogsAreDeleted(t *testing.T) {
 	require.NotContains(t, names, "archive")
 	require.Len(t, slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".log") }), 1)
 }
+
+func TestReadAheadFollowsOnlySequentialReaders(t *testing.T) {
+	const blockBytes, blockCount = 4096, 1000
+	var file readAheadFile
+	var deviceReadCount, prefetchedEnd int64
+	for index := range int64(blockCount) {
+		offset := index * blockBytes
+		if prefetchBytes := file.recordRead(offset, blockBytes); offset+blockBytes > prefetchedEnd {
+			deviceReadCount, prefetchedEnd = deviceReadCount+1, offset+prefetchBytes
+		}
+		require.LessOrEqual(t, prefetchedEnd, offset+offset/readAheadDivisor)
+		require.Zero(t, file.recordRead(1<<30+2*offset, blockBytes))
+	}
+	require.Less(t, deviceReadCount, int64(blockCount/10))
+}

@@ -46,6 +46,7 @@ func ConfigurePebble(options *pebble.Options) {
 	comparer.Successor = func(destination, key []byte) []byte { return append(destination, key...) }
 	comparer.ImmediateSuccessor = appendPrefixSuccessor
 	options.Comparer = &comparer
+	options.BlockPropertyCollectors = append(options.BlockPropertyCollectors, newRankCollector)
 	options.Experimental.SpanPolicyFunc = endTableAtPrefix
 	for level := range options.Levels {
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)

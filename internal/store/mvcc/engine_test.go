@@ -126,6 +126,7 @@ func TestCollectionStopsWhenASnapshotReplacesTheReplica(t *testing.T) {
 func TestSampleCoversBaseAndDeltaEvenly(t *testing.T) {
 	store := openMemoryStore(t)
 	state := store.loadTable(30000, 10000)
+	require.NoError(t, store.database.Flush())
 	sampler := &Sampler{FieldIndexes: []uint32{0}, Random: rand.New(rand.NewPCG(1, 2)), OnRow: func() {}}
 	require.NoError(t, store.engine.SampleSpan(store.makeView(state), state.Range.Span, 0.02, sampler))
 	var counts [4]int
@@ -133,7 +134,15 @@ func TestSampleCoversBaseAndDeltaEvenly(t *testing.T) {
 		counts[binary.BigEndian.Uint64(sampler.Rows.Fields[0].At(row))/10000]++
 	}
 	require.InDelta(t, 600, counts[0]+counts[1]+counts[2], 5)
-	require.InDelta(t, 200, counts[3], 5)
+	lowRankCount := 0
+	for id := 30000; id < 40000; id++ {
+		if computeRank(appendPhysicalKey(nil, versionPrefix, makeRowKey(id), 0)) < rankCount/50 {
+			lowRankCount++
+		}
+	}
+	require.Equal(t, lowRankCount, counts[3])
+	// The count is binomial, with a standard deviation of 14.
+	require.InDelta(t, 200, lowRankCount, 28)
 	require.NotContains(t, counts, 0)
 }
 

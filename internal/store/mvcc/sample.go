@@ -5,6 +5,10 @@ import (
 	"math"
 	"math/rand/v2"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/zeebo/xxh3"
+
 	"rangefill/internal/block"
 	"rangefill/internal/packedrow"
 	"rangefill/internal/rpc/pb"
@@ -17,6 +21,9 @@ const (
 	sampleRowsPerBlock  = 8
 	sampleBlockDivisor  = 16
 	minSampleBlockLimit = 4
+
+	rankPropertyName = "rangefill.sample_rank"
+	rankCount        = 1 << 28
 )
 
 // Sampler accumulates a sample of projected rows.
@@ -108,27 +115,25 @@ func (sample *spanSampler) sampleFile(file *fileCursor, span *pb.Span) error {
 	return nil
 }
 
-// sampleDelta draws evenly spaced keys. It reads nothing if no row that delta adds is likely to be drawn.
+// sampleDelta draws the keys with the lowest ranks. Pebble skips the blocks that have none.
 func (sample *spanSampler) sampleDelta(span *pb.Span) error {
-	addedCount := float64(sample.view.State.DeltaStatistics.GetRowCountChange())
-	probability := float64(sample.drawCount(sample.probability*addedCount)) / addedCount
-	if probability == 0 {
-		return nil
-	}
-	cursor, err := openDeltaCursor(sample.view.Reader, span, math.MaxUint64, false)
+	endRank, bounds := uint64(sample.probability*rankCount), makePhysicalSpan(versionPrefix, span)
+	iterator, err := sample.view.Reader.NewIter(&pebble.IterOptions{
+		LowerBound: bounds.Start, UpperBound: bounds.End,
+		PointKeyFilters: []pebble.BlockPropertyFilter{sstable.NewBlockIntervalFilter(rankPropertyName, 0, endRank, nil)},
+	})
 	if err != nil {
 		return err
 	}
-	defer cursor.close()
-	// One key is drawn at a random offset from each stratum of 1/probability keys.
-	for position, offset := 0.0, sample.Random.Float64(); cursor.isValid && err == nil; cursor.next() {
-		if position += probability; position > offset {
-			position, offset = position-1, sample.Random.Float64()
-			sample.base.setSegment(rangestate.FindSegment(sample.view.State, cursor.key))
-			err = sample.addRow(cursor.key, &sample.base.patches, &sample.base.rows)
+	// A skipped block may hold the deletion of a visited record, but addRow reads the key again.
+	for isValid := iterator.First(); isValid && err == nil; isValid = iterator.NextPrefix() {
+		if computeRank(iterator.Key()) < endRank {
+			key := appendLogicalKey(nil, iterator.Key())
+			sample.base.setSegment(rangestate.FindSegment(sample.view.State, key))
+			err = sample.addRow(key, &sample.base.patches, &sample.base.rows)
 		}
 	}
-	return errors.Join(err, cursor.err)
+	return errors.Join(err, iterator.Close())
 }
 
 // addRow adds the row of key, unless it is deleted or olderFiles have it, from which it is drawn instead.
@@ -150,4 +155,28 @@ func (sample *spanSampler) addRow(key []byte, olderFiles ...*fileCursor) (err er
 		sample.OnRow()
 	}
 	return err
+}
+
+// computeRank returns a hash below rankCount that all records of a key share.
+func computeRank(physicalKey []byte) uint64 { return xxh3.Hash(trimTimestamp(physicalKey)) % rankCount }
+
+// rankMapper records the ranks of each block's keys in the index of a Pebble table.
+type rankMapper struct{}
+
+func newRankCollector() pebble.BlockPropertyCollector {
+	return sstable.NewBlockIntervalCollector(rankPropertyName, rankMapper{}, nil)
+}
+
+// MapPointKey implements sstable.IntervalMapper.
+func (rankMapper) MapPointKey(key sstable.InternalKey, _ []byte) (ranks sstable.BlockInterval, err error) {
+	if splitSuffix(key.UserKey) < len(key.UserKey) {
+		ranks.Lower = computeRank(key.UserKey)
+		ranks.Upper = ranks.Lower + 1
+	}
+	return ranks, nil
+}
+
+// MapRangeKeys implements sstable.IntervalMapper.
+func (rankMapper) MapRangeKeys(sstable.Span) (ranks sstable.BlockInterval, err error) {
+	return ranks, nil
 }

@@ -13,11 +13,11 @@ import (
 const (
 	// A value of at most maxUngroupedBytes stays in its record.
 	maxUngroupedBytes = 256
-	// Fields of at most maxHeadFieldBytes, which include numbers and dates, stay in the record. Those of
-	// at most maxShortFieldBytes are divided between two groups, and the others go to longGroup.
-	maxHeadFieldBytes  = 8
+	// Fields of numericFieldBytes, as numbers and dates are, stay in the record. Other fields of at most
+	// maxShortFieldBytes are divided among the groups before longGroup, which takes the rest.
+	numericFieldBytes  = 8
 	maxShortFieldBytes = 64
-	longGroup          = 2
+	longGroup          = packedrow.GroupCount - 1
 	// One command replaces patches with about maxMaterializedBytes of whole rows. A later one does the rest.
 	maxMaterializedBytes = 4 << 20
 )
@@ -60,7 +60,7 @@ func (writer *commandWriter) limitPatchChain(mutation *pb.Mutation) (*pb.Mutatio
 	return &pb.Mutation{Key: mutation.Key, Value: row.AppendTuple(nil)}, nil
 }
 
-// writeGroups moves the longer fields of a large value from entry to their own Pebble keys, so that
+// writeGroups moves the text fields of a large value from entry to their own Pebble keys, so that
 // conflict checks, collections and scans of other fields do not read them.
 func (writer *commandWriter) writeGroups(key []byte, entry *record) (err error) {
 	entry.isPacked = entry.operation == pb.Operation_OPERATION_PATCH
@@ -84,7 +84,7 @@ func (writer *commandWriter) writeGroups(key []byte, entry *record) (err error) 
 		switch {
 		case kind == packedrow.Patch && !buffers.row.IsSet(index):
 			return packedrow.Omitted
-		case len(fields[index]) <= maxHeadFieldBytes:
+		case len(fields[index]) == numericFieldBytes || len(fields[index]) == 0:
 			return packedrow.InHead
 		case len(fields[index]) <= maxShortFieldBytes:
 			return packedrow.Location(index % longGroup)

@@ -193,7 +193,7 @@ func TestHotRowHasAShortChainOfPatches(t *testing.T) {
 
 func TestScanOfDeltaOpensOnlyTheGroupsOfItsFields(t *testing.T) {
 	table := insertWideRows(openMemoryStore(t), 100)
-	for field, expectedGroups := range map[uint32][]int{statusField: nil, firstShortField + 1: {1}, firstLongField: {longGroup}} {
+	for field, expectedGroups := range map[uint32][]int{statusField: nil, firstShortField: {firstShortField % longGroup}, firstLongField: {longGroup}} {
 		var scanner BlockScanner
 		require.NoError(t, scanner.Start(table.engine, table.makeView(table.state), table.state.Range.Span, table.now, []uint32{field}))
 		chunk, err := scanner.ReadChunk(1000)
