@@ -205,7 +205,15 @@ func (codec *frameCodec) packFrame(values []uint64, base uint64, width uint) []b
 	} else if width > 0 {
 		var pending uint64
 		var pendingBits, offset uint
-		for _, value := range values {
+		remaining := values
+		for ; 2*width <= maxShiftedWidth && len(remaining) > 1; remaining = remaining[2:] {
+			pending |= (remaining[0] - base | (remaining[1]-base)<<(width&63)) << (pendingBits & 7)
+			binary.LittleEndian.PutUint64(codec.packed[offset%frameBytes:offset%frameBytes+8], pending)
+			pendingBits = pendingBits&7 + 2*width
+			offset += pendingBits / 8
+			pending >>= pendingBits & 56
+		}
+		for _, value := range remaining {
 			pending |= (value - base) << (pendingBits & 7)
 			binary.LittleEndian.PutUint64(codec.packed[offset%frameBytes:offset%frameBytes+8], pending)
 			pendingBits = pendingBits&7 + width
