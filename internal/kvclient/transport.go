@@ -102,7 +102,7 @@ func (transport *networkTransport) withIdleTimer(ctx context.Context, idleTimeou
 
 func receiveStream[Request, Response any](ctx context.Context, transport *networkTransport, storeID uint64, request *Request,
 	method func(pb.BulkClient, context.Context, *Request, ...grpc.CallOption) (grpc.ServerStreamingClient[Response], error),
-	idleTimeout time.Duration, onResponse func(*Response) error,
+	idleTimeout time.Duration, getEmptyResponse func() *Response, onResponse func(*Response) error,
 ) error {
 	ctx, timer, cancel := transport.withIdleTimer(ctx, idleTimeout)
 	defer cancel()
@@ -115,7 +115,8 @@ func receiveStream[Request, Response any](ctx context.Context, transport *networ
 		return convertTransportError(ctx, storeID, err)
 	}
 	for {
-		response, err := stream.Recv()
+		response := getEmptyResponse()
+		err := stream.RecvMsg(response)
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
@@ -133,13 +134,22 @@ func receiveStream[Request, Response any](ctx context.Context, transport *networ
 func (transport *networkTransport) ScanBlocks(ctx context.Context, storeID uint64, request *pb.ScanBlocksRequest,
 	idleTimeout time.Duration, onResponse func(*pb.ScanBlocksResponse) error,
 ) error {
-	return receiveStream(ctx, transport, storeID, request, pb.BulkClient.ScanBlocks, idleTimeout, onResponse)
+	return receiveStream(ctx, transport, storeID, request, pb.BulkClient.ScanBlocks, idleTimeout, func() *pb.ScanBlocksResponse { return new(pb.ScanBlocksResponse) }, onResponse)
 }
 
+// fileResponsePool keeps messages whose data capacity the codec reuses.
+var fileResponsePool = sync.Pool{New: func() any { return new(pb.ReadFilesResponse) }}
+
+// ReadFiles passes responses that are valid only during the call of onResponse.
 func (transport *networkTransport) ReadFiles(ctx context.Context, storeID uint64, request *pb.ReadFilesRequest,
 	idleTimeout time.Duration, onResponse func(*pb.ReadFilesResponse) error,
 ) error {
-	return receiveStream(ctx, transport, storeID, request, pb.BulkClient.ReadFiles, idleTimeout, onResponse)
+	response := fileResponsePool.Get().(*pb.ReadFilesResponse)
+	defer fileResponsePool.Put(response)
+	return receiveStream(ctx, transport, storeID, request, pb.BulkClient.ReadFiles, idleTimeout, func() *pb.ReadFilesResponse {
+		*response = pb.ReadFilesResponse{Data: response.Data[:0]}
+		return response
+	}, onResponse)
 }
 
 func (transport *networkTransport) PutFile(ctx context.Context, storeID uint64, request *pb.PutFileRequest, idleTimeout time.Duration) (*pb.BulkResponse, error) {
