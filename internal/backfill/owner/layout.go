@@ -43,6 +43,7 @@ const (
 	// The rows of a range may be adjacent in the index too, so a partition is sampled from several.
 	sampleRangesPerPartition = 8
 	firstSampleRangeCount    = 256
+	maxSampleRangeCount      = 8192
 	sampleParallelism        = 6
 	maxSampleRowCount        = 1 << 20
 	maxSampleBytes           = 64 << 20
@@ -301,7 +302,8 @@ func computeLayout(ctx context.Context, client *kvclient.Client, table *pb.Table
 	sampleRowCount := min(max(sampleRowsPerPartition*max(partitionCount, scanCount), minSampleRowCount),
 		rowCount, maxSampleRowCount, maxSampleBytes/max(plan.EntryBytesPerRow, 1))
 	if size.IsSampled {
-		if size, err = client.EstimateSize(ctx, tableSpan, max(int(sampleRowCount/sampleRowsPerPartition*sampleRangesPerPartition), firstSampleRangeCount)); err != nil {
+		rangeCount := min(max(int(sampleRowCount/sampleRowsPerPartition*sampleRangesPerPartition), firstSampleRangeCount), maxSampleRangeCount)
+		if size, err = client.EstimateSize(ctx, tableSpan, rangeCount); err != nil {
 			return nil, err
 		}
 		rowCount, plan.EstimatedRowCount, result.tableBytes = size.RowCount, size.RowCount, size.SizeBytes
