@@ -86,6 +86,7 @@ const (
 	errorChangedByIndex outcome = "only one plan evaluates a failing value"
 	// MySQL gives the cluster's answer with fewer optimizations, or with literals for the parameters.
 	inconsistentReference outcome = "MySQL disagrees with itself"
+	failedReference       outcome = "MySQL fails in a temporary table"
 
 	wrongAnswer    outcome = "WRONG"
 	changedByIndex outcome = "CHANGED BY AN INDEX"
@@ -94,6 +95,8 @@ const (
 
 // valueErrorNumbers are the errors that a value causes, not the statement.
 var valueErrorNumbers = []uint16{1242, 1292, 1300, 1365, 1441, 1525, 1690, 3141, 3146, 3156, 3854}
+
+var storageErrorNumbers = []uint16{1022, 1030}
 
 func compareAnswers(reference, plain, indexed answer) outcome {
 	isValueError := func(err error) bool { return slices.Contains(valueErrorNumbers, sqlclient.GetErrorNumber(err)) }
@@ -115,6 +118,8 @@ func compareAnswers(reference, plain, indexed answer) outcome {
 		return equalAnswers
 	case isValueError(reference.err):
 		return avoidedError
+	case slices.Contains(storageErrorNumbers, sqlclient.GetErrorNumber(reference.err)):
+		return failedReference
 	}
 	return wrongAnswer
 }

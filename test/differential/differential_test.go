@@ -29,6 +29,7 @@ import (
 var (
 	firstSeed       = flag.Uint64("seed", 1, "first seed; each seed has tables of its own")
 	seedCount       = flag.Uint64("seed-count", 9, "number of seeds")
+	duration        = flag.Duration("duration", 0, "time after which no further seed starts; 0 = no limit")
 	statementCount  = flag.Int("statements", 1000, "executions for each seed")
 	workerCount     = flag.Int("workers", 4, "seeds that run at once")
 	outputDirectory = flag.String("output-directory", "", "if set, receives SEED.sql, which recreates the tables and lists each statement that was not answered as by MySQL")
@@ -48,7 +49,7 @@ func TestDifferential(t *testing.T) {
 	require.NoError(t, err)
 	defer reference.Close()
 	checkNormalization(t, reference)
-	cluster := clustertest.Start(t, localcluster.Config{StoreCount: 3, WorkerCount: 1, GatewayCount: 1, CoreCount: min(max(*workerCount, 4), 8)})
+	cluster := clustertest.Start(t, localcluster.Config{StoreCount: 3, WorkerCount: 1, GatewayCount: 1})
 	gateway, err := sqlclient.Open(cluster.GetAddresses(node.RoleGateway), cluster.CertsDirectory)
 	require.NoError(t, err)
 	defer gateway.Close()
@@ -56,7 +57,7 @@ func TestDifferential(t *testing.T) {
 	totals := &outcomeCounts{counts: map[bool]map[outcome]int{false: {}, true: {}}}
 	var group errgroup.Group
 	group.SetLimit(*workerCount)
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	for seed, start := *firstSeed, time.Now(); seed < *firstSeed+*seedCount && (*duration == 0 || time.Since(start) < *duration); seed++ {
 		group.Go(func() error {
 			return (&trial{T: t, schema: newSchema(seed), seed: seed, totals: totals}).runSeed(t.Context(), reference, gateway)
 		})
@@ -98,7 +99,7 @@ func (trial *trial) runSeed(ctx context.Context, reference, gateway *sql.DB) (er
 			_, _ = trial.sessions[index].ExecContext(ctx, "DROP DATABASE "+database)
 			_ = trial.sessions[index].Close()
 		}()
-		for _, text := range append([]string{"SET NAMES utf8mb4 COLLATE utf8mb4_0900_ai_ci", "SET sql_mode = '" + scalar.DefaultMode + "'", "CREATE DATABASE " + database, "USE " + database}, setup...) {
+		for _, text := range append([]string{"SET NAMES utf8mb4 COLLATE utf8mb4_0900_ai_ci", "SET autocommit = 1, sql_mode = '" + scalar.DefaultMode + "'", "CREATE DATABASE " + database, "USE " + database}, setup...) {
 			if index < 2 && strings.HasPrefix(text, "ALTER") {
 				continue
 			}
@@ -106,6 +107,10 @@ func (trial *trial) runSeed(ctx context.Context, reference, gateway *sql.DB) (er
 				return fmt.Errorf("seed=%d session=%d: %.300s: %w", trial.seed, index, text, err)
 			}
 		}
+	}
+	// A snapshot for each statement costs the cluster most of its time.
+	if trial.seed%8 != 0 {
+		err = trial.runEverywhere(ctx, "SET autocommit = 0")
 	}
 	for count := 0; count < *statementCount && err == nil; {
 		generated := trial.makeStatement(trial.isDrawn(50))

@@ -166,7 +166,11 @@ func (generator *generator) makeItems(names scope, depth int) (items []column, c
 		}
 	case draw < 45 && !hasDerivedTable:
 		for range 1 + generator.IntN(2) {
-			items = append(items, generator.makeWindowCall(names, strings.Join(uniqueKeys, ", ")))
+			call := generator.makeWindowCall(names, strings.Join(uniqueKeys, ", "))
+			// MySQL 8.4.2 takes MIN or MAX of the window's own sort key from one row of the frame, even if that has NULL.
+			if argument, _, _ := strings.Cut(call.name[4:], ")"); call.name[0] != 'M' || !strings.Contains(call.name, "ORDER BY "+argument) {
+				items = append(items, call)
+			}
 		}
 	default:
 		for range 1 + generator.IntN(2) {
