@@ -28,7 +28,7 @@ func (generator *generator) makeTable(outer, preceding scope, depth int) (string
 		// MySQL 8.4.2 returns wrong rows for a lateral table with these operators.
 		for isValid := false; !isValid; {
 			table = generator.makeQuery(slices.Concat(outer, preceding), depth-1)
-			isValid = !slices.ContainsFunc([]string{"EXCEPT", "INTERSECT", "OFFSET"}, func(keyword string) bool { return strings.Contains(table.name, keyword) })
+			isValid = !slices.ContainsFunc([]string{"EXCEPT", "INTERSECT", "OFFSET", "GROUP BY"}, func(keyword string) bool { return strings.Contains(table.name, keyword) })
 		}
 		table.name = "LATERAL (" + table.name + ")"
 	case draw < 22 && depth > 0:

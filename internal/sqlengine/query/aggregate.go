@@ -176,7 +176,7 @@ func (planner *planner) bindGroupConcat(names *scope, syntax *ast.GroupConcatExp
 	if syntax.Separator.DefaultSeparator {
 		separator = ","
 	}
-	call.output = planner.addColumn(sql.Column{Name: call.name, Type: element.Type(planner.ctx).Promote(), Nullable: true})
+	call.output = planner.addColumn(sql.Column{Name: call.name, Type: element.Type(planner.ctx), Nullable: true})
 	call.newAccumulator = func(_ *sql.Context, memory *sqlmemory.Reservation) (accumulator, error) {
 		return &concatenator{call: call, element: element, separator: separator, memory: memory}, nil
 	}

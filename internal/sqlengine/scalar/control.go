@@ -226,7 +226,8 @@ func computeExtremum(in *invocation) any {
 		if key == nil {
 			return nil
 		}
-		if index == 0 || rule.compareValues(&in.evaluation, key, extremumKey) == selectValue(in.name == "least", -1, 1) {
+		// Of equal strings, LEAST returns the first and GREATEST the last.
+		if index == 0 || rule.compareValues(&in.evaluation, key, extremumKey) < 0 == (in.name == "least") {
 			extremum, extremumKey = value, key
 		}
 	}
