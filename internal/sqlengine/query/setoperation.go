@@ -101,9 +101,9 @@ func (operand *setOperand) checkColumnCount(expectedCount int) {
 
 func (planner *planner) bindConversions(operand *setOperand, results []*column) {
 	for index, result := range results {
-		// How many zeros MySQL prints depends on the expression, not on its type.
-		if output := operand.outputs[index]; types.IsDecimal(output.Type) && output.DatabaseSource == "" && types.IsText(result.Type) {
-			checkError(sqlerror.NewNotSupported("a set operation on the computed DECIMAL %s and a string; CAST it to CHAR", output.Name))
+		if output := operand.outputs[index]; types.IsDecimal(output.Type) && types.IsText(result.Type) {
+			// How many zeros MySQL prints depends on the expression and on the other operands.
+			checkError(sqlerror.NewNotSupported("a set operation on the DECIMAL %s and a string; CAST it to CHAR", output.Name))
 		}
 		value := planner.convertOutput(operand.boundQuery, index, func(source sql.Expression) sql.Expression {
 			return scalar.NewConversion(planner.ctx, source, result.Type)
