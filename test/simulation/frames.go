@@ -33,7 +33,9 @@ func (transport *raftTransport) Send(batch *pb.RaftBatch) {
 	if receiver == nil {
 		return
 	}
-	world.stepCount += uint64(len(batch.Messages))
+	for _, sent := range batch.Messages {
+		world.stepCount += 1 + uint64(len(sent.Entries))
+	}
 	data, own := encodeMessage(batch), world.listeners[transport.name]
 	world.sendDatagram(transport.process, receiver.Address, func() {
 		if server := world.listeners[receiver.Address]; server.isOpen() {

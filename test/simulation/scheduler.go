@@ -28,7 +28,7 @@ type scheduler struct {
 	// idle holds finished tasks, whose coroutines are reused.
 	idle      []*task
 	taskCount int
-	// stepCount counts the runs of tasks, and the Raft messages, of which one task may handle thousands.
+	// stepCount counts the runs of tasks, and the Raft messages and entries, of which one task may handle thousands.
 	stepCount uint64
 	// panicReport describes the first panic that no task recovered from.
 	panicReport string

@@ -33,7 +33,7 @@ const (
 	// progressTimeout is the time after the last fault within which a run must finish.
 	progressTimeout = 3 * time.Minute
 	// stepLimit ends a run that spins without letting time pass.
-	stepLimit = 1_500_000
+	stepLimit = 600_000
 	// maxStepsPerSecond is far above any workload, and below a storm of messages that feeds itself.
 	maxStepsPerSecond = 100_000
 	pollInterval      = 100 * time.Millisecond

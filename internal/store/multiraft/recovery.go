@@ -71,7 +71,7 @@ func (core *Core) mayHaveForgotten() bool {
 // recoverAfterRestart applies the store's proofs. They cover only the previous process, and so say
 // nothing about a recovery that it left unfinished.
 func (recovery *recovery) recoverAfterRestart(isLogIntact bool) {
-	isProofValid := isLogIntact && !recovery.replica.log.Record.IsRecoveryUnfinished
+	isProofValid := (isLogIntact || faults.IsDisabled(faults.LogDamageCheck)) && !recovery.replica.log.Record.IsRecoveryUnfinished
 	if !isProofValid || !recovery.replica.core.config.Proof.IsStateComplete {
 		recovery.canSkipFencedStores = isProofValid
 		recovery.startRecovery()
