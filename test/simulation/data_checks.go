@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"rangefill/internal/keys"
 	"rangefill/internal/metakv"
 	"rangefill/internal/rpc/pb"
@@ -138,80 +136,6 @@ func (world *world) checkCatalog(table *pb.Table) {
 			if entry.Lease == 0 && !slices.Contains(keyspaceKeys, entry.Key) {
 				world.reportViolation("G5: key %q remains after all jobs have ended", entry.Key)
 			}
-		}
-	}
-}
-
-// checkRanges returns nil once the directory covers the keyspace, each range accepts a write, and each
-// of its replicas serves a read. Replicas with different contents are a violation.
-func (world *world) checkRanges(ctx context.Context, checker *gateway, keyspaceID uint32) error {
-	remainder := keys.MakeKeyspaceSpan(keyspaceID)
-	reports, err := checker.meta.ListRanges(ctx, remainder)
-	if err != nil {
-		return err
-	}
-	err = checker.runExplicit(ctx, func(attempt *transaction) error {
-		// The scan resolves the locks.
-		if err := attempt.visitSpan(ctx, remainder, txn.ScanOptions{IsKeysOnly: true}, func(_, _ []byte) error { return nil }); err != nil {
-			return err
-		}
-		for _, report := range reports {
-			descriptor := report.Route.Range
-			if !bytes.Equal(descriptor.Span.StartKey, remainder.StartKey) {
-				break
-			}
-			if err := world.compareReplicas(ctx, descriptor, attempt.GetStartTimestamp()); err != nil {
-				return err
-			}
-			requireNoError(attempt.LockEntry(descriptor.Span.StartKey))
-			remainder.StartKey = descriptor.Span.EndKey
-		}
-		return attempt.Lock(world.makeRowKey(world.getRowIDCount()))
-	})
-	if err == nil && !remainder.IsEmpty() {
-		return fmt.Errorf("the directory has a hole at key %x", remainder.StartKey)
-	}
-	return err
-}
-
-func (world *world) compareReplicas(ctx context.Context, descriptor *pb.RangeDescriptor, timestamp uint64) error {
-	const replicaCount = 3
-	if len(descriptor.Replicas) < replicaCount {
-		return fmt.Errorf("the range {%v} is under-replicated", descriptor)
-	}
-	var first *pb.RangeChecksum
-	for _, member := range descriptor.Replicas {
-		response, err := world.client.transport.ChecksumRanges(ctx, member.StoreId, &pb.ChecksumRangesRequest{
-			Spans: []*pb.RangeSpan{{Header: descriptor.MakeHeader(), Span: descriptor.Span}}, Timestamp: timestamp,
-		})
-		if err == nil {
-			err = response.Checksums[0].Error.AsError()
-		}
-		if err == nil && len(response.Checksums[0].Locks) > 0 {
-			err = errors.New("a key is locked")
-		}
-		if err != nil {
-			return fmt.Errorf("read {%v} on store_id=%d: %w", descriptor, member.StoreId, err)
-		}
-		if checksum := response.Checksums[0]; first == nil {
-			first = checksum
-		} else if !proto.Equal(checksum, first) {
-			world.reportViolation("G6: range_id=%d has {%v} on store_id=%d, but {%v} on another replica", descriptor.RangeId, checksum, member.StoreId, first)
-		}
-	}
-	return nil
-}
-
-// countCompactedReplicas counts the table's replicas that have a base file without a bulk load.
-func (world *world) countCompactedReplicas() {
-	for _, machine := range world.stores {
-		if serving := machine.findServingProcess(); serving != nil && !world.config.IsBulkLoaded {
-			serving.services.Manager.VisitStates(func(state *pb.RangeState, _ bool) {
-				if keys.GetKeyspaceID(state.Range.Span.StartKey) == world.table.KeyspaceId &&
-					slices.ContainsFunc(state.Segments, func(segment *pb.Segment) bool { return segment.File != nil }) {
-					world.statistics.CompactedReplicaCount++
-				}
-			})
 		}
 	}
 }

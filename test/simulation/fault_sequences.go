@@ -47,7 +47,7 @@ func (sequence *faultSequence) addPartition(minDuration, maxDuration time.Durati
 
 // addForgottenSteps copies the target's disk before the steps, and crashes the target after them to
 // call changeDisk. With isHiddenFromMeta, meta cannot tell the copy from the current disk.
-func (sequence *faultSequence) addForgottenSteps(isHiddenFromMeta bool, addSteps func(), changeDisk func(*storeMachine)) {
+func (sequence *faultSequence) addForgottenSteps(isHiddenFromMeta bool, addSteps func(), maxOutage time.Duration, changeDisk func(*storeMachine)) {
 	target, copyDelay := sequence.target, sequence.delay
 	addSteps()
 	forgottenDuration := sequence.delay - copyDelay
@@ -57,7 +57,7 @@ func (sequence *faultSequence) addForgottenSteps(isHiddenFromMeta bool, addSteps
 			sequence.healAfter(forgottenDuration, "cut from meta", target.name, sequence.blockLinks([]string{target.name}, listNames(sequence.metas), true))
 		}
 	})
-	sequence.addStep(0, sequence.drawScaledDuration(maxFaultDuration), func(duration time.Duration) {
+	sequence.addStep(0, sequence.drawScaledDuration(maxOutage), func(duration time.Duration) {
 		sequence.crashStoreFor(target, sequence.drawChance(0.25), duration)
 		changeDisk(target)
 	})
@@ -75,7 +75,7 @@ func (sequence *faultSequence) loseAcknowledgedWrites() {
 		sequence.addPause(0, time.Second)
 		sequence.addPartition(0, 3*time.Second, sequence.laggard.name, sequence.listStoreNames(), true)
 		sequence.addStep(0, 0, func(time.Duration) { sequence.crashStoreFor(sequence.holder, sequence.drawChance(0.25), outage) })
-	}, sequence.damageDisk)
+	}, maxFaultDuration, sequence.damageDisk)
 	if sequence.drawChance(0.3) {
 		// A proof must not end the recovery that the last start has left unfinished.
 		sequence.addPause(0, time.Second)
@@ -92,11 +92,18 @@ func (sequence *faultSequence) restoreDivergentLog() {
 		sequence.injectAfter(sequence.delay+sequence.drawDuration(500*time.Millisecond, 1500*time.Millisecond), sequence.interruptWrites)
 	}
 	sequence.addPartition(2*time.Second, 3*time.Second, sequence.target.name, sequence.listStoreNames(), true)
-	sequence.addForgottenSteps(true, func() { sequence.addPause(300*time.Millisecond, 1500*time.Millisecond) }, sequence.restoreDiskCopy)
-	sequence.addPartition(0, time.Second, sequence.target.name, []string{sequence.holder.name}, false)
-	sequence.addStep(0, 200*time.Millisecond, func(duration time.Duration) {
-		if sequence.crashStoreFor(sequence.holder, false, duration); sequence.drawChance(0.7) {
-			sequence.crashStoreFor(sequence.laggard, false, sequence.drawDuration(0, time.Second))
+	sequence.addForgottenSteps(true, func() { sequence.addPause(300*time.Millisecond, 1500*time.Millisecond) }, 0, sequence.restoreDiskCopy)
+	unreachablePeers := drawElement(sequence.scheduler, [][]string{{sequence.holder.name}, sequence.listStoreNames(), sequence.listStoreNames()})
+	sequence.addPartition(0, time.Second, sequence.target.name, unreachablePeers, false)
+	sequence.addStep(0, 0, func(time.Duration) {
+		for _, peer := range []*storeMachine{sequence.holder, sequence.laggard} {
+			if sequence.drawChance(0.85) {
+				sequence.crashStoreFor(peer, false, sequence.drawScaledDuration(time.Second))
+			}
+		}
+		if sequence.drawChance(0.8) {
+			// Without requests, the recovery ends before the next election.
+			sequence.healAfter(time.Second, "partition", "gateways", sequence.blockLinks(listNames(sequence.gateways), sequence.listStoreNames(), true))
 		}
 	})
 	sequence.addPause(time.Second, 2*time.Second)

@@ -43,7 +43,7 @@ func (transport *raftTransport) Send(batch *pb.RaftBatch) {
 				server.store.services.Manager.QueueBatch(decodeMessage(data, &pb.RaftBatch{}))
 				server.store.services.Manager.ProcessEvents()
 			})
-		} else if own.isOpen() && own.store.services.Manager == transport.manager {
+		} else if own.isOpen() && own.store.services.Manager == transport.manager && world.blockedLinks[link{receiver.Address, transport.name}] == 0 {
 			own.handlers.Go(func() { transport.manager.ReportDisconnection(receiver.StoreId, true) })
 		}
 	})

@@ -169,7 +169,10 @@ func (history *history) checkSnapshotIsolation() error {
 	}
 	var steps []string
 	for _, step := range findCycle(graph) {
-		description := fmt.Sprintf("%s of %d", [...]string{"snapshot", "commit", "acknowledgement"}[step.successor%pointCount], step.successor/pointCount)
+		if step.successor%pointCount == acknowledgement {
+			continue
+		}
+		description := fmt.Sprintf("%s of %d", [...]string{"snapshot", "commit"}[step.successor%pointCount], step.successor/pointCount)
 		if step.read != nil {
 			description += fmt.Sprintf(" (by the read of %+v)", *step.read)
 		}

@@ -27,6 +27,8 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.TransactionIdentity:   "slow_and_large_transactions",
 		faults.IngestSync:            "power_loss",
 		faults.OldDiskCheck:          "disk_loss",
+		faults.LogDamageCheck:        "disk_loss",
+		faults.HeartbeatLogCheck:     "divergent_log",
 		faults.PeerFence:             "disk_loss",
 	} {
 		t.Run(string(safeguard), func(t *testing.T) {

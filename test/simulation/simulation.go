@@ -75,6 +75,8 @@ type world struct {
 	encoders map[uint32]*rowcodec.IndexEncoder
 	lastCode int64
 	history  history
+	// appliedEntries holds samples of the applied entries by range id, ordered by index.
+	appliedEntries map[uint64][]*pb.AppliedRecord
 
 	// phase names what the run is waiting for.
 	phase                              string
@@ -108,7 +110,7 @@ func (world *world) reportViolation(format string, arguments ...any) {
 
 func newWorld(config Config) *world {
 	world := &world{
-		scheduler: newScheduler(config.Seed), config: config, logger: slog.New(slog.DiscardHandler),
+		scheduler: newScheduler(config.Seed), config: config, logger: slog.New(slog.DiscardHandler), appliedEntries: map[uint64][]*pb.AppliedRecord{},
 		listeners: map[string]*listener{}, blockedLinks: map[link]int{}, encoders: map[uint32]*rowcodec.IndexEncoder{}, finishedJobIDs: map[uint64]bool{},
 	}
 	if config.LogOutput != nil {

@@ -105,6 +105,11 @@ func (process *storeProcess) Serve(ctx context.Context, services store.Services)
 			requireNoError(process.db.Flush())
 		}
 	})
+	opened.handlers.Go(func() {
+		for process.sleep(ctx, appliedCheckInterval) == nil && !process.isCrashed {
+			process.checkAppliedEntries()
+		}
+	})
 	process.world.serveRequests(opened)
 	return nil
 }
