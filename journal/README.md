@@ -46,6 +46,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [scalar-expressions](scalar-expressions.md): an evaluator checked against MySQL by a generated matrix.
 - [wire-protocol](wire-protocol.md): why the gateway implements the MySQL protocol, and how a cursor lost writes.
 - [privileges](privileges.md): checking the tables that the binder resolves, and account statements.
+- [import-ambiguity](import-ambiguity.md): numbers and backslashes that only the whole input decides.
 - [gateway-limits](gateway-limits.md): bounds on what one client can hold in a gateway.
 
 ## The build

@@ -23,3 +23,17 @@ Killed nodes are restarted after 1 s, as a service manager would. A restarted wo
 ## PostgreSQL
 
 `make bench-peers` feeds PostgreSQL from the same row generator, through binary `COPY`, and drives it with the same traffic code through `database/sql`. Using pgbench would have compared two clients and two key distributions as well as two databases.
+
+## The wide, aged table
+
+`--schema freight` has 62 columns: numbers, dates, ENUMs, short texts and eight long values, with a mean of
+9.8 NULLs and 3.3 KB per row. Wide and narrow columns alternate, so a layout gains nothing from their order. Text is
+random over 64 characters, which flatters no compressor. Traffic reads whole rows and compares every column.
+
+Aging could have stopped at a fixed share of updated rows. Any such share sits just below one layout's compaction
+threshold and just above another's. So the probability of an update rises with the row number, from 0 to 10% in each of
+four rounds, and the ranges end in all phases of their cycle. A fifth of the updates also rewrite a long text, and 5% of
+the rows are deleted. Each round waits until the safe point has passed it.
+
+Bytes per row are those of the block devices (`/proc/PID/io`) after `--cold-cache`. Counting `read` calls would miss the
+kernel's read-ahead and include sockets. For comparisons, 22dcf4d was built with only the commit that adds this table (0479d4c).
