@@ -138,7 +138,10 @@ var integerWidths = map[query.Type]int{
 func (state *assigner) assignInteger() any {
 	number, isInRange := readInteger(state.value)
 	if !isInRange {
-		number, isInRange = roundToInteger(state.readNumber(), apd.RoundHalfUp)
+		exact := state.readNumber()
+		number, isInRange = roundToInteger(exact, apd.RoundHalfUp)
+		// A negative DECIMAL is out of range also if it is rounded to 0.
+		isInRange = isInRange && (exact.Sign() >= 0 || state.from.kind != kindDecimal || state.to.kind != kindUnsigned)
 	}
 	width, isUnsigned := integerWidths[state.to.valueType.Type()], state.to.kind == kindUnsigned
 	limit := uint64(math.MaxUint64) >> (64 - width + selectValue(isUnsigned, 0, 1))

@@ -39,6 +39,9 @@ type comparison struct {
 
 func (binder binder) bindComparison(operator string, arguments ...sql.Expression) (sql.Expression, error) {
 	if slices.ContainsFunc(arguments, isRow) {
+		if err := binder.checkRowList(arguments[1:]); err != nil {
+			return nil, err
+		}
 		return binder.bindRowComparison(operator, arguments[0], arguments[1:])
 	}
 	if operator == "in" && len(arguments) == 2 {
@@ -121,6 +124,22 @@ func (binder binder) bindBetween(arguments []sql.Expression) (sql.Expression, er
 func isRow(candidate sql.Expression) bool {
 	_, isTuple := candidate.(expression.Tuple)
 	return isTuple
+}
+
+// checkRowList rejects rows whose elements differ in kind. MySQL would convert them to the types of the first row.
+func (binder binder) checkRowList(rows []sql.Expression) error {
+	kinds := map[int]kind{}
+	for _, row := range rows {
+		elements, _ := row.(expression.Tuple)
+		for index, element := range elements {
+			if group := describeOperand(binder.ctx, element).kind; group != kindNull {
+				if kinds[index] = cmp.Or(kinds[index], group); kinds[index] != group && (!group.isInteger() || !kinds[index].isInteger()) {
+					return sqlerror.NewNotSupported("a list of rows whose element %d is a %s and a %s; CAST those to one type", index+1, kinds[index], group)
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // bindRowComparison expands a comparison of rows into comparisons of their elements.

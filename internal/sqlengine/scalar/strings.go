@@ -50,7 +50,7 @@ var stringFunctions = map[string]*definition{
 		return in.findSubstring(in.getText(1), in.getText(0), selectValue(len(in.values) == 3, in.getCount(2), 1))
 	}),
 	"find_in_set": defineFunction("ss", returnSigned, computeSetPosition),
-	"field":       defineFunction("xx*x", inferFieldType, computeFieldPosition).markLazy(),
+	"field":       defineFunction("xx*x", useCollationOf(0, returnSigned), computeFieldPosition).markLazy(),
 	"elt": defineFunction("is*s", returnText, func(in *invocation) any {
 		if position, _ := in.evaluateArgument(0).(int64); 0 < position && position < int64(len(in.operands)) {
 			return in.evaluateArgument(int(position))
@@ -267,13 +267,6 @@ func computeSetPosition(in *invocation) any {
 
 func areAllKinds(operands []operand, matches func(kind) bool) bool {
 	return !slices.ContainsFunc(operands, func(described operand) bool { return described.kind != kindNull && !matches(described.kind) })
-}
-
-func inferFieldType(ctx *sql.Context, bound *call) (_ sql.Type, err error) {
-	if bound.shared, err = mergeDerivations(ctx, bound.operands...); err != nil {
-		return nil, err
-	}
-	return returnSigned(ctx, bound)
 }
 
 func computeFieldPosition(in *invocation) any {
