@@ -18,15 +18,15 @@ The list is consulted during binding, so a cached plan pays nothing for it.
 
 ## The matrix
 
-`TestMatrix` expands about 450 templates over the edge values of 17 kinds of operands, as columns, literals and computed values, and as parameters in
+`TestMatrix` expands about 460 templates over the edge values of 17 kinds of operands, as columns, literals and computed values, and as parameters in
 comparisons and assignments. It compares the value, the kind of the result type, and whether MySQL warns, because strict mode turns warnings into errors.
-Measured with `go test -run TestMatrix -update` on a shared 32-core host: 720,000 cells agree and 75,000 are rejected for their values, in 18 to 33 s;
+Measured with `go test -run TestMatrix -update` on a shared 32-core host: 720,000 cells agree and 75,000 are rejected for their values, in 18 to 50 s;
 10,500 signatures are accepted. The repository holds one digest for each template, so the check without MySQL takes 2 s.
 
 | Run | Cells that differ | Main causes |
 |---|---|---|
 | First | 31,535 | The reference server's default was `utf8mb3`; `IF` keeps the scale of its branch; comparisons see the 9 digits of a quotient, not 4 |
-| Last | 15,400 | Rare pairs such as JSON with `TIME`, whose signatures are rejected |
+| Last | 15,200 | Rare pairs such as JSON with `TIME`, whose signatures are rejected |
 
 One differing cell removes a signature. That twice removed `time_column = 'string'`, for a constant with more fractional digits than the column. Such values are
 now rejected when they are met, and a test lists the common expressions that must stay accepted.

@@ -36,8 +36,8 @@ var numericFunctions = map[string]*definition{
 
 	"ceil":     defineRounding("x", apd.RoundCeiling, math.Ceil),
 	"floor":    defineRounding("x", apd.RoundFloor, math.Floor),
-	"round":    defineRounding("x?i", apd.RoundHalfUp, math.RoundToEven).markReadingConstants(),
-	"truncate": defineRounding("xi", apd.RoundDown, math.Trunc).markReadingConstants(),
+	"round":    defineRounding("x?i", apd.RoundHalfUp, math.RoundToEven),
+	"truncate": defineRounding("xi", apd.RoundDown, math.Trunc),
 
 	"sign":    defineFunction("f", returnSigned, func(in *invocation) any { return cmp.Compare(in.getDouble(0), 0) }),
 	"pow":     defineFunction("ff", returnDouble, func(in *invocation) any { return math.Pow(in.getDouble(0), in.getDouble(1)) }),

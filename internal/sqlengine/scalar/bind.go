@@ -63,12 +63,6 @@ func FindFunction(name string) (sql.Function, bool) {
 // isCurrentTimestamp names the function that the engine must bind itself as a column's default. Lower replaces it elsewhere.
 func isCurrentTimestamp(name string) bool { return cmp.Or(synonyms[name], name) == "now" }
 
-// IsPlanCacheable reports whether a call of a scalar function stays right if its constant operands change.
-func IsPlanCacheable(functionName string) bool {
-	function := functions[cmp.Or(synonyms[functionName], functionName)]
-	return function != nil && !function.readsConstants
-}
-
 // IsVolatile reports whether two evaluations of root on one row can differ within a statement.
 func IsVolatile(ctx *sql.Context, root sql.Expression) bool {
 	return transform.InspectExpr(ctx, root, func(_ *sql.Context, node sql.Expression) bool {

@@ -27,8 +27,8 @@ var calendarFunctions = map[string]*definition{
 	"curdate": defineClock("", func(int) sql.Type { return types.Date }, false),
 
 	"date":       defineFunction("t", returnDate, getFirstArgument),
-	"time":       defineFunction("c", returnTemporal(MakeTimeType), getFirstArgument).markReadingConstants(),
-	"timestamp":  defineFunction("t?x", returnTemporal(makeDatetimeType), computeTimestamp).markReadingConstants(),
+	"time":       defineFunction("c", returnTemporal(MakeTimeType), getFirstArgument),
+	"timestamp":  defineFunction("t?x", returnTemporal(makeDatetimeType), computeTimestamp),
 	"year":       defineDatePart(time.Time.Year),
 	"quarter":    defineDatePart(func(instant time.Time) int { return (int(instant.Month()) + 2) / 3 }),
 	"month":      defineDatePart(func(instant time.Time) int { return int(instant.Month()) }),
@@ -66,16 +66,16 @@ var calendarFunctions = map[string]*definition{
 	"time_to_sec": defineFunction("c", returnSigned, func(in *invocation) any { return in.getMicroseconds(0) / secondLength }),
 	"sec_to_time": defineFunction("d", returnTemporal(MakeTimeType), func(in *invocation) any { return in.clampTime(in.convertSeconds(in.getDecimal(0), apd.RoundHalfUp)) }),
 	"maketime":    defineFunction("iid", returnTemporal(MakeTimeType), computeTimeFromParts),
-	"timediff":    defineFunction("xx", returnTemporal(MakeTimeType), computeTimeDifference).markReadingConstants(),
-	"addtime":     defineFunction("xx", inferTimeSumType, computeTimeSum).markReadingConstants(),
-	"subtime":     defineFunction("xx", inferTimeSumType, computeTimeSum).markReadingConstants(),
+	"timediff":    defineFunction("xx", returnTemporal(MakeTimeType), computeTimeDifference),
+	"addtime":     defineFunction("xx", inferTimeSumType, computeTimeSum),
+	"subtime":     defineFunction("xx", inferTimeSumType, computeTimeSum),
 
-	"unix_timestamp": {parameters: "?t", inferType: returnTemporal(makeSecondsType), compute: computeUnixTime, isLazy: true, readsClock: true, readsConstants: true},
+	"unix_timestamp": {parameters: "?t", inferType: returnTemporal(makeSecondsType), compute: computeUnixTime, isLazy: true, readsClock: true},
 	"from_unixtime":  defineFunction("d?n", inferUnixDateType, computeUnixDate),
-	"convert_tz":     defineFunction("tnn", returnTemporal(makeDatetimeType), convertTimeZone).markReadingConstants(),
+	"convert_tz":     defineFunction("tnn", returnTemporal(makeDatetimeType), convertTimeZone),
 	"date_format":    defineFunction("tn", returnText, func(in *invocation) any { return in.formatInstant(in.getInstant(0), in.getText(1)) }),
 	"time_format":    defineFunction("cn", returnText, computeFormattedTime),
-	"str_to_date":    defineFunction("nn", inferParsedType, parseFormattedDate).markReadingConstants(),
+	"str_to_date":    defineFunction("nn", inferParsedType, parseFormattedDate),
 }
 
 func defineClock(parameters string, makeType func(fractionDigits int) sql.Type, isVolatile bool) *definition {
@@ -93,7 +93,7 @@ func defineClock(parameters string, makeType func(fractionDigits int) sql.Type, 
 		instant := selectValue(isVolatile, time.Now, in.ctx.QueryTime)().UTC().Truncate(getResolution(in.result.scale))
 		return selectValue[any](in.result.kind == kindTime, getTimeOfDay(instant), instant)
 	}
-	return &definition{parameters: parameters, inferType: inferType, compute: compute, readsClock: true, readsConstants: parameters != "", isVolatile: isVolatile}
+	return &definition{parameters: parameters, inferType: inferType, compute: compute, readsClock: true, isVolatile: isVolatile}
 }
 
 // returnTemporal gives a result the fractional digits of its most precise operand.

@@ -26,8 +26,6 @@ type definition struct {
 	compute func(in *invocation) any
 	// isLazy leaves the evaluation of arguments to compute. Otherwise any NULL argument gives NULL.
 	isLazy bool
-	// readsConstants is set if inferType depends on the value of a constant operand.
-	readsConstants bool
 	// readsClock is set if the value depends on when the statement started, and isVolatile if it differs from row to row.
 	readsClock, isVolatile bool
 	// format prints a call as SQL, if that is not name(arguments).
@@ -42,11 +40,6 @@ func defineFunction(parameters string, inferType typeRule, compute func(*invocat
 
 func (function *definition) markLazy() *definition {
 	function.isLazy = true
-	return function
-}
-
-func (function *definition) markReadingConstants() *definition {
-	function.readsConstants = true
 	return function
 }
 

@@ -3,6 +3,7 @@ package scalar
 import (
 	"cmp"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -102,9 +103,18 @@ func compareText(collation sql.CollationID, left, right string) int {
 	return cmp.Or(order, cmp.Compare(len(leftRest), len(rightRest)))
 }
 
-// decomposeSymbols expands the characters, such as ㎏, that have several weights in MySQL and one in a key.
+// decomposeSymbols expands the characters, such as ㎏, that have several weights in MySQL and one in a key,
+// and removes those that have none in MySQL and that of a space in a key.
 func decomposeSymbols(collation sql.CollationID, text string) string {
-	if IsPrintableASCII(text) || expansionsByCollation[collation] == nil || norm.NFKC.IsNormalString(text) {
+	if IsPrintableASCII(text) || expansionsByCollation[collation] == nil {
+		return text
+	}
+	if getWeight := collation.Sorter(); IsPadded(collation) {
+		text = strings.Map(func(character rune) rune {
+			return selectValue(getWeight(character) == getWeight(' ') && !unicode.IsSpace(character), -1, character)
+		}, text)
+	}
+	if norm.NFKC.IsNormalString(text) {
 		return text
 	}
 	return norm.NFKC.String(NormalizeText(collation, text))

@@ -239,11 +239,16 @@ func (in *invocation) findSubstring(text, pattern string, position int) int {
 		if length > len(text) || in.isCancelled() {
 			return 0
 		}
-		if utf8.ValidString(text[:length]) && compareText(collation, text[:length], pattern) == 0 {
+		if utf8.ValidString(text[:length]) && equalsWithoutPadding(collation, text[:length], pattern) {
 			return position
 		}
 		text = text[measureCharacters(text, 1):]
 	}
+}
+
+func equalsWithoutPadding(collation sql.CollationID, left, right string) bool {
+	// The suffix makes trailing spaces significant.
+	return compareText(collation, left, right) == 0 && compareText(collation, left+",", right+",") == 0
 }
 
 // isCancelled ends a search whose time is the product of two lengths.
@@ -256,8 +261,7 @@ func computeSetPosition(in *invocation) any {
 	if in.getText(1) == "" || len(in.getText(1)) < len(in.getText(0)) {
 		return 0
 	}
-	// The suffix makes trailing spaces significant.
-	isSought := func(member string) bool { return compareText(in.shared.collation, member+",", in.getText(0)+",") == 0 }
+	isSought := func(member string) bool { return equalsWithoutPadding(in.shared.collation, member, in.getText(0)) }
 	index := slices.IndexFunc(strings.Split(in.getText(1), ","), isSought)
 	if set, isSet := in.operands[1].valueType.(sql.SetType); isSet && in.operands[0].isConstant && index >= 0 {
 		index = slices.IndexFunc(set.Values(), isSought)
