@@ -29,7 +29,8 @@ func TestCommonExpressionsAreAcceptedAndPrintAsSQL(t *testing.T) {
 	for _, line := range []string{
 		"{{n;u;price;ratio;weight;name;token;status;tags;y;d;dt;t;flag;document}} {{= 1;< '1';<=> NULL;IN (1, 2);NOT IN ('1', '2');IS NULL;BETWEEN 1 AND 2}}",
 		column + " {{BETWEEN '1' AND '2';LIKE '1%';IS NOT TRUE}}",
-		"{{COALESCE;IFNULL;NULLIF;GREATEST;CONCAT;JSON_ARRAY;FIELD}}(" + column + ", {{1;'1';NULL}})",
+		"{{COALESCE;IFNULL;GREATEST;CONCAT;JSON_ARRAY;FIELD}}(" + column + ", {{1;'1';NULL}})",
+		"NULLIF({{n, 0;price, 0;name, '';status, 'a';d, '0001-01-01'}})",
 		"CAST(" + column + " AS {{CHAR(5);SIGNED;DECIMAL(5,1);DATE}})",
 		"CASE {{n;u;name;status;d}} WHEN {{1;'1'}} THEN " + number + " ELSE {{0;'a'}} END",
 		number + " {{+;-;*;/;%;DIV;&;=}} {{n;u;price;ratio;1.5;1e0;'1'}}",

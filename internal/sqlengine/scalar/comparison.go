@@ -49,7 +49,7 @@ func (binder binder) bindComparison(operator string, arguments ...sql.Expression
 	}
 	operands := describeOperands(binder.ctx, arguments)
 	rules := make([]comparator, len(operands)-1)
-	if err := checkTimeConstants(operands); err != nil {
+	if err := checkListKinds(operands); err != nil {
 		return nil, err
 	}
 	// For IN, MySQL converts constants only to the type of a column on the left that is not a YEAR.
@@ -67,13 +67,17 @@ func (binder binder) bindComparison(operator string, arguments ...sql.Expression
 	return newComparison(operator, operands, rules...), nil
 }
 
-// checkTimeConstants rejects a list in which a NULL makes MySQL compare a TIME with the strings as text.
-func checkTimeConstants(operands []operand) error {
+// checkListKinds rejects a list in which one element makes MySQL compare a TIME as text, or a BIGINT as a DOUBLE.
+func checkListKinds(operands []operand) error {
 	hasKind := func(group kind) bool {
 		return slices.ContainsFunc(operands, func(described operand) bool { return described.kind == group })
 	}
 	if operands[0].kind == kindTime && hasKind(kindNull) && hasKind(kindText) {
 		return sqlerror.NewNotSupported("comparing the TIME %s with both NULL and strings; omit the NULL", operands[0].source)
+	}
+	if operands[0].kind.isInteger() && operands[0].isColumn && operands[0].digitCount >= 19 && len(operands) > 2 &&
+		hasKind(kindText) && slices.ContainsFunc(operands[1:], func(described operand) bool { return described.kind.isInteger() }) && hasKind(kindNull) {
+		return sqlerror.NewNotSupported("comparing the BIGINT %s with numbers, strings and NULL; write only numbers", operands[0].source)
 	}
 	return nil
 }
@@ -90,7 +94,7 @@ func newComparison(operator string, operands []operand, rules ...comparator) *co
 func (binder binder) bindBetween(arguments []sql.Expression) (sql.Expression, error) {
 	operands := describeOperands(binder.ctx, arguments)
 	value, lower, upper := operands[0], operands[1], operands[2]
-	if err := cmp.Or(checkTimeConstants(operands), binder.checkPair("between", value.kind, lower.kind), binder.checkPair("between", value.kind, upper.kind)); err != nil {
+	if err := cmp.Or(checkListKinds(operands), binder.checkPair("between", value.kind, lower.kind), binder.checkPair("between", value.kind, upper.kind)); err != nil {
 		return nil, err
 	}
 	lower.isColumn, upper.isColumn = false, false
@@ -102,6 +106,9 @@ func (binder binder) bindBetween(arguments []sql.Expression) (sql.Expression, er
 	switch isMixed := lowerDomain != upperDomain && lower.kind != kindNull && upper.kind != kindNull && value.kind != kindNull; {
 	case isMixed && (hasKind(kind.isTemporal) || value.kind == kindYear || value.kind == kindBinary):
 		return nil, sqlerror.NewNotSupported("%s BETWEEN %s AND %s; CAST both bounds to one type", value.kind, lower.kind, upper.kind)
+	case rule.domain == kindDecimal && (lower.kind == kindNull || upper.kind == kindNull):
+		// For MySQL, NULL has the type of a string.
+		rule.domain = kindDouble
 	case isMixed, rule.domain == kindJSON:
 		rule.domain = selectValue(hasKind(kind.isNumber), kindDouble, kindText)
 	}

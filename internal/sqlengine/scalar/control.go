@@ -201,10 +201,15 @@ func (binder binder) bindNullIf(value, excluded sql.Expression) (sql.Expression,
 	if err != nil {
 		return nil, err
 	}
-	if describeOperand(binder.ctx, value).kind.isTemporal() {
+	if first, second := describeOperand(binder.ctx, value).kind, describeOperand(binder.ctx, excluded).kind; first.isTemporal() {
+		// The result is a string, from which MySQL derives numbers and dates by rules of its own.
+		if !second.isString() && second != kindNull {
+			return nil, sqlerror.NewNotSupported("NULLIF of a %s and a %s; write CASE WHEN", first, second)
+		}
 		if value, err = binder.bindCast(&ast.ConvertType{Type: "char"}, []sql.Expression{value}); err != nil {
 			return nil, err
 		}
+		value.(*call).result.choiceKinds = 1 << first
 	}
 	return binder.bindCall("case", controlFunctions["case"], []sql.Expression{value, isExcluded, expression.NewLiteral(nil, types.Null)})
 }

@@ -55,6 +55,12 @@ func (group kind) isString() bool   { return kindText <= group && group <= kindS
 func (group kind) hasDate() bool    { return group == kindDate || group == kindDatetime }
 func (group kind) isTemporal() bool { return kindDate <= group && group <= kindTime }
 
+// Sets of kinds, as in operand.choiceKinds.
+const (
+	temporalKinds = 1<<kindDate | 1<<kindDatetime | 1<<kindTime
+	numberKinds   = 1<<kindSigned | 1<<kindUnsigned | 1<<kindDecimal | 1<<kindFloat | 1<<kindDouble
+)
+
 // Limits of MySQL's types.
 const (
 	maxPrecision      = 65
