@@ -204,3 +204,45 @@ func TestStatementOnSeveralHotRowsDoesNotStarve(t *testing.T) {
 	}
 	require.Equal(t, fmt.Sprint(2*statementCount*rowCount), fixture.query("SELECT SUM(m) FROM t"))
 }
+
+// A transaction may still fail if the machine stalls it beyond its turn, so most must succeed, and none may be lost.
+func TestLockingTransactionsWaitForEachOther(t *testing.T) {
+	const clientCount, transactionCount = 8, 15
+	fixture := newFixture(t, clustertest.Start(t, localcluster.Config{MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 2}), "hot")
+	fixture.execute("CREATE TABLE t (id INT PRIMARY KEY, n BIGINT)", "INSERT INTO t VALUES (1, 0), (2, 0)")
+	incrementRows := func(pool *sql.DB) error {
+		transaction, err := pool.Begin()
+		if err != nil {
+			return err
+		}
+		defer func() { _ = transaction.Rollback() }()
+		for id := 1; id <= 2; id++ {
+			var value int
+			if err := transaction.QueryRow("SELECT n FROM t WHERE id = ? FOR UPDATE", id).Scan(&value); err != nil {
+				return err
+			}
+			if _, err := transaction.Exec("UPDATE t SET n = ? WHERE id = ?", value+1, id); err != nil {
+				return err
+			}
+		}
+		return transaction.Commit()
+	}
+	var commitCount atomic.Int64
+	var clients errgroup.Group
+	for client := range clientCount {
+		pool := fixture.openPool(client)
+		clients.Go(func() error {
+			for range transactionCount {
+				if err := incrementRows(pool); err == nil {
+					commitCount.Add(1)
+				} else if sqlclient.GetErrorNumber(err) != 1213 {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, clients.Wait())
+	require.Greater(t, commitCount.Load(), int64(clientCount*transactionCount*3/4))
+	require.Equal(t, fmt.Sprintf("%[1]d | %[1]d", commitCount.Load()), fixture.query("SELECT n FROM t"))
+}

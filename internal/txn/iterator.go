@@ -45,7 +45,7 @@ type Iterator struct {
 // Scan returns an iterator over span. It reads nothing until Next is called.
 func (transaction *Transaction) Scan(span *pb.Span, options ScanOptions) *Iterator {
 	transaction.mutex.Lock()
-	transaction.hasOtherReads = true
+	transaction.hasOtherReads, transaction.isSnapshotPinned = true, true
 	transaction.mutex.Unlock()
 	iterator := &Iterator{
 		transaction: transaction, options: options, pageRowCount: min(options.FirstPageRowCount, maxPageRowCount),

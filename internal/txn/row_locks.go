@@ -33,8 +33,8 @@ func (locks *rowLocks) findRow(key []byte) (index int, isFound bool) {
 }
 
 // LockRows is called before a read of rows that the transaction will write or lock, and not concurrently
-// with another method.
-func (transaction *Transaction) LockRows(ctx context.Context, rowKeys [][]byte) error {
+// with another method. If the transaction has so far read only such rows, its snapshot may advance, subject to checkSnapshot.
+func (transaction *Transaction) LockRows(ctx context.Context, rowKeys [][]byte, checkSnapshot func(timestamp uint64) error) error {
 	if len(rowKeys) == 0 || len(transaction.locks.rows)+len(rowKeys) > maxRetryKeyCount || transaction.group != nil {
 		return nil
 	}
@@ -52,15 +52,21 @@ func (transaction *Transaction) LockRows(ctx context.Context, rowKeys [][]byte) 
 		response, err := transaction.lockRow(ctx, rowKeys[0])
 		return state.recordRead(rowKeys[0], response, err)
 	}
+	isOutdated := false
 	for _, key := range slices.SortedFunc(slices.Values(rowKeys), bytes.Compare) {
 		if _, isLocked := transaction.locks.findRow(key); isLocked {
 			continue
 		}
-		if _, err := transaction.lockRow(ctx, key); err != nil {
+		response, err := transaction.lockRow(ctx, key)
+		if err != nil {
 			return convertError(err)
 		}
+		isOutdated = isOutdated || len(response.Locks) > 0 || response.ConflictTimestamp > transaction.identity.timestamp
 	}
-	return nil
+	if !isOutdated || transaction.isSnapshotPinned {
+		return nil
+	}
+	return transaction.advanceSnapshot(ctx, checkSnapshot)
 }
 
 func (transaction *Transaction) lockRow(ctx context.Context, key []byte) (*pb.KVResponse, error) {
@@ -78,11 +84,43 @@ func (transaction *Transaction) lockRow(ctx context.Context, key []byte) (*pb.KV
 	return response, err
 }
 
+// PinSnapshot keeps LockRows from advancing the snapshot.
+func (transaction *Transaction) PinSnapshot() {
+	transaction.mutex.Lock()
+	defer transaction.mutex.Unlock()
+	transaction.isSnapshotPinned = true
+}
+
+// advanceSnapshot moves to a new snapshot if every earlier read has the same result there. The transaction
+// has sent no write, so it is then indistinguishable from one that began at that snapshot.
+func (transaction *Transaction) advanceSnapshot(ctx context.Context, checkSnapshot func(uint64) error) error {
+	issued, err := transaction.client.issueIdentity(ctx)
+	if err == nil {
+		err = checkSnapshot(issued.timestamp)
+	}
+	if err != nil {
+		return err
+	}
+	var readKeys [][]byte
+	var expectedPairs []*pb.KeyValue
+	for _, row := range transaction.locks.rows {
+		if row.isRead {
+			readKeys, expectedPairs = append(readKeys, row.key), append(expectedPairs, row.pairs...)
+		}
+	}
+	pairs, err := transaction.client.kv.Get(ctx, issued.timestamp, readKeys)
+	if err == nil && hasEqualPairs(pairs, expectedPairs) {
+		transaction.beginTime = transaction.client.runtime.Now()
+		transaction.setIdentity(issued)
+	}
+	return convertError(err)
+}
+
 func hasEqualPairs(left, right []*pb.KeyValue) bool {
 	return slices.EqualFunc(left, right, (*pb.KeyValue).EqualVT)
 }
 
-// readSnapshot reads a locked row only once.
+// readSnapshot reads a locked row only once. A read of any other row pins the snapshot.
 func (transaction *Transaction) readSnapshot(ctx context.Context, sortedKeys [][]byte) ([]*pb.KeyValue, error) {
 	locks := &transaction.locks
 	transaction.mutex.Lock()
@@ -101,6 +139,7 @@ func (transaction *Transaction) readSnapshot(ctx context.Context, sortedKeys [][
 	for _, key := range sortedKeys {
 		index, isLocked := locks.findRow(key)
 		if !isLocked {
+			transaction.isSnapshotPinned = true
 			break
 		}
 		row := locks.rows[index]

@@ -68,9 +68,10 @@ type Transaction struct {
 	sizeBytes  int
 	isFinished bool
 	// readKey is the first key that was read from the snapshot; hasOtherReads covers all other keys.
-	readKey       []byte
-	hasOtherReads bool
-	locks         rowLocks
+	readKey          []byte
+	hasOtherReads    bool
+	locks            rowLocks
+	isSnapshotPinned bool
 }
 
 // MarkRetryable declares that the transaction writes, and that the caller retries a conflict with

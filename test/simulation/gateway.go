@@ -131,14 +131,17 @@ func (attempt *transaction) recordOutcome(err error) {
 	}
 }
 
-// readRows must precede the transaction's writes of those rows.
-func (attempt *transaction) readRows(ctx context.Context, rowIDs []int) (rows []row, err error) {
-	world := attempt.gateway.world
-	var rowKeys [][]byte
+func (world *world) makeRowKeys(rowIDs []int) (rowKeys [][]byte) {
 	for _, rowID := range rowIDs {
 		rowKeys = append(rowKeys, world.makeRowKey(rowID))
 	}
-	tuples, err := attempt.BatchGet(ctx, rowKeys)
+	return rowKeys
+}
+
+// readRows must precede the transaction's writes of those rows.
+func (attempt *transaction) readRows(ctx context.Context, rowIDs []int) (rows []row, err error) {
+	world := attempt.gateway.world
+	tuples, err := attempt.BatchGet(ctx, world.makeRowKeys(rowIDs))
 	for index, tuple := range tuples {
 		rows = append(rows, world.decodeRow(rowIDs[index], tuple))
 		attempt.record.recordRead(getVersion(rowIDs[index], rows[index]))

@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"rangefill/internal/concurrency"
@@ -97,10 +98,28 @@ func (attempt *transaction) insertRow(ctx context.Context) error {
 	return attempt.writeRow(ctx, rowID, nil, world.drawRow(rowID, nil, attempt.record), false)
 }
 
+// readRowsForUpdate reads the rows in a few statements, most of which lock them first.
+func (attempt *transaction) readRowsForUpdate(ctx context.Context, rowIDs []int) (rows []row, err error) {
+	world := attempt.gateway.world
+	for statementRowIDs := range slices.Chunk(rowIDs, max(1+world.random.IntN(2), len(rowIDs)/3)) {
+		if world.drawChance(0.8) {
+			if err := attempt.LockRows(ctx, world.makeRowKeys(statementRowIDs), attempt.checkLease); err != nil {
+				return nil, err
+			}
+		}
+		statementRows, err := attempt.readRows(ctx, statementRowIDs)
+		if err != nil {
+			return nil, err
+		}
+		rows = append(rows, statementRows...)
+	}
+	return rows, nil
+}
+
 // updateRows reads the rows, and then updates, inserts, deletes, locks or skips each.
 func (attempt *transaction) updateRows(ctx context.Context, rowIDs []int) error {
 	world := attempt.gateway.world
-	rows, err := attempt.readRows(ctx, rowIDs)
+	rows, err := attempt.readRowsForUpdate(ctx, rowIDs)
 	if err != nil {
 		return err
 	}

@@ -38,10 +38,12 @@ func (session *Session) beginTransaction(ctx *sql.Context, begin *ast.Begin, tex
 	}
 	// The parser drops WITH CONSISTENT SNAPSHOT. Otherwise the first read takes the snapshot.
 	if strings.Contains(strings.ToUpper(text), "SNAPSHOT") {
-		if _, err := session.transaction.Start(ctx); err != nil {
+		started, err := session.transaction.Start(ctx)
+		if err != nil {
 			session.rollBackTransaction()
 			return err
 		}
+		started.PinSnapshot()
 	}
 	return nil
 }

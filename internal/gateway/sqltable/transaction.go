@@ -336,5 +336,5 @@ func (statement *Statement) Apply(ctx context.Context) (err error) {
 
 // lockRows waits for the other writers of rows that the statement is about to read and then write or lock.
 func (statement *Statement) lockRows(ctx context.Context, rowKeys [][]byte) error {
-	return statement.transaction.started.LockRows(ctx, rowKeys)
+	return statement.transaction.started.LockRows(ctx, rowKeys, statement.transaction.checkLeases)
 }
