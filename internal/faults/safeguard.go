@@ -24,6 +24,7 @@ const (
 	// Without TransactionIdentity, a speculative transaction that fails early is recorded under its lower bound.
 	TransactionIdentity Safeguard = "transaction_identity"
 	PeerFence           Safeguard = "peer_fence"
+	ReadSequence        Safeguard = "read_sequence"
 	// ImmediateRetry affects speed only. Without it, a stale epoch is followed by 2/4/8/16 s backoff.
 	ImmediateRetry Safeguard = "immediate_retry"
 )

@@ -11,6 +11,7 @@ package kvclient
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -55,6 +56,8 @@ type Client struct {
 	outcomes       outcomeCache
 	commitWindows  commitWindows
 	ingestSequence atomic.Uint64
+	// readSequences maps a store id to an *atomic.Uint64 with the read sequence of a recent response.
+	readSequences sync.Map
 	// lookupFailureTime is the time of the last failed directory lookup.
 	lookupFailureTime atomic.Pointer[time.Time]
 }

@@ -40,6 +40,7 @@ func (client *Client) sendRequest(ctx context.Context, target routingKey, buildR
 		if err == nil {
 			if response.Error == nil {
 				client.recordLeader(current, storeID)
+				client.recordReadSequence(storeID, response)
 				return response, nil
 			}
 			err = response.Error

@@ -59,7 +59,11 @@ func newTimestampBatcher(client *Client) *timestampBatcher {
 }
 
 func (transport networkTransport) GetTimestamp(ctx context.Context) (uint64, error) {
-	client := transport.client
+	return transport.client.RequestTimestamp()(ctx)
+}
+
+// RequestTimestamp starts GetTimestamp for a client from Connect, and returns the function that waits for it.
+func (client *Client) RequestTimestamp() func(context.Context) (uint64, error) {
 	client.startDiscovery()
 	batcher := client.timestamps
 	batcher.mutex.Lock()
@@ -75,7 +79,11 @@ func (transport networkTransport) GetTimestamp(ctx context.Context) (uint64, err
 	} else {
 		batcher.mutex.Unlock()
 	}
+	return func(ctx context.Context) (uint64, error) { return batcher.waitForTimestamp(ctx, batch, offset) }
+}
 
+func (batcher *timestampBatcher) waitForTimestamp(ctx context.Context, batch *timestampBatch, offset uint32) (uint64, error) {
+	client := batcher.client
 	if concurrency.WaitBriefly(batch.done) {
 		return batch.firstTimestamp + uint64(offset), nil
 	}

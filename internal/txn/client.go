@@ -96,14 +96,6 @@ func (client *Client) newTransaction() *Transaction {
 	return transaction
 }
 
-func (client *Client) getTimestamp(ctx context.Context) (uint64, error) {
-	timestamp, err := client.kv.GetTimestamp(ctx)
-	if err == nil && timestamp > client.newestTimestamp.Load() {
-		client.newestTimestamp.Store(timestamp)
-	}
-	return timestamp, err
-}
-
 // Run extends the locks of slow commits and publishes the client's reader hold until ctx ends. It
 // then waits briefly for asynchronous commits.
 func (client *Client) Run(ctx context.Context) {
@@ -143,7 +135,7 @@ func (client *Client) publishHold(ctx context.Context, lease *metakv.LeaseID) er
 	ctx, cancel := client.runtime.WithTimeout(ctx, holdLeaseTTL/6)
 	defer cancel()
 	startUptime := client.runtime.GetUptime()
-	holdTimestamp, err := client.getTimestamp(ctx)
+	issued, err := client.issueIdentity(ctx)
 	if err != nil {
 		return err
 	}
@@ -151,6 +143,7 @@ func (client *Client) publishHold(ctx context.Context, lease *metakv.LeaseID) er
 		client.minRoundTrip.Store(int64(roundTrip))
 	}
 	client.mutex.Lock()
+	holdTimestamp := issued.timestamp
 	client.floorTimestamp = holdTimestamp
 	for _, lowerBound := range client.active {
 		holdTimestamp = min(holdTimestamp, lowerBound)

@@ -51,7 +51,7 @@ func (transaction *Transaction) Commit(ctx context.Context, checkTimestamp func(
 	if writes.sizeBytes == 0 {
 		// Statements that match no row must not wait for each other's snapshots.
 		transaction.releaseKeys()
-		return transaction.confirmSnapshot(ctx)
+		return transaction.confirmReads(ctx)
 	}
 	err := transaction.finishWrites(ctx, writes, checkTimestamp)
 	commitCounter.WithLabelValues(getOutcomeLabel(err)).Inc()

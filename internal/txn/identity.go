@@ -8,6 +8,7 @@ import (
 
 	"rangefill/internal/faults"
 	"rangefill/internal/keys"
+	"rangefill/internal/kvclient"
 )
 
 const (
@@ -17,7 +18,7 @@ const (
 )
 
 // identity is a start timestamp that names one transaction in locks, versions and cached outcomes.
-// Only issueIdentity creates one, and at most one commit uses it: the members of a commit group share
+// Only a response of the oracle creates one, and at most one commit uses it: the members of a commit group share
 // both. The zero value means that the transaction has none, and has therefore sent no write.
 type identity struct{ timestamp uint64 }
 
@@ -27,7 +28,14 @@ type lowerBound uint64
 
 // issueIdentity returns a timestamp that the oracle has issued to no other caller.
 func (client *Client) issueIdentity(ctx context.Context) (identity, error) {
-	timestamp, err := client.getTimestamp(ctx)
+	return client.receiveIdentity(ctx, client.kv.GetTimestamp)
+}
+
+func (client *Client) receiveIdentity(ctx context.Context, waitForTimestamp kvclient.TimestampWaiter) (identity, error) {
+	timestamp, err := waitForTimestamp(ctx)
+	if err == nil && timestamp > client.newestTimestamp.Load() {
+		client.newestTimestamp.Store(timestamp)
+	}
 	return identity{timestamp}, err
 }
 

@@ -51,6 +51,7 @@ func (commit *committer) tryOnePhase(ctx context.Context, checkTimestamp func(ui
 		}
 		commit.unlockedKeyCount = keyCount
 	}
+	readSequence := commit.kv.GetReadSequence(commit.keys[0])
 	issued, err := commit.issueCommitTimestamp(ctx, checkTimestamp)
 	if err != nil {
 		return 0, err
@@ -61,7 +62,7 @@ func (commit *committer) tryOnePhase(ctx context.Context, checkTimestamp func(ui
 		defer transaction.client.addSpareIdentity(issued)
 	}
 	commitTimestamp := issued.timestamp
-	isCommitted, err := commit.sendOnePhaseRequest(ctx, keyCount, commitTimestamp)
+	isCommitted, err := commit.sendOnePhaseRequest(ctx, keyCount, commitTimestamp, readSequence)
 	switch {
 	case err != nil:
 		return 0, convertError(err)
@@ -108,7 +109,7 @@ func (commit *committer) endSpeculation(ctx context.Context, hasSecondaryKeys bo
 }
 
 // sendOnePhaseRequest sends the first keyCount keys. Without an error, false leaves the outcome open.
-func (commit *committer) sendOnePhaseRequest(ctx context.Context, keyCount int, commitTimestamp uint64) (isCommitted bool, err error) {
+func (commit *committer) sendOnePhaseRequest(ctx context.Context, keyCount int, commitTimestamp, readSequence uint64) (isCommitted bool, err error) {
 	response, _, err := commit.kv.SendForFirstKeys(ctx, commit.keys[:keyCount], func(sentKeys [][]byte) *pb.KVRequest {
 		commit.onePhaseSendCount++
 		request := &pb.PrewriteRequest{
@@ -119,7 +120,7 @@ func (commit *committer) sendOnePhaseRequest(ctx context.Context, keyCount int, 
 			// The range has split.
 			request.CommitTimestamp = 0
 		}
-		return &pb.KVRequest{Request: &pb.KVRequest_Prewrite{Prewrite: request}, RowLockOwner: commit.transaction.locks.ownerID}
+		return &pb.KVRequest{Request: &pb.KVRequest_Prewrite{Prewrite: request}, RowLockOwner: commit.transaction.locks.ownerID, ReadSequence: readSequence}
 	})
 	if response.GetTransactionStatus().GetState() == pb.TransactionState_TRANSACTION_STATE_COMMITTED {
 		return true, nil

@@ -19,6 +19,8 @@ type speculation struct {
 	key               []byte
 	pairs             []*pb.KeyValue
 	conflictTimestamp uint64
+	// isQuery makes the read a current one. isConfirmed is set once that has succeeded.
+	isQuery, isConfirmed bool
 	// err is the first failure, after which the transaction can only fail.
 	err error
 }
@@ -37,6 +39,52 @@ func (client *Client) BeginSpeculative(ctx context.Context, checkSnapshot func(t
 	transaction := client.newTransaction()
 	transaction.lowerBound, transaction.speculation = bound, &speculation{checkSnapshot: checkSnapshot}
 	return transaction, nil
+}
+
+// BeginQuery is BeginSpeculative for a transaction that probably reads one row and writes nothing.
+func (client *Client) BeginQuery(ctx context.Context, checkSnapshot func(timestamp uint64) error) (*Transaction, error) {
+	transaction, err := client.BeginSpeculative(ctx, checkSnapshot)
+	if err == nil && transaction.speculation != nil {
+		transaction.speculation.isQuery = true
+	}
+	return transaction, err
+}
+
+// readCurrent reads a key without waiting for a timestamp. The timestamp that it requests meanwhile proves
+// that the schema lease was still valid, and becomes the snapshot if the key is being written.
+func (transaction *Transaction) readCurrent(ctx context.Context, state *speculation, key []byte) error {
+	client := transaction.client
+	if client.queues.hotRows.IsHot(key) {
+		return transaction.confirmSnapshotLocked(ctx)
+	}
+	waitForTimestamp := client.kv.RequestTimestamp(ctx)
+	response, err := client.kv.ReadCurrent(ctx, key)
+	if err != nil {
+		return convertError(err)
+	}
+	issued, err := client.receiveIdentity(ctx, waitForTimestamp)
+	if err == nil {
+		err = state.checkSnapshot(max(issued.timestamp, response.ConflictTimestamp))
+	}
+	switch {
+	case err != nil:
+		return err
+	case response.NeedsTimestamp || len(response.Locks) > 0:
+		transaction.setIdentity(issued)
+		transaction.speculation = nil
+		return nil
+	default:
+		state.isConfirmed = true
+		return state.recordRead(key, response, nil)
+	}
+}
+
+// confirmReads returns nil if what the transaction has read may be revealed.
+func (transaction *Transaction) confirmReads(ctx context.Context) error {
+	if state := transaction.speculation; state != nil && state.isConfirmed {
+		return state.err
+	}
+	return transaction.confirmSnapshot(ctx)
 }
 
 func (state *speculation) recordRead(key []byte, response *pb.KVResponse, err error) error {
@@ -68,6 +116,10 @@ func (transaction *Transaction) readSpeculatively(ctx context.Context, sortedKey
 	defer transaction.snapshotMutex.Unlock()
 	state := transaction.speculation
 	if state != nil && state.err == nil && state.key == nil && len(sortedKeys) == 1 {
+		if state.isQuery {
+			state.err = transaction.readCurrent(ctx, state, sortedKeys[0])
+			return state.pairs, state.isConfirmed, state.err
+		}
 		response, err := transaction.client.kv.ReadLatest(ctx, sortedKeys[0], 0)
 		if err := state.recordRead(sortedKeys[0], response, err); err != nil {
 			return nil, false, err

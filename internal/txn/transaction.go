@@ -324,7 +324,7 @@ func (transaction *Transaction) Abort(cause error) error {
 	}
 	transaction.releaseKeys()
 	if cause != nil && !IsRetryable(cause) && !errors.Is(cause, context.Canceled) {
-		cause = cmp.Or(transaction.confirmSnapshot(context.Background()), cause)
+		cause = cmp.Or(transaction.confirmReads(context.Background()), cause)
 	}
 	return cause
 }

@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"time"
 
 	"rangefill/internal/catalog"
 	"rangefill/internal/concurrency"
@@ -16,7 +17,10 @@ import (
 	"rangefill/internal/txn"
 )
 
-const maxAttemptCount = 6
+const (
+	maxAttemptCount     = 6
+	overtakeProbability = 0.05
+)
 
 var errDuplicateEntry = errors.New("duplicate entry in a unique index")
 
@@ -57,6 +61,41 @@ func (gateway *gateway) runExplicit(ctx context.Context, body func(*transaction)
 	// A transaction can take its snapshot long before it first uses the table.
 	gateway.stallSometimes(ctx)
 	return attempt.runAndCommit(ctx, body)
+}
+
+// runQuery reads one row without a timestamp, and sometimes another one.
+func (gateway *gateway) runQuery(ctx context.Context, rowID int) (err error) {
+	attempt := &transaction{gateway: gateway, record: gateway.world.history.beginTransaction()}
+	if attempt.Transaction, err = gateway.transactions.BeginQuery(ctx, attempt.checkLease); err != nil {
+		return err
+	}
+	return attempt.runAndCommit(ctx, func(*transaction) (err error) {
+		if _, err = attempt.readRows(ctx, []int{rowID}); err == nil && gateway.world.drawChance(0.1) {
+			_, err = attempt.readRows(ctx, gateway.world.drawRowIDs(1))
+		}
+		return err
+	})
+}
+
+// overtakeCommit runs while a commit of rowID has its timestamp and is not yet sent. A snapshot above that
+// timestamp misses another row's write, after whose acknowledgement a query misses the commit.
+func (gateway *gateway) overtakeCommit(ctx context.Context, rowID int) {
+	otherIDs, overtaken := gateway.world.drawRowIDs(1), gateway.NewEvent()
+	gateway.tasks.Go(func() {
+		defer overtaken.Set()
+		_ = gateway.runExplicit(ctx, func(reader *transaction) error {
+			_ = gateway.runAutocommit(ctx, func(writer *transaction) error { return writer.updateRows(ctx, otherIDs) })
+			_ = gateway.runQuery(ctx, rowID)
+			overtaken.Set()
+			_ = gateway.sleep(ctx, gateway.world.drawDuration(0, 200*time.Millisecond))
+			_, err := reader.readRows(ctx, append(otherIDs, rowID))
+			return err
+		})
+	})
+	// The statements may need a lock that the commit holds.
+	waitContext, cancel := gateway.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_ = overtaken.Wait(waitContext)
 }
 
 // runAutocommit runs body without a snapshot, and repeats it after a conflict.
@@ -105,6 +144,9 @@ func (attempt *transaction) runAndCommit(ctx context.Context, body func(*transac
 				return catalog.ErrSchemaChanged
 			}
 			err := attempt.checkLease(timestamp)
+			if writes := attempt.record.writes; len(writes) == 1 && gateway.world.drawFault(overtakeProbability) {
+				gateway.overtakeCommit(ctx, writes[0].created.rowID)
+			}
 			if attempt.stallsInCommit {
 				attempt.stallsInCommit = false
 				_ = gateway.sleep(ctx, gateway.world.drawScaledDuration(2*leaseTTL))

@@ -26,6 +26,7 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.ReadTracking:          "slow_and_large_transactions",
 		faults.TransactionIdentity:   "slow_and_large_transactions",
 		faults.IngestSync:            "power_loss",
+		faults.ReadSequence:          "slow_and_large_transactions",
 		faults.OldDiskCheck:          "disk_loss",
 		faults.LogDamageCheck:        "disk_loss",
 		faults.HeartbeatLogCheck:     "divergent_log",

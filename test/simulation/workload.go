@@ -61,7 +61,7 @@ func (gateway *gateway) runRandomTransaction(ctx context.Context) {
 		_, err := attempt.readRows(ctx, world.drawRowIDs(1+world.random.IntN(8)))
 		return err
 	}
-	switch choice := world.random.IntN(20); {
+	switch choice := world.random.IntN(23); {
 	case world.isReadOnly && world.areFaultsActive:
 		_ = gateway.runExplicit(ctx, readRandomRows)
 	case world.drawChance(world.config.HotRowProbability):
@@ -69,6 +69,7 @@ func (gateway *gateway) runRandomTransaction(ctx context.Context) {
 		for range 1 + world.random.IntN(maxBurstLength) {
 			burst.Go(func() { _ = gateway.runAutocommit(ctx, makeUpdate([]int{rowID})) })
 		}
+		_ = gateway.runQuery(ctx, rowID)
 		burst.Wait()
 	case world.drawChance(world.config.LargeTransactionProbability):
 		if gateway.runExplicit(ctx, makeUpdate(world.drawRowIDs(largeRowCount))) == nil {
@@ -84,6 +85,8 @@ func (gateway *gateway) runRandomTransaction(ctx context.Context) {
 		_ = gateway.runExplicit(ctx, makeUpdate(world.drawRowIDs(1+world.random.IntN(4))))
 	case choice < 18:
 		_ = gateway.runExplicit(ctx, readRandomRows)
+	case choice < 21:
+		_ = gateway.runQuery(ctx, world.drawRowIDs(1)[0])
 	default:
 		_ = gateway.runExplicit(ctx, func(attempt *transaction) error { return attempt.compareIndexesWithTable(ctx) })
 	}

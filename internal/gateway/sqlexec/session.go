@@ -202,6 +202,8 @@ func (session *Session) dispatchStatement(ctx *sql.Context, statement *sqlparse.
 	defer func() { session.forwarding.statement, session.forwarding.bindings = nil, nil }()
 	var kind sqltable.StatementKind
 	switch tree := statement.Tree.(type) {
+	case *ast.Select:
+		kind.IsSimpleQuery = statement.IsCacheable && len(tree.From) == 1
 	case ast.SelectStatement, *ast.Explain:
 	case *ast.Insert:
 		kind = sqltable.StatementKind{IsWrite: true, IsInsert: true, IsIgnoring: tree.Ignore != "", HandlesDuplicates: tree.Action == ast.ReplaceStr || tree.Ignore != "" || len(tree.OnDup) > 0}

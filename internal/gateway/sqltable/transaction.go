@@ -101,6 +101,8 @@ func (transaction *Transaction) Start(ctx context.Context) (_ *txn.Transaction, 
 		transaction.started, err = client.BeginRetry(ctx, *transaction.retry, transaction.checkLeases)
 	case isRetryable:
 		transaction.started, err = client.BeginSpeculative(ctx, transaction.checkLeases)
+	case transaction.isAutocommit && transaction.statement != nil && transaction.statement.IsSimpleQuery:
+		transaction.started, err = client.BeginQuery(ctx, transaction.checkLeases)
 	default:
 		transaction.started, err = client.Begin(ctx)
 	}
@@ -229,6 +231,8 @@ type StatementKind struct {
 	AllowsCachedSchema bool
 	// IsIgnoring is set for IGNORE.
 	IsIgnoring bool
+	// IsSimpleQuery marks a SELECT without a join or a subquery.
+	IsSimpleQuery bool
 	// HandlesDuplicates is set for IGNORE, REPLACE and ON DUPLICATE KEY UPDATE.
 	HandlesDuplicates bool
 	IsWrite, IsInsert bool

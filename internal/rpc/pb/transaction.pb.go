@@ -140,10 +140,13 @@ type KVRequest struct {
 	//	*KVRequest_ScanLocks
 	//	*KVRequest_ExtendLock
 	//	*KVRequest_ReleaseRows
+	//	*KVRequest_GetCurrent
 	Request isKVRequest_Request `protobuf_oneof:"request"`
 	// If not 0, a get of one key first waits in the row's queue at the leader, and then holds the row for
 	// this owner. A prewrite that commits releases its rows. The queue only avoids conflicts.
 	RowLockOwner uint64 `protobuf:"fixed64,11,opt,name=row_lock_owner,json=rowLockOwner,proto3" json:"row_lock_owner,omitempty"`
+	// A one-phase prewrite: a KVResponse.read_sequence that arrived before its commit timestamp was requested.
+	ReadSequence uint64 `protobuf:"fixed64,13,opt,name=read_sequence,json=readSequence,proto3" json:"read_sequence,omitempty"`
 	// The request is sent with the next one or after a short delay, has no response, and may be lost.
 	IsLazy        bool `protobuf:"varint,15,opt,name=is_lazy,json=isLazy,proto3" json:"is_lazy,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -273,9 +276,25 @@ func (x *KVRequest) GetReleaseRows() *ReleaseRowsRequest {
 	return nil
 }
 
+func (x *KVRequest) GetGetCurrent() []byte {
+	if x != nil {
+		if x, ok := x.Request.(*KVRequest_GetCurrent); ok {
+			return x.GetCurrent
+		}
+	}
+	return nil
+}
+
 func (x *KVRequest) GetRowLockOwner() uint64 {
 	if x != nil {
 		return x.RowLockOwner
+	}
+	return 0
+}
+
+func (x *KVRequest) GetReadSequence() uint64 {
+	if x != nil {
+		return x.ReadSequence
 	}
 	return 0
 }
@@ -324,6 +343,11 @@ type KVRequest_ReleaseRows struct {
 	ReleaseRows *ReleaseRowsRequest `protobuf:"bytes,10,opt,name=release_rows,json=releaseRows,proto3,oneof"`
 }
 
+type KVRequest_GetCurrent struct {
+	// A linearizable read of one key, without a timestamp.
+	GetCurrent []byte `protobuf:"bytes,12,opt,name=get_current,json=getCurrent,proto3,oneof"`
+}
+
 func (*KVRequest_Get) isKVRequest_Request() {}
 
 func (*KVRequest_Scan) isKVRequest_Request() {}
@@ -339,6 +363,8 @@ func (*KVRequest_ScanLocks) isKVRequest_Request() {}
 func (*KVRequest_ExtendLock) isKVRequest_Request() {}
 
 func (*KVRequest_ReleaseRows) isKVRequest_Request() {}
+
+func (*KVRequest_GetCurrent) isKVRequest_Request() {}
 
 // KVResponse holds the fields that apply to its request.
 type KVResponse struct {
@@ -357,12 +383,16 @@ type KVResponse struct {
 	ExistingKey []byte `protobuf:"bytes,7,opt,name=existing_key,json=existingKey,proto3" json:"existing_key,omitempty"`
 	// check_transaction, extend_lock, resolve of a primary key; prewrite if it committed or is rolled back.
 	TransactionStatus *TransactionStatus `protobuf:"bytes,8,opt,name=transaction_status,json=transactionStatus,proto3" json:"transaction_status,omitempty"`
-	// get with is_unconfirmed: the Mutation.conflict_timestamp that verifies the read.
+	// get with is_unconfirmed, get_current: the Mutation.conflict_timestamp that verifies the read.
 	ConflictTimestamp uint64 `protobuf:"varint,9,opt,name=conflict_timestamp,json=conflictTimestamp,proto3" json:"conflict_timestamp,omitempty"`
 	// get with row_lock_owner: the number of owners that were ahead in the row's queue.
 	PredecessorCount uint32 `protobuf:"varint,10,opt,name=predecessor_count,json=predecessorCount,proto3" json:"predecessor_count,omitempty"`
 	// get with row_lock_owner: nothing was read. The owner keeps its position, and repeats the request.
-	IsQueued      bool `protobuf:"varint,11,opt,name=is_queued,json=isQueued,proto3" json:"is_queued,omitempty"`
+	IsQueued bool `protobuf:"varint,11,opt,name=is_queued,json=isQueued,proto3" json:"is_queued,omitempty"`
+	// get_current: nothing was read, because the key is being written.
+	NeedsTimestamp bool `protobuf:"varint,12,opt,name=needs_timestamp,json=needsTimestamp,proto3" json:"needs_timestamp,omitempty"`
+	// The number of the store's newest get_current request. Each process starts at a random number.
+	ReadSequence  uint64 `protobuf:"fixed64,13,opt,name=read_sequence,json=readSequence,proto3" json:"read_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -472,6 +502,20 @@ func (x *KVResponse) GetIsQueued() bool {
 		return x.IsQueued
 	}
 	return false
+}
+
+func (x *KVResponse) GetNeedsTimestamp() bool {
+	if x != nil {
+		return x.NeedsTimestamp
+	}
+	return false
+}
+
+func (x *KVResponse) GetReadSequence() uint64 {
+	if x != nil {
+		return x.ReadSequence
+	}
+	return 0
 }
 
 // ReleaseRowsRequest removes KVRequest.row_lock_owner from the queues of keys.
@@ -1246,7 +1290,7 @@ var File_transaction_proto protoreflect.FileDescriptor
 
 const file_transaction_proto_rawDesc = "" +
 	"\n" +
-	"\x11transaction.proto\x12\trangefill\x1a\fcommon.proto\"\x84\x05\n" +
+	"\x11transaction.proto\x12\trangefill\x1a\fcommon.proto\"\xcc\x05\n" +
 	"\tKVRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12.\n" +
@@ -1261,10 +1305,13 @@ const file_transaction_proto_rawDesc = "" +
 	"\vextend_lock\x18\t \x01(\v2\x1c.rangefill.ExtendLockRequestH\x00R\n" +
 	"extendLock\x12B\n" +
 	"\frelease_rows\x18\n" +
-	" \x01(\v2\x1d.rangefill.ReleaseRowsRequestH\x00R\vreleaseRows\x12$\n" +
-	"\x0erow_lock_owner\x18\v \x01(\x06R\frowLockOwner\x12\x17\n" +
+	" \x01(\v2\x1d.rangefill.ReleaseRowsRequestH\x00R\vreleaseRows\x12!\n" +
+	"\vget_current\x18\f \x01(\fH\x00R\n" +
+	"getCurrent\x12$\n" +
+	"\x0erow_lock_owner\x18\v \x01(\x06R\frowLockOwner\x12#\n" +
+	"\rread_sequence\x18\r \x01(\x06R\freadSequence\x12\x17\n" +
 	"\ais_lazy\x18\x0f \x01(\bR\x06isLazyB\t\n" +
-	"\arequest\"\xef\x03\n" +
+	"\arequest\"\xbd\x04\n" +
 	"\n" +
 	"KVResponse\x12\x1d\n" +
 	"\n" +
@@ -1279,7 +1326,9 @@ const file_transaction_proto_rawDesc = "" +
 	"\x12conflict_timestamp\x18\t \x01(\x04R\x11conflictTimestamp\x12+\n" +
 	"\x11predecessor_count\x18\n" +
 	" \x01(\rR\x10predecessorCount\x12\x1b\n" +
-	"\tis_queued\x18\v \x01(\bR\bisQueued\"(\n" +
+	"\tis_queued\x18\v \x01(\bR\bisQueued\x12'\n" +
+	"\x0fneeds_timestamp\x18\f \x01(\bR\x0eneedsTimestamp\x12#\n" +
+	"\rread_sequence\x18\r \x01(\x06R\freadSequence\"(\n" +
 	"\x12ReleaseRowsRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"2\n" +
 	"\bKeyValue\x12\x10\n" +
@@ -1427,6 +1476,7 @@ func file_transaction_proto_init() {
 		(*KVRequest_ScanLocks)(nil),
 		(*KVRequest_ExtendLock)(nil),
 		(*KVRequest_ReleaseRows)(nil),
+		(*KVRequest_GetCurrent)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

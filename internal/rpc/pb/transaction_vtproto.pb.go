@@ -28,6 +28,7 @@ func (m *KVRequest) CloneVT() *KVRequest {
 	r.RequestId = m.RequestId
 	r.Header = m.Header.CloneVT()
 	r.RowLockOwner = m.RowLockOwner
+	r.ReadSequence = m.ReadSequence
 	r.IsLazy = m.IsLazy
 	if m.Request != nil {
 		r.Request = m.Request.(interface{ CloneVT() isKVRequest_Request }).CloneVT()
@@ -115,6 +116,19 @@ func (m *KVRequest_ReleaseRows) CloneVT() isKVRequest_Request {
 	return r
 }
 
+func (m *KVRequest_GetCurrent) CloneVT() isKVRequest_Request {
+	if m == nil {
+		return (*KVRequest_GetCurrent)(nil)
+	}
+	r := new(KVRequest_GetCurrent)
+	if rhs := m.GetCurrent; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.GetCurrent = tmpBytes
+	}
+	return r
+}
+
 func (m *KVResponse) CloneVT() *KVResponse {
 	if m == nil {
 		return (*KVResponse)(nil)
@@ -127,6 +141,8 @@ func (m *KVResponse) CloneVT() *KVResponse {
 	r.ConflictTimestamp = m.ConflictTimestamp
 	r.PredecessorCount = m.PredecessorCount
 	r.IsQueued = m.IsQueued
+	r.NeedsTimestamp = m.NeedsTimestamp
+	r.ReadSequence = m.ReadSequence
 	if rhs := m.Locks; rhs != nil {
 		tmpContainer := make([]*Lock, len(rhs))
 		for k, v := range rhs {
@@ -491,6 +507,9 @@ func (this *KVRequest) EqualVT(that *KVRequest) bool {
 	if this.RowLockOwner != that.RowLockOwner {
 		return false
 	}
+	if this.ReadSequence != that.ReadSequence {
+		return false
+	}
 	if this.IsLazy != that.IsLazy {
 		return false
 	}
@@ -704,6 +723,23 @@ func (this *KVRequest_ReleaseRows) EqualVT(thatIface isKVRequest_Request) bool {
 	return true
 }
 
+func (this *KVRequest_GetCurrent) EqualVT(thatIface isKVRequest_Request) bool {
+	that, ok := thatIface.(*KVRequest_GetCurrent)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if string(this.GetCurrent) != string(that.GetCurrent) {
+		return false
+	}
+	return true
+}
+
 func (this *KVResponse) EqualVT(that *KVResponse) bool {
 	if this == that {
 		return true
@@ -769,6 +805,12 @@ func (this *KVResponse) EqualVT(that *KVResponse) bool {
 		return false
 	}
 	if this.IsQueued != that.IsQueued {
+		return false
+	}
+	if this.NeedsTimestamp != that.NeedsTimestamp {
+		return false
+	}
+	if this.ReadSequence != that.ReadSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1174,6 +1216,12 @@ func (m *KVRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
+	if m.ReadSequence != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReadSequence))
+		i--
+		dAtA[i] = 0x69
+	}
 	if m.RowLockOwner != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RowLockOwner))
@@ -1350,6 +1398,20 @@ func (m *KVRequest_ReleaseRows) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	}
 	return len(dAtA) - i, nil
 }
+func (m *KVRequest_GetCurrent) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *KVRequest_GetCurrent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.GetCurrent)
+	copy(dAtA[i:], m.GetCurrent)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GetCurrent)))
+	i--
+	dAtA[i] = 0x62
+	return len(dAtA) - i, nil
+}
 func (m *KVResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1379,6 +1441,22 @@ func (m *KVResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReadSequence != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReadSequence))
+		i--
+		dAtA[i] = 0x69
+	}
+	if m.NeedsTimestamp {
+		i--
+		if m.NeedsTimestamp {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.IsQueued {
 		i--
@@ -2165,6 +2243,9 @@ func (m *KVRequest) SizeVT() (n int) {
 	if m.RowLockOwner != 0 {
 		n += 9
 	}
+	if m.ReadSequence != 0 {
+		n += 9
+	}
 	if m.IsLazy {
 		n += 2
 	}
@@ -2268,6 +2349,16 @@ func (m *KVRequest_ReleaseRows) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *KVRequest_GetCurrent) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.GetCurrent)
+	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
 func (m *KVResponse) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2317,6 +2408,12 @@ func (m *KVResponse) SizeVT() (n int) {
 	}
 	if m.IsQueued {
 		n += 2
+	}
+	if m.NeedsTimestamp {
+		n += 2
+	}
+	if m.ReadSequence != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3008,6 +3105,49 @@ func (m *KVRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RowLockOwner = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GetCurrent", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			v := make([]byte, postIndex-iNdEx)
+			copy(v, dAtA[iNdEx:postIndex])
+			m.Request = &KVRequest_GetCurrent{GetCurrent: v}
+			iNdEx = postIndex
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadSequence", wireType)
+			}
+			m.ReadSequence = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReadSequence = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsLazy", wireType)
@@ -3400,6 +3540,36 @@ func (m *KVResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsQueued = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsTimestamp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsTimestamp = bool(v != 0)
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadSequence", wireType)
+			}
+			m.ReadSequence = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReadSequence = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

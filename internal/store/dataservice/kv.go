@@ -2,6 +2,7 @@ package dataservice
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -18,6 +19,9 @@ const maxInlineKeyCount, maxInlineBytes = 8, 64 << 10
 type kvOperation struct {
 	header  *pb.RangeHeader
 	command *pb.DataCommand
+	// onePhaseMutations and readSequence are set for a one-phase commit.
+	onePhaseMutations []*pb.Mutation
+	readSequence      uint64
 
 	mode     replica.ReadMode
 	scope    timestampcache.Scope
@@ -46,6 +50,11 @@ func (service *Service) makeOperation(request *pb.KVRequest) (operation kvOperat
 		} else {
 			operation.scope = timestampcache.Scope{Timestamp: body.Get.Timestamp, Keys: body.Get.Keys}
 		}
+	case *pb.KVRequest_GetCurrent:
+		// The view is confirmed. The flag makes the engine report the version's timestamp and every lock.
+		get := &pb.GetRequest{Timestamp: math.MaxUint64, Keys: [][]byte{body.GetCurrent}, IsUnconfirmed: true}
+		operation.evaluate = func(view mvcc.View) (*pb.KVResponse, error) { return service.engine.Get(view, get) }
+		operation.scope, operation.isInline = timestampcache.Scope{Keys: get.Keys}, true
 	case *pb.KVRequest_Scan:
 		operation.evaluate = func(view mvcc.View) (*pb.KVResponse, error) { return service.engine.Scan(view, body.Scan) }
 		operation.waitTimestamp, operation.scope = body.Scan.Timestamp, timestampcache.Scope{Timestamp: body.Scan.Timestamp, IsSpan: true}
@@ -61,6 +70,9 @@ func (service *Service) makeOperation(request *pb.KVRequest) (operation kvOperat
 	case *pb.KVRequest_Prewrite:
 		operation.command = &pb.DataCommand{Command: &pb.DataCommand_Prewrite{Prewrite: body.Prewrite}}
 		operation.waitTimestamp, operation.isInline = body.Prewrite.StartTimestamp, request.SizeVT() <= maxInlineBytes
+		if body.Prewrite.CommitTimestamp != 0 {
+			operation.onePhaseMutations, operation.readSequence = body.Prewrite.Mutations, request.ReadSequence
+		}
 		err = validatePrewrite(body.Prewrite)
 	case *pb.KVRequest_Resolve:
 		operation.command, operation.isInline = &pb.DataCommand{Command: &pb.DataCommand_Resolve{Resolve: body.Resolve}}, request.SizeVT() <= maxInlineBytes
@@ -83,8 +95,16 @@ func (service *Service) startAttempt(operation *kvOperation, finish func(*pb.KVR
 		})
 		return
 	}
+	mutations := operation.onePhaseMutations
+	if mutations != nil && !service.currentReads.admitCommit(mutations, operation.readSequence) {
+		finish(nil, pb.NewError(pb.ErrorCode_ERROR_CODE_STALE_COMMIT_TIMESTAMP, "range_id=%d has served a read after read_sequence=%d", operation.header.RangeId, operation.readSequence))
+		return
+	}
 	command := service.addResolves(operation)
 	service.ranges.StartProposal(operation.header, command, func(response *pb.KVResponse, err error) {
+		if mutations != nil {
+			service.currentReads.finishCommit(mutations)
+		}
 		response, err = convertProposalResult(operation.header, response, err)
 		finish(service.finishWrite(operation.header, command, startUptime, response, err))
 	})
@@ -97,9 +117,20 @@ func (service *Service) runAttempt(ctx context.Context, operation *kvOperation) 
 		view, err := service.openView(ctx, operation.header, operation.mode, operation.scope)
 		return service.finishRead(operation, startUptime, view, err)
 	}
-	command := service.addResolves(operation)
-	response, err := service.proposeCommand(ctx, operation.header, command)
-	return service.finishWrite(operation.header, command, startUptime, response, err)
+	var response *pb.KVResponse
+	var err error
+	finished := service.runtime.NewEvent()
+	service.startAttempt(operation, func(result *pb.KVResponse, cause error) {
+		response, err = result, cause
+		finished.Set()
+	})
+	service.ranges.ProcessEvents()
+	ctx, cancel := service.runtime.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	if err := finished.Wait(ctx); err != nil {
+		return convertProposalResult(operation.header, nil, err)
+	}
+	return response, err
 }
 
 func (service *Service) finishRead(operation *kvOperation, startUptime time.Duration, view *replica.View, err error) (response *pb.KVResponse, _ error) {

@@ -32,6 +32,9 @@ func (session *kvStream) startRequest(ctx context.Context, request *pb.KVRequest
 		session.queueResponse(request, nil, err)
 	} else if readKeys := request.GetGet().GetKeys(); request.RowLockOwner != 0 && len(readKeys) == 1 {
 		service.rows.acquireRow(readKeys[0], request.RowLockOwner, call, &call.predecessorCount)
+	} else if key := request.GetGetCurrent(); key != nil && (service.rows.isHeld(key) || !service.currentReads.admitRead(key)) {
+		// A current read of a held row would make its owner commit in two phases.
+		session.queueResponse(request, &pb.KVResponse{NeedsTimestamp: true}, nil)
 	} else {
 		call.startOperation()
 	}

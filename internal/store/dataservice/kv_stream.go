@@ -98,7 +98,7 @@ func (session *kvStream) queueResponse(request *pb.KVRequest, response *pb.KVRes
 	if err != nil {
 		response = &pb.KVResponse{Error: session.service.makeRejection(err)}
 	}
-	response.RequestId = request.RequestId
+	response.RequestId, response.ReadSequence = request.RequestId, session.service.currentReads.getSequence()
 	_ = session.connection.Queue(response)
 	session.service.unflushed.AddConnection(session.connection)
 }

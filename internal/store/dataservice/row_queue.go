@@ -71,6 +71,12 @@ func (queues *rowQueues) acquireRow(key []byte, ownerID uint64, request rowReque
 	}
 }
 
+func (queues *rowQueues) isHeld(key []byte) bool {
+	queues.mutex.Lock()
+	defer queues.mutex.Unlock()
+	return queues.owners[string(key)] != nil
+}
+
 // releaseRow removes an owner, if it is present, and reports whether a request has started.
 func (queues *rowQueues) releaseRow(key []byte, ownerID uint64) bool {
 	for {

@@ -77,6 +77,7 @@ type Service struct {
 	unflushed    rpc.FlushSet
 	lockWaits    lockWaitTable
 	loads        loadTracker
+	currentReads *currentReads
 	rows         *rowQueues
 	resolves     *resolveQueue
 	// repairs is lossy: the next read of a damaged file requests its repair again.
@@ -100,6 +101,7 @@ func New(config Config) (*Service, error) {
 		admission:    admission.NewController(config.Runtime),
 		resolves:     newResolveQueue(config.Runtime),
 		rows:         newRowQueues(config.Runtime),
+		currentReads: &currentReads{firstSequence: config.Runtime.Uint64()},
 		repairs:      concurrency.NewQueue[repairRequest](config.Runtime, 1),
 		warningLimit: rate.Sometimes{Interval: 5 * time.Second},
 	}, nil
