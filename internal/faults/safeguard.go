@@ -25,6 +25,7 @@ const (
 	TransactionIdentity Safeguard = "transaction_identity"
 	PeerFence           Safeguard = "peer_fence"
 	ReadSequence        Safeguard = "read_sequence"
+	PrimaryKeyRead      Safeguard = "primary_key_read"
 	// ImmediateRetry affects speed only. Without it, a stale epoch is followed by 2/4/8/16 s backoff.
 	ImmediateRetry Safeguard = "immediate_retry"
 )

@@ -66,12 +66,19 @@ func makeLockWaitError(pendingLocks []*pb.Lock, err error) error {
 	return fmt.Errorf("waiting for the transaction with start_timestamp=%d: %w", pendingLocks[0].StartTimestamp, err)
 }
 
-func (client *Client) prepareLockedRetry(ctx context.Context, locks []*pb.Lock) error {
-	pendingLocks, err := client.ResolveLocks(ctx, locks)
-	if err != nil || len(pendingLocks) == 0 {
-		return err
+// prepareLockedRetry handles the locks that a read has met. It returns the start timestamps of those that
+// the read may ignore, because their transactions can commit only above a timestamp issued during the call.
+func (client *Client) prepareLockedRetry(ctx context.Context, locks []*pb.Lock) (laterTransactions []uint64, err error) {
+	pending, err := client.resolveTransactions(ctx, locks)
+	for _, transaction := range pending {
+		if transaction.status.GetIsPrimaryUnlocked() {
+			laterTransactions = append(laterTransactions, transaction.locks[0].StartTimestamp)
+		}
 	}
-	return client.PauseForLocks(ctx, pendingLocks)
+	if len(laterTransactions) < len(pending) {
+		err = client.PauseForLocks(ctx, pending[0].locks)
+	}
+	return laterTransactions, err
 }
 
 // waitForLocks returns once all locks are committed or rolled back.
@@ -91,54 +98,66 @@ func (client *Client) waitForLocks(ctx context.Context, locks []*pb.Lock) error 
 // ResolveLocks commits or rolls back the locks of finished and expired transactions, as their
 // primary keys dictate, and returns the locks of running transactions.
 func (client *Client) ResolveLocks(ctx context.Context, locks []*pb.Lock) (pendingLocks []*pb.Lock, err error) {
+	pending, err := client.resolveTransactions(ctx, locks)
+	for _, transaction := range pending {
+		pendingLocks = append(pendingLocks, transaction.locks...)
+	}
+	return pendingLocks, err
+}
+
+// lockingTransaction holds locks of one transaction, in key order.
+type lockingTransaction struct {
+	locks  []*pb.Lock
+	status *pb.TransactionStatus
+}
+
+func (transaction lockingTransaction) isFinished() bool {
+	return transaction.status.GetState() != pb.TransactionState_TRANSACTION_STATE_PENDING
+}
+
+func (client *Client) resolveTransactions(ctx context.Context, locks []*pb.Lock) (pending []lockingTransaction, err error) {
 	locks = slices.SortedFunc(slices.Values(locks), func(left, right *pb.Lock) int {
 		return cmp.Or(cmp.Compare(left.StartTimestamp, right.StartTimestamp), bytes.Compare(left.Key, right.Key))
 	})
-	var locksByTransaction [][]*pb.Lock
+	var transactions []lockingTransaction
 	for first, end := 0, 1; end <= len(locks); end++ {
 		if end == len(locks) || locks[end].StartTimestamp != locks[first].StartTimestamp {
-			locksByTransaction, first = append(locksByTransaction, locks[first:end]), end
+			transactions, first = append(transactions, lockingTransaction{locks: locks[first:end]}), end
 		}
 	}
 	group, ctx := concurrency.NewGroup(ctx, client.runtime, resolveParallelism)
-	for index, transactionLocks := range locksByTransaction {
-		group.Go(func() error {
-			isFinished, err := client.resolveTransaction(ctx, transactionLocks)
-			if isFinished {
-				locksByTransaction[index] = nil
-			}
-			return err
-		})
+	for index := range transactions {
+		group.Go(func() error { return client.resolveTransaction(ctx, &transactions[index]) })
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	return slices.Concat(locksByTransaction...), nil
+	return slices.DeleteFunc(transactions, lockingTransaction.isFinished), nil
 }
 
-// resolveTransaction takes locks of one transaction, in key order.
-func (client *Client) resolveTransaction(ctx context.Context, locks []*pb.Lock) (isFinished bool, err error) {
-	commitTimestamp, isFinished, err := client.checkTransaction(ctx, locks[0])
-	if err != nil || !isFinished {
-		return false, err
+// resolveTransaction sets the transaction's status, and resolves its locks if it has finished.
+func (client *Client) resolveTransaction(ctx context.Context, transaction *lockingTransaction) (err error) {
+	locks := transaction.locks
+	if transaction.status, err = client.checkTransaction(ctx, locks[0]); err != nil || !transaction.isFinished() {
+		return err
 	}
 	lockedKeys := make([][]byte, len(locks))
 	for index, lock := range locks {
 		lockedKeys[index] = lock.Key
 	}
-	return true, client.ResolveKeys(ctx, &pb.ResolveRequest{
-		StartTimestamp: locks[0].StartTimestamp, CommitTimestamp: commitTimestamp,
+	return client.ResolveKeys(ctx, &pb.ResolveRequest{
+		StartTimestamp: locks[0].StartTimestamp, CommitTimestamp: transaction.status.CommitTimestamp,
 		PrimaryKey: locks[0].PrimaryKey, Keys: slices.CompactFunc(lockedKeys, bytes.Equal),
 	})
 }
 
-func (client *Client) checkTransaction(ctx context.Context, lock *pb.Lock) (commitTimestamp uint64, isFinished bool, err error) {
+func (client *Client) checkTransaction(ctx context.Context, lock *pb.Lock) (*pb.TransactionStatus, error) {
 	if commitTimestamp, isFound := client.outcomes.findOutcome(lock.StartTimestamp); isFound {
-		return commitTimestamp, true, nil
+		return pb.MakeFinalStatus(commitTimestamp), nil
 	}
 	currentTimestamp, err := client.GetTimestamp(ctx)
 	if err != nil {
-		return 0, false, err
+		return nil, err
 	}
 	response, err := client.SendForKey(ctx, lock.PrimaryKey, &pb.KVRequest{Request: &pb.KVRequest_CheckTransaction{
 		CheckTransaction: &pb.CheckTransactionRequest{
@@ -151,16 +170,16 @@ func (client *Client) checkTransaction(ctx context.Context, lock *pb.Lock) (comm
 	case code == pb.ErrorCode_ERROR_CODE_KEYSPACE_DROPPED || code == pb.ErrorCode_ERROR_CODE_BELOW_SAFE_POINT:
 		// Garbage collection resolves the locks of committed transactions before it drops a table or
 		// advances the safe point. A lock that is still present belongs to a failed transaction.
-		return 0, true, nil
+		return pb.MakeFinalStatus(0), nil
 	case err != nil:
-		return 0, false, err
+		return nil, err
 	}
 	status := response.TransactionStatus
 	if status.GetState() == pb.TransactionState_TRANSACTION_STATE_PENDING {
-		return 0, false, nil
+		return status, nil
 	}
 	client.RecordOutcome(lock.StartTimestamp, status.CommitTimestamp)
-	return status.CommitTimestamp, true, nil
+	return status, nil
 }
 
 // ResolveKeys applies a transaction's known outcome to request.Keys, which are ascending and

@@ -183,14 +183,19 @@ func (client *Client) sendKeyBatch(ctx context.Context, operation *KeyOperation,
 // sortedKeys are ascending and distinct.
 func (client *Client) Get(ctx context.Context, timestamp uint64, sortedKeys [][]byte) ([]*pb.KeyValue, error) {
 	pairsByFirstIndex := make([][]*pb.KeyValue, len(sortedKeys))
+	laterByFirstIndex := make([][]uint64, len(sortedKeys))
 	err := client.SendForKeys(ctx, KeyOperation{
 		Keys: sortedKeys,
 		BuildRequest: func(first, end int) *pb.KVRequest {
-			return &pb.KVRequest{Request: &pb.KVRequest_Get{Get: &pb.GetRequest{Timestamp: timestamp, Keys: sortedKeys[first:end]}}}
+			return &pb.KVRequest{Request: &pb.KVRequest_Get{Get: &pb.GetRequest{
+				Timestamp: timestamp, Keys: sortedKeys[first:end], LaterTransactions: laterByFirstIndex[first],
+			}}}
 		},
 		HandleResponse: func(ctx context.Context, first, _ int, response *pb.KVResponse) (bool, error) {
 			if len(response.Locks) > 0 {
-				return false, client.prepareLockedRetry(ctx, response.Locks)
+				later, err := client.prepareLockedRetry(ctx, response.Locks)
+				laterByFirstIndex[first] = append(laterByFirstIndex[first], later...)
+				return false, err
 			}
 			pairsByFirstIndex[first] = response.Pairs
 			return true, nil
@@ -229,13 +234,14 @@ func (client *Client) ScanPage(ctx context.Context, request *pb.ScanRequest) (pa
 	if request.IsReverse {
 		target = routingKey{key: span.EndKey, isEndKey: true}
 	}
+	var laterTransactions []uint64
 	for {
 		var sentSpan *pb.Span
 		response, err := client.sendRequest(ctx, target, func(current route) *pb.KVRequest {
 			sentSpan = current.clipSpan(span)
 			return &pb.KVRequest{Request: &pb.KVRequest_Scan{Scan: &pb.ScanRequest{
 				Timestamp: request.Timestamp, Span: sentSpan, RowLimit: request.RowLimit,
-				IsReverse: request.IsReverse, IsKeysOnly: request.IsKeysOnly,
+				IsReverse: request.IsReverse, IsKeysOnly: request.IsKeysOnly, LaterTransactions: laterTransactions,
 			}}}
 		})
 		if err != nil {
@@ -244,9 +250,11 @@ func (client *Client) ScanPage(ctx context.Context, request *pb.ScanRequest) (pa
 		if len(response.Locks) == 0 {
 			return response.Pairs, getRemainingSpan(span, sentSpan, response.RemainingSpan, request.IsReverse), nil
 		}
-		if err := client.prepareLockedRetry(ctx, response.Locks); err != nil {
+		later, err := client.prepareLockedRetry(ctx, response.Locks)
+		if err != nil {
 			return nil, nil, err
 		}
+		laterTransactions = append(laterTransactions, later...)
 	}
 }
 

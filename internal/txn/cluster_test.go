@@ -144,6 +144,7 @@ func TestTransactionsOnACluster(t *testing.T) {
 		{"abandoned locks are resolved", testAbandonedLocks},
 		{"slow commit keeps its locks", testSlowCommit},
 		{"large transaction", testLargeTransaction},
+		{"reads pass a large transaction's locks", testReadsPassLocks},
 		{"large rows", testLargeRows},
 		{"hot rows lose no update", testHotRows},
 		{"commit groups are serial", testCommitGroups},

@@ -153,11 +153,18 @@ func (commit *committer) commitInTwoPhases(ctx context.Context, checkTimestamp f
 // prepareCommit locks the remaining keys and returns a valid commit timestamp.
 func (commit *committer) prepareCommit(ctx context.Context, checkTimestamp func(uint64) error) (uint64, error) {
 	runtime := commit.transaction.client.runtime
-	for first := 0; first < commit.unlockedKeyCount; first += pageKeyCount {
-		pageContext, cancel := runtime.WithTimeout(ctx, operationTimeout)
-		err := commit.prewritePage(pageContext, first, min(first+pageKeyCount, commit.unlockedKeyCount))
-		if cancel(); err != nil {
-			return 0, convertError(err)
+	intervals := [][2]int{{0, commit.unlockedKeyCount}}
+	if primary := commit.primaryIndex; commit.unlockedKeyCount > pageKeyCount {
+		// Readers pass the other locks for as long as the primary key has none.
+		intervals = [][2]int{{0, primary}, {primary + 1, commit.unlockedKeyCount}, {primary, primary + 1}}
+	}
+	for _, interval := range intervals {
+		for first, end := interval[0], interval[1]; first < end; first += pageKeyCount {
+			pageContext, cancel := runtime.WithTimeout(ctx, operationTimeout)
+			err := commit.prewritePage(pageContext, first, min(first+pageKeyCount, end))
+			if cancel(); err != nil {
+				return 0, convertError(err)
+			}
 		}
 	}
 	ctx, cancel := runtime.WithTimeout(ctx, operationTimeout)

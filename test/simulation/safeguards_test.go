@@ -27,6 +27,7 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.TransactionIdentity:   "slow_and_large_transactions",
 		faults.IngestSync:            "power_loss",
 		faults.ReadSequence:          "slow_and_large_transactions",
+		faults.PrimaryKeyRead:        "slow_and_large_transactions",
 		faults.OldDiskCheck:          "disk_loss",
 		faults.LogDamageCheck:        "disk_loss",
 		faults.HeartbeatLogCheck:     "divergent_log",

@@ -621,8 +621,10 @@ type GetRequest struct {
 	Keys      [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	// The leader answers from its local state, which may be outdated.
 	IsUnconfirmed bool `protobuf:"varint,3,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The locks with these start timestamps are ignored: their transactions cannot commit at or below timestamp.
+	LaterTransactions []uint64 `protobuf:"varint,4,rep,packed,name=later_transactions,json=laterTransactions,proto3" json:"later_transactions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetRequest) Reset() {
@@ -676,16 +678,25 @@ func (x *GetRequest) GetIsUnconfirmed() bool {
 	return false
 }
 
+func (x *GetRequest) GetLaterTransactions() []uint64 {
+	if x != nil {
+		return x.LaterTransactions
+	}
+	return nil
+}
+
 type ScanRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Timestamp uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	Span      *Span                  `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
 	// 0 = limited only by the response size.
-	RowLimit      uint32 `protobuf:"varint,3,opt,name=row_limit,json=rowLimit,proto3" json:"row_limit,omitempty"`
-	IsReverse     bool   `protobuf:"varint,4,opt,name=is_reverse,json=isReverse,proto3" json:"is_reverse,omitempty"`
-	IsKeysOnly    bool   `protobuf:"varint,5,opt,name=is_keys_only,json=isKeysOnly,proto3" json:"is_keys_only,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RowLimit   uint32 `protobuf:"varint,3,opt,name=row_limit,json=rowLimit,proto3" json:"row_limit,omitempty"`
+	IsReverse  bool   `protobuf:"varint,4,opt,name=is_reverse,json=isReverse,proto3" json:"is_reverse,omitempty"`
+	IsKeysOnly bool   `protobuf:"varint,5,opt,name=is_keys_only,json=isKeysOnly,proto3" json:"is_keys_only,omitempty"`
+	// As in GetRequest.
+	LaterTransactions []uint64 `protobuf:"varint,9,rep,packed,name=later_transactions,json=laterTransactions,proto3" json:"later_transactions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
@@ -751,6 +762,13 @@ func (x *ScanRequest) GetIsKeysOnly() bool {
 		return x.IsKeysOnly
 	}
 	return false
+}
+
+func (x *ScanRequest) GetLaterTransactions() []uint64 {
+	if x != nil {
+		return x.LaterTransactions
+	}
+	return nil
 }
 
 type Mutation struct {
@@ -1238,8 +1256,11 @@ type TransactionStatus struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	State           TransactionState       `protobuf:"varint,1,opt,name=state,proto3,enum=rangefill.TransactionState" json:"state,omitempty"`
 	CommitTimestamp uint64                 `protobuf:"varint,2,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The transaction is pending without a primary lock. Since check_transaction counts as a read of that
+	// key, the transaction can commit only above the request's current_timestamp.
+	IsPrimaryUnlocked bool `protobuf:"varint,3,opt,name=is_primary_unlocked,json=isPrimaryUnlocked,proto3" json:"is_primary_unlocked,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *TransactionStatus) Reset() {
@@ -1284,6 +1305,13 @@ func (x *TransactionStatus) GetCommitTimestamp() uint64 {
 		return x.CommitTimestamp
 	}
 	return 0
+}
+
+func (x *TransactionStatus) GetIsPrimaryUnlocked() bool {
+	if x != nil {
+		return x.IsPrimaryUnlocked
+	}
+	return false
 }
 
 var File_transaction_proto protoreflect.FileDescriptor
@@ -1333,12 +1361,13 @@ const file_transaction_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"e\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x94\x01\n" +
 	"\n" +
 	"GetRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12%\n" +
-	"\x0eis_unconfirmed\x18\x03 \x01(\bR\risUnconfirmed\"\xae\x01\n" +
+	"\x0eis_unconfirmed\x18\x03 \x01(\bR\risUnconfirmed\x12-\n" +
+	"\x12later_transactions\x18\x04 \x03(\x04R\x11laterTransactions\"\xdd\x01\n" +
 	"\vScanRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12#\n" +
 	"\x04span\x18\x02 \x01(\v2\x0f.rangefill.SpanR\x04span\x12\x1b\n" +
@@ -1346,7 +1375,8 @@ const file_transaction_proto_rawDesc = "" +
 	"\n" +
 	"is_reverse\x18\x04 \x01(\bR\tisReverse\x12 \n" +
 	"\fis_keys_only\x18\x05 \x01(\bR\n" +
-	"isKeysOnly\"\xc3\x01\n" +
+	"isKeysOnly\x12-\n" +
+	"\x12later_transactions\x18\t \x03(\x04R\x11laterTransactions\"\xc3\x01\n" +
 	"\bMutation\x122\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x14.rangefill.OperationR\toperation\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -1385,10 +1415,11 @@ const file_transaction_proto_rawDesc = "" +
 	"\x10expiry_timestamp\x18\x03 \x01(\x04R\x0fexpiryTimestamp\"\\\n" +
 	"\x10ScanLocksRequest\x12#\n" +
 	"\x04span\x18\x01 \x01(\v2\x0f.rangefill.SpanR\x04span\x12#\n" +
-	"\rmax_timestamp\x18\x02 \x01(\x04R\fmaxTimestamp\"q\n" +
+	"\rmax_timestamp\x18\x02 \x01(\x04R\fmaxTimestamp\"\xa1\x01\n" +
 	"\x11TransactionStatus\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.rangefill.TransactionStateR\x05state\x12)\n" +
-	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp*]\n" +
+	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\x12.\n" +
+	"\x13is_primary_unlocked\x18\x03 \x01(\bR\x11isPrimaryUnlocked*]\n" +
 	"\tOperation\x12\x11\n" +
 	"\rOPERATION_PUT\x10\x00\x12\x14\n" +
 	"\x10OPERATION_DELETE\x10\x01\x12\x12\n" +

@@ -245,6 +245,11 @@ func (m *GetRequest) CloneVT() *GetRequest {
 		}
 		r.Keys = tmpContainer
 	}
+	if rhs := m.LaterTransactions; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LaterTransactions = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -266,6 +271,11 @@ func (m *ScanRequest) CloneVT() *ScanRequest {
 	r.RowLimit = m.RowLimit
 	r.IsReverse = m.IsReverse
 	r.IsKeysOnly = m.IsKeysOnly
+	if rhs := m.LaterTransactions; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LaterTransactions = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -469,6 +479,7 @@ func (m *TransactionStatus) CloneVT() *TransactionStatus {
 	r := new(TransactionStatus)
 	r.State = m.State
 	r.CommitTimestamp = m.CommitTimestamp
+	r.IsPrimaryUnlocked = m.IsPrimaryUnlocked
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -891,6 +902,15 @@ func (this *GetRequest) EqualVT(that *GetRequest) bool {
 	if this.IsUnconfirmed != that.IsUnconfirmed {
 		return false
 	}
+	if len(this.LaterTransactions) != len(that.LaterTransactions) {
+		return false
+	}
+	for i, vx := range this.LaterTransactions {
+		vy := that.LaterTransactions[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -921,6 +941,15 @@ func (this *ScanRequest) EqualVT(that *ScanRequest) bool {
 	}
 	if this.IsKeysOnly != that.IsKeysOnly {
 		return false
+	}
+	if len(this.LaterTransactions) != len(that.LaterTransactions) {
+		return false
+	}
+	for i, vx := range this.LaterTransactions {
+		vy := that.LaterTransactions[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1155,6 +1184,9 @@ func (this *TransactionStatus) EqualVT(that *TransactionStatus) bool {
 		return false
 	}
 	if this.CommitTimestamp != that.CommitTimestamp {
+		return false
+	}
+	if this.IsPrimaryUnlocked != that.IsPrimaryUnlocked {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1673,6 +1705,26 @@ func (m *GetRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LaterTransactions) > 0 {
+		var pksize2 int
+		for _, num := range m.LaterTransactions {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.LaterTransactions {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.IsUnconfirmed {
 		i--
 		if m.IsUnconfirmed {
@@ -1729,6 +1781,26 @@ func (m *ScanRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LaterTransactions) > 0 {
+		var pksize2 int
+		for _, num := range m.LaterTransactions {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.LaterTransactions {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x4a
 	}
 	if m.IsKeysOnly {
 		i--
@@ -2211,6 +2283,16 @@ func (m *TransactionStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsPrimaryUnlocked {
+		i--
+		if m.IsPrimaryUnlocked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.CommitTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTimestamp))
 		i--
@@ -2471,6 +2553,13 @@ func (m *GetRequest) SizeVT() (n int) {
 	if m.IsUnconfirmed {
 		n += 2
 	}
+	if len(m.LaterTransactions) > 0 {
+		l = 0
+		for _, e := range m.LaterTransactions {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2496,6 +2585,13 @@ func (m *ScanRequest) SizeVT() (n int) {
 	}
 	if m.IsKeysOnly {
 		n += 2
+	}
+	if len(m.LaterTransactions) > 0 {
+		l = 0
+		for _, e := range m.LaterTransactions {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2678,6 +2774,9 @@ func (m *TransactionStatus) SizeVT() (n int) {
 	}
 	if m.CommitTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitTimestamp))
+	}
+	if m.IsPrimaryUnlocked {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3894,6 +3993,82 @@ func (m *GetRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnconfirmed = bool(v != 0)
+		case 4:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.LaterTransactions = append(m.LaterTransactions, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.LaterTransactions) == 0 {
+					m.LaterTransactions = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.LaterTransactions = append(m.LaterTransactions, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LaterTransactions", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4059,6 +4234,82 @@ func (m *ScanRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsKeysOnly = bool(v != 0)
+		case 9:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.LaterTransactions = append(m.LaterTransactions, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.LaterTransactions) == 0 {
+					m.LaterTransactions = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.LaterTransactions = append(m.LaterTransactions, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LaterTransactions", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5185,6 +5436,26 @@ func (m *TransactionStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPrimaryUnlocked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPrimaryUnlocked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"rangefill/internal/faults"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/mvcc"
 	"rangefill/internal/store/replica"
@@ -65,6 +66,9 @@ func (service *Service) makeOperation(request *pb.KVRequest) (operation kvOperat
 		operation.evaluate = func(view mvcc.View) (*pb.KVResponse, error) {
 			status, err := service.engine.ReadTransactionStatus(view, body.CheckTransaction)
 			return &pb.KVResponse{TransactionStatus: status}, err
+		}
+		if !faults.IsDisabled(faults.PrimaryKeyRead) {
+			operation.scope = timestampcache.Scope{Timestamp: body.CheckTransaction.CurrentTimestamp, Keys: [][]byte{body.CheckTransaction.PrimaryKey}}
 		}
 		err = validateTransaction(body.CheckTransaction.PrimaryKey, body.CheckTransaction.StartTimestamp)
 	case *pb.KVRequest_Prewrite:

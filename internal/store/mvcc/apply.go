@@ -133,7 +133,7 @@ func (writer *commandWriter) applyPrewrite(request *pb.PrewriteRequest) error {
 	}
 	isOnePhase := request.CommitTimestamp != 0 && len(pending) == len(request.Mutations)
 	if isOnePhase {
-		response.TransactionStatus = makeStatus(request.CommitTimestamp)
+		response.TransactionStatus = pb.MakeFinalStatus(request.CommitTimestamp)
 	}
 	for _, mutation := range pending {
 		lock := record{
@@ -254,23 +254,16 @@ func (writer *commandWriter) resolveKey(key []byte, startTimestamp, commitTimest
 	case cursor.err != nil:
 		return nil, cursor.err
 	case isLocked && commitTimestamp != 0:
-		return makeStatus(commitTimestamp), writer.commitLock(key, commitTimestamp)
+		return pb.MakeFinalStatus(commitTimestamp), writer.commitLock(key, commitTimestamp)
 	case !isLocked && startTimestamp < writer.state.SafePoint:
 		return nil, nil
 	case isFound && !isLocked:
-		return makeStatus(cursor.timestamp), nil
+		return pb.MakeFinalStatus(cursor.timestamp), nil
 	case isLocked || isPrimary || commitTimestamp == 0:
-		return makeStatus(0), writer.rollBackKey(key, startTimestamp, isLocked)
+		return pb.MakeFinalStatus(0), writer.rollBackKey(key, startTimestamp, isLocked)
 	default:
-		return makeStatus(commitTimestamp), nil
+		return pb.MakeFinalStatus(commitTimestamp), nil
 	}
-}
-
-func makeStatus(commitTimestamp uint64) *pb.TransactionStatus {
-	if commitTimestamp == 0 {
-		return &pb.TransactionStatus{State: pb.TransactionState_TRANSACTION_STATE_ROLLED_BACK}
-	}
-	return &pb.TransactionStatus{State: pb.TransactionState_TRANSACTION_STATE_COMMITTED, CommitTimestamp: commitTimestamp}
 }
 
 func (writer *commandWriter) applyCheckTransaction(request *pb.CheckTransactionRequest) error {
@@ -291,13 +284,14 @@ func evaluateTransaction(state *pb.RangeState, cursor *keyCursor, request *pb.Ch
 	if cursor.seekTransaction(request.PrimaryKey, request.StartTimestamp) {
 		switch {
 		case !cursor.record.isLock:
-			return makeStatus(cursor.timestamp), nil
+			return pb.MakeFinalStatus(cursor.timestamp), nil
 		case cursor.record.expiryTimestamp < request.CurrentTimestamp:
 			return nil, nil
 		default:
 			return pending, nil
 		}
 	}
+	pending.IsPrimaryUnlocked = true
 	isRolledBack, err := cursor.isRolledBack(state, request.PrimaryKey, request.StartTimestamp)
 	switch {
 	case err != nil:
@@ -305,7 +299,7 @@ func evaluateTransaction(state *pb.RangeState, cursor *keyCursor, request *pb.Ch
 	case isRolledBack || request.StartTimestamp < state.SafePoint:
 		// Below the safe point the primary key can no longer be locked, and a commit record is
 		// collected only after all locks of its transaction were resolved.
-		return makeStatus(0), nil
+		return pb.MakeFinalStatus(0), nil
 	case !request.IsRollbackIfMissing:
 		return pending, nil
 	}

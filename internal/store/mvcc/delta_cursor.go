@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -130,6 +131,8 @@ type deltaCursor struct {
 	merger        recordMerger
 	readTimestamp uint64
 	isReverse     bool
+	// laterTransactions holds the start timestamps of the locks that are skipped.
+	laterTransactions []uint64
 	// prefix is the Pebble key of the current key without a timestamp.
 	prefix  []byte
 	seekKey []byte
@@ -144,12 +147,12 @@ type deltaCursor struct {
 }
 
 // openDeltaCursor returns a cursor at the first key in scan order.
-func openDeltaCursor(reader pebble.Reader, span *pb.Span, timestamp uint64, isReverse bool) (*deltaCursor, error) {
+func openDeltaCursor(reader pebble.Reader, span *pb.Span, timestamp uint64, isReverse bool, laterTransactions ...uint64) (*deltaCursor, error) {
 	iterator, err := openIterator(reader, versionPrefix, span)
 	if err != nil {
 		return nil, err
 	}
-	cursor := &deltaCursor{iterator: iterator, merger: recordMerger{reader: reader}, readTimestamp: timestamp, isReverse: isReverse}
+	cursor := &deltaCursor{iterator: iterator, merger: recordMerger{reader: reader}, readTimestamp: timestamp, isReverse: isReverse, laterTransactions: laterTransactions}
 	if isReverse {
 		cursor.findBackward(iterator.Last())
 	} else {
@@ -238,7 +241,7 @@ func (cursor *deltaCursor) findVisibleRecord() bool {
 			if cursor.err = cursor.record.readValue(iterator); cursor.err != nil {
 				return false
 			}
-			if cursor.record.changesValue() {
+			if cursor.record.changesValue() && !cursor.record.isLockOf(cursor.laterTransactions) {
 				cursor.isValid, cursor.isPastKey, cursor.key = true, false, appendLogicalKey(cursor.key[:0], iterator.Key())
 				return true
 			}
@@ -265,4 +268,8 @@ func (cursor *deltaCursor) collectLocks(visitLimit int) (locks []*pb.Lock) {
 		cursor.next()
 	}
 	return locks
+}
+
+func (entry *record) isLockOf(startTimestamps []uint64) bool {
+	return entry.isLock && slices.Contains(startTimestamps, entry.startTimestamp)
 }

@@ -230,7 +230,7 @@ func (machine *modelMachine) resolveLock(t *rapid.T, transaction *modelTransacti
 	if isPrimary && isUnknown {
 		require.Equal(t, pb.ErrorCode_ERROR_CODE_BELOW_SAFE_POINT, response.Error.GetCode())
 	} else if isPrimary {
-		require.Equal(t, makeStatus(expectedTimestamp), response.TransactionStatus)
+		require.Equal(t, pb.MakeFinalStatus(expectedTimestamp), response.TransactionStatus)
 	}
 }
 
@@ -253,7 +253,7 @@ func (machine *modelMachine) checkTransaction(t *rapid.T, transaction *modelTran
 	}
 	expected := &pb.TransactionStatus{}
 	if isDecided {
-		expected = makeStatus(primary.resolveLock(start, 0, true))
+		expected = pb.MakeFinalStatus(primary.resolveLock(start, 0, true))
 	}
 	response := machine.store.apply(state, &pb.DataCommand{Command: &pb.DataCommand_CheckTransaction{CheckTransaction: request}})
 	require.Equal(t, expected, response.TransactionStatus)

@@ -50,7 +50,7 @@ func (machine *modelMachine) commitInOnePhase(t *rapid.T) {
 	case history.lock != nil:
 		require.Len(t, response.Locks, 1)
 	default:
-		require.Equal(t, makeStatus(timestamp), response.TransactionStatus)
+		require.Equal(t, pb.MakeFinalStatus(timestamp), response.TransactionStatus)
 		history.versions = append(history.versions, referenceWrite{startTimestamp: timestamp, commitTimestamp: timestamp, value: mutation.Value})
 		require.Nil(t, machine.store.apply(state, command).ConflictingKey)
 	}
@@ -75,7 +75,7 @@ func TestVerificationOfAReadIsIndependentOfCompactions(t *testing.T) {
 		Mutations: []*pb.Mutation{{Key: makeRowKey(2), Value: makeTuple(2), ConflictTimestamp: read.ConflictTimestamp}},
 	})
 	for store, state := range states {
-		require.Equal(t, makeStatus(40), store.apply(state, command).TransactionStatus)
+		require.Equal(t, pb.MakeFinalStatus(40), store.apply(state, command).TransactionStatus)
 	}
 }
 

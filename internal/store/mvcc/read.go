@@ -39,6 +39,9 @@ func (engine *Engine) Get(view View, request *pb.GetRequest) (_ *pb.KVResponse, 
 			return nil, rejection
 		}
 		isValid := cursor.seek(key, request.Timestamp)
+		if isValid && cursor.record.isLockOf(request.LaterTransactions) {
+			isValid = cursor.next()
+		}
 		if isValid && cursor.record.isLock && (cursor.record.changesValue() || request.IsUnconfirmed) && len(response.Locks) < maxLockCount {
 			response.Pairs, response.Locks = nil, append(response.Locks, cursor.record.makeLock(key))
 		}
@@ -80,7 +83,7 @@ func (engine *Engine) Scan(view View, request *pb.ScanRequest) (*pb.KVResponse, 
 	if err := checkRead(view.State, request.Span, request.Timestamp); err != nil {
 		return nil, err
 	}
-	options := rowCursorOptions{span: request.Span, timestamp: request.Timestamp, fields: projection{isPartial: request.IsKeysOnly}}
+	options := rowCursorOptions{span: request.Span, timestamp: request.Timestamp, fields: projection{isPartial: request.IsKeysOnly}, laterTransactions: request.LaterTransactions}
 	if request.IsReverse {
 		options.pattern = segment.ReverseScan
 	}

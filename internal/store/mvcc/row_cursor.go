@@ -60,7 +60,8 @@ type rowCursorOptions struct {
 	pattern   segment.AccessPattern
 	fields    projection
 	// areChangesOnly leaves out the segments' main files.
-	areChangesOnly bool
+	areChangesOnly    bool
+	laterTransactions []uint64
 }
 
 // rowCursor stops at every key of a span that is in delta, a patch file or a main file.
@@ -80,7 +81,7 @@ type rowCursor struct {
 }
 
 func (engine *Engine) openRowCursor(view View, options rowCursorOptions) (*rowCursor, error) {
-	delta, err := openDeltaCursor(view.Reader, options.span, options.timestamp, options.pattern == segment.ReverseScan)
+	delta, err := openDeltaCursor(view.Reader, options.span, options.timestamp, options.pattern == segment.ReverseScan, options.laterTransactions...)
 	if err != nil {
 		return nil, err
 	}
