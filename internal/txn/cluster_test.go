@@ -230,14 +230,12 @@ func testAbandonedLocks(t *testing.T, fixture *fixture) {
 }
 
 func testSlowCommit(t *testing.T, fixture *fixture) {
+	// The readers outlast the locks' first expiry, and each one checks the transaction.
+	endTime := time.Now().Add(5 * time.Second)
 	require.NoError(t, fixture.beginWriting(1, "a", "f").Commit(fixture.ctx, func(uint64) error {
-		reader := fixture.beginTransaction()
-		defer reader.Rollback()
-		// The reader outlasts the locks' first expiry.
-		ctx, cancel := context.WithTimeout(fixture.ctx, 5*time.Second)
-		defer cancel()
-		_, _, err := reader.Get(ctx, fixture.makeKey("f"))
-		require.ErrorIs(t, err, context.DeadlineExceeded)
+		for time.Now().Before(endTime) {
+			require.Zero(t, fixture.readValue("f"))
+		}
 		return nil
 	}))
 	require.Equal(t, 1, fixture.readValue("f"))

@@ -53,7 +53,7 @@ func (current *statistics) recordOutcome(startTime time.Time, err error) {
 	if err == nil {
 		current.latencies = append(current.latencies, time.Since(startTime))
 	} else {
-		current.failureCounts[uint16(sqlclient.GetErrorNumber(err))]++
+		current.failureCounts[sqlclient.GetErrorNumber(err)]++
 	}
 }
 

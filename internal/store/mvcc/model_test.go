@@ -251,7 +251,7 @@ func (machine *modelMachine) checkTransaction(t *rapid.T, transaction *modelTran
 		primary.lock.expiryTimestamp = max(primary.lock.expiryTimestamp, extension.ExpiryTimestamp)
 		isDecided = primary.lock.expiryTimestamp < machine.now
 	}
-	expected := &pb.TransactionStatus{}
+	expected := &pb.TransactionStatus{IsPrimaryUnlocked: !primary.isLockedBy(start)}
 	if isDecided {
 		expected = pb.MakeFinalStatus(primary.resolveLock(start, 0, true))
 	}
