@@ -18,6 +18,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [raft-scheduling](raft-scheduling.md): driving 20,000 Raft groups per store.
 - [replication-core](replication-core.md): replication's decisions apart from its I/O.
 - [slow-disks](slow-disks.md): a store whose disk is much slower than the others.
+- [store-event-loop](store-event-loop.md): one goroutine for a store's sockets, timer and log writes.
 - [raft-log-storage](raft-log-storage.md): a journal for Raft entries beside Pebble.
 - [raft-coalescing](raft-coalescing.md): the CPU cost of replication.
 - [range-changes](range-changes.md): the safety of merges, moves and snapshots.

@@ -47,3 +47,9 @@ func GetDialOptions() []grpc.DialOption { return nil }
 
 // RegisterHandlers adds the fault control endpoints to a node's HTTP server.
 func RegisterHandlers(*http.ServeMux) {}
+
+// AdmitAsynchronousWrite reports whether a durable write may bypass WrapFS's result.
+func AdmitAsynchronousWrite() bool { return true }
+
+// RecordAsynchronousWrite tells an injected power loss that such a write has made a file durable up to endOffset.
+func RecordAsynchronousWrite(_ string, _ int) {}

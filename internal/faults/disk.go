@@ -189,3 +189,17 @@ func raiseTo(counter *atomic.Int64, value int64) {
 		current = counter.Load()
 	}
 }
+
+// AdmitAsynchronousWrite reports whether a durable write may bypass WrapFS's result.
+func AdmitAsynchronousWrite() bool {
+	return currentState.Load().Disk == DiskFault{}
+}
+
+// RecordAsynchronousWrite tells an injected power loss that such a write has made a file durable up to endOffset.
+func RecordAsynchronousWrite(path string, endOffset int) {
+	unsynced.powerMutex.RLock()
+	defer unsynced.powerMutex.RUnlock()
+	extent := unsynced.getExtent(path)
+	raiseTo(&extent.writtenBytes, int64(endOffset))
+	raiseTo(&extent.syncedBytes, int64(endOffset))
+}

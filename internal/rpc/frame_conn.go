@@ -11,11 +11,13 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"rangefill/internal/concurrency"
+	"rangefill/internal/poller"
 )
 
 const (
@@ -55,6 +57,8 @@ type FrameConn struct {
 	// silentTickCount is 0 if something was received since the last write, and otherwise 1 more than
 	// the monitor's ticks since the first such write.
 	silentTickCount atomic.Int32
+	// poller, if set, reads the socket.
+	poller *poller.Poller
 
 	mutex  sync.Mutex
 	secure *SecureConn // nil while a client dials
@@ -151,7 +155,7 @@ func (connection *FrameConn) Flush() {
 		connection.consumePending(func(plaintext []byte) error {
 			ciphertext, err := connection.secure.encryptRecords(plaintext)
 			connection.secure.records.mutex.Lock()
-			remainder = append(remainder, (*ciphertext)[connection.secure.socket.writeWithoutBlocking(*ciphertext):]...)
+			remainder = append(remainder, (*ciphertext)[connection.secure.socket.WriteWithoutBlocking(*ciphertext):]...)
 			connection.secure.records.mutex.Unlock()
 			buffers.Put(ciphertext)
 			return err
@@ -243,18 +247,46 @@ func (connection *FrameConn) Close(cause error) {
 	if connection.err == nil {
 		connection.err, connection.pending, connection.isFlushDue = cause, nil, false
 	}
-	secure := connection.secure
+	var socket net.Conn
+	if connection.secure != nil {
+		socket = connection.secure.records.Conn
+	}
 	connection.mutex.Unlock()
-	if secure != nil {
+	if socket != nil {
 		// TLS's own Close writes an alert, which can block.
-		_ = secure.NetConn().Close()
+		_ = socket.Close()
 	}
 }
 
 // Receive calls onFrame with each frame's body, which is valid only during the call, until the
 // connection or onFrame fails. It calls onDrained, unless that is nil, after frames and before it
-// reads the socket again. It closes the connection and returns the cause.
-func (connection *FrameConn) Receive(onFrame func(body []byte) error, onDrained func()) error {
+// reads the socket again. It closes the connection and returns the cause. On a server with a poller,
+// onFrame must not block, and nothing may be sent before the call.
+func (connection *FrameConn) Receive(onFrame func(body []byte) error, onDrained func()) (err error) {
+	socket := connection.moveToPoller()
+	if socket == nil {
+		return connection.readFrames(onFrame, onDrained)
+	}
+	socket.RunReader(func() { err = connection.readFrames(onFrame, nil) }, onDrained)
+	return err
+}
+
+// moveToPoller returns nil if the connection stays with Go's poller.
+func (connection *FrameConn) moveToPoller() *poller.Socket {
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	original, _ := connection.secure.socket.(*tcpSocket)
+	if connection.poller == nil || original == nil || connection.err != nil {
+		return nil
+	}
+	socket, err := connection.poller.AdoptSocket(original.Conn.(*net.TCPConn))
+	if err == nil {
+		connection.secure.socket, connection.secure.records.Conn = socket, socket
+	}
+	return socket
+}
+
+func (connection *FrameConn) readFrames(onFrame func(body []byte) error, onDrained func()) error {
 	reader := &frameSource{connection: connection, onDrained: onDrained}
 	connection.secure.records.beforeRead = reader.reportDrained
 	err := decodeFrames(bufio.NewReaderSize(reader, frameReadBytes), MaxMessageBytes, func(header uint32, body []byte) error {

@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"google.golang.org/grpc"
+
+	"rangefill/internal/poller"
 )
 
 // The ALPN protocols of frame connections. The proto files describe their messages.
@@ -21,6 +23,9 @@ type FrameHandler func(ctx context.Context, connection *FrameConn)
 
 // FrameServer serves the frame connections of a port that it shares with gRPC.
 type FrameServer struct {
+	// Poller, if set before the first connection, reads all connections on one goroutine.
+	Poller *poller.Poller
+
 	handlers map[string]FrameHandler
 	lifetime context.Context //nolint:containedctx // Bounds the connections.
 	cancel   context.CancelFunc
@@ -55,6 +60,7 @@ func (server *FrameServer) ServeConn(secure *SecureConn) bool {
 		return false
 	}
 	connection := NewFrameConn(secure)
+	connection.poller = server.Poller
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
 	if err := server.lifetime.Err(); err != nil {

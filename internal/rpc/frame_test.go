@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/poller"
 	"rangefill/internal/rpc"
 )
 
@@ -84,6 +85,30 @@ func startFramePair(t testing.TB) (*frameClient, *pausableListener) {
 
 func TestFramesOfAllSizesArriveIntact(t *testing.T) {
 	client, _ := startFramePair(t)
+	client.exchangeAllSizes(t)
+}
+
+func TestFramesOfAllSizesPassThroughPoller(t *testing.T) {
+	frames := rpc.NewFrameServer(map[string]rpc.FrameHandler{rpc.KVProtocol: echoFrames})
+	var err error
+	if frames.Poller, err = poller.New(func() {}); err != nil {
+		t.Skip(err)
+	}
+	defer frames.Poller.Close()
+	defer frames.Stop()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	credentials := createCredentials(t)
+	go rpc.AcceptConnections(listener, func(socket net.Conn) {
+		if secure, err := rpc.AcceptTLS(credentials, socket, rpc.KVProtocol); err == nil {
+			frames.ServeConn(secure)
+		}
+	})
+	connectFrameClient(t, credentials, listener).exchangeAllSizes(t)
+}
+
+func (client *frameClient) exchangeAllSizes(t *testing.T) {
 	for _, length := range []int{0, 1, 4092, 4096, 4097, 16 << 10, 64<<10 - 4, 64 << 10, 1 << 20, 20 << 20, 3000} {
 		data := make([]byte, length)
 		_, _ = rand.Read(data)

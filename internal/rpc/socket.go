@@ -83,7 +83,7 @@ func (socket *tcpSocket) Read(buffer []byte) (int, error) {
 
 // Write must not be called concurrently.
 func (socket *tcpSocket) Write(data []byte) (int, error) {
-	count := socket.writeWithoutBlocking(data)
+	count := socket.WriteWithoutBlocking(data)
 	if count == len(data) {
 		return count, nil
 	}
@@ -91,9 +91,9 @@ func (socket *tcpSocket) Write(data []byte) (int, error) {
 	return count + remainderCount, err
 }
 
-// writeWithoutBlocking returns the number of bytes that the kernel accepted. It leaves errors, and
+// WriteWithoutBlocking returns the number of bytes that the kernel accepted. It leaves errors, and
 // injected delays and partitions, to the Write of the remainder. socket may be nil.
-func (socket *tcpSocket) writeWithoutBlocking(data []byte) int {
+func (socket *tcpSocket) WriteWithoutBlocking(data []byte) int {
 	if socket == nil || len(data) == 0 || faults.IsSendImpaired(socket.address) {
 		return 0
 	}

@@ -27,8 +27,8 @@ const (
 type SecureConn struct {
 	*tls.Conn
 	records *recordWriter
-	// socket is nil if the connection has no file descriptor.
-	socket *tcpSocket
+	// socket accepts no bytes if the connection has no file descriptor.
+	socket interface{ WriteWithoutBlocking(data []byte) int }
 }
 
 // dialTCP returns a connection that is subject to injected faults, and the socket below it.

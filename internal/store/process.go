@@ -18,6 +18,7 @@ import (
 	"rangefill/internal/faults"
 	"rangefill/internal/kvclient"
 	"rangefill/internal/node"
+	"rangefill/internal/poller"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/identity"
@@ -85,6 +86,12 @@ func (host processHost) Serve(ctx context.Context, services Services) error {
 		rpc.RaftProtocol: transport.ReceiveBatches,
 		rpc.KVProtocol:   func(ctx context.Context, connection *rpc.FrameConn) { services.Data.ServeKV(ctx, connection) },
 	})
+	if frames.Poller, err = poller.New(services.Manager.ProcessEvents); err != nil {
+		host.Logger.Info("epoll is unavailable; each connection has its own goroutine", slog.Any("error", err))
+	} else {
+		defer frames.Poller.Close()
+		services.Manager.AttachPoller(frames.Poller)
+	}
 	frames.RelayToPeers(host.Meta.Pool)
 	server := rpc.NewServer(host.Credentials, frames.MakeServerOption(host.Credentials), grpc.WaitForHandlers(true))
 	pb.RegisterRaftServer(server, transport)

@@ -187,7 +187,7 @@ func (store *testStore) SendBatch(batch *pb.RaftBatch) {
 }
 
 func (store *testStore) StartSync(target SyncTarget) {
-	store.addEvent(func() { store.core.FinishSyncs(target, 1) })
+	store.addEvent(func() { store.core.FinishSync(target) })
 }
 
 func (store *testStore) StartDeferralTimer() {

@@ -33,7 +33,7 @@ type Storage interface {
 type Driver interface {
 	// SendBatch may lose, delay or duplicate the batch.
 	SendBatch(batch *pb.RaftBatch)
-	// StartSync makes all writes to target so far durable: Core.FinishSyncs.
+	// StartSync makes all writes to target so far durable: Core.FinishSync. Syncs of one target do not overlap.
 	StartSync(target SyncTarget)
 	// RecycleWALFile ends the checkpoint that Core.StartCheckpoint began.
 	RecycleWALFile()

@@ -32,11 +32,11 @@ const (
 // syncer batches the syncs of one target.
 type syncer struct {
 	target SyncTarget
-	// callbacks wait for a sync that has not been requested yet.
+	// callbacks wait for a sync that has not started yet.
 	callbacks []func()
 	isUrgent  bool
-	// requested has the callbacks of each unfinished StartSync, oldest first.
-	requested     [][]func()
+	// running holds the callbacks of the sync in progress.
+	running       []func()
 	waitTickCount int
 }
 
@@ -58,27 +58,25 @@ func (syncer *syncer) runAfterSync(isUrgent bool, callback func()) {
 }
 
 func (core *Core) requestSync(syncer *syncer) {
-	if len(syncer.callbacks) > 0 && (syncer.isUrgent || core.isDeferralOver) {
-		syncer.requested = append(syncer.requested, syncer.callbacks)
-		syncer.callbacks, syncer.isUrgent = nil, false
+	syncer.isUrgent = syncer.isUrgent || core.isDeferralOver && len(syncer.callbacks) > 0
+	if syncer.isUrgent && len(syncer.running) == 0 {
+		syncer.running, syncer.callbacks, syncer.isUrgent = syncer.callbacks, syncer.running, false
 		core.driver.StartSync(syncer.target)
 	}
 }
 
-// FinishSyncs reports that the oldest requestCount calls of Driver.StartSync for target are done.
-func (core *Core) FinishSyncs(target SyncTarget, requestCount int) {
+// FinishSync reports the end of Driver.StartSync.
+func (core *Core) FinishSync(target SyncTarget) {
 	syncer := &core.walSyncer
 	if target == SyncDatabase {
 		syncer = &core.databaseSyncer
 	}
 	syncer.waitTickCount = 0
 	core.Status.IsDiskStalled.Store(core.isSyncOverdue())
-	for _, callbacks := range syncer.requested[:requestCount] {
-		for _, callback := range callbacks {
-			callback()
-		}
+	for _, callback := range syncer.running {
+		callback()
 	}
-	syncer.requested = slices.Delete(syncer.requested, 0, requestCount)
+	syncer.running = slices.Delete(syncer.running, 0, len(syncer.running))
 }
 
 // RunAfterDatabaseSync calls callback once everything committed to the database so far is durable.
@@ -91,7 +89,7 @@ func (core *Core) isSyncOverdue() bool {
 }
 
 func (syncer *syncer) countWaitTick() {
-	if len(syncer.requested) > 0 {
+	if len(syncer.running) > 0 {
 		syncer.waitTickCount++
 	}
 }

@@ -100,7 +100,7 @@ func TestDamageAtEndOfRetiredFileIsReported(t *testing.T) {
 	disk := openDiskWithEntry(t)
 	disk.appendFrames(t, testFileFrameCount)
 	disk.wal.addEntries(testRangeID, 0, makeEntries(disk.log.Record.LastIndex+1, 1, 1))
-	hasRetiredFile, err := disk.wal.Sync()
+	hasRetiredFile, err := disk.wal.BeginSync().WriteAndWait()
 	require.True(t, hasRetiredFile && err == nil, "err=%v", err)
 	damaged := disk.copyFiles()
 	editFile(t, damaged, disk.wal.makePath(disk.wal.files[0].sequence), func(contents []byte) []byte { return contents[:len(contents)-files.AlignUp(1)] })

@@ -63,7 +63,7 @@ func (disk *testDisk) appendDurably(t require.TestingT, entries []*raftpb.Entry)
 	batch := disk.db.NewBatch()
 	isInWAL, err := disk.log.Append(batch, disk.wal, entries)
 	require.NoError(t, errors.Join(err, batch.Commit(&pebble.WriteOptions{Sync: !isInWAL})))
-	hasRetiredFile, err := disk.wal.Sync()
+	hasRetiredFile, err := disk.wal.BeginSync().WriteAndWait()
 	require.NoError(t, err)
 	if hasRetiredFile {
 		disk.saveLog(t)

@@ -82,6 +82,10 @@ type walFile struct {
 	sequence     uint64
 	writtenBytes int
 	frameCount   uint64
+	// overwritableBytes is the size that the file had before this use, if it has direct I/O.
+	overwritableBytes int
+	// isOffsetStale means that a DurableWriter has written beyond the offset of the descriptor.
+	isOffsetStale bool
 }
 
 // OpenWAL reads the files and changes nothing in them. The caller then calls Replay, saves the
@@ -245,7 +249,12 @@ func (wal *WAL) prepareFile(oldFile *walFile, sequence uint64) (prepared *walFil
 	if err := files.SyncDirectory(fileSystem, wal.config.Directory); err != nil {
 		return nil, errors.Join(err, prepared.Close())
 	}
-	_ = files.EnableDirect(prepared.File) // Without it the writes pass through the page cache.
+	// Without direct I/O the writes pass through the page cache.
+	if files.EnableDirect(prepared.File) == nil {
+		if information, err := prepared.Stat(); err == nil {
+			prepared.overwritableBytes = int(information.Size())
+		}
+	}
 	return prepared, nil
 }
 
@@ -253,51 +262,6 @@ func (wal *WAL) addEntries(rangeID, replicaID uint64, entries []*raftpb.Entry) {
 	wal.mutex.Lock()
 	defer wal.mutex.Unlock()
 	wal.pendingFrame = appendToFrame(wal.pendingFrame, rangeID, replicaID, entries)
-}
-
-// Sync makes the entries added so far durable. One goroutine at a time may call it. If it has
-// retired a file, the caller saves every log that has used the WAL in the database, and then
-// calls RecycleFile. Until then the active file grows beyond its limit.
-func (wal *WAL) Sync() (hasRetiredFile bool, err error) {
-	wal.mutex.Lock()
-	frame, previous := wal.pendingFrame, wal.files[len(wal.files)-1]
-	wal.pendingFrame, wal.unusedFrame = wal.unusedFrame[:0], nil
-	if hasRetiredFile = previous.writtenBytes >= wal.config.MaxFileBytes && wal.spare != nil; hasRetiredFile {
-		wal.files, wal.spare = append(wal.files, wal.spare), nil
-	}
-	active := wal.files[len(wal.files)-1]
-	if wal.isFrameInFlight = len(frame) > 0; wal.isFrameInFlight && active.frameCount == 0 {
-		frame = appendToFrame(frame, linkRangeID, 0, []*raftpb.Entry{{Index: new(wal.syncCounts.FrameCount)}})
-	}
-	wal.mutex.Unlock()
-	if cap(frame) <= maxRetainedBufferBytes {
-		wal.unusedFrame = frame
-	}
-	if hasRetiredFile {
-		err = previous.Close()
-	}
-	if len(frame) == 0 || err != nil {
-		return hasRetiredFile, err
-	}
-	return hasRetiredFile, wal.writeFrame(active, frame)
-}
-
-func (wal *WAL) writeFrame(active *walFile, frame []byte) error {
-	writeFrameHeader(frame, active.sequence)
-	if err := files.WritePadded(active, frame); err != nil {
-		return err
-	}
-	if err := active.SyncData(); err != nil {
-		return err
-	}
-	active.writtenBytes += files.AlignUp(len(frame))
-	active.frameCount++
-	wal.mutex.Lock()
-	defer wal.mutex.Unlock()
-	wal.syncCounts.FrameCount++
-	wal.isFrameInFlight = false
-	wal.reportSync()
-	return nil
 }
 
 // reportSync requires mutex.

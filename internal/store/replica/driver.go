@@ -26,9 +26,7 @@ func (driver coreDriver) SendBatch(batch *pb.RaftBatch) {
 }
 
 func (driver coreDriver) StartSync(target multiraft.SyncTarget) {
-	worker := &driver.syncWorkers[target]
-	worker.requestCount.Add(1)
-	worker.signal.Notify()
+	driver.syncers[target].startSync()
 }
 
 func (driver coreDriver) RecycleWALFile() {
@@ -40,7 +38,11 @@ func (driver coreDriver) RecycleWALFile() {
 }
 
 func (driver coreDriver) StartDeferralTimer() {
-	driver.startTimer(&driver.deferralTimer, driver.tickInterval/deferralsPerTick, driver.core.EndDeferral)
+	if delay := driver.tickInterval / deferralsPerTick; driver.startPollerTimer != nil {
+		driver.startPollerTimer(delay)
+	} else {
+		driver.startTimer(&driver.deferralTimer, delay, driver.core.EndDeferral)
+	}
 }
 
 func (driver coreDriver) StartApply(task *multiraft.ApplyTask) {

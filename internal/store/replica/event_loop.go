@@ -3,7 +3,8 @@ package replica
 // The event loop is a role, not a goroutine. A goroutine that has queued events takes the role if
 // it is free, runs an iteration, gives the role up and then runs the short tasks that resulted. A
 // request thus needs no wakeup between its socket read and its socket write. What arrives meanwhile
-// is left to the current holder or to a standby goroutine. See journal/raft-coalescing.md.
+// is left to the current holder or to a standby goroutine. With a Poller, that goroutine is nearly
+// always the poller's. See journal/store-event-loop.md.
 
 import (
 	"context"
@@ -33,6 +34,8 @@ type eventLoop struct {
 	calls         callSet
 	tickTimer     concurrency.Timer
 	deferralTimer concurrency.Timer
+	// afterFlush, if set, submits the log write of this iteration. The followers' writes need not wait for that.
+	afterFlush func()
 
 	// lifetime ends, and isStopped is set, when the loop stops.
 	lifetime    context.Context //nolint:containedctx // Bounds the tasks that the core starts.
@@ -138,10 +141,14 @@ func (loop *eventLoop) runIterationAndTasks(maxTaskCount int) (hasRun bool) {
 	loopBusyCounter.Add((loop.runtime.GetUptime() - startTime).Seconds())
 	var buffer [maxInlineTaskCount]func()
 	tasks := loop.scheduler.takeInlineTasks(buffer[:0:maxTaskCount])
+	afterFlush := loop.afterFlush
+	loop.afterFlush = nil
 	if queue.releaseLoop(events) && len(tasks) > 1 {
 		queue.standbySignal.Notify()
 	}
-	loop.transport.Flush()
+	if loop.transport.Flush(); afterFlush != nil {
+		afterFlush()
+	}
 	loop.scheduler.runInlineTasks(tasks)
 	return true
 }

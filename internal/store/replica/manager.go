@@ -92,11 +92,13 @@ type Manager struct {
 	registry *multiraft.Registry
 	status   *multiraft.StoreStatus
 
-	storage     *storage
-	syncWorkers [2]syncWorker
-	snapshots   snapshotStreams
-	pins        statePins
-	reports     reportQueue
+	storage *storage
+	syncers [2]syncer
+	// startPollerTimer, if set, replaces the deferral timer. It belongs to the event loop.
+	startPollerTimer func(delay time.Duration)
+	snapshots        snapshotStreams
+	pins             statePins
+	reports          reportQueue
 	// pendingBatchCount is the number of received batches that the event loop has not handled.
 	pendingBatchCount atomic.Int64
 }
@@ -122,8 +124,8 @@ func Open(config Config) (*Manager, error) {
 	})
 	manager.eventLoop, manager.registry, manager.status = newEventLoop(&manager.config, core), &core.Registry, &core.Status
 	manager.snapshots = makeSnapshotStreams(manager)
-	for target := range manager.syncWorkers {
-		manager.syncWorkers[target].signal = config.Runtime.NewSignal()
+	for target := range manager.syncers {
+		manager.syncers[target] = syncer{manager: manager, target: multiraft.SyncTarget(target)}
 	}
 	if err := errors.Join(config.FS.RemoveAll(config.ScratchDirectory), config.FS.MkdirAll(config.ScratchDirectory, 0o700)); err != nil {
 		return nil, err
@@ -136,12 +138,25 @@ func Open(config Config) (*Manager, error) {
 
 // Run serves until ctx ends, and then returns nil, or until a local failure, which it returns.
 func (manager *Manager) Run(ctx context.Context) error {
-	manager.tasks.Go(func() { manager.runSyncWorker(multiraft.SyncWAL, manager.syncWAL) })
-	manager.tasks.Go(func() { manager.runSyncWorker(multiraft.SyncDatabase, manager.config.WAL.SyncDatabase) })
 	err := manager.runUntilStopped(ctx)
 	_ = manager.storage.Close()
 	manager.config.WAL.Close()
 	return err
+}
+
+// Poller waits for I/O on a goroutine that calls ProcessEvents after each batch of callbacks.
+type Poller interface {
+	raftlog.DurableWriter
+	NewTimer(onExpiry func()) (start func(delay time.Duration), err error)
+}
+
+// AttachPoller moves the log's syncs and the deferral timer to the goroutine that reads the sockets,
+// so that a write needs no other goroutine. The poller may close once the manager is stopping.
+func (manager *Manager) AttachPoller(poller Poller) {
+	endDeferral := manager.core.EndDeferral
+	// After an error, startTimer is nil.
+	startTimer, _ := poller.NewTimer(func() { manager.events.addEvents(endDeferral) })
+	manager.events.postEvents(func() { manager.syncers[multiraft.SyncWAL].writer, manager.startPollerTimer = poller, startTimer })
 }
 
 // QueueBatch accepts a batch from another store and keeps it. The caller then calls ProcessEvents.

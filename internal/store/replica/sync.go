@@ -2,54 +2,13 @@ package replica
 
 import (
 	"context"
-	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"rangefill/internal/concurrency"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/membership"
 	"rangefill/internal/store/multiraft"
 )
-
-// syncWorker serves the calls of StartSync for one target.
-type syncWorker struct {
-	signal       concurrency.Signal
-	requestCount atomic.Int64
-}
-
-// runSyncWorker calls syncTarget once for all the requests that precede the call.
-func (manager *Manager) runSyncWorker(target multiraft.SyncTarget, syncTarget func() error) {
-	worker := &manager.syncWorkers[target]
-	for worker.signal.Wait(manager.lifetime) == nil {
-		requestCount := int(worker.requestCount.Swap(0))
-		if requestCount == 0 {
-			continue
-		}
-		startTime := manager.runtime.GetUptime()
-		if err := syncTarget(); err != nil {
-			manager.stopWithCause(fmt.Errorf("sync log: %w", err))
-			return
-		}
-		duration := manager.runtime.GetUptime() - startTime
-		syncDurationHistogram.Observe(duration.Seconds())
-		manager.events.addEvents(func() {
-			if target == multiraft.SyncWAL {
-				manager.core.RecordSyncDuration(uint64(max(duration.Microseconds(), 1)))
-			}
-			manager.core.FinishSyncs(target, requestCount)
-		})
-		manager.ProcessEvents()
-	}
-}
-
-func (manager *Manager) syncWAL() error {
-	hasRetiredFile, err := manager.config.WAL.Sync()
-	if hasRetiredFile {
-		manager.events.addEvents(manager.core.StartCheckpoint)
-	}
-	return err
-}
 
 // Sync returns once everything committed to the database before the call is durable. A slow call
 // counts as a disk stall.

@@ -8,7 +8,8 @@ import (
 const (
 	// maxInlineTaskCount is the number of tasks of one iteration above which the workers help.
 	maxInlineTaskCount = 16
-	// Tasks run on workers for offloadTicks once slow ones, which probably read the disk, have taken a fifth of a tick.
+	// Tasks run on workers for offloadTicks once slow ones, which probably read the disk, have taken a fifth of
+	// a tick, or all of them half of it. The goroutine that reads the sockets would otherwise limit the throughput.
 	slowTasksPerTick = 50
 	offloadTicks     = 10
 )
@@ -19,8 +20,10 @@ type taskScheduler struct {
 	// Followers apply in bursts at every tick. Work that a caller waits for does not queue behind those.
 	urgentWorkers     workerPool
 	backgroundWorkers workerPool
-	// slowTaskNanoseconds is the time that slow tasks have taken in this tick.
-	slowTaskNanoseconds atomic.Int64
+	// syncWorkers outnumber the concurrent syncs, because a worker goes on to run the event loop and its tasks.
+	syncWorkers workerPool
+	// These are the times that all inline tasks, and the slow ones, have taken in this tick.
+	inlineNanoseconds, slowTaskNanoseconds atomic.Int64
 
 	// The remaining fields belong to the event loop.
 
@@ -52,11 +55,12 @@ func newTaskScheduler(config *Config) *taskScheduler {
 		config:            config,
 		urgentWorkers:     workerPool{queue: newMailbox[func()](config.Runtime), workerCount: 8, maxTaskCount: 4},
 		backgroundWorkers: workerPool{queue: newMailbox[func()](config.Runtime), workerCount: 4, maxTaskCount: 64},
+		syncWorkers:       workerPool{queue: newMailbox[func()](config.Runtime), workerCount: 4, maxTaskCount: 1},
 	}
 }
 
 func (scheduler *taskScheduler) startWorkers(loop *eventLoop) {
-	for _, pool := range []*workerPool{&scheduler.urgentWorkers, &scheduler.backgroundWorkers} {
+	for _, pool := range []*workerPool{&scheduler.urgentWorkers, &scheduler.backgroundWorkers, &scheduler.syncWorkers} {
 		for range pool.workerCount {
 			loop.tasks.Go(func() {
 				var tasks []func()
@@ -108,15 +112,20 @@ func (scheduler *taskScheduler) runInlineTasks(tasks []func()) {
 	}
 	config := scheduler.config
 	startTime := config.Runtime.GetUptime()
-	scheduler.runTasks(tasks)
-	if duration := config.Runtime.GetUptime() - startTime; duration > config.TickInterval/slowTasksPerTick {
+	for _, runTask := range tasks {
+		runTask()
+	}
+	config.FlushResponses()
+	duration := config.Runtime.GetUptime() - startTime
+	if scheduler.inlineNanoseconds.Add(int64(duration)); duration > config.TickInterval/slowTasksPerTick {
 		scheduler.slowTaskNanoseconds.Add(int64(duration))
 	}
 }
 
 func (scheduler *taskScheduler) handleTick() {
 	scheduler.remainingOffloadTicks = max(scheduler.remainingOffloadTicks-1, 0)
-	if time.Duration(scheduler.slowTaskNanoseconds.Swap(0)) > scheduler.config.TickInterval/5 {
+	inlineTime, slowTime := time.Duration(scheduler.inlineNanoseconds.Swap(0)), time.Duration(scheduler.slowTaskNanoseconds.Swap(0))
+	if inlineTime > scheduler.config.TickInterval/2 || slowTime > scheduler.config.TickInterval/5 {
 		scheduler.remainingOffloadTicks = offloadTicks
 	}
 }
