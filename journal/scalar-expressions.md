@@ -20,7 +20,7 @@ The list is consulted during binding, so a cached plan pays nothing for it.
 
 `TestMatrix` expands about 460 templates over the edge values of 17 kinds of operands, as columns, literals and computed values, and as parameters in
 comparisons and assignments. It compares the value, the kind of the result type, and whether MySQL warns, because strict mode turns warnings into errors.
-Measured with `go test -run TestMatrix -update` on a shared 32-core host: 720,000 cells agree and 75,000 are rejected for their values, in 18 to 50 s;
+Measured with `go test -run TestMatrix -update` on a shared 32-core host: about 710,000 cells agree and 88,000 are rejected for their values, in 18 to 50 s;
 10,500 signatures are accepted. The repository holds one digest for each template, so the check without MySQL takes 2 s.
 
 | Run | Cells that differ | Main causes |
@@ -34,7 +34,7 @@ now rejected when they are met, and a test lists the common expressions that mus
 ## Wrong guesses
 
 - **That right constructs compose rightly.** Of 100,000 random expressions of depth 2, 1,317 differed although the matrix passed. MySQL asks an operand for a string or a
-  number, and `IF` passes the request to its branch; `NULLIF` of a date is a string; a `DOUBLE` has 22 characters as a string but more in a result. After those fixes 242 of 200,000
+  number, and `IF` passes the request to its branch; `NULLIF` of a date is a string; a `DOUBLE` has 22 characters as a string but more in a result. After those fixes 89 of 200,000
   differ (`TestNestedExpressions`, seed 3). They are not fixed: the type of `YEAR()` next to `UNSIGNED` or `FLOAT`; the scale of a zero inside JSON; the text of a `FLOAT`
   under `IF`; `TIMEDIFF` of `CONVERT_TZ` of a `DATE`; `MD5(LEAST(...))`, where MySQL changes the collation of the argument; `UNIX_TIMESTAMP` truncating under a `CAST`; and -1 matching 2^64-1.
 - **That MySQL has one answer.** `testdata/exceptions.txt` lists where it contradicts itself within the matrix. In statements, a row `IN` list gives NULL for any row with a NULL on

@@ -36,7 +36,7 @@ func TestCommonExpressionsAreAcceptedAndPrintAsSQL(t *testing.T) {
 		number + " {{+;-;*;/;%;DIV;&;=}} {{n;u;price;ratio;1.5;1e0;'1'}}",
 		"{{d;dt;name}} {{< NOW();= CURDATE();+ INTERVAL n DAY;- INTERVAL '1' SECOND;BETWEEN d AND dt}}",
 		"{{YEAR(;HOUR(;EXTRACT(HOUR FROM ;UNIX_TIMESTAMP(;TIMESTAMPDIFF(DAY, NOW(), ;DATEDIFF(d, }}{{d;dt;name}})",
-		"{{TIMEDIFF(dt, dt);ADDTIME(dt, t);FROM_UNIXTIME(u);document->>'$.a' = 'b';TRIM(name);name COLLATE utf8mb4_bin;_binary 'a';-n;name REGEXP 'a'}}",
+		"{{d = n;TIMEDIFF(dt, dt);ADDTIME(dt, t);FROM_UNIXTIME(u);document->>'$.a' = 'b';TRIM(name);name COLLATE utf8mb4_bin;_binary 'a';-n;name REGEXP 'a'}}",
 	} {
 		for _, text := range expandAlternatives(line) {
 			bound, err := bindOverColumns(text)

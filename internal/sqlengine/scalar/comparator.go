@@ -28,7 +28,7 @@ type comparator struct {
 
 func chooseComparator(ctx *sql.Context, left, right *operand) (comparator, error) {
 	for _, pair := range [][2]*operand{{left, right}, {right, left}} {
-		if first, second := pair[0], pair[1]; first.kind.isTemporal() && second.kind.isNumber() && !second.isConstant ||
+		if first, second := pair[0], pair[1]; first.kind.isTemporal() && second.kind.isNumber() && !second.isConstant && (!first.isColumn || !second.isColumn) ||
 			first.kind.isString() && first.choiceKinds&temporalKinds != 0 && (second.kind.isNumber() || first.choiceKinds&numberKinds != 0 && second.kind.isTemporal()) {
 			return comparator{}, sqlerror.NewNotSupported("comparing %s with %s, which mixes temporal values and numbers; CAST both to one type", first.source, second.source)
 		}
