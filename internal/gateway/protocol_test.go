@@ -20,6 +20,7 @@ import (
 
 var protocolTests = map[string]func(*fixture){
 	"write_results":         testWriteResults,
+	"patched_rows":          testPatchedRows,
 	"autocommit_for_update": testAutocommitForUpdate,
 	"cursors":               testCursors,
 	"wire_commands":         testWireCommands,

@@ -14,17 +14,19 @@ type GroupSource interface {
 	ReadGroup(group int) ([]byte, error)
 }
 
-// Row assembles a row from its versions, newest first. It copies their bytes. The zero value is an
+// Row assembles a row from its versions, newest first. The zero value is an
 // empty patch that accepts all fields.
 type Row struct {
 	// Kind is Patch until a whole row or a deletion is merged, after which nothing more may be.
 	Kind Kind
-	// Fields is nil for a field that is NULL, unset or outside the projection. It is valid until Reset.
+	// Fields is nil for a field that is NULL or unset. One outside the projection may be unset. It is valid until Reset.
 	Fields [][]byte
 	isSet  []bool
 	// isProjected is nil without a projection.
 	isProjected []bool
-	data        []byte
+	// data backs Fields, unless all of them alias a tuple of aliasedBytes.
+	data         []byte
+	aliasedBytes int
 }
 
 // SetProjection makes the row ignore all other fields.
@@ -47,18 +49,21 @@ func (row *Row) HasProjection() bool { return row.isProjected != nil }
 // Reset makes the row an empty patch, and keeps its projection.
 func (row *Row) Reset() {
 	row.Kind, row.Fields, row.isSet, row.data = Patch, row.Fields[:0], row.isSet[:0], row.data[:0]
+	row.aliasedBytes = 0
 }
 
 // IsSet reports whether a version has supplied a field.
-func (row *Row) IsSet(index int) bool { return index < len(row.isSet) && row.isSet[index] }
+func (row *Row) IsSet(index int) bool {
+	return index < len(row.Fields) && (row.aliasedBytes > 0 || row.isSet[index])
+}
 
 // IsMissing reports whether a field is projected and not yet set.
 func (row *Row) IsMissing(index int) bool {
 	return (row.isProjected == nil || index < len(row.isProjected) && row.isProjected[index]) && !row.IsSet(index)
 }
 
-// GetSizeBytes returns the summed length of the fields.
-func (row *Row) GetSizeBytes() int { return len(row.data) }
+// GetSizeBytes returns about the summed length of the fields.
+func (row *Row) GetSizeBytes() int { return len(row.data) + row.aliasedBytes }
 
 // SetField copies the value of a field.
 func (row *Row) SetField(index int, value []byte) {
@@ -75,8 +80,13 @@ func (row *Row) SetField(index int, value []byte) {
 	}
 }
 
-// MergeTuple merges a whole row that is encoded as a tuple.
-func (row *Row) MergeTuple(tuple []byte) error {
+// MergeTuple merges a whole row that is encoded as a tuple. Fields may then alias tuple.
+func (row *Row) MergeTuple(tuple []byte) (err error) {
+	if row.Kind = Whole; len(row.Fields) == 0 {
+		row.Fields, err = keys.SplitTuple(row.Fields, tuple)
+		row.aliasedBytes = len(tuple)
+		return err
+	}
 	var buffer [16][]byte
 	fields, err := keys.SplitTuple(buffer[:0], tuple)
 	for index, field := range fields {
@@ -84,7 +94,6 @@ func (row *Row) MergeTuple(tuple []byte) error {
 			row.SetField(index, field)
 		}
 	}
-	row.Kind = Whole
 	return err
 }
 
@@ -152,9 +161,9 @@ func (row *Row) setEntry(index int, parsed *entry) {
 	}
 }
 
-// AppendTuple appends the fields to destination as a tuple.
+// AppendTuple appends the fields of a row without a projection to destination as a tuple.
 func (row *Row) AppendTuple(destination []byte) []byte {
-	destination = slices.Grow(destination, len(row.data)+2*len(row.Fields))
+	destination = slices.Grow(destination, row.GetSizeBytes()+2*len(row.Fields))
 	for _, field := range row.Fields {
 		destination = keys.AppendField(destination, field)
 	}

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"rangefill/internal/block"
+	"rangefill/internal/keys"
 	"rangefill/internal/packedrow"
 	"rangefill/internal/rpc/pb"
 )
@@ -104,11 +105,11 @@ func (cursor *Cursor) Next() (isValid bool, err error) {
 		if cursor.pendingBlocks.isEmpty() {
 			return false, nil
 		}
-		keys, err := cursor.ReadKeys(cursor.pendingBlocks.popIndex(isReverse))
+		blockKeys, err := cursor.ReadKeys(cursor.pendingBlocks.popIndex(isReverse))
 		if err != nil {
 			return false, err
 		}
-		cursor.pendingRows.first, cursor.pendingRows.end = FindRows(keys, cursor.span)
+		cursor.pendingRows.first, cursor.pendingRows.end = FindRows(blockKeys, cursor.span)
 	}
 	cursor.row = cursor.pendingRows.popIndex(isReverse)
 	return true, nil
@@ -128,11 +129,11 @@ func (cursor *Cursor) MergeKey(row *packedrow.Row, key []byte) error {
 	for regionIndex := 1; reader.columnTable != nil && !row.HasProjection() && regionIndex < len(reader.regions); regionIndex++ {
 		cursor.blocks.prefetchBlock(regionIndex, index)
 	}
-	keys, err := cursor.ReadKeys(index)
+	blockKeys, err := cursor.ReadKeys(index)
 	if err != nil {
 		return err
 	}
-	if cursor.row, isFound = keys.Search(key); !isFound {
+	if cursor.row, isFound = blockKeys.Search(key); !isFound {
 		return nil
 	}
 	return cursor.MergeRow(row)
@@ -163,6 +164,22 @@ func (cursor *Cursor) MergeRow(row *packedrow.Row) error {
 		}
 	}
 	return nil
+}
+
+// AppendNarrowTuple appends the current row of a narrow file to destination as a tuple. In any other file it does nothing.
+func (cursor *Cursor) AppendNarrowTuple(destination []byte) (_ []byte, isNarrow bool, err error) {
+	if reader := cursor.blocks.reader; reader.isPacked || reader.isColumnTable {
+		return destination, false, nil
+	}
+	for column := 1; column < len(cursor.columns); column++ {
+		if cursor.columns[column].Len() == 0 {
+			if _, err := cursor.decodeColumn(column); err != nil {
+				return nil, true, err
+			}
+		}
+		destination = keys.AppendField(destination, cursor.columns[column].At(cursor.row))
+	}
+	return destination, true, nil
 }
 
 // ReadGroup implements packedrow.GroupSource.
@@ -220,13 +237,13 @@ func (cursor *Cursor) copyColumns(fieldIndexes []uint32) error {
 }
 
 func (cursor *Cursor) unpackColumns(row *packedrow.Row, fieldIndexes []uint32) error {
-	keys, err := cursor.decodeColumn(0)
+	blockKeys, err := cursor.decodeColumn(0)
 	if err != nil {
 		return err
 	}
 	cursor.projectedRows.Reset()
 	var fields [][]byte
-	for cursor.row = range keys.Len() {
+	for cursor.row = range blockKeys.Len() {
 		row.Reset()
 		if err = cursor.MergeRow(row); err == nil {
 			fields, err = row.SelectFields(fields[:0], fieldIndexes)
@@ -234,7 +251,7 @@ func (cursor *Cursor) unpackColumns(row *packedrow.Row, fieldIndexes []uint32) e
 		if err != nil {
 			return err
 		}
-		cursor.projectedRows.AppendRow(keys.At(cursor.row), fields)
+		cursor.projectedRows.AppendRow(blockKeys.At(cursor.row), fields)
 	}
 	cursor.encoded = block.Encode(cursor.encoded[:0], &cursor.projectedRows)
 	return nil

@@ -139,6 +139,9 @@ func (service *Service) Run(ctx context.Context) error {
 	group.Go(func() {
 		service.runPeriodically(ctx, "migration of segments failed", (&layoutMigration{Service: service}).migrateRanges)
 	})
+	group.Go(func() {
+		service.runPeriodically(ctx, "trimming of files failed", (&fileTrimmer{Service: service}).trimFiles)
+	})
 	group.Go(func() { service.runPeriodically(ctx, "flush of memtables failed", service.flushQueuedMemTables) })
 	group.Wait()
 	return nil

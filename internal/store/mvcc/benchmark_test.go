@@ -68,7 +68,7 @@ func BenchmarkScanBlocks(b *testing.B) {
 func repeatBlockScan(b *testing.B, store *testStore, state *pb.RangeState, rowCount int) {
 	var scanner BlockScanner
 	for b.Loop() {
-		require.NoError(b, scanner.Start(store.engine, store.makeView(state), state.Range.Span, 20, []uint32{1, 2}))
+		require.NoError(b, scanner.Start(store.engine, store.makeView(state), state.Range.Span, max(state.SafePoint, 20), []uint32{1, 2}))
 		for ; !scanner.IsDone(); scanner.ResetOutput() {
 			_, err := scanner.ReadChunk(uint64(rowCount))
 			require.NoError(b, err)
@@ -122,4 +122,14 @@ func BenchmarkHotKey(b *testing.B) {
 		store.commit(&state, timestamp, &pb.Mutation{Key: row.Key, Value: row.Value})
 		store.getRow(state, 0, timestamp)
 	}
+}
+
+func BenchmarkScanWholeRows(b *testing.B) {
+	runOnLayouts(b, func(b *testing.B, store *testStore, state *pb.RangeState) {
+		for b.Loop() {
+			_, err := store.engine.Scan(store.makeView(state), &pb.ScanRequest{Timestamp: 20, Span: state.Range.Span})
+			require.NoError(b, err)
+		}
+		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*maxScanKeyCount), "ns/row")
+	})
 }

@@ -110,19 +110,19 @@ func (engine *Engine) Scan(view View, request *pb.ScanRequest) (*pb.KVResponse, 
 			response = &pb.KVResponse{Locks: cursor.delta.collectLocks(rowLimit - len(response.Pairs))}
 			break
 		}
-		if exists, err := cursor.readRow(); err != nil {
-			return nil, err
-		} else if !exists {
-			continue
-		}
 		if pairCount := len(response.Pairs); len(batch) == 0 {
 			batch = make([]pb.KeyValue, min(max(pairCount, 8), rowLimit-pairCount))
 			buffer = make([]byte, 0, min(len(batch)*(sizeBytes/max(pairCount, 1)+8), maxScanBytes-sizeBytes))
 		}
 		keyStart, valueStart := len(buffer), len(buffer)+len(key)
-		if buffer = append(buffer, key...); !request.IsKeysOnly {
-			buffer = cursor.row.AppendTuple(buffer)
+		extended, exists, err := cursor.appendTuple(append(buffer, key...))
+		if err != nil {
+			return nil, err
 		}
+		if !exists {
+			continue
+		}
+		buffer = extended
 		batch[0].Key, batch[0].Value = buffer[keyStart:valueStart:valueStart], buffer[valueStart:len(buffer):len(buffer)]
 		response.Pairs, batch, sizeBytes = append(response.Pairs, &batch[0]), batch[1:], sizeBytes+len(buffer)-keyStart
 	}

@@ -169,3 +169,21 @@ func (cursor *rowCursor) readRow() (exists bool, err error) {
 	})
 	return err == nil && row.Kind == packedrow.Whole, err
 }
+
+// appendTuple is readRow for a caller that needs only the tuple, which is empty under a projection.
+// A narrow row in one layer is not assembled first.
+func (cursor *rowCursor) appendTuple(destination []byte) (_ []byte, exists bool, err error) {
+	switch version := &cursor.delta.record; {
+	case cursor.fields.isPartial || cursor.isAtPatches:
+	case !cursor.isAtDelta:
+		if tuple, isNarrow, err := cursor.rows.cursor.AppendNarrowTuple(destination); isNarrow {
+			return tuple, err == nil, classifyFileError(cursor.rows.file, err)
+		}
+	case version.operation == pb.Operation_OPERATION_PUT && !version.isPacked && (!cursor.isAtRow || cursor.delta.timestamp > cursor.segmentTimestamp):
+		return append(destination, version.value...), true, nil
+	}
+	if exists, err = cursor.readRow(); exists && !cursor.fields.isPartial {
+		destination = cursor.row.AppendTuple(destination)
+	}
+	return destination, exists, err
+}

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -245,7 +246,7 @@ func TestMigrationKeepsRowsAndFence(t *testing.T) {
 	expected := store.computeChecksum(state, 10)
 	require.EqualValues(t, 600, expected.RowCount)
 	for _, expectedCount := range []int{1, 0} {
-		migratedCount, err := store.engine.MigrateSegments(store.makeView(state), store.makeCollectionOptions(&state, func() error { return nil }))
+		migratedCount, err := store.engine.RewriteFiles(store.makeView(state), store.makeCollectionOptions(&state, func() error { return nil }))
 		require.NoError(t, err)
 		require.Equal(t, expectedCount, migratedCount)
 	}
@@ -270,4 +271,20 @@ func BenchmarkCompactWideRows(b *testing.B) {
 		table.collectAt(&table.state, table.now)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*rowCount), "ns/row")
+}
+
+// BenchmarkScanPatchedRows projects the fields 1 and 2 after updates of one field in every fifth row.
+func BenchmarkScanPatchedRows(b *testing.B) {
+	const rowCount = 20_000
+	for _, field := range []uint32{statusField, 2} {
+		b.Run(fmt.Sprintf("updated_field=%d", field), func(b *testing.B) {
+			table := insertWideRows(openTestStore(b, vfs.Default, b.TempDir()), rowCount)
+			defer table.close()
+			table.collectAt(&table.state, table.now)
+			table.changeRows(0, rowCount, 5, makeFieldUpdate(field))
+			table.collectAt(&table.state, table.now)
+			require.NoError(b, table.database.Compact(b.Context(), []byte{0}, []byte{endPrefix}, false))
+			repeatBlockScan(b, table.testStore, table.state, rowCount)
+		})
+	}
 }
