@@ -24,8 +24,8 @@ const (
 	toleranceDuration = 10 * time.Minute
 )
 
-// failureDetector ends the lease of a dead or paused worker before it expires, once this worker is
-// idle and could do its work. The owner observes all workers, and the others observe the owner.
+// failureDetector ends the lease of a dead or paused worker before it expires, once this worker
+// runs out of work. The owner observes all workers, and the others observe the owner.
 //
 // A revocation is as safe as an expiry. Silence is counted in the observer's own heartbeats, so an outage
 // of etcd or a pause of the observer suspects no one. See journal/early-takeover.md.
@@ -78,9 +78,7 @@ func (detector *failureDetector) inspectPeers(ctx context.Context) error {
 		if state.Owner.Lease != detector.lease {
 			prefix += string(state.Owner.Value) + "/"
 		}
-		for _, job := range state.ListJobs() {
-			isIdle = isIdle && !slices.ContainsFunc(job.GetSubtasks(), func(subtask queue.Subtask) bool { return subtask.Lease == detector.lease })
-		}
+		isIdle = !slices.ContainsFunc(state.ListJobs(), detector.hasMoreWork)
 	})
 	heartbeats, _, err := detector.Metadata.List(ctx, prefix)
 	if err != nil {
@@ -100,4 +98,13 @@ func (detector *failureDetector) inspectPeers(ctx context.Context) error {
 	}
 	detector.observed = observed
 	return nil
+}
+
+// hasMoreWork reports whether this worker holds a claim in the job, and another subtask of that kind is pending.
+func (detector *failureDetector) hasMoreWork(job *queue.Job) bool {
+	subtasks := job.GetSubtasks()
+	position := slices.IndexFunc(subtasks, func(subtask queue.Subtask) bool { return subtask.Lease == detector.lease })
+	return position >= 0 && slices.ContainsFunc(subtasks, func(subtask queue.Subtask) bool {
+		return subtask.IsPending() && subtask.Kind == subtasks[position].Kind
+	})
 }
