@@ -209,6 +209,9 @@ func (access *tableAccess) describePlan(ctx *sql.Context) (string, []operator) {
 	} else if choice.IsRestricted() {
 		spans = fmt.Sprintf("%d key spans", len(choice.Spans))
 	}
+	if choice.IsEstimated {
+		spans += fmt.Sprintf(", estimated matches: %.0f", choice.MatchCount)
+	}
 	if choice.IsReverse {
 		spans += ", reverse"
 	}
