@@ -258,7 +258,7 @@ func (service *Service) estimateSpan(ctx context.Context, request *pb.SampleRows
 			return rejection
 		}
 		if err = validateFieldIndexes(request.FieldIndexes); err == nil {
-			size, err = service.engine.CountSpan(view, span.Span)
+			size, err = service.engine.CountSpan(service.config.DB, view, span.Span)
 		}
 		return err
 	})

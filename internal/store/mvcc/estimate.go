@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/segment"
 	"rangefill/internal/store/rangestate"
@@ -100,11 +102,12 @@ func (engine *Engine) EstimateSpan(state *pb.RangeState, span *pb.Span) (Size, e
 // maxCountedRowCount is the most rows of delta that CountSpan reads.
 const maxCountedRowCount = 4096
 
-// CountSpan is EstimateSpan, but it counts the rows that delta has in a part of the range, if they are few.
-func (engine *Engine) CountSpan(view View, span *pb.Span) (Size, error) {
+// CountSpan is EstimateSpan for a part of the range, in which delta may be distributed otherwise than
+// base. It counts the keys of delta, or if they are many, takes their share of its files in database.
+func (engine *Engine) CountSpan(database *pebble.DB, view View, span *pb.Span) (Size, error) {
 	size, err := engine.EstimateSpan(view.State, span)
-	addedCount := uint64(max(view.State.DeltaStatistics.GetRowCountChange(), 0))
-	if err != nil || addedCount == 0 || span.ContainsSpan(view.State.Range.Span) {
+	statistics := view.State.DeltaStatistics
+	if err != nil || statistics.GetVersionCount() == 0 || span.ContainsSpan(view.State.Range.Span) {
 		return size, err
 	}
 	cursor, err := openDeltaCursor(view.Reader, span, math.MaxUint64, false)
@@ -112,17 +115,34 @@ func (engine *Engine) CountSpan(view View, span *pb.Span) (Size, error) {
 		return size, err
 	}
 	defer cursor.close()
-	var count uint64
+	addedCount, maxAddedCount := 0.0, math.Inf(1)
 	for visitedCount := 0; cursor.isValid && visitedCount < maxCountedRowCount; cursor.next() {
-		if visitedCount++; cursor.record.operation == pb.Operation_OPERATION_PUT {
-			count++
+		// Deletions are not subtracted: a scan pays for them too, and their keys may never have been in base.
+		if visitedCount++; cursor.record.operation != pb.Operation_OPERATION_PUT {
+			continue
+		}
+		// A row may replace one in base. An index entry, which has no value, does not.
+		if addedCount++; len(cursor.record.value) > 0 {
+			maxAddedCount = float64(max(statistics.RowCountChange, 0))
 		}
 	}
+	if cursor.isValid {
+		addedCount *= max(measureDeltaShare(database, span, view.State.Range.Span)*float64(statistics.VersionCount)/maxCountedRowCount, 1)
+	}
 	base, err := engine.measureBase(view.State, span)
-	if counted := base.RowCount + min(count, addedCount); !cursor.isValid || counted > size.RowCount {
+	if counted := base.RowCount + uint64(min(addedCount, maxAddedCount)); !cursor.isValid || counted > size.RowCount {
 		size.RowCount = counted
 	}
 	return size, cmp.Or(err, cursor.err)
+}
+
+// measureDeltaShare returns the share of part in the flushed bytes of whole, or 0 if that is unknown.
+func measureDeltaShare(database *pebble.DB, part, whole *pb.Span) float64 {
+	measureSpan := func(span *pb.Span) float64 {
+		byteCount, _ := database.EstimateDiskUsage(appendBound(nil, versionPrefix, span.StartKey), appendBound(nil, versionPrefix, span.EndKey))
+		return float64(byteCount)
+	}
+	return measureSpan(part) / max(measureSpan(whole), 1)
 }
 
 // weightedKey stands for sizeBytes of data from key on.
