@@ -62,3 +62,4 @@ SELECT n FROM (SELECT 1 AS n) numbers GROUP BY n WITH ROLLUP => error 1235
 SELECT SQL_CALC_FOUND_ROWS 1 UNION SELECT 2 LIMIT 1 => error 1235
 SELECT /*+ SET_VAR(group_concat_max_len = 4) */ 1 => error 1235
 SELECT * FROM JSON_TABLE('["x"]', '$[*]' COLUMNS (n INT PATH '$')) numbers => error 1235
+SELECT 1 / 3 UNION SELECT DATE('2024-01-31') => error 1235

@@ -7,6 +7,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/gateway/sqlerror"
@@ -101,9 +102,11 @@ func (operand *setOperand) checkColumnCount(expectedCount int) {
 
 func (planner *planner) bindConversions(operand *setOperand, results []*column) {
 	for index, result := range results {
-		if output := operand.outputs[index]; types.IsDecimal(output.Type) && types.IsText(result.Type) {
-			// How many zeros MySQL prints depends on the expression and on the other operands.
-			checkError(sqlerror.NewNotSupported("a set operation on the DECIMAL %s and a string; CAST it to CHAR", output.Name))
+		// How many zeros MySQL prints depends on the expression and on the operands of nested operations.
+		_, isNested := operand.body.(*setOperation)
+		_, isString := result.Type.(sql.StringType)
+		if output := operand.outputs[index]; isString && (types.IsDecimal(output.Type) || isNested && (types.IsTime(output.Type) || output.Type.Type() == sqltypes.Time)) {
+			checkError(sqlerror.NewNotSupported("a set operation that turns the %s value %s into a string; CAST it to CHAR", output.Type, output.Name))
 		}
 		value := planner.convertOutput(operand.boundQuery, index, func(source sql.Expression) sql.Expression {
 			return scalar.NewConversion(planner.ctx, source, result.Type)
