@@ -57,12 +57,12 @@ func getBinaryPath(t *testing.T) string {
 // clusterOptions describes a cluster. Zero fields select 3 stores, 2 workers, 2 gateways and
 // 100,000 rows in 20 ranges.
 type clusterOptions struct {
-	storeCount, workerCount        int
-	rowCount, rangeCount, rowBytes int
-	seed                           uint64
-	leaseTTL                       time.Duration
-	metaFlags, workerFlags         []string
-	environment                    []string
+	storeCount, workerCount, zoneCount int
+	rowCount, rangeCount, rowBytes     int
+	seed                               uint64
+	leaseTTL                           time.Duration
+	metaFlags, workerFlags             []string
+	environment                        []string
 }
 
 // testCluster is a loaded cluster whose nodes are restarted when they exit.
@@ -90,7 +90,7 @@ func startCluster(t *testing.T, options clusterOptions) *testCluster {
 	t.Cleanup(cancel)
 	local, err := localcluster.Start(ctx, localcluster.Config{
 		Directory: t.TempDir(), BinaryPath: getBinaryPath(t), CoreCount: 4, IsAttached: true,
-		StoreCount: cmp.Or(options.storeCount, 3), WorkerCount: cmp.Or(options.workerCount, 2), GatewayCount: 2,
+		StoreCount: cmp.Or(options.storeCount, 3), WorkerCount: cmp.Or(options.workerCount, 2), GatewayCount: 2, ZoneCount: options.zoneCount,
 		LeaseTTL: cmp.Or(options.leaseTTL, defaultLeaseTTL), Environment: options.environment,
 		Flags: map[node.Role][]string{node.RoleMeta: options.metaFlags, node.RoleWorker: options.workerFlags},
 	})

@@ -87,21 +87,40 @@ func TestStoreServesAfterRestartBesideDeadPeer(t *testing.T) {
 				requireFullRun(t)
 			}
 			t.Parallel()
-			cluster := startCluster(t, clusterOptions{workerFlags: []string{"--checkpoint-rows=2000"}})
-			cluster.startLoad()
-			cluster.setRowLimit(20_000)
-			build := cluster.startBuild(customerIndex)
-			build.waitForRows("scan", 10_000)
-			var restartPeer func()
-			injectFailures(cluster.controllers["store-2"], func() { restartPeer = cluster.controllers["store-3"].kill(false) })()
-			restartTime := time.Now()
-			cluster.executeIdempotent("SELECT COUNT(*) FROM shop.orders WHERE " + markedRows + " FOR UPDATE")
-			t.Logf("all ranges served %s after the restart", time.Since(restartTime).Round(10*time.Millisecond))
-			build.waitForPublic()
-			restartPeer()
-			cluster.checkCluster(1)
+			runRestartBesideDeadNodes(t, clusterOptions{}, []string{"store-3"}, injectFailures)
 		})
 	}
+}
+
+func TestStoreServesAfterRestartBesideDeadZone(t *testing.T) {
+	requireFullRun(t)
+	t.Parallel()
+	runRestartBesideDeadNodes(t, clusterOptions{storeCount: 6, zoneCount: 3}, []string{"store-3", "store-6", "meta-3"}, func(store *nodeController, killZone func()) func() {
+		killZone()
+		time.Sleep(failureGap)
+		return store.kill(false)
+	})
+}
+
+func runRestartBesideDeadNodes(t *testing.T, options clusterOptions, deadNames []string, injectFailures func(store *nodeController, killNodes func()) (restart func())) {
+	options.workerFlags = []string{"--checkpoint-rows=2000"}
+	cluster := startCluster(t, options)
+	cluster.startLoad()
+	cluster.setRowLimit(20_000)
+	build := cluster.startBuild(customerIndex)
+	build.waitForRows("scan", 10_000)
+	var restarts []func()
+	injectFailures(cluster.controllers["store-2"], func() {
+		for _, name := range deadNames {
+			restarts = append(restarts, cluster.controllers[name].kill(false))
+		}
+	})()
+	restartTime := time.Now()
+	cluster.executeIdempotent("SELECT COUNT(*) FROM shop.orders WHERE " + markedRows + " FOR UPDATE")
+	t.Logf("all ranges served %s after the restart", time.Since(restartTime).Round(10*time.Millisecond))
+	build.waitForPublic()
+	combineFunctions(restarts)()
+	cluster.checkCluster(1)
 }
 
 func copyDirectory(t *testing.T, source, destination string) {

@@ -60,6 +60,9 @@ type Faults struct {
 	StoreWeight, DiskLossWeight, DivergentLogWeight, FileDamageWeight, PartitionWeight int
 	// The probabilities per message.
 	LossProbability, DuplicateProbability, LongDelayProbability, LatePrewriteProbability float64
+	// HasDeadStore cuts the last store's power for good. The others then neither lose power nor forget, so
+	// every restart has a proof, and every range must stay available without an operator.
+	HasDeadStore bool
 	// SlowWorkerDelay is added to every call of the first worker to a store or to meta.
 	SlowWorkerDelay time.Duration
 	// ExpiredLeaseProbability makes a commit find that its schema lease has just expired.
@@ -107,7 +110,8 @@ func NewConfig(seed uint64) Config {
 			FileDamageWeight: chooseCount(0, 3), PartitionWeight: chooseCount(0, 8), ControlWeight: chooseCount(0, 0, 3),
 			LossProbability: chooseProbability(0, 0, 0.002, 0.01), DuplicateProbability: chooseProbability(0, 0.03), LongDelayProbability: chooseProbability(0, 0, 0.002),
 			LatePrewriteProbability: chooseProbability(0, 0, 0.03), LateIngestProbability: chooseProbability(0, 0, 0.1), ExpiredLeaseProbability: chooseProbability(0, 0.15),
-			SlowWorkerDelay: chooseMilliseconds(0, 0, 0, 0, 400), PreemptionProbability: chooseProbability(0, 0.05), PublicationPowerLossProbability: chooseProbability(0, 0, 0.5),
+			HasDeadStore: random.IntN(8) == 0, SlowWorkerDelay: chooseMilliseconds(0, 0, 0, 0, 400),
+			PreemptionProbability: chooseProbability(0, 0.05), PublicationPowerLossProbability: chooseProbability(0, 0, 0.5),
 		},
 	}
 	if config.MaxPayloadBytes > 1000 {

@@ -73,7 +73,7 @@ func (world *world) flipBit(data []byte) {
 func (world *world) damageFile() {
 	source := drawElement(world.scheduler, world.stores)
 	names := source.listFiles()
-	if len(names) == 0 {
+	if len(names) == 0 || world.config.HasDeadStore {
 		return
 	}
 	name, holders := drawElement(world.scheduler, names), world.stores

@@ -18,7 +18,7 @@ type faultSequence struct {
 
 // runSequence does nothing while another sequence runs.
 func (world *world) runSequence(addSteps func(*faultSequence)) {
-	if world.isSequenceActive {
+	if world.isSequenceActive || world.config.HasDeadStore {
 		return
 	}
 	world.isSequenceActive, world.mayLoseRuns = true, true

@@ -25,6 +25,14 @@ func (world *world) drawScaledDuration(limit time.Duration) time.Duration {
 func (world *world) startFaults() {
 	world.areFaultsActive, world.preemptionProbability = true, world.config.PreemptionProbability
 	world.mayLoseRuns = world.config.LossProbability+world.config.LongDelayProbability > 0
+	if world.config.HasDeadStore {
+		world.injectAfter(world.drawDuration(0, world.config.FaultDuration), func() {
+			dead := world.stores[len(world.stores)-1]
+			world.logger.Debug("fault", "kind", "death", "target", dead.name)
+			dead.holdDown()
+			world.crashStoreFor(dead, true, maxFaultDuration)
+		})
+	}
 	world.repeatFault(world.config.FaultInterval, func() { world.injectFault(drawElement(world.scheduler, world.workers)) })
 	world.repeatFault(world.config.ChurnInterval, func() { world.client.Go(func() { world.changeRandomRange(world.client.context) }) })
 }

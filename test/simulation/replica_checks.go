@@ -79,6 +79,9 @@ func (world *world) compareReplicas(ctx context.Context, descriptor *pb.RangeDes
 	}
 	var first *pb.RangeChecksum
 	for _, member := range descriptor.Replicas {
+		if world.config.HasDeadStore && world.client.meta.FindStore(member.StoreId).GetName() == world.stores[len(world.stores)-1].name {
+			continue
+		}
 		response, err := world.client.transport.ChecksumRanges(ctx, member.StoreId, &pb.ChecksumRangesRequest{
 			Spans: []*pb.RangeSpan{{Header: descriptor.MakeHeader(), Span: descriptor.Span}}, Timestamp: timestamp,
 		})

@@ -103,6 +103,20 @@ var scenarios = map[string]scenario{
 		adjust:    useWideRows,
 		getCounts: func(total Statistics) []int { return []int{total.TornWriteCount} },
 	},
+	"replication_under_all_faults": {
+		faults: Faults{
+			ChurnInterval: 60 * time.Millisecond, FaultInterval: 600 * time.Millisecond, StoreWeight: 10, PartitionWeight: 6, MetaWeight: 1,
+			DiskLossWeight: 3, DivergentLogWeight: 1, FileDamageWeight: 2, DuplicateProbability: 0.03, LongDelayProbability: 0.001, PreemptionProbability: 0.05,
+		},
+		adjust: func(config *Config) {
+			config.StoreCount, config.FaultDuration = max(config.StoreCount, 4), 12*time.Second
+		},
+		getCounts: func(total Statistics) []int { return []int{total.MergeCount, total.MoveCount, total.RestartCount} },
+	},
+	"restarts_beside_dead_store": {
+		faults:    Faults{HasDeadStore: true, FaultInterval: 500 * time.Millisecond, StoreWeight: 1, ChurnInterval: 200 * time.Millisecond},
+		getCounts: func(total Statistics) []int { return []int{total.RestartCount} },
+	},
 	"divergent_log": {
 		faults: Faults{FaultInterval: 200 * time.Millisecond, DivergentLogWeight: 1},
 		adjust: func(config *Config) {
