@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rangefill/internal/concurrency"
+	"rangefill/internal/pacing"
 )
 
 const (
@@ -21,10 +22,16 @@ var errStatementFailed = errors.New("the statement fails after its read")
 
 func (world *world) runGateway(_ int, node *nodeProcess) {
 	gateway := world.startGateway(node)
+	latencies := new(pacing.Reporter)
+	if world.config.ReportsLatency {
+		gateway.tasks.Go(func() { latencies.Run(node.context, node, node.meta.ReportLatencies) })
+	}
 	for range world.config.SessionCount {
 		gateway.tasks.Go(func() {
 			for node.sleep(node.context, world.drawDuration(0, 2*world.getStatementInterval())) == nil {
+				beginTime := world.now
 				gateway.runRandomTransaction(node.context)
+				latencies[pacing.ClassWrite].RecordLatency(world.now - beginTime)
 			}
 		})
 	}

@@ -42,16 +42,19 @@ func readSequences(ctx context.Context, store metakv.Store) (map[uint64]uint64, 
 
 // assessRecency requires condition, and must precede the recording of the request's sequence.
 func (registry *Registry) assessRecency(current record, request *pb.RegisterStoreRequest) pb.DiskRecency {
-	switch {
-	case request.ProcessId == current.ProcessID && request.DiskProcessId != current.ProcessID:
-		return current.DiskRecency
-	case request.DiskProcessId == 0 || request.DiskProcessId != current.ProcessID:
-		return pb.DiskRecency_DISK_RECENCY_UNKNOWN
-	case registry.config.Baseline.isBelow(current.ID, registry.sequences[current.ID]):
-		return pb.DiskRecency_DISK_RECENCY_LAST_OBSERVED
-	default:
-		return pb.DiskRecency_DISK_RECENCY_LAST_RECORDED
+	recency := pb.DiskRecency_DISK_RECENCY_LAST_RECORDED
+	if registry.config.Baseline.isBelow(current.ID, registry.sequences[current.ID]) {
+		recency = pb.DiskRecency_DISK_RECENCY_LAST_OBSERVED
 	}
+	switch request.DiskProcessId {
+	case 0:
+	case current.ProcessID:
+		return recency
+	case current.DiskProcessID:
+		// The last process to register has not served.
+		return min(recency, current.DiskRecency)
+	}
+	return pb.DiskRecency_DISK_RECENCY_UNKNOWN
 }
 
 // recordFenceWithdrawal persists the sequence at which a store withdraws a fence. It writes even if

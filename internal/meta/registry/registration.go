@@ -122,7 +122,10 @@ func (registry *Registry) planRestart(request *pb.RegisterStoreRequest, response
 		return nil, err
 	}
 	next := state.record
-	next.DiskRecency = registry.assessRecency(next, request)
+	// A delayed copy of a process's first request must not make the previous process the last one again.
+	if request.ProcessId != next.DiskProcessID || request.DiskProcessId == request.ProcessId {
+		next.DiskProcessID, next.DiskRecency = request.DiskProcessId, registry.assessRecency(next, request)
+	}
 	response.DiskRecency, response.MinFenceVersions = next.DiskRecency, registry.listMinFenceVersions()
 	registry.recordContact(state, request.DiskSequence)
 	next.Name, next.Address, next.Zone, next.ProcessID = request.Name, request.Address, request.Zone, request.ProcessId

@@ -56,8 +56,10 @@ type record struct {
 	RegistrationID uint64 `json:"registration_id"`
 	// ProcessID identifies the process that registered last.
 	ProcessID uint64 `json:"process_id"`
-	// DiskRecency answers a repetition of that process's registration.
-	DiskRecency pb.DiskRecency `json:"disk_recency,omitempty"`
+	// DiskProcessID is the process that its disk named, with the recency that this had. A process
+	// serves only after it has registered again with its own id on the disk.
+	DiskProcessID uint64         `json:"disk_process_id,omitempty"`
+	DiskRecency   pb.DiskRecency `json:"disk_recency,omitempty"`
 	// FenceWithdrawalSequence is the latest disk sequence at which the store has resumed sending to a fenced peer.
 	FenceWithdrawalSequence uint64 `json:"fence_withdrawal_sequence,omitempty"`
 }

@@ -17,9 +17,11 @@ import (
 )
 
 func loadRegistry(t *testing.T, store metakv.Store) *Registry {
+	baseline := &Baseline{}
+	baseline.Load(t.Context(), concurrency.System, store)
 	registry, err := Load(t.Context(), Config{
-		Runtime: concurrency.System,
-		Store:   store, Logger: slog.New(slog.DiscardHandler), GetHighWaterMark: func() uint64 { return 1 }, CheckRedundancy: func(uint64) error { return nil },
+		Runtime: concurrency.System, Baseline: baseline,
+		Store: store, Logger: slog.New(slog.DiscardHandler), GetHighWaterMark: func() uint64 { return 1 }, CheckRedundancy: func(uint64) error { return nil },
 	})
 	require.NoError(t, err)
 	return registry

@@ -72,14 +72,9 @@ func Open(ctx context.Context, config Config) (_ *Identity, err error) {
 	if identity.WAL, err = raftlog.OpenWAL(config.WAL); err != nil {
 		return nil, err
 	}
-	response, err := config.Register(ctx, &pb.RegisterStoreRequest{
-		StoreId: stored.StoreId, ClusterId: stored.ClusterId, DiskSequence: stored.DiskSequence, MetaPosition: stored.MetaPosition, DiskProcessId: stored.ProcessId,
-	})
+	response, err := identity.registerDisk(ctx, stored)
 	if err != nil {
-		return nil, errors.Join(ctx.Err(), fmt.Errorf("register with meta: %w", err))
-	}
-	if response.IsRetired {
-		return nil, ErrRetired
+		return nil, err
 	}
 	identity.StoreID, identity.clusterID = response.StoreId, response.ClusterId
 	identity.syncRecord = config.MapSyncRecord(response.ClusterId, response.StoreId)
@@ -90,21 +85,50 @@ func Open(ctx context.Context, config Config) (_ *Identity, err error) {
 	identity.Fences = newFences(config.Runtime, stored.FencedStoreIds, len(identity.Proof.FencedStoreIDs) > 0)
 	identity.durableSequence.Store(stored.DiskSequence)
 	identity.metaPosition.Store(response.MetaPosition)
-	if err := identity.writeSequence(identity.WAL.SyncDatabase, false); err != nil {
-		return nil, err
+	return identity, identity.takeOverDisk(ctx, stored.ProcessId)
+}
+
+func (identity *Identity) registerDisk(ctx context.Context, stored *pb.StoreIdentity) (*pb.RegisterStoreResponse, error) {
+	response, err := identity.config.Register(ctx, &pb.RegisterStoreRequest{
+		StoreId: stored.StoreId, ClusterId: stored.ClusterId, DiskSequence: stored.DiskSequence, MetaPosition: stored.MetaPosition, DiskProcessId: stored.ProcessId,
+	})
+	if err != nil {
+		return nil, errors.Join(ctx.Err(), fmt.Errorf("register with meta: %w", err))
 	}
+	if response.IsRetired {
+		return nil, ErrRetired
+	}
+	return response, nil
+}
+
+// takeOverDisk names this process on the disk. Until that is synced, meta and the sync record accept
+// either name, so a crash during the start loses no proof. Afterwards both reject the previous one.
+func (identity *Identity) takeOverDisk(ctx context.Context, previousProcessID uint64) error {
 	if identity.Proof.IsStateComplete {
-		identity.EnableProofs()
+		identity.takeOverSyncRecord(previousProcessID)
 	}
-	return identity, nil
+	if err := identity.writeSequence(identity.WAL.SyncDatabase, false); err != nil {
+		return err
+	}
+	identity.syncRecord.previousProcessID.Store(0)
+	_, err := identity.registerDisk(ctx, &pb.StoreIdentity{
+		StoreId: identity.StoreID, ClusterId: identity.clusterID, DiskSequence: identity.durableSequence.Load(),
+		MetaPosition: identity.metaPosition.Load(), ProcessId: identity.config.ProcessID,
+	})
+	return err
 }
 
 // EnableProofs lets the next process prove that it has this one's state. The caller has durably marked
 // every replica that must recover, and nothing syncs concurrently.
 func (identity *Identity) EnableProofs() {
-	if !identity.ownsSyncRecord.Swap(true) {
-		identity.syncRecord.assignTo(identity.config.ProcessID, identity.WAL.GetSyncCounts())
+	if !identity.ownsSyncRecord.Load() {
+		identity.takeOverSyncRecord(0)
 	}
+}
+
+func (identity *Identity) takeOverSyncRecord(previousProcessID uint64) {
+	identity.syncRecord.assignTo(identity.config.ProcessID, previousProcessID, identity.WAL.GetSyncCounts())
+	identity.ownsSyncRecord.Store(true)
 }
 
 func (identity *Identity) recordSync(counts raftlog.SyncCounts) {

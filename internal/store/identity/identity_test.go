@@ -142,7 +142,7 @@ func TestSyncRecordOutlivesItsMappingButNotItsDataDirectory(t *testing.T) {
 		require.NoError(t, err)
 		return record
 	}
-	mapRecord(1).assignTo(7, raftlog.SyncCounts{FrameCount: 8, DatabaseSyncCount: 9})
+	mapRecord(1).assignTo(7, 0, raftlog.SyncCounts{FrameCount: 8, DatabaseSyncCount: 9})
 	processID, counts := mapRecord(1).load()
 	require.Equal(t, [3]uint64{7, 8, 9}, [3]uint64{processID, counts.FrameCount, counts.DatabaseSyncCount})
 	require.NoError(t, os.Remove(directory))

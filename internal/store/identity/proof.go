@@ -32,7 +32,7 @@ func findProof(stored *pb.StoreIdentity, recency pb.DiskRecency, wal *raftlog.WA
 		return Proof{IsStateComplete: true, IsHistoryComplete: true, Reason: "the disk is new"}
 	case wal.GetDamage() != nil:
 		return Proof{Reason: "the write-ahead log is damaged"}
-	case recency == pb.DiskRecency_DISK_RECENCY_UNKNOWN || hasRecord && recordProcessID != stored.ProcessId:
+	case recency == pb.DiskRecency_DISK_RECENCY_UNKNOWN || hasRecord && !record.matchesProcess(stored.ProcessId):
 		return Proof{Reason: "the disk does not name the store's last process"}
 	case recency == pb.DiskRecency_DISK_RECENCY_LAST_RECORDED && !hasRecord:
 		return Proof{Reason: "meta has restarted since the store last ran, so both may be copies"}

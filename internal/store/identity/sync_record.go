@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"math"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -30,6 +29,8 @@ const (
 // acknowledgement that depends on its sync is sent.
 type SyncRecord struct {
 	processID, frameCount, databaseSyncCount atomic.Uint64
+	// previousProcessID is 0 once the disk names processID.
+	previousProcessID atomic.Uint64
 }
 
 func (record *SyncRecord) load() (processID uint64, counts raftlog.SyncCounts) {
@@ -41,11 +42,15 @@ func (record *SyncRecord) setCounts(counts raftlog.SyncCounts) {
 	record.databaseSyncCount.Store(counts.DatabaseSyncCount)
 }
 
-// assignTo leaves a record that no disk satisfies if the process is killed meanwhile.
-func (record *SyncRecord) assignTo(processID uint64, counts raftlog.SyncCounts) {
-	record.databaseSyncCount.Store(math.MaxUint64)
-	record.processID.Store(processID)
+func (record *SyncRecord) matchesProcess(processID uint64) bool {
+	return processID != 0 && (record.processID.Load() == processID || record.previousProcessID.Load() == processID)
+}
+
+// assignTo lowers the counts only after a start without proof, when meta already rejects the old names.
+func (record *SyncRecord) assignTo(processID, previousProcessID uint64, counts raftlog.SyncCounts) {
 	record.setCounts(counts)
+	record.previousProcessID.Store(previousProcessID)
+	record.processID.Store(processID)
 }
 
 // MapSyncRecord maps a store's record from shared memory for the life of the process. It also removes
