@@ -46,7 +46,8 @@ test-unit: $(RANGEFILL_MYSQLD)
 	@$(RACE_TEST) -tags $(TAGS) -skip $(MODEL_TEST) $(filter-out $(SQL_ENGINE_USERS),$(UNIT_TESTS))
 	CGO_ENABLED=0 $(TEST) -tags $(TAGS) -run $(MODEL_TEST) ./internal/store/mvcc
 	@CGO_ENABLED=0 $(TEST) -tags $(TAGS) $(filter $(SQL_ENGINE_USERS),$(UNIT_TESTS))
-	CGO_ENABLED=0 $(TEST) -tags $(TAGS),faultinject ./internal/faults ./test/simulation
+	CGO_ENABLED=0 $(TEST) -tags $(TAGS),faultinject ./internal/faults
+	CGO_ENABLED=0 $(TEST) -tags $(TAGS),faultinject -run Safeguard ./test/simulation
 
 test-process: build $(RANGEFILL_MYSQLD)
 	@RANGEFILL_TEST_BINARY=$(CURDIR)/bin/rangefill CGO_ENABLED=0 $(TEST) -tags $(TAGS) -count=1 -p 1 $(PROCESS_TESTS)
@@ -62,7 +63,7 @@ chaos:
 # The deterministic simulation. Example: make simulate SEED=1 SEEDS=1000
 simulate:
 	CGO_ENABLED=0 go test -tags $(TAGS) -count=1 -timeout 0 -v ./test/simulation -run 'TestSimulation$$' \
-		-args -seed=$(or $(SEED),1) -seed-count=$(or $(SEEDS),100000)
+		-args -seed=$(or $(SEED),1) -seed-count=$(or $(SEEDS),100000) -scenario=$(SCENARIO)
 
 # rangefill against PostgreSQL on the same rows and cores. Example: make bench-peers ROWS=10000000 RUNS=3
 bench-peers: build

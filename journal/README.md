@@ -20,9 +20,12 @@ it was written; [docs/](../docs/) describes the current product.
 - [slow-disks](slow-disks.md): a store whose disk is much slower than the others.
 - [store-event-loop](store-event-loop.md): one goroutine for a store's sockets, timer and log writes.
 - [raft-log-storage](raft-log-storage.md): a journal for Raft entries beside Pebble.
+- [raft-log-storage](raft-log-storage.md): a write-ahead log for Raft entries beside Pebble, and damage to it.
 - [raft-coalescing](raft-coalescing.md): the CPU cost of replication.
 - [range-changes](range-changes.md): the safety of merges, moves and snapshots.
 - [old-disks](old-disks.md): a replica that restarts from an old disk.
+- [restart-proofs](restart-proofs.md): serving after a restart beside a dead peer.
+- [format-versions](format-versions.md): opening older data, and keeping versions apart.
 - [meta-membership](meta-membership.md): meta members with empty or old disks.
 - [last-copy](last-copy.md): what a timer may give up, and detecting an old copy of meta.
 - [partial-partitions](partial-partitions.md): relays for unreachable nodes, and disk faults on meta nodes.

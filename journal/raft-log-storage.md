@@ -27,11 +27,11 @@ Direct writes are no faster on an idle disk. They were chosen because, beside 70
 |---|---|
 | A log engine for all Raft state | Not built. Splits, merges, snapshots and removals change log and data atomically, and each would need a protocol between two stores. |
 | Entries as Pebble `LogData` records | Not built. Pebble deletes a log once its memtable is flushed, and the sync would cost the same. |
-| **A journal for ordinary appends only** | Kept. Everything unusual still takes the old path, so no atomic change spans both. |
+| **A write-ahead log (WAL) for ordinary appends only** | Kept. Everything unusual still takes the old path, so no atomic change spans both. |
 
 An append is ordinary if it continues the log in the same term, changes no vote and has no file or
-membership change. It goes to the journal and stays in memory, where its truncation is free. After 16 MiB
-the journal switches to its other file, and a checkpoint saves the remaining entries to Pebble, 16 logs per
+membership change. It goes to the WAL and stays in memory, where its truncation is free. After 16 MiB
+the WAL switches to its other file, and a checkpoint saves the remaining entries to Pebble, 16 logs per
 iteration. The old file is then renamed off the critical path. The files are not filled with zeros
 first: 300 stores on one host would write 10 GB at start. Their first pass appends, as Pebble did.
 
@@ -43,8 +43,24 @@ Two traps, each with a test that fails without the safeguard:
 - A range that nobody truncates, because a follower is down, still needs its entries when their file is
   reused (`TestAcknowledgedWritesSurvivePowerLossAfterCheckpoints`).
 
-A journal that is damaged or older than Pebble looks like a torn write. The replica logs a warning if it
-has applied more, restarts its log there, and abstains like any restarted replica.
+## Damage
+
+Replay used to stop at the first invalid frame. One flipped bit thus dropped every later entry without a word, and
+once the only other holder was declared lost, the rows were gone. The chaos seeds missed it because they damaged only segment
+and run files, and never kept the other holder down until the timer fired.
+
+| Evidence | Finds | Cost |
+|---|---|---|
+| A valid frame behind an invalid one | Damage before the last frame | None |
+| The number of synced frames, recorded with every sync of Pebble | A missing, truncated or outdated file, and a damaged last frame, up to 500 ms before the crash | One small key per sync of Pebble |
+| The same number in the first frame of each file | A loss at the end of the retired file, which the next file's frames would otherwise make up for | A few bytes per 16 MiB |
+| The same number in shared memory ([restart-proofs](restart-proofs.md)) | The last 500 ms too, unless the machine rebooted | Two stores to memory per sync |
+
+A second sync per frame, for a commit mark, would close the last gap and double the latency. It is not needed: after a reboot
+without a clean stop the store has no proof, and asks its peers anyway.
+
+`TestReplicaWithLostWALRecoversFromAppliedState` failed 16 of 100 runs under `-race`, with no loss reported. In all 16 the whole log was in
+Pebble when the test removed the files, so nothing had been lost. The test now waits for an entry that only the WAL holds.
 
 ## Result
 
@@ -52,7 +68,7 @@ One idle 32-core AMD EPYC virtual machine, `cluster start --stores 6 --workers 2
 in 1,000 ranges with the index public, `workload run --rate 7000`, three alternating runs of 677b6c0 and its parent.
 The event loop and the syncs are those of one store.
 
-| | Pebble | Journal |
+| | Pebble | WAL |
 |---|---|---|
 | Store cores | 7.25, 7.10, 6.75 | 6.68, 6.35, 6.30 |
 | Event loop busy | 35%, 29%, 23% | 22%, 18%, 18% |

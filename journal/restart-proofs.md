@@ -1,0 +1,61 @@
+# Restarting beside a dead peer
+
+## Problem
+
+A restarted replica waited for every peer, because its disk might be a recent copy ([old-disks](old-disks.md)).
+With one store dead, the restart of a second took a third of the keys down for 290 s, until the lost-store
+timer fired. That timer then gave up the data that the wait protected. Once only an operator may end the wait,
+an ordinary restart needs a proof that the disk has forgotten nothing.
+
+## The proofs
+
+All need an intact write-ahead log, and a disk that names the last process that served as the store.
+
+| Case | Proof | Counterexample that shaped it |
+|---|---|---|
+| SIGKILL | Two counts in `/dev/shm`, raised after each sync and before its acknowledgements. The disk has reached both. | A copy taken a millisecond before the kill. Its counts are lower. |
+| Clean stop, then a reboot | A mark in the identity, written after the log's end is recorded in Pebble | A file-by-file copy with a new mark and an old log. It has too few frames. |
+| Any restart, if the peer died first | The identity lists the peer as fenced: nothing was sent to it since | A copy from before the peer returned. Meta persists a later sequence before the first message, and refuses that copy. |
+| Any restart, if the peer died later | The peer's own fence, relayed by the third replica ([old-disks](old-disks.md)) | |
+
+A proof covers one process. A start without one marks every replica in its log record, and no later proof clears
+that mark. Otherwise two restarts in a row would turn an old disk into a complete one.
+
+## Options
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Where is a fence recorded? | In meta, per pair of stores. That is up to 90,000 records at 300 stores, and a restored meta would revive a withdrawn fence. | On the store's disk. Meta only persists one sequence number on request. |
+| How is a peer's return noticed? | A hook in the receive path | The echoed tick of an outgoing batch changes. The cost is one atomic load per batch while no store is dead. |
+| What if meta was restored with the store? | Trust etcd's record of the last process. A backup of both, taken after a clean stop, then passes. | Without shared memory, the meta leader's process must have seen the store's sequence rise. A restore restarts that process. |
+| How are a file's identity or change time used? | As evidence of a copy. A block-device snapshot keeps both. | Not at all |
+
+The third choice has a price. If all machines reboot and one store never returns, the ranges wait for the operator.
+
+## A wrong guess
+
+The first version registered the new process with meta and then wrote its id to the disk. A kill in the few
+milliseconds between lost every proof, which seemed too rare to matter. The simulation, with one store dead for
+good, stalled for that reason in 3 of 300 seeds. The store now registers twice, and until the second time both ids
+count. 800 seeds then passed.
+
+## Results
+
+Measured with `go test -tags gms_pure_go ./test/chaos -v -run BesideDead -args -full`, one run each, under load and
+during a build, on a shared 32-core virtual machine. The time runs from the request to restart until one statement has
+locked a row in each of 20 ranges. The histories passed.
+
+| Fault | Served after (s) |
+|---|---|
+| A peer dead, SIGKILL | 0.89 |
+| A peer dead, clean stop without shared memory | 0.82 |
+| A zone dead, SIGKILL | 0.88 |
+| Power loss 5 s after the death | 0.83 |
+| Power loss 5 s before the death | 0.89 |
+
+## What is still assumed
+
+- A copy of Pebble's directory is consistent in itself. One that lacks the middle of Pebble's own log, but has its end, is not detected.
+- Shared memory is trusted without the check on meta. That is wrong only if the disk served on another machine, a
+  copy of it returns to the first without a reboot, and all meta nodes are restored to the same moment.
+- A snapshot of a virtual machine with its memory is no restart, and no proof applies.
