@@ -40,6 +40,7 @@ func startEtcd(ctx context.Context, t *testing.T) fixture {
 	require.NoError(t, listener.Close())
 	etcdMember, err := member.New(member.Config{
 		Name: "meta", Directory: directory, ListenAddress: address, AdvertiseAddress: address, Credentials: credentials, Logger: slog.Default(),
+		DatabaseMaxBytes: 1 << 30, ReportProblem: func(string) {},
 	})
 	require.NoError(t, err)
 	var server sync.WaitGroup

@@ -51,7 +51,8 @@ func NewView(snapshot directory.Snapshot, stores []registry.Store) View {
 			current.recoveringRangeIDs[rangeID] = true
 		}
 		for _, storeID := range store.Statistics.GetUnreachableStoreIds() {
-			if storeID <= uint64(len(stores)) && stores[storeID-1].IsAlive {
+			// Only a mutual report tells a partition from a death that meta has yet to notice.
+			if storeID <= uint64(len(stores)) && stores[storeID-1].IsAlive && slices.Contains(stores[storeID-1].Statistics.GetUnreachableStoreIds(), store.StoreId) {
 				current.cutStoreIDs[storeID] = true
 			}
 		}

@@ -40,6 +40,7 @@ func TestProblemsNameCauseAndRemedy(t *testing.T) {
 		"two dead stores": {func(stores []registry.Store) { stores[0].IsAlive, stores[1].IsAlive = false, false }, true, "s1 is dead; s2 is dead", "range recover"},
 		"partition beside a dead store": {func(stores []registry.Store) {
 			stores[0].IsAlive, stores[1].Statistics.UnreachableStoreIds = false, []uint64{1, 3}
+			stores[2].Statistics.UnreachableStoreIds = []uint64{1, 2}
 		}, true, "s2 cannot reach", "check the network"},
 		"restart beside a replaced disk": {func(stores []registry.Store) {
 			stores[0].IsAlive, stores[0].IsLost, stores[0].IsReplaced = false, true, true
@@ -64,6 +65,7 @@ func TestProblemsNameCauseAndRemedy(t *testing.T) {
 func TestHealthyRangeNeedsNoSingleStore(t *testing.T) {
 	view := makeView(func([]registry.Store) {})
 	require.Empty(t, view.AssessRanges(3, 0).Problems)
+	require.Empty(t, makeView(func(stores []registry.Store) { stores[0].Statistics.UnreachableStoreIds = []uint64{2, 3} }).AssessRanges(3, 0).Problems)
 	require.NoError(t, view.CheckServingQuorums(1))
 	require.NoError(t, view.CheckCoverage([]uint32{1}))
 	require.Error(t, view.CheckCoverage([]uint32{2}))
