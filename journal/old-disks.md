@@ -76,5 +76,7 @@ that it does not know to be committed may have been acknowledged; raising the ep
 entries. It stops before an entry that removes the survivor itself. If several replicas survive without a
 quorum, only the most recent log may continue.
 
-A survivor that has missed a split is refused. Its wider span at a higher epoch would make the healthy
-replicas of the other half look obsolete, and they would delete themselves.
+A survivor that has missed a split must not keep its wider span: at a higher epoch, that would make the healthy
+replicas of the other half look obsolete, and they would delete themselves. It repeats the split at the
+directory's boundaries instead. Its children lack the writes before the real split, so they start below the
+usual first log index, and a healthy group replaces them by a snapshot instead of appending to them.

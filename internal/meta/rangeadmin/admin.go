@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 
 	"rangefill/internal/concurrency"
+	"rangefill/internal/keys"
 	"rangefill/internal/metaclient"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
@@ -197,15 +198,33 @@ func (admin *Admin) TransferLeader(ctx context.Context, route *pb.RangeRoute, ta
 	return err
 }
 
+// listFollowingRanges returns the ranges after span that may have been split from it.
+func (admin *Admin) listFollowingRanges(ctx context.Context, span *pb.Span) (descriptors []*pb.RangeDescriptor, err error) {
+	const maxRangeCount = 256
+	remainder := &pb.Span{StartKey: span.EndKey, EndKey: keys.MakeKeyspaceSpan(keys.GetKeyspaceID(span.StartKey)).EndKey}
+	if remainder.IsEmpty() {
+		return nil, nil
+	}
+	response, err := admin.meta.LookupRanges(ctx, &pb.LookupRangesRequest{Span: remainder, Limit: maxRangeCount})
+	for _, report := range response.GetRanges() {
+		descriptors = append(descriptors, report.Route.Range)
+	}
+	return descriptors, err
+}
+
 // RecoverRange makes the most recent surviving replica the only voter of a range whose quorum has
 // ended through accepted losses. storeID holds any surviving replica.
 func (admin *Admin) RecoverRange(ctx context.Context, descriptor *pb.RangeDescriptor, storeID uint64) error {
+	following, err := admin.listFollowingRanges(ctx, descriptor.Span)
+	if err != nil {
+		return err
+	}
 	for attemptCount := 1; ; attemptCount++ {
 		client, err := admin.meta.GetRangeAdminClient(ctx, storeID)
 		if err != nil {
 			return err
 		}
-		response, err := client.RecoverRange(ctx, &pb.RecoverRangeRequest{Range: descriptor, StoreId: storeID})
+		response, err := client.RecoverRange(ctx, &pb.RecoverRangeRequest{Range: descriptor, StoreId: storeID, FollowingRanges: following})
 		if err = cmp.Or(err, response.GetError().AsError()); err == nil {
 			return nil
 		}

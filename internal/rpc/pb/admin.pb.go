@@ -410,10 +410,12 @@ func (x *TransferLeaderRequest) GetTargetStoreId() uint64 {
 type RecoverRangeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest descriptor that meta knows. The surviving replica may have an earlier one.
-	Range         *RangeDescriptor `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
-	StoreId       uint64           `protobuf:"varint,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Range   *RangeDescriptor `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	StoreId uint64           `protobuf:"varint,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	// The next ranges in key order. A survivor that has missed a split gives them the rest of its span.
+	FollowingRanges []*RangeDescriptor `protobuf:"bytes,3,rep,name=following_ranges,json=followingRanges,proto3" json:"following_ranges,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RecoverRangeRequest) Reset() {
@@ -460,6 +462,13 @@ func (x *RecoverRangeRequest) GetStoreId() uint64 {
 	return 0
 }
 
+func (x *RecoverRangeRequest) GetFollowingRanges() []*RangeDescriptor {
+	if x != nil {
+		return x.FollowingRanges
+	}
+	return nil
+}
+
 var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
@@ -489,10 +498,11 @@ const file_admin_proto_rawDesc = "" +
 	"\x0fvoter_store_ids\x18\x02 \x03(\x04R\rvoterStoreIds\"o\n" +
 	"\x15TransferLeaderRequest\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.rangefill.RangeHeaderR\x06header\x12&\n" +
-	"\x0ftarget_store_id\x18\x02 \x01(\x04R\rtargetStoreId\"b\n" +
+	"\x0ftarget_store_id\x18\x02 \x01(\x04R\rtargetStoreId\"\xa9\x01\n" +
 	"\x13RecoverRangeRequest\x120\n" +
 	"\x05range\x18\x01 \x01(\v2\x1a.rangefill.RangeDescriptorR\x05range\x12\x19\n" +
-	"\bstore_id\x18\x02 \x01(\x04R\astoreId2\x80\x04\n" +
+	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12E\n" +
+	"\x10following_ranges\x18\x03 \x03(\v2\x1a.rangefill.RangeDescriptorR\x0ffollowingRanges2\x80\x04\n" +
 	"\n" +
 	"RangeAdmin\x12H\n" +
 	"\fCreateRanges\x12\x1e.rangefill.CreateRangesRequest\x1a\x18.rangefill.AdminResponse\x12J\n" +
@@ -540,25 +550,26 @@ var file_admin_proto_depIdxs = []int32{
 	10, // 6: rangefill.ChangeReplicasRequest.header:type_name -> rangefill.RangeHeader
 	10, // 7: rangefill.TransferLeaderRequest.header:type_name -> rangefill.RangeHeader
 	11, // 8: rangefill.RecoverRangeRequest.range:type_name -> rangefill.RangeDescriptor
-	1,  // 9: rangefill.RangeAdmin.CreateRanges:input_type -> rangefill.CreateRangesRequest
-	2,  // 10: rangefill.RangeAdmin.DropKeyspaces:input_type -> rangefill.DropKeyspacesRequest
-	3,  // 11: rangefill.RangeAdmin.Split:input_type -> rangefill.SplitRequest
-	4,  // 12: rangefill.RangeAdmin.Merge:input_type -> rangefill.MergeRequest
-	5,  // 13: rangefill.RangeAdmin.ChangeReplicas:input_type -> rangefill.ChangeReplicasRequest
-	6,  // 14: rangefill.RangeAdmin.TransferLeader:input_type -> rangefill.TransferLeaderRequest
-	7,  // 15: rangefill.RangeAdmin.RecoverRange:input_type -> rangefill.RecoverRangeRequest
-	0,  // 16: rangefill.RangeAdmin.CreateRanges:output_type -> rangefill.AdminResponse
-	0,  // 17: rangefill.RangeAdmin.DropKeyspaces:output_type -> rangefill.AdminResponse
-	0,  // 18: rangefill.RangeAdmin.Split:output_type -> rangefill.AdminResponse
-	0,  // 19: rangefill.RangeAdmin.Merge:output_type -> rangefill.AdminResponse
-	0,  // 20: rangefill.RangeAdmin.ChangeReplicas:output_type -> rangefill.AdminResponse
-	0,  // 21: rangefill.RangeAdmin.TransferLeader:output_type -> rangefill.AdminResponse
-	0,  // 22: rangefill.RangeAdmin.RecoverRange:output_type -> rangefill.AdminResponse
-	16, // [16:23] is the sub-list for method output_type
-	9,  // [9:16] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	11, // 9: rangefill.RecoverRangeRequest.following_ranges:type_name -> rangefill.RangeDescriptor
+	1,  // 10: rangefill.RangeAdmin.CreateRanges:input_type -> rangefill.CreateRangesRequest
+	2,  // 11: rangefill.RangeAdmin.DropKeyspaces:input_type -> rangefill.DropKeyspacesRequest
+	3,  // 12: rangefill.RangeAdmin.Split:input_type -> rangefill.SplitRequest
+	4,  // 13: rangefill.RangeAdmin.Merge:input_type -> rangefill.MergeRequest
+	5,  // 14: rangefill.RangeAdmin.ChangeReplicas:input_type -> rangefill.ChangeReplicasRequest
+	6,  // 15: rangefill.RangeAdmin.TransferLeader:input_type -> rangefill.TransferLeaderRequest
+	7,  // 16: rangefill.RangeAdmin.RecoverRange:input_type -> rangefill.RecoverRangeRequest
+	0,  // 17: rangefill.RangeAdmin.CreateRanges:output_type -> rangefill.AdminResponse
+	0,  // 18: rangefill.RangeAdmin.DropKeyspaces:output_type -> rangefill.AdminResponse
+	0,  // 19: rangefill.RangeAdmin.Split:output_type -> rangefill.AdminResponse
+	0,  // 20: rangefill.RangeAdmin.Merge:output_type -> rangefill.AdminResponse
+	0,  // 21: rangefill.RangeAdmin.ChangeReplicas:output_type -> rangefill.AdminResponse
+	0,  // 22: rangefill.RangeAdmin.TransferLeader:output_type -> rangefill.AdminResponse
+	0,  // 23: rangefill.RangeAdmin.RecoverRange:output_type -> rangefill.AdminResponse
+	17, // [17:24] is the sub-list for method output_type
+	10, // [10:17] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }

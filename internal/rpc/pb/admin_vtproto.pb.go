@@ -186,6 +186,13 @@ func (m *RecoverRangeRequest) CloneVT() *RecoverRangeRequest {
 	r := new(RecoverRangeRequest)
 	r.Range = m.Range.CloneVT()
 	r.StoreId = m.StoreId
+	if rhs := m.FollowingRanges; rhs != nil {
+		tmpContainer := make([]*RangeDescriptor, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.FollowingRanges = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -420,6 +427,23 @@ func (this *RecoverRangeRequest) EqualVT(that *RecoverRangeRequest) bool {
 	}
 	if this.StoreId != that.StoreId {
 		return false
+	}
+	if len(this.FollowingRanges) != len(that.FollowingRanges) {
+		return false
+	}
+	for i, vx := range this.FollowingRanges {
+		vy := that.FollowingRanges[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &RangeDescriptor{}
+			}
+			if q == nil {
+				q = &RangeDescriptor{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -870,6 +894,18 @@ func (m *RecoverRangeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FollowingRanges) > 0 {
+		for iNdEx := len(m.FollowingRanges) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.FollowingRanges[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if m.StoreId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreId))
 		i--
@@ -1045,6 +1081,12 @@ func (m *RecoverRangeRequest) SizeVT() (n int) {
 	}
 	if m.StoreId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoreId))
+	}
+	if len(m.FollowingRanges) > 0 {
+		for _, e := range m.FollowingRanges {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2112,6 +2154,40 @@ func (m *RecoverRangeRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowingRanges", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FollowingRanges = append(m.FollowingRanges, &RangeDescriptor{})
+			if err := m.FollowingRanges[len(m.FollowingRanges)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

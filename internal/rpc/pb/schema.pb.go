@@ -159,7 +159,8 @@ type KeyEncoding int32
 const (
 	// A prefix length counts the characters of the normalized text.
 	KeyEncoding_KEY_ENCODING_V1 KeyEncoding = 0
-	// In a unique key, a prefix length counts the characters of the stored text.
+	// In a unique key, a prefix length counts the characters of the stored text. A UUID in a column of
+	// 36 characters takes 17 bytes.
 	KeyEncoding_KEY_ENCODING_V2 KeyEncoding = 1
 )
 

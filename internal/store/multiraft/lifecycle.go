@@ -78,13 +78,17 @@ func (replica *Replica) restoreLog() (err error) {
 
 // writeNewReplica writes the first state of this store's replica of a new range.
 func (core *Core) writeNewReplica(state *pb.RangeState, preferredLeaderID uint64) *Replica {
+	return core.writeReplicaAt(state, LogPosition{initialTerm, initialIndex}, preferredLeaderID)
+}
+
+func (core *Core) writeReplicaAt(state *pb.RangeState, position LogPosition, preferredLeaderID uint64) *Replica {
 	log := core.storage.OpenLog(state.Range.RangeId, &pb.LogRecord{
 		ReplicaId: state.Range.FindReplica(core.config.StoreID).ReplicaId,
 		// Nobody campaigns in initialTerm, so the vote is only a hint.
-		Term: initialTerm, Vote: preferredLeaderID, CommitIndex: initialIndex,
-		TruncatedIndex: initialIndex, TruncatedTerm: initialTerm, LastIndex: initialIndex, LastTerm: initialTerm,
+		Term: initialTerm, Vote: preferredLeaderID, CommitIndex: position.Index,
+		TruncatedIndex: position.Index, TruncatedTerm: position.Term, LastIndex: position.Index, LastTerm: position.Term,
 	})
-	applied := AppliedState{State: state, Index: initialIndex, Term: initialTerm}
+	applied := AppliedState{State: state, Index: position.Index, Term: position.Term}
 	requireSuccess(errors.Join(log.Save(core.storage), applied.WriteAll(core.storage)))
 	return core.newReplica(log, applied)
 }

@@ -57,38 +57,86 @@ func (replica *Replica) findIndexBeforeOwnRemoval() uint64 {
 }
 
 // BecomeSoleVoter removes all other members, at an epoch above newest's and without a quorum.
-func (replica *Replica) BecomeSoleVoter(newest *pb.RangeDescriptor, finish func(*pb.Error)) {
-	replica.applier.runWhenIdle(func() { finish(replica.removeOtherMembers(newest)) })
+// following holds the ranges after newest, in key order.
+func (replica *Replica) BecomeSoleVoter(newest *pb.RangeDescriptor, following []*pb.RangeDescriptor, finish func(*pb.Error)) {
+	replica.applier.runWhenIdle(func() { finish(replica.removeOtherMembers(newest, following)) })
 }
 
 // removeOtherMembers requires an idle replica. It also ends a merge in which the range takes part.
-func (replica *Replica) removeOtherMembers(newest *pb.RangeDescriptor) *pb.Error {
+func (replica *Replica) removeOtherMembers(newest *pb.RangeDescriptor, following []*pb.RangeDescriptor) *pb.Error {
 	core, own := replica.core, replica.getDescriptor()
 	switch {
 	case replica.isDestroyed:
 		return core.MakeMissingRangeError(replica.RangeID)
-	case own.Epoch < newest.Epoch && !bytes.Equal(own.Span.EndKey, newest.Span.EndKey):
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_REQUEST, "the replica of range_id=%d has missed a split or a merge: span=%s (expected %s)",
-			replica.RangeID, own.Span.FormatHex(), newest.Span.FormatHex())
 	case replica.changes.isNeededByMerge():
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "range_id=%d is frozen for a merge into range_id=%d, which must be recovered first",
 			replica.RangeID, replica.applied.Freeze.LeftRangeId)
 	}
+	states, absorbed := []*pb.RangeState{replica.applied.State}, []*Replica(nil)
+	if own.Epoch < newest.Epoch {
+		if states, absorbed = replica.planMissedChanges(newest, following); states == nil {
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_REQUEST, "the replicas of store_id=%d cannot form range_id=%d: span=%s (expected %s)",
+				core.storeID, replica.RangeID, own.Span.FormatHex(), newest.Span.FormatHex())
+		}
+	}
 	core.config.Logger.Warn("continuing a range from its only surviving replica", slog.Uint64("range_id", replica.RangeID),
 		slog.Uint64("applied_index", replica.applied.Index))
 	next := replica.applied
-	next.State, next.Merge, next.Freeze = rangestate.Copy(next.State), nil, nil
+	next.State, next.Merge, next.Freeze = rangestate.Copy(states[0]), nil, nil
 	next.State.Range = &pb.RangeDescriptor{
-		RangeId: own.RangeId, Span: own.Span, Epoch: max(own.Epoch, newest.Epoch) + 1, NextReplicaId: max(own.NextReplicaId, newest.NextReplicaId),
+		RangeId: own.RangeId, Span: states[0].Range.Span, Epoch: max(own.Epoch, newest.Epoch) + 1, NextReplicaId: max(own.NextReplicaId, newest.NextReplicaId),
 		Replicas: []*pb.Replica{{StoreId: core.config.StoreID, ReplicaId: replica.ReplicaID}},
 	}
 	replica.unloadNode()
 	replica.recovery.cancelRecovery()
 	replica.recovery.saveRecoveryState()
+	var children []*Replica
+	for _, state := range states[1:] {
+		// A child lacks the writes before the split, so its log must precede that of any other replica.
+		child := core.writeReplicaAt(state, LogPosition{1, 1}, 0)
+		child.recovery.startRecovery()
+		children = append(children, child)
+	}
+	for _, right := range absorbed {
+		right.hideFromViews()
+		requireSuccess(right.writeRemoval(core.storage, next.State.Range))
+	}
 	replica.changes.publishAdminState(next)
+	for _, right := range absorbed {
+		right.finishRemoval()
+	}
+	for _, child := range children {
+		core.registerReplica(child)
+	}
 	replica.loadNode()
 	replica.election.forgetLeader()
 	core.driver.ReportReplica(replica, true)
 	rangeEventCounter.WithLabelValues("recovered_from_survivor").Inc()
 	return nil
+}
+
+// planMissedChanges repeats the merges and splits that lead to newest. It returns the replica's state
+// and those of its children, and the frozen neighbours that it absorbs, or nil if a span is missing.
+func (replica *Replica) planMissedChanges(newest *pb.RangeDescriptor, following []*pb.RangeDescriptor) (states []*pb.RangeState, absorbed []*Replica) {
+	state, own := replica.applied.State, replica.getDescriptor()
+	makeDescriptor := func(rangeID uint64, span *pb.Span) *pb.RangeDescriptor {
+		return &pb.RangeDescriptor{RangeId: rangeID, Span: span, Replicas: own.Replicas, Epoch: own.Epoch, NextReplicaId: own.NextReplicaId}
+	}
+	for !state.Range.Span.ContainsSpan(newest.Span) {
+		right := replica.core.FindReplicaByKey(state.Range.Span.EndKey)
+		if right == nil || right.applied.Freeze.GetLeftRangeId() != replica.RangeID || right.applier.isBusy {
+			return nil, nil
+		}
+		merged := makeDescriptor(own.RangeId, &pb.Span{StartKey: own.Span.StartKey, EndKey: right.getDescriptor().Span.EndKey})
+		state, absorbed = rangestate.Merge(state, right.applied.State, merged), append(absorbed, right)
+	}
+	whole, parts := state.Range.Span, []*pb.RangeDescriptor{newest}
+	for ; !bytes.Equal(parts[len(parts)-1].Span.EndKey, whole.EndKey); following = following[1:] {
+		if len(following) == 0 || following[0].Span.IsEmpty() || !bytes.Equal(following[0].Span.StartKey, parts[len(parts)-1].Span.EndKey) ||
+			replica.core.replicas[following[0].RangeId] != nil {
+			return nil, nil
+		}
+		parts = append(parts, makeDescriptor(following[0].RangeId, following[0].Span.Intersect(whole)))
+	}
+	return rangestate.Split(state, parts), absorbed
 }

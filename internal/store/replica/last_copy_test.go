@@ -36,8 +36,9 @@ func (cluster *testCluster) acceptLoss(lostStoreIDs ...uint64) {
 	}
 }
 
-func (cluster *testCluster) recoverRange(storeID uint64, descriptor *pb.RangeDescriptor) *pb.AdminResponse {
-	response, err := AdminServer{Manager: cluster.getProcess(storeID).manager}.RecoverRange(cluster.t.Context(), &pb.RecoverRangeRequest{Range: descriptor, StoreId: storeID})
+func (cluster *testCluster) recoverRange(storeID uint64, descriptor *pb.RangeDescriptor, following ...*pb.RangeDescriptor) *pb.AdminResponse {
+	response, err := AdminServer{Manager: cluster.getProcess(storeID).manager}.RecoverRange(cluster.t.Context(),
+		&pb.RecoverRangeRequest{Range: descriptor, StoreId: storeID, FollowingRanges: following})
 	require.NoError(cluster.t, err)
 	return response
 }
@@ -139,5 +140,47 @@ func TestRangeIsRecoveredOnlyFromMostRecentSurvivor(t *testing.T) {
 	})
 	cluster.waitUntil("store 2 recovers the range", func() error { return cluster.recoverRange(2, descriptor).Error.AsError() })
 	cluster.requireCounter(key, count)
+	cluster.requireConsistency()
+}
+
+func TestSurvivorThatMissedSplitRecoversOnlyLostParts(t *testing.T) {
+	cluster := startWithRanges(t, 5)
+	leftKey, middleKey, rightKey := makeKey(0), makeKey(10), makeKey(20)
+	leftCount, middleCount := cluster.incrementCounter(leftKey), cluster.incrementCounter(middleKey)
+	cluster.requireConsistency()
+	cluster.isolateStore(3)
+	rightCount := cluster.incrementCounter(rightKey)
+	cluster.changeRange(leftKey, cluster.makeSplit(middleKey, rightKey))
+	cluster.changeRange(rightKey, cluster.makeMove(3, 4, 5))
+	left, middle, right := cluster.findRange(leftKey), cluster.findRange(middleKey), cluster.findRange(rightKey)
+	cluster.waitUntil("the new voters have applied the move", func() error {
+		_, firstErr := cluster.getProcess(4).readCounter(t.Context(), right, rightKey, ReadStale)
+		_, secondErr := cluster.getProcess(5).readCounter(t.Context(), right, rightKey, ReadStale)
+		return errors.Join(firstErr, secondErr)
+	})
+	cluster.acceptLoss(1, 2)
+	require.ErrorContains(t, cluster.recoverRange(3, left, middle).Error, "cannot form")
+	require.Nil(t, cluster.recoverRange(3, left, middle, right).Error)
+	require.Nil(t, cluster.recoverRange(3, middle, right).Error)
+	cluster.network.blockedLinks.Clear()
+	cluster.requireConsistency()
+	cluster.requireCounter(leftKey, leftCount)
+	cluster.requireCounter(middleKey, middleCount)
+	cluster.requireCounter(rightKey, rightCount)
+}
+
+func TestSurvivorThatMissedMergeAbsorbsFrozenNeighbour(t *testing.T) {
+	cluster := startWithRanges(t, 3, 10)
+	count := cluster.incrementCounter(makeKey(10))
+	left, right := cluster.findRange(makeKey(0)), cluster.findRange(makeKey(10))
+	cluster.waitUntil("the right range is frozen", func() error {
+		freeze := &pb.FreezeState{LeftRangeId: left.RangeId, LeftEpoch: left.Epoch, MergeId: 99}
+		return AdminServer{Manager: cluster.getProcess(1).manager}.freezeRange(t.Context(), right, freeze).AsError()
+	})
+	merged := left.CloneVT()
+	merged.Span.EndKey, merged.Epoch = right.Span.EndKey, left.Epoch+1
+	cluster.acceptLoss(1, 2)
+	require.Nil(t, cluster.recoverRange(3, merged).Error)
+	cluster.requireCounter(makeKey(10), count)
 	cluster.requireConsistency()
 }

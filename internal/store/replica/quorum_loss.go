@@ -22,14 +22,14 @@ func (server AdminServer) RecoverRange(ctx context.Context, request *pb.RecoverR
 		newest = own
 	}
 	if !newest.HasQuorum(func(member *pb.Replica) bool { return member.StoreId == request.StoreId }) {
-		if rejection := server.recoverFromSurvivor(ctx, survivor, newest); rejection != nil {
+		if rejection := server.recoverFromSurvivor(ctx, survivor, newest, request.FollowingRanges); rejection != nil {
 			return makeAdminResponse(nil, rejection)
 		}
 	}
 	return makeAdminResponse([]*pb.RangeRoute{survivor.MakeRoute()}, manager.syncDatabase(ctx))
 }
 
-func (server AdminServer) recoverFromSurvivor(ctx context.Context, survivor *multiraft.Replica, newest *pb.RangeDescriptor) *pb.Error {
+func (server AdminServer) recoverFromSurvivor(ctx context.Context, survivor *multiraft.Replica, newest *pb.RangeDescriptor, following []*pb.RangeDescriptor) *pb.Error {
 	manager := server.Manager
 	ctx, cancel := manager.withTickTimeout(ctx, 4*multiraft.RequestTimeoutTicks)
 	defer cancel()
@@ -39,7 +39,7 @@ func (server AdminServer) recoverFromSurvivor(ctx context.Context, survivor *mul
 	if rejection := manager.waitForCondition(ctx, survivor, survivor.MakeForcedApplyCondition()); rejection != nil {
 		return rejection
 	}
-	return manager.waitInLoop(ctx, func(finish func(*pb.Error)) { survivor.BecomeSoleVoter(newest, finish) })
+	return manager.waitInLoop(ctx, func(finish func(*pb.Error)) { survivor.BecomeSoleVoter(newest, following, finish) })
 }
 
 // checkBestSurvivor refuses unless accepted losses have ended the quorum, and no other survivor has a more recent log.
