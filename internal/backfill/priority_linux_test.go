@@ -18,13 +18,13 @@ func TestLiftingTheCPULimitRestoresThreadsAndPolicy(t *testing.T) {
 		require.Equal(t, expectedPolicy, attributes.Policy)
 	}
 
-	require.Equal(t, 1, limiter.limitCores(0.3))
+	require.Equal(t, 1, limiter.limitCores(0))
 	require.Equal(t, 1, runtime.GOMAXPROCS(0))
 	if limiter.priority.isIdle {
 		requirePolicy(unix.SCHED_IDLE)
 	}
 
-	limiter.limitCores(0)
+	limiter.limitCores(1)
 	require.Equal(t, limiter.maxThreadCount, runtime.GOMAXPROCS(0))
 	requirePolicy(unix.SCHED_NORMAL)
 }
