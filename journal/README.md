@@ -60,6 +60,10 @@ it was written; [docs/](../docs/) describes the current product.
 - [build-timeline](build-timeline.md): keeping the disk busy, with huge pages, a limit per stage and tapered subtasks.
 - [sort-and-merge](sort-and-merge.md): sorting by distinguishing bits in cache-sized batches, and merging by sorting.
 - [unique-keys](unique-keys.md): unique prefixes, failing a unique build early, and size estimates for frequent values.
+- [long-keys](long-keys.md): the cost of text and UUID keys, and a compact encoding of UUIDs.
+- [run-copies](run-copies.md): one unsynced copy of a run against two synced ones, and the roofline of an idle build.
+- [large-partitions](large-partitions.md): resuming and splitting a partition, and the requests of the shuffle.
+- [early-takeover](early-takeover.md): replacing a dead or paused worker before its lease expires.
 - [stale-epoch-retry](stale-epoch-retry.md): retrying a rejected ingest without backoff.
 - [index-verification](index-verification.md): comparing an index with its table in bounded memory.
 
