@@ -131,7 +131,8 @@ type Statistics struct {
 	CommitCount, LargeCommitCount, QueuedCommitCount, AbortCount, UnknownOutcomeCount int
 	SplitCount, MergeCount, MoveCount, SnapshotCount, CompactedReplicaCount           int
 	FaultCount, RestartCount, TornWriteCount, FlippedBitCount, OldDiskCount           int
-	EmptyDiskCount, RemovedStoreCount, StepCount, SimulatedSeconds                    int
+	EmptyDiskCount, RemovedStoreCount, RecoveredRangeCount                            int
+	StepCount, SimulatedSeconds                                                       int
 }
 
 // Add adds the counts of other.

@@ -63,19 +63,43 @@ func (world *world) splitRange(ctx context.Context, admin *rangeadmin.Admin, rou
 }
 
 // removeLostStores follows the advice of `cluster status` for a disk that was replaced or is refused.
-// It never accepts the loss of data.
 func (world *world) removeLostStores(ctx context.Context) {
 	for world.client.sleep(ctx, operatorDelay) == nil {
 		response, _ := world.client.meta.ListStores(ctx)
 		for _, listed := range response.GetStores() {
-			if store := listed.Store; !store.IsLossAccepted && (store.IsReplaced || listed.Refusal != "") {
-				result, err := world.client.meta.RemoveStore(ctx, &pb.RemoveStoreRequest{Name: fmt.Sprintf("%s@%d", store.Name, store.StoreId)})
-				if world.logger.Debug("remove a store", "store_id", store.StoreId, "error", err); result.GetIsLost() {
-					world.statistics.RemovedStoreCount++
-				}
+			if listed.Store.IsReplaced || listed.Refusal != "" {
+				err := world.removeStore(ctx, listed.Store)
+				world.logger.Debug("remove a store", "store_id", listed.Store.StoreId, "error", err)
 			}
 		}
 	}
+}
+
+// removeStore forces the removal only if a range has no quorum without the store. Such a range was created
+// with two voters while a third store was presumed lost, so its survivor has every committed entry.
+func (world *world) removeStore(ctx context.Context, store *pb.StoreAddress) error {
+	meta := world.client.meta
+	isSurvivor := func(member *pb.Replica) bool { return member.StoreId != store.StoreId }
+	reports, err := meta.ListAllRanges(ctx)
+	if err != nil {
+		return err
+	}
+	reports = slices.DeleteFunc(reports, func(report *pb.RangeReport) bool { return report.Route.Range.HasQuorum(isSurvivor) })
+	response, err := meta.RemoveStore(ctx, &pb.RemoveStoreRequest{Name: fmt.Sprintf("%s@%d", store.Name, store.StoreId), IsDataLossAccepted: len(reports) > 0})
+	if !response.GetIsLost() {
+		return err
+	}
+	if !store.IsLossAccepted {
+		world.statistics.RemovedStoreCount++
+	}
+	for _, report := range reports {
+		members := report.Route.Range.Replicas
+		if err := rangeadmin.New(meta).RecoverRange(ctx, report.Route.Range, members[slices.IndexFunc(members, isSurvivor)].StoreId); err != nil {
+			return err
+		}
+		world.statistics.RecoveredRangeCount++
+	}
+	return nil
 }
 
 // controlJob pauses and resumes, limits or cancels a job, or drops the table.

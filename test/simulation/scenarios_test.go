@@ -117,6 +117,14 @@ var scenarios = map[string]scenario{
 		faults:    Faults{HasDeadStore: true, FaultInterval: 500 * time.Millisecond, StoreWeight: 1, ChurnInterval: 200 * time.Millisecond},
 		getCounts: func(total Statistics) []int { return []int{total.RestartCount} },
 	},
+	"disk_loss_beside_lost_store": {
+		faults: Faults{FaultInterval: 150 * time.Millisecond, DiskLossWeight: 10, StoreWeight: 1},
+		adjust: func(config *Config) {
+			config.StoreCount, config.BuildCount, config.Meta.StoreLostTimeout, config.FaultDuration = 3, 2, time.Second, 24*time.Second
+			config.StatementInterval = time.Second
+		},
+		getCounts: func(total Statistics) []int { return []int{total.RemovedStoreCount} },
+	},
 	"divergent_log": {
 		faults: Faults{FaultInterval: 200 * time.Millisecond, DivergentLogWeight: 1},
 		adjust: func(config *Config) {
