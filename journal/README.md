@@ -45,6 +45,9 @@ it was written; [docs/](../docs/) describes the current product.
 - [sql-engine-integration](sql-engine-integration.md): how much of go-mysql-server to use.
 - [statement-speed](statement-speed.md): templates, batched joins, and the plans that read a whole table.
 - [subquery-plans](subquery-plans.md): the plans of subqueries and joins that changed results.
+- [query-planner](query-planner.md): why the gateway binds and runs statements itself; supersedes the corrections in the three entries above.
+- [key-choice](key-choice.md): asking the ranges against a histogram, and changing course while a statement runs.
+- [differential-fuzzer](differential-fuzzer.md): what random statements found, and where MySQL is no oracle.
 - [key-encoding](key-encoding.md): the encoding of index entries.
 - [collations](collations.md): the default collation and the defects that it exposed.
 - [scalar-expressions](scalar-expressions.md): an evaluator checked against MySQL by a generated matrix.

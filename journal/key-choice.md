@@ -1,0 +1,35 @@
+# Choosing a key by cost
+
+## Problem
+
+Keys were ranked by the shape of the predicates. A new index on a column with few values displaced a narrow primary-key range, and every entry then
+cost a row lookup. [docs/plans.md](../docs/plans.md) describes the result.
+
+## A histogram, or the ranges
+
+The build sees all entries in order, so it could publish a histogram. I computed one of 256 equally deep buckets from the sorted entries, in a script
+outside the product, and compared it with the ranges' answers on 1 million skewed orders. Then 99,529 rows got a new status and 200,000 were appended.
+
+| Span | Rows | Histogram | Ranges |
+|---|---|---|---|
+| After the build: a frequent status | 199,349 | 199,349 | 199,349 |
+| After the build: 11 customers | 3,175 | 3,179 | 3,175 |
+| After the writes: the new status | 99,529 | 0 | 99,529 |
+| After the writes: the new day | 200,000 | 0 | 200,000 |
+| After the writes: the largest customer | 312,055 | 260,283 | 312,055 |
+| After the writes: the status that lost rows | 99,820 | 199,349 | 267,599 |
+
+The ranges won. A histogram is worst for new values, needs a refresh, and does not exist for primary keys or indexes created with their table.
+The ranges cost a round trip, so a statement first reads 256 entries and asks only if there are more. They overestimate after deletions, until delta is
+folded into base.
+
+## Wrong guesses
+
+- The estimate that sizes a build was too coarse for small spans: a join of 3 rows read 903. Ranges now count the keys of a small span.
+- Counting at most 4,096 keys of delta made both new spans above look like 4,096 rows. Beyond that, a span gets its share of the range's disk usage.
+- No count tells when `ORDER BY key LIMIT n` with another filter finds its rows. Such a path is abandoned once it has cost 30% of the alternative.
+
+## Result
+
+Measured with the program of `make bench-plans` on 10 million orders, on a local cluster on a busy 32-core host: over 10 indexes and 30 queries, the
+worst slowdown was 1.58 times, and the best speedup about 2,000 times. This was one run, before the last change to large spans above.
