@@ -38,3 +38,12 @@ SELECT FOUND_ROWS() => 3
 SET @total = (SELECT SUM(amount) FROM t) + 1
 SELECT id INTO @id FROM t WHERE amount = 5
 SELECT @total, @id => 36,3
+
+-- An aggregate's TIME or FLOAT is not compared or printed like a column's.
+CREATE TABLE readings (id INT PRIMARY KEY, elapsed TIME, level FLOAT, flags SET('a', 'b'))
+INSERT INTO readings VALUES (1, '23:00:00', 1e12, 'a,b')
+SELECT elapsed BETWEEN '00:00:00' AND '100:00:00', CONCAT(level), MIN(elapsed) OVER () < '100:00:00' FROM readings => 1,1e12,0
+SELECT MIN(elapsed) BETWEEN '00:00:00' AND '100:00:00', CONCAT(MAX(level)), GROUP_CONCAT(level) FROM readings => 0,999999995904,1e12
+SELECT flags < ANY (SELECT id FROM readings) FROM readings => error 1235
+SELECT COUNT(*) AS a FROM (SELECT id AS a, id AS b FROM readings) repeated GROUP BY b HAVING a > 1 => error 1235
+(SELECT id / 3 FROM readings UNION SELECT 1 LIMIT 2) UNION SELECT 0.0000001 => error 1235

@@ -7,6 +7,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/gateway/sqlerror"
@@ -65,7 +66,16 @@ func (planner *planner) bindAggregate(names *scope, syntax ast.Expr) sql.Express
 	if call.name == "sum" && planner.isQuotient(call.arguments[0]) {
 		return scalar.NewConversion(planner.ctx, call.output.makeField(), call.output.Type)
 	}
-	return call.output.makeField()
+	return planner.readFunctionResult(call.output)
+}
+
+// readFunctionResult returns the value of an aggregate or a window function. MySQL compares and prints
+// a TIME or a FLOAT from a function in another way than one from a column.
+func (planner *planner) readFunctionResult(output *column) sql.Expression {
+	if kind := output.Type.Type(); kind == sqltypes.Time || kind == sqltypes.Float32 {
+		return scalar.NewConversion(planner.ctx, output.makeField(), output.Type)
+	}
+	return output.makeField()
 }
 
 func (planner *planner) bindAggregateCall(names *scope, syntax *ast.FuncExpr) *aggregate {

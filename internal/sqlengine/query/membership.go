@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/gateway/sqlerror"
@@ -88,6 +89,9 @@ func (planner *planner) bindAny(names *scope, left ast.Expr, operator string, sy
 	if test.comparison = planner.bindExpression(names, makeComparison(operands, operator, outputs)); operator != ast.EqualStr {
 		if len(operands) > 1 {
 			checkError(sqlerror.OperandColumns.New("Operand should contain 1 column(s)"))
+		}
+		if isEnumerated(operands[0].Type(planner.ctx)) && types.IsNumber(outputs[0].Type(planner.ctx)) {
+			checkError(sqlerror.NewNotSupported("comparing the ENUM or SET value %s with ANY or ALL numbers; CAST it", operands[0]))
 		}
 		return &test
 	}

@@ -82,6 +82,14 @@ func (planner *planner) findInScope(names *scope, name *ast.ColName, isOuter boo
 	if names.clause == havingClause && !names.isInAggregate {
 		candidates := names.findCandidates(name)
 		if keys, _ := partitionSlice(candidates, func(candidate *column) bool { return block.keySlots.Contains(candidate.slot) }); len(keys) > 0 {
+			// The columns of a derived table share a slot if they select the same column, and GROUP BY may have named either.
+			if slices.ContainsFunc(names.columns, func(other *column) bool {
+				return other.slot == keys[0].slot && !strings.EqualFold(other.Name, keys[0].Name)
+			}) {
+				if aliased := block.findItem(name, names.clause); aliased != nil && aliased.output.slot != keys[0].slot {
+					checkError(sqlerror.NewNotSupported("HAVING on %s, which is both an alias and a repeated column of a derived table; rename one", formatName(name)))
+				}
+			}
 			return selectUnambiguous(keys, name, names.clause)
 		}
 		if aliased := block.findItem(name, names.clause); aliased != nil {

@@ -85,6 +85,9 @@ func (planner *planner) bindOperands(names scope, queries []ast.SelectStatement,
 			}
 			description.Type = requireValue(scalar.FindCommonType(planner.ctx, fields...))
 			bound.outputs = append(bound.outputs, planner.addColumn(description))
+			if types.IsDecimal(description.Type) && slices.ContainsFunc(fields, planner.isQuotient) {
+				planner.quotients.Add(bound.outputs[index].slot)
+			}
 			operation.keys = append(operation.keys, planner.makeSortKey(bound.outputs[index].makeField(), ""))
 		}
 		for index := range operation.operands {
@@ -102,10 +105,10 @@ func (operand *setOperand) checkColumnCount(expectedCount int) {
 
 func (planner *planner) bindConversions(operand *setOperand, results []*column) {
 	for index, result := range results {
-		// How many zeros MySQL prints depends on the expression and on the operands of nested operations.
+		// How many digits MySQL prints depends on the expression and on the operands of nested operations.
 		_, isNested := operand.body.(*setOperation)
 		_, isString := result.Type.(sql.StringType)
-		if output := operand.outputs[index]; isString && (types.IsDecimal(output.Type) || isNested && (types.IsTime(output.Type) || output.Type.Type() == sqltypes.Time)) {
+		if output := operand.outputs[index]; isString && (types.IsDecimal(output.Type) || output.Type.Type() == sqltypes.Float32 || isNested && (types.IsTime(output.Type) || output.Type.Type() == sqltypes.Time)) {
 			checkError(sqlerror.NewNotSupported("a set operation that turns the %s value %s into a string; CAST it to CHAR", output.Type, output.Name))
 		}
 		value := planner.convertOutput(operand.boundQuery, index, func(source sql.Expression) sql.Expression {

@@ -78,7 +78,7 @@ func (planner *planner) bindWindowCall(names *scope, syntax *ast.FuncExpr) sql.E
 	}
 	call.reads = call.reads.Union(findKeySlots(call.partition)).Union(findKeySlots(call.order))
 	names.block.windows = append(names.block.windows, call)
-	return call.output.makeField()
+	return planner.readFunctionResult(call.output)
 }
 
 func (planner *planner) bindWindowArguments(names *scope, call *windowCall, syntax *ast.FuncExpr) {

@@ -90,9 +90,9 @@ func (state *evaluation) convertToText(value any, from *operand) string {
 	case *apd.Decimal:
 		return from.roundToScale(value).Text('f')
 	case float64:
-		return shortenDouble(value)
+		return shortenDouble(value, maxDoubleLength)
 	case float32:
-		return formatFloat(value)
+		return shortenDouble(roundFloat(value), maxFloatLength)
 	case time.Time:
 		return formatDatetime(value, from.kind == kindDate, from.scale)
 	case types.Timespan:
@@ -151,14 +151,14 @@ func formatDouble(number float64) string {
 	return mantissa + "e" + strconv.Itoa(exponent)
 }
 
-// maxDoubleLength limits a DOUBLE that an expression converts to a string.
-const maxDoubleLength = 22
+// These limit a DOUBLE and a FLOAT that an expression converts to a string.
+const maxDoubleLength, maxFloatLength = 22, 12
 
-// shortenDouble is formatDouble with an exponent, and then fewer digits, where that exceeds maxDoubleLength.
-func shortenDouble(number float64) string {
+// shortenDouble is formatDouble with an exponent, and then fewer digits, where that exceeds maxLength.
+func shortenDouble(number float64, maxLength int) string {
 	text := formatDouble(number)
 	for _, fractionDigits := range []int{-1, 15, 14} {
-		if len(text) > maxDoubleLength {
+		if len(text) > maxLength {
 			mantissa, exponentText, _ := strings.Cut(strconv.FormatFloat(number, 'e', fractionDigits, 64), "e")
 			exponent, _ := strconv.Atoi(exponentText)
 			text = strings.TrimRight(mantissa, "0.") + "e" + strconv.Itoa(exponent)
@@ -167,10 +167,10 @@ func shortenDouble(number float64) string {
 	return text
 }
 
-// formatFloat prints 6 significant digits.
-func formatFloat(number float32) string {
+// roundFloat keeps the 6 significant digits that MySQL prints.
+func roundFloat(number float32) float64 {
 	rounded, _ := strconv.ParseFloat(strconv.FormatFloat(float64(number), 'e', 5, 64), 64)
-	return formatDouble(rounded)
+	return rounded
 }
 
 // FormatResult returns a value that is not NULL as the text protocol sends it. It may use buffer.
@@ -182,7 +182,7 @@ func FormatResult(ctx *sql.Context, valueType sql.Type, buffer []byte, value any
 		}
 	case float32:
 		if valueType.Type() == sqltypes.Float32 {
-			return sqltypes.MakeTrusted(sqltypes.Float32, append(buffer, formatFloat(value)...)), nil
+			return sqltypes.MakeTrusted(sqltypes.Float32, append(buffer, formatDouble(roundFloat(value))...)), nil
 		}
 	case *apd.Decimal:
 		if decimalType, isDecimal := valueType.(sql.DecimalType); isDecimal && -value.Exponent <= int32(decimalType.Scale()) {
