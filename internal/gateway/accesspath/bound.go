@@ -148,7 +148,12 @@ func convertDecimalBound(ctx *sql.Context, column *rowcodec.Column, value any) (
 	if !ok {
 		return nil, false, false
 	}
-	rounded, err := sql.DecimalRound(number, int32(column.Type.(sql.DecimalType).Scale()))
+	scale := column.Type.(sql.DecimalType).Scale()
+	// Several decimals of more than 15 digits can equal one float64.
+	if float, isFloat := value.(float64); isFloat && math.Abs(float) >= math.Pow10(15-int(scale)) {
+		return nil, false, false
+	}
+	rounded, err := sql.DecimalRound(number, int32(scale))
 	if err != nil {
 		return nil, false, false
 	}

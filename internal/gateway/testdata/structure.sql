@@ -47,3 +47,9 @@ SELECT MIN(elapsed) BETWEEN '00:00:00' AND '100:00:00', CONCAT(MAX(level)), GROU
 SELECT flags < ANY (SELECT id FROM readings) FROM readings => error 1235
 SELECT COUNT(*) AS a FROM (SELECT id AS a, id AS b FROM readings) repeated GROUP BY b HAVING a > 1 => error 1235
 (SELECT id / 3 FROM readings UNION SELECT 1 LIMIT 2) UNION SELECT 0.0000001 => error 1235
+
+-- Decimals of more than 15 digits can equal one DOUBLE.
+CREATE TABLE balances (id INT PRIMARY KEY, amount DECIMAL(30,10), KEY by_amount (amount))
+INSERT INTO balances VALUES (1, 99999999999.9999999999), (2, 100000000000.0000000001)
+SELECT id FROM balances FORCE INDEX (by_amount) WHERE amount = 1e11 ORDER BY id => 1 | 2
+SELECT id FROM balances FORCE INDEX (by_amount) WHERE amount >= 1e11 ORDER BY id => 1 | 2
