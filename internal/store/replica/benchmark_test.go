@@ -9,8 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"rangefill/internal/rpc/pb"
 )
 
@@ -24,11 +22,13 @@ func measureHeapBytes() float64 {
 	return float64(statistics.HeapAlloc)
 }
 
-// measureReplicaBytes returns the heap per replica that a store releases with its replicas.
+// measureReplicaBytes stops a store, and returns the heap per replica that it holds apart from its database.
 func (cluster *testCluster) measureReplicaBytes(storeID uint64) float64 {
-	heapBytes, manager := measureHeapBytes(), cluster.getProcess(storeID).manager
-	require.Nil(cluster.t, AdminServer{Manager: manager}.dropKeyspace(cluster.t.Context(), testKeyspaceID))
-	manager.reports.takeReports(benchmarkRangeCount)
+	process := cluster.getProcess(storeID)
+	cluster.crashStore(storeID)
+	defer runtime.KeepAlive(process.manager.config)
+	heapBytes := measureHeapBytes()
+	*process = testProcess{}
 	return (heapBytes - measureHeapBytes()) / benchmarkRangeCount
 }
 

@@ -162,16 +162,21 @@ func TestMergeIsAbortedAfterCoordinatorCrash(t *testing.T) {
 	cluster := startWithRanges(t, 3, 10)
 	left, right := cluster.findRange(makeKey(0)), cluster.findRange(makeKey(10))
 	manager := cluster.getProcess(1).manager
-	cluster.waitUntil("the right range is frozen", func() error {
+	leader := manager.registry.FindReplica(left.RangeId)
+	cluster.waitUntil("the merge has begun", func() error {
+		if leader.GetPublishedState().Merge != nil {
+			return nil
+		}
+		manager.events.postEvents(leader.EndChange)
 		if err := cluster.tryChange(makeKey(0), cluster.makeTransfer(1)); err != nil {
 			return err
 		}
-		cluster.inspectStore(1, func(manager *Manager) { _ = manager.registry.FindReplica(left.RangeId).BeginChange() })
-		begin := manager.proposeCommand(t.Context(), left.RangeId, &pb.RaftCommand{Epoch: left.Epoch, Command: &pb.RaftCommand_BeginMerge{BeginMerge: right}})
-		if begin.Rejection != nil {
-			return begin.Rejection
-		}
-		return AdminServer{Manager: manager}.freezeRange(t.Context(), right, &pb.FreezeState{LeftRangeId: left.RangeId, LeftEpoch: left.Epoch, MergeId: begin.Index}).AsError()
+		cluster.inspectStore(1, func(*Manager) { _ = leader.BeginChange() })
+		return manager.proposeCommand(t.Context(), left.RangeId, &pb.RaftCommand{Epoch: left.Epoch, Command: &pb.RaftCommand_BeginMerge{BeginMerge: right}}).Rejection.AsError()
+	})
+	freeze := &pb.FreezeState{LeftRangeId: left.RangeId, LeftEpoch: left.Epoch, MergeId: leader.GetPublishedState().Merge.GetMergeId()}
+	cluster.waitUntil("the right range is frozen", func() error {
+		return AdminServer{Manager: manager}.freezeRange(t.Context(), right, freeze).AsError()
 	})
 	cluster.crashStore(1)
 	cluster.incrementCounter(makeKey(10))
