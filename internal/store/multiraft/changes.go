@@ -20,7 +20,7 @@ type rangeChanges struct {
 	pendingMembershipIndex uint64
 	// isChanging means that a coordinator of a split, merge, move or transfer runs on this store.
 	isChanging     bool
-	abandonedTicks int
+	abandonedTicks int32
 }
 
 // BeginChange admits one coordinator at a time. The exclusion only avoids wasted work: the commands

@@ -26,7 +26,7 @@ type election struct {
 	silentTicks int
 	// isLeaderSuspected keeps a follower ticking until it hears from a leader.
 	isLeaderSuspected bool
-	campaignCount     int
+	campaignCount     int32
 	nextCampaignTick  uint64
 	// idleCampaignTick further delays a campaign for which no request waits.
 	idleCampaignTick uint64

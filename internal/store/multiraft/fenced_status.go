@@ -61,20 +61,21 @@ func (recovery *recovery) sendFencedStatus(fencedStoreID uint64, version *pb.Fen
 func (recovery *recovery) keepFencedStatuses(statuses []*pb.FencedStatus) {
 	for _, status := range statuses {
 		// Queued batches may refer to the old slice.
-		recovery.fencedStatuses = append(slices.DeleteFunc(slices.Clone(recovery.fencedStatuses), func(kept *pb.FencedStatus) bool {
+		others := slices.DeleteFunc(slices.Clone(recovery.relayed.GetFencedStatuses()), func(kept *pb.FencedStatus) bool {
 			return kept.ReplicaId == status.ReplicaId && kept.FencedStoreId == status.FencedStoreId
-		}), status)
+		})
+		recovery.relayed = &pb.ReplicaStatus{FencedStatuses: append(others, status)}
 	}
 }
 
 // dropUnneededFencedStatuses frees the statuses once each fenced store has returned or left the range.
 func (recovery *recovery) dropUnneededFencedStatuses() {
 	replica := recovery.replica
-	if !slices.ContainsFunc(recovery.fencedStatuses, func(status *pb.FencedStatus) bool {
+	if !slices.ContainsFunc(recovery.relayed.GetFencedStatuses(), func(status *pb.FencedStatus) bool {
 		return replica.getDescriptor().FindReplica(status.FencedStoreId) != nil &&
 			(replica.core.peers.isDeadInMeta(status.FencedStoreId) || replica.core.peers.isDeadInMeta(status.Version.GetStoreId()))
 	}) {
-		recovery.fencedStatuses = nil
+		recovery.relayed = nil
 	}
 }
 

@@ -51,15 +51,15 @@ func (applied *AppliedState) WriteAll(writer raftlog.Writer) error {
 type publication struct {
 	leaderStoreHint atomic.Uint64
 	reportedTerm    atomic.Uint64
-	isLeader        atomic.Bool
 	// LastReportedSizeBytes belongs to the goroutine that reports to meta.
 	LastReportedSizeBytes uint64
+	isLeader              atomic.Bool
 
 	// viewMutex makes a commit to Pebble and the change of published atomic for views.
 	viewMutex sync.Mutex
-	published AppliedState
 	// isHidden refuses views, because the data is being replaced or has been deleted.
-	isHidden bool
+	isHidden  bool
+	published AppliedState
 	// formerEndKey is the end of the span before the last split.
 	formerEndKey []byte
 	// sealTarget is an index at which the range is sealed and has that epoch.

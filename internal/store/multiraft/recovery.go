@@ -49,19 +49,19 @@ type recovery struct {
 	// isRecovering makes the replica ignore Raft's messages. Even an append from a leader is
 	// unsafe, since the replica may have voted for that leader's successor.
 	isRecovering bool
-	startTick    uint64
+	// canSkipFencedStores means that only the last restart can have made the replica forget something.
+	canSkipFencedStores bool
+	startTick           uint64
 	// newestDescriptor names the voters whose status the recovering replica needs.
 	newestDescriptor *pb.RangeDescriptor
 	// voterStatuses is kept until the replica's own log is as recent as all of them.
 	voterStatuses []voterStatus
 	// deferredMessage is the last message ignored while recovering.
 	deferredMessage *receivedMessage
-	// canSkipFencedStores means that only the last restart can have made the replica forget something.
-	canSkipFencedStores bool
 	// recoveredEpoch is that of the descriptor whose voters voterStatuses describes.
 	recoveredEpoch uint64
-	// fencedStatuses is held for the recovery of other members.
-	fencedStatuses []*pb.FencedStatus
+	// relayed, which may be nil, holds the fenced statuses for the recovery of other members.
+	relayed *pb.ReplicaStatus
 }
 
 func (core *Core) mayHaveForgotten() bool {

@@ -87,7 +87,7 @@ func (replica *Replica) handleStatusRequest(request receivedMessage) {
 	record := replica.log.Record
 	status := &pb.ReplicaStatus{
 		Range: replica.getDescriptor(), IsLeader: replica.IsLeader(), MatchIndex: replica.replication.getMatchIndex(request.FromReplicaId),
-		AppliedIndex: replica.applied.Index, AppliedTerm: replica.applied.Term, FencedStatuses: replica.recovery.fencedStatuses,
+		AppliedIndex: replica.applied.Index, AppliedTerm: replica.applied.Term, FencedStatuses: replica.recovery.relayed.GetFencedStatuses(),
 	}
 	if status.IsLeader && request.CommitIndex < record.CommitIndex {
 		replica.unquiesceLater()
