@@ -37,3 +37,10 @@ the applied index advanced: replicas of different versions would diverge silentl
 
 Halting alone would have been a new fault. A client's unknown fields survive decoding and encoding, so one
 request could have stopped all three replicas. The leader therefore runs the same check before it proposes.
+
+## Cost
+
+A replica's struct grew from 720 to 760 bytes, within the same size class of the allocator. With 20,000 replicas
+per store, electing and writing every range took 3.2 s against 3.3 s before, and doing so after a store's failure
+3.5 s against 3.7 s (one run each, `go test ./internal/store/replica -cpu 4 -bench ManyRanges`, on a busy 32-core
+AMD EPYC virtual machine).

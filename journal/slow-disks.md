@@ -19,4 +19,18 @@ been, for a second, above 20 ms and eight times that of most peers. The comparis
 when all disks are slow; the median and the second ignore a single long sync. The store reports
 `is_disk_slow`, so meta moves no leader or replica to it, and builds put no runs on it.
 
-`TestStoreWithSlowDiskLeadsNoRange` delays every sync of one store by 400 ms under load.
+## Measurements
+
+In `TestStoreWithSlowDiskLeadsNoRange`, a store whose syncs take 400 ms had no leader left after 3.4 s.
+
+The same injected delay on one of six stores, 1 million rows in 300 ranges and `workload run --rate 1400`, on an
+overloaded 32-core AMD EPYC virtual machine, one run each. The figures are write p50 and p99 in ms. A real limit
+on operations per second, which also slows reads, was not measured.
+
+| Seconds after the fault | 22dcf4d | Handing over |
+|---|---|---|
+| 0 to 5 | 6.7, 1,527 | 4.7, 884 |
+| 5 to 10 | 28, 1,827 | 4.2, 17 |
+| 10 to 15 | 161, 1,721 | 5.4, 24 |
+| 15 to 20 | 6.4, 1,497 | 5.0, 26 |
+| 20 to 25 | 501, 2,487 | 5.5, 29 |

@@ -2,7 +2,7 @@
 # Prints the CPU time per statement of each role, and the latencies, with the index public.
 # Usage: statement-cost.sh BINARY. The environment may set ROWS, RANGES, RATE and DURATION_SECONDS.
 set -euo pipefail
-binary=$1 rate=${RATE:-7000} duration_seconds=${DURATION_SECONDS:-10}
+binary=$1 rate=${RATE:-7000} duration_seconds=${DURATION_SECONDS:-15}
 RANGEFILL_DIR=$(mktemp -d)
 export RANGEFILL_DIR
 trap '"$binary" cluster stop > /dev/null; rm -r "$RANGEFILL_DIR"' EXIT
@@ -16,7 +16,7 @@ sum_cpu_microseconds() {
 "$binary" cluster start --stores 6 --workers 4 --gateways 2 > /dev/null
 "$binary" workload init --rows "${ROWS:-5000000}" --ranges "${RANGES:-1000}" > /dev/null
 "$binary" sql -e 'CREATE INDEX by_customer ON shop.orders (customer_id, created_at)' > /dev/null
-# The first window warms the caches. The second is measured.
+# The first window warms the caches and allocates the log files. The second is measured.
 "$binary" workload run --rate "$rate" --duration "$((2 * duration_seconds + 1))s" --window "${duration_seconds}s" > "$RANGEFILL_DIR/workload.txt" &
 sleep "$duration_seconds.5"
 declare -A start_microseconds

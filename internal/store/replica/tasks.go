@@ -9,7 +9,7 @@ const (
 	// maxInlineTaskCount is the number of tasks of one iteration above which the workers help.
 	maxInlineTaskCount = 16
 	// Tasks run on workers for offloadTicks once slow ones, which probably read the disk, have taken a fifth of
-	// a tick, or all of them half of it. The goroutine that reads the sockets would otherwise limit the throughput.
+	// a tick, or all of them a third. The goroutine that reads the sockets would otherwise limit the throughput.
 	slowTasksPerTick = 50
 	offloadTicks     = 10
 )
@@ -125,7 +125,7 @@ func (scheduler *taskScheduler) runInlineTasks(tasks []func()) {
 func (scheduler *taskScheduler) handleTick() {
 	scheduler.remainingOffloadTicks = max(scheduler.remainingOffloadTicks-1, 0)
 	inlineTime, slowTime := time.Duration(scheduler.inlineNanoseconds.Swap(0)), time.Duration(scheduler.slowTaskNanoseconds.Swap(0))
-	if inlineTime > scheduler.config.TickInterval/2 || slowTime > scheduler.config.TickInterval/5 {
+	if inlineTime > scheduler.config.TickInterval/3 || slowTime > scheduler.config.TickInterval/5 {
 		scheduler.remainingOffloadTicks = offloadTicks
 	}
 }
