@@ -6,6 +6,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/segment"
 	"rangefill/internal/store/rangestate"
@@ -19,6 +22,11 @@ const (
 	// From minCompactedBytes on, few versions of large rows are worth a compaction too.
 	minCompactedBytes = 1 << 20
 )
+
+var compactionCounts = promauto.NewCounterVec(prometheus.CounterOpts{
+	Name: "rangefill_store_compactions_total",
+	Help: "Compactions of delta into base, by the kind of file that they wrote.",
+}, []string{"file"})
 
 var writerPool = sync.Pool{New: func() any { return new(segment.Writer) }}
 
@@ -104,7 +112,7 @@ func (pass *collection) compactSpan(span compactionSpan) error {
 	// A segment cannot grow, because its file may have rows outside its span.
 	if isWide && span.segments[0].Span.ContainsSpan(span.Span) {
 		if err := pass.patchSegment(span.segments[0], base.SizeBytes/pass.engine.rewriteDivisor); !errors.Is(err, errRewriteNeeded) {
-			return err
+			return countCompaction("patch", err)
 		}
 	}
 	maxFileBytes := pass.engine.segmentBytes
@@ -112,7 +120,15 @@ func (pass *collection) compactSpan(span compactionSpan) error {
 		// A segment that has grown a little is not cut into a full one and a tiny one.
 		maxFileBytes *= 2
 	}
-	return pass.rewriteSpan(span.Span, int(maxFileBytes))
+	return countCompaction("main", pass.rewriteSpan(span.Span, int(maxFileBytes)))
+}
+
+// countCompaction returns err, and counts a compaction if that is nil.
+func countCompaction(fileKind string, err error) error {
+	if err == nil {
+		compactionCounts.WithLabelValues(fileKind).Inc()
+	}
+	return err
 }
 
 // measureChanges counts the keys that a compaction would take from delta, and the bytes of their groups.
