@@ -142,23 +142,24 @@ func (planner *planner) omitDuplicateArguments(call *aggregate, arguments []sql.
 	newAccumulator := call.newAccumulator
 	call.newAccumulator = func(ctx *sql.Context, memory *sqlmemory.Reservation) (accumulator, error) {
 		inner, err := newAccumulator(ctx, memory)
-		return &distinctAccumulator{accumulator: inner, keys: keys, seenKeys: map[string]bool{}, memory: memory}, err
+		return &distinctAccumulator{accumulator: inner, keys: keys, seenKeys: map[string]int{}, memory: memory}, err
 	}
 }
 
 type distinctAccumulator struct {
 	accumulator
 	keys     []sortKey
-	seenKeys map[string]bool
+	seenKeys map[string]int
+	symbols  symbolKeys
 	buffer   []byte
 	memory   *sqlmemory.Reservation
 }
 
 func (distinct *distinctAccumulator) Update(ctx *sql.Context, row sql.Row) (err error) {
-	if distinct.buffer, _, err = appendKeys(ctx, distinct.buffer[:0], distinct.keys, row); err != nil || distinct.seenKeys[string(distinct.buffer)] {
+	if distinct.buffer, err = distinct.symbols.encodeGroupKey(ctx, distinct.buffer, distinct.keys, row, distinct.seenKeys); err != nil || distinct.seenKeys[string(distinct.buffer)] > 0 {
 		return err
 	}
-	distinct.seenKeys[string(distinct.buffer)] = true
+	distinct.seenKeys[string(distinct.buffer)]++
 	if err := distinct.memory.AddBytes(ctx, sqlmemory.EntryBytes+int64(len(distinct.buffer))); err != nil {
 		return err
 	}

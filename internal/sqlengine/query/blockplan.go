@@ -94,6 +94,11 @@ func (block *block) makePlan(planner *planner, consumer request) subplan {
 		stages.addStage(sql.ColSet{}, func(input operator) operator { return &limit{input, block.offset, block.limit, block.countsRows} })
 	}
 	if len(block.order) > 0 {
+		for _, key := range block.order {
+			if key.needsOrderCheck() {
+				stages.needed = stages.needed.Union(findSlots(key.value))
+			}
+		}
 		live, sortLimit := stages.getLiveSlots(), rowLimit
 		stages.addStage(findKeySlots(block.order), func(input operator) operator {
 			return &sort{input: input, keys: block.order, live: live, rowLimit: sortLimit, driver: block.requestOrder(joined.driver)}

@@ -27,7 +27,7 @@ type sortKey struct {
 
 func (planner *planner) makeSortKey(value sql.Expression, direction string) sortKey {
 	key := sortKey{value: value, valueType: value.Type(planner.ctx), isDescending: direction == ast.DescScr}
-	if key.collation = scalar.GetTextCollation(key.valueType); key.collation.Sorter() == nil || types.IsTuple(key.valueType) {
+	if key.collation = scalar.GetTextCollation(key.valueType); scalar.CheckCollation(key.collation) != nil || types.IsTuple(key.valueType) {
 		checkError(sqlerror.NewNotSupported("sorting or grouping values of the type %s", key.valueType))
 	}
 	return key
@@ -57,13 +57,17 @@ func findKeySlots(keys []sortKey) (slots sql.ColSet) {
 
 // appendKeys appends bytes that compare as the keys of row do. NULL is the least value.
 func appendKeys(ctx *sql.Context, encoded []byte, keys []sortKey, row sql.Row) (_ []byte, hasNull bool, _ error) {
+	return appendConvertedKeys(ctx, encoded, keys, row, func(_ sql.CollationID, text string) string { return text })
+}
+
+func appendConvertedKeys(ctx *sql.Context, encoded []byte, keys []sortKey, row sql.Row, convertText func(sql.CollationID, string) string) (_ []byte, hasNull bool, _ error) {
 	for _, key := range keys {
 		start := len(encoded)
 		value, err := key.value.Eval(ctx, row)
 		if value == nil {
 			encoded, hasNull = append(encoded, 0), true
 		} else if text, isText := value.(string); isText && key.collation != sql.Collation_binary {
-			encoded = rowcodec.AppendWeights(append(encoded, 1), key.collation, text)
+			encoded = rowcodec.AppendWeights(append(encoded, 1), key.collation, convertText(key.collation, text))
 		} else if err == nil {
 			encoded, err = scalar.AppendKey(ctx, append(encoded, 1), value, key.valueType)
 		}
@@ -75,6 +79,58 @@ func appendKeys(ctx *sql.Context, encoded []byte, keys []sortKey, row sql.Row) (
 		}
 	}
 	return encoded, hasNull, nil
+}
+
+// symbolKeys detects groups that differ only in the spelling of a symbol, such as ㎏ and kg, which are
+// one group in MySQL. It maps a key with decomposed symbols to the key as written.
+type symbolKeys map[string]string
+
+// encodeGroupKey writes the key of row over buffer. The keys of earlierKeys are those of the earlier rows.
+func (symbols *symbolKeys) encodeGroupKey(ctx *sql.Context, buffer []byte, keys []sortKey, row sql.Row, earlierKeys map[string]int) ([]byte, error) {
+	hasSymbols := false
+	key, _, err := appendConvertedKeys(ctx, buffer[:0], keys, row, func(collation sql.CollationID, text string) string {
+		hasSymbols = hasSymbols || scalar.DecomposeSymbols(collation, text) != text
+		return text
+	})
+	decomposed := key
+	if hasSymbols && err == nil {
+		decomposed, _, err = appendConvertedKeys(ctx, nil, keys, row, scalar.DecomposeSymbols)
+	}
+	written, isRecorded := (*symbols)[string(decomposed)]
+	isAmbiguous := isRecorded && written != string(key)
+	if hasSymbols && !isRecorded && !bytes.Equal(key, decomposed) {
+		if _, isAmbiguous = earlierKeys[string(decomposed)]; *symbols == nil {
+			*symbols = symbolKeys{}
+		}
+		(*symbols)[string(decomposed)] = string(key)
+	}
+	if isAmbiguous && err == nil {
+		err = sqlerror.NewNotSupported("grouping strings that differ only in compatibility or control characters; normalize text to NFKC, or use COLLATE utf8mb4_0900_bin")
+	}
+	return key, err
+}
+
+// needsOrderCheck reports whether the weights of a column order some strings in another way than MySQL.
+func (key sortKey) needsOrderCheck() bool {
+	return getFieldSlot(key.value) != 0 && scalar.NeedsNormalization(key.collation)
+}
+
+// addOrderCheck returns emit, which first rejects two such strings in adjacent rows. Sorting them
+// as MySQL does would make the answer depend on whether an index supplies the order.
+func (key sortKey) addOrderCheck(ctx *sql.Context, row sql.Row, emit func() error) func() error {
+	previous, hasPrevious, isPreviousPlain, keySlot := "", false, false, getFieldSlot(key.value)
+	return func() error {
+		text, isText := row[keySlot].(string)
+		isPlain := scalar.IsPrintableASCII(text)
+		if isText && hasPrevious && (!isPlain || !isPreviousPlain) && text != previous {
+			keyOrder := bytes.Compare(rowcodec.AppendWeights(nil, key.collation, previous), rowcodec.AppendWeights(nil, key.collation, text))
+			if err := scalar.CheckKeyOrder(ctx, key.collation, previous, text, keyOrder); err != nil {
+				return err
+			}
+		}
+		previous, hasPrevious, isPreviousPlain = text, isText, isPlain
+		return emit()
+	}
 }
 
 type sortEntry struct {
@@ -103,6 +159,11 @@ type sort struct {
 func (sort *sort) produceRows(ctx *sql.Context, row sql.Row, emit func() error) error {
 	var memory sqlmemory.Reservation
 	defer memory.ReleaseAll(ctx)
+	for _, key := range sort.keys {
+		if key.needsOrderCheck() {
+			emit = key.addOrderCheck(ctx, row, emit)
+		}
+	}
 	if sort.driver == nil {
 		return sort.sortRows(ctx, row, &memory, emit)
 	}

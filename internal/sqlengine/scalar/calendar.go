@@ -64,7 +64,7 @@ var calendarFunctions = map[string]*definition{
 	"second":      defineTimePart(secondLength, 60),
 	"microsecond": defineTimePart(1, secondLength),
 	"time_to_sec": defineFunction("c", returnSigned, func(in *invocation) any { return in.getMicroseconds(0) / secondLength }),
-	"sec_to_time": defineFunction("d", returnTemporal(MakeTimeType), func(in *invocation) any { return in.clampTime(in.convertSeconds(in.getDecimal(0), apd.RoundHalfUp)) }),
+	"sec_to_time": defineFunction("d", returnTemporal(MakeTimeType), computeTimeOfSeconds),
 	"maketime":    defineFunction("iid", returnTemporal(MakeTimeType), computeTimeFromParts),
 	"timediff":    defineFunction("xx", returnTemporal(MakeTimeType), computeTimeDifference),
 	"addtime":     defineFunction("xx", inferTimeSumType, computeTimeSum),
@@ -298,7 +298,21 @@ func inferUnixDateType(ctx *sql.Context, bound *call) (sql.Type, error) {
 	return selectValue(len(bound.operands) == 2, returnText, returnTemporal(makeDatetimeType))(ctx, bound)
 }
 
+func computeTimeOfSeconds(in *invocation) any {
+	seconds := in.getDecimal(0)
+	isNegative := seconds.Sign() < 0
+	// MySQL drops the microseconds of a quotient that its type lacks.
+	seconds = roundDecimal(roundDecimal(seconds, maxFractionDigits, apd.RoundHalfUp), in.result.scale, apd.RoundDown)
+	if isNegative && seconds.IsZero() {
+		return in.rejectValue("SEC_TO_TIME of a negative number that rounds to zero; ROUND it first")
+	}
+	return in.clampTime(in.convertSeconds(seconds, apd.RoundHalfUp))
+}
+
 func computeUnixDate(in *invocation) any {
+	if number := in.getDecimal(0); number.Sign() < 0 && roundDecimal(number, maxFractionDigits, apd.RoundDown).IsZero() {
+		return in.rejectValue("FROM_UNIXTIME of a negative number that rounds to zero; ROUND it first")
+	}
 	instant := time.UnixMicro(in.convertSeconds(in.getDecimal(0), apd.RoundHalfUp)).UTC()
 	switch {
 	case in.getDecimal(0).Sign() < 0 || instant.Unix() > maxUnixSeconds:

@@ -1,6 +1,7 @@
 package scalar
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"regexp"
@@ -8,11 +9,11 @@ import (
 	"strings"
 	"time"
 
-	"rangefill/internal/gateway/sqlerror"
-
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"rangefill/internal/gateway/sqlerror"
 )
 
 // definition describes an operator or a function.
@@ -130,7 +131,7 @@ func (binder binder) bindCall(name string, function *definition, arguments []sql
 			return nil, err
 		}
 	}
-	if err := binder.checkOperands(name, untyped); err != nil {
+	if err := cmp.Or(binder.checkOperands(name, untyped), checkComposition(binder.ctx, bound)); err != nil {
 		return nil, err
 	}
 	if bound.shared, err = mergeDerivations(binder.ctx, texts...); err != nil {

@@ -103,9 +103,9 @@ func compareText(collation sql.CollationID, left, right string) int {
 	return cmp.Or(order, cmp.Compare(len(leftRest), len(rightRest)))
 }
 
-// decomposeSymbols expands the characters, such as ㎏, that have several weights in MySQL and one in a key,
+// DecomposeSymbols expands the characters, such as ㎏, that have several weights in MySQL and one in a key,
 // and removes those that have none in MySQL and that of a space in a key.
-func decomposeSymbols(collation sql.CollationID, text string) string {
+func DecomposeSymbols(collation sql.CollationID, text string) string {
 	if IsPrintableASCII(text) || expansionsByCollation[collation] == nil {
 		return text
 	}
@@ -123,10 +123,19 @@ func decomposeSymbols(collation sql.CollationID, text string) string {
 // compareTextExactly fails if the order depends on weights that keys lack.
 func (state *evaluation) compareTextExactly(collation sql.CollationID, left, right string) int {
 	order := compareText(collation, left, right)
-	if fullLeft, fullRight := decomposeSymbols(collation, left), decomposeSymbols(collation, right); (fullLeft != left || fullRight != right) && (compareText(collation, fullLeft, fullRight) == 0) != (order == 0) {
+	if fullLeft, fullRight := DecomposeSymbols(collation, left), DecomposeSymbols(collation, right); (fullLeft != left || fullRight != right) && (compareText(collation, fullLeft, fullRight) == 0) != (order == 0) {
 		state.rejectValue("comparing %.64q with %.64q under %s; normalize text to NFKC, or use utf8mb4_0900_bin", left, right, collation.Name())
 	}
 	return order
+}
+
+// CheckKeyOrder fails if MySQL may order two strings in another way than their keys, whose order is keyOrder.
+func CheckKeyOrder(ctx *sql.Context, collation sql.CollationID, left, right string, keyOrder int) error {
+	state := evaluation{ctx: ctx}
+	if state.compareTextExactly(collation, left, right) != keyOrder {
+		state.rejectValue("sorting %.64q and %.64q under %s; remove the control characters, or use COLLATE utf8mb4_0900_bin", left, right, collation.Name())
+	}
+	return state.err
 }
 
 // WidenBound returns text such that the keys up to it, or else from it on, include those of all strings

@@ -60,6 +60,9 @@ func (binder binder) bindComparison(operator string, arguments ...sql.Expression
 		if err == nil {
 			rules[index], err = chooseComparator(binder.ctx, &operands[0], &operands[index+1])
 		}
+		if err == nil && rules[index].domain == kindText {
+			err = binder.checkCollation(rules[index].collation)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -117,7 +120,7 @@ func (binder binder) bindBetween(arguments []sql.Expression) (sql.Expression, er
 	}
 	if rule.domain == kindText {
 		merged, err := mergeDerivations(binder.ctx, operands...)
-		if err != nil {
+		if err = cmp.Or(err, binder.checkCollation(merged.collation)); err != nil {
 			return nil, err
 		}
 		rule.collation = merged.collation

@@ -252,6 +252,10 @@ func (state *evaluation) convertToJSONValue(value any, from *operand) any {
 	case float32:
 		return float64(typed)
 	case *apd.Decimal:
+		// In MySQL, the difference of equal decimals has no fractional digits.
+		if typed.IsZero() && from.isCallOf("-") {
+			return new(apd.Decimal)
+		}
 		return typed
 	case time.Time, types.Timespan:
 		if span, isSpan := value.(types.Timespan); isSpan && max(span, -span) >= dayLength {

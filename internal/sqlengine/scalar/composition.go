@@ -1,0 +1,58 @@
+package scalar
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+
+	"rangefill/internal/gateway/sqlerror"
+)
+
+func (described operand) isCallOf(names ...string) bool {
+	inner, isCall := described.source.(*call)
+	return isCall && slices.Contains(names, inner.name)
+}
+
+// checkComposition rejects a call whose result in MySQL depends on the function that computes an operand,
+// and not only on the operand's type and value. TestNestedExpressions finds these.
+func checkComposition(ctx *sql.Context, bound *call) error {
+	for _, described := range bound.operands {
+		if inner, isCall := described.source.(*call); isCall && dependsOnFunction(ctx, bound, inner) {
+			return sqlerror.NewNotSupported("%s as an operand of %s; CAST that operand", inner, bound.name)
+		}
+	}
+	return nil
+}
+
+func dependsOnFunction(ctx *sql.Context, outer, inner *call) bool {
+	isFractionalUnixTime := inner.name == "unix_timestamp" && inner.result.scale > 0
+	switch outer.name {
+	case "coalesce", "ifnull", "if", "case", "greatest", "least":
+		return slices.ContainsFunc(outer.operands, func(other operand) bool {
+			return inner.name == "year" && (other.kind == kindFloat || other.kind == kindUnsigned && other.digitCount >= 19) ||
+				isFractionalUnixTime && other.kind == kindDecimal && other.scale > inner.result.scale
+		})
+	case "timediff":
+		return inner.name == "convert_tz" && inner.operands[0].kind == kindDate
+	case "md5", "sha1", "sha2":
+		return (inner.name == "least" || inner.name == "greatest") && inner.result.kind == kindText
+	case "cast to signed", "cast to unsigned":
+		return isFractionalUnixTime || roundsChosenOperand(inner)
+	case "div", "cast to decimal":
+		return roundsChosenOperand(inner)
+	case "json_type":
+		// A document holds a temporal value as a string.
+		return transform.InspectExpr(ctx, inner, func(_ *sql.Context, node sql.Expression) bool {
+			builder, isCall := node.(*call)
+			return isCall && builder.result.kind == kindJSON && slices.ContainsFunc(builder.operands, func(element operand) bool { return element.kind.isTemporal() })
+		})
+	}
+	return false
+}
+
+// roundsChosenOperand reports whether an IF or the like has an exact operand with more digits than its floating-point result.
+func roundsChosenOperand(choice *call) bool {
+	return choice.result.isChosen && (choice.result.kind == kindFloat || choice.result.kind == kindDouble) &&
+		slices.ContainsFunc(choice.operands, func(branch operand) bool { return branch.kind.isExact() && branch.digitCount > 15 })
+}
