@@ -68,7 +68,8 @@ func (world *world) runStore(index int, process *nodeProcess) {
 }
 
 // OpenDatabase keeps Pebble from filling a memtable, which syncs its log at a point that depends on
-// the random heights in its skip list. Each flush doubles the size of the next memtable.
+// the random heights in its skip list. A 600 KiB batch gets a memtable of 1 MiB, and the flush
+// of a memtable that is over half full doubles the size of all later ones.
 func (process *storeProcess) OpenDatabase(directory string, options *pebble.Options) (_ *pebble.DB, err error) {
 	options.MemTableSize, options.DisableTableStats = 2<<20, true
 	options.Experimental.FileCacheShards, options.Logger = 1, quietLogger{options.Logger}
@@ -76,7 +77,8 @@ func (process *storeProcess) OpenDatabase(directory string, options *pebble.Opti
 	if process.db, err = pebble.Open(directory, options); err != nil {
 		return nil, err
 	}
-	return process.db, errors.Join(process.db.Flush(), process.db.Flush(), process.db.Flush())
+	batch, unusedKey := process.db.NewBatch(), []byte(inlineFilePrefix+"unused")
+	return process.db, errors.Join(batch.Set(unusedKey, make([]byte, 600<<10), nil), batch.Delete(unusedKey, nil), batch.Commit(pebble.NoSync), process.db.Flush())
 }
 
 type quietLogger struct{ pebble.Logger }
