@@ -1,46 +1,50 @@
 # Deterministic simulation
 
+[docs/simulation.md](../docs/simulation.md) lists the commands, faults and checks.
+
 ## Problem
 
-The faults that matter to a build lie between two etcd writes, or between a store's check of a claim
-and the apply. Real processes reach a few such interleavings per second and cannot replay one.
+Real processes reach a few dangerous interleavings per second and cannot replay one. The first simulation ran the
+backfill on models of Raft and two-phase commit, so it could not find the three defects that were in those layers: the
+borrowed timestamp, the deferred heartbeat and the damaged log.
 
 ## Design
 
-`test/simulation` runs the production `backfill.RunNode`, catalog, schema leases, range client and
-range state transitions as coroutines of one thread, on an in-memory etcd and modeled stores.
+The production stores, meta leader, transaction client and backfill run as coroutines of one thread.
 
-- `testing/synctest` was not used: it gives a simulated clock, but goroutine order and `select` stay
-  random, so a seed would not replay. The production code blocks only through
-  `concurrency.Runtime`.
-- A standard context has no deterministic way to notify a waiter. The scheduler polls the contexts
-  of blocked tasks whenever nothing is runnable, which costs 6% of the run time.
-- Faults are injected just before and after a worker's etcd transactions, so every write is a crash
-  point without a hook in the production code.
-- An ingest that applies after its claim has ended is given different entries. With identical
-  bytes, removing the fence or span replacement would go unnoticed.
-- With the fence in place, a late ingest never passes it, so the seal looks redundant. It matters
-  once garbage collection rewrites a range's base and forgets the fence, which the model does.
-- Each seed leaves out some kinds of fault, so that one kind cannot always mask another.
+- They block only through `concurrency.Runtime`. `testing/synctest` has a simulated clock, but goroutine order and
+  `select` stay random, so a seed would not replay. A patched Go runtime would have to follow every Go release.
+- A standard context cannot notify a waiter deterministically, so the scheduler polls the contexts of blocked tasks. One
+  `context.AfterFunc` in production code made 18 of 300 seeds differ between runs.
+- Pebble keeps its own goroutines. A crash therefore keeps only what Pebble has synced, and its memtable is large
+  enough not to fill: a full one syncs Pebble's log at a point that depends on unseeded skip list heights.
+- Pebble's `MemFS` copies a whole file at each sync and loses data in map order, so the simulation has its own file system.
+- The history check is a cycle search that uses no timestamp of the system, since wrong timestamps are what it must find.
 
-Raft and two-phase commit are modeled, not run. The chaos suite covers them.
+## What it took to find known defects
 
-## Results
+A simulation that finds nothing may be unable to, so `TestSimulationFailsWithoutSafeguard` disables one safeguard at a time.
 
-The first 20,500 seeds found no violation and no stuck build. Seeds 501 to 20,500 took 234 s on 2 to
-3 cores, and included 19,832 public jobs, 5,210 rollbacks, 41,667 elections, 78,849 stale epochs,
-1,930 ingests by zombies and 12,665 unknown commit outcomes.
+- Independent faults reached a state that can lose an acknowledged write in under 1 of 400 seeds. Some faults are now
+  sequences, such as isolating one store before another loses its disk.
+- The deferred heartbeat occurred, but a later snapshot overwrote its effect. The terms of applied entries are now
+  compared during the run.
+- The borrowed timestamp needs a commit whose schema lease check fails. A missing sync of an ingest needs wide rows.
+- A disabled safeguard can cause unbounded messages at one simulated instant, so a run has a step limit.
 
-A simulation that finds nothing may be blind, so `TestSimulationFailsWithoutSafeguard` removes one
-safeguard at a time. The first failing seed, when the test was written:
-
-| Safeguard | Seed | Violation |
+| Fix disabled | Failures in 2,000 random seeds | First seed |
 |---|---|---|
-| `epoch_check` | 1 | missing entry |
-| `conditional_checkpoint` | 2 | checkpoint without a claim |
-| `garbage_collection_hold` | 1 | deleted entry is back |
-| `schema_lease_wait` | 3 | missing entry |
-| `seal` | 3 | zombie's entry |
-| `span_replacement` | 43 | zombie's entry |
-| `fence` | 51 | zombie's entry |
-| `activation_timestamp` | 119 | missing entry |
+| Borrowed timestamp | 6 | 159 |
+| Deferred heartbeat | 4 | 877 |
+| Damaged log | 10 | 115 |
+
+Any change of the code changes which seeds fail, so CI searches scenarios with higher failure rates instead of pinning seeds.
+
+## Findings
+
+- A store that crashed within a few milliseconds of its registration lost every
+  [restart proof](restart-proofs.md) (3 of 300 seeds). It now registers twice.
+- A range that has two voters and loses the disk of one needs `range recover`. That is intended, and the simulated
+  operator does it.
+
+A seed costs about 0.17 CPU-seconds, so 100,000 take about 5 core-hours.
