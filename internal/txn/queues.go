@@ -10,6 +10,9 @@ import (
 	"rangefill/internal/concurrency"
 )
 
+// A row for which minHotWaiterCount retries wait is hot: sharing commits then pays for forwarding.
+const minHotWaiterCount = 2
+
 // grant is what a waiter receives with its key. At most one field is set.
 type grant struct {
 	// group is joined by the waiter.
@@ -69,7 +72,7 @@ func (set *keyQueues) acquireKey(ctx context.Context, key []byte, plan RetryPlan
 		return cmp.Compare(other.plan.sequence, sequence)
 	})
 	queue.waiters = slices.Insert(queue.waiters, position, waiter)
-	if len(queue.waiters) >= minHotPredecessorCount {
+	if len(queue.waiters) >= minHotWaiterCount {
 		set.hotRows.SetHot(key, true)
 	}
 	set.mutex.Unlock()

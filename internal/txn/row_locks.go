@@ -11,9 +11,6 @@ import (
 // A transaction that is about to write a row first waits for its turn at the row's leader, so that it reads
 // the row after the previous writer's commit. No guarantee depends on that: the commit checks for conflicts.
 
-// A row with minHotPredecessorCount writers ahead is hot: sharing commits then pays for forwarding.
-const minHotPredecessorCount = 2
-
 // rowLocks are the turns that a transaction has requested. The members of a commit group pass them on.
 type rowLocks struct {
 	ownerID uint64
@@ -77,11 +74,16 @@ func (transaction *Transaction) lockRow(ctx context.Context, key []byte) (*pb.KV
 	if index, isFound := locks.findRow(key); !isFound {
 		locks.rows = slices.Insert(locks.rows, index, &lockedRow{key: bytes.Clone(key)})
 	}
-	response, err := client.kv.ReadLatest(ctx, key, locks.ownerID)
-	if response.GetPredecessorCount() >= minHotPredecessorCount {
+	for {
+		response, err := client.kv.ReadLatest(ctx, key, locks.ownerID)
+		if !response.GetIsQueued() {
+			return response, err
+		}
 		client.queues.hotRows.SetHot(key, true)
+		if err := transaction.checkHotRow(key); err != nil {
+			return nil, err
+		}
 	}
-	return response, err
 }
 
 // PinSnapshot keeps LockRows from advancing the snapshot.

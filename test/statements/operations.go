@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"database/sql"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -73,7 +74,7 @@ func runLockingTransaction(ctx context.Context, pool *sql.DB) error {
 	}
 	defer func() { _ = transaction.Rollback() }()
 	id, status := drawSkewedID(), 0
-	if err := transaction.QueryRowContext(ctx, "SELECT status FROM shop.orders WHERE id = ? FOR UPDATE", id).Scan(&status); err != nil {
+	if err := transaction.QueryRowContext(ctx, "SELECT status FROM shop.orders WHERE id = ? FOR UPDATE", id).Scan(&status); err != nil && !errors.Is(err, sql.ErrNoRows) {
 		return err
 	}
 	if _, err := transaction.ExecContext(ctx, "UPDATE shop.orders SET status = ? WHERE id = ?", status+1, id); err != nil {

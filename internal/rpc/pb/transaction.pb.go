@@ -385,9 +385,8 @@ type KVResponse struct {
 	TransactionStatus *TransactionStatus `protobuf:"bytes,8,opt,name=transaction_status,json=transactionStatus,proto3" json:"transaction_status,omitempty"`
 	// get with is_unconfirmed, get_current: the Mutation.conflict_timestamp that verifies the read.
 	ConflictTimestamp uint64 `protobuf:"varint,9,opt,name=conflict_timestamp,json=conflictTimestamp,proto3" json:"conflict_timestamp,omitempty"`
-	// get with row_lock_owner: the number of owners that were ahead in the row's queue.
-	PredecessorCount uint32 `protobuf:"varint,10,opt,name=predecessor_count,json=predecessorCount,proto3" json:"predecessor_count,omitempty"`
-	// get with row_lock_owner: nothing was read. The owner keeps its position, and repeats the request.
+	// get with row_lock_owner: nothing was read, because the row's queue is long. The owner keeps its
+	// position, and repeats the request or releases the row.
 	IsQueued bool `protobuf:"varint,11,opt,name=is_queued,json=isQueued,proto3" json:"is_queued,omitempty"`
 	// get_current: nothing was read, because the key is being written.
 	NeedsTimestamp bool `protobuf:"varint,12,opt,name=needs_timestamp,json=needsTimestamp,proto3" json:"needs_timestamp,omitempty"`
@@ -486,13 +485,6 @@ func (x *KVResponse) GetTransactionStatus() *TransactionStatus {
 func (x *KVResponse) GetConflictTimestamp() uint64 {
 	if x != nil {
 		return x.ConflictTimestamp
-	}
-	return 0
-}
-
-func (x *KVResponse) GetPredecessorCount() uint32 {
-	if x != nil {
-		return x.PredecessorCount
 	}
 	return 0
 }
@@ -1339,7 +1331,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\x0erow_lock_owner\x18\v \x01(\x06R\frowLockOwner\x12#\n" +
 	"\rread_sequence\x18\r \x01(\x06R\freadSequence\x12\x17\n" +
 	"\ais_lazy\x18\x0f \x01(\bR\x06isLazyB\t\n" +
-	"\arequest\"\xbd\x04\n" +
+	"\arequest\"\x90\x04\n" +
 	"\n" +
 	"KVResponse\x12\x1d\n" +
 	"\n" +
@@ -1351,9 +1343,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\x0fconflicting_key\x18\x06 \x01(\fR\x0econflictingKey\x12!\n" +
 	"\fexisting_key\x18\a \x01(\fR\vexistingKey\x12K\n" +
 	"\x12transaction_status\x18\b \x01(\v2\x1c.rangefill.TransactionStatusR\x11transactionStatus\x12-\n" +
-	"\x12conflict_timestamp\x18\t \x01(\x04R\x11conflictTimestamp\x12+\n" +
-	"\x11predecessor_count\x18\n" +
-	" \x01(\rR\x10predecessorCount\x12\x1b\n" +
+	"\x12conflict_timestamp\x18\t \x01(\x04R\x11conflictTimestamp\x12\x1b\n" +
 	"\tis_queued\x18\v \x01(\bR\bisQueued\x12'\n" +
 	"\x0fneeds_timestamp\x18\f \x01(\bR\x0eneedsTimestamp\x12#\n" +
 	"\rread_sequence\x18\r \x01(\x06R\freadSequence\"(\n" +

@@ -139,7 +139,6 @@ func (m *KVResponse) CloneVT() *KVResponse {
 	r.RemainingSpan = m.RemainingSpan.CloneVT()
 	r.TransactionStatus = m.TransactionStatus.CloneVT()
 	r.ConflictTimestamp = m.ConflictTimestamp
-	r.PredecessorCount = m.PredecessorCount
 	r.IsQueued = m.IsQueued
 	r.NeedsTimestamp = m.NeedsTimestamp
 	r.ReadSequence = m.ReadSequence
@@ -810,9 +809,6 @@ func (this *KVResponse) EqualVT(that *KVResponse) bool {
 		return false
 	}
 	if this.ConflictTimestamp != that.ConflictTimestamp {
-		return false
-	}
-	if this.PredecessorCount != that.PredecessorCount {
 		return false
 	}
 	if this.IsQueued != that.IsQueued {
@@ -1499,11 +1495,6 @@ func (m *KVResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x58
-	}
-	if m.PredecessorCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PredecessorCount))
-		i--
-		dAtA[i] = 0x50
 	}
 	if m.ConflictTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConflictTimestamp))
@@ -2484,9 +2475,6 @@ func (m *KVResponse) SizeVT() (n int) {
 	}
 	if m.ConflictTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConflictTimestamp))
-	}
-	if m.PredecessorCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.PredecessorCount))
 	}
 	if m.IsQueued {
 		n += 2
@@ -3596,25 +3584,6 @@ func (m *KVResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ConflictTimestamp |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PredecessorCount", wireType)
-			}
-			m.PredecessorCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PredecessorCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -12,8 +12,6 @@ type kvCall struct {
 	ctx     context.Context //nolint:containedctx // Ends with the stream.
 	session *kvStream
 	request *pb.KVRequest
-	// predecessorCount is the position at which the request entered its row's queue.
-	predecessorCount uint32
 }
 
 // startRequest runs on the connection's reader, so it must not wait for another request.
@@ -31,7 +29,7 @@ func (session *kvStream) startRequest(ctx context.Context, request *pb.KVRequest
 	if call.kvOperation, err = service.makeOperation(request); err != nil {
 		session.queueResponse(request, nil, err)
 	} else if readKeys := request.GetGet().GetKeys(); request.RowLockOwner != 0 && len(readKeys) == 1 {
-		service.rows.acquireRow(readKeys[0], request.RowLockOwner, call, &call.predecessorCount)
+		service.rows.acquireRow(readKeys[0], request.RowLockOwner, call)
 	} else if key := request.GetGetCurrent(); key != nil && (service.rows.isHeld(key) || !service.currentReads.admitRead(key)) {
 		// A current read of a held row would make its owner commit in two phases.
 		session.queueResponse(request, &pb.KVResponse{NeedsTimestamp: true}, nil)
@@ -49,7 +47,7 @@ func (call *kvCall) startRead() bool {
 }
 
 func (call *kvCall) reportQueued() {
-	call.session.queueResponse(call.request, &pb.KVResponse{IsQueued: true, PredecessorCount: call.predecessorCount}, nil)
+	call.session.queueResponse(call.request, &pb.KVResponse{IsQueued: true}, nil)
 }
 
 func (call *kvCall) startOperation() {
@@ -80,9 +78,6 @@ func (call *kvCall) completeOnWorker(blocked *pb.KVResponse) {
 // finishCall queues the response. It releases the rows that the request has committed, or could not read.
 func (call *kvCall) finishCall(response *pb.KVResponse, err error) {
 	service, ownerID, hasStarted := call.session.service, call.request.RowLockOwner, false
-	if response != nil {
-		response.PredecessorCount = call.predecessorCount
-	}
 	call.session.queueResponse(call.request, response, err)
 	switch {
 	case ownerID == 0:

@@ -18,7 +18,9 @@ const (
 	maxRowHoldDuration = 250 * time.Millisecond
 	// A waiting request is answered after maxRowWaitDuration, so that its client does not suspect the store.
 	maxRowWaitDuration = 500 * time.Millisecond
-	rowSweepInterval   = 50 * time.Millisecond
+	// A new owner that finds minHotQueueLength others is told at once, since it may prefer to share a commit.
+	minHotQueueLength = 2
+	rowSweepInterval  = 50 * time.Millisecond
 )
 
 // rowRequest is a read that waits for its turn.
@@ -50,23 +52,26 @@ func newRowQueues(runtime concurrency.Runtime) *rowQueues {
 	return &rowQueues{runtime: runtime, hasWork: runtime.NewSignal(), owners: map[string][]rowOwner{}}
 }
 
-// acquireRow starts request when it is the owner's turn. It first stores the owner's position in predecessorCount.
-func (queues *rowQueues) acquireRow(key []byte, ownerID uint64, request rowRequest, predecessorCount *uint32) {
+// acquireRow starts request when it is the owner's turn.
+func (queues *rowQueues) acquireRow(key []byte, ownerID uint64, request rowRequest) {
 	queues.mutex.Lock()
 	if len(queues.owners) == 0 {
 		queues.hasWork.Notify()
 	}
 	owners := queues.owners[string(key)]
 	index := slices.IndexFunc(owners, func(owner rowOwner) bool { return owner.id == ownerID })
+	isHot := index < 0 && len(owners) >= minHotQueueLength
 	if index < 0 {
 		index, owners = len(owners), append(owners, rowOwner{id: ownerID})
 		queues.owners[string(key)] = owners
 	}
-	if owners[index].sinceUptime, *predecessorCount = queues.runtime.GetUptime(), uint32(index); index > 0 {
+	if owners[index].sinceUptime = queues.runtime.GetUptime(); index > 0 && !isHot {
 		owners[index].request = request
 	}
 	queues.mutex.Unlock()
-	if index == 0 && !request.startRead() {
+	if isHot {
+		request.reportQueued()
+	} else if index == 0 && !request.startRead() {
 		queues.releaseRow(key, ownerID)
 	}
 }

@@ -1,0 +1,60 @@
+package dataservice
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/concurrency"
+)
+
+type manualClock struct {
+	concurrency.Runtime
+	uptime time.Duration
+}
+
+func (clock *manualClock) GetUptime() time.Duration { return clock.uptime }
+
+type recordedRequest struct {
+	name   string
+	events *[]string
+}
+
+func (request recordedRequest) startRead() bool {
+	*request.events = append(*request.events, "start "+request.name)
+	return request.name != "disconnected"
+}
+
+func (request recordedRequest) reportQueued() {
+	*request.events = append(*request.events, "queued "+request.name)
+}
+
+func TestRowQueueServesOwnersInOrder(t *testing.T) {
+	clock, key := &manualClock{Runtime: concurrency.System}, []byte("row")
+	queues, events := newRowQueues(clock), []string{}
+	requireEvents := func(expected ...string) {
+		t.Helper()
+		require.Equal(t, expected, events)
+		events = nil
+	}
+	names := []string{"first", "idle", "disconnected", "cancelled", "last"}
+	for ownerID, name := range names {
+		queues.acquireRow(key, uint64(ownerID), recordedRequest{name, &events})
+	}
+	requireEvents("start first", "queued disconnected", "queued cancelled", "queued last")
+	// Repeated requests keep their positions.
+	queues.acquireRow(key, 4, recordedRequest{"last", &events})
+	queues.acquireRow(key, 2, recordedRequest{"disconnected", &events})
+	queues.releaseRow(key, 3)
+	queues.releaseRow(key, 0)
+	requireEvents("start idle")
+
+	clock.uptime += maxRowHoldDuration
+	require.False(t, queues.expireOwners())
+	requireEvents("start disconnected", "start last")
+	queues.releaseRow(key, 1)
+	require.True(t, queues.isHeld(key), "an expired owner released its successor's turn")
+	queues.releaseRow(key, 4)
+	require.True(t, queues.expireOwners())
+}
