@@ -1,0 +1,39 @@
+# Congestion collapse
+
+## Problem
+
+A 15 s burst left 30 stores with a write p50 of 10 s for over 85 s. One host reproduces that once the stores are the
+bottleneck and the connections are many: 16 gateways, 16,000 connections, and 3 stores pinned to one core
+(`test/statements/scenarios.sh`, scenario `burst`). On a busy 32-core AMD EPYC host, 22dcf4d served 5,800 statements/s in a
+closed loop. Under 40,000/s it served 5,400, 3,600 and 390/s in successive 5 s, and under 4,000/s afterwards 340, 77 and 68/s.
+
+## Causes
+
+**Nothing bounded the statements in progress.** Their latency grew with their number, past the 1 s timeout of an attempt.
+Each timeout sent the request again, and marked a healthy store as suspect, so further requests went to followers.
+For 52,000 commits, that run counted 115,000 attempts without an answer, 309,000 at a replica that was not the leader, and 397,000 refusals.
+The windows of [hot-ranges](hot-ranges.md) open only after a refusal, and cover neither reads nor a store that is slow on all its ranges.
+
+**Clients that time out reconnect.** With a 1 s timeout and 12,000 connections on 4 cores, goodput fell from 13,800/s to between
+700 and 3,100/s. Half of a gateway's profile was TLS handshakes.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Longer attempt timeouts | They move the threshold, and slow every failover. Not built. |
+| A fixed limit per gateway | The right total depends on the number of gateways and on the network. Not built. |
+| **A limit that follows latency** | Chosen. Each gateway steers the median latency of its running statements to 250 ms. |
+| Reject every statement that has waited long | A batch job with thousands of connections and no timeout would get errors where it used to succeed. Not built. |
+| **Reject only while clients time out** | Chosen. Departures reveal the clients' timeout, and an early error keeps the connection. |
+
+## Wrong guesses
+
+- The first target was 100 ms, with at least 16 slots. On a host whose disk was merely slow, the limit then throttled 7,000
+  statements/s that the cluster could serve. It is now 250 ms and 48 slots.
+- Four departures were enough to start rejecting. A load generator that exited thus caused 13,900 rejections. Departures must now continue for 250 ms.
+
+## Limits
+
+Statements of a transaction that has begun are not limited, nor are forwarded statements on their home. A waiting statement
+does not appear as running in `SHOW PROCESSLIST`, and `KILL QUERY` and `max_execution_time` apply only once it is admitted.
