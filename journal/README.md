@@ -42,6 +42,8 @@ it was written; [docs/](../docs/) describes the current product.
 - [lost-writes](lost-writes.md): a borrowed timestamp, rows changed in place and generated ids, and why the chaos suite missed them.
 - [hot-rows](hot-rows.md): commit groups and forwarding for contended rows.
 - [hot-ranges](hot-ranges.md): splits by load, and the behaviour of an overloaded range.
+- [overload](overload.md): the congestion collapse, and admission at the gateways.
+- [statement-cost](statement-cost.md): timers, system calls and thread wake-ups in the gateway.
 - [sql-engine-integration](sql-engine-integration.md): how much of go-mysql-server to use.
 - [statement-speed](statement-speed.md): templates, batched joins, and the plans that read a whole table.
 - [subquery-plans](subquery-plans.md): the plans of subqueries and joins that changed results.

@@ -21,6 +21,11 @@ and a closed-loop client that inserts ascending ids into one range without an in
 An insert counts as a read of its key. In 64 slots, inserts that arrived out of timestamp order refused each
 other, and about half of them took two phases. Now 0.4% do.
 
+On a quiet 32-core AMD EPYC host, with 4 cores per store, 8 gateways and 1,000 sessions (`test/statements/scenarios.sh`, scenario `append`),
+one range took 78,200, 82,300 and 73,300 inserts/s, and 77,000, 82,000 and 82,900 in 22dcf4d. The 24,000/s above were the limit of that
+small machine. Merging several inserts into one log entry was therefore not built. Seeks and insertions in Pebble's
+memtable are two thirds of the serial apply, and one entry would not save them.
+
 ## Overload
 
 A leader refuses writes beyond 1,024 unapplied commands. The refused sessions backed off and retried, so

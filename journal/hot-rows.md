@@ -130,8 +130,40 @@ A prewrite that meets a running transaction waits only if that one is older. The
 opposite rule. But a younger holder that commits always conflicts with the waiter, whereas an older one
 may commit below the waiter's snapshot, so only waiting for the older one can pay.
 
+## One queue per key at the leader
+
+Explicit transactions did not queue, so 3.4% of `SELECT ... FOR UPDATE` transactions failed at 500/s on Zipf keys, and gateways
+discovered a hot row by conflicts. Writers now take turns at the row's leader, from their read to their commit.
+
+| Design | Verdict |
+|---|---|
+| Pessimistic locks in the Raft log | One more replicated round per statement. Not built. |
+| The leader evaluates the update | The old index entry depends on the previous value, so the store would have to run SQL and coordinate the commit. That is forwarding with a store as the home. Not built. |
+| **Turns in the leader's memory** | Built. The commit still checks for conflicts, so a lost turn costs only a retry. |
+
+Turns were then compared with forwarding: 1,700 updates/s of one row through 24 gateways, half of them to an indexed column
+(`test/statements -kind update -rows 1 -rates 1700 -connections 2400`). The host, a 32-core AMD EPYC, had a load average of about 85, and
+no network delay was added. Three alternating runs; "turns alone" omits the call of `EnableForwarding` and keeps commit groups per gateway.
+
+| Design | p50 (ms) | p99 (ms) |
+|---|---|---|
+| Forwarding alone (22dcf4d) | 8.6, 339, 5.3 | 32, 2,295, 15 |
+| Turns alone | 168, 50, 12 | 1,607, 349, 591 |
+| Both | 9.0, 76, 7.4 | 23, 1,210, 20 |
+
+With turns alone a statement waits for up to one commit per gateway, and a real network makes each of those longer. Forwarding
+therefore stays, but only for writes that can share a commit. Turns replaced the rest, which commit 09c143a removed: holds between
+gateways, the pause after 64 commits, starting a group from the previous one, and forwarding statements on several rows.
+
+On a quiet host of the same kind (`scenarios.sh`, three alternating runs), 10, 14 and 10 of about 3,000 locking transactions
+failed with a conflict in 22dcf4d, and none with turns. One row took 22,600, 22,100 and 22,800 updates/s from 400 sessions,
+against 14,300, 14,500 and 15,500. That gain includes all other changes since 22dcf4d.
+
+A first version told a gateway that the queue was long only together with the turn. When 400 sessions started on one row, they
+all queued singly, and the slowest took 410 to 440 ms, against 92 to 141 ms in 22dcf4d. The leader now answers the third writer at once.
+
 ## Limits
 
 Statements that write several rows, or find the hot row through an index, are queued but not grouped, so
-each costs the row a whole cycle. Explicit transactions do not queue, and mostly lose on a busy row. A
+each costs the row a whole cycle. An explicit transaction queues only for rows that it finds by primary key. A
 paused home holds the statements that it has received for 3.5 s, after which their outcome is unknown.

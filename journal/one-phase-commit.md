@@ -77,13 +77,37 @@ and 141 us per row in two phases, and 153, 100 and 121 us in one, in alternating
   With 200 sessions inserting into one range it gave 23,200, 20,600 and 20,000 rows a second against 20,900,
   19,100 and 21,400, which is within the noise. It was left out.
 
+## Reads without a timestamp
+
+A read without a timestamp is safe if every commit that it misses takes its timestamp later.
+
+| Option | Verdict |
+|---|---|
+| The leader fetches a timestamp after the read, and refuses commits below it | Every store needs a stream of timestamps, and a row that is read often would always commit in two phases. Not built. |
+| Only the holder of a row's turn may commit in one phase | Safety would rest on the turns, and multi-row statements would lose a round. Not built. |
+| **The commit proves that its timestamp follows the read** | Built. Every response carries the store's count of such reads, and the commit repeats the last one known before its timestamp. |
+
+Wrong guess: that the oracle would drop out. A gateway that is cut off from meta would then read a truncated table under an expired
+schema lease. The timestamp is therefore requested in parallel, which saves its latency and not its CPU time.
+Read p50 was 1.81, 1.87 and 1.96 ms against 2.67, 2.52 and 2.49 ms in 22dcf4d ([statement-cost](statement-cost.md) has the setup).
+
+Random histories rarely contain the anomaly, so the simulation stages it in 5% of its single-row commits. Without the safeguard
+`read_sequence` the first seed fails. With it, 3,000 seeds passed.
+
+## Reads that pass locks
+
+Point reads stalled for up to 37 s during a 2-million-row UPDATE, which holds its first locks until its last page is written. A reader could raise a minimum commit
+timestamp in the primary lock, but that is a replicated write per reader. Locking the primary key last needs none: while it is unlocked, the
+commit timestamp does not exist yet. A one-phase commit has its timestamp without that lock, so the reader's question counts as
+a read of the key. Without that safeguard, `primary_key_read`, the simulation's second seed fails.
+
 ## Not built
 
 | Idea | Reason |
 |---|---|
+| One parallel round for an indexed write: lock all keys at once under one timestamp, and count the transaction as committed once all locks exist | The row needs a lock and a later commit: four log entries instead of three where ranges are cold, and five Pebble operations instead of one on the append range. A prototype without storage saved a quarter of the latency. Recovery would have to visit every secondary key. |
 | No lock markers, and commits that do not read their lock | About 1.3% of the stores' and gateways' CPU each, projected from a profile in which `mvcc.Apply` was 5.4% |
 | No conflict check on index entries | The row is not locked first, and the seek also detects duplicate requests |
-| Fewer contexts and timers per commit | No such function reached 1% of that profile |
 | Reads without a confirmation round, under a lease that ends at an oracle timestamp | About 4% of the frames, projected. Every change of leader would stall writes for one lease. |
 
 ## Limits

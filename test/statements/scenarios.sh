@@ -60,7 +60,7 @@ run_large() {
   send_load -kind index-fetch -connections 16 -phase 3s -window 3s
   send_load -kind batch-insert -connections 16 -phase 3s -window 3s
   (TIMEFORMAT=update_seconds=%R && time run_sql 'UPDATE shop.orders SET status = status + 1 WHERE id <= 2000000') &
-  send_load -kind read -rates 200 -connections 2000 -phase 25s -window 25s
+  send_load -kind read -rates 200 -connections 2000 -phase 45s -window 45s
   wait
 }
 
