@@ -65,3 +65,5 @@ needs idle machines, and has not been measured.
 
 Nothing merges ranges after their load has gone. Replicas move by count, not by load. A backlog of retried
 inserts can look stationary, and then causes one useless split.
+
+The commit windows were later replaced by admission at the gateways ([overload](overload.md)).

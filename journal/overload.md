@@ -12,7 +12,12 @@ closed loop. Under 40,000/s it served 5,400, 3,600 and 390/s in successive 5 s, 
 **Nothing bounded the statements in progress.** Their latency grew with their number, past the 1 s timeout of an attempt.
 Each timeout sent the request again, and marked a healthy store as suspect, so further requests went to followers.
 For 52,000 commits, that run counted 115,000 attempts without an answer, 309,000 at a replica that was not the leader, and 397,000 refusals.
-The windows of [hot-ranges](hot-ranges.md) open only after a refusal, and cover neither reads nor a store that is slow on all its ranges.
+The commit windows of [hot-ranges](hot-ranges.md) opened only after a refusal, and covered neither reads nor a store that is slow on all its ranges.
+
+**The commit windows oscillated on a real network.** With 36 stores, 10 gateways and round trips of 10 ms, 50,000 offered writes/s gave 24,000/s
+and saturated no node. The append range averaged 254 requests in progress, yet refused 3,900 a second. That fits this cycle: a window expired after 1 s
+without a refusal and released all its waiters, they exceeded the backlog of 1,024, and their refusals shrank the next window to 4. The windows
+are removed, and the backlog is 8,192.
 
 **Clients that time out reconnect.** With a 1 s timeout and 12,000 connections on 4 cores, goodput fell from 13,800/s to between
 700 and 3,100/s. Half of a gateway's profile was TLS handshakes.

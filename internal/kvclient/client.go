@@ -54,7 +54,6 @@ type Client struct {
 	lookups        sharedLookups
 	health         *storeHealth
 	outcomes       outcomeCache
-	commitWindows  commitWindows
 	ingestSequence atomic.Uint64
 	// readSequences maps a store id to an *atomic.Uint64 with the read sequence of a recent response.
 	readSequences sync.Map
@@ -66,7 +65,6 @@ type Client struct {
 func New(runtime concurrency.Runtime, transport Transport) *Client {
 	return &Client{
 		runtime: runtime, transport: transport, cache: newRangeCache(), lookups: sharedLookups{keyspaces: map[uint32]*keyspaceLookups{}}, health: newStoreHealth(runtime),
-		commitWindows: commitWindows{runtime: runtime},
 	}
 }
 

@@ -53,7 +53,6 @@ func (client *Client) sendRequest(ctx context.Context, target routingKey, buildR
 			state.backoff.Limit = kvBackoffLimit
 			if pb.GetErrorCode(state.cause) == pb.ErrorCode_ERROR_CODE_OVERLOADED {
 				state.backoff.Limit = overloadBackoffLimit
-				client.commitWindows.recordRefusal(current.descriptor)
 			}
 			// If ctx ends, the next attempt fails and reports it together with the range.
 			_ = client.waitForBackoff(ctx, &state.backoff, state.cause)

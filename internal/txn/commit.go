@@ -63,11 +63,6 @@ func (transaction *Transaction) commitWrites(ctx context.Context, writes *btree.
 	if err != nil {
 		return err
 	}
-	finishCommit, err := commit.kv.AdmitCommit(ctx, commit.keys, operationTimeout)
-	if err != nil {
-		return err
-	}
-	defer finishCommit()
 	return commit.runProtocol(ctx, checkTimestamp)
 }
 

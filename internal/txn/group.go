@@ -14,8 +14,9 @@ import (
 
 const (
 	maxRetryKeyCount = 16
-	// maxGroupDuration limits how long a group accepts members, from the end of its first one.
-	maxGroupDuration = 250 * time.Millisecond
+	// maxGroupDuration limits how long a group accepts members, from the end of its first one. With
+	// its commit, the group must fit in one turn at the leader.
+	maxGroupDuration = 100 * time.Millisecond
 	maxGroupBytes    = 32 << 20
 )
 

@@ -25,7 +25,12 @@ run_latency() {
   local gateway=$(count_cpu_ticks gateway) store=$(count_cpu_ticks store) meta=$(count_cpu_ticks meta)
   "$binary" workload run --dir "$directory" --rate 7000 --duration 10s 2>&1 | grep total | tr -s ' '
   echo "cpu_us gateway=$((($(count_cpu_ticks gateway) - gateway) / 7)) store=$((($(count_cpu_ticks store) - store) / 7)) meta=$((($(count_cpu_ticks meta) - meta) / 7))"
-  send_load -kind locking -rates 500 -phase 6s -window 6s
+}
+
+run_locking() {
+  start_cluster 6 2 5000000 1000
+  create_index
+  send_load -kind locking -rates 500 -phase 20s -window 20s
 }
 
 run_append() {
@@ -49,7 +54,7 @@ run_timeouts() {
 run_burst() {
   GOMAXPROCS=2 start_cluster 3 16 1000000 100
   create_index
-  pin_nodes store 0
+  pin_nodes store 2
   send_load -connections 500 -phase 3s -window 3s
   send_load -rates 30000,30000,30000,2000,2000 -connections 16000 -phase 4s -window 4s
 }

@@ -13,7 +13,6 @@ import (
 
 	"rangefill/internal/gateway/sqlerror"
 	"rangefill/internal/gateway/sqltable"
-	"rangefill/internal/txn"
 )
 
 const (
@@ -183,9 +182,12 @@ func (session *Session) runAutocommit(ctx *sql.Context, kind sqltable.StatementK
 	if kind.IsWrite && session.takeReadOnlyMode() {
 		return types.OkResult{}, errReadOnly
 	}
-	plan := session.forwarding.firstPlan
+	plan, isLocal := session.forwarding.firstPlan, false
 	for attempt, startTime := 0, time.Now(); ; attempt++ {
-		result, err := session.forwardRetry(ctx, plan)
+		result, err := types.OkResult{}, errNotForwarded
+		if !isLocal {
+			result, err = session.forwardRetry(ctx, plan)
+		}
 		if errors.Is(err, errNotForwarded) {
 			transaction := session.executor.cluster.NewTransaction(true, plan)
 			if result, err = session.tryAutocommit(ctx, transaction, kind, run); err != nil {
@@ -196,7 +198,7 @@ func (session *Session) runAutocommit(ctx *sql.Context, kind sqltable.StatementK
 		case err == nil || ctx.Err() != nil:
 			return result, err
 		case errors.Is(err, errFailedRemotely):
-			plan = new(txn.RetryPlan)
+			isLocal = true
 		case sqltable.IsRetryable(err) && (attempt < minRetryCount || time.Since(startTime) < retryTimeout):
 		case session.skipTakenValues(ctx, err, startTime):
 		default:

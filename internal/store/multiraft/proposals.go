@@ -11,8 +11,9 @@ import (
 	"rangefill/internal/store/raftcommand"
 )
 
-// MaxBacklogCount unapplied commands take a fraction of a client's timeout to apply.
-const MaxBacklogCount = 1024
+// MaxBacklogCount unapplied commands take a fraction of a client's timeout to apply. They include
+// those being replicated, of which a range with 50,000 writes/s and round trips of 20 ms has 1,000.
+const MaxBacklogCount = 8192
 
 // isOverloaded bounds the unapplied log. Without it, clients time out and resend commands that are
 // still queued, and the range never catches up. Commands that release locks are refused last.
