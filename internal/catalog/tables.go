@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"rangefill/internal/metakv"
+	"rangefill/internal/rowcodec"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/txn"
 )
@@ -303,12 +304,22 @@ func (catalog *Catalog) withEmptyKeyspaces(ctx context.Context, definition *pb.T
 		return Table{}, err
 	}
 	for _, index := range table.Indexes {
-		index.Encoding = pb.CurrentKeyEncoding
+		index.Encoding = chooseEncoding(table, index)
 		if index.KeyspaceId, err = catalog.cluster.CreateKeyspace(ctx, session.GetLease(), nil, true); err != nil {
 			return Table{}, err
 		}
 	}
 	return use(table, session.GetLease())
+}
+
+// chooseEncoding returns the current key encoding, unless that does not support an expression of the index.
+func chooseEncoding(table *pb.Table, index *pb.Index) pb.KeyEncoding {
+	upgraded := index.CloneVT()
+	upgraded.Encoding = pb.CurrentKeyEncoding
+	if _, err := rowcodec.NewIndexEncoder(table, upgraded); err != nil {
+		return index.Encoding
+	}
+	return upgraded.Encoding
 }
 
 // CreateTable creates an empty table, with public indexes, from a definition without ids. It fails
