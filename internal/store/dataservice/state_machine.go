@@ -38,6 +38,10 @@ func (machine stateMachine) Apply(batch *pebble.Batch, state *pb.RangeState, com
 	return next, response, markDamage(err)
 }
 
+func (machine stateMachine) BeginRun(batch *pebble.Batch) (endRun func()) {
+	return machine.service.engine.BeginRun(batch)
+}
+
 // markDamage tells replication about an error that a snapshot would remove.
 func markDamage(err error) error {
 	if _, isDamage := errors.AsType[*mvcc.DamagedFileError](err); isDamage {

@@ -30,7 +30,7 @@ func (engine *Engine) Apply(batch *pebble.Batch, state *pb.RangeState, command *
 		return rangestate.AdvanceSafePoint(state, command.AdvanceSafePoint), response, nil
 	}
 
-	cursor, err := openKeyCursor(batch)
+	cursor, finishCursor, err := engine.getApplyCursor(batch)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -40,7 +40,7 @@ func (engine *Engine) Apply(batch *pebble.Batch, state *pb.RangeState, command *
 	}
 	defer valueBufferPool.Put(writer.buffers)
 	defer writer.base.close()
-	if err := errors.Join(writer.applyCommand(command), cursor.close()); err != nil {
+	if err := errors.Join(writer.applyCommand(command), finishCursor(cursor)); err != nil {
 		return nil, nil, err
 	}
 	if writer.added.UncollectedCount > 0 {

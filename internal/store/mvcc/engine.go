@@ -18,6 +18,8 @@
 package mvcc
 
 import (
+	"sync"
+
 	"github.com/cockroachdb/pebble/v2"
 	lru "github.com/hashicorp/golang-lru"
 
@@ -40,7 +42,9 @@ type View struct {
 
 // Engine reads and writes ranges. It is safe for concurrent use.
 type Engine struct {
-	files *files.Store
+	// runCursors maps a *pebble.Batch to its *keyCursor; see BeginRun.
+	runCursors sync.Map
+	files      *files.Store
 	// segmentSizes maps a *pb.Segment to its Size, so that the report of a changed range opens no file.
 	segmentSizes *lru.Cache
 	// MinCompactedVersionCount is the number of old versions from which a range of small rows is compacted.

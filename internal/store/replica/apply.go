@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -28,6 +29,11 @@ func (manager *Manager) applyDataEntries(task *multiraft.ApplyTask) error {
 	applied, proposals := &task.Applied, task.Proposals
 	batch := manager.config.DB.NewIndexedBatch()
 	defer func() { _ = batch.Close() }()
+	endRun := func() {}
+	if len(task.Entries) > 1 {
+		endRun = sync.OnceFunc(manager.config.StateMachine.BeginRun(batch))
+		defer endRun()
+	}
 	results := make([]multiraft.Result, len(proposals))
 	writeState := applied.WriteProgress
 	for position, entry := range task.Entries {
@@ -50,6 +56,7 @@ func (manager *Manager) applyDataEntries(task *multiraft.ApplyTask) error {
 		}
 		applied.Index, applied.Term = entry.GetIndex(), entry.GetTerm()
 	}
+	endRun()
 	if err := writeState(batch); err != nil {
 		return err
 	}

@@ -160,3 +160,5 @@ func (machine counterMachine) describeContents(view *View) (string, error) {
 	}
 	return text.String(), nil
 }
+
+func (counterMachine) BeginRun(*pebble.Batch) func() { return func() {} }
