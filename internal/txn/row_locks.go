@@ -4,12 +4,21 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"time"
 
 	"rangefill/internal/rpc/pb"
 )
 
 // A transaction that is about to write a row first waits for its turn at the row's leader, so that it reads
 // the row after the previous writer's commit. No guarantee depends on that: the commit checks for conflicts.
+
+const (
+	// The turn of an explicit transaction is short, because its client may be idle or in a deadlock.
+	minHoldDuration    = 250 * time.Millisecond
+	holdRoundTripCount = 100
+	// An autocommit statement is neither. If its turn expired under load, each commit would fail the next one.
+	statementHoldDuration = 2 * time.Second
+)
 
 // rowLocks are the turns that a transaction has requested. The members of a commit group pass them on.
 type rowLocks struct {
@@ -74,8 +83,12 @@ func (transaction *Transaction) lockRow(ctx context.Context, key []byte) (*pb.KV
 	if index, isFound := locks.findRow(key); !isFound {
 		locks.rows = slices.Insert(locks.rows, index, &lockedRow{key: bytes.Clone(key)})
 	}
+	holdDuration := max(minHoldDuration, holdRoundTripCount*client.GetMinRoundTrip())
+	if transaction.isRetryable || transaction.identity.timestamp == 0 {
+		holdDuration = max(holdDuration, statementHoldDuration)
+	}
 	for {
-		response, err := client.kv.ReadLatest(ctx, key, locks.ownerID)
+		response, err := client.kv.ReadLatest(ctx, key, locks.ownerID, holdDuration)
 		if !response.GetIsQueued() {
 			return response, err
 		}

@@ -145,6 +145,8 @@ type KVRequest struct {
 	// If not 0, a get of one key first waits in the row's queue at the leader, and then holds the row for
 	// this owner. A prewrite that commits releases its rows. The queue only avoids conflicts.
 	RowLockOwner uint64 `protobuf:"fixed64,11,opt,name=row_lock_owner,json=rowLockOwner,proto3" json:"row_lock_owner,omitempty"`
+	// The owner's turn expires after this time.
+	RowHoldMilliseconds uint32 `protobuf:"varint,14,opt,name=row_hold_milliseconds,json=rowHoldMilliseconds,proto3" json:"row_hold_milliseconds,omitempty"`
 	// A one-phase prewrite: a KVResponse.read_sequence that arrived before its commit timestamp was requested.
 	ReadSequence uint64 `protobuf:"fixed64,13,opt,name=read_sequence,json=readSequence,proto3" json:"read_sequence,omitempty"`
 	// The request is sent with the next one or after a short delay, has no response, and may be lost.
@@ -288,6 +290,13 @@ func (x *KVRequest) GetGetCurrent() []byte {
 func (x *KVRequest) GetRowLockOwner() uint64 {
 	if x != nil {
 		return x.RowLockOwner
+	}
+	return 0
+}
+
+func (x *KVRequest) GetRowHoldMilliseconds() uint32 {
+	if x != nil {
+		return x.RowHoldMilliseconds
 	}
 	return 0
 }
@@ -1310,7 +1319,7 @@ var File_transaction_proto protoreflect.FileDescriptor
 
 const file_transaction_proto_rawDesc = "" +
 	"\n" +
-	"\x11transaction.proto\x12\trangefill\x1a\fcommon.proto\"\xcc\x05\n" +
+	"\x11transaction.proto\x12\trangefill\x1a\fcommon.proto\"\x80\x06\n" +
 	"\tKVRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12.\n" +
@@ -1328,7 +1337,8 @@ const file_transaction_proto_rawDesc = "" +
 	" \x01(\v2\x1d.rangefill.ReleaseRowsRequestH\x00R\vreleaseRows\x12!\n" +
 	"\vget_current\x18\f \x01(\fH\x00R\n" +
 	"getCurrent\x12$\n" +
-	"\x0erow_lock_owner\x18\v \x01(\x06R\frowLockOwner\x12#\n" +
+	"\x0erow_lock_owner\x18\v \x01(\x06R\frowLockOwner\x122\n" +
+	"\x15row_hold_milliseconds\x18\x0e \x01(\rR\x13rowHoldMilliseconds\x12#\n" +
 	"\rread_sequence\x18\r \x01(\x06R\freadSequence\x12\x17\n" +
 	"\ais_lazy\x18\x0f \x01(\bR\x06isLazyB\t\n" +
 	"\arequest\"\x90\x04\n" +

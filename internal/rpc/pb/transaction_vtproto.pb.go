@@ -28,6 +28,7 @@ func (m *KVRequest) CloneVT() *KVRequest {
 	r.RequestId = m.RequestId
 	r.Header = m.Header.CloneVT()
 	r.RowLockOwner = m.RowLockOwner
+	r.RowHoldMilliseconds = m.RowHoldMilliseconds
 	r.ReadSequence = m.ReadSequence
 	r.IsLazy = m.IsLazy
 	if m.Request != nil {
@@ -518,6 +519,9 @@ func (this *KVRequest) EqualVT(that *KVRequest) bool {
 		return false
 	}
 	if this.ReadSequence != that.ReadSequence {
+		return false
+	}
+	if this.RowHoldMilliseconds != that.RowHoldMilliseconds {
 		return false
 	}
 	if this.IsLazy != that.IsLazy {
@@ -1243,6 +1247,11 @@ func (m *KVRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.RowHoldMilliseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RowHoldMilliseconds))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.ReadSequence != 0 {
 		i -= 8
@@ -2319,6 +2328,9 @@ func (m *KVRequest) SizeVT() (n int) {
 	if m.ReadSequence != 0 {
 		n += 9
 	}
+	if m.RowHoldMilliseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RowHoldMilliseconds))
+	}
 	if m.IsLazy {
 		n += 2
 	}
@@ -3235,6 +3247,25 @@ func (m *KVRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReadSequence = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RowHoldMilliseconds", wireType)
+			}
+			m.RowHoldMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RowHoldMilliseconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsLazy", wireType)

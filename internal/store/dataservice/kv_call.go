@@ -2,6 +2,7 @@ package dataservice
 
 import (
 	"context"
+	"time"
 
 	"rangefill/internal/rpc/pb"
 )
@@ -44,6 +45,13 @@ func (call *kvCall) startRead() bool {
 	}
 	call.startOperation()
 	return true
+}
+
+func (call *kvCall) getHoldDuration() time.Duration {
+	if call.ctx.Err() != nil {
+		return 0
+	}
+	return time.Duration(call.request.RowHoldMilliseconds) * time.Millisecond
 }
 
 func (call *kvCall) reportQueued() {

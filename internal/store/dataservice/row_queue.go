@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// maxRowHoldDuration bounds the delay that an idle, dead or deadlocked owner causes.
-	maxRowHoldDuration = 250 * time.Millisecond
 	// A waiting request is answered after maxRowWaitDuration, so that its client does not suspect the store.
 	maxRowWaitDuration = 500 * time.Millisecond
 	// A new owner that finds minHotQueueLength others is told at once, since it may prefer to share a commit.
@@ -28,14 +26,16 @@ type rowRequest interface {
 	// startRead returns false if the client has gone.
 	startRead() bool
 	reportQueued()
+	// getHoldDuration returns 0 once the client has gone.
+	getHoldDuration() time.Duration
 }
 
 type rowOwner struct {
 	id uint64
 	// sinceUptime is the start of the turn or of the current wait.
 	sinceUptime time.Duration
-	// request is nil once it has been started or answered.
-	request rowRequest
+	// request is nil once it has been started or answered. lastRequest stays.
+	request, lastRequest rowRequest
 }
 
 // rowQueues holds the owners of each contended or held row. The first one holds the row. The caller of
@@ -65,7 +65,7 @@ func (queues *rowQueues) acquireRow(key []byte, ownerID uint64, request rowReque
 		index, owners = len(owners), append(owners, rowOwner{id: ownerID})
 		queues.owners[string(key)] = owners
 	}
-	if owners[index].sinceUptime = queues.runtime.GetUptime(); index > 0 && !isHot {
+	if owners[index].sinceUptime, owners[index].lastRequest = queues.runtime.GetUptime(), request; index > 0 && !isHot {
 		owners[index].request = request
 	}
 	queues.mutex.Unlock()
@@ -103,7 +103,7 @@ func (queues *rowQueues) removeOwner(key []byte, ownerID uint64) (next rowOwner)
 	case len(owners) == 1:
 		delete(queues.owners, string(key))
 	case index == 0:
-		next, owners[1] = owners[1], rowOwner{id: owners[1].id, sinceUptime: queues.runtime.GetUptime()}
+		next, owners[1] = owners[1], rowOwner{id: owners[1].id, sinceUptime: queues.runtime.GetUptime(), lastRequest: owners[1].lastRequest}
 		queues.owners[string(key)] = owners[1:]
 	default:
 		queues.owners[string(key)] = slices.Delete(owners, index, index+1)
@@ -120,7 +120,7 @@ func (queues *rowQueues) expireOwners() (isEmpty bool) {
 	now, rowKeys := queues.runtime.GetUptime(), slices.Sorted(maps.Keys(queues.owners))
 	for _, key := range rowKeys {
 		owners := queues.owners[key]
-		if now-owners[0].sinceUptime >= maxRowHoldDuration {
+		if now-owners[0].sinceUptime >= owners[0].lastRequest.getHoldDuration() {
 			expiredKeys, expiredIDs = append(expiredKeys, key), append(expiredIDs, owners[0].id)
 		}
 		for index, owner := range owners {

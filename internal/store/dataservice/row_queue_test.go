@@ -30,6 +30,8 @@ func (request recordedRequest) reportQueued() {
 	*request.events = append(*request.events, "queued "+request.name)
 }
 
+func (recordedRequest) getHoldDuration() time.Duration { return maxRowWaitDuration / 2 }
+
 func TestRowQueueServesOwnersInOrder(t *testing.T) {
 	clock, key := &manualClock{Runtime: concurrency.System}, []byte("row")
 	queues, events := newRowQueues(clock), []string{}
@@ -50,7 +52,7 @@ func TestRowQueueServesOwnersInOrder(t *testing.T) {
 	queues.releaseRow(key, 0)
 	requireEvents("start idle")
 
-	clock.uptime += maxRowHoldDuration
+	clock.uptime += maxRowWaitDuration / 2
 	require.False(t, queues.expireOwners())
 	requireEvents("start disconnected", "start last")
 	queues.releaseRow(key, 1)
