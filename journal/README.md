@@ -10,6 +10,8 @@ it was written; [docs/](../docs/) describes the current product.
 - [column-blocks](column-blocks.md): one bit-packed format for base, scans and runs.
 - [design-comparisons](design-comparisons.md): out-of-line values, follower scans, forwarding, packing and base, each against its alternative.
 - [lock-layout](lock-layout.md): where locks are stored among the versions.
+- [wide-rows](wide-rows.md): a copy of the narrow columns against column groups, and groups in delta.
+- [row-patches](row-patches.md): patches, patch files, collection without base reads, and freeing space.
 - [garbage-collection](garbage-collection.md): removing old versions and folding delta into base.
 - [admission](admission.md): pacing background work by foreground latency.
 
