@@ -166,6 +166,13 @@ func (queue *admissionQueue) recordAbandonment(now, age time.Duration) {
 	}
 }
 
+// isOverloaded reports whether clients have recently abandoned waiting statements.
+func (queue *admissionQueue) isOverloaded() bool {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	return queue.abandonmentCount >= minAbandonmentCount
+}
+
 // handleTick expires slots and waits.
 func (queue *admissionQueue) handleTick(now, roundTrip time.Duration) {
 	queue.mutex.Lock()

@@ -29,6 +29,7 @@ type connection struct {
 	server   *server
 	id       uint32
 	socket   net.Conn
+	stream   loginSocket
 	protocol *wire.Conn
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -50,7 +51,9 @@ type connection struct {
 }
 
 func newConnection(server *server, socket net.Conn) *connection {
-	created := &connection{server: server, socket: socket, protocol: wire.NewConn(rpc.UseRawSystemCalls(socket))}
+	created := &connection{server: server, socket: socket}
+	created.stream = loginSocket{Conn: rpc.UseRawSystemCalls(socket), connection: created}
+	created.protocol = wire.NewConn(&created.stream)
 	created.ctx, created.cancel = context.WithCancel(sqlmemory.WithAccount(kvclient.WithStallHandler(context.Background(), created.handleStall), &created.packetMemory))
 	created.packetMemory.Budget, created.retainedMemory.Budget = &server.executor.Memory, &server.executor.Memory
 	created.parsed, created.handles = map[parsedKey]*parsedStatement{}, map[uint32]*statementHandle{}
@@ -67,12 +70,15 @@ func (connection *connection) serveClient() {
 		if cause := recover(); cause != nil {
 			slog.Error("connection panicked", "connection_id", connection.id, "panic", cause, "stack", string(debug.Stack()))
 		}
+		connection.stream.endTurn()
 		connection.cancel()
 		connection.closeSession()
 	}()
 	connection.logIn(func() (wire.Login, error) {
 		return connection.protocol.ReadLogin(connection.ctx, serverVersion, connection.id, connection.server.tlsConfig)
 	})
+	connection.stream.endTurn()
+	connection.stream.isLoggedIn = true
 	admitLength := connection.admitPacketLength
 	for connection.finishReply() == nil && connection.ctx.Err() == nil {
 		packet, commandError, err := connection.protocol.ReadCommand(admitLength)

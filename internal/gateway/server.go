@@ -34,6 +34,7 @@ type server struct {
 	connectionCount       atomic.Int64
 	lastConnectionID      atomic.Uint32
 	readQueue, writeQueue *admissionQueue
+	logins                loginQueue
 	isDraining            atomic.Bool
 	latencies             pacing.Reporter
 }

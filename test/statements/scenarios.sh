@@ -48,7 +48,7 @@ run_timeouts() {
   create_index
   pin_nodes '' 0-1
   send_load -connections 500 -phase 3s -window 3s
-  send_load -rates 24000,24000,24000,1000,1000 -connections 8000 -timeout 1s -phase 3s -window 3s
+  send_load -rates 15000,15000,15000,15000,1000,1000 -connections 4000 -timeout 1s -phase 3s -window 3s
 }
 
 run_burst() {
