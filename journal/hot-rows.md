@@ -162,6 +162,10 @@ against 14,300, 14,500 and 15,500. That gain includes all other changes since 22
 A first version told a gateway that the queue was long only together with the turn. When 400 sessions started on one row, they
 all queued singly, and the slowest took 410 to 440 ms, against 92 to 141 ms in 22dcf4d. The leader now answers the third writer at once.
 
+Every turn first expired after 250 ms. In an overloaded cluster a commit takes that long, so each holder failed the next, and homes stalled and were
+avoided. With 10 gateways, a send delay of 7 ms and 20,000 offered writes/s, 147,000 commits met 5,338 conflicts, and 13% of the forwards failed. With turns
+of 2 s for autocommit statements, and 1,500 connections instead of 4,000, 119,000 commits met 4 conflicts, and 1.7% failed.
+
 ## Limits
 
 Statements that write several rows, or find the hot row through an index, are queued but not grouped, so

@@ -31,6 +31,20 @@ are removed, and the backlog is 8,192.
 | **A limit that follows latency** | Chosen. Each gateway steers the median latency of its running statements to 250 ms. |
 | Reject every statement that has waited long | A batch job with thousands of connections and no timeout would get errors where it used to succeed. Not built. |
 | **Reject only while clients time out** | Chosen. Departures reveal the clients' timeout, and an early error keeps the connection. |
+| **Logins compute one at a time, newest first, while clients time out** | Chosen. Without it, the first wave of reconnections sustains itself. |
+
+## Measurements
+
+One run each on the same host, whose load average was 70 to 120, so capacity drifts within a run. Capacity is a closed loop of 500 sessions just before the overload.
+
+| Scenario | Version | Capacity per second | Goodput in successive intervals |
+|---|---|---|---|
+| `burst`, 30,000/s | Admission, still with commit windows | 4,360 | 3,970, 2,840, 2,370; afterwards 3,410, 2,890 |
+| 4 cores, 12,000 connections, 1 s timeout, 36,000/s | Admission with a target of 100 ms | 8,050 | 7,600, 9,410, 8,560, 7,240 |
+| `timeouts`: 2 cores, 4,000 connections, 15,000/s | Admission | 3,610 | 820, 180, 240, 130 |
+| | Also the login queue | 3,550 | 1,830, 1,630, 1,630, 1,940 |
+
+Goodput no longer approaches zero, but the aim of 80% of capacity is met only in the second row. In the last, p99 was still 1.7 s six seconds after the overload.
 
 ## Wrong guesses
 
