@@ -83,9 +83,10 @@ func (transaction *Transaction) lockRow(ctx context.Context, key []byte) (*pb.KV
 	if index, isFound := locks.findRow(key); !isFound {
 		locks.rows = slices.Insert(locks.rows, index, &lockedRow{key: bytes.Clone(key)})
 	}
-	holdDuration := max(minHoldDuration, holdRoundTripCount*client.GetMinRoundTrip())
+	// The first round trip of a process may include the election of the meta leader.
+	holdDuration := min(max(minHoldDuration, holdRoundTripCount*client.GetMinRoundTrip()), statementHoldDuration)
 	if transaction.isRetryable || transaction.identity.timestamp == 0 {
-		holdDuration = max(holdDuration, statementHoldDuration)
+		holdDuration = statementHoldDuration
 	}
 	for {
 		response, err := client.kv.ReadLatest(ctx, key, locks.ownerID, holdDuration)
