@@ -22,3 +22,18 @@ rejects whatever a former holder sends.
 
 The first version revoked only once the observer held no claim. In a `chaos` run it then acted after 39 missed heartbeats, and the
 paused worker's subtasks took a round of their own at the end. It now acts as soon as no subtask is pending.
+
+## Result
+
+`rangefill bench --rows 100000000 --scenario NAME --baseline-duration 4s` at f712263, measured twice each on an otherwise idle 32-core AMD
+EPYC virtual machine:
+
+| Scenario | Seconds | Latency guard |
+|---|---|---|
+| `live` | 11.5, 11.1 | Held once |
+| `churn` | 10.8, 9.0 | Missed twice |
+| `chaos` | 17.1, 9.4 | Missed twice |
+
+The paused worker lost its lease after 5.0 and 4.1 s, when the pending subtasks ran out, and the build ended within a second of that. The
+spread is probably the pacing controller's, and two runs do not show whether `chaos` stays within 3 s of `live`. Until the
+revocation, the silent worker's share of a paced build is unused.

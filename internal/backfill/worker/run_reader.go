@@ -81,13 +81,16 @@ func (task *execution) fetchExtents(ctx context.Context, extents []*extent) erro
 	runLossTimeout := time.Duration(task.job.Plan.GetRunCopyCount()) * lossTimeoutPerCopy
 	lossDeadline := runtime.Now().Add(runLossTimeout)
 	backoff := concurrency.Backoff{Limit: maxFetchBackoff}
-	for len(extents) > 0 {
+	// All losses are collected first, so that one rescan replaces them.
+	var lost []string
+	for len(extents) > 0 && len(lost) < maxLostRunsPerWrite {
 		stores, err := task.worker.Stores.ListStores(ctx)
 		if err != nil {
 			return err
 		}
 		failedStoreIDs, areMostStoresHealthy := findFailedStores(stores)
-		batches, failing, lost := task.routeExtents(extents, failureCounts, failedStoreIDs)
+		batches, failing, unreadable := task.routeExtents(extents, failureCounts, failedStoreIDs)
+		lost = append(lost, unreadable...)
 		// An outage of most stores loses no run, and a new scan could not proceed either.
 		if !areMostStoresHealthy {
 			lossDeadline = runtime.Now().Add(runLossTimeout)
@@ -101,13 +104,13 @@ func (task *execution) fetchExtents(ctx context.Context, extents []*extent) erro
 				lost = append(lost, file.runKey)
 			}
 		}
-		if len(failing) > 0 && len(lost) == 0 {
+		if len(failing) > 0 && len(lost) > 0 {
+			break
+		}
+		if len(failing) > 0 {
 			if err := backoff.Wait(ctx, runtime); err != nil {
 				return err
 			}
-		}
-		if len(lost) > 0 {
-			return task.removeLostRuns(ctx, lost)
 		}
 		storeIDs := slices.Sorted(maps.Keys(batches))
 		errs := make([]error, len(storeIDs))
@@ -124,17 +127,21 @@ func (task *execution) fetchExtents(ctx context.Context, extents []*extent) erro
 			if errs[index] == nil {
 				continue
 			}
-			failureCounts[storeID]++
 			extents = append(extents, batches[storeID]...)
 			code := pb.GetErrorCode(errs[index])
 			rejection, isRejection := errors.AsType[*kvclient.ExtentError](errs[index])
 			if isRejection && rejection.ExtentIndex < len(batches[storeID]) &&
 				(code == pb.ErrorCode_ERROR_CODE_FILE_NOT_FOUND || code == pb.ErrorCode_ERROR_CODE_FILE_CORRUPT) {
 				task.markCopyBad(batches[storeID][rejection.ExtentIndex].file.FileName, storeID, rejection)
-			} else if isRejection {
+				continue
+			}
+			if failureCounts[storeID]++; isRejection {
 				rejectionCounts[storeID]++
 			}
 		}
+	}
+	if len(lost) > 0 {
+		return task.removeLostRuns(ctx, lost)
 	}
 	return nil
 }

@@ -96,6 +96,7 @@ func (merge *merge) loadManifests(ctx context.Context, partition int) error {
 	if err := merge.fetchExtents(ctx, slices.DeleteFunc(slices.Clone(extents), func(current *extent) bool { return current == nil })); err != nil {
 		return err
 	}
+	var corruption error
 	merge.manifests = make([][]sortrun.Slice, len(merge.files))
 	for index, current := range extents {
 		if current == nil {
@@ -105,8 +106,11 @@ func (merge *merge) loadManifests(ctx context.Context, partition int) error {
 		var err error
 		if merge.manifests[index], err = sortrun.DecodeManifest(current.data); err != nil {
 			merge.markCopyBad(current.file.FileName, current.storeID, err)
-			return err
+			corruption = err
 		}
+	}
+	if corruption != nil {
+		return corruption
 	}
 	merge.firstCached, merge.endCached = partition, endPartition
 	merge.finishStage("manifest")
