@@ -36,15 +36,18 @@ func (merge *merge) splitLargePartition(ctx context.Context) error {
 	// Each candidate stands for stepBytes of the partition.
 	var candidates [][]byte
 	stepBytes, passedBytes := sizeBytes/(pieceCount*splitCandidatesPerPiece), uint64(0)
+	// Every piece also reads the slices without a seek index, and about one more section of the others.
+	overlapBytes := sizeBytes
 	err := merge.visitSeekIndexes(ctx, func(_ *sliceReader, index *sortrun.SeekIndex) {
 		for key, section := range index.ListSections {
+			overlapBytes -= section.Length
 			for passedBytes += section.Length; passedBytes >= stepBytes; passedBytes -= stepBytes {
 				candidates = append(candidates, bytes.Clone(key))
 			}
 		}
 	})
 	candidates = slices.DeleteFunc(candidates, func(key []byte) bool { return !merge.window.span.ContainsKey(key) })
-	if err != nil || len(candidates) == 0 {
+	if pieceCount = min(pieceCount, sizeBytes/overlapBytes); err != nil || len(candidates) == 0 || pieceCount < 2 {
 		return err
 	}
 	slices.SortFunc(candidates, bytes.Compare)
