@@ -24,7 +24,8 @@ row is now looked up in delta. `rangefill bench --rows 10000000 --ranges 100 --i
 CPU ns per row, and with `--redate` 1.60 s and 850 ns (measured once each, on a heavily loaded 32-core host).
 
 Rows can also change after the plan. A worker that opens a partition of three times the planned size takes cut keys from its seek
-indexes, and adds the pieces as subtasks (f5f555a). The owner would have to read every manifest to learn the same. The gain in time
+indexes, and adds the pieces as subtasks (f5f555a). The owner would have to read every manifest to learn the same. Every piece
+reads the slices without an index whole, so the number of pieces is limited to about double the bytes read. The gain in time
 was not measured.
 
 ## Requests
