@@ -15,7 +15,7 @@ loop, the Raft node, the Ready loop and the stream writers, on both followers, a
 a thread.
 
 **Chosen: ask one follower for its Raft term** on a dedicated TLS connection, from the goroutine that
-serves the request (`internal/meta/member/witness.go`). If the leader and one other voter of three are
+serves the request (`internal/meta/member/leadership.go`). If the leader and one other voter of three are
 still in the leader's term, nobody else has been elected. This is the argument of ReadIndex, with the
 leader's own Raft configuration deciding what a majority is. When the follower does not answer in
 about 50 ms, or with more than three voters, the oracle uses ReadIndex.
@@ -61,6 +61,17 @@ Two further savings were not built:
 
 etcd exposes the term only through the process-wide `expvar` `raft.status`. If an etcd upgrade removes
 it, the oracle stays correct and `rangefill_meta_timestamp_slow_confirmations_total` rises.
+
+**The follower's cached leader id** was rejected above too early. It cannot tell "still the leader" from "the leader
+again", but the leader can: it reads its own term *after* the reply. etcd stores the id before it sends any message of
+a new term. The follower now answers without waking its Raft goroutine.
+
+With `workload run --rate 3000` for 10 s, alternating, on a 32-core host with a load average of 80, the three meta
+processes together used 338, 297 and 326 us per batch before, and 285, 276 and 278 after: 13% less. Per statement the
+runs overlap (183 to 236 us against 143 to 222), and an idle cluster's 130 millicores are 43 us of that.
+
+The leader's own read of its term remains. Caching it while etcd's commit index is unchanged fails if a member that
+lost its hard state in a torn write passes a successor's entries on without their commit.
 
 ## The high-water mark
 
