@@ -1,0 +1,52 @@
+# Review of storage, commits and the build
+
+Format version 3 changed the read rule, the deletion rule, the read protocols and the recovery of runs at
+once. Earlier changes of that size passed their tests while they lost data. This review read the code without
+relying on its tests, and then ran workloads that those tests lack. It found no loss of data and no wrong answer.
+
+## Findings
+
+| Finding | Outcome |
+|---|---|
+| `TRUNCATE` and `CREATE TABLE ... LIKE` gave every index the current key encoding. With an expression that only the first encoding supports, such as `s COLLATE utf8mb4_hungarian_ci`, the table then refused statements until the index was dropped. | Fixed: such an index keeps its encoding (`chooseEncoding` in `catalog`). |
+| No fault test on real processes was built around wide rows or required a patch file. | `TestWideRowsUnderFaults`. With a collection that lets a patch hide older versions, it fails after 17 s. |
+| No test of `mvcc` applied several commands through one iterator. | `TestSharedIteratorSeesEarlierCommandsOfItsRun` |
+| After an upgrade, an unsupported function in a stored `CHECK` makes `SHOW CREATE TABLE` fail with error 1235. With such a `CHECK` and such a default in a database, a query for its `information_schema.columns` fails too. The rows stay readable. | Open |
+
+## What was read
+
+| Area | Read | Not read |
+|---|---|---|
+| Storage | `mvcc`, `segment`, `packedrow`, `files`, `rangestate`, `dataservice`; the views, apply and snapshots of `replica`; the changes in `block` | The older parts of `block`; `raftlog`; elections, recovery and range changes in `multiraft` |
+| Commits | `txn`, `timestampcache`, the requests and reads of `multiraft`, the timestamp batcher; the locks, requests, scans and ingest of `kvclient`; `catalog`; the writes and readers of `sqltable`; transactions and forwarding in `sqlexec` | `catalog/wait.go`, the retry loop of `kvclient`, the oracle, `gateway/forwarding`, `sqlengine` |
+| Build | The data path of `worker`, takeover, supervision, seek indexes, the merger, early duplicates; the UUID, weight and prefix encodings | Planning and estimates, the owner's seal and rollback steps, `queue`, the radix sort |
+| Pebble | `SetOptions`, `SeekPrefixGE` and `NextPrefix` of an iterator, and the seeks of the batch and merging iterators | Everything else; see [raft-pebble-grpc-review](raft-pebble-grpc-review.md) |
+
+## Suspicions that were wrong
+
+| Suspicion | Why it does not occur |
+|---|---|
+| A patch loses its base on one replica. | A patch never marks older versions as hidden. It is deleted only below a whole version or a compacted segment's timestamp. |
+| A crash between a compaction and its deletions restores a deleted row. | The tombstone is deleted after all versions that it hides. |
+| A split, a merge, a snapshot or a trim overtakes a compaction. | Each step compares the epoch and the rewrite id while it excludes apply. |
+| A power loss restores a reference to a deleted file. | The sweep lists references, including those of patch files and open views, and then syncs Pebble. |
+| An iterator that is opened late misses the group of a record. | A view is a Pebble snapshot. An apply run reopens its group iterators for each command. |
+| A shared iterator skips a write that precedes its position. | After `SetOptions`, the batch iterator ignores `TrySeekUsingNext`, and every level is sought. |
+| A reused commit timestamp overwrites the version at that timestamp. | The conflict check includes versions at the start timestamp. |
+| A delayed one-phase commit appears below a read that passed its locks. | The status request counts as a read of the primary key, and a later leader has a higher low-water mark. |
+| A snapshot advances past an earlier read. | Any scan or read of an unlocked row pins it, and the locked rows are read again. |
+| The owner finishes a job while a worker splits a subtask. | Both writes are conditional on the job's revision. |
+
+## Experiments
+
+All ran on one shared 32-core host, with a retention of 1 s or 2 s. None showed a difference. Only the first is kept as a test.
+
+| Experiment | Size |
+|---|---|
+| `go test -tags gms_pure_go ./test/chaos -run TestWideRowsUnderFaults -full -seed 1 -seed-count 26` | 26 seeds, spread over four builds |
+| Random inserts, replacements, upserts, key changes and savepoints against MySQL 8.4, comparing the table after each statement. The keys are UUIDs and their neighbours, in five collations and both directions. | 148 schemas, 500 steps each |
+| 16 clients on two gateways increment different fields of six wide rows, with locking reads and transfers. Reads must respect real time and sums. | 14,000 operations, 35 builds |
+| Data of 22dcf4d after SIGKILL in a large update, upgraded, and then patched under churn and store kills, against MySQL | 30,000 wide rows, and rows of 16 MB |
+| Runs emptied, halved, zeroed or with one zeroed page, while all stores were down | 4 unique builds of 300,000 rows |
+| Entries of the first key encoding, computed by 22dcf4d and by this version | 131,072 code points and 20,000 strings per collation |
+| Round trips of blocks with repeats, shared prefixes, NULLs and empty values | 150,000 blocks |
