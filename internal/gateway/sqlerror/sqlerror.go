@@ -91,6 +91,8 @@ const (
 	MalformedPacket        Code = 1835
 	QueryTimeout           Code = 3024
 	AggregateInOrder       Code = 3029
+	WrongLockName          Code = 3057
+	NamedLockDeadlock      Code = 3058
 	OrderNotSelected       Code = 3065
 	InsecureTransport      Code = 3159
 	WrongRecursion         Code = 3573
@@ -99,6 +101,7 @@ const (
 	WindowAliasMisused     Code = 3594
 	RecursionTooDeep       Code = 3636
 	InvalidKey             Code = 3758
+	LockNameTooLong        Code = 4163
 )
 
 var sqlStates = map[Code]string{

@@ -164,7 +164,6 @@ var skipReasons = []skipReason{
 	makeSkip(`desc limit \d\) union select j from a`, "the suite applies the LIMIT of an operand to the whole UNION"),
 	makeSkip(`myview|_view\b`, "views are not supported"),
 	makeSkip(`vector|\bpoint\(`, "vector and spatial values are not supported"),
-	makeSkip(`(is_free|is_used|release)_lock`, "these depend on an earlier GET_LOCK, which is not supported"),
 	makeSkip(`\nflush \w+ logs`, "there are no logs to flush, so the statement is rejected"),
 	makeSkip(`sum\(.?c3.?\) \+ +min\(`, "the suite expects SUM of integers to have the type DOUBLE"),
 	makeSkip(`first_value\(pk\).*avg\(v2\) over \(partition by v1 order by pk\)`, "the suite expects AVG of integers to have more than 4 fractional digits"),

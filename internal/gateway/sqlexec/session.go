@@ -1,6 +1,7 @@
 package sqlexec
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -11,6 +12,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"rangefill/internal/gateway/namedlock"
 	"rangefill/internal/gateway/sqlerror"
 	"rangefill/internal/gateway/sqlmemory"
 	"rangefill/internal/gateway/sqltable"
@@ -51,6 +53,7 @@ type Session struct {
 	statement                 *sqltable.Statement
 	// tableLocks is nil outside LOCK TABLES.
 	tableLocks *sqltable.TableLocks
+	namedLocks namedlock.Holder
 	undo       undoLog
 	planCache
 	// namedStatements holds the statements of PREPARE by lowercase name.
@@ -65,6 +68,7 @@ func (executor *Executor) NewSession(connectionID uint32, client sql.Client, ser
 		namedStatements: map[string]namedStatement{},
 	}
 	session.clearPlans()
+	session.namedLocks = session.makeLockHolder()
 	session.process = executor.processList.addProcess(connectionID, client)
 	session.loadSettings()
 	return session
@@ -81,6 +85,8 @@ func newBaseSession(connectionID uint32, client sql.Client) *sql.BaseSession {
 func (session *Session) Close() {
 	session.rollBackTransaction()
 	session.releaseTableLocks()
+	session.namedLocks.ReleaseAllLocks()
+	session.namedLocks.FinishStatement()
 	session.executor.processList.removeProcess(session.process)
 }
 
@@ -108,8 +114,9 @@ func (session *Session) runCommand(parent context.Context, text string, run func
 		err = convertError(ctx, err)
 		session.process.endStatement(ctx)
 		session.statement = nil
+		session.namedLocks.FinishStatement()
 	}()
-	if err := session.refreshAccount(); err != nil {
+	if err := cmp.Or(session.namedLocks.CheckLease(), session.refreshAccount()); err != nil {
 		return err
 	}
 	return run(ctx)

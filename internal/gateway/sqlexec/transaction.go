@@ -1,6 +1,7 @@
 package sqlexec
 
 import (
+	"cmp"
 	"errors"
 	"strings"
 	"time"
@@ -67,6 +68,9 @@ func (session *Session) commitTransaction(ctx *sql.Context) error {
 		return nil
 	}
 	session.transaction = nil
+	if err := session.namedLocks.CheckLease(); err != nil {
+		return transaction.Abort(err)
+	}
 	return transaction.Commit(ctx)
 }
 
@@ -237,7 +241,7 @@ func (session *Session) runStatement(ctx *sql.Context, transaction *sqltable.Tra
 	}
 	if err == nil {
 		// Some operators end early without an error when the statement is killed.
-		err = ctx.Err()
+		err = cmp.Or(ctx.Err(), session.namedLocks.CheckLease())
 	}
 	if err != nil {
 		return result, err

@@ -15,6 +15,8 @@ type undoLog struct {
 	insertUUID                        string
 	// restorations undo the assignments to variables, when they run in reverse order.
 	restorations []func(*sql.Context) error
+	// coversNamedLocks is set once restorations includes the named locks.
+	coversNamedLocks bool
 }
 
 func (session *Session) startUndoLog() {

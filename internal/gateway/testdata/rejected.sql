@@ -13,7 +13,6 @@ SET SESSION transaction_isolation = 'READ-COMMITTED' => error 1231
 SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ
 SET auto_increment_increment = 2 => error 1231
 SET sql_safe_updates = 1 => error 1231
-SELECT GET_LOCK('name', 0) => error 1235
 COMMIT AND CHAIN => error 1235
 ROLLBACK RELEASE => error 1235
 FLUSH TABLES WITH READ LOCK ~> error

@@ -108,7 +108,7 @@ func InjectExpression(bound sql.Expression) ast.Expr {
 	return ast.InjectedExpr{Expression: injected{bound}, Auth: ast.AuthInformation{AuthType: ast.AuthType_IGNORE}}
 }
 
-var volatileFunctions = []string{"rand", "uuid", "uuid_short", "random_bytes", "sleep", "sysdate"}
+var volatileFunctions = []string{"rand", "uuid", "uuid_short", "random_bytes", "sleep", "sysdate", "get_lock", "release_lock", "release_all_locks", "is_free_lock", "is_used_lock"}
 
 func (planner *planner) bindExpression(names *scope, syntax ast.Expr) sql.Expression {
 	return requireValue(scalar.Bind(planner.ctx, syntax, func(node ast.Expr) (sql.Expression, error) {

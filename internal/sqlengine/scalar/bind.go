@@ -40,7 +40,7 @@ var synonyms = map[string]string{
 
 // engineFunctionNames are the engine's functions that remain: they describe the session, or pass values on without converting them.
 var engineFunctionNames = strings.Fields(`connection_id current_user database found_rows last_insert_id row_count schema sleep user uuid
-	version values get_lock is_free_lock is_used_lock release_all_locks release_lock any_value count group_concat
+	version values any_value count group_concat
 	dense_rank first_value lag last_value lead ntile percent_rank rank row_number`)
 
 var getEngineFunctions = sync.OnceValue(func() map[string]sql.Function {
@@ -163,6 +163,11 @@ func (binder binder) bindNamed(name string, arguments []sql.Expression) (sql.Exp
 		return nil, sqlerror.NewNotSupported("%s with a seed or a locale; omit the last argument", strings.ToUpper(name))
 	}
 	if function := functions[name]; function != nil {
+		return binder.bindCall(name, function, arguments)
+	}
+	if function := lockFunctions[name]; function != nil {
+		// Their results do not depend on the types of their arguments.
+		binder.isAccepted = func(signature) bool { return true }
 		return binder.bindCall(name, function, arguments)
 	}
 	if expectedCount, isFixed := fixedArgumentCounts[name]; isFixed && len(arguments) != expectedCount || name == "in" && len(arguments) < 2 {

@@ -93,9 +93,6 @@ func (statement *Statement) annotateTree(tree ast.Statement) error {
 			if node.Name.EqualString("load_file") {
 				return false, sqlerror.NewNotSupported("LOAD_FILE: clients cannot read the gateway's files")
 			}
-			if node.Name.EqualString("get_lock") {
-				return false, sqlerror.NewNotSupported("GET_LOCK")
-			}
 		case *ast.AliasedTableExpr:
 			if tableCount++; tableCount > 1 {
 				statement.IsCacheable = false

@@ -10,10 +10,12 @@ import (
 // errs toward false.
 func (statement *Statement) IsForwardable() bool { return statement.isForwardable }
 
+var connectionStateTokens = []string{"@", "connection_id", "processlist", "get_lock", "release_lock", "release_all_locks"}
+
 // usesConnectionState inspects tokens, because the parser's walker omits some children.
 func (source *source) usesConnectionState() bool {
 	return slices.ContainsFunc(source.tokens, func(current token) bool {
 		name := strings.Trim(source.text[current.start:current.end], "`\"")
-		return name == "@" || strings.EqualFold(name, "connection_id") || strings.EqualFold(name, "processlist")
+		return slices.ContainsFunc(connectionStateTokens, func(candidate string) bool { return strings.EqualFold(name, candidate) })
 	})
 }

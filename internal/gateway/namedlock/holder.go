@@ -1,0 +1,221 @@
+// Package namedlock implements the cluster-wide locks of GET_LOCK as etcd keys under a lease per session.
+//
+// Invariants:
+//   - A holder reports the expiry of its lease before etcd can give its locks to another.
+//   - A key is deleted only by FinishStatement, so a statement can be undone and retried.
+//   - Every transaction rewrites the holder's key and is conditional on its revision. One with an
+//     unknown outcome therefore cannot apply after a later one.
+package namedlock
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"strconv"
+	"time"
+
+	"rangefill/internal/concurrency"
+	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/metakv"
+)
+
+const (
+	// keyPrefix holds locks/QUOTED_NAME with a connection id, and holders/LEASE with the key of the awaited lock.
+	keyPrefix     = "sql/named-locks/"
+	maxLockCount  = 1024
+	retryInterval = 50 * time.Millisecond
+)
+
+// Holder is the locks of one session. It is not safe for concurrent use.
+type Holder struct {
+	Store        metakv.Store
+	TTL          time.Duration
+	ConnectionID uint32
+	// OnExpiry must end the session. Another goroutine calls it.
+	OnExpiry func()
+
+	// lease is nil between statements unless a lock is held.
+	lease *lease
+	// counts holds the number of acquisitions by key. With a count of 0 the key may exist until FinishStatement.
+	counts map[string]int64
+}
+
+// makeLockKey quotes name, so that no key is a prefix of another.
+func makeLockKey(name string) string { return fmt.Sprintf("%slocks/%+q", keyPrefix, name) }
+
+func makeHolderKey(lease metakv.LeaseID) string { return fmt.Sprint(keyPrefix, "holders/", lease) }
+
+// CheckLease returns ErrLeaseExpired without waiting for OnExpiry, which is late after a pause of the process.
+func (holder *Holder) CheckLease() error {
+	if holder.lease == nil || !holder.lease.isExpired() {
+		return nil
+	}
+	holder.lease.cancel(ErrLeaseExpired)
+	return ErrLeaseExpired
+}
+
+// AcquireLock returns false if another session holds the lock after timeout.
+func (holder *Holder) AcquireLock(ctx context.Context, name string, timeout time.Duration) (isAcquired bool, err error) {
+	key := makeLockKey(name)
+	if holder.counts[key] > 0 {
+		holder.counts[key]++
+		return true, nil
+	}
+	if len(holder.counts) >= maxLockCount {
+		return false, sqlerror.NewNotSupported("more than %d named locks in a session", maxLockCount)
+	}
+	if holder.lease == nil {
+		if holder.lease, err = grantLease(ctx, holder.Store, holder.TTL, holder.OnExpiry); err != nil {
+			return false, err
+		}
+		holder.counts = map[string]int64{}
+	}
+	holder.counts[key] = 0
+	waitContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for ctx.Err() == nil && holder.CheckLease() == nil {
+		entries, revision, err := holder.Store.List(ctx, key)
+		switch {
+		case err != nil:
+			return false, err
+		case len(entries) == 0:
+			value := strconv.AppendUint(nil, uint64(holder.ConnectionID), 10)
+			holder.tryCommit(ctx, "", []metakv.Condition{metakv.RequireAbsent(key)}, metakv.PutWithLease(key, value, holder.lease.id))
+		case entries[0].Lease == holder.lease.id:
+			holder.counts[key] = 1
+			return true, nil
+		case waitContext.Err() != nil:
+			return false, ctx.Err()
+		default:
+			if err := holder.checkDeadlock(ctx, key); err != nil {
+				return false, err
+			}
+			if holder.Store.Watch(waitContext, key, revision, func([]metakv.Entry) bool { return false }) != nil {
+				_ = concurrency.Sleep(waitContext, concurrency.System, retryInterval)
+			}
+		}
+	}
+	return false, cmp.Or(ctx.Err(), ErrLeaseExpired)
+}
+
+// tryCommit reports whether the operations are known to have applied. It also publishes awaitedKey.
+func (holder *Holder) tryCommit(ctx context.Context, awaitedKey string, conditions []metakv.Condition, operations ...metakv.Operation) bool {
+	holderKey := makeHolderKey(holder.lease.id)
+	var result metakv.CommitResult
+	current, err := holder.Store.Get(ctx, holderKey)
+	if err == nil {
+		result, err = holder.Store.Commit(ctx, append(conditions, metakv.RequireModifiedAt(holderKey, current.ModRevision)),
+			append(operations, metakv.PutWithLease(holderKey, []byte(awaitedKey), holder.lease.id))...)
+	}
+	if errors.Is(err, metakv.ErrLeaseNotFound) {
+		holder.lease.cancel(ErrLeaseExpired)
+	} else if err != nil {
+		_ = concurrency.Sleep(ctx, concurrency.System, retryInterval)
+	}
+	return err == nil && result.IsApplied
+}
+
+// checkDeadlock adds an edge to the wait-for graph and then reads the graph, so the last session to join a cycle finds it.
+func (holder *Holder) checkDeadlock(ctx context.Context, awaitedKey string) error {
+	if holder.countAcquisitions() == 0 {
+		return nil
+	}
+	for !holder.tryCommit(ctx, awaitedKey, nil) {
+		if err := cmp.Or(ctx.Err(), holder.CheckLease()); err != nil {
+			return err
+		}
+	}
+	entries, _, err := holder.Store.List(ctx, keyPrefix)
+	byKey := map[string]metakv.Entry{}
+	for _, entry := range entries {
+		byKey[entry.Key] = entry
+	}
+	for range entries {
+		owner := byKey[awaitedKey].Lease
+		if owner == holder.lease.id {
+			return sqlerror.NamedLockDeadlock.New("Deadlock found when trying to get user-level lock; release the session's locks and acquire them again")
+		}
+		awaitedKey = string(byKey[makeHolderKey(owner)].Value)
+	}
+	return err
+}
+
+// ReleaseLock cancels one acquisition. It returns false if the session does not hold the lock.
+func (holder *Holder) ReleaseLock(name string) bool {
+	key := makeLockKey(name)
+	if holder.counts[key] == 0 {
+		return false
+	}
+	holder.counts[key]--
+	return true
+}
+
+// ReleaseAllLocks returns the number of acquisitions that it has cancelled.
+func (holder *Holder) ReleaseAllLocks() int64 {
+	defer holder.restoreCounts(nil)
+	return holder.countAcquisitions()
+}
+
+func (holder *Holder) countAcquisitions() (total int64) {
+	for _, count := range holder.counts {
+		total += count
+	}
+	return total
+}
+
+// FindOwner returns the connection id of the session that holds a lock, or 0.
+func (holder *Holder) FindOwner(ctx context.Context, name string) (uint64, error) {
+	key := makeLockKey(name)
+	entry, err := holder.Store.Get(ctx, key)
+	if err != nil || !entry.Exists() || holder.lease != nil && entry.Lease == holder.lease.id && holder.counts[key] == 0 {
+		return 0, err
+	}
+	return strconv.ParseUint(string(entry.Value), 10, 32)
+}
+
+// CreateSavepoint returns a function that undoes the later acquisitions and releases of the running statement.
+func (holder *Holder) CreateSavepoint() (rollBack func()) {
+	counts := maps.Clone(holder.counts)
+	return func() { holder.restoreCounts(counts) }
+}
+
+func (holder *Holder) restoreCounts(counts map[string]int64) {
+	for key := range holder.counts {
+		holder.counts[key] = counts[key]
+	}
+}
+
+// FinishStatement makes the released locks available to other sessions.
+func (holder *Holder) FinishStatement() {
+	if holder.lease == nil || holder.CheckLease() != nil {
+		return
+	}
+	if holder.countAcquisitions() == 0 {
+		holder.lease.cancel(nil)
+		ctx, cancel := context.WithTimeout(context.Background(), holder.TTL)
+		defer cancel()
+		_ = holder.Store.RevokeLease(ctx, holder.lease.id) // After an error the lease expires.
+		holder.lease, holder.counts = nil, nil
+		return
+	}
+	for key, count := range holder.counts {
+		for count == 0 && holder.CheckLease() == nil {
+			if holder.tryDelete(key) {
+				delete(holder.counts, key)
+				break
+			}
+		}
+	}
+}
+
+// tryDelete commits even if the key is not the holder's, to fence an acquisition with an unknown outcome.
+func (holder *Holder) tryDelete(key string) bool {
+	entry, err := holder.Store.Get(holder.lease.ctx, key)
+	var operations []metakv.Operation
+	if entry.Lease == holder.lease.id {
+		operations = append(operations, metakv.Delete(key))
+	}
+	return err == nil && holder.tryCommit(holder.lease.ctx, "", []metakv.Condition{metakv.RequireModifiedAt(key, entry.ModRevision)}, operations...)
+}

@@ -1,0 +1,103 @@
+package namedlock
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/concurrency"
+	"rangefill/internal/metakv"
+)
+
+const testTTL = 10 * time.Second
+
+// faultyStore loses renewals, or delays one Commit after reporting an error.
+type faultyStore struct {
+	metakv.Store
+	isPartitioned    atomic.Bool
+	delaysNextCommit bool
+	delayedCommit    func() (metakv.CommitResult, error)
+}
+
+func (store *faultyStore) RenewLease(ctx context.Context, lease metakv.LeaseID) error {
+	if store.isPartitioned.Load() {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	return store.Store.RenewLease(ctx, lease)
+}
+
+func (store *faultyStore) Commit(ctx context.Context, conditions []metakv.Condition, operations ...metakv.Operation) (metakv.CommitResult, error) {
+	runCommit := func() (metakv.CommitResult, error) { return store.Store.Commit(ctx, conditions, operations...) }
+	if !store.delaysNextCommit {
+		return runCommit()
+	}
+	store.delaysNextCommit, store.delayedCommit = false, runCommit
+	return metakv.CommitResult{}, errors.New("connection reset")
+}
+
+func newHolder(t *testing.T, store metakv.Store, heldName string, onExpiry func()) *Holder {
+	holder := &Holder{Store: store, TTL: testTTL, ConnectionID: 7, OnExpiry: onExpiry}
+	t.Cleanup(func() {
+		holder.ReleaseAllLocks()
+		holder.FinishStatement()
+	})
+	requireLock(t, holder, heldName)
+	return holder
+}
+
+func requireLock(t *testing.T, holder *Holder, name string) {
+	isAcquired, err := holder.AcquireLock(t.Context(), name, time.Minute)
+	require.NoError(t, err)
+	require.True(t, isAcquired)
+	holder.FinishStatement()
+}
+
+func TestPartitionedHolderEndsBeforeItsLockIsReassigned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &faultyStore{Store: metakv.NewMemory(concurrency.System)}
+		var isEnded atomic.Bool
+		first := newHolder(t, store, "first", func() { isEnded.Store(true) })
+		time.Sleep(3 * testTTL)
+		require.NoError(t, first.CheckLease())
+		store.isPartitioned.Store(true)
+		requireLock(t, newHolder(t, store.Store, "second", t.Fail), "first")
+		require.True(t, isEnded.Load())
+		require.ErrorIs(t, first.CheckLease(), ErrLeaseExpired)
+	})
+}
+
+func TestDelayedAcquisitionCannotApplyAfterRelease(t *testing.T) {
+	store := &faultyStore{Store: metakv.NewMemory(concurrency.System)}
+	holder := newHolder(t, store, "first", t.Fail)
+	store.delaysNextCommit = true
+	requireLock(t, holder, "second")
+	require.True(t, holder.ReleaseLock("second"))
+	holder.FinishStatement()
+	result, err := store.delayedCommit()
+	require.NoError(t, err)
+	require.False(t, result.IsApplied)
+}
+
+func TestLastWaiterOfACycleGetsADeadlockError(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := metakv.NewMemory(concurrency.System)
+		first, second := newHolder(t, store, "first", t.Fail), newHolder(t, store, "second", t.Fail)
+		outcome := make(chan bool)
+		go func() {
+			isAcquired, _ := first.AcquireLock(t.Context(), "second", time.Minute)
+			outcome <- isAcquired
+		}()
+		synctest.Wait()
+		_, err := second.AcquireLock(t.Context(), "first", time.Minute)
+		require.ErrorContains(t, err, "3058")
+		second.ReleaseAllLocks()
+		second.FinishStatement()
+		require.True(t, <-outcome)
+	})
+}
