@@ -44,7 +44,7 @@ func (transaction *Transaction) GetStartTimestamp() uint64 { return transaction.
 
 // GetMinTimestamp returns an issued timestamp at or below that at which the transaction reads.
 func (transaction *Transaction) GetMinTimestamp() uint64 {
-	return cmp.Or(transaction.identity.timestamp, uint64(transaction.lowerBound))
+	return cmp.Or(transaction.getReadTimestamp(), uint64(transaction.lowerBound))
 }
 
 func (transaction *Transaction) takeSnapshot(ctx context.Context) error {

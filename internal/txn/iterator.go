@@ -110,7 +110,7 @@ func (iterator *Iterator) readPage(ctx context.Context) error {
 	ctx, cancel := client.runtime.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	page, unreadSpan, err := client.kv.ScanPage(ctx, &pb.ScanRequest{
-		Timestamp: iterator.transaction.identity.timestamp, Span: iterator.unreadSpan, RowLimit: uint32(iterator.pageRowCount),
+		Timestamp: iterator.transaction.getReadTimestamp(), Span: iterator.unreadSpan, RowLimit: uint32(iterator.pageRowCount),
 		IsReverse: iterator.options.IsReverse, IsKeysOnly: iterator.options.IsKeysOnly,
 	})
 	if err != nil {

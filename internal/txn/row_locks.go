@@ -145,7 +145,7 @@ func (transaction *Transaction) readSnapshot(ctx context.Context, sortedKeys [][
 		return locks.rows[index].pairs, nil
 	}
 	transaction.mutex.Unlock()
-	pairs, err := transaction.client.kv.Get(ctx, transaction.identity.timestamp, sortedKeys)
+	pairs, err := transaction.client.kv.Get(ctx, transaction.getReadTimestamp(), sortedKeys)
 	if err != nil {
 		return nil, convertError(err)
 	}

@@ -46,6 +46,8 @@ func (buffered write) getSizeBytes() int {
 type Transaction struct {
 	client   *Client
 	identity identity
+	// refreshedTimestamp is set by RefreshReads.
+	refreshedTimestamp uint64
 	// lowerBound is set if the transaction began speculatively.
 	lowerBound lowerBound
 	beginTime  time.Time

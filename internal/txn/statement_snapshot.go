@@ -1,0 +1,66 @@
+package txn
+
+import (
+	"context"
+	"fmt"
+
+	"rangefill/internal/rpc/pb"
+)
+
+// getReadTimestamp is the start timestamp unless RefreshReads has passed it.
+func (transaction *Transaction) getReadTimestamp() uint64 {
+	return max(transaction.identity.timestamp, transaction.refreshedTimestamp)
+}
+
+// RefreshReads moves later reads to a new snapshot, subject to checkSnapshot. The commit still conflicts
+// with every write since the start timestamp, which includes those since any later read. It is for a
+// transaction of Begin, and is not called concurrently with another method or while an Iterator is in use.
+func (transaction *Transaction) RefreshReads(ctx context.Context, checkSnapshot func(timestamp uint64) error) error {
+	ctx, cancel := transaction.client.runtime.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	issued, err := transaction.client.issueIdentity(ctx)
+	if err != nil {
+		return fmt.Errorf("get a read timestamp: %w", err)
+	}
+	if err := checkSnapshot(issued.timestamp); err != nil {
+		return err
+	}
+	transaction.refreshedTimestamp = issued.timestamp
+	// advanceSnapshot must still verify the rows from which a buffered write derives.
+	for _, row := range transaction.locks.rows {
+		if transaction.writes == nil || !transaction.writes.Has(write{key: row.key}) {
+			row.pairs, row.isRead = nil, false
+		}
+	}
+	return nil
+}
+
+// CheckWrittenRows returns a *ConflictError if a row in span that the transaction has written or locked
+// differs between its start and its read timestamp. The commit would fail, and until then an index of those rows
+// would combine the entries of both writers.
+func (transaction *Transaction) CheckWrittenRows(ctx context.Context, span *pb.Span) error {
+	if transaction.getReadTimestamp() == transaction.identity.timestamp {
+		return nil
+	}
+	var rowKeys [][]byte
+	if writes := transaction.CreateSavepoint().writes; writes != nil {
+		writes.AscendRange(write{key: span.StartKey}, write{key: span.EndKey}, func(buffered write) bool {
+			rowKeys = append(rowKeys, buffered.key)
+			return true
+		})
+	}
+	if len(rowKeys) == 0 {
+		return nil
+	}
+	ctx, cancel := transaction.client.runtime.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	expectedPairs, err := transaction.client.kv.Get(ctx, transaction.identity.timestamp, rowKeys)
+	if err != nil {
+		return convertError(err)
+	}
+	pairs, err := transaction.client.kv.Get(ctx, transaction.getReadTimestamp(), rowKeys)
+	if err == nil && !hasEqualPairs(pairs, expectedPairs) {
+		return &ConflictError{Reason: "another transaction has changed a row that this one has written or locked"}
+	}
+	return convertError(err)
+}
