@@ -11,13 +11,18 @@ import (
 	"context"
 	"embed"
 	"encoding/json"
+	"errors"
 	"io/fs"
+	"log/slog"
 	"net/http"
+	"strconv"
 	"sync"
 	"time"
 
 	"rangefill/internal/admin"
+	"rangefill/internal/backfill/queue"
 	"rangefill/internal/concurrency"
+	"rangefill/internal/meta/events"
 )
 
 const (
@@ -30,13 +35,22 @@ const (
 //go:embed static
 var staticFiles embed.FS
 
+// clusterState is the last answer of the meta nodes. err is set if a later request has failed.
+type clusterState struct {
+	status admin.Status
+	jobs   []*queue.JobStatus
+	events []events.Event
+	err    error
+}
+
 // Dashboard collects the cluster's state and serves the page.
 type Dashboard struct {
 	client  *admin.Client
-	scraper *latencyScraper
+	scraper *trafficScraper
 
 	// mutex is held during a refresh, so that concurrent viewers share it.
 	mutex       sync.Mutex
+	state       clusterState
 	history     history
 	refreshedAt time.Time
 	encodedView []byte
@@ -45,7 +59,7 @@ type Dashboard struct {
 // New returns a dashboard of the cluster. httpClient reads the gateways' metrics and must present
 // the cluster's certificate.
 func New(client *admin.Client, httpClient *http.Client) *Dashboard {
-	return &Dashboard{client: client, scraper: &latencyScraper{client: httpClient}}
+	return &Dashboard{client: client, scraper: &trafficScraper{client: httpClient}}
 }
 
 // RegisterHandlers adds the page to mux. The caller authenticates the requests.
@@ -61,12 +75,46 @@ func (dashboard *Dashboard) RegisterHandlers(mux *http.ServeMux) {
 		writer.Header().Set("Cache-Control", "no-store")
 		_, _ = writer.Write(dashboard.getView(context.WithoutCancel(request.Context())))
 	})
+	mux.HandleFunc("GET /api/builds/{id}", dashboard.serveBuildHistory)
 }
 
-// Run records the history until ctx ends.
+func (dashboard *Dashboard) serveBuildHistory(writer http.ResponseWriter, request *http.Request) {
+	jobID, err := strconv.ParseUint(request.PathValue("id"), 10, 64)
+	if err != nil {
+		http.NotFound(writer, request)
+		return
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), refreshTimeout)
+	defer cancel()
+	points, _, err := readBuildHistory(ctx, dashboard.client.Meta.KV, jobID)
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(writer).Encode(points)
+}
+
+// Run records the history, and stores that of builds, until ctx ends.
 func (dashboard *Dashboard) Run(ctx context.Context) {
 	for concurrency.Sleep(ctx, concurrency.System, unviewedInterval) == nil {
 		dashboard.getView(ctx)
+		dashboard.storeBuildHistories(ctx)
+	}
+}
+
+func (dashboard *Dashboard) storeBuildHistories(ctx context.Context) {
+	dashboard.mutex.Lock()
+	jobs, points := dashboard.state.jobs, dashboard.history.points
+	dashboard.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	for _, job := range jobs {
+		if time.Since(getEndTime(job)) < storeTimeout {
+			if err := storeBuildHistory(ctx, dashboard.client.Meta.KV, job, points); err != nil {
+				slog.Debug("failed to store the history of a build", "job_id", job.ID, "error", err)
+			}
+		}
 	}
 }
 
@@ -75,12 +123,14 @@ func (dashboard *Dashboard) getView(ctx context.Context) []byte {
 	dashboard.mutex.Lock()
 	defer dashboard.mutex.Unlock()
 	if time.Since(dashboard.refreshedAt) >= viewedInterval {
-		ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
-		defer cancel()
-		result, err := dashboard.collectView(ctx)
-		if err != nil {
-			result = &view{Error: err.Error()}
+		if current := dashboard.readState(ctx); current.err == nil {
+			dashboard.state = current
+		} else {
+			dashboard.state.err = current.err
 		}
+		measured := dashboard.scraper.measureTraffic(ctx, dashboard.state.status.Nodes)
+		dashboard.history.recordSample(time.Now(), dashboard.state, measured)
+		result := makeView(dashboard.state, dashboard.history.points)
 		updateMetrics(result)
 		dashboard.encodedView, _ = json.Marshal(result) // A view has no NaN and no unsupported type.
 		dashboard.refreshedAt = time.Now()
@@ -88,16 +138,18 @@ func (dashboard *Dashboard) getView(ctx context.Context) []byte {
 	return dashboard.encodedView
 }
 
-func (dashboard *Dashboard) collectView(ctx context.Context) (*view, error) {
+func (dashboard *Dashboard) readState(ctx context.Context) (state clusterState) {
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
 	status, err := dashboard.client.GetStatus(ctx)
 	if err != nil {
-		return nil, err
+		return clusterState{err: err}
+	} else if status.Warning != "" {
+		return clusterState{err: errors.New(status.Warning)}
 	}
-	jobs, err := dashboard.client.Jobs.ListStatuses(ctx)
-	if err != nil {
-		return nil, err
+	state.status = *status
+	if state.jobs, state.err = dashboard.client.Jobs.ListStatuses(ctx); state.err == nil {
+		state.events, state.err = events.ListEvents(ctx, dashboard.client.Meta.KV)
 	}
-	latency := dashboard.scraper.measureLatency(ctx, status.Nodes)
-	dashboard.history.recordSample(time.Now(), status.Nodes, jobs, latency)
-	return makeView(status, jobs, &dashboard.history), nil
+	return state
 }

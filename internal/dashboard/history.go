@@ -1,86 +1,63 @@
 package dashboard
 
 import (
-	"fmt"
 	"time"
 
-	"rangefill/internal/admin"
 	"rangefill/internal/backfill/queue"
 )
 
-const (
-	maxPointCount = 600
-	maxEventCount = 100
-)
+const maxPointCount = 600
 
-// point describes the interval since the previous point.
+// point describes the Seconds that end at UnixMilliseconds. A latency is 0 if no statement has one.
 type point struct {
 	UnixMilliseconds     int64   `json:"unix_ms"`
-	ScanRowsPerSecond    float64 `json:"scan_rows_per_second"`
-	IngestRowsPerSecond  float64 `json:"ingest_rows_per_second"`
-	StatementsPerSecond  float64 `json:"statements_per_second"`
-	ReadP99Milliseconds  float64 `json:"read_p99_ms"`
-	WriteP99Milliseconds float64 `json:"write_p99_ms"`
+	Seconds              float64 `json:"seconds"`
+	ScanRowsPerSecond    float64 `json:"scan_rows_per_second,omitempty"`
+	IngestRowsPerSecond  float64 `json:"ingest_rows_per_second,omitempty"`
+	StatementsPerSecond  float64 `json:"statements_per_second,omitempty"`
+	ErrorsPerSecond      float64 `json:"errors_per_second,omitempty"`
+	ReadP99Milliseconds  float64 `json:"read_p99_ms,omitempty"`
+	WriteP99Milliseconds float64 `json:"write_p99_ms,omitempty"`
+	// The stalled statements are still running, so the percentiles lack them.
+	StalledCount             float64 `json:"stalled_count,omitempty"`
+	LongestStallMilliseconds float64 `json:"longest_stall_ms,omitempty"`
+	// IsOutage is set if the meta nodes or a range were unavailable.
+	IsOutage bool `json:"is_outage,omitempty"`
 }
 
 // history is what this process has observed. It is lost at a restart.
 type history struct {
 	points     []point
-	nodeEvents []queue.EventStatus
-
-	recordedAt    time.Time
-	previousNodes map[string]admin.NodeStatus
-	previousJobs  map[uint64]*queue.JobStatus
+	recordedAt time.Time
+	// previousJobs was read at jobsReadAt, which an outage leaves behind recordedAt.
+	previousJobs map[uint64]queue.JobStatus
+	jobsReadAt   time.Time
 }
 
 func keepLast[Element any](elements []Element, count int) []Element {
 	return elements[max(len(elements)-count, 0):]
 }
 
-func (history *history) recordSample(now time.Time, nodes []admin.NodeStatus, jobs []*queue.JobStatus, latency latency) {
+func (history *history) recordSample(now time.Time, state clusterState, measured traffic) {
 	seconds := now.Sub(history.recordedAt).Seconds()
 	next := point{
-		UnixMilliseconds: now.UnixMilli(), StatementsPerSecond: latency.statementCount / seconds,
-		ReadP99Milliseconds: latency.readP99Milliseconds, WriteP99Milliseconds: latency.writeP99Milliseconds,
+		UnixMilliseconds: now.UnixMilli(), Seconds: seconds, StatementsPerSecond: measured.statementCount / seconds, ErrorsPerSecond: measured.errorCount / seconds,
+		ReadP99Milliseconds: measured.readP99Milliseconds, WriteP99Milliseconds: measured.writeP99Milliseconds,
+		StalledCount: measured.stalledCount, LongestStallMilliseconds: measured.longestStallMilliseconds,
+		IsOutage: state.err != nil || state.status.UnavailableRangeCount > 0,
 	}
-	currentJobs := map[uint64]*queue.JobStatus{}
-	for _, job := range jobs {
-		currentJobs[job.ID] = job
-		previous := history.previousJobs[job.ID]
-		if previous == nil {
-			previous = &queue.JobStatus{}
+	if state.err == nil {
+		currentJobs, jobSeconds := map[uint64]queue.JobStatus{}, now.Sub(history.jobsReadAt).Seconds()
+		for _, job := range state.jobs {
+			currentJobs[job.ID] = *job
+			previous := history.previousJobs[job.ID]
+			next.ScanRowsPerSecond += max(float64(job.RowsScanned)-float64(previous.RowsScanned), 0) / jobSeconds
+			next.IngestRowsPerSecond += max(float64(job.RowsIngested)-float64(previous.RowsIngested), 0) / jobSeconds
 		}
-		next.ScanRowsPerSecond += max(float64(job.RowsScanned)-float64(previous.RowsScanned), 0) / seconds
-		next.IngestRowsPerSecond += max(float64(job.RowsIngested)-float64(previous.RowsIngested), 0) / seconds
-	}
-	currentNodes := map[string]admin.NodeStatus{}
-	for _, member := range nodes {
-		currentNodes[member.Name] = member
+		history.previousJobs, history.jobsReadAt = currentJobs, now
 	}
 	if !history.recordedAt.IsZero() {
 		history.points = keepLast(append(history.points, next), maxPointCount)
-		for _, member := range nodes {
-			if change := describeChange(history.previousNodes[member.Name], member); change != "" {
-				event := queue.EventStatus{Time: now, Kind: "node", Message: fmt.Sprintf("%s %s", member.Name, change)}
-				history.nodeEvents = keepLast(append(history.nodeEvents, event), maxEventCount)
-			}
-		}
 	}
-	history.recordedAt, history.previousJobs, history.previousNodes = now, currentJobs, currentNodes
-}
-
-func describeChange(previous, current admin.NodeStatus) string {
-	switch {
-	case previous.Name == "":
-		return "joined"
-	case previous.PID != current.PID:
-		return "restarted"
-	case previous.State != current.State:
-		return "is " + current.State
-	case current.IsMetaLeader && !previous.IsMetaLeader:
-		return "became the meta leader"
-	case current.Store.GetProblem() != previous.Store.GetProblem() && current.Store.GetProblem() != "":
-		return "reports: " + current.Store.GetProblem()
-	}
-	return ""
+	history.recordedAt = now
 }

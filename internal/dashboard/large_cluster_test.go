@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"rangefill/internal/admin"
 	"rangefill/internal/backfill/queue"
 	"rangefill/internal/dashboard/browsertest"
+	"rangefill/internal/meta/events"
 	"rangefill/internal/node"
 )
 
@@ -21,10 +23,10 @@ import (
 // a full history and one dead store.
 func makeLargeView() *view {
 	const subtaskCount, doneCount, claimCount, workerCount = 8192, 3000, 720, 60
-	status := &admin.Status{RangeCount: 400_000}
+	status := &admin.Status{RangeCount: 400_000, UnavailableRangeCount: 2}
 	for role, count := range map[node.Role]int{node.RoleMeta: 3, node.RoleStore: 300, node.RoleWorker: workerCount, node.RoleGateway: 24} {
 		for index := range count {
-			member := admin.NodeStatus{Name: fmt.Sprint(role, "-", index+1), Role: role, Zone: fmt.Sprint("zone-", index%3), State: "alive"}
+			member := admin.NodeStatus{Name: fmt.Sprint(role, "-", index+1), Role: role, Zone: fmt.Sprint("zone-", index%3), State: "alive", IsAlive: true}
 			if role == node.RoleStore {
 				member.Store = &admin.StoreStatus{ReplicaCount: 4000, LeaderCount: 1333, AvailableBytes: 900 << 30, BuildShare: 1, ForegroundP99Milliseconds: 4}
 			}
@@ -51,12 +53,12 @@ func makeLargeView() *view {
 	startTime := time.Now()
 	for second := range maxPointCount {
 		sample := queue.JobStatus{ID: 1, RowsIngested: uint64(second) * 150e6}
-		recorded.recordSample(startTime.Add(time.Duration(second)*time.Second), status.Nodes, []*queue.JobStatus{&sample},
-			latency{statementCount: 70_000, readP99Milliseconds: 8, writeP99Milliseconds: 21})
+		recorded.recordSample(startTime.Add(time.Duration(second)*time.Second), clusterState{jobs: []*queue.JobStatus{&sample}},
+			traffic{statementCount: 70_000, errorCount: 17_500, readP99Milliseconds: 8, stalledCount: 40, longestStallMilliseconds: 12_000})
 	}
-	status.FindNode("store-271").State = "dead"
-	recorded.recordSample(startTime.Add(maxPointCount*time.Second), status.Nodes, nil, latency{})
-	return makeView(status, []*queue.JobStatus{job}, &recorded)
+	status.FindNode("store-271").State, status.FindNode("store-271").IsAlive = "dead", false
+	failure := events.Event{Time: startTime, Kind: events.KindNode, Message: "store-271 is dead", IsProblem: true}
+	return makeView(clusterState{status: *status, jobs: []*queue.JobStatus{job}, events: slices.Repeat([]events.Event{failure}, events.MaxEventCount)}, recorded.points)
 }
 
 func TestViewOfALargeClusterStaysSmall(t *testing.T) {
@@ -65,6 +67,9 @@ func TestViewOfALargeClusterStaysSmall(t *testing.T) {
 	require.Len(t, cells, maxCellCount)
 	require.Zero(t, cells[0].PendingCount)
 	require.Zero(t, cells[maxCellCount-1].DoneCount)
+	for _, member := range result.Nodes {
+		require.Equal(t, member.Role == node.RoleStore && member.Name != "store-271", member.Store != nil, member.Name)
+	}
 	encoded, err := json.Marshal(result)
 	require.NoError(t, err)
 	require.Less(t, len(encoded), 384<<10)
@@ -79,7 +84,10 @@ func TestBrowserListsTheOwnerAndAFailedStoreFirstInALargeCluster(t *testing.T) {
 	server := httptest.NewServer(mux)
 	defer server.Close()
 	page := browser.RenderPage(server.URL)
-	for _, expected := range []string{"1 of 387 nodes need attention", "400,000 ranges", "8,192 subtasks", "store-271 is dead", "12 claims"} {
+	for _, expected := range []string{
+		"1 of 387 nodes need attention", "400,000 ranges", "8,192 subtasks", "store-271 is dead", "12 claims",
+		"25% of statements fail", "2 ranges are unavailable", "40 statements are stalled", "writes: none", "68%</strong><span class=\"muted\">of all phases",
+	} {
 		require.Contains(t, page, expected)
 	}
 	require.Less(t, strings.Index(page, "<td>store-271</td>"), strings.Index(page, "<td>store-1</td>"))

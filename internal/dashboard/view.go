@@ -4,26 +4,33 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"rangefill/internal/admin"
 	"rangefill/internal/backfill/queue"
+	"rangefill/internal/meta/events"
 	"rangefill/internal/node"
 )
 
 const (
+	// maxFinishedJobCount applies to the public and to the rolled-back jobs separately.
 	maxFinishedJobCount = 10
-	maxCellCount        = 256
+	// maxEventCount applies to the events of jobs and to those of the cluster separately.
+	maxEventCount = 200
+	maxCellCount  = 256
 )
 
-// view is everything that the page shows. Only Error is set if the cluster did not answer.
+// view is everything that the page shows. If Error is set, only Points is current.
 type view struct {
-	Error      string              `json:"error"`
-	Version    string              `json:"version"`
-	RangeCount uint64              `json:"range_count"`
-	Jobs       []jobView           `json:"jobs"`
-	Nodes      []nodeView          `json:"nodes"`
-	Points     []point             `json:"points"`
-	Events     []queue.EventStatus `json:"events"`
+	Error                 string               `json:"error"`
+	Version               string               `json:"version"`
+	RangeCount            uint64               `json:"range_count"`
+	RangeProblems         []admin.RangeProblem `json:"range_problems"`
+	UnavailableRangeCount uint64               `json:"unavailable_range_count"`
+	Jobs                  []jobView            `json:"jobs"`
+	Nodes                 []nodeView           `json:"nodes"`
+	Points                []point              `json:"points"`
+	Events                []events.Event       `json:"events"`
 }
 
 // jobView has maps in place of the lists of subtasks and events.
@@ -57,13 +64,18 @@ type nodeView struct {
 	Claims []string `json:"claims"`
 }
 
-func makeView(status *admin.Status, jobs []*queue.JobStatus, history *history) *view {
-	result := &view{Error: status.Warning, Version: node.GetVersion(), RangeCount: status.RangeCount, Points: history.points, Events: slices.Clone(history.nodeEvents)}
-	claims := map[string][]string{}
-	finishedCount := 0
-	for _, job := range slices.Backward(jobs) {
+func makeView(state clusterState, points []point) *view {
+	result := &view{
+		Version: node.GetVersion(), Points: points, RangeCount: state.status.RangeCount,
+		UnavailableRangeCount: state.status.UnavailableRangeCount, RangeProblems: state.status.RangeProblems,
+	}
+	if state.err != nil {
+		result.Error = state.err.Error()
+	}
+	claims, countsByState := map[string][]string{}, map[string]int{}
+	for _, job := range slices.SortedStableFunc(slices.Values(state.jobs), func(left, right *queue.JobStatus) int { return getEndTime(right).Compare(getEndTime(left)) }) {
 		if job.IsFinished() {
-			if finishedCount++; finishedCount > maxFinishedJobCount {
+			if countsByState[job.State]++; countsByState[job.State] > maxFinishedJobCount {
 				continue
 			}
 		}
@@ -72,20 +84,24 @@ func makeView(status *admin.Status, jobs []*queue.JobStatus, history *history) *
 		}
 		for _, event := range job.Events {
 			if event.Kind != queue.ClaimEventKind {
-				event.Message = fmt.Sprintf("job %d: %s", job.ID, event.Message)
-				result.Events = append(result.Events, event)
+				result.Events = append(result.Events, events.Event{Time: event.Time, Kind: event.Kind, Message: fmt.Sprintf("job %d: %s", job.ID, event.Message)})
 			}
 		}
 		summary := jobView{JobStatus: *job, Maps: makeMaps(job.Subtasks)}
 		summary.Subtasks, summary.ActiveSubtasks, summary.Events = nil, nil, nil
 		result.Jobs = append(result.Jobs, summary)
 	}
-	slices.SortStableFunc(result.Events, func(left, right queue.EventStatus) int { return left.Time.Compare(right.Time) })
-	result.Events = keepLast(result.Events, maxEventCount)
-	for _, member := range status.Nodes {
+	compareTimes := func(left, right events.Event) int { return left.Time.Compare(right.Time) }
+	slices.SortStableFunc(result.Events, compareTimes)
+	result.Events = append(keepLast(result.Events, maxEventCount), keepLast(state.events, maxEventCount)...)
+	slices.SortStableFunc(result.Events, compareTimes)
+	for _, member := range state.status.Nodes {
 		problem := member.Store.GetProblem()
 		if member.State != "alive" {
-			problem = member.State
+			problem = strings.TrimSuffix(member.State+": "+member.Problem, ": ")
+		}
+		if !member.IsAlive {
+			member.Store = nil // Its last report is outdated.
 		}
 		result.Nodes = append(result.Nodes, nodeView{NodeStatus: member, Problem: problem, Claims: claims[member.Name]})
 	}

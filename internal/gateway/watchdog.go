@@ -11,15 +11,28 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"rangefill/internal/concurrency"
 	"rangefill/internal/gateway/sqlmemory"
 	"rangefill/internal/node"
 )
 
 const (
-	watchInterval = 100 * time.Millisecond
+	watchInterval  = 100 * time.Millisecond
+	stallThreshold = time.Second
 	// transferTimeout is how long a client may leave a result unread or a large packet incomplete.
 	transferTimeout = 10 * time.Minute
+)
+
+var (
+	stalledGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "rangefill_gateway_stalled_statements", Help: "Running queries and writes that have had no output for a second.",
+	})
+	longestStallGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "rangefill_gateway_longest_stall_seconds", Help: "The longest time for which a stalled statement has had no output.",
+	})
 )
 
 var processStartTime = time.Now()
@@ -88,7 +101,20 @@ func (server *server) checkConnections() (statements []runningStatement) {
 			statements = append(statements, runningStatement{current.id, computingSince, server.executor.GetStatementMemoryBytes(current.id)})
 		}
 	}
+	exportStalls(statements, now)
 	return statements
+}
+
+// exportStalls covers the statements that the latency histogram counts only once they end.
+func exportStalls(statements []runningStatement, now int64) {
+	var stalledCount, longestSeconds float64
+	for _, statement := range statements {
+		if duration := time.Duration(now - statement.computingSince); duration >= stallThreshold {
+			stalledCount, longestSeconds = stalledCount+1, max(longestSeconds, duration.Seconds())
+		}
+	}
+	stalledGauge.Set(stalledCount)
+	longestStallGauge.Set(longestSeconds)
 }
 
 func (connection *connection) hasClientDisconnected() bool {

@@ -4,7 +4,11 @@
 const REFRESH_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 10000;
 const MAX_LISTED_CLAIM_COUNT = 2;
-const SVG_TAGS = new Set(["svg", "line", "polyline", "text"]);
+const SVG_TAGS = new Set(["svg", "line", "path", "rect", "text"]);
+// The page reports errors if more than MAX_ERROR_SHARE of the statements of the last ERROR_WINDOW_MS have failed.
+const MAX_ERROR_SHARE = 0.01, ERROR_WINDOW_MS = 10000;
+// A cell with more characters may be truncated, and has a tooltip.
+const MAX_CELL_LENGTH = 20;
 
 function createElement(tag, attributes, ...children) {
   const element = SVG_TAGS.has(tag) ? document.createElementNS("http://www.w3.org/2000/svg", tag) : document.createElement(tag);
@@ -18,13 +22,14 @@ const createText = (className, text) => createElement("span", { class: className
 // replaceContent leaves an element unchanged while text in it is selected, so that it can be copied.
 function replaceContent(id, ...children) {
   const element = document.getElementById(id), selection = getSelection();
-  if (selection.isCollapsed || !element.contains(selection.anchorNode)) element.replaceChildren(...children.flat());
+  if (!element.classList.toggle("frozen", !selection.isCollapsed && element.contains(selection.anchorNode))) element.replaceChildren(...children.flat());
 }
 
 const formatCount = (count) => Math.round(count).toLocaleString("en-US");
 const formatCompact = new Intl.NumberFormat("en-US", { notation: "compact", maximumSignificantDigits: 3 }).format;
 const formatPercent = (share) => `${Math.floor(100 * share)}%`;
 const formatTime = (time) => new Date(time).toLocaleTimeString("en-GB");
+const formatDateTime = (time) => new Date(time).toLocaleString("sv-SE", { dateStyle: "short", timeStyle: "long" });
 const formatGibibytes = (bytes) => `${formatCompact(bytes / 2 ** 30)} GiB`;
 
 function formatSeconds(seconds) {
@@ -36,7 +41,10 @@ function formatSeconds(seconds) {
 
 function createTable(headings, rows) {
   if (rows.length === 0) return createText("muted", "None.");
-  const createRow = (tag, cells) => createElement("tr", {}, cells.map((cell) => createElement(tag, {}, cell)));
+  const createRow = (tag, cells) => createElement("tr", {}, cells.map((cell) => {
+    const text = cell.textContent ?? String(cell);
+    return createElement(tag, text.length > MAX_CELL_LENGTH ? { title: text } : {}, cell);
+  }));
   return createElement("table", {}, createRow("th", headings), rows.map((cells) => createRow("td", cells)));
 }
 
@@ -56,10 +64,13 @@ function createMap(job, map) {
     map.phase, createElement("div", { class: "map" }, cells), createText("muted", `${rows}${formatCount(map.subtask_count)} subtasks`));
 }
 
+const createHistoryLink = (job) => createElement("a", { href: `#job-${job.id}`, title: "Show the charts of this build" }, `Job ${job.id}`);
+
 function createActiveJob(job) {
   const figures = [
     ["state", `${job.state}: ${job.phase}`],
-    [`of ${formatCount(job.rows_total)} rows`, formatPercent(job.progress)],
+    ["of all phases", formatPercent(job.progress)],
+    ["rows in the table", formatCompact(job.rows_total)],
     ["remaining", job.eta_seconds ? formatSeconds(job.eta_seconds) : "unknown"],
     ["rows/s", formatCompact(job.rows_per_second)],
     ["elapsed", formatSeconds(job.elapsed_seconds)],
@@ -67,7 +78,7 @@ function createActiveJob(job) {
     ["stale epochs / tokens", `${formatCount(job.stale_epoch_rejection_count)} / ${formatCount(job.stale_token_rejection_count)}`],
   ];
   return createElement("article", {},
-    createElement("h3", {}, `Job ${job.id}: ${job.indexes.join(", ")} on ${job.table}`),
+    createElement("h3", {}, createHistoryLink(job), `: ${job.indexes.join(", ")} on ${job.table}`),
     createElement("div", { class: "figures" },
       figures.map(([label, value]) => createElement("div", {}, createElement("strong", {}, value), createText("muted", label)))),
     job.wait_reason ? createElement("p", { class: "warning" }, `Waiting: ${job.wait_reason}`) : null,
@@ -78,39 +89,74 @@ function createActiveJob(job) {
 
 function renderJobs(jobs) {
   const isFinished = (job) => job.state === "public" || job.state === "rolled_back";
-  const activeJobs = jobs.filter((job) => !isFinished(job)).reverse().map(createActiveJob);
+  const activeJobs = jobs.filter((job) => !isFinished(job)).sort((left, right) => left.id - right.id).map(createActiveJob);
   const finishedRows = jobs.filter(isFinished).map((job) => [
-    job.id, job.table, job.indexes.join(", "), formatCount(job.rows_total), formatSeconds(job.elapsed_seconds),
+    createHistoryLink(job), formatDateTime(Date.parse(job.created_at) + 1000 * job.elapsed_seconds),
+    job.table, job.indexes.join(", "), formatCount(job.rows_total), formatSeconds(job.elapsed_seconds),
     job.state === "public" ? createText("good", "public") : createText("bad", `rolled back: ${job.error}`),
   ]);
   replaceContent("jobs",
     activeJobs.length ? activeJobs : createElement("p", { class: "muted" }, "No build is running. CREATE INDEX starts one."),
-    finishedRows.length ? createTable(["Job", "Table", "Indexes", "Rows", "Duration", "Result"], finishedRows) : []);
+    finishedRows.length ? createTable(["Job", "Ended", "Table", "Indexes", "Rows", "Duration", "Result"], finishedRows) : []);
 }
 
-// renderChart draws two series, each a [field, label] pair.
-function renderChart(id, points, series) {
-  if (points.length < 2) return replaceContent(id, createText("muted", "Collecting samples…"));
-  const width = 600, height = 150, left = 48, top = 8, bottom = height - 20;
-  const startTime = points[0].unix_ms, endTime = points.at(-1).unix_ms;
-  const peak = Math.max(...points.flatMap((point) => series.map(([field]) => point[field]))) || 1;
-  const magnitude = 10 ** Math.floor(Math.log10(peak));
+// A scale maps a value to a share of the chart's height, or to NaN for a gap in the line.
+function makeLinearScale(values) {
+  const peak = Math.max(1, ...values), magnitude = 10 ** Math.floor(Math.log10(peak));
   const limit = [1, 2, 4, 6, 8, 10].map((factor) => factor * magnitude).find((candidate) => candidate >= peak);
-  const getX = (time) => left + (width - left) * (time - startTime) / (endTime - startTime);
-  const getY = (value) => bottom - (bottom - top) * value / limit;
-  const classNames = ["first", "second"];
+  return { ticks: [0, limit / 2, limit], getShare: (value = 0) => value / limit };
+}
+
+function makeLogarithmicScale(values) {
+  const low = Math.floor(Math.log10(Math.min(1, ...values))), high = Math.ceil(Math.log10(Math.max(10, ...values)));
+  return { ticks: Array.from({ length: high - low + 1 }, (_, index) => 10 ** (low + index)), getShare: (value) => (Math.log10(value) - low) / (high - low) };
+}
+
+// renderChart draws series, each a [className, field, label] triple. A point omits the fields that are 0.
+function renderChart(id, points, makeScale, series) {
+  if (points.length < 2) return replaceContent(id, createText("muted", "Not enough samples."));
+  const width = 420, height = 160, left = 44, top = 8, bottom = height - 20;
+  const startTime = points[0].unix_ms, latest = points.at(-1);
+  const scale = makeScale(points.flatMap((point) => series.flatMap(([, field]) => point[field] ?? [])));
+  const getX = (time) => left + (width - left) * Math.max(time - startTime, 0) / (latest.unix_ms - startTime);
+  const getY = (value) => bottom - (bottom - top) * scale.getShare(value);
+  const isGap = (value) => Number.isNaN(getY(value));
+  const formatPath = (field) => points.map((point, index) => isGap(point[field]) ? "" :
+    `${index === 0 || isGap(points[index - 1][field]) ? "M" : "L"}${getX(point.unix_ms)},${getY(point[field])}h0`).join("");
+  const outages = points.filter((point) => point.is_outage).map((point) => {
+    const x = getX(point.unix_ms - 1000 * point.seconds);
+    return createElement("rect", { class: "outage", x, width: getX(point.unix_ms) - x, y: top, height: bottom - top });
+  });
   replaceContent(id,
-    createElement("svg", { viewBox: `0 0 ${width} ${height}`, role: "img", "aria-label": id },
-      [0, limit / 2, limit].flatMap((value) => [
+    createElement("svg", { viewBox: `0 0 ${width} ${height}`, role: "img", "aria-label": id }, outages,
+      scale.ticks.flatMap((value) => [
         createElement("line", { x1: left, x2: width, y1: getY(value), y2: getY(value) }),
         createElement("text", { x: left - 6, y: getY(value) + 4, "text-anchor": "end" }, formatCompact(value)),
       ]),
       createElement("text", { x: left, y: height - 4 }, formatTime(startTime)),
-      createElement("text", { x: width, y: height - 4, "text-anchor": "end" }, formatTime(endTime)),
-      series.map(([field], index) => createElement("polyline", {
-        class: classNames[index], points: points.map((point) => `${getX(point.unix_ms)},${getY(point[field])}`).join(" "),
-      }))),
-    createLegend(series.map(([field, label], index) => [classNames[index], `${label}: ${formatCompact(points.at(-1)[field])}`])));
+      createElement("text", { x: width, y: height - 4, "text-anchor": "end" }, formatTime(latest.unix_ms)),
+      series.map(([className, field]) => createElement("path", { class: className, d: formatPath(field) }))),
+    createLegend([
+      ...series.map(([className, field, label]) => [className, `${label}: ${isGap(latest[field]) ? "none" : formatCompact(latest[field] ?? 0)}`]),
+      ...outages.length ? [["outage", "outage"]] : [],
+    ]));
+}
+
+function renderCharts(points) {
+  renderChart("throughput", points, makeLinearScale, [["first", "scan_rows_per_second", "scan"], ["second", "ingest_rows_per_second", "ingest"]]);
+  renderChart("statements", points, makeLinearScale, [["first", "statements_per_second", "all"], ["third", "errors_per_second", "failed"]]);
+  renderChart("latency", points, makeLogarithmicScale, [["first", "read_p99_ms", "reads"], ["second", "write_p99_ms", "writes"], ["third", "longest_stall_ms", "longest stall"]]);
+}
+
+const getSelectedJobID = () => location.hash.match(/^#job-(\d+)$/)?.[1];
+
+async function renderSelectedBuild() {
+  const jobID = getSelectedJobID();
+  document.getElementById("selected-build").hidden = !jobID;
+  if (!jobID) return;
+  replaceContent("selected-job-id", jobID);
+  const points = await fetchJSON(`api/builds/${jobID}`).catch((error) => replaceContent("selected-job-id", `${jobID}, which failed to load (${error.message})`));
+  if (jobID === getSelectedJobID()) renderCharts(points ?? []);
 }
 
 function renderNodes(nodes) {
@@ -127,42 +173,66 @@ function renderNodes(nodes) {
     node.name, createState(node), node.zone, ...(node.store ? [
       formatCount(node.store.replica_count), formatCount(node.store.leader_count), formatGibibytes(node.store.available_bytes),
       formatPercent(node.store.build_share), node.store.foreground_p99_ms.toFixed(1),
-    ] : []),
+    ] : Array(5).fill("–")),
   ])));
   replaceContent("others", createTable(["Name", "State", "Zone", "Role", "Address"], selectNodes("meta", "gateway").map((node) => [
     node.name, createState(node), node.zone, node.is_meta_leader ? "meta leader" : node.role, node.address,
   ])));
 }
 
+// listAlerts returns what is wrong at present, most severe first.
+function listAlerts(view) {
+  const points = view.points ?? [], latest = points.at(-1) ?? {};
+  const sumRecent = (field) => points.filter((point) => point.unix_ms > latest.unix_ms - ERROR_WINDOW_MS).reduce((sum, point) => sum + (point[field] ?? 0) * point.seconds, 0);
+  const errorShare = Math.min(sumRecent("errors_per_second") / sumRecent("statements_per_second"), 1);
+  const problemCount = view.nodes.filter((node) => node.problem).length;
+  return [
+    view.error && "the meta nodes do not answer",
+    view.unavailable_range_count && `${formatCount(view.unavailable_range_count)} ranges are unavailable`,
+    errorShare > MAX_ERROR_SHARE && `${formatPercent(errorShare)} of statements fail`,
+    latest.stalled_count && `${formatCount(latest.stalled_count)} statements are stalled, for up to ${formatSeconds((latest.longest_stall_ms ?? 0) / 1000)}`,
+    problemCount && `${problemCount} of ${view.nodes.length} nodes need attention`,
+  ].filter(Boolean);
+}
+
 function renderView(view) {
-  const nodes = view.nodes, points = view.points ?? [];
-  const problemCount = nodes.filter((node) => node.problem).length;
+  const points = view.points ?? [], alerts = listAlerts(view), problems = view.range_problems ?? [];
   replaceContent("summary",
-    problemCount ? createText("bad", `${problemCount} of ${nodes.length} nodes need attention`) : createText("good", `all ${nodes.length} nodes are healthy`),
+    alerts.length ? createText("bad", alerts.join(" · ")) : createText("good", `all ${view.nodes.length} nodes are healthy`),
     ` · ${formatCount(view.range_count)} ranges · ${formatCount(points.at(-1)?.statements_per_second ?? 0)} statements/s · ${view.version}`);
+  document.getElementById("problems").parentElement.hidden = problems.length === 0;
+  replaceContent("problems", problems.map((problem) => createElement("p", {},
+    createText(problem.is_unavailable ? "bad" : "warning", `${formatCount(problem.range_count)} ${problem.is_unavailable ? "unavailable" : "under-replicated"} ranges: `),
+    `${problem.cause}. `, createText("muted", problem.remedy && `Remedy: ${problem.remedy}`))));
   renderJobs(view.jobs ?? []);
-  renderChart("throughput", points, [["scan_rows_per_second", "scan"], ["ingest_rows_per_second", "ingest"]]);
-  renderChart("latency", points, [["read_p99_ms", "reads"], ["write_p99_ms", "writes"]]);
-  renderNodes(nodes);
+  if (!getSelectedJobID()) renderCharts(points);
+  renderNodes(view.nodes);
   replaceContent("events", createTable(["Time", "Kind", "Details"],
-    (view.events ?? []).reverse().map((event) => [formatTime(event.time), event.kind, event.message])));
+    (view.events ?? []).reverse().map((event) => [formatDateTime(event.time), event.kind, createText(event.is_problem ? "bad" : "", event.message)])));
+}
+
+async function fetchJSON(path) {
+  // A relative URL would inherit any password in the page's URL, which fetch rejects.
+  const response = await fetch(`${location.origin}${location.pathname}${path}`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  if (!response.ok) throw new Error(`HTTP status ${response.status}`);
+  return response.json();
 }
 
 async function refreshPage() {
   let message;
   try {
-    // A relative URL would inherit any password in the page's URL, which fetch rejects.
-    const response = await fetch(`${location.origin}${location.pathname}api/view`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-    if (!response.ok) throw new Error(`HTTP status ${response.status}`);
-    const view = await response.json();
+    const view = await fetchJSON("api/view");
     if (view.nodes) renderView(view);
-    message = view.error;
+    message = view.error && `${view.error}\nOnly the charts are up to date.`;
   } catch (error) {
-    message = `This gateway does not answer (${error.message}).`;
+    message = `This gateway does not answer (${error.message}).\nThe figures below are out of date.`;
+    replaceContent("summary", createText("bad", "the state of the cluster is unknown"));
   }
   document.getElementById("error").hidden = !message;
-  replaceContent("error", message ? `${message}\nThe figures below are out of date.` : "");
+  replaceContent("error", message);
   setTimeout(refreshPage, REFRESH_INTERVAL_MS);
 }
 
+addEventListener("hashchange", renderSelectedBuild);
+renderSelectedBuild();
 refreshPage();
