@@ -185,7 +185,7 @@ func (catalog *Catalog) addKeyspaceChanges(ctx context.Context, pending *change,
 		case keyspaceID == current.KeyspaceId:
 			pending.operations = append(pending.operations, txn.RetireKeyspace(keyspaceID, timestamp), metakv.DeletePrefix(MakeSequencePrefix(keyspaceID)))
 		default:
-			pending.operations = append(pending.operations, metakv.Delete(metakv.MakeKeyspaceKey(keyspaceID)))
+			pending.operations = append(pending.operations, metakv.Delete(metakv.MakeKeyspaceKey(keyspaceID)), metakv.Delete(metakv.MakeReadTimeKey(keyspaceID)))
 		}
 	}
 	return nil

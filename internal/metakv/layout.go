@@ -12,6 +12,8 @@ const (
 	SequencePrefix = "sql/sequences/"
 	// MergeLimitPrefix holds, per keyspace, the decimal size below which two ranges together are merged.
 	MergeLimitPrefix = "merge-limits/"
+	// ReadTimePrefix holds, per keyspace, the decimal Unix time at which a statement last read it.
+	ReadTimePrefix = "sql/read-times/"
 	// RunOwnerPrefix holds one key per job whose runs must be kept. Stores delete all other runs.
 	RunOwnerPrefix = "run-owners/"
 	// ReaderHoldPrefix holds, under leases, decimal timestamps that the safe point must not pass.
@@ -32,6 +34,11 @@ func MakeKeyspaceKey(keyspaceID uint32) string {
 // MakeMergeLimitKey returns the key of a keyspace's merge limit.
 func MakeMergeLimitKey(keyspaceID uint32) string {
 	return fmt.Sprintf("%s%010d", MergeLimitPrefix, keyspaceID)
+}
+
+// MakeReadTimeKey returns the key of the time at which a keyspace was last read.
+func MakeReadTimeKey(keyspaceID uint32) string {
+	return fmt.Sprintf("%s%010d", ReadTimePrefix, keyspaceID)
 }
 
 // MakeRunOwnerKey returns the key that keeps a job's runs.

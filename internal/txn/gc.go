@@ -132,7 +132,7 @@ func (collector *garbageCollector) collectOnce(ctx context.Context) (rangeCount 
 	for _, entry := range retired {
 		keyspaceID, err := parseKeyspaceID(entry.Key, RetiredKeyspacePrefix)
 		if err == nil && !sweep.pendingKeyspaces[keyspaceID] {
-			_, err = collector.metadata.Commit(ctx, nil, metakv.Delete(metakv.MakeKeyspaceKey(keyspaceID)), metakv.Delete(entry.Key))
+			_, err = collector.metadata.Commit(ctx, nil, metakv.Delete(metakv.MakeKeyspaceKey(keyspaceID)), metakv.Delete(metakv.MakeReadTimeKey(keyspaceID)), metakv.Delete(entry.Key))
 		}
 		if err != nil {
 			return rangeCount, err

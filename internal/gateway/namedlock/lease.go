@@ -48,7 +48,7 @@ func (lease *lease) extendDeadline(requestTime time.Time) {
 }
 
 func (lease *lease) isExpired() bool {
-	return lease.ctx.Err() != nil || time.Now().After(*lease.deadline.Load())
+	return lease.ctx.Err() != nil || !time.Now().Before(*lease.deadline.Load())
 }
 
 func (lease *lease) renewUntilExpiry(store metakv.Store) {

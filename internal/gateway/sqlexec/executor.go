@@ -69,7 +69,7 @@ func NewExecutor(cluster *sqltable.Cluster, rootPassword string) (*Executor, err
 // Run renews leases and follows the catalog and the accounts until ctx ends.
 func (executor *Executor) Run(ctx context.Context) {
 	var group errgroup.Group
-	for _, run := range []func(context.Context){executor.cluster.Leases.Run, executor.cluster.Transactions.Run, executor.accounts.mirror.Run} {
+	for _, run := range []func(context.Context){executor.cluster.Leases.Run, executor.cluster.Transactions.Run, executor.cluster.RecordKeyUsage, executor.accounts.mirror.Run} {
 		group.Go(func() error {
 			run(ctx)
 			return nil
@@ -97,6 +97,7 @@ func newProvider(executor *Executor) *provider {
 		Cluster: executor.cluster, ExternalStoredProcedureRegistry: sql.NewExternalStoredProcedureRegistry(),
 		system: &systemDatabase{jobs: newJobsTable(executor.jobs)},
 	}
+	created.system.indexes = sqltable.NewIndexesTable(systemDatabaseName, indexesTableName, created.AllDatabases)
 	for _, procedure := range makeJobProcedures(executor) {
 		created.Register(procedure)
 	}

@@ -14,26 +14,25 @@ import (
 const (
 	systemDatabaseName = "rangefill"
 	jobsTableName      = "jobs"
+	indexesTableName   = "indexes"
 )
 
-// systemDatabase is the read-only database that holds the jobs table.
+// systemDatabase is the read-only database that holds the jobs and indexes tables.
 type systemDatabase struct {
 	sqltable.TablesOnly
-	jobs sql.Table
+	jobs, indexes sql.Table
 }
 
 func (*systemDatabase) Name() string     { return systemDatabaseName }
 func (*systemDatabase) IsReadOnly() bool { return true }
 
 func (*systemDatabase) GetTableNames(*sql.Context) ([]string, error) {
-	return []string{jobsTableName}, nil
+	return []string{indexesTableName, jobsTableName}, nil
 }
 
 func (database *systemDatabase) GetTableInsensitive(_ *sql.Context, name string) (sql.Table, bool, error) {
-	if !strings.EqualFold(name, jobsTableName) {
-		return nil, false, nil
-	}
-	return database.jobs, true, nil
+	table, isFound := map[string]sql.Table{jobsTableName: database.jobs, indexesTableName: database.indexes}[strings.ToLower(name)]
+	return table, isFound, nil
 }
 
 func newJobsTable(jobs *queue.Client) sql.Table {

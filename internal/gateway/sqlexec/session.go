@@ -46,11 +46,11 @@ type Session struct {
 	boundTables []sql.PrivilegeCheckSubject
 
 	// transaction is nil unless a multi-statement transaction is open.
-	transaction *sqltable.Transaction
-	isReadOnly  bool
-	// nextTransactionIsReadOnly is set by SET TRANSACTION, for one transaction.
-	nextTransactionIsReadOnly *bool
-	statement                 *sqltable.Statement
+	transaction                 *sqltable.Transaction
+	isReadOnly, isReadCommitted bool
+	// These are set by SET TRANSACTION, for one transaction.
+	nextTransactionIsReadOnly, nextTransactionIsReadCommitted *bool
+	statement                                                 *sqltable.Statement
 	// tableLocks is nil outside LOCK TABLES.
 	tableLocks *sqltable.TableLocks
 	namedLocks namedlock.Holder

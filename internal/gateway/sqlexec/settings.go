@@ -1,8 +1,10 @@
 package sqlexec
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,6 +27,7 @@ type settings struct {
 	// selectLimit is sql_select_limit, or negative if that is not set.
 	selectLimit          int64
 	usesInvisibleIndexes bool
+	isReadCommitted      bool
 	// changedVariables is nil until a statement is forwarded.
 	changedVariables []*pb.NamedValue
 }
@@ -46,6 +49,8 @@ func (session *Session) loadSettings() {
 	}
 	optimizerSwitch, _ := session.GetSessionVariable(nil, optimizerSwitchVariable)
 	session.settings.usesInvisibleIndexes = optimizerSwitch == invisibleIndexesFlag+"=on"
+	isolation, _ := session.GetSessionVariable(nil, isolationVariables[0])
+	session.settings.isReadCommitted = isolation == readCommitted
 	selectLimit, _ := session.GetSessionVariable(nil, "sql_select_limit")
 	// The engine's default is the greatest 32-bit integer.
 	if session.settings.selectLimit, _ = selectLimit.(int64); session.settings.selectLimit >= math.MaxInt32 {
@@ -71,6 +76,9 @@ func (session *Session) SetSessionVariable(ctx *sql.Context, name string, value 
 	// Plans depend on variables such as sql_mode. Connection pools set autocommit for each transaction.
 	if !strings.EqualFold(name, sql.AutoCommitSessionVar) {
 		session.clearPlans()
+	}
+	if slices.Contains(isolationVariables, strings.ToLower(name)) {
+		return cmp.Or(session.BaseSession.SetSessionVariable(ctx, isolationVariables[0], value), session.BaseSession.SetSessionVariable(ctx, isolationVariables[1], value))
 	}
 	return session.BaseSession.SetSessionVariable(ctx, name, value)
 }

@@ -50,6 +50,8 @@ func (session *Session) beginTransaction(ctx *sql.Context, begin *ast.Begin, tex
 
 func (session *Session) openTransaction() {
 	session.transaction, session.isReadOnly = session.executor.cluster.NewTransaction(false, nil), session.takeReadOnlyMode()
+	session.isReadCommitted = *cmp.Or(session.nextTransactionIsReadCommitted, &session.settings.isReadCommitted)
+	session.nextTransactionIsReadCommitted = nil
 }
 
 // takeReadOnlyMode returns the access mode of a new transaction.
@@ -149,10 +151,10 @@ func (session *Session) runInTransaction(ctx *sql.Context, kind sqltable.Stateme
 		result, err = session.runAutocommit(ctx, kind, writer, run)
 	default:
 		// As in MySQL, a statement that touches no table opens no transaction.
-		nextMode := session.nextTransactionIsReadOnly
+		nextMode, nextIsolation := session.nextTransactionIsReadOnly, session.nextTransactionIsReadCommitted
 		session.openTransaction()
 		if result, err = session.runInOpenTransaction(ctx, kind, run); session.transaction != nil && !session.transaction.IsStarted() {
-			session.transaction, session.nextTransactionIsReadOnly = nil, nextMode
+			session.transaction, session.nextTransactionIsReadOnly, session.nextTransactionIsReadCommitted = nil, nextMode, nextIsolation
 		}
 	}
 	if err != nil {
@@ -165,11 +167,16 @@ func (session *Session) runInTransaction(ctx *sql.Context, kind sqltable.Stateme
 
 var errReadOnly = sqlerror.ReadOnlyTransaction.New("Cannot execute statement in a READ ONLY transaction")
 
-func (session *Session) runInOpenTransaction(ctx *sql.Context, kind sqltable.StatementKind, run statementFunction) (types.OkResult, error) {
+func (session *Session) runInOpenTransaction(ctx *sql.Context, kind sqltable.StatementKind, run statementFunction) (result types.OkResult, err error) {
 	if kind.IsWrite && session.isReadOnly {
 		return types.OkResult{}, errReadOnly
 	}
-	result, err := session.runStatement(ctx, session.transaction, kind, run)
+	if session.isReadCommitted {
+		err = session.transaction.RefreshSnapshot(ctx)
+	}
+	if err == nil {
+		result, err = session.runStatement(ctx, session.transaction, kind, run)
+	}
 	for startTime := time.Now(); session.skipTakenValues(ctx, err, startTime); {
 		session.undoAttempt(ctx)
 		session.ClearWarnings()

@@ -1,6 +1,7 @@
 package sqlexec
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"os"
@@ -23,8 +24,9 @@ import (
 )
 
 const (
-	// snapshotIsolation is MySQL's closest name for the only isolation level.
+	// snapshotIsolation is MySQL's closest name for the default isolation level.
 	snapshotIsolation  = "REPEATABLE-READ"
+	readCommitted      = "READ-COMMITTED"
 	settingReadTimeout = 10 * time.Second
 	// idleTimeoutVariable has MariaDB's name and unit, seconds.
 	idleTimeoutVariable = "idle_transaction_timeout"
@@ -44,6 +46,9 @@ const (
 // ErrTooManyPreparedStatements is returned at MaxPreparedStatementCount.
 var ErrTooManyPreparedStatements = sqlerror.TooManyStatements.New(
 	"Can't create more than max_prepared_stmt_count statements on a connection (current value: %d)", MaxPreparedStatementCount)
+
+// isolationVariables are two names of one variable.
+var isolationVariables = []string{"transaction_isolation", "tx_isolation"}
 
 var rowLimitType = types.NewSystemUintType(queue.RowLimitSetting, 0, math.MaxInt64)
 
@@ -70,10 +75,10 @@ func defineVariables(jobs *queue.Client) error {
 		Name: optimizerSwitchVariable, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Both), Dynamic: true,
 		Type: types.NewSystemStringType(optimizerSwitchVariable), Default: invisibleIndexesFlag + "=off",
 	}}
-	for _, name := range []string{"transaction_isolation", "tx_isolation"} {
+	for _, name := range isolationVariables {
 		variables = append(variables, &sql.MysqlSystemVariable{
 			Name: name, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Both), Dynamic: true,
-			Type: types.NewSystemEnumType(name, snapshotIsolation), Default: snapshotIsolation,
+			Type: types.NewSystemEnumType(name, snapshotIsolation, readCommitted), Default: snapshotIsolation,
 		})
 	}
 	// The engine would accept other values for these, and ignore them.
@@ -102,8 +107,9 @@ func (session *Session) GetAllSessionVariables() map[string]any {
 
 // executeSet handles the cluster-wide setting and the variables that control transactions.
 func (session *Session) executeSet(ctx *sql.Context, statement *sqlparse.Statement, set *ast.Set, bindings Bindings, writer ResultWriter) error {
-	if isReadOnly, ok := getNextTransactionMode(set); ok {
-		session.nextTransactionIsReadOnly = &isReadOnly
+	if isReadOnly, isReadCommitted := getNextTransactionMode(set); isReadOnly != nil || isReadCommitted != nil {
+		session.nextTransactionIsReadOnly = cmp.Or(isReadOnly, session.nextTransactionIsReadOnly)
+		session.nextTransactionIsReadCommitted = cmp.Or(isReadCommitted, session.nextTransactionIsReadCommitted)
 		return writer.WriteOK(types.OkResult{})
 	}
 	wasAutocommit := session.IsAutocommit()
@@ -128,23 +134,24 @@ func (session *Session) executeSet(ctx *sql.Context, statement *sqlparse.Stateme
 	return writer.WriteOK(types.OkResult{})
 }
 
-// getNextTransactionMode recognizes SET TRANSACTION READ ONLY or READ WRITE without a scope, which
-// the engine would apply to the whole session.
-func getNextTransactionMode(set *ast.Set) (isReadOnly, ok bool) {
+// getNextTransactionMode recognizes SET TRANSACTION without a scope, which the engine would apply to
+// the whole session. It returns nil for a characteristic that set does not name.
+func getNextTransactionMode(set *ast.Set) (isReadOnly, isReadCommitted *bool) {
 	for _, assignment := range set.Exprs {
 		value, isLiteral := assignment.Expr.(*ast.SQLVal)
 		if !isLiteral || assignment.Scope != ast.SetScope_None || !assignment.Name.Name.EqualString(ast.TransactionStr) {
-			return false, false
+			return nil, nil
 		}
 		switch string(value.Val) {
 		case ast.TxReadOnly, ast.TxReadWrite:
-			isReadOnly, ok = string(value.Val) == ast.TxReadOnly, true
-		case ast.IsolationLevelRepeatableRead:
+			isReadOnly = new(string(value.Val) == ast.TxReadOnly)
+		case ast.IsolationLevelRepeatableRead, ast.IsolationLevelReadCommitted:
+			isReadCommitted = new(string(value.Val) == ast.IsolationLevelReadCommitted)
 		default:
-			return false, false
+			return nil, nil
 		}
 	}
-	return isReadOnly, ok
+	return isReadOnly, isReadCommitted
 }
 
 // setGlobal executes a SET that assigns a global variable. The engine would change only this

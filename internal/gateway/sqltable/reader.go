@@ -72,12 +72,19 @@ type StoredRow struct{ key, tuple []byte }
 
 // NewReader returns a reader of a path that was planned for options.ColumnIndexes.
 func (table *Table) NewReader(ctx context.Context, choice *Choice, options ReadOptions) (*Reader, error) {
-	return newReader(ctx, table.session.GetStatement(), table, choice, options)
+	statement := table.session.GetStatement()
+	statement.transaction.cluster.usage.markRead(choice.Key.Descriptor.KeyspaceId)
+	return newReader(ctx, statement, table, choice, options)
 }
 
 func newReader(ctx context.Context, statement *Statement, table *Table, path *Choice, options ReadOptions) (*Reader, error) {
 	if err := statement.requireLease(ctx, table.schema, table.isLocking); err != nil {
 		return nil, err
+	}
+	if path.Key.Encoder != nil {
+		if err := statement.checkWrittenRows(ctx, table.schema); err != nil {
+			return nil, err
+		}
 	}
 	reader := &Reader{
 		statement: statement, table: table, transaction: statement.transaction.started, path: path.Path, spans: path.Spans, batchSize: firstBatchSize,

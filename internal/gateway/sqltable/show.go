@@ -19,7 +19,7 @@ func newIndexListing(ctx *sql.Context, schema *Schema) sql.Table {
 	return NewVirtualTable(schema.Descriptor.Database, schema.Descriptor.Name, columns, func(*sql.Context) ([]sql.Row, error) { return listKeyParts(schema), nil })
 }
 
-// InformationSchema is the engine's information_schema, with a statistics table that agrees with SHOW INDEX.
+// InformationSchema is the engine's information_schema, with table sizes and a statistics table that agrees with SHOW INDEX.
 type InformationSchema struct{ sql.Database }
 
 // GetTableInsensitive implements sql.Database.
@@ -27,26 +27,21 @@ func (database InformationSchema) GetTableInsensitive(ctx *sql.Context, name str
 	table, isFound, err := database.Database.GetTableInsensitive(ctx, name)
 	if isFound && strings.EqualFold(name, information_schema.StatisticsTableName) {
 		table = &information_schema.InformationSchemaTable{TableName: table.Name(), TableSchema: table.Schema(ctx), Reader: readStatistics}
+	} else if isFound && strings.EqualFold(name, information_schema.TablesTableName) {
+		table = addTableSizes(table.(*information_schema.InformationSchemaTable))
 	}
 	return table, isFound, err
 }
 
 func readStatistics(ctx *sql.Context, engineCatalog sql.Catalog) (sql.RowIter, error) {
 	var rows []sql.Row
-	for _, database := range engineCatalog.AllDatabases(ctx) {
-		err := sql.DBTableIter(ctx, database, func(listed sql.Table) (bool, error) {
-			if stored, isStored := listed.(*Table); isStored {
-				for _, row := range listKeyParts(stored.schema) {
-					rows = append(rows, slices.Concat(sql.Row{"def", database.Name()}, row[:2], sql.Row{database.Name()}, row[2:]))
-				}
-			}
-			return true, nil
-		})
-		if err != nil {
-			return nil, err
+	tables, err := listStoredTables(ctx, engineCatalog.AllDatabases(ctx))
+	for _, table := range tables {
+		for _, row := range listKeyParts(table.schema) {
+			rows = append(rows, slices.Concat(sql.Row{"def", table.Database()}, row[:2], sql.Row{table.Database()}, row[2:]))
 		}
 	}
-	return sql.RowsToRowIter(rows...), nil
+	return sql.RowsToRowIter(rows...), err
 }
 
 // listKeyParts returns the rows of SHOW INDEX.

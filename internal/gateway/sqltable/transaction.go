@@ -28,11 +28,12 @@ type Cluster struct {
 
 	schemas   schemaCache
 	estimator estimator
+	usage     usageTracker
 	// sequences maps a sequenceID to its *sequence.
 	sequences sync.Map
 }
 
-// NewCluster returns a Cluster whose schema leases last leaseTTL. The caller runs Leases and Transactions.
+// NewCluster returns a Cluster whose schema leases last leaseTTL. The caller runs Leases, Transactions and RecordKeyUsage.
 func NewCluster(meta *metaclient.Client, leaseTTL time.Duration) *Cluster {
 	tables := catalog.New(concurrency.System, meta.KV, meta)
 	client := kvclient.Connect(meta).EnablePrefetch()
@@ -244,8 +245,10 @@ type Statement struct {
 	// Locks are the table locks of the statement's session, or nil.
 	Locks *TableLocks
 	// permitted lists the accesses for which the table locks have been checked.
-	permitted   []tableAccess
-	transaction *Transaction
+	permitted []tableAccess
+	// checkedSchemas lists the tables for which checkWrittenRows has run.
+	checkedSchemas []*Schema
+	transaction    *Transaction
 	// listedTables is nil until information_schema begins to resolve all tables. From then on a table
 	// is leased only when its rows are used. It holds the listed versions by database and name.
 	listedTables map[[2]string]catalog.Table

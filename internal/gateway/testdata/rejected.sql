@@ -9,7 +9,7 @@ SELECT * FROM t FOR UPDATE SKIP LOCKED => error 1235
 SELECT * FROM t AS OF '2020-01-01' => error 1235
 SELECT * FROM t PARTITION (p0) => error 1235
 SET TRANSACTION ISOLATION LEVEL SERIALIZABLE => error 1231
-SET SESSION transaction_isolation = 'READ-COMMITTED' => error 1231
+SET SESSION transaction_isolation = 'READ-UNCOMMITTED' => error 1231
 SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ
 SET auto_increment_increment = 2 => error 1231
 SET sql_safe_updates = 1 => error 1231
