@@ -4,41 +4,39 @@ import "context"
 
 // Semaphore limits the number of concurrent holders.
 type Semaphore struct {
-	condition     *Condition
-	freeSlotCount int
+	condition            *Condition
+	heldCount, slotCount int
 }
 
 // NewSemaphore returns a Semaphore with slotCount free slots.
 func NewSemaphore(runtime Runtime, slotCount int) *Semaphore {
-	return &Semaphore{condition: NewCondition(runtime), freeSlotCount: slotCount}
+	return &Semaphore{condition: NewCondition(runtime), slotCount: slotCount}
 }
 
 // Acquire takes a slot and returns nil, or returns ctx.Err().
 func (semaphore *Semaphore) Acquire(ctx context.Context) error {
 	semaphore.condition.Lock()
 	defer semaphore.condition.Unlock()
-	err := semaphore.condition.WaitUntil(ctx, func() bool { return semaphore.freeSlotCount > 0 })
+	err := semaphore.condition.WaitUntil(ctx, func() bool { return semaphore.heldCount < semaphore.slotCount })
 	if err == nil {
-		semaphore.freeSlotCount--
+		semaphore.heldCount++
 	}
 	return err
 }
 
-// TryAcquire takes a slot if one is free.
-func (semaphore *Semaphore) TryAcquire() (isAcquired bool) {
+// SetSlotCount changes the limit. Holders above a lowered limit keep their slots.
+func (semaphore *Semaphore) SetSlotCount(slotCount int) {
 	semaphore.condition.Lock()
 	defer semaphore.condition.Unlock()
-	if isAcquired = semaphore.freeSlotCount > 0; isAcquired {
-		semaphore.freeSlotCount--
-	}
-	return isAcquired
+	semaphore.slotCount = slotCount
+	semaphore.condition.Broadcast()
 }
 
 // Release frees a slot.
 func (semaphore *Semaphore) Release() {
 	semaphore.condition.Lock()
 	defer semaphore.condition.Unlock()
-	semaphore.freeSlotCount++
+	semaphore.heldCount--
 	semaphore.condition.Broadcast()
 }
 

@@ -59,7 +59,7 @@ type worker struct {
 	lease metakv.LeaseID
 	jobs  *queue.Client
 	// The semaphores limit the subtasks that fetch runs, that sort or merge, and that write.
-	fetchLimit, computeLimit, writeLimit *semaphore
+	fetchLimit, computeLimit, writeLimit stageLimit
 
 	// The mirror's mutex guards the fields below.
 	executions  []*execution
@@ -85,9 +85,9 @@ func Run(ctx context.Context, config Config, lease metakv.LeaseID) error {
 	transferCount := max(int(config.Registration.SlotCount)/slotsPerTransfer, minTransferCount)
 	worker := &worker{
 		Config: config, lease: lease, jobs: queue.NewClient(config.Runtime, config.Metadata),
-		fetchLimit:      newSemaphore(config.Runtime, transferCount),
-		computeLimit:    newSemaphore(config.Runtime, config.LimitCPU(0)),
-		writeLimit:      newSemaphore(config.Runtime, transferCount),
+		fetchLimit:      newStageLimit(config.Runtime, transferCount),
+		computeLimit:    newStageLimit(config.Runtime, config.LimitCPU(0)),
+		writeLimit:      newStageLimit(config.Runtime, transferCount),
 		requestedClaims: map[subtaskID]bool{}, isChanged: true,
 	}
 	// This replaces the registration of an earlier process with the same name.

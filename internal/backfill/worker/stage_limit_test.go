@@ -14,7 +14,7 @@ import (
 
 func TestBlockedTransferHoldsItsPermitOnlyUntilTheTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limit := newSemaphore(concurrency.System, 2)
+		limit := newStageLimit(concurrency.System, 2)
 		ctx, cancel := context.WithCancel(t.Context())
 		var startedCount atomic.Int32
 		for range 5 {
@@ -33,13 +33,18 @@ func TestBlockedTransferHoldsItsPermitOnlyUntilTheTimeout(t *testing.T) {
 		}
 		cancel()
 		synctest.Wait()
-		require.Zero(t, limit.runningCount)
+		// Exactly two permits are free again.
+		acquireContext, cancelAcquire := context.WithTimeout(t.Context(), time.Nanosecond)
+		defer cancelAcquire()
+		require.NoError(t, limit.Acquire(acquireContext))
+		require.NoError(t, limit.Acquire(acquireContext))
+		require.ErrorIs(t, limit.Acquire(acquireContext), context.DeadlineExceeded)
 	})
 }
 
 func TestFinishedTransferReleasesItsPermitAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limit, startTime := newSemaphore(concurrency.System, 1), time.Now()
+		limit, startTime := newStageLimit(concurrency.System, 1), time.Now()
 		for range 3 {
 			require.NoError(t, limit.runTransfer(t.Context(), concurrency.System, func() error { return nil }))
 		}

@@ -1,0 +1,50 @@
+package worker
+
+import (
+	"context"
+	"time"
+
+	"rangefill/internal/concurrency"
+)
+
+const (
+	// One in slotsPerTransfer slots may fetch at once, and as many may write.
+	slotsPerTransfer          = 4
+	minTransferCount          = 4
+	maxTransferPermitDuration = 250 * time.Millisecond
+)
+
+// stageLimit limits how many subtasks are in one stage at once.
+//
+// Subtasks that share the cores or the disks equally all finish that stage together, so that cores and
+// disks are idle alternately. With a limit per stage, the first ones write while the rest compute.
+// See journal/build-timeline.md.
+type stageLimit struct{ *concurrency.Semaphore }
+
+func newStageLimit(runtime concurrency.Runtime, maxCount int) stageLimit {
+	return stageLimit{concurrency.NewSemaphore(runtime, maxCount)}
+}
+
+// runLimited calls run once fewer than the limit are running.
+func (limit stageLimit) runLimited(ctx context.Context, run func() error) error {
+	if err := limit.Acquire(ctx); err != nil {
+		return err
+	}
+	defer limit.Release()
+	return run()
+}
+
+// runTransfer is runLimited for work that waits for stores. It holds its permit for at most
+// maxTransferPermitDuration, so that a slow or unreachable store does not block the other subtasks.
+func (limit stageLimit) runTransfer(ctx context.Context, runtime concurrency.Runtime, transfer func() error) error {
+	if err := limit.Acquire(ctx); err != nil {
+		return err
+	}
+	permitContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	runtime.Go(func() {
+		_ = concurrency.Sleep(permitContext, runtime, maxTransferPermitDuration)
+		limit.Release()
+	})
+	return transfer()
+}
