@@ -144,7 +144,7 @@ func TestInterruptedBenchmarkLeavesNothing(t *testing.T) {
 			return false
 		}
 		gateway = cluster.GetNodes(node.RoleGateway)[0]
-		return cluster.IsReady(t.Context(), gateway)
+		return cluster.GetHealth(t.Context(), gateway).IsReady
 	})
 	require.NoError(t, process.Signal(os.Interrupt))
 	require.Contains(t, wait(exitFailure), "interrupted")

@@ -25,9 +25,7 @@ import (
 
 	"github.com/go-sql-driver/mysql"
 
-	"rangefill/internal/metaclient"
 	"rangefill/internal/node"
-	"rangefill/internal/rpc"
 	"rangefill/internal/sqlclient"
 )
 
@@ -253,13 +251,4 @@ func (cluster *Cluster) GetAddresses(role node.Role) []string {
 // OpenDatabase returns a pool of root connections to all gateways. For one gateway, use sqlclient.Open.
 func (cluster *Cluster) OpenDatabase(adjustments ...func(*mysql.Config)) (*sql.DB, error) {
 	return sqlclient.Open(cluster.GetAddresses(node.RoleGateway), cluster.CertsDirectory, adjustments...)
-}
-
-// ConnectMeta returns a new client of the meta nodes, which the caller closes.
-func (cluster *Cluster) ConnectMeta() (*metaclient.Client, error) {
-	credentials, err := rpc.LoadCredentials(cluster.CertsDirectory)
-	if err != nil {
-		return nil, err
-	}
-	return metaclient.Connect(cluster.GetAddresses(node.RoleMeta), credentials)
 }

@@ -218,14 +218,6 @@ func (cluster *Cluster) Stop(ctx context.Context) error {
 		cluster.stopNodes(ctx, cluster.GetNodes(), clusterStopTimeout))
 }
 
-// Destroy kills all processes and deletes the directory.
-func (cluster *Cluster) Destroy() error {
-	if err := cluster.KillAll(); err != nil {
-		return err
-	}
-	return os.RemoveAll(cluster.Directory)
-}
-
 func (cluster *Cluster) stopNodes(ctx context.Context, members []Node, timeout time.Duration) error {
 	if cluster.signalAndWait(ctx, members, timeout, syscall.SIGTERM, syscall.SIGCONT) == nil {
 		return nil

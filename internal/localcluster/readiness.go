@@ -54,11 +54,6 @@ func (cluster *Cluster) GetHealth(ctx context.Context, member Node) (health node
 	return health
 }
 
-// IsReady reports whether the node's process runs and passes its health check.
-func (cluster *Cluster) IsReady(ctx context.Context, member Node) bool {
-	return cluster.GetHealth(ctx, member).IsReady
-}
-
 // WaitUntilReady waits until a node passes its health check. It fails at once if the process exits,
 // and with ErrNeedsOperator if the node reports a problem for problemTimeout.
 func (cluster *Cluster) WaitUntilReady(ctx context.Context, name string) error {

@@ -292,7 +292,7 @@ func (cluster *testCluster) waitForAllNodes() {
 	cluster.t.Helper()
 	for _, controller := range cluster.getControllers() {
 		cluster.waitUntil(controller.Name+" is ready", func(ctx context.Context) error {
-			return expectTrue(cluster.IsReady(ctx, controller.Node), "log: %s", controller.ReadLogTail(5))
+			return expectTrue(cluster.GetHealth(ctx, controller.Node).IsReady, "log: %s", controller.ReadLogTail(5))
 		})
 	}
 }

@@ -62,7 +62,13 @@ func runBenchmark(ctx context.Context) (err error) {
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(directory))
 	}
-	defer func() { err = errors.Join(err, cluster.Destroy()) }()
+	defer func() {
+		cleanupError := cluster.KillAll()
+		if cleanupError == nil {
+			cleanupError = os.RemoveAll(directory)
+		}
+		err = errors.Join(err, cleanupError)
+	}()
 	load := exec.CommandContext(ctx, *binaryPath, "workload", "init", "--dir", directory, "--rows", fmt.Sprint(*rowCount), "--seed", fmt.Sprint(*seed), "--hot-customer-share", "0.2")
 	if output, err := load.CombinedOutput(); err != nil {
 		return fmt.Errorf("%s: %w\n%s", load, err, output)

@@ -19,6 +19,8 @@ import (
 
 	"rangefill/internal/localcluster"
 	"rangefill/internal/metaclient"
+	"rangefill/internal/node"
+	"rangefill/internal/rpc"
 )
 
 // BinaryVariable names the environment variable that supplies a binary instead of the one that
@@ -120,7 +122,9 @@ func OpenDatabase(t testing.TB, cluster *localcluster.Cluster) *sql.DB {
 // ConnectMeta returns a meta client that is closed with the test.
 func ConnectMeta(t testing.TB, cluster *localcluster.Cluster) *metaclient.Client {
 	t.Helper()
-	client, err := cluster.ConnectMeta()
+	credentials, err := rpc.LoadCredentials(cluster.CertsDirectory)
+	require.NoError(t, err)
+	client, err := metaclient.Connect(cluster.GetAddresses(node.RoleMeta), credentials)
 	require.NoError(t, err)
 	t.Cleanup(client.Close)
 	return client
