@@ -53,8 +53,8 @@ func (scenario Scenario) includesScenario(other Scenario) bool {
 const (
 	// warmupDuration lets the traffic elect the leaders and fill the caches, as it has by the baseline.
 	warmupDuration = 8 * time.Second
-	// settleDuration separates the build and the churn from the baseline.
-	settleDuration = 2 * time.Second
+	// warmUpDuration separates the build and the churn from the baseline.
+	warmUpDuration = 2 * time.Second
 	// A Chaos build of fewer rows is slowed to one second per phase, so that the faults can hit it.
 	minUnlimitedChaosRowCount = 10_000_000
 )
@@ -241,9 +241,9 @@ func (run *run) measureScenario(ctx context.Context) error {
 	var baselineUsage usage
 	if run.Scenario.includesScenario(Live) {
 		run.logEvent("measuring the baseline latency for %s, with the index public", run.BaselineDuration)
-		baseline.start = time.Now().Add(settleDuration)
+		baseline.start = time.Now().Add(warmUpDuration)
 		baseline.end = baseline.start.Add(run.BaselineDuration)
-		_ = concurrency.Sleep(ctx, concurrency.System, settleDuration)
+		_ = concurrency.Sleep(ctx, concurrency.System, warmUpDuration)
 		tracker := newUsageTracker(run.cluster)
 		if err := concurrency.Sleep(ctx, concurrency.System, time.Until(baseline.end)); err != nil {
 			return err

@@ -85,7 +85,7 @@ func (cluster *Cluster) WaitUntilReady(ctx context.Context, name string) error {
 // StartNode starts a node from whatever its data directory holds, unless it is running, and waits
 // until it is ready.
 func (cluster *Cluster) StartNode(ctx context.Context, name string) error {
-	if err := cluster.settleProcess(ctx, name); err != nil {
+	if err := cluster.waitForResponseOrExit(ctx, name); err != nil {
 		return err
 	}
 	if err := cluster.LaunchNode(ctx, name); err != nil {
@@ -94,11 +94,11 @@ func (cluster *Cluster) StartNode(ctx context.Context, name string) error {
 	return cluster.WaitUntilReady(ctx, name)
 }
 
-// settleProcess gives a node that has a process time to either answer or exit.
-func (cluster *Cluster) settleProcess(ctx context.Context, name string) error {
-	settleContext, cancel := context.WithTimeout(ctx, unresponsiveTimeout)
+// waitForResponseOrExit gives a node that has a process time to either answer or exit.
+func (cluster *Cluster) waitForResponseOrExit(ctx context.Context, name string) error {
+	waitContext, cancel := context.WithTimeout(ctx, unresponsiveTimeout)
 	defer cancel()
-	_ = cluster.WaitUntilReady(settleContext, name) // The caller looks at the pid.
+	_ = cluster.WaitUntilReady(waitContext, name) // The caller looks at the pid.
 	return ctx.Err()
 }
 
@@ -107,7 +107,7 @@ func (cluster *Cluster) StartAll(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	for _, member := range cluster.GetNodes() {
 		group.Go(func() error {
-			if err := cluster.settleProcess(groupContext, member.Name); err != nil || cluster.GetPID(member.Name) != 0 {
+			if err := cluster.waitForResponseOrExit(groupContext, member.Name); err != nil || cluster.GetPID(member.Name) != 0 {
 				return err
 			}
 			return cluster.StartNode(groupContext, member.Name)

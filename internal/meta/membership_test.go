@@ -52,15 +52,15 @@ func TestTimestampsFollowRealTimeOrderAcrossFailovers(t *testing.T) {
 		for range 3 {
 			callers.Go(func() {
 				for {
-					floor := highest.Load()
+					lowerBound := highest.Load()
 					timestamp, err := client.GetTimestamp(ctx)
 					if err != nil {
 						return
 					}
 					_, isDuplicate := seen.LoadOrStore(timestamp, true)
 					assert.False(t, isDuplicate)
-					assert.Greater(t, timestamp, floor)
-					highest.CompareAndSwap(floor, timestamp)
+					assert.Greater(t, timestamp, lowerBound)
+					highest.CompareAndSwap(lowerBound, timestamp)
 					time.Sleep(time.Millisecond)
 				}
 			})

@@ -65,13 +65,13 @@ func TestPausedLeaderGrantsNoStaleTimestamp(t *testing.T) {
 		require.NoError(t, client.Receive(&response))
 		require.Empty(t, response.Error)
 		require.NoError(t, processes.PauseNode(leader.Name))
-		floor := cluster.getTimestamp()
+		lowerBound := cluster.getTimestamp()
 		// The request waits in the socket, so the old leader reads it before it learns of its successor.
 		require.NoError(t, client.Send(&pb.TimestampRequest{Count: 1}))
 		require.NoError(t, processes.ResumeNode(leader.Name))
 		require.NoError(t, client.Receive(&response))
 		if response.Error == "" {
-			require.Greater(t, response.FirstTimestamp, floor)
+			require.Greater(t, response.FirstTimestamp, lowerBound)
 		}
 	}
 }

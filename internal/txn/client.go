@@ -51,8 +51,8 @@ type Client struct {
 	mutex sync.Mutex
 	// active maps each running transaction to its start timestamp, or to a lower bound until it has one.
 	active map[*Transaction]uint64
-	// floorTimestamp was issued before any transaction that is not in active starts.
-	floorTimestamp uint64
+	// minStartTimestamp was issued before any transaction that is not in active starts.
+	minStartTimestamp uint64
 	// spareIdentities are recent commit timestamps that no transaction has used as its start timestamp.
 	spareIdentities []identity
 }
@@ -92,7 +92,7 @@ func (client *Client) newTransaction() *Transaction {
 	transaction := &Transaction{client: client, beginTime: client.runtime.Now()}
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
-	client.active[transaction] = client.floorTimestamp
+	client.active[transaction] = client.minStartTimestamp
 	return transaction
 }
 
@@ -144,7 +144,7 @@ func (client *Client) publishHold(ctx context.Context, lease *metakv.LeaseID) er
 	}
 	client.mutex.Lock()
 	holdTimestamp := issued.timestamp
-	client.floorTimestamp = holdTimestamp
+	client.minStartTimestamp = holdTimestamp
 	for _, lowerBound := range client.active {
 		holdTimestamp = min(holdTimestamp, lowerBound)
 	}

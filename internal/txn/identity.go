@@ -93,5 +93,5 @@ func (client *Client) takeSpareIdentity(minTimestamp uint64) (spare identity, is
 		return identity{}, false
 	}
 	spare, client.spareIdentities = client.spareIdentities[last], client.spareIdentities[:last]
-	return spare, spare.timestamp >= max(minTimestamp, client.floorTimestamp, keys.AddDuration(client.newestTimestamp.Load(), -maxSpareTimestampAge))
+	return spare, spare.timestamp >= max(minTimestamp, client.minStartTimestamp, keys.AddDuration(client.newestTimestamp.Load(), -maxSpareTimestampAge))
 }

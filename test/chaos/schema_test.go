@@ -79,7 +79,7 @@ func TestOnePhaseCommitAfterBuildMaintainsIndex(t *testing.T) {
 	cluster := startCluster(t, clusterOptions{})
 	gateway, session := cluster.controllers["gateway-2"], cluster.openSession(1, false)
 	const update = "UPDATE shop.orders SET customer_id = customer_id + 1 WHERE id = 100"
-	// The first commits give the row's leader its floor.
+	// The first commits give the row's leader its low-water mark.
 	cluster.executeAll(session, update, update, update)
 	wait, answer := cluster.armTrigger(makeStopTrigger("txn.before_commit_primary"), gateway), make(chan error, 1)
 	cluster.background.Go(func() {

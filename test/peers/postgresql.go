@@ -29,8 +29,8 @@ import (
 const (
 	// unprivilegedID is the user and group "nobody". PostgreSQL refuses to run as root.
 	unprivilegedID = 65534
-	// settleDuration matches the warm-up of `rangefill bench` and its wait before the baseline.
-	settleDuration = 2 * time.Second
+	// warmUpDuration matches the warm-up of `rangefill bench` and its wait before the baseline.
+	warmUpDuration = 2 * time.Second
 )
 
 // postgreSQL is a temporary server that listens on a socket in its private directory.
@@ -238,7 +238,7 @@ func (server *postgreSQL) measureBuild(ctx context.Context, dataset workload.Dat
 			})
 			return err
 		})
-		if cmp.Or(started.Wait(groupContext), concurrency.Sleep(groupContext, concurrency.System, settleDuration)) != nil {
+		if cmp.Or(started.Wait(groupContext), concurrency.Sleep(groupContext, concurrency.System, warmUpDuration)) != nil {
 			return report, cmp.Or(traffic.Wait(), ctx.Err())
 		}
 	}
@@ -249,12 +249,12 @@ func (server *postgreSQL) measureBuild(ctx context.Context, dataset workload.Dat
 	end := time.Now()
 	report.BuildSeconds, report.BuildCPUSeconds = end.Sub(start).Seconds(), server.measureCPUSeconds()-initialCPUSeconds
 	if isLive {
-		_ = concurrency.Sleep(groupContext, concurrency.System, settleDuration+*baselineDuration)
+		_ = concurrency.Sleep(groupContext, concurrency.System, warmUpDuration+*baselineDuration)
 		stopTraffic()
 		if err := traffic.Wait(); err != nil {
 			return report, err
 		}
-		report.BuildTraffic, report.BaselineTraffic = new(samples.Summarize(start, end)), new(samples.Summarize(end.Add(settleDuration), time.Now()))
+		report.BuildTraffic, report.BaselineTraffic = new(samples.Summarize(start, end)), new(samples.Summarize(end.Add(warmUpDuration), time.Now()))
 	}
 	return report, server.executeStatements(ctx, "DROP INDEX shop.idx_customer", "CHECKPOINT")
 }

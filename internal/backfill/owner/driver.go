@@ -251,8 +251,8 @@ func (driver *driver) publishJob(ctx context.Context, current catalog.Table, nex
 	return err
 }
 
-// getSettledTable returns the current version of the table once no gateway uses an older one.
-func (driver *driver) getSettledTable(ctx context.Context) (catalog.Table, error) {
+// waitForSingleVersion returns the current version of the table once no gateway uses an older one.
+func (driver *driver) waitForSingleVersion(ctx context.Context) (catalog.Table, error) {
 	table, err := driver.catalog.GetTableByID(ctx, driver.job.TableId)
 	if err != nil {
 		return table, err

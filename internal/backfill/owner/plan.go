@@ -87,7 +87,7 @@ func (driver *driver) planJob(ctx context.Context) error {
 	// Another job's schema change does not invalidate the plan.
 	var backoff concurrency.Backoff
 	for {
-		current, err := driver.getSettledTable(ctx)
+		current, err := driver.waitForSingleVersion(ctx)
 		if err != nil {
 			return err
 		}

@@ -24,7 +24,7 @@ func setIndexStates(job *pb.Job, state pb.IndexState) {
 }
 
 func (driver *driver) publishWriteOnly(ctx context.Context) error {
-	table, err := driver.getSettledTable(ctx)
+	table, err := driver.waitForSingleVersion(ctx)
 	if err != nil {
 		return err
 	}
@@ -37,7 +37,7 @@ func (driver *driver) publishWriteOnly(ctx context.Context) error {
 // createBackfillSubtasks takes the barrier timestamp, after which every transaction maintains the
 // indexes, and writes the scan and ingest subtasks.
 func (driver *driver) createBackfillSubtasks(ctx context.Context) error {
-	table, err := driver.getSettledTable(ctx)
+	table, err := driver.waitForSingleVersion(ctx)
 	if err != nil {
 		return err
 	}
@@ -164,7 +164,7 @@ func (driver *driver) sealIndexes(ctx context.Context) error {
 	if len(selectUniqueIndexes(driver.job)) == 0 {
 		return driver.publishPublic(ctx)
 	}
-	table, err := driver.getSettledTable(ctx)
+	table, err := driver.waitForSingleVersion(ctx)
 	if err != nil {
 		return err
 	}
@@ -177,7 +177,7 @@ func (driver *driver) sealIndexes(ctx context.Context) error {
 }
 
 func (driver *driver) createValidationSubtasks(ctx context.Context) error {
-	if _, err := driver.getSettledTable(ctx); err != nil {
+	if _, err := driver.waitForSingleVersion(ctx); err != nil {
 		return err
 	}
 	var subtasks []*pb.Subtask
@@ -192,7 +192,7 @@ func (driver *driver) createValidationSubtasks(ctx context.Context) error {
 
 // publishPublic makes the indexes public, the job done and its runs garbage in one transaction.
 func (driver *driver) publishPublic(ctx context.Context) error {
-	table, err := driver.getSettledTable(ctx)
+	table, err := driver.waitForSingleVersion(ctx)
 	if err != nil {
 		return err
 	}
@@ -218,7 +218,7 @@ func (driver *driver) rollBack(ctx context.Context) error {
 	if driver.job.Step == pb.JobStep_JOB_STEP_PLAN && !driver.job.IsDrop {
 		return driver.finishRollback(ctx, nil, nil)
 	}
-	table, err := driver.getSettledTable(ctx)
+	table, err := driver.waitForSingleVersion(ctx)
 	if errors.Is(err, catalog.ErrTableNotFound) {
 		return driver.finishRollback(ctx, nil, nil)
 	} else if err != nil {

@@ -150,7 +150,7 @@ func TestNothingMovesWithoutNeedOrQuorum(t *testing.T) {
 	}
 }
 
-func TestLargeRangeIsSplitAndAbandonedMoveIsSettled(t *testing.T) {
+func TestLargeRangeIsSplitAndAbandonedMoveIsResolved(t *testing.T) {
 	model := newModel(4, 1)
 	model.addRange(1, 1, 2, 3).SizeBytes = 3*testRangeMaxBytes + 100
 	model.addRange(1, 2, 3, 4, 1).Route.Range.Replicas[3].Role = pb.ReplicaRole_REPLICA_ROLE_LEARNER

@@ -66,7 +66,7 @@ func BenchmarkManyRanges(b *testing.B) {
 		cluster.startStore(1)
 		cluster.waitUntil("the store has recovered", func() error {
 			if cluster.getProcess(1).manager.GetRecoveringCount() > 0 {
-				return errors.New("replicas abstain")
+				return errors.New("replicas are recovering")
 			}
 			return nil
 		})
