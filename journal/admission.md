@@ -81,7 +81,7 @@ It was hidden behind the scheduler. Six logs syncing beside direct writes of 6 M
 | The same; the log overwrites with `O_DIRECT` and `O_DSYNC` | 700 | 0.31 | 0.88 |
 
 The disk carries the build's bytes with little harm if they arrive evenly. That led to the duty cycle
-below 1, to the Raft journal, and to writes of 256 KB while paced (at budget 0.3, sync p99 fell from 3.4 to
+below 1, to the Raft WAL, and to writes of 256 KB while paced (at budget 0.3, sync p99 fell from 3.4 to
 2.0 ms, and the build slowed from 8.4 to 9.6 s). The idle I/O class could not be judged, because the disk was
 rate-limited during those samples.
 

@@ -102,6 +102,6 @@ built. A larger gain needs a bulk transport without 16 KiB HTTP/2 frames.
 
 ## Damage
 
-A damaged segment is replaced by name from a peer. A file that a snapshot or a fold produced may
+A damaged segment is replaced by name from a peer. A file that a snapshot or a compaction produced may
 have no namesake on any peer. The replica is then replaced in place by a snapshot; see
 [dependency-and-safety-review.md](dependency-and-safety-review.md).

@@ -4,7 +4,7 @@ Every failure of `test/chaos`, with its cause. Seeds refer to the schedule at th
 
 | Found by | Symptom | Cause | Fix |
 |---|---|---|---|
-| `TestChaos` seed 3 of the first six (power loss of a store under churn) | Two minutes after the restart, 15 replicas still answered no read. The SQL history was clean, because the other two voters served everything; only the per-replica comparison noticed. | A restarted replica abstains until every other voter has reported its status. Replies from the leader reset the timer that repeats the request, so one lost request to the third voter was never repeated. | 9241b90, made independently while the seed ran: the requests have their own timer. |
+| `TestChaos` seed 3 of the first six (power loss of a store under churn) | Two minutes after the restart, 15 replicas still answered no read. The SQL history was clean, because the other two voters served everything; only the per-replica comparison noticed. | A restarted replica does not vote until every other voter has reported its status. Replies from the leader reset the timer that repeats the request, so one lost request to the third voter was never repeated. | 9241b90, made independently while the seed ran: the requests have their own timer. |
 | `TestChaos` seed 170 and `TestContinuousFaults` seed 30, among others, at be889c0 | A store exited at startup: `rpc not supported for learner`. | A meta node with an empty or old disk rejoins as a learner, and etcd's interceptor then rejects our own Meta RPCs on that port. Only the etcd store knew that error as transient. | 6f2354e: every call through `rpc.Failover` skips a learner. |
 | The same run, the first on other machines | Nodes failed to start or restart: `address already in use`. | Local clusters assumed that ephemeral ports start at 32768. Those machines use 16384 to 32767, so outgoing connections took reserved ports. | 25a5a38: the range is read from the kernel. |
 | `TestChaos` seed 82 at 25a5a38 (hung, then slow disk under churn) | The scan stopped for good at 99%. The range directory had a permanent hole. | Inferred from the source: only a replica that led at apply reported a split's child. If all applied the split as followers, the shrunk parent evicted the old entry, and the idle child elects a leader only on a request, which nobody could route. | 906ff7c: every replica reports the child, and the audit reports every replica again in turn. |
@@ -44,7 +44,7 @@ million rows, churn at 5 operations/s, and `historycheck` on a fifth VM througho
 1. All four VMs lost power at 1,065,637 scanned rows and again at 1,003,152 ingested rows. The job
    resumed from exactly those checkpoints and became public.
 2. For a second index, all four lost power between 0.1 and 0.7 s after `CREATE INDEX` returned, and one
-   was then destroyed. `index verify` did not answer within 25 s, because restarted replicas abstain
+   was then destroyed. `index verify` did not answer within 25 s, because restarted replicas do not vote
    until the destroyed store is declared lost. After `cluster remove-node`, both indexes verified.
 3. A unique index was built through a symmetric and two one-way partitions, packet loss with
    duplication and reordering, a disk capped at 30 operations/s and one more power loss.

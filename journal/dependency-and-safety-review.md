@@ -16,7 +16,7 @@ that random fault tests are unlikely to reach.
 The last three rows were later checked against the source, which found one defect:
 [raft-pebble-grpc-review.md](raft-pebble-grpc-review.md).
 
-Read without finding a defect: two-phase commit, the determinism of MVCC garbage collection and folding
+Read without finding a defect: two-phase commit, the determinism of MVCC garbage collection and compaction
 across replicas, schema leases, `DROP` and `TRUNCATE`, `kvclient`, the timestamp oracle, meta membership,
 keyspace drop, `store/files`, the build owner, and range split, merge and snapshot.
 
@@ -28,7 +28,7 @@ keyspace drop, `store/files`, the build owner, and range split, merge and snapsh
 | 2 | An entry of a `UNIQUE` index under construction was not checked when only its spelling changed. It could move past the validation scan. | `TestIndexes/respelled_entry` |
 | 3 | When a commit group failed, its last member did not get a conflict, although it had read the other members' uncommitted writes. | `TestTransactionsOnACluster/failed_group_reveals_nothing` |
 | 4 | The catalog and the build queue retried a transaction that etcd rejects as invalid, such as an oversized one, for ever. | `TestOversizedDefinitionIsRefusedAtOnce` (not run before the fix) |
-| 5 | A new range on a store that had ever restarted abstained while another store was down. On three stores with one down, `CREATE TABLE`, `INSERT` and `SELECT` did not return in 20 s; they now take 0.16 s. | `TestNewRangeOnRestartedStoresNeedsOnlyQuorum`, `TestNewRangeAbstainsIfRequestedOfEarlierProcess` |
+| 5 | A new range on a store that had ever restarted did not vote while another store was down. On three stores with one down, `CREATE TABLE`, `INSERT` and `SELECT` did not return in 20 s; they now take 0.16 s. | `TestNewRangeOnRestartedStoresNeedsOnlyQuorum`, `TestNewRangeAbstainsIfRequestedOfEarlierProcess` |
 | 6 | A damaged segment with no file of the same name on a peer needed an operator. | `TestDamagedReplicasAreReplacedInPlace`, `TestDamagedLeaderDoesNotBlockSnapshots`, `TestUnreadableSegmentWithoutNamesakeIsReportedAsDamage` |
 | 7 | Integer arithmetic wrapped: `200-250` returned 18446744073709551566. `UPDATE` stored 127 for a `TINYINT` of 300, and 255 for an unsigned one of -1. | `TestArithmeticIsExactOrOutOfRange`, `gateway/testdata/numbers.sql` |
 | 8 | `SUM`, `GREATEST`, `LEAST` and JSON integers went through `float64`. `GREATEST` of a `DATETIME` and a string returned 0. `ABS` of a `TINYINT` of -128 returned -128. | `gateway/testdata/numbers.sql` |
@@ -48,14 +48,14 @@ The changes after f2cd0e5 were read in the same way. No reachable defect was fou
 speculative reads, spare timestamps, lazy secondary commits, commit groups and their known rows, the lock
 probe of garbage collection, the framed transport, the timestamp batches or the plan cache. The cases
 included leader changes, splits, merges, follower reads, resent requests and released schema leases. The
-journal has its own section in [raft-pebble-grpc-review.md](raft-pebble-grpc-review.md#the-raft-journal).
+WAL has its own section in [raft-pebble-grpc-review.md](raft-pebble-grpc-review.md#the-raft-wal).
 
 | | Defect | Test |
 |---|---|---|
 | 14 | The number and the lengths of a block's columns had no checksum. Two damaged bytes in a segment put another, intact column in the position of the keys, and a point read missed its row without an error. | `FuzzDamagedFile`, last seed |
 | 15 | A forwarded statement ran with the default collation if its session had chosen `utf8mb4_0900_bin`, the engine's default. A statement of `PREPARE` was parsed again in a later `sql_mode`. | `TestForwardedStatementsKeepTheirSession` |
 | 16 | An unknown collation id in a forwarded parameter crashed the home gateway. | `FuzzDecodeBindings` |
-| 17 | A fold discarded an empty segment at or above the safe point, whose timestamp verifies speculative reads, so replicas could decide a commit differently. SQL does not reach this, because tables are loaded only into new keyspaces. | `TestVerificationOfAReadIsIndependentOfFolds` |
+| 17 | A compaction discarded an empty segment at or above the safe point, whose timestamp verifies speculative reads, so replicas could decide a commit differently. SQL does not reach this, because tables are loaded only into new keyspaces. | `TestVerificationOfAReadIsIndependentOfFolds` |
 | 18 | A data directory with the previous blocks, keys and log was opened without an error. `format_version` is now 2 and must match. | `TestDataDirectoryBelongsToOneNode` |
 
 ## Replacing a damaged replica

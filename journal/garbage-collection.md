@@ -1,4 +1,4 @@
-# Garbage collection and folding
+# Garbage collection and compaction
 
 ## Problem
 
@@ -12,7 +12,7 @@ Only the safe point is replicated. A leader proposes it when the range's statist
 quarter of delta has become collectable, for at most 64 ranges per round. Each replica then collects
 by itself. Replicating the deletions would send every dead key through Raft.
 
-Once the old versions number an eighth of the base rows, the replica **folds**: it writes the rows
+Once the old versions number an eighth of the base rows, the replica **compacts**: it writes the rows
 visible just below the safe point to new segments with that timestamp. Every older version in delta
 is then redundant under the ordinary read rule, so the deletions need not be atomic with the new
 segment. They follow in batches of 1,024, and a crash between any two is harmless.
@@ -25,11 +25,11 @@ segment. They follow in batches of 1,024, and a crash between any two is harmles
   "rolled back" could be false.
 - **A tombstone must go last.** A batch may end in the middle of a key, and deleting the tombstone
   before the versions under it would resurrect the row.
-- **A snapshot can replace the replica during a fold.** Comparing segment lists does not detect it when
-  both are empty. The sender may have dropped a row together with its tombstone, and the fold would
+- **A snapshot can replace the replica during a compaction.** Comparing segment lists does not detect it when
+  both are empty. The sender may have dropped a row together with its tombstone, and the compaction would
   bring the row back. Every local rewrite therefore sets a random id, which snapshots carry, and a
   collection stops if the id or the epoch changes.
-- **A delayed prewrite can leave a lock below the safe point.** A fold stops at it.
+- **A delayed prewrite can leave a lock below the safe point.** A compaction stops at it.
 
 `TestEngineMatchesReference` checks these against a reference that never collects. It interleaves
 transactions, delayed duplicates, ingests, splits and merges with the batches of a collection.
@@ -68,9 +68,9 @@ virtual machine, with a pause inserted before the build, one run each:
 | No rewrites | 0.66, 0.69 | 1,197, 1,217 |
 | None | 1.94 | 2,830 |
 | 6 s | 1.05 | 2,160 |
-| 130 s, so that delta has been folded | 0.59 | 1,110 |
+| 130 s, so that delta has been compacted | 0.59 | 1,110 |
 
 Two changes to the scan took it from 1,210 to 1,000 ns per row of three versions, in one profile each of
 one million rows: Pebble's `NextPrefix` instead of stepping over old versions, and trying
 the next base row before a binary search for a shadowed key. Seven tenths of the rest is
-Pebble's iterator, so only a fold removes it.
+Pebble's iterator, so only a compaction removes it.

@@ -21,7 +21,7 @@ outside the product, and compared it with the ranges' answers on 1 million skewe
 
 The ranges won. A histogram is worst for new values, needs a refresh, and does not exist for primary keys or indexes created with their table.
 The ranges cost a round trip, so a statement first reads 256 entries and asks only if there are more. They overestimate after deletions, until delta is
-folded into base.
+compacted into base.
 
 ## Wrong guesses
 

@@ -31,7 +31,7 @@ acceptance of the loss ends the wait.
 - Raft cannot lower a follower's match index, and panics at a commit index beyond the log. A replica
   that finds itself behind its match index raises its term, which makes the leader start over.
 - A replica that a split, a snapshot or a repeated `CreateRanges` creates may have existed in the
-  forgotten interval. It abstains too, unless the split is later than every log reported at recovery.
+  forgotten interval. It is recovering too, unless the split is later than every log reported at recovery.
 - A destroyed replica's answer does not count, because its log is unknown. The newest descriptor
   among the answers decides who must answer.
 - A reported position may include an unsynced entry that its holder then loses. Positions are therefore

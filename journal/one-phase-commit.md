@@ -4,7 +4,7 @@
 
 An autocommit update took a start timestamp, a confirmed read, a prewrite per range, a commit
 timestamp and a commit per range. The benchmark's mix cost 2 log entries per write without an index and
-3.9 with one, and left no CPU for a build. [docs/architecture.md](../docs/architecture.md#transactions)
+3.9 with one, and left no CPU for a build. [docs/transactions.md](../docs/transactions.md)
 has the resulting protocol and its argument.
 
 ## Options for the commit timestamp
@@ -22,7 +22,7 @@ r while a commit at c < r is in flight. A later read without a timestamp would m
 the earlier transaction would then see it, which contradicts real time. Every read that reaches a
 client therefore keeps its timestamp, and a duplicate-key error counts as a read.
 
-A follower's read carries no timestamp to the leader. It makes the leader take a new floor instead, so
+A follower's read carries no timestamp to the leader. It makes the leader take a new low-water mark instead, so
 the commits of about one oracle round trip take two phases. Only bulk scans use followers.
 
 ## Measurements

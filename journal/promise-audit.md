@@ -3,7 +3,7 @@
 The promises below were listed from the design and the docs by a model that wrote none of the product.
 The whole check ran at e535a94, found one lost write in the SQL layer, and ran again at **f3b25ae**, after
 the fix. No run with faults broke a guarantee. An [earlier audit](#the-first-audit) predates one-phase commit,
-forwarding, the Raft journal and frames.
+forwarding, the Raft WAL and frames.
 
 ## Runs
 
@@ -23,7 +23,7 @@ At f3b25ae the `TestChaos` seeds recorded 1,258,978 statements and 220,940 trans
 unknown outcome, and 1,512 faults landed within a build. The ledger test recorded 128,193 acknowledged transfers,
 all visible, and 17,294 failed ones, none visible. The hot-row seeds recorded 445,941 acknowledged appends through
 182 builds; their gateways counted 367,730 one-phase commits, 30,027 fallbacks and 193,197 forwarded statements.
-Speculative reads, lazy commits and journal replays have no counter. The removals below show that the first and the
+Speculative reads, lazy commits and WAL replays have no counter. The removals below show that the first and the
 last are exercised.
 
 ## Promises
@@ -39,7 +39,7 @@ The results are for f3b25ae.
 | G4: at most one checkpoint per subtask is redone | Row counts at the stores in the redo tests; checkpoints before and after real power loss | Holds, as a sum over the interrupted subtasks |
 | G5: failure only by full rollback; no half-built index in use | Pause, cancel or crash before every owner write; probes of plans, hints and `SHOW INDEX` | Holds |
 | G6: no acknowledged write is lost; an old or empty disk catches up | Final read of every history; `TestOldOrEmptyDiskDoesNotFormQuorum` | Holds under faults. **Violated at e535a94** by one kind of `UPDATE` (failure 3). |
-| An entry in the Raft journal survives power loss | Injected and real power loss under load | Holds. A torn frame is tested only by a unit test. |
+| An entry in the Raft WAL survives power loss | Injected and real power loss under load | Holds. A torn frame is tested only by a unit test. |
 | A read sees exactly the commits at or below its timestamp, one-phase commits included | Hot rows: repeated point, span and index reads in one snapshot | Holds |
 | A write without a snapshot, or in a commit group, takes effect at one instant | Hot rows: appends, unmatched conditions and duplicate-key errors fit one serial order | Holds |
 | A forwarded statement runs at most once; a lost response closes the connection | Hot rows; `TestHomeGatewayFailsMidStatement` | Holds |
@@ -92,7 +92,7 @@ Each safeguard was removed by a temporary patch, between 7d12c04 and 071da7b.
 | A read's wait for an appended commit | Fails, 1 of 1 | |
 | The check of a speculative read at apply | Fails, 1 of 1 | |
 | The second read that confirms a speculative one | Fails, 1 of 1 | |
-| The journal's sync; its replay | Fails, 1 of 1 each | |
+| The WAL's sync; its replay | Fails, 1 of 1 each | |
 | Sending a forwarded statement only once | Passed 3 seeds; fails 1 of 1 since faults aim at that step | `TestHomeGatewayFailsMidStatement` |
 | Tracking of scans | Passes 2 seeds | `TestOnePhaseCommitAfterBuildMaintainsIndex`, 4 of 4 runs |
 | Tracking of followers' reads only | Not run | The same, 2 of 4; the new `TestOnePhaseCommitsAfterFollowerScansMaintainIndex`, 4 of 4 |
@@ -138,7 +138,7 @@ ranges, churn at 5 operations/s, and `historycheck --clients 48 --interval 10ms`
 After `cluster remove-node`, all three indexes verified under load. The history (126,020 statements, 17,394
 transactions, 483 unknown outcomes) had no violation, and the table matched the indexes on 1,143 replicas.
 On these machines a direct write survives power loss even without a sync, so only the injected power loss
-tests the journal's sync.
+tests the WAL's sync.
 
 ## The first audit
 

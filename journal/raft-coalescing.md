@@ -71,7 +71,7 @@ An 8-core AMD EPYC virtual machine with 3 stores and 2 gateways, 1 million rows 
 The guess was that hand-offs were most of the cost. They were 6%: most wakeups come from sockets and
 from the disk, and a store's profile stays flat (event loop 19%, applies 17%, Go scheduler 14%, syncs 12%).
 
-With [the journal](raft-log-storage.md) the loop is 18 to 22% busy at 7,000 statements/s on 6 stores, so it
+With [the WAL](raft-log-storage.md) the loop is 18 to 22% busy at 7,000 statements/s on 6 stores, so it
 was not sharded. `rangefill_raft_event_loop_busy_seconds_total` shows its load. Non-urgent proposals were
 not built either, because lazy commits travel inside other commands.
 

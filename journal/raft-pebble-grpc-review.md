@@ -53,7 +53,7 @@ on it. A power loss in between is the case that `rejectLeaderAfterLogLoss` handl
 
 `SingleDelete` is not used.
 
-## The Raft journal
+## The Raft WAL
 
 **Defect: row data could be replayed as a log entry.** A recycled file keeps its old bytes, and its next
 sequence number was predictable. A row that held a frame with that number, at the block boundary after the
@@ -69,7 +69,7 @@ last real frame, was appended to a log at the next restart. The numbers now rise
 | A full disk delays a write, and a failed sync stops the store. | `diskSpaceGuard`, `runSyncer` | Confirmed. |
 
 Damage in the middle of a file looks like a torn write. The later frames are dropped, with a warning only if
-their entries had been applied. The replica then abstains like one on an old disk, which protects an
+their entries had been applied. The replica then recovers like one on an old disk, which protects an
 acknowledged write only while another voter has it.
 
 ## gRPC v1.84.0

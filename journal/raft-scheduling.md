@@ -56,7 +56,7 @@ periodic traffic, every state that needs repair must have someone who stays awak
 
 | Bug | Test |
 |---|---|
-| A restarted replica repeated its status requests on the timer that the leader's replies reset. After one lost request to the other voter it abstained for ever. | `TestRecoveryRepeatsLostStatusRequestWhileLeaderIsKnown` |
+| A restarted replica repeated its status requests on the timer that the leader's replies reset. After one lost request to the other voter it stayed recovering for ever. | `TestRecoveryRepeatsLostStatusRequestWhileLeaderIsKnown` |
 | After a cluster restart, a lagging replica with a request might not campaign, and the others had no reason to. | `TestLaggingReplicaWakesIdleGroupAfterClusterRestart` |
 | A restored disk lacked a replica of an idle range. The leader's match index said that it was up to date, so nothing was sent. | `TestOldDiskGetsBackReplicaOfIdleRange` |
 | A replica that had never heard from a leader was removed unnoticed, and the audit skipped it. | `TestRemovedReplicaThatNeverHadLeaderIsDestroyed` |

@@ -1,6 +1,6 @@
 # Simplification and first use
 
-One-phase commit, frames, hot-row forwarding, the Raft journal and the default collation added about 10,000 lines of
+One-phase commit, frames, hot-row forwarding, the Raft WAL and the default collation added about 10,000 lines of
 hand-written Go and removed 3,000. A model that wrote none of them then reviewed the tree, from ce42fe8.
 It read most of the new files outside the build's data path, and searched the whole tree with tools.
 
