@@ -70,14 +70,14 @@ func (connection *connection) serveClient() {
 		if cause := recover(); cause != nil {
 			slog.Error("connection panicked", "connection_id", connection.id, "panic", cause, "stack", string(debug.Stack()))
 		}
-		connection.stream.endTurn()
+		connection.stream.releasePermit()
 		connection.cancel()
 		connection.closeSession()
 	}()
 	connection.logIn(func() (wire.Login, error) {
 		return connection.protocol.ReadLogin(connection.ctx, serverVersion, connection.id, connection.server.tlsConfig)
 	})
-	connection.stream.endTurn()
+	connection.stream.releasePermit()
 	connection.stream.isLoggedIn = true
 	admitLength := connection.admitPacketLength
 	for connection.finishReply() == nil && connection.ctx.Err() == nil {

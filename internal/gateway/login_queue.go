@@ -24,7 +24,7 @@ type loginQueue struct {
 	waiters []chan struct{}
 }
 
-func (queue *loginQueue) acquireTurn(ctx context.Context) error {
+func (queue *loginQueue) acquirePermit(ctx context.Context) error {
 	queue.mutex.Lock()
 	if !queue.isHeld {
 		queue.isHeld = true
@@ -49,7 +49,7 @@ func (queue *loginQueue) acquireTurn(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (queue *loginQueue) releaseTurn() {
+func (queue *loginQueue) releasePermit() {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	last := len(queue.waiters) - 1
@@ -59,17 +59,17 @@ func (queue *loginQueue) releaseTurn() {
 	}
 }
 
-// loginSocket makes a login take a turn between each read and its next input or output.
+// loginSocket makes a login hold a permit between each read and its next input or output.
 type loginSocket struct {
 	net.Conn
 	connection *connection
 	isLoggedIn bool
-	// turnStartUptime is 0 without a turn.
-	turnStartUptime int64
+	// permitStartUptime is 0 without a permit.
+	permitStartUptime int64
 }
 
 func (socket *loginSocket) Read(buffer []byte) (int, error) {
-	socket.endTurn()
+	socket.releasePermit()
 	count, err := socket.Conn.Read(buffer)
 	current := socket.connection
 	if socket.isLoggedIn || err != nil || !current.server.writeQueue.isOverloaded() && !current.server.readQueue.isOverloaded() {
@@ -78,26 +78,26 @@ func (socket *loginSocket) Read(buffer []byte) (int, error) {
 	// The watchdog cancels the wait if the client leaves.
 	current.computingSince.Store(getUptime())
 	defer current.computingSince.Store(0)
-	if err := current.server.logins.acquireTurn(current.ctx); err != nil {
+	if err := current.server.logins.acquirePermit(current.ctx); err != nil {
 		return 0, err
 	}
-	socket.turnStartUptime = getUptime()
+	socket.permitStartUptime = getUptime()
 	return count, nil
 }
 
 func (socket *loginSocket) Write(data []byte) (int, error) {
-	socket.endTurn()
+	socket.releasePermit()
 	return socket.Conn.Write(data)
 }
 
-func (socket *loginSocket) endTurn() {
-	if socket.turnStartUptime != 0 {
-		pause := min(loginPauseFactor*time.Duration(getUptime()-socket.turnStartUptime), maxLoginPause)
+func (socket *loginSocket) releasePermit() {
+	if socket.permitStartUptime != 0 {
+		pause := min(loginPauseFactor*time.Duration(getUptime()-socket.permitStartUptime), maxLoginPause)
 		if logins := &socket.connection.server.logins; pause < time.Millisecond {
-			logins.releaseTurn()
+			logins.releasePermit()
 		} else {
-			time.AfterFunc(pause, logins.releaseTurn)
+			time.AfterFunc(pause, logins.releasePermit)
 		}
-		socket.turnStartUptime = 0
+		socket.permitStartUptime = 0
 	}
 }

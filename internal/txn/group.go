@@ -15,7 +15,7 @@ import (
 const (
 	maxRetryKeyCount = 16
 	// maxGroupDuration limits how long a group accepts members, from the end of its first one. With
-	// its commit, the group must fit in one turn at the leader.
+	// its commit, the group must finish before its row lock expires at the leader.
 	maxGroupDuration = 100 * time.Millisecond
 	maxGroupBytes    = 32 << 20
 )

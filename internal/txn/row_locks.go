@@ -9,18 +9,18 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// A transaction that is about to write a row first waits for its turn at the row's leader, so that it reads
+// A transaction that is about to write a row first waits for its row lock at the row's leader, so that it reads
 // the row after the previous writer's commit. No guarantee depends on that: the commit checks for conflicts.
 
 const (
-	// The turn of an explicit transaction is short, because its client may be idle or in a deadlock.
+	// The row lock of an explicit transaction is short, because its client may be idle or in a deadlock.
 	minHoldDuration    = 250 * time.Millisecond
 	holdRoundTripCount = 100
-	// An autocommit statement is neither. If its turn expired under load, each commit would fail the next one.
+	// An autocommit statement is neither. If its row lock expired under load, each commit would fail the next one.
 	statementHoldDuration = 2 * time.Second
 )
 
-// rowLocks are the turns that a transaction has requested. The members of a commit group pass them on.
+// rowLocks are the row locks that a transaction has requested. The members of a commit group pass them on.
 type rowLocks struct {
 	ownerID uint64
 	// rows ascend.

@@ -21,8 +21,8 @@ const (
 	maintenanceInterval = time.Second
 	// A file is defragmented once half of it is free, and that is more than 1/minFreeDivisor of the limit.
 	minFreeDivisor = 32
-	// A member applies nothing while it defragments, so each has its own turn of defragmentationTurn.
-	defragmentationTurn = time.Minute
+	// A member applies nothing while it defragments, so each has its own time slot of defragmentationSlotDuration.
+	defragmentationSlotDuration = time.Minute
 )
 
 var databaseUsageRatio = promauto.NewGauge(prometheus.GaugeOpts{
@@ -41,7 +41,7 @@ func (member *Member) maintainDatabase(ctx context.Context, server *etcdserver.E
 		sizeBytes := server.Backend().Size()
 		freeBytes := sizeBytes - server.Backend().SizeInUse()
 		isUrgent := len(alarms) > 0 || sizeBytes > maxBytes/4*3
-		if freeBytes > maxBytes/minFreeDivisor && (len(alarms) > 0 || freeBytes > sizeBytes/2 && (isUrgent || isOwnTurn(server))) {
+		if freeBytes > maxBytes/minFreeDivisor && (len(alarms) > 0 || freeBytes > sizeBytes/2 && (isUrgent || isOwnTimeSlot(server))) {
 			if !isUrgent {
 				member.transferLeadership(server)
 			}
@@ -59,8 +59,8 @@ func (member *Member) maintainDatabase(ctx context.Context, server *etcdserver.E
 	}
 }
 
-func isOwnTurn(server *etcdserver.EtcdServer) bool {
+func isOwnTimeSlot(server *etcdserver.EtcdServer) bool {
 	members := server.Cluster().Members()
 	index := slices.IndexFunc(members, func(peer *membership.Member) bool { return peer.ID == server.MemberID() })
-	return index >= 0 && time.Now().UnixNano()/int64(defragmentationTurn)%int64(len(members)) == int64(index)
+	return index >= 0 && time.Now().UnixNano()/int64(defragmentationSlotDuration)%int64(len(members)) == int64(index)
 }

@@ -35,7 +35,7 @@ func TestPauseHoldsUnitsUntilItEnds(t *testing.T) {
 		controller := NewController(concurrency.System)
 		controller.setBudget(pacing.Paused)
 		time.AfterFunc(200*time.Millisecond, func() { controller.setBudget(1) })
-		require.NoError(t, controller.Maintenance.WaitForTurn(t.Context(), 0))
+		require.NoError(t, controller.Maintenance.WaitForAdmission(t.Context(), 0))
 		require.Equal(t, 210*time.Millisecond, runUnits(t, controller, 1))
 	})
 }
@@ -49,7 +49,7 @@ func TestFractionalBudgetSetsTheDutyCycle(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()
 		require.ErrorIs(t, controller.RunUnit(ctx, nil), context.DeadlineExceeded)
-		require.NoError(t, controller.WaitForTurn(t.Context(), time.Millisecond))
+		require.NoError(t, controller.WaitForAdmission(t.Context(), time.Millisecond))
 		require.Equal(t, 14*time.Millisecond, runUnits(t, controller, 1))
 	})
 }

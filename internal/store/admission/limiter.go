@@ -91,9 +91,9 @@ func (limiter *Limiter) RunUnit(ctx context.Context, unit func() error) error {
 	return unit()
 }
 
-// WaitForTurn admits work that mostly waits, such as a proposal or a group commit, and charges it
+// WaitForAdmission admits work that mostly waits, such as a proposal or a group commit, and charges it
 // as a unit of the given cost. The work itself holds no slot. It returns nil or ctx.Err().
-func (limiter *Limiter) WaitForTurn(ctx context.Context, cost time.Duration) error {
+func (limiter *Limiter) WaitForAdmission(ctx context.Context, cost time.Duration) error {
 	if err := limiter.acquireSlot(ctx); err != nil {
 		return err
 	}

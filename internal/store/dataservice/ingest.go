@@ -43,7 +43,7 @@ func (service *Service) runPerRange(ctx context.Context, claim *pb.Claim, count 
 	results := make([]*pb.RangeResult, count)
 	for first := 0; first < count; first += maxConcurrentRangeCount {
 		end := min(first+maxConcurrentRangeCount, count)
-		err := service.admission.WaitForTurn(ctx, logWriteCost*time.Duration(end-first))
+		err := service.admission.WaitForAdmission(ctx, logWriteCost*time.Duration(end-first))
 		if err == nil {
 			err = service.confirmClaim(ctx, claim)
 		}

@@ -1,7 +1,7 @@
 package dataservice
 
-// The writers of a row take turns at its leader, from their read to their commit. The queues are in
-// memory and advisory: the commit still checks for conflicts, so a lost turn costs only a retry. See journal/hot-rows.md.
+// The writers of a row hold its row lock at the leader, from their read to their commit. The queues are in
+// memory and advisory: the commit still checks for conflicts, so a lost row lock costs only a retry. See journal/hot-rows.md.
 
 import (
 	"context"
@@ -21,7 +21,7 @@ const (
 	rowSweepInterval  = 50 * time.Millisecond
 )
 
-// rowRequest is a read that waits for its turn.
+// rowRequest is a read that waits for its row lock.
 type rowRequest interface {
 	// startRead returns false if the client has gone.
 	startRead() bool
@@ -32,7 +32,7 @@ type rowRequest interface {
 
 type rowOwner struct {
 	id uint64
-	// sinceUptime is the start of the turn or of the current wait.
+	// sinceUptime is the start of the row lock or of the current wait.
 	sinceUptime time.Duration
 	// request is nil once it has been started or answered. lastRequest stays.
 	request, lastRequest rowRequest
@@ -52,7 +52,7 @@ func newRowQueues(runtime concurrency.Runtime) *rowQueues {
 	return &rowQueues{runtime: runtime, hasWork: runtime.NewSignal(), owners: map[string][]rowOwner{}}
 }
 
-// acquireRow starts request when it is the owner's turn.
+// acquireRow starts request once the owner holds the row lock.
 func (queues *rowQueues) acquireRow(key []byte, ownerID uint64, request rowRequest) {
 	queues.mutex.Lock()
 	if len(queues.owners) == 0 {
@@ -93,7 +93,7 @@ func (queues *rowQueues) releaseRow(key []byte, ownerID uint64) bool {
 	}
 }
 
-// removeOwner returns the owner whose turn begins, or the zero value.
+// removeOwner returns the owner that now holds the row lock, or the zero value.
 func (queues *rowQueues) removeOwner(key []byte, ownerID uint64) (next rowOwner) {
 	queues.mutex.Lock()
 	defer queues.mutex.Unlock()
@@ -111,7 +111,7 @@ func (queues *rowQueues) removeOwner(key []byte, ownerID uint64) (next rowOwner)
 	return next
 }
 
-// expireOwners ends the turns and answers the requests that are too old.
+// expireOwners releases the row locks and answers the requests that are too old.
 func (queues *rowQueues) expireOwners() (isEmpty bool) {
 	var overdueRequests []rowRequest
 	var expiredKeys []string

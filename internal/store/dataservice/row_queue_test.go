@@ -56,7 +56,7 @@ func TestRowQueueServesOwnersInOrder(t *testing.T) {
 	require.False(t, queues.expireOwners())
 	requireEvents("start disconnected", "start last")
 	queues.releaseRow(key, 1)
-	require.True(t, queues.isHeld(key), "an expired owner released its successor's turn")
+	require.True(t, queues.isHeld(key), "an expired owner released its successor's row lock")
 	queues.releaseRow(key, 4)
 	require.True(t, queues.expireOwners())
 }

@@ -84,7 +84,7 @@ func (service *Service) commitFile(ctx context.Context, writer *files.Writer) er
 	if !writer.IsInline() {
 		return service.admission.RunUnit(ctx, writer.Commit)
 	}
-	if err := service.admission.WaitForTurn(ctx, logWriteCost); err != nil {
+	if err := service.admission.WaitForAdmission(ctx, logWriteCost); err != nil {
 		return err
 	}
 	return writer.Commit()
