@@ -1,8 +1,10 @@
 package txn
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"slices"
 
 	"rangefill/internal/rpc/pb"
 )
@@ -35,9 +37,23 @@ func (transaction *Transaction) RefreshReads(ctx context.Context, checkSnapshot 
 	return nil
 }
 
+type rowsAtTimestamp struct {
+	timestamp uint64
+	rowKeys   [][]byte
+}
+
+func (transaction *Transaction) recordRefreshedWrite(rowKey []byte) {
+	recorded := transaction.refreshedWrites
+	if len(recorded) == 0 || recorded[len(recorded)-1].timestamp != transaction.refreshedTimestamp {
+		recorded = append(recorded, rowsAtTimestamp{timestamp: transaction.refreshedTimestamp})
+	}
+	last := &recorded[len(recorded)-1]
+	last.rowKeys, transaction.refreshedWrites = append(last.rowKeys, rowKey), recorded
+}
+
 // CheckWrittenRows returns a *ConflictError if a row in span that the transaction has written or locked
-// differs between its start and its read timestamp. The commit would fail, and until then an index of those rows
-// would combine the entries of both writers.
+// differs between its start, that write and its read timestamp. The commit would fail, and until then an
+// index of those rows would combine the entries of both writers.
 func (transaction *Transaction) CheckWrittenRows(ctx context.Context, span *pb.Span) error {
 	if transaction.getReadTimestamp() == transaction.identity.timestamp {
 		return nil
@@ -52,13 +68,29 @@ func (transaction *Transaction) CheckWrittenRows(ctx context.Context, span *pb.S
 	if len(rowKeys) == 0 {
 		return nil
 	}
+	for _, rows := range append(transaction.refreshedWrites, rowsAtTimestamp{transaction.refreshedTimestamp, rowKeys}) {
+		if err := transaction.checkUnchanged(ctx, rows); err != nil {
+			return err
+		}
+	}
+	transaction.refreshedWrites = nil
+	return nil
+}
+
+// checkUnchanged compares rows with the start timestamp, except those whose write was rolled back.
+func (transaction *Transaction) checkUnchanged(ctx context.Context, rows rowsAtTimestamp) error {
+	rowKeys := slices.CompactFunc(slices.SortedFunc(slices.Values(rows.rowKeys), bytes.Compare), bytes.Equal)
+	rowKeys = slices.DeleteFunc(rowKeys, func(key []byte) bool { return !transaction.writes.Has(write{key: key}) })
+	if len(rowKeys) == 0 || rows.timestamp <= transaction.identity.timestamp {
+		return nil
+	}
 	ctx, cancel := transaction.client.runtime.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	expectedPairs, err := transaction.client.kv.Get(ctx, transaction.identity.timestamp, rowKeys)
 	if err != nil {
 		return convertError(err)
 	}
-	pairs, err := transaction.client.kv.Get(ctx, transaction.getReadTimestamp(), rowKeys)
+	pairs, err := transaction.client.kv.Get(ctx, rows.timestamp, rowKeys)
 	if err == nil && !hasEqualPairs(pairs, expectedPairs) {
 		return &ConflictError{Reason: "another transaction has changed a row that this one has written or locked"}
 	}

@@ -48,6 +48,8 @@ type Transaction struct {
 	identity identity
 	// refreshedTimestamp is set by RefreshReads.
 	refreshedTimestamp uint64
+	// refreshedWrites lists the rows written after RefreshReads that CheckWrittenRows has yet to check.
+	refreshedWrites []rowsAtTimestamp
 	// lowerBound is set if the transaction began speculatively.
 	lowerBound lowerBound
 	beginTime  time.Time
@@ -161,6 +163,9 @@ func (transaction *Transaction) addWrite(added write) error {
 		return fmt.Errorf("%w: the transaction writes more than %d bytes; split it into smaller transactions", ErrTooLarge, MaxTransactionBytes)
 	}
 	transaction.writes.ReplaceOrInsert(added)
+	if added.isRow && transaction.refreshedTimestamp != 0 {
+		transaction.recordRefreshedWrite(added.key)
+	}
 	transaction.sizeBytes = sizeBytes
 	return nil
 }

@@ -159,13 +159,13 @@ async function renderSelectedBuild() {
   if (jobID === getSelectedJobID()) renderCharts(points ?? []);
 }
 
-function renderNodes(nodes) {
+function renderNodes(nodes, isOutdated) {
   // Among hundreds of nodes, the first are those with a problem, the leaders and the stores that slow a build.
   const getRank = (node) => node.problem ? -2 : node.is_owner || node.is_meta_leader ? -1 : node.store?.build_share ?? 1;
   const selectNodes = (...roles) => nodes.filter((node) => roles.includes(node.role)).sort((left, right) => getRank(left) - getRank(right));
   const createClaims = (claims) => createElement("span", { title: claims.join("\n") },
     claims.length > MAX_LISTED_CLAIM_COUNT ? `${claims.length} claims: ${claims[0]}, …` : claims.join(", "));
-  const createState = (node) => node.problem ? createText("bad", node.problem) : createText("good", "alive");
+  const createState = (node) => node.problem ? createText("bad", node.problem) : isOutdated ? createText("muted", "unknown") : createText("good", "alive");
   replaceContent("workers", createTable(["Name", "State", "Role", "Claims under its lease"], selectNodes("worker").map((node) => [
     node.name, createState(node), node.is_owner ? "owner" : "", createClaims(node.claims ?? []),
   ])));
@@ -206,7 +206,7 @@ function renderView(view) {
     `${problem.cause}. `, createText("muted", problem.remedy && `Remedy: ${problem.remedy}`))));
   renderJobs(view.jobs ?? []);
   if (!getSelectedJobID()) renderCharts(points);
-  renderNodes(view.nodes);
+  renderNodes(view.nodes, view.error !== "");
   replaceContent("events", createTable(["Time", "Kind", "Details"],
     (view.events ?? []).reverse().map((event) => [formatDateTime(event.time), event.kind, createText(event.is_problem ? "bad" : "", event.message)])));
 }

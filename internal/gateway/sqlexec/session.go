@@ -46,11 +46,13 @@ type Session struct {
 	boundTables []sql.PrivilegeCheckSubject
 
 	// transaction is nil unless a multi-statement transaction is open.
-	transaction                 *sqltable.Transaction
-	isReadOnly, isReadCommitted bool
+	transaction *sqltable.Transaction
+	isReadOnly  bool
+	isolation   string
 	// These are set by SET TRANSACTION, for one transaction.
-	nextTransactionIsReadOnly, nextTransactionIsReadCommitted *bool
-	statement                                                 *sqltable.Statement
+	nextTransactionIsReadOnly *bool
+	nextIsolation             string
+	statement                 *sqltable.Statement
 	// tableLocks is nil outside LOCK TABLES.
 	tableLocks *sqltable.TableLocks
 	namedLocks namedlock.Holder

@@ -27,7 +27,7 @@ type settings struct {
 	// selectLimit is sql_select_limit, or negative if that is not set.
 	selectLimit          int64
 	usesInvisibleIndexes bool
-	isReadCommitted      bool
+	isolation            string
 	// changedVariables is nil until a statement is forwarded.
 	changedVariables []*pb.NamedValue
 }
@@ -50,7 +50,7 @@ func (session *Session) loadSettings() {
 	optimizerSwitch, _ := session.GetSessionVariable(nil, optimizerSwitchVariable)
 	session.settings.usesInvisibleIndexes = optimizerSwitch == invisibleIndexesFlag+"=on"
 	isolation, _ := session.GetSessionVariable(nil, isolationVariables[0])
-	session.settings.isReadCommitted = isolation == readCommitted
+	session.settings.isolation, _ = isolation.(string)
 	selectLimit, _ := session.GetSessionVariable(nil, "sql_select_limit")
 	// The engine's default is the greatest 32-bit integer.
 	if session.settings.selectLimit, _ = selectLimit.(int64); session.settings.selectLimit >= math.MaxInt32 {

@@ -50,8 +50,8 @@ func (session *Session) beginTransaction(ctx *sql.Context, begin *ast.Begin, tex
 
 func (session *Session) openTransaction() {
 	session.transaction, session.isReadOnly = session.executor.cluster.NewTransaction(false, nil), session.takeReadOnlyMode()
-	session.isReadCommitted = *cmp.Or(session.nextTransactionIsReadCommitted, &session.settings.isReadCommitted)
-	session.nextTransactionIsReadCommitted = nil
+	session.isolation, session.nextIsolation = cmp.Or(session.nextIsolation, session.settings.isolation), ""
+	session.transaction.IsSerializable = session.isolation == serializable
 }
 
 // takeReadOnlyMode returns the access mode of a new transaction.
@@ -151,10 +151,10 @@ func (session *Session) runInTransaction(ctx *sql.Context, kind sqltable.Stateme
 		result, err = session.runAutocommit(ctx, kind, writer, run)
 	default:
 		// As in MySQL, a statement that touches no table opens no transaction.
-		nextMode, nextIsolation := session.nextTransactionIsReadOnly, session.nextTransactionIsReadCommitted
+		nextMode, nextIsolation := session.nextTransactionIsReadOnly, session.nextIsolation
 		session.openTransaction()
 		if result, err = session.runInOpenTransaction(ctx, kind, run); session.transaction != nil && !session.transaction.IsStarted() {
-			session.transaction, session.nextTransactionIsReadOnly, session.nextTransactionIsReadCommitted = nil, nextMode, nextIsolation
+			session.transaction, session.nextTransactionIsReadOnly, session.nextIsolation = nil, nextMode, nextIsolation
 		}
 	}
 	if err != nil {
@@ -171,7 +171,7 @@ func (session *Session) runInOpenTransaction(ctx *sql.Context, kind sqltable.Sta
 	if kind.IsWrite && session.isReadOnly {
 		return types.OkResult{}, errReadOnly
 	}
-	if session.isReadCommitted {
+	if session.isolation == readCommitted {
 		err = session.transaction.RefreshSnapshot(ctx)
 	}
 	if err == nil {
@@ -193,7 +193,9 @@ func (session *Session) runAutocommit(ctx *sql.Context, kind sqltable.StatementK
 	if kind.IsWrite && session.takeReadOnlyMode() {
 		return types.OkResult{}, errReadOnly
 	}
-	plan, isLocal := session.forwarding.firstPlan, false
+	session.isolation = cmp.Or(session.nextIsolation, session.settings.isolation)
+	// A forwarded statement carries only the session's variables.
+	plan, isLocal := session.forwarding.firstPlan, session.isolation != session.settings.isolation
 	for attempt, startTime := 0, time.Now(); ; attempt++ {
 		result, err := types.OkResult{}, errNotForwarded
 		if !isLocal {
@@ -231,7 +233,11 @@ func (session *Session) skipTakenValues(ctx *sql.Context, cause error, startTime
 
 func (session *Session) tryAutocommit(ctx *sql.Context, transaction *sqltable.Transaction, kind sqltable.StatementKind, run statementFunction) (types.OkResult, error) {
 	defer transaction.Rollback()
+	transaction.IsSerializable = session.isolation == serializable
 	result, err := session.runStatement(ctx, transaction, kind, run)
+	if transaction.IsStarted() {
+		session.nextIsolation = ""
+	}
 	if err != nil {
 		return result, transaction.Abort(err)
 	}

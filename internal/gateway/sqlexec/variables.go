@@ -27,6 +27,7 @@ const (
 	// snapshotIsolation is MySQL's closest name for the default isolation level.
 	snapshotIsolation  = "REPEATABLE-READ"
 	readCommitted      = "READ-COMMITTED"
+	serializable       = "SERIALIZABLE"
 	settingReadTimeout = 10 * time.Second
 	// idleTimeoutVariable has MariaDB's name and unit, seconds.
 	idleTimeoutVariable = "idle_transaction_timeout"
@@ -49,6 +50,10 @@ var ErrTooManyPreparedStatements = sqlerror.TooManyStatements.New(
 
 // isolationVariables are two names of one variable.
 var isolationVariables = []string{"transaction_isolation", "tx_isolation"}
+
+var isolationByClause = map[string]string{
+	ast.IsolationLevelReadCommitted: readCommitted, ast.IsolationLevelRepeatableRead: snapshotIsolation, ast.IsolationLevelSerializable: serializable,
+}
 
 var rowLimitType = types.NewSystemUintType(queue.RowLimitSetting, 0, math.MaxInt64)
 
@@ -78,7 +83,7 @@ func defineVariables(jobs *queue.Client) error {
 	for _, name := range isolationVariables {
 		variables = append(variables, &sql.MysqlSystemVariable{
 			Name: name, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Both), Dynamic: true,
-			Type: types.NewSystemEnumType(name, snapshotIsolation, readCommitted), Default: snapshotIsolation,
+			Type: types.NewSystemEnumType(name, snapshotIsolation, readCommitted, serializable), Default: snapshotIsolation,
 		})
 	}
 	// The engine would accept other values for these, and ignore them.
@@ -107,9 +112,9 @@ func (session *Session) GetAllSessionVariables() map[string]any {
 
 // executeSet handles the cluster-wide setting and the variables that control transactions.
 func (session *Session) executeSet(ctx *sql.Context, statement *sqlparse.Statement, set *ast.Set, bindings Bindings, writer ResultWriter) error {
-	if isReadOnly, isReadCommitted := getNextTransactionMode(set); isReadOnly != nil || isReadCommitted != nil {
+	if isReadOnly, isolation := getNextTransactionMode(set); isReadOnly != nil || isolation != "" {
 		session.nextTransactionIsReadOnly = cmp.Or(isReadOnly, session.nextTransactionIsReadOnly)
-		session.nextTransactionIsReadCommitted = cmp.Or(isReadCommitted, session.nextTransactionIsReadCommitted)
+		session.nextIsolation = cmp.Or(isolation, session.nextIsolation)
 		return writer.WriteOK(types.OkResult{})
 	}
 	wasAutocommit := session.IsAutocommit()
@@ -135,23 +140,23 @@ func (session *Session) executeSet(ctx *sql.Context, statement *sqlparse.Stateme
 }
 
 // getNextTransactionMode recognizes SET TRANSACTION without a scope, which the engine would apply to
-// the whole session. It returns nil for a characteristic that set does not name.
-func getNextTransactionMode(set *ast.Set) (isReadOnly, isReadCommitted *bool) {
+// the whole session. It returns the zero value for a characteristic that set does not name.
+func getNextTransactionMode(set *ast.Set) (isReadOnly *bool, isolation string) {
 	for _, assignment := range set.Exprs {
 		value, isLiteral := assignment.Expr.(*ast.SQLVal)
 		if !isLiteral || assignment.Scope != ast.SetScope_None || !assignment.Name.Name.EqualString(ast.TransactionStr) {
-			return nil, nil
+			return nil, ""
 		}
 		switch string(value.Val) {
 		case ast.TxReadOnly, ast.TxReadWrite:
 			isReadOnly = new(string(value.Val) == ast.TxReadOnly)
-		case ast.IsolationLevelRepeatableRead, ast.IsolationLevelReadCommitted:
-			isReadCommitted = new(string(value.Val) == ast.IsolationLevelReadCommitted)
+		case ast.IsolationLevelRepeatableRead, ast.IsolationLevelReadCommitted, ast.IsolationLevelSerializable:
+			isolation = isolationByClause[string(value.Val)]
 		default:
-			return nil, nil
+			return nil, ""
 		}
 	}
-	return isReadOnly, isReadCommitted
+	return isReadOnly, isolation
 }
 
 // setGlobal executes a SET that assigns a global variable. The engine would change only this

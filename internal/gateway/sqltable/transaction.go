@@ -46,6 +46,9 @@ func NewCluster(meta *metaclient.Client, leaseTTL time.Duration) *Cluster {
 // Transaction is a transaction with its schema leases. It takes its snapshot when it first needs
 // one. It is not safe for concurrent use, and must end with Commit or Rollback.
 type Transaction struct {
+	// IsSerializable is set before Commit.
+	IsSerializable bool
+
 	cluster      *Cluster
 	isAutocommit bool
 	// retry is nil in the first attempt.
@@ -150,6 +153,9 @@ func (transaction *Transaction) Commit(ctx context.Context) error {
 	defer transaction.Rollback()
 	if transaction.started == nil {
 		return nil
+	}
+	if err := transaction.lockTableGuards(); err != nil {
+		return err
 	}
 	// A killed statement must not interrupt the commit, whose outcome would then be unknown.
 	err := transaction.started.Commit(context.WithoutCancel(ctx), transaction.checkLeases)
