@@ -19,6 +19,7 @@ import (
 )
 
 var protocolTests = map[string]func(*fixture){
+	"killed_migration":      testDisconnectDuringBuildReleasesNamedLock,
 	"isolation_levels":      testMixedIsolationLevels,
 	"index_usage":           testIndexSizesAndReadTimes,
 	"write_results":         testWriteResults,

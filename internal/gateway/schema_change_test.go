@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"context"
 	"fmt"
 	"strings"
 
@@ -90,4 +91,35 @@ func testConcurrentJobsKeepTableLimits(fixture *fixture) {
 	}
 	fixture.query("ROLLBACK")
 	require.ElementsMatch(fixture, []int{0, 0, 1069, 1075}, []int{waiters[0](), waiters[1](), waiters[2](), waiters[3]()})
+}
+
+func testDisconnectDuringBuildReleasesNamedLock(fixture *fixture) {
+	fixture.query("CREATE TABLE t (id INT PRIMARY KEY, code INT, KEY other (id))")
+	fixture.blockSchemaChanges("other")
+	ctx, disconnect := context.WithCancel(fixture.Context())
+	defer disconnect()
+	connection, err := fixture.openPool(0).Conn(ctx)
+	require.NoError(fixture, err)
+	_, err = connection.ExecContext(ctx, "SELECT GET_LOCK(DATABASE(), 0)")
+	require.NoError(fixture, err)
+	go func() {
+		defer connection.Close()
+		_, _ = connection.ExecContext(ctx, "CREATE INDEX by_code ON t (code)")
+	}()
+	queryOther := func(statement string) string {
+		result, err := queryText(fixture.Context(), fixture.getSession("b"), statement)
+		require.NoError(fixture, err)
+		return result
+	}
+	var jobID string
+	waitUntil(fixture, func() bool {
+		jobID = queryOther("SELECT id FROM rangefill.jobs WHERE table_name = '" + fixture.database + ".t'")
+		return jobID != ""
+	})
+	queryOther("CALL rangefill.pause_job(" + jobID + ")")
+	disconnect()
+	require.Equal(fixture, "1", queryOther("SELECT GET_LOCK(DATABASE(), 60)"))
+	fixture.query("ROLLBACK")
+	queryOther("CALL rangefill.resume_job(" + jobID + ")")
+	waitUntil(fixture, func() bool { return queryOther("SELECT state FROM rangefill.jobs WHERE id = "+jobID) == "public" })
 }

@@ -109,6 +109,8 @@ func (session *Session) buildIndexes(ctx *sql.Context, table catalog.Table, clau
 	if err != nil {
 		return err
 	}
+	session.process.isAwaitingBuild.Store(true)
+	defer session.process.isAwaitingBuild.Store(false)
 	if err = jobs.Wait(ctx, jobID); err == nil || !errors.Is(context.Cause(ctx), ErrKilled) {
 		return err
 	}

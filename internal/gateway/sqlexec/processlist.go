@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -29,6 +30,7 @@ type processList struct {
 
 // process is one session's entry in the list.
 type process struct {
+	isAwaitingBuild atomic.Bool
 	// memory is that of the running statement.
 	memory sqlmemory.Account
 
@@ -79,6 +81,12 @@ func (view visibleProcesses) Processes() (descriptions []sql.Process) {
 // Kill implements sql.ProcessList. authorizeKill has allowed it.
 func (view visibleProcesses) Kill(connectionID uint32) {
 	view.session.executor.InterruptStatement(connectionID, ErrKilled)
+}
+
+// IsAwaitingBuild reports whether a connection only waits for a job, which continues without it.
+func (executor *Executor) IsAwaitingBuild(connectionID uint32) bool {
+	target, exists := executor.processList.processes.Load(connectionID)
+	return exists && target.(*process).isAwaitingBuild.Load()
 }
 
 // belongsTo reads only fields that never change.
