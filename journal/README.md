@@ -83,6 +83,8 @@ it was written; [docs/](../docs/) describes the current product.
 - [local-clusters](local-clusters.md): ports, process identity and sizing on one host.
 - [scale](scale.md): what failed at 400,000 ranges and 300 stores.
 - [operations-checks](operations-checks.md): the accuracy of the ETA and of estimates, and the documented commands.
+- [migration-tools](migration-tools.md): `GET_LOCK`, `READ COMMITTED` and `SERIALIZABLE`, and trials with killed tools.
+- [dashboard-incidents](dashboard-incidents.md): errors, stalls, outages and stored charts on the dashboard.
 - [simulation](simulation.md): the deterministic simulation.
 - [bugs-found-by-fault-tests](bugs-found-by-fault-tests.md): every failure of the chaos suite, with its cause.
 - [dependency-and-safety-review](dependency-and-safety-review.md): defects found by reading the code.
