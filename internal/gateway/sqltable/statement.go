@@ -1,0 +1,132 @@
+package sqltable
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"rangefill/internal/catalog"
+)
+
+// StatementKind is what the tables need to know about a statement before it is planned.
+type StatementKind struct {
+	// IsMetadataOnly statements read no rows, so they use the current schema without a lease.
+	IsMetadataOnly bool
+	// AllowsCachedSchema lets such a statement use the version that the gateway last leased.
+	AllowsCachedSchema bool
+	// IsIgnoring is set for IGNORE.
+	IsIgnoring bool
+	// IsSimpleQuery marks a SELECT without a join or a subquery.
+	IsSimpleQuery bool
+	// HandlesDuplicates is set for IGNORE, REPLACE and ON DUPLICATE KEY UPDATE.
+	HandlesDuplicates bool
+	IsWrite, IsInsert bool
+}
+
+// Statement is the state of one execution of a statement.
+type Statement struct {
+	StatementKind
+	// Locks are the table locks of the statement's session, or nil.
+	Locks *TableLocks
+	// permitted lists the accesses for which the table locks have been checked.
+	permitted []tableAccess
+	// checkedSchemas lists the tables for which checkWrittenRows has run.
+	checkedSchemas []*Schema
+	transaction    *Transaction
+	// listedTables is nil until information_schema begins to resolve all tables. From then on a table
+	// is leased only when its rows are used. It holds the listed versions by database and name.
+	listedTables map[[2]string]catalog.Table
+
+	editors       []*editor
+	lockedRowKeys [][]byte
+	sizeBytes     int
+	inserter      Inserter
+	prefetched    map[*Table]*prefetchedReads
+	// hasSetInsertID is set once LAST_INSERT_ID has been evaluated with an argument.
+	hasSetInsertID bool
+	storageError   error
+}
+
+// NewStatement starts a statement. Its changes are discarded unless Apply is called.
+func (transaction *Transaction) NewStatement(kind StatementKind) *Statement {
+	transaction.statement = &Statement{StatementKind: kind, transaction: transaction}
+	return transaction.statement
+}
+
+// IsCurrent reports whether schema is the version that the statement's transaction uses.
+func (statement *Statement) IsCurrent(ctx context.Context, schema *Schema) bool {
+	leased, err := statement.transaction.getSchema(ctx, schema.Descriptor.Database, schema.Descriptor.Name)
+	return err == nil && leased == schema
+}
+
+// GetStorageError returns the first error of the catalog or the stores. The engine wraps, and in
+// some operators ignores, the errors of tables, so this takes precedence over its result.
+func (statement *Statement) GetStorageError() error { return statement.storageError }
+
+func (statement *Statement) recordError(err error) error {
+	if statement.storageError == nil && err != nil && err != io.EOF {
+		statement.storageError = err
+	}
+	return err
+}
+
+// requireLease fails unless the transaction holds, or can take, a lease on the version in schema.
+// It then checks the table's locks.
+func (statement *Statement) requireLease(ctx context.Context, schema *Schema, isWrite bool) error {
+	planned := schema.Descriptor
+	leased, err := statement.transaction.getSchema(ctx, planned.Database, planned.Name)
+	if err == nil && (leased.Descriptor.TableId != planned.TableId || leased.Descriptor.Version != planned.Version || leased.isReadOnlyView != schema.isReadOnlyView) {
+		err = fmt.Errorf("%w: table %s changed while the statement was planned", catalog.ErrSchemaChanged, planned.Name)
+	}
+	if access := (tableAccess{planned.TableId, isWrite}); err == nil && (planned.MayBeLocked || statement.Locks != nil) && !slices.Contains(statement.permitted, access) {
+		err = statement.transaction.cluster.CheckLocks(ctx, statement.Locks, planned, isWrite)
+		statement.permitted = append(statement.permitted, access)
+	}
+	return statement.recordError(err)
+}
+
+func (statement *Statement) getEditor(schema *Schema) *editor {
+	for _, existing := range statement.editors {
+		if existing.schema.Descriptor.TableId == schema.Descriptor.TableId {
+			return existing
+		}
+	}
+	created := &editor{statement: statement, schema: schema, byRowKey: map[string]*rowChange{}}
+	statement.editors = append(statement.editors, created)
+	return created
+}
+
+// Apply adds all of the statement's changes and locks to the transaction, or none.
+func (statement *Statement) Apply(ctx context.Context) (err error) {
+	started := statement.transaction.started
+	if started == nil || len(statement.editors) == 0 && len(statement.lockedRowKeys) == 0 {
+		return nil
+	}
+	before := started.CreateSavepoint()
+	defer func() {
+		if err != nil {
+			started.RollbackTo(before)
+		}
+	}()
+	for _, editor := range statement.editors {
+		if err := editor.applyChanges(ctx); err != nil {
+			return err
+		}
+	}
+	// An autocommit statement that changes nothing is a read of its snapshot.
+	if statement.transaction.isAutocommit && !started.HasWrites() {
+		return nil
+	}
+	for _, rowKey := range statement.lockedRowKeys {
+		if err := started.Lock(rowKey); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// lockRows waits for the other writers of rows that the statement is about to read and then write or lock.
+func (statement *Statement) lockRows(ctx context.Context, rowKeys [][]byte) error {
+	return statement.transaction.started.LockRows(ctx, rowKeys, statement.transaction.checkLeases)
+}
