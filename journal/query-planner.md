@@ -32,5 +32,8 @@ Measured once each with the `mariadb` client, on a local cluster on a busy 32-co
 | 9,000 disjuncts | not measured | 1.9 |
 | A join of 61 tables | not measured | 0.24 |
 
+A prepared `SELECT` by primary key costs the same as before. In three alternating runs of `BenchmarkExecution` on that host, it took 2.8 to 3.8 us and 24
+allocations, against 3.1 to 3.7 us and 23.
+
 Small GORM 1.31 and Sequelize programs (migration, joins, groups, upserts, transactions) printed the same as on MySQL 8.4. They are not in the
 repository.
