@@ -102,7 +102,7 @@ func checkStamp(config *Config) error {
 	}
 	var existing stamp
 	if err := json.Unmarshal(contents, &existing); err != nil {
-		return fmt.Errorf("%s is corrupt; empty the data directory to rejoin with a new copy of the data: %w", path, err)
+		return fmt.Errorf("%s is corrupt; move the data directory aside to rejoin with a new copy of the data: %w", path, err)
 	}
 	switch {
 	case existing.FormatVersion > formatVersion:

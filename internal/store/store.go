@@ -27,6 +27,7 @@ import (
 	"rangefill/internal/store/dataservice"
 	"rangefill/internal/store/files"
 	"rangefill/internal/store/identity"
+	"rangefill/internal/store/raftlog"
 	"rangefill/internal/store/replica"
 )
 
@@ -151,6 +152,10 @@ func (store *storeNode) retireDirectory() error {
 	return files.SyncDirectory(store.FS, parent)
 }
 
+func (store *storeNode) makeOpenError(err error) error {
+	return fmt.Errorf("open the database in %s: %w (if its files are damaged, move that directory aside to rejoin as an empty store)", store.directory, err)
+}
+
 func (store *storeNode) openAndServe(ctx context.Context) (err error) {
 	fileSystem := store.FS
 	if err := fileSystem.MkdirAll(store.directory, 0o700); err != nil {
@@ -163,11 +168,16 @@ func (store *storeNode) openAndServe(ctx context.Context) (err error) {
 	blockCache := pebble.NewCache(cmp.Or(store.CacheBytes, defaultCacheBytes))
 	defer blockCache.Unref()
 	pebbleOptions := makePebbleOptions(store.diskSpace, blockCache, store.Logger)
+	// A new database would delete the tables and the segments of one that has lost its manifest.
+	walNames, _ := fileSystem.List(fileSystem.PathJoin(store.directory, walDirectoryName))
+	pebbleOptions.ErrorIfNotExists = len(walNames) > 0
 	if store.db, err = store.Host.OpenDatabase(fileSystem.PathJoin(store.directory, "pebble"), pebbleOptions); err != nil {
-		return fmt.Errorf("open the database in %s: %w (if its files are damaged, move that directory aside to rejoin as an empty store)", store.directory, err)
+		return store.makeOpenError(err)
 	}
 	defer func() { err = errors.Join(err, store.db.Close()) }()
-	if err := store.registerDisk(ctx); err != nil {
+	if err := store.registerDisk(ctx); errors.Is(err, raftlog.ErrDatabaseGap) {
+		return store.makeOpenError(err)
+	} else if err != nil {
 		return err
 	}
 	store.service, err = dataservice.New(dataservice.Config{

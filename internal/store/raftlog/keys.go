@@ -17,6 +17,9 @@ const (
 	// DroppedKeyspacePrefix starts one key per dropped keyspace.
 	DroppedKeyspacePrefix
 	walRecordPrefix
+	syncMarkerPrefix
+	ingestMarkerPrefix
+	ingestConfirmationPrefix
 )
 
 // RecordKind selects one of the records of a replica.
@@ -68,6 +71,10 @@ func ReadMessage(reader pebble.Reader, key []byte, message interface{ UnmarshalV
 
 func makeWALRecordKey() []byte {
 	return []byte{walRecordPrefix}
+}
+
+func makeSyncMarkerKey(syncCount uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{syncMarkerPrefix}, syncCount)
 }
 
 func makeEntryKey(rangeID, index uint64) []byte {

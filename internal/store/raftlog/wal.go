@@ -60,7 +60,8 @@ type WAL struct {
 	survivingFrames [][]byte
 
 	// recordMutex orders the writes of the record. It is acquired before mutex.
-	recordMutex sync.Mutex
+	recordMutex    sync.Mutex
+	lastSyncMarker uint64
 
 	mutex        sync.Mutex
 	record       *pb.WALRecord
@@ -89,12 +90,16 @@ type walFile struct {
 }
 
 // OpenWAL reads the files and changes nothing in them. The caller then calls Replay, saves the
-// entries in the database, and calls Start. Damage is not an error: see GetDamage.
+// entries in the database, and calls Start. Damage to the files is not an error: see GetDamage.
+// It may return ErrDatabaseGap.
 func OpenWAL(config WALConfig) (*WAL, error) {
 	config.MaxFileBytes = cmp.Or(config.MaxFileBytes, defaultMaxFileBytes)
 	wal := &WAL{config: config, record: &pb.WALRecord{}}
 	if err := ReadMessage(config.DB, makeWALRecordKey(), wal.record); err != nil {
 		return nil, fmt.Errorf("read the record of the write-ahead log: %w", err)
+	}
+	if err := wal.checkContinuity(); err != nil {
+		return nil, err
 	}
 	sequences, err := wal.listSequences()
 	if err != nil {
@@ -299,7 +304,12 @@ func (wal *WAL) writeRecord() (databaseSyncCount uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	return wal.record.DatabaseSyncCount, wal.config.DB.Set(makeWALRecordKey(), value, pebble.NoSync)
+	batch := wal.config.DB.NewBatch()
+	defer func() { _ = batch.Close() }()
+	if err := errors.Join(batch.Set(makeWALRecordKey(), value, nil), wal.writeSyncMarker(batch, wal.record.DatabaseSyncCount)); err != nil {
+		return 0, err
+	}
+	return wal.record.DatabaseSyncCount, batch.Commit(pebble.NoSync)
 }
 
 // RecycleFile syncs the database, discards the entries of the retired file and makes it the spare.

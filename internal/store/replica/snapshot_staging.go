@@ -191,11 +191,15 @@ func (staging *snapshotStaging) ingestTables(ctx context.Context, plan *multiraf
 			err = errors.Join(err, writeTable(func(writer *sstable.Writer) error { return writer.DeleteRange(physicalSpan.Start, physicalSpan.End) }))
 		}
 	}
-	// An ingest survives a crash that loses earlier batches, such as the removal of a replica whose span it reuses.
-	if err = errors.Join(err, manager.config.DB.LogData(nil, pebble.Sync)); err != nil {
+	if err != nil {
 		return err
 	}
-	return manager.config.DB.Ingest(ctx, staging.tablePaths)
+	return manager.config.WAL.RunIngest(staging.state.Range.RangeId, func(key, value []byte) error {
+		if err := writeTable(func(writer *sstable.Writer) error { return writer.Set(key, value) }); err != nil {
+			return err
+		}
+		return manager.config.DB.Ingest(ctx, staging.tablePaths)
+	})
 }
 
 // release removes what an ingest has not consumed, and unpins the imported files.
