@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"rangefill/internal/rpc/pb"
@@ -15,7 +16,11 @@ func (controller *nodeController) acceptDiskLoss() {
 		response, _ := cluster.client.Meta.ListStores(cluster.ctx)
 		for _, status := range response.GetStores() {
 			store := status.Store
-			if response.Health.GetUnavailableRangeCount() > 0 && store.Name == controller.Name && !store.IsAlive && !store.IsLossAccepted && (store.IsReplaced || status.Refusal != "") {
+			isAwaited := slices.ContainsFunc(response.Stores, func(peer *pb.StoreStatus) bool {
+				return slices.Contains(peer.Statistics.GetAwaitedStoreIds(), store.StoreId)
+			})
+			if isAwaited && response.Health.GetUnavailableRangeCount() > 0 && store.Name == controller.Name &&
+				!store.IsAlive && !store.IsLossAccepted && (store.IsReplaced || status.Refusal != "") {
 				_, err := cluster.client.Meta.RemoveStore(cluster.ctx, &pb.RemoveStoreRequest{Name: fmt.Sprintf("%s@%d", store.Name, store.StoreId)})
 				cluster.recordEvent("%s: remove store_id=%d: error=%v", store.Name, store.StoreId, err)
 			}
