@@ -32,15 +32,19 @@ func startRecoveryCluster(t *testing.T) recoveryCluster {
 
 // copyDirectories stops the cluster and copies the data of the roles. restore stops it and puts the copies back.
 func (cluster recoveryCluster) copyDirectories(roles ...node.Role) (restore func()) {
+	return cluster.copyNodes(cluster.GetNodes(roles...))
+}
+
+func (cluster recoveryCluster) copyNodes(members []localcluster.Node) (restore func()) {
 	t := cluster.t
 	require.NoError(t, cluster.Stop(t.Context()))
 	directory := t.TempDir()
-	for _, member := range cluster.GetNodes(roles...) {
+	for _, member := range members {
 		require.NoError(t, exec.Command("cp", "-a", member.DataDirectory, directory).Run())
 	}
 	return func() {
 		require.NoError(t, cluster.Stop(t.Context()))
-		for _, member := range cluster.GetNodes(roles...) {
+		for _, member := range members {
 			require.NoError(t, os.RemoveAll(member.DataDirectory))
 			require.NoError(t, os.Rename(filepath.Join(directory, member.Name), member.DataDirectory))
 		}
@@ -72,6 +76,7 @@ func (cluster recoveryCluster) requireValues(table string, expected ...string) {
 func TestOldMetaDirectoriesAreRefusedUntilAccepted(t *testing.T) {
 	cluster := startRecoveryCluster(t)
 	restoreOld, restoreOldAgain := cluster.copyDirectories(node.RoleMeta), cluster.copyDirectories(node.RoleMeta)
+	restoreAfterAcceptance := cluster.copyDirectories(node.RoleMeta)
 	cluster.run("cluster", "start")
 	require.Contains(t, cluster.runFailing("cluster", "accept-old-meta"), "no running store")
 	cluster.run("sql", "-e", "CREATE TABLE d.newer (value INT); INSERT INTO d.newer VALUES (7); INSERT INTO d.items VALUES (2)")
@@ -89,6 +94,12 @@ func TestOldMetaDirectoriesAreRefusedUntilAccepted(t *testing.T) {
 	cluster.run("sql", "-e", "CREATE TABLE d.other (value INT); INSERT INTO d.other VALUES (8), (9); INSERT INTO d.items VALUES (3)")
 	cluster.requireValues("d.other", "8", "9")
 	cluster.requireValues("d.items", "1", "2", "3")
+
+	restoreAfterAcceptance()
+	cluster.startUntilRefused("rangefill cluster accept-old-meta")
+	cluster.run("cluster", "accept-old-meta")
+	cluster.run("sql", "-e", "CREATE TABLE d.third (value INT PRIMARY KEY); INSERT INTO d.third VALUES (10)")
+	cluster.requireValues("d.third", "10")
 }
 
 func TestOldStoreDirectoriesAreRefusedUntilAccepted(t *testing.T) {
@@ -103,10 +114,32 @@ func TestOldStoreDirectoriesAreRefusedUntilAccepted(t *testing.T) {
 	cluster.run("cluster", "start")
 	cluster.requireValues("d.items", "1", "2")
 
+	restoreAbandoned := cluster.copyNodes(cluster.GetNodes(node.RoleStore)[:1])
 	restoreOldAgain()
 	cluster.startUntilRefused("rangefill cluster accept-old-disk")
 	cluster.run("cluster", "accept-old-disk", "store-1", "store-2", "store-3")
 	cluster.requireValues("d.items", "1")
+
+	restoreAbandoned()
+	cluster.run("cluster", "start")
+	require.DirExists(t, filepath.Join(cluster.GetNodes(node.RoleStore)[0].DataDirectory, "retired"))
+	cluster.requireValues("d.items", "1")
+}
+
+func TestStoreKeepsItsFilesIfPebbleLosesItsManifest(t *testing.T) {
+	cluster := startRecoveryCluster(t)
+	require.NoError(t, cluster.KillNode("store-1"))
+	paths, err := filepath.Glob(filepath.Join(cluster.Directory, "data/store-1/store/pebble/marker.manifest.*"))
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(paths[0]))
+	cluster.runFailing("cluster", "restart-node", "store-1")
+	log, err := os.ReadFile(filepath.Join(cluster.Directory, "logs/store-1.log"))
+	require.NoError(t, err)
+	require.Contains(t, string(log), "move that directory aside")
+
+	require.NoError(t, os.WriteFile(paths[0], nil, 0o600))
+	cluster.run("cluster", "restart-node", "store-1")
+	cluster.run("range", "check")
 }
 
 func TestRangeIsRecoveredFromItsLastReplica(t *testing.T) {

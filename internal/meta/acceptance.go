@@ -28,10 +28,12 @@ func (service service) AcceptOldMeta(ctx context.Context, _ *pb.Empty) (*pb.Empt
 	if len(positions) == 0 {
 		return nil, status.Error(codes.FailedPrecondition, "no running store has seen a later state of the meta nodes")
 	}
+	latest := &pb.MetaPosition{}
 	for _, position := range positions {
 		leader.oracle.SkipPast(position.Timestamp)
+		latest.LastKeyspaceId, latest.LastRangeId = max(latest.LastKeyspaceId, position.LastKeyspaceId), max(latest.LastRangeId, position.LastRangeId)
 	}
-	if err = leader.meta.SkipForgottenIDs(ctx); err == nil {
+	if err = leader.meta.SkipForgottenIDs(ctx, latest); err == nil {
 		// Without its counter, a sequence continues after the greatest value in its table.
 		_, err = leader.meta.KV.Commit(ctx, nil, metakv.DeletePrefix(metakv.SequencePrefix))
 	}

@@ -149,8 +149,9 @@ func (client *Client) RegisterStore(ctx context.Context, request *pb.RegisterSto
 	return response, err
 }
 
-// Heartbeat sends a store's heartbeat. It sets request.ClusterId.
+// Heartbeat sends a store's heartbeat. It sets request.ClusterId and request.ProcessId.
 func (client *Client) Heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (*pb.HeartbeatResponse, error) {
+	request.ProcessId = client.processID
 	if clusterID := client.clusterID.Load(); clusterID != nil {
 		request.ClusterId = *clusterID
 	}

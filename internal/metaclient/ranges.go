@@ -20,7 +20,6 @@ import (
 )
 
 const (
-	rangeCounterKey = "counters/range"
 	// rangeIDBatchSize is the number of ids that a client reserves beyond its need.
 	rangeIDBatchSize = 256
 	// The meta leader bounds its own waits; this timeout only has to exceed them.
@@ -100,7 +99,7 @@ func (client *Client) AllocateRangeIDs(ctx context.Context, count int) (firstID 
 		return firstID, nil
 	}
 	cache.mutex.Unlock()
-	if firstID, err = metakv.AllocateIDs(ctx, client.Runtime, client.KV, rangeCounterKey, uint64(count)+rangeIDBatchSize); err != nil {
+	if firstID, err = metakv.AllocateIDs(ctx, client.Runtime, client.KV, metakv.RangeCounterKey, uint64(count)+rangeIDBatchSize); err != nil {
 		return 0, err
 	}
 	cache.mutex.Lock()
@@ -111,11 +110,17 @@ func (client *Client) AllocateRangeIDs(ctx context.Context, count int) (firstID 
 }
 
 // SkipForgottenIDs leaves out more keyspace and range ids than can have been issued since a copy of etcd was taken.
-func (client *Client) SkipForgottenIDs(ctx context.Context) error {
+// The counters in position include the ids that earlier calls have left out and the copy has forgotten.
+func (client *Client) SkipForgottenIDs(ctx context.Context, position *pb.MetaPosition) error {
 	const keyspaceIDCount, rangeIDCount = 10_000_000, 1_000_000_000
-	_, err := metakv.AllocateIDs(ctx, client.Runtime, client.KV, metakv.KeyspaceCounterKey, keyspaceIDCount)
+	lastKeyspaceID, keyspaceErr := metakv.GetNumber(ctx, client.KV, metakv.KeyspaceCounterKey)
+	lastRangeID, rangeErr := metakv.GetNumber(ctx, client.KV, metakv.RangeCounterKey)
+	err := errors.Join(keyspaceErr, rangeErr)
 	if err == nil {
-		_, err = client.AllocateRangeIDs(ctx, rangeIDCount)
+		_, err = metakv.AllocateIDs(ctx, client.Runtime, client.KV, metakv.KeyspaceCounterKey, max(position.LastKeyspaceId, lastKeyspaceID)-lastKeyspaceID+keyspaceIDCount)
+	}
+	if err == nil {
+		_, err = client.AllocateRangeIDs(ctx, int(max(position.LastRangeId, lastRangeID)-lastRangeID)+rangeIDCount)
 	}
 	return err
 }

@@ -25,6 +25,15 @@ func DecodeNumber(entry Entry) (uint64, error) {
 	return number, nil
 }
 
+// GetNumber returns the number at key, or 0 if there is none.
+func GetNumber(ctx context.Context, store Store, key string) (uint64, error) {
+	entry, err := store.Get(ctx, key)
+	if err != nil {
+		return 0, err
+	}
+	return DecodeNumber(entry)
+}
+
 // AllocateIDs reserves [firstID, firstID + count) from the counter at key, retrying until ctx ends.
 // Ids start at 1 and are never issued twice; a failure may leave a gap.
 func AllocateIDs(ctx context.Context, runtime concurrency.Runtime, store Store, key string, count uint64) (firstID uint64, err error) {

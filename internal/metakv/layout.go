@@ -8,6 +8,8 @@ const (
 	KeyspacePrefix = "keyspaces/"
 	// KeyspaceCounterKey holds the last allocated keyspace id.
 	KeyspaceCounterKey = "counters/keyspace"
+	// RangeCounterKey holds the last allocated range id.
+	RangeCounterKey = "counters/range"
 	// SequencePrefix holds the counters of AUTO_INCREMENT and row id columns.
 	SequencePrefix = "sql/sequences/"
 	// MergeLimitPrefix holds, per keyspace, the decimal size below which two ranges together are merged.

@@ -7,6 +7,7 @@ package registry
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"sync/atomic"
@@ -52,6 +53,19 @@ func (history *history) readWriteCounts(ctx context.Context, runtime concurrency
 		}
 	}
 	return err
+}
+
+// readIDCounters adds the id counters to the position. The caller holds writeMutex, or is Load.
+func (registry *Registry) readIDCounters() error {
+	lastKeyspaceID, keyspaceErr := metakv.GetNumber(registry.ctx, registry.config.Store, metakv.KeyspaceCounterKey)
+	lastRangeID, rangeErr := metakv.GetNumber(registry.ctx, registry.config.Store, metakv.RangeCounterKey)
+	if err := errors.Join(keyspaceErr, rangeErr); err != nil {
+		return status.Errorf(codes.Unavailable, "read the id counters: %v", err)
+	}
+	next := registry.history.position.Load().CloneVT()
+	next.LastKeyspaceId, next.LastRangeId = lastKeyspaceID, lastRangeID
+	registry.history.position.Store(next)
+	return nil
 }
 
 // containsPosition is true for nil, the position of a store that has seen none.
@@ -105,9 +119,13 @@ func (registry *Registry) ListUnknownPositions() []*pb.MetaPosition {
 }
 
 // AcceptPositions admits the stores at positions, and reserves the store ids that they have seen.
+// The caller has raised the id counters.
 func (registry *Registry) AcceptPositions(positions []*pb.MetaPosition) error {
 	registry.writeMutex.Lock()
 	defer registry.writeMutex.Unlock()
+	if err := registry.readIDCounters(); err != nil {
+		return err
+	}
 	for _, position := range positions {
 		for storeID := uint64(len(registry.stores)) + 1; storeID <= position.StoreCount; storeID++ {
 			if err := registry.persistRecords(record{ID: storeID, Name: forgottenStoreName, IsReplaced: true}); err != nil {

@@ -101,7 +101,8 @@ func (registry *Registry) planRestart(request *pb.RegisterStoreRequest, response
 	}
 	state, isOldDisk := registry.stores[request.StoreId], registry.isOldDisk(request)
 	switch {
-	case !registry.history.containsPosition(request.MetaPosition):
+	case !isOldDisk && !registry.history.containsPosition(request.MetaPosition):
+		// An old disk that has run under a copy of meta does not show that this meta is old.
 		response.Refusal = registry.refuseForOldMeta(request.Name, request.StoreId, request.MetaPosition)
 		return nil, nil
 	case state == nil || state.record.Name != request.Name && state.record.Name != forgottenStoreName:
@@ -126,7 +127,7 @@ func (registry *Registry) planRestart(request *pb.RegisterStoreRequest, response
 	if request.ProcessId != next.DiskProcessID || request.DiskProcessId == request.ProcessId {
 		next.DiskProcessID, next.DiskRecency = request.DiskProcessId, registry.assessRecency(next, request)
 	}
-	response.DiskRecency, response.MinFenceVersions = next.DiskRecency, registry.listMinFenceVersions()
+	response.DiskRecency, response.MinFenceVersions, response.MinDiskSequence = next.DiskRecency, registry.listMinFenceVersions(), next.MinDiskSequence
 	registry.recordContact(state, request.DiskSequence)
 	next.Name, next.Address, next.Zone, next.ProcessID = request.Name, request.Address, request.Zone, request.ProcessId
 	next.IsPresumedLost, next.IsReplaced = false, false
@@ -206,6 +207,8 @@ func (registry *Registry) RecordHeartbeat(request *pb.HeartbeatRequest) (*pb.Hea
 		response.IsRetired = true
 	case state.record.IsReplaced:
 		response.Refusal = fmt.Sprintf("another disk has registered under the name %q", state.record.Name)
+	case state.record.ProcessID != request.ProcessId:
+		response.Refusal = fmt.Sprintf("another process has registered a copy of the disk of %q", state.record.Name)
 	default:
 		if state.statistics == nil {
 			registry.condition.Broadcast()
@@ -235,13 +238,19 @@ func (registry *Registry) RecordHeartbeat(request *pb.HeartbeatRequest) (*pb.Hea
 }
 
 // AcceptOldDisk lets the store with the name register with the old disk for which it is being refused.
+// That disk then skips past the sequence of the abandoned one, whose logs diverge from then on.
 func (registry *Registry) AcceptOldDisk(name string) error {
 	registry.writeMutex.Lock()
 	defer registry.writeMutex.Unlock()
 	registry.condition.Lock()
 	refused := registry.refusals[name]
 	isRefused := refused.isOldDisk && registry.isCurrent(refused)
+	var next record
 	if isRefused {
+		// At two steps a second, a store that is cut off from meta takes 68 years to cover the margin.
+		const sequenceMargin = 1 << 32
+		next = registry.stores[refused.storeID].record
+		next.MinDiskSequence = max(next.MinDiskSequence, registry.sequences[refused.storeID]) + sequenceMargin
 		registry.sequences[refused.storeID], registry.hasUnflushedSequences = refused.diskSequence, true
 	}
 	registry.condition.Unlock()
@@ -249,5 +258,5 @@ func (registry *Registry) AcceptOldDisk(name string) error {
 		return status.Errorf(codes.FailedPrecondition, "no running store with the name %q is refused for an old data directory", name)
 	}
 	registry.logger.Warn("old disk is accepted", "store", name, "store_id", refused.storeID, "disk_sequence", refused.diskSequence)
-	return registry.persistRecords()
+	return registry.persistRecords(next)
 }

@@ -62,6 +62,8 @@ type record struct {
 	DiskRecency   pb.DiskRecency `json:"disk_recency,omitempty"`
 	// FenceWithdrawalSequence is the latest disk sequence at which the store has resumed sending to a fenced peer.
 	FenceWithdrawalSequence uint64 `json:"fence_withdrawal_sequence,omitempty"`
+	// MinDiskSequence exceeds the sequence of every disk that an operator has given up for an older one.
+	MinDiskSequence uint64 `json:"min_disk_sequence,omitempty"`
 }
 
 func (record record) isLost() bool {
@@ -165,7 +167,7 @@ func Load(ctx context.Context, config Config) (*Registry, error) {
 		// A random start keeps the versions of different leaders apart.
 		version: config.Runtime.Uint64() >> 1,
 	}
-	if err := errors.Join(registry.readRecords(ctx, store), registry.history.readWriteCounts(ctx, config.Runtime, store)); err != nil {
+	if err := errors.Join(registry.readRecords(ctx, store), registry.history.readWriteCounts(ctx, config.Runtime, store), registry.readIDCounters()); err != nil {
 		return nil, fmt.Errorf("load the store registry: %w", err)
 	}
 	registry.publishAddresses()

@@ -44,7 +44,9 @@ func restartStore(t *testing.T, registry *Registry, processID, diskSequence uint
 }
 
 func sendHeartbeat(t *testing.T, registry *Registry, diskSequence uint64) (isRetired bool) {
-	response, err := registry.RecordHeartbeat(&pb.HeartbeatRequest{ClusterId: registry.clusterID, StoreId: 1, DiskSequence: diskSequence})
+	response, err := registry.RecordHeartbeat(&pb.HeartbeatRequest{
+		ClusterId: registry.clusterID, StoreId: 1, DiskSequence: diskSequence, ProcessId: registry.ListStores()[0].ProcessID,
+	})
 	require.NoError(t, err)
 	return response.IsRetired
 }
@@ -83,7 +85,31 @@ func TestOldDiskIsRefusedWhileARangeNeedsIt(t *testing.T) {
 	require.NotEmpty(t, restartStore(t, registry, 4, 5).Refusal)
 	require.NoError(t, registry.AcceptOldDisk("store"))
 	require.NotEmpty(t, restartStore(t, registry, 5, 4).Refusal, "a copy that is older than the accepted one")
-	require.Empty(t, restartStore(t, registry, 4, 5).Refusal)
+	response = restartStore(t, registry, 4, 5)
+	require.Empty(t, response.Refusal)
+	require.Empty(t, restartStore(t, registry, 4, response.MinDiskSequence+1).Refusal)
+	require.NotEmpty(t, restartStore(t, registry, 6, 1000).Refusal, "the abandoned disk")
+}
+
+func TestOldDiskFromACopyOfMetaIsRetired(t *testing.T) {
+	registry := loadRegistry(t, metakv.NewMemory(concurrency.System))
+	registerStore(t, registry, makeEmptyRequest(1))
+	sendHeartbeat(t, registry, 10)
+	request := makeEmptyRequest(2)
+	request.StoreId, request.ClusterId, request.DiskSequence = 1, registry.clusterID, 5
+	request.MetaPosition = &pb.MetaPosition{LeadershipId: 1, WriteCount: 1}
+	require.True(t, registerStore(t, registry, request).IsRetired)
+	require.Empty(t, registry.ListUnknownPositions())
+}
+
+func TestProcessIsRefusedOnceItsCopyHasRegistered(t *testing.T) {
+	registry := loadRegistry(t, metakv.NewMemory(concurrency.System))
+	registerStore(t, registry, makeEmptyRequest(1))
+	restartStore(t, registry, 2, 10)
+	response, err := registry.RecordHeartbeat(&pb.HeartbeatRequest{ClusterId: registry.clusterID, StoreId: 1, DiskSequence: 20, ProcessId: 1})
+	require.NoError(t, err)
+	require.Contains(t, response.Refusal, "another process")
+	require.False(t, restartStore(t, registry, 3, 10).IsRetired)
 }
 
 func TestLostStoreReturnsUnlessItsLossIsAccepted(t *testing.T) {

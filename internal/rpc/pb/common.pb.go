@@ -773,10 +773,13 @@ type MetaPosition struct {
 	// The number of the leader's registry writes, of which there is one per second.
 	WriteCount uint64 `protobuf:"varint,2,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
 	// The number of store ids and a timestamp that had been issued by then.
-	StoreCount    uint64 `protobuf:"varint,3,opt,name=store_count,json=storeCount,proto3" json:"store_count,omitempty"`
-	Timestamp     uint64 `protobuf:"varint,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StoreCount uint64 `protobuf:"varint,3,opt,name=store_count,json=storeCount,proto3" json:"store_count,omitempty"`
+	Timestamp  uint64 `protobuf:"varint,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The id counters at the start of the leadership, or after its last acceptance of an old copy.
+	LastKeyspaceId uint64 `protobuf:"varint,5,opt,name=last_keyspace_id,json=lastKeyspaceId,proto3" json:"last_keyspace_id,omitempty"`
+	LastRangeId    uint64 `protobuf:"varint,6,opt,name=last_range_id,json=lastRangeId,proto3" json:"last_range_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MetaPosition) Reset() {
@@ -833,6 +836,20 @@ func (x *MetaPosition) GetStoreCount() uint64 {
 func (x *MetaPosition) GetTimestamp() uint64 {
 	if x != nil {
 		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *MetaPosition) GetLastKeyspaceId() uint64 {
+	if x != nil {
+		return x.LastKeyspaceId
+	}
+	return 0
+}
+
+func (x *MetaPosition) GetLastRangeId() uint64 {
+	if x != nil {
+		return x.LastRangeId
 	}
 	return 0
 }
@@ -983,14 +1000,16 @@ const file_common_proto_rawDesc = "" +
 	"\ais_lost\x18\a \x01(\bR\x06isLost\x12(\n" +
 	"\x10is_loss_accepted\x18\b \x01(\bR\x0eisLossAccepted\x12\x1f\n" +
 	"\vis_replaced\x18\t \x01(\bR\n" +
-	"isReplaced\"\x93\x01\n" +
+	"isReplaced\"\xe1\x01\n" +
 	"\fMetaPosition\x12#\n" +
 	"\rleadership_id\x18\x01 \x01(\x06R\fleadershipId\x12\x1f\n" +
 	"\vwrite_count\x18\x02 \x01(\x04R\n" +
 	"writeCount\x12\x1f\n" +
 	"\vstore_count\x18\x03 \x01(\x04R\n" +
 	"storeCount\x12\x1c\n" +
-	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\"\a\n" +
+	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\x12(\n" +
+	"\x10last_keyspace_id\x18\x05 \x01(\x04R\x0elastKeyspaceId\x12\"\n" +
+	"\rlast_range_id\x18\x06 \x01(\x04R\vlastRangeId\"\a\n" +
 	"\x05Empty\"m\n" +
 	"\fFenceVersion\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1d\n" +

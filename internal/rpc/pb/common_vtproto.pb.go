@@ -224,6 +224,8 @@ func (m *MetaPosition) CloneVT() *MetaPosition {
 	r.WriteCount = m.WriteCount
 	r.StoreCount = m.StoreCount
 	r.Timestamp = m.Timestamp
+	r.LastKeyspaceId = m.LastKeyspaceId
+	r.LastRangeId = m.LastRangeId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -551,6 +553,12 @@ func (this *MetaPosition) EqualVT(that *MetaPosition) bool {
 		return false
 	}
 	if this.Timestamp != that.Timestamp {
+		return false
+	}
+	if this.LastKeyspaceId != that.LastKeyspaceId {
+		return false
+	}
+	if this.LastRangeId != that.LastRangeId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1152,6 +1160,16 @@ func (m *MetaPosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastRangeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRangeId))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.LastKeyspaceId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastKeyspaceId))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Timestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Timestamp))
 		i--
@@ -1473,6 +1491,12 @@ func (m *MetaPosition) SizeVT() (n int) {
 	}
 	if m.Timestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Timestamp))
+	}
+	if m.LastKeyspaceId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastKeyspaceId))
+	}
+	if m.LastRangeId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastRangeId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2815,6 +2839,44 @@ func (m *MetaPosition) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Timestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastKeyspaceId", wireType)
+			}
+			m.LastKeyspaceId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastKeyspaceId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRangeId", wireType)
+			}
+			m.LastRangeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastRangeId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

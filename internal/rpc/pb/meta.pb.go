@@ -421,8 +421,10 @@ type RegisterStoreResponse struct {
 	DiskRecency  DiskRecency   `protobuf:"varint,6,opt,name=disk_recency,json=diskRecency,proto3,enum=rangefill.DiskRecency" json:"disk_recency,omitempty"`
 	// Each store has withdrawn no fence since this version.
 	MinFenceVersions []*FenceVersion `protobuf:"bytes,7,rep,name=min_fence_versions,json=minFenceVersions,proto3" json:"min_fence_versions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The disk continues from this sequence if its own is lower.
+	MinDiskSequence uint64 `protobuf:"varint,8,opt,name=min_disk_sequence,json=minDiskSequence,proto3" json:"min_disk_sequence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RegisterStoreResponse) Reset() {
@@ -502,6 +504,13 @@ func (x *RegisterStoreResponse) GetMinFenceVersions() []*FenceVersion {
 		return x.MinFenceVersions
 	}
 	return nil
+}
+
+func (x *RegisterStoreResponse) GetMinDiskSequence() uint64 {
+	if x != nil {
+		return x.MinDiskSequence
+	}
+	return 0
 }
 
 type RangeReport struct {
@@ -804,8 +813,10 @@ type HeartbeatRequest struct {
 	MetaPosition *MetaPosition `protobuf:"bytes,8,opt,name=meta_position,json=metaPosition,proto3" json:"meta_position,omitempty"`
 	// Meta answers only once disk_sequence is in etcd.
 	ShouldPersistSequence bool `protobuf:"varint,9,opt,name=should_persist_sequence,json=shouldPersistSequence,proto3" json:"should_persist_sequence,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Set by the meta client.
+	ProcessId     uint64 `protobuf:"fixed64,10,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -899,6 +910,13 @@ func (x *HeartbeatRequest) GetShouldPersistSequence() bool {
 		return x.ShouldPersistSequence
 	}
 	return false
+}
+
+func (x *HeartbeatRequest) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
 }
 
 type HeartbeatResponse struct {
@@ -1891,7 +1909,7 @@ const file_meta_proto_rawDesc = "" +
 	"process_id\x18\b \x01(\x04R\tprocessId\x12<\n" +
 	"\rmeta_position\x18\t \x01(\v2\x17.rangefill.MetaPositionR\fmetaPosition\x12&\n" +
 	"\x0fdisk_process_id\x18\n" +
-	" \x01(\x06R\rdiskProcessId\"\xca\x02\n" +
+	" \x01(\x06R\rdiskProcessId\"\xf6\x02\n" +
 	"\x15RegisterStoreResponse\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1d\n" +
 	"\n" +
@@ -1901,7 +1919,8 @@ const file_meta_proto_rawDesc = "" +
 	"\arefusal\x18\x04 \x01(\tR\arefusal\x12<\n" +
 	"\rmeta_position\x18\x05 \x01(\v2\x17.rangefill.MetaPositionR\fmetaPosition\x129\n" +
 	"\fdisk_recency\x18\x06 \x01(\x0e2\x16.rangefill.DiskRecencyR\vdiskRecency\x12E\n" +
-	"\x12min_fence_versions\x18\a \x03(\v2\x17.rangefill.FenceVersionR\x10minFenceVersions\"\x8a\x01\n" +
+	"\x12min_fence_versions\x18\a \x03(\v2\x17.rangefill.FenceVersionR\x10minFenceVersions\x12*\n" +
+	"\x11min_disk_sequence\x18\b \x01(\x04R\x0fminDiskSequence\"\x8a\x01\n" +
 	"\vRangeReport\x12+\n" +
 	"\x05route\x18\x01 \x01(\v2\x15.rangefill.RangeRouteR\x05route\x12\x1d\n" +
 	"\n" +
@@ -1930,7 +1949,7 @@ const file_meta_proto_rawDesc = "" +
 	"\tRangeLoad\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12.\n" +
 	"\x13requests_per_second\x18\x02 \x01(\x04R\x11requestsPerSecond\x12\x1b\n" +
-	"\tsplit_key\x18\x03 \x01(\fR\bsplitKey\"\xa6\x03\n" +
+	"\tsplit_key\x18\x03 \x01(\fR\bsplitKey\"\xc5\x03\n" +
 	"\x10HeartbeatRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12#\n" +
 	"\rdisk_sequence\x18\x02 \x01(\x04R\fdiskSequence\x12:\n" +
@@ -1943,7 +1962,10 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\a \x01(\tR\tclusterId\x12<\n" +
 	"\rmeta_position\x18\b \x01(\v2\x17.rangefill.MetaPositionR\fmetaPosition\x126\n" +
-	"\x17should_persist_sequence\x18\t \x01(\bR\x15shouldPersistSequence\"\x99\x03\n" +
+	"\x17should_persist_sequence\x18\t \x01(\bR\x15shouldPersistSequence\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\n" +
+	" \x01(\x06R\tprocessId\"\x99\x03\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"is_retired\x18\x01 \x01(\bR\tisRetired\x12!\n" +

@@ -138,6 +138,7 @@ func (m *RegisterStoreResponse) CloneVT() *RegisterStoreResponse {
 	r.Refusal = m.Refusal
 	r.MetaPosition = m.MetaPosition.CloneVT()
 	r.DiskRecency = m.DiskRecency
+	r.MinDiskSequence = m.MinDiskSequence
 	if rhs := m.MinFenceVersions; rhs != nil {
 		tmpContainer := make([]*FenceVersion, len(rhs))
 		for k, v := range rhs {
@@ -259,6 +260,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.ClusterId = m.ClusterId
 	r.MetaPosition = m.MetaPosition.CloneVT()
 	r.ShouldPersistSequence = m.ShouldPersistSequence
+	r.ProcessId = m.ProcessId
 	if rhs := m.Reports; rhs != nil {
 		tmpContainer := make([]*RangeReport, len(rhs))
 		for k, v := range rhs {
@@ -826,6 +828,9 @@ func (this *RegisterStoreResponse) EqualVT(that *RegisterStoreResponse) bool {
 			}
 		}
 	}
+	if this.MinDiskSequence != that.MinDiskSequence {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1030,6 +1035,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 		return false
 	}
 	if this.ShouldPersistSequence != that.ShouldPersistSequence {
+		return false
+	}
+	if this.ProcessId != that.ProcessId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1881,6 +1889,11 @@ func (m *RegisterStoreResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinDiskSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinDiskSequence))
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.MinFenceVersions) > 0 {
 		for iNdEx := len(m.MinFenceVersions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.MinFenceVersions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2258,6 +2271,12 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ProcessId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ProcessId))
+		i--
+		dAtA[i] = 0x51
 	}
 	if m.ShouldPersistSequence {
 		i--
@@ -3431,6 +3450,9 @@ func (m *RegisterStoreResponse) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.MinDiskSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinDiskSequence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3588,6 +3610,9 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	}
 	if m.ShouldPersistSequence {
 		n += 2
+	}
+	if m.ProcessId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4935,6 +4960,25 @@ func (m *RegisterStoreResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinDiskSequence", wireType)
+			}
+			m.MinDiskSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinDiskSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6055,6 +6099,16 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ShouldPersistSequence = bool(v != 0)
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProcessId", wireType)
+			}
+			m.ProcessId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ProcessId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -83,7 +83,7 @@ func Open(ctx context.Context, config Config) (_ *Identity, err error) {
 		identity.Proof.MinFenceVersions = response.MinFenceVersions
 	}
 	identity.Fences = newFences(config.Runtime, stored.FencedStoreIds, len(identity.Proof.FencedStoreIDs) > 0)
-	identity.durableSequence.Store(stored.DiskSequence)
+	identity.durableSequence.Store(max(stored.DiskSequence, response.MinDiskSequence))
 	identity.metaPosition.Store(response.MetaPosition)
 	return identity, identity.takeOverDisk(ctx, stored.ProcessId)
 }
