@@ -38,6 +38,10 @@ func decideAdmission(local localState, peers []peerStatus, peerCount int) (actio
 		return actionWait, reason
 	}
 	peers = selectCurrentPeers(local, peers)
+	if index := slices.IndexFunc(peers, local.identity.hasDivergedFrom); index >= 0 {
+		return actionWait, peers[index].Name + " has continued from an old copy of its data directory; start it on its current one or an empty one, " +
+			"or move this node's data directory aside to accept the loss of what only that holds"
+	}
 	hasLeader := slices.ContainsFunc(peers, func(peer peerStatus) bool { return peer.IsConfirmedLeader })
 	if reason := findReasonToRejoin(local, peers); reason != "" {
 		if hasLeader {
@@ -92,6 +96,16 @@ func findForeignPeer(local localState, peers []peerStatus) string {
 		return peers[index].Name + " has the data of another cluster; stop the meta nodes that are not on this cluster's data directories"
 	}
 	return ""
+}
+
+// hasDivergedFrom reports whether peer has run etcd without a sequence that this member has seen. A
+// block-level snapshot passes for an original, so two of them form a majority while this member is down.
+func (identity identity) hasDivergedFrom(peer peerStatus) bool {
+	if !peer.IsAdmitted && peer.Identity.Sequence < identity.PeerSequences[peer.Address] {
+		return false // Its own admission finds that it is old.
+	}
+	runID, recordedRunID := peer.Identity.findRunID(identity.PeerSequences[peer.Address]), identity.PeerRunIDs[peer.Address]
+	return identity.IsInitialized && identity.RecoveryCount == peer.Identity.RecoveryCount && runID != 0 && recordedRunID != 0 && runID != recordedRunID
 }
 
 func findReasonToRejoin(local localState, peers []peerStatus) string {

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -44,6 +45,26 @@ type identity struct {
 	RecoveryCount uint64 `json:"recovery_count"`
 	// IsSoleSurvivor makes the next start remove all other members.
 	IsSoleSurvivor bool `json:"is_sole_survivor,omitempty"`
+	// Runs holds the latest starts of etcd on this disk, oldest first. A restored disk repeats
+	// sequences, but under another run id.
+	Runs []run `json:"runs,omitempty"`
+	// PeerRunIDs holds the run in which each of PeerSequences was seen.
+	PeerRunIDs map[string]uint64 `json:"peer_run_ids,omitempty"`
+}
+
+type run struct {
+	ID            uint64 `json:"id"`
+	FirstSequence uint64 `json:"first_sequence"`
+}
+
+// findRunID returns the run that has used or will use sequence, or 0 if that precedes Runs.
+func (identity identity) findRunID(sequence uint64) uint64 {
+	for _, run := range slices.Backward(identity.Runs) {
+		if run.FirstSequence <= sequence {
+			return run.ID
+		}
+	}
+	return 0
 }
 
 // identityFile exposes only values that are synced, so a peer never records a sequence that a crash can lose.
@@ -83,9 +104,10 @@ func (file *identityFile) updateIdentity(change func(*identity)) error {
 	file.updateMutex.Lock()
 	defer file.updateMutex.Unlock()
 	next := file.getIdentity()
-	peerSequences := map[string]uint64{}
+	peerSequences, peerRunIDs := map[string]uint64{}, map[string]uint64{}
 	maps.Copy(peerSequences, next.PeerSequences)
-	next.PeerSequences = peerSequences
+	maps.Copy(peerRunIDs, next.PeerRunIDs)
+	next.PeerSequences, next.PeerRunIDs, next.Runs = peerSequences, peerRunIDs, slices.Clone(next.Runs)
 	change(&next)
 	contents, err := json.Marshal(next)
 	if err != nil {

@@ -62,6 +62,7 @@ type Member struct {
 	identity *identityFile
 	// wasCopy is true if the data directory was a copy when the process started.
 	wasCopy    bool
+	isAdmitted atomic.Bool
 	peerClient *http.Client
 	running    atomic.Pointer[runningEtcd]
 	disk       diskMonitor

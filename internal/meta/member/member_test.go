@@ -112,3 +112,31 @@ func TestHasQuorumInTerm(t *testing.T) {
 		require.Equal(t, test.expected, hasQuorumInTerm(status, term, test.followerID, test.followedID), name)
 	}
 }
+
+func TestCurrentMemberWaitsBesideRestoredMajority(t *testing.T) {
+	makePeers := func(sequence uint64, runs ...run) []peerStatus {
+		return []peerStatus{{Address: "peer", IsAdmitted: true, IsConfirmedLeader: true, Identity: identity{IsInitialized: true, Sequence: sequence, Runs: runs}}}
+	}
+	local := localState{identity: identity{IsInitialized: true, Sequence: 1, PeerSequences: map[string]uint64{}, PeerRunIDs: map[string]uint64{}}}
+	first, second := run{ID: 1, FirstSequence: 2}, run{ID: 2, FirstSequence: 50}
+	recordPeerSequences(&local.identity, makePeers(100, first, second))
+	recovered := makePeers(500, first, run{ID: 3, FirstSequence: 20})
+	recovered[0].Identity.RecoveryCount = 1
+	waiting := makePeers(10, first)
+	waiting[0].IsAdmitted = false
+	for name, test := range map[string]struct {
+		peers    []peerStatus
+		expected action
+	}{
+		"same run":                   {makePeers(500, first, second), actionRestart},
+		"restart":                    {makePeers(500, first, second, run{ID: 3, FirstSequence: 101}), actionRestart},
+		"new disk":                   {makePeers(1200, run{ID: 3, FirstSequence: 1100}), actionRestart},
+		"snapshot of the same run":   {makePeers(500, first, second, run{ID: 3, FirstSequence: 100}), actionWait},
+		"snapshot of an earlier run": {makePeers(30, first, run{ID: 3, FirstSequence: 20}), actionWait},
+		"copy that has not started":  {waiting, actionRestart},
+		"accepted loss":              {recovered, actionRejoin},
+	} {
+		next, reason := decideAdmission(local, test.peers, 2)
+		require.Equal(t, test.expected, next, "%s: reason=%q", name, reason)
+	}
+}

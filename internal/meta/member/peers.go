@@ -38,6 +38,8 @@ type peerStatus struct {
 	Address  string   `json:"address"`
 	Identity identity `json:"identity"`
 	IsCopy   bool     `json:"is_copy"`
+	// IsAdmitted is true once the member has decided to start etcd.
+	IsAdmitted bool `json:"is_admitted"`
 	// IsConfirmedLeader is true if a quorum confirmed the leadership during the request.
 	IsConfirmedLeader bool `json:"is_confirmed_leader"`
 	// MatchIndexes holds, on the leader, the last log index that each address has acknowledged.
@@ -161,6 +163,9 @@ func (member *Member) recordRequester(request *http.Request) {
 	if json.NewDecoder(request.Body).Decode(&peer) != nil || !member.identity.getIdentity().IsInitialized {
 		return
 	}
+	if member.running.Load() == nil && member.identity.getIdentity().hasDivergedFrom(peer) {
+		return // The admission of this member needs the earlier record.
+	}
 	if err := member.identity.updateIdentity(func(next *identity) { recordPeerSequences(next, []peerStatus{peer}) }); err != nil {
 		member.config.Logger.Error("cannot record a peer's disk sequence", "peer", peer.Name, "error", err)
 	}
@@ -170,6 +175,7 @@ func (member *Member) makeStatus(ctx context.Context, shouldConfirm bool) peerSt
 	status := peerStatus{
 		Name: member.config.Name, Address: member.config.AdvertiseAddress,
 		Identity: member.identity.getIdentity(), IsCopy: member.wasCopy,
+		IsAdmitted: member.isAdmitted.Load(),
 	}
 	if shouldConfirm && member.IsLeader() {
 		server := member.running.Load().server

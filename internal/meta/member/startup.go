@@ -44,7 +44,9 @@ func (member *Member) loadLocalState() (local localState, err error) {
 
 // retireDisk sets etcd's files aside, in case they are the last copy of something. Only an operator deletes them.
 func (member *Member) retireDisk() error {
-	if err := member.identity.updateIdentity(func(next *identity) { next.Sequence, next.IsInitialized = 0, false }); err != nil {
+	if err := member.identity.updateIdentity(func(next *identity) {
+		next.Sequence, next.IsInitialized, next.Runs, next.PeerRunIDs = 0, false, nil, nil
+	}); err != nil {
 		return err
 	}
 	retiredDirectory := filepath.Join(member.config.Directory, "retired-"+time.Now().UTC().Format("20060102T150405.000"))
@@ -131,7 +133,9 @@ func (member *Member) recordFoundingPeers(peers []peerStatus) error {
 
 func recordPeerSequences(next *identity, peers []peerStatus) {
 	for _, peer := range peers {
-		next.PeerSequences[peer.Address] = max(next.PeerSequences[peer.Address], peer.Identity.Sequence)
+		if sequence := peer.Identity.Sequence; sequence >= next.PeerSequences[peer.Address] {
+			next.PeerSequences[peer.Address], next.PeerRunIDs[peer.Address] = sequence, peer.Identity.findRunID(sequence)
+		}
 	}
 }
 
@@ -199,6 +203,7 @@ func (member *Member) rejoinAsLearner(ctx context.Context, peers []peerStatus) (
 
 // openEtcd creates or opens etcd's files, and then marks the disk as initialized and current.
 func (member *Member) openEtcd(initialMembers []memberAddress, isNewCluster bool, minSequence uint64) (*etcdserver.EtcdServer, error) {
+	member.isAdmitted.Store(true)
 	server, err := etcdserver.NewServer(member.makeEtcdConfig(initialMembers, isNewCluster))
 	if err != nil {
 		return nil, fmt.Errorf("open etcd in %s: %w (if its files are damaged and the other meta nodes have a leader, move the data directory away to rejoin them)", member.getEtcdDirectory(), err)
@@ -206,6 +211,8 @@ func (member *Member) openEtcd(initialMembers []memberAddress, isNewCluster bool
 	err = member.identity.updateIdentity(func(next *identity) {
 		next.Address, next.MemberID, next.IsInitialized = member.config.AdvertiseAddress, uint64(server.MemberID()), true
 		next.Sequence, next.IsSoleSurvivor = max(next.Sequence+1, minSequence), false
+		const maxEarlierRunCount = 63
+		next.Runs = append(next.Runs[max(len(next.Runs)-maxEarlierRunCount, 0):], run{ID: concurrency.System.Uint64() | 1, FirstSequence: next.Sequence})
 		if initialMembers != nil {
 			next.VoterAddresses = listAddresses(initialMembers)
 		}
