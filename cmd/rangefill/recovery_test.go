@@ -120,6 +120,8 @@ func TestOldStoreDirectoriesAreRefusedUntilAccepted(t *testing.T) {
 	cluster.run("cluster", "accept-old-disk", "store-1", "store-2", "store-3")
 	cluster.requireValues("d.items", "1")
 
+	cluster.run("cluster", "start") // No replica awaits store-1 any more.
+	cluster.run("range", "check")
 	restoreAbandoned()
 	cluster.run("cluster", "start")
 	require.DirExists(t, filepath.Join(cluster.GetNodes(node.RoleStore)[0].DataDirectory, "retired"))
