@@ -4,7 +4,7 @@ A reading, independent of the authors, against G2, G3, G6 and the rule that no t
 
 ## Findings
 
-None needs a timer. Each needs a damaged file or a restore that no fault test made: those never damage
+None needs a timer. Each needs a damaged file, a restore or a recovery command in a form that no fault test made: those never damage
 Pebble's own files, and never restore a second time after an operator has accepted a loss.
 
 | Fault | Evidence before the fix | Rule now | Test |
@@ -13,8 +13,10 @@ Pebble's own files, and never restore a second time after an operator has accept
 | Without its manifest marker, Pebble creates a new database and replays only the newest log into it. | A real store logged `is_proved_complete=true`, and stopped only because one record was missing. | Once the store's own log exists, the database must exist. | `TestStoreKeepsItsFilesIfPebbleLosesItsManifest` |
 | `accept-old-disk` lowered the recorded sequence, so the abandoned disk was admitted later, with a log that had diverged. | The replicas of one range held 2, 51 and 2 rows. | The accepted disk skips 2^32 sequences. | `TestOldStoreDirectoriesAreRefusedUntilAccepted` |
 | `accept-old-meta` skipped a fixed number of ids, so accepting one copy twice issued the same keyspace and range ids. | A new, empty table returned the 2 rows of a forgotten one. | Stores remember the id counters, and the skip starts from those. | `TestOldMetaDirectoriesAreRefusedUntilAccepted` |
-| Two meta nodes restored from block-level snapshots form a majority while the third is down. The third then joined them with the last current copy. | After it had run beside them, `recover-meta` on it no longer gave a cluster that starts. | Members record the run in which they saw a peer's sequence, and do not start beside a peer that lacks it. | `TestCurrentMemberWaitsBesideRestoredMajority` |
+| Two meta nodes restored from block-level snapshots form a majority while the third is down. The third then started etcd beside them, with the last current copy. | It stayed unready without naming the cause. No loss occurred in 15 s; by reading, a snapshot from their leader would overwrite it. | Members record the run in which they saw a peer's sequence, and do not start beside a peer that lacks it. | `TestCurrentMemberWaitsBesideRestoredMajority` |
 | An old store that had run under a copy of meta made the current meta look old. | `CREATE TABLE` failed, and the error recommended accepting a loss. | The disk's sequence is checked first. | `TestOldDiskFromACopyOfMetaIsRetired` |
+| After a restart of all meta nodes, `range recover` could continue from a replica that had been removed, while a current one was on a store that nobody had given up. | By reading. | It stops while a dead store has not reported. | `TestRangeRecoveryWaitsForStoreThatHasNotReported` |
+| After a restore of the whole cluster, a store's replaced directory asked for `accept-old-meta`, which admitted its diverged logs. | By reading. | A disk is old once another copy has registered later. | `TestDiskThatARestoreHasReplacedIsRetired` |
 | Heartbeats named no process, so a paused store went on serving after its copy had registered. | By reading. | Meta refuses every process but the last one registered. | `TestProcessIsRefusedOnceItsCopyHasRegistered` |
 
 Comparing Pebble's sequence numbers across its logs would need no markers, but an ingest uses numbers
@@ -34,12 +36,12 @@ beside an old copy that was itself waiting; `TestOldDiskDoesNotFormQuorumWithLag
 ## Scope
 
 Read line by line: in `internal/store`, the top-level files except read-ahead and idle memory, `raftlog`, `identity`, `multiraft`, `replica`,
-`rafttransport`, `membership` and the sweep of files; `internal/poller` except its timer; in `internal/meta`, the registry,
+`rafttransport`, `membership`, `rangestate` and the sweep of files; `internal/poller` except its timer; in `internal/meta`, the registry,
 the member, the oracle, the directory, range administration, keyspace creation and deletion, and the scheduler's planner,
 merges and removals; the directory migration and the version handshake. etcd's ready loop was checked against
 its source for the oracle's confirmation. Pebble's recovery was checked by experiment.
 
-Not read: the source of etcd/raft and Pebble, `mvcc`, `dataservice` (and with it the ingest fence of G3), the rest of
+Not read: the source of etcd/raft and Pebble, `mvcc`, `dataservice` (and with it the claim check of G3), the rest of
 `files`, and the scheduler's executor.
 
 Two old file-level copies of meta beside a current one lost nothing on a real cluster. The asynchronous log write, the four
@@ -52,7 +54,4 @@ These come from reading, and have no test.
 - A lost Pebble file that held no sync leaves no gap in the markers. Syncs are at most 0.5 s apart.
 - A store and its running copy both answer their peers until the earlier one reaches meta.
 - A meta member checks for a restored majority only when it starts, and only among the peers that have been admitted by then.
-- `range recover` trusts the directory. If every meta node has restarted and the only live replica is one that
-  was removed long ago, it continues from that, and a newer replica that returns later can be deleted.
-- After a restore of the whole cluster, `accept-old-meta` also admits a store's replaced directory while its sequence is
-  still ahead, although its logs have diverged.
+- The disk that a restore has replaced is recognized by timestamps, so a clock that was set back hides it.

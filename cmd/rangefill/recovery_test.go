@@ -144,6 +144,27 @@ func TestStoreKeepsItsFilesIfPebbleLosesItsManifest(t *testing.T) {
 	cluster.run("range", "check")
 }
 
+func TestRangeRecoveryWaitsForStoreThatHasNotReported(t *testing.T) {
+	cluster := startRecoveryCluster(t)
+	cluster.run("cluster", "add-node", "--role", "store")
+	require.NoError(t, cluster.KillNode("store-3"))
+	cluster.run("range", "move", "1", "--to", "store-1,store-2,store-4")
+	cluster.run("sql", "-e", "INSERT INTO d.items VALUES (2)")
+	cluster.run("range", "check")
+	cluster.run("cluster", "stop")
+	for _, name := range []string{"meta-1", "meta-2", "meta-3", "store-3", "gateway-1"} {
+		require.NoError(t, cluster.LaunchNode(t.Context(), name))
+	}
+	waitUntil(t, "the report of the removed replica", func() bool {
+		return len(runForJSON[admin.RecoveryPlan](cluster.commandRunner, "range", "recover").RecoverableRangeIDs) == 1
+	})
+	require.Contains(t, cluster.runFailing("range", "recover", "--accept-loss-of", "store-1,store-2"), "[store-4] may hold")
+	cluster.run("cluster", "restart-node", "store-4")
+	waitUntil(t, "the report of store-4", func() bool { return strings.Contains(cluster.run("range", "list"), "store-4") })
+	cluster.run("range", "recover", "--accept-loss-of", "store-1,store-2")
+	cluster.requireValues("d.items", "1", "2")
+}
+
 func TestRangeIsRecoveredFromItsLastReplica(t *testing.T) {
 	cluster := startRecoveryCluster(t)
 	cluster.run("range", "check") // Every replica has applied the row.

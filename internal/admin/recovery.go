@@ -25,7 +25,7 @@ type RecoveryPlan struct {
 	// RecoverableRangeIDs have a replica on a live store, and UnrecoverableRangeIDs have none.
 	RecoverableRangeIDs   []uint64 `json:"recoverable_range_ids"`
 	UnrecoverableRangeIDs []uint64 `json:"unrecoverable_range_ids"`
-	// DeadStores hold the other replicas of the recoverable ranges.
+	// DeadStores hold, or may hold, the other replicas of the recoverable ranges.
 	DeadStores []string `json:"dead_stores"`
 }
 
@@ -49,6 +49,18 @@ func (client *Client) listRangesWithoutQuorum(ctx context.Context, isCounted fun
 	return stores, descriptors, err
 }
 
+// listUnreportedStores returns the dead stores that have never reported to this meta leader. The directory
+// may then know a range only from a removed replica, whose recovery would supersede the current one.
+func (client *Client) listUnreportedStores(ctx context.Context) (names []string, err error) {
+	response, err := client.Meta.ListStores(ctx)
+	for _, status := range response.GetStores() {
+		if store := status.Store; !store.IsAlive && !store.IsLossAccepted && status.Statistics == nil {
+			names = append(names, registry.Store{StoreAddress: store}.FormatName())
+		}
+	}
+	return names, err
+}
+
 // PlanRangeRecovery changes nothing.
 func (client *Client) PlanRangeRecovery(ctx context.Context) (plan RecoveryPlan, err error) {
 	stores, descriptors, err := client.listRangesWithoutQuorum(ctx, (*pb.StoreAddress).GetIsAlive)
@@ -63,6 +75,11 @@ func (client *Client) PlanRangeRecovery(ctx context.Context) (plan RecoveryPlan,
 				plan.DeadStores = append(plan.DeadStores, registry.Store{StoreAddress: store}.FormatName())
 			}
 		}
+	}
+	if err == nil && len(plan.RecoverableRangeIDs) > 0 {
+		var names []string
+		names, err = client.listUnreportedStores(ctx)
+		plan.DeadStores = append(plan.DeadStores, names...)
 	}
 	slices.Sort(plan.DeadStores)
 	plan.DeadStores = slices.Compact(plan.DeadStores)
@@ -97,6 +114,11 @@ func (client *Client) RecoverRanges(ctx context.Context, lostStoreNames []string
 		stores, descriptors, err := client.listRangesWithoutQuorum(ctx, func(store *pb.StoreAddress) bool { return !store.GetIsLossAccepted() })
 		if err != nil || len(descriptors) == 0 {
 			return len(recoveredIDs), err
+		}
+		if names, err := client.listUnreportedStores(ctx); err != nil {
+			return len(recoveredIDs), err
+		} else if len(names) > 0 {
+			return len(recoveredIDs), fmt.Errorf("the dead stores %v may hold more recent replicas; start them, or add them to --accept-loss-of", names)
 		}
 		lastFailure := errors.New("the directory does not show the recovery")
 		for _, descriptor := range descriptors {

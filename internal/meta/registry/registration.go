@@ -89,8 +89,12 @@ func (registry *Registry) Register(request *pb.RegisterStoreRequest) (*pb.Regist
 // isOldDisk requires condition.
 func (registry *Registry) isOldDisk(request *pb.RegisterStoreRequest) bool {
 	state := registry.stores[request.StoreId]
-	return state != nil && request.DiskSequence < registry.sequences[request.StoreId] &&
-		state.record.ProcessID != request.ProcessId && !faults.IsDisabled(faults.OldDiskCheck)
+	if state == nil || state.record.ProcessID == request.ProcessId || faults.IsDisabled(faults.OldDiskCheck) {
+		return false
+	}
+	// After a restore of the whole cluster, the disk that the copy has replaced has the higher sequence.
+	isSuperseded := !registry.history.containsPosition(request.MetaPosition) && request.MetaPosition.Timestamp < state.record.RegistrationTimestamp
+	return isSuperseded || request.DiskSequence < registry.sequences[request.StoreId]
 }
 
 // planRestart changes no record for an old disk: the request may be a delayed one from a healthy
@@ -130,7 +134,7 @@ func (registry *Registry) planRestart(request *pb.RegisterStoreRequest, response
 	response.DiskRecency, response.MinFenceVersions, response.MinDiskSequence = next.DiskRecency, registry.listMinFenceVersions(), next.MinDiskSequence
 	registry.recordContact(state, request.DiskSequence)
 	next.Name, next.Address, next.Zone, next.ProcessID = request.Name, request.Address, request.Zone, request.ProcessId
-	next.IsPresumedLost, next.IsReplaced = false, false
+	next.IsPresumedLost, next.IsReplaced, next.RegistrationTimestamp = false, false, registry.config.GetHighWaterMark()
 	return append(records, next), nil
 }
 
@@ -250,6 +254,7 @@ func (registry *Registry) AcceptOldDisk(name string) error {
 		// At two steps a second, a store that is cut off from meta takes 68 years to cover the margin.
 		const sequenceMargin = 1 << 32
 		next = registry.stores[refused.storeID].record
+		next.RegistrationTimestamp = 0
 		next.MinDiskSequence = max(next.MinDiskSequence, registry.sequences[refused.storeID]) + sequenceMargin
 		registry.sequences[refused.storeID], registry.hasUnflushedSequences = refused.diskSequence, true
 	}

@@ -56,6 +56,8 @@ type record struct {
 	RegistrationID uint64 `json:"registration_id"`
 	// ProcessID identifies the process that registered last.
 	ProcessID uint64 `json:"process_id"`
+	// RegistrationTimestamp is the high-water mark at its registration.
+	RegistrationTimestamp uint64 `json:"registration_timestamp,omitempty"`
 	// DiskProcessID is the process that its disk named, with the recency that this had. A process
 	// serves only after it has registered again with its own id on the disk.
 	DiskProcessID uint64         `json:"disk_process_id,omitempty"`

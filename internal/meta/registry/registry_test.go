@@ -102,6 +102,18 @@ func TestOldDiskFromACopyOfMetaIsRetired(t *testing.T) {
 	require.Empty(t, registry.ListUnknownPositions())
 }
 
+func TestDiskThatARestoreHasReplacedIsRetired(t *testing.T) {
+	registry := loadRegistry(t, metakv.NewMemory(concurrency.System))
+	registerStore(t, registry, makeEmptyRequest(1))
+	request := makeEmptyRequest(2)
+	request.StoreId, request.ClusterId, request.DiskSequence = 1, registry.clusterID, 1000
+	request.MetaPosition = &pb.MetaPosition{LeadershipId: 1, WriteCount: 1, Timestamp: 50}
+	require.Contains(t, registerStore(t, registry, request).Refusal, "accept-old-meta")
+	registry.config.GetHighWaterMark = func() uint64 { return 51 }
+	require.Empty(t, restartStore(t, registry, 3, 10).Refusal, "the restored copy")
+	require.True(t, registerStore(t, registry, request).IsRetired)
+}
+
 func TestProcessIsRefusedOnceItsCopyHasRegistered(t *testing.T) {
 	registry := loadRegistry(t, metakv.NewMemory(concurrency.System))
 	registerStore(t, registry, makeEmptyRequest(1))
