@@ -322,20 +322,3 @@ func computeUnixDate(in *invocation) any {
 	}
 	return instant
 }
-
-// convertTimeZone knows no named zones, because gateways and workers could have different rules for them.
-func convertTimeZone(in *invocation) any {
-	var offsets [2]time.Duration
-	for index := range offsets {
-		name := in.getText(index + 1)
-		offset, isValid := parseOffset(name)
-		if offsets[index] = offset; !isValid && !slices.Contains([]string{"UTC", "GMT", "SYSTEM"}, strings.ToUpper(name)) {
-			return in.rejectValue("the time zone %.64q in CONVERT_TZ; write an offset such as '+02:00'", name)
-		}
-	}
-	universal := in.getInstant(0).Add(-offsets[0])
-	if universal.Unix() < 1 || universal.Unix() > maxUnixSeconds {
-		return in.values[0]
-	}
-	return universal.Add(offsets[1])
-}
