@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 const (
@@ -195,16 +196,21 @@ func (queue *admissionQueue) handleTick(now, roundTrip time.Duration) {
 }
 
 // admitStatement waits for a slot of queue. finishAdmission must follow.
-func (connection *connection) admitStatement(queue *admissionQueue) error {
+func (connection *connection) admitStatement(queue *admissionQueue, statement *sqlparse.Statement) error {
 	arrivalUptime := time.Duration(getUptime())
 	entry := queue.addTicket(arrivalUptime)
 	connection.ticket.Store(entry)
-	err := entry.waitForSlot(connection.ctx)
-	if err == nil && entry.result != nil && time.Duration(getUptime())-arrivalUptime > minWaitLimit && connection.hasClientDisconnected() {
-		connection.abandonStatement(int64(arrivalUptime))
-		return connection.ctx.Err()
+	if entry.result == nil {
+		return nil
 	}
-	return err
+	return connection.session.WaitForAdmission(connection.ctx, statement, func(ctx context.Context) error {
+		err := entry.waitForSlot(ctx)
+		if err == nil && time.Duration(getUptime())-arrivalUptime > minWaitLimit && connection.hasClientDisconnected() {
+			connection.abandonStatement(int64(arrivalUptime))
+			return connection.ctx.Err()
+		}
+		return err
+	})
 }
 
 func (connection *connection) finishAdmission() {

@@ -141,7 +141,8 @@ func (connection *connection) executeStatement(statement *sqlparse.Statement, bi
 	tree := connection.session.ResolveNamed(statement).Tree
 	startTime, durationMetric := time.Now(), getDurationMetric(tree)
 	// The watchdog lets schema changes and commands run to their end.
-	if _, isSet := tree.(*ast.Set); isSet || durationMetric != otherSeconds {
+	switch tree.(type) {
+	case ast.SelectStatement, *ast.Insert, *ast.Update, *ast.Delete, *ast.Commit, *ast.Set, *ast.Explain, *ast.Show:
 		connection.computingSince.Store(getUptime())
 		defer connection.computingSince.Store(0)
 	}
@@ -152,7 +153,7 @@ func (connection *connection) executeStatement(statement *sqlparse.Statement, bi
 		if durationMetric == readSeconds {
 			queue = connection.server.readQueue
 		}
-		err = connection.admitStatement(queue)
+		err = connection.admitStatement(queue, statement)
 		defer connection.finishAdmission()
 	}
 	if err == nil {

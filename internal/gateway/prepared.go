@@ -81,6 +81,8 @@ func (connection *connection) parseStatement(key parsedKey) (*parsedStatement, e
 }
 
 func (connection *connection) describeResult(statement *sqlparse.Statement) (fields []*query.Field, err error) {
+	connection.computingSince.Store(getUptime())
+	defer connection.computingSince.Store(0)
 	err = connection.session.DescribeResult(connection.ctx, statement, func(ctx *sql.Context, columns sql.Schema) {
 		fields = describeFields(ctx, columns)
 	})

@@ -72,6 +72,7 @@ func testPreparedStatements(fixture *fixture) {
 		uint64(1<<63+1), "it's", []byte{0, 0xff}, time.Date(2020, 1, 2, 3, 4, 5, 6000, time.UTC), 0.5, "1.25", nil)
 	require.NoError(fixture, err)
 	require.Equal(fixture, "9223372036854775809,it's,\x00\xff,2020-01-02 03:04:05.000006,0.5,1.25", fixture.query(selectRow, uint64(1<<63+1)))
+	require.Equal(fixture, "1", fixture.query("SELECT ? LIKE ? ESCAPE ?", "a%", "a!%", "!"))
 	require.Equal(fixture, "1", fixture.query("SELECT id FROM t WHERE id >= ? ORDER BY id LIMIT ?", 0, 1))
 
 	// A statement that was prepared before an index existed maintains it.

@@ -6,6 +6,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/proto/query"
 
+	"rangefill/internal/gateway/sqlmemory"
 	"rangefill/internal/gateway/wire"
 	"rangefill/internal/sqlengine/scalar"
 )
@@ -53,12 +54,18 @@ func (writer *resultWriter) StartRows(ctx *sql.Context, columns sql.Schema) {
 func (writer *resultWriter) WriteRow(ctx *sql.Context, row sql.Row) error {
 	encoder, protocol := &writer.connection.encoder, writer.connection.protocol
 	encoder.StartRow(len(writer.columns))
+	var memory sqlmemory.Reservation
+	defer memory.ReleaseAll(ctx)
 	for index, column := range writer.columns {
 		if row[index] == nil {
 			encoder.AppendNull(index)
 			continue
 		}
 		value, err := scalar.FormatResult(ctx, column.Type, writer.scratch[:0], row[index])
+		if err == nil && len(encoder.Payload)+value.Len() > flushBytes {
+			// The value is copied to the payload, and then to the output.
+			err = memory.AddBytes(ctx, 2*int64(value.Len()))
+		}
 		if err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package sqlexec
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/gateway/sqlmemory"
 	"rangefill/internal/sqlengine/sqlparse"
 )
 
@@ -19,6 +21,15 @@ type namedStatement struct {
 	*sqlparse.Statement
 	database       string
 	parameterCount int
+	memoryBytes    int64
+}
+
+// namedStatementTextFactor estimates the memory of a statement per byte of a text that the parser does not charge.
+const namedStatementTextFactor = 32
+
+func (session *Session) deallocateNamed(name string) {
+	session.process.sessionMemory.ReleaseBytes(session.namedStatements[strings.ToLower(name)].memoryBytes)
+	delete(session.namedStatements, strings.ToLower(name))
 }
 
 // ResolveNamed returns the statement that an EXECUTE runs, and any other statement unchanged.
@@ -33,7 +44,7 @@ func (session *Session) ResolveNamed(statement *sqlparse.Statement) *sqlparse.St
 
 func (session *Session) prepareNamed(ctx *sql.Context, prepare *ast.Prepare) error {
 	// As in MySQL, a failed PREPARE leaves no statement of that name.
-	if delete(session.namedStatements, strings.ToLower(prepare.Name)); len(session.namedStatements) >= MaxPreparedStatementCount {
+	if session.deallocateNamed(prepare.Name); len(session.namedStatements) >= MaxPreparedStatementCount {
 		return ErrTooManyPreparedStatements
 	}
 	text := prepare.Expr
@@ -44,7 +55,7 @@ func (session *Session) prepareNamed(ctx *sql.Context, prepare *ast.Prepare) err
 		}
 		text = fmt.Sprint(value)
 	}
-	statement, remainder, err := sqlparse.Parse(ctx, text, session.GetParserOptions())
+	statement, remainder, err := sqlparse.Parse(sqlmemory.WithAccount(ctx, session.GetMemoryAccount()), text, session.GetParserOptions())
 	if errors.Is(err, sqlparse.ErrEmpty) || remainder != "" {
 		return sqlerror.Syntax.New("PREPARE needs exactly one statement")
 	} else if err != nil {
@@ -57,7 +68,12 @@ func (session *Session) prepareNamed(ctx *sql.Context, prepare *ast.Prepare) err
 	if err != nil {
 		return err
 	}
-	session.namedStatements[strings.ToLower(prepare.Name)] = namedStatement{statement, session.GetCurrentDatabase(), parameterCount}
+	memoryBytes := 2*int64(len(text)) + cmp.Or(session.GetMemoryAccount().GetUsedBytes(), namedStatementTextFactor*int64(len(text)))
+	session.GetMemoryAccount().ReleaseAll()
+	if err := session.process.sessionMemory.AddBytes(memoryBytes); err != nil {
+		return err
+	}
+	session.namedStatements[strings.ToLower(prepare.Name)] = namedStatement{statement, session.GetCurrentDatabase(), parameterCount, memoryBytes}
 	return nil
 }
 

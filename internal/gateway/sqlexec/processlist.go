@@ -31,8 +31,10 @@ type processList struct {
 // process is one session's entry in the list.
 type process struct {
 	isAwaitingBuild atomic.Bool
-	// memory is that of the running statement.
-	memory sqlmemory.Account
+	// memory is that of the running statement, and sessionMemory that of user variables and the statements of PREPARE.
+	memory, sessionMemory sqlmemory.Account
+	// admissionDelay is how long the next statement has waited. Only the session accesses it.
+	admissionDelay time.Duration
 
 	mutex       sync.Mutex
 	description sql.Process
@@ -45,7 +47,7 @@ func (list *processList) addProcess(connectionID uint32, client sql.Client) *pro
 	added := &process{cancel: func(error) {}, description: sql.Process{
 		Connection: connectionID, Command: sql.ProcessCommandSleep, Host: client.Address, User: client.User, StartedAt: time.Now(),
 	}}
-	added.memory.Budget = list.budget
+	added.memory.Budget, added.sessionMemory.Budget = list.budget, list.budget
 	list.processes.Store(connectionID, added)
 	sql.StatusVariables.IncrementGlobal("Threads_connected", 1)
 	return added
@@ -55,6 +57,7 @@ func (list *processList) removeProcess(removed *process) {
 	if list.processes.CompareAndDelete(removed.description.Connection, removed) {
 		sql.StatusVariables.IncrementGlobal("Threads_connected", -1)
 	}
+	removed.sessionMemory.ReleaseAll()
 	removed.cancel(nil)
 }
 

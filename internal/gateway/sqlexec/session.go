@@ -187,18 +187,7 @@ func (session *Session) DescribeResult(parent context.Context, statement *sqlpar
 
 // Execute runs a statement. An error is a *mysql.SQLError, or wraps ErrOutcomeUnknown.
 func (session *Session) Execute(parent context.Context, statement *sqlparse.Statement, bindings Bindings, writer ResultWriter) error {
-	text := statement.Text
-	if statement == session.lastTemplate {
-		text = session.lastText
-	} else if hasPassword(statement.Tree) {
-		text = "CREATE USER or ALTER USER <secret>"
-	}
-	if timeout := session.getExecutionTimeout(session.ResolveNamed(statement)); timeout > 0 {
-		var cancel context.CancelFunc
-		parent, cancel = context.WithTimeoutCause(parent, timeout, errExecutionTimeout)
-		defer cancel()
-	}
-	return session.runCommand(parent, text, func(ctx *sql.Context) error {
+	return session.runAsStatement(parent, statement, func(ctx *sql.Context) error {
 		if show, ok := statement.Tree.(*ast.Show); !ok || !strings.EqualFold(show.Type, "warnings") && !strings.EqualFold(show.Type, "errors") {
 			session.ClearWarnings()
 		}
@@ -267,7 +256,7 @@ func (session *Session) executeCommand(ctx *sql.Context, statement *sqlparse.Sta
 		if _, ok := session.namedStatements[strings.ToLower(tree.Name)]; !ok {
 			return sql.ErrUnknownPreparedStatement.New(tree.Name)
 		}
-		delete(session.namedStatements, strings.ToLower(tree.Name))
+		session.deallocateNamed(tree.Name)
 		return nil
 	case *ast.DBDDL, *ast.DDL, *ast.AlterTable:
 		return session.executeDDL(ctx, statement)

@@ -2,11 +2,14 @@ package sqlexec
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"regexp"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/gateway/sqlerror"
@@ -20,6 +23,34 @@ var (
 	errExecutionTimeout = sqlerror.QueryTimeout.New("Query execution was interrupted, maximum statement execution time exceeded")
 	timeoutHintPattern  = regexp.MustCompile(`(?i)\bMAX_EXECUTION_TIME\s*[(=]\s*(\d{1,10})\s*\)`)
 )
+
+// WaitForAdmission calls wait as a part of statement, so that the process list, KILL and the execution
+// timeout apply to it. If it succeeds, Execute must follow.
+func (session *Session) WaitForAdmission(parent context.Context, statement *sqlparse.Statement, wait func(context.Context) error) error {
+	startTime := time.Now()
+	err := session.runAsStatement(parent, statement, func(ctx *sql.Context) error { return cmp.Or(wait(ctx), ctx.Err()) })
+	if err == nil {
+		session.process.admissionDelay = time.Since(startTime)
+	}
+	return err
+}
+
+// runAsStatement is runCommand with the text and the remaining execution time of statement.
+func (session *Session) runAsStatement(parent context.Context, statement *sqlparse.Statement, run func(*sql.Context) error) error {
+	text := statement.Text
+	if statement == session.lastTemplate {
+		text = session.lastText
+	} else if hasPassword(statement.Tree) {
+		text = "CREATE USER or ALTER USER <secret>"
+	}
+	if timeout := session.getExecutionTimeout(session.ResolveNamed(statement)); timeout > 0 {
+		var cancel context.CancelFunc
+		parent, cancel = context.WithTimeoutCause(parent, timeout-session.process.admissionDelay, errExecutionTimeout)
+		defer cancel()
+	}
+	session.process.admissionDelay = 0
+	return session.runCommand(parent, text, run)
+}
 
 // getExecutionTimeout returns 0 for no limit. As in MySQL, only a query has one, and a hint after its
 // first SELECT overrides the variable.

@@ -2,7 +2,9 @@ package sqlexec
 
 import (
 	"slices"
+	"unicode/utf8"
 
+	"rangefill/internal/gateway/sqlmemory"
 	"rangefill/internal/sqlengine/scalar"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -13,6 +15,8 @@ import (
 type undoLog struct {
 	rowCount, foundRowCount, insertID int64
 	insertUUID                        string
+	// replacedBytes is the memory of the old values of user variables.
+	replacedBytes int64
 	// restorations undo the assignments to variables, when they run in reverse order.
 	restorations []func(*sql.Context) error
 	// coversNamedLocks is set once restorations includes the named locks.
@@ -20,12 +24,14 @@ type undoLog struct {
 }
 
 func (session *Session) startUndoLog() {
+	session.process.sessionMemory.ReleaseBytes(session.undo.replacedBytes)
 	info := session.GetLastQueryInfo()
 	insertUUID, _ := info.LastInsertUUID.Load().(string)
 	session.undo = undoLog{rowCount: info.RowCount.Load(), foundRowCount: info.FoundRows.Load(), insertID: info.LastInsertId.Load(), insertUUID: insertUUID}
 }
 
 func (session *Session) undoAttempt(ctx *sql.Context) {
+	session.GetMemoryAccount().ReleaseAll()
 	info, undo := session.GetLastQueryInfo(), &session.undo
 	info.RowCount.Store(undo.rowCount)
 	info.FoundRows.Store(undo.foundRowCount)
@@ -35,7 +41,7 @@ func (session *Session) undoAttempt(ctx *sql.Context) {
 		// The variable has had this value, or could not be set in the first place.
 		_ = restoreVariable(ctx)
 	}
-	undo.restorations = nil
+	undo.restorations, undo.replacedBytes = nil, 0
 }
 
 // SetUserVariable implements sql.Session.
@@ -44,12 +50,31 @@ func (session *Session) SetUserVariable(ctx *sql.Context, name string, value any
 	if err != nil {
 		return err
 	}
-	if oldType, oldValue, err := session.GetUserVariable(ctx, name); err == nil {
-		session.undo.restorations = append(session.undo.restorations, func(ctx *sql.Context) error {
-			return session.BaseSession.SetUserVariable(ctx, name, oldValue, oldType)
-		})
+	oldType, oldValue, err := session.GetUserVariable(ctx, name)
+	if err != nil {
+		return err
 	}
+	if utf8.RuneCountInString(name) > maxIdentifierLength {
+		return checkIdentifier(name)
+	}
+	// The old value stays charged while the undo log holds it, so restoring it cannot fail.
+	memory, newBytes := &session.process.sessionMemory, estimateVariableBytes(value)
+	if err := memory.AddBytes(newBytes); err != nil {
+		return err
+	}
+	session.undo.replacedBytes += estimateVariableBytes(oldValue)
+	session.undo.restorations = append(session.undo.restorations, func(ctx *sql.Context) error {
+		memory.ReleaseBytes(newBytes)
+		return session.BaseSession.SetUserVariable(ctx, name, oldValue, oldType)
+	})
 	return session.BaseSession.SetUserVariable(ctx, name, value, valueType)
+}
+
+func estimateVariableBytes(value any) int64 {
+	if value == nil {
+		return 0
+	}
+	return sqlmemory.EstimateRowBytes([]any{value})
 }
 
 // logSystemVariable is called before a session variable changes.

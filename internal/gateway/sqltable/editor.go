@@ -9,6 +9,7 @@ import (
 
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/gateway/sqlmemory"
 	"rangefill/internal/rowcodec"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/txn"
@@ -33,7 +34,9 @@ type editor struct {
 	statement *Statement
 	schema    *Schema
 	changes   []*rowChange
-	byRowKey  map[string]*rowChange
+	// memory is that of changes. The session releases it after the statement.
+	memory   sqlmemory.Reservation
+	byRowKey map[string]*rowChange
 	// byUniquePrefix holds the unique values of the checked changes.
 	byUniquePrefix map[string]*rowChange
 	// prefetched maps a row key or a unique value to the row that the transaction held for it before
@@ -44,7 +47,7 @@ type editor struct {
 }
 
 // changeRow replaces the row before, whose key is oldKey, with after. Either may be nil. It returns the change that holds after.
-func (editor *editor) changeRow(ctx context.Context, oldKey []byte, before, after [][]byte) (change *rowChange, err error) {
+func (editor *editor) changeRow(ctx *sql.Context, oldKey []byte, before, after [][]byte) (change *rowChange, err error) {
 	statement := editor.statement
 	editor.duplicate = nil
 	if len(editor.changes) == 0 {
@@ -55,6 +58,9 @@ func (editor *editor) changeRow(ctx context.Context, oldKey []byte, before, afte
 	// An update holds two copies of each row.
 	if statement.sizeBytes += getRowSize(before) + getRowSize(after); statement.sizeBytes > 2*txn.MaxTransactionBytes {
 		return nil, fmt.Errorf("%w: the statement writes more than %d bytes; split it into smaller statements", txn.ErrTooLarge, txn.MaxTransactionBytes)
+	}
+	if err := editor.memory.AddBytes(ctx, int64(getRowSize(before)+getRowSize(after))); err != nil {
+		return nil, err
 	}
 	var newKey []byte
 	if after != nil {

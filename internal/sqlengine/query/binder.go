@@ -41,8 +41,10 @@ type planner struct {
 	references sql.ColSet
 	// volatileCount counts the calls of functions such as RAND that have been bound.
 	volatileCount int
-	subqueries    []*subquery
-	isMeasured    bool
+	// quantifierCount counts the comparisons with IN, ANY or ALL of a subquery.
+	quantifierCount int
+	subqueries      []*subquery
+	isMeasured      bool
 	// tables has each reference to a named table.
 	tables []*source
 	// readsParameters is set if the plan depends on the value of a parameter outside LIMIT.

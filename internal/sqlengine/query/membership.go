@@ -70,19 +70,26 @@ type anyComparison struct {
 	// leftSlots hold the values of left, which comparison compares with the subquery's outputs.
 	leftSlots  slotList
 	comparison sql.Expression
+	// readsLeftSlots is set if comparison must not evaluate left again: it may be volatile, or nest another
+	// such comparison, which would take exponential time.
+	readsLeftSlots bool
 }
 
 func (planner *planner) bindAny(names *scope, left ast.Expr, operator string, syntax *ast.Subquery) sql.Expression {
+	planner.quantifierCount++
+	quantifierCount := planner.quantifierCount
 	test := anyComparison{left: planner.bindRow(names, left, anyLength)}
+	isNested := planner.quantifierCount > quantifierCount
 	if test.subquery = planner.bindSubquery(names, syntax, 0); len(test.outputs) != len(test.left) {
 		checkError(sqlerror.OperandColumns.New("Operand should contain %d column(s)", len(test.left)))
 	}
+	test.readsLeftSlots = isNested || planner.volatileCount > 0
 	var operands, outputs []sql.Expression
 	for index, element := range test.left {
 		saved := planner.addColumnFor("operand", element)
 		test.leftSlots, outputs = append(test.leftSlots, saved.slot), append(outputs, test.outputs[index].makeField())
 		// A constant may be compared in another way than a column of its type.
-		if operands = append(operands, element); planner.volatileCount > 0 {
+		if operands = append(operands, element); test.readsLeftSlots {
 			operands[index] = saved.makeField()
 		}
 	}
@@ -198,7 +205,8 @@ func (test *membership) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 
 // VisitAlternatives implements accesspath.Disjunction. An error of the subquery recurs in the filter.
 func (test *membership) VisitAlternatives(ctx *sql.Context, row sql.Row, tableSlots sql.ColSet, visit func(sql.Expression) bool) bool {
-	if test.outerSlots.Intersects(tableSlots) || test.planner.volatileCount > 0 || test.hashRows(ctx, row) != nil || len(test.rows) > maxLookupValueCount {
+	if test.outerSlots.Intersects(tableSlots) || test.readsLeftSlots || test.planner.volatileCount > 0 ||
+		test.hashRows(ctx, row) != nil || len(test.rows) > maxLookupValueCount {
 		return false
 	}
 	return !slices.ContainsFunc(test.rows, func(candidate sql.Row) bool {

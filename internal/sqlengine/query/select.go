@@ -298,6 +298,7 @@ func (planner *planner) makeSignature(names *scope, syntax ast.Expr) string {
 	if _, isName := removeParentheses(syntax).(*ast.ColName); isName || syntax == nil {
 		return ""
 	}
+	checkError(planner.ctx.Err())
 	buffer := ast.NewTrackedBuffer(func(buffer *ast.TrackedBuffer, node ast.SQLNode) {
 		if enclosed, isEnclosed := node.(*ast.ParenExpr); isEnclosed {
 			node = removeParentheses(enclosed)

@@ -17,6 +17,9 @@ import (
 	"rangefill/internal/sqlengine/scalar"
 )
 
+// minCheckedKeyBytes is the length of a key from which its encoding checks for cancellation.
+const minCheckedKeyBytes = 16 << 10
+
 // sortKey is a value by which rows are sorted, grouped or hashed.
 type sortKey struct {
 	value        sql.Expression
@@ -70,6 +73,9 @@ func appendConvertedKeys(ctx *sql.Context, encoded []byte, keys []sortKey, row s
 			encoded = rowcodec.AppendWeights(append(encoded, 1), key.collation, convertText(key.collation, text))
 		} else if err == nil {
 			encoded, err = scalar.AppendKey(ctx, append(encoded, 1), value, key.valueType)
+		}
+		if err == nil && len(encoded) >= minCheckedKeyBytes {
+			err = ctx.Err()
 		}
 		if err != nil {
 			return nil, false, err

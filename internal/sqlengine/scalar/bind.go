@@ -119,6 +119,9 @@ func NewCondition(ctx *sql.Context, source sql.Expression) (sql.Expression, erro
 }
 
 func (binder binder) bindTree(tree ast.Expr, resolve Resolver) (sql.Expression, error) {
+	if err := binder.ctx.Err(); err != nil {
+		return nil, err
+	}
 	if resolved, err := resolve(tree); resolved != nil || err != nil {
 		return resolved, err
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -105,7 +104,7 @@ type call struct {
 	shared derivation
 	result operand
 	// lastPattern saves compiling a regular expression for each row.
-	lastPattern *regexp.Regexp
+	lastPattern measuredRegexp
 }
 
 var _ sql.FunctionExpression = (*call)(nil)
@@ -127,6 +126,9 @@ func (binder binder) bindCall(name string, function *definition, arguments []sql
 		// A parameter that is the only one of its class decides no type together with another.
 		if class == classAny && strings.Count(function.parameters, string(classAny)) > 1 {
 			untyped = append(untyped, described)
+		} else if _, isDeferred := described.valueType.(sql.DeferredType); isDeferred {
+			// The parameter is checked when the prepared statement is executed.
+			continue
 		} else if err := binder.checkArgument(name, slots[index], described.kind); err != nil {
 			return nil, err
 		}
@@ -247,7 +249,7 @@ func (bound *call) computeValue(ctx *sql.Context, row sql.Row) (any, error) {
 		}
 	}
 	value := in.finishValue(bound.function.compute(in))
-	if in.err != nil {
+	if in.checkAfterValue(value); in.err != nil {
 		return nil, in.err
 	}
 	return value, nil
@@ -268,7 +270,10 @@ func (in *invocation) finishValue(value any) any {
 		}
 	case string:
 		if in.result.kind == kindBinary {
-			return narrowCharacters(typed)
+			narrowed := narrowCharacters(typed)
+			return selectValue[any](in.allowsLength(len(narrowed)), narrowed, nil)
+		} else if !in.allowsLength(len(typed)) {
+			return nil
 		}
 	case time.Time:
 		if in.result.kind == kindDate {

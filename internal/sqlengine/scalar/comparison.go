@@ -39,7 +39,7 @@ type comparison struct {
 
 func (binder binder) bindComparison(operator string, arguments ...sql.Expression) (sql.Expression, error) {
 	if slices.ContainsFunc(arguments, isRow) {
-		if err := binder.checkRowList(arguments[1:]); err != nil {
+		if err := cmp.Or(binder.checkRowList(arguments[1:]), checkRepetition(arguments[0], len(arguments)), checkRepetition(arguments[1], 2)); err != nil {
 			return nil, err
 		}
 		return binder.bindRowComparison(operator, arguments[0], arguments[1:])
@@ -97,7 +97,8 @@ func newComparison(operator string, operands []operand, rules ...comparator) *co
 func (binder binder) bindBetween(arguments []sql.Expression) (sql.Expression, error) {
 	operands := describeOperands(binder.ctx, arguments)
 	value, lower, upper := operands[0], operands[1], operands[2]
-	if err := cmp.Or(checkListKinds(operands), binder.checkPair("between", value.kind, lower.kind), binder.checkPair("between", value.kind, upper.kind)); err != nil {
+	if err := cmp.Or(checkListKinds(operands), checkRepetition(value.source, 2),
+		binder.checkPair("between", value.kind, lower.kind), binder.checkPair("between", value.kind, upper.kind)); err != nil {
 		return nil, err
 	}
 	lower.isColumn, upper.isColumn = false, false

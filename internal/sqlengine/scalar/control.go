@@ -170,6 +170,9 @@ func formatCase(arguments []string) string {
 // bindSimpleCase takes the arguments of "case" with values in the place of conditions, and then the subject.
 func (binder binder) bindSimpleCase(arguments []sql.Expression) (sql.Expression, error) {
 	subject, arguments := arguments[len(arguments)-1], slices.Clone(arguments[:len(arguments)-1])
+	if err := checkRepetition(subject, len(arguments)/2); err != nil {
+		return nil, err
+	}
 	if IsVolatile(binder.ctx, subject) {
 		return nil, sqlerror.NewNotSupported("CASE on the volatile expression %s; use ELT, or select it in a derived table", subject)
 	}
@@ -190,6 +193,9 @@ func (binder binder) bindSimpleCase(arguments []sql.Expression) (sql.Expression,
 }
 
 func (binder binder) bindNullIf(value, excluded sql.Expression) (sql.Expression, error) {
+	if err := checkRepetition(value, 2); err != nil {
+		return nil, err
+	}
 	if IsVolatile(binder.ctx, value) {
 		return nil, sqlerror.NewNotSupported("NULLIF of the volatile expression %s; select it in a derived table", value)
 	}

@@ -36,6 +36,7 @@ const (
 	codeInvalidJSONCast    sqlerror.Code = 3156
 	codeJSONTooDeep        sqlerror.Code = 3157
 	codeJSONNullKey        sqlerror.Code = 3158
+	codeRegexpTimeout      sqlerror.Code = 3699
 	codeCannotConvert      sqlerror.Code = 3854
 )
 
@@ -104,11 +105,15 @@ func (state *evaluation) evaluateOperand(described *operand, row sql.Row) any {
 	if err != nil {
 		return state.setError(err)
 	}
+	state.checkAfterValue(value)
 	return value
 }
 
 // evaluateUnrounded keeps the digits of a quotient beyond the scale of its type, as MySQL does within an expression.
 func (state *evaluation) evaluateUnrounded(described *operand, row sql.Row) any {
+	if state.err != nil {
+		return nil
+	}
 	nested, isCall := described.source.(*call)
 	if !isCall {
 		return state.evaluateOperand(described, row)

@@ -23,8 +23,11 @@ var jsonFunctions = map[string]*definition{
 	"json_quote":   defineFunction("n", returnJSONText, func(in *invocation) any { return in.repeatText(string(appendJSONString(nil, in.getText(0))), 1) }),
 	"json_unquote": defineFunction("x", returnJSONText, unquoteElement),
 	"json_type":    defineFunction("j", returnJSONText, func(in *invocation) any { return getJSONTypeName(in.getDocument(0)) }),
-	"json_depth":   defineFunction("j", returnSigned, func(in *invocation) any { return measureJSONDepth(in.getDocument(0)) }),
+	"json_depth":   defineFunction("j", returnSigned, func(in *invocation) any { return measureJSON(in.getDocument(0), 0).depth }),
 	"json_pretty": defineFunction("j", returnJSONText, func(in *invocation) any {
+		if !in.allowsLength(measureJSON(in.getDocument(0), len("  ")).byteCount) {
+			return nil
+		}
 		var indented bytes.Buffer
 		in.setError(json.Indent(&indented, appendJSON(nil, in.getDocument(0), false), "", "  "))
 		return indented.String()
@@ -36,7 +39,7 @@ var jsonFunctions = map[string]*definition{
 	"json_length": defineInspection("j?n", returnSigned, 1, countElements),
 	"json_keys":   defineInspection("j?n", returnJSON, 1, listKeysAsArray),
 	"json_contains": defineInspection("jj?n", returnBoolean, 2, func(in *invocation, target any) any {
-		return containsElement(target, in.getDocument(1))
+		return in.containsElement(target, in.getDocument(1))
 	}),
 	"json_contains_path":  defineFunction("jnn*n", returnBoolean, containsPaths),
 	"json_overlaps":       defineFunction("jj", returnBoolean, haveCommonElement),
@@ -52,10 +55,11 @@ var jsonFunctions = map[string]*definition{
 
 // makeDocument returns a types.JSONDocument or nil.
 func (in *invocation) makeDocument(element any) any {
-	if measureJSONDepth(element) > maxJSONDepth+1 {
+	size := measureJSON(element, 0)
+	if size.depth > maxJSONDepth+1 {
 		return in.setError(codeJSONTooDeep.New("The JSON document exceeds the maximum depth of %d", maxJSONDepth))
 	}
-	return types.JSONDocument{Val: element}
+	return selectValue[any](in.allowsLength(size.byteCount), types.JSONDocument{Val: element}, nil)
 }
 
 // evaluateElement returns a classJSONValue argument, with the JSON null for NULL.
@@ -105,11 +109,17 @@ func extractElements(in *invocation) any {
 	for index := 1; index < len(in.values); index++ {
 		path := in.parsePath(in.getText(index), true)
 		matches, isMultiple = path.appendMatches(matches, in.getDocument(0)), isMultiple || path.isMultiple()
+		if in.isCancelled() {
+			return nil
+		}
 	}
-	if len(matches) == 0 {
+	switch {
+	case len(matches) == 0:
 		return nil
+	case isMultiple:
+		return in.makeDocument(matches)
 	}
-	return types.JSONDocument{Val: selectValue[any](isMultiple, matches, matches[0])}
+	return types.JSONDocument{Val: matches[0]}
 }
 
 func unquoteElement(in *invocation) any {
@@ -172,12 +182,12 @@ func listKeysAsArray(_ *invocation, target any) any {
 	return selectValue[any](isObject, types.JSONDocument{Val: keys}, nil)
 }
 
-func containsElement(target, candidate any) bool {
+func (in *invocation) containsElement(target, candidate any) bool {
 	switch target := target.(type) {
 	case map[string]any:
 		members, isObject := candidate.(map[string]any)
 		for key, member := range members {
-			if existing, exists := target[key]; !exists || !containsElement(existing, member) {
+			if existing, exists := target[key]; !exists || !in.containsElement(existing, member) {
 				return false
 			}
 		}
@@ -185,9 +195,9 @@ func containsElement(target, candidate any) bool {
 	case []any:
 		for _, element := range wrapInArray(candidate) {
 			_, isArray := element.([]any)
-			if !slices.ContainsFunc(target, func(existing any) bool {
+			if in.isCancelled() || !slices.ContainsFunc(target, func(existing any) bool {
 				_, isExistingArray := existing.([]any)
-				return (!isArray || isExistingArray) && containsElement(existing, element)
+				return (!isArray || isExistingArray) && in.containsElement(existing, element)
 			}) {
 				return false
 			}
@@ -202,7 +212,7 @@ func containsPaths(in *invocation) any {
 	if mode != "one" && mode != "all" {
 		return in.setError(sqlerror.WrongArguments.New("Incorrect arguments to json_contains_path: one_or_all=%.64q", mode))
 	}
-	for index := 2; index < len(in.values); index++ {
+	for index := 2; index < len(in.values) && !in.isCancelled(); index++ {
 		matchCount += min(len(in.parsePath(in.getText(index), true).appendMatches(nil, in.getDocument(0))), 1)
 	}
 	return matchCount >= selectValue(mode == "one", 1, len(in.values)-2)
@@ -283,7 +293,7 @@ func insertIntoArray(in *invocation, root any, path jsonPath, value any) any {
 
 func removeElements(in *invocation) any {
 	root := in.getDocument(0)
-	for index := 1; index < len(in.values); index++ {
+	for index := 1; index < len(in.values) && !in.isCancelled(); index++ {
 		path := in.parsePath(in.getText(index), false)
 		if len(path) == 0 {
 			return in.setError(codeInvalidJSONPath.New("The path expression '$' is not allowed in json_remove"))
@@ -335,7 +345,7 @@ func applyPatch(target, patch any) any {
 
 func mergeDocuments(in *invocation) any {
 	result := in.getDocument(0)
-	for index := 1; index < len(in.values); index++ {
+	for index := 1; index < len(in.values) && !in.isCancelled(); index++ {
 		result = mergeElements(result, in.getDocument(index))
 	}
 	return in.makeDocument(result)

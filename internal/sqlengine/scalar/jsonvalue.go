@@ -48,7 +48,7 @@ func parseJSON(text []byte, isStored bool) (document types.JSONDocument, err err
 	if offset := decoder.InputOffset(); len(bytes.Trim(text[offset:], " \t\r\n")) > 0 || !isStored && !utf8.Valid(text) {
 		return document, fmt.Errorf("invalid UTF-8, or text after the value that ends at offset %d", offset)
 	}
-	if !isStored && measureJSONDepth(document.Val) > maxJSONDepth+1 {
+	if !isStored && measureJSON(document.Val, 0).depth > maxJSONDepth+1 {
 		return document, fmt.Errorf("the depth exceeds %d", maxJSONDepth)
 	}
 	document.Val, err = convertJSONNumbers(document.Val, isStored)
@@ -96,13 +96,6 @@ func listJSONChildren(element any) []any {
 		}
 	}
 	return children
-}
-
-func measureJSONDepth(element any) (depth int) {
-	for _, child := range listJSONChildren(element) {
-		depth = max(depth, measureJSONDepth(child))
-	}
-	return depth + 1
 }
 
 func appendJSON(destination []byte, element any, isStored bool) []byte {

@@ -1,6 +1,7 @@
 package scalar
 
 import (
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -13,9 +14,9 @@ var patternFunctions = map[string]*definition{
 	"like": {parameters: "ss?n", inferType: returnBoolean, compute: computeLike, format: func(arguments []string) string {
 		return "(" + arguments[0] + " LIKE " + strings.Join(arguments[1:], " ESCAPE ") + ")"
 	}},
-	"regexp_like": defineSearch("ss?n", returnBoolean, func(_ *invocation, search regexpSearch) any { return search.pattern.MatchString(search.text) }),
+	"regexp_like": defineSearch("ss?n", returnBoolean, func(in *invocation, search regexpSearch) any { return search.hasMatch(in) }),
 	"regexp_substr": defineSearch("ss?iin", returnText, func(in *invocation, search regexpSearch) any {
-		if match := search.findOccurrence(in.getCount(3)); match != nil {
+		if match := search.findOccurrence(in, in.getCount(3)); match != nil {
 			return search.text[match[0]:match[1]]
 		}
 		return nil
@@ -23,7 +24,7 @@ var patternFunctions = map[string]*definition{
 	"regexp_instr": defineSearch("ss?iiin", returnSigned, func(in *invocation, search regexpSearch) any {
 		if option := in.getCount(4); option != 0 && option != 1 {
 			return in.setError(sqlerror.WrongArguments.New("Incorrect arguments to regexp_instr: return_option=%d, expected 0 or 1", option))
-		} else if match := search.findOccurrence(in.getCount(3)); match != nil {
+		} else if match := search.findOccurrence(in, in.getCount(3)); match != nil {
 			return utf8.RuneCountInString(search.skipped+search.text[:match[option]]) + 1
 		}
 		return 0
@@ -79,7 +80,7 @@ func computeLike(in *invocation) any {
 
 // regexpSearch is a pattern and its subject, which is split at the position where the search starts.
 type regexpSearch struct {
-	pattern       *regexp.Regexp
+	pattern       measuredRegexp
 	skipped, text string
 }
 
@@ -108,10 +109,10 @@ func defineSearch(parameters string, inferType typeRule, compute func(*invocatio
 		if len(source) > maxRegexpBytes {
 			return in.rejectValue("a regular expression of %d bytes; use at most %d", len(source), maxRegexpBytes)
 		}
-		if in.lastPattern == nil || in.lastPattern.String() != flags+source {
-			pattern, err := regexp.Compile(flags + source)
+		if in.lastPattern.Regexp == nil || in.lastPattern.String() != flags+source {
+			pattern, err := compileRegexp(flags + source)
 			if err != nil || source == "" || strings.Contains(source, "&&") {
-				return in.rejectValue("the regular expression %.64q; use the syntax of RE2", source)
+				return in.rejectValue("the regular expression %.64q; use the syntax of RE2, and at most %d elements with repetitions expanded", source, maxRegexpProgramLength)
 			}
 			in.lastPattern = pattern
 		}
@@ -127,9 +128,9 @@ func defineSearch(parameters string, inferType typeRule, compute func(*invocatio
 	})
 }
 
-func (search regexpSearch) findOccurrence(occurrence int) []int {
+func (search regexpSearch) findOccurrence(in *invocation, occurrence int) []int {
 	occurrence = max(occurrence, 1)
-	if matches := search.pattern.FindAllStringSubmatchIndex(search.text, occurrence); len(matches) == occurrence {
+	if matches := search.findMatches(in, occurrence); len(matches) == occurrence {
 		return matches[occurrence-1]
 	}
 	return nil
@@ -140,7 +141,7 @@ func replaceMatches(in *invocation, search regexpSearch) any {
 		return in.rejectValue("REGEXP_REPLACE with the pattern %.64q, which matches an empty string; write + for *", in.getText(1))
 	}
 	result, copiedLength, replacement, occurrence := []byte(search.skipped), 0, in.getText(2), in.getCount(4)
-	for index, match := range search.pattern.FindAllStringSubmatchIndex(search.text, -1) {
+	for index, match := range search.findMatches(in, selectValue(occurrence == 0, math.MaxInt, max(occurrence, 1))) {
 		if occurrence != 0 && index+1 != max(occurrence, 1) {
 			continue
 		}

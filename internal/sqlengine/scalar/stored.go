@@ -1,6 +1,7 @@
 package scalar
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	_ "github.com/dolthub/go-mysql-server/sql/variables" // Defines the system variables.
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 )
@@ -22,9 +24,14 @@ var unsupportedModes = strings.Fields("ALLOW_INVALID_DATES HIGH_NOT_PRECEDENCE N
 // fixedSettings are the system variables for which expressions always use the default.
 var fixedSettings = map[string]string{"div_precision_increment": "4", "default_week_format": "0", "lc_time_names": "en_US", "timestamp": "0"}
 
-// CheckSetting rejects a value of a system variable that expressions would ignore.
+const maxSettingBytes = 4 << 10
+
+// CheckSetting rejects a value of a system variable that is too long, or that expressions would ignore.
 func CheckSetting(name string, value any) error {
 	name = strings.ToLower(name)
+	if text, _ := value.(string); len(text) > maxSettingBytes {
+		return sqlerror.WrongVariableValue.New("Variable '%s' can't be set to a value of %d bytes, expected at most %d", name, len(text), maxSettingBytes)
+	}
 	text := strings.ToUpper(fmt.Sprint(value))
 	if fixed, isFixed := fixedSettings[name]; isFixed && text != strings.ToUpper(fixed) && text != "" {
 		return sqlerror.NewNotSupported("%s=%v; keep the value %s", name, value, fixed)
@@ -76,10 +83,44 @@ func (parser DefinitionParser) ParseSimple(query string) (ast.Statement, error) 
 	}
 	if selection, isSelect := statement.(*ast.Select); isSelect {
 		if aliased, isExpression := selection.SelectExprs[0].(*ast.AliasedExpr); isExpression {
-			if function, isCall := aliased.Expr.(*ast.FuncExpr); isCall && isCurrentTimestamp(function.Name.Lowered()) {
+			switch node := aliased.Expr.(type) {
+			case *ast.SQLVal, *ast.NullVal, ast.BoolVal:
+				return Lower(statement), nil
+			case *ast.UnaryExpr:
+				if _, isLiteral := node.Expr.(*ast.SQLVal); isLiteral {
+					return Lower(statement), nil
+				}
+			case *ast.FuncExpr:
+				if isCurrentTimestamp(node.Name.Lowered()) {
+					return statement, nil
+				}
+			case *ast.ParenExpr:
+				node.Expr = injectStoredText(query[strings.Index(query, "(")+1 : strings.LastIndex(query, ")")])
 				return statement, nil
 			}
+			aliased.Expr = injectStoredText(query[len("SELECT "):])
 		}
 	}
-	return Lower(statement), nil
+	return statement, nil
+}
+
+// storedText is a default or a CHECK that the engine only prints. It stays unbound, because a table
+// from an earlier version may use an operation that this package rejects.
+type storedText struct {
+	sql.Expression
+	text string
+}
+
+func injectStoredText(text string) ast.Expr {
+	return ast.InjectedExpr{Expression: storedText{expression.NewLiteral(nil, types.Null), text}, Auth: ast.AuthInformation{AuthType: ast.AuthType_IGNORE}}
+}
+
+func (stored storedText) String() string { return stored.text }
+
+func (stored storedText) WithResolvedChildren(context.Context, []any) (any, error) {
+	return stored, nil
+}
+
+func (stored storedText) Eval(*sql.Context, sql.Row) (any, error) {
+	return nil, sqlerror.NewNotSupported("evaluating the stored expression %.80s in this kind of statement", stored.text)
 }

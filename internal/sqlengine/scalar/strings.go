@@ -262,11 +262,19 @@ func computeSetPosition(in *invocation) any {
 		return 0
 	}
 	isSought := func(member string) bool { return equalsWithoutPadding(in.shared.collation, member, in.getText(0)) }
-	index := slices.IndexFunc(strings.Split(in.getText(1), ","), isSought)
-	if set, isSet := in.operands[1].valueType.(sql.SetType); isSet && in.operands[0].isConstant && index >= 0 {
-		index = slices.IndexFunc(set.Values(), isSought)
+	position := 0
+	for member := range strings.SplitSeq(in.getText(1), ",") {
+		if position++; in.isCancelled() {
+			break
+		} else if !isSought(member) {
+			continue
+		}
+		if set, isSet := in.operands[1].valueType.(sql.SetType); isSet && in.operands[0].isConstant {
+			return slices.IndexFunc(set.Values(), isSought) + 1
+		}
+		return position
 	}
-	return index + 1
+	return 0
 }
 
 func areAllKinds(operands []operand, matches func(kind) bool) bool {

@@ -1,0 +1,163 @@
+package scalar
+
+import (
+	"io"
+	"regexp"
+	"regexp/syntax"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"rangefill/internal/gateway/sqlerror"
+)
+
+// KILL, timeouts and the gateway's memory watchdog only cancel a statement's context. This file bounds
+// the time and the memory that an expression takes between two checks of that context.
+
+const (
+	// minCheckedValueBytes is the size of a value after which the context is checked.
+	minCheckedValueBytes = 16 << 10
+	// An operand of more than maxSmallOperandNodeCount nodes may be repeated up to maxRepeatedNodeCount nodes in total.
+	maxSmallOperandNodeCount = 64
+	maxRepeatedNodeCount     = 1 << 16
+	// A step is one instruction of a regular expression on one byte.
+	minCancellableStepCount = 1 << 24
+	maxRegexpStepCount      = 1 << 28
+	maxRegexpProgramLength  = 1 << 18
+	// maxMatchListBytes bounds the offsets that one search returns.
+	maxMatchListBytes = 128 << 20
+)
+
+// checkAfterValue sets the context's error if value may be large.
+func (state *evaluation) checkAfterValue(value any) {
+	byteCount := 0
+	switch value := value.(type) {
+	case string:
+		byteCount = len(value)
+	case []byte:
+		byteCount = len(value)
+	case types.JSONDocument:
+		byteCount = minCheckedValueBytes
+	}
+	if byteCount >= minCheckedValueBytes {
+		state.setError(state.ctx.Err())
+	}
+}
+
+// checkRepetition precedes an expansion that refers to an operand referenceCount times. Nested
+// expansions make every traversal of the tree exponential.
+func checkRepetition(repeated sql.Expression, referenceCount int) error {
+	maxNodeCount := max(maxRepeatedNodeCount/max(referenceCount, 1), maxSmallOperandNodeCount)
+	if subtractNodeCount(maxNodeCount, repeated) < 0 {
+		return sqlerror.StatementTooDeep.New(
+			"An operand of BETWEEN, CASE, NULLIF or a row comparison expands to more than %d operations; select it in a derived table", maxNodeCount)
+	}
+	return nil
+}
+
+// subtractNodeCount stops at a negative result.
+func subtractNodeCount(remainingCount int, root sql.Expression) int {
+	remainingCount--
+	for _, child := range root.Children() {
+		if remainingCount >= 0 {
+			remainingCount = subtractNodeCount(remainingCount, child)
+		}
+	}
+	return remainingCount
+}
+
+// jsonSize measures a document. Its elements may be shared, so it can be exponentially larger than its memory.
+type jsonSize struct {
+	// indentBytes is the indentation of an element per level.
+	indentBytes int
+	// byteCount is a lower bound on the length of the text. The measurement stops above maxStringBytes.
+	byteCount, depth int
+}
+
+func (size *jsonSize) addElement(element any, depth int) {
+	if size.byteCount > maxStringBytes {
+		return
+	}
+	size.byteCount, size.depth = size.byteCount+len("0,")+(depth-1)*size.indentBytes, max(size.depth, depth)
+	switch element := element.(type) {
+	case string:
+		size.byteCount += len(element)
+	case []any:
+		for _, child := range element {
+			size.addElement(child, depth+1)
+		}
+	case map[string]any:
+		for key, member := range element {
+			size.byteCount += len(key) + len(`"": `)
+			size.addElement(member, depth+1)
+		}
+	}
+}
+
+func measureJSON(element any, indentBytes int) jsonSize {
+	size := jsonSize{indentBytes: indentBytes}
+	size.addElement(element, 1)
+	return size
+}
+
+// measuredRegexp is a regular expression with the number of its instructions.
+type measuredRegexp struct {
+	*regexp.Regexp
+	programLength int
+}
+
+func compileRegexp(source string) (compiled measuredRegexp, err error) {
+	tree, err := syntax.Parse(source, syntax.Perl)
+	if err != nil {
+		return compiled, err
+	}
+	if compiled.programLength = estimateProgramLength(tree); compiled.programLength > maxRegexpProgramLength {
+		return compiled, &syntax.Error{Code: syntax.ErrLarge}
+	}
+	compiled.Regexp, err = regexp.Compile(source)
+	return compiled, err
+}
+
+func estimateProgramLength(tree *syntax.Regexp) int {
+	length := selectValue(tree.Op == syntax.OpLiteral, len(tree.Rune), 1)
+	for _, child := range tree.Sub {
+		length += estimateProgramLength(child)
+	}
+	return length * selectValue(tree.Op == syntax.OpRepeat, max(tree.Min, tree.Max, 1), 1)
+}
+
+// cancellableText ends early if the statement is cancelled.
+type cancellableText struct {
+	reader *strings.Reader
+	in     *invocation
+}
+
+func (text cancellableText) ReadRune() (character rune, byteCount int, err error) {
+	if text.in.isCancelled() {
+		return 0, 0, io.EOF
+	}
+	return text.reader.ReadRune()
+}
+
+func (search regexpSearch) hasMatch(in *invocation) bool {
+	if len(search.text)*search.pattern.programLength < minCancellableStepCount {
+		return search.pattern.MatchString(search.text)
+	}
+	return search.pattern.MatchReader(cancellableText{strings.NewReader(search.text), in})
+}
+
+// findMatches returns up to maxCount matches. Package regexp cannot interrupt this search, so its worst case is limited.
+func (search regexpSearch) findMatches(in *invocation, maxCount int) [][]int {
+	// Each thread of the matcher copies the offsets of all groups.
+	matchBytes := 48 + 16*search.pattern.NumSubexp()
+	stateBytes, maxListLength := search.pattern.programLength*matchBytes, maxMatchListBytes/matchBytes
+	if stateBytes <= maxMatchListBytes && len(search.text)*search.pattern.programLength*(1+matchBytes/256) <= maxRegexpStepCount {
+		if matches := search.pattern.FindAllStringSubmatchIndex(search.text, min(maxCount, maxListLength+1)); len(matches) <= maxListLength {
+			return matches
+		}
+	}
+	in.setError(codeRegexpTimeout.New("Timeout exceeded in regular expression match: %s with the pattern %.64q on %d bytes; search a SUBSTRING",
+		strings.ToUpper(in.name), in.getText(1), len(search.text)))
+	return nil
+}
