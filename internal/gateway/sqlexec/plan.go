@@ -48,6 +48,9 @@ func (session *Session) planStatement(ctx *sql.Context, statement *sqlparse.Stat
 	if err == nil {
 		node, err = session.executor.engine.Analyzer.Analyze(ctx, node, nil, flags)
 	}
+	if _, isShow := statement.Tree.(*ast.Show); isShow && err == nil {
+		node, _, err = transform.Node(ctx, node, replaceShowColumns)
+	}
 	return node, flags, err
 }
 

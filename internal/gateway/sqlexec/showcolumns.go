@@ -1,0 +1,63 @@
+package sqlexec
+
+import (
+	"fmt"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/information_schema"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
+
+	"rangefill/internal/sqlengine/scalar"
+)
+
+// columnListing corrects the engine's SHOW COLUMNS, which quotes defaults, appends the collation to the
+// type, and reports one collation for all columns. ORMs take the defaults of new rows from it.
+type columnListing struct{ sql.Node }
+
+func replaceShowColumns(_ *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	if _, isListing := node.(*plan.ShowColumns); isListing {
+		return columnListing{node}, transform.NewTree, nil
+	}
+	return node, transform.SameTree, nil
+}
+
+// RowIter implements sql.ExecSourceRel.
+func (listing columnListing) RowIter(ctx *sql.Context, outerRow sql.Row) (sql.RowIter, error) {
+	iterator, err := ctx.Session.(*Session).executor.engine.Analyzer.ExecBuilder.Build(ctx, listing.Node, outerRow)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := sql.RowIterToRows(ctx, iterator)
+	columns, fields := listing.Node.(*plan.ShowColumns).TargetSchema(), listing.Schema(ctx)
+	for _, row := range rows {
+		column := columns[columns.IndexOfColName(row[0].(string))]
+		row[fields.IndexOfColName("Default")] = formatDefault(ctx, column)
+		if collated, isCollated := column.Type.(sql.TypeWithCollation); isCollated && collated.Collation() != sql.Collation_binary {
+			row[fields.IndexOfColName("Type")] = collated.StringWithTableCollation(collated.Collation())
+			if index := fields.IndexOfColName("Collation"); index >= 0 {
+				row[index] = collated.Collation().Name()
+			}
+		}
+	}
+	return sql.RowsToRowIter(rows...), err
+}
+
+// formatDefault returns a string or nil.
+func formatDefault(ctx *sql.Context, column *sql.Column) any {
+	described := information_schema.GetColumnDefault(ctx, column.Default)
+	if described == nil {
+		return nil
+	}
+	// The engine prints these without regard to the column's precision.
+	if column.Default.IsLiteral() && (types.IsTime(column.Type) || column.Type.Type() == sqltypes.Time) {
+		if value, err := column.Default.Eval(ctx, nil); err == nil {
+			if text, err := scalar.FormatResult(ctx, column.Type, nil, value); err == nil {
+				return text.ToString()
+			}
+		}
+	}
+	return fmt.Sprint(described)
+}
