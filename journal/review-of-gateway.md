@@ -1,0 +1,66 @@
+# Review of the gateway
+
+The gateway's handshake, command loop, privilege checks, planner, evaluator and admission queues were all replaced after 22dcf4d.
+This review read them independently of their authors, and tried each suspicion on a local cluster.
+
+## Coverage
+
+| Package | Read line by line | Not read |
+|---|---|---|
+| `gateway` | Connections, commands, prepared statements, cursors, results, both queues, the watchdog | `gateway.go`, `parameters.go`, sockets |
+| `wire` | All but one file | `reply.go` |
+| `sqlexec`, `sqlmemory`, `namedlock` | Accounts, privileges, sessions, plans, forwarding, transactions, DDL, budgets, locks | `createindex.go` |
+| `sqlengine/query` | Binding of queries and writes, subqueries, common tables, join planning, sorts | Windows, aggregates, set operations, `JSON_TABLE`, the join and access operators |
+| `sqlengine/scalar` | Binding, calls, comparisons, JSON, patterns, most string functions | Arithmetic, conversions, collations, dates |
+| Others | `READ COMMITTED` and row locks in `txn`; the limits of `sqlparse` | `accesspath`, `scalarv1`, the forwarding router, most of `sqltable` and `sqlparse` |
+
+Of the dependencies, only the engine's `SHOW COLUMNS` was read. The wire protocol, logins and forwarded statements were read but not probed beyond their tests.
+
+## Access
+
+No statement gave access beyond its grants. An account with `INSERT`, `UPDATE` and `DELETE` but no `SELECT` tried about 100: subqueries in every
+kind of `SHOW` and `SET`, outer references through derived tables, `JSON_TABLE`, `VALUES` and windows, upserts, DDL, account statements, and every table of
+`information_schema`. Named, prepared and cached plans and cursors all failed after `REVOKE`, `DROP ROLE` and `DROP USER`.
+
+Three lesser points remain. Every account can list the table names of `mysql`. A failed `UNIQUE` build quotes duplicates to an account with only `INDEX`.
+An open session of a dropped account gains the grants of a new account of that name, as it does in MySQL 8.4, so `KILL` it first.
+
+## Time and memory
+
+`KILL`, timeouts, disconnects and the memory watchdog all do one thing: they cancel a context. Operators checked it between rows, but nothing did
+within a row or during binding. Of 31 probes that needed no privilege or only `SELECT`, 21 still ran after 3 s in a session with `max_execution_time=300`, or took a
+gateway with `--max-heap-bytes 512MiB` past 2 GB. Afterwards none did: the slowest ended after 2.8 s, and the largest process had 877 MB. Six were repeated
+without the timeout, and stayed below 970 MB. These are single measurements on a loaded 32-core host. `TestStatementsHaveBoundedTimeAndMemory` has smaller forms of most.
+
+| Cause | Trigger | Fix |
+|---|---|---|
+| Binding never checked the context | Common tables that each join the previous one twice; 4,000 keys in `GROUP BY` | A check per node. A cancelled binding is never cached. |
+| An expansion shares its operand, so traversals are exponential | 40 nested `BETWEEN`, `NULLIF`, `CASE` or row comparisons, in about 1 KB | Error 1436 above 65,536 repeated nodes |
+| The left operand was evaluated several times | 40 nested `IN (SELECT ...)` | A nested one reads the saved value |
+| One row held many large values | 200 `REPEAT` calls as columns, arguments or keys | A check after each large value; result rows are charged |
+| JSON had no size limit, and its elements are shared | `SET @j = JSON_ARRAY(@j)`; nested `JSON_EXTRACT(j, '$', '$')`, which also passed the depth limit | One bounded measurement of depth and size |
+| Package `regexp` cannot be interrupted | Counted repetitions; many groups | `REGEXP` reads through a cancellable reader. The other functions, which need every match, have a limit on their worst case. |
+| Memory outside the budget | User variables, `PREPARE`, system variables, the changed rows of a statement | Charged, or limited in length |
+
+Reading found two more gaps. The watchdog skipped `EXPLAIN ANALYZE`, `SHOW` and `COM_STMT_PREPARE`, and the wait for admission lay outside the statement, where
+neither `KILL QUERY` nor the timeout reached it.
+
+Still outside the budget: the buffered writes of open transactions, up to 1 GiB each, and the copies that a commit makes. Parsing one JSON text, or
+computing the weights of one string, cannot be interrupted, and takes seconds and many times its size at 64 MiB.
+
+## Compatibility with 22dcf4d
+
+About 130 statements in the style of common drivers and ORMs ran on both versions.
+
+| Finding | Outcome |
+|---|---|
+| `CONVERT_TZ` rejected named zones, although the manual offers it in place of `time_zone` | Restored outside index expressions. Skipped and repeated times agree with MySQL 8.4. |
+| `LIKE ? ESCAPE ?` could not be prepared, because an unbound parameter counted as NULL | Parameters are checked at execution |
+| A stored default or `CHECK` with a rejected function made `SHOW CREATE TABLE` and `information_schema.columns` fail | The engine prints stored expressions without binding them |
+| `SHOW COLUMNS` quoted defaults and reported a wrong collation | Corrected. `information_schema.columns` still prints a `DATE` default with a time. |
+| `RAND(seed)`, `JSON_SEARCH` and `SOUNDEX` are rejected | Named in the changelog |
+
+## READ COMMITTED
+
+Five interleavings lost no update and left the index consistent. A transaction fails with 1213 if it writes a row that another committed after its own first write,
+even though it has read that version. Until such a commit fails, a scan of the primary key can show its row and another's with the same unique value.
