@@ -12,13 +12,14 @@ import (
 	"rangefill/internal/backfill/queue"
 	"rangefill/internal/concurrency"
 	"rangefill/internal/metakv"
+	"rangefill/internal/metakv/metakvtest"
 	"rangefill/internal/rpc/pb"
 )
 
 func TestOwnerRevokesOnlySilentWorkers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, runtime, logger := t.Context(), concurrency.System, slog.New(slog.DiscardHandler)
-		store := metakv.NewMemory(runtime)
+		store := metakvtest.NewMemory(runtime)
 		t.Cleanup(func() { time.Sleep(2 * time.Hour) })
 		mirror := queue.NewMirror(runtime, store, logger)
 		go mirror.Run(ctx)

@@ -15,6 +15,7 @@ import (
 	"rangefill/internal/concurrency"
 	"rangefill/internal/keys"
 	"rangefill/internal/metakv"
+	"rangefill/internal/metakv/metakvtest"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/txn"
 )
@@ -86,7 +87,7 @@ type fixture struct {
 // runWithFixture runs test on a virtual clock, with the table shop.orders.
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		store := &faultyStore{Store: metakv.NewMemory(concurrency.System)}
+		store := &faultyStore{Store: metakvtest.NewMemory(concurrency.System)}
 		cluster := &fakeCluster{store: store.Store}
 		fixture := &fixture{Catalog: New(concurrency.System, store, cluster), t: t, ctx: t.Context(), faulty: store, cluster: cluster}
 		require.NoError(t, fixture.CreateDatabase(fixture.ctx, &pb.Database{Name: "shop"}))

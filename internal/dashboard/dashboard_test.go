@@ -10,7 +10,7 @@ import (
 
 	"rangefill/internal/backfill/queue"
 	"rangefill/internal/concurrency"
-	"rangefill/internal/metakv"
+	"rangefill/internal/metakv/metakvtest"
 )
 
 func TestHistoryContinuesDuringAnOutage(t *testing.T) {
@@ -26,7 +26,7 @@ func TestHistoryContinuesDuringAnOutage(t *testing.T) {
 }
 
 func TestBuildHistoryJoinsGatewaysAndKeepsASpike(t *testing.T) {
-	store, job := metakv.NewMemory(concurrency.System), &queue.JobStatus{ID: 1, State: "running", CreatedAt: time.Unix(100, 0)}
+	store, job := metakvtest.NewMemory(concurrency.System), &queue.JobStatus{ID: 1, State: "running", CreatedAt: time.Unix(100, 0)}
 	var observed []point
 	for second := range int64(1000) {
 		observed = append(observed, point{UnixMilliseconds: 1000 * second, Seconds: 1, WriteP99Milliseconds: 5})

@@ -18,6 +18,7 @@ import (
 	"rangefill/internal/concurrency"
 	"rangefill/internal/meta/member"
 	"rangefill/internal/metakv"
+	"rangefill/internal/metakv/metakvtest"
 	"rangefill/internal/rpc"
 )
 
@@ -65,7 +66,7 @@ func runOnBothStores(t *testing.T, test func(*testing.T, fixture)) {
 	for name, start := range map[string]func(context.Context, *testing.T) fixture{
 		"etcd": startEtcd,
 		"memory": func(ctx context.Context, t *testing.T) fixture {
-			memory := metakv.NewMemory(concurrency.System)
+			memory := metakvtest.NewMemory(concurrency.System)
 			return fixture{Store: memory, t: t, ctx: ctx, compact: memory.Compact}
 		},
 	} {

@@ -164,7 +164,7 @@ func makeTransaction(conditions []Condition, operations []Operation) *etcdserver
 }
 
 func (store *etcdStore) Commit(ctx context.Context, conditions []Condition, operations ...Operation) (CommitResult, error) {
-	if err := validateTransaction(conditions, operations); err != nil {
+	if err := ValidateTransaction(conditions, operations); err != nil {
 		return CommitResult{}, err
 	}
 	request := makeTransaction(conditions, operations)

@@ -1,5 +1,5 @@
-// Package metakv is the subset of etcd that the catalog, the queue and the stores use, with one
-// implementation on the etcd client and one in memory for tests and simulation.
+// Package metakv is the subset of etcd that the catalog, the queue and the stores use, and its
+// implementation on the etcd client. Package metakvtest has one in memory.
 //
 // Invariants:
 //   - Reads are linearizable and are retried until ctx ends.
@@ -120,8 +120,8 @@ type Store interface {
 	RevokeLease(ctx context.Context, lease LeaseID) error
 }
 
-// validateTransaction applies etcd's rules, so that both implementations reject the same transactions.
-func validateTransaction(conditions []Condition, operations []Operation) error {
+// ValidateTransaction applies etcd's rules, so that both implementations reject the same transactions.
+func ValidateTransaction(conditions []Condition, operations []Operation) error {
 	if len(conditions) > MaxOperationCount || len(operations) > MaxOperationCount {
 		return fmt.Errorf("%w: %d conditions and %d operations (expected at most %d each)",
 			ErrInvalidTransaction, len(conditions), len(operations), MaxOperationCount)

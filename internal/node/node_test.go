@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/concurrency"
-	"rangefill/internal/metakv"
+	"rangefill/internal/metakv/metakvtest"
 )
 
 func TestDataDirectoryBelongsToOneNode(t *testing.T) {
@@ -82,7 +82,7 @@ func TestPlainHTTPAcceptsAPasswordOnlyFromLoopback(t *testing.T) {
 }
 
 func TestRecordOutlivesLiveness(t *testing.T) {
-	store := metakv.NewMemory(concurrency.System)
+	store := metakvtest.NewMemory(concurrency.System)
 	listRecords := func() []Record {
 		records, err := ListRecords(t.Context(), store)
 		require.NoError(t, err)

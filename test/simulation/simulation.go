@@ -20,7 +20,7 @@ import (
 
 	"rangefill/internal/backfill/queue"
 	"rangefill/internal/catalog"
-	"rangefill/internal/metakv"
+	"rangefill/internal/metakv/metakvtest"
 	"rangefill/internal/rowcodec"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/identity"
@@ -56,7 +56,7 @@ type world struct {
 
 	// etcd and client, which runs the operator and the final checks, never fail.
 	etcd                               *process
-	metadata                           *metakv.Memory
+	metadata                           *metakvtest.Memory
 	client                             *nodeProcess
 	machines, metas, workers, gateways []*machine
 	stores                             []*storeMachine
@@ -123,7 +123,7 @@ func newWorld(config Config) *world {
 	}
 	world.logger.Debug("the run starts", "config", config)
 	world.etcd = newProcess(world.scheduler, "etcd")
-	world.metadata = metakv.NewMemory(world.etcd)
+	world.metadata = metakvtest.NewMemory(world.etcd)
 	world.client = world.newNodeProcess("client")
 	world.tables, world.jobs = catalog.New(world.client, world.client.metadata, world.client.meta), queue.NewClient(world.client, world.client.metadata)
 	return world

@@ -11,6 +11,7 @@ import (
 
 	"rangefill/internal/concurrency"
 	"rangefill/internal/metakv"
+	"rangefill/internal/metakv/metakvtest"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -34,7 +35,7 @@ func (store *lossyStore) Commit(ctx context.Context, conditions []metakv.Conditi
 }
 
 func newTestClient() *Client {
-	return NewClient(concurrency.System, metakv.NewMemory(concurrency.System))
+	return NewClient(concurrency.System, metakvtest.NewMemory(concurrency.System))
 }
 
 func commitOperations(t *testing.T, client *Client, operations ...metakv.Operation) {
@@ -67,7 +68,7 @@ func startScan(t *testing.T, client *Client, scan *pb.Subtask) uint64 {
 }
 
 func TestSubmitCreatesOneJobAfterUnknownOutcome(t *testing.T) {
-	client := NewClient(concurrency.System, &lossyStore{Store: metakv.NewMemory(concurrency.System)})
+	client := NewClient(concurrency.System, &lossyStore{Store: metakvtest.NewMemory(concurrency.System)})
 	for expectedID := uint64(1); expectedID <= 3; expectedID++ {
 		jobID, err := client.Submit(t.Context(), testTable, testIndexes)
 		require.NoError(t, err)

@@ -11,13 +11,14 @@ import (
 	"rangefill/internal/backfill/queue"
 	"rangefill/internal/concurrency"
 	"rangefill/internal/metakv"
+	"rangefill/internal/metakv/metakvtest"
 	"rangefill/internal/rpc/pb"
 )
 
 // selectOnAllWorkers returns, per job, how often each subtask is requested when idle workers first
 // see jobs with the given numbers of pending subtasks.
 func selectOnAllWorkers(t *testing.T, workerCount int, slotCount uint32, subtaskCounts ...uint64) map[uint64]map[uint64]int {
-	store := metakv.NewMemory(concurrency.System)
+	store := metakvtest.NewMemory(concurrency.System)
 	putRecord := func(key string, record queue.Record) {
 		_, err := store.Commit(t.Context(), nil, metakv.Put(key, queue.Encode(record)))
 		require.NoError(t, err)

@@ -12,6 +12,7 @@ import (
 
 	"rangefill/internal/concurrency"
 	"rangefill/internal/metakv"
+	"rangefill/internal/metakv/metakvtest"
 )
 
 const testTTL = 10 * time.Second
@@ -60,7 +61,7 @@ func requireLock(t *testing.T, holder *Holder, name string) {
 
 func TestPartitionedHolderEndsBeforeItsLockIsReassigned(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store := &faultyStore{Store: metakv.NewMemory(concurrency.System)}
+		store := &faultyStore{Store: metakvtest.NewMemory(concurrency.System)}
 		var isEnded atomic.Bool
 		first := newHolder(t, store, "first", func() { isEnded.Store(true) })
 		time.Sleep(3 * testTTL)
@@ -73,7 +74,7 @@ func TestPartitionedHolderEndsBeforeItsLockIsReassigned(t *testing.T) {
 }
 
 func TestDelayedAcquisitionCannotApplyAfterRelease(t *testing.T) {
-	store := &faultyStore{Store: metakv.NewMemory(concurrency.System)}
+	store := &faultyStore{Store: metakvtest.NewMemory(concurrency.System)}
 	holder := newHolder(t, store, "first", t.Fail)
 	store.delaysNextCommit = true
 	requireLock(t, holder, "second")
@@ -86,7 +87,7 @@ func TestDelayedAcquisitionCannotApplyAfterRelease(t *testing.T) {
 
 func TestLastWaiterOfACycleGetsADeadlockError(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store := metakv.NewMemory(concurrency.System)
+		store := metakvtest.NewMemory(concurrency.System)
 		first, second := newHolder(t, store, "first", t.Fail), newHolder(t, store, "second", t.Fail)
 		outcome := make(chan bool)
 		go func() {

@@ -7,11 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/concurrency"
-	"rangefill/internal/metakv"
+	"rangefill/internal/metakv/metakvtest"
 )
 
 func TestEachChangeIsRecordedOnceAndOldEventsAreDeleted(t *testing.T) {
-	store := metakv.NewMemory(concurrency.System)
+	store := metakvtest.NewMemory(concurrency.System)
 	var observations []Observation
 	for index := range MaxEventCount {
 		observations = append(observations, Observation{Subject: strconv.Itoa(index), State: "dead", Event: Event{Message: strconv.Itoa(index)}})

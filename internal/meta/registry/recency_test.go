@@ -6,12 +6,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/concurrency"
-	"rangefill/internal/metakv"
+	"rangefill/internal/metakv/metakvtest"
 	"rangefill/internal/rpc/pb"
 )
 
 func TestDiskIsLastUntilAnotherProcessCanHaveServed(t *testing.T) {
-	store := metakv.NewMemory(concurrency.System)
+	store := metakvtest.NewMemory(concurrency.System)
 	registry := loadRegistry(t, store)
 	registerDisk := func(processID, diskProcessID, diskSequence uint64) pb.DiskRecency {
 		request := makeEmptyRequest(processID)

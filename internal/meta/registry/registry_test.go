@@ -13,6 +13,7 @@ import (
 
 	"rangefill/internal/concurrency"
 	"rangefill/internal/metakv"
+	"rangefill/internal/metakv/metakvtest"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -53,7 +54,7 @@ func sendHeartbeat(t *testing.T, registry *Registry, diskSequence uint64) (isRet
 
 func TestOldDiskIsRetiredByTheNextLeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store := metakv.NewMemory(concurrency.System)
+		store := metakvtest.NewMemory(concurrency.System)
 		first := loadRegistry(t, store)
 		go func() { _ = first.Run() }()
 		registerStore(t, first, makeEmptyRequest(1))
@@ -71,7 +72,7 @@ func TestOldDiskIsRetiredByTheNextLeader(t *testing.T) {
 }
 
 func TestOldDiskIsRefusedWhileARangeNeedsIt(t *testing.T) {
-	registry := loadRegistry(t, metakv.NewMemory(concurrency.System))
+	registry := loadRegistry(t, metakvtest.NewMemory(concurrency.System))
 	registry.config.CheckRedundancy = func(uint64) error { return errors.New("no quorum") }
 	registerStore(t, registry, makeEmptyRequest(1))
 	sendHeartbeat(t, registry, 10)
@@ -92,7 +93,7 @@ func TestOldDiskIsRefusedWhileARangeNeedsIt(t *testing.T) {
 }
 
 func TestOldDiskFromACopyOfMetaIsRetired(t *testing.T) {
-	registry := loadRegistry(t, metakv.NewMemory(concurrency.System))
+	registry := loadRegistry(t, metakvtest.NewMemory(concurrency.System))
 	registerStore(t, registry, makeEmptyRequest(1))
 	sendHeartbeat(t, registry, 10)
 	request := makeEmptyRequest(2)
@@ -103,7 +104,7 @@ func TestOldDiskFromACopyOfMetaIsRetired(t *testing.T) {
 }
 
 func TestDiskThatARestoreHasReplacedIsRetired(t *testing.T) {
-	registry := loadRegistry(t, metakv.NewMemory(concurrency.System))
+	registry := loadRegistry(t, metakvtest.NewMemory(concurrency.System))
 	registerStore(t, registry, makeEmptyRequest(1))
 	request := makeEmptyRequest(2)
 	request.StoreId, request.ClusterId, request.DiskSequence = 1, registry.clusterID, 1000
@@ -115,7 +116,7 @@ func TestDiskThatARestoreHasReplacedIsRetired(t *testing.T) {
 }
 
 func TestProcessIsRefusedOnceItsCopyHasRegistered(t *testing.T) {
-	registry := loadRegistry(t, metakv.NewMemory(concurrency.System))
+	registry := loadRegistry(t, metakvtest.NewMemory(concurrency.System))
 	registerStore(t, registry, makeEmptyRequest(1))
 	restartStore(t, registry, 2, 10)
 	response, err := registry.RecordHeartbeat(&pb.HeartbeatRequest{ClusterId: registry.clusterID, StoreId: 1, DiskSequence: 20, ProcessId: 1})
@@ -126,7 +127,7 @@ func TestProcessIsRefusedOnceItsCopyHasRegistered(t *testing.T) {
 
 func TestLostStoreReturnsUnlessItsLossIsAccepted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		registry := loadRegistry(t, metakv.NewMemory(concurrency.System))
+		registry := loadRegistry(t, metakvtest.NewMemory(concurrency.System))
 		go func() { _ = registry.Run() }()
 		firstRequest := makeEmptyRequest(1)
 		require.EqualValues(t, 1, registerStore(t, registry, firstRequest).StoreId)
@@ -154,7 +155,7 @@ func TestLostStoreReturnsUnlessItsLossIsAccepted(t *testing.T) {
 }
 
 func TestCopyOfMetaCannotCatchUpWithAStore(t *testing.T) {
-	original, restored := metakv.NewMemory(concurrency.System), metakv.NewMemory(concurrency.System)
+	original, restored := metakvtest.NewMemory(concurrency.System), metakvtest.NewMemory(concurrency.System)
 	deposed, current := loadRegistry(t, original), loadRegistry(t, original)
 	request := makeEmptyRequest(1)
 	request.StoreId, request.ClusterId = registerStore(t, current, request).StoreId, current.clusterID
@@ -193,7 +194,7 @@ func TestCopyOfMetaCannotCatchUpWithAStore(t *testing.T) {
 }
 
 func TestRegistrationsThatAreRefused(t *testing.T) {
-	registry := loadRegistry(t, metakv.NewMemory(concurrency.System))
+	registry := loadRegistry(t, metakvtest.NewMemory(concurrency.System))
 	registerStore(t, registry, makeEmptyRequest(1))
 	sameName := makeEmptyRequest(2)
 	sameName.Address = "host:2"
@@ -214,7 +215,7 @@ func TestRegistrationsThatAreRefused(t *testing.T) {
 
 func TestLivenessIgnoresPausesOfTheLeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		registry := loadRegistry(t, metakv.NewMemory(concurrency.System))
+		registry := loadRegistry(t, metakvtest.NewMemory(concurrency.System))
 		registerStore(t, registry, makeEmptyRequest(1))
 		time.Sleep(time.Minute)
 		go func() { _ = registry.Run() }()

@@ -11,6 +11,7 @@ import (
 	"rangefill/internal/concurrency"
 	"rangefill/internal/keys"
 	"rangefill/internal/metakv"
+	"rangefill/internal/metakv/metakvtest"
 )
 
 // skewedRuntime has a wall clock that a test can move.
@@ -41,7 +42,7 @@ func grantTimestamps(t *testing.T, oracle *Oracle, count uint32) uint64 {
 }
 
 func TestSuccessorWithSlowClockFencesAndExceedsPredecessor(t *testing.T) {
-	store := metakv.NewMemory(concurrency.System)
+	store := metakvtest.NewMemory(concurrency.System)
 	predecessor, _ := startOracle(t, store, time.Hour)
 	last := grantTimestamps(t, predecessor, 100) + 99
 	successor, _ := startOracle(t, store, -time.Hour)
@@ -54,7 +55,7 @@ func TestSuccessorWithSlowClockFencesAndExceedsPredecessor(t *testing.T) {
 func TestPhysicalPartKeepsItsRateAfterClockJumps(t *testing.T) {
 	for _, jump := range []time.Duration{0, 24 * time.Hour, -24 * time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
-			oracle, runtime := startOracle(t, metakv.NewMemory(concurrency.System), 0)
+			oracle, runtime := startOracle(t, metakvtest.NewMemory(concurrency.System), 0)
 			first := grantTimestamps(t, oracle, 1)
 			runtime.offset = jump
 			go func() { _ = oracle.Run(t.Context()) }()
@@ -67,7 +68,7 @@ func TestPhysicalPartKeepsItsRateAfterClockJumps(t *testing.T) {
 
 func TestGrantsStayBelowThePersistedMark(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store := metakv.NewMemory(concurrency.System)
+		store := metakvtest.NewMemory(concurrency.System)
 		oracle, _ := startOracle(t, store, 0)
 		time.Sleep(time.Hour) // Without Run, the mark is not extended.
 		const count = 1 << 20

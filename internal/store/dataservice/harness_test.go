@@ -24,6 +24,7 @@ import (
 	"rangefill/internal/concurrency"
 	"rangefill/internal/keys"
 	"rangefill/internal/metakv"
+	"rangefill/internal/metakv/metakvtest"
 	"rangefill/internal/pacing"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
@@ -152,7 +153,7 @@ type testStore struct {
 
 // startStores returns two stores that list each other as replicas of their range but share only meta.
 func startStores(t *testing.T) (stores [2]*testStore) {
-	metadata := metakv.NewMemory(concurrency.System)
+	metadata := metakvtest.NewMemory(concurrency.System)
 	for index := range stores {
 		store := &testStore{t: t, fileSystem: &limitedFS{FS: vfs.NewMem()}}
 		store.fileSystem.availableBytes.Store(8 << 30)

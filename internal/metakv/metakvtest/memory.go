@@ -1,4 +1,5 @@
-package metakv
+// Package metakvtest implements metakv.Store in memory, for tests and the simulation.
+package metakvtest
 
 import (
 	"bytes"
@@ -12,20 +13,21 @@ import (
 	"github.com/google/btree"
 
 	"rangefill/internal/concurrency"
+	"rangefill/internal/metakv"
 )
 
-// Memory is a Store in one process. It starts no goroutine, and is deterministic if its Runtime is.
+// Memory is a metakv.Store in one process. It starts no goroutine, and is deterministic if its Runtime is.
 type Memory struct {
 	runtime   concurrency.Runtime
 	condition *concurrency.Condition
 
-	entries           *btree.BTreeG[Entry]
+	entries           *btree.BTreeG[metakv.Entry]
 	revision          int64
 	compactedRevision int64
 	// history holds every change after compactedRevision, in order.
-	history     []Entry
-	leases      map[LeaseID]*memoryLease
-	lastLeaseID LeaseID
+	history     []metakv.Entry
+	leases      map[metakv.LeaseID]*memoryLease
+	lastLeaseID metakv.LeaseID
 }
 
 type memoryLease struct {
@@ -37,15 +39,15 @@ type memoryLease struct {
 func NewMemory(runtime concurrency.Runtime) *Memory {
 	return &Memory{
 		runtime: runtime, condition: concurrency.NewCondition(runtime), revision: 1,
-		entries: btree.NewG(16, func(left, right Entry) bool { return left.Key < right.Key }),
-		leases:  map[LeaseID]*memoryLease{},
+		entries: btree.NewG(16, func(left, right metakv.Entry) bool { return left.Key < right.Key }),
+		leases:  map[metakv.LeaseID]*memoryLease{},
 	}
 }
 
 func (memory *Memory) lockAndExpireLeases() {
 	memory.condition.Lock()
 	now := memory.runtime.Now()
-	var expiredLeases []LeaseID
+	var expiredLeases []metakv.LeaseID
 	for id, lease := range memory.leases {
 		if !now.Before(lease.expiry) {
 			expiredLeases = append(expiredLeases, id)
@@ -57,12 +59,12 @@ func (memory *Memory) lockAndExpireLeases() {
 	}
 }
 
-func (memory *Memory) endLease(id LeaseID) {
+func (memory *Memory) endLease(id metakv.LeaseID) {
 	delete(memory.leases, id)
-	var deletions []Operation
-	memory.entries.Ascend(func(entry Entry) bool {
+	var deletions []metakv.Operation
+	memory.entries.Ascend(func(entry metakv.Entry) bool {
 		if entry.Lease == id {
-			deletions = append(deletions, Delete(entry.Key))
+			deletions = append(deletions, metakv.Delete(entry.Key))
 		}
 		return true
 	})
@@ -70,8 +72,8 @@ func (memory *Memory) endLease(id LeaseID) {
 }
 
 // findEntries returns copies of the entries with the key or prefix.
-func (memory *Memory) findEntries(key string, isPrefix bool) (entries []Entry) {
-	memory.entries.AscendGreaterOrEqual(Entry{Key: key}, func(entry Entry) bool {
+func (memory *Memory) findEntries(key string, isPrefix bool) (entries []metakv.Entry) {
+	memory.entries.AscendGreaterOrEqual(metakv.Entry{Key: key}, func(entry metakv.Entry) bool {
 		if entry.Key != key && (!isPrefix || !strings.HasPrefix(entry.Key, key)) {
 			return false
 		}
@@ -82,53 +84,53 @@ func (memory *Memory) findEntries(key string, isPrefix bool) (entries []Entry) {
 	return entries
 }
 
-// Get implements Store.
-func (memory *Memory) Get(ctx context.Context, key string) (Entry, error) {
+// Get implements metakv.Store.
+func (memory *Memory) Get(ctx context.Context, key string) (metakv.Entry, error) {
 	memory.lockAndExpireLeases()
 	defer memory.condition.Unlock()
 	if entries := memory.findEntries(key, false); len(entries) > 0 {
 		return entries[0], ctx.Err()
 	}
-	return Entry{Key: key}, ctx.Err()
+	return metakv.Entry{Key: key}, ctx.Err()
 }
 
-// List implements Store.
-func (memory *Memory) List(ctx context.Context, prefix string) ([]Entry, int64, error) {
+// List implements metakv.Store.
+func (memory *Memory) List(ctx context.Context, prefix string) ([]metakv.Entry, int64, error) {
 	memory.lockAndExpireLeases()
 	defer memory.condition.Unlock()
 	return memory.findEntries(prefix, true), memory.revision, ctx.Err()
 }
 
-// Commit implements Store.
-func (memory *Memory) Commit(ctx context.Context, conditions []Condition, operations ...Operation) (CommitResult, error) {
-	if err := validateTransaction(conditions, operations); err != nil {
-		return CommitResult{}, err
+// Commit implements metakv.Store.
+func (memory *Memory) Commit(ctx context.Context, conditions []metakv.Condition, operations ...metakv.Operation) (metakv.CommitResult, error) {
+	if err := metakv.ValidateTransaction(conditions, operations); err != nil {
+		return metakv.CommitResult{}, err
 	}
 	if err := ctx.Err(); err != nil {
-		return CommitResult{}, err
+		return metakv.CommitResult{}, err
 	}
 	memory.lockAndExpireLeases()
 	defer memory.condition.Unlock()
 	for _, condition := range conditions {
 		if !memory.checkCondition(condition) {
-			return CommitResult{Revision: memory.revision}, nil
+			return metakv.CommitResult{Revision: memory.revision}, nil
 		}
 	}
 	for _, operation := range operations {
 		if operation.Lease != 0 && memory.leases[operation.Lease] == nil {
-			return CommitResult{}, ErrLeaseNotFound
+			return metakv.CommitResult{}, metakv.ErrLeaseNotFound
 		}
 	}
 	memory.applyOperations(operations)
-	return CommitResult{IsApplied: true, Revision: memory.revision}, nil
+	return metakv.CommitResult{IsApplied: true, Revision: memory.revision}, nil
 }
 
-func (memory *Memory) checkCondition(condition Condition) bool {
+func (memory *Memory) checkCondition(condition metakv.Condition) bool {
 	entries := memory.findEntries(condition.Key, condition.IsPrefix)
 	if len(entries) == 0 {
 		return condition.Revision == 0
 	}
-	return !slices.ContainsFunc(entries, func(entry Entry) bool {
+	return !slices.ContainsFunc(entries, func(entry metakv.Entry) bool {
 		if condition.IsCreateRevision {
 			return entry.CreateRevision != condition.Revision
 		}
@@ -137,17 +139,17 @@ func (memory *Memory) checkCondition(condition Condition) bool {
 }
 
 // applyOperations uses one new revision, or none if nothing changes.
-func (memory *Memory) applyOperations(operations []Operation) {
+func (memory *Memory) applyOperations(operations []metakv.Operation) {
 	revision := memory.revision + 1
 	for _, operation := range operations {
 		if operation.IsDelete {
 			for _, entry := range memory.findEntries(operation.Key, operation.IsPrefix) {
 				memory.entries.Delete(entry)
-				memory.recordChange(Entry{Key: entry.Key, ModRevision: revision})
+				memory.recordChange(metakv.Entry{Key: entry.Key, ModRevision: revision})
 			}
 			continue
 		}
-		entry := Entry{
+		entry := metakv.Entry{
 			Key: operation.Key, Value: append([]byte(nil), operation.Value...), Lease: operation.Lease,
 			CreateRevision: revision, ModRevision: revision,
 		}
@@ -159,21 +161,21 @@ func (memory *Memory) applyOperations(operations []Operation) {
 	}
 }
 
-func (memory *Memory) recordChange(change Entry) {
+func (memory *Memory) recordChange(change metakv.Entry) {
 	memory.revision = change.ModRevision
 	memory.history = append(memory.history, change)
 	memory.condition.Broadcast()
 }
 
-// Compact discards the history, so that a watch that is behind fails with ErrCompacted.
+// Compact discards the history, so that a watch that is behind fails with metakv.ErrCompacted.
 func (memory *Memory) Compact() {
 	memory.lockAndExpireLeases()
 	defer memory.condition.Unlock()
 	memory.compactedRevision, memory.history = memory.revision, nil
 }
 
-// Watch implements Store.
-func (memory *Memory) Watch(ctx context.Context, prefix string, afterRevision int64, onChange func([]Entry) bool) error {
+// Watch implements metakv.Store.
+func (memory *Memory) Watch(ctx context.Context, prefix string, afterRevision int64, onChange func([]metakv.Entry) bool) error {
 	for ctx.Err() == nil {
 		changes, revision, err := memory.waitForChanges(ctx, prefix, afterRevision)
 		if err != nil {
@@ -187,7 +189,7 @@ func (memory *Memory) Watch(ctx context.Context, prefix string, afterRevision in
 }
 
 // waitForChanges returns at the next revision, lease grant or lease expiry, possibly without changes.
-func (memory *Memory) waitForChanges(ctx context.Context, prefix string, afterRevision int64) (changes []Entry, revision int64, err error) {
+func (memory *Memory) waitForChanges(ctx context.Context, prefix string, afterRevision int64) (changes []metakv.Entry, revision int64, err error) {
 	memory.lockAndExpireLeases()
 	defer memory.condition.Unlock()
 	if memory.revision <= afterRevision {
@@ -203,7 +205,7 @@ func (memory *Memory) waitForChanges(ctx context.Context, prefix string, afterRe
 		_ = memory.condition.WaitUntil(ctx, func() bool { return memory.revision > afterRevision || memory.lastLeaseID != lastLeaseID })
 	}
 	if afterRevision < memory.compactedRevision {
-		return nil, 0, ErrCompacted
+		return nil, 0, metakv.ErrCompacted
 	}
 	firstIndex := sort.Search(len(memory.history), func(index int) bool { return memory.history[index].ModRevision > afterRevision })
 	for _, change := range memory.history[firstIndex:] {
@@ -215,8 +217,8 @@ func (memory *Memory) waitForChanges(ctx context.Context, prefix string, afterRe
 	return changes, memory.revision, nil
 }
 
-// GrantLease implements Store.
-func (memory *Memory) GrantLease(ctx context.Context, ttl time.Duration) (LeaseID, error) {
+// GrantLease implements metakv.Store.
+func (memory *Memory) GrantLease(ctx context.Context, ttl time.Duration) (metakv.LeaseID, error) {
 	if err := ctx.Err(); err != nil {
 		return 0, err
 	}
@@ -228,8 +230,8 @@ func (memory *Memory) GrantLease(ctx context.Context, ttl time.Duration) (LeaseI
 	return memory.lastLeaseID, nil
 }
 
-// RenewLease implements Store.
-func (memory *Memory) RenewLease(ctx context.Context, id LeaseID) error {
+// RenewLease implements metakv.Store.
+func (memory *Memory) RenewLease(ctx context.Context, id metakv.LeaseID) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -237,14 +239,14 @@ func (memory *Memory) RenewLease(ctx context.Context, id LeaseID) error {
 	defer memory.condition.Unlock()
 	lease := memory.leases[id]
 	if lease == nil {
-		return ErrLeaseNotFound
+		return metakv.ErrLeaseNotFound
 	}
 	lease.expiry = memory.runtime.Now().Add(lease.ttl)
 	return nil
 }
 
-// RevokeLease implements Store.
-func (memory *Memory) RevokeLease(ctx context.Context, id LeaseID) error {
+// RevokeLease implements metakv.Store.
+func (memory *Memory) RevokeLease(ctx context.Context, id metakv.LeaseID) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
