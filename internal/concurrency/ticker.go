@@ -14,18 +14,7 @@ func GetTickDelay(interval time.Duration) time.Duration {
 	return interval - time.Since(processStartTime)%interval
 }
 
-// WaitForTick sleeps for GetTickDelay on the System runtime. It returns ctx.Err().
-func WaitForTick(ctx context.Context, interval time.Duration) error {
-	timer := time.NewTimer(GetTickDelay(interval))
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	return ctx.Err()
-}
-
-// SleepUntilTick is WaitForTick on any Runtime.
+// SleepUntilTick sleeps until the uptime of runtime is the next multiple of interval. It returns ctx.Err().
 func SleepUntilTick(ctx context.Context, runtime Runtime, interval time.Duration) error {
 	return Sleep(ctx, runtime, interval-runtime.GetUptime()%interval)
 }

@@ -55,7 +55,7 @@ func (server *server) watchConnections(ctx context.Context) {
 		metrics.Read(liveHeap)
 		return float64(int64(liveHeap[0].Value.Uint64())-reserveBytes) / float64(server.options.MaxHeapBytes)
 	}
-	for concurrency.WaitForTick(ctx, watchInterval) == nil {
+	for concurrency.SleepUntilTick(ctx, concurrency.System, watchInterval) == nil {
 		for _, queue := range []*admissionQueue{server.readQueue, server.writeQueue} {
 			queue.handleTick(time.Duration(getUptime()), server.executor.GetMinRoundTrip())
 		}

@@ -106,7 +106,7 @@ func holdRegistration(ctx context.Context, store metakv.Store, name string, valu
 		return
 	}
 	_, err = store.Commit(requestContext, nil, metakv.Put(recordPrefix+name, value), metakv.PutWithLease(livenessPrefix+name, nil, lease))
-	for err == nil && concurrency.WaitForTick(ctx, renewalInterval) == nil {
+	for err == nil && concurrency.SleepUntilTick(ctx, concurrency.System, renewalInterval) == nil {
 		renewalContext, cancel := context.WithTimeout(ctx, renewalInterval)
 		err = store.RenewLease(renewalContext, lease)
 		cancel()

@@ -199,7 +199,7 @@ func (connection *pooledConnection) recordCallStart() {
 }
 
 func (pool *Pool) monitorConnections(ctx context.Context) {
-	for concurrency.WaitForTick(ctx, monitorInterval) == nil {
+	for concurrency.SleepUntilTick(ctx, concurrency.System, monitorInterval) == nil {
 		pool.mutex.RLock()
 		for key, connection := range pool.connections {
 			connection.checkLiveness(ctx, key.class)

@@ -15,7 +15,7 @@ const idleMemoryInterval = 15 * time.Second
 // releaseIdleMemory returns the caches and the collector's headroom to the operating system, once
 // per idle period. Both caches refill from the page cache. See journal/raft-scheduling.md.
 func releaseIdleMemory(ctx context.Context, services Services) {
-	for isReleased := false; concurrency.WaitForTick(ctx, idleMemoryInterval) == nil; {
+	for isReleased := false; concurrency.SleepUntilTick(ctx, concurrency.System, idleMemoryInterval) == nil; {
 		if services.Manager.TakeActivityFlag() {
 			isReleased = false
 		} else if !isReleased {

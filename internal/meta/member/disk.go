@@ -110,7 +110,7 @@ func (disk *diskMonitor) isStalled() bool {
 // monitorDisk moves the leadership and the watches away while the disk is stalled. etcd's
 // heartbeats continue while only its database waits, so neither peers nor clients would leave.
 func (member *Member) monitorDisk(ctx context.Context, server *etcdserver.EtcdServer) {
-	for concurrency.WaitForTick(ctx, sequenceInterval) == nil {
+	for concurrency.SleepUntilTick(ctx, concurrency.System, sequenceInterval) == nil {
 		if member.disk.isStalled() {
 			member.transferLeadership(server)
 			for cancel := range member.disk.streams.Range {

@@ -33,7 +33,7 @@ var databaseUsageRatio = promauto.NewGauge(prometheus.GaugeOpts{
 // failed step is repeated in the next round.
 func (member *Member) maintainDatabase(ctx context.Context, server *etcdserver.EtcdServer) {
 	maxBytes := member.config.DatabaseMaxBytes
-	for concurrency.WaitForTick(ctx, maintenanceInterval) == nil {
+	for concurrency.SleepUntilTick(ctx, concurrency.System, maintenanceInterval) == nil {
 		alarms := slices.DeleteFunc(server.Alarms(), func(alarm *etcdserverpb.AlarmMember) bool { return alarm.Alarm != etcdserverpb.AlarmType_NOSPACE })
 		if member.IsLeader() && (len(alarms) > 0 || server.Backend().SizeInUse() > maxBytes/2) {
 			_, _ = server.Compact(ctx, &etcdserverpb.CompactionRequest{Revision: server.KV().Rev(), Physical: true})

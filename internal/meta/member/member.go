@@ -173,7 +173,7 @@ func becomeVoter(ctx context.Context, server *etcdserver.EtcdServer) error {
 
 // maintainSequences returns an error if the cluster has continued without this member.
 func (member *Member) maintainSequences(ctx context.Context, server *etcdserver.EtcdServer) error {
-	for concurrency.WaitForTick(ctx, sequenceInterval) == nil {
+	for concurrency.SleepUntilTick(ctx, concurrency.System, sequenceInterval) == nil {
 		var addresses, voterAddresses []string
 		for _, peer := range server.Cluster().Members() {
 			addresses = append(addresses, getAddress(peer))
