@@ -12,7 +12,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [lock-layout](lock-layout.md): where locks are stored among the versions.
 - [wide-rows](wide-rows.md): a copy of the narrow columns against column groups, and groups in delta.
 - [row-patches](row-patches.md): patches, patch files, collection without base reads, and freeing space.
-- [garbage-collection](garbage-collection.md): removing old versions and folding delta into base.
+- [garbage-collection](garbage-collection.md): removing old versions and compacting delta into base.
 - [admission](admission.md): pacing background work by foreground latency.
 
 ## Replication and meta
@@ -21,7 +21,6 @@ it was written; [docs/](../docs/) describes the current product.
 - [replication-core](replication-core.md): replication's decisions apart from its I/O.
 - [slow-disks](slow-disks.md): a store whose disk is much slower than the others.
 - [store-event-loop](store-event-loop.md): one goroutine for a store's sockets, timer and log writes.
-- [raft-log-storage](raft-log-storage.md): a journal for Raft entries beside Pebble.
 - [raft-log-storage](raft-log-storage.md): a write-ahead log for Raft entries beside Pebble, and damage to it.
 - [raft-coalescing](raft-coalescing.md): the CPU cost of replication.
 - [range-changes](range-changes.md): the safety of merges, moves and snapshots.
