@@ -40,12 +40,12 @@ without the timeout, and stayed below 970 MB. These are single measurements on a
 | One row held many large values | 200 `REPEAT` calls as columns, arguments or keys | A check after each large value; result rows are charged |
 | JSON had no size limit, and its elements are shared | `SET @j = JSON_ARRAY(@j)`; nested `JSON_EXTRACT(j, '$', '$')`, which also passed the depth limit | One bounded measurement of depth and size |
 | Package `regexp` cannot be interrupted | Counted repetitions; many groups | `REGEXP` reads through a cancellable reader. The other functions, which need every match, have a limit on their worst case. |
-| Memory outside the budget | User variables, `PREPARE`, system variables, the changed rows of a statement | Charged, or limited in length |
+| Memory outside the budget | User variables, `PREPARE`, system variables, the changed rows of a statement or an open transaction | Charged, or limited in length |
 
 Reading found two more gaps. The watchdog skipped `EXPLAIN ANALYZE`, `SHOW` and `COM_STMT_PREPARE`, and the wait for admission lay outside the statement, where
 neither `KILL QUERY` nor the timeout reached it.
 
-Still outside the budget: the buffered writes of open transactions, up to 1 GiB each, and the copies that a commit makes. Parsing one JSON text, or
+Still outside the budget: the copies that a commit makes. Parsing one JSON text, or
 computing the weights of one string, cannot be interrupted, and takes seconds and many times its size at 64 MiB.
 
 ## Compatibility with 22dcf4d

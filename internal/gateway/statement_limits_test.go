@@ -104,5 +104,15 @@ func testSessionMemory(fixture *fixture) {
 	require.Equal(fixture, 1038, fixture.getErrorNumber("SELECT "+makeList("@text", 50)))
 	fixture.execute("CREATE TABLE t (id INT PRIMARY KEY, data LONGBLOB)")
 	require.Equal(fixture, 1038, fixture.getErrorNumber("INSERT INTO t VALUES "+makeList("(#, @text)", 50)))
+	for range 2 {
+		fixture.execute("BEGIN")
+		rowCount, errorNumber := 0, 0
+		for ; errorNumber == 0 && rowCount < 50; rowCount++ {
+			errorNumber = fixture.getErrorNumber(fmt.Sprintf("INSERT INTO t VALUES (%d, @text)", rowCount))
+		}
+		require.Equal(fixture, 1038, errorNumber)
+		require.Greater(fixture, rowCount, 15, "the earlier transaction was not released")
+		fixture.execute("ROLLBACK")
+	}
 	require.Equal(fixture, "0", fixture.query("SELECT COUNT(*) FROM t"))
 }

@@ -83,10 +83,13 @@ type Transaction struct {
 func (transaction *Transaction) MarkRetryable() { transaction.isRetryable = true }
 
 // HasWrites reports whether Commit has anything to do.
-func (transaction *Transaction) HasWrites() bool {
+func (transaction *Transaction) HasWrites() bool { return transaction.GetSizeBytes() > 0 }
+
+// GetSizeBytes returns the size of the buffered writes.
+func (transaction *Transaction) GetSizeBytes() int {
 	transaction.mutex.Lock()
 	defer transaction.mutex.Unlock()
-	return transaction.sizeBytes > 0
+	return transaction.sizeBytes
 }
 
 // Put writes a row.

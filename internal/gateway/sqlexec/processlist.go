@@ -33,6 +33,8 @@ type process struct {
 	isAwaitingBuild atomic.Bool
 	// memory is that of the running statement, and sessionMemory that of user variables and the statements of PREPARE.
 	memory, sessionMemory sqlmemory.Account
+	// transactionMemory is that of the open transaction's writes.
+	transactionMemory sqlmemory.Account
 	// admissionDelay is how long the next statement has waited. Only the session accesses it.
 	admissionDelay time.Duration
 
@@ -47,7 +49,7 @@ func (list *processList) addProcess(connectionID uint32, client sql.Client) *pro
 	added := &process{cancel: func(error) {}, description: sql.Process{
 		Connection: connectionID, Command: sql.ProcessCommandSleep, Host: client.Address, User: client.User, StartedAt: time.Now(),
 	}}
-	added.memory.Budget, added.sessionMemory.Budget = list.budget, list.budget
+	added.memory.Budget, added.sessionMemory.Budget, added.transactionMemory.Budget = list.budget, list.budget, list.budget
 	list.processes.Store(connectionID, added)
 	sql.StatusVariables.IncrementGlobal("Threads_connected", 1)
 	return added

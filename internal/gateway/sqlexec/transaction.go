@@ -70,6 +70,7 @@ func (session *Session) commitTransaction(ctx *sql.Context) error {
 		return nil
 	}
 	session.transaction = nil
+	defer session.process.transactionMemory.ReleaseAll()
 	if err := session.namedLocks.CheckLease(); err != nil {
 		return transaction.Abort(err)
 	}
@@ -79,6 +80,7 @@ func (session *Session) commitTransaction(ctx *sql.Context) error {
 func (session *Session) rollBackTransaction() {
 	if session.transaction != nil {
 		session.transaction.Rollback()
+		session.process.transactionMemory.ReleaseAll()
 		session.transaction = nil
 	}
 }
@@ -165,12 +167,29 @@ func (session *Session) runInTransaction(ctx *sql.Context, kind sqltable.Stateme
 	return writer.WriteOK(result)
 }
 
+// chargeTransaction makes transactionMemory equal to the size of the open transaction.
+func (session *Session) chargeTransaction() error {
+	if session.transaction == nil {
+		return nil
+	}
+	memory := &session.process.transactionMemory
+	return memory.AddBytes(session.transaction.GetSizeBytes() - memory.GetUsedBytes())
+}
+
 var errReadOnly = sqlerror.ReadOnlyTransaction.New("Cannot execute statement in a READ ONLY transaction")
 
 func (session *Session) runInOpenTransaction(ctx *sql.Context, kind sqltable.StatementKind, run statementFunction) (result types.OkResult, err error) {
 	if kind.IsWrite && session.isReadOnly {
 		return types.OkResult{}, errReadOnly
 	}
+	if err := session.chargeTransaction(); err != nil && kind.IsWrite {
+		return types.OkResult{}, err
+	}
+	defer func() {
+		session.GetMemoryAccount().ReleaseAll()
+		// The statement has been applied, so a lack of memory fails the next write.
+		_ = session.chargeTransaction()
+	}()
 	if session.isolation == readCommitted {
 		err = session.transaction.RefreshSnapshot(ctx)
 	}

@@ -228,3 +228,11 @@ func (transaction *Transaction) ReleaseSavepoint(name string) error {
 	}
 	return err
 }
+
+// GetSizeBytes returns the size of the buffered writes.
+func (transaction *Transaction) GetSizeBytes() int64 {
+	if transaction.started == nil {
+		return 0
+	}
+	return int64(transaction.started.GetSizeBytes())
+}
