@@ -42,6 +42,9 @@ without the timeout, and stayed below 970 MB. These are single measurements on a
 | Package `regexp` cannot be interrupted | Counted repetitions; many groups | `REGEXP` reads through a cancellable reader. The other functions, which need every match, have a limit on their worst case. |
 | Memory outside the budget | User variables, `PREPARE`, system variables, the changed rows of a statement or an open transaction | Charged, or limited in length |
 
+A second set of 19 probes, on the fixed code, found three more: subqueries in `SHOW`, which the engine planned and which are now rejected; `GROUP_CONCAT`, now cut at
+64 MiB; and `REGEXP_REPLACE` with a pattern that rescans the text for each match. That now checks the context whenever the number of matches has doubled, so it may still be slow to stop.
+
 Reading found two more gaps. The watchdog skipped `EXPLAIN ANALYZE`, `SHOW` and `COM_STMT_PREPARE`, and the wait for admission lay outside the statement, where
 neither `KILL QUERY` nor the timeout reached it.
 

@@ -62,6 +62,7 @@ func testCancellationOfExpressions(fixture *fixture) {
 		commonTables + " SELECT * FROM c15",
 		"SELECT " + makeList("a + #", 15_000) + " FROM (SELECT 1 a) t GROUP BY " + makeList("a + #", 15_000),
 		"SELECT REPEAT('a', 2000000) REGEXP CONCAT(REPEAT('[ab]{0,1000}', 50), 'c')",
+		"SELECT REGEXP_REPLACE(REPEAT('a', 1000000), '(?:a*b|c{99})|a', 'x')",
 		"SELECT FIND_IN_SET(REPEAT('é', 1000000), REPEAT(',', 3000000))",
 		"SELECT JSON_CONTAINS(CONCAT('[', REPEAT('0,', 50000), '1]'), CONCAT('[', REPEAT('1,', 50000), '1]'))",
 		"SELECT " + makeList("LENGTH(REVERSE(REPEAT('a', 4000000 + #)))", 10_000),
@@ -73,6 +74,7 @@ func testCancellationOfExpressions(fixture *fixture) {
 func testExponentialExpansion(fixture *fixture) {
 	for _, template := range []string{
 		"(# BETWEEN 0 AND 2)", "NULLIF(#, 2)", "CASE # WHEN 3 THEN 1 WHEN 2 THEN 1 ELSE 1 END", "((#, a) < (1, 2))", "((1, 0) < (#, a))", "((#, a) IN ((5, 2), (1, 1)))",
+		"((# IN (SELECT 1)) BETWEEN 0 AND 2)",
 	} {
 		require.Equal(fixture, "1", fixture.query("SELECT "+nestTemplate(template, "a", 6)+" FROM (SELECT 1 a) t"), template)
 		require.Equal(fixture, 1436, fixture.getErrorNumber("SELECT "+nestTemplate(template, "a", 40)+" FROM (SELECT 1 a) t"), template)
@@ -82,6 +84,7 @@ func testExponentialExpansion(fixture *fixture) {
 	}
 	require.Equal(fixture, "NULL", fixture.query("SELECT JSON_DEPTH("+nestTemplate("JSON_EXTRACT(#, '$', '$')", "JSON_QUOTE(REPEAT('a', 999))", 40)+")"))
 	require.Equal(fixture, "NULL", fixture.query("SELECT LENGTH(JSON_PRETTY(CONCAT(REPEAT('[', 99), REPEAT('1,', 400000), 1, REPEAT(']', 99))))"))
+	require.Equal(fixture, 1235, fixture.getErrorNumber("SHOW TABLES WHERE (WITH c AS (SELECT 1 a) SELECT a FROM c)"))
 	require.Equal(fixture, 3157, fixture.getErrorNumber("SELECT "+nestTemplate("JSON_EXTRACT(#, '$', '$.absent')", "'1'", 110)))
 	require.Equal(fixture, 3699, fixture.getErrorNumber("SELECT REGEXP_REPLACE(REPEAT('a', 2000000), CONCAT('a', REPEAT('()', 900)), 'b')"))
 }

@@ -230,6 +230,7 @@ func (concatenator *concatenator) Eval(ctx *sql.Context) (any, error) {
 		return nil, err
 	}
 	maxLength, _ := setting.(uint64)
+	maxLength = min(maxLength, scalar.MaxStringBytes)
 	sortEntries(concatenator.entries)
 	result := []byte{}
 	for index, entry := range concatenator.entries {

@@ -120,6 +120,9 @@ func (test *anyComparison) GetColumnIDs() sql.ColSet {
 	return findSlots(test.left...).Union(test.outerSlots)
 }
 
+// ListLeftOperands lets package scalar measure the expression.
+func (test *anyComparison) ListLeftOperands() []sql.Expression { return test.left }
+
 func (test *anyComparison) evaluateLeft(ctx *sql.Context, row sql.Row) (err error) {
 	for index := 0; index < len(test.left) && err == nil; index++ {
 		row[test.leftSlots[index]], err = test.left[index].Eval(ctx, row)

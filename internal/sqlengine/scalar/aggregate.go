@@ -204,9 +204,9 @@ func addToObject(state *accumulator, value any) {
 func getAccumulatedDocument(state *accumulator) any {
 	switch element := state.value.(type) {
 	case []any:
-		return types.JSONDocument{Val: slices.Clip(element)}
+		return state.makeDocument(slices.Clip(element))
 	case map[string]any:
-		return types.JSONDocument{Val: maps.Clone(element)}
+		return state.makeDocument(maps.Clone(element))
 	}
 	return nil
 }

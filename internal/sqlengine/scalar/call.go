@@ -299,10 +299,10 @@ func (in *invocation) warnOfDatetimeOverflow() any {
 
 // allowsLength adds a warning if a result of byteCount bytes is too long.
 func (in *invocation) allowsLength(byteCount int) bool {
-	if byteCount > maxStringBytes {
-		in.addWarning(codePacketOverflow, "Result of %s() was larger than max_allowed_packet (%d) - truncated", in.name, maxStringBytes)
+	if byteCount > MaxStringBytes {
+		in.addWarning(codePacketOverflow, "Result of %s() was larger than max_allowed_packet (%d) - truncated", in.name, MaxStringBytes)
 	}
-	return byteCount <= maxStringBytes
+	return byteCount <= MaxStringBytes
 }
 
 // evaluateArgument returns an argument converted to the class of its parameter.

@@ -59,7 +59,11 @@ func checkRepetition(repeated sql.Expression, referenceCount int) error {
 // subtractNodeCount stops at a negative result.
 func subtractNodeCount(remainingCount int, root sql.Expression) int {
 	remainingCount--
-	for _, child := range root.Children() {
+	children := root.Children()
+	if quantified, isQuantified := root.(interface{ ListLeftOperands() []sql.Expression }); isQuantified {
+		children = quantified.ListLeftOperands()
+	}
+	for _, child := range children {
 		if remainingCount >= 0 {
 			remainingCount = subtractNodeCount(remainingCount, child)
 		}
@@ -71,12 +75,12 @@ func subtractNodeCount(remainingCount int, root sql.Expression) int {
 type jsonSize struct {
 	// indentBytes is the indentation of an element per level.
 	indentBytes int
-	// byteCount is a lower bound on the length of the text. The measurement stops above maxStringBytes.
+	// byteCount is a lower bound on the length of the text. The measurement stops above MaxStringBytes.
 	byteCount, depth int
 }
 
 func (size *jsonSize) addElement(element any, depth int) {
-	if size.byteCount > maxStringBytes {
+	if size.byteCount > MaxStringBytes {
 		return
 	}
 	size.byteCount, size.depth = size.byteCount+len("0,")+(depth-1)*size.indentBytes, max(size.depth, depth)
@@ -152,9 +156,13 @@ func (search regexpSearch) findMatches(in *invocation, maxCount int) [][]int {
 	// Each thread of the matcher copies the offsets of all groups.
 	matchBytes := 48 + 16*search.pattern.NumSubexp()
 	stateBytes, maxListLength := search.pattern.programLength*matchBytes, maxMatchListBytes/matchBytes
-	if stateBytes <= maxMatchListBytes && len(search.text)*search.pattern.programLength*(1+matchBytes/256) <= maxRegexpStepCount {
-		if matches := search.pattern.FindAllStringSubmatchIndex(search.text, min(maxCount, maxListLength+1)); len(matches) <= maxListLength {
+	stepCount := max(len(search.text), 1) * search.pattern.programLength * (1 + matchBytes/256)
+	// Each match may scan the rest of the text, so the search is repeated with a doubling countLimit.
+	for countLimit := min(maxRegexpStepCount/stepCount, maxListLength); 0 < countLimit && countLimit <= maxListLength && stateBytes <= maxMatchListBytes; countLimit *= 2 {
+		if matches := search.pattern.FindAllStringSubmatchIndex(search.text, min(maxCount, countLimit)); len(matches) < countLimit || len(matches) == maxCount {
 			return matches
+		} else if in.isCancelled() {
+			return nil
 		}
 	}
 	in.setError(codeRegexpTimeout.New("Timeout exceeded in regular expression match: %s with the pattern %.64q on %d bytes; search a SUBSTRING",

@@ -7,6 +7,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/gateway/sqlerror"
 )
 
 // Lower returns a SET, SHOW or CREATE statement for which the engine's binder builds the expressions of
@@ -63,6 +65,11 @@ func lowerExpression(tree ast.Expr) (_ ast.Expr, isChanged bool) {
 		return tree, false
 	case nil, *ast.ColName, *ast.NullVal, ast.InjectedExpr:
 		return tree, false
+	case *ast.Subquery:
+		// The engine cannot read stored tables, and its planning cannot be interrupted.
+		node = operation{bind: func(binder, []sql.Expression) (sql.Expression, error) {
+			return nil, sqlerror.NewNotSupported("a subquery in this position; SELECT its value INTO a variable first")
+		}}
 	case *ast.FuncExpr:
 		if !slices.Contains(engineFunctionNames, typed.Name.Lowered()) {
 			node = describeFunction(typed)

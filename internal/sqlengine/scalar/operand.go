@@ -66,8 +66,8 @@ const (
 	maxPrecision      = 65
 	maxScale          = 30
 	maxFractionDigits = 6
-	// maxStringBytes is the default of max_allowed_packet.
-	maxStringBytes = 64 << 20
+	// MaxStringBytes is the default of max_allowed_packet.
+	MaxStringBytes = 64 << 20
 )
 
 // wireTypes gives the kind of each type, and its digits before the point as a number.
