@@ -19,6 +19,9 @@ Pebble's own files, and never restore a second time after an operator has accept
 | After a restore of the whole cluster, a store's replaced directory asked for `accept-old-meta`, which admitted its diverged logs. | By reading. | A disk is old once another copy has registered later. | `TestDiskThatARestoreHasReplacedIsRetired` |
 | Heartbeats named no process, so a paused store went on serving after its copy had registered. | By reading. | Meta refuses every process but the last one registered. | `TestProcessIsRefusedOnceItsCopyHasRegistered` |
 
+`cluster status` and the fault tests also counted both halves of a joint configuration together, so a range
+looked fully replicated while one more failure would end its quorum (`TestJointRangeWithDeadOutgoingVoterIsUnderReplicated`).
+
 Comparing Pebble's sequence numbers across its logs would need no markers, but an ingest uses numbers
 without a log record, so a gap proves nothing. The first form of the meta check also stopped a current member
 beside an old copy that was itself waiting; `TestOldDiskDoesNotFormQuorumWithLaggingMember` caught that.

@@ -19,6 +19,7 @@ import (
 	"rangefill/internal/metakv"
 	"rangefill/internal/node"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/membership"
 	"rangefill/test/history"
 )
 
@@ -323,7 +324,7 @@ func (cluster *testCluster) waitForFullReplication() {
 		cluster.waitUntil("every range has 3 live voters", func(ctx context.Context) error {
 			reports, err := cluster.listRanges(ctx, keyspaceID)
 			for _, report := range reports {
-				if storeIDs, _ := cluster.client.ListLiveVoters(ctx, report.Route.Range); len(storeIDs) < 3 {
+				if storeIDs, _ := cluster.client.ListLiveVoters(ctx, report.Route.Range); len(storeIDs) < 3 || membership.IsJoint(report.Route.Range) {
 					cluster.sleep(10 * pollInterval)
 					return fmt.Errorf("range %v has live voters %v", report.Route.Range, storeIDs)
 				}

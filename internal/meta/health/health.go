@@ -125,13 +125,19 @@ func (view View) AssessRanges(replicaCount, holeCount int) *pb.RangeHealth {
 	var failedStoreIDs []uint64
 	var key []byte
 	for entry := range view.snapshot.IterateEntries() {
-		descriptor, servingCount := entry.GetRange(), 0
+		// Each half of a joint configuration needs its own quorum.
+		descriptor, oldServingCount, newServingCount := entry.GetRange(), 0, 0
 		failedStoreIDs = failedStoreIDs[:0]
 		for _, member := range descriptor.Replicas {
 			switch {
 			case member.Role == pb.ReplicaRole_REPLICA_ROLE_LEARNER:
 			case view.isServing(descriptor, member):
-				servingCount++
+				if member.Role != pb.ReplicaRole_REPLICA_ROLE_INCOMING_VOTER {
+					oldServingCount++
+				}
+				if member.Role != pb.ReplicaRole_REPLICA_ROLE_OUTGOING_VOTER {
+					newServingCount++
+				}
 			default:
 				failedStoreIDs = append(failedStoreIDs, member.StoreId)
 			}
@@ -140,7 +146,7 @@ func (view View) AssessRanges(replicaCount, holeCount int) *pb.RangeHealth {
 		switch {
 		case isUnavailable:
 			health.UnavailableRangeCount++
-		case servingCount < replicaCount:
+		case min(oldServingCount, newServingCount) < replicaCount:
 			health.UnderReplicatedRangeCount++
 		default:
 			continue

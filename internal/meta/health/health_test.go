@@ -72,3 +72,15 @@ func TestHealthyRangeNeedsNoSingleStore(t *testing.T) {
 	require.EqualValues(t, 1, view.AssessRanges(3, 1).UnavailableRangeCount)
 	require.Error(t, makeView(func(stores []registry.Store) { stores[1].Statistics = nil }).CheckServingQuorums(1), "a store without a heartbeat")
 }
+
+func TestJointRangeWithDeadOutgoingVoterIsUnderReplicated(t *testing.T) {
+	view := makeView(func(stores []registry.Store) { stores[2].IsAlive = false })
+	for entry := range view.snapshot.IterateEntries() {
+		entry.GetRange().Replicas = []*pb.Replica{
+			{StoreId: 1}, {StoreId: 2},
+			{StoreId: 3, Role: pb.ReplicaRole_REPLICA_ROLE_OUTGOING_VOTER}, {StoreId: 4, Role: pb.ReplicaRole_REPLICA_ROLE_INCOMING_VOTER},
+		}
+	}
+	require.Error(t, view.CheckServingQuorums(1))
+	require.EqualValues(t, 1, view.AssessRanges(3, 0).UnderReplicatedRangeCount)
+}
