@@ -24,7 +24,8 @@ An autocommit statement may run several times. Acquisition counts therefore join
 | **A separate read timestamp** | The commit rule is unchanged. A row that another transaction changes after this one's first write still conflicts. |
 | `SERIALIZABLE` by locking the rows that were read | Misses phantoms. |
 | By `LOCK TABLES` | Stops all other traffic on the table. |
-| **By one guard key per table** | Costs other levels nothing, and orders only transactions at this level. |
+| By one guard key per table | Built first, and removed: it allowed write skew against writers at other levels, which MySQL blocks. |
+| **By repeating the reads at the commit timestamp** | Holds against all levels and costs them nothing. It doubles a writer's reads, and one that scans a busy table may never commit. |
 
 A later read timestamp lets a transaction that is bound to fail see a row in an index twice: under its own value and under the other writer's.
 It therefore compares its written rows before it reads an index. The first version compared only the start and the present, and missed

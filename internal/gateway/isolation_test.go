@@ -53,3 +53,24 @@ func testMixedIsolationLevels(fixture *fixture) {
 		require.Equal(fixture, fmt.Sprint(rowCount, ",", 2*commitCount.Load()), fixture.query("SELECT COUNT(*), SUM(v) FROM t FORCE INDEX ("+key+")"))
 	}
 }
+
+// testConcurrentSerializableInserts derives each row from all earlier ones, so that write skew repeats a value.
+func testConcurrentSerializableInserts(fixture *fixture) {
+	const sessionCount, insertCount = 4, 10
+	fixture.execute("CREATE TABLE t (id INT PRIMARY KEY, v INT)")
+	var group errgroup.Group
+	for sessionIndex := range sessionCount {
+		session, err := fixture.openPool(sessionIndex).Conn(fixture.Context())
+		require.NoError(fixture, err)
+		group.Go(func() error {
+			defer session.Close()
+			_, err := session.ExecContext(fixture.Context(), "SET transaction_isolation = 'SERIALIZABLE'")
+			for index := 0; index < insertCount && err == nil; index++ {
+				_, err = session.ExecContext(fixture.Context(), fmt.Sprintf("INSERT INTO t SELECT %d, COUNT(*) FROM t", sessionIndex*insertCount+index))
+			}
+			return err
+		})
+	}
+	require.NoError(fixture, group.Wait())
+	require.Equal(fixture, fmt.Sprint(sessionCount*insertCount), fixture.query("SELECT COUNT(DISTINCT v) FROM t"))
+}

@@ -21,6 +21,7 @@ import (
 var protocolTests = map[string]func(*fixture){
 	"killed_migration":      testDisconnectDuringBuildReleasesNamedLock,
 	"isolation_levels":      testMixedIsolationLevels,
+	"serializable_inserts":  testConcurrentSerializableInserts,
 	"index_usage":           testIndexSizesAndReadTimes,
 	"write_results":         testWriteResults,
 	"patched_rows":          testPatchedRows,

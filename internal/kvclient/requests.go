@@ -225,6 +225,14 @@ func (client *Client) getInHalves(ctx context.Context, timestamp uint64, sortedK
 // ScanPage reads the first pairs of request.Span in scan order, from one range, and resolves locks.
 // It returns the unread part of the span, which is empty at the end. A page may have no pairs.
 func (client *Client) ScanPage(ctx context.Context, request *pb.ScanRequest) (pairs []*pb.KeyValue, remainingSpan *pb.Span, err error) {
+	return client.ScanPageWithLockHandler(ctx, request, client.prepareLockedRetry)
+}
+
+// ScanPageWithLockHandler is ScanPage, except that it calls handleLocks before it repeats a blocked
+// request. handleLocks returns the start timestamps of further transactions whose locks to ignore.
+func (client *Client) ScanPageWithLockHandler(ctx context.Context, request *pb.ScanRequest,
+	handleLocks func(context.Context, []*pb.Lock) ([]uint64, error),
+) (pairs []*pb.KeyValue, remainingSpan *pb.Span, err error) {
 	span := request.Span
 	if span.IsEmpty() {
 		return nil, nil, nil
@@ -233,7 +241,7 @@ func (client *Client) ScanPage(ctx context.Context, request *pb.ScanRequest) (pa
 	if request.IsReverse {
 		target = routingKey{key: span.EndKey, isEndKey: true}
 	}
-	var laterTransactions []uint64
+	laterTransactions := slices.Clip(request.LaterTransactions)
 	for {
 		var sentSpan *pb.Span
 		response, err := client.sendRequest(ctx, target, func(current route) *pb.KVRequest {
@@ -249,7 +257,7 @@ func (client *Client) ScanPage(ctx context.Context, request *pb.ScanRequest) (pa
 		if len(response.Locks) == 0 {
 			return response.Pairs, getRemainingSpan(span, sentSpan, response.RemainingSpan, request.IsReverse), nil
 		}
-		later, err := client.prepareLockedRetry(ctx, response.Locks)
+		later, err := handleLocks(ctx, response.Locks)
 		if err != nil {
 			return nil, nil, err
 		}

@@ -165,7 +165,10 @@ func (commit *committer) prepareCommit(ctx context.Context, checkTimestamp func(
 	ctx, cancel := runtime.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	issued, err := commit.issueCommitTimestamp(ctx, checkTimestamp)
-	return issued.timestamp, err
+	if err != nil {
+		return 0, err
+	}
+	return issued.timestamp, commit.validateReads(ctx, issued.timestamp)
 }
 
 // issueCommitTimestamp returns a timestamp that one transaction may also use as its identity.

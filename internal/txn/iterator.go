@@ -109,13 +109,15 @@ func (iterator *Iterator) readPage(ctx context.Context) error {
 	client := iterator.transaction.client
 	ctx, cancel := client.runtime.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	page, unreadSpan, err := client.kv.ScanPage(ctx, &pb.ScanRequest{
+	request := &pb.ScanRequest{
 		Timestamp: iterator.transaction.getReadTimestamp(), Span: iterator.unreadSpan, RowLimit: uint32(iterator.pageRowCount),
 		IsReverse: iterator.options.IsReverse, IsKeysOnly: iterator.options.IsKeysOnly,
-	})
+	}
+	page, unreadSpan, err := client.kv.ScanPage(ctx, request)
 	if err != nil {
 		return convertError(err)
 	}
+	iterator.transaction.recordPageRead(request, unreadSpan, page)
 	if len(page) >= iterator.pageRowCount {
 		iterator.pageRowCount = min(iterator.pageRowCount*pageGrowthFactor, maxPageRowCount)
 	}

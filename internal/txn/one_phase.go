@@ -31,7 +31,7 @@ func (commit *committer) tryOnePhase(ctx context.Context, checkTimestamp func(ui
 	// The client's cancellation must not turn a determinable outcome into an unknown one.
 	ctx, cancel := transaction.client.runtime.WithTimeout(context.WithoutCancel(ctx), operationTimeout)
 	defer cancel()
-	if commit.primaryIndex != 0 || len(commit.keys) > pageKeyCount {
+	if commit.primaryIndex != 0 || len(commit.keys) > pageKeyCount || transaction.reads != nil {
 		return 0, transaction.confirmSnapshot(ctx)
 	}
 	keyCount, err := commit.kv.CountFirstKeys(ctx, kvclient.KeyOperation{

@@ -149,6 +149,7 @@ func (transaction *Transaction) readSnapshot(ctx context.Context, sortedKeys [][
 	if err != nil {
 		return nil, convertError(err)
 	}
+	transaction.recordKeyReads(sortedKeys, pairs)
 	transaction.mutex.Lock()
 	defer transaction.mutex.Unlock()
 	remainingPairs := pairs

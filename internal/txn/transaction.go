@@ -50,6 +50,8 @@ type Transaction struct {
 	refreshedTimestamp uint64
 	// refreshedWrites lists the rows written after RefreshReads that CheckWrittenRows has yet to check.
 	refreshedWrites []rowsAtTimestamp
+	// reads is set by BeginSerializable. mutex guards its fields.
+	reads *readSet
 	// lowerBound is set if the transaction began speculatively.
 	lowerBound lowerBound
 	beginTime  time.Time

@@ -26,18 +26,3 @@ func (statement *Statement) checkWrittenRows(ctx context.Context, schema *Schema
 	statement.checkedSchemas = append(statement.checkedSchemas, schema)
 	return statement.recordError(statement.transaction.started.CheckWrittenRows(ctx, keys.MakeKeyspaceSpan(schema.Descriptor.KeyspaceId)))
 }
-
-// lockTableGuards makes a SERIALIZABLE transaction that writes conflict with every concurrent one that has
-// used one of its tables. No such transaction has then changed what it read, so their commit order is a serial
-// order, of which a snapshot sees a prefix. A table's guard is its keyspace prefix, which is no row's key.
-func (transaction *Transaction) lockTableGuards() error {
-	if !transaction.IsSerializable || !transaction.started.HasWrites() {
-		return nil
-	}
-	for _, table := range transaction.tables {
-		if err := transaction.started.LockEntry(keys.AppendPrefix(nil, table.schema.Descriptor.KeyspaceId)); err != nil {
-			return err
-		}
-	}
-	return nil
-}

@@ -45,7 +45,7 @@ func NewCluster(meta *metaclient.Client, leaseTTL time.Duration) *Cluster {
 // Transaction is a transaction with its schema leases. It takes its snapshot when it first needs
 // one. It is not safe for concurrent use, and must end with Commit or Rollback.
 type Transaction struct {
-	// IsSerializable is set before Commit.
+	// IsSerializable is set before Start.
 	IsSerializable bool
 
 	cluster      *Cluster
@@ -100,6 +100,9 @@ func (transaction *Transaction) Start(ctx context.Context) (_ *txn.Transaction, 
 	client := transaction.cluster.Transactions
 	isRetryable := transaction.isAutocommit && transaction.statement != nil && transaction.statement.IsWrite
 	switch {
+	case transaction.IsSerializable:
+		transaction.started, err = client.BeginSerializable(ctx, transaction.retry)
+		return transaction.started, err
 	case transaction.retry != nil:
 		transaction.started, err = client.BeginRetry(ctx, *transaction.retry, transaction.checkLeases)
 	case isRetryable:
@@ -152,9 +155,6 @@ func (transaction *Transaction) Commit(ctx context.Context) error {
 	defer transaction.Rollback()
 	if transaction.started == nil {
 		return nil
-	}
-	if err := transaction.lockTableGuards(); err != nil {
-		return err
 	}
 	// A killed statement must not interrupt the commit, whose outcome would then be unknown.
 	err := transaction.started.Commit(context.WithoutCancel(ctx), transaction.checkLeases)
@@ -229,10 +229,10 @@ func (transaction *Transaction) ReleaseSavepoint(name string) error {
 	return err
 }
 
-// GetSizeBytes returns the size of the buffered writes.
+// GetSizeBytes returns the size of the buffered writes and the recorded reads.
 func (transaction *Transaction) GetSizeBytes() int64 {
 	if transaction.started == nil {
 		return 0
 	}
-	return int64(transaction.started.GetSizeBytes())
+	return int64(transaction.started.GetSizeBytes() + transaction.started.GetReadSetBytes())
 }
