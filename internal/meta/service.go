@@ -62,7 +62,7 @@ func (service service) serveTimestamps(ctx context.Context, connection *rpc.Fram
 	}, nil)
 }
 
-func (service service) RegisterStore(_ context.Context, request *pb.RegisterStoreRequest) (*pb.RegisterStoreResponse, error) {
+func (service service) RegisterStore(ctx context.Context, request *pb.RegisterStoreRequest) (*pb.RegisterStoreResponse, error) {
 	if err := rpc.ValidateAddress(request.Address); err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "--advertise of store %q: %v", request.Name, err)
 	}
@@ -70,7 +70,7 @@ func (service service) RegisterStore(_ context.Context, request *pb.RegisterStor
 	if err != nil {
 		return nil, err
 	}
-	return leader.registry.Register(request)
+	return leader.registry.Register(ctx, request)
 }
 
 func (service service) Heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (*pb.HeartbeatResponse, error) {

@@ -3,6 +3,8 @@ package registry
 import (
 	"context"
 	"encoding/json"
+	"maps"
+	"slices"
 	"sync/atomic"
 
 	"rangefill/internal/concurrency"
@@ -57,17 +59,41 @@ func (registry *Registry) assessRecency(current record, request *pb.RegisterStor
 	return pb.DiskRecency_DISK_RECENCY_UNKNOWN
 }
 
-// recordFenceWithdrawal persists the sequence at which a store withdraws a fence. It writes even if
-// nothing seems to have changed, since an earlier write may have failed.
-func (registry *Registry) recordFenceWithdrawal(storeID, diskSequence uint64) error {
+// persistHeartbeat returns once etcd has the store's recorded sequence, and withdrawalSequence as the
+// least sequence at which it has withdrawn a fence. Concurrent calls share their writes, because all
+// stores withdraw a fence at once when a peer returns.
+func (registry *Registry) persistHeartbeat(storeID, withdrawalSequence uint64) error {
+	registry.condition.Lock()
+	registry.pendingWithdrawals[storeID] = max(registry.pendingWithdrawals[storeID], withdrawalSequence)
+	registry.condition.Unlock()
+
 	registry.writeMutex.Lock()
 	defer registry.writeMutex.Unlock()
 	registry.condition.Lock()
-	registry.hasUnflushedSequences = true
-	next := registry.stores[storeID].record
+	var records []record
+	// Without an entry, an earlier holder of writeMutex has persisted it.
+	if _, isPending := registry.pendingWithdrawals[storeID]; isPending {
+		for _, pendingID := range slices.Sorted(maps.Keys(registry.pendingWithdrawals)) {
+			next := registry.stores[pendingID].record
+			next.FenceWithdrawalSequence = max(next.FenceWithdrawalSequence, registry.pendingWithdrawals[pendingID])
+			records = append(records, next)
+		}
+		clear(registry.pendingWithdrawals)
+		// The sequences may seem unchanged only because an earlier write has failed.
+		registry.hasUnflushedSequences = true
+	}
 	registry.condition.Unlock()
-	next.FenceWithdrawalSequence = max(next.FenceWithdrawalSequence, diskSequence)
-	return registry.persistRecords(next)
+	for batch := range slices.Chunk(records, maxRecordsPerWrite) {
+		if err := registry.persistRecords(batch...); err != nil {
+			registry.condition.Lock()
+			defer registry.condition.Unlock()
+			for _, failed := range records {
+				registry.pendingWithdrawals[failed.ID] = max(registry.pendingWithdrawals[failed.ID], failed.FenceWithdrawalSequence)
+			}
+			return err
+		}
+	}
+	return nil
 }
 
 // listMinFenceVersions requires condition.

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"time"
 
@@ -58,14 +59,17 @@ func (registry *Registry) checkClusterID(clusterID string) error {
 }
 
 // Register admits a starting store, gives an empty disk a new id, retires a disk or refuses it.
-func (registry *Registry) Register(request *pb.RegisterStoreRequest) (*pb.RegisterStoreResponse, error) {
+func (registry *Registry) Register(ctx context.Context, request *pb.RegisterStoreRequest) (*pb.RegisterStoreResponse, error) {
 	// The check reads the whole directory and the store list, so it runs without the locks.
 	registry.condition.Lock()
 	isOldDisk := registry.isOldDisk(request)
 	registry.condition.Unlock()
 	isRedundant := isOldDisk && registry.config.CheckRedundancy(request.StoreId) == nil
 
-	registry.writeMutex.Lock()
+	// When hundreds of stores start together, the requests that they have given up must leave the queue.
+	if err := registry.writeMutex.LockUnlessCanceled(ctx); err != nil {
+		return nil, status.FromContextError(err).Err()
+	}
 	defer registry.writeMutex.Unlock()
 	registry.condition.Lock()
 	response := &pb.RegisterStoreResponse{ClusterId: registry.clusterID, StoreId: request.StoreId}
@@ -224,7 +228,7 @@ func (registry *Registry) RecordHeartbeat(request *pb.HeartbeatRequest) (*pb.Hea
 	}
 	registry.condition.Unlock()
 	if request.ShouldPersistSequence && response.Refusal == "" {
-		if err := registry.recordFenceWithdrawal(request.StoreId, request.DiskSequence); err != nil {
+		if err := registry.persistHeartbeat(request.StoreId, request.DiskSequence); err != nil {
 			return nil, err
 		}
 	}
@@ -236,7 +240,7 @@ func (registry *Registry) RecordHeartbeat(request *pb.HeartbeatRequest) (*pb.Hea
 		return response, registry.updateRecord(request.StoreId, func(next *record) { next.IsPresumedLost = false })
 	case isFirstOfProcess:
 		// Any copy of the disk from before this start is old from now on, however short the run is.
-		return response, registry.flushSequences()
+		return response, registry.persistHeartbeat(request.StoreId, 0)
 	}
 	return response, nil
 }

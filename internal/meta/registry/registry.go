@@ -38,6 +38,7 @@ const (
 
 	livenessInterval      = 200 * time.Millisecond
 	sequenceFlushInterval = time.Second
+	maxRecordsPerWrite    = 100
 )
 
 // record is the durable part of a store.
@@ -148,6 +149,8 @@ type Registry struct {
 	addresses             []*pb.StoreAddress
 	version               uint64
 	history               history
+	// pendingWithdrawals holds, by store id, the arguments of persistHeartbeat that no write has taken.
+	pendingWithdrawals map[uint64]uint64
 	// refusals holds the latest refused request by store name.
 	refusals map[string]refusedRequest
 	// Liveness has been checked without a gap from observationStartTime to lastCheckTime.
@@ -165,7 +168,7 @@ func Load(ctx context.Context, config Config) (*Registry, error) {
 	registry := &Registry{
 		ctx: ctx, config: config, logger: config.Logger, writer: writer, condition: concurrency.NewCondition(config.Runtime),
 		stores: map[uint64]*storeState{}, sequences: map[uint64]uint64{}, refusals: map[string]refusedRequest{},
-		writeMutex: concurrency.NewMutex(config.Runtime),
+		writeMutex: concurrency.NewMutex(config.Runtime), pendingWithdrawals: map[uint64]uint64{},
 		// A random start keeps the versions of different leaders apart.
 		version: config.Runtime.Uint64() >> 1,
 	}

@@ -33,7 +33,7 @@ func makeEmptyRequest(processID uint64) *pb.RegisterStoreRequest {
 }
 
 func registerStore(t *testing.T, registry *Registry, request *pb.RegisterStoreRequest) *pb.RegisterStoreResponse {
-	response, err := registry.Register(request)
+	response, err := registry.Register(t.Context(), request)
 	require.NoError(t, err)
 	return response
 }
@@ -169,7 +169,7 @@ func TestCopyOfMetaCannotCatchUpWithAStore(t *testing.T) {
 	laterRequest.Name = "later"
 	request.MetaPosition = registerStore(t, current, laterRequest).MetaPosition
 	laterRequest.StoreId, laterRequest.ClusterId, laterRequest.MetaPosition = 2, current.clusterID, request.MetaPosition
-	_, err = deposed.Register(request)
+	_, err = deposed.Register(t.Context(), request)
 	require.Equal(t, codes.Unavailable, status.Code(err))
 	require.Empty(t, registerStore(t, loadRegistry(t, original), request).Refusal)
 
@@ -198,17 +198,17 @@ func TestRegistrationsThatAreRefused(t *testing.T) {
 	registerStore(t, registry, makeEmptyRequest(1))
 	sameName := makeEmptyRequest(2)
 	sameName.Address = "host:2"
-	_, err := registry.Register(sameName)
+	_, err := registry.Register(t.Context(), sameName)
 	require.ErrorContains(t, err, "--name")
 
-	_, err = registry.Register(&pb.RegisterStoreRequest{StoreId: 1, ClusterId: "other"})
+	_, err = registry.Register(t.Context(), &pb.RegisterStoreRequest{StoreId: 1, ClusterId: "other"})
 	require.Equal(t, codes.FailedPrecondition, status.Code(err))
 	_, err = registry.RecordHeartbeat(&pb.HeartbeatRequest{StoreId: 1, ClusterId: "other"})
 	require.Equal(t, codes.FailedPrecondition, status.Code(err))
 
 	require.NoError(t, registry.MarkDraining(1))
 	require.NoError(t, registry.AcceptLoss(1))
-	_, err = registry.Register(makeEmptyRequest(1))
+	_, err = registry.Register(t.Context(), makeEmptyRequest(1))
 	require.ErrorContains(t, err, "was removed")
 	require.EqualValues(t, 2, registerStore(t, registry, makeEmptyRequest(3)).StoreId)
 }
