@@ -56,7 +56,7 @@ test-race: $(RANGEFILL_MYSQLD)
 	@$(RACE_TEST) -tags $(TAGS) $(UNIT_TESTS)
 
 # The full fault suite. Example: make chaos SEED=1 SEEDS=200 PARALLEL=4
-chaos:
+chaos: $(RANGEFILL_MYSQLD)
 	CGO_ENABLED=0 go test -tags $(TAGS) -count=1 -timeout 0 -v ./test/chaos -parallel $(or $(PARALLEL),2) \
 		-args -full -seed=$(or $(SEED),0) -seed-count=$(or $(SEEDS),5)
 

@@ -39,13 +39,7 @@ func runContinuousSeed(t *testing.T, seed uint64) {
 	stopChurn := cluster.startChurn(60)
 	var isHealed atomic.Bool
 	cluster.background.Go(func() {
-		var running sync.WaitGroup
-		for _, fault := range drawSchedule(random, continuousFaultCount) {
-			if fault.duration = fault.duration * 2 / 3; cluster.sleep(drawDuration(random, 0, 3*time.Second)) {
-				running.Go(func() { cluster.runFault(fault) })
-			}
-		}
-		running.Wait()
+		cluster.runOverlappingFaults(random, continuousFaultCount)
 		isHealed.Store(true)
 	})
 
@@ -68,6 +62,17 @@ func runContinuousSeed(t *testing.T, seed uint64) {
 	stopChurn()
 	cluster.checkCluster(1)
 	cluster.checkNoOrphanReplica()
+}
+
+// runOverlappingFaults starts count faults at random intervals, and returns once all have healed.
+func (cluster *testCluster) runOverlappingFaults(random *rand.Rand, count int) {
+	var running sync.WaitGroup
+	for _, fault := range drawSchedule(random, count) {
+		if fault.duration = fault.duration * 2 / 3; cluster.sleep(drawDuration(random, 0, 3*time.Second)) {
+			running.Go(func() { cluster.runFault(fault) })
+		}
+	}
+	running.Wait()
 }
 
 // checkOnlyIndex fails the test at a wrong entry. It returns an error unless it has compared exactly one index.

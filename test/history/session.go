@@ -49,9 +49,19 @@ type Session struct {
 // OpenSession connects to a gateway as root. Statements with arguments are prepared on the server
 // if isPrepared is set, and are sent as text otherwise.
 func OpenSession(ctx context.Context, address, password string, isPrepared bool) (*Session, error) {
+	return OpenConfiguredSession(ctx, MakeSessionConfig(address, password, isPrepared))
+}
+
+// MakeSessionConfig returns the driver configuration of OpenSession.
+func MakeSessionConfig(address, password string, isPrepared bool) *mysql.Config {
 	config := mysql.NewConfig()
 	config.Net, config.Addr, config.User, config.Passwd = "tcp", address, "root", password
 	config.InterpolateParams, config.Logger = !isPrepared, &mysql.NopLogger{}
+	return config
+}
+
+// OpenConfiguredSession connects to the server that config names.
+func OpenConfiguredSession(ctx context.Context, config *mysql.Config) (*Session, error) {
 	connector, err := mysql.NewConnector(config)
 	if err != nil {
 		return nil, err
@@ -62,7 +72,7 @@ func OpenSession(ctx context.Context, address, password string, isPrepared bool)
 	connection, err := pool.Conn(dialContext)
 	if err != nil {
 		_ = pool.Close()
-		return nil, fmt.Errorf("connect to gateway %s: %w", address, err)
+		return nil, fmt.Errorf("connect to gateway %s: %w", config.Addr, err)
 	}
 	return &Session{pool: pool, connection: connection}, nil
 }
