@@ -1,6 +1,6 @@
 # Review of the log, recovery and deletion
 
-A reading, independent of the authors, against G2, G3, G6 and the rule that no timer discards a last copy.
+A reading of the code against G2, G3, G6 and the rule that no timer discards a last copy.
 
 ## Findings
 

@@ -25,7 +25,6 @@ const (
 	codeWrongArgument      sqlerror.Code = 1411
 	codeTooBigPrecision    sqlerror.Code = 1426
 	codeDatetimeOverflow   sqlerror.Code = 1441
-	codeWrongTemporal      sqlerror.Code = 1525
 	codeArgumentCount      sqlerror.Code = 1582
 	codeOutOfRange         sqlerror.Code = 1690
 	codeInvalidLogarithm   sqlerror.Code = 3020
