@@ -43,12 +43,24 @@ func listPortBlocks(firstEphemeralPort, lastEphemeralPort int) []int {
 
 func formatAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
 
+// createReservationDirectory uses TMPDIR only if /tmp is not writable, because processes with
+// different values of TMPDIR still share the host's ports.
+func createReservationDirectory() (directory string, err error) {
+	for _, parentDirectory := range []string{"/tmp", os.TempDir()} {
+		directory = filepath.Join(parentDirectory, fmt.Sprintf("rangefill-ports-%d", os.Getuid()))
+		if err = os.MkdirAll(directory, 0o700); err == nil {
+			break
+		}
+	}
+	return directory, err
+}
+
 // reservePortBlocks returns the first ports of count free blocks. A reservation is a symbolic link to
 // ownerPath in a directory that all of the user's clusters share, so it covers stopped nodes too and
 // ends when the cluster's directory is deleted.
 func reservePortBlocks(ownerPath string, count int) ([]int, error) {
-	directory := filepath.Join(os.TempDir(), fmt.Sprintf("rangefill-ports-%d", os.Getuid()))
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	directory, err := createReservationDirectory()
+	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
