@@ -44,7 +44,7 @@ func NewController(runtime concurrency.Runtime) *Controller {
 
 // Run closes a window every windowDuration until ctx ends.
 func (controller *Controller) Run(ctx context.Context) {
-	var state policy
+	state := newPolicy()
 	for interval := idleInterval; concurrency.SleepUntilTick(ctx, controller.runtime, interval) == nil; {
 		controller.condition.Lock()
 		hasWork := controller.wasPolled || controller.pollCount > 0

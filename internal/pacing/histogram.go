@@ -88,7 +88,10 @@ func (histogram *Histogram) countFrom(latency time.Duration) (total float64) {
 }
 
 // GetP99 returns 0 for an empty histogram.
-func (histogram *Histogram) GetP99() time.Duration {
+func (histogram *Histogram) GetP99() time.Duration { return histogram.getPercentile(guardTailShare) }
+
+// getPercentile returns the latency that tailShare of the samples exceed.
+func (histogram *Histogram) getPercentile(tailShare float64) time.Duration {
 	remainingCount := histogram.countFrom(0) * tailShare
 	for bucket := bucketCount - 1; bucket >= 0; bucket-- {
 		if remainingCount -= histogram[bucket]; remainingCount < 0 {

@@ -51,20 +51,17 @@ const (
 	windowDuration = 50 * time.Millisecond
 
 	// The latency guard.
-	tailShare      = 0.01
+	guardTailShare = 0.01
 	guardRatio     = 1.5
 	guardAllowance = 4 * time.Millisecond
-	// Bulk work may use this share of the latency, and of the slow statements, that the guard allows
-	// above the baseline. The rest covers the error of the baseline and the delay outside the gateways.
-	usedMarginShare = 0.85
 
 	// Without a slow statement, the logarithm of the budget grows by maxGrowth per window. One slow
 	// statement lowers it by at most maxStatementPenalty, and one window by at most maxWindowPenalty.
 	maxGrowth           = 0.06
 	maxStatementPenalty = 0.2
 	maxWindowPenalty    = 0.2
-	// A class that does not limit the budget keeps its own at most maxClassLead times as high.
-	maxClassLead = 1.5
+	// A control loop that does not limit the budget keeps its own at most maxLoopLead times as high.
+	maxLoopLead = 1.5
 
 	// A class is idle below minActiveCount statements per window, averaged with rateRetention.
 	minActiveCount = 0.5
@@ -78,71 +75,84 @@ const (
 	// first window, in which the work is still stopping.
 	probeSampleCount    = 300
 	maxProbeWindowCount = 9
-	// Probes take 1/probeIntervalFactor of the time. The first one, and those at MinBudget, follow
-	// after minProbeIntervalWindowCount windows.
+	// Probes take 1/probeIntervalFactor of the time. Those at MinBudget follow after
+	// minProbeIntervalWindowCount windows, and the first one after firstProbeWindowCount.
+	firstProbeWindowCount       = 5
 	probeIntervalFactor         = 25
 	minProbeIntervalWindowCount = 12
-	// A probe may have met a stall, so it raises the baseline's p99 by at most this factor.
+	// A probe may have met a stall, so it raises the baseline's percentile by at most this factor.
 	maxBaselineGrowth = 2
 )
 
-// classState controls the budget for one class. It is an integral controller on the number of
-// statements above the guard's limit, so that its mean share of them equals the target.
-type classState struct {
+// percentileTarget bounds the latency that tailShare of the statements exceed.
+type percentileTarget struct {
+	tailShare float64
+	// usedMarginShare is the share of the guard's relative increase that bulk work may cause. The rest
+	// covers the error of the baseline and the delay outside the gateways.
+	usedMarginShare float64
+}
+
+// Bulk work raises most percentiles by about the same factor, and the p90 has ten times the samples
+// of the p99. So the p90 normally sets the budget, and the p99 covers rare stalls.
+var percentileTargets = [...]percentileTarget{{tailShare: 0.1, usedMarginShare: 0.7}, {tailShare: guardTailShare, usedMarginShare: 0.85}}
+
+// controlLoop controls the budget for one percentile of one class. It is an integral controller on the
+// number of statements above the limit, so that their mean share equals tailShare.
+type controlLoop struct {
+	percentileTarget
+	statementClass Class
 	// meanCount is the number of statements per window.
 	meanCount         float64
 	silentWindowCount int
 	baseline, probe   Histogram
-	// baselineP99 is 0 while there is no baseline.
-	baselineP99 time.Duration
-	budget      Budget
+	// baselineLatency is 0 while there is no baseline.
+	baselineLatency time.Duration
+	budget          Budget
 	// period holds the statements since the work started or a probe ended, at which the budget was periodBudget.
 	period       Histogram
 	periodBudget Budget
 }
 
-func (class *classState) isActive() bool { return class.meanCount >= minActiveCount }
+func (loop *controlLoop) isActive() bool { return loop.meanCount >= minActiveCount }
 
-func (class *classState) updateRate(count float64, hasWork bool) {
-	class.meanCount = rateRetention*class.meanCount + (1-rateRetention)*count
-	if class.silentWindowCount++; count > 0 {
-		class.silentWindowCount = 0
+func (loop *controlLoop) updateRate(count float64, hasWork bool) {
+	loop.meanCount = rateRetention*loop.meanCount + (1-rateRetention)*count
+	if loop.silentWindowCount++; count > 0 {
+		loop.silentWindowCount = 0
 	}
-	if class.silentWindowCount >= idleWindowCount && (!hasWork || !class.isActive()) {
-		*class = classState{}
+	if loop.silentWindowCount >= idleWindowCount && (!hasWork || !loop.isActive()) {
+		*loop = controlLoop{percentileTarget: loop.percentileTarget, statementClass: loop.statementClass}
 	}
 }
 
 // computeChange returns by how much samples change the logarithm of the budget.
-func (class *classState) computeChange(samples *Histogram) float64 {
-	allowance := max(float64(class.baselineP99)*(guardRatio-1), float64(guardAllowance))
-	limit := class.baselineP99 + time.Duration(usedMarginShare*allowance)
-	baselineShare := min(class.baseline.countFrom(limit)/class.baseline.countFrom(0), tailShare)
-	targetShare := baselineShare + usedMarginShare*(tailShare-baselineShare)
-	penalty := min(maxGrowth/(targetShare*class.meanCount), maxStatementPenalty)
-	return penalty * (targetShare*samples.countFrom(0) - samples.countFrom(limit))
+func (loop *controlLoop) computeChange(samples *Histogram) float64 {
+	allowedIncrease := max(guardRatio-1, float64(guardAllowance)/float64(loop.baseline.GetP99()))
+	limit := time.Duration(float64(loop.baselineLatency) * (1 + loop.usedMarginShare*allowedIncrease))
+	penalty := min(maxGrowth/(loop.tailShare*loop.meanCount), maxStatementPenalty)
+	return penalty * (loop.tailShare*samples.countFrom(0) - samples.countFrom(limit))
 }
 
 // adjustBudget reports whether it lowered the budget.
-func (class *classState) adjustBudget(samples *Histogram) (isLowered bool) {
-	class.period.addHistogram(samples)
-	change := class.computeChange(samples)
-	class.budget = max(class.budget*Budget(math.Exp(min(max(change, -maxWindowPenalty), 2*maxGrowth))), MinBudget)
+func (loop *controlLoop) adjustBudget(samples *Histogram) (isLowered bool) {
+	loop.period.addHistogram(samples)
+	change := loop.computeChange(samples)
+	loop.budget = max(loop.budget*Budget(math.Exp(min(max(change, -maxWindowPenalty), 2*maxGrowth))), MinBudget)
 	return change < 0
 }
 
-func (class *classState) finishProbe() {
-	class.baseline.limitCount(max(class.probe.countFrom(0)/2, probeSampleCount))
-	class.baseline.addHistogram(&class.probe)
-	if class.probe = (Histogram{}); class.baselineP99 == 0 {
-		class.baselineP99, class.budget = class.baseline.GetP99(), InitialBudget
+func (loop *controlLoop) finishProbe() {
+	loop.baseline.limitCount(max(loop.probe.countFrom(0)/2, probeSampleCount))
+	loop.baseline.addHistogram(&loop.probe)
+	if loop.probe = (Histogram{}); loop.baselineLatency == 0 {
+		loop.baselineLatency, loop.budget = loop.baseline.getPercentile(loop.tailShare), InitialBudget
 	}
-	class.baselineP99 = min(class.baseline.GetP99(), maxBaselineGrowth*class.baselineP99)
-	if class.baselineP99 > 0 {
+	loop.baselineLatency = min(loop.baseline.getPercentile(loop.tailShare), maxBaselineGrowth*loop.baselineLatency)
+	if loop.baselineLatency > 0 {
 		// This undoes the reductions that only the outdated baseline caused.
-		class.budget = max(class.budget, class.periodBudget*Budget(math.Exp(min(class.computeChange(&class.period), 0))))
+		loop.budget = max(loop.budget, loop.periodBudget*Budget(math.Exp(min(loop.computeChange(&loop.period), 0))))
 	}
-	class.period, class.periodBudget = Histogram{}, class.budget
+	loop.period, loop.periodBudget = Histogram{}, loop.budget
 }
 
 // policy derives the budget from a sequence of windows. It reads no clock.
@@ -150,7 +160,7 @@ func (class *classState) finishProbe() {
 // The baseline from before a build lacks the cost of maintaining the new index, and the load may
 // change. So once the guard limits the work, a probe measures the baseline again.
 type policy struct {
-	classes [classCount]classState
+	loops []controlLoop
 	// probeWindowCount is the number of the running probe's current window, or 0.
 	probeWindowCount int
 	// workWindowCount counts the windows since the work started or a probe ended. isLimited means that
@@ -159,10 +169,21 @@ type policy struct {
 	isLimited                                 bool
 }
 
+func newPolicy() *policy {
+	state := &policy{probeIntervalWindowCount: firstProbeWindowCount}
+	for statementClass := range classCount {
+		for _, target := range percentileTargets {
+			state.loops = append(state.loops, controlLoop{percentileTarget: target, statementClass: statementClass})
+		}
+	}
+	return state
+}
+
 // applyWindow returns the budget for the next window.
 func (state *policy) applyWindow(latencies *[classCount]Histogram, hasWork bool) Budget {
-	for index := range state.classes {
-		state.classes[index].updateRate(latencies[index].countFrom(0), hasWork)
+	for index := range state.loops {
+		loop := &state.loops[index]
+		loop.updateRate(latencies[loop.statementClass].countFrom(0), hasWork)
 	}
 	switch {
 	case !hasWork:
@@ -180,62 +201,62 @@ func (state *policy) applyWindow(latencies *[classCount]Histogram, hasWork bool)
 
 func (state *policy) getBudget() Budget {
 	budget := Unlimited
-	for index := range state.classes {
-		if class := &state.classes[index]; class.isActive() {
-			budget = min(budget, max(class.budget, MinBudget))
+	for index := range state.loops {
+		if loop := &state.loops[index]; loop.isActive() {
+			budget = min(budget, max(loop.budget, MinBudget))
 		}
 	}
 	return budget
 }
 
 func (state *policy) learnBaseline(latencies *[classCount]Histogram) {
-	state.probeWindowCount, state.workWindowCount, state.probeIntervalWindowCount, state.isLimited = 0, 0, 0, false
-	for index := range state.classes {
-		class := &state.classes[index]
-		class.baseline.addHistogram(&latencies[index])
-		class.baseline.limitCount(max(baselineWindowCount*class.meanCount, probeSampleCount))
-		class.baselineP99, class.budget, class.probe = class.baseline.GetP99(), InitialBudget, Histogram{}
-		class.period, class.periodBudget = Histogram{}, InitialBudget
+	state.probeWindowCount, state.workWindowCount, state.probeIntervalWindowCount, state.isLimited = 0, 0, firstProbeWindowCount, false
+	for index := range state.loops {
+		loop := &state.loops[index]
+		loop.baseline.addHistogram(&latencies[loop.statementClass])
+		loop.baseline.limitCount(max(baselineWindowCount*loop.meanCount, probeSampleCount))
+		loop.baselineLatency, loop.budget, loop.probe = loop.baseline.getPercentile(loop.tailShare), InitialBudget, Histogram{}
+		loop.period, loop.periodBudget = Histogram{}, InitialBudget
 	}
 }
 
 func (state *policy) controlWork(latencies *[classCount]Histogram) {
 	lacksBaseline := false
-	for index := range state.classes {
-		switch class := &state.classes[index]; {
-		case !class.isActive():
-		case class.baselineP99 == 0:
+	for index := range state.loops {
+		switch loop := &state.loops[index]; {
+		case !loop.isActive():
+		case loop.baselineLatency == 0:
 			lacksBaseline = true
-		case class.adjustBudget(&latencies[index]):
+		case loop.adjustBudget(&latencies[loop.statementClass]):
 			state.isLimited = true
 		}
 	}
 	budget := state.getBudget()
-	for index := range state.classes {
-		state.classes[index].budget = min(state.classes[index].budget, maxClassLead*budget)
+	for index := range state.loops {
+		state.loops[index].budget = min(state.loops[index].budget, maxLoopLead*budget)
 	}
 	state.workWindowCount++
-	isDue := state.workWindowCount >= state.probeIntervalWindowCount || budget == MinBudget
-	if (state.isLimited || lacksBaseline) && isDue && state.workWindowCount >= minProbeIntervalWindowCount {
+	isDue := state.workWindowCount >= state.probeIntervalWindowCount || budget == MinBudget && state.workWindowCount >= minProbeIntervalWindowCount
+	if (state.isLimited || lacksBaseline) && isDue {
 		state.probeWindowCount = 1
 	}
 }
 
 func (state *policy) continueProbe(latencies *[classCount]Histogram) {
 	isComplete := true
-	for index := range state.classes {
-		class := &state.classes[index]
+	for index := range state.loops {
+		loop := &state.loops[index]
 		if state.probeWindowCount > 1 {
-			class.probe.addHistogram(&latencies[index])
+			loop.probe.addHistogram(&latencies[loop.statementClass])
 		}
-		isComplete = isComplete && (!class.isActive() || class.probe.countFrom(0) >= probeSampleCount)
+		isComplete = isComplete && (!loop.isActive() || loop.probe.countFrom(0) >= probeSampleCount)
 	}
 	if !isComplete && state.probeWindowCount < maxProbeWindowCount {
 		state.probeWindowCount++
 		return
 	}
-	for index := range state.classes {
-		state.classes[index].finishProbe()
+	for index := range state.loops {
+		state.loops[index].finishProbe()
 	}
 	state.probeIntervalWindowCount = probeIntervalFactor * state.probeWindowCount
 	state.probeWindowCount, state.workWindowCount, state.isLimited = 0, 0, false

@@ -10,7 +10,7 @@ import (
 
 // loadModel is a cluster with unlimited demand for bulk work, whose writes have an exponential tail.
 type loadModel struct {
-	policy         policy
+	policy         *policy
 	budget         Budget
 	random         *rand.Rand
 	countPerWindow int
@@ -20,7 +20,7 @@ type loadModel struct {
 }
 
 func newLoadModel(baselineP99 time.Duration, countPerWindow int, sensitivity float64) *loadModel {
-	return &loadModel{budget: Unlimited, random: rand.New(rand.NewPCG(1, 2)), countPerWindow: countPerWindow, baselineP99: baselineP99, sensitivity: sensitivity}
+	return &loadModel{policy: newPolicy(), budget: Unlimited, random: rand.New(rand.NewPCG(1, 2)), countPerWindow: countPerWindow, baselineP99: baselineP99, sensitivity: sensitivity}
 }
 
 func (model *loadModel) runWindows(windowCount int, hasWork bool) (meanBudget float64, p99 time.Duration) {
