@@ -131,7 +131,9 @@ func (cluster *Cluster) startProcess(member Node, pidFile *os.File, extraEnviron
 	command.ExtraFiles = []*os.File{pidFile}
 	command.SysProcAttr = makeProcessAttributes(cluster.isAttached)
 	result := make(chan error)
-	getLauncher() <- func() { result <- command.Start() }
+	getLauncher() <- func() {
+		result <- startWithAffinity(command, func(allowedCores []int) []int { return cluster.getManifest().selectCores(member, allowedCores) })
+	}
 	if err := <-result; err != nil {
 		return fmt.Errorf("start %s: %w", member.Name, err)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"runtime"
+	"slices"
 
 	"rangefill/internal/node"
 )
@@ -31,4 +32,17 @@ func (manifest manifest) makeSizingEnvironment(role node.Role) []string {
 		environment = append(environment, fmt.Sprintf("RANGEFILL_MEMORY_BYTES=%d", min(max(memoryShareBytes/3, 64<<20), 1<<30)))
 	}
 	return environment
+}
+
+// selectCores gives each store and gateway an equal, disjoint part of allowedCores, which lowers the
+// latency of statements. Other nodes, and those of a cluster that is sized for a part of the host, may
+// use every core.
+func (manifest manifest) selectCores(member Node, allowedCores []int) []int {
+	const minCoreCount = 3
+	members := manifest.getNodes(node.RoleStore, node.RoleGateway)
+	index := slices.IndexFunc(members, func(other Node) bool { return other.Name == member.Name })
+	if index < 0 || manifest.CoreCount != 0 || len(allowedCores) < minCoreCount*len(members) {
+		return allowedCores
+	}
+	return allowedCores[index*len(allowedCores)/len(members) : (index+1)*len(allowedCores)/len(members)]
 }
