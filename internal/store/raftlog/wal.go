@@ -83,7 +83,8 @@ type walFile struct {
 	sequence     uint64
 	writtenBytes int
 	frameCount   uint64
-	// overwritableBytes is the size that the file had before this use, if it has direct I/O.
+	isDirect     bool
+	// overwritableBytes is the synced size of the file without the frames appended in this use, if isDirect.
 	overwritableBytes int
 	// isOffsetStale means that a DurableWriter has written beyond the offset of the descriptor.
 	isOffsetStale bool
@@ -257,7 +258,7 @@ func (wal *WAL) prepareFile(oldFile *walFile, sequence uint64) (prepared *walFil
 	// Without direct I/O the writes pass through the page cache.
 	if files.EnableDirect(prepared.File) == nil {
 		if information, err := prepared.Stat(); err == nil {
-			prepared.overwritableBytes = int(information.Size())
+			prepared.isDirect, prepared.overwritableBytes = true, int(information.Size())
 		}
 	}
 	return prepared, nil

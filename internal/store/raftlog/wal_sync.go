@@ -47,7 +47,7 @@ func (wal *WAL) BeginSync() *PendingSync {
 func (pending *PendingSync) StartWrite(writer DurableWriter, finish func(isDurable bool)) (isStarted bool) {
 	active, length := pending.active, files.AlignUp(len(pending.frame))
 	endOffset := active.writtenBytes + length
-	if length == 0 || pending.retired != nil || endOffset > active.overwritableBytes || !faults.AdmitAsynchronousWrite() {
+	if length == 0 || pending.retired != nil || endOffset > active.overwritableBytes || pending.needsZeroFill() || !faults.AdmitAsynchronousWrite() {
 		return false
 	}
 	writeFrameHeader(pending.frame, active.sequence)
@@ -88,9 +88,14 @@ func (pending *PendingSync) writeFrame() error {
 	if err := files.WritePadded(active, pending.frame); err != nil {
 		return err
 	}
+	overwritableBytes := active.overwritableBytes
+	if pending.needsZeroFill() {
+		overwritableBytes = pending.appendZeros()
+	}
 	if err := active.SyncData(); err != nil {
 		return err
 	}
+	active.overwritableBytes = overwritableBytes
 	pending.recordFrame()
 	return nil
 }

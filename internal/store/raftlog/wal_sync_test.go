@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/poller"
+	"rangefill/internal/store/files"
 )
 
 // failingWriter writes, but reports a failure.
@@ -18,13 +19,18 @@ func (writer failingWriter) StartDurableWrite(descriptor uintptr, data []byte, o
 }
 
 func TestAsynchronousAndBlockingSyncsAlternateWithoutLoss(t *testing.T) {
-	const frameCount = 40
+	t.Run("short file", func(t *testing.T) { checkAlternatingSyncs(t, 40) })
+	t.Run("zero-filled file", func(t *testing.T) { checkAlternatingSyncs(t, uint64(zeroFillStartBytes/files.AlignUp(1)+20)) })
+}
+
+func checkAlternatingSyncs(t *testing.T, frameCount uint64) {
 	writer, err := poller.New(func() {})
 	if err != nil {
 		t.Skip(err)
 	}
 	defer writer.Close()
 	config := WALConfig{FS: vfs.Default, Directory: t.TempDir(), DB: openTemporaryDisk(t, vfs.NewCrashableMem()).db, Random: rand.NewPCG(1, 1)}
+	config.MaxFileBytes = 2 * zeroFillStartBytes
 	var expectedIndexes []uint64
 	asynchronousCount := 0
 	// The first round allocates the file. Each later one overwrites it, and extends it.
@@ -49,6 +55,11 @@ func TestAsynchronousAndBlockingSyncsAlternateWithoutLoss(t *testing.T) {
 				require.NoError(t, err)
 			}
 			expectedIndexes = append(expectedIndexes, index)
+		}
+		if active := wal.files[0]; active.isDirect {
+			information, err := active.Stat()
+			require.NoError(t, err)
+			require.Equal(t, active.writtenBytes > zeroFillStartBytes, information.Size() >= int64(config.MaxFileBytes))
 		}
 		wal.Close()
 	}
