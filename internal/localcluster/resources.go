@@ -34,14 +34,15 @@ func (manifest manifest) makeSizingEnvironment(role node.Role) []string {
 	return environment
 }
 
-// selectCores gives each store and gateway an equal, disjoint part of allowedCores, which lowers the
-// latency of statements. Other nodes, and those of a cluster that is sized for a part of the host, may
-// use every core.
+// selectCores divides allowedCores among the stores, and again among the gateways, which lowers the
+// latency of statements and leaves each role the whole host. Other nodes, and those of a cluster that
+// is sized for a part of the host, may use every core.
 func (manifest manifest) selectCores(member Node, allowedCores []int) []int {
 	const minCoreCount = 3
-	members := manifest.getNodes(node.RoleStore, node.RoleGateway)
+	members := manifest.getNodes(member.Role)
 	index := slices.IndexFunc(members, func(other Node) bool { return other.Name == member.Name })
-	if index < 0 || manifest.CoreCount != 0 || len(allowedCores) < minCoreCount*len(members) {
+	servesStatements := member.Role == node.RoleStore || member.Role == node.RoleGateway
+	if !servesStatements || index < 0 || manifest.CoreCount != 0 || len(allowedCores) < minCoreCount*len(members) {
 		return allowedCores
 	}
 	return allowedCores[index*len(allowedCores)/len(members) : (index+1)*len(allowedCores)/len(members)]
