@@ -94,7 +94,7 @@ type percentileTarget struct {
 
 // Bulk work raises most percentiles by about the same factor, and the p90 has ten times the samples
 // of the p99. So the p90 normally sets the budget, and the p99 covers rare stalls.
-var percentileTargets = [...]percentileTarget{{tailShare: 0.1, usedMarginShare: 0.7}, {tailShare: guardTailShare, usedMarginShare: 0.85}}
+var percentileTargets = [...]percentileTarget{{tailShare: 0.1, usedMarginShare: 0.5}, {tailShare: guardTailShare, usedMarginShare: 0.85}}
 
 // controlLoop controls the budget for one percentile of one class. It is an integral controller on the
 // number of statements above the limit, so that their mean share equals tailShare.
