@@ -45,6 +45,38 @@ func (listing columnListing) RowIter(ctx *sql.Context, outerRow sql.Row) (sql.Ro
 	return sql.RowsToRowIter(rows...), err
 }
 
+// information_schema.columns has the same defaults as SHOW COLUMNS.
+func init() {
+	newTable := information_schema.NewColumnsTable
+	information_schema.NewColumnsTable = func() *information_schema.ColumnsTable {
+		table := newTable()
+		openRows := table.RowIter
+		table.RowIter = func(ctx *sql.Context, catalog sql.Catalog, columns sql.Schema) (sql.RowIter, error) {
+			iterator, err := openRows(ctx, catalog, columns)
+			if err != nil {
+				return nil, err
+			}
+			rows, err := sql.RowIterToRows(ctx, iterator)
+			replaceDefaults(ctx, rows, table.TableSchema, columns)
+			return sql.RowsToRowIter(rows...), err
+		}
+		return table
+	}
+}
+
+func replaceDefaults(ctx *sql.Context, rows []sql.Row, fields, columns sql.Schema) {
+	columnsByName := map[[3]any]*sql.Column{}
+	for _, column := range columns {
+		columnsByName[[3]any{column.DatabaseSource, column.Source, column.Name}] = column
+	}
+	findField := fields.IndexOfColName
+	for _, row := range rows {
+		if column := columnsByName[[3]any{row[findField("table_schema")], row[findField("table_name")], row[findField("column_name")]}]; column != nil {
+			row[findField("column_default")] = formatDefault(ctx, column)
+		}
+	}
+}
+
 // formatDefault returns a string or nil.
 func formatDefault(ctx *sql.Context, column *sql.Column) any {
 	described := information_schema.GetColumnDefault(ctx, column.Default)
