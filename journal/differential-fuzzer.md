@@ -18,11 +18,30 @@ minutes on 12 cores of a busy 32-core host.
 | A value fails only in MySQL | 32 | 2,300 |
 | MySQL gives our answer only under another plan | 348 | 269 |
 
-In 78 of the 231 differences MySQL returns an error, such as 1270 or 1271 for mixed collations. The others were sampled, not all classified.
+The causes below are model-labelled from each statement and its two answers; most were not reduced to a minimal case.
 
-- Ours: the digits of a quotient under `IF`, and of `AVG(COALESCE(decimal, 1))`; three types in one `IN` or `GREATEST`; control characters under `PAD SPACE`.
-- Apparently MySQL's: -1 equals 2^64-1 in `IN` and `CASE`; `NULL NOT IN` an empty correlated derived table is not true; `EXCEPT` converts its right
-  rows to the left's narrower or non-null type; `IN` compares `TIME` expressions as text.
+| Count | Cause | Now |
+|---|---|---|
+| 67 | `GROUP_CONCAT` leaves a derived table with a column's coercibility, so MySQL refuses a `UNION` (1271) | Error 1267 |
+| 10 | A `BIGINT` above 2^53 in a list with a string that is no integer | Rejected |
+| 10 | A `TIME` and a string parameter in a row comparison | Rejected if text and `TIME` order differ |
+| 9 | `GREATEST` or `LEAST` of unlike types, used as a number | Rejected in comparisons and `DIV` |
+| 8 | The digits of a quotient of a `DATETIME(6)` without microseconds | Fixed |
+| 5 | The digits of a quotient under `IF` or `CASE` | Fixed in the result of an ungrouped query |
+| 5 | `IN` has one collation for all elements | Rejected |
+| 11 | MySQL returns 1270 (9), 1366 or 3988 | Some are still answered |
+| 3 | Control characters | Fixed for windows; open otherwise |
+| 1 | The digits of `AVG(COALESCE(decimal, 1))` | Open |
+| 19 | Unclassified; among them `-00:00:00`, and a column compared with `-1e-30` or `0.00000000005` | Open |
+| 36 | Apparently MySQL's: `NOT IN` or `<> ALL` with NULL over a derived or grouped table | Kept |
+| 27 | Apparently MySQL's: `EXCEPT` and `INTERSECT` convert right rows to the left's narrower or non-null type | Kept |
+| 11 | Apparently MySQL's: -1 equals 2^64-1 in `IN` and `CASE` | Kept |
+| 9 | Apparently MySQL's: a temporary table truncates a value | Kept |
+
+A quotient of a derived table that MySQL merges has a second, hidden column with all its digits, which operators read. Rejecting it instead would have
+refused common statements such as `SUM(ratio)`. Sorts that no index can supply use a key with MySQL's `PAD SPACE` order; the others keep the index's, so that adding one changes no answer.
+
+A failed `CREATE UNIQUE INDEX` quotes a duplicate value to an account that has only `INDEX` in MySQL 8.4 too. Ours quotes up to 10.
 
 Twice a long run ended early. In the one whose log was kept, MySQL closed all connections; the cause was not found. Continue with later seeds.
 

@@ -181,7 +181,7 @@ func (planner *planner) bindGroupConcat(names *scope, syntax *ast.GroupConcatExp
 			}
 			value = InjectExpression(call.arguments[position-1])
 		}
-		call.order = append(call.order, planner.makeSortKey(planner.bindExpression(names, value), key.Direction))
+		call.order = append(call.order, planner.makeOrderKey(planner.bindExpression(names, value), key.Direction))
 	}
 	element, separator := planner.bindExpression(names, text), syntax.Separator.SeparatorString
 	if syntax.Separator.DefaultSeparator {
@@ -195,6 +195,12 @@ func (planner *planner) bindGroupConcat(names *scope, syntax *ast.GroupConcatExp
 		planner.omitDuplicateArguments(call, call.arguments)
 	}
 	return call
+}
+
+func (block *block) isGroupConcat(value sql.Expression) bool {
+	return slices.ContainsFunc(block.aggregates, func(call *aggregate) bool {
+		return call.name == "group_concat" && call.output.slot == getFieldSlot(value)
+	})
 }
 
 // concatenator is GROUP_CONCAT. The row of each entry is its text.

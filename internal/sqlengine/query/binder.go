@@ -53,6 +53,8 @@ type planner struct {
 	unorderedSlots sql.ColSet
 	// quotients are the slots that hold the result of a division, which MySQL keeps with more digits than its type has.
 	quotients sql.ColSet
+	// unroundedColumns maps a quotient of a derived table that MySQL merges to the hidden column with all its digits.
+	unroundedColumns map[*column]*column
 	// insertion is nil except in an INSERT.
 	insertion *insertion
 }
@@ -129,7 +131,7 @@ func (planner *planner) resolveNode(names *scope, node ast.Expr) sql.Expression 
 		if node.Qualifier.IsEmpty() && strings.HasPrefix(node.Name.String(), "@") {
 			return requireValue(planner.BindVariable(planner.ctx, node))
 		}
-		return planner.resolveColumn(names, node).makeField()
+		return planner.readUnroundedColumn(planner.resolveColumn(names, node))
 	case *ast.SQLVal:
 		if node.Type == ast.ValArg {
 			return requireValue(planner.BindParameter(strings.TrimPrefix(string(node.Val), ":")))

@@ -101,7 +101,12 @@ func (block *block) makePlan(planner *planner, consumer request) subplan {
 		}
 		live, sortLimit := stages.getLiveSlots(), rowLimit
 		stages.addStage(findKeySlots(block.order), func(input operator) operator {
-			return &sort{input: input, keys: block.order, live: live, rowLimit: sortLimit, driver: block.requestOrder(joined.driver)}
+			driver := block.requestOrder(joined.driver)
+			for index := 0; driver != nil && index < len(block.order); index++ {
+				// The answer must not depend on whether an index supplies the order.
+				block.order[index].padsSpaces = false
+			}
+			return &sort{input: input, keys: block.order, live: live, rowLimit: sortLimit, driver: driver}
 		})
 	}
 	if block.isDistinct {

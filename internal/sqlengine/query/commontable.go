@@ -73,7 +73,7 @@ func (planner *planner) bindCommonTable(definition *commonTable, name string) *s
 	if bound.isVolatile && definition.referenceCount > 1 {
 		checkError(sqlerror.NewNotSupported("several references to the common table %s, which calls a function such as RAND", definition.syntax.As))
 	}
-	return makeDerivedTable(bound, name, definition.syntax.Columns)
+	return planner.addUnroundedColumns(makeDerivedTable(bound, name, definition.syntax.Columns))
 }
 
 // recursion is a recursive common table expression, and its operator.

@@ -11,6 +11,7 @@ import (
 
 	"rangefill/internal/gateway/sqlerror"
 	"rangefill/internal/gateway/sqltable"
+	"rangefill/internal/sqlengine/scalar"
 )
 
 // maxJoinedTableCount is MySQL's limit.
@@ -132,7 +133,7 @@ func (planner *planner) bindTable(preceding scope, group *joinGroup, syntax ast.
 }
 
 func (group *joinGroup) addTable(table *source) tableNames {
-	table.slots, group.sources = getSlots(table.columns), append(group.sources, table)
+	table.slots, group.sources = getSlots(table.columns).Union(table.slots), append(group.sources, table)
 	return tableNames{table.getVisibleColumns(), []*source{table}}
 }
 
@@ -149,7 +150,7 @@ func (planner *planner) bindAliasedTable(preceding scope, node *ast.AliasedTable
 		if node.Lateral {
 			parent = &preceding
 		}
-		return makeDerivedTable(planner.bindQuery(parent, preceding.commonTable, table.Select), node.As.String(), table.Columns)
+		return planner.addUnroundedColumns(makeDerivedTable(planner.bindQuery(parent, preceding.commonTable, table.Select), node.As.String(), table.Columns))
 	case *ast.ValuesStatement:
 		return makeDerivedTable(planner.bindValues(preceding, table), node.As.String(), table.Columns)
 	}
@@ -179,6 +180,9 @@ func makeDerivedTable(query *boundQuery, name string, columnNames ast.Columns) *
 	created, seenNames := &source{name: name, derived: query, dependencies: query.outerSlots}, map[string]bool{}
 	for index, output := range query.outputs {
 		description := &sql.Column{Name: output.Name, Type: output.Type, Nullable: output.Nullable, Source: name}
+		if body, isBlock := query.body.(*block); isBlock && body.isGroupConcat(body.items[index].value) {
+			description.Type = scalar.GetColumnType(output.Type)
+		}
 		if len(columnNames) > 0 {
 			description.Name = columnNames[index].String()
 		}

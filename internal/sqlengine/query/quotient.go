@@ -4,6 +4,7 @@ package query
 // next operation unless its plan stores the value in a temporary table.
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -11,6 +12,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/gateway/sqlerror"
 	"rangefill/internal/sqlengine/scalar"
 )
@@ -68,4 +70,63 @@ func (planner *planner) keepQuotientDigits(leaf *scalarSubquery) sql.Expression 
 	selected := inner.items[leaf.columnIndex]
 	selected.value = scalar.NewUnrounded(selected.value)
 	return scalar.NewConversion(planner.ctx, leaf, output.Type)
+}
+
+// addUnroundedColumns adds a hidden column for each quotient of a derived table that MySQL merges into its query.
+func (planner *planner) addUnroundedColumns(table *source) *source {
+	query := table.derived
+	body, isBlock := query.body.(*block)
+	if !isBlock || !getSlots(query.outputs).Intersects(planner.quotients) || !body.isSelectProjectJoin() || len(body.from.sources) == 0 ||
+		query.isVolatile || slices.ContainsFunc(body.items, planner.hasCorrelatedSubquery) {
+		return table
+	}
+	for index, visible := range table.columns {
+		if !planner.quotients.Contains(visible.slot) {
+			continue
+		}
+		added := &item{output: planner.unroundedColumns[query.outputs[index]], stage: afterLimit}
+		if value := body.items[index].value; value != nil {
+			added.value, added.output = scalar.NewUnrounded(value), planner.addColumnFor(visible.Name, value)
+		}
+		if added.output != nil {
+			body.items, query.outputs = append(body.items, added), append(query.outputs, added.output)
+			table.slots.Add(added.output.slot)
+			if planner.unroundedColumns == nil {
+				planner.unroundedColumns = map[*column]*column{}
+			}
+			planner.unroundedColumns[visible] = added.output
+		}
+	}
+	return table
+}
+
+func (planner *planner) hasCorrelatedSubquery(selected *item) bool {
+	return selected.value != nil && transform.InspectExpr(planner.ctx, selected.value, func(_ *sql.Context, node sql.Expression) bool {
+		inner, isSubquery := node.(accesspath.Subquery)
+		return isSubquery && !inner.GetColumnIDs().Empty()
+	})
+}
+
+func (planner *planner) hasUnroundedColumn(visible *column) bool {
+	return planner.unroundedColumns[visible] != nil
+}
+
+// readUnroundedColumn returns the value of a column as an operand.
+func (planner *planner) readUnroundedColumn(visible *column) sql.Expression {
+	hidden := planner.unroundedColumns[visible]
+	if hidden == nil {
+		return visible.makeField()
+	}
+	planner.references.Add(hidden.slot)
+	return scalar.NewConversion(planner.ctx, hidden.makeField(), visible.Type)
+}
+
+// roundToBranchScales applies scalar.NewBranchRounded to the items that MySQL sends without a temporary table.
+func (block *block) roundToBranchScales() {
+	if block.isDistinct || len(block.groupKeys)+len(block.windows) > 0 || len(block.order) > 0 && len(block.from.sources) > 1 {
+		return
+	}
+	for _, selected := range block.items {
+		selected.value = scalar.NewBranchRounded(selected.value)
+	}
 }

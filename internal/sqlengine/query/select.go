@@ -154,7 +154,7 @@ func (planner *planner) bindBlock(names scope, syntax *ast.Select) *boundQuery {
 	}
 	wasGrouped := block.isGrouped()
 	for _, key := range syntax.OrderBy {
-		block.order = append(block.order, planner.makeSortKey(planner.bindKey(names.enterClause(orderClause), key.Expr, syntax.GroupBy), key.Direction))
+		block.order = append(block.order, planner.makeOrderKey(planner.bindKey(names.enterClause(orderClause), key.Expr, syntax.GroupBy), key.Direction))
 	}
 	if block.isGrouped() && !wasGrouped {
 		checkError(sqlerror.AggregateInOrder.New("ORDER BY contains an aggregate function and applies to the result of a non-aggregated query"))
@@ -167,6 +167,9 @@ func (planner *planner) bindBlock(names scope, syntax *ast.Select) *boundQuery {
 	}
 	if block.limit, block.hasLimit = noLimit, syntax.Limit != nil; block.hasLimit {
 		block.offset, block.limit = planner.bindCount(syntax.Limit.Offset, "OFFSET"), planner.bindCount(syntax.Limit.Rowcount, "LIMIT")
+	}
+	if syntax == planner.syntax {
+		block.roundToBranchScales()
 	}
 	planner.checkGrouping(block)
 	return bound
@@ -201,6 +204,9 @@ func (planner *planner) bindItems(names *scope, syntax *ast.Select) (outputs []*
 					description.Name = selected.name
 				}
 				selected.output = &column{&description, original.slot, original.fieldName}
+				if hidden := planner.unroundedColumns[original]; hidden != nil {
+					planner.unroundedColumns[selected.output] = hidden
+				}
 			} else {
 				selected.value, selected.output = value, planner.addColumnFor(selected.name, value)
 			}
@@ -282,6 +288,10 @@ func (planner *planner) bindKey(names *scope, key ast.Expr, groupKeys ast.GroupB
 
 // bindGrouped exempts an expression from ONLY_FULL_GROUP_BY if it is one of groupKeys.
 func (planner *planner) bindGrouped(names *scope, syntax ast.Expr, groupKeys ast.GroupBy) sql.Expression {
+	// A whole item or key is rounded to its type.
+	if name, isName := removeParentheses(syntax).(*ast.ColName); isName && slices.ContainsFunc(names.findCandidates(name), planner.hasUnroundedColumn) {
+		return planner.resolveColumn(names, name).makeField()
+	}
 	for _, key := range groupKeys {
 		if selected := findKeyItem(names.enterClause(selectClause), key); selected != nil {
 			key = selected.syntax

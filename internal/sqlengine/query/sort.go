@@ -26,6 +26,10 @@ type sortKey struct {
 	valueType    sql.Type
 	collation    sql.CollationID
 	isDescending bool
+	// decomposesSymbols makes a hash match a symbol with its expansion, so that the comparison of the match rejects them.
+	decomposesSymbols bool
+	// padsSpaces orders control characters under PAD SPACE as MySQL does, and not as an index does.
+	padsSpaces bool
 }
 
 func (planner *planner) makeSortKey(value sql.Expression, direction string) sortKey {
@@ -40,6 +44,7 @@ func (planner *planner) makeSortKey(value sql.Expression, direction string) sort
 func (planner *planner) makeEqualityKeys(left, right sql.Expression) (leftKey, rightKey sortKey, isHashable bool) {
 	if left, right, isHashable = scalar.SplitEquality(requireValue(scalar.NewCall(planner.ctx, "=", left, right))); isHashable {
 		leftKey, rightKey = planner.makeSortKey(left, ""), planner.makeSortKey(right, "")
+		leftKey.decomposesSymbols, rightKey.decomposesSymbols = true, true
 	}
 	return leftKey, rightKey, isHashable
 }
@@ -70,7 +75,7 @@ func appendConvertedKeys(ctx *sql.Context, encoded []byte, keys []sortKey, row s
 		if value == nil {
 			encoded, hasNull = append(encoded, 0), true
 		} else if text, isText := value.(string); isText && key.collation != sql.Collation_binary {
-			encoded = rowcodec.AppendWeights(append(encoded, 1), key.collation, convertText(key.collation, text))
+			encoded = key.appendText(append(encoded, 1), convertText(key.collation, text))
 		} else if err == nil {
 			encoded, err = scalar.AppendKey(ctx, append(encoded, 1), value, key.valueType)
 		}
@@ -85,6 +90,23 @@ func appendConvertedKeys(ctx *sql.Context, encoded []byte, keys []sortKey, row s
 		}
 	}
 	return encoded, hasNull, nil
+}
+
+func (key sortKey) appendText(encoded []byte, text string) []byte {
+	if key.padsSpaces {
+		return scalar.AppendPaddedKey(encoded, key.collation, text)
+	}
+	if key.decomposesSymbols {
+		text = scalar.DecomposeSymbols(key.collation, text)
+	}
+	return rowcodec.AppendWeights(encoded, key.collation, text)
+}
+
+// makeOrderKey returns a key of an ORDER BY.
+func (planner *planner) makeOrderKey(value sql.Expression, direction string) sortKey {
+	key := planner.makeSortKey(value, direction)
+	key.padsSpaces = scalar.IsPadded(key.collation)
+	return key
 }
 
 // symbolKeys detects groups that differ only in the spelling of a symbol, such as ㎏ and kg, which are

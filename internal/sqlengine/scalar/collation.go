@@ -2,6 +2,7 @@ package scalar
 
 import (
 	"cmp"
+	"encoding/binary"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -45,6 +46,14 @@ func (derived derivation) makeType() sql.Type {
 		return plain
 	}
 	return derivedText{plain.(types.StringType), derived.coercibility}
+}
+
+// GetColumnType returns valueType with the coercibility of a stored column.
+func GetColumnType(valueType sql.Type) sql.Type {
+	if derived, isDerived := valueType.(derivedText); isDerived {
+		return derived.StringType
+	}
+	return valueType
 }
 
 // rankCharacterSet is higher for a character set to which the other can be converted.
@@ -101,6 +110,26 @@ func compareText(collation sql.CollationID, left, right string) int {
 		order, _, _ = compareWeights(collation, strings.TrimLeft(leftRest, " ")+" ", strings.TrimLeft(rightRest, " ")+" ")
 	}
 	return cmp.Or(order, cmp.Compare(len(leftRest), len(rightRest)))
+}
+
+// AppendPaddedKey appends bytes that compare as text does if it is followed by unlimited spaces.
+// Each space is followed by the order of the next other character relative to a space.
+func AppendPaddedKey(key []byte, collation sql.CollationID, text string) []byte {
+	getWeight, spaceCount := collation.Sorter(), 0
+	spaceWeight := getWeight(' ')
+	appendWeight := func(weight int32) []byte { return binary.BigEndian.AppendUint32(key, uint32(weight)^1<<31) }
+	for _, character := range NormalizeText(collation, text) {
+		weight := getWeight(character)
+		if weight == spaceWeight {
+			spaceCount++
+			continue
+		}
+		for ; spaceCount > 0; spaceCount-- {
+			key = append(appendWeight(spaceWeight), byte(1+cmp.Compare(weight, spaceWeight)))
+		}
+		key = appendWeight(weight)
+	}
+	return append(appendWeight(spaceWeight), 1)
 }
 
 // DecomposeSymbols expands the characters, such as ㎏, that have several weights in MySQL and one in a key,

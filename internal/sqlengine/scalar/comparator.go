@@ -32,6 +32,9 @@ func chooseComparator(ctx *sql.Context, left, right *operand) (comparator, error
 			first.kind.isString() && first.choiceKinds&temporalKinds != 0 && (second.kind.isNumber() || first.choiceKinds&numberKinds != 0 && second.kind.isTemporal()) {
 			return comparator{}, sqlerror.NewNotSupported("comparing %s with %s, which mixes temporal values and numbers; CAST both to one type", first.source, second.source)
 		}
+		if pair[0].isMixedExtremum() && pair[1].kind.isNumber() {
+			return comparator{}, sqlerror.NewNotSupported("comparing %s with a number; CAST its operands to one type", pair[0].source)
+		}
 		if column, other := pair[0], pair[1]; column.isColumn && column.kind.isInteger() && other.kind == kindJSON && other.isConstant ||
 			column.kind == kindTime && other.kind.isString() && !other.isConstant {
 			return comparator{}, sqlerror.NewNotSupported("comparing the %s value %s with the %s value %s; CAST that to %[1]s", column.kind, column.source, other.kind, other.source)

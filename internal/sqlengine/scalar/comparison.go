@@ -30,6 +30,8 @@ type comparison struct {
 	rules []comparator
 	// isConstantList is set if all operands after the first are constants under one rule.
 	isConstantList bool
+	// mixedConstants is the result of listMixedConstants.
+	mixedConstants []operand
 
 	// The fields below describe such a list in the statement that statementID names.
 	statementID uint64
@@ -67,7 +69,9 @@ func (binder binder) bindComparison(operator string, arguments ...sql.Expression
 			return nil, err
 		}
 	}
-	return newComparison(operator, operands, rules...), nil
+	bound := newComparison(operator, operands, rules...)
+	bound.mixedConstants = listMixedConstants(operands)
+	return bound, checkListCollations(operands, rules)
 }
 
 // checkListKinds rejects a list in which one element makes MySQL compare a TIME as text, or a BIGINT as a DOUBLE.
@@ -82,7 +86,10 @@ func checkListKinds(operands []operand) error {
 		hasKind(kindText) && slices.ContainsFunc(operands[1:], func(described operand) bool { return described.kind.isInteger() }) && hasKind(kindNull) {
 		return sqlerror.NewNotSupported("comparing the BIGINT %s with numbers, strings and NULL; write only numbers", operands[0].source)
 	}
-	return nil
+	if operands[0].isColumn && !slices.ContainsFunc(operands[1:], func(described operand) bool { return !described.isConstant }) {
+		return nil
+	}
+	return checkThreeTypes("IN or BETWEEN", operands)
 }
 
 func newComparison(operator string, operands []operand, rules ...comparator) *comparison {
@@ -129,7 +136,9 @@ func (binder binder) bindBetween(arguments []sql.Expression) (sql.Expression, er
 	if IsVolatile(binder.ctx, value.source) {
 		return nil, sqlerror.NewNotSupported("BETWEEN on the volatile expression %s; select it in a derived table", value.source)
 	}
-	return expression.NewAnd(newComparison(">=", []operand{value, lower}, rule), newComparison("<=", []operand{value, upper}, rule)), nil
+	isAtLeastLower := newComparison(">=", []operand{value, lower}, rule)
+	isAtLeastLower.mixedConstants = listMixedConstants(operands)
+	return expression.NewAnd(isAtLeastLower, newComparison("<=", []operand{value, upper}, rule)), nil
 }
 
 func isRow(candidate sql.Expression) bool {
@@ -166,23 +175,18 @@ func (binder binder) bindRowComparison(operator string, leftRow sql.Expression, 
 		return nil, codeOperandColumns.New("Operand should contain %d column(s)", max(len(left), 1))
 	}
 	isOrdering := comparisonResults[operator] != comparisonResults["="]
-	left, right = slices.Clone(left), slices.Clone(right)
 	for index := range left {
 		first, second := describeOperand(binder.ctx, left[index]).kind, describeOperand(binder.ctx, right[index]).kind
 		if first.isTemporal() && second.isNumber() || second.isTemporal() && first.isNumber() {
 			return nil, sqlerror.NewNotSupported("comparing a %s with a %s in a row; CAST the number", first, second)
 		}
-		// In a row, MySQL orders a TIME and a string as two strings.
-		if isOrdering && (first == kindTime && second.isString() || second == kindTime && first.isString()) {
-			left[index], right[index] = NewText(binder.ctx, left[index]), NewText(binder.ctx, right[index])
-		}
 	}
-	expanded, err := binder.bindComparison(operator, left[len(left)-1], right[len(left)-1])
+	expanded, err := binder.bindElementComparison(isOrdering, operator, left[len(left)-1], right[len(left)-1])
 	for index := len(left) - 2; index >= 0 && err == nil; index-- {
 		var isTied, isOrdered sql.Expression
-		isTied, err = binder.bindComparison(selectValue(isOrdering, "=", operator), left[index], right[index])
+		isTied, err = binder.bindElementComparison(isOrdering, selectValue(isOrdering, "=", operator), left[index], right[index])
 		if expanded = expression.NewAnd(isTied, expanded); isOrdering && err == nil {
-			isOrdered, err = binder.bindComparison(operator[:1], left[index], right[index])
+			isOrdered, err = binder.bindElementComparison(isOrdering, operator[:1], left[index], right[index])
 			expanded = expression.NewOr(isOrdered, expanded)
 		}
 	}
@@ -195,7 +199,9 @@ func (bound *comparison) IsNullable(*sql.Context) bool { return bound.operator !
 func (bound *comparison) Children() []sql.Expression   { return listSources(bound.operands) }
 
 func (bound *comparison) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return newComparison(bound.operator, replaceSources(bound.operands, children), bound.rules...), nil
+	changed := newComparison(bound.operator, replaceSources(bound.operands, children), bound.rules...)
+	changed.mixedConstants = bound.mixedConstants
+	return changed, nil
 }
 
 func (bound *comparison) String() string {
@@ -236,6 +242,7 @@ func (bound *comparison) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 func (bound *comparison) convertConstants(ctx *sql.Context) error {
 	state, rule := &evaluation{ctx: ctx}, bound.rules[0]
 	bound.statementID, bound.constants = 0, bound.constants[:0]
+	state.setError(checkMixedConstants(ctx, bound.mixedConstants))
 	for index := range bound.rules {
 		element := &bound.operands[index+1]
 		if value := rule.convertOperand(state, state.evaluateUnrounded(element, nil), element); value != nil {
@@ -318,6 +325,9 @@ func ListBounds(predicate sql.Expression, isPart func(sql.Expression) bool) []Bo
 			AllowsLess: results[0], AllowsEqual: results[1] || isRounded, AllowsGreater: results[2], IsNullSafe: bound.operator == "<=>",
 			Value: rule.makeOperandExpression(values[index]),
 		}
+	}
+	if bound.mixedConstants != nil {
+		bounds[0].Value = checkedBound{bounds[0].Value, bound.mixedConstants}
 	}
 	return bounds
 }

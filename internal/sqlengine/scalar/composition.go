@@ -40,7 +40,7 @@ func dependsOnFunction(ctx *sql.Context, outer, inner *call) bool {
 	case "cast to signed", "cast to unsigned":
 		return isFractionalUnixTime || roundsChosenOperand(inner)
 	case "div", "cast to decimal":
-		return roundsChosenOperand(inner)
+		return roundsChosenOperand(inner) || describeOperand(ctx, inner).isMixedExtremum()
 	case "json_type":
 		// A document holds a temporal value as a string.
 		return transform.InspectExpr(ctx, inner, func(_ *sql.Context, node sql.Expression) bool {

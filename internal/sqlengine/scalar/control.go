@@ -287,6 +287,27 @@ func NewUnrounded(source sql.Expression) sql.Expression {
 	return source
 }
 
+// branchRounded is an IF or a CASE whose value is rounded to the scale of the chosen branch.
+type branchRounded struct{ *call }
+
+func (source branchRounded) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	in := invocation{evaluation: evaluation{ctx: ctx}, call: source.call, row: row}
+	branch := in.findPrintedOperand(&in.operands[in.chooseBranch()])
+	value := in.convertToType(in.evaluateOperand(branch, row), branch, &in.result)
+	if number, isDecimal := value.(*apd.Decimal); isDecimal {
+		value = in.result.roundToScale(number)
+	}
+	return value, in.err
+}
+
+// NewBranchRounded returns source as MySQL sends it to a client: a quotient under IF or CASE has the digits of its own type.
+func NewBranchRounded(source sql.Expression) sql.Expression {
+	if bound, isCall := source.(*call); isCall && bound.result.keepsScale && bound.result.kind == kindDecimal {
+		return branchRounded{bound}
+	}
+	return source
+}
+
 // NewText returns source as a string in its own collation.
 func NewText(ctx *sql.Context, source sql.Expression) sql.Expression {
 	described := describeOperand(ctx, source)

@@ -1,0 +1,26 @@
+CREATE TABLE t (id INT PRIMARY KEY, n INT, wide DECIMAL(30,10))
+INSERT INTO t VALUES (1, 1, 0), (2, 1, 0), (3, 2, 0)
+
+-- A derived table that MySQL merges passes all digits of a quotient to an operator.
+SELECT x, x * 3, x = 0.3333, CONCAT(x) FROM (SELECT id, n / 3 x FROM t) d ORDER BY id => 0.3333,1.0000,0,0.3333 | 0.3333,1.0000,0,0.3333 | 0.6667,2.0000,0,0.6667
+SELECT * FROM (SELECT id, n / 3 x FROM t) d WHERE x > 0.3333 ORDER BY x DESC, id LIMIT 2 => 3,0.6667 | 1,0.3333
+SELECT SUM(x), AVG(x) FROM (SELECT n / 3 x FROM t WHERE n = 1) d => 0.6667,0.33333333
+SELECT x, x * 3, COUNT(*) FROM (SELECT n / 3 x FROM t) d GROUP BY x ORDER BY x => 0.3333,1.0000,2 | 0.6667,2.0000,1
+SELECT x FROM (SELECT n / 3 x FROM t) d GROUP BY x HAVING x > 0.5 => 0.6667
+SELECT DISTINCT x FROM (SELECT n / 3 x FROM t) d ORDER BY -x => 0.6667 | 0.3333
+SELECT y * 3 FROM (SELECT * FROM (SELECT x y FROM (SELECT n / 3 x FROM t WHERE id = 1) a) b) c => 1.0000
+WITH d (id, x) AS (SELECT id, n / 3 FROM t) SELECT x * 3 FROM t LEFT JOIN d ON d.id = t.id + 1 ORDER BY t.id => 1.0000 | 2.0000 | NULL
+SELECT (SELECT x * 3 FROM t WHERE id = 1) FROM (SELECT id, n / 3 x FROM t) d ORDER BY id => 1.0000 | 1.0000 | 2.0000
+SELECT id FROM t WHERE n IN (SELECT ROUND(x * 3, 4) FROM (SELECT n / 3 x FROM t) d) ORDER BY id => 1 | 2 | 3
+
+-- One that it materializes rounds them.
+SELECT x * 3 FROM (SELECT n / 3 x FROM t ORDER BY id LIMIT 1) d => 0.9999
+SELECT x * 3 FROM (SELECT 1 / 3 x) d => 0.9999
+SELECT x * 3 FROM (SELECT SUM(n) / 3 x FROM t) d => 3.9999
+SELECT x * 3 FROM (SELECT DISTINCT * FROM (SELECT n / 3 x FROM t WHERE n = 1) a) b => 0.9999
+SELECT x * 3 FROM (SELECT n / 3 x, (SELECT MAX(id) FROM t u WHERE u.n = t.n) y FROM t WHERE id = 1) d => 0.9999
+
+-- A branch has the digits of its own type.
+SELECT IF(n > 5, wide, n / 3), CASE WHEN n < 5 THEN n / 3 ELSE wide END FROM t WHERE id = 1 => 0.3333,0.3333
+
+SELECT CAST('2000-01-01 00:00:01' AS DATETIME(6)) / 3 => 6666700333333.6666666660

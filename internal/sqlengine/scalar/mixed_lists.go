@@ -1,0 +1,127 @@
+package scalar
+
+// MySQL chooses one type or collation for all operands of IN, BETWEEN, GREATEST and LEAST. These checks
+// reject the lists for which that differs from the choice for each pair, which TestMatrix has verified.
+
+import (
+	"math"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"rangefill/internal/gateway/sqlerror"
+)
+
+func containsKind(operands []operand, matches func(kind) bool) bool {
+	return slices.ContainsFunc(operands, func(described operand) bool { return matches(described.kind) })
+}
+
+func checkThreeTypes(construct string, operands []operand) error {
+	if containsKind(operands, kind.isTemporal) && containsKind(operands, kind.isNumber) && containsKind(operands, kind.isString) {
+		return sqlerror.NewNotSupported("%s with a number, a string and a temporal value; CAST the operands to one type", construct)
+	}
+	return nil
+}
+
+// checkListCollations takes one rule for each operand after the first.
+func checkListCollations(operands []operand, rules []comparator) error {
+	previous := sql.Collation_Unspecified
+	for index, rule := range rules {
+		if rule.domain != kindText || operands[0].kind == kindNull || operands[index+1].kind == kindNull {
+			continue
+		}
+		if previous != sql.Collation_Unspecified && previous != rule.collation {
+			return sqlerror.NewNotSupported("IN under both %s and %s; add a COLLATE clause to its left operand", previous.Name(), rule.collation.Name())
+		}
+		previous = rule.collation
+	}
+	return nil
+}
+
+// listMixedConstants returns the constants with which a BIGINT is compared, if they are both strings and numbers.
+func listMixedConstants(operands []operand) []operand {
+	if !operands[0].kind.isInteger() || operands[0].digitCount < 19 || !containsKind(operands[1:], kind.isString) || !containsKind(operands[1:], kind.isNumber) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(operands[1:]), func(described operand) bool { return !described.isConstant })
+}
+
+// checkMixedConstants rejects a number that a DOUBLE cannot hold, if a string that is no integer makes MySQL compare it as one.
+func checkMixedConstants(ctx *sql.Context, constants []operand) error {
+	state, hasLargeNumber, hasNonInteger := evaluation{ctx: ctx, isQuiet: true}, false, false
+	for index := range constants {
+		value := state.evaluateOperand(&constants[index], nil)
+		if text, isText := value.(string); isText {
+			digits, hasRest := splitNumber(text, true)
+			hasNonInteger = hasNonInteger || hasRest || digits == ""
+		}
+		number, _ := state.convertValue(value, &constants[index], classDouble, defaultCollation).(float64)
+		hasLargeNumber = hasLargeNumber || math.Abs(number) >= 1<<53
+	}
+	if hasLargeNumber && hasNonInteger {
+		return sqlerror.NewNotSupported("comparing a BIGINT with both a number of 2^53 or more and a string that is no integer; write only numbers")
+	}
+	return nil
+}
+
+// checkedBound calls checkMixedConstants, so that it also runs if an index returns no row to the filter.
+type checkedBound struct {
+	sql.Expression
+	constants []operand
+}
+
+func (bound checkedBound) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	if err := checkMixedConstants(ctx, bound.constants); err != nil {
+		return nil, err
+	}
+	return bound.Expression.Eval(ctx, row)
+}
+
+// checkExtremum rejects a GREATEST or a LEAST of three types.
+func checkExtremum(bound *call) error {
+	if bound.name != "greatest" && bound.name != "least" {
+		return nil
+	}
+	return checkThreeTypes("GREATEST or LEAST", bound.operands)
+}
+
+// isMixedExtremum reports whether an operand is a GREATEST or a LEAST that compares a number or a TIME
+// as a string. Where a number is required, MySQL compares its operands as numbers instead.
+func (described operand) isMixedExtremum() bool {
+	return described.kind.isString() && described.isCallOf("greatest", "least") &&
+		containsKind(described.source.(*call).operands, func(group kind) bool { return group.isNumber() || group == kindTime })
+}
+
+// timeOrderAgreement takes a comparison of a TIME as text, and the same comparison as a TIME.
+var timeOrderAgreement = defineFunction("ll", returnBoolean, func(in *invocation) any {
+	result := in.evaluateArgument(0)
+	if result != in.evaluateArgument(1) {
+		return in.rejectValue("%s in a row, whose result differs as text and as TIME; CAST the string to TIME", in.operands[1].source)
+	}
+	return result
+}).markLazy().setSyntax("(%s AND %s)")
+
+// bindElementComparison compares elements of two rows. If isOrdering, MySQL compares a TIME with a string
+// as text, unless the string is a parameter. A cached plan does not distinguish parameters from literals.
+func (binder binder) bindElementComparison(isOrdering bool, operator string, left, right sql.Expression) (sql.Expression, error) {
+	first, second := describeOperand(binder.ctx, left), describeOperand(binder.ctx, right)
+	if second.kind == kindTime {
+		first, second = second, first
+	}
+	if !isOrdering || first.kind != kindTime || !second.kind.isString() {
+		return binder.bindComparison(operator, left, right)
+	}
+	asText, err := binder.bindComparison(operator, NewText(binder.ctx, left), NewText(binder.ctx, right))
+	if err != nil || !second.isConstant {
+		return asText, err
+	}
+	asTime, err := binder.bindComparison(operator, left, right)
+	if err != nil {
+		return nil, err
+	}
+	return &call{
+		name: "row comparison", function: timeOrderAgreement, classes: []parameterClass(timeOrderAgreement.parameters),
+		operands: describeOperands(binder.ctx, []sql.Expression{asText, asTime}), result: describeType(types.Boolean),
+	}, nil
+}
