@@ -38,6 +38,8 @@ The causes below are model-labelled from each statement and its two answers; mos
 | 11 | Apparently MySQL's: -1 equals 2^64-1 in `IN` and `CASE` | Kept |
 | 9 | Apparently MySQL's: a temporary table truncates a value | Kept |
 
+After these changes, 35 of those seeds, chosen for the causes that were addressed, have 4 differences instead of 54. No fresh long run has been made.
+
 A quotient of a derived table that MySQL merges has a second, hidden column with all its digits, which operators read. Rejecting it instead would have
 refused common statements such as `SUM(ratio)`. Sorts that no index can supply use a key with MySQL's `PAD SPACE` order; the others keep the index's, so that adding one changes no answer.
 
