@@ -16,6 +16,10 @@ import (
 // withdrawals of other fences.
 const fencedStatusIntervalTicks = 30
 
+// fencedStatusRetentionTicks covers the delay of meta's store list, and the interval in which a
+// returning store is alive in that list but has not yet asked for the statuses.
+const fencedStatusRetentionTicks = 3000
+
 type fenceAnnouncement struct {
 	storeIDs []uint64
 	tick     uint64
@@ -59,6 +63,7 @@ func (recovery *recovery) sendFencedStatus(fencedStoreID uint64, version *pb.Fen
 
 // keepFencedStatuses holds the latest status for each pair of stores.
 func (recovery *recovery) keepFencedStatuses(statuses []*pb.FencedStatus) {
+	recovery.lastFencedStatusTick = recovery.replica.core.tick
 	for _, status := range statuses {
 		// Queued batches may refer to the old slice.
 		others := slices.DeleteFunc(slices.Clone(recovery.relayed.GetFencedStatuses()), func(kept *pb.FencedStatus) bool {
@@ -71,6 +76,9 @@ func (recovery *recovery) keepFencedStatuses(statuses []*pb.FencedStatus) {
 // dropUnneededFencedStatuses frees the statuses once each fenced store has returned or left the range.
 func (recovery *recovery) dropUnneededFencedStatuses() {
 	replica := recovery.replica
+	if replica.core.tick < recovery.lastFencedStatusTick+fencedStatusRetentionTicks {
+		return
+	}
 	if !slices.ContainsFunc(recovery.relayed.GetFencedStatuses(), func(status *pb.FencedStatus) bool {
 		return replica.getDescriptor().FindReplica(status.FencedStoreId) != nil &&
 			(replica.core.peers.isDeadInMeta(status.FencedStoreId) || replica.core.peers.isDeadInMeta(status.Version.GetStoreId()))

@@ -61,7 +61,8 @@ type recovery struct {
 	// recoveredEpoch is that of the descriptor whose voters voterStatuses describes.
 	recoveredEpoch uint64
 	// relayed, which may be nil, holds the fenced statuses for the recovery of other members.
-	relayed *pb.ReplicaStatus
+	relayed              *pb.ReplicaStatus
+	lastFencedStatusTick uint64
 }
 
 func (core *Core) mayHaveForgotten() bool {

@@ -109,7 +109,8 @@ func TestRelayedStatusStandsForVoterOnlyIfItKeptItsFence(t *testing.T) {
 			first, second := cluster.getStore(1), cluster.getStore(2)
 			second.core = nil
 			first.addEvent(func() { first.core.AnnounceFences([]uint64{test.fencedStoreID}, diskSequence) })
-			cluster.runTicks(1)
+			// Store 3 audits its replica while its store list names no dead store, as just after store 2 has registered.
+			cluster.runTicks(2 * auditIntervalTicks)
 			lastTerm := first.getReplica().log.Record.Term
 			first.core, test.isThirdBehind = nil, false
 			second.startStore(RestartProof{MinFenceVersions: []*pb.FenceVersion{test.minVersion}})
@@ -119,4 +120,14 @@ func TestRelayedStatusStandsForVoterOnlyIfItKeptItsFence(t *testing.T) {
 			require.Equal(t, test.isElected, third.getReplica().GetTerm() > lastTerm, "an election has passed its pre-vote")
 		})
 	}
+}
+
+func TestFencedStatusIsFreedOnceBothStoresStayAlive(t *testing.T) {
+	cluster := startNewRange(t)
+	first, third := cluster.getStore(1), cluster.getStore(3)
+	first.addEvent(func() { first.core.AnnounceFences([]uint64{2}, 1) })
+	cluster.runTicks(fencedStatusRetentionTicks - 1)
+	require.NotNil(t, third.getReplica().recovery.relayed)
+	cluster.runTicks(2 * auditIntervalTicks)
+	require.Nil(t, third.getReplica().recovery.relayed)
 }
