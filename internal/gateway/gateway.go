@@ -95,7 +95,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		return fmt.Errorf("load the SQL accounts: %w", err)
 	}
 	background.Go(func() { rpc.AcceptConnections(listener, connections.serveSocket) })
-	stopForwarding := forwarding.StartServer(environment.PeerListener, executor.ExecuteForwarded)
+	stopForwarding := forwarding.StartServer(environment.PeerListener, executor.ExecuteForwarded, cluster.Transactions.HasCommittedWithin)
 	environment.MarkReady()
 	<-ctx.Done()
 	listener.Close()

@@ -47,6 +47,8 @@ type Client struct {
 	// newestTimestamp is one of the last timestamps that the oracle has issued to this client.
 	newestTimestamp atomic.Uint64
 	minRoundTrip    atomic.Int64
+	// lastCommitUptime is 0 until a transaction has committed writes.
+	lastCommitUptime atomic.Int64
 
 	mutex sync.Mutex
 	// active maps each running transaction to its start timestamp, or to a lower bound until it has one.
@@ -182,4 +184,10 @@ func (counter *taskCounter) waitUntilIdle(ctx context.Context) {
 	counter.condition.Lock()
 	defer counter.condition.Unlock()
 	_ = counter.condition.WaitUntil(ctx, func() bool { return counter.count == 0 })
+}
+
+// HasCommittedWithin reports whether a transaction of this client has committed writes in the last duration.
+func (client *Client) HasCommittedWithin(duration time.Duration) bool {
+	commitUptime := time.Duration(client.lastCommitUptime.Load())
+	return commitUptime != 0 && client.runtime.GetUptime()-commitUptime < duration
 }

@@ -55,6 +55,9 @@ func (transaction *Transaction) Commit(ctx context.Context, checkTimestamp func(
 	}
 	err := transaction.finishWrites(ctx, writes, checkTimestamp)
 	commitCounter.WithLabelValues(getOutcomeLabel(err)).Inc()
+	if err == nil {
+		transaction.client.lastCommitUptime.Store(int64(transaction.client.runtime.GetUptime()))
+	}
 	return err
 }
 

@@ -34,7 +34,11 @@ const (
 
 // A gateway that responds may still be unable to reach a row's stores. If it has completed no statement
 // for the row in stallTimeout, the waiting ones are interrupted and it is avoided for avoidanceDuration.
+//
+// One that commits other rows gets contentionTimeout instead. It is probably queued at the row's leader
+// behind the gateways that avoid it, and each further one that avoided it would lengthen that queue.
 const (
+	contentionTimeout = 10 * time.Second
 	stallTimeout      = 2 * time.Second
 	avoidanceDuration = 5 * time.Second
 	rowSlotCount      = 64
@@ -58,6 +62,8 @@ type peer struct {
 	connection *grpc.ClientConn
 	// probeTime is the start of the unanswered probe, or nil.
 	probeTime atomic.Pointer[time.Time]
+	// commitTime is when a probe last found the peer committing transactions.
+	commitTime atomic.Pointer[time.Time]
 	// rows is indexed by the hash of a row's key.
 	rows [rowSlotCount]rowProgress
 }
@@ -134,7 +140,10 @@ func (target *peer) checkAvailability(rowKey []byte) bool {
 func (target *peer) probeHealth() {
 	if target.probeTime.CompareAndSwap(nil, new(time.Now())) {
 		// It ends with any response, or when the connection is reset.
-		_, _ = grpc_health_v1.NewHealthClient(target.connection).Check(context.Background(), &grpc_health_v1.HealthCheckRequest{})
+		response, _ := grpc_health_v1.NewHealthClient(target.connection).Check(context.Background(), &grpc_health_v1.HealthCheckRequest{Service: commitHealthService})
+		if response.GetStatus() == grpc_health_v1.HealthCheckResponse_SERVING {
+			target.commitTime.Store(new(time.Now()))
+		}
 		target.probeTime.Store(nil)
 	}
 }
@@ -142,8 +151,17 @@ func (target *peer) probeHealth() {
 // watchStatement returns once the statement has finished, or is to be interrupted.
 func (target *peer) watchStatement(ctx context.Context, progress *rowProgress) {
 	go target.probeHealth()
-	for concurrency.Sleep(ctx, concurrency.System, stallTimeout) == nil {
-		if !isWithin(&progress.successTime, stallTimeout) {
+	for startTime := time.Now(); concurrency.Sleep(ctx, concurrency.System, stallTimeout) == nil; {
+		if isWithin(&progress.successTime, stallTimeout) {
+			continue
+		}
+		go target.probeHealth()
+		if concurrency.Sleep(ctx, concurrency.System, 2*probeTimeout) != nil {
+			return
+		}
+		isContended := isWithin(&target.commitTime, recentCommitDuration) &&
+			(time.Since(startTime) < contentionTimeout || isWithin(&progress.successTime, contentionTimeout))
+		if !isContended {
 			progress.stallTime.Store(new(time.Now()))
 			return
 		}

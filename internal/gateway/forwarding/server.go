@@ -16,6 +16,27 @@ import (
 // workerCount goroutines keep the deep stacks that the SQL engine needs. Further requests get their own.
 const workerCount = 64
 
+// The health of commitHealthService is SERVING if the gateway has committed within recentCommitDuration.
+const (
+	commitHealthService  = "commits"
+	recentCommitDuration = time.Second
+)
+
+type healthServer struct {
+	*health.Server
+	hasCommittedWithin func(time.Duration) bool
+}
+
+func (server healthServer) Check(ctx context.Context, request *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
+	switch {
+	case request.Service != commitHealthService:
+		return server.Server.Check(ctx, request)
+	case server.hasCommittedWithin(recentCommitDuration):
+		return &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_SERVING}, nil
+	}
+	return &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_NOT_SERVING}, nil
+}
+
 // Backend runs a statement on the home gateway of its row, and interrupts it when ctx ends.
 type Backend func(ctx context.Context, request *pb.ForwardRequest) *pb.ForwardResponse
 
@@ -26,9 +47,9 @@ type service struct {
 
 // StartServer serves the connections of listener, which have passed mutual TLS. stop refuses new
 // statements, and waits up to drainTimeout for the running ones.
-func StartServer(listener net.Listener, backend Backend) (stop func(drainTimeout time.Duration)) {
+func StartServer(listener net.Listener, backend Backend, hasCommittedWithin func(time.Duration) bool) (stop func(drainTimeout time.Duration)) {
 	server := grpc.NewServer(append(rpc.GetServerOptions(), grpc.NumStreamWorkers(workerCount))...)
-	grpc_health_v1.RegisterHealthServer(server, health.NewServer())
+	grpc_health_v1.RegisterHealthServer(server, healthServer{health.NewServer(), hasCommittedWithin})
 	pb.RegisterForwardingServer(server, &service{backend: backend})
 	go func() { _ = server.Serve(listener) }()
 	return func(drainTimeout time.Duration) {
