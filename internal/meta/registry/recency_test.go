@@ -33,3 +33,14 @@ func TestDiskIsLastUntilAnotherProcessCanHaveServed(t *testing.T) {
 		require.Equal(t, pb.DiskRecency_DISK_RECENCY_LAST_RECORDED, registerDisk(6+processID, 5, 11), "meta has restarted")
 	}
 }
+
+func TestStartSequenceRisesWithEachProcess(t *testing.T) {
+	store := metakvtest.NewMemory(concurrency.System)
+	registerStore(t, loadRegistry(t, store), makeEmptyRequest(1))
+	for index, diskSequence := range []uint64{1, 50, 51} {
+		registry, request := loadRegistry(t, store), makeEmptyRequest(uint64(index+1))
+		request.StoreId, request.ClusterId, request.DiskSequence, request.DiskProcessId = 1, registry.clusterID, diskSequence, request.ProcessId
+		require.Equal(t, map[uint64]uint64{1: diskSequence}, registerStore(t, registry, request).StartSequences)
+		require.Equal(t, diskSequence, loadRegistry(t, store).ListStores()[0].StartSequence)
+	}
+}

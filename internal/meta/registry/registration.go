@@ -135,6 +135,14 @@ func (registry *Registry) planRestart(request *pb.RegisterStoreRequest, response
 	if request.ProcessId != next.DiskProcessID || request.DiskProcessId == request.ProcessId {
 		next.DiskProcessID, next.DiskRecency = request.DiskProcessId, registry.assessRecency(next, request)
 	}
+	if request.DiskProcessId == request.ProcessId {
+		next.StartSequence = max(next.StartSequence, request.DiskSequence)
+	}
+	response.StartSequences = map[uint64]uint64{}
+	for _, address := range registry.addresses {
+		response.StartSequences[address.StoreId] = address.StartSequence
+	}
+	response.StartSequences[next.ID] = next.StartSequence
 	response.DiskRecency, response.MinFenceVersions, response.MinDiskSequence = next.DiskRecency, registry.listMinFenceVersions(), next.MinDiskSequence
 	registry.recordContact(state, request.DiskSequence)
 	next.Name, next.Address, next.Zone, next.ProcessID = request.Name, request.Address, request.Zone, request.ProcessId

@@ -67,6 +67,8 @@ type record struct {
 	FenceWithdrawalSequence uint64 `json:"fence_withdrawal_sequence,omitempty"`
 	// MinDiskSequence exceeds the sequence of every disk that an operator has given up for an older one.
 	MinDiskSequence uint64 `json:"min_disk_sequence,omitempty"`
+	// StartSequence is as in pb.StoreAddress.
+	StartSequence uint64 `json:"start_sequence,omitempty"`
 }
 
 func (record record) isLost() bool {
@@ -260,7 +262,7 @@ func (registry *Registry) publishAddresses() {
 		state := registry.stores[id]
 		registry.addresses = append(registry.addresses, &pb.StoreAddress{
 			StoreId: id, Address: state.record.Address, Name: state.record.Name, Zone: state.record.Zone,
-			IsAlive: state.isAlive, IsDraining: state.record.IsDraining,
+			IsAlive: state.isAlive, IsDraining: state.record.IsDraining, StartSequence: state.record.StartSequence,
 			IsLost: state.record.isLost(), IsLossAccepted: state.record.IsLossAccepted, IsReplaced: state.record.IsReplaced,
 		})
 	}

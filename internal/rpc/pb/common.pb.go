@@ -666,7 +666,9 @@ type StoreAddress struct {
 	// for it. Implies is_lost.
 	IsLossAccepted bool `protobuf:"varint,8,opt,name=is_loss_accepted,json=isLossAccepted,proto3" json:"is_loss_accepted,omitempty"`
 	// Another disk has registered under the name, and probably the address. Implies is_lost.
-	IsReplaced    bool `protobuf:"varint,9,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
+	IsReplaced bool `protobuf:"varint,9,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
+	// The first disk sequence that the store's latest process wrote. It exceeds that of every earlier one.
+	StartSequence uint64 `protobuf:"varint,10,opt,name=start_sequence,json=startSequence,proto3" json:"start_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -762,6 +764,13 @@ func (x *StoreAddress) GetIsReplaced() bool {
 		return x.IsReplaced
 	}
 	return false
+}
+
+func (x *StoreAddress) GetStartSequence() uint64 {
+	if x != nil {
+		return x.StartSequence
+	}
+	return 0
 }
 
 // MetaPosition is a point in the history of the meta nodes' state. A store keeps the latest one
@@ -988,7 +997,7 @@ const file_common_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\x8b\x02\n" +
+	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xb2\x02\n" +
 	"\fStoreAddress\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1000,7 +1009,9 @@ const file_common_proto_rawDesc = "" +
 	"\ais_lost\x18\a \x01(\bR\x06isLost\x12(\n" +
 	"\x10is_loss_accepted\x18\b \x01(\bR\x0eisLossAccepted\x12\x1f\n" +
 	"\vis_replaced\x18\t \x01(\bR\n" +
-	"isReplaced\"\xe1\x01\n" +
+	"isReplaced\x12%\n" +
+	"\x0estart_sequence\x18\n" +
+	" \x01(\x04R\rstartSequence\"\xe1\x01\n" +
 	"\fMetaPosition\x12#\n" +
 	"\rleadership_id\x18\x01 \x01(\x06R\fleadershipId\x12\x1f\n" +
 	"\vwrite_count\x18\x02 \x01(\x04R\n" +

@@ -204,6 +204,7 @@ func (m *StoreAddress) CloneVT() *StoreAddress {
 	r.IsLost = m.IsLost
 	r.IsLossAccepted = m.IsLossAccepted
 	r.IsReplaced = m.IsReplaced
+	r.StartSequence = m.StartSequence
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -525,6 +526,9 @@ func (this *StoreAddress) EqualVT(that *StoreAddress) bool {
 		return false
 	}
 	if this.IsReplaced != that.IsReplaced {
+		return false
+	}
+	if this.StartSequence != that.StartSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1051,6 +1055,11 @@ func (m *StoreAddress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StartSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartSequence))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.IsReplaced {
 		i--
 		if m.IsReplaced {
@@ -1469,6 +1478,9 @@ func (m *StoreAddress) SizeVT() (n int) {
 	}
 	if m.IsReplaced {
 		n += 2
+	}
+	if m.StartSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2725,6 +2737,25 @@ func (m *StoreAddress) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReplaced = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartSequence", wireType)
+			}
+			m.StartSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

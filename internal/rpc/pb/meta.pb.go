@@ -423,8 +423,10 @@ type RegisterStoreResponse struct {
 	MinFenceVersions []*FenceVersion `protobuf:"bytes,7,rep,name=min_fence_versions,json=minFenceVersions,proto3" json:"min_fence_versions,omitempty"`
 	// The disk continues from this sequence if its own is lower.
 	MinDiskSequence uint64 `protobuf:"varint,8,opt,name=min_disk_sequence,json=minDiskSequence,proto3" json:"min_disk_sequence,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The StoreAddress.start_sequence of each store, by id.
+	StartSequences map[uint64]uint64 `protobuf:"bytes,9,rep,name=start_sequences,json=startSequences,proto3" json:"start_sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RegisterStoreResponse) Reset() {
@@ -511,6 +513,13 @@ func (x *RegisterStoreResponse) GetMinDiskSequence() uint64 {
 		return x.MinDiskSequence
 	}
 	return 0
+}
+
+func (x *RegisterStoreResponse) GetStartSequences() map[uint64]uint64 {
+	if x != nil {
+		return x.StartSequences
+	}
+	return nil
 }
 
 type RangeReport struct {
@@ -1909,7 +1918,7 @@ const file_meta_proto_rawDesc = "" +
 	"process_id\x18\b \x01(\x04R\tprocessId\x12<\n" +
 	"\rmeta_position\x18\t \x01(\v2\x17.rangefill.MetaPositionR\fmetaPosition\x12&\n" +
 	"\x0fdisk_process_id\x18\n" +
-	" \x01(\x06R\rdiskProcessId\"\xf6\x02\n" +
+	" \x01(\x06R\rdiskProcessId\"\x98\x04\n" +
 	"\x15RegisterStoreResponse\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1d\n" +
 	"\n" +
@@ -1920,7 +1929,11 @@ const file_meta_proto_rawDesc = "" +
 	"\rmeta_position\x18\x05 \x01(\v2\x17.rangefill.MetaPositionR\fmetaPosition\x129\n" +
 	"\fdisk_recency\x18\x06 \x01(\x0e2\x16.rangefill.DiskRecencyR\vdiskRecency\x12E\n" +
 	"\x12min_fence_versions\x18\a \x03(\v2\x17.rangefill.FenceVersionR\x10minFenceVersions\x12*\n" +
-	"\x11min_disk_sequence\x18\b \x01(\x04R\x0fminDiskSequence\"\x8a\x01\n" +
+	"\x11min_disk_sequence\x18\b \x01(\x04R\x0fminDiskSequence\x12]\n" +
+	"\x0fstart_sequences\x18\t \x03(\v24.rangefill.RegisterStoreResponse.StartSequencesEntryR\x0estartSequences\x1aA\n" +
+	"\x13StartSequencesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8a\x01\n" +
 	"\vRangeReport\x12+\n" +
 	"\x05route\x18\x01 \x01(\v2\x15.rangefill.RangeRouteR\x05route\x12\x1d\n" +
 	"\n" +
@@ -2074,7 +2087,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_meta_proto_goTypes = []any{
 	(DiskRecency)(0),              // 0: rangefill.DiskRecency
 	(*LatencyReport)(nil),         // 1: rangefill.LatencyReport
@@ -2102,66 +2115,68 @@ var file_meta_proto_goTypes = []any{
 	(*StoreName)(nil),             // 23: rangefill.StoreName
 	(*RemoveStoreRequest)(nil),    // 24: rangefill.RemoveStoreRequest
 	(*RemoveStoreResponse)(nil),   // 25: rangefill.RemoveStoreResponse
-	(*MetaPosition)(nil),          // 26: rangefill.MetaPosition
-	(*FenceVersion)(nil),          // 27: rangefill.FenceVersion
-	(*RangeRoute)(nil),            // 28: rangefill.RangeRoute
-	(*StoreAddress)(nil),          // 29: rangefill.StoreAddress
-	(*Span)(nil),                  // 30: rangefill.Span
-	(*Empty)(nil),                 // 31: rangefill.Empty
+	nil,                           // 26: rangefill.RegisterStoreResponse.StartSequencesEntry
+	(*MetaPosition)(nil),          // 27: rangefill.MetaPosition
+	(*FenceVersion)(nil),          // 28: rangefill.FenceVersion
+	(*RangeRoute)(nil),            // 29: rangefill.RangeRoute
+	(*StoreAddress)(nil),          // 30: rangefill.StoreAddress
+	(*Span)(nil),                  // 31: rangefill.Span
+	(*Empty)(nil),                 // 32: rangefill.Empty
 }
 var file_meta_proto_depIdxs = []int32{
-	26, // 0: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
-	26, // 1: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
+	27, // 0: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
+	27, // 1: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
 	0,  // 2: rangefill.RegisterStoreResponse.disk_recency:type_name -> rangefill.DiskRecency
-	27, // 3: rangefill.RegisterStoreResponse.min_fence_versions:type_name -> rangefill.FenceVersion
-	28, // 4: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
-	9,  // 5: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
-	8,  // 6: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
-	7,  // 7: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
-	26, // 8: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
-	29, // 9: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
-	26, // 10: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
-	29, // 11: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
-	8,  // 12: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
-	13, // 13: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
-	12, // 14: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
-	14, // 15: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
-	30, // 16: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
-	17, // 17: rangefill.DirectoryChanges.position:type_name -> rangefill.DirectoryPosition
-	7,  // 18: rangefill.DirectoryChanges.reports:type_name -> rangefill.RangeReport
-	7,  // 19: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
-	29, // 20: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
-	5,  // 21: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
-	10, // 22: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
-	31, // 23: rangefill.Meta.ListStores:input_type -> rangefill.Empty
-	16, // 24: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
-	17, // 25: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
-	20, // 26: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
-	21, // 27: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
-	1,  // 28: rangefill.Meta.ReportLatencies:input_type -> rangefill.LatencyReport
-	2,  // 29: rangefill.Meta.PollBudget:input_type -> rangefill.PacingBudget
-	24, // 30: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
-	23, // 31: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
-	31, // 32: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.Empty
-	23, // 33: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
-	6,  // 34: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
-	11, // 35: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
-	15, // 36: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
-	19, // 37: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
-	18, // 38: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
-	31, // 39: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
-	22, // 40: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
-	31, // 41: rangefill.Meta.ReportLatencies:output_type -> rangefill.Empty
-	2,  // 42: rangefill.Meta.PollBudget:output_type -> rangefill.PacingBudget
-	25, // 43: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
-	31, // 44: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.Empty
-	31, // 45: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.Empty
-	31, // 46: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
-	34, // [34:47] is the sub-list for method output_type
-	21, // [21:34] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	28, // 3: rangefill.RegisterStoreResponse.min_fence_versions:type_name -> rangefill.FenceVersion
+	26, // 4: rangefill.RegisterStoreResponse.start_sequences:type_name -> rangefill.RegisterStoreResponse.StartSequencesEntry
+	29, // 5: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
+	9,  // 6: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
+	8,  // 7: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
+	7,  // 8: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
+	27, // 9: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
+	30, // 10: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
+	27, // 11: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
+	30, // 12: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
+	8,  // 13: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
+	13, // 14: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
+	12, // 15: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
+	14, // 16: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
+	31, // 17: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
+	17, // 18: rangefill.DirectoryChanges.position:type_name -> rangefill.DirectoryPosition
+	7,  // 19: rangefill.DirectoryChanges.reports:type_name -> rangefill.RangeReport
+	7,  // 20: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
+	30, // 21: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
+	5,  // 22: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
+	10, // 23: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
+	32, // 24: rangefill.Meta.ListStores:input_type -> rangefill.Empty
+	16, // 25: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
+	17, // 26: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
+	20, // 27: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
+	21, // 28: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
+	1,  // 29: rangefill.Meta.ReportLatencies:input_type -> rangefill.LatencyReport
+	2,  // 30: rangefill.Meta.PollBudget:input_type -> rangefill.PacingBudget
+	24, // 31: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
+	23, // 32: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
+	32, // 33: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.Empty
+	23, // 34: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
+	6,  // 35: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
+	11, // 36: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
+	15, // 37: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
+	19, // 38: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
+	18, // 39: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
+	32, // 40: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
+	22, // 41: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
+	32, // 42: rangefill.Meta.ReportLatencies:output_type -> rangefill.Empty
+	2,  // 43: rangefill.Meta.PollBudget:output_type -> rangefill.PacingBudget
+	25, // 44: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
+	32, // 45: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.Empty
+	32, // 46: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.Empty
+	32, // 47: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
+	35, // [35:48] is the sub-list for method output_type
+	22, // [22:35] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -2176,7 +2191,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -33,6 +33,7 @@ func (m *RaftBatch) CloneVT() *RaftBatch {
 	r.IsProbe = m.IsProbe
 	r.IsDiskFull = m.IsDiskFull
 	r.SyncMicroseconds = m.SyncMicroseconds
+	r.StartSequence = m.StartSequence
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*RaftMessage, len(rhs))
 		for k, v := range rhs {
@@ -717,6 +718,9 @@ func (this *RaftBatch) EqualVT(that *RaftBatch) bool {
 		return false
 	}
 	if this.SyncMicroseconds != that.SyncMicroseconds {
+		return false
+	}
+	if this.StartSequence != that.StartSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1735,6 +1739,11 @@ func (m *RaftBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StartSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartSequence))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.SyncMicroseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncMicroseconds))
@@ -3416,6 +3425,9 @@ func (m *RaftBatch) SizeVT() (n int) {
 	if m.SyncMicroseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SyncMicroseconds))
 	}
+	if m.StartSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartSequence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4363,6 +4375,25 @@ func (m *RaftBatch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SyncMicroseconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartSequence", wireType)
+			}
+			m.StartSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

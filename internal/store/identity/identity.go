@@ -48,6 +48,8 @@ type Identity struct {
 	Proof   Proof
 	WAL     *raftlog.WAL
 	Fences  *Fences
+	// StartSequences is as in multiraft.Config.
+	StartSequences map[uint64]uint64
 
 	config     Config
 	clusterID  string
@@ -111,10 +113,11 @@ func (identity *Identity) takeOverDisk(ctx context.Context, previousProcessID ui
 		return err
 	}
 	identity.syncRecord.previousProcessID.Store(0)
-	_, err := identity.registerDisk(ctx, &pb.StoreIdentity{
+	response, err := identity.registerDisk(ctx, &pb.StoreIdentity{
 		StoreId: identity.StoreID, ClusterId: identity.clusterID, DiskSequence: identity.durableSequence.Load(),
 		MetaPosition: identity.metaPosition.Load(), ProcessId: identity.config.ProcessID,
 	})
+	identity.StartSequences = response.GetStartSequences()
 	return err
 }
 

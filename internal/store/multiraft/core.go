@@ -25,6 +25,7 @@ package multiraft
 import (
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 
 	"rangefill/internal/rpc/pb"
@@ -37,6 +38,8 @@ type Config struct {
 	// ProcessID is the id under which this process has registered with meta. 0 = unknown.
 	ProcessID uint64
 	Proof     RestartProof
+	// StartSequences holds, by id, the pb.StoreAddress.StartSequence of this store and of the others at its registration.
+	StartSequences map[uint64]uint64
 	// MaxLogBytes is the size above which a log is truncated although a replica needs it.
 	MaxLogBytes uint64
 	// Seed determines all random choices. It must differ between the processes of a store.
@@ -103,7 +106,8 @@ func New(config Config) *Core {
 		installs:           map[uint64]*pb.Span{},
 		droppedKeyspaces:   map[uint32]struct{}{},
 	}
-	core.peers = peerSet{core: core, byStoreID: map[uint64]*peer{}, calls: map[uint64]*peerCall{}}
+	core.peers = peerSet{core: core, byStoreID: map[uint64]*peer{}, calls: map[uint64]*peerCall{}, startSequences: map[uint64]uint64{}}
+	maps.Copy(core.peers.startSequences, config.StartSequences)
 	return core
 }
 

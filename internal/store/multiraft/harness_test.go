@@ -41,6 +41,8 @@ type testStore struct {
 	// record and applied describe the replica that startStore loads.
 	record  *pb.LogRecord
 	applied AppliedState
+	// startSequences is what meta returns at the next start.
+	startSequences map[uint64]uint64
 }
 
 type silentLogger struct{ pebble.Logger }
@@ -100,7 +102,7 @@ func (store *testStore) writeReplica(descriptor *pb.RangeDescriptor, entries []*
 func (store *testStore) startStore(proof RestartProof) {
 	store.core = New(Config{
 		StoreID: store.storeID, Proof: proof, MaxLogBytes: 1 << 20, Seed: store.cluster.random.Uint64(),
-		Storage: store, Driver: store, Logger: slog.New(slog.DiscardHandler),
+		StartSequences: store.startSequences, Storage: store, Driver: store, Logger: slog.New(slog.DiscardHandler),
 	})
 	store.core.LoadReplica(store.record.CloneVT(), store.applied)
 	require.NoError(store.cluster.t, store.core.FinishLoading())

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"rangefill/internal/faults"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -25,6 +26,8 @@ type peerSet struct {
 	calls          map[uint64]*peerCall
 	// deadInMeta lists the stores that send no heartbeats to meta.
 	deadInMeta []uint64
+	// startSequences holds, by store id, the highest start sequence in a batch or a store list.
+	startSequences map[uint64]uint64
 }
 
 // peer is this store's view of another. Its liveness is tested only while something is expected
@@ -99,7 +102,8 @@ func (peers *peerSet) getOutgoingBatch(target *peer) *pb.RaftBatch {
 // getDeferredBatch returns the batch that is sent to a store next, at the latest when the deferral timer fires.
 func (peers *peerSet) getDeferredBatch(target *peer) *pb.RaftBatch {
 	if target.batch == nil {
-		target.batch = &pb.RaftBatch{FromStoreId: peers.core.config.StoreID, ToStoreId: target.storeID, SessionId: peers.core.sessionID}
+		core := peers.core
+		target.batch = &pb.RaftBatch{FromStoreId: core.storeID, ToStoreId: target.storeID, SessionId: core.sessionID, StartSequence: peers.startSequences[core.storeID]}
 		peers.peersWithBatch = append(peers.peersWithBatch, target)
 	}
 	return target.batch
@@ -201,6 +205,7 @@ func (core *Core) UpdateStores(stores []*pb.StoreAddress) {
 		if store.StoreId == core.config.StoreID {
 			continue
 		}
+		peers.recordStartSequence(store.StoreId, store.StartSequence)
 		if store.IsLossAccepted {
 			target := peers.getPeer(store.StoreId)
 			target.isLossAccepted = true
@@ -214,9 +219,19 @@ func (core *Core) UpdateStores(stores []*pb.StoreAddress) {
 	}
 }
 
+// recordStartSequence returns false if a later process of the store is known. The earlier one may still
+// run, on the original of a copied disk. The later one would not know the votes that it casts from now on.
+func (peers *peerSet) recordStartSequence(storeID, startSequence uint64) (isLatest bool) {
+	knownSequence := peers.startSequences[storeID]
+	if startSequence > knownSequence {
+		peers.startSequences[storeID] = startSequence
+	}
+	return startSequence >= knownSequence || faults.IsDisabled(faults.OldDiskCheck)
+}
+
 // acceptBatch updates the sender's session and liveness, and reports whether the batch's contents count.
 func (peers *peerSet) acceptBatch(sender *peer, batch *pb.RaftBatch) bool {
-	if sender.isLossAccepted {
+	if sender.isLossAccepted || !peers.recordStartSequence(sender.storeID, batch.StartSequence) {
 		return false
 	}
 	tick := peers.core.tick

@@ -95,7 +95,7 @@ func splitBatch(batch *pb.RaftBatch, send func(frame *pb.RaftBatch)) {
 	for messageCount, frameBytes := 0, 0; messageCount < len(batch.Messages); messageCount++ {
 		if frameBytes > maxFrameBytes {
 			send(&pb.RaftBatch{
-				FromStoreId: batch.FromStoreId, ToStoreId: batch.ToStoreId, SessionId: batch.SessionId,
+				FromStoreId: batch.FromStoreId, ToStoreId: batch.ToStoreId, SessionId: batch.SessionId, StartSequence: batch.StartSequence,
 				Tick: batch.Tick, EchoedTick: batch.EchoedTick, IsDiskFull: batch.IsDiskFull, SyncMicroseconds: batch.SyncMicroseconds,
 				Messages: batch.Messages[:messageCount],
 			})

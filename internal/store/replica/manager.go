@@ -47,6 +47,8 @@ type Config struct {
 	StoreID uint64
 	// ProcessID is the id under which this process has registered with meta. 0 = unknown.
 	ProcessID uint64
+	// StartSequences is as in multiraft.Config.
+	StartSequences map[uint64]uint64
 	// IsHistoryComplete means that the store has never forgotten anything, not even a whole replica:
 	// it is new, or IsStateComplete has held at each of its starts.
 	IsHistoryComplete bool
@@ -120,7 +122,7 @@ func Open(config Config) (*Manager, error) {
 			IsHistoryComplete: config.IsHistoryComplete, IsStateComplete: config.IsStateComplete,
 			FencedStoreIDs: config.FencedStoreIDs, MinFenceVersions: config.MinFenceVersions,
 		},
-		Storage: manager.storage, Driver: coreDriver{manager}, Logger: config.Logger,
+		StartSequences: config.StartSequences, Storage: manager.storage, Driver: coreDriver{manager}, Logger: config.Logger,
 	})
 	manager.eventLoop, manager.registry, manager.status = newEventLoop(&manager.config, core), &core.Registry, &core.Status
 	manager.snapshots = makeSnapshotStreams(manager)
