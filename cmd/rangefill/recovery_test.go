@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -200,10 +201,19 @@ func TestMetaIsRecoveredFromItsLastMember(t *testing.T) {
 	cluster.run("cluster", "restart-node", "meta-1")
 	cluster.requireValues("d.newer", "7")
 
-	// An empty disk and a former member's disk both rejoin.
+	// An empty disk and a former member's disk both rejoin. The latter has seen far higher
+	// sequences, as it has if the survivor is an old backup.
+	identityPath := filepath.Join(cluster.GetNodes(node.RoleMeta)[2].DataDirectory, "meta", "member.json")
+	contents, err := os.ReadFile(identityPath)
+	require.NoError(t, err)
+	edited := regexp.MustCompile(`("peer_sequences":\{[^,]+)(,[^}]+)`).ReplaceAll(contents, []byte("${1}0000${2}0000"))
+	require.NotEqual(t, contents, edited)
+	require.NoError(t, os.WriteFile(identityPath, edited, 0o600))
 	cluster.run("cluster", "start")
 	require.NoError(t, cluster.StopNode(t.Context(), "meta-1"))
 	cluster.run("sql", "-e", "CREATE INDEX by_value ON d.newer (value)")
+	require.NoError(t, cluster.KillNode("meta-2"))
+	cluster.run("cluster", "restart-node", "meta-1")
 	cluster.requireValues("d.newer", "7")
 }
 

@@ -184,6 +184,10 @@ func (member *Member) rejoinAsLearner(ctx context.Context, peers []peerStatus) (
 		return nil, err
 	}
 	if err := member.identity.updateIdentity(func(next *identity) {
+		if next.RecoveryCount < leader.Identity.RecoveryCount {
+			// The survivor may be an old copy, whose sequence is far below the recorded one.
+			clear(next.PeerSequences)
+		}
 		next.FoundationID, next.RecoveryCount, next.IsSoleSurvivor = leader.Identity.FoundationID, leader.Identity.RecoveryCount, false
 	}); err != nil {
 		return nil, err
