@@ -196,8 +196,10 @@ func (service *Service) retryWhileLocked(ctx context.Context, operation *kvOpera
 		}
 	}
 	endUptime := service.runtime.GetUptime() + lockWaitTimeout
+	var previousLock *pb.Lock
 	for err == nil && operation.shouldWait(response) &&
-		service.lockWaits.waitForRelease(ctx, service.runtime, response.Locks[0], endUptime-service.runtime.GetUptime(), proposeDeferred) {
+		service.lockWaits.waitForRelease(ctx, service.runtime, response.Locks[0], previousLock, endUptime-service.runtime.GetUptime(), proposeDeferred) {
+		previousLock = response.Locks[0]
 		response, err = attempt()
 	}
 	return response, err

@@ -67,14 +67,17 @@ func (table *lockWaitTable) hasWaiter(key []byte) bool {
 }
 
 // waitForRelease returns true if the lock may have been resolved within timeout. It calls
-// beforeWait once hasWaiter is true.
-func (table *lockWaitTable) waitForRelease(ctx context.Context, runtime concurrency.Runtime, lock *pb.Lock, timeout time.Duration, beforeWait func()) bool {
+// beforeWait once hasWaiter is true. previousLock, which may be nil, has blocked the previous attempt.
+func (table *lockWaitTable) waitForRelease(ctx context.Context, runtime concurrency.Runtime, lock, previousLock *pb.Lock,
+	timeout time.Duration, beforeWait func(),
+) bool {
 	if timeout <= 0 {
 		return false
 	}
 	slot := table.findSlot(lock.Key)
 	slot.mutex.Lock()
-	if slot.resolvedTimestamp == lock.StartTimestamp {
+	// A lock that has outlasted the hint shares its slot with another key, or was written after its resolve.
+	if slot.resolvedTimestamp == lock.StartTimestamp && !lock.EqualVT(previousLock) {
 		slot.mutex.Unlock()
 		return true
 	}

@@ -87,6 +87,21 @@ func TestRequestWaitsOnlyForAnOlderLock(t *testing.T) {
 	})
 }
 
+func TestLockThatOutlastsItsResolveIsRetriedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service, lock := &Service{runtime: concurrency.System, resolves: newResolveQueue(concurrency.System)}, &pb.Lock{Key: makeRowKey(1), StartTimestamp: 5}
+		service.lockWaits.notifyResolved(lock.StartTimestamp, lock.Key)
+		attemptCount := 0
+		response, err := service.retryWhileLocked(t.Context(), &kvOperation{header: testHeader, waitTimestamp: 6}, nil, func() (*pb.KVResponse, error) {
+			attemptCount++
+			require.LessOrEqual(t, attemptCount, 2)
+			return &pb.KVResponse{Locks: []*pb.Lock{lock.CloneVT()}}, nil
+		})
+		require.NoError(t, err)
+		require.Len(t, response.Locks, 1)
+	})
+}
+
 func TestLazyResolveIsApplied(t *testing.T) {
 	key, value := makeRowKey(1), keys.AppendField(nil, []byte("value"))
 	for name, applyResolve := range map[string]func(store *testStore){
