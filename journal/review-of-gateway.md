@@ -67,3 +67,9 @@ About 130 statements in the style of common drivers and ORMs ran on both version
 
 Five interleavings lost no update and left the index consistent. A transaction fails with 1213 if it writes a row that another committed after its own first write,
 even though it has read that version. Until such a commit fails, a scan of the primary key can show its row and another's with the same unique value.
+
+## Second reading
+
+Another reader went through the fixes above (but for those in `scalar/strings.go`), `namedlock` and the read validation of `SERIALIZABLE`, and found
+no wrong answer. By reading, a statement that releases its last named lock and then waits for another keeps the first until it ends, and
+joins no deadlock check. Such a cycle ends only by a timeout.

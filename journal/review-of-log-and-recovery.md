@@ -50,11 +50,29 @@ Not read: the source of etcd/raft and Pebble, `mvcc`, `dataservice` (and with it
 Two old file-level copies of meta beside a current one lost nothing on a real cluster. The asynchronous log write, the four
 restart proofs, automatic merges and the oracle gave no finding.
 
+## Second reading
+
+Another reader went through the fixes above and the registry's shared heartbeat writes, looking also for refusals of a healthy node
+after a crash, a power loss, a restore or the upgrade from 22dcf4d. The fixes gave no finding, and neither did G3's claim check or
+the scheduler's executor. Three older faults turned up.
+
+| Fault | Evidence before the fix | Rule now | Test |
+|---|---|---|---|
+| An original that was cut off from meta kept voting beside its copy, so two quorums could be disjoint. | By reading. | A Raft batch carries the first disk sequence of its process. A peer drops those below the highest that a batch or meta has shown it. | `TestSupersededProcessFormsNoQuorum`, on Raft cores only |
+| A member that rejoined after `recover-meta` kept its records of the peers' sequences. A survivor from a backup then counted as old at its next start. | With such records, the survivor waited beside that member, and the two had no leader. | Rejoining a recovered cluster clears the records. | `TestMetaIsRecoveredFromItsLastMember` |
+| A lock that outlasted the hint of its resolve made a store repeat the request without a pause for 20 ms. | One of 1,000 simulation seeds made no progress, since simulated time stood still. | The hint causes one retry per lock. | `TestLockThatOutlastsItsResolveIsRetriedOnce` |
+
+A counter in meta could order a store's processes too, but a delayed registration would raise it without the process knowing.
+The disk sequence needs no counter: meta admits a disk only at or above the sequence with which the last process started.
+
 ## What remains
 
 These come from reading, and have no test.
 
-- A lost Pebble file that held no sync leaves no gap in the markers. Syncs are at most 0.5 s apart.
-- A store and its running copy both answer their peers until the earlier one reaches meta.
+- A lost Pebble file that held no sync leaves no gap in the markers. Syncs are at most 0.5 s apart. A marker in every
+  batch would close this at a cost to every write. A list of Pebble's logs would not, since it cannot tell a flushed log from a lost one.
+- A copy on the original's machine can have the shared-memory proof, so it serves before all peers know of it. Two copies that register
+  at the same moment have the same start sequence. Both cases last until meta answers a heartbeat.
+- A store that stays cut off from meta throughout a restore of meta and of a peer ignores that peer until it is restarted.
 - A meta member checks for a restored majority only when it starts, and only among the peers that have been admitted by then.
 - The disk that a restore has replaced is recognized by timestamps, so a clock that was set back hides it.

@@ -22,6 +22,9 @@ relying on its tests, and then ran workloads that those tests lack. It found no 
 | Build | The data path of `worker`, takeover, supervision, seek indexes, the merger, early duplicates; the UUID, weight and prefix encodings | Planning and estimates, the owner's seal and rollback steps, `queue`, the radix sort |
 | Pebble | `SetOptions`, `SeekPrefixGE` and `NextPrefix` of an iterator, and the seeks of the batch and merging iterators | Everything else; see [raft-pebble-grpc-review](raft-pebble-grpc-review.md) |
 
+A second reader covered `catalog/wait.go`, the retry loop of `kvclient`, `queue` without its status and forecast, and the owner's
+driver, planning, layout, combining, seal and rollback, with no finding. The owner's samples and estimates and the radix sort remain unread.
+
 ## Suspicions that were wrong
 
 | Suspicion | Why it does not occur |
