@@ -54,12 +54,13 @@ restart proofs, automatic merges and the oracle gave no finding.
 
 Another reader went through the fixes above and the registry's shared heartbeat writes, looking also for refusals of a healthy node
 after a crash, a power loss, a restore or the upgrade from 22dcf4d. The fixes gave no finding, and neither did G3's claim check or
-the scheduler's executor. Three older faults turned up.
+the scheduler's executor. Four older faults turned up.
 
 | Fault | Evidence before the fix | Rule now | Test |
 |---|---|---|---|
 | An original that was cut off from meta kept voting beside its copy, so two quorums could be disjoint. | By reading. | A Raft batch carries the first disk sequence of its process. A peer drops those below the highest that a batch or meta has shown it. | `TestSupersededProcessFormsNoQuorum`, on Raft cores only |
 | A member that rejoined after `recover-meta` kept its records of the peers' sequences. A survivor from a backup then counted as old at its next start. | With such records, the survivor waited beside that member, and the two had no leader. | Rejoining a recovered cluster clears the records. | `TestMetaIsRecoveredFromItsLastMember` |
+| A member that stopped within a second of a promotion had not saved the new voter. At its next start it asked only the other one. | With that one dead, it waited beside a live voter in some runs of the same test. | It also asks the running members in `--join`. | The same |
 | A lock that outlasted the hint of its resolve made a store repeat the request without a pause for 20 ms. | One of 1,000 simulation seeds made no progress, since simulated time stood still. | The hint causes one retry per lock. | `TestLockThatOutlastsItsResolveIsRetriedOnce` |
 
 A counter in meta could order a store's processes too, but a delayed registration would raise it without the process knowing.

@@ -108,6 +108,13 @@ func (identity identity) hasDivergedFrom(peer peerStatus) bool {
 	return identity.IsInitialized && identity.RecoveryCount == peer.Identity.RecoveryCount && runID != 0 && recordedRunID != 0 && runID != recordedRunID
 }
 
+// isUnrecordedMember reports whether peer runs etcd in this member's cluster, although VoterAddresses lacks it.
+func (identity identity) isUnrecordedMember(peer peerStatus) bool {
+	return peer.IsAdmitted && peer.Identity.IsInitialized && !slices.Contains(identity.VoterAddresses, peer.Address) &&
+		peer.Identity.FoundationID == identity.FoundationID && peer.Identity.RecoveryCount == identity.RecoveryCount &&
+		slices.Contains(peer.Identity.VoterAddresses, identity.Address)
+}
+
 func findReasonToRejoin(local localState, peers []peerStatus) string {
 	sequence := local.identity.Sequence
 	if sequence > 0 && local.identity.Address != local.address {

@@ -140,3 +140,19 @@ func TestCurrentMemberWaitsBesideRestoredMajority(t *testing.T) {
 		require.Equal(t, test.expected, next, "%s: reason=%q", name, reason)
 	}
 }
+
+func TestOnlyRunningMemberOfSameClusterCountsAsUnrecorded(t *testing.T) {
+	local := identity{Address: "a", IsInitialized: true, VoterAddresses: []string{"a", "b"}, FoundationID: 1, RecoveryCount: 1}
+	for name, change := range map[string]func(*peerStatus){
+		"alias of a recorded voter": func(peer *peerStatus) { peer.Address = "b" },
+		"not admitted":              func(peer *peerStatus) { peer.IsAdmitted = false },
+		"other cluster":             func(peer *peerStatus) { peer.Identity.FoundationID = 2 },
+		"before the recovery":       func(peer *peerStatus) { peer.Identity.RecoveryCount = 0 },
+		"without this member":       func(peer *peerStatus) { peer.Identity.VoterAddresses = []string{"b", "c"} },
+	} {
+		peer := peerStatus{Address: "c", IsAdmitted: true, Identity: local}
+		require.True(t, local.isUnrecordedMember(peer))
+		change(&peer)
+		require.False(t, local.isUnrecordedMember(peer), name)
+	}
+}

@@ -73,6 +73,9 @@ func (member *Member) createServer(ctx context.Context) (*etcdserver.EtcdServer,
 			addresses = slices.DeleteFunc(slices.Clone(current.VoterAddresses), func(address string) bool { return address == current.Address })
 		}
 		peers, failures := member.probePeers(ctx, addresses, confirmParameter)
+		if len(failures) > 0 {
+			peers = append(peers, member.probeUnrecordedMembers(ctx)...)
+		}
 		if err := member.recordFoundingPeers(peers); err != nil {
 			return nil, err
 		}
@@ -117,6 +120,17 @@ func (member *Member) createServer(ctx context.Context) (*etcdserver.EtcdServer,
 			return nil, err
 		}
 	}
+}
+
+// probeUnrecordedMembers returns the peers in --join that have joined since this member last saved VoterAddresses.
+func (member *Member) probeUnrecordedMembers(ctx context.Context) []peerStatus {
+	current := member.identity.getIdentity()
+	if !current.IsInitialized {
+		return nil
+	}
+	addresses := slices.DeleteFunc(slices.Clone(member.config.JoinAddresses), func(address string) bool { return slices.Contains(current.VoterAddresses, address) })
+	peers, _ := member.probePeers(ctx, addresses, confirmParameter)
+	return slices.DeleteFunc(peers, func(peer peerStatus) bool { return !current.isUnrecordedMember(peer) })
 }
 
 // recordFoundingPeers records the peers' sequences while the cluster is being founded.
