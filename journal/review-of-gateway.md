@@ -70,6 +70,6 @@ even though it has read that version. Until such a commit fails, a scan of the p
 
 ## Second reading
 
-Another reader went through the fixes above (but for those in `scalar/strings.go`), `namedlock` and the read validation of `SERIALIZABLE`, and found
+Another reader went through the fixes above, `namedlock` and the read validation of `SERIALIZABLE`, and found
 no wrong answer. By reading, a statement that releases its last named lock and then waits for another keeps the first until it ends, and
 joins no deadlock check. Such a cycle ends only by a timeout.

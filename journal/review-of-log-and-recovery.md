@@ -52,7 +52,8 @@ restart proofs, automatic merges and the oracle gave no finding.
 
 ## Second reading
 
-Another reader went through the fixes above and the registry's shared heartbeat writes, looking also for refusals of a healthy node
+Another reader went through the fixes above, the registry's shared heartbeat writes, the log's zero fill and the retention of fenced statuses,
+looking also for refusals of a healthy node
 after a crash, a power loss, a restore or the upgrade from 22dcf4d. The fixes gave no finding, and neither did G3's claim check or
 the scheduler's executor. Four older faults turned up.
 
