@@ -73,3 +73,6 @@ even though it has read that version. Until such a commit fails, a scan of the p
 Another reader went through the fixes above, `namedlock` and the read validation of `SERIALIZABLE`, and found
 no wrong answer. By reading, a statement that releases its last named lock and then waits for another keeps the first until it ends, and
 joins no deadlock check. Such a cycle ends only by a timeout.
+
+The rules for quotients did give wrong answers. `x = (SELECT MAX(x) FROM d)` and `x IN (SELECT x FROM d)` matched no row, because only the subquery rounded its value.
+Both sides are now rounded, and the 19 such queries in `quotients.sql` agree with MySQL 8.4. Quotients that differ only beyond their scale are then equal, which in MySQL depends on the plan.

@@ -245,8 +245,7 @@ func (planner *planner) appendConjuncts(conjuncts []*predicate, names *scope, co
 		if !slices.Contains(strictComparisons, node.Operator) || getQuantifier(node.Right) != "" {
 			break
 		}
-		left := planner.bindRow(names, node.Left, anyLength)
-		right := planner.bindRow(names, node.Right, len(left))
+		left, right := planner.bindComparedRows(names, node)
 		if len(left) > 1 && node.Operator == ast.EqualStr && planner.volatileCount == volatileCount {
 			for index := range left {
 				conjuncts = planner.appendConjuncts(conjuncts, names, makeComparison(left[index:index+1], ast.EqualStr, right[index:index+1]))
@@ -263,6 +262,14 @@ func (planner *planner) appendConjuncts(conjuncts []*predicate, names *scope, co
 	created.slots = findSlots(created.Expression)
 	created.isVolatile, created.hasSubquery = planner.volatileCount > volatileCount, len(planner.subqueries) > subqueryCount
 	return append(conjuncts, created)
+}
+
+func (planner *planner) bindComparedRows(names *scope, syntax *ast.ComparisonExpr) (left, right []sql.Expression) {
+	left = planner.bindRow(names, syntax.Left, anyLength)
+	right = planner.bindRow(names, syntax.Right, len(left))
+	planner.roundComparedQuotients(left, right)
+	planner.roundComparedQuotients(right, left)
+	return left, right
 }
 
 func makeComparison(left []sql.Expression, operator string, right []sql.Expression) ast.Expr {

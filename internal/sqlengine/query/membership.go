@@ -51,8 +51,8 @@ func (planner *planner) bindSubqueryComparison(names *scope, syntax *ast.Compari
 	case negatedComparisons[operator] == "" && (operator != ast.NullSafeEqualStr || quantifier != ""), !isLeftSubquery && !isRightSubquery:
 		return nil
 	case quantifier == "" || !isRightSubquery:
-		left := planner.bindRow(names, syntax.Left, anyLength)
-		return planner.bindExpression(names, makeComparison(left, operator, planner.bindRow(names, syntax.Right, len(left))))
+		left, right := planner.bindComparedRows(names, syntax)
+		return planner.bindExpression(names, makeComparison(left, operator, right))
 	case quantifier == sqlparse.AllFunction:
 		operator = negatedComparisons[operator]
 	}
@@ -86,6 +86,11 @@ func (planner *planner) bindAny(names *scope, left ast.Expr, operator string, sy
 	test.readsLeftSlots = isNested || planner.volatileCount > 0
 	var operands, outputs []sql.Expression
 	for index, element := range test.left {
+		// The subquery's rows hold rounded quotients.
+		if planner.quotients.Contains(test.outputs[index].slot) || test.hasLostQuotientDigits(index) {
+			element = planner.roundQuotient(element)
+			test.left[index] = element
+		}
 		saved := planner.addColumnFor("operand", element)
 		test.leftSlots, outputs = append(test.leftSlots, saved.slot), append(outputs, test.outputs[index].makeField())
 		// A constant may be compared in another way than a column of its type.

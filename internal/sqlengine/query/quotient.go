@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -119,6 +120,38 @@ func (planner *planner) readUnroundedColumn(visible *column) sql.Expression {
 	}
 	planner.references.Add(hidden.slot)
 	return scalar.NewConversion(planner.ctx, hidden.makeField(), visible.Type)
+}
+
+// hasLostQuotientDigits reports whether a subquery rounds an output whose digits MySQL passes on: a
+// quotient of a merged derived table, or the MIN or MAX of any quotient without GROUP BY.
+func (subquery *subquery) hasLostQuotientDigits(index int) bool {
+	body, isBlock := subquery.body.(*block)
+	isUngrouped := isBlock && len(body.groupKeys) == 0
+	return subquery.planner.hasUnroundedColumn(subquery.outputs[index]) || isUngrouped && slices.ContainsFunc(body.aggregates, func(call *aggregate) bool {
+		return (call.name == "min" || call.name == "max") && call.output.slot == getFieldSlot(body.items[index].value) &&
+			subquery.planner.isQuotient(call.arguments[0])
+	})
+}
+
+// roundQuotient rounds value to the scale of its type if it is a quotient.
+func (planner *planner) roundQuotient(value sql.Expression) sql.Expression {
+	if !planner.isQuotient(value) {
+		return value
+	}
+	scale := expression.NewLiteral(int64(value.Type(planner.ctx).(sql.DecimalType).Scale()), types.Int64)
+	return requireValue(scalar.NewCall(planner.ctx, "round", value, scale))
+}
+
+// roundComparedQuotients rounds each of values whose element of others is a subquery that has lost the digits of a quotient.
+func (planner *planner) roundComparedQuotients(values, others []sql.Expression) {
+	for index, other := range others {
+		if call, isCall := other.(sql.FunctionExpression); isCall && call.FunctionName() == "conversion" {
+			other = call.Children()[0]
+		}
+		if leaf, isSubquery := other.(*scalarSubquery); isSubquery && leaf.hasLostQuotientDigits(leaf.columnIndex) {
+			values[index] = planner.roundQuotient(values[index])
+		}
+	}
 }
 
 // roundToBranchScales applies scalar.NewBranchRounded to the items that MySQL sends without a temporary table.
