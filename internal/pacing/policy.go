@@ -6,7 +6,7 @@
 //
 // Invariants:
 //   - Pacing affects only speed. No guarantee depends on it.
-//   - The budget is Paused for at most maxProbeWindowCount windows at a time, and otherwise at least MinBudget.
+//   - The budget is Paused for less than a second at a time, and otherwise at least MinBudget.
 //   - Without statements the budget is Unlimited.
 package pacing
 
@@ -82,6 +82,14 @@ const (
 	minProbeIntervalWindowCount = 12
 	// A probe may have met a stall, so it raises the baseline's percentile by at most this factor.
 	maxBaselineGrowth = 2
+	// The effects of work at a higher budget than this may outlast a probe, which then only lowers the baseline.
+	maxTrustedBudget = InitialBudget / 2
+	// Slow statements show a change of the budget later. A probe therefore also discards the windows that
+	// the baseline's p99 spans, up to maxDelayWindowCount, and the gain falls to as little as minGainShare.
+	maxDelayWindowCount = 8
+	minGainShare        = 0.25
+	// A backlog that still grows after backlogWindowCount windows at MinBudget means that the load has changed.
+	backlogWindowCount = 60
 )
 
 // percentileTarget bounds the latency that tailShare of the statements exceed.
@@ -111,12 +119,16 @@ type controlLoop struct {
 	// period holds the statements since the work started or a probe ended, at which the budget was periodBudget.
 	period       Histogram
 	periodBudget Budget
+	backlog      backlogEstimate
+	// floorBacklogCount is the greatest backlog before the current window, since the budget fell to MinBudget.
+	floorBacklogCount float64
 }
 
 func (loop *controlLoop) isActive() bool { return loop.meanCount >= minActiveCount }
 
 func (loop *controlLoop) updateRate(count float64, hasWork bool) {
 	loop.meanCount = rateRetention*loop.meanCount + (1-rateRetention)*count
+	loop.backlog.addWindow(count, hasWork)
 	if loop.silentWindowCount++; count > 0 {
 		loop.silentWindowCount = 0
 	}
@@ -129,7 +141,8 @@ func (loop *controlLoop) updateRate(count float64, hasWork bool) {
 func (loop *controlLoop) computeChange(samples *Histogram) float64 {
 	allowedIncrease := max(guardRatio-1, float64(guardAllowance)/float64(loop.baseline.GetP99()))
 	limit := time.Duration(float64(loop.baselineLatency) * (1 + loop.usedMarginShare*allowedIncrease))
-	penalty := min(maxGrowth/(loop.tailShare*loop.meanCount), maxStatementPenalty)
+	gainShare := min(max(float64(2*windowDuration)/float64(loop.baseline.GetP99()), minGainShare), 1)
+	penalty := min(gainShare*maxGrowth/(loop.tailShare*loop.meanCount), maxStatementPenalty)
 	return penalty * (loop.tailShare*samples.countFrom(0) - samples.countFrom(limit))
 }
 
@@ -141,7 +154,14 @@ func (loop *controlLoop) adjustBudget(samples *Histogram) (isLowered bool) {
 	return change < 0
 }
 
-func (loop *controlLoop) finishProbe() {
+func (loop *controlLoop) finishProbe(canRaiseBaseline bool) {
+	if !canRaiseBaseline && loop.baselineLatency > 0 && loop.probe.getPercentile(loop.tailShare) > loop.baselineLatency {
+		loop.probe = Histogram{}
+	}
+	if loop.backlog.isSignificant() {
+		loop.backlog.acceptRate()
+		loop.floorBacklogCount = 0
+	}
 	loop.baseline.limitCount(max(loop.probe.countFrom(0)/2, probeSampleCount))
 	loop.baseline.addHistogram(&loop.probe)
 	if loop.probe = (Histogram{}); loop.baselineLatency == 0 {
@@ -167,6 +187,8 @@ type policy struct {
 	// one of them lowered the budget.
 	workWindowCount, probeIntervalWindowCount int
 	isLimited                                 bool
+	// floorWindowCount counts the consecutive windows at MinBudget.
+	floorWindowCount int
 }
 
 func newPolicy() *policy {
@@ -237,26 +259,45 @@ func (state *policy) controlWork(latencies *[classCount]Histogram) {
 	}
 	state.workWindowCount++
 	isDue := state.workWindowCount >= state.probeIntervalWindowCount || budget == MinBudget && state.workWindowCount >= minProbeIntervalWindowCount
+	if state.floorWindowCount++; budget > MinBudget {
+		state.floorWindowCount = 0
+	}
+	// A probe would take a backlog that the work has caused for the baseline, and so permit a longer one.
+	// It waits until the backlog has drained, or has failed to shrink at MinBudget.
+	for index := range state.loops {
+		loop := &state.loops[index]
+		if loop.backlog.isSignificant() {
+			isDue = isDue && state.floorWindowCount >= backlogWindowCount && loop.backlog.statementCount >= loop.floorBacklogCount
+		}
+		if loop.floorBacklogCount = max(loop.floorBacklogCount, loop.backlog.statementCount); budget > MinBudget {
+			loop.floorBacklogCount = 0
+		}
+	}
 	if (state.isLimited || lacksBaseline) && isDue {
 		state.probeWindowCount = 1
 	}
 }
 
 func (state *policy) continueProbe(latencies *[classCount]Histogram) {
-	isComplete := true
+	isComplete, delayWindowCount := true, 0
+	for index := range state.loops {
+		delayWindowCount = max(delayWindowCount, min(int(state.loops[index].baselineLatency/windowDuration), maxDelayWindowCount))
+	}
 	for index := range state.loops {
 		loop := &state.loops[index]
-		if state.probeWindowCount > 1 {
+		if state.probeWindowCount > 1+delayWindowCount {
 			loop.probe.addHistogram(&latencies[loop.statementClass])
 		}
 		isComplete = isComplete && (!loop.isActive() || loop.probe.countFrom(0) >= probeSampleCount)
 	}
-	if !isComplete && state.probeWindowCount < maxProbeWindowCount {
+	if !isComplete && state.probeWindowCount < maxProbeWindowCount+delayWindowCount {
 		state.probeWindowCount++
 		return
 	}
+	isFirstProbe := state.probeIntervalWindowCount == firstProbeWindowCount
+	canRaiseBaseline := isFirstProbe && delayWindowCount == 0 || state.getBudget() <= maxTrustedBudget
 	for index := range state.loops {
-		state.loops[index].finishProbe()
+		state.loops[index].finishProbe(canRaiseBaseline)
 	}
 	state.probeIntervalWindowCount = probeIntervalFactor * state.probeWindowCount
 	state.probeWindowCount, state.workWindowCount, state.isLimited = 0, 0, false
