@@ -45,7 +45,8 @@ func findPostgreSQL(ctx context.Context) (string, error) {
 		return filepath.Abs(*postgresqlPath)
 	}
 	if path, err := exec.LookPath("postgres"); err == nil {
-		return filepath.Dir(path), nil
+		path, err = filepath.EvalSymlinks(path)
+		return filepath.Dir(path), err
 	}
 	prefix, err := filepath.Abs(filepath.Join(".tools", "postgresql"))
 	if err != nil {
@@ -85,7 +86,7 @@ func (server *postgreSQL) startAndLoad(ctx context.Context, dataset workload.Dat
 			return "", err
 		}
 	}
-	if _, err := runCommand(server.makeCommand(ctx, "initdb", "--pgdata=data", "--username=peer", "--auth=trust", "--locale=C")); err != nil {
+	if _, err := runCommand(server.makeCommand(ctx, "initdb", "--encoding=UTF8", "--pgdata=data", "--username=peer", "--auth=trust", "--locale=C")); err != nil {
 		return "", fmt.Errorf("as root, the user nobody must be able to read %s: %w", server.binaryDirectory, err)
 	}
 	if err := server.start(ctx); err != nil {
