@@ -2,7 +2,7 @@
 
 TAGS := gms_pure_go
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null)
-BUILD := CGO_ENABLED=0 go build -ldflags '-X rangefill/internal/node.version=$(VERSION)'
+BUILD := CGO_ENABLED=0 go build -ldflags '-X rangefill/internal/cluster/node.version=$(VERSION)'
 
 TOOLS := $(CURDIR)/.tools
 LINT_VERSION := v2.13.2
@@ -39,14 +39,14 @@ test: lint test-unit test-process
 # The linter sets the tag faultinject, so go vet checks the one package that has other files without it.
 lint: $(LINT)
 	@unformatted=$$(gofmt -l cmd internal test); [ -z "$$unformatted" ] || { echo "gofmt would change: $$unformatted"; exit 1; }
-	CGO_ENABLED=0 go vet -tags $(TAGS) ./internal/faults
+	CGO_ENABLED=0 go vet -tags $(TAGS) ./internal/platform/faults
 	CGO_ENABLED=0 $(LINT) run --allow-parallel-runners ./...
 
 test-unit: $(RANGEFILL_MYSQLD)
 	@$(RACE_TEST) -tags $(TAGS) -skip $(MODEL_TEST) $(filter-out $(SQL_ENGINE_USERS),$(UNIT_TESTS))
 	CGO_ENABLED=0 $(TEST) -tags $(TAGS) -run $(MODEL_TEST) ./internal/store/mvcc
 	@CGO_ENABLED=0 $(TEST) -tags $(TAGS) $(filter $(SQL_ENGINE_USERS),$(UNIT_TESTS))
-	CGO_ENABLED=0 $(TEST) -tags $(TAGS),faultinject ./internal/faults
+	CGO_ENABLED=0 $(TEST) -tags $(TAGS),faultinject ./internal/platform/faults
 	CGO_ENABLED=0 $(TEST) -tags $(TAGS),faultinject -run Safeguard ./test/simulation
 
 test-process: build $(RANGEFILL_MYSQLD)

@@ -64,8 +64,8 @@ loop is now a function with `//go:noinline`, and a frame chooses its mode from 8
 ## Costs
 
 - A point read decodes a column of 512 hexadecimal values of 32 bytes in 6 to 10 us instead of 1.5
-  (`go test ./internal/block -bench .`, on a busy host). A block has at most 64 KiB, which bounds that.
-- A point read decodes a whole block of 512 rows: 8.7 us (`go test ./internal/segment -bench Get`).
+  (`go test ./internal/encoding/block -bench .`, on a busy host). A block has at most 64 KiB, which bounds that.
+- A point read decodes a whole block of 512 rows: 8.7 us (`go test ./internal/encoding/segment -bench Get`).
   That is small beside the RPC that carries it.
 
 ## Bug found

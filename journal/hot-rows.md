@@ -8,7 +8,7 @@ its index locks. A test with 24 sessions on 3 clients made 240 commits in 17 s.
 
 ## What was tried
 
-`go test ./internal/txn -run - -bench HotRow -benchtime 300x`: 32 sessions update an indexed column of
+`go test ./internal/cluster/txn -run - -bench HotRow -benchtime 300x`: 32 sessions update an indexed column of
 one row, on a local cluster of 3 stores. The host was heavily overloaded (load average about 120 on 32
 cores), so times are noisy and only the large ratios mean anything. Cells are ms per commit / slowest
 statement in ms, one per run.

@@ -19,7 +19,7 @@ column values from an entry that has no value.
 
 ## Cost
 
-`go test -tags gms_pure_go -bench . -benchtime 200ms ./internal/rowcodec`, one run on a busy 32-core AMD EPYC host:
+`go test -tags gms_pure_go -bench . -benchtime 200ms ./internal/encoding/rowcodec`, one run on a busy 32-core AMD EPYC host:
 
 | Key | ns per row |
 |---|---|

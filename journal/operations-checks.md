@@ -48,7 +48,7 @@ these confined clusters, whose workers report more slots than they have cores.
 ## The dashboard at full size
 
 The data source is a fake, since 387 nodes with 400,000 ranges do not fit on one host: `makeLargeView` in
-`internal/dashboard` passes 16,384 subtasks, 720 claims and 600 samples through the real view code.
+`internal/operator/dashboard` passes 16,384 subtasks, 720 claims and 600 samples through the real view code.
 In Chromium the response has 302 KB and the page 4,300 elements. A refresh takes about 0.11 s, and keeps
 the scroll position. Three defects were found and fixed: two workers' claims filled their panel, the owner
 and the stores that slow a build were out of view, and each refresh cleared selected text.

@@ -12,7 +12,7 @@ MySQL, converted join keys to one side's type, typed a set operation pairwise, a
 |---|---|
 | More analyzer rules, and a list of accepted plan nodes | Not built. Names and expression identity are decided in the binder, before any extension point runs. |
 | Fork the engine | Not built: the causes are spread over its binder, analyzer and executor. |
-| **Bind and run queries and writes from the syntax tree** | Chosen: `internal/sqlengine/query`. |
+| **Bind and run queries and writes from the syntax tree** | Chosen: `internal/gateway/query`. |
 
 The binder rejects a syntax node that it does not know. Each column and computed value has a slot in one row, so identity is a number. Operators
 push rows to their consumer. A key or a hash table only proposes rows, and the written predicate decides; one is used only if it cannot miss a match

@@ -10,7 +10,7 @@ This review read them independently of their authors, and tried each suspicion o
 | `gateway` | Connections, commands, prepared statements, cursors, results, both queues, the watchdog | `gateway.go`, `parameters.go`, sockets |
 | `wire` | All but one file | `reply.go` |
 | `sqlexec`, `sqlmemory`, `namedlock` | Accounts, privileges, sessions, plans, forwarding, transactions, DDL, budgets, locks | `createindex.go` |
-| `sqlengine/query` | Binding of queries and writes, subqueries, common tables, join planning, sorts | Windows, aggregates, set operations, `JSON_TABLE`, the join and access operators |
+| `gateway/query` | Binding of queries and writes, subqueries, common tables, join planning, sorts | Windows, aggregates, set operations, `JSON_TABLE`, the join and access operators |
 | `sqlengine/scalar` | Binding, calls, comparisons, JSON, patterns, most string functions | Arithmetic, conversions, collations, dates |
 | Others | `READ COMMITTED` and row locks in `txn`; the limits of `sqlparse` | `accesspath`, `scalarv1`, the forwarding router, most of `sqltable` and `sqlparse` |
 

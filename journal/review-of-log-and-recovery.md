@@ -39,7 +39,7 @@ beside an old copy that was itself waiting; `TestOldDiskDoesNotFormQuorumWithLag
 ## Scope
 
 Read line by line: in `internal/store`, the top-level files except read-ahead and idle memory, `raftlog`, `identity`, `multiraft`, `replica`,
-`rafttransport`, `membership`, `rangestate` and the sweep of files; `internal/poller` except its timer; in `internal/meta`, the registry,
+`rafttransport`, `membership`, `rangestate` and the sweep of files; `internal/platform/poller` except its timer; in `internal/meta`, the registry,
 the member, the oracle, the directory, range administration, keyspace creation and deletion, and the scheduler's planner,
 merges and removals; the directory migration and the version handshake. etcd's ready loop was checked against
 its source for the oracle's confirmation. Pebble's recovery was checked by experiment.

@@ -38,7 +38,7 @@ suites and the differential test now run through templates.
 
 ## Whole statements
 
-`go test -tags gms_pure_go ./internal/bench -run '^$' -bench Statements -benchtime 1s`, statements per core-second of all nodes. Both sides have
+`go test -tags gms_pure_go ./internal/tools/bench -run '^$' -bench Statements -benchtime 1s`, statements per core-second of all nodes. Both sides have
 column 2 above and the same stores, except for the allocation of scan pairs.
 
 | Statement, clients | Before | After | Change |

@@ -9,7 +9,7 @@ more than a small request.
 
 ## Design
 
-`internal/poller` has one level-triggered epoll set for the accepted frame connections, the deferral timer and
+`internal/platform/poller` has one level-triggered epoll set for the accepted frame connections, the deferral timer and
 the completions of log writes. A batch of ready descriptors becomes one iteration of the replication core.
 
 - **TLS is unchanged.** Each connection's blocking read loop runs as a coroutine (`iter.Pull`), which yields

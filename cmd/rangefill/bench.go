@@ -10,10 +10,10 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"rangefill/internal/bench"
-	"rangefill/internal/localcluster"
-	"rangefill/internal/node"
-	"rangefill/internal/workload"
+	"rangefill/internal/cluster/node"
+	"rangefill/internal/operator/localcluster"
+	"rangefill/internal/tools/bench"
+	"rangefill/internal/tools/workload"
 )
 
 func newBenchCommand() *cobra.Command {

@@ -10,13 +10,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/admin"
 	"rangefill/internal/backfill/queue"
-	"rangefill/internal/bench"
-	"rangefill/internal/localcluster"
-	"rangefill/internal/localcluster/clustertest"
-	"rangefill/internal/node"
-	"rangefill/internal/workload"
+	"rangefill/internal/cluster/node"
+	"rangefill/internal/operator/admin"
+	"rangefill/internal/operator/localcluster"
+	"rangefill/internal/operator/localcluster/clustertest"
+	"rangefill/internal/tools/bench"
+	"rangefill/internal/tools/workload"
 )
 
 func TestBuildResumesAfterEveryProcessIsKilled(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rangefill/internal/admin"
-	"rangefill/internal/churn"
-	"rangefill/internal/workload"
+	"rangefill/internal/operator/admin"
+	"rangefill/internal/tools/churn"
+	"rangefill/internal/tools/workload"
 )
 
 func newChurnCommand() *cobra.Command {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rangefill/internal/admin"
-	"rangefill/internal/localcluster"
+	"rangefill/internal/operator/admin"
+	"rangefill/internal/operator/localcluster"
 )
 
 // clientFlags name the cluster of a client command.

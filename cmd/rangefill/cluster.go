@@ -12,10 +12,10 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"rangefill/internal/admin"
-	"rangefill/internal/localcluster"
+	"rangefill/internal/cluster/node"
 	"rangefill/internal/meta/events"
-	"rangefill/internal/node"
+	"rangefill/internal/operator/admin"
+	"rangefill/internal/operator/localcluster"
 )
 
 func newClusterCommand() *cobra.Command {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rangefill/internal/admin"
-	"rangefill/internal/localcluster"
-	"rangefill/internal/node"
+	"rangefill/internal/cluster/node"
+	"rangefill/internal/operator/admin"
+	"rangefill/internal/operator/localcluster"
 )
 
 func reportStartedNode(command *cobra.Command, cluster *localcluster.Cluster, member localcluster.Node) error {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rangefill/internal/admin"
 	"rangefill/internal/meta"
+	"rangefill/internal/operator/admin"
 )
 
 const verificationAdvice = "Run `rangefill index verify` for every index, and rebuild those that fail."

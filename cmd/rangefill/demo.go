@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rangefill/internal/bench"
-	"rangefill/internal/localcluster"
-	"rangefill/internal/workload"
+	"rangefill/internal/operator/localcluster"
+	"rangefill/internal/tools/bench"
+	"rangefill/internal/tools/workload"
 )
 
 func newDemoCommand() *cobra.Command {

@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rangefill/internal/admin"
-	"rangefill/internal/dashboard"
+	"rangefill/internal/cluster/node"
 	"rangefill/internal/gateway"
-	"rangefill/internal/node"
+	"rangefill/internal/operator/admin"
+	"rangefill/internal/operator/dashboard"
 )
 
 func newGatewayCommand() *cobra.Command {

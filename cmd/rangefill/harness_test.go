@@ -14,12 +14,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/admin"
 	"rangefill/internal/backfill/queue"
-	"rangefill/internal/localcluster"
-	"rangefill/internal/localcluster/clustertest"
-	"rangefill/internal/node"
-	"rangefill/internal/workload"
+	"rangefill/internal/cluster/node"
+	"rangefill/internal/operator/admin"
+	"rangefill/internal/operator/localcluster"
+	"rangefill/internal/operator/localcluster/clustertest"
+	"rangefill/internal/tools/workload"
 )
 
 // commandTimeout only turns a hang into a failure.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rangefill/internal/admin"
-	"rangefill/internal/importer"
+	"rangefill/internal/operator/admin"
+	"rangefill/internal/operator/importer"
 )
 
 const importRedrawInterval = 200 * time.Millisecond

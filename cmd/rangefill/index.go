@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rangefill/internal/admin"
-	"rangefill/internal/verify"
+	"rangefill/internal/cluster/verify"
+	"rangefill/internal/operator/admin"
 )
 
 func newIndexCommand() *cobra.Command {

@@ -8,9 +8,9 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"rangefill/internal/admin"
 	"rangefill/internal/backfill"
 	"rangefill/internal/gateway/sqlexec"
+	"rangefill/internal/operator/admin"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -13,9 +13,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rangefill/internal/admin"
 	"rangefill/internal/backfill/queue"
-	"rangefill/internal/concurrency"
+	"rangefill/internal/operator/admin"
+	"rangefill/internal/platform/concurrency"
 )
 
 const watchInterval = 500 * time.Millisecond

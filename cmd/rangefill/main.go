@@ -14,7 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rangefill/internal/node"
+	"rangefill/internal/cluster/node"
 )
 
 const (

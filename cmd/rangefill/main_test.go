@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/backfill/queue"
-	"rangefill/internal/node"
+	"rangefill/internal/cluster/node"
 )
 
 func runInProcess(t *testing.T, arguments ...string) (exitStatus int, output string) {

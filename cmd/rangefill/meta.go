@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"rangefill/internal/cluster/node"
 	"rangefill/internal/meta"
-	"rangefill/internal/node"
 )
 
 func newMetaCommand() *cobra.Command {

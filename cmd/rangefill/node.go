@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rangefill/internal/node"
+	"rangefill/internal/cluster/node"
 )
 
 // makeNodeCommand completes the command of a role with the flags that all roles share.

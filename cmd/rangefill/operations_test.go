@@ -12,14 +12,14 @@ import (
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/admin"
 	"rangefill/internal/backfill/queue"
-	"rangefill/internal/dashboard/browsertest"
-	"rangefill/internal/localcluster"
-	"rangefill/internal/localcluster/clustertest"
-	"rangefill/internal/node"
+	"rangefill/internal/cluster/node"
+	"rangefill/internal/operator/admin"
+	"rangefill/internal/operator/dashboard/browsertest"
+	"rangefill/internal/operator/localcluster"
+	"rangefill/internal/operator/localcluster/clustertest"
+	"rangefill/internal/operator/sqlclient"
 	"rangefill/internal/rpc"
-	"rangefill/internal/sqlclient"
 )
 
 // No lease can expire within the test's timeouts, so the build ends only if every node hands over.

@@ -10,9 +10,9 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"rangefill/internal/admin"
+	"rangefill/internal/cluster/verify"
 	"rangefill/internal/meta/rangeadmin"
-	"rangefill/internal/verify"
+	"rangefill/internal/operator/admin"
 )
 
 func newRangeCommand() *cobra.Command {

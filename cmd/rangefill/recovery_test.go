@@ -11,10 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/admin"
-	"rangefill/internal/localcluster"
-	"rangefill/internal/localcluster/clustertest"
-	"rangefill/internal/node"
+	"rangefill/internal/cluster/node"
+	"rangefill/internal/operator/admin"
+	"rangefill/internal/operator/localcluster"
+	"rangefill/internal/operator/localcluster/clustertest"
 )
 
 // recoveryCluster has the table d.items without a primary key, with one row.

@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"rangefill/internal/admin"
-	"rangefill/internal/sqlclient"
+	"rangefill/internal/operator/admin"
+	"rangefill/internal/operator/sqlclient"
 )
 
 func newSQLCommand() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rangefill/internal/node"
+	"rangefill/internal/cluster/node"
 	"rangefill/internal/store"
 )
 

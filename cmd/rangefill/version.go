@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rangefill/internal/node"
+	"rangefill/internal/cluster/node"
 )
 
 func newVersionCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"rangefill/internal/backfill"
-	"rangefill/internal/node"
+	"rangefill/internal/cluster/node"
 )
 
 func newWorkerCommand() *cobra.Command {

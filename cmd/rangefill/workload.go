@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rangefill/internal/admin"
-	"rangefill/internal/workload"
+	"rangefill/internal/operator/admin"
+	"rangefill/internal/tools/workload"
 )
 
 // defaultReadShare is that of the live benchmark: 2,000 reads/s beside 5,000 writes/s.

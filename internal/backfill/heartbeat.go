@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"rangefill/internal/backfill/queue"
-	"rangefill/internal/concurrency"
-	"rangefill/internal/metakv"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/backfill/queue"
-	"rangefill/internal/concurrency"
-	"rangefill/internal/metakv"
-	"rangefill/internal/metakv/metakvtest"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/cluster/metakv/metakvtest"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -9,9 +9,9 @@ import (
 	"rangefill/internal/backfill/owner"
 	"rangefill/internal/backfill/queue"
 	"rangefill/internal/backfill/worker"
-	"rangefill/internal/concurrency"
-	"rangefill/internal/kvclient"
-	"rangefill/internal/metakv"
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 

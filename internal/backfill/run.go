@@ -17,13 +17,13 @@ import (
 
 	"rangefill/internal/backfill/owner"
 	"rangefill/internal/backfill/queue"
-	"rangefill/internal/concurrency"
-	"rangefill/internal/kvclient"
-	"rangefill/internal/metaclient"
-	"rangefill/internal/node"
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/cluster/metaclient"
+	"rangefill/internal/cluster/node"
+	"rangefill/internal/cluster/verify"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/verify"
 )
 
 const (

@@ -11,10 +11,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/cluster/pacing"
 	"rangefill/internal/gateway/sqlexec"
 	"rangefill/internal/gateway/wire"
-	"rangefill/internal/pacing"
+	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlparse"
 )
 

@@ -11,12 +11,12 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
 
-	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/gateway/sqlexec"
-	"rangefill/internal/gateway/sqlmemory"
 	"rangefill/internal/gateway/wire"
-	"rangefill/internal/kvclient"
 	"rangefill/internal/rpc"
+	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlmemory"
 )
 
 // packetCopyCount is how often a packet's bytes are in memory while it runs: as the packet, as text

@@ -17,12 +17,12 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
-	"rangefill/internal/localcluster"
-	"rangefill/internal/localcluster/clustertest"
-	"rangefill/internal/node"
+	"rangefill/internal/cluster/node"
+	"rangefill/internal/operator/localcluster"
+	"rangefill/internal/operator/localcluster/clustertest"
+	"rangefill/internal/operator/sqlclient"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/sqlclient"
 )
 
 // countForwards returns the number of statements that a gateway has forwarded.

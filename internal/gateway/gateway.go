@@ -23,11 +23,11 @@ import (
 	"github.com/dolthub/vitess/go/vt/log"
 	"github.com/sirupsen/logrus"
 
-	"rangefill/internal/concurrency"
+	"rangefill/internal/cluster/node"
 	"rangefill/internal/gateway/forwarding"
 	"rangefill/internal/gateway/sqlexec"
 	"rangefill/internal/gateway/sqltable"
-	"rangefill/internal/node"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
 )
 

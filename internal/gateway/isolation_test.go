@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"rangefill/internal/sqlclient"
+	"rangefill/internal/operator/sqlclient"
 )
 
 // testMixedIsolationLevels increments rows by primary key and through an index, at all levels at once.

@@ -11,9 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"rangefill/internal/localcluster"
-	"rangefill/internal/localcluster/clustertest"
-	"rangefill/internal/sqlclient"
+	"rangefill/internal/operator/localcluster"
+	"rangefill/internal/operator/localcluster/clustertest"
+	"rangefill/internal/operator/sqlclient"
 )
 
 func TestGatewayLimits(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 
-	"rangefill/internal/gateway/sqlerror"
 	"rangefill/internal/gateway/sqlexec"
 	"rangefill/internal/gateway/wire"
+	"rangefill/internal/sqlengine/sqlerror"
 )
 
 // convertParameters returns the parameters of COM_STMT_EXECUTE as literals.

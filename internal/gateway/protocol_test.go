@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"rangefill/internal/node"
-	"rangefill/internal/sqlclient"
+	"rangefill/internal/cluster/node"
+	"rangefill/internal/operator/sqlclient"
 )
 
 var protocolTests = map[string]func(*fixture){

@@ -6,9 +6,9 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/proto/query"
 
-	"rangefill/internal/gateway/sqlmemory"
 	"rangefill/internal/gateway/wire"
 	"rangefill/internal/sqlengine/scalar"
+	"rangefill/internal/sqlengine/sqlmemory"
 )
 
 // flushBytes is how much of a result is buffered. Up to this size a failed statement can be retried.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/sqlclient"
+	"rangefill/internal/operator/sqlclient"
 )
 
 // startStatement runs a statement on a new connection. waitForResult returns its error number, or 0.

@@ -14,10 +14,10 @@ import (
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/localcluster"
-	"rangefill/internal/localcluster/clustertest"
-	"rangefill/internal/node"
-	"rangefill/internal/sqlclient"
+	"rangefill/internal/cluster/node"
+	"rangefill/internal/operator/localcluster"
+	"rangefill/internal/operator/localcluster/clustertest"
+	"rangefill/internal/operator/sqlclient"
 )
 
 // TestGateway runs the wire-level tests on one cluster, each in its own database.

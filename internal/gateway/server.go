@@ -11,11 +11,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/cluster/pacing"
 	"rangefill/internal/gateway/sqlexec"
-	"rangefill/internal/gateway/sqlmemory"
 	"rangefill/internal/gateway/wire"
-	"rangefill/internal/pacing"
+	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlmemory"
 )
 
 const drainPollInterval = 5 * time.Millisecond

@@ -14,9 +14,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"rangefill/internal/concurrency"
-	"rangefill/internal/gateway/sqlmemory"
-	"rangefill/internal/node"
+	"rangefill/internal/cluster/node"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/sqlengine/sqlmemory"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/node"
-	"rangefill/internal/sqlclient"
+	"rangefill/internal/cluster/node"
+	"rangefill/internal/operator/sqlclient"
 )
 
 // rawClient sends the commands that database/sql cannot, without TLS.

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/sqlclient"
+	"rangefill/internal/operator/sqlclient"
 )
 
 // describeResult returns the rows of a query, or the affected rows and the insert id of another statement.

@@ -6,7 +6,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"rangefill/internal/metakv"
+	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/rpc/pb"
 )
 

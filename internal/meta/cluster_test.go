@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/cluster/metaclient"
+	"rangefill/internal/cluster/node"
 	"rangefill/internal/meta"
-	"rangefill/internal/metaclient"
-	"rangefill/internal/node"
 	"rangefill/internal/rpc"
 )
 

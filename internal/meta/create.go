@@ -11,12 +11,12 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"rangefill/internal/concurrency"
-	"rangefill/internal/faults"
-	"rangefill/internal/keys"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/meta/placement"
 	"rangefill/internal/meta/registry"
-	"rangefill/internal/metakv"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 )

@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"rangefill/internal/concurrency"
+	"rangefill/internal/cluster/node"
 	"rangefill/internal/meta/events"
 	"rangefill/internal/meta/registry"
-	"rangefill/internal/node"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 

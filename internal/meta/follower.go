@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"rangefill/internal/concurrency"
-	"rangefill/internal/metaclient"
+	"rangefill/internal/cluster/metaclient"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -9,9 +9,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"rangefill/internal/concurrency"
 	"rangefill/internal/meta/health"
 	"rangefill/internal/meta/registry"
+	"rangefill/internal/platform/concurrency"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"rangefill/internal/concurrency"
-	"rangefill/internal/metakv"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -15,10 +15,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"rangefill/internal/concurrency"
-	"rangefill/internal/keys"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/meta"
-	"rangefill/internal/metakv"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 )

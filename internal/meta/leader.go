@@ -8,17 +8,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"rangefill/internal/concurrency"
+	"rangefill/internal/cluster/metaclient"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/cluster/pacing"
+	"rangefill/internal/cluster/txn"
 	"rangefill/internal/meta/directory"
 	"rangefill/internal/meta/rangeadmin"
 	"rangefill/internal/meta/registry"
 	"rangefill/internal/meta/scheduler"
 	"rangefill/internal/meta/timestamp"
-	"rangefill/internal/metaclient"
-	"rangefill/internal/metakv"
-	"rangefill/internal/pacing"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/txn"
 )
 
 const takeoverRetryInterval = 100 * time.Millisecond

@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/meta"
-	"rangefill/internal/metakv"
 )
 
 func (cluster *testCluster) putValue(key, value string) {

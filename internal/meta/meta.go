@@ -18,10 +18,10 @@ import (
 	"sync"
 	"time"
 
-	"rangefill/internal/kvclient"
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/cluster/metaclient"
+	"rangefill/internal/cluster/node"
 	"rangefill/internal/meta/member"
-	"rangefill/internal/metaclient"
-	"rangefill/internal/node"
 	"rangefill/internal/rpc"
 )
 

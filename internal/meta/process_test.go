@@ -11,11 +11,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/keys"
-	"rangefill/internal/localcluster"
-	"rangefill/internal/localcluster/clustertest"
+	"rangefill/internal/cluster/node"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/meta/rangeadmin"
-	"rangefill/internal/node"
+	"rangefill/internal/operator/localcluster"
+	"rangefill/internal/operator/localcluster/clustertest"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/rpc/rpctest"

@@ -9,11 +9,11 @@ import (
 
 	"google.golang.org/grpc"
 
-	"rangefill/internal/concurrency"
-	"rangefill/internal/kvclient"
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/meta/directory"
 	"rangefill/internal/meta/registry"
-	"rangefill/internal/metaclient"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 

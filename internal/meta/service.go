@@ -8,9 +8,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"rangefill/internal/keys"
+	"rangefill/internal/cluster/metaclient"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/meta/registry"
-	"rangefill/internal/metaclient"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 )

@@ -15,7 +15,7 @@ import (
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
 
-	"rangefill/internal/concurrency"
+	"rangefill/internal/platform/concurrency"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"rangefill/internal/concurrency"
-	"rangefill/internal/faults"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/platform/faults"
 )
 
 // FrameClientConfig describes the peer of a FrameClient.

@@ -15,8 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"rangefill/internal/concurrency"
-	"rangefill/internal/poller"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/platform/poller"
 )
 
 const (

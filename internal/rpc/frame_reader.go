@@ -7,7 +7,7 @@ import (
 	"io"
 	"net"
 
-	"rangefill/internal/poller"
+	"rangefill/internal/platform/poller"
 )
 
 // Receive calls onFrame with each frame's body, which is valid only during the call, until the

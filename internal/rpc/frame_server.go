@@ -8,7 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 
-	"rangefill/internal/poller"
+	"rangefill/internal/platform/poller"
 )
 
 // The ALPN protocols of frame connections. The proto files describe their messages.

@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/poller"
+	"rangefill/internal/platform/poller"
 	"rangefill/internal/rpc"
 )
 

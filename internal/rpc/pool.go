@@ -17,8 +17,8 @@ import (
 	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
-	"rangefill/internal/concurrency"
-	"rangefill/internal/faults"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/platform/faults"
 )
 
 // TrafficClass selects one of the connections to a peer, so that small messages never queue behind

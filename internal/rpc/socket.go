@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"unsafe"
 
-	"rangefill/internal/faults"
+	"rangefill/internal/platform/faults"
 )
 
 // tcpSocket reads and writes a non-blocking socket with raw system calls. An ordinary system call

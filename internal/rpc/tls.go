@@ -11,7 +11,7 @@ import (
 
 	grpccredentials "google.golang.org/grpc/credentials"
 
-	"rangefill/internal/faults"
+	"rangefill/internal/platform/faults"
 )
 
 const (

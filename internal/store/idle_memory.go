@@ -6,7 +6,7 @@ import (
 	"runtime/debug"
 	"time"
 
-	"rangefill/internal/concurrency"
+	"rangefill/internal/platform/concurrency"
 )
 
 // idleMemoryInterval is the least time without a request after which a store empties its caches.

@@ -5,7 +5,7 @@ import (
 	"log/slog"
 	"time"
 
-	"rangefill/internal/concurrency"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/identity"
 	"rangefill/internal/store/raftlog"

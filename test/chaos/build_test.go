@@ -15,9 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/backfill/queue"
-	"rangefill/internal/keys"
-	"rangefill/internal/metakv"
-	"rangefill/internal/node"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/cluster/node"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/membership"
 	"rangefill/test/history"

@@ -18,10 +18,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/localcluster"
-	"rangefill/internal/localcluster/clustertest"
-	"rangefill/internal/metakv"
-	"rangefill/internal/node"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/cluster/node"
+	"rangefill/internal/operator/localcluster"
+	"rangefill/internal/operator/localcluster/clustertest"
 	"rangefill/test/history"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/node"
+	"rangefill/internal/cluster/node"
 	"rangefill/test/history"
 )
 

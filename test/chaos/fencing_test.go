@@ -10,14 +10,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/backfill/queue"
-	"rangefill/internal/faults"
-	"rangefill/internal/keys"
-	"rangefill/internal/kvclient"
-	"rangefill/internal/metakv"
-	"rangefill/internal/node"
-	"rangefill/internal/rowcodec"
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/cluster/node"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/encoding/rowcodec"
+	"rangefill/internal/encoding/segment"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/segment"
 )
 
 // zombie ingests an entry of a row that does not exist, so that a leak cannot hide behind identical

@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/faults"
-	"rangefill/internal/metakv"
-	"rangefill/internal/node"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/cluster/node"
+	"rangefill/internal/platform/faults"
 )
 
 // The stores hold each import at its first file. One import is killed there; the other loses all

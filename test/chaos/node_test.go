@@ -19,9 +19,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/faults"
-	"rangefill/internal/localcluster"
-	"rangefill/internal/node"
+	"rangefill/internal/cluster/node"
+	"rangefill/internal/operator/localcluster"
+	"rangefill/internal/platform/faults"
 )
 
 const controlTimeout = time.Second

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"rangefill/internal/node"
+	"rangefill/internal/cluster/node"
 )
 
 // listSingleNodeFaults replaces the partitions of faultKinds, whose random sides may leave no quorum, by

@@ -14,9 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/backfill/queue"
-	"rangefill/internal/faults"
-	"rangefill/internal/keys"
-	"rangefill/internal/node"
+	"rangefill/internal/cluster/node"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/platform/faults"
 )
 
 // storeRowCounts is the work of all builds as the stores counted it, per copy.

@@ -15,8 +15,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/localcluster/mysqltest"
-	"rangefill/internal/node"
+	"rangefill/internal/cluster/node"
+	"rangefill/internal/operator/localcluster/mysqltest"
 	"rangefill/test/history"
 )
 

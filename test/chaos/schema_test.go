@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/backfill/queue"
-	"rangefill/internal/faults"
-	"rangefill/internal/keys"
-	"rangefill/internal/metakv"
-	"rangefill/internal/node"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/cluster/node"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/platform/faults"
 	"rangefill/test/history"
 )
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"rangefill/internal/faults"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
-	"rangefill/internal/sqlclient"
+	"rangefill/internal/operator/sqlclient"
 )
 
 // execution is a statement with values, both as text and for a prepared statement.

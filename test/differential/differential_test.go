@@ -18,11 +18,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"rangefill/internal/localcluster"
-	"rangefill/internal/localcluster/clustertest"
-	"rangefill/internal/localcluster/mysqltest"
-	"rangefill/internal/node"
-	"rangefill/internal/sqlclient"
+	"rangefill/internal/cluster/node"
+	"rangefill/internal/operator/localcluster"
+	"rangefill/internal/operator/localcluster/clustertest"
+	"rangefill/internal/operator/localcluster/mysqltest"
+	"rangefill/internal/operator/sqlclient"
 	"rangefill/internal/sqlengine/scalar"
 )
 

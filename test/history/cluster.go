@@ -6,10 +6,10 @@ import (
 	"strings"
 
 	"rangefill/internal/backfill/queue"
-	"rangefill/internal/catalog"
-	"rangefill/internal/concurrency"
-	"rangefill/internal/kvclient"
-	"rangefill/internal/metaclient"
+	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/cluster/metaclient"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -11,10 +11,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"rangefill/internal/block"
-	"rangefill/internal/keys"
-	"rangefill/internal/metakv"
-	"rangefill/internal/rowcodec"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/encoding/block"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/rpc/pb"
 )
 

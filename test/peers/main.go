@@ -21,8 +21,8 @@ import (
 	"syscall"
 	"time"
 
-	"rangefill/internal/bench"
-	"rangefill/internal/workload"
+	"rangefill/internal/tools/bench"
+	"rangefill/internal/tools/workload"
 )
 
 var (

@@ -21,9 +21,9 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
-	"rangefill/internal/bench"
-	"rangefill/internal/concurrency"
-	"rangefill/internal/workload"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/tools/bench"
+	"rangefill/internal/tools/workload"
 )
 
 const (

@@ -22,7 +22,7 @@ import (
 	"syscall"
 	"time"
 
-	"rangefill/internal/localcluster"
+	"rangefill/internal/operator/localcluster"
 )
 
 var (

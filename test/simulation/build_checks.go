@@ -5,7 +5,7 @@ import (
 	"context"
 	"strings"
 
-	"rangefill/internal/metakv"
+	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"rangefill/internal/keys"
-	"rangefill/internal/metakv"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/cluster/txn"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/txn"
 )
 
 // compareIndexesWithTable checks G1, and with it G3 and G5: at one snapshot, every public index equals the table.

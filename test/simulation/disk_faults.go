@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"rangefill/internal/keys"
+	"rangefill/internal/encoding/keys"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 
 	"google.golang.org/grpc"
 
-	"rangefill/internal/concurrency"
-	"rangefill/internal/kvclient"
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/replica"

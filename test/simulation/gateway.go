@@ -9,12 +9,12 @@ import (
 	"errors"
 	"time"
 
-	"rangefill/internal/catalog"
-	"rangefill/internal/concurrency"
-	"rangefill/internal/keys"
-	"rangefill/internal/rowcodec"
+	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/txn"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/encoding/rowcodec"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/txn"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"rangefill/internal/concurrency"
 	"rangefill/internal/meta"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 )

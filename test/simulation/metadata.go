@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"rangefill/internal/metakv"
+	"rangefill/internal/cluster/metakv"
 )
 
 const metadataTimeout = time.Second

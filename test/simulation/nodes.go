@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"rangefill/internal/backfill"
-	"rangefill/internal/kvclient"
-	"rangefill/internal/metaclient"
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/rpc/pb"
 )
 

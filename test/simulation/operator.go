@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"rangefill/internal/keys"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/meta/rangeadmin"
 	"rangefill/internal/rpc/pb"
 )

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"rangefill/internal/concurrency"
+	"rangefill/internal/platform/concurrency"
 )
 
 // startTime is the wall time at which every simulation starts.

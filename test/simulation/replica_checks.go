@@ -11,10 +11,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"rangefill/internal/keys"
+	"rangefill/internal/cluster/txn"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/raftlog"
-	"rangefill/internal/txn"
 )
 
 const appliedCheckInterval = 300 * time.Millisecond

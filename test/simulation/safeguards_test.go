@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/faults"
+	"rangefill/internal/platform/faults"
 )
 
 // TestSimulationFailsWithoutSafeguard shows that each safeguard is needed, and that the simulation would

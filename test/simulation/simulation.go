@@ -19,9 +19,9 @@ import (
 	"time"
 
 	"rangefill/internal/backfill/queue"
-	"rangefill/internal/catalog"
-	"rangefill/internal/metakv/metakvtest"
-	"rangefill/internal/rowcodec"
+	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/metakv/metakvtest"
+	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/identity"
 )

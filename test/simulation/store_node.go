@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"rangefill/internal/node"
+	"rangefill/internal/cluster/node"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store"
 	"rangefill/internal/store/identity"

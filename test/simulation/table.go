@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"context"
 
-	"rangefill/internal/bulkload"
-	"rangefill/internal/keys"
-	"rangefill/internal/rowcodec"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/encoding/rowcodec"
+	"rangefill/internal/operator/bulkload"
 	"rangefill/internal/rpc/pb"
 )
 

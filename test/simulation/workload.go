@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"rangefill/internal/concurrency"
-	"rangefill/internal/pacing"
+	"rangefill/internal/cluster/pacing"
+	"rangefill/internal/platform/concurrency"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"rangefill/internal/keys"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/encoding/segment"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/segment"
 )
 
 // delayIngest runs after a store has read a claim, and may hold the ingest until that claim has ended.

@@ -22,9 +22,9 @@ import (
 	"github.com/go-sql-driver/mysql"
 	"golang.org/x/sync/errgroup"
 
-	"rangefill/internal/localcluster"
-	"rangefill/internal/node"
-	"rangefill/internal/sqlclient"
+	"rangefill/internal/cluster/node"
+	"rangefill/internal/operator/localcluster"
+	"rangefill/internal/operator/sqlclient"
 )
 
 var (

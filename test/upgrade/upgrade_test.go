@@ -21,9 +21,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/localcluster"
-	"rangefill/internal/localcluster/clustertest"
-	"rangefill/internal/node"
+	"rangefill/internal/cluster/node"
+	"rangefill/internal/operator/localcluster"
+	"rangefill/internal/operator/localcluster/clustertest"
 )
 
 const (

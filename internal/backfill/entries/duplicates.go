@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"slices"
 
-	"rangefill/internal/block"
-	"rangefill/internal/keys"
-	"rangefill/internal/kvclient"
-	"rangefill/internal/rowcodec"
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/encoding/block"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/rpc/pb"
 )
 

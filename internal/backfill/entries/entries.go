@@ -10,8 +10,8 @@ import (
 	"slices"
 
 	"rangefill/internal/backfill/sortrun"
-	"rangefill/internal/block"
-	"rangefill/internal/rowcodec"
+	"rangefill/internal/encoding/block"
+	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/rpc/pb"
 )
 

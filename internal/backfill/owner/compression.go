@@ -7,12 +7,12 @@ import (
 
 	"rangefill/internal/backfill/entries"
 	"rangefill/internal/backfill/sortrun"
-	"rangefill/internal/block"
-	"rangefill/internal/keys"
-	"rangefill/internal/kvclient"
-	"rangefill/internal/rowcodec"
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/encoding/block"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/encoding/rowcodec"
+	"rangefill/internal/encoding/segment"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/segment"
 )
 
 const (

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"rangefill/internal/backfill/queue"
-	"rangefill/internal/catalog"
-	"rangefill/internal/concurrency"
-	"rangefill/internal/faults"
-	"rangefill/internal/metakv"
+	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"net"
 
-	"rangefill/internal/kvclient"
+	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -8,9 +8,9 @@ import (
 	"slices"
 
 	"rangefill/internal/backfill/entries"
-	"rangefill/internal/block"
-	"rangefill/internal/keys"
-	"rangefill/internal/kvclient"
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/encoding/block"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
 )
 

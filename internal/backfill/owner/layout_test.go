@@ -14,12 +14,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/backfill/queue"
-	"rangefill/internal/block"
-	"rangefill/internal/concurrency"
-	"rangefill/internal/keys"
-	"rangefill/internal/kvclient"
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/encoding/block"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/meta/directory"
-	"rangefill/internal/rowcodec"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 

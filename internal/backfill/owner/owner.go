@@ -15,10 +15,10 @@ import (
 	"slices"
 
 	"rangefill/internal/backfill/queue"
-	"rangefill/internal/catalog"
-	"rangefill/internal/concurrency"
-	"rangefill/internal/kvclient"
-	"rangefill/internal/metakv"
+	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -10,11 +10,11 @@ import (
 
 	"rangefill/internal/backfill/entries"
 	"rangefill/internal/backfill/queue"
-	"rangefill/internal/catalog"
-	"rangefill/internal/concurrency"
-	"rangefill/internal/faults"
-	"rangefill/internal/keys"
-	"rangefill/internal/metakv"
+	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
 

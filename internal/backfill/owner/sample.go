@@ -9,9 +9,9 @@ import (
 
 	"rangefill/internal/backfill/entries"
 	"rangefill/internal/backfill/sortrun"
-	"rangefill/internal/block"
-	"rangefill/internal/concurrency"
-	"rangefill/internal/kvclient"
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/encoding/block"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 

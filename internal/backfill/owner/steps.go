@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"rangefill/internal/backfill/queue"
-	"rangefill/internal/catalog"
-	"rangefill/internal/faults"
-	"rangefill/internal/keys"
+	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
 

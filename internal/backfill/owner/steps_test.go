@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/catalog"
+	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -17,7 +17,7 @@ import (
 	"slices"
 	"time"
 
-	"rangefill/internal/metakv"
+	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/rpc/pb"
 )
 

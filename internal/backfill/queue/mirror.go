@@ -5,8 +5,8 @@ import (
 	"log/slog"
 	"strconv"
 
-	"rangefill/internal/concurrency"
-	"rangefill/internal/metakv"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/platform/concurrency"
 )
 
 // Mirror is a decoded copy of the queue that follows etcd. It is a consistent snapshot that may lag.

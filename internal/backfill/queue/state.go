@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"strings"
 
-	"rangefill/internal/metakv"
+	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/block"
-	"rangefill/internal/segment"
+	"rangefill/internal/encoding/block"
+	"rangefill/internal/encoding/segment"
 )
 
 const tableRowCount = 100_000_000

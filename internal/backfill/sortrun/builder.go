@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"io"
 
-	"rangefill/internal/block"
+	"rangefill/internal/encoding/block"
 )
 
 // batchBytes keeps a batch of keys and its sort records within the L2 cache.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/block"
+	"rangefill/internal/encoding/block"
 )
 
 // FuzzDamagedRun overwrites part of a run. Each partition must fail as corrupt or have its own keys.

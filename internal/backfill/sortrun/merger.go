@@ -9,8 +9,8 @@ import (
 	"slices"
 	"sort"
 
-	"rangefill/internal/block"
-	"rangefill/internal/keys"
+	"rangefill/internal/encoding/block"
+	"rangefill/internal/encoding/keys"
 )
 
 const (

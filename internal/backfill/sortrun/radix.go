@@ -7,7 +7,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"rangefill/internal/block"
+	"rangefill/internal/encoding/block"
 )
 
 const (

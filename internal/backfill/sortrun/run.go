@@ -17,7 +17,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"rangefill/internal/block"
+	"rangefill/internal/encoding/block"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"rangefill/internal/block"
+	"rangefill/internal/encoding/block"
 )
 
 // A seek index is a block with one row per seek point. The key is the first key of a block of the

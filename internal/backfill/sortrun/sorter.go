@@ -1,6 +1,6 @@
 package sortrun
 
-import "rangefill/internal/block"
+import "rangefill/internal/encoding/block"
 
 // gatherBytes keeps a batch of gathered keys within the L2 cache.
 const gatherBytes = 32 << 10

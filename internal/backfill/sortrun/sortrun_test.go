@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"rangefill/internal/block"
+	"rangefill/internal/encoding/block"
 )
 
 // makeKeys draws keys with long shared prefixes, trailing zeros, sparse varying bits and duplicates.

@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"rangefill/internal/backfill/queue"
-	"rangefill/internal/faults"
-	"rangefill/internal/metakv"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"rangefill/internal/backfill/queue"
-	"rangefill/internal/block"
-	"rangefill/internal/metakv"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/encoding/block"
 	"rangefill/internal/rpc/pb"
 )
 

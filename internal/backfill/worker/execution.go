@@ -10,11 +10,11 @@ import (
 	"rangefill/internal/backfill/entries"
 	"rangefill/internal/backfill/queue"
 	"rangefill/internal/backfill/sortrun"
-	"rangefill/internal/block"
-	"rangefill/internal/concurrency"
-	"rangefill/internal/kvclient"
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/encoding/block"
+	"rangefill/internal/encoding/segment"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/segment"
 )
 
 const (

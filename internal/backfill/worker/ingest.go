@@ -4,9 +4,9 @@ import (
 	"context"
 
 	"rangefill/internal/backfill/queue"
-	"rangefill/internal/block"
-	"rangefill/internal/faults"
-	"rangefill/internal/kvclient"
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/encoding/block"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -9,8 +9,8 @@ import (
 	"rangefill/internal/backfill/entries"
 	"rangefill/internal/backfill/queue"
 	"rangefill/internal/backfill/sortrun"
-	"rangefill/internal/block"
-	"rangefill/internal/keys"
+	"rangefill/internal/encoding/block"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
 )
 

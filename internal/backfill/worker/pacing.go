@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"rangefill/internal/backfill/queue"
-	"rangefill/internal/pacing"
+	"rangefill/internal/cluster/pacing"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/pacing"
+	"rangefill/internal/cluster/pacing"
 	"rangefill/internal/rpc/pb"
 )
 

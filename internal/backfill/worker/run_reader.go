@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"rangefill/internal/backfill/queue"
-	"rangefill/internal/concurrency"
-	"rangefill/internal/kvclient"
-	"rangefill/internal/metakv"
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -8,10 +8,10 @@ import (
 	"slices"
 
 	"rangefill/internal/backfill/queue"
-	"rangefill/internal/concurrency"
-	"rangefill/internal/faults"
+	"rangefill/internal/encoding/segment"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/segment"
 )
 
 // makeRunName returns a name that no other claim or attempt uses.

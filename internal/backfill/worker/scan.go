@@ -9,9 +9,9 @@ import (
 	"rangefill/internal/backfill/entries"
 	"rangefill/internal/backfill/queue"
 	"rangefill/internal/backfill/sortrun"
-	"rangefill/internal/faults"
-	"rangefill/internal/kvclient"
-	"rangefill/internal/metakv"
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
 

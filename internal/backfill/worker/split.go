@@ -8,7 +8,7 @@ import (
 
 	"rangefill/internal/backfill/queue"
 	"rangefill/internal/backfill/sortrun"
-	"rangefill/internal/metakv"
+	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"rangefill/internal/concurrency"
+	"rangefill/internal/platform/concurrency"
 )
 
 const (

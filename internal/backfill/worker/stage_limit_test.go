@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/concurrency"
+	"rangefill/internal/platform/concurrency"
 )
 
 func TestBlockedTransferHoldsItsPermitOnlyUntilTheTimeout(t *testing.T) {

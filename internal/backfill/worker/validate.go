@@ -5,9 +5,9 @@ import (
 	"context"
 
 	"rangefill/internal/backfill/entries"
-	"rangefill/internal/faults"
-	"rangefill/internal/keys"
-	"rangefill/internal/kvclient"
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
 

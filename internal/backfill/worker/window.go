@@ -10,7 +10,7 @@ import (
 	"rangefill/internal/backfill/entries"
 	"rangefill/internal/backfill/queue"
 	"rangefill/internal/backfill/sortrun"
-	"rangefill/internal/faults"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -17,11 +17,11 @@ import (
 
 	"rangefill/internal/backfill/entries"
 	"rangefill/internal/backfill/queue"
-	"rangefill/internal/concurrency"
-	"rangefill/internal/faults"
-	"rangefill/internal/kvclient"
-	"rangefill/internal/metakv"
-	"rangefill/internal/pacing"
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/cluster/pacing"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -11,7 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 
-	"rangefill/internal/rowcodec"
+	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -10,8 +10,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
-	"rangefill/internal/keys"
-	"rangefill/internal/rowcodec"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"rangefill/internal/keys"
+	"rangefill/internal/encoding/keys"
 )
 
 // interval is the encodings of one key part in [start, end). A nil bound is unlimited.

@@ -7,8 +7,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
-	"rangefill/internal/keys"
-	"rangefill/internal/rowcodec"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/sqlengine/scalar"
 )
 

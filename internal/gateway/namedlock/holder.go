@@ -16,9 +16,9 @@ import (
 	"strconv"
 	"time"
 
-	"rangefill/internal/concurrency"
-	"rangefill/internal/gateway/sqlerror"
-	"rangefill/internal/metakv"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/sqlengine/sqlerror"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"rangefill/internal/concurrency"
-	"rangefill/internal/metakv"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/platform/concurrency"
 )
 
 // ErrLeaseExpired means that another session may hold the locks.

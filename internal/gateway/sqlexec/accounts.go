@@ -10,9 +10,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 
-	"rangefill/internal/concurrency"
-	"rangefill/internal/metakv"
-	"rangefill/internal/node"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/cluster/node"
+	"rangefill/internal/platform/concurrency"
 )
 
 const (

@@ -10,11 +10,11 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"rangefill/internal/catalog"
+	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/gateway/accesspath"
-	"rangefill/internal/gateway/sqlerror"
-	"rangefill/internal/rowcodec"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlparse"
 )
 

@@ -11,8 +11,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
 
-	"rangefill/internal/gateway/sqlerror"
 	"rangefill/internal/gateway/wire"
+	"rangefill/internal/sqlengine/sqlerror"
 )
 
 // AuthenticateClient completes a login from the IP address host, and returns the account's name.

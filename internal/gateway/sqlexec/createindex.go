@@ -12,9 +12,9 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/backfill/queue"
-	"rangefill/internal/catalog"
-	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlparse"
 )
 

@@ -13,13 +13,13 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"rangefill/internal/catalog"
+	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/gateway/accesspath"
-	"rangefill/internal/gateway/sqlerror"
 	"rangefill/internal/gateway/sqltable"
-	"rangefill/internal/rowcodec"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/scalar"
+	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlparse"
 )
 

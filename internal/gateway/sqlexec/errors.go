@@ -10,12 +10,12 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	kinds "gopkg.in/src-d/go-errors.v1"
 
-	"rangefill/internal/catalog"
-	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/txn"
+	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/gateway/sqltable"
-	"rangefill/internal/rowcodec"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/txn"
+	"rangefill/internal/sqlengine/sqlerror"
 )
 
 // ErrOutcomeUnknown means that a statement may or may not have taken effect. No SQL error can say

@@ -25,10 +25,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"rangefill/internal/backfill/queue"
-	"rangefill/internal/concurrency"
-	"rangefill/internal/gateway/sqlmemory"
 	"rangefill/internal/gateway/sqltable"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/sqlengine/scalar"
+	"rangefill/internal/sqlengine/sqlmemory"
 )
 
 // Executor holds what the sessions of one gateway share. It is safe for concurrent use.

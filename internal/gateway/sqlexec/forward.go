@@ -13,9 +13,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"rangefill/internal/cluster/txn"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/sqlparse"
-	"rangefill/internal/txn"
 )
 
 const (

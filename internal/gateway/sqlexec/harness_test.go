@@ -24,11 +24,11 @@ import (
 	"github.com/stretchr/testify/require"
 	kinds "gopkg.in/src-d/go-errors.v1"
 
-	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/cluster/node"
 	"rangefill/internal/gateway/sqltable"
-	"rangefill/internal/localcluster"
-	"rangefill/internal/localcluster/clustertest"
-	"rangefill/internal/node"
+	"rangefill/internal/operator/localcluster"
+	"rangefill/internal/operator/localcluster/clustertest"
+	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlparse"
 )
 

@@ -13,7 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/metakv"
+	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/sqlparse"
 )

@@ -11,8 +11,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"rangefill/internal/gateway/sqlerror"
-	"rangefill/internal/gateway/sqlmemory"
+	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlmemory"
 	"rangefill/internal/sqlengine/sqlparse"
 )
 

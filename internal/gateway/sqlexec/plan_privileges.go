@@ -10,7 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/sqlengine/sqlerror"
 )
 
 // The engine's information_schema asks for unfiltered databases when it lists tables.

@@ -13,8 +13,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"rangefill/internal/gateway/query"
 	"rangefill/internal/gateway/sqltable"
-	"rangefill/internal/sqlengine/query"
 	"rangefill/internal/sqlengine/sqlparse"
 )
 

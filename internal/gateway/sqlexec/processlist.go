@@ -9,8 +9,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
-	"rangefill/internal/gateway/sqlerror"
-	"rangefill/internal/gateway/sqlmemory"
+	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlmemory"
 )
 
 // slowQueryDuration is the value of long_query_time, which cannot be changed.

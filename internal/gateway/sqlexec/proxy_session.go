@@ -13,10 +13,10 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"rangefill/internal/faults"
+	"rangefill/internal/cluster/txn"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/sqlparse"
-	"rangefill/internal/txn"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/gateway/query"
 	"rangefill/internal/gateway/sqltable"
-	"rangefill/internal/sqlengine/query"
+	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlparse"
 )
 

@@ -12,11 +12,11 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/gateway/namedlock"
-	"rangefill/internal/gateway/sqlerror"
-	"rangefill/internal/gateway/sqlmemory"
 	"rangefill/internal/gateway/sqltable"
-	"rangefill/internal/rowcodec"
+	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlmemory"
 	"rangefill/internal/sqlengine/sqlparse"
 )
 

@@ -11,9 +11,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"rangefill/internal/gateway/sqlerror"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/scalar"
+	"rangefill/internal/sqlengine/sqlerror"
 )
 
 // settings are the session variables that every statement reads. The engine keeps them in a map of

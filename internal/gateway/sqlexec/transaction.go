@@ -12,8 +12,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"rangefill/internal/gateway/sqlerror"
 	"rangefill/internal/gateway/sqltable"
+	"rangefill/internal/sqlengine/sqlerror"
 )
 
 const (

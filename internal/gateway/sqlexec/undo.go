@@ -4,8 +4,8 @@ import (
 	"slices"
 	"unicode/utf8"
 
-	"rangefill/internal/gateway/sqlmemory"
 	"rangefill/internal/sqlengine/scalar"
+	"rangefill/internal/sqlengine/sqlmemory"
 
 	"github.com/dolthub/go-mysql-server/sql"
 )

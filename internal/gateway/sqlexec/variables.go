@@ -15,11 +15,11 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/backfill/queue"
-	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/gateway/sqltable"
-	"rangefill/internal/keys"
-	"rangefill/internal/rowcodec"
 	"rangefill/internal/sqlengine/scalar"
+	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlparse"
 )
 

@@ -8,13 +8,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"rangefill/internal/catalog"
-	"rangefill/internal/concurrency"
+	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/txn"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/gateway/accesspath"
-	"rangefill/internal/gateway/sqlerror"
-	"rangefill/internal/keys"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/txn"
+	"rangefill/internal/sqlengine/sqlerror"
 )
 
 // maxConcurrentChecks limits the unique checks of one statement that are in flight.

@@ -6,9 +6,9 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
-	"rangefill/internal/catalog"
-	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlparse"
 )
 

@@ -7,12 +7,12 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"rangefill/internal/cluster/txn"
+	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/gateway/accesspath"
-	"rangefill/internal/gateway/sqlerror"
-	"rangefill/internal/gateway/sqlmemory"
-	"rangefill/internal/rowcodec"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/txn"
+	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlmemory"
 )
 
 // rowOverheadBytes approximates the memory of a rowChange beyond its fields.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/gateway/accesspath"
-	"rangefill/internal/kvclient"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"rangefill/internal/keys"
+	"rangefill/internal/encoding/keys"
 )
 
 // RefreshSnapshot makes the next statement read the latest commits, as READ COMMITTED requires.

@@ -5,8 +5,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"rangefill/internal/cluster/txn"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/txn"
 )
 
 // maxPrefetchedPairCount is the most that is kept of one lookup. A larger one amortizes its own round trips.

@@ -12,9 +12,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
+	"rangefill/internal/cluster/txn"
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/txn"
 )
 
 // A batch of row lookups starts small, because a LIMIT may need few rows, and then doubles.

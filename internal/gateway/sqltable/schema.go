@@ -18,8 +18,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/gateway/accesspath"
-	"rangefill/internal/rowcodec"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -11,12 +11,12 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"rangefill/internal/catalog"
-	"rangefill/internal/concurrency"
+	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/gateway/accesspath"
-	"rangefill/internal/gateway/sqlerror"
-	"rangefill/internal/metakv"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/sqlerror"
 )
 
 // A gateway reserves values in blocks. A block that is used up within busyBlockDuration is followed

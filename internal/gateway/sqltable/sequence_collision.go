@@ -9,8 +9,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"golang.org/x/sync/errgroup"
 
+	"rangefill/internal/cluster/txn"
 	"rangefill/internal/gateway/accesspath"
-	"rangefill/internal/txn"
 )
 
 // ErrGeneratedValueTaken means that a row already has an AUTO_INCREMENT value that the statement

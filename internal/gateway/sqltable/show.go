@@ -9,8 +9,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/information_schema"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
+	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/gateway/accesspath"
-	"rangefill/internal/rowcodec"
 )
 
 // newIndexListing returns the result of SHOW INDEX. The engine's own omits order and visibility.

@@ -9,10 +9,10 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"golang.org/x/sync/errgroup"
 
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/gateway/accesspath"
-	"rangefill/internal/keys"
-	"rangefill/internal/kvclient"
-	"rangefill/internal/metakv"
 )
 
 const (

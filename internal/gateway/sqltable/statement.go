@@ -6,7 +6,7 @@ import (
 	"io"
 	"slices"
 
-	"rangefill/internal/catalog"
+	"rangefill/internal/cluster/catalog"
 )
 
 // StatementKind is what the tables need to know about a statement before it is planned.

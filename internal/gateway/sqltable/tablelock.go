@@ -8,10 +8,10 @@ import (
 	"strings"
 	"time"
 
-	"rangefill/internal/concurrency"
-	"rangefill/internal/gateway/sqlerror"
-	"rangefill/internal/metakv"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/sqlerror"
 )
 
 const (

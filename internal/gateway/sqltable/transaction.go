@@ -9,13 +9,13 @@ import (
 	"sync"
 	"time"
 
-	"rangefill/internal/catalog"
-	"rangefill/internal/concurrency"
-	"rangefill/internal/gateway/sqlerror"
-	"rangefill/internal/kvclient"
-	"rangefill/internal/metaclient"
-	"rangefill/internal/metakv"
-	"rangefill/internal/txn"
+	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/cluster/metaclient"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/cluster/txn"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/sqlengine/sqlerror"
 )
 
 // Cluster is one gateway's access to the catalog and the stores. It is safe for concurrent use.

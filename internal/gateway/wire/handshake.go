@@ -9,7 +9,7 @@ import (
 
 	"github.com/dolthub/vitess/go/mysql"
 
-	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/sqlengine/sqlerror"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 	"net"
 	"slices"
 
-	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/sqlengine/sqlerror"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"sort"
 	"time"
 
-	"rangefill/internal/keys"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
 )
 

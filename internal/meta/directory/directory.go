@@ -19,7 +19,7 @@ import (
 
 	"github.com/google/btree"
 
-	"rangefill/internal/keys"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/keys"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -11,8 +11,8 @@ import (
 	"slices"
 	"time"
 
-	"rangefill/internal/concurrency"
-	"rangefill/internal/metakv"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/platform/concurrency"
 )
 
 const (

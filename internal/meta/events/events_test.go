@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/concurrency"
-	"rangefill/internal/metakv/metakvtest"
+	"rangefill/internal/cluster/metakv/metakvtest"
+	"rangefill/internal/platform/concurrency"
 )
 
 func TestEachChangeIsRecordedOnceAndOldEventsAreDeleted(t *testing.T) {

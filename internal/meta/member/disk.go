@@ -20,8 +20,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"rangefill/internal/concurrency"
-	"rangefill/internal/faults"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/platform/faults"
 )
 
 const (

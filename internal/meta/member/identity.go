@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"rangefill/internal/node"
+	"rangefill/internal/cluster/node"
 )
 
 const (

@@ -16,8 +16,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 
-	"rangefill/internal/concurrency"
-	"rangefill/internal/faults"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/platform/faults"
 )
 
 const (

@@ -14,9 +14,9 @@ import (
 
 	"google.golang.org/grpc"
 
-	"rangefill/internal/concurrency"
-	"rangefill/internal/keys"
-	"rangefill/internal/metaclient"
+	"rangefill/internal/cluster/metaclient"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 )

@@ -10,10 +10,10 @@ import (
 	"sort"
 	"time"
 
-	"rangefill/internal/concurrency"
-	"rangefill/internal/keys"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/meta/placement"
-	"rangefill/internal/metakv"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/concurrency"
-	"rangefill/internal/metakv/metakvtest"
+	"rangefill/internal/cluster/metakv/metakvtest"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -11,9 +11,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"rangefill/internal/concurrency"
-	"rangefill/internal/metakv"
-	"rangefill/internal/metakv/metakvtest"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/cluster/metakv/metakvtest"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -13,10 +13,10 @@ import (
 	"sync"
 	"time"
 
-	"rangefill/internal/concurrency"
+	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/meta/directory"
 	"rangefill/internal/meta/rangeadmin"
-	"rangefill/internal/metakv"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"rangefill/internal/keys"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/meta/directory"
 	"rangefill/internal/meta/placement"
 	"rangefill/internal/meta/registry"

@@ -18,11 +18,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"rangefill/internal/concurrency"
+	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/meta/directory"
 	"rangefill/internal/meta/rangeadmin"
 	"rangefill/internal/meta/registry"
-	"rangefill/internal/metakv"
+	"rangefill/internal/platform/concurrency"
 )
 
 const (

@@ -8,10 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/concurrency"
-	"rangefill/internal/keys"
-	"rangefill/internal/metakv"
-	"rangefill/internal/metakv/metakvtest"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/cluster/metakv/metakvtest"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/platform/concurrency"
 )
 
 // skewedRuntime has a wall clock that a test can move.

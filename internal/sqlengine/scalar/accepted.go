@@ -11,7 +11,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
-	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/sqlengine/sqlerror"
 )
 
 // acceptedText has lines of the form "construct<TAB>role<TAB>kind kind ...". TestMatrix generates it.

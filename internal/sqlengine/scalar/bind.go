@@ -18,7 +18,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/sqlengine/sqlerror"
 )
 
 var functions = mergeDefinitions(numericFunctions, controlFunctions, stringFunctions, encodingFunctions, patternFunctions, calendarFunctions, jsonFunctions)

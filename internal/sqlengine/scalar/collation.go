@@ -11,7 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"golang.org/x/text/unicode/norm"
 
-	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/sqlengine/sqlerror"
 )
 
 const defaultCollation = sql.Collation_utf8mb4_0900_ai_ci

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/sqlengine/sqlerror"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"

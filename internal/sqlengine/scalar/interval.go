@@ -11,7 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/sqlengine/sqlerror"
 )
 
 // intervalField is a unit of an INTERVAL. Its length is in months or in microseconds.

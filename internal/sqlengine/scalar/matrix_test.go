@@ -14,7 +14,7 @@ import (
 	"strings"
 	"testing"
 
-	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/sqlengine/sqlerror"
 )
 
 var (

@@ -7,7 +7,7 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/sqlengine/sqlerror"
 )
 
 const maxLockNameLength = 64

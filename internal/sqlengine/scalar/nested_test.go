@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/sqlengine/sqlerror"
 )
 
 var (

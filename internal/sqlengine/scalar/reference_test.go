@@ -11,7 +11,7 @@ import (
 
 	"github.com/go-sql-driver/mysql"
 
-	"rangefill/internal/localcluster/mysqltest"
+	"rangefill/internal/operator/localcluster/mysqltest"
 )
 
 // startReference starts MySQL with the table edge_values, whose one row has a column for each value.

@@ -10,8 +10,8 @@ import (
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"rangefill/internal/gateway/sqlerror"
-	"rangefill/internal/gateway/sqlmemory"
+	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlmemory"
 )
 
 const (

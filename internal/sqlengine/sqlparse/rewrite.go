@@ -3,7 +3,7 @@ package sqlparse
 import (
 	"strings"
 
-	"rangefill/internal/gateway/sqlerror"
+	"rangefill/internal/sqlengine/sqlerror"
 )
 
 // The parser has no quantified comparisons, so ANY (SELECT ...) and ALL (SELECT ...) become calls of these functions.

@@ -17,8 +17,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"rangefill/internal/concurrency"
-	"rangefill/internal/pacing"
+	"rangefill/internal/cluster/pacing"
+	"rangefill/internal/platform/concurrency"
 )
 
 const (

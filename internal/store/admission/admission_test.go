@@ -6,8 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"rangefill/internal/concurrency"
-	"rangefill/internal/pacing"
+	"rangefill/internal/cluster/pacing"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 
 	"github.com/stretchr/testify/require"

@@ -16,7 +16,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"rangefill/internal/faults"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
 

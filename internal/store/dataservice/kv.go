@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"rangefill/internal/faults"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/mvcc"
 	"rangefill/internal/store/replica"

@@ -4,7 +4,7 @@ import (
 	"context"
 	"sync"
 
-	"rangefill/internal/concurrency"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 )

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"rangefill/internal/concurrency"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 

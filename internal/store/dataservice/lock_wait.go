@@ -7,7 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"rangefill/internal/concurrency"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -9,9 +9,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"rangefill/internal/concurrency"
-	"rangefill/internal/faults"
-	"rangefill/internal/metakv"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/mvcc"
 )

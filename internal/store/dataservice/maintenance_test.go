@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/keys"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/encoding/segment"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/segment"
 	"rangefill/internal/store/mvcc"
 	"rangefill/internal/store/rangestate"
 )
@@ -40,7 +40,7 @@ func TestCompactedDeltaLeavesTheDisk(t *testing.T) {
 
 func TestMigrationWaitsForTheSealAndRecordsItsEnd(t *testing.T) {
 	store := startStores(t)[0]
-	data, err := os.ReadFile("../../segment/testdata/version2-wide.segment")
+	data, err := os.ReadFile("../../encoding/segment/testdata/version2-wide.segment")
 	require.NoError(t, err)
 	file := &pb.FileReference{Name: "old", SizeBytes: uint64(len(data)), Checksum: segment.Checksum(data)}
 	require.Zero(t, store.putFile(&pb.PutFileRequest{File: file}, data))

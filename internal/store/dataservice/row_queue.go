@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"rangefill/internal/concurrency"
+	"rangefill/internal/platform/concurrency"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/concurrency"
+	"rangefill/internal/platform/concurrency"
 )
 
 type manualClock struct {

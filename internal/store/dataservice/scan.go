@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"rangefill/internal/block"
-	"rangefill/internal/concurrency"
-	"rangefill/internal/faults"
+	"rangefill/internal/encoding/block"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/mvcc"
 	"rangefill/internal/store/rangestate"

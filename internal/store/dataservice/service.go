@@ -23,9 +23,9 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
-	"rangefill/internal/concurrency"
-	"rangefill/internal/metakv"
-	"rangefill/internal/pacing"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/cluster/pacing"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/admission"

@@ -11,12 +11,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/block"
-	"rangefill/internal/concurrency"
-	"rangefill/internal/keys"
-	"rangefill/internal/metakv"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/encoding/block"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/encoding/segment"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/segment"
 	"rangefill/internal/store/replica"
 )
 

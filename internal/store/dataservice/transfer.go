@@ -8,7 +8,7 @@ import (
 	"slices"
 	"sync"
 
-	"rangefill/internal/faults"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/files"
 )

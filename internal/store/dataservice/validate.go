@@ -3,8 +3,8 @@ package dataservice
 import (
 	"errors"
 
-	"rangefill/internal/keys"
-	"rangefill/internal/packedrow"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/encoding/packedrow"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/files"
 )

@@ -10,9 +10,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/concurrency"
+	"rangefill/internal/encoding/segment"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/segment"
 )
 
 const testJobID = 7

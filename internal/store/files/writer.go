@@ -10,9 +10,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
-	"rangefill/internal/faults"
+	"rangefill/internal/encoding/segment"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/segment"
 )
 
 // SmallWriteBytes exceeds the size of every inline file.

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"rangefill/internal/concurrency"
-	"rangefill/internal/faults"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -21,7 +21,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"rangefill/internal/concurrency"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/raftlog"
 )

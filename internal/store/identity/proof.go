@@ -1,7 +1,7 @@
 package identity
 
 import (
-	"rangefill/internal/faults"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/raftlog"
 )

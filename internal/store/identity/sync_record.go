@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"unsafe"
 
-	"rangefill/internal/faults"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/store/raftlog"
 )
 

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"rangefill/internal/keys"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/membership"
 	"rangefill/internal/store/raftcommand"

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"rangefill/internal/keys"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/raftlog"
 )

@@ -6,7 +6,7 @@ import (
 	"log/slog"
 	"math"
 
-	"rangefill/internal/keys"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/raftlog"
 )

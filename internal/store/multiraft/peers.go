@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"rangefill/internal/faults"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -10,7 +10,7 @@ import (
 	"maps"
 	"slices"
 
-	"rangefill/internal/faults"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/membership"
 )

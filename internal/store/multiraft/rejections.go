@@ -1,7 +1,7 @@
 package multiraft
 
 import (
-	"rangefill/internal/keys"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
 )
 

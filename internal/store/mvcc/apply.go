@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"rangefill/internal/packedrow"
+	"rangefill/internal/encoding/packedrow"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/rangestate"
 )

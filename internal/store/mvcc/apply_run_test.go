@@ -8,8 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/keys"
-	"rangefill/internal/packedrow"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/encoding/packedrow"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"sort"
 
-	"rangefill/internal/block"
-	"rangefill/internal/packedrow"
+	"rangefill/internal/encoding/block"
+	"rangefill/internal/encoding/packedrow"
+	"rangefill/internal/encoding/segment"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/segment"
 )
 
 // A chunk ends at the first of these limits.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"rangefill/internal/block"
+	"rangefill/internal/encoding/block"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/rangestate"
 )

@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
-	"rangefill/internal/packedrow"
+	"rangefill/internal/encoding/packedrow"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -8,8 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"rangefill/internal/encoding/segment"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/segment"
 	"rangefill/internal/store/rangestate"
 )
 

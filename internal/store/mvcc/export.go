@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"fmt"
 
-	"rangefill/internal/block"
+	"rangefill/internal/encoding/block"
+	"rangefill/internal/encoding/segment"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/segment"
 	"rangefill/internal/store/files"
 )
 

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"syscall"
 
-	"rangefill/internal/block"
-	"rangefill/internal/packedrow"
+	"rangefill/internal/encoding/block"
+	"rangefill/internal/encoding/packedrow"
+	"rangefill/internal/encoding/segment"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/segment"
 	"rangefill/internal/store/files"
 )
 

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"rangefill/internal/keys"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/rangestate"
 )

@@ -3,9 +3,9 @@ package mvcc
 import (
 	"errors"
 
-	"rangefill/internal/packedrow"
+	"rangefill/internal/encoding/packedrow"
+	"rangefill/internal/encoding/segment"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/segment"
 )
 
 // errRewriteNeeded ends an attempt to write a patch file.

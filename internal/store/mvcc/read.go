@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"errors"
 
-	"rangefill/internal/keys"
-	"rangefill/internal/packedrow"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/encoding/packedrow"
+	"rangefill/internal/encoding/segment"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/segment"
 	"rangefill/internal/store/rangestate"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"rangefill/internal/packedrow"
+	"rangefill/internal/encoding/packedrow"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -6,8 +6,8 @@ import (
 	"math"
 	"slices"
 
-	"rangefill/internal/keys"
-	"rangefill/internal/packedrow"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/encoding/packedrow"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -4,8 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"rangefill/internal/encoding/segment"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/segment"
 )
 
 // RewriteFiles gives a new main file to each segment whose file is named in fileNames or has an outdated

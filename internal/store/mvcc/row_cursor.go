@@ -5,9 +5,9 @@ import (
 	"errors"
 	"slices"
 
-	"rangefill/internal/packedrow"
+	"rangefill/internal/encoding/packedrow"
+	"rangefill/internal/encoding/segment"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/segment"
 	"rangefill/internal/store/rangestate"
 )
 

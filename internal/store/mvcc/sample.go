@@ -9,8 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/zeebo/xxh3"
 
-	"rangefill/internal/block"
-	"rangefill/internal/packedrow"
+	"rangefill/internal/encoding/block"
+	"rangefill/internal/encoding/packedrow"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/rangestate"
 )

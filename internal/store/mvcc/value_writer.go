@@ -4,8 +4,8 @@ import (
 	"math"
 	"sync"
 
-	"rangefill/internal/keys"
-	"rangefill/internal/packedrow"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/encoding/packedrow"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/rangestate"
 )

@@ -14,9 +14,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/keys"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/encoding/segment"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/segment"
 	"rangefill/internal/store/rangestate"
 )
 
@@ -236,7 +236,7 @@ func TestSampleSeesChangesInDeltaAndInPatchFiles(t *testing.T) {
 
 func TestMigrationKeepsRowsAndFence(t *testing.T) {
 	store, state := openMemoryStore(t), makeState()
-	data, err := os.ReadFile("../../segment/testdata/version2-wide.segment")
+	data, err := os.ReadFile("../../encoding/segment/testdata/version2-wide.segment")
 	require.NoError(t, err)
 	part := &pb.Segment{Span: state.Range.Span, Timestamp: 5, FencingToken: 7, Sequence: 9}
 	part.File, err = store.engine.ImportSegment(data)

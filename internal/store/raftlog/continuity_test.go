@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/concurrency"
+	"rangefill/internal/platform/concurrency"
 )
 
 func openDatabaseAndWAL(t *testing.T, fileSystem vfs.FS) (*pebble.DB, *WAL, error) {

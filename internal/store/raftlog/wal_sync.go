@@ -6,7 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"rangefill/internal/faults"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/store/files"
 )
 

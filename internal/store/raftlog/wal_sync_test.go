@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/poller"
+	"rangefill/internal/platform/poller"
 	"rangefill/internal/store/files"
 )
 

@@ -15,7 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc"
 
-	"rangefill/internal/metaclient"
+	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/replica"

@@ -13,7 +13,7 @@ import (
 	"slices"
 	"sort"
 
-	"rangefill/internal/faults"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
 

@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"rangefill/internal/faults"
-	"rangefill/internal/keys"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/membership"
 	"rangefill/internal/store/multiraft"

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"rangefill/internal/concurrency"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/multiraft"
 )

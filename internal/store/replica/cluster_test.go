@@ -20,8 +20,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/concurrency"
-	"rangefill/internal/keys"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/membership"
 	"rangefill/internal/store/multiraft"

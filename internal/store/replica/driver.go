@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 
-	"rangefill/internal/faults"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/membership"
 	"rangefill/internal/store/multiraft"

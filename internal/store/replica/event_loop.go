@@ -11,7 +11,7 @@ import (
 	"errors"
 	"time"
 
-	"rangefill/internal/concurrency"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/store/multiraft"
 )
 

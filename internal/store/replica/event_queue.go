@@ -3,7 +3,7 @@ package replica
 import (
 	"sync"
 
-	"rangefill/internal/concurrency"
+	"rangefill/internal/platform/concurrency"
 )
 
 // eventQueue holds the events and the role of the event loop. Its length is bounded by the senders' flow control.

@@ -3,7 +3,7 @@ package replica
 import (
 	"sync"
 
-	"rangefill/internal/concurrency"
+	"rangefill/internal/platform/concurrency"
 )
 
 // mailbox is a queue whose senders never block. Its length is bounded by their own flow control.

@@ -19,7 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"rangefill/internal/concurrency"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/multiraft"
 	"rangefill/internal/store/raftlog"

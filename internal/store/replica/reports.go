@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"rangefill/internal/concurrency"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/multiraft"
 )

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"rangefill/internal/faults"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/multiraft"
 	"rangefill/internal/store/raftcommand"

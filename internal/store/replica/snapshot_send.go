@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"rangefill/internal/concurrency"
-	"rangefill/internal/keys"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/multiraft"
 )

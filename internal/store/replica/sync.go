@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"rangefill/internal/concurrency"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/membership"
 	"rangefill/internal/store/multiraft"

@@ -18,7 +18,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"rangefill/internal/faults"
+	"rangefill/internal/platform/faults"
 )
 
 // Keys are hashed to slots. A collision causes a needless refusal or wait.

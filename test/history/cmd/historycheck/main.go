@@ -16,8 +16,8 @@ import (
 	"syscall"
 	"time"
 
-	"rangefill/internal/metaclient"
-	"rangefill/internal/node"
+	"rangefill/internal/cluster/metaclient"
+	"rangefill/internal/cluster/node"
 	"rangefill/internal/rpc"
 	"rangefill/test/history"
 )

@@ -1,0 +1,212 @@
+// Package catalog keeps databases and versioned table schemas in etcd, and the schema leases under
+// which gateways use them. It runs on a concurrency.Runtime, so that a simulation can drive it.
+//
+// Invariants:
+//   - A lease is granted or renewed only while its version is current.
+//   - Version v+1 is published only after every lease below v was released or has expired, so at most
+//     two adjacent versions are in use.
+//   - Expiry is an oracle timestamp. A transaction's start and commit timestamps are below the expiry
+//     of its lease, and its start timestamp is at or above the version's activation timestamp.
+//   - A keyspace's record is permanent while a table refers to it, and is dropped afterwards.
+//   - Database and table names are compared without regard to case.
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"strings"
+	"time"
+
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/cluster/txn"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc/pb"
+)
+
+// The errors below are wrapped with the object's name.
+var (
+	ErrDatabaseNotFound = errors.New("database not found")
+	ErrDatabaseExists   = errors.New("database exists")
+	// ErrTableNotFound also covers a table whose drop has started.
+	ErrTableNotFound = errors.New("table not found")
+	ErrTableExists   = errors.New("table exists")
+	// ErrTableBusy means that an index of the table is being built or dropped, or that it is offline.
+	ErrTableBusy = errors.New("another schema change is in progress")
+	// ErrConflict means that a publication's table version or one of its conditions no longer holds.
+	ErrConflict = errors.New("concurrent catalog change")
+	// ErrSchemaChanged means that a transaction must start again with a new timestamp.
+	ErrSchemaChanged = errors.New("the schema changed during the transaction")
+)
+
+const (
+	// catalogPrefix holds what gateways cache.
+	catalogPrefix  = "catalog/"
+	databasePrefix = catalogPrefix + "databases/"
+	tablePrefix    = catalogPrefix + "tables/"
+	// namePrefix maps DATABASE/TABLE to a table id.
+	namePrefix = "table-names/"
+	// creationTokenPrefix maps a database to a random token that identifies the call that created it.
+	creationTokenPrefix = "database-creation-tokens/"
+	// formerNamePrefix maps the old name of a renamed table to "TABLE VERSION" while gateways may use it.
+	formerNamePrefix = "former-table-names/"
+	// offlinePrefix marks the offline tables, so that anybody can finish a drop or
+	// undo a replacement whose process died. A replacement is live while its replacerPrefix key exists.
+	offlinePrefix   = "offline-tables/"
+	droppingPrefix  = offlinePrefix + "dropping/"
+	replacingPrefix = offlinePrefix + "replacing/"
+	replacerPrefix  = "table-replacers/"
+	// leasePrefix holds TABLE/VERSION/GRANT/EXPIRY keys without values.
+	leasePrefix = "schema-leases/"
+
+	commitTimeout = 5 * time.Second
+	// sessionTTL is how long the keyspaces of a CREATE TABLE or a replacement outlive its process.
+	sessionTTL = 15 * time.Second
+)
+
+func escapeName(name string) string { return url.PathEscape(strings.ToLower(name)) }
+
+func makeDatabaseKey(database string) string { return databasePrefix + escapeName(database) }
+
+func makeCreationTokenKey(database string) string { return creationTokenPrefix + escapeName(database) }
+
+func makeNamePrefix(database string) string { return namePrefix + escapeName(database) + "/" }
+
+func makeNameKey(database, table string) string { return makeNamePrefix(database) + escapeName(table) }
+
+func makeIDKey(prefix string, tableID uint64) string { return fmt.Sprintf("%s%020d", prefix, tableID) }
+
+// MakeSequencePrefix returns the etcd prefix for the AUTO_INCREMENT counters of a keyspace of rows.
+// The catalog deletes it when it drops the keyspace.
+func MakeSequencePrefix(keyspaceID uint32) string {
+	return fmt.Sprintf("%s%d/", metakv.SequencePrefix, keyspaceID)
+}
+
+// Cluster is the part of the meta leader that the catalog needs; *metaclient.Client implements it.
+type Cluster interface {
+	GetTimestamp(ctx context.Context) (uint64, error)
+	CreateKeyspace(ctx context.Context, lease metakv.LeaseID, splitSuffixes [][]byte, isSealed bool) (uint32, error)
+}
+
+// Catalog reads and changes the catalog. It caches nothing, and is safe for concurrent use. Every
+// method retries until its context ends.
+type Catalog struct {
+	runtime concurrency.Runtime
+	store   metakv.Store
+	cluster Cluster
+}
+
+// New returns a Catalog.
+func New(runtime concurrency.Runtime, store metakv.Store, cluster Cluster) *Catalog {
+	return &Catalog{runtime: runtime, store: store, cluster: cluster}
+}
+
+// commitOperations repeats an etcd transaction until it gets an answer. If isAmbiguous, an earlier attempt may
+// be the reason why the conditions failed.
+func (catalog *Catalog) commitOperations(ctx context.Context, conditions []metakv.Condition, operations ...metakv.Operation) (result metakv.CommitResult, isAmbiguous bool, err error) {
+	var backoff concurrency.Backoff
+	for ; ; isAmbiguous = true {
+		attemptContext, cancel := catalog.runtime.WithTimeout(ctx, commitTimeout)
+		result, err = catalog.store.Commit(attemptContext, conditions, operations...)
+		cancel()
+		if err == nil || errors.Is(err, metakv.ErrLeaseNotFound) || errors.Is(err, metakv.ErrInvalidTransaction) {
+			return result, isAmbiguous, err
+		}
+		if backoff.Wait(ctx, catalog.runtime) != nil {
+			return result, true, errors.Join(ctx.Err(), err)
+		}
+	}
+}
+
+// CreateDatabase fails with ErrDatabaseExists, or with txn.ErrOutcomeUnknown if it may have been applied.
+func (catalog *Catalog) CreateDatabase(ctx context.Context, database *pb.Database) error {
+	value, err := database.MarshalVT()
+	if err != nil {
+		return err
+	}
+	key := makeDatabaseKey(database.Name)
+	existing, err := catalog.store.Get(ctx, key)
+	if err != nil {
+		return err
+	}
+	existsError := fmt.Errorf("%w: %s", ErrDatabaseExists, database.Name)
+	if existing.Exists() {
+		return existsError
+	}
+	tokenKey, token := makeCreationTokenKey(database.Name), fmt.Sprintf("%016x", catalog.runtime.Uint64())
+	result, isAmbiguous, err := catalog.commitOperations(ctx, []metakv.Condition{metakv.RequireAbsent(key)}, metakv.Put(key, value), metakv.Put(tokenKey, []byte(token)))
+	if err != nil || result.IsApplied {
+		return err
+	}
+	if !isAmbiguous {
+		return existsError
+	}
+	// Another token does not prove failure: the database may have been dropped and created again.
+	if stored, err := catalog.store.Get(ctx, tokenKey); err != nil || string(stored.Value) != token {
+		return errors.Join(fmt.Errorf("%w: create database %s", txn.ErrOutcomeUnknown, database.Name), err)
+	}
+	return nil
+}
+
+// DropDatabase drops a database and its tables. An interrupted call leaves some of the tables.
+func (catalog *Catalog) DropDatabase(ctx context.Context, database string) error {
+	if _, err := catalog.GetDatabase(ctx, database); err != nil {
+		return err
+	}
+	for {
+		names, _, err := catalog.store.List(ctx, makeNamePrefix(database))
+		if err != nil {
+			return err
+		}
+		for _, entry := range names {
+			tableID, err := metakv.DecodeNumber(entry)
+			if err == nil {
+				err = catalog.dropTableByID(ctx, tableID, entry.Key)
+			}
+			if err != nil && !errors.Is(err, ErrTableNotFound) {
+				return err
+			}
+		}
+		result, _, err := catalog.commitOperations(ctx, []metakv.Condition{metakv.RequireEmptyPrefix(makeNamePrefix(database))},
+			metakv.Delete(makeDatabaseKey(database)), metakv.Delete(makeCreationTokenKey(database)))
+		if err != nil || result.IsApplied {
+			return err
+		}
+	}
+}
+
+func decodeDatabase(entry metakv.Entry) (*pb.Database, error) {
+	database := new(pb.Database)
+	if err := database.UnmarshalVT(entry.Value); err != nil {
+		return nil, fmt.Errorf("decode %s: %w", entry.Key, err)
+	}
+	return database, nil
+}
+
+// GetDatabase fails with ErrDatabaseNotFound.
+func (catalog *Catalog) GetDatabase(ctx context.Context, name string) (*pb.Database, error) {
+	entry, err := catalog.store.Get(ctx, makeDatabaseKey(name))
+	if err != nil {
+		return nil, err
+	}
+	if !entry.Exists() {
+		return nil, fmt.Errorf("%w: %s", ErrDatabaseNotFound, name)
+	}
+	return decodeDatabase(entry)
+}
+
+// ListDatabases returns all databases.
+func (catalog *Catalog) ListDatabases(ctx context.Context) ([]*pb.Database, error) {
+	entries, _, err := catalog.store.List(ctx, databasePrefix)
+	if err != nil {
+		return nil, err
+	}
+	databases := make([]*pb.Database, len(entries))
+	for index, entry := range entries {
+		if databases[index], err = decodeDatabase(entry); err != nil {
+			return nil, err
+		}
+	}
+	return databases, nil
+}

@@ -1,0 +1,373 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/platform/faults"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	// DefaultLeaseTTL is how long a dead gateway or an open transaction delays a schema change.
+	DefaultLeaseTTL = 10 * time.Second
+	renewalsPerTTL  = 4
+	// maxIdleRenewalCount is the number of renewals without a transaction after which a lease is released.
+	maxIdleRenewalCount = 120
+	renewalParallelism  = 16
+	// successorTimeout limits how long a lease stays in use after its version was replaced.
+	successorTimeout = time.Second
+	recoveryInterval = 5 * time.Second
+)
+
+// Lease is a gateway's right to use one version of a table. The transactions that use the version
+// share it, so a *Lease can serve as the key of a cache.
+type Lease struct {
+	Table Table
+
+	manager     *LeaseManager
+	name        tableName
+	grantPrefix string
+	// expiryTimestamp is 0 until the grant is confirmed.
+	expiryTimestamp atomic.Uint64
+
+	// The manager's mutex guards the fields below.
+	referenceCount   int
+	idleRenewalCount int
+	// isSuperseded stops new references. The last reference then releases the lease.
+	isSuperseded bool
+	// hasSuccessor means that the grant for the next version is in progress.
+	hasSuccessor bool
+}
+
+// CheckTimestamp fails with ErrSchemaChanged unless a transaction may commit at timestamp. The
+// caller holds a reference.
+func (lease *Lease) CheckTimestamp(timestamp uint64) error {
+	if expiry := lease.expiryTimestamp.Load(); timestamp >= expiry {
+		return fmt.Errorf("%w: the lease on version %d of %s expired (timestamp=%d, expected < %d)",
+			ErrSchemaChanged, lease.Table.Version, lease.Table.GetQualifiedName(), timestamp, expiry)
+	}
+	return nil
+}
+
+// Release returns the reference from one Acquire. The transaction has finished its commit.
+func (lease *Lease) Release() {
+	manager := lease.manager
+	manager.condition.Lock()
+	defer manager.condition.Unlock()
+	lease.referenceCount--
+	if lease.referenceCount == 0 && lease.isSuperseded {
+		manager.startDeletion(lease)
+	}
+}
+
+type tableName struct{ database, table string }
+
+func makeTableName(database, table string) tableName {
+	return tableName{database: strings.ToLower(database), table: strings.ToLower(table)}
+}
+
+// LeaseManager caches the catalog for one gateway. It makes no etcd request for a transaction on a
+// table in recent use. Its watch only speeds up schema changes; safety rests on the leases.
+type LeaseManager struct {
+	catalog *Catalog
+	ttl     time.Duration
+	mirror  *metakv.Mirror
+
+	// condition guards the fields below.
+	condition *concurrency.Condition
+	// leases holds the leases that are not superseded.
+	leases map[tableName]*Lease
+	// loadingNames holds the names for which a grant or an urgent renewal is in progress.
+	loadingNames  map[tableName]bool
+	deletionCount int
+}
+
+// NewLeaseManager returns a manager whose leases last ttl (0 = DefaultLeaseTTL). The caller runs Run.
+func NewLeaseManager(catalog *Catalog, ttl time.Duration) *LeaseManager {
+	if ttl == 0 {
+		ttl = DefaultLeaseTTL
+	}
+	manager := &LeaseManager{
+		catalog: catalog, ttl: ttl, condition: concurrency.NewCondition(catalog.runtime),
+		leases: map[tableName]*Lease{}, loadingNames: map[tableName]bool{},
+	}
+	manager.mirror = metakv.NewMirror(catalog.runtime, catalog.store, catalogPrefix, manager.handleChanges)
+	return manager
+}
+
+// Run renews leases, follows the catalog and recovers from interrupted drops until ctx ends. It then
+// releases the leases that no transaction uses.
+func (manager *LeaseManager) Run(ctx context.Context) {
+	runtime := manager.catalog.runtime
+	group, _ := concurrency.NewGroup(ctx, runtime, 0)
+	group.Go(func() error {
+		manager.mirror.Run(ctx)
+		return nil
+	})
+	group.Go(func() error {
+		for concurrency.Sleep(ctx, runtime, recoveryInterval) == nil {
+			if err := manager.catalog.recoverOfflineTables(ctx); err != nil && ctx.Err() == nil {
+				slog.Warn("failed to recover offline tables", "error", err)
+			}
+		}
+		return nil
+	})
+	for concurrency.Sleep(ctx, runtime, manager.ttl/renewalsPerTTL) == nil {
+		manager.renewLeases(ctx)
+	}
+	_ = group.Wait()
+	ctx, cancel := runtime.WithTimeout(context.WithoutCancel(ctx), time.Second)
+	defer cancel()
+	manager.condition.Lock()
+	defer manager.condition.Unlock()
+	for _, lease := range manager.listLeases() {
+		manager.supersedeLease(lease)
+	}
+	_ = manager.condition.WaitUntil(ctx, func() bool { return manager.deletionCount == 0 })
+}
+
+// GetDatabase is Catalog.GetDatabase without an etcd request for a database that exists. It may
+// return a database that another gateway dropped a moment ago.
+func (manager *LeaseManager) GetDatabase(ctx context.Context, name string) (*pb.Database, error) {
+	if entry := manager.mirror.Get(makeDatabaseKey(name)); entry.Exists() {
+		return decodeDatabase(entry)
+	}
+	return manager.catalog.GetDatabase(ctx, name)
+}
+
+// GetTable is Catalog.GetTable without an etcd request for a table in recent use. The result may
+// be outdated and is protected by no lease, so it serves only to describe the table.
+func (manager *LeaseManager) GetTable(ctx context.Context, database, table string) (Table, error) {
+	manager.condition.Lock()
+	lease := manager.leases[makeTableName(database, table)]
+	manager.condition.Unlock()
+	if lease != nil {
+		return lease.Table, nil
+	}
+	return manager.catalog.GetTable(ctx, database, table)
+}
+
+// Acquire returns a reference to the table's version for a transaction that started at
+// startTimestamp. It waits while a bulk load has the table offline. It fails with ErrTableNotFound,
+// or with ErrSchemaChanged if the version is newer than the transaction.
+func (manager *LeaseManager) Acquire(ctx context.Context, database, table string, startTimestamp uint64) (*Lease, error) {
+	name := makeTableName(database, table)
+	manager.condition.Lock()
+	defer manager.condition.Unlock()
+	for {
+		lease := manager.leases[name]
+		if lease != nil && startTimestamp < lease.expiryTimestamp.Load() {
+			if startTimestamp < lease.Table.ActivationTimestamp && !faults.IsDisabled(faults.ActivationTimestamp) {
+				return nil, fmt.Errorf("%w: version %d of %s is newer than the transaction's snapshot",
+					ErrSchemaChanged, lease.Table.Version, lease.Table.GetQualifiedName())
+			}
+			lease.referenceCount++
+			lease.idleRenewalCount = 0
+			return lease, nil
+		}
+		var err error
+		if manager.loadingNames[name] {
+			err = manager.condition.WaitUntil(ctx, func() bool { return !manager.loadingNames[name] })
+		} else {
+			manager.loadingNames[name] = true
+			manager.condition.Unlock()
+			err = manager.loadLease(ctx, name, lease)
+			manager.condition.Lock()
+			delete(manager.loadingNames, name)
+			manager.condition.Broadcast()
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// loadLease renews expired, or if it is nil requests a lease on the table's current version. It may
+// return nil without a lease, and is then called again.
+func (manager *LeaseManager) loadLease(ctx context.Context, name tableName, expired *Lease) error {
+	if expired != nil {
+		return manager.extendLease(ctx, expired)
+	}
+	table, err := manager.catalog.GetTable(ctx, name.database, name.table)
+	if err != nil {
+		return err
+	}
+	if table.IsOffline {
+		_, err = manager.catalog.waitUntilOnline(ctx, table.TableId)
+		return err
+	}
+	lease, err := manager.newLease(ctx, table)
+	if err != nil {
+		return err
+	}
+	// The lease is registered before its grant, so that the watch cannot miss the next version.
+	manager.condition.Lock()
+	manager.registerLease(lease)
+	manager.condition.Unlock()
+	return manager.extendLease(ctx, lease)
+}
+
+// newLease returns a lease that is not granted yet.
+func (manager *LeaseManager) newLease(ctx context.Context, table Table) (*Lease, error) {
+	grantTimestamp, err := manager.catalog.cluster.GetTimestamp(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &Lease{
+		Table: table, manager: manager, name: makeTableName(table.Database, table.Name),
+		grantPrefix: makeGrantPrefix(table.TableId, table.Version, grantTimestamp),
+	}, nil
+}
+
+// registerLease makes new transactions use lease. The caller holds the mutex.
+func (manager *LeaseManager) registerLease(lease *Lease) {
+	if previous := manager.leases[lease.name]; previous != nil {
+		manager.supersedeLease(previous)
+	}
+	manager.leases[lease.name] = lease
+}
+
+// extendLease moves the lease's expiry to one TTL from now, or supersedes it if its version is no
+// longer current. Extending an expired lease is safe, because nobody waits for a current version.
+func (manager *LeaseManager) extendLease(ctx context.Context, lease *Lease) error {
+	// The reference orders the lease's deletion after this write.
+	manager.condition.Lock()
+	lease.referenceCount++
+	manager.condition.Unlock()
+	defer lease.Release()
+	currentTimestamp, err := manager.catalog.cluster.GetTimestamp(ctx)
+	if err != nil {
+		return err
+	}
+	previousExpiry, expiry := lease.expiryTimestamp.Load(), keys.AddDuration(currentTimestamp, manager.ttl)
+	if expiry <= previousExpiry {
+		return nil
+	}
+	result, _, err := manager.catalog.commitOperations(ctx, []metakv.Condition{lease.Table.RequireCurrent()},
+		metakv.Put(lease.grantPrefix+strconv.FormatUint(expiry, 10), nil), metakv.Delete(lease.grantPrefix+strconv.FormatUint(previousExpiry, 10)))
+	if err != nil {
+		return err
+	}
+	manager.condition.Lock()
+	defer manager.condition.Unlock()
+	if result.IsApplied {
+		lease.expiryTimestamp.Store(max(expiry, lease.expiryTimestamp.Load()))
+	} else {
+		manager.supersedeLease(lease)
+	}
+	return nil
+}
+
+func (manager *LeaseManager) renewLeases(ctx context.Context) {
+	var renewedLeases []*Lease
+	manager.condition.Lock()
+	for _, lease := range manager.listLeases() {
+		if lease.idleRenewalCount++; lease.idleRenewalCount > maxIdleRenewalCount && lease.referenceCount == 0 {
+			manager.supersedeLease(lease)
+		} else if !manager.loadingNames[lease.name] {
+			renewedLeases = append(renewedLeases, lease)
+		}
+	}
+	manager.condition.Unlock()
+	ctx, cancel := manager.catalog.runtime.WithTimeout(ctx, manager.ttl/2)
+	defer cancel()
+	group, _ := concurrency.NewGroup(ctx, manager.catalog.runtime, renewalParallelism)
+	for _, lease := range renewedLeases {
+		group.Go(func() error { return manager.extendLease(ctx, lease) })
+	}
+	if err := group.Wait(); err != nil && !errors.Is(err, context.Canceled) {
+		slog.Warn("failed to renew schema leases", "error", err)
+	}
+}
+
+// listLeases returns the leases in a deterministic order. The caller holds the mutex.
+func (manager *LeaseManager) listLeases() []*Lease {
+	return slices.SortedFunc(maps.Values(manager.leases), func(left, right *Lease) int { return strings.Compare(left.grantPrefix, right.grantPrefix) })
+}
+
+// handleChanges replaces or supersedes the leases on tables that have a newer version or are gone.
+func (manager *LeaseManager) handleChanges(changes []metakv.Entry) {
+	changesByKey := make(map[string]metakv.Entry, len(changes))
+	for _, entry := range changes {
+		changesByKey[entry.Key] = entry
+	}
+	manager.condition.Lock()
+	defer manager.condition.Unlock()
+	for _, lease := range manager.listLeases() {
+		entry, isChanged := changesByKey[makeIDKey(tablePrefix, lease.Table.TableId)]
+		if !isChanged || (entry.Exists() && entry.ModRevision <= lease.Table.Revision) {
+			continue
+		}
+		next, err := decodeTable(entry)
+		isBusy := lease.idleRenewalCount <= 1
+		if isBusy && !lease.hasSuccessor && entry.Exists() && err == nil && !next.IsOffline && makeTableName(next.Database, next.Name) == lease.name {
+			lease.hasSuccessor = true
+			manager.catalog.runtime.Go(func() { manager.replaceLease(lease, next) })
+		} else {
+			manager.supersedeLease(lease)
+		}
+	}
+}
+
+// replaceLease obtains the lease on the next version while transactions still use the previous one,
+// so that a schema change stalls none of them.
+func (manager *LeaseManager) replaceLease(previous *Lease, next Table) {
+	ctx, cancel := manager.catalog.runtime.WithTimeout(context.Background(), successorTimeout)
+	defer cancel()
+	successor, err := manager.newLease(ctx, next)
+	if err == nil {
+		err = manager.extendLease(ctx, successor)
+	}
+	manager.condition.Lock()
+	defer manager.condition.Unlock()
+	// If the watch has seen yet another version, it has superseded previous.
+	if err == nil && !successor.isSuperseded && !previous.isSuperseded {
+		manager.registerLease(successor)
+		return
+	}
+	manager.supersedeLease(previous)
+	if successor != nil {
+		manager.supersedeLease(successor)
+	}
+}
+
+// supersedeLease keeps new transactions from using the lease. The caller holds the mutex.
+func (manager *LeaseManager) supersedeLease(lease *Lease) {
+	if lease.isSuperseded {
+		return
+	}
+	lease.isSuperseded = true
+	if manager.leases[lease.name] == lease {
+		delete(manager.leases, lease.name)
+	}
+	if lease.referenceCount == 0 {
+		manager.startDeletion(lease)
+	}
+}
+
+// startDeletion removes an unused, superseded lease from etcd. The caller holds the mutex.
+func (manager *LeaseManager) startDeletion(lease *Lease) {
+	manager.deletionCount++
+	manager.catalog.runtime.Go(func() {
+		// After one TTL the lease has expired, and the next schema change deletes it.
+		ctx, cancel := manager.catalog.runtime.WithTimeout(context.Background(), manager.ttl)
+		defer cancel()
+		_, _, _ = manager.catalog.commitOperations(ctx, nil, metakv.DeletePrefix(lease.grantPrefix))
+		manager.condition.Lock()
+		defer manager.condition.Unlock()
+		manager.deletionCount--
+		manager.condition.Broadcast()
+	})
+}

@@ -1,0 +1,128 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/rpc/pb"
+)
+
+func makeFormerNameKey(database, table string) string {
+	return formerNamePrefix + escapeName(database) + "/" + escapeName(table)
+}
+
+// checkName fails with ErrTableNotFound if the table was renamed while a change waited for it.
+func (table Table) checkName(nameKey string) error {
+	if makeNameKey(table.Database, table.Name) != nameKey {
+		return fmt.Errorf("%w: it was renamed to %s", ErrTableNotFound, table.GetQualifiedName())
+	}
+	return nil
+}
+
+// findTableID returns 0 if no table has the name.
+func (catalog *Catalog) findTableID(ctx context.Context, database, name string) (uint64, error) {
+	entry, err := catalog.store.Get(ctx, makeNameKey(database, name))
+	if err != nil {
+		return 0, err
+	}
+	return metakv.DecodeNumber(entry)
+}
+
+// checkNameAvailable fails with ErrTableExists. It finishes the drop of a table with the name.
+func (catalog *Catalog) checkNameAvailable(ctx context.Context, database, name string) error {
+	tableID, err := catalog.findTableID(ctx, database, name)
+	if err != nil || tableID == 0 {
+		return err
+	}
+	switch _, err = catalog.GetTableByID(ctx, tableID); {
+	case err == nil:
+		return fmt.Errorf("%w: %s.%s", ErrTableExists, database, name)
+	case errors.Is(err, ErrTableNotFound):
+		return catalog.finishDrop(ctx, tableID)
+	default:
+		return err
+	}
+}
+
+// prepareName returns the change that gives table its name, once no gateway resolves the name to
+// another table. It sets table.Database to the database's own spelling.
+func (catalog *Catalog) prepareName(ctx context.Context, table *pb.Table) (change, error) {
+	databaseEntry, err := catalog.store.Get(ctx, makeDatabaseKey(table.Database))
+	if err != nil {
+		return change{}, err
+	}
+	if !databaseEntry.Exists() {
+		return change{}, fmt.Errorf("%w: %s", ErrDatabaseNotFound, table.Database)
+	}
+	database, err := decodeDatabase(databaseEntry)
+	if err != nil {
+		return change{}, err
+	}
+	table.Database = database.Name
+	if err := catalog.checkNameAvailable(ctx, table.Database, table.Name); err != nil {
+		return change{}, err
+	}
+	formerName, err := catalog.store.Get(ctx, makeFormerNameKey(table.Database, table.Name))
+	if err != nil {
+		return change{}, err
+	}
+	if formerName.Exists() {
+		var tableID, version uint64
+		if _, err := fmt.Sscan(string(formerName.Value), &tableID, &version); err != nil {
+			return change{}, fmt.Errorf("parse %s: %w", formerName.Key, err)
+		}
+		if err := catalog.WaitForOlderLeases(ctx, tableID, version); err != nil {
+			return change{}, err
+		}
+	}
+	nameKey, formerNameKey := makeNameKey(table.Database, table.Name), makeFormerNameKey(table.Database, table.Name)
+	return change{
+		conditions: []metakv.Condition{
+			metakv.RequireAbsent(nameKey), metakv.RequireModifiedAt(formerNameKey, formerName.ModRevision),
+			metakv.RequireCreatedAt(databaseEntry.Key, databaseEntry.CreateRevision),
+		},
+		operations: []metakv.Operation{metakv.Put(nameKey, metakv.EncodeNumber(table.TableId)), metakv.Delete(formerNameKey)},
+	}, nil
+}
+
+// RenameTable returns once every gateway uses the new name. It fails with ErrTableNotFound,
+// ErrDatabaseNotFound or ErrTableExists.
+func (catalog *Catalog) RenameTable(ctx context.Context, table Table, database, name string) (Table, error) {
+	tableID, oldNameKey := table.TableId, makeNameKey(table.Database, table.Name)
+	for {
+		current, err := catalog.waitUntilOnline(ctx, tableID)
+		if err == nil {
+			err = current.checkName(oldNameKey)
+		}
+		if err != nil {
+			return Table{}, err
+		}
+		if oldNameKey == makeNameKey(database, name) {
+			return catalog.UpdateTable(ctx, tableID, func(next *pb.Table) error {
+				next.Name = name
+				return nil
+			})
+		}
+		next := current.CloneVT()
+		next.Database, next.Name = database, name
+		pending, err := catalog.prepareName(ctx, next)
+		if err != nil {
+			return Table{}, err
+		}
+		formerNameKey := makeFormerNameKey(current.Database, current.Name)
+		renamed, err := catalog.PublishTable(ctx, current, next, pending.conditions, append(pending.operations,
+			metakv.Delete(oldNameKey), metakv.Put(formerNameKey, fmt.Append(nil, tableID, current.Version+1)))...)
+		if isUnappliedConflict(err) {
+			continue
+		}
+		if err == nil {
+			err = catalog.WaitForOlderLeases(ctx, tableID, renamed.Version)
+		}
+		if err == nil {
+			_, _, err = catalog.commitOperations(ctx, []metakv.Condition{metakv.RequireModifiedAt(formerNameKey, renamed.Revision)}, metakv.Delete(formerNameKey))
+		}
+		return renamed, err
+	}
+}

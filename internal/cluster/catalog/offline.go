@@ -1,0 +1,213 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/platform/faults"
+	"rangefill/internal/rpc/pb"
+)
+
+const onlinePollLimit = 50 * time.Millisecond
+
+// DropTable returns once no gateway can write the table. After its first step the drop is
+// irrevocable, and gateways finish it if this call is interrupted. It fails with ErrTableNotFound.
+func (catalog *Catalog) DropTable(ctx context.Context, database, name string) error {
+	tableID, err := catalog.findTableID(ctx, database, name)
+	if err != nil {
+		return err
+	}
+	if tableID == 0 {
+		return fmt.Errorf("%w: %s.%s", ErrTableNotFound, database, name)
+	}
+	return catalog.dropTableByID(ctx, tableID, makeNameKey(database, name))
+}
+
+func (catalog *Catalog) dropTableByID(ctx context.Context, tableID uint64, nameKey string) error {
+	for {
+		current, err := catalog.waitUntilOnline(ctx, tableID)
+		if errors.Is(err, ErrTableNotFound) {
+			return catalog.finishDrop(ctx, tableID)
+		}
+		if err == nil {
+			err = current.checkName(nameKey)
+		}
+		if err != nil {
+			return err
+		}
+		_, err = catalog.publishOffline(ctx, current, metakv.Put(makeIDKey(droppingPrefix, tableID), nil))
+		if err != nil && !errors.Is(err, ErrConflict) {
+			return err
+		}
+		if err := faults.Reach(ctx, "catalog.after_drop_started"); err != nil {
+			return err
+		}
+	}
+}
+
+func (catalog *Catalog) publishOffline(ctx context.Context, current Table, markers ...metakv.Operation) (Table, error) {
+	next := current.CloneVT()
+	next.IsOffline = true
+	return catalog.PublishTable(ctx, current, next, nil, markers...)
+}
+
+// finishDrop removes a table whose drop has started. The name stays taken until then, because a
+// gateway with an old lease would send the writes for a new table of that name to the old one.
+func (catalog *Catalog) finishDrop(ctx context.Context, tableID uint64) error {
+	table, err := catalog.readTable(ctx, tableID)
+	if errors.Is(err, ErrTableNotFound) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	if err := catalog.WaitForOlderLeases(ctx, tableID, table.Version); err != nil {
+		return err
+	}
+	timestamp, err := catalog.cluster.GetTimestamp(ctx)
+	if err != nil {
+		return err
+	}
+	pending := change{conditions: []metakv.Condition{table.RequireCurrent()}, operations: []metakv.Operation{
+		metakv.Delete(makeIDKey(tablePrefix, tableID)), metakv.Delete(makeNameKey(table.Database, table.Name)),
+		metakv.Delete(makeIDKey(droppingPrefix, tableID)),
+		metakv.DeletePrefix(makeTableLeasePrefix(tableID)),
+	}}
+	if err := catalog.addKeyspaceChanges(ctx, &pending, table.Table, nil, timestamp); err != nil {
+		return err
+	}
+	// A dropping table has no next version, so the condition fails only if the drop is finished.
+	_, _, err = catalog.commitOperations(ctx, pending.conditions, pending.operations...)
+	return err
+}
+
+// waitUntilOnline returns the current version once no replacement is in progress.
+func (catalog *Catalog) waitUntilOnline(ctx context.Context, tableID uint64) (Table, error) {
+	backoff := concurrency.Backoff{Limit: onlinePollLimit}
+	for {
+		table, err := catalog.GetTableByID(ctx, tableID)
+		if err != nil || !table.IsOffline {
+			return table, err
+		}
+		if err := catalog.undoAbandonedReplacement(ctx, table); err != nil {
+			return Table{}, err
+		}
+		if err := backoff.Wait(ctx, catalog.runtime); err != nil {
+			return Table{}, fmt.Errorf("%s is offline: %w", table.GetQualifiedName(), err)
+		}
+	}
+}
+
+// Replacement describes new contents for a table.
+type Replacement struct {
+	// Next is the current version with the ids of new keyspaces, which are filled and sealed.
+	Next *pb.Table
+	// Lease is the caller's etcd lease. If it ends first, the table returns to its old contents.
+	Lease metakv.LeaseID
+	// Check, if set, runs while no transaction can write the table. Its error cancels the replacement.
+	Check func(ctx context.Context) error
+}
+
+// CheckReplaceable fails with ErrTableBusy if the table is offline or has an index that is not public.
+func (table Table) CheckReplaceable() error {
+	if table.IsOffline {
+		return fmt.Errorf("%w: %s is offline", ErrTableBusy, table.GetQualifiedName())
+	}
+	for _, index := range table.Indexes {
+		if index.State != pb.IndexState_INDEX_STATE_PUBLIC {
+			return fmt.Errorf("%w: index %s of %s is not public", ErrTableBusy, index.Name, table.GetQualifiedName())
+		}
+	}
+	return nil
+}
+
+// ReplaceKeyspaces switches a table to new keyspaces atomically and drops the old ones. The table is
+// offline while older leases end and Check runs. It fails with ErrConflict if current is outdated.
+func (catalog *Catalog) ReplaceKeyspaces(ctx context.Context, current Table, replacement Replacement) (Table, error) {
+	if err := current.CheckReplaceable(); err != nil {
+		return Table{}, err
+	}
+	replacerKey := makeIDKey(replacerPrefix, current.TableId)
+	offline, err := catalog.publishOffline(ctx, current,
+		metakv.Put(makeIDKey(replacingPrefix, current.TableId), nil), metakv.PutWithLease(replacerKey, nil, replacement.Lease))
+	if err != nil {
+		return Table{}, err
+	}
+	err = catalog.WaitForOlderLeases(ctx, offline.TableId, offline.Version)
+	if err == nil {
+		err = faults.Reach(ctx, "catalog.while_offline")
+	}
+	if err == nil && replacement.Check != nil {
+		err = replacement.Check(ctx)
+	}
+	if err != nil {
+		// If this fails too, the next user of the table repeats it once the lease has ended.
+		_, _ = catalog.publishOnline(ctx, offline, offline.Table, change{})
+		return Table{}, err
+	}
+	return catalog.publishOnline(ctx, offline, replacement.Next, change{})
+}
+
+func (catalog *Catalog) publishOnline(ctx context.Context, offline Table, next *pb.Table, pending change) (Table, error) {
+	next = next.CloneVT()
+	next.IsOffline = false
+	pending.operations = append(pending.operations,
+		metakv.Delete(makeIDKey(replacingPrefix, offline.TableId)), metakv.Delete(makeIDKey(replacerPrefix, offline.TableId)))
+	return catalog.publishVersion(ctx, offline, next, pending)
+}
+
+// undoAbandonedReplacement brings a table back online if the lease of its replacer has ended.
+func (catalog *Catalog) undoAbandonedReplacement(ctx context.Context, offline Table) error {
+	replacer, err := catalog.store.Get(ctx, makeIDKey(replacerPrefix, offline.TableId))
+	if err != nil || replacer.Exists() {
+		return err
+	}
+	// The marker is written together with the offline version, and a dropping table has none.
+	marker := metakv.RequireCreatedAt(makeIDKey(replacingPrefix, offline.TableId), offline.Revision)
+	if _, err = catalog.publishOnline(ctx, offline, offline.Table, change{conditions: []metakv.Condition{marker}}); errors.Is(err, ErrConflict) {
+		return nil
+	}
+	return err
+}
+
+// TruncateTable replaces the table's rows and indexes with empty ones.
+func (catalog *Catalog) TruncateTable(ctx context.Context, tableID uint64) (Table, error) {
+	current, err := catalog.waitUntilOnline(ctx, tableID)
+	if err != nil {
+		return Table{}, err
+	}
+	return catalog.withEmptyKeyspaces(ctx, current.Table, func(next *pb.Table, lease metakv.LeaseID) (Table, error) {
+		return catalog.ReplaceKeyspaces(ctx, current, Replacement{Next: next, Lease: lease})
+	})
+}
+
+// recoverOfflineTables finishes the drops and undoes the replacements that a crash interrupted.
+func (catalog *Catalog) recoverOfflineTables(ctx context.Context) error {
+	markers, _, err := catalog.store.List(ctx, offlinePrefix)
+	if err != nil {
+		return err
+	}
+	for _, marker := range markers {
+		tableID, err := strconv.ParseUint(marker.Key[strings.LastIndexByte(marker.Key, '/')+1:], 10, 64)
+		if err != nil {
+			return fmt.Errorf("parse %s: %w", marker.Key, err)
+		}
+		table, err := catalog.GetTableByID(ctx, tableID)
+		switch {
+		case errors.Is(err, ErrTableNotFound):
+			err = catalog.finishDrop(ctx, tableID)
+		case err == nil && table.IsOffline:
+			err = catalog.undoAbandonedReplacement(ctx, table)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,355 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/cluster/txn"
+	"rangefill/internal/encoding/rowcodec"
+	"rangefill/internal/rpc/pb"
+)
+
+// Table is one version of a table's schema. It must not be modified; change a CloneVT of it.
+type Table struct {
+	*pb.Table
+	// Revision is the etcd revision that published the version.
+	Revision int64
+}
+
+// RequireCurrent returns the condition that this is still the table's current version.
+func (table Table) RequireCurrent() metakv.Condition {
+	return metakv.RequireModifiedAt(makeIDKey(tablePrefix, table.TableId), table.Revision)
+}
+
+// GetQualifiedName returns DATABASE.TABLE.
+func (table Table) GetQualifiedName() string { return table.Database + "." + table.Name }
+
+// FindIndex returns the index with the name, in any state, or nil.
+func (table Table) FindIndex(name string) *pb.Index {
+	for _, index := range table.Indexes {
+		if strings.EqualFold(index.Name, name) {
+			return index
+		}
+	}
+	return nil
+}
+
+// FindSameIndex returns the index that has the name of earlier, which is from an older version, or
+// nil if the name now belongs to another index. A bulk load or TRUNCATE changes only the keyspace.
+func (table Table) FindSameIndex(earlier *pb.Index) *pb.Index {
+	index := table.FindIndex(earlier.Name)
+	if index == nil || index.KeyspaceId == earlier.KeyspaceId {
+		return index
+	}
+	if index.State != pb.IndexState_INDEX_STATE_PUBLIC || !index.HasSameKey(earlier) || slices.Contains(listKeyspaceIDs(table.Table), earlier.KeyspaceId) {
+		return nil
+	}
+	return index
+}
+
+func decodeTable(entry metakv.Entry) (Table, error) {
+	table := Table{Table: new(pb.Table), Revision: entry.ModRevision}
+	if err := table.UnmarshalVT(entry.Value); err != nil {
+		return Table{}, fmt.Errorf("decode %s: %w", entry.Key, err)
+	}
+	return table, nil
+}
+
+// readTable returns a table even if it is being dropped.
+func (catalog *Catalog) readTable(ctx context.Context, tableID uint64) (Table, error) {
+	entry, err := catalog.store.Get(ctx, makeIDKey(tablePrefix, tableID))
+	if err != nil {
+		return Table{}, err
+	}
+	if !entry.Exists() {
+		return Table{}, fmt.Errorf("%w: table_id=%d", ErrTableNotFound, tableID)
+	}
+	return decodeTable(entry)
+}
+
+func (catalog *Catalog) isDropping(ctx context.Context, table Table) (bool, error) {
+	if !table.IsOffline {
+		return false, nil
+	}
+	// An offline table is being replaced, or else it is being dropped or is already gone.
+	marker, err := catalog.store.Get(ctx, makeIDKey(droppingPrefix, table.TableId))
+	if err != nil || marker.Exists() {
+		return marker.Exists(), err
+	}
+	entry, err := catalog.store.Get(ctx, makeIDKey(tablePrefix, table.TableId))
+	return !entry.Exists(), err
+}
+
+// GetTableByID returns the current version, or ErrTableNotFound.
+func (catalog *Catalog) GetTableByID(ctx context.Context, tableID uint64) (Table, error) {
+	table, err := catalog.readTable(ctx, tableID)
+	if err != nil {
+		return Table{}, err
+	}
+	isDropping, err := catalog.isDropping(ctx, table)
+	if err == nil && isDropping {
+		err = fmt.Errorf("%w: %s", ErrTableNotFound, table.GetQualifiedName())
+	}
+	if err != nil {
+		return Table{}, err
+	}
+	return table, nil
+}
+
+// GetTable returns the current version, or ErrTableNotFound.
+func (catalog *Catalog) GetTable(ctx context.Context, database, name string) (Table, error) {
+	tableID, err := catalog.findTableID(ctx, database, name)
+	if err != nil {
+		return Table{}, err
+	}
+	if tableID == 0 {
+		return Table{}, fmt.Errorf("%w: %s.%s", ErrTableNotFound, database, name)
+	}
+	table, err := catalog.GetTableByID(ctx, tableID)
+	if err == nil && makeNameKey(table.Database, table.Name) != makeNameKey(database, name) {
+		return Table{}, fmt.Errorf("%w: %s.%s was renamed", ErrTableNotFound, database, name)
+	}
+	return table, err
+}
+
+// ListTables returns the tables of a database, or of all databases if it is empty, ordered by name.
+func (catalog *Catalog) ListTables(ctx context.Context, database string) ([]Table, error) {
+	entries, _, err := catalog.store.List(ctx, tablePrefix)
+	if err != nil {
+		return nil, err
+	}
+	var tables []Table
+	for _, entry := range entries {
+		table, err := decodeTable(entry)
+		if err != nil {
+			return nil, err
+		}
+		if database != "" && escapeName(table.Database) != escapeName(database) {
+			continue
+		}
+		isDropping, err := catalog.isDropping(ctx, table)
+		if err != nil {
+			return nil, err
+		}
+		if !isDropping {
+			tables = append(tables, table)
+		}
+	}
+	slices.SortFunc(tables, func(left, right Table) int { return strings.Compare(left.GetQualifiedName(), right.GetQualifiedName()) })
+	return tables, nil
+}
+
+// listKeyspaceIDs returns the keyspace of the rows, and then those of the indexes.
+func listKeyspaceIDs(table *pb.Table) []uint32 {
+	if table == nil {
+		return nil
+	}
+	keyspaceIDs := []uint32{table.KeyspaceId}
+	for _, index := range table.Indexes {
+		keyspaceIDs = append(keyspaceIDs, index.KeyspaceId)
+	}
+	return keyspaceIDs
+}
+
+// change is an etcd transaction under construction.
+type change struct {
+	conditions []metakv.Condition
+	operations []metakv.Operation
+}
+
+// addKeyspaceChanges adopts the keyspaces that only next has and drops those that only current has.
+// Either may be nil. No transaction can write a dropped keyspace after timestamp.
+func (catalog *Catalog) addKeyspaceChanges(ctx context.Context, pending *change, current, next *pb.Table, timestamp uint64) error {
+	currentIDs, nextIDs := listKeyspaceIDs(current), listKeyspaceIDs(next)
+	for _, keyspaceID := range nextIDs {
+		if slices.Contains(currentIDs, keyspaceID) {
+			continue
+		}
+		record, err := catalog.store.Get(ctx, metakv.MakeKeyspaceKey(keyspaceID))
+		if err != nil {
+			return err
+		}
+		if !record.Exists() {
+			return fmt.Errorf("%w: keyspace_id=%d was dropped with its creator's lease", ErrConflict, keyspaceID)
+		}
+		pending.conditions = append(pending.conditions, metakv.RequireCreatedAt(record.Key, record.CreateRevision))
+		pending.operations = append(pending.operations, metakv.Put(record.Key, record.Value))
+	}
+	for _, keyspaceID := range currentIDs {
+		switch {
+		case slices.Contains(nextIDs, keyspaceID):
+		case keyspaceID == current.KeyspaceId:
+			pending.operations = append(pending.operations, txn.RetireKeyspace(keyspaceID, timestamp), metakv.DeletePrefix(MakeSequencePrefix(keyspaceID)))
+		default:
+			pending.operations = append(pending.operations, metakv.Delete(metakv.MakeKeyspaceKey(keyspaceID)), metakv.Delete(metakv.MakeReadTimeKey(keyspaceID)))
+		}
+	}
+	return nil
+}
+
+// commitVersion writes next, with a new activation timestamp, in place of current (nil for a new
+// table). It fails with ErrConflict. The error also wraps txn.ErrOutcomeUnknown if next may have been written.
+func (catalog *Catalog) commitVersion(ctx context.Context, current, next *pb.Table, pending change) (Table, error) {
+	var err error
+	if next.ActivationTimestamp, err = catalog.cluster.GetTimestamp(ctx); err != nil {
+		return Table{}, err
+	}
+	setReadTimestamps(current, next)
+	if err := catalog.addKeyspaceChanges(ctx, &pending, current, next, next.ActivationTimestamp); err != nil {
+		return Table{}, err
+	}
+	value, err := next.MarshalVT()
+	if err != nil {
+		return Table{}, err
+	}
+	operations := append(pending.operations, metakv.Put(makeIDKey(tablePrefix, next.TableId), value))
+	result, isAmbiguous, err := catalog.commitOperations(ctx, pending.conditions, operations...)
+	if err != nil {
+		return Table{}, err
+	}
+	if result.IsApplied {
+		return Table{Table: next, Revision: result.Revision}, nil
+	}
+	if isAmbiguous {
+		stored, err := catalog.readTable(ctx, next.TableId)
+		if err != nil && !errors.Is(err, ErrTableNotFound) {
+			return Table{}, fmt.Errorf("%w: %w", txn.ErrOutcomeUnknown, err)
+		}
+		// Only this call can have introduced the activation timestamp, or a new keyspace of rows.
+		if stored.GetActivationTimestamp() == next.ActivationTimestamp ||
+			(next.KeyspaceId != current.GetKeyspaceId() && stored.GetKeyspaceId() == next.KeyspaceId) {
+			return stored, nil
+		}
+		if err != nil || stored.Version > next.Version {
+			return Table{}, fmt.Errorf("%w: %w: version %d of %s.%s may have been published and superseded",
+				ErrConflict, txn.ErrOutcomeUnknown, next.Version, next.Database, next.Name)
+		}
+	}
+	return Table{}, fmt.Errorf("%w: version %d of %s.%s was not published", ErrConflict, next.Version, next.Database, next.Name)
+}
+
+// isUnappliedConflict reports whether err is a conflict after which the publication is known not to be applied.
+func isUnappliedConflict(err error) bool {
+	return errors.Is(err, ErrConflict) && !errors.Is(err, txn.ErrOutcomeUnknown)
+}
+
+// PublishTable makes next the version after current, in one etcd transaction with the caller's
+// conditions and operations. It first waits for the leases older than current, and then takes the
+// activation timestamp. It adopts the keyspaces that next adds and drops those that it removes.
+//
+// After ErrConflict the caller reads the table again; the publication may have been applied and
+// superseded. An offline table fails with ErrTableNotFound or, during a bulk load, ErrConflict.
+func (catalog *Catalog) PublishTable(ctx context.Context, current Table, next *pb.Table, conditions []metakv.Condition, operations ...metakv.Operation) (Table, error) {
+	if current.IsOffline {
+		if _, err := catalog.GetTableByID(ctx, current.TableId); err != nil {
+			return Table{}, err
+		}
+		return Table{}, fmt.Errorf("%w: %w: %s is offline", ErrConflict, ErrTableBusy, current.GetQualifiedName())
+	}
+	return catalog.publishVersion(ctx, current, next, change{conditions: slices.Clone(conditions), operations: slices.Clone(operations)})
+}
+
+func (catalog *Catalog) publishVersion(ctx context.Context, current Table, next *pb.Table, pending change) (Table, error) {
+	if err := catalog.WaitForOlderLeases(ctx, current.TableId, current.Version); err != nil {
+		return Table{}, err
+	}
+	next = next.CloneVT()
+	next.Version = current.Version + 1
+	pending.conditions = append(pending.conditions, current.RequireCurrent())
+	return catalog.commitVersion(ctx, current.Table, next, pending)
+}
+
+// UpdateTable publishes the result of update, which edits a copy of the current version and may be
+// called several times. It returns once every gateway uses the new version.
+func (catalog *Catalog) UpdateTable(ctx context.Context, tableID uint64, update func(next *pb.Table) error) (Table, error) {
+	for {
+		current, err := catalog.waitUntilOnline(ctx, tableID)
+		if err != nil {
+			return Table{}, err
+		}
+		next := current.CloneVT()
+		if err := update(next); err != nil {
+			return Table{}, err
+		}
+		published, err := catalog.PublishTable(ctx, current, next, nil)
+		if err == nil {
+			return published, catalog.WaitForOlderLeases(ctx, tableID, published.Version)
+		}
+		if !isUnappliedConflict(err) {
+			return Table{}, err
+		}
+	}
+}
+
+// withEmptyKeyspaces calls use with a copy of definition that has new, empty keyspaces. They are
+// dropped afterwards unless use has published them.
+func (catalog *Catalog) withEmptyKeyspaces(ctx context.Context, definition *pb.Table, use func(*pb.Table, metakv.LeaseID) (Table, error)) (Table, error) {
+	session, err := metakv.NewSession(ctx, catalog.runtime, catalog.store, sessionTTL)
+	if err != nil {
+		return Table{}, err
+	}
+	defer func() {
+		closeContext, cancel := catalog.runtime.WithTimeout(context.WithoutCancel(ctx), commitTimeout)
+		defer cancel()
+		// If this fails, the lease expires.
+		_ = session.Close(closeContext)
+	}()
+	table := definition.CloneVT()
+	table.PrimaryKeyEncoding = pb.CurrentKeyEncoding
+	if table.KeyspaceId, err = catalog.cluster.CreateKeyspace(ctx, session.GetLease(), nil, true); err != nil {
+		return Table{}, err
+	}
+	for _, index := range table.Indexes {
+		index.Encoding = chooseEncoding(table, index)
+		if index.KeyspaceId, err = catalog.cluster.CreateKeyspace(ctx, session.GetLease(), nil, true); err != nil {
+			return Table{}, err
+		}
+	}
+	return use(table, session.GetLease())
+}
+
+// chooseEncoding returns the current key encoding, unless that does not support an expression of the index.
+func chooseEncoding(table *pb.Table, index *pb.Index) pb.KeyEncoding {
+	upgraded := index.CloneVT()
+	upgraded.Encoding = pb.CurrentKeyEncoding
+	if _, err := rowcodec.NewIndexEncoder(table, upgraded); err != nil {
+		return index.Encoding
+	}
+	return upgraded.Encoding
+}
+
+// CreateTable creates an empty table, with public indexes, from a definition without ids. It fails
+// with ErrDatabaseNotFound or ErrTableExists.
+func (catalog *Catalog) CreateTable(ctx context.Context, definition *pb.Table) (Table, error) {
+	if err := catalog.checkNameAvailable(ctx, definition.Database, definition.Name); err != nil {
+		return Table{}, err
+	}
+	return catalog.withEmptyKeyspaces(ctx, definition, func(table *pb.Table, _ metakv.LeaseID) (Table, error) {
+		return catalog.AddTable(ctx, table)
+	})
+}
+
+// AddTable is CreateTable for keyspaces that the caller has created, filled and sealed.
+func (catalog *Catalog) AddTable(ctx context.Context, definition *pb.Table) (Table, error) {
+	table := definition.CloneVT()
+	// Keyspace ids are never reused, so the first one also serves as the table id.
+	table.TableId, table.Version, table.IsOffline = uint64(table.KeyspaceId), 1, false
+	for _, index := range table.Indexes {
+		index.State = pb.IndexState_INDEX_STATE_PUBLIC
+	}
+	pending, err := catalog.prepareName(ctx, table)
+	if err != nil {
+		return Table{}, err
+	}
+	created, err := catalog.commitVersion(ctx, nil, table, pending)
+	if isUnappliedConflict(err) {
+		if _, cause := catalog.prepareName(ctx, table); cause != nil {
+			return Table{}, cause
+		}
+	}
+	return created, err
+}

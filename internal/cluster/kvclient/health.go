@@ -1,0 +1,125 @@
+package kvclient
+
+import (
+	"sync"
+	"time"
+
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	// suspectInterval is how long requests avoid a store after it was unreachable.
+	suspectInterval = 5 * time.Second
+	// probeInterval limits the requests that may wait on a suspect store.
+	probeInterval = 200 * time.Millisecond
+)
+
+type suspectStore struct {
+	failureTime, probeTime time.Time
+}
+
+// storeHealth selects replicas. It avoids unreachable stores, and balances reads by the number of
+// outstanding batches, which steers them away from a slow store.
+type storeHealth struct {
+	runtime     concurrency.Runtime
+	mutex       sync.Mutex
+	suspects    map[uint64]suspectStore
+	batchCounts map[uint64]int
+}
+
+func newStoreHealth(runtime concurrency.Runtime) *storeHealth {
+	return &storeHealth{runtime: runtime, suspects: map[uint64]suspectStore{}, batchCounts: map[uint64]int{}}
+}
+
+func (health *storeHealth) recordFailure(storeID uint64) {
+	health.mutex.Lock()
+	defer health.mutex.Unlock()
+	now := health.runtime.Now()
+	health.suspects[storeID] = suspectStore{failureTime: now, probeTime: health.suspects[storeID].probeTime}
+}
+
+func (health *storeHealth) recordResponse(storeID uint64) {
+	health.mutex.Lock()
+	defer health.mutex.Unlock()
+	delete(health.suspects, storeID)
+}
+
+func (health *storeHealth) addBatchCount(storeID uint64, delta int) {
+	health.mutex.Lock()
+	defer health.mutex.Unlock()
+	health.batchCounts[storeID] += delta
+}
+
+func (health *storeHealth) isSuspectLocked(storeID uint64) bool {
+	suspect, isPresent := health.suspects[storeID]
+	return isPresent && isRecent(health.runtime.Now(), suspect.failureTime, suspectInterval)
+}
+
+// IsStoreSuspect reports whether the last request to the store failed to reach it, and recently.
+func (client *Client) IsStoreSuspect(storeID uint64) bool {
+	client.health.mutex.Lock()
+	defer client.health.mutex.Unlock()
+	return client.health.isSuspectLocked(storeID)
+}
+
+// selectLeader returns the store most likely to lead the range. A suspect leader is bypassed, since
+// a follower either names its successor or starts an election; only retries probe it.
+func (health *storeHealth) selectLeader(target route, state *retryState) uint64 {
+	health.mutex.Lock()
+	defer health.mutex.Unlock()
+	leaderStoreID := target.leaderStoreID
+	if leaderStoreID != 0 && leaderStoreID != state.avoidedStoreID {
+		if !health.isSuspectLocked(leaderStoreID) {
+			return leaderStoreID
+		}
+		suspect, now := health.suspects[leaderStoreID], health.runtime.Now()
+		if state.failureCount > 0 && !isRecent(now, suspect.probeTime, probeInterval) {
+			suspect.probeTime = now
+			health.suspects[leaderStoreID] = suspect
+			return leaderStoreID
+		}
+	}
+	return health.selectVoterLocked(target.descriptor, state)
+}
+
+// selectVoter returns the least loaded replica, or the leader of a small range, where a follower's
+// extra round trip for the read index would cost more than the rows.
+func (health *storeHealth) selectVoter(target route, state *retryState) uint64 {
+	const maxSmallRangeRowCount = 4096
+	health.mutex.Lock()
+	defer health.mutex.Unlock()
+	if leaderStoreID := target.leaderStoreID; target.rowCount > 0 && target.rowCount <= maxSmallRangeRowCount &&
+		state.failureCount == 0 && leaderStoreID != 0 && leaderStoreID != state.avoidedStoreID && !health.isSuspectLocked(leaderStoreID) {
+		return leaderStoreID
+	}
+	return health.selectVoterLocked(target.descriptor, state)
+}
+
+func (health *storeHealth) selectVoterLocked(descriptor *pb.RangeDescriptor, state *retryState) uint64 {
+	const avoidedCost, suspectCost, learnerCost = 1 << 20, 1 << 21, 1 << 22
+	var bestStoreID uint64
+	var bestCost int
+	offset := int(health.runtime.Uint64() % uint64(len(descriptor.Replicas)))
+	for index := range descriptor.Replicas {
+		replica := descriptor.Replicas[(offset+index)%len(descriptor.Replicas)]
+		cost := health.batchCounts[replica.StoreId]
+		if state.failureCount > immediateRetryLimit {
+			// Load no longer matters: choose at random so that every replica is tried.
+			cost = 0
+		}
+		if replica.StoreId == state.avoidedStoreID {
+			cost += avoidedCost
+		}
+		if health.isSuspectLocked(replica.StoreId) {
+			cost += suspectCost
+		}
+		if replica.Role == pb.ReplicaRole_REPLICA_ROLE_LEARNER {
+			cost += learnerCost
+		}
+		if index == 0 || cost < bestCost {
+			bestStoreID, bestCost = replica.StoreId, cost
+		}
+	}
+	return bestStoreID
+}

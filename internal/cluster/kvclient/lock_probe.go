@@ -1,0 +1,66 @@
+package kvclient
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	probeTimeout     = 3 * time.Second
+	probeParallelism = 16
+)
+
+// RemoveLockFreePieces returns the pieces that may have a lock that started at or before
+// maxTimestamp. It wakes no range, and sends one request per store.
+//
+// A piece is removed if a quorum of its replicas has applied its whole log and has no such lock.
+// Every committed entry is in the log of one of them, so the one with the longest log had the
+// result of a linearizable read.
+func (client *Client) RemoveLockFreePieces(ctx context.Context, pieces []*Piece, maxTimestamp uint64) []*Piece {
+	pieceIndexes, missingCounts := map[uint64][]int{}, make([]int, len(pieces))
+	for index, piece := range pieces {
+		replicas := slices.DeleteFunc(slices.Clone(piece.Range.Replicas), func(replica *pb.Replica) bool { return client.IsStoreSuspect(replica.StoreId) })
+		missingCounts[index] = len(piece.Range.Replicas)/2 + 1
+		for _, replica := range replicas[:min(len(replicas), missingCounts[index])] {
+			pieceIndexes[replica.StoreId] = append(pieceIndexes[replica.StoreId], index)
+		}
+	}
+	storeIDs := slices.Sorted(maps.Keys(pieceIndexes))
+	responses := make([]*pb.ProbeLocksResponse, len(storeIDs))
+	group, _ := concurrency.NewGroup(ctx, client.runtime, probeParallelism)
+	for position, storeID := range storeIDs {
+		request := &pb.ProbeLocksRequest{StoreId: storeID, MaxTimestamp: maxTimestamp}
+		for _, index := range pieceIndexes[storeID] {
+			request.Ranges = append(request.Ranges, pieces[index].Range.MakeHeader())
+		}
+		group.Go(func() error {
+			attemptContext, cancel := client.runtime.WithTimeout(ctx, probeTimeout)
+			defer cancel()
+			response, err := client.transport.ProbeLocks(attemptContext, storeID, request)
+			if client.recordAttempt(ctx, storeID, err); err == nil && len(response.AreLockFree) == len(request.Ranges) {
+				responses[position] = response
+			}
+			return nil
+		})
+	}
+	_ = group.Wait()
+	for position, response := range responses {
+		for offset, isLockFree := range response.GetAreLockFree() {
+			if isLockFree {
+				missingCounts[pieceIndexes[storeIDs[position]][offset]]--
+			}
+		}
+	}
+	var remaining []*Piece
+	for index, piece := range pieces {
+		if missingCounts[index] > 0 {
+			remaining = append(remaining, piece)
+		}
+	}
+	return remaining
+}

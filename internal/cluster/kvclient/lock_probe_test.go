@@ -1,0 +1,35 @@
+package kvclient
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc/pb"
+)
+
+// probedStores has one letter per store: f is lock-free, l has a lock and u is unreachable.
+type probedStores struct {
+	Transport
+	states string
+}
+
+func (stores probedStores) ProbeLocks(_ context.Context, storeID uint64, _ *pb.ProbeLocksRequest) (*pb.ProbeLocksResponse, error) {
+	if stores.states[storeID-1] == 'u' {
+		return nil, errors.New("unreachable")
+	}
+	return &pb.ProbeLocksResponse{AreLockFree: []bool{stores.states[storeID-1] == 'f'}}, nil
+}
+
+func TestPieceIsLockFreeOnlyOnAQuorum(t *testing.T) {
+	pieces := []*Piece{{Range: &pb.RangeDescriptor{Replicas: []*pb.Replica{{StoreId: 1}, {StoreId: 2}, {StoreId: 3}}}}}
+	for states, expectedCount := range map[string]int{"fff": 0, "uff": 0, "fll": 1, "ufl": 1, "uuf": 1, "fuu": 1} {
+		client := New(concurrency.System, probedStores{states: states})
+		// The first call finds the unreachable stores.
+		client.RemoveLockFreePieces(t.Context(), pieces, 1)
+		require.Len(t, client.RemoveLockFreePieces(t.Context(), pieces, 1), expectedCount, states)
+	}
+}

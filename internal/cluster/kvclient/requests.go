@@ -1,0 +1,318 @@
+package kvclient
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	kvAttemptTimeout = time.Second
+	// kvBackoffLimit bounds the delay between the end of a failover and the next attempt.
+	kvBackoffLimit = 200 * time.Millisecond
+	// overloadBackoffLimit keeps thousands of waiting sessions from saturating a store with retries.
+	overloadBackoffLimit  = 2 * time.Second
+	maxRequestKeyCount    = 2048
+	maxRequestBytes       = 1 << 20
+	keyRequestParallelism = 32
+)
+
+// sendRequest sends the request that buildRequest makes for the current route of target to the
+// range's leader, and returns the first response that is not a rejection.
+func (client *Client) sendRequest(ctx context.Context, target routingKey, buildRequest func(route) *pb.KVRequest) (*pb.KVResponse, error) {
+	var state retryState
+	for {
+		current, err := client.locateRange(ctx, target, pointLookupLimit)
+		if err != nil {
+			return nil, err
+		}
+		storeID := client.health.selectLeader(current, &state)
+		request := buildRequest(current)
+		request.Header = current.descriptor.MakeHeader()
+		attemptContext, cancel := client.runtime.WithTimeout(ctx, state.getTimeout(kvAttemptTimeout))
+		response, err := client.transport.SendKV(attemptContext, storeID, request)
+		cancel()
+		client.recordAttempt(ctx, storeID, err)
+		if err == nil {
+			if response.Error == nil {
+				client.recordLeader(current, storeID)
+				client.recordReadSequence(storeID, response)
+				return response, nil
+			}
+			err = response.Error
+		}
+		needsBackoff, err := client.prepareRetry(ctx, &state, failedAttempt{target: target, route: current, storeID: storeID, err: err})
+		if err != nil {
+			return nil, err
+		}
+		if needsBackoff {
+			state.backoff.Limit = kvBackoffLimit
+			if pb.GetErrorCode(state.cause) == pb.ErrorCode_ERROR_CODE_OVERLOADED {
+				state.backoff.Limit = overloadBackoffLimit
+			}
+			// If ctx ends, the next attempt fails and reports it together with the range.
+			_ = client.waitForBackoff(ctx, &state.backoff, state.cause)
+		}
+	}
+}
+
+// SendForKey sends request, without its header, to the leader of the range that holds key.
+func (client *Client) SendForKey(ctx context.Context, key []byte, request *pb.KVRequest) (*pb.KVResponse, error) {
+	return client.sendRequest(ctx, routingKey{key: key}, func(route) *pb.KVRequest {
+		return &pb.KVRequest{Request: request.Request}
+	})
+}
+
+// SendForFirstKeys sends one request for the longest prefix of sortedKeys that fits in it and lies
+// within one range, and returns that prefix's length.
+func (client *Client) SendForFirstKeys(ctx context.Context, sortedKeys [][]byte,
+	buildRequest func(sentKeys [][]byte) *pb.KVRequest,
+) (response *pb.KVResponse, keyCount int, err error) {
+	operation := KeyOperation{Keys: sortedKeys}
+	response, err = client.sendRequest(ctx, routingKey{key: sortedKeys[0]}, func(current route) *pb.KVRequest {
+		keyCount = operation.findBatchEnd(current, 0, len(sortedKeys))
+		return buildRequest(sortedKeys[:keyCount])
+	})
+	return response, keyCount, err
+}
+
+// CountFirstKeys returns the number of operation.Keys that would form its first request.
+func (client *Client) CountFirstKeys(ctx context.Context, operation KeyOperation) (int, error) {
+	current, err := client.locateRange(ctx, routingKey{key: operation.Keys[0]}, pointLookupLimit)
+	if err != nil {
+		return 0, err
+	}
+	return operation.findBatchEnd(current, 0, len(operation.Keys)), nil
+}
+
+// KeyOperation is an operation on keys of any number of ranges. Its functions are called
+// concurrently, for disjoint intervals Keys[first:end] that lie within one range.
+type KeyOperation struct {
+	// Keys are ascending and distinct.
+	Keys [][]byte
+	// GetValueBytes, if set, returns the size of the payload that accompanies Keys[index].
+	GetValueBytes func(index int) int
+	// BuildRequest returns a new request without a header.
+	BuildRequest func(first, end int) *pb.KVRequest
+	// HandleResponse, if set, returns false to have the same keys sent again.
+	HandleResponse func(ctx context.Context, first, end int, response *pb.KVResponse) (isDone bool, err error)
+}
+
+// SendForKeys runs operation on all its ranges in parallel. It returns the first error, once no
+// function of operation is running.
+func (client *Client) SendForKeys(ctx context.Context, operation KeyOperation) error {
+	var group *concurrency.Group
+	for nextIndex := 0; nextIndex < len(operation.Keys); {
+		first := nextIndex
+		current, err := client.locateRange(ctx, routingKey{key: operation.Keys[first]}, pointLookupLimit)
+		if err != nil && group == nil {
+			return err
+		}
+		if err != nil {
+			group.Go(func() error { return err })
+			break
+		}
+		end := operation.findBatchEnd(current, first, len(operation.Keys))
+		nextIndex = end
+		if group == nil {
+			if end == len(operation.Keys) {
+				return client.sendKeyBatch(ctx, &operation, first, end)
+			}
+			group, ctx = concurrency.NewGroup(ctx, client.runtime, keyRequestParallelism)
+		}
+		sendBatch := func() error { return client.sendKeyBatch(ctx, &operation, first, end) }
+		if end < len(operation.Keys) {
+			group.Go(sendBatch)
+		} else if err := sendBatch(); err != nil {
+			// The last batch saves a goroutine by running here; only its error goes through the group.
+			group.Go(func() error { return err })
+		}
+	}
+	if group == nil {
+		return nil
+	}
+	return group.Wait()
+}
+
+// findBatchEnd returns the end of the longest prefix of Keys[first:end] that fits in one request.
+func (operation *KeyOperation) findBatchEnd(current route, first, end int) int {
+	count, _ := slices.BinarySearchFunc(operation.Keys[first:min(end, first+maxRequestKeyCount)], current.endKey, bytes.Compare)
+	sizeBytes := 0
+	for index := first; index < first+count; index++ {
+		sizeBytes += len(operation.Keys[index])
+		if operation.GetValueBytes != nil {
+			sizeBytes += operation.GetValueBytes(index)
+		}
+		if sizeBytes > maxRequestBytes && index > first {
+			return index
+		}
+	}
+	return first + count
+}
+
+// sendKeyBatch sends Keys[first:end] in one request, or in several if their range has split.
+func (client *Client) sendKeyBatch(ctx context.Context, operation *KeyOperation, first, end int) error {
+	for first < end {
+		var sentEnd int
+		response, err := client.sendRequest(ctx, routingKey{key: operation.Keys[first]}, func(current route) *pb.KVRequest {
+			sentEnd = operation.findBatchEnd(current, first, end)
+			return operation.BuildRequest(first, sentEnd)
+		})
+		if err != nil {
+			return err
+		}
+		isDone := true
+		if operation.HandleResponse != nil {
+			if isDone, err = operation.HandleResponse(ctx, first, sentEnd, response); err != nil {
+				return err
+			}
+		}
+		if isDone {
+			first = sentEnd
+		}
+	}
+	return nil
+}
+
+// Get returns the keys that exist at timestamp, in ascending order. It resolves locks.
+// sortedKeys are ascending and distinct.
+func (client *Client) Get(ctx context.Context, timestamp uint64, sortedKeys [][]byte) ([]*pb.KeyValue, error) {
+	pairsByFirstIndex := make([][]*pb.KeyValue, len(sortedKeys))
+	laterByFirstIndex := make([][]uint64, len(sortedKeys))
+	err := client.SendForKeys(ctx, KeyOperation{
+		Keys: sortedKeys,
+		BuildRequest: func(first, end int) *pb.KVRequest {
+			return &pb.KVRequest{Request: &pb.KVRequest_Get{Get: &pb.GetRequest{
+				Timestamp: timestamp, Keys: sortedKeys[first:end], LaterTransactions: laterByFirstIndex[first],
+			}}}
+		},
+		HandleResponse: func(ctx context.Context, first, _ int, response *pb.KVResponse) (bool, error) {
+			if len(response.Locks) > 0 {
+				later, err := client.prepareLockedRetry(ctx, response.Locks)
+				laterByFirstIndex[first] = append(laterByFirstIndex[first], later...)
+				return false, err
+			}
+			pairsByFirstIndex[first] = response.Pairs
+			return true, nil
+		},
+	})
+	if pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_INVALID_REQUEST && len(sortedKeys) > 1 {
+		// A store limits the size of a response, which is unknown until it has read the values.
+		return client.getInHalves(ctx, timestamp, sortedKeys)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return slices.Concat(pairsByFirstIndex...), nil
+}
+
+func (client *Client) getInHalves(ctx context.Context, timestamp uint64, sortedKeys [][]byte) ([]*pb.KeyValue, error) {
+	firstPairs, err := client.Get(ctx, timestamp, sortedKeys[:len(sortedKeys)/2])
+	if err != nil {
+		return nil, err
+	}
+	secondPairs, err := client.Get(ctx, timestamp, sortedKeys[len(sortedKeys)/2:])
+	if err != nil {
+		return nil, err
+	}
+	return append(firstPairs, secondPairs...), nil
+}
+
+// ScanPage reads the first pairs of request.Span in scan order, from one range, and resolves locks.
+// It returns the unread part of the span, which is empty at the end. A page may have no pairs.
+func (client *Client) ScanPage(ctx context.Context, request *pb.ScanRequest) (pairs []*pb.KeyValue, remainingSpan *pb.Span, err error) {
+	return client.ScanPageWithLockHandler(ctx, request, client.prepareLockedRetry)
+}
+
+// ScanPageWithLockHandler is ScanPage, except that it calls handleLocks before it repeats a blocked
+// request. handleLocks returns the start timestamps of further transactions whose locks to ignore.
+func (client *Client) ScanPageWithLockHandler(ctx context.Context, request *pb.ScanRequest,
+	handleLocks func(context.Context, []*pb.Lock) ([]uint64, error),
+) (pairs []*pb.KeyValue, remainingSpan *pb.Span, err error) {
+	span := request.Span
+	if span.IsEmpty() {
+		return nil, nil, nil
+	}
+	target := routingKey{key: span.StartKey}
+	if request.IsReverse {
+		target = routingKey{key: span.EndKey, isEndKey: true}
+	}
+	laterTransactions := slices.Clip(request.LaterTransactions)
+	for {
+		var sentSpan *pb.Span
+		response, err := client.sendRequest(ctx, target, func(current route) *pb.KVRequest {
+			sentSpan = current.clipSpan(span)
+			return &pb.KVRequest{Request: &pb.KVRequest_Scan{Scan: &pb.ScanRequest{
+				Timestamp: request.Timestamp, Span: sentSpan, RowLimit: request.RowLimit,
+				IsReverse: request.IsReverse, IsKeysOnly: request.IsKeysOnly, LaterTransactions: laterTransactions,
+			}}}
+		})
+		if err != nil {
+			return nil, nil, err
+		}
+		if len(response.Locks) == 0 {
+			return response.Pairs, getRemainingSpan(span, sentSpan, response.RemainingSpan, request.IsReverse), nil
+		}
+		later, err := handleLocks(ctx, response.Locks)
+		if err != nil {
+			return nil, nil, err
+		}
+		laterTransactions = append(laterTransactions, later...)
+	}
+}
+
+// getRemainingSpan returns the unread part of span after a store left unreadSpan of sentSpan.
+func getRemainingSpan(span, sentSpan, unreadSpan *pb.Span, isReverse bool) *pb.Span {
+	switch {
+	case isReverse && unreadSpan.IsEmpty():
+		return &pb.Span{StartKey: span.StartKey, EndKey: sentSpan.StartKey}
+	case isReverse:
+		return &pb.Span{StartKey: span.StartKey, EndKey: unreadSpan.EndKey}
+	case unreadSpan.IsEmpty():
+		return &pb.Span{StartKey: sentSpan.EndKey, EndKey: span.EndKey}
+	default:
+		return &pb.Span{StartKey: unreadSpan.StartKey, EndKey: span.EndKey}
+	}
+}
+
+// GetLastKey returns the greatest key of span that exists at timestamp, or nil. It resolves locks.
+func (client *Client) GetLastKey(ctx context.Context, span *pb.Span, timestamp uint64) ([]byte, error) {
+	for !span.IsEmpty() {
+		pairs, remainingSpan, err := client.ScanPage(ctx, &pb.ScanRequest{
+			Timestamp: timestamp, Span: span, RowLimit: 1, IsReverse: true, IsKeysOnly: true,
+		})
+		if err != nil {
+			return nil, err
+		}
+		if len(pairs) > 0 {
+			return pairs[0].Key, nil
+		}
+		span = remainingSpan
+	}
+	return nil, nil
+}
+
+// ScanLocks calls onLocks with the locks of span that started at or before maxTimestamp.
+func (client *Client) ScanLocks(ctx context.Context, span *pb.Span, maxTimestamp uint64, onLocks func([]*pb.Lock) error) error {
+	for !span.IsEmpty() {
+		var sentSpan *pb.Span
+		response, err := client.sendRequest(ctx, routingKey{key: span.StartKey}, func(current route) *pb.KVRequest {
+			sentSpan = current.clipSpan(span)
+			return &pb.KVRequest{Request: &pb.KVRequest_ScanLocks{ScanLocks: &pb.ScanLocksRequest{Span: sentSpan, MaxTimestamp: maxTimestamp}}}
+		})
+		if err != nil {
+			return err
+		}
+		if len(response.Locks) > 0 {
+			if err := onLocks(response.Locks); err != nil {
+				return err
+			}
+		}
+		span = getRemainingSpan(span, sentSpan, response.RemainingSpan, false)
+	}
+	return nil
+}

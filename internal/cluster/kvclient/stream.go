@@ -1,0 +1,113 @@
+package kvclient
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc"
+	"rangefill/internal/rpc/pb"
+)
+
+// kvResult is the outcome of one request.
+type kvResult struct {
+	response *pb.KVResponse
+	err      error
+}
+
+// resultChannels holds empty channels with a capacity of 1.
+var resultChannels = sync.Pool{New: func() any { return make(chan kvResult, 1) }}
+
+// kvStream carries all KV requests to one store. A failed connection fails the waiting calls.
+type kvStream struct {
+	storeID uint64
+	frames  *rpc.FrameClient
+
+	mutex  sync.Mutex
+	lastID uint64
+	// calls holds the waiting callers by request id. Whoever removes one sends its only result.
+	calls map[uint64]chan kvResult
+}
+
+func (transport *networkTransport) SendKV(ctx context.Context, storeID uint64, request *pb.KVRequest) (*pb.KVResponse, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	stream := transport.getStream(storeID)
+	if request.IsLazy {
+		// A lazy request may be lost.
+		_ = stream.frames.Queue(request)
+		if request.GetReleaseRows() != nil {
+			stream.frames.Flush()
+		} else {
+			stream.frames.FlushLazily()
+		}
+		return new(pb.KVResponse), nil
+	}
+	results := resultChannels.Get().(chan kvResult)
+	defer resultChannels.Put(results)
+	stream.mutex.Lock()
+	stream.lastID++
+	request.RequestId, stream.calls[stream.lastID] = stream.lastID, results
+	stream.mutex.Unlock()
+	if err := stream.frames.Queue(request); err != nil {
+		stream.finishCall(request.RequestId, kvResult{err: stream.describeFailure(err)})
+	}
+	stream.frames.Flush()
+	result, err := concurrency.Receive(ctx, results)
+	if err != nil {
+		stream.finishCall(request.RequestId, kvResult{err: err})
+		result = <-results
+	}
+	return result.response, result.err
+}
+
+func (transport *networkTransport) getStream(storeID uint64) *kvStream {
+	if stream, isPresent := transport.streams.Load(storeID); isPresent {
+		return stream.(*kvStream)
+	}
+	stream := &kvStream{storeID: storeID, calls: map[uint64]chan kvResult{}}
+	stream.frames = transport.Pool.NewFrameClient(rpc.FrameClientConfig{
+		Protocol:       rpc.KVProtocol,
+		ResolveAddress: func(ctx context.Context) (string, error) { return transport.GetStoreAddress(ctx, storeID) },
+		OnFrame:        stream.handleResponse,
+		OnFailure:      stream.failCalls,
+	})
+	actual, _ := transport.streams.LoadOrStore(storeID, stream)
+	return actual.(*kvStream)
+}
+
+func (stream *kvStream) handleResponse(frame []byte) error {
+	response, err := decodeResponse(frame)
+	if err != nil {
+		return err
+	}
+	stream.finishCall(response.RequestId, kvResult{response: response})
+	return nil
+}
+
+// finishCall does nothing if the call has finished.
+func (stream *kvStream) finishCall(requestID uint64, result kvResult) {
+	stream.mutex.Lock()
+	results := stream.calls[requestID]
+	delete(stream.calls, requestID)
+	stream.mutex.Unlock()
+	if results != nil {
+		results <- result
+	}
+}
+
+// describeFailure drops the type of err, which would otherwise pass for the store's rejection.
+func (stream *kvStream) describeFailure(err error) error {
+	return fmt.Errorf("KV connection to store_id=%d: %s", stream.storeID, err.Error())
+}
+
+func (stream *kvStream) failCalls(err error, _ bool) {
+	stream.mutex.Lock()
+	defer stream.mutex.Unlock()
+	for _, results := range stream.calls {
+		results <- kvResult{err: stream.describeFailure(err)}
+	}
+	clear(stream.calls)
+}

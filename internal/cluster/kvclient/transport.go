@@ -1,0 +1,182 @@
+package kvclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"rangefill/internal/cluster/metaclient"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	// With its framing, a message fits a pooled buffer of 256 KiB, whose copies stay in the L2 cache.
+	putFileMessageBytes = 252 << 10
+	// minSyncBytesPerSecond extends the wait for a store to sync a large file.
+	minSyncBytesPerSecond = 16 << 20
+)
+
+// Connect returns a client for a real cluster. Its streams end when meta is closed.
+func Connect(meta *metaclient.Client) *Client {
+	return New(concurrency.System, NewNetworkTransport(meta))
+}
+
+// NewNetworkTransport returns the Transport that Connect uses.
+func NewNetworkTransport(meta *metaclient.Client) Transport {
+	return &networkTransport{Client: meta}
+}
+
+// networkTransport sends KV requests in frames, and all others over gRPC.
+type networkTransport struct {
+	*metaclient.Client
+	// streams maps a store id to its *kvStream.
+	streams sync.Map
+}
+
+// convertTransportError keeps timeouts recognizable, and keeps other failures distinct from the
+// rejections of a reachable store.
+func convertTransportError(ctx context.Context, storeID uint64, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case status.Code(err) == codes.DeadlineExceeded || errors.Is(context.Cause(ctx), context.DeadlineExceeded):
+		return fmt.Errorf("store_id=%d: %w", storeID, context.DeadlineExceeded)
+	case ctx.Err() != nil:
+		return ctx.Err()
+	default:
+		return fmt.Errorf("store_id=%d: %s", storeID, err.Error())
+	}
+}
+
+func callBulk[Request, Response any](ctx context.Context, transport *networkTransport, storeID uint64, request *Request,
+	method func(pb.BulkClient, context.Context, *Request, ...grpc.CallOption) (*Response, error),
+) (response *Response, err error) {
+	bulk, err := transport.GetBulkClient(ctx, storeID)
+	if err == nil {
+		response, err = method(bulk, ctx, request)
+	}
+	return response, convertTransportError(ctx, storeID, err)
+}
+
+func (transport *networkTransport) DeleteRuns(ctx context.Context, storeID uint64, request *pb.DeleteRunsRequest) (*pb.BulkResponse, error) {
+	return callBulk(ctx, transport, storeID, request, pb.BulkClient.DeleteRuns)
+}
+
+func (transport *networkTransport) SampleRows(ctx context.Context, storeID uint64, request *pb.SampleRowsRequest) (*pb.SampleRowsResponse, error) {
+	return callBulk(ctx, transport, storeID, request, pb.BulkClient.SampleRows)
+}
+
+func (transport *networkTransport) ProbeLocks(ctx context.Context, storeID uint64, request *pb.ProbeLocksRequest) (*pb.ProbeLocksResponse, error) {
+	return callBulk(ctx, transport, storeID, request, pb.BulkClient.ProbeLocks)
+}
+
+func (transport *networkTransport) Ingest(ctx context.Context, storeID uint64, request *pb.IngestRequest) (*pb.BulkResponse, error) {
+	return callBulk(ctx, transport, storeID, request, pb.BulkClient.Ingest)
+}
+
+func (transport *networkTransport) Seal(ctx context.Context, storeID uint64, request *pb.SealRequest) (*pb.BulkResponse, error) {
+	return callBulk(ctx, transport, storeID, request, pb.BulkClient.Seal)
+}
+
+func (transport *networkTransport) ChecksumRanges(ctx context.Context, storeID uint64, request *pb.ChecksumRangesRequest) (*pb.ChecksumRangesResponse, error) {
+	return callBulk(ctx, transport, storeID, request, pb.BulkClient.ChecksumRanges)
+}
+
+// withIdleTimer returns a context that times out when the timer fires.
+func (transport *networkTransport) withIdleTimer(ctx context.Context, idleTimeout time.Duration) (context.Context, concurrency.Timer, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := transport.Runtime.AfterFunc(idleTimeout, func() { cancel(context.DeadlineExceeded) })
+	return ctx, timer, func() {
+		timer.Stop()
+		cancel(nil)
+	}
+}
+
+func receiveStream[Request, Response any](ctx context.Context, transport *networkTransport, storeID uint64, request *Request,
+	method func(pb.BulkClient, context.Context, *Request, ...grpc.CallOption) (grpc.ServerStreamingClient[Response], error),
+	idleTimeout time.Duration, getEmptyResponse func() *Response, onResponse func(*Response) error,
+) error {
+	ctx, timer, cancel := transport.withIdleTimer(ctx, idleTimeout)
+	defer cancel()
+	bulk, err := transport.GetBulkClient(ctx, storeID)
+	if err != nil {
+		return convertTransportError(ctx, storeID, err)
+	}
+	stream, err := method(bulk, ctx, request)
+	if err != nil {
+		return convertTransportError(ctx, storeID, err)
+	}
+	for {
+		response := getEmptyResponse()
+		err := stream.RecvMsg(response)
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return convertTransportError(ctx, storeID, err)
+		}
+		timer.Stop()
+		if err := onResponse(response); err != nil {
+			return err
+		}
+		timer.Reset(idleTimeout)
+	}
+}
+
+func (transport *networkTransport) ScanBlocks(ctx context.Context, storeID uint64, request *pb.ScanBlocksRequest,
+	idleTimeout time.Duration, onResponse func(*pb.ScanBlocksResponse) error,
+) error {
+	return receiveStream(ctx, transport, storeID, request, pb.BulkClient.ScanBlocks, idleTimeout, func() *pb.ScanBlocksResponse { return new(pb.ScanBlocksResponse) }, onResponse)
+}
+
+// fileResponsePool keeps messages whose data capacity the codec reuses.
+var fileResponsePool = sync.Pool{New: func() any { return new(pb.ReadFilesResponse) }}
+
+// ReadFiles passes responses that are valid only during the call of onResponse.
+func (transport *networkTransport) ReadFiles(ctx context.Context, storeID uint64, request *pb.ReadFilesRequest,
+	idleTimeout time.Duration, onResponse func(*pb.ReadFilesResponse) error,
+) error {
+	response := fileResponsePool.Get().(*pb.ReadFilesResponse)
+	defer fileResponsePool.Put(response)
+	return receiveStream(ctx, transport, storeID, request, pb.BulkClient.ReadFiles, idleTimeout, func() *pb.ReadFilesResponse {
+		*response = pb.ReadFilesResponse{Data: response.Data[:0]}
+		return response
+	}, onResponse)
+}
+
+func (transport *networkTransport) PutFile(ctx context.Context, storeID uint64, request *pb.PutFileRequest, idleTimeout time.Duration) (*pb.BulkResponse, error) {
+	ctx, timer, cancel := transport.withIdleTimer(ctx, idleTimeout)
+	defer cancel()
+	bulk, err := transport.GetBulkClient(ctx, storeID)
+	if err != nil {
+		return nil, convertTransportError(ctx, storeID, err)
+	}
+	stream, err := bulk.PutFile(ctx)
+	if err != nil {
+		return nil, convertTransportError(ctx, storeID, err)
+	}
+	message := &pb.PutFileRequest{
+		File: request.File, Kind: request.Kind, JobId: request.JobId, Claim: request.Claim, RowCount: request.RowCount, IsReadSoon: request.IsReadSoon,
+		IsVolatile: request.IsVolatile,
+	}
+	for data := request.Data; ; message = new(pb.PutFileRequest) {
+		length := min(len(data), putFileMessageBytes)
+		message.Data, data = data[:length], data[length:]
+		// If Send fails, CloseAndRecv returns the cause: a status, or the store's early rejection.
+		if stream.Send(message) != nil || len(data) == 0 {
+			break
+		}
+		timer.Reset(idleTimeout)
+	}
+	timer.Reset(idleTimeout + time.Duration(len(request.Data)/minSyncBytesPerSecond)*time.Second)
+	response, err := stream.CloseAndRecv()
+	return response, convertTransportError(ctx, storeID, err)
+}

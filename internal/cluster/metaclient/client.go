@@ -1,0 +1,199 @@
+// Package metaclient connects a node or a command to a cluster: etcd, the meta leader's services,
+// and the stores by id.
+//
+// Invariants:
+//   - Calls follow the meta leader and are retried until their context ends.
+//   - A timestamp is greater than every timestamp returned to anyone before it was requested.
+package metaclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
+
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	attemptTimeout = 1500 * time.Millisecond
+	// operatorTimeout bounds one attempt of an operator's request, which may read the whole directory.
+	operatorTimeout = 10 * time.Second
+)
+
+// Client is safe for concurrent use.
+type Client struct {
+	Runtime concurrency.Runtime
+	// KV is the cluster's etcd.
+	KV metakv.Store
+	// Pool holds the connections to all nodes. It is nil in a client from New.
+	Pool *rpc.Pool
+
+	transport Transport
+	// members is shared by etcd and Meta calls, so that etcd calls also go to the leader.
+	members    *rpc.Failover
+	ctx        context.Context
+	cancel     context.CancelFunc
+	processID  uint64
+	clusterID  atomic.Pointer[string]
+	timestamps *timestampBatcher
+	stores     storeCache
+	rangeIDs   rangeIDCache
+	// startDiscovery learns the members that the join list lacks.
+	startDiscovery func()
+}
+
+// New returns a client that works until ctx ends, and needs no Close. It cannot list or change the meta nodes.
+func New(ctx context.Context, runtime concurrency.Runtime, kv metakv.Store, transport Transport) *Client {
+	client := &Client{Runtime: runtime, KV: kv, transport: transport, ctx: ctx, processID: runtime.Uint64()}
+	client.stores.condition = concurrency.NewCondition(runtime)
+	return client
+}
+
+// Connect returns a client for the cluster with a meta node at one of joinAddresses. It does not
+// block; connections are dialled on first use.
+func Connect(joinAddresses []string, credentials *rpc.Credentials) (*Client, error) {
+	if len(joinAddresses) == 0 {
+		return nil, errors.New("no meta address: pass --join HOST:PORT[,...]")
+	}
+	for _, address := range joinAddresses {
+		if err := rpc.ValidateAddress(address); err != nil {
+			return nil, fmt.Errorf("--join: %w", err)
+		}
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	client := New(ctx, concurrency.System, nil, nil)
+	client.Pool, client.transport, client.cancel = rpc.NewPool(credentials), networkTransport{client}, cancel
+	client.members = rpc.NewFailover(client.Pool, joinAddresses)
+	client.Pool.SetPeerLister(client.listPeers)
+	client.KV = metakv.NewEtcd(client.members)
+	client.timestamps = newTimestampBatcher(client)
+	client.startDiscovery = sync.OnceFunc(func() { go client.discoverMembers() })
+	return client, nil
+}
+
+// listPeers returns the other meta nodes for a meta node's address, and the other live stores for a live store's.
+func (client *Client) listPeers(address string) []string {
+	addresses := client.members.ListAddresses()
+	if !slices.Contains(addresses, address) {
+		addresses = nil
+		for _, store := range *cmp.Or(client.getStoreList(), new([]*pb.StoreAddress)) {
+			if store.IsAlive {
+				addresses = append(addresses, store.Address)
+			}
+		}
+	}
+	if !slices.Contains(addresses, address) {
+		return nil
+	}
+	return slices.DeleteFunc(addresses, func(other string) bool { return other == address })
+}
+
+// Close stops the background work and closes all connections.
+func (client *Client) Close() {
+	client.cancel()
+	client.Pool.Close()
+}
+
+// callLeader sends an idempotent request to the meta leader.
+func callLeader[Request, Response any](ctx context.Context, client *Client, timeout time.Duration,
+	method func(pb.MetaClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
+) (response Response, err error) {
+	err = client.transport.CallLeader(ctx, timeout, func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
+		response, err = method(pb.NewMetaClient(connection), ctx, request)
+		return err
+	})
+	return response, removeStatusPrefix(err)
+}
+
+// statusError prints only the message of a gRPC status; status.Code still works on it.
+type statusError struct{ status *status.Status }
+
+func (err statusError) Error() string              { return err.status.Message() }
+func (err statusError) GRPCStatus() *status.Status { return err.status }
+
+func removeStatusPrefix(err error) error {
+	if callStatus, isStatus := status.FromError(err); isStatus && err != nil {
+		return statusError{callStatus}
+	}
+	return err
+}
+
+// GetTimestamp returns a new timestamp from the oracle.
+func (client *Client) GetTimestamp(ctx context.Context) (uint64, error) {
+	return client.transport.GetTimestamp(ctx)
+}
+
+// GetProcessID returns the id under which RegisterStore registers this process.
+func (client *Client) GetProcessID() uint64 {
+	return client.processID
+}
+
+// RegisterStore registers a starting store. It sets request.RegistrationId and request.ProcessId.
+func (client *Client) RegisterStore(ctx context.Context, request *pb.RegisterStoreRequest) (*pb.RegisterStoreResponse, error) {
+	request.RegistrationId, request.ProcessId = client.Runtime.Uint64(), client.processID
+	response, err := callLeader(ctx, client, 2*attemptTimeout, pb.MetaClient.RegisterStore, request)
+	if err == nil {
+		client.clusterID.Store(&response.ClusterId)
+	}
+	return response, err
+}
+
+// Heartbeat sends a store's heartbeat. It sets request.ClusterId and request.ProcessId.
+func (client *Client) Heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (*pb.HeartbeatResponse, error) {
+	request.ProcessId = client.processID
+	if clusterID := client.clusterID.Load(); clusterID != nil {
+		request.ClusterId = *clusterID
+	}
+	return callLeader(ctx, client, attemptTimeout, pb.MetaClient.Heartbeat, request)
+}
+
+// ListStores returns all stores, lost ones included, with their latest statistics.
+func (client *Client) ListStores(ctx context.Context) (*pb.ListStoresResponse, error) {
+	return callLeader(ctx, client, attemptTimeout, pb.MetaClient.ListStores, &pb.Empty{})
+}
+
+// ReportLatencies adds a gateway's recent statements to the pacing of bulk work.
+func (client *Client) ReportLatencies(ctx context.Context, report *pb.LatencyReport) error {
+	_, err := callLeader(ctx, client, attemptTimeout, pb.MetaClient.ReportLatencies, report)
+	return err
+}
+
+// PollBudget returns the budget for bulk work once it differs from known, or after a short time.
+func (client *Client) PollBudget(ctx context.Context, known *pb.PacingBudget) (*pb.PacingBudget, error) {
+	return callLeader(ctx, client, attemptTimeout, pb.MetaClient.PollBudget, known)
+}
+
+// RemoveStore drains the live store with the name, or accepts the loss of a dead one. The caller
+// repeats it until the response has IsLost. An unknown name fails with codes.NotFound.
+func (client *Client) RemoveStore(ctx context.Context, request *pb.RemoveStoreRequest) (*pb.RemoveStoreResponse, error) {
+	return callLeader(ctx, client, operatorTimeout, pb.MetaClient.RemoveStore, request)
+}
+
+// AcceptOldDisk lets a store that is being refused for its old disk serve what that disk holds.
+func (client *Client) AcceptOldDisk(ctx context.Context, name string) error {
+	_, err := callLeader(ctx, client, operatorTimeout, pb.MetaClient.AcceptOldDisk, &pb.StoreName{Name: name})
+	return err
+}
+
+// AcceptOldMeta admits the stores that are being refused because they have seen a later state of meta.
+func (client *Client) AcceptOldMeta(ctx context.Context) error {
+	_, err := callLeader(ctx, client, operatorTimeout, pb.MetaClient.AcceptOldMeta, &pb.Empty{})
+	return err
+}
+
+// CheckStoreStop fails with codes.FailedPrecondition if a range needs the store for its quorum.
+func (client *Client) CheckStoreStop(ctx context.Context, name string) error {
+	_, err := callLeader(ctx, client, operatorTimeout, pb.MetaClient.CheckStoreStop, &pb.StoreName{Name: name})
+	return err
+}

@@ -1,0 +1,127 @@
+package metaclient
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc"
+)
+
+const discoveryInterval = 30 * time.Second
+
+// Member is a meta node.
+type Member struct {
+	ID uint64
+	// Name is empty until the member has started.
+	Name      string
+	Address   string
+	IsLeader  bool
+	IsLearner bool
+}
+
+// ListMembers returns the meta nodes as one of them sees them. It needs no quorum.
+func (client *Client) ListMembers(ctx context.Context) (members []Member, err error) {
+	err = client.members.Call(ctx, attemptTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
+		memberStatus, err := etcdserverpb.NewMaintenanceClient(connection).Status(ctx, &etcdserverpb.StatusRequest{})
+		if err != nil {
+			return err
+		}
+		if memberStatus.IsLearner {
+			return status.Error(codes.Unavailable, "the member is a learner")
+		}
+		response, err := etcdserverpb.NewClusterClient(connection).MemberList(ctx, &etcdserverpb.MemberListRequest{})
+		for _, member := range response.GetMembers() {
+			members = append(members, Member{
+				ID: member.ID, Name: member.Name, Address: strings.TrimPrefix(member.PeerURLs[0], "https://"),
+				IsLeader: member.ID == memberStatus.Leader, IsLearner: member.IsLearner,
+			})
+		}
+		return err
+	})
+	return members, err
+}
+
+// probeOtherVoters counts the voters that are not excluded, and those of them that answer.
+func (client *Client) probeOtherVoters(ctx context.Context, isExcluded func(Member) bool) (voterCount, liveCount int, err error) {
+	members, err := client.ListMembers(ctx)
+	if err != nil {
+		return 0, 0, err
+	}
+	for _, member := range members {
+		if isExcluded(member) || member.IsLearner {
+			continue
+		}
+		voterCount++
+		connection, err := client.Pool.Get(member.Address, rpc.Foreground)
+		if err != nil {
+			return 0, 0, err
+		}
+		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+		// Without WaitForReady, a connection that is backing off from an earlier failure counts as a dead member.
+		if _, err := etcdserverpb.NewMaintenanceClient(connection).Status(attemptContext, &etcdserverpb.StatusRequest{}, grpc.WaitForReady(true)); err == nil {
+			liveCount++
+		}
+		cancel()
+	}
+	return voterCount, liveCount, nil
+}
+
+// CheckMemberStop returns an error if a majority of the voters could run without the meta node with the name, but does not.
+func (client *Client) CheckMemberStop(ctx context.Context, name string) error {
+	voterCount, liveCount, err := client.probeOtherVoters(ctx, func(member Member) bool { return member.Name == name })
+	if err == nil && liveCount < min((voterCount+1)/2+1, voterCount) {
+		return fmt.Errorf("only %d of the other %d meta nodes answer", liveCount, voterCount)
+	}
+	return err
+}
+
+// checkRemovalKeepsQuorum returns an error unless a majority of the other voters answers.
+func (client *Client) checkRemovalKeepsQuorum(ctx context.Context, memberID uint64) error {
+	voterCount, liveCount, err := client.probeOtherVoters(ctx, func(member Member) bool { return member.ID == memberID })
+	if err == nil && liveCount <= voterCount/2 {
+		return fmt.Errorf("only %d of the other %d meta nodes answer, which is no majority; restart or remove the dead ones first", liveCount, voterCount)
+	}
+	return err
+}
+
+// RemoveMember removes a meta node from etcd's membership, unless the rest would have no quorum.
+func (client *Client) RemoveMember(ctx context.Context, memberID uint64) error {
+	if err := client.checkRemovalKeepsQuorum(ctx, memberID); err != nil {
+		return fmt.Errorf("remove etcd member %x: %w", memberID, err)
+	}
+	err := client.members.Call(ctx, 2*attemptTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
+		_, err := etcdserverpb.NewClusterClient(connection).MemberRemove(ctx, &etcdserverpb.MemberRemoveRequest{ID: memberID})
+		return err
+	})
+	if err != nil && status.Code(err) != codes.NotFound {
+		return fmt.Errorf("remove etcd member %x: %w", memberID, err)
+	}
+	return nil
+}
+
+func (client *Client) discoverMembers() {
+	for {
+		members, _ := client.ListMembers(client.ctx)
+		for _, member := range members {
+			client.members.AddAddress(member.Address)
+		}
+		if concurrency.Sleep(client.ctx, concurrency.System, discoveryInterval) != nil {
+			return
+		}
+	}
+}
+
+// PreferMember sends the next calls to the meta node at address, if it is not empty.
+func (client *Client) PreferMember(address string) {
+	if address != "" {
+		client.members.SelectAddress(address)
+	}
+}

@@ -1,0 +1,174 @@
+package metaclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	// rangeIDBatchSize is the number of ids that a client reserves beyond its need.
+	rangeIDBatchSize = 256
+	// The meta leader bounds its own waits; this timeout only has to exceed them.
+	createKeyspaceTimeout = 10 * time.Minute
+)
+
+// LookupRanges returns one page of the directory's ranges that overlap a span. It may have holes.
+// Limit 0 selects the largest page.
+func (client *Client) LookupRanges(ctx context.Context, request *pb.LookupRangesRequest) (*pb.LookupRangesResponse, error) {
+	if request.IsFollowerAllowed && client.members != nil {
+		if response := client.lookupOnFollower(ctx, request); len(response.GetRanges()) > 0 {
+			return response, nil
+		}
+	}
+	return callLeader(ctx, client, attemptTimeout, pb.MetaClient.LookupRanges, request)
+}
+
+// lookupOnFollower makes one attempt on a random follower, and returns nil if it fails.
+func (client *Client) lookupOnFollower(ctx context.Context, request *pb.LookupRangesRequest) *pb.LookupRangesResponse {
+	followers := client.listPeers(client.members.GetCurrentAddress())
+	if len(followers) == 0 {
+		return nil
+	}
+	connection, err := client.Pool.Get(followers[client.Runtime.Uint64()%uint64(len(followers))], rpc.Bulk)
+	if err != nil {
+		return nil
+	}
+	ctx, cancel := client.Runtime.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	response, _ := pb.NewMetaClient(connection).LookupRanges(ctx, request)
+	return response
+}
+
+// MaxDirectoryLag is the greatest age of the directory that a new meta leader inherits. A store
+// repeats the reports that it has sent within that time before its last heartbeat.
+const MaxDirectoryLag = 10 * time.Second
+
+// FollowDirectory returns one page of the changes of the leader's directory after position.
+func (client *Client) FollowDirectory(ctx context.Context, position *pb.DirectoryPosition) (*pb.DirectoryChanges, error) {
+	return callLeader(ctx, client, attemptTimeout, pb.MetaClient.FollowDirectory, position)
+}
+
+// ListRanges returns all of the directory's ranges that overlap span, in key order. The list may
+// have holes, and overlaps if ranges change meanwhile.
+func (client *Client) ListRanges(ctx context.Context, span *pb.Span) (reports []*pb.RangeReport, err error) {
+	for !span.IsEmpty() {
+		response, err := client.LookupRanges(ctx, &pb.LookupRangesRequest{Span: span})
+		if err != nil {
+			return nil, err
+		}
+		if len(response.Ranges) == 0 {
+			break
+		}
+		reports = append(reports, response.Ranges...)
+		span = &pb.Span{StartKey: reports[len(reports)-1].Route.Range.Span.EndKey, EndKey: span.EndKey}
+	}
+	return reports, nil
+}
+
+// ListAllRanges is ListRanges for all keyspaces.
+func (client *Client) ListAllRanges(ctx context.Context) ([]*pb.RangeReport, error) {
+	return client.ListRanges(ctx, &pb.Span{StartKey: keys.AppendPrefix(nil, 1), EndKey: keys.AppendPrefix(nil, math.MaxUint32)})
+}
+
+type rangeIDCache struct {
+	mutex         sync.Mutex
+	nextID, endID uint64
+}
+
+// AllocateRangeIDs reserves the range ids [firstID, firstID + count).
+func (client *Client) AllocateRangeIDs(ctx context.Context, count int) (firstID uint64, err error) {
+	cache := &client.rangeIDs
+	cache.mutex.Lock()
+	if firstID = cache.nextID; firstID+uint64(count) <= cache.endID {
+		cache.nextID += uint64(count)
+		cache.mutex.Unlock()
+		return firstID, nil
+	}
+	cache.mutex.Unlock()
+	if firstID, err = metakv.AllocateIDs(ctx, client.Runtime, client.KV, metakv.RangeCounterKey, uint64(count)+rangeIDBatchSize); err != nil {
+		return 0, err
+	}
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	cache.nextID = firstID + uint64(count)
+	cache.endID = cache.nextID + rangeIDBatchSize
+	return firstID, nil
+}
+
+// SkipForgottenIDs leaves out more keyspace and range ids than can have been issued since a copy of etcd was taken.
+// The counters in position include the ids that earlier calls have left out and the copy has forgotten.
+func (client *Client) SkipForgottenIDs(ctx context.Context, position *pb.MetaPosition) error {
+	const keyspaceIDCount, rangeIDCount = 10_000_000, 1_000_000_000
+	lastKeyspaceID, keyspaceErr := metakv.GetNumber(ctx, client.KV, metakv.KeyspaceCounterKey)
+	lastRangeID, rangeErr := metakv.GetNumber(ctx, client.KV, metakv.RangeCounterKey)
+	err := errors.Join(keyspaceErr, rangeErr)
+	if err == nil {
+		_, err = metakv.AllocateIDs(ctx, client.Runtime, client.KV, metakv.KeyspaceCounterKey, max(position.LastKeyspaceId, lastKeyspaceID)-lastKeyspaceID+keyspaceIDCount)
+	}
+	if err == nil {
+		_, err = client.AllocateRangeIDs(ctx, int(max(position.LastRangeId, lastRangeID)-lastRangeID)+rangeIDCount)
+	}
+	return err
+}
+
+// CreateKeyspace creates a keyspace with len(splitSuffixes)+1 scattered ranges and returns its id.
+// splitSuffixes are ascending, non-empty keys without the keyspace prefix. isSealed is true for a
+// keyspace that never ingests.
+//
+// The keyspace's record is attached to lease, so the keyspace is dropped with the lease unless a
+// transaction has put the record again without one. With lease 0 it is permanent at once.
+func (client *Client) CreateKeyspace(ctx context.Context, lease metakv.LeaseID, splitSuffixes [][]byte, isSealed bool) (uint32, error) {
+	for backoff := (concurrency.Backoff{}); ; {
+		id, err := metakv.AllocateIDs(ctx, client.Runtime, client.KV, metakv.KeyspaceCounterKey, 1)
+		if err != nil {
+			return 0, err
+		}
+		if id >= math.MaxUint32 {
+			return 0, fmt.Errorf("keyspace id %d exceeds 32 bits", id)
+		}
+		isRetryable, err := client.tryCreateKeyspace(ctx, lease, &pb.CreateKeyspaceRequest{KeyspaceId: uint32(id), SplitSuffixes: splitSuffixes, IsSealed: isSealed})
+		if err == nil {
+			return uint32(id), nil
+		}
+		client.Runtime.Go(func() { client.dropKeyspace(uint32(id)) })
+		if !isRetryable || backoff.Wait(ctx, client.Runtime) != nil {
+			return 0, fmt.Errorf("create keyspace: %w", err)
+		}
+	}
+}
+
+func (client *Client) tryCreateKeyspace(ctx context.Context, lease metakv.LeaseID, request *pb.CreateKeyspaceRequest) (isRetryable bool, err error) {
+	if _, err := client.KV.Commit(ctx, nil, metakv.PutWithLease(metakv.MakeKeyspaceKey(request.KeyspaceId), nil, lease)); err != nil {
+		return !errors.Is(err, metakv.ErrLeaseNotFound), err
+	}
+	// The leader answers codes.Aborted if an earlier attempt has started on this keyspace id.
+	err = client.transport.CallLeader(ctx, createKeyspaceTimeout, func(ctx context.Context, connection grpc.ClientConnInterface) error {
+		_, err := pb.NewMetaClient(connection).CreateKeyspace(ctx, request)
+		return err
+	})
+	return status.Code(err) == codes.Aborted, removeStatusPrefix(err)
+}
+
+// dropKeyspace deletes the record of a keyspace that nobody uses, retrying until the client is closed.
+func (client *Client) dropKeyspace(keyspaceID uint32) {
+	for backoff := (concurrency.Backoff{}); ; {
+		_, err := client.KV.Commit(client.ctx, nil, metakv.Delete(metakv.MakeKeyspaceKey(keyspaceID)))
+		if err == nil || backoff.Wait(client.ctx, client.Runtime) != nil {
+			return
+		}
+	}
+}

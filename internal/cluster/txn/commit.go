@@ -1,0 +1,375 @@
+package txn
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/google/btree"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/platform/faults"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	// lockTTL is how long the locks of a dead gateway block other transactions.
+	lockTTL = 3 * time.Second
+	// pageKeyCount is the number of keys of a large transaction that one timeout covers.
+	pageKeyCount = 16384
+	// A transaction of up to maxSmallKeyCount keys is cheap to repeat, and its locks are cheap to resolve.
+	maxSmallKeyCount = 16
+)
+
+var commitCounter = promauto.NewCounterVec(prometheus.CounterOpts{
+	Name: "rangefill_txn_commits_total",
+	Help: "Commits of transactions with writes, by outcome.",
+}, []string{"outcome"})
+
+// Commit makes the writes durable and finishes the transaction, whatever it returns. Once all locks
+// are held it calls checkTimestamp, if not nil, whose error aborts the commit and is returned.
+//
+// It returns a *ConflictError, a *KeyExistsError, an error that wraps ErrOutcomeUnknown, or another
+// error. Only after ErrOutcomeUnknown may the transaction be committed.
+func (transaction *Transaction) Commit(ctx context.Context, checkTimestamp func(commitTimestamp uint64) error) error {
+	writes, wasRunning := transaction.markFinished()
+	if !wasRunning {
+		return ErrFinished
+	}
+	defer transaction.releaseSnapshot()
+	if transaction.group != nil && !transaction.hasReadNoOtherKey(transaction.retry.RowKeys[0]) {
+		return transaction.leaveGroup()
+	}
+	if writes.sizeBytes == 0 {
+		// Statements that match no row must not wait for each other's snapshots.
+		transaction.releaseKeys()
+		return transaction.confirmReads(ctx)
+	}
+	err := transaction.finishWrites(ctx, writes, checkTimestamp)
+	commitCounter.WithLabelValues(getOutcomeLabel(err)).Inc()
+	if err == nil {
+		transaction.client.lastCommitUptime.Store(int64(transaction.client.runtime.GetUptime()))
+	}
+	return err
+}
+
+func (transaction *Transaction) commitWrites(ctx context.Context, writes *btree.BTreeG[write], checkTimestamp func(uint64) error) error {
+	commit, err := newCommitter(transaction, writes)
+	if err != nil {
+		return err
+	}
+	return commit.runProtocol(ctx, checkTimestamp)
+}
+
+func getOutcomeLabel(err error) string {
+	switch {
+	case err == nil:
+		return "committed"
+	case IsRetryable(err):
+		return "conflict"
+	case errors.Is(err, ErrOutcomeUnknown):
+		return "unknown"
+	default:
+		return "aborted"
+	}
+}
+
+type committer struct {
+	transaction *Transaction
+	kv          *kvclient.Client
+	// keys and mutations are parallel and ascend.
+	keys         [][]byte
+	mutations    []*pb.Mutation
+	primaryIndex int
+	// sendCounts counts, by key, the prewrites that may have locked it.
+	sendCounts []int32
+	// unlockedKeyCount is the number of first keys that the two-phase protocol has to lock.
+	unlockedKeyCount int
+	// onePhaseSendCount counts the one-phase requests that may commit the transaction.
+	onePhaseSendCount int
+	// hasSpareTimestamp means that the start timestamp may be older than the transaction.
+	hasSpareTimestamp bool
+}
+
+func newCommitter(transaction *Transaction, writes *btree.BTreeG[write]) (*committer, error) {
+	keyCount := writes.Len()
+	commit := &committer{
+		transaction: transaction, kv: transaction.client.kv, primaryIndex: -1, unlockedKeyCount: keyCount,
+		keys: make([][]byte, 0, keyCount), mutations: make([]*pb.Mutation, 0, keyCount), sendCounts: make([]int32, keyCount),
+	}
+	writes.Ascend(func(buffered write) bool {
+		if buffered.isRow && commit.primaryIndex < 0 {
+			commit.primaryIndex = len(commit.keys)
+		}
+		commit.keys = append(commit.keys, buffered.key)
+		commit.mutations = append(commit.mutations, buffered.makeMutation())
+		return true
+	})
+	if commit.primaryIndex < 0 {
+		return nil, fmt.Errorf("the transaction writes %d index keys and no row", keyCount)
+	}
+	return commit, nil
+}
+
+func (commit *committer) runProtocol(ctx context.Context, checkTimestamp func(uint64) error) error {
+	defer commit.transaction.extendedPrimaryKey.Store(nil)
+	commitTimestamp, err := commit.tryOnePhase(ctx, checkTimestamp)
+	if err == nil && commitTimestamp == 0 {
+		commitTimestamp, err = commit.commitInTwoPhases(ctx, checkTimestamp)
+	}
+	if err != nil && commit.onePhaseSendCount > 0 && !errors.Is(err, ErrOutcomeUnknown) {
+		// Only a rollback of the primary key excludes that an earlier request has committed, or still will.
+		var resolveErr error
+		if commitTimestamp, resolveErr = commit.resolvePrimary(ctx, 0); commitTimestamp != 0 || resolveErr != nil {
+			err = resolveErr
+		}
+	}
+	if !errors.Is(err, ErrOutcomeUnknown) {
+		commit.startCleanup(ctx, commitTimestamp)
+	}
+	return err
+}
+
+func (commit *committer) commitInTwoPhases(ctx context.Context, checkTimestamp func(uint64) error) (commitTimestamp uint64, err error) {
+	if commitTimestamp, err = commit.prepareCommit(ctx, checkTimestamp); err != nil {
+		return 0, err
+	}
+	if commitTimestamp, err = commit.resolvePrimary(ctx, commitTimestamp); err == nil && commitTimestamp == 0 {
+		err = errLocksExpired
+	}
+	return commitTimestamp, err
+}
+
+// prepareCommit locks the remaining keys and returns a valid commit timestamp.
+func (commit *committer) prepareCommit(ctx context.Context, checkTimestamp func(uint64) error) (uint64, error) {
+	runtime := commit.transaction.client.runtime
+	intervals := [][2]int{{0, commit.unlockedKeyCount}}
+	if primary := commit.primaryIndex; commit.unlockedKeyCount > pageKeyCount {
+		// Readers pass the other locks for as long as the primary key has none.
+		intervals = [][2]int{{0, primary}, {primary + 1, commit.unlockedKeyCount}, {primary, primary + 1}}
+	}
+	for _, interval := range intervals {
+		for first, end := interval[0], interval[1]; first < end; first += pageKeyCount {
+			pageContext, cancel := runtime.WithTimeout(ctx, operationTimeout)
+			err := commit.prewritePage(pageContext, first, min(first+pageKeyCount, end))
+			if cancel(); err != nil {
+				return 0, convertError(err)
+			}
+		}
+	}
+	ctx, cancel := runtime.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	issued, err := commit.issueCommitTimestamp(ctx, checkTimestamp)
+	if err != nil {
+		return 0, err
+	}
+	return issued.timestamp, commit.validateReads(ctx, issued.timestamp)
+}
+
+// issueCommitTimestamp returns a timestamp that one transaction may also use as its identity.
+func (commit *committer) issueCommitTimestamp(ctx context.Context, checkTimestamp func(uint64) error) (identity, error) {
+	if err := faults.Reach(ctx, "txn.after_prewrite"); err != nil {
+		return identity{}, err
+	}
+	issued, err := commit.transaction.client.issueIdentity(ctx)
+	if err != nil {
+		return identity{}, fmt.Errorf("get a commit timestamp: %w", err)
+	}
+	if checkTimestamp != nil {
+		if err := checkTimestamp(issued.timestamp); err != nil {
+			return identity{}, err
+		}
+	}
+	return issued, faults.Reach(ctx, "txn.before_commit_primary")
+}
+
+// getLockExpiry returns the expiry for locks that are written now.
+func (commit *committer) getLockExpiry(ctx context.Context) (uint64, error) {
+	transaction := commit.transaction
+	if age := transaction.client.runtime.Now().Sub(transaction.beginTime); 0 <= age && age < maintenanceInterval {
+		return keys.AddDuration(transaction.identity.timestamp, age+lockTTL), nil
+	}
+	currentTimestamp, err := commit.kv.GetTimestamp(ctx)
+	return keys.AddDuration(currentTimestamp, lockTTL), err
+}
+
+func (commit *committer) prewritePage(ctx context.Context, pageFirst, pageEnd int) error {
+	commit.transaction.extendedPrimaryKey.Store(&commit.keys[commit.primaryIndex])
+	expiryTimestamp, err := commit.getLockExpiry(ctx)
+	if err != nil {
+		return err
+	}
+	mutations, sendCounts := commit.mutations[pageFirst:pageEnd], commit.sendCounts[pageFirst:pageEnd]
+	addSendCount := func(first, end int, delta int32) {
+		for index := first; index < end; index++ {
+			sendCounts[index] += delta
+		}
+	}
+	return commit.kv.SendForKeys(ctx, kvclient.KeyOperation{
+		Keys:          commit.keys[pageFirst:pageEnd],
+		GetValueBytes: func(index int) int { return len(mutations[index].Value) },
+		BuildRequest: func(first, end int) *pb.KVRequest {
+			addSendCount(first, end, 1)
+			return &pb.KVRequest{Request: &pb.KVRequest_Prewrite{Prewrite: &pb.PrewriteRequest{
+				StartTimestamp: commit.transaction.identity.timestamp, PrimaryKey: commit.keys[commit.primaryIndex],
+				ExpiryTimestamp: expiryTimestamp, Mutations: mutations[first:end],
+			}}}
+		},
+		HandleResponse: func(ctx context.Context, first, end int, response *pb.KVResponse) (bool, error) {
+			err := getPrewriteError(response)
+			if len(response.ExistingKey) > 0 && commit.hasSpareTimestamp {
+				err = &ConflictError{Reason: "the row exists at a timestamp before the transaction"}
+			}
+			if err == nil && len(response.Locks) == 0 {
+				return true, nil
+			}
+			addSendCount(first, end, -1)
+			if err == nil {
+				err = commit.handleLocks(ctx, response.Locks)
+			}
+			return false, err
+		},
+	})
+}
+
+func getPrewriteError(response *pb.KVResponse) error {
+	switch {
+	case len(response.ConflictingKey) > 0:
+		return &ConflictError{Key: response.ConflictingKey, Reason: "a concurrent transaction committed first"}
+	case len(response.ExistingKey) > 0:
+		return &KeyExistsError{Key: response.ExistingKey}
+	case response.TransactionStatus.GetState() == pb.TransactionState_TRANSACTION_STATE_ROLLED_BACK:
+		return errLocksExpired
+	default:
+		return nil
+	}
+}
+
+var errLocksExpired = &ConflictError{Reason: "the transaction's locks expired and another transaction rolled it back"}
+
+// handleLocks returns nil if the prewrite that the locks blocked should be sent again. A running transaction
+// that started later would commit after this one started, so waiting for it is pointless.
+func (commit *committer) handleLocks(ctx context.Context, locks []*pb.Lock) error {
+	pendingLocks, err := commit.kv.ResolveLocks(ctx, locks)
+	if err != nil || len(pendingLocks) == 0 {
+		return err
+	}
+	for _, lock := range pendingLocks {
+		if lock.StartTimestamp > commit.transaction.identity.timestamp {
+			return &ConflictError{Key: lock.Key, Reason: "a concurrent transaction is committing"}
+		}
+	}
+	return commit.kv.PauseForLocks(ctx, pendingLocks)
+}
+
+// resolvePrimary commits the primary key, or rolls it back if commitTimestamp is 0, and with it the
+// following keys of the same range. It returns the actual commit timestamp, which is 0 after a rollback.
+func (commit *committer) resolvePrimary(ctx context.Context, commitTimestamp uint64) (uint64, error) {
+	// The client's cancellation must not turn a determinable outcome into an unknown one.
+	ctx, cancel := commit.transaction.client.runtime.WithTimeout(context.WithoutCancel(ctx), operationTimeout)
+	defer cancel()
+	response, keyCount, err := commit.kv.SendForFirstKeys(ctx, commit.keys[commit.primaryIndex:], func(sentKeys [][]byte) *pb.KVRequest {
+		return &pb.KVRequest{Request: &pb.KVRequest_Resolve{Resolve: &pb.ResolveRequest{
+			StartTimestamp: commit.transaction.identity.timestamp, CommitTimestamp: commitTimestamp, PrimaryKey: sentKeys[0], Keys: sentKeys,
+		}}}
+	})
+	if err != nil {
+		return 0, makeUnknownOutcomeError(err)
+	}
+	if state := response.TransactionStatus.GetState(); state == pb.TransactionState_TRANSACTION_STATE_PENDING {
+		return 0, fmt.Errorf("%w: the primary key has state=%s", ErrOutcomeUnknown, state)
+	}
+	clear(commit.sendCounts[commit.primaryIndex : commit.primaryIndex+keyCount])
+	return response.TransactionStatus.CommitTimestamp, nil
+}
+
+func makeUnknownOutcomeError(cause error) error {
+	return fmt.Errorf("%w: %s", ErrOutcomeUnknown, cause.Error())
+}
+
+// startCleanup applies the outcome to the remaining locks in the background. If that fails, the
+// next reader or the garbage collector does it.
+func (commit *committer) startCleanup(ctx context.Context, commitTimestamp uint64) {
+	client, startTimestamp := commit.transaction.client, commit.transaction.identity.timestamp
+	commit.transaction.recordOutcome(commitTimestamp)
+	var lockedKeys [][]byte
+	for index, sendCount := range commit.sendCounts {
+		if sendCount > 0 {
+			lockedKeys = append(lockedKeys, commit.keys[index])
+		}
+	}
+	if len(lockedKeys) == 0 {
+		return
+	}
+	ctx, primaryKey := context.WithoutCancel(ctx), commit.keys[commit.primaryIndex]
+	// A lost rollback would block its keys until they expire, if the primary key was never locked.
+	if commitTimestamp != 0 && len(lockedKeys) <= maxSmallKeyCount {
+		if faults.Reach(ctx, "txn.before_resolve_secondaries") == nil {
+			client.kv.ResolveKeysLazily(ctx, &pb.ResolveRequest{StartTimestamp: startTimestamp, CommitTimestamp: commitTimestamp, Keys: lockedKeys})
+		}
+		return
+	}
+	client.cleanups.addCount(1)
+	client.runtime.Go(func() {
+		defer client.cleanups.addCount(-1)
+		err := faults.Reach(ctx, "txn.before_resolve_secondaries")
+		for page := range slices.Chunk(lockedKeys, pageKeyCount) {
+			if err != nil {
+				break
+			}
+			pageContext, cancel := client.runtime.WithTimeout(ctx, operationTimeout)
+			err = client.kv.ResolveKeys(pageContext, &pb.ResolveRequest{
+				StartTimestamp: startTimestamp, CommitTimestamp: commitTimestamp, PrimaryKey: primaryKey, Keys: page,
+			})
+			cancel()
+		}
+		if err != nil {
+			slog.Debug("failed to resolve a transaction's locks", "start_timestamp", startTimestamp, "error", err)
+		}
+	})
+}
+
+// extendLocks postpones the expiry of the commits that are still running.
+func (client *Client) extendLocks(ctx context.Context) {
+	var requests []*pb.ExtendLockRequest
+	client.mutex.Lock()
+	for transaction := range client.active {
+		if primaryKey := transaction.extendedPrimaryKey.Load(); primaryKey != nil {
+			requests = append(requests, &pb.ExtendLockRequest{PrimaryKey: *primaryKey, StartTimestamp: transaction.identity.timestamp})
+		}
+	}
+	client.mutex.Unlock()
+	if len(requests) == 0 {
+		return
+	}
+	slices.SortFunc(requests, func(left, right *pb.ExtendLockRequest) int {
+		return cmp.Compare(left.StartTimestamp, right.StartTimestamp)
+	})
+	ctx, cancel := client.runtime.WithTimeout(ctx, maintenanceInterval)
+	defer cancel()
+	currentTimestamp, err := client.kv.GetTimestamp(ctx)
+	if err != nil {
+		return
+	}
+	group, _ := concurrency.NewGroup(ctx, client.runtime, 0)
+	for _, request := range requests {
+		if keys.AddDuration(request.StartTimestamp, maintenanceInterval/2) > currentTimestamp {
+			break
+		}
+		request.ExpiryTimestamp = keys.AddDuration(currentTimestamp, lockTTL)
+		group.Go(func() error {
+			// After a failure the commit may be rolled back, which it then reports as a conflict.
+			_, _ = client.kv.SendForKey(ctx, request.PrimaryKey, &pb.KVRequest{Request: &pb.KVRequest_ExtendLock{ExtendLock: request}})
+			return nil
+		})
+	}
+	_ = group.Wait()
+}

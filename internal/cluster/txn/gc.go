@@ -1,0 +1,229 @@
+package txn
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/platform/faults"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	// DefaultRetention is how long old versions are kept when no reader needs them.
+	DefaultRetention = time.Minute
+	// RetiredKeyspacePrefix holds, by keyspace id, the timestamp after which no transaction writes a
+	// dropped table. Its rows may be the primary keys of locks elsewhere, so the garbage collector
+	// drops the keyspace only after it has resolved those.
+	RetiredKeyspacePrefix = "gc/retired-keyspaces/"
+
+	minCollectionInterval = 500 * time.Millisecond
+	// A sweep pauses for intervalPerRange each, once per probedRangeCount.
+	intervalPerRange    = 500 * time.Microsecond
+	probedRangeCount    = 8192
+	lockScanParallelism = 16
+	lockScanTimeout     = time.Minute
+)
+
+// RetireKeyspace returns the operation that has the garbage collector drop a table's keyspace. No
+// transaction that writes the table may have a commit timestamp above timestamp.
+func RetireKeyspace(keyspaceID uint32, timestamp uint64) metakv.Operation {
+	return metakv.Put(fmt.Sprintf("%s%010d", RetiredKeyspacePrefix, keyspaceID), metakv.EncodeNumber(timestamp))
+}
+
+// GarbageCollectorOptions configures RunGarbageCollector.
+type GarbageCollectorOptions struct {
+	// Retention is how long old versions are kept when no reader needs them. 0 = DefaultRetention.
+	Retention time.Duration
+}
+
+// RunGarbageCollector resolves old locks, advances metakv.SafePointKey and drops retired keyspaces
+// until ctx ends. Several instances may run at once.
+func RunGarbageCollector(ctx context.Context, kv *kvclient.Client, metadata metakv.Store, options GarbageCollectorOptions) {
+	collector := &garbageCollector{kv: kv, metadata: metadata, retention: options.Retention}
+	if collector.retention == 0 {
+		collector.retention = DefaultRetention
+	}
+	baseInterval := max(collector.retention/2, minCollectionInterval)
+	for interval := baseInterval; collector.waitForWork(ctx, interval) == nil; {
+		rangeCount, err := collector.collectOnce(ctx)
+		if err != nil && ctx.Err() == nil {
+			slog.Warn("garbage collection failed and will be repeated", "error", err)
+		}
+		interval = max(baseInterval-time.Duration(rangeCount)*intervalPerRange, minCollectionInterval)
+	}
+}
+
+type garbageCollector struct {
+	kv        *kvclient.Client
+	metadata  metakv.Store
+	retention time.Duration
+}
+
+// waitForWork returns after interval, or sooner if a keyspace is retired.
+func (collector *garbageCollector) waitForWork(ctx context.Context, interval time.Duration) error {
+	runtime := collector.kv.GetRuntime()
+	waitContext, cancel := runtime.WithTimeout(ctx, interval)
+	defer cancel()
+	for concurrency.Sleep(waitContext, runtime, minCollectionInterval) == nil {
+		if retired, _, err := collector.metadata.List(waitContext, RetiredKeyspacePrefix); err == nil && len(retired) > 0 {
+			break
+		}
+	}
+	return ctx.Err()
+}
+
+// listNumbers returns the decimal values of the keys with the prefix, in key order.
+func (collector *garbageCollector) listNumbers(ctx context.Context, prefix string) ([]metakv.Entry, []uint64, error) {
+	entries, _, err := collector.metadata.List(ctx, prefix)
+	if err != nil {
+		return nil, nil, err
+	}
+	values := make([]uint64, len(entries))
+	for index, entry := range entries {
+		if values[index], err = metakv.DecodeNumber(entry); err != nil {
+			return nil, nil, err
+		}
+	}
+	return entries, values, nil
+}
+
+func parseKeyspaceID(key, prefix string) (uint32, error) {
+	keyspaceID, err := strconv.ParseUint(strings.TrimPrefix(key, prefix), 10, 32)
+	return uint32(keyspaceID), err
+}
+
+func (collector *garbageCollector) collectOnce(ctx context.Context) (rangeCount int, err error) {
+	currentTimestamp, err := collector.kv.GetTimestamp(ctx)
+	if err != nil {
+		return 0, err
+	}
+	_, holds, err := collector.listNumbers(ctx, metakv.ReaderHoldPrefix)
+	if err != nil {
+		return 0, err
+	}
+	safePoint := keys.AddDuration(currentTimestamp, -collector.retention)
+	for _, hold := range holds {
+		safePoint = min(safePoint, hold)
+	}
+	retired, retirementTimestamps, err := collector.listNumbers(ctx, RetiredKeyspacePrefix)
+	if err != nil {
+		return 0, err
+	}
+	sweep := &lockSweep{kv: collector.kv, maxTimestamp: safePoint, safePoint: safePoint, pendingKeyspaces: map[uint32]bool{}}
+	for _, timestamp := range retirementTimestamps {
+		sweep.maxTimestamp = max(sweep.maxTimestamp, timestamp)
+	}
+	if rangeCount, err = collector.sweepKeyspaces(ctx, sweep, len(retired) == 0); err != nil {
+		return rangeCount, err
+	}
+	if err := faults.Reach(ctx, "txn.before_safe_point"); err != nil {
+		return rangeCount, err
+	}
+	for _, entry := range retired {
+		keyspaceID, err := parseKeyspaceID(entry.Key, RetiredKeyspacePrefix)
+		if err == nil && !sweep.pendingKeyspaces[keyspaceID] {
+			_, err = collector.metadata.Commit(ctx, nil, metakv.Delete(metakv.MakeKeyspaceKey(keyspaceID)), metakv.Delete(metakv.MakeReadTimeKey(keyspaceID)), metakv.Delete(entry.Key))
+		}
+		if err != nil {
+			return rangeCount, err
+		}
+	}
+	return rangeCount, collector.publishSafePoint(ctx, sweep.safePoint)
+}
+
+// sweepKeyspaces resolves the locks of every table and index, public or not. It is not paced
+// if a dropped table waits for it.
+func (collector *garbageCollector) sweepKeyspaces(ctx context.Context, sweep *lockSweep, isPaced bool) (rangeCount int, err error) {
+	records, _, err := collector.metadata.List(ctx, metakv.KeyspacePrefix)
+	if err != nil {
+		return 0, err
+	}
+	group, ctx := concurrency.NewGroup(ctx, collector.kv.GetRuntime(), lockScanParallelism)
+	for _, record := range records {
+		if record.Lease != 0 {
+			// No table refers to the keyspace yet, so it has no locks.
+			continue
+		}
+		var pieces []*kvclient.Piece
+		keyspaceID, err := parseKeyspaceID(record.Key, metakv.KeyspacePrefix)
+		if err == nil {
+			pieces, err = collector.kv.CutSpan(ctx, keys.MakeKeyspaceSpan(keyspaceID))
+		}
+		if err = ignoreDroppedKeyspace(err); err != nil {
+			group.Go(func() error { return err })
+			break
+		}
+		for page := range slices.Chunk(pieces, probedRangeCount) {
+			if rangeCount += len(page); isPaced && len(page) == probedRangeCount {
+				// If ctx has ended, resolveSpan reports it.
+				_ = concurrency.Sleep(ctx, collector.kv.GetRuntime(), probedRangeCount*intervalPerRange)
+			}
+			for _, piece := range collector.kv.RemoveLockFreePieces(ctx, page, sweep.maxTimestamp) {
+				group.Go(func() error { return ignoreDroppedKeyspace(sweep.resolveSpan(ctx, piece.Span)) })
+			}
+		}
+	}
+	return rangeCount, group.Wait()
+}
+
+func ignoreDroppedKeyspace(err error) error {
+	if pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_KEYSPACE_DROPPED {
+		return nil
+	}
+	return err
+}
+
+func (collector *garbageCollector) publishSafePoint(ctx context.Context, safePoint uint64) error {
+	entries, published, err := collector.listNumbers(ctx, metakv.SafePointKey)
+	if err != nil {
+		return err
+	}
+	var revision int64
+	if len(entries) > 0 {
+		if revision = entries[0].ModRevision; published[0] >= safePoint {
+			return nil
+		}
+	}
+	_, err = collector.metadata.Commit(ctx, []metakv.Condition{metakv.RequireModifiedAt(metakv.SafePointKey, revision)},
+		metakv.Put(metakv.SafePointKey, metakv.EncodeNumber(safePoint)))
+	return err
+}
+
+// lockSweep resolves the locks up to maxTimestamp and records what running transactions still need.
+type lockSweep struct {
+	kv           *kvclient.Client
+	maxTimestamp uint64
+
+	mutex     sync.Mutex
+	safePoint uint64
+	// pendingKeyspaces holds the keyspaces of the running transactions' primary keys.
+	pendingKeyspaces map[uint32]bool
+}
+
+func (sweep *lockSweep) resolveSpan(ctx context.Context, span *pb.Span) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	ctx, cancel := sweep.kv.GetRuntime().WithTimeout(ctx, lockScanTimeout)
+	defer cancel()
+	return sweep.kv.ScanLocks(ctx, span, sweep.maxTimestamp, func(locks []*pb.Lock) error {
+		pendingLocks, err := sweep.kv.ResolveLocks(ctx, locks)
+		sweep.mutex.Lock()
+		defer sweep.mutex.Unlock()
+		for _, lock := range pendingLocks {
+			sweep.safePoint = min(sweep.safePoint, lock.StartTimestamp-1)
+			sweep.pendingKeyspaces[keys.GetKeyspaceID(lock.PrimaryKey)] = true
+		}
+		return err
+	})
+}

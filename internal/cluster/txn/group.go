@@ -1,0 +1,157 @@
+package txn
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/google/btree"
+
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	maxRetryKeyCount = 16
+	// maxGroupDuration limits how long a group accepts members, from the end of its first one. With
+	// its commit, the group must finish before its row lock expires at the leader.
+	maxGroupDuration = 100 * time.Millisecond
+	maxGroupBytes    = 32 << 20
+)
+
+// commitGroup merges queued retries of one hot row into one transaction. Its members run one after
+// another on the same snapshot or speculative read, each on top of its predecessor's writes, and the
+// last one commits them all. No member returns from Commit or Abort before that, so the group is equivalent
+// to a serial execution of its members at its commit timestamp.
+//
+// A member reads only the hot row. Any other key would be older than the writes it has inherited,
+// and the two would not form a snapshot. A member may have begun after the snapshot was taken: the
+// commit fails if the row has changed since, and its timestamp is taken after the last member joined.
+//
+// Only the newest member accesses the fields until finished is set.
+type commitGroup struct {
+	creationTime time.Time
+	// predecessor is the member that passed the key last. It does not change until finished is set.
+	predecessor *Transaction
+	// inherited holds the writes of the earlier members, and checks their timestamp checks.
+	inherited Savepoint
+	locks     rowLocks
+	checks    []func(uint64) error
+
+	finished concurrency.Event
+	err      error
+}
+
+// joinGroup starts a member with its predecessor's writes, and with its snapshot or speculative read.
+func (client *Client) joinGroup(group *commitGroup, checkSnapshot func(uint64) error) *Transaction {
+	transaction, predecessor := client.newTransaction(), group.predecessor
+	transaction.group, transaction.beginTime, transaction.locks = group, predecessor.beginTime, group.locks
+	if predecessor.speculation == nil {
+		transaction.setIdentity(predecessor.identity)
+	} else {
+		state := *predecessor.speculation
+		state.checkSnapshot = checkSnapshot
+		transaction.lowerBound, transaction.speculation = predecessor.lowerBound, &state
+	}
+	transaction.RollbackTo(group.inherited)
+	return transaction
+}
+
+// finishWrites commits writes, or has a later member of the transaction's group commit them, and
+// releases the transaction's keys.
+func (transaction *Transaction) finishWrites(ctx context.Context, writes Savepoint, checkTimestamp func(uint64) error) error {
+	client, group := transaction.client, transaction.group
+	defer transaction.releaseKeys()
+	plan := transaction.planRetry(writes.writes)
+	canPass := plan.IsGroupable && len(transaction.retry.RowKeys) == 1 && bytes.Equal(plan.RowKeys[0], transaction.retry.RowKeys[0]) && writes.sizeBytes < maxGroupBytes
+	if group == nil && canPass {
+		group = &commitGroup{creationTime: client.runtime.Now(), finished: client.runtime.NewEvent()}
+	}
+	if group == nil {
+		return transaction.planRetryAfter(transaction.commitWrites(ctx, writes.writes, checkTimestamp), plan)
+	}
+	if group.inherited = writes; checkTimestamp != nil {
+		group.checks = append(group.checks, checkTimestamp)
+	}
+	group.predecessor, group.locks = transaction, transaction.locks
+	if canPass && client.runtime.Now().Sub(group.creationTime) < maxGroupDuration && client.queues.passKey(plan.RowKeys[0], group) {
+		transaction.retry.RowKeys, transaction.locks = nil, rowLocks{}
+		_ = group.finished.Wait(context.WithoutCancel(ctx))
+		return transaction.planRetryAfter(group.getMemberError(plan.RowKeys[0]), plan)
+	}
+	if transaction.group == nil {
+		// No other transaction has joined.
+		return transaction.planRetryAfter(transaction.commitWrites(ctx, writes.writes, checkTimestamp), plan)
+	}
+	// One member's cancellation must not fail the others.
+	group.err = transaction.commitWrites(context.WithoutCancel(ctx), writes.writes, group.checkTimestamp)
+	group.finished.Set()
+	return transaction.planRetryAfter(group.getMemberError(plan.RowKeys[0]), plan)
+}
+
+// getMemberError turns a failure into a conflict, even for the member that caused it: what that
+// member wrote may depend on inherited writes, which are now never committed.
+func (group *commitGroup) getMemberError(rowKey []byte) error {
+	if group.err == nil || errors.Is(group.err, ErrOutcomeUnknown) {
+		return group.err
+	}
+	return &ConflictError{Key: rowKey, Reason: "the commit of its group failed: " + group.err.Error()}
+}
+
+// leaveGroup finishes a member without its own writes. It returns a *ConflictError unless what the
+// member has read was a snapshot and is committed.
+func (transaction *Transaction) leaveGroup() error {
+	plan := transaction.retry
+	plan.IsGroupable = transaction.hasReadNoOtherKey(plan.RowKeys[0])
+	err := transaction.finishWrites(context.Background(), transaction.group.inherited, nil)
+	if err == nil && plan.IsGroupable {
+		return nil
+	}
+	return transaction.planRetryAfter(&ConflictError{Key: plan.RowKeys[0], Reason: "the transaction read uncommitted writes of its group"}, plan)
+}
+
+// hasReadNoOtherKey reports whether the transaction has read no key other than key.
+func (transaction *Transaction) hasReadNoOtherKey(key []byte) bool {
+	transaction.mutex.Lock()
+	defer transaction.mutex.Unlock()
+	return !transaction.hasOtherReads && (transaction.readKey == nil || bytes.Equal(transaction.readKey, key))
+}
+
+func (group *commitGroup) checkTimestamp(commitTimestamp uint64) error {
+	for _, check := range group.checks {
+		if err := check(commitTimestamp); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// planRetry queues a small transaction for all its rows. The conflicting key alone is a poor choice:
+// it may be an index entry, which differs with each version of its row.
+func (transaction *Transaction) planRetry(writes *btree.BTreeG[write]) RetryPlan {
+	plan := RetryPlan{sequence: transaction.retry.sequence}
+	var lastRow write
+	writes.Ascend(func(buffered write) bool {
+		if buffered.isRow {
+			plan.RowKeys, lastRow = append(plan.RowKeys, buffered.key), buffered
+		}
+		return len(plan.RowKeys) <= maxRetryKeyCount
+	})
+	// A transaction that only locks a row returns rows before it commits, and the failure of an
+	// insert could not be attributed to one member.
+	plan.IsGroupable = transaction.isRetryable && len(plan.RowKeys) == 1 && transaction.hasReadNoOtherKey(lastRow.key) &&
+		lastRow.operation != pb.Operation_OPERATION_LOCK && !lastRow.isExpectedAbsent
+	return plan
+}
+
+// planRetryAfter returns err. If that is a conflict on a key, GetRetryPlan then returns plan.
+func (transaction *Transaction) planRetryAfter(err error, plan RetryPlan) error {
+	if conflict, isConflict := errors.AsType[*ConflictError](err); isConflict && conflict.Key != nil {
+		if len(plan.RowKeys) > maxRetryKeyCount {
+			plan.RowKeys = [][]byte{conflict.Key}
+		}
+		transaction.nextRetry = plan
+	}
+	return err
+}

@@ -1,0 +1,50 @@
+package txn
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"rangefill/internal/platform/concurrency"
+)
+
+const (
+	// hotDuration is how long a row stays hot after several writers have waited for it.
+	hotDuration     = 2 * time.Second
+	hotRowSlotCount = 1 << 14
+)
+
+// HotRows is a direct-mapped set of the rows that are contended. It is a hint: the first attempt of a
+// retryable transaction that locks a hot row fails at once, so that its retry queues for the row.
+type HotRows struct {
+	runtime      concurrency.Runtime
+	creationTime time.Time
+	slots        [hotRowSlotCount]struct {
+		hash atomic.Uint64
+		// expiry is a duration since creationTime.
+		expiry atomic.Int64
+	}
+}
+
+// GetHotRows returns the client's set.
+func (client *Client) GetHotRows() *HotRows { return client.queues.hotRows }
+
+// IsHot reports whether rowKey was marked within hotDuration.
+func (rows *HotRows) IsHot(rowKey []byte) bool {
+	hash := xxh3.Hash(rowKey)
+	slot := &rows.slots[hash%hotRowSlotCount]
+	return slot.hash.Load() == hash && rows.runtime.Now().Sub(rows.creationTime) < time.Duration(slot.expiry.Load())
+}
+
+// SetHot marks or unmarks rowKey.
+func (rows *HotRows) SetHot(rowKey []byte, isHot bool) {
+	hash := xxh3.Hash(rowKey)
+	slot := &rows.slots[hash%hotRowSlotCount]
+	if !isHot {
+		slot.hash.CompareAndSwap(hash, 0)
+		return
+	}
+	slot.expiry.Store(int64(rows.runtime.Now().Sub(rows.creationTime) + hotDuration))
+	slot.hash.Store(hash)
+}

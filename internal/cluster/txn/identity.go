@@ -1,0 +1,97 @@
+package txn
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/platform/faults"
+)
+
+const (
+	// An old start timestamp shortens the life of its locks and causes needless conflicts.
+	maxSpareTimestampAge   = 100 * time.Millisecond
+	maxSpareTimestampCount = 1024
+)
+
+// identity is a start timestamp that names one transaction in locks, versions and cached outcomes.
+// Only a response of the oracle creates one, and at most one commit uses it: the members of a commit group share
+// both. The zero value means that the transaction has none, and has therefore sent no write.
+type identity struct{ timestamp uint64 }
+
+// lowerBound precedes the snapshot that a speculative transaction has yet to take. Its value is usually
+// the identity of another transaction.
+type lowerBound uint64
+
+// issueIdentity returns a timestamp that the oracle has issued to no other caller.
+func (client *Client) issueIdentity(ctx context.Context) (identity, error) {
+	return client.receiveIdentity(ctx, client.kv.GetTimestamp)
+}
+
+func (client *Client) receiveIdentity(ctx context.Context, waitForTimestamp kvclient.TimestampWaiter) (identity, error) {
+	timestamp, err := waitForTimestamp(ctx)
+	if err == nil && timestamp > client.newestTimestamp.Load() {
+		client.newestTimestamp.Store(timestamp)
+	}
+	return identity{timestamp}, err
+}
+
+// GetStartTimestamp returns the timestamp of the snapshot, or 0 while a speculative transaction has none.
+func (transaction *Transaction) GetStartTimestamp() uint64 { return transaction.identity.timestamp }
+
+// GetMinTimestamp returns an issued timestamp at or below that at which the transaction reads.
+func (transaction *Transaction) GetMinTimestamp() uint64 {
+	return cmp.Or(transaction.getReadTimestamp(), uint64(transaction.lowerBound))
+}
+
+func (transaction *Transaction) takeSnapshot(ctx context.Context) error {
+	issued, err := transaction.client.issueIdentity(ctx)
+	if err != nil {
+		return fmt.Errorf("get a start timestamp: %w", err)
+	}
+	transaction.setIdentity(issued)
+	return nil
+}
+
+func (transaction *Transaction) setIdentity(issued identity) {
+	client := transaction.client
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	transaction.identity, client.active[transaction] = issued, issued.timestamp
+}
+
+// recordOutcome tells this client's readers how to resolve the transaction's locks. commitTimestamp
+// is 0 if the transaction can never commit.
+func (transaction *Transaction) recordOutcome(commitTimestamp uint64) {
+	if startTimestamp := transaction.identity.timestamp; startTimestamp != 0 {
+		transaction.client.kv.RecordOutcome(startTimestamp, commitTimestamp)
+	} else if faults.IsDisabled(faults.TransactionIdentity) {
+		transaction.client.kv.RecordOutcome(uint64(transaction.lowerBound), commitTimestamp)
+	}
+}
+
+// addSpareIdentity saves a later transaction a request to the oracle. A speculative transaction reads
+// nothing at its start timestamp, which only has to be unique and above the versions of its keys.
+func (client *Client) addSpareIdentity(unused identity) {
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	if len(client.spareIdentities) == maxSpareTimestampCount {
+		client.spareIdentities = client.spareIdentities[:0]
+	}
+	client.spareIdentities = append(client.spareIdentities, unused)
+}
+
+// takeSpareIdentity returns a recent identity at or above minTimestamp, if there is one.
+func (client *Client) takeSpareIdentity(minTimestamp uint64) (spare identity, isFound bool) {
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	last := len(client.spareIdentities) - 1
+	if last < 0 {
+		return identity{}, false
+	}
+	spare, client.spareIdentities = client.spareIdentities[last], client.spareIdentities[:last]
+	return spare, spare.timestamp >= max(minTimestamp, client.minStartTimestamp, keys.AddDuration(client.newestTimestamp.Load(), -maxSpareTimestampAge))
+}

@@ -1,0 +1,149 @@
+package txn
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/google/btree"
+
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	defaultFirstPageRowCount = 32
+	pageGrowthFactor         = 4
+	maxPageRowCount          = 8192
+)
+
+// ScanOptions describes a scan within one keyspace.
+type ScanOptions struct {
+	IsReverse  bool
+	IsKeysOnly bool
+	// FirstPageRowCount is the size of the first request; later ones grow. 0 = 32.
+	FirstPageRowCount int
+}
+
+// Iterator merges the snapshot with the writes that were buffered when Scan was called. It needs no
+// closing and is not safe for concurrent use.
+type Iterator struct {
+	transaction *Transaction
+	options     ScanOptions
+
+	page         []*pb.KeyValue
+	pageRowCount int
+	// unreadSpan is the part of the snapshot after page.
+	unreadSpan *pb.Span
+
+	writes *btree.BTreeG[write]
+	// unmergedSpan is the part of writes after nextWrite.
+	unmergedSpan *pb.Span
+	nextWrite    write
+	hasNextWrite bool
+}
+
+// Scan returns an iterator over span. It reads nothing until Next is called.
+func (transaction *Transaction) Scan(span *pb.Span, options ScanOptions) *Iterator {
+	transaction.mutex.Lock()
+	transaction.hasOtherReads, transaction.isSnapshotPinned = true, true
+	transaction.mutex.Unlock()
+	iterator := &Iterator{
+		transaction: transaction, options: options, pageRowCount: min(options.FirstPageRowCount, maxPageRowCount),
+		unreadSpan: span, writes: transaction.CreateSavepoint().writes,
+	}
+	if iterator.pageRowCount <= 0 {
+		iterator.pageRowCount = defaultFirstPageRowCount
+	}
+	if iterator.writes != nil && !span.IsEmpty() {
+		iterator.unmergedSpan = &pb.Span{StartKey: span.StartKey, EndKey: span.EndKey}
+		iterator.advanceWrite()
+	}
+	return iterator
+}
+
+// Next returns the next pair, or a nil key at the end. The slices stay valid.
+func (iterator *Iterator) Next(ctx context.Context) (key, value []byte, err error) {
+	for {
+		for len(iterator.page) == 0 && !iterator.unreadSpan.IsEmpty() {
+			if err := iterator.readPage(ctx); err != nil {
+				return nil, nil, err
+			}
+		}
+		if len(iterator.page) == 0 && !iterator.hasNextWrite {
+			return nil, nil, nil
+		}
+		order := iterator.compareHeads()
+		if order <= 0 {
+			pair := iterator.page[0]
+			iterator.page = iterator.page[1:]
+			if order < 0 {
+				return pair.Key, pair.Value, nil
+			}
+		}
+		buffered := iterator.nextWrite
+		iterator.advanceWrite()
+		if buffered.operation == pb.Operation_OPERATION_PUT {
+			return buffered.key, buffered.value, nil
+		}
+	}
+}
+
+// compareHeads is negative if the page's first pair precedes the next write in scan order.
+func (iterator *Iterator) compareHeads() int {
+	switch {
+	case !iterator.hasNextWrite:
+		return -1
+	case len(iterator.page) == 0:
+		return 1
+	case iterator.options.IsReverse:
+		return bytes.Compare(iterator.nextWrite.key, iterator.page[0].Key)
+	default:
+		return bytes.Compare(iterator.page[0].Key, iterator.nextWrite.key)
+	}
+}
+
+func (iterator *Iterator) readPage(ctx context.Context) error {
+	if err := iterator.transaction.confirmSnapshot(ctx); err != nil {
+		return err
+	}
+	client := iterator.transaction.client
+	ctx, cancel := client.runtime.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	request := &pb.ScanRequest{
+		Timestamp: iterator.transaction.getReadTimestamp(), Span: iterator.unreadSpan, RowLimit: uint32(iterator.pageRowCount),
+		IsReverse: iterator.options.IsReverse, IsKeysOnly: iterator.options.IsKeysOnly,
+	}
+	page, unreadSpan, err := client.kv.ScanPage(ctx, request)
+	if err != nil {
+		return convertError(err)
+	}
+	iterator.transaction.recordPageRead(request, unreadSpan, page)
+	if len(page) >= iterator.pageRowCount {
+		iterator.pageRowCount = min(iterator.pageRowCount*pageGrowthFactor, maxPageRowCount)
+	}
+	iterator.page, iterator.unreadSpan = page, unreadSpan
+	return nil
+}
+
+// advanceWrite moves nextWrite to the next buffered put or delete.
+func (iterator *Iterator) advanceWrite() {
+	span := iterator.unmergedSpan
+	iterator.hasNextWrite = false
+	visitWrite := func(buffered write) bool {
+		if iterator.options.IsReverse && bytes.Equal(buffered.key, span.EndKey) {
+			return true
+		}
+		if !span.ContainsKey(buffered.key) {
+			return false
+		}
+		iterator.nextWrite, iterator.hasNextWrite = buffered, buffered.operation != pb.Operation_OPERATION_LOCK
+		return !iterator.hasNextWrite
+	}
+	if iterator.options.IsReverse {
+		iterator.writes.DescendLessOrEqual(write{key: span.EndKey}, visitWrite)
+		span.EndKey = iterator.nextWrite.key
+	} else {
+		iterator.writes.AscendGreaterOrEqual(write{key: span.StartKey}, visitWrite)
+		span.StartKey = keys.MakeSuccessor(iterator.nextWrite.key)
+	}
+}

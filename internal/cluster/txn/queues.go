@@ -1,0 +1,130 @@
+package txn
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"rangefill/internal/platform/concurrency"
+)
+
+// A row for which minHotWaiterCount retries wait is hot: sharing commits then pays for forwarding.
+const minHotWaiterCount = 2
+
+// grant is what a waiter receives with its key. At most one field is set.
+type grant struct {
+	// group is joined by the waiter.
+	group *commitGroup
+	// row saves the waiter a read.
+	row *knownRow
+}
+
+type keyWaiter struct {
+	plan    RetryPlan
+	granted concurrency.Event
+	grant   grant
+}
+
+type keyQueue struct {
+	// waiters ascend by sequence.
+	waiters []*keyWaiter
+}
+
+// keyQueues are mutexes by key that serve the oldest statement first, so that one which loses to
+// another gateway keeps its position.
+type keyQueues struct {
+	runtime      concurrency.Runtime
+	hotRows      *HotRows
+	lastSequence atomic.Uint64
+
+	mutex sync.Mutex
+	// queues has an entry for each key that is held.
+	queues map[string]*keyQueue
+}
+
+func newKeyQueues(runtime concurrency.Runtime) *keyQueues {
+	return &keyQueues{runtime: runtime, hotRows: &HotRows{runtime: runtime, creationTime: runtime.Now()}, queues: map[string]*keyQueue{}}
+}
+
+// acquireKeys acquires all keys of plan or none, in ascending order, which prevents deadlock.
+func (set *keyQueues) acquireKeys(ctx context.Context, plan RetryPlan) (granted grant, err error) {
+	for index, key := range plan.RowKeys {
+		if granted, err = set.acquireKey(ctx, key, plan); err != nil {
+			set.releaseKeys(plan.RowKeys[:index], nil)
+			return grant{}, err
+		}
+	}
+	return granted, nil
+}
+
+func (set *keyQueues) acquireKey(ctx context.Context, key []byte, plan RetryPlan) (grant, error) {
+	set.mutex.Lock()
+	queue := set.queues[string(key)]
+	if queue == nil {
+		set.queues[string(key)] = &keyQueue{}
+		set.mutex.Unlock()
+		return grant{}, nil
+	}
+	waiter := &keyWaiter{plan: plan, granted: set.runtime.NewEvent()}
+	position, _ := slices.BinarySearchFunc(queue.waiters, plan.sequence, func(other *keyWaiter, sequence uint64) int {
+		return cmp.Compare(other.plan.sequence, sequence)
+	})
+	queue.waiters = slices.Insert(queue.waiters, position, waiter)
+	if len(queue.waiters) >= minHotWaiterCount {
+		set.hotRows.SetHot(key, true)
+	}
+	set.mutex.Unlock()
+	err := waiter.granted.Wait(ctx)
+	set.mutex.Lock()
+	if waiter.grant.group != nil {
+		// A group depends on this member even if ctx has ended.
+		set.mutex.Unlock()
+		return waiter.grant, nil
+	}
+	if err != nil && slices.Contains(queue.waiters, waiter) {
+		queue.waiters = slices.DeleteFunc(queue.waiters, func(other *keyWaiter) bool { return other == waiter })
+		set.mutex.Unlock()
+		return grant{}, err
+	}
+	set.mutex.Unlock()
+	if err != nil {
+		set.releaseKeys([][]byte{key}, nil)
+	}
+	return waiter.grant, err
+}
+
+// releaseKeys gives each key to its next waiter. row, if not nil, describes the only key.
+func (set *keyQueues) releaseKeys(heldKeys [][]byte, row *knownRow) {
+	if len(heldKeys) == 0 {
+		return
+	}
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	for _, key := range heldKeys {
+		queue := set.queues[string(key)]
+		if len(queue.waiters) == 0 {
+			delete(set.queues, string(key))
+			continue
+		}
+		next := queue.waiters[0]
+		queue.waiters = queue.waiters[1:]
+		next.grant.row = row
+		next.granted.Set()
+	}
+}
+
+// passKey gives a held key, with group, to the next waiter if that one can join it.
+func (set *keyQueues) passKey(key []byte, group *commitGroup) bool {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	queue := set.queues[string(key)]
+	if len(queue.waiters) == 0 || !queue.waiters[0].plan.IsGroupable {
+		return false
+	}
+	next := queue.waiters[0]
+	queue.waiters, next.grant.group = queue.waiters[1:], group
+	next.granted.Set()
+	return true
+}

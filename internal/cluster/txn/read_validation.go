@@ -1,0 +1,154 @@
+package txn
+
+// A serializable transaction repeats its reads at its commit timestamp, while it holds all its locks. If
+// none has changed, it is equivalent to one that ran entirely at that timestamp, whatever other writers do.
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"hash"
+	"slices"
+
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	// maxReadSetBytes limits the recorded reads: their keys, and readOverheadBytes for each.
+	maxReadSetBytes       = 16 << 20
+	readOverheadBytes     = 128
+	validationParallelism = 32
+)
+
+// readSet has the digest of the pairs of each page or key that a transaction has read from the stores.
+type readSet struct {
+	// digests is nil once sizeBytes exceeds maxReadSetBytes.
+	digests   map[readSpan][sha256.Size]byte
+	sizeBytes int
+}
+
+type readSpan struct {
+	startKey, endKey      string
+	isReverse, isKeysOnly bool
+}
+
+// BeginSerializable starts a transaction whose Commit, if it has writes, returns a *ConflictError unless all
+// its reads have the same result at the commit timestamp. retry is nil in the first attempt.
+func (client *Client) BeginSerializable(ctx context.Context, retry *RetryPlan) (transaction *Transaction, err error) {
+	if retry == nil {
+		transaction, err = client.Begin(ctx)
+	} else {
+		// Speculative reads and those of a commit group are not recorded.
+		transaction, err = client.BeginRetry(ctx, RetryPlan{RowKeys: retry.RowKeys, sequence: retry.sequence}, nil)
+	}
+	if err == nil {
+		transaction.reads = &readSet{digests: map[readSpan][sha256.Size]byte{}}
+	}
+	return transaction, err
+}
+
+// GetReadSetBytes returns the memory that the recorded reads occupy.
+func (transaction *Transaction) GetReadSetBytes() int {
+	transaction.mutex.Lock()
+	defer transaction.mutex.Unlock()
+	if transaction.reads == nil || transaction.reads.digests == nil {
+		return 0
+	}
+	return transaction.reads.sizeBytes
+}
+
+func hashPairs(hasher hash.Hash, pairs []*pb.KeyValue) {
+	for _, pair := range pairs {
+		hasher.Write(binary.AppendUvarint(binary.AppendUvarint(nil, uint64(len(pair.Key))), uint64(len(pair.Value))))
+		hasher.Write(pair.Key)
+		hasher.Write(pair.Value)
+	}
+}
+
+func (transaction *Transaction) recordSpanRead(span readSpan, pairs []*pb.KeyValue) {
+	hasher := sha256.New()
+	hashPairs(hasher, pairs)
+	transaction.mutex.Lock()
+	defer transaction.mutex.Unlock()
+	reads := transaction.reads
+	if _, isRecorded := reads.digests[span]; isRecorded {
+		return
+	}
+	if reads.sizeBytes += len(span.startKey) + len(span.endKey) + readOverheadBytes; reads.sizeBytes > maxReadSetBytes {
+		reads.digests = nil
+		return
+	}
+	reads.digests[span] = [sha256.Size]byte(hasher.Sum(nil))
+}
+
+// recordKeyReads takes the pairs of those sortedKeys that exist.
+func (transaction *Transaction) recordKeyReads(sortedKeys [][]byte, pairs []*pb.KeyValue) {
+	if transaction.reads == nil {
+		return
+	}
+	for _, key := range sortedKeys {
+		var found []*pb.KeyValue
+		if len(pairs) > 0 && slices.Equal(pairs[0].Key, key) {
+			found, pairs = pairs[:1], pairs[1:]
+		}
+		transaction.recordSpanRead(readSpan{startKey: string(key), endKey: string(keys.MakeSuccessor(key))}, found)
+	}
+}
+
+// recordPageRead records the part of request.Span that is not in unreadSpan.
+func (transaction *Transaction) recordPageRead(request *pb.ScanRequest, unreadSpan *pb.Span, page []*pb.KeyValue) {
+	if transaction.reads == nil {
+		return
+	}
+	span := readSpan{string(request.Span.StartKey), string(request.Span.EndKey), request.IsReverse, request.IsKeysOnly}
+	switch {
+	case unreadSpan.IsEmpty():
+	case request.IsReverse:
+		span.startKey = string(unreadSpan.EndKey)
+	default:
+		span.endKey = string(unreadSpan.StartKey)
+	}
+	transaction.recordSpanRead(span, page)
+}
+
+func (commit *committer) validateReads(ctx context.Context, commitTimestamp uint64) error {
+	reads := commit.transaction.reads
+	if reads == nil {
+		return nil
+	}
+	if reads.digests == nil {
+		return fmt.Errorf("%w: the read set of the SERIALIZABLE transaction exceeds %d bytes; split it, or use REPEATABLE READ", ErrTooLarge, maxReadSetBytes)
+	}
+	group, ctx := concurrency.NewGroup(ctx, commit.transaction.client.runtime, validationParallelism)
+	for span, digest := range reads.digests {
+		group.Go(func() error { return commit.validateSpan(ctx, commitTimestamp, span, digest) })
+	}
+	return convertError(group.Wait())
+}
+
+func (commit *committer) validateSpan(ctx context.Context, commitTimestamp uint64, span readSpan, expectedDigest [sha256.Size]byte) error {
+	request := &pb.ScanRequest{
+		Timestamp: commitTimestamp, Span: &pb.Span{StartKey: []byte(span.startKey), EndKey: []byte(span.endKey)}, RowLimit: maxPageRowCount,
+		IsReverse: span.isReverse, IsKeysOnly: span.isKeysOnly, LaterTransactions: []uint64{commit.transaction.identity.timestamp},
+	}
+	// The transaction holds locks, so it waits by the rule of a prewrite, which excludes deadlocks.
+	handleLocks := func(ctx context.Context, locks []*pb.Lock) ([]uint64, error) {
+		return nil, commit.handleLocks(ctx, locks)
+	}
+	hasher := sha256.New()
+	for !request.Span.IsEmpty() {
+		page, unreadSpan, err := commit.kv.ScanPageWithLockHandler(ctx, request, handleLocks)
+		if err != nil {
+			return err
+		}
+		hashPairs(hasher, page)
+		request.Span = unreadSpan
+	}
+	if [sha256.Size]byte(hasher.Sum(nil)) != expectedDigest {
+		return &ConflictError{Key: []byte(span.startKey), Reason: "another transaction has changed what this SERIALIZABLE transaction has read"}
+	}
+	return nil
+}

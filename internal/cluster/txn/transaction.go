@@ -1,0 +1,342 @@
+package txn
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/google/btree"
+
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	// MaxTransactionBytes limits the buffered writes of a transaction: keys, values, and
+	// writeOverheadBytes for each key.
+	MaxTransactionBytes = 1 << 30
+	writeOverheadBytes  = 128
+	bufferDegree        = 16
+)
+
+// write is a buffered mutation.
+type write struct {
+	key, value       []byte
+	operation        pb.Operation
+	isExpectedAbsent bool
+	isRow            bool
+	// isNewEntry marks an index entry that the transaction has added, and that did not exist before it.
+	isNewEntry bool
+	// changedIndexes, unless nil, lists the only fields in which value differs from the stored row.
+	changedIndexes []int
+}
+
+func (buffered write) getSizeBytes() int {
+	return len(buffered.key) + len(buffered.value) + writeOverheadBytes
+}
+
+// Transaction reads one snapshot and buffers its writes until Commit. It is safe for concurrent
+// use. It keeps the key and value slices passed to it; returned slices must not be modified.
+type Transaction struct {
+	client   *Client
+	identity identity
+	// refreshedTimestamp is set by RefreshReads.
+	refreshedTimestamp uint64
+	// refreshedWrites lists the rows written after RefreshReads that CheckWrittenRows has yet to check.
+	refreshedWrites []rowsAtTimestamp
+	// reads is set by BeginSerializable. mutex guards its fields.
+	reads *readSet
+	// lowerBound is set if the transaction began speculatively.
+	lowerBound lowerBound
+	beginTime  time.Time
+	// retry is the plan of BeginRetry. The transaction holds its keys.
+	retry RetryPlan
+	// nextRetry is set by a failure that another attempt can avoid by queueing.
+	nextRetry RetryPlan
+	// group is set if the transaction has inherited the writes of earlier members.
+	group       *commitGroup
+	isRetryable bool
+	// extendedPrimaryKey is set while the transaction's locks need extension.
+	extendedPrimaryKey atomic.Pointer[[]byte]
+	// snapshotMutex guards speculation, which is nil once the transaction has a snapshot.
+	snapshotMutex sync.Mutex
+	speculation   *speculation
+
+	mutex sync.Mutex
+	// writes is nil until the first write.
+	writes     *btree.BTreeG[write]
+	sizeBytes  int
+	isFinished bool
+	// readKey is the first key that was read from the snapshot; hasOtherReads covers all other keys.
+	readKey          []byte
+	hasOtherReads    bool
+	locks            rowLocks
+	isSnapshotPinned bool
+}
+
+// MarkRetryable declares that the transaction writes, and that the caller retries a conflict with
+// BeginRetry. A first attempt then fails with ErrHotRow if it locks a hot row.
+func (transaction *Transaction) MarkRetryable() { transaction.isRetryable = true }
+
+// HasWrites reports whether Commit has anything to do.
+func (transaction *Transaction) HasWrites() bool { return transaction.GetSizeBytes() > 0 }
+
+// GetSizeBytes returns the size of the buffered writes.
+func (transaction *Transaction) GetSizeBytes() int {
+	transaction.mutex.Lock()
+	defer transaction.mutex.Unlock()
+	return transaction.sizeBytes
+}
+
+// Put writes a row.
+func (transaction *Transaction) Put(key, value []byte) error {
+	return transaction.addWrite(write{key: key, value: value, operation: pb.Operation_OPERATION_PUT, isRow: true})
+}
+
+// Insert writes a row that must not exist, without reading it. Insert returns a *KeyExistsError if
+// the transaction has written the row, and Commit does if it exists in the store.
+func (transaction *Transaction) Insert(key, value []byte) error {
+	return transaction.addWrite(write{key: key, value: value, operation: pb.Operation_OPERATION_PUT, isRow: true, isExpectedAbsent: true})
+}
+
+// Delete removes a row.
+func (transaction *Transaction) Delete(key []byte) error {
+	return transaction.addWrite(write{key: key, operation: pb.Operation_OPERATION_DELETE, isRow: true})
+}
+
+// Lock makes the transaction conflict with every concurrent writer of a row, without changing it.
+func (transaction *Transaction) Lock(key []byte) error {
+	return transaction.addWrite(write{key: key, operation: pb.Operation_OPERATION_LOCK, isRow: true})
+}
+
+// PutEntry adds an index entry that its row did not have. The transaction must also write that row.
+func (transaction *Transaction) PutEntry(key []byte) error {
+	return transaction.addWrite(write{key: key, operation: pb.Operation_OPERATION_PUT, isNewEntry: true})
+}
+
+// DeleteEntry writes the tombstone of an index entry, whether or not the entry exists.
+func (transaction *Transaction) DeleteEntry(key []byte) error {
+	return transaction.addWrite(write{key: key, operation: pb.Operation_OPERATION_DELETE})
+}
+
+// LockEntry is Lock for a key of an index, such as a unique guard.
+func (transaction *Transaction) LockEntry(key []byte) error {
+	return transaction.addWrite(write{key: key, operation: pb.Operation_OPERATION_LOCK})
+}
+
+func (transaction *Transaction) addWrite(added write) error {
+	if len(added.key) > keys.MaxKeyBytes {
+		return fmt.Errorf("%w: the key has %d bytes (limit %d)", ErrTooLarge, len(added.key), keys.MaxKeyBytes)
+	}
+	if len(added.value) > keys.MaxValueBytes {
+		return fmt.Errorf("%w: the row has %d bytes (limit %d)", ErrTooLarge, len(added.value), keys.MaxValueBytes)
+	}
+	transaction.mutex.Lock()
+	defer transaction.mutex.Unlock()
+	if transaction.isFinished {
+		return ErrFinished
+	}
+	if transaction.writes == nil {
+		transaction.writes = btree.NewWithFreeListG(bufferDegree, isWriteBefore, bufferFreeList)
+	}
+	sizeBytes := transaction.sizeBytes + added.getSizeBytes()
+	if previous, isPresent := transaction.writes.Get(added); isPresent {
+		switch {
+		case added.operation == pb.Operation_OPERATION_LOCK:
+			return nil
+		case previous.isNewEntry && added.operation == pb.Operation_OPERATION_DELETE:
+			// No snapshot has the entry, so it needs no tombstone. A hot row's group then writes two entries.
+			transaction.writes.Delete(previous)
+			transaction.sizeBytes -= previous.getSizeBytes()
+			return nil
+		case added.isExpectedAbsent && previous.operation == pb.Operation_OPERATION_PUT:
+			return &KeyExistsError{Key: added.key}
+		case previous.operation != pb.Operation_OPERATION_LOCK:
+			// The expectation concerns the store, so only the first write of a key decides it.
+			added.isExpectedAbsent, added.isNewEntry = previous.isExpectedAbsent, previous.isNewEntry
+			added.changedIndexes = uniteChangedIndexes(previous.changedIndexes, added.changedIndexes)
+		}
+		sizeBytes -= previous.getSizeBytes()
+	}
+	if sizeBytes > MaxTransactionBytes {
+		return fmt.Errorf("%w: the transaction writes more than %d bytes; split it into smaller transactions", ErrTooLarge, MaxTransactionBytes)
+	}
+	transaction.writes.ReplaceOrInsert(added)
+	if added.isRow && transaction.refreshedTimestamp != 0 {
+		transaction.recordRefreshedWrite(added.key)
+	}
+	transaction.sizeBytes = sizeBytes
+	return nil
+}
+
+// bufferFreeList is empty and shared, which saves each buffer the allocation of its own.
+var bufferFreeList = btree.NewFreeListG[write](0)
+
+func isWriteBefore(left, right write) bool { return bytes.Compare(left.key, right.key) < 0 }
+
+// Savepoint is a state of a transaction's writes. Taking one costs O(1). The zero value is its beginning.
+type Savepoint struct {
+	writes    *btree.BTreeG[write]
+	sizeBytes int
+}
+
+// CreateSavepoint returns the current state of the writes.
+func (transaction *Transaction) CreateSavepoint() Savepoint {
+	transaction.mutex.Lock()
+	defer transaction.mutex.Unlock()
+	if transaction.writes == nil {
+		return Savepoint{}
+	}
+	return Savepoint{writes: transaction.writes.Clone(), sizeBytes: transaction.sizeBytes}
+}
+
+// RollbackTo discards the writes since savepoint, which stays valid.
+func (transaction *Transaction) RollbackTo(savepoint Savepoint) {
+	transaction.mutex.Lock()
+	defer transaction.mutex.Unlock()
+	if savepoint.writes == nil && transaction.group != nil {
+		savepoint = transaction.group.inherited
+	}
+	transaction.writes, transaction.sizeBytes = nil, savepoint.sizeBytes
+	if savepoint.writes != nil {
+		transaction.writes = savepoint.writes.Clone()
+	}
+}
+
+// findWrite returns the buffered put or delete of key.
+func (transaction *Transaction) findWrite(key []byte) (write, bool) {
+	transaction.mutex.Lock()
+	defer transaction.mutex.Unlock()
+	if transaction.writes == nil {
+		return write{}, false
+	}
+	buffered, isPresent := transaction.writes.Get(write{key: key})
+	return buffered, isPresent && buffered.operation != pb.Operation_OPERATION_LOCK
+}
+
+// Get returns the value of key, taking the transaction's own writes into account.
+func (transaction *Transaction) Get(ctx context.Context, key []byte) (value []byte, isFound bool, err error) {
+	if buffered, isPresent := transaction.findWrite(key); isPresent {
+		return buffered.value, buffered.operation == pb.Operation_OPERATION_PUT, nil
+	}
+	pairs, err := transaction.readKeys(ctx, [][]byte{key})
+	if err != nil || len(pairs) == 0 {
+		return nil, false, err
+	}
+	return pairs[0].Value, true, nil
+}
+
+// BatchGet returns one value per key, in the same order: nil if the key does not exist, and
+// otherwise not nil. Keys may repeat.
+func (transaction *Transaction) BatchGet(ctx context.Context, requestedKeys [][]byte) ([][]byte, error) {
+	values := make([][]byte, len(requestedKeys))
+	var remoteIndexes []int
+	var remoteKeys [][]byte
+	for index, key := range requestedKeys {
+		if buffered, isPresent := transaction.findWrite(key); !isPresent {
+			remoteIndexes, remoteKeys = append(remoteIndexes, index), append(remoteKeys, key)
+		} else if buffered.operation == pb.Operation_OPERATION_PUT {
+			values[index] = makeNonNil(buffered.value)
+		}
+	}
+	slices.SortFunc(remoteKeys, bytes.Compare)
+	pairs, err := transaction.readKeys(ctx, slices.CompactFunc(remoteKeys, bytes.Equal))
+	if err != nil {
+		return nil, err
+	}
+	for _, index := range remoteIndexes {
+		position, isFound := slices.BinarySearchFunc(pairs, requestedKeys[index], func(pair *pb.KeyValue, key []byte) int {
+			return bytes.Compare(pair.Key, key)
+		})
+		if isFound {
+			values[index] = makeNonNil(pairs[position].Value)
+		}
+	}
+	return values, nil
+}
+
+func makeNonNil(value []byte) []byte {
+	if value == nil {
+		return []byte{}
+	}
+	return value
+}
+
+func (transaction *Transaction) readKeys(ctx context.Context, sortedKeys [][]byte) ([]*pb.KeyValue, error) {
+	if len(sortedKeys) == 0 {
+		return nil, nil
+	}
+	transaction.mutex.Lock()
+	if transaction.readKey == nil {
+		transaction.readKey = bytes.Clone(sortedKeys[0])
+	}
+	if len(sortedKeys) > 1 || !bytes.Equal(sortedKeys[0], transaction.readKey) {
+		transaction.hasOtherReads = true
+	}
+	transaction.mutex.Unlock()
+	if pairs, isRead := transaction.findSpeculativeRead(sortedKeys); isRead {
+		return pairs, nil
+	}
+	ctx, cancel := transaction.client.runtime.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	if pairs, isRead, err := transaction.readSpeculatively(ctx, sortedKeys); isRead || err != nil {
+		return pairs, err
+	}
+	return transaction.readSnapshot(ctx, sortedKeys)
+}
+
+// convertError turns the rejections that a new transaction would not meet into a ConflictError.
+func convertError(err error) error {
+	switch pb.GetErrorCode(err) {
+	case pb.ErrorCode_ERROR_CODE_KEYSPACE_DROPPED:
+		return &ConflictError{Reason: "a table or index was dropped during the transaction"}
+	case pb.ErrorCode_ERROR_CODE_BELOW_SAFE_POINT:
+		return &ConflictError{Reason: "the transaction's snapshot is older than the garbage-collection safe point"}
+	default:
+		return err
+	}
+}
+
+// markFinished returns the buffered writes, or false if the transaction was already finished.
+func (transaction *Transaction) markFinished() (Savepoint, bool) {
+	transaction.mutex.Lock()
+	defer transaction.mutex.Unlock()
+	writes, wasFinished := Savepoint{writes: transaction.writes, sizeBytes: transaction.sizeBytes}, transaction.isFinished
+	transaction.writes, transaction.sizeBytes, transaction.isFinished = nil, 0, true
+	return writes, !wasFinished
+}
+
+func (transaction *Transaction) releaseSnapshot() {
+	client := transaction.client
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	delete(client.active, transaction)
+}
+
+// Rollback discards the writes and releases the snapshot. After Commit it has no effect.
+func (transaction *Transaction) Rollback() {
+	_ = transaction.Abort(nil)
+}
+
+// Abort is Rollback for a transaction that failed with cause. It returns cause, or a *ConflictError
+// if the transaction is speculative or in a commit group and what it has read turns out to be invalid.
+func (transaction *Transaction) Abort(cause error) error {
+	if _, wasRunning := transaction.markFinished(); !wasRunning {
+		return cause
+	}
+	defer transaction.releaseSnapshot()
+	if transaction.group != nil {
+		return cmp.Or(transaction.leaveGroup(), cause)
+	}
+	transaction.releaseKeys()
+	if cause != nil && !IsRetryable(cause) && !errors.Is(cause, context.Canceled) {
+		cause = cmp.Or(transaction.confirmReads(context.Background()), cause)
+	}
+	return cause
+}

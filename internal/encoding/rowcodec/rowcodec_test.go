@@ -1,0 +1,290 @@
+package rowcodec
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+	"time"
+	"unicode/utf8"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"rangefill/internal/encoding/block"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/scalar"
+)
+
+var (
+	textValues  = rapid.StringOfN(rapid.SampledFrom([]rune("\x00\x01\x02 aAbzäÄß€😀\uffff")), 0, 6, -1).AsAny()
+	timeValues  = rapid.Map(rapid.Int64Range(-30e15, 250e15), func(microseconds int64) any { return time.UnixMicro(microseconds).UTC() })
+	valueByType = map[string]*rapid.Generator[any]{
+		"tinyint": rapid.Int8().AsAny(), "int": rapid.Int32().AsAny(), "bigint": rapid.Int64().AsAny(),
+		"smallint unsigned": rapid.Uint16().AsAny(), "bigint unsigned": rapid.Uint64().AsAny(), "bit(16)": rapid.Uint16().AsAny(),
+		"float": rapid.Float32().AsAny(), "double": rapid.Float64().AsAny(),
+		"decimal(18,4)":  rapid.StringMatching(`-?[0-9]{1,14}\.[0-9]{1,4}`).AsAny(),
+		"decimal(19,0)":  rapid.StringMatching(`-?9?[0-9]{18}`).AsAny(),
+		"decimal(65,30)": rapid.StringMatching(`-?9{0,34}[0-9]\.[0-9]{1,30}`).AsAny(),
+		"date":           timeValues, "datetime(6)": timeValues,
+		"time(6)":             rapid.StringMatching(`-?[1-7]?[0-9]{2}:[0-5][0-9]:[0-5][0-9]\.[0-9]{6}`).AsAny(),
+		"year":                rapid.Int16Range(1901, 2155).AsAny(),
+		`enum('z','a\\b','')`: rapid.SampledFrom([]any{"z", `a\b`, ""}), "set('z','a')": rapid.SampledFrom([]any{"", "z", "a", "z,a"}),
+		"varchar(8)": textValues, "text collate utf8mb4_bin": textValues, "varchar(8) collate utf8mb4_0900_ai_ci": textValues,
+		"char(8) collate utf8mb4_general_ci": textValues, "varchar(8) collate utf8mb4_0900_as_cs": textValues,
+		"varbinary(8)": rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 2, 0xfe, 0xff}), 0, 6).AsAny(),
+	}
+)
+
+// makeTable returns a table with the columns c0, c1, ... of which c0 is the primary key.
+func makeTable(t require.TestingT, sqlTypes ...string) *Table {
+	descriptor := &pb.Table{Name: "t", KeyspaceId: 1, PrimaryKey: []*pb.KeyPart{{}}}
+	for index, sqlType := range sqlTypes {
+		baseType, isRequired := strings.CutSuffix(sqlType, " not null")
+		column, err := MakeColumn(fmt.Sprint("c", index), baseType, index > 0 && !isRequired)
+		require.NoError(t, err)
+		descriptor.Columns = append(descriptor.Columns, column)
+	}
+	table, err := NewTable(descriptor)
+	require.NoError(t, err)
+	return table
+}
+
+func makeEncoder(t require.TestingT, table *Table, parts ...*pb.KeyPart) *IndexEncoder {
+	encoder, err := table.NewIndexEncoder(&pb.Index{Name: "i", KeyspaceId: 2, Parts: parts})
+	require.NoError(t, err)
+	return encoder
+}
+
+func encodeRow(t require.TestingT, encoder *IndexEncoder, values ...any) (fields [][]byte, rowKey, entry []byte) {
+	fields, err := encoder.table.EncodeFields(sql.NewEmptyContext(), values)
+	require.NoError(t, err)
+	rowKey, err = encoder.table.AppendRowKey(nil, fields)
+	require.NoError(t, err)
+	entry, err = encoder.AppendEntry(nil, rowKey, fields)
+	require.NoError(t, err)
+	return fields, rowKey, entry
+}
+
+func TestEntriesAreOrderedLikeValuesAndDecode(t *testing.T) {
+	ctx := sql.NewEmptyContext()
+	for sqlType, values := range valueByType {
+		t.Run(sqlType, func(t *testing.T) {
+			table := makeTable(t, sqlType, sqlType)
+			column := table.Columns[1]
+			rapid.Check(t, func(t *rapid.T) {
+				isDescending := rapid.Bool().Draw(t, "isDescending")
+				encoder := makeEncoder(t, table, &pb.KeyPart{ColumnIndex: 1, IsDescending: isDescending})
+				var decoded [2]any
+				var prefixes [2][]byte
+				for side := range decoded {
+					value := rapid.OneOf(values, values, values, rapid.Just[any](nil)).Draw(t, "value")
+					fields, rowKey, entry := encodeRow(t, encoder, values.Draw(t, "primary key"), value)
+
+					decodedFields := make([][]byte, 2)
+					require.NoError(t, encoder.DecodeEntry(decodedFields, entry))
+					require.Equal(t, fields, decodedFields)
+					decodedKey, err := encoder.AppendRowKey(nil, entry)
+					require.NoError(t, err)
+					require.Equal(t, rowKey, decodedKey)
+
+					decoded[side], err = column.DecodeField(fields[1])
+					require.NoError(t, err)
+					converted, _, _ := column.Type.Convert(ctx, value)
+					require.IsType(t, converted, decoded[side])
+					require.Zero(t, compareValues(t, column, converted, decoded[side]))
+
+					var hasNull bool
+					prefixes[side], hasNull = encoder.GetUniquePrefix(entry)
+					require.Equal(t, value == nil, hasNull)
+				}
+				expected := compareValues(t, column, decoded[0], decoded[1])
+				if isDescending {
+					expected = -expected
+				}
+				require.Equal(t, expected, bytes.Compare(prefixes[0], prefixes[1]))
+				require.Equal(t, expected == 0, bytes.HasPrefix(prefixes[0], prefixes[1]), "encodings must be prefix-free")
+			})
+		})
+	}
+}
+
+// compareValues orders NULL first, as ORDER BY does.
+func compareValues(t require.TestingT, column *Column, left, right any) int {
+	if left == nil || right == nil {
+		isPresent := map[bool]int{true: 1}
+		return cmp.Compare(isPresent[left != nil], isPresent[right != nil])
+	}
+	if collation := scalar.GetTextCollation(column.Type); scalar.NeedsNormalization(collation) {
+		left, right = scalar.NormalizeText(collation, left.(string)), scalar.NormalizeText(collation, right.(string))
+	}
+	order, err := column.Type.Compare(sql.NewEmptyContext(), left, right)
+	require.NoError(t, err)
+	return order
+}
+
+func TestCollationsMeetTheEncodingAssumptions(t *testing.T) {
+	for _, collation := range []sql.CollationID{sql.Collation_utf8mb4_0900_bin} {
+		previous := int32(-1)
+		for character := range rune(utf8.MaxRune + 1) {
+			if weight := collation.Sorter()(character); utf8.ValidRune(character) {
+				if weight <= previous {
+					t.Fatalf("%s: weight of U+%04X is %d, expected > %d", collation, character, weight, previous)
+				}
+				previous = weight
+			}
+		}
+	}
+	collations := sql.NewCollationsIterator()
+	for collation, ok := collations.Next(); ok; collation, ok = collations.Next() {
+		for character := rune(0); collation.Sorter != nil && character < 0x800; character++ {
+			if weight := collation.Sorter(character); weight < 0 {
+				t.Fatalf("%s: weight of U+%04X is %d, expected >= 0", collation.Name, character, weight)
+			}
+		}
+	}
+}
+
+func TestNegativeZeroEqualsZero(t *testing.T) {
+	require.Equal(t, AppendFloat(nil, 0), AppendFloat(nil, math.Copysign(0, -1)))
+}
+
+func TestPrefixAndExpressionParts(t *testing.T) {
+	table := makeTable(t, "bigint", "varchar(20) collate utf8mb4_0900_ai_ci", "varchar(20)")
+	encoder := makeEncoder(t, table, &pb.KeyPart{ColumnIndex: 1, PrefixLength: 2}, &pb.KeyPart{Expression: "lower(C2)"})
+	require.Equal(t, []uint32{1, 2}, encoder.GetFieldIndexes())
+	require.False(t, encoder.IsCovered(1) || encoder.IsCovered(2))
+
+	_, _, first := encodeRow(t, encoder, 1, "Äbc", "Mail")
+	_, _, second := encodeRow(t, encoder, 2, "aBz", "MAIL")
+	firstPrefix, _ := encoder.GetUniquePrefix(first)
+	secondPrefix, _ := encoder.GetUniquePrefix(second)
+	require.Equal(t, firstPrefix, secondPrefix)
+	require.Equal(t, "(Äb, mail) -> primary key (1)", encoder.FormatEntry(first))
+	require.Equal(t, "Duplicate entry 'aB-mail' for key 't.i'", encoder.FormatDuplicate(second))
+}
+
+func TestInvalidKeyPartsAreRejected(t *testing.T) {
+	table := makeTable(t, "bigint", "json", "datetime")
+	for _, part := range []*pb.KeyPart{
+		{ColumnIndex: 1}, {ColumnIndex: 3}, {ColumnIndex: 0, PrefixLength: 2}, {Expression: "1 + 1"}, {Expression: "missing + 1"},
+		{Expression: "c0 + rand()"}, {Expression: "datediff(now(), c2)"}, {Expression: "unix_timestamp(c2)"}, {Expression: "c0 + @offset"},
+		{Expression: "c0 + @@auto_increment_offset"}, {Expression: "c0 + (select 1)"}, {Expression: "sum(c0)"}, {Expression: "json_extract(c1, '$.a')"},
+	} {
+		_, err := table.NewIndexEncoder(&pb.Index{Parts: []*pb.KeyPart{part}, Encoding: pb.CurrentKeyEncoding})
+		require.Error(t, err, "part %v", part)
+	}
+}
+
+func TestOversizedValuesAreRejected(t *testing.T) {
+	table := makeTable(t, "longtext", "longtext")
+	large := bytes.Repeat([]byte("x"), keys.MaxValueBytes)
+	_, err := table.AppendRowKey(nil, [][]byte{large[:keys.MaxKeyBytes], nil})
+	require.ErrorAs(t, err, new(*SizeError))
+	_, err = makeEncoder(t, table, &pb.KeyPart{ColumnIndex: 1}).AppendEntry(nil, []byte("\x00\x00\x00\x01a\x00"), [][]byte{{'a'}, large[:keys.MaxKeyBytes]})
+	require.ErrorAs(t, err, new(*SizeError))
+	_, err = table.MakeTuple([][]byte{{'a'}, large})
+	require.ErrorAs(t, err, new(*SizeError))
+}
+
+func TestMalformedEntriesDoNotPanic(t *testing.T) {
+	table := makeTable(t, "varchar(8) collate utf8mb4_general_ci", "varbinary(8)", "decimal(30,2)")
+	encoder := makeEncoder(t, table, &pb.KeyPart{ColumnIndex: 1, IsDescending: true}, &pb.KeyPart{ColumnIndex: 2})
+	rapid.Check(t, func(t *rapid.T) {
+		entry := rapid.SliceOf(rapid.SampledFrom([]byte{0, 1, 2, 0x80, 0xfe, 0xff})).Draw(t, "entry")
+		encoder.GetUniquePrefix(entry)
+		require.NotEmpty(t, encoder.FormatEntry(entry))
+		require.NotEmpty(t, table.FormatRowKey(entry)+" ")
+	})
+}
+
+func appendProjectedRow(rows *block.Rows, encoder *IndexEncoder, rowKey []byte, fields [][]byte) {
+	if rows.Fields == nil {
+		rows.Fields = make([]block.Vector, len(encoder.GetFieldIndexes()))
+	}
+	rows.Keys.Append(rowKey)
+	for position, columnIndex := range encoder.GetFieldIndexes() {
+		rows.Fields[position].Append(fields[columnIndex])
+	}
+}
+
+func TestAppendEntriesEqualsAppendEntry(t *testing.T) {
+	sqlTypes := rapid.SampledFrom([]string{"bigint", "int", "datetime(6)", "decimal(65,30)", "varchar(8)", "char(8) collate utf8mb4_general_ci"})
+	rapid.Check(t, func(t *rapid.T) {
+		columnTypes := rapid.SliceOfN(sqlTypes, 3, 3).Draw(t, "types")
+		table := makeTable(t, columnTypes[0], columnTypes[1], columnTypes[2]+" not null")
+		var parts []*pb.KeyPart
+		for _, columnIndex := range rapid.SliceOfNDistinct(rapid.Uint32Range(0, 2), 1, 3, rapid.ID).Draw(t, "columns") {
+			parts = append(parts, &pb.KeyPart{ColumnIndex: columnIndex, IsDescending: rapid.Bool().Draw(t, "isDescending")})
+		}
+		encoder := makeEncoder(t, table, parts...)
+		var entries block.Vector
+		var expected [][]byte
+		for range 2 {
+			var rows block.Rows
+			for range rapid.IntRange(0, 4).Draw(t, "rowCount") {
+				values := make([]any, 3)
+				for index := range values {
+					if index != 1 || rapid.IntRange(0, 5).Draw(t, "nullChance") > 0 {
+						values[index] = valueByType[columnTypes[index]].Draw(t, "value")
+					}
+				}
+				fields, rowKey, entry := encodeRow(t, encoder, values...)
+				appendProjectedRow(&rows, encoder, rowKey, fields)
+				expected = append(expected, entry)
+			}
+			require.NoError(t, encoder.AppendEntries(&entries, &rows))
+		}
+		require.Equal(t, len(expected), entries.Len())
+		for index, entry := range expected {
+			require.Equal(t, entry, entries.At(index))
+		}
+	})
+}
+
+func BenchmarkAppendEntries(b *testing.B) {
+	const rowCount = 4096
+	table := makeTable(b, "bigint", "bigint not null", "datetime(6) not null", "bigint", "char(36)", "char(36) collate utf8mb4_0900_ai_ci")
+	for name, parts := range map[string][]*pb.KeyPart{
+		"fixed": {{ColumnIndex: 1}, {ColumnIndex: 2}}, "nulls": {{ColumnIndex: 3}, {ColumnIndex: 2}},
+		"text": {{ColumnIndex: 4}}, "collated": {{ColumnIndex: 5}}, "expression": {{Expression: "lower(c4)"}},
+	} {
+		b.Run(name, func(b *testing.B) {
+			encoder := makeEncoder(b, table, parts...)
+			var rows block.Rows
+			for id := range rowCount {
+				text := fmt.Sprintf("%036x", id*2654435761)
+				fields, rowKey, _ := encodeRow(b, encoder, id, id%100, time.Unix(int64(id), 0), []any{id, nil}[id%2], text, text)
+				appendProjectedRow(&rows, encoder, rowKey, fields)
+			}
+			var entries block.Vector
+			b.ReportAllocs()
+			for b.Loop() {
+				entries.Reset()
+				require.NoError(b, encoder.AppendEntries(&entries, &rows))
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*rowCount), "ns/row")
+		})
+	}
+}
+
+func TestLowercaseTextIsStoredOnce(t *testing.T) {
+	table := makeTable(t, "bigint", "varchar(40)", "varchar(40) collate utf8mb4_0900_ai_ci", "varchar(40) collate utf8mb4_general_ci")
+	for _, text := range []string{"", "ann.lee+7@example.com", "a b", "Ann", "ann ", "zoë", "a\tb"} {
+		_, _, binaryEntry := encodeRow(t, makeEncoder(t, table, &pb.KeyPart{ColumnIndex: 1}), 1, text, text, text)
+		for _, part := range []*pb.KeyPart{{ColumnIndex: 2}, {ColumnIndex: 3, IsDescending: true}} {
+			encoder := makeEncoder(t, table, part)
+			_, _, entry := encodeRow(t, encoder, 1, text, text, text)
+			fields := make([][]byte, 4)
+			require.NoError(t, encoder.DecodeEntry(fields, entry))
+			require.Equal(t, []byte(text), fields[part.ColumnIndex])
+			if text == "ann.lee+7@example.com" {
+				require.Len(t, entry, len(binaryEntry)+1)
+			}
+		}
+	}
+}

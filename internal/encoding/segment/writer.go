@@ -1,0 +1,112 @@
+package segment
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"rangefill/internal/encoding/block"
+)
+
+const maxBlockBytes = 64 << 10
+
+// Writer builds a file in memory from rows in ascending key order. It writes a narrow file, which Finish
+// converts if the rows turn out to be wide. The zero value is ready to use.
+type Writer struct {
+	table    tableWriter
+	rowCount int
+	// fieldBytes is the size of all fields before encoding.
+	fieldBytes int
+	lastKey    []byte
+	// rowTable and columnTable are those of a wide file.
+	rowTable, columnTable tableWriter
+}
+
+// Reset empties the writer and keeps its buffers, which invalidates the result of Finish.
+func (writer *Writer) Reset() {
+	writer.table.reset(0)
+	writer.rowCount, writer.fieldBytes = 0, 0
+}
+
+// Grow reserves room for sizeBytes more bytes of the file.
+func (writer *Writer) Grow(sizeBytes int) {
+	writer.table.firstRegion = slices.Grow(writer.table.firstRegion, sizeBytes)
+}
+
+// GetRowCount returns the number of rows added.
+func (writer *Writer) GetRowCount() int { return writer.rowCount }
+
+// GetSizeBytes estimates the size of the file, without a column table.
+func (writer *Writer) GetSizeBytes() int {
+	if writer.isWide() {
+		// Packed rows do not share prefixes as the values of a column do.
+		return max(writer.table.getSizeBytes(), writer.fieldBytes)
+	}
+	return writer.table.getSizeBytes()
+}
+
+func (writer *Writer) isWide() bool {
+	table, limitBytes := &writer.table, maxNarrowBytes*writer.rowCount
+	return writer.fieldBytes > limitBytes && len(table.columnBytes) > 1 && len(table.firstRegion)-table.columnBytes[0] > limitBytes
+}
+
+// recordBatch checks that a batch of rowCount rows starts after the previous row, and records it.
+func (writer *Writer) recordBatch(firstKey, lastKey []byte, rowCount int) error {
+	if writer.rowCount > 0 && bytes.Compare(writer.lastKey, firstKey) >= 0 {
+		return newOrderError(writer.lastKey, firstKey)
+	}
+	writer.lastKey = append(writer.lastKey[:0], lastKey...)
+	writer.rowCount += rowCount
+	return nil
+}
+
+func newOrderError(previousKey, key []byte) error {
+	return fmt.Errorf("segment keys must ascend strictly: %x follows %x", key, previousKey)
+}
+
+// Add copies one row.
+func (writer *Writer) Add(key []byte, fields [][]byte) error {
+	if err := writer.recordBatch(key, key, 1); err != nil {
+		return err
+	}
+	for _, field := range fields {
+		writer.fieldBytes += len(field)
+	}
+	writer.table.addRow(key, fields, maxBlockBytes)
+	return nil
+}
+
+// AddKeys copies rows without fields. It cannot be mixed with rows that have fields.
+func (writer *Writer) AddKeys(keys *block.Vector) error {
+	if keys.Len() == 0 {
+		return nil
+	}
+	if index := keys.FindDisorder(); index > 0 {
+		return newOrderError(keys.At(index-1), keys.At(index))
+	}
+	if err := writer.recordBatch(keys.At(0), keys.At(keys.Len()-1), keys.Len()); err != nil {
+		return err
+	}
+	table, rowsPerBlock := &writer.table, min(keys.EstimateCount(maxBlockBytes), maxBlockRowCount)
+	for from := 0; from < keys.Len(); {
+		to := min(from+max(rowsPerBlock-table.pending.Len(), 1), keys.Len())
+		table.pending.Keys.AppendRange(keys, from, to)
+		table.pendingBytes = table.pending.Keys.GetSizeBytes()
+		table.endBlockIfFull(maxBlockBytes)
+		from = to
+	}
+	return nil
+}
+
+// EndBlock makes the next row of a narrow file start a block.
+func (writer *Writer) EndBlock() { writer.table.endBlock() }
+
+// Finish returns the file. It is valid until Reset, which must precede any further use.
+func (writer *Writer) Finish() []byte {
+	if writer.EndBlock(); writer.isWide() {
+		return writer.encodeWideFile()
+	}
+	file, index := writer.table.finish()
+	writer.table.firstRegion = appendTrailer(file, [trailerPartCount][]byte{rowIndexPart: index})
+	return writer.table.firstRegion
+}

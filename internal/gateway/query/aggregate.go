@@ -1,0 +1,266 @@
+package query
+
+import (
+	"slices"
+	"strconv"
+	"unicode/utf8"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/sqlengine/scalar"
+	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlmemory"
+)
+
+var aggregateNames = []string{
+	"count", "sum", "avg", "min", "max", "bit_and", "bit_or", "bit_xor", "json_arrayagg", "json_objectagg",
+	"std", "stddev", "stddev_pop", "stddev_samp", "variance", "var_pop", "var_samp",
+}
+
+// accumulator computes an aggregate of one group. Eval may be followed by further calls of Update.
+type accumulator interface {
+	Update(ctx *sql.Context, row sql.Row) error
+	Eval(ctx *sql.Context) (any, error)
+}
+
+// aggregate is one call of an aggregate function.
+type aggregate struct {
+	name      string
+	arguments []sql.Expression
+	// order is that of GROUP_CONCAT.
+	order          []sortKey
+	output         *column
+	newAccumulator func(ctx *sql.Context, memory *sqlmemory.Reservation) (accumulator, error)
+}
+
+func (call *aggregate) String() string {
+	return call.name + "(" + formatList(call.arguments, ", ") + ")"
+}
+
+func (call *aggregate) findSlots() sql.ColSet {
+	return findSlots(call.arguments...).Union(findKeySlots(call.order))
+}
+
+func (planner *planner) bindAggregate(names *scope, syntax ast.Expr) sql.Expression {
+	inner, volatileCount := *names, planner.volatileCount
+	inner.isInAggregate = true
+	var call *aggregate
+	if concatenation, isConcatenation := syntax.(*ast.GroupConcatExpr); isConcatenation {
+		call = planner.bindGroupConcat(&inner, concatenation)
+	} else {
+		call = planner.bindAggregateCall(&inner, syntax.(*ast.FuncExpr))
+	}
+	if slots := call.findSlots(); !slots.Empty() && !slots.Intersects(names.block.getOwnSlots()) {
+		checkError(sqlerror.NewNotSupported("%s, an aggregate of only the columns of an enclosing query; compute it in a derived table", ast.String(syntax)))
+	}
+	if !names.isAfterGrouping() {
+		checkError(sqlerror.AggregateMisused.New("Invalid use of group function"))
+	}
+	if call.name == "avg" && types.IsDecimal(call.output.Type) && planner.volatileCount == volatileCount {
+		return planner.bindAverage(names, call, syntax.(*ast.FuncExpr).Distinct)
+	}
+	names.block.aggregates = append(names.block.aggregates, call)
+	if call.name == "sum" && planner.isQuotient(call.arguments[0]) {
+		return scalar.NewConversion(planner.ctx, call.output.makeField(), call.output.Type)
+	}
+	return planner.readFunctionResult(call.output)
+}
+
+// readFunctionResult returns the value of an aggregate or a window function. MySQL compares and prints
+// a TIME or a FLOAT from a function in another way than one from a column.
+func (planner *planner) readFunctionResult(output *column) sql.Expression {
+	if kind := output.Type.Type(); kind == sqltypes.Time || kind == sqltypes.Float32 {
+		return scalar.NewConversion(planner.ctx, output.makeField(), output.Type)
+	}
+	return output.makeField()
+}
+
+func (planner *planner) bindAggregateCall(names *scope, syntax *ast.FuncExpr) *aggregate {
+	call := &aggregate{name: syntax.Name.Lowered()}
+	if call.name == "count" && (len(syntax.Exprs) == 0 || len(syntax.Exprs) > 1 && !syntax.Distinct) {
+		checkError(sqlerror.Syntax.New("COUNT has %d arguments, expected 1", len(syntax.Exprs)))
+	}
+	if call.name != "count" || syntax.Distinct || !isBareStar(syntax.Exprs[0]) {
+		for _, argument := range getArguments(syntax.Exprs) {
+			call.arguments = append(call.arguments, planner.bindExpression(names, argument))
+		}
+	}
+	if call.name == "count" {
+		call.output = planner.addColumn(sql.Column{Name: call.name, Type: types.Int64})
+		call.newAccumulator = func(*sql.Context, *sqlmemory.Reservation) (accumulator, error) {
+			return &counter{arguments: call.arguments}, nil
+		}
+	} else {
+		function := requireValue(scalar.NewCall(planner.ctx, call.name, call.arguments...)).(*scalar.Aggregate)
+		function.IsUnrounded = syntax.Over == nil && call.name == "sum" && planner.isQuotient(call.arguments[0])
+		call.output = planner.addColumn(sql.Column{Name: call.name, Type: function.Type(planner.ctx), Nullable: true})
+		call.newAccumulator = func(ctx *sql.Context, _ *sqlmemory.Reservation) (accumulator, error) { return function.NewBuffer(ctx) }
+	}
+	if (call.name == "min" || call.name == "max") && isEnumerated(call.arguments[0].Type(planner.ctx)) {
+		planner.unorderedSlots.Add(call.output.slot)
+	}
+	if call.name == "avg" {
+		planner.quotients.Add(call.output.slot)
+	}
+	if syntax.Distinct {
+		planner.omitDuplicateArguments(call, call.arguments)
+	}
+	return call
+}
+
+func isBareStar(argument ast.SelectExpr) bool {
+	star, isStar := argument.(*ast.StarExpr)
+	return isStar && star.TableName.IsEmpty()
+}
+
+type counter struct {
+	arguments []sql.Expression
+	rowCount  int64
+}
+
+func (counter *counter) Update(ctx *sql.Context, row sql.Row) error {
+	for _, argument := range counter.arguments {
+		if value, err := argument.Eval(ctx, row); value == nil || err != nil {
+			return err
+		}
+	}
+	counter.rowCount++
+	return nil
+}
+
+func (counter *counter) Eval(*sql.Context) (any, error) { return counter.rowCount, nil }
+
+// omitDuplicateArguments applies DISTINCT to call.
+func (planner *planner) omitDuplicateArguments(call *aggregate, arguments []sql.Expression) {
+	var keys []sortKey
+	for _, argument := range arguments {
+		keys = append(keys, planner.makeSortKey(argument, ""))
+	}
+	newAccumulator := call.newAccumulator
+	call.newAccumulator = func(ctx *sql.Context, memory *sqlmemory.Reservation) (accumulator, error) {
+		inner, err := newAccumulator(ctx, memory)
+		return &distinctAccumulator{accumulator: inner, keys: keys, seenKeys: map[string]int{}, memory: memory}, err
+	}
+}
+
+type distinctAccumulator struct {
+	accumulator
+	keys     []sortKey
+	seenKeys map[string]int
+	symbols  symbolKeys
+	buffer   []byte
+	memory   *sqlmemory.Reservation
+}
+
+func (distinct *distinctAccumulator) Update(ctx *sql.Context, row sql.Row) (err error) {
+	if distinct.buffer, err = distinct.symbols.encodeGroupKey(ctx, distinct.buffer, distinct.keys, row, distinct.seenKeys); err != nil || distinct.seenKeys[string(distinct.buffer)] > 0 {
+		return err
+	}
+	distinct.seenKeys[string(distinct.buffer)]++
+	if err := distinct.memory.AddBytes(ctx, sqlmemory.EntryBytes+int64(len(distinct.buffer))); err != nil {
+		return err
+	}
+	return distinct.accumulator.Update(ctx, row)
+}
+
+func (planner *planner) bindGroupConcat(names *scope, syntax *ast.GroupConcatExpr) *aggregate {
+	call, text := &aggregate{name: "group_concat"}, &ast.FuncExpr{Name: ast.NewColIdent("concat")}
+	for _, argument := range getArguments(syntax.Exprs) {
+		bound := planner.bindExpression(names, argument)
+		call.arguments, text.Exprs = append(call.arguments, bound), append(text.Exprs, &ast.AliasedExpr{Expr: InjectExpression(bound)})
+	}
+	for _, key := range syntax.OrderBy {
+		value := key.Expr
+		if literal, isLiteral := value.(*ast.SQLVal); isLiteral && literal.Type == ast.IntVal {
+			position, _ := strconv.Atoi(string(literal.Val))
+			if position < 1 || position > len(call.arguments) {
+				checkError(sqlerror.UnknownColumn.New("Unknown column '%s' in '%s'", literal.Val, orderClause))
+			}
+			value = InjectExpression(call.arguments[position-1])
+		}
+		call.order = append(call.order, planner.makeOrderKey(planner.bindExpression(names, value), key.Direction))
+	}
+	element, separator := planner.bindExpression(names, text), syntax.Separator.SeparatorString
+	if syntax.Separator.DefaultSeparator {
+		separator = ","
+	}
+	call.output = planner.addColumn(sql.Column{Name: call.name, Type: element.Type(planner.ctx), Nullable: true})
+	call.newAccumulator = func(_ *sql.Context, memory *sqlmemory.Reservation) (accumulator, error) {
+		return &concatenator{call: call, element: element, separator: separator, memory: memory}, nil
+	}
+	if syntax.Distinct != "" {
+		planner.omitDuplicateArguments(call, call.arguments)
+	}
+	return call
+}
+
+func (block *block) isGroupConcat(value sql.Expression) bool {
+	return slices.ContainsFunc(block.aggregates, func(call *aggregate) bool {
+		return call.name == "group_concat" && call.output.slot == getFieldSlot(value)
+	})
+}
+
+// concatenator is GROUP_CONCAT. The row of each entry is its text.
+type concatenator struct {
+	call      *aggregate
+	element   sql.Expression
+	separator string
+	entries   []sortEntry
+	memory    *sqlmemory.Reservation
+}
+
+func (concatenator *concatenator) Update(ctx *sql.Context, row sql.Row) error {
+	value, err := concatenator.element.Eval(ctx, row)
+	if value == nil || err != nil {
+		return err
+	}
+	key, _, err := appendKeys(ctx, nil, concatenator.call.order, row)
+	if err != nil {
+		return err
+	}
+	// Of rows with equal keys, MySQL puts the later one first.
+	position := len(concatenator.entries)
+	if len(key) > 0 {
+		position = -position
+	}
+	concatenator.entries = append(concatenator.entries, sortEntry{key, sql.Row{value}, position})
+	return concatenator.memory.AddBytes(ctx, sqlmemory.EstimateRowBytes(sql.Row{value, key}))
+}
+
+func (concatenator *concatenator) Eval(ctx *sql.Context) (any, error) {
+	setting, err := ctx.GetSessionVariable(ctx, "group_concat_max_len")
+	if len(concatenator.entries) == 0 || err != nil {
+		return nil, err
+	}
+	maxLength, _ := setting.(uint64)
+	maxLength = min(maxLength, scalar.MaxStringBytes)
+	sortEntries(concatenator.entries)
+	result := []byte{}
+	for index, entry := range concatenator.entries {
+		if index > 0 {
+			result = append(result, concatenator.separator...)
+		}
+		text, _ := entry.row[0].(string)
+		data, _ := entry.row[0].([]byte)
+		if result = append(append(result, text...), data...); uint64(len(result)) > maxLength {
+			break
+		}
+	}
+	isText := types.IsTextOnly(concatenator.call.output.Type)
+	if uint64(len(result)) > maxLength {
+		for isText && maxLength > 0 && !utf8.RuneStart(result[maxLength]) {
+			maxLength--
+		}
+		result = slices.Clip(result[:maxLength])
+		ctx.Warn(int(sqlerror.GroupConcatCut), "A row was cut by GROUP_CONCAT()")
+	}
+	if isText {
+		return string(result), nil
+	}
+	return result, nil
+}
+
+func isEnumerated(valueType sql.Type) bool { return types.IsEnum(valueType) || types.IsSet(valueType) }

@@ -1,0 +1,314 @@
+package query
+
+import (
+	"context"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/gateway/accesspath"
+	"rangefill/internal/gateway/sqltable"
+	"rangefill/internal/sqlengine/scalar"
+	"rangefill/internal/sqlengine/sqlerror"
+)
+
+// slot is an index into the one row that all operators of a statement share. Slot 0 is unused.
+type slot = sql.ColumnId
+
+// column is a named slot.
+type column struct {
+	*sql.Column
+	slot slot
+	// fieldName is the name without any alias, by which package accesspath recognizes a key part.
+	fieldName string
+}
+
+func (column *column) makeField() sql.Expression {
+	return expression.NewGetFieldWithTable(int(column.slot), 0, column.Type, column.DatabaseSource, column.Source, column.fieldName, column.Nullable)
+}
+
+// planner binds and plans one statement. Its methods report an error by a panic with a bindError.
+type planner struct {
+	Environment
+	ctx       *sql.Context
+	syntax    ast.Statement
+	slotCount int
+	// references has the slots of the columns that the innermost query has resolved so far.
+	references sql.ColSet
+	// volatileCount counts the calls of functions such as RAND that have been bound.
+	volatileCount int
+	// quantifierCount counts the comparisons with IN, ANY or ALL of a subquery.
+	quantifierCount int
+	subqueries      []*subquery
+	isMeasured      bool
+	// tables has each reference to a named table.
+	tables []*source
+	// readsParameters is set if the plan depends on the value of a parameter outside LIMIT.
+	readsParameters bool
+	// unorderedSlots hold an ENUM or a SET from MIN, MAX or a window, whose order depends on MySQL's plan.
+	unorderedSlots sql.ColSet
+	// quotients are the slots that hold the result of a division, which MySQL keeps with more digits than its type has.
+	quotients sql.ColSet
+	// unroundedColumns maps a quotient of a derived table that MySQL merges to the hidden column with all its digits.
+	unroundedColumns map[*column]*column
+	// insertion is nil except in an INSERT.
+	insertion *insertion
+}
+
+type bindError struct{ error }
+
+func checkError(err error) {
+	if err != nil {
+		panic(bindError{err})
+	}
+}
+
+func requireValue[Value any](value Value, err error) Value {
+	checkError(err)
+	return value
+}
+
+func recoverBindError(err *error) {
+	switch cause := recover().(type) {
+	case nil:
+	case bindError:
+		*err = cause.error
+	default:
+		panic(cause)
+	}
+}
+
+func (planner *planner) addColumn(description sql.Column) *column {
+	if planner.slotCount++; planner.slotCount >= math.MaxUint16 {
+		checkError(sqlerror.TooManyColumns.New("Too many columns: the tables and expressions of a statement may have %d", math.MaxUint16-1))
+	}
+	return &column{&description, slot(planner.slotCount), description.Name}
+}
+
+func (planner *planner) addColumnFor(name string, value sql.Expression) *column {
+	added := planner.addColumn(sql.Column{Name: name, Type: value.Type(planner.ctx), Nullable: value.IsNullable(planner.ctx)})
+	if planner.unorderedSlots.Contains(getFieldSlot(value)) {
+		planner.unorderedSlots.Add(added.slot)
+	}
+	if planner.isQuotient(value) {
+		planner.quotients.Add(added.slot)
+	}
+	return added
+}
+
+// injected is a bound expression in a syntax tree.
+type injected struct{ sql.Expression }
+
+func (leaf injected) WithResolvedChildren(context.Context, []any) (any, error) {
+	return leaf.Expression, nil
+}
+
+// InjectExpression returns a syntax node that is bound to an expression.
+func InjectExpression(bound sql.Expression) ast.Expr {
+	return ast.InjectedExpr{Expression: injected{bound}, Auth: ast.AuthInformation{AuthType: ast.AuthType_IGNORE}}
+}
+
+var volatileFunctions = []string{"rand", "uuid", "uuid_short", "random_bytes", "sleep", "sysdate", "get_lock", "release_lock", "release_all_locks", "is_free_lock", "is_used_lock"}
+
+func (planner *planner) bindExpression(names *scope, syntax ast.Expr) sql.Expression {
+	return requireValue(scalar.Bind(planner.ctx, syntax, func(node ast.Expr) (sql.Expression, error) {
+		return planner.resolveNode(names, node), nil
+	}))
+}
+
+// resolveNode binds the nodes that depend on the query. It returns nil for the others.
+func (planner *planner) resolveNode(names *scope, node ast.Expr) sql.Expression {
+	switch node := node.(type) {
+	case ast.InjectedExpr:
+		if leaf, isBound := node.Expression.(injected); isBound {
+			return leaf.Expression
+		}
+	case *ast.ColName:
+		if node.Qualifier.IsEmpty() && strings.HasPrefix(node.Name.String(), "@") {
+			return requireValue(planner.BindVariable(planner.ctx, node))
+		}
+		return planner.readUnroundedColumn(planner.resolveColumn(names, node))
+	case *ast.SQLVal:
+		if node.Type == ast.ValArg {
+			return requireValue(planner.BindParameter(strings.TrimPrefix(string(node.Val), ":")))
+		}
+	case *ast.FuncExpr:
+		name := node.Name.Lowered()
+		if node.Over != nil {
+			return planner.bindWindowCall(names, node)
+		} else if slices.Contains(aggregateNames, name) {
+			return planner.bindAggregate(names, node)
+		} else if name == "any_value" && len(node.Exprs) == 1 {
+			return planner.bindUnchecked(names, getArguments(node.Exprs)[0])
+		} else if name == "last_insert_id" && len(node.Exprs) == 1 {
+			planner.volatileCount++
+			argument := sqltable.InsertIDArgument{Expression: planner.bindExpression(names, getArguments(node.Exprs)[0])}
+			return requireValue(scalar.NewCall(planner.ctx, name, argument))
+		} else if _, isWindowFunction := windowArgumentCounts[name]; isWindowFunction {
+			checkError(sqlerror.Syntax.New("%s needs an OVER clause", name))
+		} else if slices.Contains(volatileFunctions, name) {
+			planner.volatileCount++
+		}
+	case *ast.ValuesFuncExpr:
+		return planner.bindInsertedValue(node.Name)
+	case *ast.GroupConcatExpr:
+		return planner.bindAggregate(names, node)
+	case *ast.Subquery:
+		return planner.bindRow(names, node, 1)[0]
+	case *ast.ExistsExpr:
+		return &existence{subqueryExpression{planner.bindSubquery(names, node.Subquery, existenceRowLimit)}}
+	case *ast.ComparisonExpr:
+		return planner.bindSubqueryComparison(names, node)
+	}
+	return nil
+}
+
+func getArguments(list ast.SelectExprs) []ast.Expr {
+	arguments := make([]ast.Expr, len(list))
+	for index, element := range list {
+		aliased, isExpression := element.(*ast.AliasedExpr)
+		if !isExpression {
+			checkError(sqlerror.Syntax.New("%s is not allowed as an argument of this function", ast.String(element)))
+		}
+		arguments[index] = aliased.Expr
+	}
+	return arguments
+}
+
+func removeParentheses(syntax ast.Expr) ast.Expr {
+	for {
+		enclosed, isEnclosed := syntax.(*ast.ParenExpr)
+		if !isEnclosed {
+			return syntax
+		}
+		syntax = enclosed.Expr
+	}
+}
+
+// findSlots returns the slots that expressions read, also in subqueries.
+func findSlots(expressions ...sql.Expression) (slots sql.ColSet) {
+	for _, current := range expressions {
+		switch current := current.(type) {
+		case *expression.GetField:
+			slots.Add(current.Id())
+		case accesspath.Subquery:
+			slots.UnionWith(current.GetColumnIDs())
+		default:
+			slots.UnionWith(findSlots(current.Children()...))
+		}
+	}
+	return slots
+}
+
+func getSlots(columns []*column) (slots sql.ColSet) {
+	for _, current := range columns {
+		slots.Add(current.slot)
+	}
+	return slots
+}
+
+// predicate is a conjunct of WHERE, ON or HAVING.
+type predicate struct {
+	sql.Expression
+	slots      sql.ColSet
+	isVolatile bool
+	// hasSubquery predicates are evaluated after the others.
+	hasSubquery bool
+	// operands are nil unless the predicate is a comparison that is never true for a NULL operand.
+	operands   []sql.Expression
+	isEquality bool
+}
+
+var strictComparisons = []string{ast.EqualStr, ast.NotEqualStr, ast.LessThanStr, ast.LessEqualStr, ast.GreaterThanStr, ast.GreaterEqualStr}
+
+// appendConjuncts binds a condition, which may be nil.
+func (planner *planner) appendConjuncts(conjuncts []*predicate, names *scope, condition ast.Expr) []*predicate {
+	created, volatileCount, subqueryCount := &predicate{}, planner.volatileCount, len(planner.subqueries)
+	switch node := removeParentheses(condition).(type) {
+	case nil:
+		return conjuncts
+	case *ast.AndExpr:
+		return planner.appendConjuncts(planner.appendConjuncts(conjuncts, names, node.Left), names, node.Right)
+	case ast.BoolVal:
+		if node {
+			return conjuncts
+		}
+	case *ast.NotExpr:
+		if test, isExistence := removeParentheses(node.Expr).(*ast.ExistsExpr); isExistence {
+			created.Expression = &absence{existence{subqueryExpression{planner.bindSubquery(names, test.Subquery, existenceRowLimit)}}}
+		}
+	case *ast.ComparisonExpr:
+		if !slices.Contains(strictComparisons, node.Operator) || getQuantifier(node.Right) != "" {
+			break
+		}
+		left, right := planner.bindComparedRows(names, node)
+		if len(left) > 1 && node.Operator == ast.EqualStr && planner.volatileCount == volatileCount {
+			for index := range left {
+				conjuncts = planner.appendConjuncts(conjuncts, names, makeComparison(left[index:index+1], ast.EqualStr, right[index:index+1]))
+			}
+			return conjuncts
+		}
+		if condition = makeComparison(left, node.Operator, right); len(left) == 1 {
+			created.operands, created.isEquality = []sql.Expression{left[0], right[0]}, node.Operator == ast.EqualStr
+		}
+	}
+	if created.Expression == nil {
+		created.Expression = requireValue(scalar.NewCondition(planner.ctx, planner.bindExpression(names, condition)))
+	}
+	created.slots = findSlots(created.Expression)
+	created.isVolatile, created.hasSubquery = planner.volatileCount > volatileCount, len(planner.subqueries) > subqueryCount
+	return append(conjuncts, created)
+}
+
+func (planner *planner) bindComparedRows(names *scope, syntax *ast.ComparisonExpr) (left, right []sql.Expression) {
+	left = planner.bindRow(names, syntax.Left, anyLength)
+	right = planner.bindRow(names, syntax.Right, len(left))
+	planner.roundComparedQuotients(left, right)
+	planner.roundComparedQuotients(right, left)
+	return left, right
+}
+
+func makeComparison(left []sql.Expression, operator string, right []sql.Expression) ast.Expr {
+	return &ast.ComparisonExpr{Left: injectRow(left), Operator: operator, Right: injectRow(right)}
+}
+
+func injectRow(elements []sql.Expression) ast.Expr {
+	if len(elements) == 1 {
+		return InjectExpression(elements[0])
+	}
+	row := make(ast.ValTuple, len(elements))
+	for index, element := range elements {
+		row[index] = InjectExpression(element)
+	}
+	return row
+}
+
+const anyLength = -1
+
+// bindRow returns the elements of a row constructor or of a subquery's only row, or else one scalar.
+func (planner *planner) bindRow(names *scope, syntax ast.Expr, expectedLength int) (elements []sql.Expression) {
+	switch node := removeParentheses(syntax).(type) {
+	case ast.ValTuple:
+		for _, element := range node {
+			elements = append(elements, planner.bindExpression(names, element))
+		}
+	case *ast.Subquery:
+		bound := planner.bindSubquery(names, node, scalarRowLimit)
+		for index := range bound.outputs {
+			// In MySQL an ENUM or a SET leaves a subquery as a string.
+			if elements = append(elements, planner.keepQuotientDigits(&scalarSubquery{subqueryExpression{bound}, index})); isEnumerated(bound.outputs[index].Type) {
+				elements[index] = scalar.NewText(planner.ctx, elements[index])
+			}
+		}
+	default:
+		elements = append(elements, planner.bindExpression(names, node))
+	}
+	if expectedLength != anyLength && len(elements) != expectedLength {
+		checkError(sqlerror.OperandColumns.New("Operand should contain %d column(s)", expectedLength))
+	}
+	return elements
+}

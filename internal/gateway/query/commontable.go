@@ -1,0 +1,203 @@
+package query
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/sqlengine/sqlerror"
+)
+
+// commonTable is a common table expression. Each reference binds its query again.
+type commonTable struct {
+	syntax *ast.CommonTableExpr
+	// previous and parent are the names that the definition sees.
+	previous       *commonTable
+	parent         *scope
+	mayBeRecursive bool
+	referenceCount int
+	// recursion is not nil for the definition that a recursive operand sees.
+	recursion *recursion
+}
+
+func defineCommonTables(parent *scope, visible *commonTable, with *ast.With) *commonTable {
+	if with == nil {
+		return visible
+	}
+	for index, syntax := range with.Ctes {
+		if slices.ContainsFunc(with.Ctes[:index], func(other *ast.CommonTableExpr) bool { return strings.EqualFold(other.As.String(), syntax.As.String()) }) {
+			checkError(sqlerror.DuplicateAlias.New("Not unique table/alias: '%s'", syntax.As))
+		}
+		visible = &commonTable{syntax: syntax, previous: visible, parent: parent, mayBeRecursive: with.Recursive}
+	}
+	return visible
+}
+
+func (definition *commonTable) hasName(name ast.TableName) bool {
+	return name.DbQualifier.IsEmpty() && strings.EqualFold(definition.syntax.As.String(), name.Name.String())
+}
+
+// findDefinition searches definition, which may be nil, and those before it.
+func (definition *commonTable) findDefinition(name ast.TableName) *commonTable {
+	for definition != nil && !definition.hasName(name) {
+		definition = definition.previous
+	}
+	return definition
+}
+
+func (definition *commonTable) isNamedIn(query ast.SelectStatement) (isNamed bool) {
+	_ = ast.Walk(func(node ast.SQLNode) (bool, error) {
+		if table, isTable := node.(*ast.AliasedTableExpr); isTable {
+			name, _ := table.Expr.(ast.TableName)
+			isNamed = isNamed || definition.hasName(name)
+		}
+		return !isNamed, nil
+	}, query)
+	return isNamed
+}
+
+func (planner *planner) bindCommonTable(definition *commonTable, name string) *source {
+	if definition.referenceCount++; definition.recursion != nil {
+		return planner.bindWorkingTable(definition.recursion, name)
+	}
+	var bound *boundQuery
+	query := definition.syntax.Expr.(*ast.Subquery).Select
+	if definition.mayBeRecursive && definition.isNamedIn(query) {
+		bound = planner.trackReferences(func() *boundQuery { return planner.bindRecursion(definition, query) })
+	} else {
+		bound = planner.bindQuery(definition.parent, definition.previous, query)
+	}
+	if bound.isVolatile && definition.referenceCount > 1 {
+		checkError(sqlerror.NewNotSupported("several references to the common table %s, which calls a function such as RAND", definition.syntax.As))
+	}
+	return planner.addUnroundedColumns(makeDerivedTable(bound, name, definition.syntax.Columns))
+}
+
+// recursion is a recursive common table expression, and its operator.
+type recursion struct {
+	anchor     setOperand
+	steps      []setOperand
+	isDistinct bool
+	// columns are those of the result, under the table's column names.
+	columns []*column
+	keys    []sortKey
+	// workingRows is the slot that holds the rows of the last iteration, as []sql.Row.
+	workingRows slot
+	// inputs are the operators of the anchor and of the steps.
+	inputs concatenation
+}
+
+func (planner *planner) bindRecursion(definition *commonTable, query ast.SelectStatement) *boundQuery {
+	name := definition.syntax.As.String()
+	union, isOperation := query.(*ast.SetOp)
+	if !isOperation {
+		checkError(sqlerror.WrongRecursion.New("Recursive Common Table Expression '%s' should contain a UNION", name))
+	}
+	queries, operators := listOperands(union)
+	anchorCount := slices.IndexFunc(queries, definition.isNamedIn)
+	if anchorCount <= 0 || len(union.OrderBy) > 0 || union.With != nil {
+		checkError(sqlerror.NewNotSupported("the recursive table %s, which must start with a non-recursive SELECT and have no ORDER BY or WITH", name))
+	}
+	names := scope{parent: definition.parent, commonTable: definition.previous, block: &block{}}
+	result := planner.trackReferences(func() *boundQuery {
+		created := &recursion{anchor: setOperand{boundQuery: planner.bindOperands(names, queries[:anchorCount], operators[:anchorCount])}}
+		created.workingRows = planner.addColumn(sql.Column{}).slot
+		for _, output := range makeDerivedTable(created.anchor.boundQuery, name, definition.syntax.Columns).columns {
+			if types.IsInteger(output.Type) {
+				output.Type = output.Type.Promote()
+			}
+			created.columns = append(created.columns, planner.addColumn(sql.Column{Name: output.Name, Type: output.Type, Nullable: true}))
+			created.keys = append(created.keys, planner.makeSortKey(created.columns[len(created.columns)-1].makeField(), ""))
+		}
+		planner.bindConversions(&created.anchor, created.columns)
+		for index := anchorCount; index < len(queries); index++ {
+			stepNames := scope{parent: definition.parent, commonTable: &commonTable{syntax: definition.syntax, previous: definition.previous, recursion: created}}
+			step := planner.bindOperand(stepNames, queries[index], operators[index])
+			step.checkColumnCount(len(created.columns))
+			if stepNames.commonTable.referenceCount != 1 || !created.isLinear(step) {
+				checkError(sqlerror.WrongRecursion.New("Each recursive SELECT of '%s' must follow UNION, read that table once, in an inner join, "+
+					"and have no aggregate, window, DISTINCT, ORDER BY or LIMIT", name))
+			}
+			planner.bindConversions(&step, created.columns)
+			created.steps, created.isDistinct = append(created.steps, step), created.isDistinct || step.isDistinct
+		}
+		return &boundQuery{body: created, outputs: created.columns}
+	})
+	return planner.bindOrderedResult(names, result, nil, union.Limit)
+}
+
+func (recursion *recursion) isLinear(step setOperand) bool {
+	body, isBlock := step.body.(*block)
+	return isBlock && step.kind == ast.UnionStr && body.isSelectProjectJoin() && len(body.order) == 0 && slices.ContainsFunc(body.from.sources, func(member *source) bool {
+		table, isWorking := member.rows.(*workingTable)
+		return isWorking && table.workingRows == recursion.workingRows
+	})
+}
+
+func (recursion *recursion) makePlan(planner *planner, consumer request) subplan {
+	recursion.inputs = concatenation{recursion.anchor.makePlan(planner, consumer.isRepeated)}
+	for _, step := range recursion.steps {
+		recursion.inputs = append(recursion.inputs, step.makePlan(planner, true))
+	}
+	return subplan{operator: recursion}
+}
+
+func (recursion *recursion) produceRows(ctx *sql.Context, row sql.Row, emit func() error) error {
+	setting, err := ctx.GetSessionVariable(ctx, "cte_max_recursion_depth")
+	if err != nil {
+		return err
+	}
+	var seen keySet
+	defer seen.memory.ReleaseAll(ctx)
+	var added []sql.Row
+	live := makeSlotList(getSlots(recursion.columns))
+	addRow := func() error {
+		saved, err := live.keepRow(ctx, row, &seen.memory, 0)
+		if added = append(added, saved); err != nil {
+			return err
+		}
+		return emit()
+	}
+	if recursion.isDistinct {
+		addRow = seen.omitDuplicates(ctx, recursion.keys, row, addRow)
+	}
+	maxDepth, _ := setting.(int64)
+	err = recursion.inputs[0].produceRows(ctx, row, addRow)
+	for depth := int64(1); len(added) > 0 && err == nil; depth++ {
+		if depth > maxDepth {
+			return sqlerror.RecursionTooDeep.New("Recursive query aborted after %d iterations. Try increasing @@cte_max_recursion_depth to a larger value.", depth)
+		}
+		row[recursion.workingRows], added = added, nil
+		err = recursion.inputs[1:].produceRows(ctx, row, addRow)
+	}
+	return err
+}
+
+func (recursion *recursion) describePlan(*sql.Context) (string, []operator) {
+	return "Recursion", recursion.inputs
+}
+
+// workingTable returns the rows that the last iteration of a recursion has added.
+type workingTable struct {
+	workingRows slot
+	slots       slotList
+}
+
+func (planner *planner) bindWorkingTable(recursion *recursion, name string) *source {
+	created := &source{name: name, dependencies: sql.NewColSet(recursion.workingRows)}
+	for _, result := range recursion.columns {
+		created.columns = append(created.columns, planner.addColumn(sql.Column{Name: result.Name, Type: result.Type, Nullable: true, Source: name}))
+	}
+	planner.references.Add(recursion.workingRows)
+	created.rows = &workingTable{recursion.workingRows, makeSlotList(getSlots(created.columns))}
+	return created
+}
+
+func (table *workingTable) produceRows(ctx *sql.Context, row sql.Row, emit func() error) error {
+	return table.slots.emitRows(ctx, row, row[table.workingRows].([]sql.Row), emit)
+}
+
+func (*workingTable) describePlan(*sql.Context) (string, []operator) { return "WorkingTable", nil }

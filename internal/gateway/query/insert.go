@@ -1,0 +1,213 @@
+package query
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/gateway/sqltable"
+	"rangefill/internal/sqlengine/sqlerror"
+)
+
+// insertion is an INSERT or a REPLACE. Its query writes each new row to the slots of the target. The
+// target's assignments are those of ON DUPLICATE KEY UPDATE.
+type insertion struct {
+	*target
+	options sqltable.InsertOptions
+	// query is nil for VALUES. rows has the assignments for each row of VALUES, or those for any row of query.
+	query *boundQuery
+	rows  [][]assignment
+	// inserted holds the new row while the slots of the target hold its duplicate. It is nil without ON DUPLICATE KEY UPDATE.
+	inserted []*column
+	// live are the slots that a row needs when it is inserted.
+	live sql.ColSet
+}
+
+func (planner *planner) bindInsert(syntax *ast.Insert) (*boundQuery, *insertion) {
+	table := planner.bindNamedTable(&ast.AliasedTableExpr{Expr: syntax.Table}, syntax.Table.Name.String())
+	names := &scope{commonTable: defineCommonTables(nil, nil, syntax.With), block: &block{}, clause: setClause}
+	names.tableNames = names.block.from.addTable(table)
+	bound := &insertion{target: newTarget(table, sql.PrivilegeType_Insert), live: table.slots}
+	if bound.options.IsReplace = syntax.Action == ast.ReplaceStr; bound.options.IsReplace {
+		table.privileges = append(table.privileges, sql.PrivilegeType_Delete)
+	}
+	var indexes []int
+	for _, name := range syntax.Columns {
+		_, index := names.findAssignedColumn(&ast.ColName{Name: name})
+		if slices.Contains(indexes, index) {
+			checkError(sqlerror.RepeatedColumn.New("Column '%s' specified twice", name))
+		}
+		indexes = append(indexes, index)
+	}
+	for index := 0; len(syntax.Columns) == 0 && index < len(names.columns); index++ {
+		indexes = append(indexes, index)
+	}
+	values := &ast.AliasedValues{}
+	switch rows := syntax.Rows.(type) {
+	case *ast.AliasedValues:
+		values = rows
+	case ast.Values:
+		values.Values = rows
+	case ast.SelectStatement:
+		bound.query = planner.bindQuery(nil, names.commonTable, rows)
+		values.Values = ast.Values{make(ast.ValTuple, len(bound.query.outputs))}
+	default:
+		checkError(sqlerror.NewNotSupported("inserting %.80s", ast.String(rows)))
+	}
+	planner.bindInsertedRows(names, bound, indexes, values.Values, len(syntax.Columns) == 0)
+	if bound.options.HasOneRow = bound.query == nil && len(bound.rows) == 1; len(syntax.OnDup) > 0 {
+		table.privileges = append(table.privileges, sql.PrivilegeType_Update)
+		planner.bindDuplicateUpdate(*names, bound, syntax.OnDup, values, indexes)
+	}
+	planner.omitReadPrivilege(bound.target)
+	planner.bindChecks(bound.target)
+	return &boundQuery{body: bound}, bound
+}
+
+// bindInsertedRows is given the indexes of the columns that each row has. allowsEmptyRows permits VALUES ().
+func (planner *planner) bindInsertedRows(names *scope, bound *insertion, indexes []int, rows ast.Values, allowsEmptyRows bool) {
+	if allowsEmptyRows && len(rows[0]) == 0 {
+		indexes = nil
+	}
+	defaults, isGiven := make([]assignment, len(bound.columns)), make([]bool, len(bound.columns))
+	for rowIndex, values := range rows {
+		if len(values) != len(indexes) {
+			checkError(sqlerror.WrongValueCount.New("Column count doesn't match value count at row %d", rowIndex+1))
+		}
+		clear(isGiven)
+		assignments := make([]assignment, 0, len(bound.columns))
+		for position, value := range values {
+			if keyword, isDefault := value.(*ast.Default); isDefault && keyword.ColName == "" {
+				continue
+			}
+			current := assignment{slot: bound.columns[indexes[position]].slot}
+			if bound.query == nil {
+				current = planner.bindAssignment(names, bound.target, indexes[position], value)
+			} else {
+				current.value = planner.convertOutput(bound.query, position, func(source sql.Expression) sql.Expression {
+					return planner.bindAssignment(names, bound.target, indexes[position], InjectExpression(source)).value
+				})
+			}
+			if planner.references.Intersects(bound.slots) {
+				findSlots(current.value).Intersection(bound.slots).ForEach(func(read slot) {
+					if index := read - bound.columns[0].slot; !isGiven[index] {
+						checkError(sqlerror.NewNotSupported("reading the column %s in VALUES before it has a value", bound.columns[index].Name))
+					}
+				})
+			}
+			assignments, isGiven[indexes[position]] = append(assignments, current), true
+		}
+		// A default may read the other columns.
+		for index := range defaults {
+			if isGiven[index] {
+				continue
+			}
+			if defaults[index].value == nil {
+				defaults[index] = planner.bindAssignment(names, bound.target, index, &ast.Default{})
+			}
+			assignments = append(assignments, defaults[index])
+		}
+		bound.rows = append(bound.rows, assignments)
+	}
+}
+
+// bindDuplicateUpdate lets the assignments see the target, the alias of VALUES, and the tables of a query without groups.
+func (planner *planner) bindDuplicateUpdate(names scope, bound *insertion, syntax ast.OnDup, values *ast.AliasedValues, indexes []int) {
+	targetNames := names.tableNames
+	for _, original := range bound.columns {
+		bound.inserted = append(bound.inserted, planner.addColumn(*original.Column))
+	}
+	if !values.As.IsEmpty() {
+		alias := &boundQuery{}
+		for _, index := range indexes {
+			alias.outputs = append(alias.outputs, bound.inserted[index])
+		}
+		table := makeDerivedTable(alias, values.As.String(), values.Columns)
+		// A bare name is that of the target's column if both have it.
+		names.parent = &scope{block: names.block, clause: setClause, tableNames: tableNames{table.columns, []*source{table}}}
+	} else if bound.query != nil {
+		if body, isBlock := bound.query.body.(*block); isBlock && !body.isGrouped() {
+			names.tableNames = tableNames{slices.Concat(names.columns, body.names.columns), slices.Concat(names.tables, body.names.tables)}
+		}
+	}
+	planner.insertion = bound
+	for _, current := range syntax {
+		_, index := targetNames.findAssignedColumn(current.Name)
+		bound.addAssignment(index, planner.bindAssignment(&names, bound.target, index, current.Expr))
+		bound.live = bound.live.Union(findSlots(bound.assignments[len(bound.assignments)-1].value))
+	}
+}
+
+// bindInsertedValue binds VALUES(name).
+func (planner *planner) bindInsertedValue(name *ast.ColName) sql.Expression {
+	bound := planner.insertion
+	if bound == nil {
+		checkError(sqlerror.NewNotSupported("VALUES(%s) outside ON DUPLICATE KEY UPDATE", formatName(name)))
+	}
+	_, index := tableNames{bound.getVisibleColumns(), []*source{bound.source}}.findAssignedColumn(name)
+	planner.references.Add(bound.inserted[index].slot)
+	return bound.inserted[index].makeField()
+}
+
+func (insertion *insertion) makePlan(planner *planner, _ request) subplan {
+	var input operator = singleRow{}
+	if insertion.query != nil {
+		input = insertion.query.body.makePlan(planner, request{needed: insertion.live.Union(getSlots(insertion.query.outputs))}).operator
+	}
+	return subplan{operator: &newRows{input, insertion}}
+}
+
+// newRows computes the rows of an insertion.
+type newRows struct {
+	input     operator
+	insertion *insertion
+}
+
+func (rows *newRows) produceRows(ctx *sql.Context, row sql.Row, emit func() error) error {
+	return rows.input.produceRows(ctx, row, func() (err error) {
+		for index := 0; index < len(rows.insertion.rows) && err == nil; index++ {
+			if err = applyAssignments(ctx, rows.insertion.rows[index], row); err == nil {
+				err = cmp.Or(emit(), ctx.Err())
+			}
+		}
+		return err
+	})
+}
+
+func (rows *newRows) describePlan(*sql.Context) (string, []operator) {
+	return "Insert into " + rows.insertion.name, []operator{rows.input}
+}
+
+func (insertion *insertion) changeRows(ctx *sql.Context, input operator, row sql.Row) (types.OkResult, error) {
+	inserter, options, values := insertion.table.StartInsert(), insertion.options, insertion.getValues(row)
+	if options.Check, options.AssignedColumns = insertion.makeRowCheck(row), insertion.assignedColumns; insertion.inserted != nil {
+		options.UpdateDuplicate = func(ctx *sql.Context, existing sql.Row) (sql.Row, error) {
+			copy(row[insertion.inserted[0].slot:], values)
+			copy(values, existing)
+			return values, applyAssignments(ctx, insertion.assignments, row)
+		}
+	}
+	var err error
+	if insertRow := func() error { return inserter.InsertRow(ctx, values, &options) }; options.HasOneRow || !inserter.SearchesDuplicates() {
+		err = input.produceRows(ctx, row, insertRow)
+	} else {
+		err = produceBatches(ctx, input, row, batchConsumer{
+			live: makeSlotList(insertion.live), firstSize: maxBatchSize, consumeRow: func(int) error { return insertRow() },
+			prepareBatch: func(batch []sql.Row) error {
+				// The target has the first slots of the statement.
+				rows := make([]sql.Row, len(batch))
+				for index, saved := range batch {
+					rows[index] = saved[:len(values)]
+				}
+				return inserter.PrefetchDuplicates(ctx, rows)
+			},
+		})
+	}
+	if err != nil {
+		return types.OkResult{}, err
+	}
+	return inserter.GetResult(ctx), nil
+}

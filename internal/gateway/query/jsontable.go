@@ -1,0 +1,113 @@
+package query
+
+import (
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/sqlengine/scalar"
+	"rangefill/internal/sqlengine/sqlerror"
+)
+
+// jsonTable is JSON_TABLE.
+type jsonTable struct {
+	name string
+	// matches extracts the row path. Its value is an array of the matches if hasWildcard is set.
+	matches     sql.Expression
+	hasWildcard bool
+	// element and ordinal are the slots of the current match, which assignments read.
+	element, ordinal slot
+	assignments      []assignment
+}
+
+func (planner *planner) bindCall(name string, arguments ...sql.Expression) sql.Expression {
+	return requireValue(scalar.NewCall(planner.ctx, name, arguments...))
+}
+
+func makeTextLiteral(text string) sql.Expression {
+	return expression.NewLiteral(text, types.CreateLongText(sql.Collation_utf8mb4_bin))
+}
+
+func (planner *planner) bindJSONTable(names *scope, syntax *ast.JSONTableExpr) *source {
+	element, ordinal := planner.addColumn(sql.Column{Name: "element", Type: types.JSON}), planner.addColumn(sql.Column{Name: "ordinal", Type: types.Int64})
+	table := &jsonTable{name: syntax.Alias.String(), element: element.slot, ordinal: ordinal.slot}
+	table.matches = planner.bindCall("json_extract", planner.bindExpression(names, syntax.Data), makeTextLiteral(syntax.Spec.Path))
+	if table.hasWildcard = strings.Contains(syntax.Spec.Path, "*") || strings.Contains(syntax.Spec.Path, " to "); table.hasWildcard && hasQuotedWildcard(syntax.Spec.Path) {
+		checkError(sqlerror.NewNotSupported("the row path %s in JSON_TABLE; use JSON_EXTRACT for its quoted keys", syntax.Spec.Path))
+	}
+	created := &source{name: table.name, rows: table, dependencies: findSlots(table.matches)}
+	for _, definition := range syntax.Spec.Columns {
+		options, value := definition.Opts, ordinal.makeField()
+		if definition.Spec != nil || options.ErrorOnEmpty || options.ErrorOnError || !isNullOrAbsent(options.ValOnEmpty) || !isNullOrAbsent(options.ValOnError) {
+			checkError(sqlerror.NewNotSupported("NESTED PATH, DEFAULT and ERROR in JSON_TABLE; join a second JSON_TABLE, or use COALESCE"))
+		}
+		columnType := definition.Type
+		if columnType.Collate == "" && columnType.Charset == "" {
+			columnType.Collate = planner.ctx.GetCollation().Name()
+		}
+		added := planner.addColumn(sql.Column{Name: definition.Name.String(), Source: table.name, Nullable: true, Type: requireValue(types.ColumnTypeToType(&columnType))})
+		if !columnType.Autoincrement {
+			value = planner.bindJSONColumn(planner.bindCall("json_extract", element.makeField(), makeTextLiteral(options.Path)), added, options.Exists)
+		}
+		created.columns = append(created.columns, added)
+		table.assignments = append(table.assignments, assignment{added.slot, requireValue(scalar.NewAssignment(planner.ctx, value, added.Name, added.Type))})
+	}
+	return created
+}
+
+func hasQuotedWildcard(path string) bool {
+	for index, part := range strings.Split(path, `"`) {
+		if index%2 == 1 && (strings.ContainsAny(part, `*\`) || strings.Contains(part, " to ")) {
+			return true
+		}
+	}
+	return false
+}
+
+func isNullOrAbsent(value ast.Expr) bool {
+	_, isNull := value.(*ast.NullVal)
+	return isNull || value == nil
+}
+
+// bindJSONColumn returns the value of a column before its conversion. Only a JSON column holds null, an array or an object.
+func (planner *planner) bindJSONColumn(match sql.Expression, target *column, testsExistence bool) sql.Expression {
+	switch {
+	case testsExistence:
+		return planner.bindCall("not", planner.bindCall("isnull", match))
+	case types.IsJSON(target.Type):
+		return match
+	case !types.IsNumber(target.Type) && !types.IsTextOnly(target.Type) && !types.IsTime(target.Type) || types.IsBit(target.Type) || types.IsYear(target.Type):
+		checkError(sqlerror.NewNotSupported("a column of the type %s in JSON_TABLE; declare it as VARCHAR", target.Type))
+	}
+	isComposite := planner.bindCall("in", planner.bindCall("json_type", match), makeTextLiteral("NULL"), makeTextLiteral("ARRAY"), makeTextLiteral("OBJECT"))
+	return planner.bindCall("if", isComposite, expression.NewLiteral(nil, types.Null), planner.bindCall("json_unquote", match))
+}
+
+func (table *jsonTable) produceRows(ctx *sql.Context, row sql.Row, emit func() error) error {
+	matches, err := table.matches.Eval(ctx, row)
+	if matches == nil || err != nil {
+		return err
+	}
+	elements := []any{matches.(types.JSONDocument).Val}
+	if table.hasWildcard {
+		elements = elements[0].([]any)
+	}
+	for index := 0; index < len(elements) && err == nil; index++ {
+		row[table.element], row[table.ordinal] = types.JSONDocument{Val: elements[index]}, int64(index+1)
+		warningCount := ctx.WarningCount()
+		if err = applyAssignments(ctx, table.assignments, row); err == nil && ctx.WarningCount() != warningCount {
+			err = sqlerror.NewNotSupported("a value that does not fit its column, in row %d of the JSON_TABLE %s; declare the column as TEXT", index+1, table.name)
+		}
+		if err == nil {
+			err = emit()
+		}
+	}
+	return err
+}
+
+func (table *jsonTable) describePlan(*sql.Context) (string, []operator) {
+	return "JSONTable " + table.name, nil
+}

@@ -1,0 +1,224 @@
+package query
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlparse"
+)
+
+// maxLookupValueCount is the most values of a subquery that are looked up in a key.
+const maxLookupValueCount = 100_000
+
+var negatedComparisons = map[string]string{
+	ast.EqualStr: ast.NotEqualStr, ast.NotEqualStr: ast.EqualStr, ast.LessThanStr: ast.GreaterEqualStr,
+	ast.GreaterEqualStr: ast.LessThanStr, ast.GreaterThanStr: ast.LessEqualStr, ast.LessEqualStr: ast.GreaterThanStr,
+}
+
+// getQuantifier returns sqlparse.AnyFunction or sqlparse.AllFunction if operand is a quantified subquery, or else "".
+func getQuantifier(operand ast.Expr) string {
+	if call, isCall := operand.(*ast.FuncExpr); isCall && len(call.Exprs) == 1 && (call.Name.EqualString(sqlparse.AnyFunction) || call.Name.EqualString(sqlparse.AllFunction)) {
+		return call.Name.Lowered()
+	}
+	return ""
+}
+
+// bindSubqueryComparison binds IN, ANY or ALL of a subquery, or a comparison with a subquery's row.
+// It returns nil for other comparisons.
+func (planner *planner) bindSubqueryComparison(names *scope, syntax *ast.ComparisonExpr) sql.Expression {
+	right, quantifier, operator := syntax.Right, getQuantifier(syntax.Right), syntax.Operator
+	if quantifier != "" {
+		right = getArguments(right.(*ast.FuncExpr).Exprs)[0]
+	}
+	inner, isRightSubquery := removeParentheses(right).(*ast.Subquery)
+	_, isLeftSubquery := removeParentheses(syntax.Left).(*ast.Subquery)
+	isList := operator == ast.InStr || operator == ast.NotInStr
+	list, _ := right.(ast.ValTuple)
+	if isList && len(list) == 1 {
+		// MySQL ignores further parentheses around the subquery of IN.
+		inner, isRightSubquery = removeParentheses(list[0]).(*ast.Subquery)
+	}
+	switch {
+	case isList && isRightSubquery:
+		operator = ast.EqualStr
+	case isList && isLeftSubquery:
+		return planner.bindExpression(names, &ast.ComparisonExpr{Left: injectRow(planner.bindRow(names, syntax.Left, anyLength)), Operator: operator, Right: list})
+	case negatedComparisons[operator] == "" && (operator != ast.NullSafeEqualStr || quantifier != ""), !isLeftSubquery && !isRightSubquery:
+		return nil
+	case quantifier == "" || !isRightSubquery:
+		left, right := planner.bindComparedRows(names, syntax)
+		return planner.bindExpression(names, makeComparison(left, operator, right))
+	case quantifier == sqlparse.AllFunction:
+		operator = negatedComparisons[operator]
+	}
+	test := planner.bindAny(names, syntax.Left, operator, inner)
+	if syntax.Operator == ast.NotInStr || quantifier == sqlparse.AllFunction {
+		return planner.bindExpression(names, &ast.NotExpr{Expr: InjectExpression(test)})
+	}
+	return test
+}
+
+// anyComparison is left OPERATOR ANY (SELECT ...).
+type anyComparison struct {
+	subqueryExpression
+	left []sql.Expression
+	// leftSlots hold the values of left, which comparison compares with the subquery's outputs.
+	leftSlots  slotList
+	comparison sql.Expression
+	// readsLeftSlots is set if comparison must not evaluate left again: it may be volatile, or nest another
+	// such comparison, which would take exponential time.
+	readsLeftSlots bool
+}
+
+func (planner *planner) bindAny(names *scope, left ast.Expr, operator string, syntax *ast.Subquery) sql.Expression {
+	planner.quantifierCount++
+	quantifierCount := planner.quantifierCount
+	test := anyComparison{left: planner.bindRow(names, left, anyLength)}
+	isNested := planner.quantifierCount > quantifierCount
+	if test.subquery = planner.bindSubquery(names, syntax, 0); len(test.outputs) != len(test.left) {
+		checkError(sqlerror.OperandColumns.New("Operand should contain %d column(s)", len(test.left)))
+	}
+	test.readsLeftSlots = isNested || planner.volatileCount > 0
+	var operands, outputs []sql.Expression
+	for index, element := range test.left {
+		// The subquery's rows hold rounded quotients.
+		if planner.quotients.Contains(test.outputs[index].slot) || test.hasLostQuotientDigits(index) {
+			element = planner.roundQuotient(element)
+			test.left[index] = element
+		}
+		saved := planner.addColumnFor("operand", element)
+		test.leftSlots, outputs = append(test.leftSlots, saved.slot), append(outputs, test.outputs[index].makeField())
+		// A constant may be compared in another way than a column of its type.
+		if operands = append(operands, element); test.readsLeftSlots {
+			operands[index] = saved.makeField()
+		}
+	}
+	if test.comparison = planner.bindExpression(names, makeComparison(operands, operator, outputs)); operator != ast.EqualStr {
+		if len(operands) > 1 {
+			checkError(sqlerror.OperandColumns.New("Operand should contain 1 column(s)"))
+		}
+		if isEnumerated(operands[0].Type(planner.ctx)) && types.IsNumber(outputs[0].Type(planner.ctx)) {
+			checkError(sqlerror.NewNotSupported("comparing the ENUM or SET value %s with ANY or ALL numbers; CAST it", operands[0]))
+		}
+		return &test
+	}
+	list := &membership{anyComparison: test, equalities: planner.appendConjuncts(nil, names, makeComparison(test.left, operator, outputs))}
+	for index, operand := range operands {
+		if stored, probe, isHashable := planner.makeEqualityKeys(outputs[index], operand); isHashable {
+			list.storedKeys, list.probeKeys = append(list.storedKeys, stored), append(list.probeKeys, probe)
+		}
+	}
+	return list
+}
+
+func (test *anyComparison) String() string {
+	return fmt.Sprintf("%s for any row of (subquery %d)", test.comparison, test.number)
+}
+
+// GetColumnIDs implements accesspath.Subquery.
+func (test *anyComparison) GetColumnIDs() sql.ColSet {
+	return findSlots(test.left...).Union(test.outerSlots)
+}
+
+// ListLeftOperands lets package scalar measure the expression.
+func (test *anyComparison) ListLeftOperands() []sql.Expression { return test.left }
+
+func (test *anyComparison) evaluateLeft(ctx *sql.Context, row sql.Row) (err error) {
+	for index := 0; index < len(test.left) && err == nil; index++ {
+		row[test.leftSlots[index]], err = test.left[index].Eval(ctx, row)
+	}
+	return err
+}
+
+func (test *anyComparison) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	if _, err := test.refreshRows(ctx, row); err != nil {
+		return nil, err
+	}
+	if err := test.evaluateLeft(ctx, row); err != nil {
+		return nil, err
+	}
+	return test.compareRows(ctx, row, test.rows, true)
+}
+
+// compareRows returns the disjunction of the comparisons with candidates. It stops at the result decisive.
+func (test *anyComparison) compareRows(ctx *sql.Context, row sql.Row, candidates []sql.Row, decisive any) (disjunction any, _ error) {
+	disjunction = false
+	for _, candidate := range candidates {
+		test.resultSlots.restoreRow(row, candidate)
+		if result, err := sql.EvaluateCondition(ctx, test.comparison, row); result == decisive || err != nil {
+			return result, err
+		} else if result == nil {
+			disjunction = nil
+		}
+	}
+	return disjunction, ctx.Err()
+}
+
+// membership is left IN (SELECT ...).
+type membership struct {
+	anyComparison
+	// equalities are the condition of the equivalent semi join.
+	equalities            []*predicate
+	storedKeys, probeKeys []sortKey
+	// rowsByKey and rowsWithNull divide the subquery's rows.
+	rowsByKey    map[string][]sql.Row
+	rowsWithNull []sql.Row
+	buffer       []byte
+}
+
+func (test *membership) hashRows(ctx *sql.Context, row sql.Row) error {
+	if hasRun, err := test.refreshRows(ctx, row); !hasRun || err != nil {
+		return err
+	}
+	test.rowsByKey, test.rowsWithNull = map[string][]sql.Row{}, nil
+	for _, candidate := range test.rows {
+		test.resultSlots.restoreRow(row, candidate)
+		switch key, hasNull, err := appendKeys(ctx, test.buffer[:0], test.storedKeys, row); {
+		case err != nil:
+			test.inputs = nil
+			return err
+		case hasNull || slices.Contains(candidate, nil):
+			test.rowsWithNull = append(test.rowsWithNull, candidate)
+		default:
+			test.rowsByKey[string(key)], test.buffer = append(test.rowsByKey[string(key)], candidate), key
+		}
+	}
+	return nil
+}
+
+func (test *membership) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	if err := test.hashRows(ctx, row); err != nil || len(test.rows) == 0 {
+		return false, err
+	}
+	if err := test.evaluateLeft(ctx, row); err != nil {
+		return nil, err
+	}
+	key, hasNull, err := appendKeys(ctx, test.buffer[:0], test.probeKeys, row)
+	if test.buffer = key; err != nil {
+		return nil, err
+	}
+	if hasNull || slices.ContainsFunc(test.leftSlots, func(current slot) bool { return row[current] == nil }) {
+		return test.compareRows(ctx, row, test.rows, nil)
+	}
+	if result, err := test.compareRows(ctx, row, test.rowsByKey[string(key)], true); result != false || err != nil {
+		return result, err
+	}
+	return test.compareRows(ctx, row, test.rowsWithNull, nil)
+}
+
+// VisitAlternatives implements accesspath.Disjunction. An error of the subquery recurs in the filter.
+func (test *membership) VisitAlternatives(ctx *sql.Context, row sql.Row, tableSlots sql.ColSet, visit func(sql.Expression) bool) bool {
+	if test.outerSlots.Intersects(tableSlots) || test.readsLeftSlots || test.planner.volatileCount > 0 ||
+		test.hashRows(ctx, row) != nil || len(test.rows) > maxLookupValueCount {
+		return false
+	}
+	return !slices.ContainsFunc(test.rows, func(candidate sql.Row) bool {
+		test.resultSlots.restoreRow(row, candidate)
+		return !visit(test.comparison)
+	})
+}

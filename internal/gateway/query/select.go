@@ -1,0 +1,371 @@
+package query
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/sqlengine/sqlerror"
+)
+
+// boundQuery is a SELECT, a set operation or a recursive table whose names are resolved.
+type boundQuery struct {
+	body interface {
+		makePlan(planner *planner, request request) subplan
+	}
+	outputs []*column
+	// outerSlots are those of enclosing queries that the query reads.
+	outerSlots sql.ColSet
+	isVolatile bool
+}
+
+// block is one SELECT.
+type block struct {
+	from  joinGroup
+	names tableNames
+	items []*item
+
+	groupKeys []sql.Expression
+	// keySlots are the slots that are keys of GROUP BY.
+	keySlots   sql.ColSet
+	aggregates []*aggregate
+	// ungrouped are the columns that ONLY_FULL_GROUP_BY requires the keys to determine.
+	ungrouped []columnUse
+	having    []*predicate
+
+	namedWindows ast.Window
+	windows      []*windowCall
+
+	isDistinct    bool
+	order         []sortKey
+	offset, limit int64
+	hasLimit      bool
+	// countsRows is SQL_CALC_FOUND_ROWS.
+	countsRows bool
+}
+
+const noLimit = math.MaxInt64 / 2
+
+type columnUse struct {
+	*column
+	clause clause
+}
+
+// stage is when an item is computed. That is as late as possible, so for as few rows as possible.
+type stage int
+
+const (
+	beforeGrouping stage = iota
+	beforeHaving
+	beforeSorting
+	afterLimit
+)
+
+// item is an element of the select list.
+type item struct {
+	name string
+	// syntax is nil for a column of *.
+	syntax ast.Expr
+	// value is nil for a column of the block's tables, whose slot is also that of output.
+	value                   sql.Expression
+	output                  *column
+	stage                   stage
+	hasAggregate, hasWindow bool
+}
+
+func (block *block) isGrouped() bool { return len(block.groupKeys)+len(block.aggregates) > 0 }
+
+// isSelectProjectJoin reports whether the block returns one row for each row of its join.
+func (block *block) isSelectProjectJoin() bool {
+	return !block.isGrouped() && len(block.having)+len(block.windows) == 0 && !block.isDistinct && !block.hasLimit
+}
+
+func (planner *planner) bindQuery(parent *scope, visible *commonTable, syntax ast.SelectStatement) *boundQuery {
+	return planner.trackReferences(func() *boundQuery {
+		names := scope{parent: parent, commonTable: visible, block: &block{}, clause: fromClause}
+		switch node := syntax.(type) {
+		case *ast.ParenSelect:
+			return planner.bindQuery(parent, visible, node.Select)
+		case *ast.Select:
+			names.commonTable = defineCommonTables(parent, visible, node.With)
+			names.tableNames = planner.bindTables(names, &names.block.from, node.From)
+			return planner.bindBlock(names, node)
+		case *ast.SetOp:
+			names.commonTable = defineCommonTables(parent, visible, node.With)
+			return planner.bindOrderedResult(names, planner.bindSetOperation(names, node), node.OrderBy, node.Limit)
+		}
+		panic(bindError{sqlerror.NewNotSupported("the query %s", ast.String(syntax))})
+	})
+}
+
+// trackReferences sets outerSlots and isVolatile of the query that bind returns.
+func (planner *planner) trackReferences(bind func() *boundQuery) *boundQuery {
+	enclosing, lastOuterSlot, volatileCount := planner.references, slot(planner.slotCount), planner.volatileCount
+	planner.references = sql.ColSet{}
+	bound := bind()
+	bound.outerSlots, bound.isVolatile = sql.ColSet{}, planner.volatileCount > volatileCount
+	planner.references.ForEach(func(referenced slot) {
+		if referenced <= lastOuterSlot {
+			bound.outerSlots.Add(referenced)
+		}
+	})
+	planner.references = enclosing.Union(bound.outerSlots)
+	return bound
+}
+
+// bindOrderedResult applies ORDER BY and LIMIT to the result of a set operation.
+func (planner *planner) bindOrderedResult(names scope, result *boundQuery, order ast.OrderBy, limit *ast.Limit) *boundQuery {
+	if len(order) == 0 && limit == nil {
+		return result
+	}
+	names.tableNames = names.block.from.addTable(&source{derived: result, columns: result.outputs, dependencies: result.outerSlots})
+	ordered := planner.bindBlock(names, &ast.Select{SelectExprs: ast.SelectExprs{&ast.StarExpr{}}, OrderBy: order, Limit: limit})
+	if len(names.block.windows) > 0 {
+		checkError(sqlerror.WindowMisused.New("You cannot use a window function in the ORDER BY of a set operation"))
+	}
+	return ordered
+}
+
+// bindBlock binds the clauses of a SELECT other than WITH and FROM.
+func (planner *planner) bindBlock(names scope, syntax *ast.Select) *boundQuery {
+	block := names.block
+	block.namedWindows, block.isDistinct, block.countsRows = syntax.Window, syntax.QueryOpts.Distinct, syntax.QueryOpts.SQLCalcFoundRows
+	if block.names = names.tableNames; block.countsRows && syntax != planner.syntax {
+		checkError(sqlerror.NewNotSupported("SQL_CALC_FOUND_ROWS in a set operation or a nested query; use COUNT(*)"))
+	}
+	block.from.keepsOrder = block.from.keepsOrder || syntax.QueryOpts.StraightJoinHint
+	if syntax.Where != nil {
+		block.from.conjuncts = planner.appendConjuncts(block.from.conjuncts, names.enterClause(whereClause), syntax.Where.Expr)
+	}
+	block.from.simplifyOuterJoins()
+	bound := &boundQuery{body: block, outputs: planner.bindItems(names.enterClause(selectClause), syntax)}
+	for _, key := range syntax.GroupBy {
+		block.groupKeys = append(block.groupKeys, planner.bindKey(names.enterClause(groupClause), key, nil))
+		block.keySlots.Add(getFieldSlot(block.groupKeys[len(block.groupKeys)-1]))
+	}
+	if syntax.Having != nil {
+		block.having = planner.appendConjuncts(nil, names.enterClause(havingClause), syntax.Having.Expr)
+	}
+	wasGrouped := block.isGrouped()
+	for _, key := range syntax.OrderBy {
+		block.order = append(block.order, planner.makeOrderKey(planner.bindKey(names.enterClause(orderClause), key.Expr, syntax.GroupBy), key.Direction))
+	}
+	if block.isGrouped() && !wasGrouped {
+		checkError(sqlerror.AggregateInOrder.New("ORDER BY contains an aggregate function and applies to the result of a non-aggregated query"))
+	}
+	if block.isGrouped() && len(block.groupKeys) == 0 {
+		block.order = nil
+	}
+	if slices.ContainsFunc(block.order, func(key sortKey) bool { return planner.unorderedSlots.Contains(getFieldSlot(key.value)) }) {
+		checkError(sqlerror.NewNotSupported("ordering by an ENUM or a SET from an aggregate or a window; CAST the column to CHAR or add 0"))
+	}
+	if block.limit, block.hasLimit = noLimit, syntax.Limit != nil; block.hasLimit {
+		block.offset, block.limit = planner.bindCount(syntax.Limit.Offset, "OFFSET"), planner.bindCount(syntax.Limit.Rowcount, "LIMIT")
+	}
+	if syntax == planner.syntax {
+		block.roundToBranchScales()
+	}
+	planner.checkGrouping(block)
+	return bound
+}
+
+func (planner *planner) bindItems(names *scope, syntax *ast.Select) (outputs []*column) {
+	block := names.block
+	for _, element := range syntax.SelectExprs {
+		switch element := element.(type) {
+		case *ast.StarExpr:
+			for _, expanded := range names.expandStar(element.TableName) {
+				block.items = append(block.items, &item{name: expanded.Name, output: expanded})
+				block.ungrouped = append(block.ungrouped, columnUse{expanded, selectClause})
+			}
+		case *ast.AliasedExpr:
+			block.items = append(block.items, &item{name: getItemName(element), syntax: element.Expr, stage: afterLimit})
+		default:
+			checkError(sqlerror.NewNotSupported("%s in a select list", ast.String(element)))
+		}
+	}
+	tableSlots := block.from.getSlots()
+	for _, selected := range block.items {
+		if selected.syntax != nil {
+			aggregateCount, windowCount := len(block.aggregates), len(block.windows)
+			value := planner.bindGrouped(names, selected.syntax, syntax.GroupBy)
+			selected.hasAggregate, selected.hasWindow = len(block.aggregates) > aggregateCount, len(block.windows) > windowCount
+			if name, isName := removeParentheses(selected.syntax).(*ast.ColName); isName && tableSlots.Contains(getFieldSlot(value)) {
+				original := names.findCandidates(name)[0]
+				description := *original.Column
+				// The columns of information_schema keep their letter case, as those of a view do.
+				if selected.name != name.Name.String() || description.DatabaseSource != sql.InformationSchemaDatabaseName {
+					description.Name = selected.name
+				}
+				selected.output = &column{&description, original.slot, original.fieldName}
+				if hidden := planner.unroundedColumns[original]; hidden != nil {
+					planner.unroundedColumns[selected.output] = hidden
+				}
+			} else {
+				selected.value, selected.output = value, planner.addColumnFor(selected.name, value)
+			}
+		}
+		outputs = append(outputs, selected.output)
+	}
+	return outputs
+}
+
+func (names tableNames) expandStar(qualifier ast.TableName) []*column {
+	if len(names.tables) == 0 {
+		checkError(sqlerror.NoTablesUsed.New("No tables used"))
+	}
+	if qualifier.IsEmpty() {
+		return names.columns
+	}
+	index := slices.IndexFunc(names.tables, func(table *source) bool { return table.hasName(qualifier) })
+	if index < 0 {
+		checkError(sqlerror.UnknownTable.New("Unknown table '%s'", qualifier.Name))
+	}
+	return names.tables[index].getVisibleColumns()
+}
+
+func getItemName(element *ast.AliasedExpr) string {
+	switch node := removeParentheses(element.Expr).(type) {
+	case *ast.ColName:
+		return cmp.Or(element.As.String(), node.Name.String())
+	case *ast.SQLVal:
+		if node.Type == ast.StrVal {
+			return cmp.Or(element.As.String(), string(node.Val))
+		}
+	}
+	if name := cmp.Or(element.As.String(), element.InputExpression); name != "" {
+		return name
+	}
+	return ast.String(element.Expr)
+}
+
+// findKeyItem returns the item that a key of GROUP BY or ORDER BY names by its position or alias, or nil.
+func findKeyItem(names *scope, key ast.Expr) *item {
+	items := names.block.items
+	switch key := removeParentheses(key).(type) {
+	case *ast.SQLVal:
+		position, err := strconv.ParseUint(string(key.Val), 10, 64)
+		if key.Type != ast.IntVal || err != nil {
+			return nil
+		}
+		if position < 1 || position > uint64(len(items)) {
+			checkError(sqlerror.UnknownColumn.New("Unknown column '%d' in '%s'", position, names.clause))
+		}
+		return items[position-1]
+	case *ast.ColName:
+		switch index := slices.IndexFunc(items, func(selected *item) bool { return key.Name.EqualString(selected.name) }); {
+		case index < 0 || !key.Qualifier.IsEmpty() || names.clause != orderClause && len(names.findCandidates(key)) == 1:
+		case names.clause == selectClause:
+			// The items are not bound yet, so an ambiguity is found later.
+			return items[index]
+		default:
+			return names.block.findItem(key, names.clause)
+		}
+	}
+	return nil
+}
+
+// bindKey binds a key of GROUP BY or ORDER BY. A key that repeats an item shares its value.
+func (planner *planner) bindKey(names *scope, key ast.Expr, groupKeys ast.GroupBy) sql.Expression {
+	if selected := findKeyItem(names, key); selected != nil {
+		return planner.referToItem(names, selected).makeField()
+	}
+	if signature := planner.makeSignature(names, key); signature != "" {
+		for _, selected := range names.block.items {
+			if planner.makeSignature(names, selected.syntax) == signature {
+				return planner.referToItem(names, selected).makeField()
+			}
+		}
+	}
+	return planner.bindGrouped(names, key, groupKeys)
+}
+
+// bindGrouped exempts an expression from ONLY_FULL_GROUP_BY if it is one of groupKeys.
+func (planner *planner) bindGrouped(names *scope, syntax ast.Expr, groupKeys ast.GroupBy) sql.Expression {
+	// A whole item or key is rounded to its type.
+	if name, isName := removeParentheses(syntax).(*ast.ColName); isName && slices.ContainsFunc(names.findCandidates(name), planner.hasUnroundedColumn) {
+		return planner.resolveColumn(names, name).makeField()
+	}
+	for _, key := range groupKeys {
+		if selected := findKeyItem(names.enterClause(selectClause), key); selected != nil {
+			key = selected.syntax
+		}
+		if signature := planner.makeSignature(names, key); signature != "" && signature == planner.makeSignature(names, syntax) {
+			return planner.bindUnchecked(names, syntax)
+		}
+	}
+	return planner.bindExpression(names, syntax)
+}
+
+// makeSignature returns a text that only equal expressions share, or "" for nil or a bare column.
+func (planner *planner) makeSignature(names *scope, syntax ast.Expr) string {
+	if _, isName := removeParentheses(syntax).(*ast.ColName); isName || syntax == nil {
+		return ""
+	}
+	checkError(planner.ctx.Err())
+	buffer := ast.NewTrackedBuffer(func(buffer *ast.TrackedBuffer, node ast.SQLNode) {
+		if enclosed, isEnclosed := node.(*ast.ParenExpr); isEnclosed {
+			node = removeParentheses(enclosed)
+		}
+		buffer.WriteString("(")
+		defer buffer.WriteString(")")
+		switch node := node.(type) {
+		case *ast.ColName:
+			if candidates := names.findCandidates(node); len(candidates) == 1 {
+				_, _ = fmt.Fprint(buffer, "#", candidates[0].slot)
+				return
+			}
+		case *ast.SQLVal:
+			if node.Type == ast.ValArg {
+				planner.readsParameters = true
+				// A parameter has no value while a statement is only described.
+				value, _ := planner.resolveNode(names, node).Eval(planner.ctx, nil)
+				_, _ = fmt.Fprintf(buffer, "%T %q", value, fmt.Sprint(value))
+				return
+			}
+		case *ast.FuncExpr:
+			lowered := *node
+			lowered.Name = ast.NewColIdent(strings.ToLower(node.Name.String()))
+			lowered.Format(buffer)
+			return
+		case *ast.Subquery:
+			// Its names belong to another scope.
+			buffer.WriteString(ast.String(node))
+			return
+		}
+		node.Format(buffer)
+	})
+	buffer.Myprintf("%v", syntax)
+	return buffer.String()
+}
+
+// bindCount returns the value of a literal or a parameter that counts rows, at most noLimit. syntax may be nil.
+func (planner *planner) bindCount(syntax ast.Expr, purpose string) int64 {
+	if syntax == nil {
+		return 0
+	}
+	literal, isLiteral := syntax.(*ast.SQLVal)
+	if !isLiteral || literal.Type != ast.IntVal && literal.Type != ast.ValArg {
+		checkError(sqlerror.Syntax.New("%s needs an integer or a parameter, not %s", purpose, ast.String(syntax)))
+	}
+	text := string(literal.Val)
+	if literal.Type == ast.ValArg {
+		value, err := planner.resolveNode(nil, literal).Eval(planner.ctx, nil)
+		if err != nil {
+			// A parameter has no value while a statement is only described.
+			return 1
+		}
+		text = fmt.Sprint(value)
+	}
+	count, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		checkError(sqlerror.WrongArguments.New("Incorrect arguments to %s: %s is not a count of rows", purpose, text))
+	}
+	return int64(min(count, noLimit))
+}

@@ -1,0 +1,145 @@
+package query
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlmemory"
+)
+
+// subquery is a query in an expression. It keeps its last result until its outer slots change.
+type subquery struct {
+	*boundQuery
+	planner *planner
+	number  int
+	// isMerged is set if the subquery has become a join.
+	isMerged bool
+	// rowLimit is the number of rows that decide the expression, or 0 for all.
+	rowLimit int64
+	// resultSlots are the outputs that the expression reads.
+	resultSlots slotList
+	// root is nil until the subquery is planned.
+	root       operator
+	inputSlots slotList
+
+	// inputs is nil unless rows is the result for those values of inputSlots.
+	inputs sql.Row
+	rows   []sql.Row
+	memory sqlmemory.Reservation
+}
+
+func (planner *planner) bindSubquery(names *scope, syntax *ast.Subquery, rowLimit int64) *subquery {
+	created := &subquery{boundQuery: planner.bindQuery(names, names.commonTable, syntax.Select), planner: planner, rowLimit: rowLimit}
+	planner.subqueries = append(planner.subqueries, created)
+	created.number, created.inputSlots = len(planner.subqueries), makeSlotList(created.outerSlots)
+	for _, output := range created.outputs {
+		if rowLimit != existenceRowLimit {
+			created.resultSlots = append(created.resultSlots, output.slot)
+		}
+	}
+	return created
+}
+
+// The numbers of rows that decide EXISTS, and whether a scalar subquery has too many.
+const (
+	existenceRowLimit = 1
+	scalarRowLimit    = 2
+)
+
+func (subquery *subquery) getRoot() operator {
+	if subquery.root == nil {
+		subquery.root = subquery.body.makePlan(subquery.planner, request{
+			needed: sql.NewColSet(subquery.resultSlots...), rowLimit: subquery.rowLimit, isRepeated: !subquery.outerSlots.Empty(),
+		}).operator
+	}
+	return subquery.root
+}
+
+// refreshRows runs the subquery unless its rows are those for the outer slots of row.
+func (subquery *subquery) refreshRows(ctx *sql.Context, row sql.Row) (hasRun bool, err error) {
+	if subquery.inputs != nil && !subquery.isVolatile && slices.EqualFunc(subquery.inputSlots, subquery.inputs, func(input slot, value any) bool {
+		return reflect.DeepEqual(row[input], value)
+	}) {
+		return false, nil
+	}
+	subquery.inputs, subquery.rows = nil, nil
+	subquery.memory.ReleaseAll(ctx)
+	err = produceWhile(ctx, subquery.getRoot(), row, func() (bool, error) {
+		saved, err := subquery.resultSlots.keepRow(ctx, row, &subquery.memory, 0)
+		subquery.rows = append(subquery.rows, saved)
+		return int64(len(subquery.rows)) != subquery.rowLimit, err
+	})
+	if err == nil {
+		subquery.inputs = subquery.inputSlots.saveRow(row)
+	}
+	return true, err
+}
+
+// subqueryExpression has the methods that all expressions over a subquery share.
+type subqueryExpression struct{ *subquery }
+
+func (subqueryExpression) Resolved() bool               { return true }
+func (subqueryExpression) IsNullable(*sql.Context) bool { return true }
+func (subqueryExpression) Type(*sql.Context) sql.Type   { return types.Boolean }
+func (subqueryExpression) Children() []sql.Expression   { return nil }
+
+func (leaf subqueryExpression) WithChildren(*sql.Context, ...sql.Expression) (sql.Expression, error) {
+	return nil, fmt.Errorf("subquery %d has no children", leaf.number)
+}
+
+// IsNonDeterministic implements sql.NonDeterministicExpression.
+func (leaf subqueryExpression) IsNonDeterministic() bool { return leaf.isVolatile }
+
+// GetColumnIDs implements accesspath.Subquery.
+func (leaf subqueryExpression) GetColumnIDs() sql.ColSet { return leaf.outerSlots }
+
+// scalarSubquery is one column of a subquery's only row.
+type scalarSubquery struct {
+	subqueryExpression
+	columnIndex int
+}
+
+func (leaf *scalarSubquery) String() string { return fmt.Sprintf("(subquery %d)", leaf.number) }
+
+func (leaf *scalarSubquery) Type(*sql.Context) sql.Type { return leaf.outputs[leaf.columnIndex].Type }
+
+// CollationCoercibility implements sql.CollationCoercible.
+func (leaf *scalarSubquery) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
+	return sql.GetCoercibility(ctx, leaf.outputs[leaf.columnIndex].makeField())
+}
+
+func (leaf *scalarSubquery) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	if _, err := leaf.refreshRows(ctx, row); err != nil || len(leaf.rows) == 0 {
+		return nil, err
+	}
+	if len(leaf.rows) > 1 {
+		return nil, sqlerror.SubqueryRows.New("Subquery returns more than 1 row")
+	}
+	return leaf.rows[0][leaf.columnIndex], nil
+}
+
+// existence is EXISTS.
+type existence struct{ subqueryExpression }
+
+func (test *existence) String() string { return fmt.Sprintf("EXISTS (subquery %d)", test.number) }
+
+func (test *existence) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	_, err := test.refreshRows(ctx, row)
+	return len(test.rows) > 0, err
+}
+
+// absence is NOT EXISTS as a conjunct.
+type absence struct{ existence }
+
+func (test *absence) String() string { return "NOT " + test.existence.String() }
+
+func (test *absence) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	exists, err := test.existence.Eval(ctx, row)
+	return exists == false, err
+}

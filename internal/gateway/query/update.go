@@ -1,0 +1,278 @@
+package query
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/gateway/sqltable"
+	"rangefill/internal/sqlengine/scalar"
+	"rangefill/internal/sqlengine/sqlerror"
+)
+
+// target is a table that a statement changes.
+type target struct {
+	*source
+	assignments     []assignment
+	assignedColumns []int
+	checks          []constraint
+}
+
+// assignment stores a value in a column's slot.
+type assignment struct {
+	slot  slot
+	value sql.Expression
+}
+
+type constraint struct {
+	name      string
+	condition sql.Expression
+}
+
+func newTarget(table *source, privileges ...sql.PrivilegeType) *target {
+	if table.table == nil && strings.EqualFold(table.database, "mysql") {
+		checkError(sqlerror.NewNotSupported("changing the tables of the mysql database; use CREATE USER and GRANT"))
+	} else if table.table == nil {
+		checkError(sqlerror.NotUpdatable.New("The target table %s is not updatable", table.name))
+	}
+	table.privileges = append(privileges, table.privileges...)
+	return &target{source: table}
+}
+
+// omitReadPrivilege requires SELECT only if the statement has named a column of the target in an expression.
+func (planner *planner) omitReadPrivilege(changed *target) {
+	if !planner.references.Intersects(changed.slots) {
+		changed.privileges = slices.DeleteFunc(changed.privileges, func(privilege sql.PrivilegeType) bool { return privilege == sql.PrivilegeType_Select })
+	}
+}
+
+func (changed *target) getValues(row sql.Row) sql.Row {
+	return row[changed.columns[0].slot:][:len(changed.columns)]
+}
+
+// bindDefinition binds the text of a default or a CHECK constraint.
+func (planner *planner) bindDefinition(changed *target, text string) sql.Expression {
+	references := planner.references.Copy()
+	defer func() { planner.references = references }()
+	parsed := requireValue(ast.Parse("SELECT " + text)).(*ast.Select)
+	names := &scope{block: &block{}, tableNames: tableNames{changed.columns, []*source{{name: changed.tableName, columns: changed.columns}}}, clause: whereClause}
+	return planner.bindExpression(names, getArguments(parsed.SelectExprs)[0])
+}
+
+func (planner *planner) bindChecks(changed *target) {
+	for _, check := range changed.table.GetSchema().Descriptor.Checks {
+		if check.IsEnforced {
+			condition := requireValue(scalar.NewCondition(planner.ctx, planner.bindDefinition(changed, check.Expression)))
+			changed.checks = append(changed.checks, constraint{check.Name, condition})
+		}
+	}
+}
+
+func (changed *target) makeRowCheck(row sql.Row) sqltable.RowCheck {
+	return func(ctx *sql.Context) error {
+		for _, check := range changed.checks {
+			if outcome, err := sql.EvaluateCondition(ctx, check.condition, row); err != nil {
+				return err
+			} else if outcome == false {
+				return sql.ErrCheckConstraintViolated.New(check.name)
+			}
+		}
+		return nil
+	}
+}
+
+// bindAssignment binds a value, or DEFAULT, for the column at index.
+func (planner *planner) bindAssignment(names *scope, changed *target, index int, syntax ast.Expr) assignment {
+	var value sql.Expression
+	assigned, text := changed.columns[index], changed.table.GetSchema().Descriptor.Columns[index].DefaultExpression
+	switch keyword, isDefault := syntax.(*ast.Default); {
+	case !isDefault || keyword.ColName != "" && !strings.EqualFold(keyword.ColName, assigned.Name):
+		value = planner.bindExpression(names, syntax)
+	case strings.HasPrefix(text, "'0000-00-00") && types.IsTime(assigned.Type):
+		// As a default, this value is valid under any sql_mode.
+		return assignment{assigned.slot, expression.NewLiteral(assigned.Type.Zero(), assigned.Type)}
+	case text != "":
+		value = planner.bindDefinition(changed, text)
+	case changed.table.GetSchema().Columns.Schema[index].Nullable || assigned.AutoIncrement:
+		return assignment{assigned.slot, expression.NewLiteral(nil, types.Null)}
+	case types.IsEnum(assigned.Type):
+		value = expression.NewLiteral(int64(1), types.Int64)
+	default:
+		return assignment{assigned.slot, missingDefault{expression.NewLiteral(assigned.Type.Zero(), assigned.Type), assigned.Name}}
+	}
+	return assignment{assigned.slot, requireValue(scalar.NewAssignment(planner.ctx, value, assigned.Name, assigned.Type))}
+}
+
+// missingDefault is an error in strict mode, and otherwise the embedded zero value.
+type missingDefault struct {
+	sql.Expression
+	columnName string
+}
+
+func (missing missingDefault) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	const format = "Field '%s' doesn't have a default value"
+	if sql.LoadSqlMode(ctx).Strict() && ctx.Session.(scalar.WritingSession).IsWritingWithoutIgnore() {
+		return nil, sqlerror.NoDefault.New(format, missing.columnName)
+	}
+	ctx.Warn(int(sqlerror.NoDefault), format, missing.columnName)
+	return missing.Expression.Eval(ctx, row)
+}
+
+func applyAssignments(ctx *sql.Context, assignments []assignment, row sql.Row) (err error) {
+	for index := 0; index < len(assignments) && err == nil; index++ {
+		row[assignments[index].slot], err = assignments[index].value.Eval(ctx, row)
+	}
+	return err
+}
+
+// findAssignedColumn returns the table of a column that is assigned, and its index there.
+func (names tableNames) findAssignedColumn(name *ast.ColName) (*source, int) {
+	assigned := selectUnambiguous(names.findCandidates(name), name, selectClause)
+	for _, table := range names.tables {
+		if index := slices.Index(table.columns, assigned); index >= 0 {
+			return table, index
+		}
+	}
+	panic(bindError{sqlerror.UnknownColumn.New("Unknown column '%s' in '%s'", formatName(name), selectClause)})
+}
+
+func (changed *target) addAssignment(index int, bound assignment) {
+	changed.assignedColumns, changed.assignments = append(changed.assignedColumns, index), append(changed.assignments, bound)
+}
+
+func (planner *planner) bindWrittenTables(with *ast.With, tables ast.TableExprs) scope {
+	names := scope{commonTable: defineCommonTables(nil, nil, with), block: &block{}, clause: fromClause}
+	names.tableNames = planner.bindTables(names, &names.block.from, tables)
+	return names
+}
+
+// bindMatches returns the query for the rows that an UPDATE or a DELETE matches.
+func (planner *planner) bindMatches(names scope, targets []*target, clauses *ast.Select) *boundQuery {
+	if len(names.tables) > 1 && (len(clauses.OrderBy) > 0 || clauses.Limit != nil) || clauses.Limit != nil && clauses.Limit.Offset != nil {
+		checkError(sqlerror.WrongUsage.New("A write can have no OFFSET, and one with several tables no ORDER BY or LIMIT"))
+	}
+	matches := planner.bindBlock(names, clauses)
+	if names.block.isGrouped() || len(names.block.windows) > 0 {
+		checkError(sqlerror.AggregateMisused.New("Invalid use of group function"))
+	}
+	var needed sql.ColSet
+	for _, changed := range targets {
+		if len(names.tables) == 1 {
+			planner.omitReadPrivilege(changed)
+		}
+		changed.storedRow = planner.addColumn(sql.Column{}).slot
+		names.block.from.addStoredRow(changed.source)
+		needed.UnionWith(sql.NewColSet(changed.storedRow, changed.columns[0].slot))
+		for _, current := range changed.assignments {
+			needed.UnionWith(findSlots(current.value))
+		}
+		for _, check := range changed.checks {
+			needed.UnionWith(findSlots(check.condition))
+		}
+	}
+	needed.ForEach(func(current slot) { matches.outputs = append(matches.outputs, &column{slot: current}) })
+	return matches
+}
+
+func (group *joinGroup) addStoredRow(table *source) {
+	for _, member := range group.sources {
+		if member.slots.Contains(table.columns[0].slot) {
+			if member.slots = member.slots.Union(sql.NewColSet(table.storedRow)); member.group != nil {
+				member.group.addStoredRow(table)
+			}
+		}
+	}
+}
+
+// update is an UPDATE.
+type update struct {
+	targets []*target
+	isJoin  bool
+}
+
+func (planner *planner) bindUpdate(syntax *ast.Update) (*boundQuery, *update) {
+	names := planner.bindWrittenTables(syntax.With, syntax.TableExprs)
+	bound := &update{isJoin: len(names.tables) > 1}
+	for _, current := range syntax.Exprs {
+		table, columnIndex := names.findAssignedColumn(current.Name)
+		index := slices.IndexFunc(bound.targets, func(changed *target) bool { return changed.source == table })
+		if index < 0 {
+			index, bound.targets = len(bound.targets), append(bound.targets, newTarget(table, sql.PrivilegeType_Update))
+			planner.bindChecks(bound.targets[index])
+		}
+		bound.targets[index].addAssignment(columnIndex, planner.bindAssignment(names.enterClause(setClause), bound.targets[index], columnIndex, current.Expr))
+	}
+	return planner.bindMatches(names, bound.targets, &ast.Select{Where: syntax.Where, OrderBy: syntax.OrderBy, Limit: syntax.Limit}), bound
+}
+
+// changeRows lets an assignment see the earlier ones to its own table. A row that joins several others is updated once.
+func (update *update) changeRows(ctx *sql.Context, input operator, row sql.Row) (types.OkResult, error) {
+	type targetRow struct {
+		changed *target
+		key     string
+	}
+	var counts plan.UpdateInfo
+	assigned, matchedRows := make(sql.Row, len(row)), map[targetRow]bool{}
+	err := input.produceRows(ctx, row, func() error {
+		for _, changed := range update.targets {
+			stored, exists := row[changed.storedRow].(*sqltable.StoredRow)
+			if !exists || update.isJoin && matchedRows[targetRow{changed, stored.GetKey()}] {
+				continue
+			}
+			if copy(assigned, row); update.isJoin {
+				matchedRows[targetRow{changed, stored.GetKey()}] = true
+			}
+			if err := applyAssignments(ctx, changed.assignments, assigned); err != nil {
+				return err
+			}
+			isChanged, err := changed.table.UpdateRow(ctx, stored, changed.getValues(assigned), changed.assignedColumns, changed.makeRowCheck(assigned))
+			if counts.Matched++; err != nil {
+				return err
+			} else if isChanged {
+				counts.Updated++
+			}
+		}
+		return ctx.Err()
+	})
+	return update.targets[0].table.MakeUpdateResult(ctx, counts), err
+}
+
+// deletion is the targets of a DELETE.
+type deletion []*target
+
+func (planner *planner) bindDelete(syntax *ast.Delete) (*boundQuery, deletion) {
+	var targets deletion
+	names := planner.bindWrittenTables(syntax.With, syntax.TableExprs)
+	for _, name := range syntax.Targets {
+		named, _ := partitionSlice(names.tables, func(table *source) bool { return table.hasName(name) })
+		if len(named) != 1 {
+			checkError(sqlerror.UnknownTable.New("Unknown or ambiguous table '%s' in MULTI DELETE", name.Name))
+		}
+		targets = append(targets, newTarget(named[0], sql.PrivilegeType_Delete))
+	}
+	if len(targets) == 0 {
+		targets = deletion{newTarget(names.tables[0], sql.PrivilegeType_Delete)}
+	}
+	return planner.bindMatches(names, targets, &ast.Select{Where: syntax.Where, OrderBy: syntax.OrderBy, Limit: syntax.Limit}), targets
+}
+
+func (targets deletion) changeRows(ctx *sql.Context, input operator, row sql.Row) (result types.OkResult, err error) {
+	err = input.produceRows(ctx, row, func() error {
+		for _, changed := range targets {
+			if stored, exists := row[changed.storedRow].(*sqltable.StoredRow); exists {
+				if isDeleted, err := changed.table.DeleteRow(ctx, stored); err != nil {
+					return err
+				} else if isDeleted {
+					result.RowsAffected++
+				}
+			}
+		}
+		return ctx.Err()
+	})
+	return result, err
+}

@@ -1,0 +1,204 @@
+package query
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/sqlengine/sqlmemory"
+)
+
+// window computes one window function. It returns the rows in the order of PARTITION BY and ORDER BY.
+type window struct {
+	input operator
+	call  *windowCall
+	live  slotList
+}
+
+func (window *window) describePlan(*sql.Context) (string, []operator) {
+	call := window.call
+	return fmt.Sprintf("Window %s, partition by (%s), order by (%s)", call.name, formatList(call.partition, ", "), formatList(call.order, ", ")), []operator{window.input}
+}
+
+func (window *window) produceRows(ctx *sql.Context, row sql.Row, emit func() error) error {
+	var memory sqlmemory.Reservation
+	defer memory.ReleaseAll(ctx)
+	var entries []sortEntry
+	// prefixLengths has, by position, the length of the part of a key that is PARTITION BY.
+	var prefixLengths []int
+	err := window.input.produceRows(ctx, row, func() error {
+		key, _, err := appendKeys(ctx, nil, window.call.partition, row)
+		if prefixLengths = append(prefixLengths, len(key)); err == nil {
+			key, _, err = appendKeys(ctx, key, window.call.order, row)
+		}
+		if err != nil {
+			return err
+		}
+		saved, err := window.live.keepRow(ctx, row, &memory, len(key))
+		entries = append(entries, sortEntry{key, saved, len(entries)})
+		return err
+	})
+	for sortEntries(entries); len(entries) > 0 && err == nil; {
+		prefix := entries[0].key[:prefixLengths[entries[0].position]]
+		rowCount := slices.IndexFunc(entries, func(entry sortEntry) bool { return !bytes.HasPrefix(entry.key, prefix) })
+		if rowCount < 0 {
+			rowCount = len(entries)
+		}
+		err = (&partition{window: window, ctx: ctx, row: row, entries: entries[:rowCount]}).emitRows(emit)
+		entries = entries[rowCount:]
+	}
+	return err
+}
+
+// partition is the state of a window function in one partition.
+type partition struct {
+	*window
+	ctx     *sql.Context
+	row     sql.Row
+	entries []sortEntry
+
+	// The rows in [peerStart, peerEnd) have the current row's values of ORDER BY.
+	current, peerStart, peerEnd, peerGroupCount int
+	// accumulator has seen the rows in [accumulatedStart, accumulatedEnd), and returned result for them.
+	accumulator                      accumulator
+	accumulatedStart, accumulatedEnd int
+	result                           any
+}
+
+func (partition *partition) emitRows(emit func() error) error {
+	for index, entry := range partition.entries {
+		if partition.current = index; index == partition.peerEnd {
+			partition.peerStart, partition.peerGroupCount = index, partition.peerGroupCount+1
+			for partition.peerEnd < len(partition.entries) && bytes.Equal(partition.entries[partition.peerEnd].key, entry.key) {
+				partition.peerEnd++
+			}
+		}
+		value, err := partition.computeValue()
+		if err != nil {
+			return err
+		}
+		partition.loadRow(index)[partition.call.output.slot] = value
+		if err := emit(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (partition *partition) loadRow(index int) sql.Row {
+	partition.live.restoreRow(partition.row, partition.entries[index].row)
+	return partition.row
+}
+
+func (partition *partition) computeValue() (any, error) {
+	call, rowCount, current := partition.call, len(partition.entries), partition.current
+	switch call.name {
+	case "row_number":
+		return uint64(current + 1), nil
+	case "rank":
+		return uint64(partition.peerStart + 1), nil
+	case "dense_rank":
+		return uint64(partition.peerGroupCount), nil
+	case "percent_rank":
+		return float64(partition.peerStart) / float64(max(rowCount-1, 1)), nil
+	case "cume_dist":
+		return float64(partition.peerEnd) / float64(rowCount), nil
+	case "ntile":
+		// The first largeCount buckets have one more row than the others.
+		size, largeCount := rowCount/int(call.count), rowCount%int(call.count)
+		if current < largeCount*(size+1) {
+			return uint64(current/(size+1) + 1), nil
+		}
+		return uint64((current-largeCount)/size + 1), nil
+	case "lag":
+		return partition.evaluateAt(current-int(call.count), 0, rowCount)
+	case "lead":
+		return partition.evaluateAt(current+int(call.count), 0, rowCount)
+	}
+	start, err := partition.findBound(call.start, current, partition.peerStart)
+	if err != nil {
+		return nil, err
+	}
+	end, err := partition.findBound(call.end, current+1, partition.peerEnd)
+	switch {
+	case err != nil:
+		return nil, err
+	case call.aggregate != nil:
+		return partition.aggregateFrame(start, max(start, end))
+	case call.name == "last_value":
+		return partition.evaluateAt(end-1, start, end)
+	}
+	return partition.evaluateAt(start+int(call.count)-1, start, end)
+}
+
+// evaluateAt returns the call's value for a row in [start, end), and otherwise its fallback.
+func (partition *partition) evaluateAt(index, start, end int) (value any, err error) {
+	if start <= index && index < end {
+		return partition.call.value.Eval(partition.ctx, partition.loadRow(index))
+	}
+	if partition.call.fallback != nil {
+		value, err = partition.call.fallback.Eval(partition.ctx, partition.loadRow(partition.current))
+	}
+	return value, err
+}
+
+// findBound returns the index of a frame's first row, or that after its last. rowIndex and peerIndex
+// are the results for CURRENT ROW.
+func (partition *partition) findBound(bound frameBound, rowIndex, peerIndex int) (index int, err error) {
+	switch {
+	case bound.kind == ast.UnboundedPreceding:
+		return 0, nil
+	case bound.kind == ast.UnboundedFollowing:
+		return len(partition.entries), nil
+	case !partition.call.isRange:
+		return min(max(rowIndex+int(bound.rowOffset), 0), len(partition.entries)), nil
+	case bound.kind == ast.CurrentRow:
+		return peerIndex, nil
+	}
+	key, row := partition.call.order[0], partition.loadRow(partition.current)
+	if value, err := key.value.Eval(partition.ctx, row); value == nil || err != nil {
+		return peerIndex, err
+	}
+	if row[bound.valueSlot], err = bound.value.Eval(partition.ctx, row); err != nil {
+		return 0, err
+	}
+	index, _ = slices.BinarySearchFunc(partition.entries, 0, func(entry sortEntry, _ int) int {
+		partition.live.restoreRow(row, entry.row)
+		isAfter, comparisonError := sql.EvaluateCondition(partition.ctx, bound.isAfter, row)
+		if comparisonError != nil {
+			err = comparisonError
+		} else if value, _ := key.value.Eval(partition.ctx, row); value == nil {
+			isAfter = key.isDescending
+		} else if isAfter == nil {
+			// The bound is outside the range of dates.
+			isAfter = bound.kind == ast.ExprPreceding
+		}
+		if isAfter == true {
+			return 1
+		}
+		return -1
+	})
+	return index, err
+}
+
+// aggregateFrame continues the last aggregation if the frame has only grown at its end.
+func (partition *partition) aggregateFrame(start, end int) (_ any, err error) {
+	if partition.accumulator == nil || start != partition.accumulatedStart || end < partition.accumulatedEnd {
+		partition.accumulatedStart, partition.accumulatedEnd = start, start
+		if partition.accumulator, err = partition.call.aggregate.newAccumulator(partition.ctx, nil); err == nil {
+			err = partition.ctx.Err()
+		}
+	} else if end == partition.accumulatedEnd {
+		return partition.result, nil
+	}
+	for ; partition.accumulatedEnd < end && err == nil; partition.accumulatedEnd++ {
+		err = partition.accumulator.Update(partition.ctx, partition.loadRow(partition.accumulatedEnd))
+	}
+	if err == nil {
+		partition.result, err = partition.accumulator.Eval(partition.ctx)
+	}
+	return partition.result, err
+}

@@ -1,0 +1,172 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/sqlengine/scalar"
+	"rangefill/internal/sqlengine/sqlerror"
+)
+
+// windowCall is one call with OVER.
+type windowCall struct {
+	name string
+	// aggregate is nil for a function that exists only as a window function.
+	aggregate *aggregate
+	// value is the first argument of LAG, LEAD and the _VALUE functions, and fallback their third or nil.
+	value, fallback sql.Expression
+	// count is the constant of NTILE, LAG, LEAD and NTH_VALUE.
+	count int64
+
+	partition, order []sortKey
+	isRange          bool
+	start, end       frameBound
+
+	reads  sql.ColSet
+	output *column
+}
+
+type frameBound struct {
+	kind ast.BoundType
+	// rowOffset is the distance of a bound of ROWS. It is negative for PRECEDING.
+	rowOffset int64
+	// For a bound of RANGE with a distance, value computes valueSlot from the current row. isAfter then
+	// tests whether another row is at or after the start, or after the end.
+	value, isAfter sql.Expression
+	valueSlot      slot
+}
+
+// windowArgumentCounts has the least and the greatest number of arguments of each window function.
+var windowArgumentCounts = map[string][2]int{
+	"row_number": {0, 0}, "rank": {0, 0}, "dense_rank": {0, 0}, "percent_rank": {0, 0}, "cume_dist": {0, 0}, "ntile": {1, 1},
+	"lag": {1, 3}, "lead": {1, 3}, "first_value": {1, 1}, "last_value": {1, 1}, "nth_value": {2, 2},
+}
+
+func (planner *planner) bindWindowCall(names *scope, syntax *ast.FuncExpr) sql.Expression {
+	call, inner := &windowCall{name: syntax.Name.Lowered(), count: 1}, *names
+	if names.clause != selectClause && names.clause != orderClause || names.isInAggregate || names.isInWindow {
+		checkError(sqlerror.WindowMisused.New("You cannot use the window function '%s' in this context", call.name))
+	}
+	inner.isInWindow = true
+	if slices.Contains(aggregateNames, call.name) && !syntax.Distinct {
+		call.aggregate = planner.bindAggregateCall(&inner, syntax)
+		if call.output, call.reads = call.aggregate.output, call.aggregate.findSlots(); planner.unorderedSlots.Contains(call.output.slot) {
+			checkError(sqlerror.NewNotSupported("MIN or MAX of an ENUM or a SET over a window; CAST the column to CHAR or add 0"))
+		}
+	} else {
+		planner.bindWindowArguments(&inner, call, syntax)
+	}
+	definition := names.block.resolveWindow(ast.WindowDef(*syntax.Over), 0)
+	for _, key := range definition.PartitionBy {
+		call.partition = append(call.partition, planner.makeSortKey(planner.bindExpression(&inner, key), ""))
+	}
+	for _, key := range definition.OrderBy {
+		if literal, isLiteral := key.Expr.(*ast.SQLVal); isLiteral && literal.Type == ast.IntVal {
+			checkError(sqlerror.WrongWindow.New("The ORDER BY of a window cannot use the position %s", literal.Val))
+		}
+		call.order = append(call.order, planner.makeOrderKey(planner.bindExpression(&inner, key.Expr), key.Direction))
+	}
+	call.isRange, call.start.kind, call.end.kind = true, ast.UnboundedPreceding, ast.CurrentRow
+	if frame := definition.Frame; frame != nil {
+		call.isRange = frame.Unit == ast.RangeUnit
+		if call.start = planner.bindFrameBound(call, frame.Extent.Start, ast.GreaterEqualStr); frame.Extent.End != nil {
+			call.end = planner.bindFrameBound(call, frame.Extent.End, ast.GreaterThanStr)
+		}
+	}
+	call.reads = call.reads.Union(findKeySlots(call.partition)).Union(findKeySlots(call.order))
+	names.block.windows = append(names.block.windows, call)
+	return planner.readFunctionResult(call.output)
+}
+
+func (planner *planner) bindWindowArguments(names *scope, call *windowCall, syntax *ast.FuncExpr) {
+	counts, isKnown := windowArgumentCounts[call.name]
+	if !isKnown {
+		checkError(sqlerror.NewNotSupported("the window function %s", ast.String(syntax)))
+	}
+	arguments := getArguments(syntax.Exprs)
+	if len(arguments) < counts[0] || len(arguments) > counts[1] {
+		checkError(sqlerror.Syntax.New("%s has %d arguments, expected %d to %d", call.name, len(arguments), counts[0], counts[1]))
+	}
+	result := sql.Column{Name: call.name, Type: types.Uint64}
+	switch {
+	case call.name == "percent_rank" || call.name == "cume_dist":
+		result.Type = types.Float64
+	case call.name == "ntile":
+		call.count = planner.bindCount(arguments[0], call.name)
+	case len(arguments) > 0:
+		call.value = planner.bindExpression(names, arguments[0])
+		result.Type, result.Nullable, call.reads = call.value.Type(planner.ctx), true, findSlots(call.value)
+	}
+	if len(arguments) > 1 {
+		call.count = planner.bindCount(arguments[1], call.name)
+	}
+	if call.count == 0 && (call.name == "ntile" || call.name == "nth_value") {
+		checkError(sqlerror.WrongArguments.New("Incorrect arguments to %s: the count is 0", call.name))
+	}
+	if len(arguments) > 2 {
+		call.fallback = planner.bindExpression(names, arguments[2])
+		result.Type, call.reads = requireValue(scalar.FindCommonType(planner.ctx, call.value, call.fallback)), findSlots(call.value, call.fallback)
+		call.value = scalar.NewConversion(planner.ctx, call.value, result.Type)
+		call.fallback = scalar.NewConversion(planner.ctx, call.fallback, result.Type)
+	}
+	if call.output = planner.addColumn(result); isEnumerated(result.Type) {
+		planner.unorderedSlots.Add(call.output.slot)
+	}
+}
+
+// resolveWindow merges a definition with the named windows that it refers to.
+func (block *block) resolveWindow(definition ast.WindowDef, depth int) ast.WindowDef {
+	if definition.NameRef.IsEmpty() {
+		return definition
+	}
+	index := slices.IndexFunc(block.namedWindows, func(named *ast.WindowDef) bool { return named.Name.Equal(definition.NameRef) })
+	if index < 0 || depth > len(block.namedWindows) {
+		checkError(sqlerror.WrongWindow.New("Window name '%s' is not defined, or refers to itself", definition.NameRef))
+	}
+	merged := block.resolveWindow(*block.namedWindows[index], depth+1)
+	if len(definition.PartitionBy) > 0 || len(definition.OrderBy) > 0 && (len(merged.OrderBy) > 0 || merged.Frame != nil) || definition.Frame != nil && merged.Frame != nil {
+		checkError(sqlerror.WrongWindow.New("A window that refers to '%s' cannot redefine its PARTITION BY, ORDER BY or frame", definition.NameRef))
+	}
+	if merged.OrderBy = slices.Concat(merged.OrderBy, definition.OrderBy); definition.Frame != nil {
+		merged.Frame = definition.Frame
+	}
+	return merged
+}
+
+// bindFrameBound is given the comparison that holds for an ascending key that is after the bound.
+func (planner *planner) bindFrameBound(call *windowCall, syntax *ast.FrameBound, comparison string) frameBound {
+	bound, isPreceding := frameBound{kind: syntax.Type}, syntax.Type == ast.ExprPreceding
+	switch {
+	case syntax.Expr == nil:
+		return bound
+	case !call.isRange:
+		if bound.rowOffset = planner.bindCount(syntax.Expr, "ROWS"); isPreceding {
+			bound.rowOffset = -bound.rowOffset
+		}
+		return bound
+	}
+	_, isInterval := syntax.Expr.(*ast.IntervalExpr)
+	if len(call.order) != 1 || isInterval && !types.IsTime(call.order[0].valueType) || !isInterval && !types.IsNumber(call.order[0].valueType) {
+		checkError(sqlerror.WrongWindow.New("RANGE with a distance needs one ORDER BY expression: a number, or a date for an INTERVAL"))
+	}
+	key, operator := call.order[0], ast.PlusStr
+	if isPreceding != key.isDescending {
+		operator = ast.MinusStr
+	}
+	operand := InjectExpression(key.value)
+	if types.IsInteger(key.valueType) {
+		// The bound may be outside the range of the key's type.
+		operand = &ast.BinaryExpr{Left: operand, Operator: ast.PlusStr, Right: ast.NewFloatVal([]byte("0.0"))}
+	}
+	bound.value = planner.bindExpression(&scope{block: &block{}, clause: fromClause}, &ast.BinaryExpr{Left: operand, Operator: operator, Right: syntax.Expr})
+	computed := planner.addColumnFor("bound", bound.value)
+	operands := []sql.Expression{key.value, computed.makeField()}
+	if key.isDescending {
+		slices.Reverse(operands)
+	}
+	bound.valueSlot, bound.isAfter = computed.slot, planner.bindExpression(nil, makeComparison(operands[:1], comparison, operands[1:]))
+	return bound
+}

@@ -1,0 +1,60 @@
+package dashboard
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"rangefill/internal/cluster/node"
+)
+
+// These gauges describe the whole cluster as of the last refresh, so every gateway reports the same values.
+var (
+	isAvailable = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "rangefill_cluster_is_available", Help: "1 if the meta nodes answered this gateway's last status request.",
+	})
+	unhealthyNodeCount = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "rangefill_cluster_unhealthy_nodes", Help: "Nodes that are not alive, are draining, or have a full or stalled disk.",
+	}, []string{"role"})
+	minAvailableRatio = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "rangefill_cluster_min_disk_available_ratio", Help: "The share of free disk space on the fullest live store.",
+	})
+	jobCount = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "rangefill_cluster_jobs", Help: "Unfinished index builds.",
+	}, []string{"state"})
+	committedRowCount = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "rangefill_cluster_build_committed_rows", Help: "Rows in committed checkpoints, summed over the phases of all unfinished builds.",
+	})
+)
+
+func updateMetrics(view *view) {
+	if view.Error != "" {
+		isAvailable.Set(0)
+		return
+	}
+	isAvailable.Set(1)
+	unhealthyCounts, minRatio := map[node.Role]float64{}, 1.0
+	for _, member := range view.Nodes {
+		if member.Problem != "" {
+			unhealthyCounts[member.Role]++
+		}
+		if store := member.Store; member.IsAlive && store != nil && store.CapacityBytes > 0 {
+			minRatio = min(minRatio, float64(store.AvailableBytes)/float64(store.CapacityBytes))
+		}
+	}
+	for _, role := range node.Roles {
+		unhealthyNodeCount.WithLabelValues(string(role)).Set(unhealthyCounts[role])
+	}
+	minAvailableRatio.Set(minRatio)
+	jobCounts := map[string]float64{"queued": 0, "running": 0, "paused": 0, "rolling_back": 0}
+	var rowCount uint64
+	for _, job := range view.Jobs {
+		if !job.IsFinished() {
+			jobCounts[job.State]++
+			rowCount += job.RowsScanned + job.RowsIngested + job.RowsValidated + job.RowsRescanned
+		}
+	}
+	for state, count := range jobCounts {
+		jobCount.WithLabelValues(state).Set(count)
+	}
+	committedRowCount.Set(float64(rowCount))
+}

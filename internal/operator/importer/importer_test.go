@@ -1,0 +1,275 @@
+package importer
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+
+	"rangefill/internal/encoding/rowcodec"
+	"rangefill/internal/rpc/pb"
+)
+
+// makeTable takes "NAME TYPE" columns, where a trailing '?' allows NULL. The first is the primary key.
+func makeTable(t testing.TB, definitions ...string) *pb.Table {
+	table := &pb.Table{Name: "orders", KeyspaceId: 1, PrimaryKey: []*pb.KeyPart{{}}}
+	for _, definition := range definitions {
+		definition, isNullable := strings.CutSuffix(definition, "?")
+		name, sqlType, _ := strings.Cut(definition, " ")
+		column, err := rowcodec.MakeColumn(name, sqlType, isNullable)
+		require.NoError(t, err)
+		table.Columns = append(table.Columns, column)
+	}
+	return table
+}
+
+func writeFiles(t testing.TB, contents ...string) (paths []string) {
+	directory := t.TempDir()
+	for index, text := range contents {
+		paths = append(paths, filepath.Join(directory, fmt.Sprintf("%d.csv", index)))
+		require.NoError(t, os.WriteFile(paths[index], []byte(text), 0o600))
+	}
+	return paths
+}
+
+// visitImport runs an import without a cluster, and calls visit with the keys of each stream in order.
+func visitImport(t testing.TB, table *pb.Table, options Options, paths []string, visit func(*sortedInput, []byte, [][]byte)) error {
+	input, err := newSortedInput(table, paths, options)
+	if err != nil {
+		return err
+	}
+	defer input.closeRuns()
+	if err := input.sortFiles(t.Context()); err != nil {
+		return err
+	}
+	for _, stream := range input.streams {
+		splitSuffixes := stream.planPartitions(input.getPartitionBytes())
+		for partitionIndex := range len(splitSuffixes) + 1 {
+			err := input.visitPartition(stream, splitSuffixes, partitionIndex, stream.keyspaceID, func(key []byte, fields [][]byte) error {
+				visit(input, key, fields)
+				return nil
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// importRows returns the rows with '|' between their values.
+func importRows(t testing.TB, table *pb.Table, options Options, contents ...string) (rows []string, err error) {
+	err = visitImport(t, table, options, writeFiles(t, contents...), func(input *sortedInput, _ []byte, fields [][]byte) {
+		var values []string
+		for index, field := range fields {
+			values = append(values, input.codec.Columns[index].FormatField(field))
+		}
+		if len(fields) > 0 {
+			rows = append(rows, strings.Join(values, "|"))
+		}
+	})
+	return rows, err
+}
+
+func makeOrdersTable(t testing.TB) *pb.Table {
+	return makeTable(t, "id bigint", "customer_name varchar(20)", "created_at datetime", "amount decimal(10,2)?")
+}
+
+func TestFileVariantsGiveTheSameRows(t *testing.T) {
+	const header, body = "id,customer_name,created_at,amount\n", "2,\"Zoë, \"\"Z\"\"\",2027-01-31 14:05:00,1234.50\n1,Al,2026-12-24 00:00:00,\n"
+	utf16Text, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(header + body)
+	require.NoError(t, err)
+	for name, contents := range map[string][]string{
+		"clean":            {header + body},
+		"no header":        {body},
+		"byte order mark":  {"\ufeff" + header + body},
+		"UTF-16":           {utf16Text},
+		"CRLF":             {strings.ReplaceAll(header+body, "\n", "\r\n")},
+		"CR":               {strings.ReplaceAll(header+body, "\n", "\r")},
+		"no final newline": {header + strings.TrimSuffix(body, "\n")},
+		"title and blanks": {"Orders, \"Q1\" 2027\n\n,,,\n" + header + "\n" + body + ",,,\n \n"},
+		"header spelling":  {" ID ,Customer Name,created-at,AMOUNT\n" + body},
+		"repeated header":  {header + strings.Replace(body, "\n1,", "\n"+header+"1,", 1)},
+		"trailing comma":   {strings.ReplaceAll(header+body, "\n", ",\n")},
+		"padding":          {"id, customer_name, created_at, amount\n2, \"Zoë, \"\"Z\"\"\", 2027-01-31T14:05:00Z, 1234.5\n1, Al, 2026-12-24, NULL\n"},
+		"German Excel":     {"sep=;\nid;customer_name;created_at;amount\n2;\"Zoë, \"\"Z\"\"\";31.01.2027 14:05;1.234,50\n1;Al;24.12.2026;\n"},
+		"US tabs":          {"amount\tid\tcreated_at\tcustomer_name\n1,234.50\t2.0\t1/31/2027 2:05 PM\t\"Zoë, \"\"Z\"\"\"\n\\N\t+1\tDec 24, 2026\tAl\n"},
+		"several files":    {header, "1|Al|2026/12/24|\n", strings.SplitAfter(body, "\n")[0]},
+	} {
+		t.Run(name, func(t *testing.T) {
+			rows, err := importRows(t, makeOrdersTable(t), Options{}, contents...)
+			require.NoError(t, err)
+			require.Equal(t, []string{"1|Al|2026-12-24 00:00:00|NULL", `2|Zoë, "Z"|2027-01-31 14:05:00|1234.50`}, rows)
+		})
+	}
+}
+
+func TestValuesAreConvertedOrRejected(t *testing.T) {
+	for _, testCase := range []struct {
+		sqlType, text, expected, expectedError string
+		format                                 Format
+	}{
+		{sqlType: "int", text: "1,234,567", expected: "1234567"},
+		{sqlType: "int", text: "1\u00a0234", expected: "1234"},
+		{sqlType: "int", text: "1.000", expectedError: "--decimal-separator"},
+		{sqlType: "int", text: "1.000", expected: "1000", format: Format{DecimalSeparator: ","}},
+		{sqlType: "int", text: "1.5", expectedError: "not an integer"},
+		{sqlType: "int", text: "12abc", expectedError: "not a number"},
+		{sqlType: "int", text: "1_000", expectedError: "not a number"},
+		{sqlType: "int", text: "2147483648", expectedError: "out of range"},
+		{sqlType: "int unsigned", text: "-1", expectedError: "out of range"},
+		{sqlType: "bigint", text: "1.23457E+11", expectedError: "scientific notation"},
+		{sqlType: "boolean", text: "TRUE", expected: "1"},
+		{sqlType: "year", text: "2027", expected: "2027"},
+		{sqlType: "double", text: "1,5", expected: "1.5"},
+		{sqlType: "double", text: "1.234", expected: "1.234"},
+		{sqlType: "double", text: "1.234", expectedError: "--decimal-separator", format: Format{Delimiter: ";"}},
+		{sqlType: "double", text: "1,234", expectedError: "--decimal-separator"},
+		{sqlType: "double", text: "1,5", expectedError: "not a number", format: Format{DecimalSeparator: "."}},
+		{sqlType: "double", text: "NaN", expectedError: "not a number"},
+		{sqlType: "decimal(4,2)", text: "100", expectedError: "range"},
+		{sqlType: "date", text: "01/02/2027", expectedError: "--date-order"},
+		{sqlType: "date", text: "01/02/2027", expected: "2027-02-01", format: Format{DateOrder: "dmy"}},
+		{sqlType: "date", text: "13/02/27", expectedError: "two-digit year"},
+		{sqlType: "date", text: "2027-02-30", expectedError: "not a valid date"},
+		{sqlType: "date", text: "2027-02-03 10:00", expectedError: "time of day"},
+		{sqlType: "date", text: "3-FEB-1927", expected: "1927-02-03"},
+		{sqlType: "datetime(6)", text: "2027-02-03 10:00:00.123456+02", expected: "2027-02-03 08:00:00.123456"},
+		{sqlType: "varchar(3)", text: "äöü", expected: "äöü"},
+		{sqlType: "varchar(3)", text: "abcd", expectedError: "too large"},
+		{sqlType: "text", text: "", expected: ""},
+		{sqlType: "text", text: "NULL", expectedError: "--null"},
+		{sqlType: "text", text: "caf\xe9", expectedError: "--encoding"},
+		{sqlType: "text", text: "caf\xe9", expected: "café", format: Format{Encoding: "windows-1252"}},
+		{sqlType: "text", text: `5" disk`, expectedError: "--no-quotes"},
+		{sqlType: "text", text: `5" disk`, expected: `5" disk`, format: Format{HasNoQuotes: true}},
+		{sqlType: "enum('a','b')", text: "b", expected: "b"},
+		{sqlType: "enum('a','b')", text: "c", expectedError: `"c"`},
+		{sqlType: "json", text: "[1,", expectedError: "JSON"},
+	} {
+		t.Run(testCase.sqlType+" "+testCase.text, func(t *testing.T) {
+			delimiter := testCase.format.Delimiter
+			if delimiter == "" {
+				delimiter = "\t"
+			}
+			rows, err := importRows(t, makeTable(t, "id int", "value "+testCase.sqlType+"?"), Options{Format: testCase.format},
+				"id"+delimiter+"value\n1"+delimiter+testCase.text+"\n")
+			if testCase.expectedError != "" {
+				require.ErrorContains(t, err, "0.csv, line 2")
+				require.ErrorContains(t, err, testCase.expectedError)
+				return
+			}
+			require.NoError(t, err)
+			require.Equal(t, []string{"1|" + testCase.expected}, rows)
+		})
+	}
+}
+
+func TestStructuralErrorsNameTheirCause(t *testing.T) {
+	const header, row = "id,customer_name,created_at,amount\n", "1,Al,2027-01-01,1\n"
+	for contents, expectedError := range map[string]string{
+		header + "1,\"A\nl\",2027-01-01,1\n2,Bo,soon,1\n": `line 4, column 3 (created_at): cannot store "soon"`,
+		header + row + "2,Bo\n":                           "line 3: the line has 2 fields (expected 4)",
+		header + "2,Bo,2027-01-01,1,5\n":                  `line 2, column 5: value "5" belongs to no column`,
+		header + row + "2,Bo,2027-01-01,\"1\n" + row:      "line 3: extraneous or missing",
+		header + row + "\n" + row:                         "line 4: duplicate primary key",
+		header + ",Al,2027-01-01,1\n":                     "NOT NULL",
+		row + header:                                      "line 1: the line is a valid row",
+		"id,customer_name,created_at,price\n":             `line 1, column 4: the header names "price"`,
+		"id,customer_name,amount\n":                       "lacks column created_at",
+		"\n":                                              "the file is empty",
+		"a b c\n":                                         "no header names the columns",
+	} {
+		_, err := importRows(t, makeOrdersTable(t), Options{}, contents)
+		require.ErrorContains(t, err, expectedError, "contents=%q", contents)
+	}
+	_, err := importRows(t, makeTable(t, "code varchar(9)", "label text"), Options{}, "key,title\na,b\n")
+	require.ErrorContains(t, err, "--no-header")
+}
+
+func TestUnknownColumnsAreIgnoredOnRequest(t *testing.T) {
+	rows, err := importRows(t, makeTable(t, "id int"), Options{Format: Format{IgnoresUnknownColumns: true}}, "remarks,id,owner\nnone,4,Al\n")
+	require.NoError(t, err)
+	require.Equal(t, []string{"4"}, rows)
+}
+
+func TestMissingColumnsGetDefaultsAndGeneratedValues(t *testing.T) {
+	table := makeTable(t, "id int", "name text", "state varchar(9)", "note text?", "created_at datetime(6)")
+	table.Columns[0].IsAutoIncrement, table.Columns[2].DefaultExpression, table.Columns[4].DefaultExpression = true, "'new'", "CURRENT_TIMESTAMP(6)"
+	const rowCount = 3000
+	var contents strings.Builder
+	for row := range rowCount {
+		fmt.Fprintf(&contents, "\"%d\n%s\"\n\n", row+1, strings.Repeat(`""`, 400))
+	}
+	rows, err := importRows(t, table, Options{}, "name\n"+contents.String())
+	require.NoError(t, err)
+	require.Len(t, rows, rowCount)
+	for index, row := range rows {
+		require.True(t, strings.HasPrefix(row, fmt.Sprintf("%d|%[1]d\n%s|new|NULL|2", index+1, strings.Repeat(`"`, 400))), "row=%q", row)
+	}
+	table.Columns[2].DefaultExpression = "(uuid())"
+	_, err = importRows(t, table, Options{}, "name\nAl\n")
+	require.ErrorContains(t, err, "neither a constant")
+}
+
+func TestCheckConstraintsAreEnforced(t *testing.T) {
+	table := makeTable(t, "id int", "price decimal(6,2)?", "state varchar(9)")
+	table.Checks = []*pb.Check{
+		{Name: "is_positive", Expression: "(`price` > 0)", IsEnforced: true},
+		{Name: "is_known", Expression: "(`state` IN ('new', 'paid'))", IsEnforced: true},
+		{Name: "is_ignored", Expression: "(`id` > 5)"},
+	}
+	rows, err := importRows(t, table, Options{}, "id,price,state\n1,0.01,new\n2,,paid\n")
+	require.NoError(t, err)
+	require.Equal(t, []string{"1|0.01|new", "2|NULL|paid"}, rows)
+	_, err = importRows(t, table, Options{}, "id,price,state\n1,1,new\n2,0,paid\n")
+	require.ErrorContains(t, err, "line 3: the row violates CHECK constraint is_positive")
+	_, err = importRows(t, table, Options{}, "id,price,state\n1,1,old\n")
+	require.ErrorContains(t, err, "line 2: the row violates CHECK constraint is_known")
+}
+
+func TestExternalSortOrdersRowsAndFindsDuplicates(t *testing.T) {
+	const rowCount = 200_000
+	table := makeTable(t, "id bigint", "code bigint?")
+	table.Indexes = []*pb.Index{{Name: "by_code", KeyspaceId: 2, IsUnique: true, Parts: []*pb.KeyPart{{ColumnIndex: 1}}}}
+	var contents strings.Builder
+	for line, id := range rand.New(rand.NewPCG(1, 2)).Perm(rowCount) {
+		if id%3 == 0 {
+			fmt.Fprintf(&contents, "%d,\n", id)
+		} else {
+			fmt.Fprintf(&contents, "%d,%d\n", id, line)
+		}
+	}
+	options := Options{MemoryBytes: 8 << 20}
+	var previousKey []byte
+	keyCount := 0
+	require.NoError(t, visitImport(t, table, options, writeFiles(t, contents.String()), func(_ *sortedInput, key []byte, _ [][]byte) {
+		require.Negative(t, bytes.Compare(previousKey, key))
+		previousKey, keyCount = bytes.Clone(key), keyCount+1
+	}))
+	require.Equal(t, 2*rowCount, keyCount)
+
+	ignoreKey := func(*sortedInput, []byte, [][]byte) {}
+	err := visitImport(t, table, options, writeFiles(t, "-1,-7\n"+contents.String(), "-2,-7\n"), ignoreKey)
+	require.ErrorContains(t, err, "1.csv, line 1: Duplicate entry '-7'")
+	err = visitImport(t, table, options, writeFiles(t, contents.String()+"x,1\n"+strings.Repeat("y,1\n", 1<<20)), ignoreKey)
+	require.ErrorContains(t, err, fmt.Sprintf("line %d, column 1 (id)", rowCount+1))
+}
+
+// BenchmarkConvertAndSort measures everything before the segment writer, per row.
+func BenchmarkConvertAndSort(b *testing.B) {
+	table := makeTable(b, "id bigint", "customer_id bigint", "created_at datetime(6)", "status int", "amount_cents bigint")
+	var contents strings.Builder
+	for _, id := range rand.Perm(b.N) {
+		fmt.Fprintf(&contents, "%d,%d,2026-03-%02d 10:%02d:00.%06d,%d,%d\n", id, id*7919%1000003, 1+id%28, id%60, id%1000000, id%5, id%99991)
+	}
+	paths := writeFiles(b, contents.String())
+	b.ResetTimer()
+	require.NoError(b, visitImport(b, table, Options{}, paths, func(*sortedInput, []byte, [][]byte) {}))
+}

@@ -1,0 +1,277 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/sqltypes"
+	"github.com/dolthub/vitess/go/vt/proto/query"
+
+	"rangefill/internal/encoding/rowcodec"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/scalar"
+)
+
+const (
+	defaultNullText     = `\N`
+	maxQuotedValueRunes = 60
+)
+
+func quoteValue(text string) string {
+	if len(text) > maxQuotedValueRunes {
+		return fmt.Sprintf("%.*q...", maxQuotedValueRunes, text)
+	}
+	return strconv.Quote(text)
+}
+
+func isText(column *rowcodec.Column) bool {
+	return column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_TEXT || column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_BINARY
+}
+
+func isNumber(column *rowcodec.Column) bool {
+	wireType := column.Type.Type()
+	return sqltypes.IsIntegral(wireType) || sqltypes.IsFloat(wireType) || wireType == sqltypes.Decimal
+}
+
+// evaluateDefault returns the field of a column that a file lacks. Its error continues a sentence.
+func evaluateDefault(column *rowcodec.Column) (field []byte, err error) {
+	descriptor := column.Descriptor
+	if descriptor.DefaultExpression == "" && !descriptor.IsNullable {
+		return nil, errors.New("which is NOT NULL and has no default")
+	}
+	if descriptor.DefaultExpression == "" {
+		return nil, nil
+	}
+	ctx, err := scalar.NewDefaultContext()
+	if err != nil {
+		return nil, err
+	}
+	source, err := scalar.BindText(ctx, descriptor.DefaultExpression, nil)
+	if err != nil || scalar.IsVolatile(ctx, source) {
+		return nil, fmt.Errorf("whose default %s is neither a constant nor the current time", descriptor.DefaultExpression)
+	}
+	var value any
+	if source, err = scalar.NewAssignment(ctx, source, descriptor.Name, column.Type); err == nil {
+		value, err = source.Eval(ctx, nil)
+	}
+	if err == nil && value != nil {
+		field, err = column.AppendField(ctx, nil, value)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("whose default %s failed: %w", descriptor.DefaultExpression, err)
+	}
+	return field, nil
+}
+
+// fieldParser appends the field for a text that is not NULL.
+type fieldParser func(destination []byte, text string) ([]byte, error)
+
+// rowConverter turns the records of one file into fields. It is not safe for concurrent use.
+type rowConverter struct {
+	codec   *rowcodec.Table
+	layout  *layout
+	parsers []fieldParser
+	// fields has one element per column, valid until the next record.
+	fields [][]byte
+	buffer []byte
+	// position locates the current record for evidence, which ignores position 0.
+	position uint64
+	evidence formatEvidence
+}
+
+func newRowConverter(codec *rowcodec.Table, layout *layout) *rowConverter {
+	converter := &rowConverter{codec: codec, layout: layout, fields: slices.Clone(layout.defaultFields), buffer: []byte{}}
+	for _, column := range codec.Columns {
+		converter.parsers = append(converter.parsers, newFieldParser(column, layout.Format))
+	}
+	return converter
+}
+
+// convertRecord sets every field except the generated one. Its error has no path and line.
+func (converter *rowConverter) convertRecord(record []string) *InputError {
+	layout := converter.layout
+	if len(record) < layout.requiredFieldCount {
+		return &InputError{Err: fmt.Errorf("the line has %d fields (expected %d)", len(record), layout.requiredFieldCount)}
+	}
+	converter.buffer = converter.buffer[:0]
+	for position, text := range record {
+		columnIndex := unnamedField
+		if position < len(layout.columnIndexes) {
+			columnIndex = layout.columnIndexes[position]
+		}
+		if columnIndex >= 0 {
+			if err := converter.convertField(position+1, columnIndex, text); err != nil {
+				descriptor := converter.codec.Columns[columnIndex].Descriptor
+				return &InputError{FieldNumber: position + 1, ColumnName: descriptor.Name,
+					Err: fmt.Errorf("cannot store %s as %s: %w", quoteValue(text), descriptor.SqlType, err)}
+			}
+		} else if columnIndex == unnamedField && !isBlank(text) {
+			return &InputError{FieldNumber: position + 1, Err: fmt.Errorf(
+				"value %s belongs to no column; name it in the header, or quote a field that contains %q", quoteValue(text), layout.Delimiter)}
+		}
+	}
+	return nil
+}
+
+func (converter *rowConverter) convertField(fieldNumber, columnIndex int, text string) error {
+	column, nullText := converter.codec.Columns[columnIndex], converter.layout.NullText
+	isNull := (nullText == nil && text == defaultNullText) || (nullText != nil && text == *nullText)
+	if !isText(column) {
+		text = strings.TrimSpace(text)
+		isNull = isNull || text == "" || (len(text) == len("null") && strings.EqualFold(text, "null") && !isNullAValue(column, text))
+	} else if text == "NULL" && nullText == nil && column.Descriptor.IsNullable {
+		return errors.New(`it may be text or the SQL NULL; pass --null NULL if it is the SQL NULL, or --null '\N' if it is text`)
+	}
+	if isNull {
+		if converter.fields[columnIndex] = nil; !column.Descriptor.IsNullable {
+			return errors.New("the column is NOT NULL")
+		}
+		return nil
+	}
+	format := &converter.layout.Format
+	if format.Backslash == backslashEscape {
+		text = decodeEscapes(text)
+	}
+	offset := len(converter.buffer)
+	buffer, err := converter.parsers[columnIndex](converter.buffer, text)
+	if err != nil {
+		return err
+	}
+	converter.buffer, converter.fields[columnIndex] = buffer, buffer[offset:]
+	location := valueLocation{position: converter.position, fieldNumber: fieldNumber, columnName: column.Descriptor.Name, text: text}
+	if isNumber(column) && format.DecimalSeparator == "" {
+		converter.evidence.recordNumber(location, column, format)
+	} else if format.Backslash == "" {
+		converter.evidence.recordText(location, column, format)
+	}
+	return nil
+}
+
+// isNullAValue reports whether text, a spelling of "null", is JSON or an ENUM member.
+func isNullAValue(column *rowcodec.Column, text string) bool {
+	if enum, isEnum := column.Type.(sql.EnumType); isEnum {
+		return slices.Contains(enum.Values(), text)
+	}
+	return column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_JSON && text == "null"
+}
+
+// newFieldParser handles the usual spellings itself, and leaves the rest to the SQL engine once they
+// are normalized. The engine alone would accept the numeric prefix of a malformed number.
+func newFieldParser(column *rowcodec.Column, format Format) fieldParser {
+	convert := func(destination []byte, value any) ([]byte, error) {
+		return column.AppendField(context.Background(), destination, value)
+	}
+	switch wireType := column.Type.Type(); {
+	case sqltypes.IsIntegral(wireType) || wireType == sqltypes.Bit:
+		return newIntegerParser(column, format)
+	case sqltypes.IsFloat(wireType) || wireType == sqltypes.Decimal:
+		return func(destination []byte, text string) ([]byte, error) {
+			number, err := normalizeNumber(text, format, false)
+			if err != nil {
+				return nil, err
+			}
+			if wireType == sqltypes.Decimal {
+				return convert(destination, number)
+			}
+			value, err := strconv.ParseFloat(number, 64)
+			if err != nil {
+				return nil, errOutOfRange
+			}
+			return convert(destination, value)
+		}
+	case column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_DATETIME:
+		return newTimeParser(column, format)
+	case column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_TEXT:
+		stringType := column.Type.(sql.StringType)
+		return func(destination []byte, text string) ([]byte, error) {
+			if !utf8.ValidString(text) {
+				return nil, errors.New("it is not UTF-8; pass --encoding, such as --encoding windows-1252")
+			}
+			if wireType != sqltypes.Char && stringType.CharacterSet() == sql.CharacterSet_utf8mb4 && int64(len(text)) <= stringType.MaxCharacterLength() {
+				return append(destination, text...), nil
+			}
+			return convert(destination, text)
+		}
+	default:
+		return func(destination []byte, text string) ([]byte, error) { return convert(destination, text) }
+	}
+}
+
+var errOutOfRange = errors.New("it is out of range")
+
+var integerBitCounts = map[query.Type]int{
+	sqltypes.Int8: 8, sqltypes.Int16: 16, sqltypes.Int24: 24, sqltypes.Int32: 32, sqltypes.Int64: 64,
+	sqltypes.Uint8: 8, sqltypes.Uint16: 16, sqltypes.Uint24: 24, sqltypes.Uint32: 32, sqltypes.Uint64: 64,
+}
+
+var booleanDigits = map[string]string{"true": "1", "t": "1", "yes": "1", "y": "1", "false": "0", "f": "0", "no": "0", "n": "0"}
+
+func newIntegerParser(column *rowcodec.Column, format Format) fieldParser {
+	bitCount, isSigned := integerBitCounts[column.Type.Type()], column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_INTEGER
+	parseDigits := func(destination []byte, digits string) ([]byte, error) {
+		if isSigned && bitCount > 0 {
+			value, err := strconv.ParseInt(digits, 10, bitCount)
+			return rowcodec.AppendInteger(destination, value), err
+		}
+		value, err := strconv.ParseUint(digits, 10, cmp.Or(bitCount, 64))
+		if err == nil && bitCount == 0 {
+			return column.AppendField(context.Background(), destination, value)
+		}
+		return rowcodec.AppendUnsigned(destination, value), err
+	}
+	return func(destination []byte, text string) ([]byte, error) {
+		if result, err := parseDigits(destination, text); err == nil {
+			return result, nil
+		}
+		if digit, isBoolean := booleanDigits[strings.ToLower(text)]; isBoolean && bitCount <= 8 {
+			text = digit
+		}
+		number, err := normalizeNumber(text, format, true)
+		if err != nil {
+			return nil, err
+		}
+		digits, fraction, _ := strings.Cut(number, ".")
+		if strings.ContainsAny(number, "eE") {
+			return nil, errors.New("scientific notation may have lost digits; export the column as a plain number")
+		}
+		if strings.Trim(fraction, "0") != "" {
+			return nil, errors.New("it is not an integer")
+		}
+		result, err := parseDigits(destination, digits)
+		if err != nil {
+			return nil, errOutOfRange
+		}
+		return result, nil
+	}
+}
+
+func newTimeParser(column *rowcodec.Column, format Format) fieldParser {
+	isDate := column.Type.Type() == sqltypes.Date
+	precision := time.Second
+	for range column.Type.(sql.DatetimeType).Precision() {
+		precision /= 10
+	}
+	// Every time type accepts this interval.
+	minTime, maxTime := time.Date(1971, 1, 1, 0, 0, 0, 0, time.UTC), time.Date(2038, 1, 1, 0, 0, 0, 0, time.UTC)
+	return func(destination []byte, text string) ([]byte, error) {
+		value, err := parseTime(text, format.DateOrder)
+		switch {
+		case err != nil:
+			return nil, err
+		case isDate && !value.Equal(value.Truncate(24*time.Hour)):
+			return nil, errors.New("it has a time of day")
+		case value.After(minTime) && value.Before(maxTime) && value.Nanosecond()%int(precision) == 0:
+			return rowcodec.AppendTime(destination, value), nil
+		default:
+			return column.AppendField(context.Background(), destination, value)
+		}
+	}
+}

@@ -1,0 +1,80 @@
+// Package sqlmemory accounts for the memory that the statements of a gateway hold together.
+//
+// Invariant: the bytes that all accounts have reserved never exceed their budget's limit.
+package sqlmemory
+
+import (
+	"context"
+	"sync/atomic"
+
+	"rangefill/internal/sqlengine/sqlerror"
+)
+
+// chunkBytes is the unit of reservation. An account's first chunk is not reserved, so a small
+// statement neither touches the shared counter nor fails when large ones have exhausted the budget.
+const chunkBytes = 256 << 10
+
+// ErrExhausted is the error of a statement for which the gateway has no memory.
+var ErrExhausted = sqlerror.OutOfMemory.New(
+	"Out of memory for statements, sorts, groups and joins; send or read fewer rows, add an index, or raise the gateway's --max-heap-bytes")
+
+// Budget is the memory that accounts share. It is safe for concurrent use.
+type Budget struct {
+	// LimitBytes is set before the first reservation. 0 = unlimited.
+	LimitBytes    int64
+	reservedBytes atomic.Int64
+}
+
+func (budget *Budget) tryReserve(byteCount int64) bool {
+	for {
+		reservedBytes := budget.reservedBytes.Load()
+		if byteCount > 0 && budget.LimitBytes > 0 && reservedBytes+byteCount > budget.LimitBytes {
+			return false
+		}
+		if budget.reservedBytes.CompareAndSwap(reservedBytes, reservedBytes+byteCount) {
+			return true
+		}
+	}
+}
+
+// Account is one holder's part of a budget. Only GetUsedBytes may be called concurrently.
+type Account struct {
+	Budget    *Budget
+	usedBytes atomic.Int64
+}
+
+// AddBytes records an allocation, or returns ErrExhausted and records nothing.
+func (account *Account) AddBytes(byteCount int64) error {
+	usedBytes := account.usedBytes.Load()
+	if chunkCount := (usedBytes+byteCount)/chunkBytes - usedBytes/chunkBytes; chunkCount != 0 && !account.Budget.tryReserve(chunkCount*chunkBytes) {
+		return ErrExhausted
+	}
+	account.usedBytes.Store(usedBytes + byteCount)
+	return nil
+}
+
+// ReleaseBytes undoes AddBytes.
+func (account *Account) ReleaseBytes(byteCount int64) {
+	_ = account.AddBytes(-min(byteCount, account.GetUsedBytes())) // A decrease cannot fail.
+}
+
+// ReleaseAll empties the account.
+func (account *Account) ReleaseAll() { account.ReleaseBytes(account.GetUsedBytes()) }
+
+// GetUsedBytes returns the recorded bytes.
+func (account *Account) GetUsedBytes() int64 { return account.usedBytes.Load() }
+
+type accountKey struct{}
+
+// WithAccount returns a context for which ChargeContext uses account.
+func WithAccount(ctx context.Context, account *Account) context.Context {
+	return context.WithValue(ctx, accountKey{}, account)
+}
+
+// ChargeContext is AddBytes on the account of ctx, if it has one. The account's owner releases the bytes.
+func ChargeContext(ctx context.Context, byteCount int64) error {
+	if account, ok := ctx.Value(accountKey{}).(*Account); ok {
+		return account.AddBytes(byteCount)
+	}
+	return nil
+}

@@ -1,0 +1,62 @@
+// Package layout tests that the imports between the directories of internal/ point one way.
+package layout
+
+import (
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const sourceRoot = "../../internal/"
+
+var (
+	// layers lists the directories of internal/. Each may import only itself and those before it.
+	layers = []string{"platform", "rpc", "sqlengine", "encoding", "cluster", "backfill", "meta", "store", "gateway", "operator", "tools"}
+	roles  = []string{"backfill", "meta", "store", "gateway"}
+)
+
+func getLayer(path string) string {
+	layer, _, _ := strings.Cut(path, "/")
+	return layer
+}
+
+// isImportAllowed takes paths that are relative to internal/.
+func isImportAllowed(filePath, importPath string) bool {
+	source, target := getLayer(filePath), getLayer(importPath)
+	if source != target && slices.Contains(roles, source) && slices.Contains(roles, target) {
+		// Roles communicate over the network, except that a gateway submits jobs with the queue's client.
+		return source == "gateway" && importPath == "backfill/queue"
+	}
+	return slices.Index(layers, target) <= slices.Index(layers, source)
+}
+
+// Test files are exempt, because they assemble clusters from several roles.
+func TestImportsPointOneWay(t *testing.T) {
+	importCount := 0
+	require.NoError(t, filepath.WalkDir(sourceRoot, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.ImportsOnly)
+		if err != nil {
+			return err
+		}
+		filePath := strings.TrimPrefix(filepath.ToSlash(path), sourceRoot)
+		assert.Contains(t, layers, getLayer(filePath), "%s belongs to no layer", filePath)
+		for _, spec := range file.Imports {
+			if importPath, isInternal := strings.CutPrefix(strings.Trim(spec.Path.Value, `"`), "rangefill/internal/"); isInternal {
+				importCount++
+				assert.True(t, isImportAllowed(filePath, importPath), "%s must not import %s", filePath, importPath)
+			}
+		}
+		return nil
+	}))
+	require.NotZero(t, importCount)
+}
