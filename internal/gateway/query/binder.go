@@ -267,8 +267,8 @@ func (planner *planner) appendConjuncts(conjuncts []*predicate, names *scope, co
 func (planner *planner) bindComparedRows(names *scope, syntax *ast.ComparisonExpr) (left, right []sql.Expression) {
 	left = planner.bindRow(names, syntax.Left, anyLength)
 	right = planner.bindRow(names, syntax.Right, len(left))
-	planner.roundComparedQuotients(left, right)
-	planner.roundComparedQuotients(right, left)
+	planner.roundComparedQuotients(names, left, right)
+	planner.roundComparedQuotients(names, right, left)
 	return left, right
 }
 
@@ -299,8 +299,9 @@ func (planner *planner) bindRow(names *scope, syntax ast.Expr, expectedLength in
 	case *ast.Subquery:
 		bound := planner.bindSubquery(names, node, scalarRowLimit)
 		for index := range bound.outputs {
+			bound.restoreQuotientDigits(index)
 			// In MySQL an ENUM or a SET leaves a subquery as a string.
-			if elements = append(elements, planner.keepQuotientDigits(&scalarSubquery{subqueryExpression{bound}, index})); isEnumerated(bound.outputs[index].Type) {
+			if elements = append(elements, bound.keepQuotientDigits(index, &scalarSubquery{subqueryExpression{bound}, index})); isEnumerated(bound.outputs[index].Type) {
 				elements[index] = scalar.NewText(planner.ctx, elements[index])
 			}
 		}

@@ -86,13 +86,17 @@ func (planner *planner) bindAny(names *scope, left ast.Expr, operator string, sy
 	test.readsLeftSlots = isNested || planner.volatileCount > 0
 	var operands, outputs []sql.Expression
 	for index, element := range test.left {
-		// The subquery's rows hold rounded quotients.
-		if planner.quotients.Contains(test.outputs[index].slot) || test.hasLostQuotientDigits(index) {
+		output := test.outputs[index].makeField()
+		if operator != ast.EqualStr && !planner.isRoundedExtremum(names.block, element) {
+			test.restoreQuotientDigits(index)
+			output = test.keepQuotientDigits(index, test.outputs[index].makeField())
+		} else if planner.quotients.Contains(test.outputs[index].slot) || test.hasLostQuotientDigits(index) {
+			// MySQL usually materializes the subquery of IN, which rounds both sides.
 			element = planner.roundQuotient(element)
 			test.left[index] = element
 		}
 		saved := planner.addColumnFor("operand", element)
-		test.leftSlots, outputs = append(test.leftSlots, saved.slot), append(outputs, test.outputs[index].makeField())
+		test.leftSlots, outputs = append(test.leftSlots, saved.slot), append(outputs, output)
 		// A constant may be compared in another way than a column of its type.
 		if operands = append(operands, element); test.readsLeftSlots {
 			operands[index] = saved.makeField()

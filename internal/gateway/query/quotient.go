@@ -16,6 +16,7 @@ import (
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlmemory"
 )
 
 // isQuotient reports whether value may have such digits.
@@ -61,16 +62,53 @@ func (planner *planner) bindAverage(names *scope, average *aggregate, isDistinct
 	return planner.bindExpression(names, &ast.BinaryExpr{Left: makeCall("sum"), Operator: ast.DivStr, Right: makeCall("count")})
 }
 
-// keepQuotientDigits lets the enclosing expression see the digits of a subquery's quotient beyond the scale of its type.
-func (planner *planner) keepQuotientDigits(leaf *scalarSubquery) sql.Expression {
-	output := leaf.outputs[leaf.columnIndex]
-	inner, isBlock := leaf.body.(*block)
-	if !isBlock || !planner.quotients.Contains(output.slot) {
-		return leaf
+// keepQuotientDigits lets value, which reads the output at index, see the digits of a quotient beyond the scale of its type.
+func (subquery *subquery) keepQuotientDigits(index int, value sql.Expression) sql.Expression {
+	output := subquery.outputs[index]
+	inner, isBlock := subquery.body.(*block)
+	if !isBlock || !subquery.planner.quotients.Contains(output.slot) {
+		return value
 	}
-	selected := inner.items[leaf.columnIndex]
+	selected := inner.items[index]
 	selected.value = scalar.NewUnrounded(selected.value)
-	return scalar.NewConversion(planner.ctx, leaf, output.Type)
+	return scalar.NewConversion(subquery.planner.ctx, value, output.Type)
+}
+
+// markQuotientSum lists the output at index among the quotients if it reads a SUM of them.
+func (subquery *subquery) markQuotientSum(index int) {
+	planner, output := subquery.planner, subquery.outputs[index]
+	body, isBlock := subquery.body.(*block)
+	if isBlock && slices.ContainsFunc(body.aggregates, func(call *aggregate) bool {
+		value := body.items[index].value
+		return call.name == "sum" && value != nil && types.IsDecimal(output.Type) && planner.isQuotient(call.arguments[0]) && findSlots(value).Contains(call.output.slot)
+	}) {
+		planner.quotients.Add(output.slot)
+	}
+}
+
+// restoreQuotientDigits computes the output at index from unrounded values, if hasLostQuotientDigits holds
+// and no GROUP BY or window stores them.
+func (subquery *subquery) restoreQuotientDigits(index int) {
+	planner, output := subquery.planner, subquery.outputs[index]
+	body, isBlock := subquery.body.(*block)
+	if !isBlock || len(body.groupKeys)+len(body.windows) > 0 || !subquery.hasLostQuotientDigits(index) {
+		return
+	}
+	if hidden := planner.unroundedColumns[output]; hidden != nil {
+		if !body.isGrouped() {
+			value := scalar.NewConversion(planner.ctx, hidden.makeField(), output.Type)
+			output = planner.addColumnFor(output.Name, value)
+			body.items[index], subquery.outputs[index], subquery.resultSlots[index] = &item{value: value, output: output, stage: afterLimit}, output, output.slot
+		}
+		return
+	}
+	selected := body.items[index]
+	extremum := *body.aggregates[slices.IndexFunc(body.aggregates, func(call *aggregate) bool { return call.output.slot == getFieldSlot(selected.value) })]
+	function := requireValue(scalar.NewCall(planner.ctx, extremum.name, extremum.arguments...)).(*scalar.Aggregate)
+	function.IsUnrounded, extremum.output = true, planner.addColumn(*extremum.output.Column)
+	extremum.newAccumulator = func(ctx *sql.Context, _ *sqlmemory.Reservation) (accumulator, error) { return function.NewBuffer(ctx) }
+	body.aggregates, selected.value = append(body.aggregates, &extremum), scalar.NewConversion(planner.ctx, extremum.output.makeField(), output.Type)
+	planner.quotients.Add(output.slot)
 }
 
 // addUnroundedColumns adds a hidden column for each quotient of a derived table that MySQL merges into its query.
@@ -126,10 +164,13 @@ func (planner *planner) readUnroundedColumn(visible *column) sql.Expression {
 // quotient of a merged derived table, or the MIN or MAX of any quotient without GROUP BY.
 func (subquery *subquery) hasLostQuotientDigits(index int) bool {
 	body, isBlock := subquery.body.(*block)
-	isUngrouped := isBlock && len(body.groupKeys) == 0
-	return subquery.planner.hasUnroundedColumn(subquery.outputs[index]) || isUngrouped && slices.ContainsFunc(body.aggregates, func(call *aggregate) bool {
-		return (call.name == "min" || call.name == "max") && call.output.slot == getFieldSlot(body.items[index].value) &&
-			subquery.planner.isQuotient(call.arguments[0])
+	return subquery.planner.hasUnroundedColumn(subquery.outputs[index]) || isBlock && subquery.planner.isRoundedExtremum(body, body.items[index].value)
+}
+
+// isRoundedExtremum reports whether value is the MIN or MAX of a quotient in body, without GROUP BY.
+func (planner *planner) isRoundedExtremum(body *block, value sql.Expression) bool {
+	return body != nil && len(body.groupKeys) == 0 && slices.ContainsFunc(body.aggregates, func(call *aggregate) bool {
+		return (call.name == "min" || call.name == "max") && call.output.slot == getFieldSlot(value) && planner.isQuotient(call.arguments[0])
 	})
 }
 
@@ -142,16 +183,24 @@ func (planner *planner) roundQuotient(value sql.Expression) sql.Expression {
 	return requireValue(scalar.NewCall(planner.ctx, "round", value, scale))
 }
 
-// roundComparedQuotients rounds each of values whose element of others is a subquery that has lost the digits of a quotient.
-func (planner *planner) roundComparedQuotients(values, others []sql.Expression) {
+// roundComparedQuotients rounds each of values whose element of others has lost the digits of a quotient,
+// if either is a subquery.
+func (planner *planner) roundComparedQuotients(names *scope, values, others []sql.Expression) {
 	for index, other := range others {
-		if call, isCall := other.(sql.FunctionExpression); isCall && call.FunctionName() == "conversion" {
-			other = call.Children()[0]
-		}
-		if leaf, isSubquery := other.(*scalarSubquery); isSubquery && leaf.hasLostQuotientDigits(leaf.columnIndex) {
+		if leaf := findScalarSubquery(other); leaf != nil && leaf.hasLostQuotientDigits(leaf.columnIndex) ||
+			names != nil && findScalarSubquery(values[index]) != nil && planner.isRoundedExtremum(names.block, other) {
 			values[index] = planner.roundQuotient(values[index])
 		}
 	}
+}
+
+// findScalarSubquery returns nil unless value is a subquery or the conversion of one.
+func findScalarSubquery(value sql.Expression) *scalarSubquery {
+	if call, isCall := value.(sql.FunctionExpression); isCall && call.FunctionName() == "conversion" {
+		value = call.Children()[0]
+	}
+	leaf, _ := value.(*scalarSubquery)
+	return leaf
 }
 
 // roundToBranchScales applies scalar.NewBranchRounded to the items that MySQL sends without a temporary table.

@@ -45,3 +45,16 @@ WITH d AS (SELECT n, n / 3 x FROM t) SELECT COUNT(*) FROM d a WHERE x = (SELECT 
 WITH d AS (SELECT n, n / 3 x FROM t) SELECT COUNT(*) FROM d WHERE (n, x) IN (SELECT n, MAX(x) FROM d GROUP BY n) => 0
 WITH d AS (SELECT n / 3 x FROM t) SELECT COUNT(*) FROM d JOIN (SELECT MAX(x) m FROM d) e ON x = m => 0
 WITH d AS (SELECT n / 3 x FROM t) SELECT COUNT(*) FROM (SELECT x, MAX(x) OVER () m FROM d) e WHERE x = m => 1
+
+-- Quotients that differ only beyond their scale are not equal to one from a subquery.
+CREATE TABLE ratios (id INT PRIMARY KEY, n INT, d INT)
+INSERT INTO ratios VALUES (1, 1, 3), (2, 33334, 100000), (3, 33331, 100000), (4, 1, 7), (5, 1, NULL), (6, 3333, 10000)
+SELECT id FROM ratios WHERE n / d = (SELECT MAX(n / d) FROM ratios) => 2
+SELECT id FROM ratios WHERE n / d < (SELECT MAX(n / d) FROM ratios) ORDER BY id => 1 | 3 | 4 | 6
+SELECT id FROM ratios WHERE n / d >= ALL (SELECT n / d FROM ratios WHERE d > 0) => 2
+SELECT id FROM ratios WHERE n / d > ANY (SELECT n / d FROM ratios WHERE id = 3) ORDER BY id => 1 | 2
+WITH c AS (SELECT id, n / d x FROM ratios) SELECT id FROM c WHERE x = (SELECT MAX(x) FROM c) => 2
+WITH c AS (SELECT id, n / d x FROM ratios) SELECT id FROM c WHERE x > (SELECT x FROM c WHERE id = 3) ORDER BY id => 1 | 2
+SELECT id % 2 g FROM ratios GROUP BY g HAVING SUM(n / d) >= ALL (SELECT SUM(n / d) FROM ratios GROUP BY id % 2) => 0
+SELECT MAX(n / d) = (SELECT MAX(n / d) FROM ratios), (SELECT MAX(n / d) FROM ratios) FROM ratios => 1,0.3333
+SELECT (SELECT SUM(n / d) FROM ratios) IN (SELECT SUM(n / d) FROM ratios) => 1
