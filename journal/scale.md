@@ -92,3 +92,46 @@ times the workers. Serving a slice by its partition number would save one of the
   reconnected after a timeout and prepared their statements again.
 - Idle CPU was expected to follow the replica count. 1,000 ranges cost 1.9 to 2.3 cores and 400,000
   cost 3.0; most of it is a fixed 25 to 30 millicores per process, which was not reduced.
+
+## From 25,000 to 50,000 writes per second
+
+Release 22dcf4d built 12 billion rows in 97 s under 25,000 writes/s, committed at most 35,000/s, and lost its routes for 28 s
+in a meta failover. Its rows/s at 36 and 100 stores were 70% and 66% of linear, which has not been measured again. Four faults
+appeared only on separate machines. [docs/scale.md](../docs/scale.md) has the hardware.
+
+**The append range was throttled far below its capacity.** On 36 stores, 50,000 offered writes/s gave 24,000. The first guess
+was hot rows, but uniform keys gave the same. 469 of a gateway's 500 sessions waited in the per-range commit window, while the
+range's leader had a third of its CPU idle. The windows were removed and the leader's backlog limit raised.
+
+**300 stores never finished starting.** Stores that waited for their registration counted as dead, so the others fenced them.
+Withdrawing a fence took one etcd write per store, under a mutex that woke all waiters at each release, and heartbeats were retried
+faster than the queue drained: 67,000 goroutines waited after six minutes. Heartbeats now share their writes, the mutex wakes one
+waiter, and an abandoned registration leaves the queue. With all three, which were not measured separately, 300 stores start in 4 to 6 s.
+
+**Avoiding a hot row's home sustained itself.** A meta failover stalls every commit for 2 s, so each gateway avoided the home and
+queued at the row's leader itself. With 30 gateways in that queue, the home got a turn every few seconds, which looked like another
+stall. 46% of the forwarded statements failed, for as long as the load lasted. A home that commits other rows now gets 10 s.
+
+**Pacing took a backlog for the baseline.** Near capacity the build queues statements in the clients. A pause of 100 ms drains
+nothing, so each probe doubled the baseline, and the budget became unlimited. Counting the missing completions was not enough in a
+queue model: the estimate ended before the backlog did, and the effects of the work outlasted short probes. Now a probe waits
+for the backlog, and raises the baseline only at a low budget.
+
+| Build, all at 50,000 writes/s and verified | Gateways | Faults | Seconds | Served | Write p50, p99 (ms) |
+|---|---|---|---|---|---|
+| With the first two fixes, no churn | 30 | All five | 76 | 96.6% | 5,600, 14,000 |
+| The home's longer timeout, by itself; with churn | 30 | All five | 66 | 100% | 4,600, 5,600 |
+| The same code; one client's windows | 30 | None | 65 | 100% | 2,900, 3,700; afterwards 100, 450 |
+
+These three are fast because they break the guard. The builds with the pacing fix are in docs/scale.md. They ran on other machines,
+where the append range did not carry 50,000 writes/s even beside the smallest budget, so the gain of that fix by itself was
+measured only in the model (`TestBacklogDoesNotBecomeTheBaseline`).
+
+**The wide, aged table against 22dcf4d.** Three stores per version, 1.4 million rows, the method of docs/scale.md, both clusters at
+the same time: 2.20, 1.65 and 2.57 s against 8.6, 13.9 and 14.4 s, which is 6.3x by the medians. The new builds read 11 bytes per
+row instead of 1,700, so they consist mostly of round trips; a larger table should widen the ratio, and none was tried. 22dcf4d missed
+the guard for reads in two of its runs, and one new run was at 1.50x for writes.
+
+**The 45-minute build** under rolling kills has only run before 22dcf4d: 2,711 s, 15 kills, 91 moves of a 95 MB range, a largest
+store of 414 MiB, an etcd database of 4 MiB, and fewer than 0.01% of failed statements. On one host, 22dcf4d idled at 1.1 to 2.2 cores
+with 400,000 ranges, took 11 to 12 KB per idle replica, and built 1.6 to 2.2 times slower than with 1,000 ranges.
