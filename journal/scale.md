@@ -123,9 +123,10 @@ for the backlog, and raises the baseline only at a low budget.
 | The home's longer timeout, by itself; with churn | 30 | All five | 66 | 100% | 4,600, 5,600 |
 | The same code; one client's windows | 30 | None | 65 | 100% | 2,900, 3,700; afterwards 100, 450 |
 
-These three are fast because they break the guard. The builds with the pacing fix are in docs/scale.md. They ran on other machines,
-where the append range did not carry 50,000 writes/s even beside the smallest budget, so the gain of that fix by itself was
-measured only in the model (`TestBacklogDoesNotBecomeTheBaseline`).
+These three are fast because they break the guard. The builds with the pacing fix are in docs/scale.md. They ran on other machines and
+with further changes, and there most sessions waited for one-phase commits even at the smallest budget. So they were slower (310 s) and
+served less (81%). The fix by itself was measured only in the model (`TestBacklogDoesNotBecomeTheBaseline`). Whether the machines or the
+code lowered the capacity is open, and needs both versions on one cluster. Under lasting overload, slowing the build buys little.
 
 **The wide, aged table against 22dcf4d.** Three stores per version, 1.4 million rows, the method of docs/scale.md, both clusters at
 the same time: 2.20, 1.65 and 2.57 s against 8.6, 13.9 and 14.4 s, which is 6.3x by the medians. The new builds read 11 bytes per
