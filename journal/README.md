@@ -14,6 +14,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [row-patches](row-patches.md): patches, patch files, collection without base reads, and freeing space.
 - [garbage-collection](garbage-collection.md): removing old versions and compacting delta into base.
 - [admission](admission.md): pacing background work by foreground latency.
+- [pacing](pacing.md): one budget from statement latency, the first pass of the log, and CPU affinity; replaces the controller of the entry above.
 
 ## Replication and meta
 

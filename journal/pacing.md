@@ -1,0 +1,87 @@
+# Pacing by statement latency
+
+## Problem
+
+Each store paced itself by its own requests ([admission](admission.md)), against a baseline from before the index existed.
+Maintaining the index takes the write p99 from about 6 to 12 ms, and that was counted against the build. It took 10 to 20 s
+under traffic, against 2.5 s idle. The aim was 5 s with the latency guard held in ten of ten runs. **Both were missed.**
+
+All figures are from `bench --scenario live --rows 100000000` on an idle 32-core AMD EPYC virtual machine. The experiments
+made the constants switchable and shortened the baseline to between 2 and 4 s. A *ratio* is write p99 over its baseline.
+
+## Decision
+
+- Gateways report histograms to the meta leader, which sets one budget for the cluster.
+- A *probe* pauses the build for about 0.2 s to measure the baseline with the index being maintained.
+- Integral controllers hold the p90 at half of the guard's margin and the p99 at 0.85 of it. The lowest budget applies.
+
+## Controlling the p99 alone
+
+One cluster built and dropped the index repeatedly.
+
+| Version | Builds, s | Write p99, ms |
+|---|---|---|
+| Fixed budget 0.4 | 6.3, 6.3, 6.2 | 17.5, 15.7, 16.0, against about 11.5 |
+| The same with three times the worker threads | 7.1, 5.9, 6.8 | 20.8, 17.2, 19.2 |
+| Fixed budget 0.8 | 5.5, 4.6, 5.0 | 24.8, 22.2, 21.0 |
+| Margin 0.75, penalty of up to 0.4 per window | 19.3, 8.2, 11.8 | Ratios 1.18, 1.60, 1.31. The first build fell to the smallest budget at once. |
+| The same without probes, later builds | 6.0, 7.1, 7.2 | 27.1, 16.7, 16.7 |
+| With the store's poller: fixed budget 0.8 | 3.8 to 3.9 | 19.7 to 20.8, against 12.6 |
+| With the poller: margin 0.85, penalty 0.2, and a probe undoes needless reductions | 5.4, 6.4, 9.9, 4.7, 4.6, 4.7 | Ratios 1.15, 1.73, 1.99, 1.26, 2.07, 1.42 |
+
+The poller by itself cut a statement's CPU from 1,403-1,543 to 1,009-1,258 us, at about the same p50.
+
+A probe sees about 750 writes, so its p99 rests on seven. In eleven builds, the ratio of the p50 was mostly within 0.15 of that of
+the p99: a build slows all statements. That led to the second controller, on the p90. The first probe also moved from 0.6 to
+0.25 s, because until then the outdated baseline drives the budget down. These two changes were not measured separately.
+
+## A cluster's first build
+
+It was the worst, and it is the one that `bench` times. A store's write-ahead log appends during its first pass, about 10 s at this
+load. Each such sync commits the file system's journal, in which the build's files are presumably the competing work.
+Each build below had a new cluster and both controllers.
+
+| Log files | CPU affinity | p90 margin | Builds, s | Ratios |
+|---|---|---|---|---|
+| Appended | 4 cores per store and gateway | 0.7 | 10.2, 7.3 | 1.72, 1.83 |
+| Appended | None | 0.7 | 6.2 | 1.69 |
+| Zeroed at start | 4 cores per store and gateway | 0.7 | 7.3; 8.6 with the p99's limit loosened; 25.7 on a busy host | 1.49; 1.35; 3.8 |
+| Zeroed at start | None | 0.7 | 8.5, 7.4 | 1.43, 1.36 |
+| Zeroed at start | Per role | 0.7 | 8.0, 8.4 | 1.59, 1.44 |
+| Zeroed in steps | None | 0.6 | 7.8, 7.2 | 1.51, 1.28 |
+| Zeroed in steps | Per role | 0.7 | 7.1, 6.2, 6.2 | 1.59, 1.12, 1.45 |
+| **Zeroed in steps** | **Per role** | **0.5** | 6.6, 11.2, 7.2, 8.2 | 1.46, 1.30, 1.45, 1.15 |
+
+Zeroing at start would cost every store 32 MiB of writes, also an idle one. So a store begins once a file holds 1 MiB, and adds 256 KiB per sync.
+
+## CPU affinity
+
+Three cores for each store and gateway cut the read and write p50 from 2.1 and 5.7 ms to 1.3-1.4 and 3.6-4.0, and the p99 from 6.4 and 13
+to 4.5 and 8.8. Keeping workers off those cores changed little: 16.5 against 17.5 ms at budget 0.4, one build each.
+
+Disjoint cores would limit a gateway to an eighth of the host, so each role divides all cores instead. That gains less: a p50 of 1.8-2.0 and
+5.1-5.6 ms, against 2.3-2.4 and 6.3-6.5. Idle builds took 2.82 (the machine's first), 2.38, 2.51 and 2.41 s with it, and 2.45, 2.31 and 2.40 s without.
+Affinity lowers the baseline more than the latency during a build, so it makes the guard harder to hold.
+It is a setting of the host, and 22dcf4d would gain from it too. The comparison below gives it only to the new version.
+
+## Result
+
+The unchanged benchmark, alternating:
+
+| | 22dcf4d | b114362 |
+|---|---|---|
+| `calm`, s | 3.18, 2.49, 2.40 | 2.42, 2.28, 2.45 |
+| `live`, s | 15.9, 11.5, 10.0 | 7.8, 8.1, 15.9 |
+| Ratios | 1.33, 1.32, 1.37 | 1.61, 1.39, 1.30 |
+| CPU per statement, us | 1,478, 1,380, 1,391 | 1,043, 1,016, 1,103 |
+| Read and write p50, medians, ms | 2.4, 5.1 | 1.8, 5.0 |
+
+The ranges of `live` overlap, and the release held the guard more often. Three more builds, beside PostgreSQL, took 7.6, 11.1 and 11.7 s at
+ratios of 1.78, 1.42 and one with a stalled baseline. So the four of four above was partly luck. At 15,000 writes/s one build took 9.0 s,
+but the run was interrupted before its baseline and verification. [docs/performance.md](../docs/performance.md) has the other scenarios.
+
+## Limits
+
+- The p99 depends only weakly on the budget: a ratio of 1.22 at 0.2 and 1.28 at 0.4, for 9.0 and 6.0 s, one build each. A small error in a probe thus changes the time a lot.
+- Workers keep one thread during a probe, and the first probe meets cold index ranges. Both may raise its baseline.
+- Not tried: more probes early in a build, pooled into one baseline.
