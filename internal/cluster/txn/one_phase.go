@@ -128,7 +128,10 @@ func (commit *committer) sendOnePhaseRequest(ctx context.Context, keyCount int, 
 	switch pb.GetErrorCode(err) {
 	case pb.ErrorCode_ERROR_CODE_STALE_COMMIT_TIMESTAMP:
 		return false, nil
-	case pb.ErrorCode_ERROR_CODE_BELOW_SAFE_POINT, pb.ErrorCode_ERROR_CODE_INVALID_REQUEST:
+	case pb.ErrorCode_ERROR_CODE_BELOW_SAFE_POINT:
+		// The range has not looked for the transaction, so a duplicate of this request may have committed it.
+		return false, err
+	case pb.ErrorCode_ERROR_CODE_INVALID_REQUEST:
 	default:
 		if err != nil && ctx.Err() != nil && commit.onePhaseSendCount > 0 {
 			return false, makeUnknownOutcomeError(err)

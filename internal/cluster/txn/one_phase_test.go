@@ -109,6 +109,7 @@ func TestOnePhaseCommit(t *testing.T) {
 	for name, run := range map[string]func(*testing.T, *onePhaseFixture){
 		"a read that overtakes the commit is repeatable": testOvertakingRead,
 		"a commit whose response is lost is reported":    testLostResponse,
+		"duplicate below the safe point":                 testDuplicateBelowSafePoint,
 		"a delayed request cannot undo an abort":         testDelayedRequest,
 		"an outdated speculative read is never revealed": testOutdatedRead,
 		"a speculative transaction checks its snapshot":  testSnapshotCheck,
@@ -152,6 +153,15 @@ func testLostResponse(t *testing.T, fixture *onePhaseFixture) {
 		require.NoError(t, errors.Join(err, reader.Abort(nil)))
 		require.Equal(t, []int{value, value}, []int{decodeValue(values[0]), decodeValue(values[1])})
 	}
+}
+
+func testDuplicateBelowSafePoint(t *testing.T, fixture *onePhaseFixture) {
+	fixture.transport.interceptOnce(isOnePhase, func(_ *pb.KVRequest, send func() (*pb.KVResponse, error)) (*pb.KVResponse, error) {
+		_, err := send()
+		return &pb.KVResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_BELOW_SAFE_POINT, "injected")}, err
+	})
+	require.NoError(t, fixture.writer.beginWriting(2, "a", "f").Commit(fixture.ctx, nil))
+	fixture.requireValues(2)
 }
 
 func testDelayedRequest(t *testing.T, fixture *onePhaseFixture) {
