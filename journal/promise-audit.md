@@ -1,11 +1,87 @@
 # Promise audit
 
+The third audit followed the rewrite of storage, recovery and the SQL engine. A model that had written none of that code ran it.
+No run with faults lost an acknowledged write or gave a wrong answer. One left a range unavailable, and reading the code
+found wrong answers for quotients. The [second](#the-second-audit) and [first](#the-first-audit) audits follow it.
+
+## Runs
+
+Measured on one shared 32-core virtual machine, at a load average of 45 to 225, with about 10 to 15 clusters at a time. Each run was
+`./chaos.test -binary ./rangefill -full -test.run NAME -seed N`. Cells give passed runs of all runs.
+
+| Test | 204791a to 04c9259 | 35b94f9 | 90de42d, which adds only the fix of failure 3 |
+|---|---|---|---|
+| `TestChaos` | 31 of 31 | 56 of 56, seeds 6001 to 6056 | 179 of 179, seeds 6057 to 6235 |
+| Continuous faults, ledger, hot rows, batches, wide rows | 143 of 143 | | 5 of 5 |
+| `TestReplayOnMySQLUnderFaults` | 67 of 67 | 4 of 4 | 5 of 5 |
+| The named tests | 57 of 57 at 204791a; 55 of 57 at 3f92789 (failures 1 and 2) | 57 of 57 | |
+| The case of failure 1, after its fix | 39 of 40 (failure 2) | | |
+| Safeguard removals | 12 of 12 | 12 of 12 | |
+| `go test -tags gms_pure_go ./test/upgrade` | Passed | | Passed |
+
+Seeds 6001 to 6235 recorded 1,974,574 statements and 371,938 transactions, 11,072 of them with an unknown outcome, and 1,645 faults landed within a build.
+The replay compared 1,159,252 responses with MySQL 8.4. Its clients read 31,762 cursors, and 147 builds succeeded while as many had to roll back.
+Its first 7 seeds used only the default isolation level, and its first 27 had no deliberate restart beside a dead store.
+
+## Promises
+
+| Promise | Check | Result |
+|---|---|---|
+| G1 to G5 | Their tests in [guarantees.md](../docs/guarantees.md); in the replay, unique, prefix and expression indexes over a collated key with a UUID | Hold |
+| G6; an SQL error commits nothing; an unknown outcome is all or nothing | Every history; the replay's list of commits and final rows | Holds |
+| A store with a restart proof serves beside a dead peer | `TestStoreServesAfterRestartBesideDeadPeer` | **Violated before 04c9259** (failure 1) |
+| G7 under faults and builds | The replay: rows, affected-row counts and duplicate-key errors | Holds |
+| G7 for a quotient compared with a subquery | 219 generated queries on both servers | **Violated** (failure 3); 9 still differ |
+| `FOR UPDATE` alone, or `SERIALIZABLE` alone, orders writers; a snapshot has every acknowledged commit | The replay's commits have one serial order | Holds |
+| Savepoints; a cursor keeps its result while the transaction writes | The replay | Hold |
+| One failed store or meta node needs no operator | `TestWritesResumeDuringEachFault` | Holds |
+| The README's cluster commands, backup by copy, rolling restart, `range recover`, `cluster recover-meta` | By hand at 6945f17 on 2 million rows, with sums and `index verify` | Hold |
+
+The replay failed on a stale index entry with `read_tracking`, `transaction_identity`, `read_sequence` and `primary_key_read` removed together.
+It passed its one seed without `schema_lease_wait`, `activation_timestamp` and `garbage_collection_hold`, so it does not replace their named tests.
+
+## Longest outages
+
+Seconds without a write to some one of 20 ranges, with 4 stores and one fault of at least 12 s. Each is the worst of two runs, or of one run per direction for partitions.
+
+| Fault | Store | Meta leader |
+|---|---|---|
+| SIGKILL | 0.4 | 1.4; 1.8 in `TestWritesResumeAfterNodeDeath` |
+| Power loss | 0.2 | |
+| SIGSTOP | 3.4 | 2.4 |
+| Empty disk; old disk | 0.5; 0.9 | 1.4; 1.4 |
+| Full; hung; slow disk | 3.9; 3.9; 0.3 | 1.6; 1.1; 0.1 |
+| Partition from all nodes; from meta; from the stores | 3.8; 0.2; 3.0 | 2.4; 2.4; 0.1 |
+| Cut from the gateways; from the workers | 3.7; 0.2 | 3.9; 0.2 |
+| Slow network, delayed and duplicated requests, clock jump | 0.2 | 0.2 |
+| All nodes of the role without power for 15 s (one run) | 15.5 | 15.6 |
+
+A first version used the suite's random partitions, and their outages lasted the whole 15 s. Their sides can cut off a quorum or both gateways, so the test now isolates one node.
+
+## Failures
+
+1. **One of 21 ranges waited for a dead peer despite a relayed status (product, availability).** The third replica audits one range a second, and
+   freed a relayed status if meta listed neither store as dead. That is so from the restarted store's registration until meta notices the second death, here for 2.4 s.
+   The cause was inferred: the tenth audit was due in that interval, and range 10 was stuck. `TestRelayedStatusStandsForVoterOnlyIfItKeptItsFence` now includes an audit and
+   fails before 04c9259, which keeps a status for at least 3,000 ticks.
+2. **Two port collisions (local clusters).** Reservations lived under `$TMPDIR`. Both times, another reservation directory had a link for the stopped node's port, created
+   while it was down. Fixed in d929daf; the second collision was with an older binary. The first audit had blamed the environment.
+3. **`n / d = (SELECT MAX(n / d) ...)` matched four rows, and in MySQL one (product, wrong answer).** Both sides were rounded to four digits, also for `ANY` and `ALL`.
+   90de42d keeps the digits, and 9 instead of 97 of the 219 queries differ. Those compare an aggregate of quotients with a subquery by `IN` or `=`; one of them agreed before.
+   Outside that set, `IN` still rounds where MySQL's plan does not. With an index on the quotient, MySQL's own answers change, so that case has no reference.
+
+## Not run
+
+Separate machines, real power loss, the simulation, `make demo`, `GET_LOCK` under faults, and outages for faults of gateways or workers.
+
+## The second audit
+
 The promises below were listed from the design and the docs by a model that wrote none of the product.
 The whole check ran at e535a94, found one lost write in the SQL layer, and ran again at **f3b25ae**, after
 the fix. No run with faults broke a guarantee. An [earlier audit](#the-first-audit) predates one-phase commit,
 forwarding, the Raft WAL and frames.
 
-## Runs
+### Runs
 
 On 8-core AMD EPYC virtual machines, three clusters at a time, except where stated.
 
@@ -26,7 +102,7 @@ all visible, and 17,294 failed ones, none visible. The hot-row seeds recorded 44
 Speculative reads, lazy commits and WAL replays have no counter. The removals below show that the first and the
 last are exercised.
 
-## Promises
+### Promises
 
 The results are for f3b25ae.
 
@@ -66,7 +142,7 @@ The results are for f3b25ae.
 | Every safeguard matters | `TestRemovedSafeguardFailsNamedTest`, and the table below | Holds |
 | Latency guard, throughput and sizing rules | Benchmarks | Not part of this audit |
 
-## Failures
+### Failures
 
 All three came from random statements without faults. The existing comparison with MariaDB had no
 `NOT IN` subquery and no multi-table write. Each round of new seeds found rarer bugs, so more probably remain.
@@ -82,7 +158,7 @@ All three came from random statements without faults. The existing comparison wi
 MariaDB itself sometimes matches rows for `NOT IN` over a subquery that contains NULL. Each such difference was checked by hand.
 Four faults of the tests are in [bugs-found-by-fault-tests.md](bugs-found-by-fault-tests.md).
 
-## Would the checks notice?
+### Would the checks notice?
 
 Each safeguard was removed by a temporary patch, between 7d12c04 and 071da7b.
 
@@ -101,7 +177,7 @@ Each safeguard was removed by a temporary patch, between 7d12c04 and 071da7b.
 | The lock probe's scan | Passes 2 seeds | `TestTransactionsOnACluster` |
 | The oracle's check of its leadership | Not run | `TestPausedLeaderGrantsNoStaleTimestamp`, 3 of 3 |
 
-## Tests that changed since f2cd0e5
+### Tests that changed since f2cd0e5
 
 No seed, size, timeout or fault schedule of an existing seeded chaos test changed. Ports to new interfaces are omitted.
 
@@ -124,7 +200,7 @@ No seed, size, timeout or fault schedule of an existing seeded chaos test change
 | `collations.sql`, `numbers.sql` | One case names a binary collation; one expects values instead of an error | As strict |
 | `test/scale/one-host.sh` | Measures idle use after 40 s instead of 5 | A measurement, not a check; it now omits the first lock sweep |
 
-## Separate machines
+### Separate machines
 
 Four 3-core machines (3 meta nodes, 4 stores, 4 workers, 3 gateways), the default binary, 3 million rows in 200
 ranges, churn at 5 operations/s, and `historycheck --clients 48 --interval 10ms` on a fifth throughout. At f3b25ae:

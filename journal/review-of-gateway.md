@@ -75,4 +75,4 @@ no wrong answer. By reading, a statement that releases its last named lock and t
 joins no deadlock check. Such a cycle ends only by a timeout.
 
 The rules for quotients did give wrong answers. `x = (SELECT MAX(x) FROM d)` and `x IN (SELECT x FROM d)` matched no row, because only the subquery rounded its value.
-Both sides are now rounded, and the 19 such queries in `quotients.sql` agree with MySQL 8.4. Quotients that differ only beyond their scale are then equal, which in MySQL depends on the plan.
+Both sides are now rounded, and the 19 such queries in `quotients.sql` agree with MySQL 8.4. Quotients that differ only beyond their scale are then equal, which in MySQL depends on the plan. A [later audit](promise-audit.md#failures) showed that this holds only for `IN`, and restored the digits elsewhere.
