@@ -74,6 +74,13 @@ A first version used the suite's random partitions, and their outages lasted the
 
 Separate machines, real power loss, the simulation, `make demo`, `GET_LOCK` under faults, and outages for faults of gateways or workers.
 
+## History check on virtual machines
+
+An author of the code, not the auditor, ran `historycheck` against 3 meta nodes, 5 stores, 2 workers and 2 gateways on separate machines,
+with 1 million rows, a build and churn, before e1cc4f7. The faults were a store cut from the gateways, a disk capped at 20 IOPS, a power loss of all
+stores, one of all meta nodes, and a killed store followed by another's power loss. No range was unavailable 7 s after the last.
+The history (34,897 statements, 3,885 transactions, 466 comparisons) had no violation.
+
 ## The second audit
 
 The promises below were listed from the design and the docs by a model that wrote none of the product.

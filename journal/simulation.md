@@ -47,4 +47,20 @@ Any change of the code changes which seeds fail, so CI searches scenarios with h
 - A range that has two voters and loses the disk of one needs `range recover`. That is intended, and the simulated
   operator does it.
 
+## Seeds 1 to 100,000
+
+Twenty virtual machines ran 5,000 seeds each.
+
+| Code | Safety violations | Runs without progress |
+|---|---|---|
+| 35b94f9 | 1 (seed 20482) | 5 |
+| With the fix of e1cc4f7 | 0 | The same 5 |
+
+In seed 20482 a committed transaction was reported as a conflict. The client took `BELOW_SAFE_POINT` as proof that its
+one-phase request had no effect, but the range gives that answer without looking for the transaction. The likely trigger is a
+duplicated request; the trace was not followed that far. The client now resolves the outcome. No process-level fault test had found this.
+
+The five runs without progress are **not diagnosed**. Jobs do not end in seeds 15044, 16122, 28221 and 99963; in the first and the
+last, a range has no quorum after a disk replacement. In seed 82763 one replica serves no read.
+
 A seed costs about 0.17 CPU-seconds, so 100,000 take about 5 core-hours.
