@@ -63,7 +63,7 @@ A first version used the suite's random partitions, and their outages lasted the
 1. **One of 21 ranges waited for a dead peer despite a relayed status (product, availability).** The third replica audits one range a second, and
    freed a relayed status if meta listed neither store as dead. That is so from the restarted store's registration until meta notices the second death, here for 2.4 s.
    The cause was inferred: the tenth audit was due in that interval, and range 10 was stuck. `TestRelayedStatusStandsForVoterOnlyIfItKeptItsFence` now includes an audit and
-   fails before 04c9259, which keeps a status for at least 3,000 ticks.
+   fails before 04c9259, which keeps a status for at least 3,000 ticks. A model that did not write that commit read it and found no fault.
 2. **Two port collisions (local clusters).** Reservations lived under `$TMPDIR`. Both times, another reservation directory had a link for the stopped node's port, created
    while it was down. Fixed in d929daf; the second collision was with an older binary. The first audit had blamed the environment.
 3. **`n / d = (SELECT MAX(n / d) ...)` matched four rows, and in MySQL one (product, wrong answer).** Both sides were rounded to four digits, also for `ANY` and `ALL`.
