@@ -29,7 +29,7 @@ func (session *Session) bindStatement(ctx *sql.Context, statement *sqlparse.Stat
 	}
 	node, flags, err := binder.BindOnly(scalar.Lower(tree), statement.Text, nil)
 	if err == nil {
-		err = session.authorizePlan(ctx, statement.Tree, node)
+		err = session.authorizePlan(statement.Tree, node)
 	}
 	if err == nil && tree == statement.Tree && len(bindings) > 0 && len(binder.BindCtx().UnusedBindings()) > 0 {
 		err = sqlerror.WrongArguments.New("Incorrect arguments to EXECUTE: the statement has fewer than %d parameters", len(bindings))

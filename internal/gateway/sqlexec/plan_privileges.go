@@ -75,7 +75,7 @@ func (session *Session) newBinder(ctx *sql.Context, tree ast.Statement) *planbui
 
 // authorizePlan requires SELECT for every table reference of a bound plan, except for one that the
 // plan only describes.
-func (session *Session) authorizePlan(ctx *sql.Context, tree ast.Statement, node sql.Node) (err error) {
+func (session *Session) authorizePlan(tree ast.Statement, node sql.Node) (err error) {
 	var unread sql.PrivilegeCheckSubject
 	switch node := node.(type) {
 	case *plan.Kill:

@@ -57,9 +57,7 @@ func NewSchema(descriptor *pb.Table) (*Schema, error) {
 	schema := &Schema{Descriptor: descriptor, Codec: codec, Collation: parseCollation(descriptor.Collation)}
 	schema.generatedColumn = slices.IndexFunc(descriptor.Columns, (*pb.Column).GetIsAutoIncrement)
 	schema.hasRowID = slices.ContainsFunc(descriptor.Columns, (*pb.Column).GetIsHidden)
-	if err := schema.describeColumns(); err != nil {
-		return nil, err
-	}
+	schema.describeColumns()
 	schema.primaryKey = accesspath.NewPrimaryKey(codec)
 	schema.publicKeys = []*accesspath.Key{schema.primaryKey}
 	for _, index := range descriptor.Indexes {
@@ -86,7 +84,7 @@ func parseCollation(name string) sql.CollationID {
 	return sql.Collation_Default
 }
 
-func (schema *Schema) describeColumns() error {
+func (schema *Schema) describeColumns() {
 	table := schema.Descriptor
 	columns := make(sql.Schema, len(table.Columns))
 	for index, descriptor := range table.Columns {
@@ -120,7 +118,6 @@ func (schema *Schema) describeColumns() error {
 		}
 	}
 	schema.Columns = sql.NewPrimaryKeySchema(columns, ordinals...)
-	return nil
 }
 
 // GetDeclaredKeys returns the declared primary key, if any, and the public indexes.
