@@ -73,7 +73,8 @@ func (recovery *recovery) keepFencedStatuses(statuses []*pb.FencedStatus) {
 	}
 }
 
-// dropUnneededFencedStatuses frees the statuses once each fenced store has returned or left the range.
+// dropUnneededFencedStatuses frees the statuses once each fenced store has returned or left the range,
+// and no status has arrived for fencedStatusRetentionTicks.
 func (recovery *recovery) dropUnneededFencedStatuses() {
 	replica := recovery.replica
 	if replica.core.tick < recovery.lastFencedStatusTick+fencedStatusRetentionTicks {
