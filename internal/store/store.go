@@ -194,8 +194,7 @@ func (store *storeNode) openAndServe(ctx context.Context) (err error) {
 	proof := store.identity.Proof
 	store.manager, err = replica.Open(replica.Config{
 		Runtime: store.runtime, StoreID: store.identity.StoreID, ProcessID: store.Meta.GetProcessID(), DB: store.db, PebbleOptions: pebbleOptions, FS: fileSystem,
-		WAL: store.identity.WAL, IsHistoryComplete: proof.IsHistoryComplete, IsStateComplete: proof.IsStateComplete,
-		FencedStoreIDs: proof.FencedStoreIDs, MinFenceVersions: proof.MinFenceVersions, StartSequences: store.identity.StartSequences,
+		WAL: store.identity.WAL, RestartProof: proof.RestartProof, StartSequences: store.identity.StartSequences,
 		MaxLogBytes: store.MaxLogBytes, MaxSnapshotBatchBytes: store.MaxSnapshotBatchBytes,
 		ScratchDirectory: fileSystem.PathJoin(store.directory, "snapshots"), StateMachine: store.service.GetStateMachine(),
 		Transport: fencedTransport{transport, store.identity.Fences}, FlushResponses: store.service.FlushResponses,

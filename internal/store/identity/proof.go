@@ -3,19 +3,13 @@ package identity
 import (
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/multiraft"
 	"rangefill/internal/store/raftlog"
 )
 
 // Proof says what a disk is known to hold. The zero value proves nothing.
 type Proof struct {
-	// IsStateComplete means that the disk holds every vote and acknowledged entry of the previous process.
-	IsStateComplete bool
-	// IsHistoryComplete means that IsStateComplete has held at every start of the store.
-	IsHistoryComplete bool
-	// FencedStoreIDs lists the peers to which the previous process has sent nothing that the disk lacks.
-	FencedStoreIDs []uint64
-	// MinFenceVersions holds, per peer, the version since which it has kept all its fences.
-	MinFenceVersions []*pb.FenceVersion
+	multiraft.RestartProof
 	// Reason explains IsStateComplete to an operator.
 	Reason string
 }
@@ -26,10 +20,10 @@ func findProof(stored *pb.StoreIdentity, recency pb.DiskRecency, wal *raftlog.WA
 	if faults.IsDisabled(faults.LogDamageCheck) {
 		recordCounts.FrameCount = 0
 	}
-	proof := Proof{FencedStoreIDs: stored.FencedStoreIds}
+	proof := Proof{RestartProof: multiraft.RestartProof{FencedStoreIDs: stored.FencedStoreIds}}
 	switch {
 	case stored.StoreId == 0:
-		return Proof{IsStateComplete: true, IsHistoryComplete: true, Reason: "the disk is new"}
+		return Proof{RestartProof: multiraft.RestartProof{IsStateComplete: true, IsHistoryComplete: true}, Reason: "the disk is new"}
 	case wal.GetDamage() != nil:
 		return Proof{Reason: "the write-ahead log is damaged"}
 	case recency == pb.DiskRecency_DISK_RECENCY_UNKNOWN || hasRecord && !record.matchesProcess(stored.ProcessId):

@@ -145,7 +145,8 @@ func (cluster *testCluster) startStore(storeID uint64) {
 	require.NoError(cluster.t, err)
 	process := &testProcess{machine: counterMachine{cluster, &store.files, new(atomic.Int64)}, outboxes: map[uint64]*mailbox[func()]{}}
 	config := Config{
-		StoreID: storeID, IsHistoryComplete: !store.hasRun, DB: db, PebbleOptions: options, FS: fileSystem, ScratchDirectory: "scratch",
+		StoreID: storeID, RestartProof: multiraft.RestartProof{IsHistoryComplete: !store.hasRun},
+		DB: db, PebbleOptions: options, FS: fileSystem, ScratchDirectory: "scratch",
 		FlushResponses: func() {},
 		StateMachine:   process.machine, Transport: testTransport{cluster, process}, TickInterval: testTickInterval,
 		LocateStores: func(context.Context, []byte) []uint64 { return cluster.listStoreIDs() },

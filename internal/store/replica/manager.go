@@ -49,16 +49,8 @@ type Config struct {
 	ProcessID uint64
 	// StartSequences is as in multiraft.Config.
 	StartSequences map[uint64]uint64
-	// IsHistoryComplete means that the store has never forgotten anything, not even a whole replica:
-	// it is new, or IsStateComplete has held at each of its starts.
-	IsHistoryComplete bool
-	// IsStateComplete means that the disk holds every vote and acknowledged entry of the previous process.
-	IsStateComplete bool
-	// FencedStoreIDs lists the peers to which the previous process has sent nothing that the disk lacks.
-	FencedStoreIDs []uint64
-	// MinFenceVersions is as in multiraft.RestartProof.
-	MinFenceVersions []*pb.FenceVersion
-	DB               *pebble.DB
+	multiraft.RestartProof
+	DB *pebble.DB
 	// PebbleOptions are those of DB. They select the format of the tables of a large snapshot.
 	PebbleOptions *pebble.Options
 	FS            vfs.FS
@@ -118,10 +110,7 @@ func Open(config Config) (*Manager, error) {
 	}
 	core := multiraft.New(multiraft.Config{
 		StoreID: config.StoreID, ProcessID: config.ProcessID, MaxLogBytes: cmp.Or(config.MaxLogBytes, 16<<20), Seed: config.Runtime.Uint64(),
-		Proof: multiraft.RestartProof{
-			IsHistoryComplete: config.IsHistoryComplete, IsStateComplete: config.IsStateComplete,
-			FencedStoreIDs: config.FencedStoreIDs, MinFenceVersions: config.MinFenceVersions,
-		},
+		Proof:          config.RestartProof,
 		StartSequences: config.StartSequences, Storage: manager.storage, Driver: coreDriver{manager}, Logger: config.Logger,
 	})
 	manager.eventLoop, manager.registry, manager.status = newEventLoop(&manager.config, core), &core.Registry, &core.Status
