@@ -92,5 +92,6 @@ it was written; [docs/](../docs/) describes the current product.
 - [review-of-storage-and-commits](review-of-storage-and-commits.md): a line-by-line review of patches, compaction, commits and the build, with what it covered.
 - [review-of-log-and-recovery](review-of-log-and-recovery.md): losses found by reading the log, the restart proofs and the recovery commands.
 - [review-of-gateway](review-of-gateway.md): a line-by-line review of privileges, the protocol and the limits of statements, with what it covered.
+- [review-of-build](review-of-build.md): a line-by-line review of the build against G1 to G5, with what it covered.
 - [promise-audit](promise-audit.md): every promise, how it was checked, and the result.
 - [simplification](simplification.md): what a review of the design removed and left, and a check of first use.

@@ -102,11 +102,12 @@ func (task *execution) commitSubtask(ctx context.Context, shouldRelease bool, wo
 	// The write that releases the claim must not be cancelled by its own effect.
 	ctx, worker := task.sessionContext, task.worker
 	subtaskKey := queue.MakeSubtaskKey(task.id.jobID, task.id.subtaskID)
-	staleEpochCount := task.retryCounters.StaleEpochCount.Load()
+	staleEpochCount, startKey := task.retryCounters.StaleEpochCount.Load(), task.subtask.NextKey
 	for {
 		next := task.subtask.CloneVT()
 		update(next)
-		if bytes.Compare(next.NextKey, next.Span.EndKey) > 0 {
+		// A reloaded record has another next_key if this work repeats a checkpoint whose outcome was unknown.
+		if bytes.Compare(next.NextKey, next.Span.EndKey) > 0 || !bytes.Equal(task.subtask.NextKey, startKey) {
 			return false, errInputChanged
 		}
 		next.Counters.StaleEpochRejectionCount += staleEpochCount

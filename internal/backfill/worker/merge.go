@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -84,6 +85,10 @@ func (merge *merge) commitNextEntries(ctx context.Context) (err error) {
 		err = fill()
 	} else {
 		err = merge.worker.computeLimit.runLimited(ctx, fill)
+	}
+	if errors.Is(err, errDefect) && !bytes.Equal(span.StartKey, merge.window.span.StartKey) {
+		// The wrong entries may be among the committed ones, which another execution would not read again.
+		return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INTERNAL, "%s subtask %d: %v", queue.FormatKind(merge.kind), merge.id.subtaskID, err)
 	}
 	if err == nil {
 		err = merge.duplicates.ConfirmDuplicates(ctx, merge.worker.KV)
