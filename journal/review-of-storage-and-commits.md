@@ -53,3 +53,22 @@ All ran on one shared 32-core host, with a retention of 1 s or 2 s. None showed 
 | Runs emptied, halved, zeroed or with one zeroed page, while all stores were down | 4 unique builds of 300,000 rows |
 | Entries of the first key encoding, computed by 22dcf4d and by this version | 131,072 code points and 20,000 strings per collation |
 | Round trips of blocks with repeats, shared prefixes, NULLs and empty values | 150,000 blocks |
+
+## Third reading: the commit and read protocols
+
+Read line by line: `txn`; the requests, locks, retries, routes, streams and block scans of `kvclient`; the oracle and the timestamp batcher; apply,
+read and collection in `mvcc`; `timestampcache` and its callers in `multiraft`; the KV half of `dataservice`; schema leases; `gateway/forwarding`
+and the proxy sessions; and commit e1cc4f7. It found no loss of data and no wrong answer.
+
+| Finding | Outcome |
+|---|---|
+| A command that was repeated after the repair of a segment file lost the statistics of the lazy commits that it carried. Their garbage stayed until the range's next write. | Fixed: `TestCommandThatIsRepeatedAfterDamageCountsItsResolutions` |
+| Of several rollbacks in one command, the last and not the newest became the range's newest rollback timestamp, so a delayed prewrite could miss its marker. No gateway sends such a command, but a store accepts it. | Fixed: `TestEveryRollbackOfACommandRejectsItsDelayedPrewrite` |
+
+| Suspicion | Why it does not occur |
+|---|---|
+| A follower's read index leaves in the same `Ready` as a one-phase commit, before the timestamp cache knows that entry's index. | `processRaftOutput` appends the entries before it sends the messages. |
+| A delayed duplicate of an insert that reported 1062 succeeds after the row was deleted. | The failed insert counts as a read, so the deletion has a later timestamp and conflicts with the duplicate. |
+| A gateway that has lost its reader hold locks a key behind the sweep, and the commit record is collected before that lock is resolved. | The commit timestamp is taken after the lock, and is therefore above the sweep's safe point. |
+| gRPC sends a forwarded statement twice. | Retries are disabled. A transparent retry happens only for a stream that the server has not processed. |
+| A forwarded statement commits after its session's named lock has expired. | It can, as can any commit that was already submitted. `docs/sql.md` states that. |

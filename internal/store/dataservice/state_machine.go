@@ -24,7 +24,7 @@ type stateMachine struct {
 	service *Service
 }
 
-// Apply can repeat a command after a repair, because a command reads base before it writes.
+// Apply can repeat a command after a repair, because only its resolutions, which are idempotent, precede its reads of base.
 func (machine stateMachine) Apply(batch *pebble.Batch, state *pb.RangeState, command *pb.DataCommand) (*pb.RangeState, *pb.KVResponse, error) {
 	service := machine.service
 	next, response, err := service.engine.Apply(batch, state, command)
@@ -32,7 +32,7 @@ func (machine stateMachine) Apply(batch *pebble.Batch, state *pb.RangeState, com
 		ctx, cancel := service.runtime.WithTimeout(context.Background(), applyRepairTimeout)
 		defer cancel()
 		if service.repairFile(ctx, request) {
-			next, response, err = service.engine.Apply(batch, state, command)
+			next, response, err = service.engine.Apply(batch, next, command)
 		}
 	}
 	return next, response, markDamage(err)

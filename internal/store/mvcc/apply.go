@@ -18,6 +18,7 @@ import (
 
 // Apply applies a committed command through the indexed batch. A rejection is reported in the
 // response; an error is a local failure. Its effect on reads does not depend on local garbage collection.
+// After a *DamagedFileError the command may be repeated, with the same batch and the returned state.
 func (engine *Engine) Apply(batch *pebble.Batch, state *pb.RangeState, command *pb.DataCommand) (*pb.RangeState, *pb.KVResponse, error) {
 	response := &pb.KVResponse{}
 	switch command := command.Command.(type) {
@@ -40,14 +41,12 @@ func (engine *Engine) Apply(batch *pebble.Batch, state *pb.RangeState, command *
 	}
 	defer valueBufferPool.Put(writer.buffers)
 	defer writer.base.close()
-	if err := errors.Join(writer.applyCommand(command), finishCursor(cursor)); err != nil {
-		return nil, nil, err
-	}
+	err = errors.Join(writer.applyCommand(command), finishCursor(cursor))
 	if writer.added.UncollectedCount > 0 {
 		state = rangestate.Copy(state)
 		state.DeltaStatistics = rangestate.AddStatistics(state.DeltaStatistics, &writer.added)
 	}
-	return state, response, nil
+	return state, response, err
 }
 
 // commandWriter applies one transactional command. Its cursor does not see the command's own writes.
@@ -369,7 +368,7 @@ func (writer *commandWriter) rollBackKey(key []byte, startTimestamp uint64, isLo
 		}
 	}
 	addUncollected(&writer.added, startTimestamp)
-	writer.added.NewestRollbackTimestamp = startTimestamp
+	writer.added.NewestRollbackTimestamp = max(writer.added.NewestRollbackTimestamp, startTimestamp)
 	return writer.writeMarker(key, startTimestamp, markerRolledBack)
 }
 

@@ -98,3 +98,30 @@ func TestExtensionWithoutALockOnlyPostponesTheRollback(t *testing.T) {
 	}))
 	require.Equal(t, pb.TransactionState_TRANSACTION_STATE_ROLLED_BACK, delayed.TransactionStatus.State)
 }
+
+func TestEveryRollbackOfACommandRejectsItsDelayedPrewrite(t *testing.T) {
+	store, state, key := openMemoryStore(t), makeState(), makeRowKey(1)
+	command := makeResolve(&pb.ResolveRequest{StartTimestamp: 10, Keys: [][]byte{key}})
+	command.Resolutions = []*pb.ResolveRequest{{StartTimestamp: 20, Keys: [][]byte{key}}}
+	store.apply(&state, command)
+	delayed := store.apply(&state, makePrewrite(&pb.PrewriteRequest{StartTimestamp: 20, PrimaryKey: key, Mutations: []*pb.Mutation{{Key: key}}}))
+	require.Equal(t, pb.TransactionState_TRANSACTION_STATE_ROLLED_BACK, delayed.TransactionStatus.GetState())
+}
+
+func TestCommandThatIsRepeatedAfterDamageCountsItsResolutions(t *testing.T) {
+	store, state, lockedKey, insertedKey := openMemoryStore(t), makeState(), makeRowKey(1), makeRowKey(2)
+	store.apply(&state, makeIngest(&pb.Segment{Span: state.Range.Span, Timestamp: 1, FencingToken: 1, File: &pb.FileReference{Name: "missing"}}))
+	store.apply(&state, makePrewrite(&pb.PrewriteRequest{StartTimestamp: 10, PrimaryKey: lockedKey, Mutations: []*pb.Mutation{{Key: lockedKey}}}))
+	command := makePrewrite(&pb.PrewriteRequest{StartTimestamp: 20, PrimaryKey: insertedKey, Mutations: []*pb.Mutation{{Key: insertedKey, IsExpectedAbsent: true}}})
+	command.Resolutions = []*pb.ResolveRequest{{StartTimestamp: 10, CommitTimestamp: 11, Keys: [][]byte{lockedKey}}}
+	batch := store.database.NewIndexedBatch()
+	defer batch.Close()
+
+	state, _, err := store.engine.Apply(batch, state, command)
+	require.ErrorAs(t, err, new(*DamagedFileError))
+	require.NotNil(t, state)
+	state.Segments = nil
+	state, _, err = store.engine.Apply(batch, state, command)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, state.DeltaStatistics.GetUncollectedCount())
+}
