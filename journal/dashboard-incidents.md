@@ -23,5 +23,8 @@ Chromium, over HTTPS from another network namespace, against 27 processes on one
 | Then a zone's stores paused | 11 ranges are unavailable; 46% of statements fail; 58 statements are stalled, for up to 15 s |
 | Two meta nodes paused | The meta nodes do not answer; 100% of statements fail; 64 statements are stalled |
 
+On a second cluster of nine processes, `CREATE UNIQUE INDEX` on `customer_id` under 500 statements/s failed in its sample after 0.16 s, and no statement failed.
+A slow unique build that did reject every third statement turned the summary to "13% of statements fail" within 10 s, and the chart showed 79 failures of 236 per second.
+
 After a restart of the gateway, the events and the build's charts were still there. The screenshots showed one defect that no test had:
 without the meta nodes, every node was still listed as alive. Such a node is now `unknown`.

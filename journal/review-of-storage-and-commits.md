@@ -25,6 +25,9 @@ relying on its tests, and then ran workloads that those tests lack. It found no 
 A second reader covered `catalog/wait.go`, the retry loop of `kvclient`, `queue` without its status and forecast, and the owner's
 driver, planning, layout, combining, seal and rollback, with no finding. The owner's samples and estimates and the radix sort remain unread.
 
+A further pass at cbbd12a read the collection, compaction, patch files and scans of `store/mvcc`, all of `segment` and `packedrow`,
+the sweep and the migration. It had no finding.
+
 ## Suspicions that were wrong
 
 | Suspicion | Why it does not occur |

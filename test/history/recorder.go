@@ -1,8 +1,10 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strconv"
 	"sync"
@@ -10,7 +12,7 @@ import (
 	"time"
 )
 
-// Table is the table that `rangefill workload init` loads. The recorder must be its only writer.
+// Table is the table that `rangefill workload init` loads. The recorder must be the only writer of its rows.
 const Table = "shop.orders"
 
 const (
@@ -36,6 +38,8 @@ type Config struct {
 	// ClientCount clients each send one request per RequestInterval. Every fourth runs transactions.
 	ClientCount     int
 	RequestInterval time.Duration
+	// MaxRowID, unless it is 0, leaves the rows with greater ids to other writers.
+	MaxRowID int64
 	// IsIndexPublic reads the job queue linearizably.
 	IsIndexPublic func(ctx context.Context, index string) (bool, error)
 }
@@ -61,6 +65,7 @@ type Recorder struct {
 
 // Start reads the initial state of Table and starts the clients. ctx bounds only the start.
 func Start(ctx context.Context, config Config) (*Recorder, error) {
+	config.MaxRowID = cmp.Or(config.MaxRowID, math.MaxInt64)
 	recorder := &Recorder{config: config, startTime: time.Now()}
 	err := config.RunUntilSuccess(ctx, func(session *Session) (err error) {
 		if err := recorder.readBounds(ctx, session); err != nil {
@@ -154,7 +159,7 @@ func (recorder *Recorder) getWindowStart(window int64) int64 {
 
 func (recorder *Recorder) readBounds(ctx context.Context, session *Session) error {
 	for order, bound := range map[string]*int64{"ASC": &recorder.firstRowID, "DESC": &recorder.lastRowID} {
-		rows, err := session.Query(ctx, "SELECT * FROM "+Table+" ORDER BY id "+order+" LIMIT 1")
+		rows, err := session.Query(ctx, "SELECT * FROM "+Table+" WHERE id <= ? ORDER BY id "+order+" LIMIT 1", recorder.config.MaxRowID)
 		if err != nil {
 			return err
 		}
@@ -175,7 +180,7 @@ func (recorder *Recorder) readTable(ctx context.Context, session *Session) (vers
 		return nil, "", err
 	}
 	versions = map[int64]Version{}
-	if err := readVersions(ctx, session, versions, "id > ?", recorder.lastRowID); err != nil {
+	if err := readVersions(ctx, session, versions, "id > ? AND id <= ?", recorder.lastRowID, recorder.config.MaxRowID); err != nil {
 		return nil, "", err
 	}
 	for window := range int64(windowCount) {

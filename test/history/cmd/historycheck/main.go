@@ -1,7 +1,7 @@
 // Command historycheck runs the recorded workload against any cluster that holds shop.orders from
 // `rangefill workload init`, and checks the history and every replica. It injects no fault and
 // outlasts outages, so it suits faults applied from outside, such as power loss. It must be the
-// table's only writer. Exit status: 0 no violation, 1 violation or failure, 2 usage error.
+// only writer of its rows. Exit status: 0 no violation, 1 violation or failure, 2 usage error.
 package main
 
 import (
@@ -32,6 +32,7 @@ var (
 	seed            = flag.Uint64("seed", rand.Uint64(), "workload seed")
 	indexName       = flag.String("index", "idx_customer", "index on (customer_id, ...) to query; it need not exist yet")
 	expectedIndexes = flag.Int("expected-indexes", 0, "fail unless at least this many indexes are public at the end")
+	maxRowID        = flag.Int64("max-id", 0, "use only the rows with at most this id and skip the replica check, so that other clients may write the rest; 0 uses all rows")
 	outputPath      = flag.String("output", "", "file in which to save the history")
 	inputPath       = flag.String("input", "", "check this saved history instead of a cluster")
 )
@@ -77,6 +78,9 @@ func checkCluster() error {
 	if *duration > 0 {
 		historyErr = recordAndCheck(cluster)
 	}
+	if *maxRowID != 0 && *duration > 0 {
+		return historyErr
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), *recoveryTimeout)
 	defer cancel()
 	report, err := cluster.CheckReplicas(ctx, history.Table)
@@ -95,7 +99,8 @@ func recordAndCheck(cluster *history.Cluster) error {
 		return err
 	}
 	recorder, err := history.Start(startContext, history.Config{
-		Gateways: gateways, Seed: *seed, ClientCount: *clientCount, RequestInterval: *requestInterval, IsIndexPublic: cluster.IsIndexPublic,
+		Gateways: gateways, Seed: *seed, ClientCount: *clientCount, RequestInterval: *requestInterval, MaxRowID: *maxRowID,
+		IsIndexPublic: cluster.IsIndexPublic,
 	})
 	if err != nil {
 		return err
