@@ -76,3 +76,26 @@ joins no deadlock check. Such a cycle ends only by a timeout.
 
 The rules for quotients did give wrong answers. `x = (SELECT MAX(x) FROM d)` and `x IN (SELECT x FROM d)` matched no row, because only the subquery rounded its value.
 Both sides are now rounded, and the 19 such queries in `quotients.sql` agree with MySQL 8.4. Quotients that differ only beyond their scale are then equal, which in MySQL depends on the plan. A [later audit](promise-audit.md#failures) showed that this holds only for `IN`, and restored the digits elsewhere.
+
+## Third reading
+
+It covered `gateway/*.go`, `wire`, `forwarding`, `namedlock` and `sqlexec` except `createtable.go`, `altertable.go` and `showcolumns.go`, and of the dependencies
+only the grammar and the binder of `SET`. About 150 statements on session state then ran on MySQL 8.4 and on a cluster. Logins, cursors,
+forwarding and named locks had no fault. `testdata/session_state.sql` and `wire_test.go` keep the cases below.
+
+| Finding | Outcome |
+|---|---|
+| The binary protocol built a `FLOAT` from its text, which has six digits: 1234567 arrived as 1234570 | It sends the value's bits |
+| A connection described a newly prepared statement by the table of its first preparation | The description is a cached plan, with the same checks |
+| After `SET NAMES latin1`, input was taken for UTF-8 but results were converted | Input outside ASCII is error 1235 |
+| A client that logged in with `gbk` or a similar set escaped its literals by other rules than the parser's | The login is refused |
+| `SET NAMES` dropped `COLLATE`; `completion_type=CHAIN` committed what MySQL rolls back; five more variables were ignored | Applied; rejected |
+| A `READ ONLY` session could drop tables. `SET TRANSACTION READ WRITE` outlasted a query, and inside a transaction applied to the next one. `SET @@transaction_isolation` lasted for the session. | As in MySQL |
+| `RENAME TABLE` moved rows into a database without `INSERT` on it | Checked |
+| Quoted variables in `EXECUTE` and `INTO` were other variables; `@@last_insert_id` was 0; `ROW_COUNT()` survived `COMMIT`; a `DECIMAL` parameter could be NaN | Corrected |
+
+Left as they are: `FOR UPDATE` needs only `SELECT`, since it equals `FOR SHARE` here. `USER()` has the account's host. `SHOW WARNINGS` omits the last error.
+Any other character set in a handshake gives a `utf8mb4` session, and the session's variables and results say so. Command-line clients can name `latin1`
+merely because they have no locale, and following that would encode their UTF-8 twice.
+
+The port reservations of local clusters kept `/tmp` although their directory there belonged to another user; they now fall back to `TMPDIR`. That has no test.

@@ -173,8 +173,6 @@ func (connection *connection) closeSession() {
 	for statementID := range connection.handles {
 		connection.closeStatement(statementID)
 	}
-	// The descriptions of results were authorized for this session's account.
-	clear(connection.parsed)
 	connection.packetMemory.ReleaseAll()
 	if connection.session != nil {
 		connection.session.Close()

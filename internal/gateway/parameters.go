@@ -4,6 +4,7 @@ import (
 	"math"
 	"strconv"
 
+	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -43,6 +44,9 @@ func convertParameter(parameter wire.Parameter, collation sql.CollationID) (sql.
 	}
 	if parameter.Type == sqltypes.Decimal {
 		value, err := types.InternalDecimalType.ConvertToDecimal(parameter.Value)
+		if err == nil && value.Form != apd.Finite {
+			return nil, strconv.ErrRange
+		}
 		return expression.NewLiteral(value, types.InternalDecimalType), err
 	}
 	return expression.NewLiteral(parameter.Value, types.CreateLongText(collation)), nil

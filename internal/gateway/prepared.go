@@ -39,10 +39,6 @@ type parsedKey struct {
 type parsedStatement struct {
 	statement      *sqlparse.Statement
 	parameterCount int
-	// fields describes the result as of database. An execution sends the current description.
-	fields      []*query.Field
-	database    string
-	isDescribed bool
 }
 
 // statementHandle is the state of one statement id.
@@ -98,9 +94,9 @@ func (connection *connection) prepareStatement(text string) error {
 	}
 	handle := &statementHandle{key: parsedKey{text, connection.session.GetParserOptions()}, database: connection.session.GetCurrentDatabase()}
 	parsed, err := connection.parseStatement(handle.key)
-	if err == nil && (!parsed.isDescribed || parsed.database != handle.database) {
-		parsed.fields, err = connection.describeResult(parsed.statement)
-		parsed.database, parsed.isDescribed = handle.database, err == nil
+	var fields []*query.Field
+	if err == nil {
+		fields, err = connection.describeResult(parsed.statement)
 	}
 	if err == nil {
 		err = connection.retainedMemory.AddBytes(int64(handleBytes + len(text)))
@@ -112,7 +108,7 @@ func (connection *connection) prepareStatement(text string) error {
 		connection.lastStatementID++
 	}
 	handle.parameters.Count, connection.handles[connection.lastStatementID] = parsed.parameterCount, handle
-	connection.protocol.WritePrepared(connection.lastStatementID, parsed.parameterCount, parsed.fields, connection.getStatus(0))
+	connection.protocol.WritePrepared(connection.lastStatementID, parsed.parameterCount, fields, connection.getStatus(0))
 	return nil
 }
 

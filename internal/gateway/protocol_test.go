@@ -29,6 +29,7 @@ var protocolTests = map[string]func(*fixture){
 	"cursors":               testCursors,
 	"wire_commands":         testWireCommands,
 	"binary_values":         testBinaryValues,
+	"prepared_descriptions": testPreparedDescriptions,
 	"oversized_input":       testOversizedInput,
 	"account_logins":        testAccountLogins,
 	"logins":                testLogins,
@@ -57,6 +58,8 @@ func testLogins(fixture *fixture) {
 	} {
 		require.EqualValues(fixture, 1045, sqlclient.GetErrorNumber(fixture.openPool(0, adjust).PingContext(fixture.Context())), name)
 	}
+	withGBK := fixture.openPool(0, func(config *mysql.Config) { config.Collation = "gbk_chinese_ci" })
+	require.EqualValues(fixture, 1235, sqlclient.GetErrorNumber(withGBK.PingContext(fixture.Context())))
 	withoutTLS := fixture.openPool(0, func(config *mysql.Config) { config.TLS, config.TLSConfig = nil, "false" })
 	require.NoError(fixture, withoutTLS.PingContext(fixture.Context()))
 }

@@ -61,6 +61,10 @@ func (writer *resultWriter) WriteRow(ctx *sql.Context, row sql.Row) error {
 			encoder.AppendNull(index)
 			continue
 		}
+		if number, isFloat := row[index].(float32); isFloat && encoder.IsBinary && writer.fields[index].Type == query.Type_FLOAT32 {
+			encoder.AppendBinaryFloat(number)
+			continue
+		}
 		value, err := scalar.FormatResult(ctx, column.Type, writer.scratch[:0], row[index])
 		if err == nil && len(encoder.Payload)+value.Len() > flushBytes {
 			// The value is copied to the payload, and then to the output.

@@ -195,8 +195,25 @@ func testBinaryValues(fixture *fixture) {
 		`INSERT INTO t VALUES (-128, 65535, -8388608, 18446744073709551615, 0.5, -2.25, '2020-01-02', '2020-01-02 03:04:05',
 			'2020-01-02 03:04:05.006', '-100:02:03.000004', 2155, -1.5, '[1]')`, "INSERT INTO t (a) VALUES (1)")
 	require.Equal(fixture, fixture.query("SELECT * FROM t"), fixture.query("SELECT * FROM t WHERE a < ?", 9))
+	fixture.execute("UPDATE t SET e = 1234567 WHERE a = 1")
+	require.Equal(fixture, "1.234567e+06,1.234567e+06", fixture.query("SELECT MAX(e), COALESCE(MAX(e)) FROM t WHERE a = ?", 1))
 	// With its length, the value fills one frame exactly, which an empty frame must follow.
 	require.Len(fixture, fixture.query("SELECT REPEAT('x', 16777211)"), 16777211)
+}
+
+func testPreparedDescriptions(fixture *fixture) {
+	client := fixture.openRawSession()
+	for _, columnName := range []string{"old_name", "new_name"} {
+		fixture.execute("DROP TABLE IF EXISTS t", "CREATE TABLE t ("+columnName+" INT PRIMARY KEY)", "INSERT INTO t VALUES (1)")
+		for range 2 {
+			client.sendCommand(protocol.ComPrepare, "SELECT * FROM t")
+			require.Zero(fixture, getPacketError(client.readPacket()))
+			columns, _ := client.readUntilEOF()
+			require.Contains(fixture, string(columns[0]), columnName)
+		}
+	}
+	const decimalParameter = "\x00\x01\xf6\x00"
+	require.Equal(fixture, 1210, client.runCommand(protocol.ComStmtExecute, client.prepareStatement("INSERT INTO t VALUES (?)")+withoutCursor+decimalParameter+"\x03NaN"))
 }
 
 func testOversizedInput(fixture *fixture) {

@@ -19,10 +19,7 @@ func (session *Session) changeAccounts(ctx *sql.Context, statement *sqlparse.Sta
 	if err := checkAccountClauses(statement); err != nil {
 		return err
 	}
-	if session.transaction != nil && session.isReadOnly {
-		return errReadOnly
-	}
-	if err := session.commitTransaction(ctx); err != nil {
+	if err := session.commitBeforeChange(ctx); err != nil {
 		return err
 	}
 	return session.executor.accounts.applyChange(ctx, func(draft *mysql_db.MySQLDb) error {

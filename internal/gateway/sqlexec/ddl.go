@@ -27,10 +27,7 @@ func (session *Session) executeDDL(ctx *sql.Context, statement *sqlparse.Stateme
 	if hasPassword(statement.Tree) {
 		return session.changeAccounts(ctx, statement)
 	}
-	if session.transaction != nil && session.isReadOnly {
-		return errReadOnly
-	}
-	if err := session.commitTransaction(ctx); err != nil {
+	if err := session.commitBeforeChange(ctx); err != nil {
 		return err
 	}
 	err := session.changeSchema(ctx, statement)
@@ -101,7 +98,7 @@ func (session *Session) getAuthorizedTable(ctx *sql.Context, name ast.TableName,
 }
 
 func checkNotReserved(database string) error {
-	if slices.Contains(reservedDatabaseNames, strings.ToLower(database)) {
+	if slices.ContainsFunc(reservedDatabaseNames, func(name string) bool { return strings.EqualFold(name, strings.ToLower(database)) }) {
 		return sqlerror.NewNotSupported("changing the system database %s", database)
 	}
 	return nil
@@ -183,8 +180,9 @@ func (session *Session) renameTable(ctx *sql.Context, rename *ast.DDL) error {
 	}
 	_, alterError := session.checkTablePrivilege(ctx, rename.FromTables[0], ast.AuthType_ALTER)
 	database, createError := session.checkTablePrivilege(ctx, rename.ToTables[0], ast.AuthType_CREATE)
+	_, insertError := session.checkTablePrivilege(ctx, rename.ToTables[0], ast.AuthType_INSERT)
 	name := rename.ToTables[0].Name.String()
-	if err = cmp.Or(alterError, createError, checkIdentifier(name)); err == nil {
+	if err = cmp.Or(alterError, createError, insertError, checkIdentifier(name)); err == nil {
 		_, err = session.executor.cluster.Catalog.RenameTable(ctx, table, database, name)
 	}
 	return err

@@ -48,10 +48,13 @@ func (session *Session) prepareNamed(ctx *sql.Context, prepare *ast.Prepare) err
 		return ErrTooManyPreparedStatements
 	}
 	text := prepare.Expr
-	if name, isVariable := strings.CutPrefix(text, "@"); isVariable {
+	if name, isVariable := getUserVariableName(text); isVariable {
 		_, value, err := session.GetUserVariable(ctx, name)
 		if err != nil {
 			return err
+		}
+		if encoded, isBinary := value.([]byte); isBinary {
+			value = string(encoded)
 		}
 		text = fmt.Sprint(value)
 	}
@@ -87,8 +90,12 @@ func (session *Session) executeNamed(ctx *sql.Context, execute *ast.Execute, wri
 	}
 	defer session.EnterDatabase(statement.database)()
 	bindings := Bindings{}
-	for position, name := range execute.VarList {
-		valueType, value, err := session.GetUserVariable(ctx, strings.TrimPrefix(name, "@"))
+	for position, variable := range execute.VarList {
+		name, isUserVariable := getUserVariableName(variable)
+		if !isUserVariable {
+			return sqlerror.Syntax.New("EXECUTE ... USING %s: expected a user variable", variable)
+		}
+		valueType, value, err := session.GetUserVariable(ctx, name)
 		if err != nil {
 			return err
 		}

@@ -172,6 +172,19 @@ func (session *Session) getPlan(ctx *sql.Context, statement *sqlparse.Statement,
 	return bound, err
 }
 
+// getDescribingPlan returns a plan without parameter values. It is cached, because many drivers prepare before every execution.
+func (session *Session) getDescribingPlan(ctx *sql.Context, statement *sqlparse.Statement) (*query.Plan, error) {
+	key := planKey{statement, session.GetCurrentDatabase(), "description"}
+	if cached := session.plans[key]; cached != nil && session.statement.IsCurrent(ctx, cached.schema) {
+		return cached.plan, nil
+	}
+	bound, err := session.bindQuery(ctx, statement.Tree, nil)
+	if err == nil && statement.IsCacheable && len(statement.Text) <= maxCachedTextBytes && bound.GetReusableSchema() != nil {
+		session.storePlan(key, &cachedPlan{plan: bound, schema: bound.GetReusableSchema()})
+	}
+	return bound, err
+}
+
 func (cache *planCache) storePlan(key planKey, cached *cachedPlan) {
 	weight := planWeight + len(cached.parameters)
 	if cache.cacheWeight+weight > maxCacheWeight {

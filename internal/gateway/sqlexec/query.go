@@ -3,7 +3,6 @@ package sqlexec
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -118,7 +117,7 @@ func (session *Session) describeStatement(ctx *sql.Context, statement *sqlparse.
 		}
 		return plan.DescribePlanSchema, nil
 	case ast.SelectStatement, *ast.Insert, *ast.Update, *ast.Delete:
-		bound, err := session.bindQuery(ctx, tree, nil)
+		bound, err := session.getDescribingPlan(ctx, statement)
 		if selection, isQuery := tree.(ast.SelectStatement); err != nil || isQuery && selection.GetInto() != nil {
 			return nil, err
 		}
@@ -175,7 +174,7 @@ func selectIntoVariables(ctx *sql.Context, bound *query.Plan, variables ast.Vari
 	}
 	row, err := readSingleRow(ctx, bound)
 	for index := 0; index < len(row) && err == nil; index++ {
-		name, isUserVariable := strings.CutPrefix(variables[index].String(), "@")
+		name, isUserVariable := getUserVariableName(variables[index].String())
 		if !isUserVariable {
 			return result, sql.ErrUndeclaredVariable.New(name)
 		}

@@ -191,6 +191,9 @@ func (session *Session) Execute(parent context.Context, statement *sqlparse.Stat
 		if show, ok := statement.Tree.(*ast.Show); !ok || !strings.EqualFold(show.Type, "warnings") && !strings.EqualFold(show.Type, "errors") {
 			session.ClearWarnings()
 		}
+		if err := session.checkClientCharacterSet(statement.Text, bindings); err != nil {
+			return err
+		}
 		return session.dispatchStatement(ctx, statement, bindings, writer)
 	})
 }
@@ -219,7 +222,7 @@ func (session *Session) dispatchStatement(ctx *sql.Context, statement *sqlparse.
 		if err := session.executeCommand(ctx, statement); err != nil {
 			return err
 		}
-		return writer.WriteOK(types.OkResult{})
+		return session.finishCommand(writer)
 	}
 	return session.runInTransaction(ctx, kind, writer, func() (types.OkResult, error) {
 		if !kind.IsMetadataOnly {
@@ -233,11 +236,16 @@ func (session *Session) dispatchStatement(ctx *sql.Context, statement *sqlparse.
 	})
 }
 
+func (session *Session) finishCommand(writer ResultWriter) error {
+	session.GetLastQueryInfo().RowCount.Store(0)
+	return writer.WriteOK(types.OkResult{})
+}
+
 // executeCommand runs the statements that return no rows and no counts.
 func (session *Session) executeCommand(ctx *sql.Context, statement *sqlparse.Statement) error {
 	switch tree := statement.Tree.(type) {
 	case *ast.Begin:
-		return session.beginTransaction(ctx, tree, statement.Text)
+		return session.beginTransaction(ctx, tree, statement)
 	case *ast.Commit:
 		return session.commitTransaction(ctx)
 	case *ast.Rollback:

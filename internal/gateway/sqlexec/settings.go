@@ -24,6 +24,7 @@ type settings struct {
 	parserOptions                 ast.ParserOptions
 	collation                     sql.CollationID
 	resultCharacterSet            sql.CharacterSetID
+	clientCharacterSet            string
 	// selectLimit is sql_select_limit, or negative if that is not set.
 	selectLimit          int64
 	usesInvisibleIndexes bool
@@ -43,10 +44,12 @@ func (session *Session) loadSettings() {
 	executionMilliseconds, _ := executionTimeout.(int64)
 	session.settings = settings{
 		executionTimeout: time.Duration(executionMilliseconds) * time.Millisecond,
-		isAutocommit:     isEnabled(sql.AutoCommitSessionVar), isReadOnly: isEnabled("transaction_read_only") || isEnabled("tx_read_only"),
+		isAutocommit:     isEnabled(sql.AutoCommitSessionVar), isReadOnly: isEnabled(readOnlyVariables[0]),
 		idleTimeout: time.Duration(idleSeconds) * time.Second, parserOptions: sql.LoadSqlMode(&sql.Context{Session: session}).ParserOptions(),
 		collation: session.BaseSession.GetCollation(), resultCharacterSet: session.BaseSession.GetCharacterSetResults(),
 	}
+	clientCharacterSet, _ := session.GetSessionVariable(nil, "character_set_client")
+	session.settings.clientCharacterSet = strings.ToLower(fmt.Sprint(clientCharacterSet))
 	optimizerSwitch, _ := session.GetSessionVariable(nil, optimizerSwitchVariable)
 	session.settings.usesInvisibleIndexes = optimizerSwitch == invisibleIndexesFlag+"=on"
 	isolation, _ := session.GetSessionVariable(nil, isolationVariables[0])
@@ -77,10 +80,28 @@ func (session *Session) SetSessionVariable(ctx *sql.Context, name string, value 
 	if !strings.EqualFold(name, sql.AutoCommitSessionVar) {
 		session.clearPlans()
 	}
-	if slices.Contains(isolationVariables, strings.ToLower(name)) {
-		return cmp.Or(session.BaseSession.SetSessionVariable(ctx, isolationVariables[0], value), session.BaseSession.SetSessionVariable(ctx, isolationVariables[1], value))
+	if aliases := findAliases(name); aliases != nil {
+		return cmp.Or(session.BaseSession.SetSessionVariable(ctx, aliases[0], value), session.BaseSession.SetSessionVariable(ctx, aliases[1], value))
 	}
-	return session.BaseSession.SetSessionVariable(ctx, name, value)
+	if err := session.BaseSession.SetSessionVariable(ctx, name, value); err != nil {
+		return err
+	}
+	// The engine has normalized the value. After an error, the undo log restores the variable.
+	name = strings.ToLower(name)
+	if stored, _ := session.BaseSession.GetSessionVariable(ctx, name); slices.Contains(fixedVariables, name) && stored != getDefaultVariables()[name] {
+		return sqlerror.NewNotSupported("%s=%v; keep its default", name, value)
+	} else if insertID, isInteger := stored.(int64); isInteger && name == insertIDVariable {
+		session.GetLastQueryInfo().LastInsertId.Store(insertID)
+	}
+	return nil
+}
+
+// GetSessionVariable implements sql.Session.
+func (session *Session) GetSessionVariable(ctx *sql.Context, name string) (any, error) {
+	if strings.EqualFold(name, insertIDVariable) {
+		return session.GetLastQueryInfo().LastInsertId.Load(), nil
+	}
+	return session.BaseSession.GetSessionVariable(ctx, name)
 }
 
 // IsWritingWithoutIgnore implements scalar.WritingSession.

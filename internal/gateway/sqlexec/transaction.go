@@ -3,7 +3,6 @@ package sqlexec
 import (
 	"cmp"
 	"errors"
-	"strings"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -14,6 +13,7 @@ import (
 
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 const (
@@ -27,7 +27,7 @@ var retryCount = promauto.NewCounter(prometheus.CounterOpts{
 	Name: "rangefill_gateway_retries_total", Help: "Autocommit statements that ran again after a conflict or a schema change.",
 })
 
-func (session *Session) beginTransaction(ctx *sql.Context, begin *ast.Begin, text string) error {
+func (session *Session) beginTransaction(ctx *sql.Context, begin *ast.Begin, statement *sqlparse.Statement) error {
 	if err := session.commitTransaction(ctx); err != nil {
 		return err
 	}
@@ -37,7 +37,10 @@ func (session *Session) beginTransaction(ctx *sql.Context, begin *ast.Begin, tex
 		session.isReadOnly = begin.TransactionCharacteristic == ast.TxReadOnly
 	}
 	// The parser drops WITH CONSISTENT SNAPSHOT. Otherwise the first read takes the snapshot.
-	if strings.Contains(strings.ToUpper(text), "SNAPSHOT") {
+	for token := range sqlparse.ScanTokens(statement.Text, statement.ParserOptions) {
+		if token != ast.SNAPSHOT {
+			continue
+		}
 		started, err := session.transaction.Start(ctx)
 		if err != nil {
 			session.rollBackTransaction()
@@ -61,6 +64,15 @@ func (session *Session) takeReadOnlyMode() bool {
 		return *isReadOnly
 	}
 	return session.settings.isReadOnly
+}
+
+// commitBeforeChange prepares a change of the schema or the accounts, which is a transaction of its own.
+func (session *Session) commitBeforeChange(ctx *sql.Context) error {
+	if session.transaction != nil && session.isReadOnly || session.takeReadOnlyMode() {
+		return errReadOnly
+	}
+	session.nextIsolation = ""
+	return session.commitTransaction(ctx)
 }
 
 // commitTransaction ends the open transaction, if any, whatever it returns.
@@ -255,7 +267,7 @@ func (session *Session) tryAutocommit(ctx *sql.Context, transaction *sqltable.Tr
 	transaction.IsSerializable = session.isolation == serializable
 	result, err := session.runStatement(ctx, transaction, kind, run)
 	if transaction.IsStarted() {
-		session.nextIsolation = ""
+		session.nextIsolation, session.nextTransactionIsReadOnly = "", nil
 	}
 	if err != nil {
 		return result, transaction.Abort(err)

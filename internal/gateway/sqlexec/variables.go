@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -28,6 +29,7 @@ const (
 	snapshotIsolation  = "REPEATABLE-READ"
 	readCommitted      = "READ-COMMITTED"
 	serializable       = "SERIALIZABLE"
+	insertIDVariable   = "last_insert_id"
 	settingReadTimeout = 10 * time.Second
 	// idleTimeoutVariable has MariaDB's name and unit, seconds.
 	idleTimeoutVariable = "idle_transaction_timeout"
@@ -48,8 +50,24 @@ const (
 var ErrTooManyPreparedStatements = sqlerror.TooManyStatements.New(
 	"Can't create more than max_prepared_stmt_count statements on a connection (current value: %d)", MaxPreparedStatementCount)
 
-// isolationVariables are two names of one variable.
-var isolationVariables = []string{"transaction_isolation", "tx_isolation"}
+// Each of these lists the two names of one variable.
+var (
+	isolationVariables = []string{"transaction_isolation", "tx_isolation"}
+	readOnlyVariables  = []string{"transaction_read_only", "tx_read_only"}
+)
+
+// findAliases returns nil unless name is a characteristic of transactions.
+func findAliases(name string) []string {
+	for _, aliases := range [][]string{isolationVariables, readOnlyVariables} {
+		if slices.Contains(aliases, strings.ToLower(name)) {
+			return aliases
+		}
+	}
+	return nil
+}
+
+// fixedVariables change what statements do in MySQL. The engine would accept any value, and ignore it.
+var fixedVariables = []string{"completion_type", "insert_id", "sql_auto_is_null", "explicit_defaults_for_timestamp", "sql_require_primary_key", "default_collation_for_utf8mb4"}
 
 var isolationByClause = map[string]string{
 	ast.IsolationLevelReadCommitted: readCommitted, ast.IsolationLevelRepeatableRead: snapshotIsolation, ast.IsolationLevelSerializable: serializable,
@@ -112,12 +130,18 @@ func (session *Session) GetAllSessionVariables() map[string]any {
 
 // executeSet handles the cluster-wide setting and the variables that control transactions.
 func (session *Session) executeSet(ctx *sql.Context, statement *sqlparse.Statement, set *ast.Set, bindings Bindings, writer ResultWriter) error {
-	if isReadOnly, isolation := getNextTransactionMode(set); isReadOnly != nil || isolation != "" {
+	statement, nextTransactionVariables := restoreSetClauses(statement, set)
+	isReadOnly, isolation := getNextTransactionMode(set)
+	isSetTransaction := isReadOnly != nil || isolation != ""
+	if session.transaction != nil && (isSetTransaction || nextTransactionVariables != nil) {
+		return sqlerror.TransactionInProgress.New("Transaction characteristics can't be changed while a transaction is in progress")
+	}
+	if isSetTransaction {
 		session.nextTransactionIsReadOnly = cmp.Or(isReadOnly, session.nextTransactionIsReadOnly)
 		session.nextIsolation = cmp.Or(isolation, session.nextIsolation)
-		return writer.WriteOK(types.OkResult{})
+		return session.finishCommand(writer)
 	}
-	wasAutocommit := session.IsAutocommit()
+	previous := session.settings
 	err := session.runInTransaction(ctx, sqltable.StatementKind{}, discardingWriter{}, func() (types.OkResult, error) {
 		node, flags, err := session.planStatement(ctx, statement, bindings)
 		if err != nil {
@@ -130,13 +154,28 @@ func (session *Session) executeSet(ctx *sql.Context, statement *sqlparse.Stateme
 		}
 		return session.runPlan(ctx, node, flags, discardingWriter{})
 	})
-	if err == nil && !wasAutocommit && session.IsAutocommit() {
+	for _, name := range nextTransactionVariables {
+		if err == nil {
+			err = session.moveToNextTransaction(ctx, name, previous)
+		}
+	}
+	if err == nil && !previous.isAutocommit && session.IsAutocommit() {
 		err = session.commitTransaction(ctx)
 	}
 	if err != nil {
 		return err
 	}
-	return writer.WriteOK(types.OkResult{})
+	return session.finishCommand(writer)
+}
+
+// moveToNextTransaction applies the new value of a variable to one transaction, and restores its previous one.
+func (session *Session) moveToNextTransaction(ctx *sql.Context, name string, previous settings) error {
+	if slices.Contains(isolationVariables, name) {
+		session.nextIsolation = session.settings.isolation
+		return session.SetSessionVariable(ctx, name, previous.isolation)
+	}
+	session.nextTransactionIsReadOnly = new(session.settings.isReadOnly)
+	return session.SetSessionVariable(ctx, name, previous.isReadOnly)
 }
 
 // getNextTransactionMode recognizes SET TRANSACTION without a scope, which the engine would apply to

@@ -110,11 +110,7 @@ func (database *database) getTable(ctx *sql.Context, name string, options sqlpar
 		// The engine fails if a listed table has been dropped since.
 		schema, err = database.cluster.schemas.getSchema(listed.Table)
 	} else if statement.IsMetadataOnly || statement.listedTables != nil || options.IsIndexListing {
-		getTable := selectValue(statement.AllowsCachedSchema, database.cluster.Leases.GetTable, database.cluster.Catalog.GetTable)
-		var current catalog.Table
-		if current, err = getTable(ctx, database.Name(), name); err == nil {
-			schema, err = database.cluster.schemas.getSchema(current.Table)
-		}
+		schema, err = statement.getUnleasedSchema(ctx, database.Name(), name)
 	} else {
 		schema, err = statement.transaction.getSchema(ctx, database.Name(), name)
 	}

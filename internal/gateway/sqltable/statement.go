@@ -56,8 +56,22 @@ func (transaction *Transaction) NewStatement(kind StatementKind) *Statement {
 
 // IsCurrent reports whether schema is the version that the statement's transaction uses.
 func (statement *Statement) IsCurrent(ctx context.Context, schema *Schema) bool {
+	if statement.IsMetadataOnly {
+		current, err := statement.getUnleasedSchema(ctx, schema.Descriptor.Database, schema.Descriptor.Name)
+		return err == nil && current == schema
+	}
 	leased, err := statement.transaction.getSchema(ctx, schema.Descriptor.Database, schema.Descriptor.Name)
 	return err == nil && leased == schema
+}
+
+// getUnleasedSchema returns a version that serves only to describe the table.
+func (statement *Statement) getUnleasedSchema(ctx context.Context, database, name string) (*Schema, error) {
+	cluster := statement.transaction.cluster
+	current, err := selectValue(statement.AllowsCachedSchema, cluster.Leases.GetTable, cluster.Catalog.GetTable)(ctx, database, name)
+	if err != nil {
+		return nil, err
+	}
+	return cluster.schemas.getSchema(current.Table)
 }
 
 // GetStorageError returns the first error of the catalog or the stores. The engine wraps, and in

@@ -26,6 +26,10 @@ const (
 		mysql.CapabilityClientDeprecateEOF
 )
 
+// ambiguousCollationIDs are those of big5, sjis, gbk, cp932 and gb18030, in which a character can end
+// with the byte of a backslash. A client does not escape that byte, so a value could end its literal.
+var ambiguousCollationIDs = []uint64{1, 84, 13, 88, 28, 87, 95, 96, 248, 249, 250}
+
 // Login is a handshake response or a COM_CHANGE_USER.
 type Login struct {
 	User, Database string
@@ -52,7 +56,11 @@ func (conn *Conn) ReadLogin(ctx context.Context, serverVersion string, connectio
 		capabilities = uint32(decoder.ReadInteger(4))
 	}
 	conn.Capabilities = capabilities & serverCapabilities
-	decoder.ReadBytes(4 + 1 + 23) // The client's packet limit, its collation and a filler.
+	decoder.ReadBytes(4) // The client's packet limit.
+	if collationID := decoder.ReadInteger(1); slices.Contains(ambiguousCollationIDs, collationID) {
+		return login, sqlerror.NewNotSupported("a connection with collation_id=%d; use the character set utf8mb4", collationID)
+	}
+	decoder.ReadBytes(23) // A filler.
 	login.User = decoder.ReadNullTerminated()
 	if conn.HasCapability(mysql.CapabilityClientPluginAuthLenencClientData) {
 		login.response = slices.Clone(decoder.readLengthPrefixed())

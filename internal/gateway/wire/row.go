@@ -47,6 +47,11 @@ func (encoder *RowEncoder) AppendValue(columnType query.Type, text []byte) (err 
 	return err
 }
 
+// AppendBinaryFloat adds the value of the next column, a FLOAT, whose text has only six significant digits.
+func (encoder *RowEncoder) AppendBinaryFloat(value float32) {
+	encoder.Payload = appendInteger(encoder.Payload, uint64(math.Float32bits(value)), 4)
+}
+
 // getIntegerBytes returns the width of an integer type in the binary protocol.
 func getIntegerBytes(integerType query.Type) int {
 	switch integerType {

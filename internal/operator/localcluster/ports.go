@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -48,7 +49,8 @@ func formatAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
 func createReservationDirectory() (directory string, err error) {
 	for _, parentDirectory := range []string{"/tmp", os.TempDir()} {
 		directory = filepath.Join(parentDirectory, fmt.Sprintf("rangefill-ports-%d", os.Getuid()))
-		if err = os.MkdirAll(directory, 0o700); err == nil {
+		// Chmod fails for an existing directory of another user or of a read-only file system.
+		if err = cmp.Or(os.MkdirAll(directory, 0o700), os.Chmod(directory, 0o700)); err == nil {
 			break
 		}
 	}

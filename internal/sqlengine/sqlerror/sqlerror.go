@@ -87,6 +87,7 @@ const (
 	StatementTooDeep       Code = 1436
 	TooManyStatements      Code = 1461
 	AutoIncrementFailed    Code = 1467
+	TransactionInProgress  Code = 1568
 	ReadOnlyTransaction    Code = 1792
 	MalformedPacket        Code = 1835
 	QueryTimeout           Code = 3024
@@ -106,7 +107,7 @@ const (
 
 var sqlStates = map[Code]string{
 	TableExists: "42S01", UnknownTable: "42S02", NoSuchTable: "42S02", DuplicateColumn: "42S21",
-	DuplicateEntry: "23000", Conflict: "40001", Interrupted: "70100", ReadOnlyTransaction: "25006", ServerShutdown: "08S01",
+	DuplicateEntry: "23000", Conflict: "40001", Interrupted: "70100", TransactionInProgress: "25001", ReadOnlyTransaction: "25006", ServerShutdown: "08S01",
 	Syntax: "42000", NotSupported: "42000", UnknownKey: "42000", DuplicateKeyName: "42000", PrivilegeRequired: "42000",
 	TooManyConnections: "08004", BadHandshake: "08S01", UnknownCommand: "08S01", PacketTooLarge: "08S01",
 	AccessDenied: "28000", TableAccessDenied: "42000", TooManyStatements: "42000",
