@@ -27,6 +27,7 @@ import (
 	"rangefill/internal/store/dataservice"
 	"rangefill/internal/store/files"
 	"rangefill/internal/store/identity"
+	"rangefill/internal/store/inventory"
 	"rangefill/internal/store/raftlog"
 	"rangefill/internal/store/replica"
 )
@@ -171,7 +172,18 @@ func (store *storeNode) openAndServe(ctx context.Context) (err error) {
 	// A new database would delete the tables and the segments of one that has lost its manifest.
 	walNames, _ := fileSystem.List(fileSystem.PathJoin(store.directory, walDirectoryName))
 	pebbleOptions.ErrorIfNotExists = len(walNames) > 0
-	if store.db, err = store.Host.OpenDatabase(fileSystem.PathJoin(store.directory, "pebble"), pebbleOptions); err != nil {
+	databaseDirectory := fileSystem.PathJoin(store.directory, "pebble")
+	if err := fileSystem.MkdirAll(databaseDirectory, 0o700); err != nil {
+		return err
+	}
+	if pebbleOptions.Lock, err = pebble.LockDirectory(databaseDirectory, store.diskSpace); err != nil {
+		return fmt.Errorf("lock %s, which another process may be using: %w", databaseDirectory, err)
+	}
+	defer func() { err = errors.Join(err, pebbleOptions.Lock.Close()) }()
+	if err := inventory.VerifyAndTrack(databaseDirectory, pebbleOptions, raftlog.MakeWALRecordKey()); err != nil {
+		return store.makeOpenError(err)
+	}
+	if store.db, err = store.Host.OpenDatabase(databaseDirectory, pebbleOptions); err != nil {
 		return store.makeOpenError(err)
 	}
 	defer func() { err = errors.Join(err, store.db.Close()) }()

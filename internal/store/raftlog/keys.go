@@ -17,7 +17,6 @@ const (
 	// DroppedKeyspacePrefix starts one key per dropped keyspace.
 	DroppedKeyspacePrefix
 	walRecordPrefix
-	syncMarkerPrefix
 	ingestMarkerPrefix
 	ingestConfirmationPrefix
 )
@@ -69,12 +68,9 @@ func ReadMessage(reader pebble.Reader, key []byte, message interface{ UnmarshalV
 	return errors.Join(message.UnmarshalVT(value), closer.Close())
 }
 
-func makeWALRecordKey() []byte {
+// MakeWALRecordKey returns the key of the pb.WALRecord, which format version 2 lacks.
+func MakeWALRecordKey() []byte {
 	return []byte{walRecordPrefix}
-}
-
-func makeSyncMarkerKey(syncCount uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte{syncMarkerPrefix}, syncCount)
 }
 
 func makeEntryKey(rangeID, index uint64) []byte {

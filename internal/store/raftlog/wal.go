@@ -60,8 +60,7 @@ type WAL struct {
 	survivingFrames [][]byte
 
 	// recordMutex orders the writes of the record. It is acquired before mutex.
-	recordMutex    sync.Mutex
-	lastSyncMarker uint64
+	recordMutex sync.Mutex
 
 	mutex        sync.Mutex
 	record       *pb.WALRecord
@@ -96,7 +95,7 @@ type walFile struct {
 func OpenWAL(config WALConfig) (*WAL, error) {
 	config.MaxFileBytes = cmp.Or(config.MaxFileBytes, defaultMaxFileBytes)
 	wal := &WAL{config: config, record: &pb.WALRecord{}}
-	if err := ReadMessage(config.DB, makeWALRecordKey(), wal.record); err != nil {
+	if err := ReadMessage(config.DB, MakeWALRecordKey(), wal.record); err != nil {
 		return nil, fmt.Errorf("read the record of the write-ahead log: %w", err)
 	}
 	if err := wal.checkContinuity(); err != nil {
@@ -305,12 +304,7 @@ func (wal *WAL) writeRecord() (databaseSyncCount uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	batch := wal.config.DB.NewBatch()
-	defer func() { _ = batch.Close() }()
-	if err := errors.Join(batch.Set(makeWALRecordKey(), value, nil), wal.writeSyncMarker(batch, wal.record.DatabaseSyncCount)); err != nil {
-		return 0, err
-	}
-	return wal.record.DatabaseSyncCount, batch.Commit(pebble.NoSync)
+	return wal.record.DatabaseSyncCount, wal.config.DB.Set(MakeWALRecordKey(), value, pebble.NoSync)
 }
 
 // RecycleFile syncs the database, discards the entries of the retired file and makes it the spare.
