@@ -26,6 +26,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [raft-coalescing](raft-coalescing.md): the CPU cost of replication.
 - [range-changes](range-changes.md): the safety of merges, moves and snapshots.
 - [old-disks](old-disks.md): a replica that restarts from an old disk.
+- [pebble-inventory](pebble-inventory.md): detecting a lost or damaged file of Pebble.
 - [restart-proofs](restart-proofs.md): serving after a restart beside a dead peer.
 - [format-versions](format-versions.md): opening older data, and keeping versions apart.
 - [meta-membership](meta-membership.md): meta members with empty or old disks.

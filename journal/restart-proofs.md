@@ -53,9 +53,23 @@ locked a row in each of 20 ranges. The histories passed.
 | Power loss 5 s after the death | 0.83 |
 | Power loss 5 s before the death | 0.89 |
 
+## Two processes of one store
+
+Each proof assumed that the previous process had ended, and that no other was starting. The docs asked the operator to ensure that.
+Reading the start sequence for what happens otherwise gave five histories in which two processes count in different quorums.
+
+| History | Rule now | Test |
+|---|---|---|
+| A copy starts on the machine of a paused original, and has reached its counts. | The mapping of the record holds a `flock`. Without it there is no proof. | `TestSyncRecordOutlivesItsMappingButNotItsDataDirectory` |
+| Two copies of a cleanly stopped disk both register before either names itself. | The second registration is a compare-and-swap on the start sequence. | `TestOnlyOneOfTwoCopiesTakesOver` |
+| A refused process registers again under its own id, and a retry of that request finds it to be the last one. | It takes a new process id, and a process that has not taken over passes on only the recency that it found. | The same |
+| A peer withdraws its fence between the copy's two registrations, or before its event loop has seen the new start sequence. The copy relies on that fence. | Fence versions come from the second registration, and a released fence admits only batches to the latest process. | `TestReleasedFenceAdmitsOnlyBatchesToLatestProcess` |
+| A peer's connection still leads to the original, which counts the votes and acknowledgements that were meant for the copy. | A batch names its addressee's start sequence. | `TestSupersededProcessDropsBatchesToItsSuccessor` |
+
+A lease from meta would have been one rule instead of five, but it needs a bound on pauses, and it stops every store during an outage of meta.
+
 ## What is still assumed
 
-- A copy of Pebble's directory is consistent in itself. One that lacks the middle of Pebble's own log, but has its end, is not detected.
 - Shared memory is trusted without the check on meta. That is wrong only if the disk served on another machine, a
   copy of it returns to the first without a reboot, and all meta nodes are restored to the same moment.
 - A snapshot of a virtual machine with its memory is no restart, and no proof applies.

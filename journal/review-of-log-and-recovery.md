@@ -9,7 +9,7 @@ Pebble's own files, and never restore a second time after an operator has accept
 
 | Fault | Evidence before the fix | Rule now | Test |
 |---|---|---|---|
-| Pebble opens without an error after losing an older write-ahead log or the last record of its manifest. The applied index then covers missing rows, and every restart proof holds. | A row is missing after a deleted log, an emptied log, and one flipped bit in the record of a flush or an ingest (Pebble in memory). | Every sync and ingest leaves a marker (`raftlog/continuity.go`). A store with a gap does not start. | `TestLostPebbleWritesAreReported` |
+| Pebble opens without an error after losing an older write-ahead log or the last record of its manifest. The applied index then covers missing rows, and every restart proof holds. | A row is missing after a deleted log, an emptied log, and one flipped bit in the record of a flush or an ingest (Pebble in memory). | A store with a gap does not start. Markers in every sync showed it at first, and an [inventory](pebble-inventory.md) does now. | `TestNoDamageToOneFileLeavesUndetectedGap` |
 | Without its manifest marker, Pebble creates a new database and replays only the newest log into it. | A real store logged `is_proved_complete=true`, and stopped only because one record was missing. | Once the store's own log exists, the database must exist. | `TestStoreKeepsItsFilesIfPebbleLosesItsManifest` |
 | `accept-old-disk` lowered the recorded sequence, so the abandoned disk was admitted later, with a log that had diverged. | The replicas of one range held 2, 51 and 2 rows. | The accepted disk skips 2^32 sequences. | `TestOldStoreDirectoriesAreRefusedUntilAccepted` |
 | `accept-old-meta` skipped a fixed number of ids, so accepting one copy twice issued the same keyspace and range ids. | A new, empty table returned the 2 rows of a forgotten one. | Stores remember the id counters, and the skip starts from those. | `TestOldMetaDirectoriesAreRefusedUntilAccepted` |
@@ -71,10 +71,6 @@ The disk sequence needs no counter: meta admits a disk only at or above the sequ
 
 These come from reading, and have no test.
 
-- A lost Pebble file that held no sync leaves no gap in the markers. Syncs are at most 0.5 s apart. A marker in every
-  batch would close this at a cost to every write. A list of Pebble's logs would not, since it cannot tell a flushed log from a lost one.
-- A copy on the original's machine can have the shared-memory proof, so it serves before all peers know of it. Two copies that register
-  at the same moment have the same start sequence. Both cases last until meta answers a heartbeat.
 - A store that stays cut off from meta throughout a restore of meta and of a peer ignores that peer until it is restarted.
 - A meta member checks for a restored majority only when it starts, and only among the peers that have been admitted by then.
 - The disk that a restore has replaced is recognized by timestamps, so a clock that was set back hides it.

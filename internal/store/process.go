@@ -27,11 +27,15 @@ import (
 )
 
 // processHost is the Host of a real process.
-type processHost struct{ *node.Environment }
+type processHost struct {
+	*node.Environment
+	// syncRecords holds the mappings by store id, for a store that registers again.
+	syncRecords map[uint64]*identity.SyncRecord
+}
 
 // Run is Serve in a real process.
 func Run(ctx context.Context, environment *node.Environment, options Options) error {
-	host := processHost{environment}
+	host := processHost{environment, map[uint64]*identity.SyncRecord{}}
 	// The port is only tested here. Until the store serves, a refused connection makes clients
 	// fail over faster than an unanswered one.
 	listener, err := host.openListener(ctx)
@@ -64,11 +68,15 @@ func (processHost) OpenDatabase(directory string, options *pebble.Options) (*peb
 }
 
 func (host processHost) MapSyncRecord(clusterID string, storeID uint64) *identity.SyncRecord {
+	if record := host.syncRecords[storeID]; record != nil {
+		return record
+	}
 	record, err := identity.MapSyncRecord(host.Config.DataDirectory, clusterID, storeID)
 	if err != nil {
 		host.Logger.Warn("cannot use shared memory; after a crash the store may have to wait for all of its peers", slog.Any("error", err))
 		return new(identity.SyncRecord)
 	}
+	host.syncRecords[storeID] = record
 	return record
 }
 

@@ -119,7 +119,13 @@ func Serve(ctx context.Context, config Config) error {
 	for {
 		store := &storeNode{Config: config, runtime: config.Meta.Runtime, directory: config.FS.PathJoin(config.Node.DataDirectory, activeDirectoryName)}
 		err := store.openAndServe(ctx)
-		if errors.Is(err, errRefused) {
+		if errors.Is(err, errRefused) || errors.Is(err, identity.ErrSuperseded) {
+			// Another process may serve meanwhile, so the disk must not seem to name the last one.
+			// The delay lets that process report a higher disk sequence, which ends the contention.
+			config.Meta.RenewProcessID()
+			if concurrency.Sleep(ctx, store.runtime, registrationRetryInterval+heartbeatInterval) != nil {
+				return nil //nolint:nilerr // The end of ctx is an ordinary stop.
+			}
 			continue
 		}
 		if !errors.Is(err, identity.ErrRetired) {

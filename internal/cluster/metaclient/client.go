@@ -44,7 +44,7 @@ type Client struct {
 	members    *rpc.Failover
 	ctx        context.Context
 	cancel     context.CancelFunc
-	processID  uint64
+	processID  atomic.Uint64
 	clusterID  atomic.Pointer[string]
 	timestamps *timestampBatcher
 	stores     storeCache
@@ -55,7 +55,8 @@ type Client struct {
 
 // New returns a client that works until ctx ends, and needs no Close. It cannot list or change the meta nodes.
 func New(ctx context.Context, runtime concurrency.Runtime, kv metakv.Store, transport Transport) *Client {
-	client := &Client{Runtime: runtime, KV: kv, transport: transport, ctx: ctx, processID: runtime.Uint64()}
+	client := &Client{Runtime: runtime, KV: kv, transport: transport, ctx: ctx}
+	client.RenewProcessID()
 	client.stores.condition = concurrency.NewCondition(runtime)
 	return client
 }
@@ -136,12 +137,17 @@ func (client *Client) GetTimestamp(ctx context.Context) (uint64, error) {
 
 // GetProcessID returns the id under which RegisterStore registers this process.
 func (client *Client) GetProcessID() uint64 {
-	return client.processID
+	return client.processID.Load()
+}
+
+// RenewProcessID makes the later registrations and heartbeats count as those of a new process.
+func (client *Client) RenewProcessID() {
+	client.processID.Store(client.Runtime.Uint64())
 }
 
 // RegisterStore registers a starting store. It sets request.RegistrationId and request.ProcessId.
 func (client *Client) RegisterStore(ctx context.Context, request *pb.RegisterStoreRequest) (*pb.RegisterStoreResponse, error) {
-	request.RegistrationId, request.ProcessId = client.Runtime.Uint64(), client.processID
+	request.RegistrationId, request.ProcessId = client.Runtime.Uint64(), client.GetProcessID()
 	response, err := callLeader(ctx, client, 2*attemptTimeout, pb.MetaClient.RegisterStore, request)
 	if err == nil {
 		client.clusterID.Store(&response.ClusterId)
@@ -151,7 +157,7 @@ func (client *Client) RegisterStore(ctx context.Context, request *pb.RegisterSto
 
 // Heartbeat sends a store's heartbeat. It sets request.ClusterId and request.ProcessId.
 func (client *Client) Heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (*pb.HeartbeatResponse, error) {
-	request.ProcessId = client.processID
+	request.ProcessId = client.GetProcessID()
 	if clusterID := client.clusterID.Load(); clusterID != nil {
 		request.ClusterId = *clusterID
 	}

@@ -48,15 +48,25 @@ func (registry *Registry) assessRecency(current record, request *pb.RegisterStor
 	if registry.config.Baseline.isBelow(current.ID, registry.sequences[current.ID]) {
 		recency = pb.DiskRecency_DISK_RECENCY_LAST_OBSERVED
 	}
-	switch request.DiskProcessId {
-	case 0:
-	case current.ProcessID:
-		return recency
-	case current.DiskProcessID:
-		// The last process to register has not served.
+	// The two ids differ while the last process to register has not taken the store over.
+	if request.DiskProcessId != 0 && (request.DiskProcessId == current.ProcessID || request.DiskProcessId == current.DiskProcessID) {
 		return min(recency, current.DiskRecency)
 	}
 	return pb.DiskRecency_DISK_RECENCY_UNKNOWN
+}
+
+// takeOver is a compare-and-swap on the start sequence. Of the processes that have evaluated their
+// restart proofs against one predecessor, only the first serves. It accepts a duplicate of that request.
+func (record *record) takeOver(request *pb.RegisterStoreRequest) (isAccepted bool) {
+	if record.DiskProcessID == request.ProcessId {
+		// Unless it is a duplicate, the request was delayed until a successor had registered the process's disk.
+		return record.ProcessID == request.ProcessId && record.StartSequence == request.DiskSequence
+	}
+	if record.StartSequence != request.PreviousStartSequence || request.DiskSequence <= record.StartSequence {
+		return false
+	}
+	record.StartSequence, record.DiskProcessID, record.DiskRecency = request.DiskSequence, request.ProcessId, pb.DiskRecency_DISK_RECENCY_LAST_OBSERVED
+	return true
 }
 
 // persistHeartbeat returns once etcd has the store's recorded sequence, and withdrawalSequence as the

@@ -16,6 +16,7 @@ func TestDiskIsLastUntilAnotherProcessCanHaveServed(t *testing.T) {
 	registerDisk := func(processID, diskProcessID, diskSequence uint64) pb.DiskRecency {
 		request := makeEmptyRequest(processID)
 		request.StoreId, request.ClusterId, request.DiskProcessId, request.DiskSequence = 1, registry.clusterID, diskProcessID, diskSequence
+		request.PreviousStartSequence = registry.ListStores()[0].StartSequence
 		return registerStore(t, registry, request).DiskRecency
 	}
 	registerStore(t, registry, makeEmptyRequest(1))
@@ -40,7 +41,32 @@ func TestStartSequenceRisesWithEachProcess(t *testing.T) {
 	for index, diskSequence := range []uint64{1, 50, 51} {
 		registry, request := loadRegistry(t, store), makeEmptyRequest(uint64(index+1))
 		request.StoreId, request.ClusterId, request.DiskSequence, request.DiskProcessId = 1, registry.clusterID, diskSequence, request.ProcessId
+		request.PreviousStartSequence = registry.ListStores()[0].StartSequence
 		require.Equal(t, map[uint64]uint64{1: diskSequence}, registerStore(t, registry, request).StartSequences)
 		require.Equal(t, diskSequence, loadRegistry(t, store).ListStores()[0].StartSequence)
 	}
+}
+
+// Processes 2 and 3 start on copies of the disk that process 1 has left at sequence 5.
+func TestOnlyOneOfTwoCopiesTakesOver(t *testing.T) {
+	registry := loadRegistry(t, metakvtest.NewMemory(concurrency.System))
+	registerDisk := func(processID, diskProcessID, diskSequence, previousStartSequence uint64) *pb.RegisterStoreResponse {
+		request := makeEmptyRequest(processID)
+		request.StoreId, request.ClusterId, request.DiskProcessId = 1, registry.clusterID, diskProcessID
+		request.DiskSequence, request.PreviousStartSequence = diskSequence, previousStartSequence
+		return registerStore(t, registry, request)
+	}
+	registerStore(t, registry, makeEmptyRequest(1))
+	registerDisk(1, 1, 1, 0)
+	for _, processID := range []uint64{2, 3} {
+		require.Equal(t, pb.DiskRecency_DISK_RECENCY_LAST_OBSERVED, registerDisk(processID, 1, 5, 0).DiskRecency)
+	}
+	require.False(t, registerDisk(2, 2, 6, 1).IsSuperseded)
+	require.True(t, registerDisk(3, 3, 6, 1).IsSuperseded)
+	require.False(t, registerDisk(2, 2, 6, 1).IsSuperseded, "a duplicate")
+
+	require.Equal(t, pb.DiskRecency_DISK_RECENCY_UNKNOWN, registerDisk(4, 3, 6, 0).DiskRecency)
+	require.Equal(t, pb.DiskRecency_DISK_RECENCY_UNKNOWN, registerDisk(5, 4, 7, 0).DiskRecency, "process 4 has not taken over")
+	require.True(t, registerDisk(4, 4, 7, 6).IsSuperseded, "a delayed request")
+	require.Equal(t, uint64(8), registerDisk(5, 5, 8, 6).StartSequences[1])
 }

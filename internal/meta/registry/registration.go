@@ -131,12 +131,13 @@ func (registry *Registry) planRestart(request *pb.RegisterStoreRequest, response
 		return nil, err
 	}
 	next := state.record
-	// A delayed copy of a process's first request must not make the previous process the last one again.
-	if request.ProcessId != next.DiskProcessID || request.DiskProcessId == request.ProcessId {
-		next.DiskProcessID, next.DiskRecency = request.DiskProcessId, registry.assessRecency(next, request)
-	}
 	if request.DiskProcessId == request.ProcessId {
-		next.StartSequence = max(next.StartSequence, request.DiskSequence)
+		if response.IsSuperseded = !next.takeOver(request); response.IsSuperseded {
+			return nil, nil
+		}
+	} else if request.ProcessId != next.DiskProcessID {
+		// A delayed copy of a process's first request must not make the previous process the last one again.
+		next.DiskProcessID, next.DiskRecency = request.DiskProcessId, registry.assessRecency(next, request)
 	}
 	response.StartSequences = map[uint64]uint64{}
 	for _, address := range registry.addresses {

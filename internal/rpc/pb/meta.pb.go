@@ -304,8 +304,11 @@ type RegisterStoreRequest struct {
 	MetaPosition   *MetaPosition `protobuf:"bytes,9,opt,name=meta_position,json=metaPosition,proto3" json:"meta_position,omitempty"`
 	// The process that has last written the disk's identity. 0 = unknown.
 	DiskProcessId uint64 `protobuf:"fixed64,10,opt,name=disk_process_id,json=diskProcessId,proto3" json:"disk_process_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A request whose disk names its own process takes the store over. It succeeds only if the store's
+	// start sequence is still this one, which the process's first registration returned.
+	PreviousStartSequence uint64 `protobuf:"varint,11,opt,name=previous_start_sequence,json=previousStartSequence,proto3" json:"previous_start_sequence,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RegisterStoreRequest) Reset() {
@@ -408,6 +411,13 @@ func (x *RegisterStoreRequest) GetDiskProcessId() uint64 {
 	return 0
 }
 
+func (x *RegisterStoreRequest) GetPreviousStartSequence() uint64 {
+	if x != nil {
+		return x.PreviousStartSequence
+	}
+	return 0
+}
+
 type RegisterStoreResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StoreId uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
@@ -425,8 +435,10 @@ type RegisterStoreResponse struct {
 	MinDiskSequence uint64 `protobuf:"varint,8,opt,name=min_disk_sequence,json=minDiskSequence,proto3" json:"min_disk_sequence,omitempty"`
 	// The StoreAddress.start_sequence of each store, by id.
 	StartSequences map[uint64]uint64 `protobuf:"bytes,9,rep,name=start_sequences,json=startSequences,proto3" json:"start_sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Another process has taken the store over first. The store must start again under a new process id.
+	IsSuperseded  bool `protobuf:"varint,10,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegisterStoreResponse) Reset() {
@@ -520,6 +532,13 @@ func (x *RegisterStoreResponse) GetStartSequences() map[uint64]uint64 {
 		return x.StartSequences
 	}
 	return nil
+}
+
+func (x *RegisterStoreResponse) GetIsSuperseded() bool {
+	if x != nil {
+		return x.IsSuperseded
+	}
+	return false
 }
 
 type RangeReport struct {
@@ -1904,7 +1923,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x0ffirst_timestamp\x18\x01 \x01(\x04R\x0efirstTimestamp\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\x04R\trequestId\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05error\"\xe5\x02\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\"\x9d\x03\n" +
 	"\x14RegisterStoreRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1918,7 +1937,8 @@ const file_meta_proto_rawDesc = "" +
 	"process_id\x18\b \x01(\x04R\tprocessId\x12<\n" +
 	"\rmeta_position\x18\t \x01(\v2\x17.rangefill.MetaPositionR\fmetaPosition\x12&\n" +
 	"\x0fdisk_process_id\x18\n" +
-	" \x01(\x06R\rdiskProcessId\"\x98\x04\n" +
+	" \x01(\x06R\rdiskProcessId\x126\n" +
+	"\x17previous_start_sequence\x18\v \x01(\x04R\x15previousStartSequence\"\xbd\x04\n" +
 	"\x15RegisterStoreResponse\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1d\n" +
 	"\n" +
@@ -1930,7 +1950,9 @@ const file_meta_proto_rawDesc = "" +
 	"\fdisk_recency\x18\x06 \x01(\x0e2\x16.rangefill.DiskRecencyR\vdiskRecency\x12E\n" +
 	"\x12min_fence_versions\x18\a \x03(\v2\x17.rangefill.FenceVersionR\x10minFenceVersions\x12*\n" +
 	"\x11min_disk_sequence\x18\b \x01(\x04R\x0fminDiskSequence\x12]\n" +
-	"\x0fstart_sequences\x18\t \x03(\v24.rangefill.RegisterStoreResponse.StartSequencesEntryR\x0estartSequences\x1aA\n" +
+	"\x0fstart_sequences\x18\t \x03(\v24.rangefill.RegisterStoreResponse.StartSequencesEntryR\x0estartSequences\x12#\n" +
+	"\ris_superseded\x18\n" +
+	" \x01(\bR\fisSuperseded\x1aA\n" +
 	"\x13StartSequencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8a\x01\n" +

@@ -116,6 +116,7 @@ func (m *RegisterStoreRequest) CloneVT() *RegisterStoreRequest {
 	r.ProcessId = m.ProcessId
 	r.MetaPosition = m.MetaPosition.CloneVT()
 	r.DiskProcessId = m.DiskProcessId
+	r.PreviousStartSequence = m.PreviousStartSequence
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -139,6 +140,7 @@ func (m *RegisterStoreResponse) CloneVT() *RegisterStoreResponse {
 	r.MetaPosition = m.MetaPosition.CloneVT()
 	r.DiskRecency = m.DiskRecency
 	r.MinDiskSequence = m.MinDiskSequence
+	r.IsSuperseded = m.IsSuperseded
 	if rhs := m.MinFenceVersions; rhs != nil {
 		tmpContainer := make([]*FenceVersion, len(rhs))
 		for k, v := range rhs {
@@ -784,6 +786,9 @@ func (this *RegisterStoreRequest) EqualVT(that *RegisterStoreRequest) bool {
 	if this.DiskProcessId != that.DiskProcessId {
 		return false
 	}
+	if this.PreviousStartSequence != that.PreviousStartSequence {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -849,6 +854,9 @@ func (this *RegisterStoreResponse) EqualVT(that *RegisterStoreResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IsSuperseded != that.IsSuperseded {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1811,6 +1819,11 @@ func (m *RegisterStoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PreviousStartSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousStartSequence))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.DiskProcessId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DiskProcessId))
@@ -1907,6 +1920,16 @@ func (m *RegisterStoreResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSuperseded {
+		i--
+		if m.IsSuperseded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.StartSequences) > 0 {
 		for k := range m.StartSequences {
@@ -3447,6 +3470,9 @@ func (m *RegisterStoreRequest) SizeVT() (n int) {
 	if m.DiskProcessId != 0 {
 		n += 9
 	}
+	if m.PreviousStartSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousStartSequence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3494,6 +3520,9 @@ func (m *RegisterStoreResponse) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.IsSuperseded {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4759,6 +4788,25 @@ func (m *RegisterStoreRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DiskProcessId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousStartSequence", wireType)
+			}
+			m.PreviousStartSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousStartSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5120,6 +5168,26 @@ func (m *RegisterStoreResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StartSequences[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSuperseded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSuperseded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -107,8 +107,10 @@ type RaftBatch struct {
 	SyncMicroseconds uint64 `protobuf:"varint,11,opt,name=sync_microseconds,json=syncMicroseconds,proto3" json:"sync_microseconds,omitempty"`
 	// The sender's StoreAddress.start_sequence.
 	StartSequence uint64 `protobuf:"varint,12,opt,name=start_sequence,json=startSequence,proto3" json:"start_sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The highest start sequence of the addressee that the sender knows. An earlier process drops the batch.
+	AddresseeStartSequence uint64 `protobuf:"varint,13,opt,name=addressee_start_sequence,json=addresseeStartSequence,proto3" json:"addressee_start_sequence,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *RaftBatch) Reset() {
@@ -221,6 +223,13 @@ func (x *RaftBatch) GetSyncMicroseconds() uint64 {
 func (x *RaftBatch) GetStartSequence() uint64 {
 	if x != nil {
 		return x.StartSequence
+	}
+	return 0
+}
+
+func (x *RaftBatch) GetAddresseeStartSequence() uint64 {
+	if x != nil {
+		return x.AddresseeStartSequence
 	}
 	return 0
 }
@@ -1980,7 +1989,7 @@ var File_replication_proto protoreflect.FileDescriptor
 
 const file_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x11replication.proto\x12\trangefill\x1a\vadmin.proto\x1a\fcommon.proto\x1a\vstate.proto\"\xd3\x03\n" +
+	"\x11replication.proto\x12\trangefill\x1a\vadmin.proto\x1a\fcommon.proto\x1a\vstate.proto\"\x8d\x04\n" +
 	"\tRaftBatch\x12\"\n" +
 	"\rfrom_store_id\x18\x01 \x01(\x04R\vfromStoreId\x12\x1e\n" +
 	"\vto_store_id\x18\x02 \x01(\x04R\ttoStoreId\x12\x1d\n" +
@@ -1997,7 +2006,8 @@ const file_replication_proto_rawDesc = "" +
 	" \x01(\bR\n" +
 	"isDiskFull\x12+\n" +
 	"\x11sync_microseconds\x18\v \x01(\x04R\x10syncMicroseconds\x12%\n" +
-	"\x0estart_sequence\x18\f \x01(\x04R\rstartSequence\"\xf3\x04\n" +
+	"\x0estart_sequence\x18\f \x01(\x04R\rstartSequence\x128\n" +
+	"\x18addressee_start_sequence\x18\r \x01(\x04R\x16addresseeStartSequence\"\xf3\x04\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +

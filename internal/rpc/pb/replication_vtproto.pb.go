@@ -34,6 +34,7 @@ func (m *RaftBatch) CloneVT() *RaftBatch {
 	r.IsDiskFull = m.IsDiskFull
 	r.SyncMicroseconds = m.SyncMicroseconds
 	r.StartSequence = m.StartSequence
+	r.AddresseeStartSequence = m.AddresseeStartSequence
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*RaftMessage, len(rhs))
 		for k, v := range rhs {
@@ -721,6 +722,9 @@ func (this *RaftBatch) EqualVT(that *RaftBatch) bool {
 		return false
 	}
 	if this.StartSequence != that.StartSequence {
+		return false
+	}
+	if this.AddresseeStartSequence != that.AddresseeStartSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1739,6 +1743,11 @@ func (m *RaftBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AddresseeStartSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AddresseeStartSequence))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.StartSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartSequence))
@@ -3428,6 +3437,9 @@ func (m *RaftBatch) SizeVT() (n int) {
 	if m.StartSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartSequence))
 	}
+	if m.AddresseeStartSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AddresseeStartSequence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4394,6 +4406,25 @@ func (m *RaftBatch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StartSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddresseeStartSequence", wireType)
+			}
+			m.AddresseeStartSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AddresseeStartSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -41,6 +41,8 @@ type fence struct {
 	echoedTick *uint64
 	// minBlockUptime is minSilence after the last message from the peer.
 	minBlockUptime time.Duration
+	// minStartSequence is the peer's start sequence in meta's store list, until a batch has named it.
+	minStartSequence uint64
 }
 
 // newFences blocks the peers that the disk lists. Unless areValid, it withdraws their fences.
@@ -71,7 +73,12 @@ func (fences *Fences) AdmitBatch(batch *pb.RaftBatch) bool {
 		*peer.echoedTick, peer.minBlockUptime = batch.EchoedTick, fences.runtime.GetUptime()+minSilence
 		fences.withdrawFence(peer)
 	}
-	return !peer.isBlocked || faults.IsDisabled(faults.PeerFence)
+	// A new process of the peer may rely on the fence instead of asking this store. Until replication
+	// knows of that process, its batches could form a quorum with the previous one.
+	if batch.AddresseeStartSequence >= peer.minStartSequence {
+		peer.minStartSequence = 0
+	}
+	return !peer.isBlocked && peer.minStartSequence == 0 || faults.IsDisabled(faults.PeerFence)
 }
 
 func (fences *Fences) withdrawFence(peer *fence) {
@@ -89,6 +96,9 @@ func (fences *Fences) updateStores(ownStoreID uint64, stores []*pb.StoreAddress)
 		isDead := !store.IsAlive && !store.IsLossAccepted && store.StoreId != ownStoreID
 		if peer := fences.peers[store.StoreId]; peer != nil {
 			peer.isDeadInMeta = isDead
+			if peer.isBlocked {
+				peer.minStartSequence = store.StartSequence
+			}
 		} else if isDead {
 			fences.peers[store.StoreId] = &fence{isDeadInMeta: true}
 		}
@@ -96,7 +106,7 @@ func (fences *Fences) updateStores(ownStoreID uint64, stores []*pb.StoreAddress)
 	for storeID, peer := range fences.peers {
 		if !peer.isDeadInMeta && peer.isBlocked {
 			fences.withdrawFence(peer)
-		} else if !peer.isDeadInMeta {
+		} else if !peer.isDeadInMeta && peer.minStartSequence == 0 {
 			delete(fences.peers, storeID)
 		}
 	}

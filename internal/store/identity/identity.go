@@ -9,6 +9,7 @@
 //   - A disk serves only after meta has accepted its sequence number. A reported number is durable.
 //   - A proof covers only the previous process. What earlier ones may have forgotten is recorded in
 //     each replica's log, which must be durable before this process offers a proof of its own.
+//   - A process serves only if no other has taken the store over since it evaluated its proofs.
 //   - No proof depends on a clock.
 package identity
 
@@ -29,9 +30,13 @@ import (
 // ErrRetired means that no range needs the disk any more.
 var ErrRetired = errors.New("the store is retired")
 
+// ErrSuperseded means that another process has taken the store over, on a copy of the disk.
+var ErrSuperseded = errors.New("another process has registered a copy of the disk")
+
 // Config holds the dependencies of an Identity.
 type Config struct {
-	Runtime   concurrency.Runtime
+	Runtime concurrency.Runtime
+	// ProcessID must differ from that of every earlier Open of the disk.
 	ProcessID uint64
 	// WAL configures the write-ahead log that Open opens. Its DB holds the identity.
 	WAL raftlog.WALConfig
@@ -64,7 +69,8 @@ type Identity struct {
 	writeStartUptime atomic.Pointer[time.Duration]
 }
 
-// Open reads the write-ahead log, registers the disk and evaluates the proofs. It may return ErrRetired.
+// Open reads the write-ahead log, registers the disk and evaluates the proofs. It may return
+// ErrRetired or ErrSuperseded.
 func Open(ctx context.Context, config Config) (_ *Identity, err error) {
 	identity, stored := &Identity{config: config}, &pb.StoreIdentity{}
 	if err := raftlog.ReadMessage(config.WAL.DB, raftlog.MakeIdentityKey(), stored); err != nil {
@@ -74,25 +80,23 @@ func Open(ctx context.Context, config Config) (_ *Identity, err error) {
 	if identity.WAL, err = raftlog.OpenWAL(config.WAL); err != nil {
 		return nil, err
 	}
-	response, err := identity.registerDisk(ctx, stored)
+	response, err := identity.registerDisk(ctx, stored, 0)
 	if err != nil {
 		return nil, err
 	}
 	identity.StoreID, identity.clusterID = response.StoreId, response.ClusterId
 	identity.syncRecord = config.MapSyncRecord(response.ClusterId, response.StoreId)
 	identity.Proof = findProof(stored, response.DiskRecency, identity.WAL, identity.syncRecord)
-	if response.DiskRecency == pb.DiskRecency_DISK_RECENCY_LAST_OBSERVED {
-		identity.Proof.MinFenceVersions = response.MinFenceVersions
-	}
 	identity.Fences = newFences(config.Runtime, stored.FencedStoreIds, len(identity.Proof.FencedStoreIDs) > 0)
 	identity.durableSequence.Store(max(stored.DiskSequence, response.MinDiskSequence))
 	identity.metaPosition.Store(response.MetaPosition)
-	return identity, identity.takeOverDisk(ctx, stored.ProcessId)
+	return identity, identity.takeOverDisk(ctx, stored.ProcessId, response)
 }
 
-func (identity *Identity) registerDisk(ctx context.Context, stored *pb.StoreIdentity) (*pb.RegisterStoreResponse, error) {
+func (identity *Identity) registerDisk(ctx context.Context, stored *pb.StoreIdentity, previousStartSequence uint64) (*pb.RegisterStoreResponse, error) {
 	response, err := identity.config.Register(ctx, &pb.RegisterStoreRequest{
-		StoreId: stored.StoreId, ClusterId: stored.ClusterId, DiskSequence: stored.DiskSequence, MetaPosition: stored.MetaPosition, DiskProcessId: stored.ProcessId,
+		StoreId: stored.StoreId, ClusterId: stored.ClusterId, DiskSequence: stored.DiskSequence, MetaPosition: stored.MetaPosition,
+		DiskProcessId: stored.ProcessId, PreviousStartSequence: previousStartSequence,
 	})
 	if err != nil {
 		return nil, errors.Join(ctx.Err(), fmt.Errorf("register with meta: %w", err))
@@ -100,12 +104,15 @@ func (identity *Identity) registerDisk(ctx context.Context, stored *pb.StoreIden
 	if response.IsRetired {
 		return nil, ErrRetired
 	}
+	if response.IsSuperseded {
+		return nil, ErrSuperseded
+	}
 	return response, nil
 }
 
 // takeOverDisk names this process on the disk. Until that is synced, meta and the sync record accept
 // either name, so a crash during the start loses no proof. Afterwards both reject the previous one.
-func (identity *Identity) takeOverDisk(ctx context.Context, previousProcessID uint64) error {
+func (identity *Identity) takeOverDisk(ctx context.Context, previousProcessID uint64, firstResponse *pb.RegisterStoreResponse) error {
 	if identity.Proof.IsStateComplete {
 		identity.takeOverSyncRecord(previousProcessID)
 	}
@@ -116,7 +123,11 @@ func (identity *Identity) takeOverDisk(ctx context.Context, previousProcessID ui
 	response, err := identity.registerDisk(ctx, &pb.StoreIdentity{
 		StoreId: identity.StoreID, ClusterId: identity.clusterID, DiskSequence: identity.durableSequence.Load(),
 		MetaPosition: identity.metaPosition.Load(), ProcessId: identity.config.ProcessID,
-	})
+	}, firstResponse.StartSequences[identity.StoreID])
+	// A peer that withdraws its fence after this registration learns the new start sequence as it does so.
+	if firstResponse.DiskRecency == pb.DiskRecency_DISK_RECENCY_LAST_OBSERVED {
+		identity.Proof.MinFenceVersions = response.GetMinFenceVersions()
+	}
 	identity.StartSequences = response.GetStartSequences()
 	return err
 }
@@ -207,10 +218,10 @@ func (identity *Identity) MakeHeartbeat() *pb.HeartbeatRequest {
 // ApplyHeartbeat takes the response with which meta has accepted request.
 func (identity *Identity) ApplyHeartbeat(request *pb.HeartbeatRequest, response *pb.HeartbeatResponse) {
 	identity.metaPosition.Store(response.MetaPosition)
+	identity.Fences.updateStores(identity.StoreID, response.Stores)
 	if request.ShouldPersistSequence {
 		identity.Fences.releasePeers(request.DiskSequence)
 	}
-	identity.Fences.updateStores(identity.StoreID, response.Stores)
 }
 
 // IsWriteStalled also detects a stall that has blocked replication's event loop, which cannot report it.

@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/rand"
 	"os"
+	"syscall"
 	"testing"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -132,17 +134,37 @@ func TestFencedPeerIsBlockedUntilMetaHasPersistedWithdrawal(t *testing.T) {
 	}
 }
 
+func TestReleasedFenceAdmitsOnlyBatchesToLatestProcess(t *testing.T) {
+	process := startNewStore(t)
+	process.exchangeHeartbeat(false)
+	process.advanceSequence(t)
+	process.exchangeHeartbeat(true)
+	process.advanceSequence(t)
+	process.ApplyHeartbeat(process.MakeHeartbeat(), &pb.HeartbeatResponse{Stores: []*pb.StoreAddress{{StoreId: peerID, IsAlive: true, StartSequence: 20}}})
+	process.ApplyHeartbeat(process.MakeHeartbeat(), &pb.HeartbeatResponse{})
+	require.False(t, process.Fences.AdmitBatch(&pb.RaftBatch{ToStoreId: peerID, AddresseeStartSequence: 19}))
+	require.True(t, process.Fences.AdmitBatch(&pb.RaftBatch{ToStoreId: peerID, AddresseeStartSequence: 20}))
+}
+
 func TestSyncRecordOutlivesItsMappingButNotItsDataDirectory(t *testing.T) {
 	if _, err := os.Stat(bootIDPath); err != nil {
 		t.Skip("requires Linux")
 	}
 	clusterID, directory := rand.Text(), t.TempDir()
+	var mapped *SyncRecord
+	// Each call stands for a new process, after the exit of the previous one.
 	mapRecord := func(storeID uint64) *SyncRecord {
-		record, err := MapSyncRecord(directory, clusterID, storeID)
+		if mapped != nil {
+			require.NoError(t, syscall.Munmap(unsafe.Slice((*byte)(unsafe.Pointer(mapped)), recordBytes)))
+		}
+		var err error
+		mapped, err = MapSyncRecord(directory, clusterID, storeID)
 		require.NoError(t, err)
-		return record
+		return mapped
 	}
 	mapRecord(1).assignTo(7, 0, raftlog.SyncCounts{FrameCount: 8, DatabaseSyncCount: 9})
+	_, err := MapSyncRecord(t.TempDir(), clusterID, 1)
+	require.ErrorIs(t, err, syscall.EWOULDBLOCK, "a copy gets no proof while the original runs")
 	processID, counts := mapRecord(1).load()
 	require.Equal(t, [3]uint64{7, 8, 9}, [3]uint64{processID, counts.FrameCount, counts.DatabaseSyncCount})
 	require.NoError(t, os.Remove(directory))

@@ -53,8 +53,9 @@ func (record *SyncRecord) assignTo(processID, previousProcessID uint64, counts r
 	record.processID.Store(processID)
 }
 
-// MapSyncRecord maps a store's record from shared memory for the life of the process. It also removes
-// the records of data directories that no longer exist.
+// MapSyncRecord maps a store's record from shared memory for the life of the process. It fails while the
+// record has another mapping, whose process may still raise the counts. It also removes the records of
+// data directories that no longer exist.
 func MapSyncRecord(dataDirectory, clusterID string, storeID uint64) (*SyncRecord, error) {
 	bootID, err := os.ReadFile(bootIDPath)
 	if err != nil {
@@ -66,6 +67,10 @@ func MapSyncRecord(dataDirectory, clusterID string, storeID uint64) (*SyncRecord
 		return nil, err
 	}
 	defer file.Close()
+	// The mapping keeps the lock after the descriptor is closed.
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return nil, fmt.Errorf("lock %s, which another process of store_id=%d may be using: %w", path, storeID, err)
+	}
 	faults.RemoveAtPowerLoss(path)
 	// The write also allocates the page, so that a full file system cannot fault the mapping.
 	_, err = file.WriteAt([]byte(dataDirectory), int64(recordBytes))

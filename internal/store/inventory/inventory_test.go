@@ -16,6 +16,8 @@ import (
 
 const directory = "db"
 
+var trackedKey = []byte("tracked")
+
 type silentLogger struct{ pebble.Logger }
 
 func (silentLogger) Infof(string, ...any) {}
@@ -38,12 +40,15 @@ func useDatabase(t *testing.T, fileSystem vfs.FS, isTracked bool, use func(*pebb
 		MemTableSize: 16 << 20, Cleaner: deletingCleaner{}, MaxManifestFileSize: 300, DisableTableStats: true,
 	}
 	if isTracked {
-		if err := VerifyAndTrack(directory, options, makeRowKey(0)); err != nil {
+		if err := VerifyAndTrack(directory, options, trackedKey); err != nil {
 			return err
 		}
 	}
 	database, err := pebble.Open(directory, options)
 	if err == nil {
+		if isTracked {
+			require.NoError(t, database.Set(trackedKey, nil, pebble.NoSync))
+		}
 		use(database)
 		require.NoError(t, database.Close())
 	}
@@ -52,7 +57,7 @@ func useDatabase(t *testing.T, fileSystem vfs.FS, isTracked bool, use func(*pebb
 
 // countRows also reports whether a row exists without all its predecessors.
 func countRows(t *testing.T, database *pebble.DB) (rowCount int, hasGap bool) {
-	iterator, err := database.NewIter(nil)
+	iterator, err := database.NewIter(&pebble.IterOptions{UpperBound: trackedKey})
 	require.NoError(t, err)
 	for iterator.First(); iterator.Valid(); iterator.Next() {
 		hasGap = hasGap || string(iterator.Key()) != string(makeRowKey(rowCount))
@@ -145,7 +150,7 @@ func TestDatabaseOpensAfterCrashAtAnyOperation(t *testing.T) {
 		observed := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			mutex.Lock()
 			defer mutex.Unlock()
-			if operation.Kind.IsWrite() && operation.Kind != errorfs.OpFileWrite {
+			if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpFileWrite {
 				crashedDisks = append(crashedDisks, disk.CrashClone(vfs.CrashCloneCfg{}))
 			}
 			return nil

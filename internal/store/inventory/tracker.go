@@ -39,16 +39,18 @@ func (tracker *tracker) Create(path string, category vfs.DiskWriteCategory) (vfs
 	if err != nil || !isLog && !isManifest {
 		return file, err
 	}
-	return &trackedFile{File: file, tracker: tracker, written: digest{number: max(logNumber, manifestNumber)}}, nil
+	return &trackedFile{File: file, tracker: tracker, isLog: isLog, written: digest{number: max(logNumber, manifestNumber)}}, nil
 }
 
 // switchLog needs no sync. Pebble has synced and closed the previous log, and syncs the directory
-// before it writes to the new one. It has flushed the active log of the previous process.
+// before it writes to the new one.
 func (tracker *tracker) switchLog(number uint64) error {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
 	if tracker.activeLog.sizeBytes > 0 {
 		tracker.closedLogs = append(tracker.closedLogs, tracker.activeLog)
+	} else {
+		tracker.closedLogs = nil // Pebble flushes all logs of the previous process before it creates its first.
 	}
 	tracker.activeLog = digest{number: number}
 	return tracker.writeInventory()
@@ -107,14 +109,13 @@ func (tracker *tracker) writeInventory() error {
 	return err
 }
 
-// recordSync relies on Pebble's single counter for the numbers of all files.
-func (tracker *tracker) recordSync(synced digest) {
+func (tracker *tracker) recordSync(synced digest, isLog bool) {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
-	switch synced.number {
-	case tracker.activeLog.number:
+	switch {
+	case isLog:
 		tracker.activeLog = synced
-	case tracker.manifest.number:
+	case synced.number == tracker.manifest.number:
 		tracker.manifest = synced
 	default:
 		tracker.newManifest = synced
@@ -126,6 +127,7 @@ type trackedFile struct {
 	vfs.File
 	tracker *tracker
 	written digest
+	isLog   bool
 }
 
 // Write implements vfs.File. It computes the checksum first, because a vfs.File may modify data.
@@ -143,7 +145,7 @@ func (file *trackedFile) SyncData() error { return file.finishSync(file.File.Syn
 
 func (file *trackedFile) finishSync(err error) error {
 	if err == nil {
-		file.tracker.recordSync(file.written)
+		file.tracker.recordSync(file.written, file.isLog)
 	}
 	return err
 }

@@ -46,6 +46,7 @@ func VerifyAndTrack(directory string, options *pebble.Options, trackedKey []byte
 		if err := verifyUntracked(directory, options, trackedKey); err != nil {
 			return err
 		}
+		tracker.manifest.number, _ = parseManifestName(tracker.PathBase(description.ManifestFilename))
 	}
 	options.FS = tracker
 	options.AddEventListener(pebble.EventListener{ManifestCreated: tracker.switchManifest})

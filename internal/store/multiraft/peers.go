@@ -118,6 +118,7 @@ func (peers *peerSet) flushPeers() {
 		if !core.Status.IsDiskStalled.Load() && !target.isLossAccepted {
 			target.batch.Tick, target.batch.EchoedTick = core.tick, target.receivedTick
 			target.batch.IsDiskFull, target.batch.SyncMicroseconds = core.Status.IsDiskFull.Load(), core.disk.medianMicroseconds
+			target.batch.AddresseeStartSequence = peers.startSequences[target.storeID]
 			core.driver.SendBatch(target.batch)
 		}
 		target.batch, target.isBatchUrgent = nil, false
@@ -232,6 +233,10 @@ func (peers *peerSet) recordStartSequence(storeID, startSequence uint64) (isLate
 // acceptBatch updates the sender's session and liveness, and reports whether the batch's contents count.
 func (peers *peerSet) acceptBatch(sender *peer, batch *pb.RaftBatch) bool {
 	if sender.isLossAccepted || !peers.recordStartSequence(sender.storeID, batch.StartSequence) {
+		return false
+	}
+	// A connection to this process may outlast the start of its successor. Its votes and acknowledgements are the successor's.
+	if batch.AddresseeStartSequence > peers.startSequences[peers.core.storeID] && !faults.IsDisabled(faults.OldDiskCheck) {
 		return false
 	}
 	tick := peers.core.tick

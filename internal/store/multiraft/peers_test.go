@@ -42,3 +42,15 @@ func TestSupersededProcessFormsNoQuorum(t *testing.T) {
 		})
 	}
 }
+
+func TestSupersededProcessDropsBatchesToItsSuccessor(t *testing.T) {
+	store := newCluster(t, 3).getStore(1)
+	store.startSequences = map[uint64]uint64{1: 20}
+	store.writeReplica(makeDescriptor(3), nil, 0)
+	store.startStore(RestartProof{IsHistoryComplete: true})
+	peers := &store.core.peers
+	for _, startSequence := range []uint64{19, 20, 21} {
+		batch := &pb.RaftBatch{FromStoreId: 2, ToStoreId: 1, SessionId: 1, AddresseeStartSequence: startSequence}
+		require.Equal(t, startSequence <= 20, peers.acceptBatch(peers.getPeer(2), batch), "addressee_start_sequence=%d", startSequence)
+	}
+}
