@@ -79,12 +79,14 @@ Both sides are now rounded, and the 19 such queries in `quotients.sql` agree wit
 
 ## Third reading
 
-It covered `gateway/*.go`, `wire`, `forwarding`, `namedlock` and `sqlexec` except `createtable.go`, `altertable.go` and `showcolumns.go`, and of the dependencies
-only the grammar and the binder of `SET`. About 150 statements on session state then ran on MySQL 8.4 and on a cluster. Logins, cursors,
-forwarding and named locks had no fault. `testdata/session_state.sql` and `wire_test.go` keep the cases below.
+It covered `gateway/*.go`, `wire`, `forwarding`, `namedlock` and `sqlexec` except most of `createtable.go`, and of the dependencies
+the grammar and the binder of `SET`, and the checks, execution and loading of grants. About 250 statements on sessions and grants then ran on MySQL 8.4 and on a cluster. Logins, cursors,
+forwarding and named locks had no fault. `session_state.sql`, `revocation.sql` and `wire_test.go` keep the cases below.
 
 | Finding | Outcome |
 |---|---|
+| **`REVOKE` succeeded without effect** on a name with an uppercase letter, because the engine loads grants under other keys than it looks up | The keys are normalized after each load |
+| `UPDATE ON *.*` allowed any `GRANT`, and `GRANT OPTION` alone one of `EXECUTE`. A quoted `*` was a wildcard. `REVOKE` on a table succeeded although the grant was on its database. | Errors |
 | The binary protocol built a `FLOAT` from its text, which has six digits: 1234567 arrived as 1234570 | It sends the value's bits |
 | A connection described a newly prepared statement by the table of its first preparation | The description is a cached plan, with the same checks |
 | After `SET NAMES latin1`, input was taken for UTF-8 but results were converted | Input outside ASCII is error 1235 |

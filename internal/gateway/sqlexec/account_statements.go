@@ -43,9 +43,8 @@ func (session *Session) changeAccounts(ctx *sql.Context, statement *sqlparse.Sta
 				return err
 			}
 		case *plan.Revoke:
-			revokesAllLevels := statement.Tree.(*ast.RevokePrivilege).Auth.AuthType == ast.AuthType_REVOKE_ALL
-			if level := change.PrivilegeLevel; revokesAllLevels || level.Database != "*" && level.TableRoutine == "*" {
-				return revokePrivileges(ctx, draft, change, revokesAllLevels)
+			if syntax := statement.Tree.(*ast.RevokePrivilege); syntax.Auth.AuthType == ast.AuthType_REVOKE_ALL || change.PrivilegeLevel.Database != "*" {
+				return revokePrivileges(ctx, draft, change, syntax)
 			}
 		}
 		if change, err = change.(sql.Databaser).WithDatabase(draft); err == nil {
@@ -84,6 +83,12 @@ func checkAccountClauses(statement *sqlparse.Statement) (err error) {
 		}
 		return sqlerror.NewNotSupported("ALTER USER with other clauses than IDENTIFIED [WITH plugin] BY 'password'")
 	case *ast.GrantPrivilege:
+		// The syntax tree is the same with a quoted * as with the wildcard.
+		for token, text := range sqlparse.ScanTokens(statement.Text, statement.ParserOptions) {
+			if token != '*' && string(text) == "*" {
+				return sqlerror.NewNotSupported("grants on a database or a table whose name is *")
+			}
+		}
 		if tree.As != nil || tree.ObjectType == ast.GrantObjectType_Procedure && tree.WithGrantOption {
 			return sqlerror.NewNotSupported("GRANT ... AS, and WITH GRANT OPTION on a procedure")
 		}
@@ -240,10 +245,10 @@ func copyAccount(editor *mysql_db.Editor, user mysql_db.User, newName accountNam
 	editor.PutUser(&user)
 }
 
-// revokePrivileges executes REVOKE on a database, or on all levels. The engine would also remove the
-// grants on that database's tables, or only the global ones.
-func revokePrivileges(ctx *sql.Context, draft *mysql_db.MySQLDb, revoke *plan.Revoke, revokesAllLevels bool) error {
-	database := cmp.Or(revoke.PrivilegeLevel.Database, ctx.GetCurrentDatabase())
+// revokePrivileges executes REVOKE on all levels, for which the engine would remove only the global grants,
+// or below the global level, where it would not report a missing grant.
+func revokePrivileges(ctx *sql.Context, draft *mysql_db.MySQLDb, revoke *plan.Revoke, syntax *ast.RevokePrivilege) error {
+	database, object := cmp.Or(revoke.PrivilegeLevel.Database, ctx.GetCurrentDatabase()), revoke.PrivilegeLevel.TableRoutine
 	if database == "" {
 		return sql.ErrNoDatabaseSelected.New()
 	}
@@ -251,20 +256,46 @@ func revokePrivileges(ctx *sql.Context, draft *mysql_db.MySQLDb, revoke *plan.Re
 	defer editor.Close()
 	for _, name := range revoke.Users {
 		user, _ := editor.GetUser(getAccountName(name))
-		if revokesAllLevels {
+		previous := user.PrivilegeSet.Copy()
+		var err error
+		missingCode := sqlerror.NoTableGrant
+		switch {
+		case syntax.Auth.AuthType == ast.AuthType_REVOKE_ALL:
 			user.PrivilegeSet.ClearAll()
 			continue
+		case revoke.ObjectType == plan.ObjectType_Procedure || revoke.ObjectType == plan.ObjectType_Function:
+			err = revoke.HandleRoutinePrivileges(user, database, object, revoke.ObjectType == plan.ObjectType_Procedure)
+		case object == "*":
+			missingCode, err = sqlerror.NoDatabaseGrant, revokeOnDatabase(revoke, user, database)
+		default:
+			err = revoke.HandleTablePrivileges(user, database, object)
 		}
-		previous := user.PrivilegeSet.Copy().Database(database)
-		if err := revoke.HandleDatabasePrivileges(user, database); err != nil {
+		if err == nil && !hasLostPrivileges(previous, user.PrivilegeSet, database, object) {
+			err = downgradeError(ctx, syntax.IfExists, missingCode, missingCode.New("There is no such grant defined for %s on %s.%s", name.String("'"), database, object))
+		}
+		if err != nil {
 			return err
-		}
-		for _, table := range previous.GetTables() {
-			user.PrivilegeSet.AddTable(database, table.Name(), table.ToSlice()...)
-		}
-		for _, routine := range previous.GetRoutines() {
-			user.PrivilegeSet.AddRoutine(database, routine.RoutineName(), true, routine.ToSlice()...)
 		}
 	}
 	return draft.Persist(ctx, editor)
+}
+
+func hasLostPrivileges(previous, current mysql_db.PrivilegeSet, database, object string) bool {
+	countPrivileges := func(privileges sql.PrivilegeSetDatabase) int {
+		return privileges.Count() + privileges.Table(object).Count() + privileges.Routine(object, true).Count()
+	}
+	return countPrivileges(current.Database(database)) < countPrivileges(previous.Database(database))
+}
+
+// revokeOnDatabase restores the grants on the database's tables and procedures, which the engine also removes.
+func revokeOnDatabase(revoke *plan.Revoke, user *mysql_db.User, database string) error {
+	previous := user.PrivilegeSet.Copy().Database(database)
+	err := revoke.HandleDatabasePrivileges(user, database)
+	for _, table := range previous.GetTables() {
+		user.PrivilegeSet.AddTable(database, table.Name(), table.ToSlice()...)
+	}
+	for _, routine := range previous.GetRoutines() {
+		user.PrivilegeSet.AddRoutine(database, routine.RoutineName(), true, routine.ToSlice()...)
+	}
+	return err
 }

@@ -68,6 +68,7 @@ func makeRoot(password string) *mysql_db.User {
 }
 
 func (accounts *accounts) publishAccounts(editor *mysql_db.Editor) {
+	normalizePrivileges(editor)
 	editor.PutUser(accounts.root)
 	byName := map[accountName]*account{}
 	editor.VisitUsers(func(user *mysql_db.User) {
@@ -76,6 +77,12 @@ func (accounts *accounts) publishAccounts(editor *mysql_db.Editor) {
 		byName[name] = &account{user, privileges}
 	})
 	accounts.byName.Store(&byName)
+}
+
+// normalizePrivileges must follow a load. The engine looks grants up by lowercase names, but loads them
+// under their original ones. A copy has lowercase keys.
+func normalizePrivileges(editor *mysql_db.Editor) {
+	editor.VisitUsers(func(user *mysql_db.User) { user.PrivilegeSet = user.PrivilegeSet.Copy() })
 }
 
 func collectPrivileges(editor *mysql_db.Editor, name accountName, privileges mysql_db.PrivilegeSet, isVisited map[accountName]bool) {
@@ -149,6 +156,9 @@ func (accounts *accounts) applyChange(ctx *sql.Context, changeDraft func(draft *
 			err = draft.database.LoadData(ctx, stored.Value)
 		}
 		if err == nil {
+			editor := draft.database.Editor()
+			normalizePrivileges(editor)
+			editor.Close()
 			err = changeDraft(draft.database)
 		}
 		if err != nil || draft.changedValue == nil {

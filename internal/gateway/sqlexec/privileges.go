@@ -67,7 +67,13 @@ func (account *account) UserHasPrivileges(ctx *sql.Context, operations ...sql.Pr
 		if subject.Table != "" || subject.Routine != "" {
 			subject.Database = cmp.Or(subject.Database, ctx.GetCurrentDatabase())
 		}
-		return len(operation.DynamicPrivileges) > 0 || account.requirePrivileges(subject, operation.StaticPrivileges...) != nil
+		// The engine accepts UPDATE on the accounts' database for any grant, and GRANT OPTION alone for one on a procedure.
+		privileges := operation.StaticPrivileges
+		if subject.Routine != "" {
+			privileges = append(slices.Clip(privileges), sql.PrivilegeType_Execute)
+		}
+		return len(operation.DynamicPrivileges) > 0 || slices.Equal(privileges, []sql.PrivilegeType{sql.PrivilegeType_Update}) ||
+			account.requirePrivileges(subject, privileges...) != nil
 	})
 }
 

@@ -87,6 +87,8 @@ const (
 	StatementTooDeep       Code = 1436
 	TooManyStatements      Code = 1461
 	AutoIncrementFailed    Code = 1467
+	NoDatabaseGrant        Code = 1141
+	NoTableGrant           Code = 1147
 	TransactionInProgress  Code = 1568
 	ReadOnlyTransaction    Code = 1792
 	MalformedPacket        Code = 1835
