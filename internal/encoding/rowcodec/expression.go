@@ -116,7 +116,7 @@ func (compiled *compiledExpression) evaluateRow(fields [][]byte, result *Column)
 	for _, columnIndex := range compiled.columnIndexes {
 		column, stored := compiled.table.Columns[columnIndex], fields[columnIndex]
 		if compiled.encoding == pb.KeyEncoding_KEY_ENCODING_V1 && column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_JSON && stored != nil {
-			current.row[columnIndex], err = scalarv1.ParseJSON(current.ctx, stored)
+			current.row[columnIndex], err = scalarv1.ParseJSON(current.ctx, scalar.FormatStoredTemporals(stored))
 		} else {
 			current.row[columnIndex], err = column.DecodeField(stored)
 		}

@@ -31,8 +31,11 @@ type aggregate struct {
 	name      string
 	arguments []sql.Expression
 	// order is that of GROUP_CONCAT.
-	order          []sortKey
-	output         *column
+	order      []sortKey
+	output     *column
+	isDistinct bool
+	// function is nil for COUNT and GROUP_CONCAT.
+	function       *scalar.Aggregate
 	newAccumulator func(ctx *sql.Context, memory *sqlmemory.Reservation) (accumulator, error)
 }
 
@@ -63,7 +66,10 @@ func (planner *planner) bindAggregate(names *scope, syntax ast.Expr) sql.Express
 		return planner.bindAverage(names, call, syntax.(*ast.FuncExpr).Distinct)
 	}
 	names.block.aggregates = append(names.block.aggregates, call)
-	if call.name == "sum" && planner.isQuotient(call.arguments[0]) {
+	if types.IsDecimal(call.output.Type) && planner.isComputedDecimal(call.arguments[0]) {
+		if call.function.IsUnrounded = true; planner.isQuotient(call.arguments[0]) {
+			planner.unroundedSlots.Add(call.output.slot)
+		}
 		return scalar.NewConversion(planner.ctx, call.output.makeField(), call.output.Type)
 	}
 	return planner.readFunctionResult(call.output)
@@ -79,7 +85,7 @@ func (planner *planner) readFunctionResult(output *column) sql.Expression {
 }
 
 func (planner *planner) bindAggregateCall(names *scope, syntax *ast.FuncExpr) *aggregate {
-	call := &aggregate{name: syntax.Name.Lowered()}
+	call := &aggregate{name: syntax.Name.Lowered(), isDistinct: syntax.Distinct}
 	if call.name == "count" && (len(syntax.Exprs) == 0 || len(syntax.Exprs) > 1 && !syntax.Distinct) {
 		checkError(sqlerror.Syntax.New("COUNT has %d arguments, expected 1", len(syntax.Exprs)))
 	}
@@ -94,9 +100,12 @@ func (planner *planner) bindAggregateCall(names *scope, syntax *ast.FuncExpr) *a
 			return &counter{arguments: call.arguments}, nil
 		}
 	} else {
+		if len(call.arguments) == 1 && (syntax.Over != nil || syntax.Distinct && call.name != "min" && call.name != "max") {
+			// MySQL reads these arguments from a temporary table.
+			call.arguments[0] = planner.roundToType(call.arguments[0])
+		}
 		function := requireValue(scalar.NewCall(planner.ctx, call.name, call.arguments...)).(*scalar.Aggregate)
-		function.IsUnrounded = syntax.Over == nil && call.name == "sum" && planner.isQuotient(call.arguments[0])
-		call.output = planner.addColumn(sql.Column{Name: call.name, Type: function.Type(planner.ctx), Nullable: true})
+		call.function, call.output = function, planner.addColumn(sql.Column{Name: call.name, Type: function.Type(planner.ctx), Nullable: true})
 		call.newAccumulator = func(ctx *sql.Context, _ *sqlmemory.Reservation) (accumulator, error) { return function.NewBuffer(ctx) }
 	}
 	if (call.name == "min" || call.name == "max") && isEnumerated(call.arguments[0].Type(planner.ctx)) {
@@ -181,7 +190,7 @@ func (planner *planner) bindGroupConcat(names *scope, syntax *ast.GroupConcatExp
 			}
 			value = InjectExpression(call.arguments[position-1])
 		}
-		call.order = append(call.order, planner.makeOrderKey(planner.bindExpression(names, value), key.Direction))
+		call.order = append(call.order, planner.makeOrderKey(scalar.NewSortValue(planner.ctx, planner.bindExpression(names, value)), key.Direction))
 	}
 	element, separator := planner.bindExpression(names, text), syntax.Separator.SeparatorString
 	if syntax.Separator.DefaultSeparator {

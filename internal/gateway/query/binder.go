@@ -53,8 +53,13 @@ type planner struct {
 	unorderedSlots sql.ColSet
 	// quotients are the slots that hold the result of a division, which MySQL keeps with more digits than its type has.
 	quotients sql.ColSet
+	// unroundedSlots hold an aggregate of quotients with those digits.
+	unroundedSlots sql.ColSet
 	// unroundedColumns maps a quotient of a derived table that MySQL merges to the hidden column with all its digits.
 	unroundedColumns map[*column]*column
+	// pushedColumns is the same for a grouped derived table, whose digits only a pushed condition sees.
+	// It has nil for a quotient by which the table groups.
+	pushedColumns map[*column]*column
 	// insertion is nil except in an INSERT.
 	insertion *insertion
 }
@@ -131,7 +136,7 @@ func (planner *planner) resolveNode(names *scope, node ast.Expr) sql.Expression 
 		if node.Qualifier.IsEmpty() && strings.HasPrefix(node.Name.String(), "@") {
 			return requireValue(planner.BindVariable(planner.ctx, node))
 		}
-		return planner.readUnroundedColumn(planner.resolveColumn(names, node))
+		return planner.readUnroundedColumn(names, planner.resolveColumn(names, node))
 	case *ast.SQLVal:
 		if node.Type == ast.ValArg {
 			return requireValue(planner.BindParameter(strings.TrimPrefix(string(node.Val), ":")))
@@ -228,6 +233,7 @@ var strictComparisons = []string{ast.EqualStr, ast.NotEqualStr, ast.LessThanStr,
 // appendConjuncts binds a condition, which may be nil.
 func (planner *planner) appendConjuncts(conjuncts []*predicate, names *scope, condition ast.Expr) []*predicate {
 	created, volatileCount, subqueryCount := &predicate{}, planner.volatileCount, len(planner.subqueries)
+	written := condition
 	switch node := removeParentheses(condition).(type) {
 	case nil:
 		return conjuncts
@@ -261,15 +267,20 @@ func (planner *planner) appendConjuncts(conjuncts []*predicate, names *scope, co
 	}
 	created.slots = findSlots(created.Expression)
 	created.isVolatile, created.hasSubquery = planner.volatileCount > volatileCount, len(planner.subqueries) > subqueryCount
+	if planner.isPushedDown(names, created) && !names.isPushedDown {
+		pushed := *names
+		pushed.isPushedDown = true
+		return planner.appendConjuncts(conjuncts, &pushed, written)
+	}
+	if planner.joinsOnQuotient(names, created) {
+		return planner.appendQuotientJoin(conjuncts, names, created)
+	}
 	return append(conjuncts, created)
 }
 
 func (planner *planner) bindComparedRows(names *scope, syntax *ast.ComparisonExpr) (left, right []sql.Expression) {
 	left = planner.bindRow(names, syntax.Left, anyLength)
-	right = planner.bindRow(names, syntax.Right, len(left))
-	planner.roundComparedQuotients(names, left, right)
-	planner.roundComparedQuotients(names, right, left)
-	return left, right
+	return left, planner.bindRow(names, syntax.Right, len(left))
 }
 
 func makeComparison(left []sql.Expression, operator string, right []sql.Expression) ast.Expr {
@@ -299,9 +310,9 @@ func (planner *planner) bindRow(names *scope, syntax ast.Expr, expectedLength in
 	case *ast.Subquery:
 		bound := planner.bindSubquery(names, node, scalarRowLimit)
 		for index := range bound.outputs {
-			bound.restoreQuotientDigits(index)
+			bound.keepQuotientDigits(index)
 			// In MySQL an ENUM or a SET leaves a subquery as a string.
-			if elements = append(elements, bound.keepQuotientDigits(index, &scalarSubquery{subqueryExpression{bound}, index})); isEnumerated(bound.outputs[index].Type) {
+			if elements = append(elements, bound.readQuotient(index, &scalarSubquery{subqueryExpression{bound}, index})); isEnumerated(bound.outputs[index].Type) {
 				elements[index] = scalar.NewText(planner.ctx, elements[index])
 			}
 		}

@@ -64,7 +64,9 @@ func (planner *planner) convertSubqueries(group *joinGroup) {
 		case *absence:
 			inner, kind = test.subquery, antiJoin
 		case *membership:
-			inner, equalities = test.subquery, test.equalities
+			if inner, equalities = test.subquery, test.equalities; test.comparesQuotients {
+				return false
+			}
 		default:
 			return false
 		}

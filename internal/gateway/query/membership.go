@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlparse"
 )
@@ -86,20 +87,18 @@ func (planner *planner) bindAny(names *scope, left ast.Expr, operator string, sy
 	test.readsLeftSlots = isNested || planner.volatileCount > 0
 	var operands, outputs []sql.Expression
 	for index, element := range test.left {
-		output := test.outputs[index].makeField()
-		if operator != ast.EqualStr && !planner.isRoundedExtremum(names.block, element) {
-			test.restoreQuotientDigits(index)
-			output = test.keepQuotientDigits(index, test.outputs[index].makeField())
-		} else if planner.quotients.Contains(test.outputs[index].slot) || test.hasLostQuotientDigits(index) {
-			// MySQL usually materializes the subquery of IN, which rounds both sides.
-			element = planner.roundQuotient(element)
-			test.left[index] = element
+		if _, isBlock := test.body.(*block); !isBlock && planner.quotients.Contains(test.outputs[index].slot) {
+			checkError(sqlerror.NewNotSupported("IN, ANY or ALL over a set operation of the quotient %s; ROUND it", test.outputs[index].Name))
 		}
+		test.keepQuotientDigits(index)
+		output := test.readQuotient(index, test.outputs[index].makeField())
 		saved := planner.addColumnFor("operand", element)
 		test.leftSlots, outputs = append(test.leftSlots, saved.slot), append(outputs, output)
 		// A constant may be compared in another way than a column of its type.
 		if operands = append(operands, element); test.readsLeftSlots {
-			operands[index] = saved.makeField()
+			if operands[index] = saved.makeField(); planner.isQuotient(element) {
+				operands[index], test.left[index] = scalar.NewConversion(planner.ctx, operands[index], saved.Type), scalar.NewUnrounded(element)
+			}
 		}
 	}
 	if test.comparison = planner.bindExpression(names, makeComparison(operands, operator, outputs)); operator != ast.EqualStr {
@@ -112,6 +111,7 @@ func (planner *planner) bindAny(names *scope, left ast.Expr, operator string, sy
 		return &test
 	}
 	list := &membership{anyComparison: test, equalities: planner.appendConjuncts(nil, names, makeComparison(test.left, operator, outputs))}
+	operands, outputs = list.checkQuotients(names, operands, outputs)
 	for index, operand := range operands {
 		if stored, probe, isHashable := planner.makeEqualityKeys(outputs[index], operand); isHashable {
 			list.storedKeys, list.probeKeys = append(list.storedKeys, stored), append(list.probeKeys, probe)
@@ -169,6 +169,8 @@ type membership struct {
 	// equalities are the condition of the equivalent semi join.
 	equalities            []*predicate
 	storedKeys, probeKeys []sortKey
+	// comparesQuotients is set if comparison has a check that equalities lack.
+	comparesQuotients bool
 	// rowsByKey and rowsWithNull divide the subquery's rows.
 	rowsByKey    map[string][]sql.Row
 	rowsWithNull []sql.Row

@@ -16,7 +16,6 @@ import (
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
-	"rangefill/internal/sqlengine/sqlmemory"
 )
 
 // isQuotient reports whether value may have such digits.
@@ -29,7 +28,7 @@ func (planner *planner) isQuotient(value sql.Expression) bool {
 			return planner.quotients.Contains(inner.outputs[inner.columnIndex].slot)
 		}
 		call, isCall := node.(sql.FunctionExpression)
-		return isCall && call.FunctionName() == "/" || planner.quotients.Contains(getFieldSlot(node))
+		return isCall && call.FunctionName() == "/" || planner.quotients.Contains(getFieldSlot(node)) || planner.unroundedSlots.Contains(getFieldSlot(node))
 	})
 }
 
@@ -62,81 +61,121 @@ func (planner *planner) bindAverage(names *scope, average *aggregate, isDistinct
 	return planner.bindExpression(names, &ast.BinaryExpr{Left: makeCall("sum"), Operator: ast.DivStr, Right: makeCall("count")})
 }
 
-// keepQuotientDigits lets value, which reads the output at index, see the digits of a quotient beyond the scale of its type.
-func (subquery *subquery) keepQuotientDigits(index int, value sql.Expression) sql.Expression {
-	output := subquery.outputs[index]
-	inner, isBlock := subquery.body.(*block)
-	if !isBlock || !subquery.planner.quotients.Contains(output.slot) {
-		return value
-	}
-	selected := inner.items[index]
-	selected.value = scalar.NewUnrounded(selected.value)
-	return scalar.NewConversion(subquery.planner.ctx, value, output.Type)
-}
-
-// markQuotientSum lists the output at index among the quotients if it reads a SUM of them.
-func (subquery *subquery) markQuotientSum(index int) {
+// keepQuotientDigits makes the output at index hold the digits of a quotient beyond the scale of its type.
+func (subquery *subquery) keepQuotientDigits(index int) {
 	planner, output := subquery.planner, subquery.outputs[index]
 	body, isBlock := subquery.body.(*block)
-	if isBlock && slices.ContainsFunc(body.aggregates, func(call *aggregate) bool {
-		value := body.items[index].value
-		return call.name == "sum" && value != nil && types.IsDecimal(output.Type) && planner.isQuotient(call.arguments[0]) && findSlots(value).Contains(call.output.slot)
+	// MySQL removes the DISTINCT of a subquery after IN, ANY or ALL.
+	if !isBlock || !planner.quotients.Contains(output.slot) || subquery.rowLimit != 0 && body.storesItems() {
+		return
+	}
+	if hidden := planner.unroundedColumns[output]; hidden != nil && !body.isGrouped() {
+		value := scalar.NewConversion(planner.ctx, hidden.makeField(), output.Type)
+		output = planner.addColumnFor(output.Name, value)
+		body.items[index], subquery.outputs[index], subquery.resultSlots[index] = &item{value: value, output: output, stage: afterLimit}, output, output.slot
+	}
+	body.items[index].value = scalar.NewUnrounded(body.items[index].value)
+}
+
+// readQuotient returns value, which reads the output at index, as an operand.
+func (subquery *subquery) readQuotient(index int, value sql.Expression) sql.Expression {
+	if output := subquery.outputs[index]; subquery.planner.quotients.Contains(output.slot) {
+		return scalar.NewConversion(subquery.planner.ctx, value, output.Type)
+	}
+	return value
+}
+
+// storesItems reports whether MySQL writes the select list to a temporary table.
+func (block *block) storesItems() bool {
+	return block.isDistinct && (len(block.groupKeys) > 0 || !block.isGrouped())
+}
+
+// aggregatesInTemporaryTable reports whether MySQL, given no secondary index, keeps the state of each
+// group in a table. Otherwise it reads or sorts the rows in the order of GROUP BY.
+func (block *block) aggregatesInTemporaryTable() bool {
+	if len(block.groupKeys) == 0 || slices.ContainsFunc(block.aggregates, func(call *aggregate) bool {
+		return call.isDistinct && call.name != "min" && call.name != "max" || call.name == "group_concat" || strings.HasPrefix(call.name, "json_")
 	}) {
-		planner.quotients.Add(output.slot)
+		return false
 	}
-}
-
-// restoreQuotientDigits computes the output at index from unrounded values, if hasLostQuotientDigits holds
-// and no GROUP BY or window stores them.
-func (subquery *subquery) restoreQuotientDigits(index int) {
-	planner, output := subquery.planner, subquery.outputs[index]
-	body, isBlock := subquery.body.(*block)
-	if !isBlock || len(body.groupKeys)+len(body.windows) > 0 || !subquery.hasLostQuotientDigits(index) {
-		return
-	}
-	if hidden := planner.unroundedColumns[output]; hidden != nil {
-		if !body.isGrouped() {
-			value := scalar.NewConversion(planner.ctx, hidden.makeField(), output.Type)
-			output = planner.addColumnFor(output.Name, value)
-			body.items[index], subquery.outputs[index], subquery.resultSlots[index] = &item{value: value, output: output, stage: afterLimit}, output, output.slot
+	var constants sql.ColSet
+	for _, conjunct := range block.from.conjuncts {
+		if own, _ := conjunct.splitEquality(block.from.getSlots()); getFieldSlot(own) != 0 {
+			constants.Add(getFieldSlot(own))
 		}
-		return
 	}
-	selected := body.items[index]
-	extremum := *body.aggregates[slices.IndexFunc(body.aggregates, func(call *aggregate) bool { return call.output.slot == getFieldSlot(selected.value) })]
-	function := requireValue(scalar.NewCall(planner.ctx, extremum.name, extremum.arguments...)).(*scalar.Aggregate)
-	function.IsUnrounded, extremum.output = true, planner.addColumn(*extremum.output.Column)
-	extremum.newAccumulator = func(ctx *sql.Context, _ *sqlmemory.Reservation) (accumulator, error) { return function.NewBuffer(ctx) }
-	body.aggregates, selected.value = append(body.aggregates, &extremum), scalar.NewConversion(planner.ctx, extremum.output.makeField(), output.Type)
-	planner.quotients.Add(output.slot)
+	unordered := block.keySlots.Difference(constants)
+	if len(block.from.sources) > 0 && block.from.sources[0].table != nil {
+		first := block.from.sources[0]
+		for _, index := range first.table.GetSchema().Columns.PkOrdinals {
+			if current := first.columns[index].slot; !unordered.Contains(current) && !constants.Contains(current) {
+				break
+			}
+			unordered.Remove(first.columns[index].slot)
+		}
+	}
+	return !unordered.Empty()
 }
 
-// addUnroundedColumns adds a hidden column for each quotient of a derived table that MySQL merges into its query.
+// roundAggregateStates rounds the values that the aggregates of block read, where MySQL does.
+func (block *block) roundAggregateStates() {
+	for _, call := range block.aggregates {
+		if call.function != nil && call.function.IsUnrounded {
+			call.function.RoundsEachStep = block.aggregatesInTemporaryTable()
+		}
+	}
+}
+
+// addUnroundedColumns adds a hidden column for each quotient of a derived table, if MySQL merges the table
+// into its query or pushes conditions into it.
 func (planner *planner) addUnroundedColumns(table *source) *source {
 	query := table.derived
 	body, isBlock := query.body.(*block)
-	if !isBlock || !getSlots(query.outputs).Intersects(planner.quotients) || !body.isSelectProjectJoin() || len(body.from.sources) == 0 ||
-		query.isVolatile || slices.ContainsFunc(body.items, planner.hasCorrelatedSubquery) {
+	if !isBlock || !getSlots(query.outputs).Intersects(planner.quotients) || query.isVolatile || body.hasLimit || len(body.windows) > 0 {
 		return table
 	}
+	isMerged := body.isSelectProjectJoin() && len(body.from.sources) > 0 && !slices.ContainsFunc(body.items, planner.hasCorrelatedSubquery)
+	if planner.unroundedColumns == nil {
+		planner.unroundedColumns, planner.pushedColumns = map[*column]*column{}, map[*column]*column{}
+	}
 	for index, visible := range table.columns {
+		selected := body.items[index]
 		if !planner.quotients.Contains(visible.slot) {
 			continue
 		}
 		added := &item{output: planner.unroundedColumns[query.outputs[index]], stage: afterLimit}
-		if value := body.items[index].value; value != nil {
-			added.value, added.output = scalar.NewUnrounded(value), planner.addColumnFor(visible.Name, value)
+		if selected.value != nil {
+			added.value, added.output = scalar.NewUnrounded(selected.value), planner.addColumnFor(visible.Name, selected.value)
 		}
-		if added.output != nil {
-			body.items, query.outputs = append(body.items, added), append(query.outputs, added.output)
-			table.slots.Add(added.output.slot)
-			if planner.unroundedColumns == nil {
-				planner.unroundedColumns = map[*column]*column{}
-			}
-			planner.unroundedColumns[visible] = added.output
+		switch {
+		case added.output == nil:
+			continue
+		case !isMerged && (body.isGrouped() && !selected.hasAggregate || body.isDistinct):
+			planner.pushedColumns[visible] = nil
+			continue
+		case isMerged:
+			planner.unroundedColumns[visible], selected.value = added.output, scalar.NewBranchChecked(selected.value)
+		default:
+			planner.pushedColumns[visible] = added.output
 		}
+		body.items, query.outputs = append(body.items, added), append(query.outputs, added.output)
+		table.slots.Add(added.output.slot)
 	}
 	return table
+}
+
+// isPushedDown reports whether MySQL moves conjunct into a derived table with a quotient.
+func (planner *planner) isPushedDown(names *scope, conjunct *predicate) bool {
+	if len(planner.pushedColumns) == 0 || names == nil || names.clause != whereClause && names.clause != onClause ||
+		conjunct.hasSubquery || conjunct.isVolatile || !conjunct.slots.Intersects(planner.quotients) {
+		return false
+	}
+	candidates := names.block.from.sources
+	if names.clause == whereClause && conjunct.operands != nil {
+		// The condition makes an outer join an inner one.
+		candidates = names.tables
+	}
+	return slices.ContainsFunc(candidates, func(table *source) bool { return table.derived != nil && conjunct.slots.SubsetOf(table.slots) })
 }
 
 func (planner *planner) hasCorrelatedSubquery(selected *item) bool {
@@ -150,65 +189,62 @@ func (planner *planner) hasUnroundedColumn(visible *column) bool {
 	return planner.unroundedColumns[visible] != nil
 }
 
-// readUnroundedColumn returns the value of a column as an operand.
-func (planner *planner) readUnroundedColumn(visible *column) sql.Expression {
+// readUnroundedColumn returns the value of a column or an alias as an operand.
+func (planner *planner) readUnroundedColumn(names *scope, visible *column) sql.Expression {
 	hidden := planner.unroundedColumns[visible]
-	if hidden == nil {
-		return visible.makeField()
+	if pushed, isPushed := planner.pushedColumns[visible]; isPushed && names.isPushedDown {
+		if hidden = pushed; hidden == nil {
+			checkError(sqlerror.NewNotSupported("a condition on the quotient %s after its DISTINCT or GROUP BY; ROUND the quotient", visible.Name))
+		}
 	}
-	planner.references.Add(hidden.slot)
-	return scalar.NewConversion(planner.ctx, hidden.makeField(), visible.Type)
-}
-
-// hasLostQuotientDigits reports whether a subquery rounds an output whose digits MySQL passes on: a
-// quotient of a merged derived table, or the MIN or MAX of any quotient without GROUP BY.
-func (subquery *subquery) hasLostQuotientDigits(index int) bool {
-	body, isBlock := subquery.body.(*block)
-	return subquery.planner.hasUnroundedColumn(subquery.outputs[index]) || isBlock && subquery.planner.isRoundedExtremum(body, body.items[index].value)
-}
-
-// isRoundedExtremum reports whether value is the MIN or MAX of a quotient in body, without GROUP BY.
-func (planner *planner) isRoundedExtremum(body *block, value sql.Expression) bool {
-	return body != nil && len(body.groupKeys) == 0 && slices.ContainsFunc(body.aggregates, func(call *aggregate) bool {
-		return (call.name == "min" || call.name == "max") && call.output.slot == getFieldSlot(value) && planner.isQuotient(call.arguments[0])
-	})
-}
-
-// roundQuotient rounds value to the scale of its type if it is a quotient.
-func (planner *planner) roundQuotient(value sql.Expression) sql.Expression {
-	if !planner.isQuotient(value) {
-		return value
+	if hidden != nil {
+		planner.references.Add(hidden.slot)
+		return scalar.NewConversion(planner.ctx, hidden.makeField(), visible.Type)
 	}
-	scale := expression.NewLiteral(int64(value.Type(planner.ctx).(sql.DecimalType).Scale()), types.Int64)
-	return requireValue(scalar.NewCall(planner.ctx, "round", value, scale))
+	if block := names.block; planner.quotients.Contains(visible.slot) && planner.volatileCount == 0 {
+		for _, selected := range block.items {
+			// MySQL evaluates the item again unless it has stored it.
+			if selected.output == visible && selected.value != nil && !selected.hasWindow && (selected.hasAggregate || !block.isGrouped()) &&
+				!block.storesItems() && len(block.windows) == 0 {
+				return selected.value
+			}
+		}
+	}
+	return visible.makeField()
 }
 
-// roundComparedQuotients rounds each of values whose element of others has lost the digits of a quotient,
-// if either is a subquery.
-func (planner *planner) roundComparedQuotients(names *scope, values, others []sql.Expression) {
-	for index, other := range others {
-		if leaf := findScalarSubquery(other); leaf != nil && leaf.hasLostQuotientDigits(leaf.columnIndex) ||
-			names != nil && findScalarSubquery(values[index]) != nil && planner.isRoundedExtremum(names.block, other) {
-			values[index] = planner.roundQuotient(values[index])
+// roundToBranchScales gives each IF or CASE of the select list the scale with which MySQL sends it.
+func (planner *planner) roundToBranchScales(block *block) {
+	usesTable := block.aggregatesInTemporaryTable()
+	sortsTable := len(block.order) > 0 && !usesTable && (len(block.groupKeys) == 0 && len(block.from.sources) > 1 && block.getOrderOn(block.from.sources[0].slots) == nil ||
+		len(block.groupKeys) > 0 && !findKeySlots(block.order).SubsetOf(block.keySlots))
+	for _, selected := range block.items {
+		if isStored := block.storesItems() || len(block.windows) > 0 || sortsTable || usesTable && !selected.hasAggregate; !isStored {
+			selected.value = scalar.NewBranchRounded(selected.value)
+		} else if selected.value != nil {
+			selected.value = planner.roundToType(selected.value)
 		}
 	}
 }
 
-// findScalarSubquery returns nil unless value is a subquery or the conversion of one.
-func findScalarSubquery(value sql.Expression) *scalarSubquery {
-	if call, isCall := value.(sql.FunctionExpression); isCall && call.FunctionName() == "conversion" {
-		value = call.Children()[0]
-	}
-	leaf, _ := value.(*scalarSubquery)
-	return leaf
+// isComputedDecimal reports whether value may have more or fewer fractional digits than its type.
+func (planner *planner) isComputedDecimal(value sql.Expression) bool {
+	_, isCall := value.(sql.FunctionExpression)
+	return isCall && types.IsDecimal(value.Type(planner.ctx))
 }
 
-// roundToBranchScales applies scalar.NewBranchRounded to the items that MySQL sends without a temporary table.
-func (block *block) roundToBranchScales() {
-	if block.isDistinct || len(block.groupKeys)+len(block.windows) > 0 || len(block.order) > 0 && len(block.from.sources) > 1 {
-		return
+// roundToType returns value as a temporary table holds it.
+func (planner *planner) roundToType(value sql.Expression) sql.Expression {
+	if !planner.isComputedDecimal(value) {
+		return value
 	}
-	for _, selected := range block.items {
-		selected.value = scalar.NewBranchRounded(selected.value)
-	}
+	return planner.roundToScale(value, planner.getScale(value))
+}
+
+func (planner *planner) getScale(value sql.Expression) uint8 {
+	return value.Type(planner.ctx).(sql.DecimalType).Scale()
+}
+
+func (planner *planner) roundToScale(value sql.Expression, scale uint8) sql.Expression {
+	return planner.bindCall("round", value, expression.NewLiteral(int64(scale), types.Int64))
 }

@@ -38,6 +38,8 @@ type scope struct {
 	isInAggregate, isInWindow bool
 	// isUnchecked exempts columns from ONLY_FULL_GROUP_BY.
 	isUnchecked bool
+	// isPushedDown is set for a condition that MySQL evaluates inside a derived table.
+	isPushedDown bool
 }
 
 // tableNames is the names that a table expression defines.

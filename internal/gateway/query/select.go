@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
@@ -154,7 +155,7 @@ func (planner *planner) bindBlock(names scope, syntax *ast.Select) *boundQuery {
 	}
 	wasGrouped := block.isGrouped()
 	for _, key := range syntax.OrderBy {
-		block.order = append(block.order, planner.makeOrderKey(planner.bindKey(names.enterClause(orderClause), key.Expr, syntax.GroupBy), key.Direction))
+		block.order = append(block.order, planner.makeOrderKey(scalar.NewSortValue(planner.ctx, planner.bindKey(names.enterClause(orderClause), key.Expr, syntax.GroupBy)), key.Direction))
 	}
 	if block.isGrouped() && !wasGrouped {
 		checkError(sqlerror.AggregateInOrder.New("ORDER BY contains an aggregate function and applies to the result of a non-aggregated query"))
@@ -168,8 +169,8 @@ func (planner *planner) bindBlock(names scope, syntax *ast.Select) *boundQuery {
 	if block.limit, block.hasLimit = noLimit, syntax.Limit != nil; block.hasLimit {
 		block.offset, block.limit = planner.bindCount(syntax.Limit.Offset, "OFFSET"), planner.bindCount(syntax.Limit.Rowcount, "LIMIT")
 	}
-	if syntax == planner.syntax {
-		block.roundToBranchScales()
+	if block.roundAggregateStates(); syntax == planner.syntax {
+		planner.roundToBranchScales(block)
 	}
 	planner.checkGrouping(block)
 	return bound

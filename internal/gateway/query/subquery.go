@@ -38,9 +38,8 @@ func (planner *planner) bindSubquery(names *scope, syntax *ast.Subquery, rowLimi
 	created := &subquery{boundQuery: planner.bindQuery(names, names.commonTable, syntax.Select), planner: planner, rowLimit: rowLimit}
 	planner.subqueries = append(planner.subqueries, created)
 	created.number, created.inputSlots = len(planner.subqueries), makeSlotList(created.outerSlots)
-	for index, output := range created.outputs {
+	for _, output := range created.outputs {
 		if rowLimit != existenceRowLimit {
-			created.markQuotientSum(index)
 			created.resultSlots = append(created.resultSlots, output.slot)
 		}
 	}

@@ -62,7 +62,7 @@ SELECT id FROM labels FORCE INDEX (by_label) ORDER BY label DESC => error 1235
 SELECT id FROM labels WHERE id > 1 ORDER BY label => 2 | 3
 SELECT SEC_TO_TIME(-1 / 24), JSON_ARRAY(0.50 - 0.50) => -00:00:00.0416,[0]
 SELECT MD5(LEAST(label, '[')) FROM labels => error 1235
-SELECT JSON_TYPE(JSON_EXTRACT(JSON_ARRAY(DATE('2024-01-31')), '$[0]')) => error 1235
+SELECT JSON_TYPE(JSON_EXTRACT(JSON_ARRAY(DATE('2024-01-31')), '$[0]')) => DATE
 
 -- In MySQL, the first two units are one group.
 CREATE TABLE units (id INT PRIMARY KEY, unit VARCHAR(9))

@@ -47,6 +47,8 @@ type Aggregate struct {
 	definition aggregateDefinition
 	// IsUnrounded makes a buffer keep the extra digits of quotients; see NewUnrounded.
 	IsUnrounded bool
+	// RoundsEachStep makes it round its state to the scale of the operand after each row, as a temporary table does.
+	RoundsEachStep bool
 }
 
 func (binder binder) bindAggregate(name string, arguments []sql.Expression) (sql.Expression, error) {
@@ -76,16 +78,15 @@ func (bound *Aggregate) Eval(*sql.Context, sql.Row) (any, error) {
 
 // NewBuffer returns the state of one group.
 func (bound *Aggregate) NewBuffer(ctx *sql.Context) (sql.AggregationBuffer, error) {
-	return &accumulator{invocation: invocation{evaluation: evaluation{ctx: ctx}, call: bound.call}, definition: &bound.definition, isUnrounded: bound.IsUnrounded}, nil
+	return &accumulator{invocation: invocation{evaluation: evaluation{ctx: ctx}, call: bound.call}, aggregate: bound}, nil
 }
 
 // accumulator is the state of an aggregate in one group. Eval may be called between updates.
 type accumulator struct {
 	invocation
-	definition  *aggregateDefinition
-	isUnrounded bool
-	valueCount  int64
-	value       any
+	aggregate  *Aggregate
+	valueCount int64
+	value      any
 	// An exact sum is total + partial. Integers are added to partial until it would overflow.
 	total   apd.Decimal
 	partial integer
@@ -97,15 +98,15 @@ func (state *accumulator) Update(ctx *sql.Context, row sql.Row) error {
 	state.ctx, state.row = ctx, row
 	if value := state.evaluateArgument(0); value != nil {
 		state.valueCount++
-		state.definition.addValue(state, value)
+		state.aggregate.definition.addValue(state, value)
 	}
 	state.row = nil
 	return state.err
 }
 
 func (state *accumulator) Eval(*sql.Context) (any, error) {
-	value := state.finishValue(state.definition.computeResult(state))
-	if number, isDecimal := value.(*apd.Decimal); isDecimal && (!state.isUnrounded || -int(number.Exponent) < state.result.scale) {
+	value := state.finishValue(state.aggregate.definition.computeResult(state))
+	if number, isDecimal := value.(*apd.Decimal); isDecimal && !state.aggregate.IsUnrounded {
 		value = roundDecimal(number, state.result.scale, apd.RoundHalfUp)
 	} else if number, isDouble := value.(float64); isDouble && state.result.kind == kindFloat {
 		value = float32(number)
@@ -141,7 +142,9 @@ func addToSum(state *accumulator, value any) {
 		}
 	}
 	_, err := apd.BaseContext.Add(&state.total, &state.total, state.convertToDecimal(value, &state.operands[0]))
-	state.setError(err)
+	if state.setError(err); state.aggregate.RoundsEachStep {
+		state.total.Set(roundDecimal(&state.total, state.operands[0].scale, apd.RoundHalfUp))
+	}
 }
 
 // computeSum is SUM or AVG.
@@ -163,6 +166,9 @@ func computeSum(state *accumulator) any {
 func addToExtremum(state *accumulator, value any) {
 	result := &state.result
 	value = state.convertToType(value, &state.operands[0], result)
+	if number, isDecimal := value.(*apd.Decimal); isDecimal && state.aggregate.RoundsEachStep {
+		value = result.roundToScale(number)
+	}
 	order, isKnown := comparator{domain: chooseDomain(result, result), collation: result.collation}.compareOperands(&state.evaluation, value, state.value, result, result)
 	if !isKnown || order == selectValue(state.name == "min", -1, 1) {
 		state.value = value

@@ -331,3 +331,8 @@ func (in *invocation) getCount(index int) int {
 	}
 	return int(max(min(in.values[index].(int64), math.MaxInt32), -math.MaxInt32))
 }
+
+// newInternalCall returns a call that no syntax names, and for which accepted.txt therefore has no signature.
+func newInternalCall(ctx *sql.Context, name string, function *definition, resultType sql.Type, arguments ...sql.Expression) *call {
+	return &call{name: name, function: function, classes: []parameterClass(function.parameters), operands: describeOperands(ctx, arguments), result: describeType(resultType)}
+}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/transform"
 
 	"rangefill/internal/sqlengine/sqlerror"
 )
@@ -41,12 +40,6 @@ func dependsOnFunction(ctx *sql.Context, outer, inner *call) bool {
 		return isFractionalUnixTime || roundsChosenOperand(inner)
 	case "div", "cast to decimal":
 		return roundsChosenOperand(inner) || describeOperand(ctx, inner).isMixedExtremum()
-	case "json_type":
-		// A document holds a temporal value as a string.
-		return transform.InspectExpr(ctx, inner, func(_ *sql.Context, node sql.Expression) bool {
-			builder, isCall := node.(*call)
-			return isCall && builder.result.kind == kindJSON && slices.ContainsFunc(builder.operands, func(element operand) bool { return element.kind.isTemporal() })
-		})
 	}
 	return false
 }

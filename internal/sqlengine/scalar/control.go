@@ -265,47 +265,7 @@ var implicitConversion = defineFunction("x", nil, computeFirstValue).markLazy().
 
 // NewConversion returns source in a type that FindCommonType has returned for it.
 func NewConversion(ctx *sql.Context, source sql.Expression, commonType sql.Type) sql.Expression {
-	return &call{
-		name: "conversion", function: implicitConversion, classes: []parameterClass{classAny},
-		operands: []operand{describeOperand(ctx, source)}, result: describeType(commonType),
-	}
-}
-
-// unrounded is a decimal with the digits beyond the scale of its type.
-type unrounded struct{ *call }
-
-func (source unrounded) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	return source.computeValue(ctx, row)
-}
-
-// NewUnrounded returns source with the extra digits that MySQL passes from a quotient to an enclosing
-// expression. Whatever holds the value must be read through NewConversion, which rounds a final result.
-func NewUnrounded(source sql.Expression) sql.Expression {
-	if bound, isCall := source.(*call); isCall && bound.result.kind == kindDecimal {
-		return unrounded{bound}
-	}
-	return source
-}
-
-// branchRounded is an IF or a CASE whose value is rounded to the scale of the chosen branch.
-type branchRounded struct{ *call }
-
-func (source branchRounded) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	in := invocation{evaluation: evaluation{ctx: ctx}, call: source.call, row: row}
-	branch := in.findPrintedOperand(&in.operands[in.chooseBranch()])
-	value := in.convertToType(in.evaluateOperand(branch, row), branch, &in.result)
-	if number, isDecimal := value.(*apd.Decimal); isDecimal {
-		value = in.result.roundToScale(number)
-	}
-	return value, in.err
-}
-
-// NewBranchRounded returns source as MySQL sends it to a client: a quotient under IF or CASE has the digits of its own type.
-func NewBranchRounded(source sql.Expression) sql.Expression {
-	if bound, isCall := source.(*call); isCall && bound.result.keepsScale && bound.result.kind == kindDecimal {
-		return branchRounded{bound}
-	}
-	return source
+	return newInternalCall(ctx, "conversion", implicitConversion, commonType, source)
 }
 
 // NewText returns source as a string in its own collation.

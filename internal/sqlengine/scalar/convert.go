@@ -283,7 +283,7 @@ func (state *evaluation) reduceToNumber(value any, from *operand) any {
 		return parseDecimal(text[:1] + temporalSeparatorRemover.Replace(text[1:]))
 	case sql.JSONWrapper:
 		switch element := state.readScalarElement(value, from).(type) {
-		case nil, []any, map[string]any:
+		case nil, jsonTemporal, []any, map[string]any:
 			state.addWarning(codeInvalidJSONCast, "Invalid JSON value for CAST to a number: %s", getJSONTypeName(element))
 			return 0
 		default:

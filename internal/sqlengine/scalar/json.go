@@ -160,7 +160,9 @@ func extractScalarText(in *invocation) any {
 		target = matches[0]
 	}
 	text, isText := target.(string)
-	if !isText {
+	if temporal, isTemporal := target.(jsonTemporal); isTemporal {
+		text = temporal.String()
+	} else if !isText {
 		text = string(appendJSON(nil, target, false))
 	}
 	return selectValue[any](target == nil || utf8.RuneCountInString(text) > maxJSONValueLength, nil, text)

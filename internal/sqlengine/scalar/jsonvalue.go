@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -19,7 +20,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
-// A JSON element is nil, a bool, an int64, a uint64, a float64, an *apd.Decimal, a string, an []any or a map[string]any.
+// A JSON element is nil, a bool, an int64, a uint64, a float64, an *apd.Decimal, a string, a jsonTemporal, an []any or a map[string]any.
 
 const (
 	maxJSONDepth = 100
@@ -33,7 +34,7 @@ func ParseJSON(text []byte) (types.JSONDocument, error) { return parseJSON(text,
 // DecodeJSON is the inverse of EncodeJSON.
 func DecodeJSON(field []byte) (types.JSONDocument, error) { return parseJSON(field, true) }
 
-// EncodeJSON appends the stored form of a document, which is a JSON text that keeps the types of numbers.
+// EncodeJSON appends the stored form of a document, which is a JSON text that keeps the types of numbers, dates and times.
 func EncodeJSON(ctx context.Context, destination []byte, document sql.JSONWrapper) ([]byte, error) {
 	element, err := document.ToInterface(ctx)
 	return appendJSON(destination, element, true), err
@@ -77,6 +78,9 @@ func convertJSONNumbers(element any, isStored bool) (_ any, err error) {
 		if isStored && strings.HasSuffix(string(element), storedDecimalSuffix) {
 			return parseDecimal(string(element)), nil
 		}
+		if temporal, isTemporal := parseStoredTemporal(string(element)); isStored && isTemporal {
+			return temporal, nil
+		}
 		return element.Float64()
 	}
 	return element, err
@@ -105,6 +109,11 @@ func appendJSON(destination []byte, element any, isStored bool) []byte {
 		return append(destination, "null"...)
 	case string:
 		return appendJSONString(destination, element)
+	case jsonTemporal:
+		if isStored {
+			return element.appendStored(destination)
+		}
+		return appendJSONString(destination, element.String())
 	case float64:
 		text := formatDouble(element)
 		return append(append(destination, text...), selectValue(strings.ContainsAny(text, ".e"), "", ".0")...)
@@ -142,9 +151,11 @@ func appendJSONString(destination []byte, text string) []byte {
 }
 
 func getJSONTypeName(element any) string {
-	switch element.(type) {
+	switch element := element.(type) {
 	case nil:
 		return "NULL"
+	case jsonTemporal:
+		return temporalTypeNames[element.valueType]
 	case bool:
 		return "BOOLEAN"
 	case uint64:
@@ -173,6 +184,7 @@ const (
 	jsonArrayTag
 	jsonFalseTag
 	jsonTrueTag
+	jsonTemporalTag
 )
 
 // appendJSONKey is AppendKey for an element.
@@ -184,13 +196,15 @@ func appendJSONKey(destination []byte, element any) []byte {
 		return append(destination, selectValue[byte](element, jsonTrueTag, jsonFalseTag))
 	case string:
 		return appendStringKey(append(destination, jsonStringTag), element)
+	case jsonTemporal:
+		return element.appendKey(destination)
 	case []any:
 		destination = append(destination, jsonArrayTag)
 		for _, child := range element {
 			destination = appendJSONKey(destination, child)
 		}
 	case map[string]any:
-		destination = append(destination, jsonObjectTag)
+		destination = binary.BigEndian.AppendUint32(append(destination, jsonObjectTag), uint32(len(element)))
 		for _, key := range listJSONKeys(element) {
 			destination = appendJSONKey(appendJSONKey(destination, key), element[key])
 		}
@@ -250,11 +264,13 @@ func (state *evaluation) convertToJSONValue(value any, from *operand) any {
 			return new(apd.Decimal)
 		}
 		return typed
-	case time.Time, types.Timespan:
-		if span, isSpan := value.(types.Timespan); isSpan && max(span, -span) >= dayLength {
+	case time.Time:
+		return makeJSONInstant(typed, from)
+	case types.Timespan:
+		if max(typed, -typed) >= dayLength {
 			return state.rejectValue("a TIME of 24 hours or more in a JSON document; CAST it to CHAR")
 		}
-		return state.convertToText(value, &operand{kind: from.kind, scale: maxFractionDigits})
+		return jsonTemporal{temporalTime, int64(typed)}
 	}
 	if from.collation == sql.Collation_binary || from.kind == kindBit {
 		return state.rejectValue("a binary string in a JSON document; use HEX or TO_BASE64")
@@ -263,4 +279,20 @@ func (state *evaluation) convertToJSONValue(value any, from *operand) any {
 		return number.makeValue(from.kind != kindSigned)
 	}
 	return state.convertToText(value, from)
+}
+
+var sortedDocument = defineFunction("x", returnJSON, func(in *invocation) any {
+	switch in.unwrapDocument(in.values[0].(sql.JSONWrapper)).(type) {
+	case []any, map[string]any:
+		return in.rejectValue("sorting by %s, which is a JSON array or object; extract a scalar, or use JSON_LENGTH", in.operands[0].source)
+	}
+	return in.values[0]
+}).setSyntax("%s")
+
+// NewSortValue returns source as a key of ORDER BY. MySQL sorts JSON arrays and objects only by their lengths.
+func NewSortValue(ctx *sql.Context, source sql.Expression) sql.Expression {
+	if !types.IsJSON(source.Type(ctx)) {
+		return source
+	}
+	return newInternalCall(ctx, "sorted document", sortedDocument, types.JSON, source)
 }

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"rangefill/internal/sqlengine/sqlerror"
 )
@@ -93,15 +92,6 @@ func (described operand) isMixedExtremum() bool {
 		containsKind(described.source.(*call).operands, func(group kind) bool { return group.isNumber() || group == kindTime })
 }
 
-// timeOrderAgreement takes a comparison of a TIME as text, and the same comparison as a TIME.
-var timeOrderAgreement = defineFunction("ll", returnBoolean, func(in *invocation) any {
-	result := in.evaluateArgument(0)
-	if result != in.evaluateArgument(1) {
-		return in.rejectValue("%s in a row, whose result differs as text and as TIME; CAST the string to TIME", in.operands[1].source)
-	}
-	return result
-}).markLazy().setSyntax("(%s AND %s)")
-
 // bindElementComparison compares elements of two rows. If isOrdering, MySQL compares a TIME with a string
 // as text, unless the string is a parameter. A cached plan does not distinguish parameters from literals.
 func (binder binder) bindElementComparison(isOrdering bool, operator string, left, right sql.Expression) (sql.Expression, error) {
@@ -120,8 +110,5 @@ func (binder binder) bindElementComparison(isOrdering bool, operator string, lef
 	if err != nil {
 		return nil, err
 	}
-	return &call{
-		name: "row comparison", function: timeOrderAgreement, classes: []parameterClass(timeOrderAgreement.parameters),
-		operands: describeOperands(binder.ctx, []sql.Expression{asText, asTime}), result: describeType(types.Boolean),
-	}, nil
+	return NewAgreement(binder.ctx, asText, asTime, sqlerror.NewNotSupported("%s in a row, whose result differs as text and as TIME; CAST the string to TIME", first.source)), nil
 }

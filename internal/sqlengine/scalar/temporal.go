@@ -239,13 +239,22 @@ func parseTime(text string) (types.Timespan, parseStatus) {
 	return types.Timespan(selectValue[int64](isNegative, -1, 1) * min(length, maxTime)), selectValue(rest != "" || length > maxTime, parseTruncated, parseValid)
 }
 
-// readTemporalText returns a string, also one in a document.
-func (state *evaluation) readTemporalText(value any, from *operand) string {
-	if document, isDocument := value.(sql.JSONWrapper); isDocument {
-		text, _ := state.readScalarElement(document, from).(string)
-		return text
+// readTemporalText returns a string, also one in a document, for a conversion to class.
+func (state *evaluation) readTemporalText(value any, from *operand, class parameterClass) string {
+	document, isDocument := value.(sql.JSONWrapper)
+	if !isDocument {
+		return state.convertToText(value, from)
 	}
-	return state.convertToText(value, from)
+	switch element := state.readScalarElement(document, from).(type) {
+	case string:
+		return element
+	case jsonTemporal:
+		if (element.valueType == temporalTime) != (class == classTime) {
+			state.rejectValue("converting the JSON %s %s; use ->>", getJSONTypeName(element), element)
+		}
+		return element.String()
+	}
+	return ""
 }
 
 // readDatetime adds no warning, but fails for parseUnsupported.
@@ -259,7 +268,7 @@ func (state *evaluation) readDatetime(value any, from *operand) (instant time.Ti
 	if from.kind.isNumber() {
 		instant, hasTime, status = parseNumericDatetime(state.convertToDecimal(value, from))
 	} else {
-		instant, hasTime, status = parseDatetime(state.readTemporalText(value, from))
+		instant, hasTime, status = parseDatetime(state.readTemporalText(value, from, classDatetime))
 	}
 	if status == parseUnsupported {
 		state.rejectValue("the date %.64q; write 'YYYY-MM-DD hh:mm:ss' with a year, month and day other than 0", state.convertToText(value, from))
@@ -278,7 +287,7 @@ func (state *evaluation) readTime(value any, from *operand) (span types.Timespan
 		return getTimeOfDay(typed.UTC()), parseValid
 	}
 	if !from.kind.isNumber() {
-		span, status = parseTime(state.readTemporalText(value, from))
+		span, status = parseTime(state.readTemporalText(value, from, classTime))
 	} else if span, status = parseTime(state.convertToDecimal(value, from).Text('f')); status == parseTruncated {
 		status = parseUnsupported
 	}
