@@ -48,7 +48,6 @@ func TestDifferential(t *testing.T) {
 	reference, err := sql.Open("mysql", mysqltest.StartServer(t).FormatDSN())
 	require.NoError(t, err)
 	defer reference.Close()
-	checkNormalization(t, reference)
 	cluster := clustertest.Start(t, localcluster.Config{StoreCount: 3, WorkerCount: 1, GatewayCount: 1})
 	gateway, err := sqlclient.Open(cluster.GetAddresses(node.RoleGateway), cluster.CertsDirectory)
 	require.NoError(t, err)

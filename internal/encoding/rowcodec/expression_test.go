@@ -29,11 +29,12 @@ func TestFirstEncodingIsOutdatedUnlessValuesAgree(t *testing.T) {
 			var err error
 			parts[index], err = newKeyPart(table, &pb.Index{Encoding: encoding}, &pb.KeyPart{Expression: text})
 			require.NoError(t, err, text)
-			values[index], err = parts[index].getField(fields)
+			values[index], err = parts[index].GetField(fields)
 			require.NoError(t, err, text)
 		}
 		require.False(t, parts[1].IsOutdated(), text)
-		require.Equal(t, expectedOldValue != "", parts[0].IsOutdated(), text)
+		require.Equal(t, expectedOldValue != "", parts[0].expression.canonicalText == "", text)
+		require.Equal(t, expectedOldValue != "" || !parts[0].IsOrderedByBytes(), parts[0].IsOutdated(), text)
 		if expectedOldValue == "" {
 			require.Equal(t, values[1], values[0], text)
 		} else {

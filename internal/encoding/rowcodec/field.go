@@ -9,9 +9,8 @@
 //
 // Invariants:
 //   - Integer, float, enum and time fields are FixedFieldBytes long, and ordered like their values.
-//   - A key part's encoding is prefix-free and ordered as the SQL engine orders the values, with
-//     NULL first and text in the form that NormalizeText gives it. Values that are equal
-//     under the collation have equal encodings.
+//   - A key part's encoding is prefix-free and ordered as MySQL orders the values, with NULL
+//     first. Equal values have equal encodings. version1.go describes the exceptions.
 //   - Table, Column, KeyPart and IndexEncoder are immutable and safe for concurrent use.
 package rowcodec
 

@@ -40,7 +40,7 @@ func (table *Table) NewIndexEncoder(index *pb.Index) (*IndexEncoder, error) {
 	for partIndex, part := range encoder.entryParts {
 		if part.expression != nil {
 			encoder.fieldIndexes = append(encoder.fieldIndexes, part.expression.columnIndexes...)
-		} else if partIndex < len(parts) || part.getWeight != nil {
+		} else if partIndex < len(parts) || part.weights != nil {
 			encoder.fieldIndexes = append(encoder.fieldIndexes, part.Descriptor.ColumnIndex)
 		}
 	}
@@ -62,7 +62,7 @@ func (encoder *IndexEncoder) AppendEntry(destination, rowKey []byte, fields [][]
 	var originalBuffer [4][]byte
 	originals := originalBuffer[:0]
 	for _, part := range encoder.Parts {
-		field, err := part.getField(fields)
+		field, err := part.GetField(fields)
 		if err == nil {
 			err = part.checkField(field)
 		}
@@ -72,7 +72,7 @@ func (encoder *IndexEncoder) AppendEntry(destination, rowKey []byte, fields [][]
 		var isDecodable bool
 		if destination, isDecodable = part.appendField(destination, field); isDecodable {
 			originals = append(originals, nil)
-		} else if part.getWeight != nil {
+		} else if part.weights != nil {
 			originals = append(originals, part.getOriginal(field))
 		}
 	}
@@ -81,7 +81,7 @@ func (encoder *IndexEncoder) AppendEntry(destination, rowKey []byte, fields [][]
 		destination = keys.AppendField(destination, original)
 	}
 	for _, part := range encoder.table.PrimaryKey {
-		if part.getWeight != nil {
+		if part.weights != nil {
 			destination = keys.AppendField(destination, part.getOriginal(fields[part.Descriptor.ColumnIndex]))
 		}
 	}
@@ -174,7 +174,7 @@ func (encoder *IndexEncoder) decodeParts(partFields [][]byte, entry []byte) ([][
 		return nil, err
 	}
 	for partIndex, part := range encoder.entryParts {
-		if part.getWeight != nil {
+		if part.weights != nil {
 			if len(originals) == 0 {
 				return nil, errTruncatedKey
 			}

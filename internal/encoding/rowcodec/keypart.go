@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/sqlengine/scalar"
 )
 
 // A nullable part starts with one of these markers. A fixed-width NULL is padded with zeros, so
@@ -35,12 +35,10 @@ type KeyPart struct {
 	Descriptor *pb.KeyPart
 	// Column gives the type of the part's values. For an expression it is not a column of the table.
 	Column *Column
-	// getWeight is nil if the part is ordered by its bytes.
-	getWeight sql.CollationSorter
-	weights   *weightEncoder
+	// weights is nil if the part is ordered by its bytes.
+	weights *weightEncoder
 	// uuids is set if the weights are converted to the UUID encoding.
 	uuids      *uuidEncoder
-	collation  sql.CollationID
 	expression *compiledExpression
 	// key is the index or the primary key that declares the part.
 	key *pb.Index
@@ -102,11 +100,10 @@ func (part *KeyPart) loadWeights() error {
 		// UTF-8 bytes are ordered by code point, as this collation is.
 		return nil
 	}
-	part.collation = collation
-	if part.getWeight = collation.Sorter(); part.getWeight == nil {
+	if collation.Sorter() == nil {
 		return fmt.Errorf("column %s: collation %s is not supported", part.Column.Descriptor.Name, collation)
 	}
-	part.weights = getWeightEncoder(collation)
+	part.weights = getWeightEncoder(collation, part.key.Encoding)
 	if part.key.Encoding >= pb.KeyEncoding_KEY_ENCODING_V2 && part.IsWholeColumn() && part.Column.Type.(sql.StringType).MaxCharacterLength() == uuidLength {
 		part.uuids = newUUIDEncoder(part.weights)
 	}
@@ -117,15 +114,15 @@ func (part *KeyPart) loadWeights() error {
 func (part *KeyPart) IsExpression() bool { return part.expression != nil }
 
 // IsOrderedByBytes reports whether the part's encoding is ordered like its fields' bytes.
-func (part *KeyPart) IsOrderedByBytes() bool { return part.getWeight == nil }
+func (part *KeyPart) IsOrderedByBytes() bool { return part.weights == nil }
 
 // IsWholeColumn reports whether the part holds the complete value of a column.
 func (part *KeyPart) IsWholeColumn() bool {
 	return part.expression == nil && part.Descriptor.PrefixLength == 0
 }
 
-// getField returns the part's field for a row, before truncation. fields is indexed by column.
-func (part *KeyPart) getField(fields [][]byte) ([]byte, error) {
+// GetField returns the part's field for a row, before truncation. fields is indexed by column.
+func (part *KeyPart) GetField(fields [][]byte) ([]byte, error) {
 	if part.expression != nil {
 		return part.expression.evaluateRow(fields, part.Column)
 	}
@@ -163,7 +160,7 @@ func (part *KeyPart) appendField(destination, field []byte) (_ []byte, isDecodab
 				withWeights, _ := part.appendWeights(destination, field)
 				destination = part.uuids.convertWeights(withWeights, len(destination))
 			}
-		case part.getWeight != nil:
+		case part.weights != nil:
 			destination, isDecodable = part.appendWeights(destination, field)
 		default:
 			destination = appendEscaped(destination, part.truncateField(field))
@@ -176,22 +173,16 @@ func (part *KeyPart) appendField(destination, field []byte) (_ []byte, isDecodab
 }
 
 func (part *KeyPart) appendWeights(destination, field []byte) (_ []byte, isDecodable bool) {
+	maxWeightCount := part.getPrefixWeightCount()
 	if part.truncatesStoredText() {
-		field = part.truncateField(field)
-	} else if part.Descriptor.PrefixLength != 0 {
-		return part.weights.appendText(destination, part.truncateField(part.normalizeField(field))), false
+		field, maxWeightCount = part.truncateField(field), math.MaxInt
 	}
-	if appended, flags := part.weights.appendPrintableText(destination, field); flags&flagNotPrintable == 0 {
-		return appended, flags&flagNotCanonical == 0
+	if len(field) <= maxWeightCount {
+		if appended, flags := part.weights.appendPrintableText(destination, field); flags&flagNotPrintable == 0 {
+			return appended, flags&flagNotCanonical == 0
+		}
 	}
-	return part.weights.appendText(destination, part.normalizeField(field)), false
-}
-
-func (part *KeyPart) normalizeField(field []byte) []byte {
-	if scalar.IsPrintableASCII(field) && !hasTrailingSpace(field) {
-		return field
-	}
-	return []byte(scalar.NormalizeText(part.collation, string(field)))
+	return part.weights.appendText(destination, string(field), maxWeightCount), false
 }
 
 func appendEscaped(destination, field []byte) []byte {
@@ -215,6 +206,13 @@ func (part *KeyPart) getMask() byte {
 	return 0
 }
 
+func (part *KeyPart) getTerminator() byte {
+	if part.weights != nil {
+		return part.weights.terminator
+	}
+	return terminator
+}
+
 // measureEncoding returns the length of the part's encoding at the start of data.
 func (part *KeyPart) measureEncoding(data []byte) (length int, isNull bool, err error) {
 	mask := part.getMask()
@@ -227,7 +225,7 @@ func (part *KeyPart) measureEncoding(data []byte) (length int, isNull bool, err 
 	if part.Column.width != 0 || isNull {
 		length += part.Column.width
 	} else if part.uuids == nil || length <= len(data) && data[length-1]^mask != markerUUID {
-		for length < len(data) && data[length]^mask != terminator {
+		for end := part.getTerminator() ^ mask; length < len(data) && data[length] != end; {
 			if part.weights == nil {
 				length++
 			} else {

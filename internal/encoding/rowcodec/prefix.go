@@ -2,6 +2,7 @@ package rowcodec
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 	"unicode/utf8"
@@ -35,87 +36,76 @@ func (part *KeyPart) truncateField(field []byte) []byte {
 	return field[:end]
 }
 
-func (part *KeyPart) isUniqueTextPrefix() bool {
-	return part.Descriptor.PrefixLength != 0 && part.key.IsUnique && part.getWeight != nil
+// truncatesStoredText reports whether the prefix length counts characters, which is MySQL's rule
+// for duplicates. Equal values, such as ßa and ssa, can then have different encodings. Otherwise it counts weights.
+func (part *KeyPart) truncatesStoredText() bool {
+	return part.Descriptor.PrefixLength != 0 && part.key.IsUnique && part.weights != nil && part.weights.version1 == nil
 }
 
-// truncatesStoredText reports whether the prefix is taken before normalization, which is MySQL's
-// rule for duplicates. Equal values, such as ßa and ssa, can then have different encodings.
-func (part *KeyPart) truncatesStoredText() bool {
-	return part.isUniqueTextPrefix() && part.key.Encoding >= pb.KeyEncoding_KEY_ENCODING_V2
+// getPrefixWeightCount returns how many weights of a longer value an encoding holds at least.
+func (part *KeyPart) getPrefixWeightCount() int {
+	return cmp.Or(int(part.Descriptor.PrefixLength), math.MaxInt)
 }
 
 // IsOutdated reports whether a rebuild would encode the part differently.
 func (part *KeyPart) IsOutdated() bool {
-	return part.isUniqueTextPrefix() && !part.truncatesStoredText() || part.expression != nil && part.expression.canonicalText == ""
+	return !part.HasExactOrder() || part.expression != nil && part.expression.canonicalText == ""
 }
 
 func (part *KeyPart) checkPrefix(field []byte) error {
-	prefix := part.truncateField(field)
-	if len(prefix) == len(field) || scalar.IsPrintableASCII(prefix) {
+	prefix, weightCount := part.truncateField(field), part.getPrefixWeightCount()
+	if len(prefix) == len(field) || scalar.IsPrintableASCII(prefix) ||
+		bytes.Equal(part.weights.appendText(nil, string(prefix), weightCount), part.weights.appendText(nil, string(field), weightCount)) {
 		return nil
 	}
-	shortest := part.normalizeField(part.truncateField(part.normalizeField(field)))
-	if len(part.normalizeField(prefix)) < len(shortest) {
-		return ErrIgnorablePrefix
-	}
-	return nil
+	return ErrIgnorablePrefix
 }
 
-// GetBounds returns, in key order, two encodings for a non-NULL field. No value at or after field
-// in the part's direction has an encoding before first, and none at or before it has one after
+// GetBounds returns, in key order, two encodings for a non-NULL field of a part that HasExactOrder. No value at or
+// after field in the part's direction has an encoding before first, and none at or before it has one after
 // last. They differ only for a prefix of a unique key.
 func (part *KeyPart) GetBounds(field []byte) (first, last []byte) {
-	if !part.truncatesStoredText() {
+	if !part.truncatesStoredText() || !part.weights.collation.HasExpansions() {
 		encoding := part.Append(nil, field)
 		return encoding, encoding
 	}
-	highest := part.normalizeField(field)
-	if !scalar.HasExpansions(part.collation) {
-		highest = part.truncateField(highest)
+	// An encoding holds an unknown number of weights. Truncation to one length preserves the order,
+	// so the bounds are the least and the greatest truncation of field.
+	weights, padWeight := part.weights.collation.AppendWeights(nil, string(field)), part.weights.collation.PadWeight
+	encodeTruncation := func(direction int) []byte {
+		weightCount := part.getPrefixWeightCount()
+		for weightCount < len(weights) && cmp.Compare(weights[weightCount], padWeight) != -direction {
+			weightCount++
+		}
+		return part.completeEncoding(part.weights.appendText(nil, string(field), weightCount))
 	}
-	first, last = part.encodeNormalizedText(part.getLowestText(field)), part.encodeNormalizedText(highest)
 	if part.Descriptor.IsDescending {
-		return last, first
+		return encodeTruncation(1), encodeTruncation(-1)
 	}
-	return first, last
+	return encodeTruncation(-1), encodeTruncation(1)
 }
 
 // GetPrefixBounds returns an interval that holds the encoding of every text that starts with field.
 // A nil end is unlimited.
 func (part *KeyPart) GetPrefixBounds(field []byte) (start, end []byte) {
-	encoding := part.Append(nil, field)
-	if part.uuids != nil {
-		// No symbol is as high as the byte that replaces the terminator.
-		above, _ := part.appendWeights(nil, field)
-		above[len(above)-1] = math.MaxUint8
-		if above = part.completeEncoding(part.uuids.convertWeights(above, 0)); part.Descriptor.IsDescending {
-			return above, keys.MakePrefixEnd(encoding)
-		}
-		return encoding, above
+	if part.weights == nil {
+		encoding := part.Append(nil, field)
+		return encoding[:len(encoding)-1], keys.MakePrefixEnd(encoding[:len(encoding)-1])
 	}
-	if part.truncatesStoredText() {
-		encoding = part.encodeNormalizedText(part.getLowestText(field))
+	symbols := part.weights.appendText(nil, string(field), part.getPrefixWeightCount())
+	if symbols = slices.Clip(symbols[:len(symbols)-1]); part.uuids == nil {
+		return part.completeInterval(symbols, symbols)
 	}
-	return encoding[:len(encoding)-1], keys.MakePrefixEnd(encoding[:len(encoding)-1])
+	// No symbol or terminator is outside of these two bytes.
+	return part.completeInterval(part.uuids.convertWeights(append(symbols, 0), 0), part.uuids.convertWeights(append(symbols, math.MaxUint8), 0))
 }
 
-// getLowestText returns a lower bound on the normalized prefixes of the values at or above field.
-func (part *KeyPart) getLowestText(field []byte) []byte {
-	text := part.truncateField(part.normalizeField(field))
-	if !scalar.IsPadded(part.collation) {
-		return text
+// completeInterval returns the encodings whose ascending form is at least first, and at most one that starts with last.
+func (part *KeyPart) completeInterval(first, last []byte) (start, end []byte) {
+	if part.Descriptor.IsDescending {
+		first, last = last, first
 	}
-	// Under PAD SPACE, "a b" is above "a\tb", but its prefix of two characters is "a".
-	spaceWeight := part.getWeight(' ')
-	if end := bytes.IndexFunc(text, func(character rune) bool { return part.getWeight(character) < spaceWeight }); end >= 0 {
-		text = text[:end]
-	}
-	return bytes.TrimRightFunc(text, func(character rune) bool { return part.getWeight(character) == spaceWeight })
-}
-
-func (part *KeyPart) encodeNormalizedText(text []byte) []byte {
-	return part.completeEncoding(part.weights.appendText(nil, text))
+	return part.completeEncoding(slices.Clone(first)), keys.MakePrefixEnd(part.completeEncoding(slices.Clone(last)))
 }
 
 // completeEncoding adds the marker and the direction to the ascending encoding of a value.

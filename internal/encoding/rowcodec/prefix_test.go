@@ -3,6 +3,7 @@ package rowcodec
 import (
 	"bytes"
 	"encoding/hex"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,23 +12,16 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-func makeUniquePrefixPart(t require.TestingT, collation string, encoding pb.KeyEncoding, part *pb.KeyPart) *KeyPart {
-	part.ColumnIndex = 1
-	encoder, err := makeTable(t, "int", "varchar(20) collate "+collation).NewIndexEncoder(&pb.Index{IsUnique: true, Encoding: encoding, Parts: []*pb.KeyPart{part}})
-	require.NoError(t, err)
-	return encoder.Parts[0]
-}
-
-func TestUniquePrefixBoundsContainEveryMatchingValue(t *testing.T) {
-	texts := rapid.SliceOfN(rapid.SliceOfN(rapid.SampledFrom([]rune("\t  sSßeé\u0301")), 0, 5), 12, 12)
-	for _, collation := range []string{"utf8mb4_0900_ai_ci", "utf8mb4_unicode_ci", "utf8mb4_general_ci", "utf8mb4_bin"} {
+func TestPrefixBoundsContainEveryMatchingValue(t *testing.T) {
+	texts := rapid.SliceOfN(rapid.SliceOfN(rapid.SampledFrom(irregularCharacters), 0, 5), 12, 12)
+	for _, collation := range weightedCollations {
 		rapid.Check(t, func(t *rapid.T) {
-			encoding, length := pb.KeyEncoding(rapid.IntRange(0, int(pb.CurrentKeyEncoding)).Draw(t, "encoding")), rapid.IntRange(1, 3).Draw(t, "length")
-			part := makeUniquePrefixPart(t, collation, encoding, &pb.KeyPart{PrefixLength: uint32(length), IsDescending: rapid.Bool().Draw(t, "isDescending")})
+			index, length := &pb.Index{Encoding: pb.CurrentKeyEncoding, IsUnique: rapid.Bool().Draw(t, "isUnique")}, rapid.IntRange(1, 3).Draw(t, "length")
+			part := makeTextPart(t, collation, index, &pb.KeyPart{PrefixLength: uint32(length), IsDescending: rapid.Bool().Draw(t, "isDescending")})
 			values := texts.Draw(t, "values")
 			for _, stored := range values {
 				if part.checkField([]byte(string(stored))) != nil {
-					require.Contains(t, string(stored[:length]), "\u0301")
+					require.True(t, strings.ContainsAny(string(stored[:length]), "\x01\u0301"))
 					continue
 				}
 				key := part.Append(nil, []byte(string(stored)))
@@ -41,7 +35,7 @@ func TestUniquePrefixBoundsContainEveryMatchingValue(t *testing.T) {
 						order = -order
 					}
 					require.False(t, order >= 0 && bytes.Compare(key, first) < 0 || order <= 0 && bytes.Compare(key, last) > 0, "stored=%q operand=%q", stored, operand)
-					if encoding == pb.CurrentKeyEncoding {
+					if index.IsUnique {
 						isDuplicate := compareValues(t, part.Column, string(stored[:min(length, len(stored))]), string(operand[:min(length, len(operand))])) == 0
 						require.Equal(t, isDuplicate, bytes.Equal(key, part.Append(nil, []byte(string(operand)))))
 					}
@@ -55,7 +49,7 @@ func TestFirstEncodingKeepsItsBytes(t *testing.T) {
 	for _, test := range []struct{ collation, text, expected string }{
 		{"utf8mb4_0900_ai_ci", "ßa", "017c7c00"}, {"utf8mb4_general_ci", "m x", "015c0200"},
 	} {
-		part := makeUniquePrefixPart(t, test.collation, pb.KeyEncoding_KEY_ENCODING_V1, &pb.KeyPart{PrefixLength: 2})
+		part := makeTextPart(t, test.collation, &pb.Index{IsUnique: true, Encoding: pb.KeyEncoding_KEY_ENCODING_V1}, &pb.KeyPart{PrefixLength: 2})
 		require.Equal(t, test.expected, hex.EncodeToString(part.Append(nil, []byte(test.text))))
 		require.True(t, part.IsOutdated())
 	}

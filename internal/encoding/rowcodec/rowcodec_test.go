@@ -17,11 +17,12 @@ import (
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/collation"
 	"rangefill/internal/sqlengine/scalar"
 )
 
 var (
-	textValues  = rapid.StringOfN(rapid.SampledFrom([]rune("\x00\x01\x02 aAbzäÄß€😀\uffff")), 0, 6, -1).AsAny()
+	textValues  = rapid.StringOfN(rapid.SampledFrom([]rune("\x00\x01\x02\t  \u00a0aAbzäÄß㎏각€😀\uffff")), 0, 6, -1).AsAny()
 	timeValues  = rapid.Map(rapid.Int64Range(-30e15, 250e15), func(microseconds int64) any { return time.UnixMicro(microseconds).UTC() })
 	valueByType = map[string]*rapid.Generator[any]{
 		"tinyint": rapid.Int8().AsAny(), "int": rapid.Int32().AsAny(), "bigint": rapid.Int64().AsAny(),
@@ -42,7 +43,7 @@ var (
 
 // makeTable returns a table with the columns c0, c1, ... of which c0 is the primary key.
 func makeTable(t require.TestingT, sqlTypes ...string) *Table {
-	descriptor := &pb.Table{Name: "t", KeyspaceId: 1, PrimaryKey: []*pb.KeyPart{{}}}
+	descriptor := &pb.Table{Name: "t", KeyspaceId: 1, PrimaryKey: []*pb.KeyPart{{}}, PrimaryKeyEncoding: pb.CurrentKeyEncoding}
 	for index, sqlType := range sqlTypes {
 		baseType, isRequired := strings.CutSuffix(sqlType, " not null")
 		column, err := MakeColumn(fmt.Sprint("c", index), baseType, index > 0 && !isRequired)
@@ -55,7 +56,7 @@ func makeTable(t require.TestingT, sqlTypes ...string) *Table {
 }
 
 func makeEncoder(t require.TestingT, table *Table, parts ...*pb.KeyPart) *IndexEncoder {
-	encoder, err := table.NewIndexEncoder(&pb.Index{Name: "i", KeyspaceId: 2, Parts: parts})
+	encoder, err := table.NewIndexEncoder(&pb.Index{Name: "i", KeyspaceId: 2, Parts: parts, Encoding: pb.CurrentKeyEncoding})
 	require.NoError(t, err)
 	return encoder
 }
@@ -119,8 +120,8 @@ func compareValues(t require.TestingT, column *Column, left, right any) int {
 		isPresent := map[bool]int{true: 1}
 		return cmp.Compare(isPresent[left != nil], isPresent[right != nil])
 	}
-	if collation := scalar.GetTextCollation(column.Type); scalar.NeedsNormalization(collation) {
-		left, right = scalar.NormalizeText(collation, left.(string)), scalar.NormalizeText(collation, right.(string))
+	if id := scalar.GetTextCollation(column.Type); id != sql.Collation_binary {
+		return collation.GetCollation(id).CompareTexts(left.(string), right.(string))
 	}
 	order, err := column.Type.Compare(sql.NewEmptyContext(), left, right)
 	require.NoError(t, err)

@@ -43,8 +43,8 @@ func NewTable(descriptor *pb.Table) (*Table, error) {
 }
 
 func (table *Table) makeKeyParts(key *pb.Index) ([]*KeyPart, error) {
-	if key.Encoding > pb.CurrentKeyEncoding {
-		return nil, fmt.Errorf("a newer version wrote this key: encoding=%d, expected at most %d", key.Encoding, pb.CurrentKeyEncoding)
+	if _, isKnown := pb.KeyEncoding_name[int32(key.Encoding)]; !isKnown {
+		return nil, fmt.Errorf("a newer or unreleased version wrote this key: encoding=%d, expected %d or %d", key.Encoding, pb.KeyEncoding_KEY_ENCODING_V1, pb.CurrentKeyEncoding)
 	}
 	parts := make([]*KeyPart, len(key.Parts))
 	for index, descriptor := range key.Parts {
@@ -138,7 +138,7 @@ func (table *Table) FormatRowKey(rowKey []byte) string {
 		switch {
 		case err != nil:
 			return fmt.Sprintf("0x%x", rowKey)
-		case part.getWeight != nil:
+		case part.weights != nil:
 			values = append(values, fmt.Sprintf("0x%x", remainder[:length]))
 		default:
 			values = append(values, part.Column.FormatField(part.decodeEncoding(remainder[:length])))

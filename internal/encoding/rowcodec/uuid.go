@@ -1,7 +1,9 @@
 package rowcodec
 
 import (
+	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 	"strings"
 )
@@ -27,11 +29,12 @@ const (
 type uuidEncoder struct {
 	// digitSymbols ascend.
 	digitSymbols, dashSymbol []byte
+	terminator               byte
 }
 
 // newUUIDEncoder returns nil if the collation does not order the hexadecimal digits by their values.
 func newUUIDEncoder(weights *weightEncoder) *uuidEncoder {
-	symbols := weights.appendText(nil, []byte("-"+hexDigits))[:1+len(hexDigits)]
+	symbols := weights.appendText(nil, "-"+hexDigits, math.MaxInt)[:1+len(hexDigits)]
 	for index := 2; index < len(symbols); index++ {
 		if symbols[index-1] >= symbols[index] {
 			return nil
@@ -40,7 +43,7 @@ func newUUIDEncoder(weights *weightEncoder) *uuidEncoder {
 	if !weights.isDecodable([]byte("-" + hexDigits)) {
 		return nil
 	}
-	return &uuidEncoder{dashSymbol: symbols[:1], digitSymbols: symbols[1:]}
+	return &uuidEncoder{dashSymbol: symbols[:1], digitSymbols: symbols[1:], terminator: weights.terminator}
 }
 
 // digitValues maps a lowercase hexadecimal digit to its value, and any other byte to -1.
@@ -93,7 +96,10 @@ func (encoder *uuidEncoder) convertWeights(destination []byte, start int) []byte
 			digitCount++
 		}
 	}
-	if order == 0 && weights[uuidLength] == terminator {
+	if order == 0 {
+		order = cmp.Compare(weights[uuidLength], encoder.terminator)
+	}
+	if order == 0 {
 		return append(append(destination[:start], encoding[:16]...), markerUUID)
 	}
 	if order >= 0 || decrementBytes(encoding[:16]) {

@@ -40,7 +40,7 @@ func (encoder *IndexEncoder) AppendEntries(entries *block.Vector, rows *block.Ro
 // row keys have one length and every part is a fixed-width column.
 func (encoder *IndexEncoder) appendUniformEntries(entries *block.Vector, rows *block.Rows) bool {
 	rowKeys, rowKeyWidth, isUniform := rows.Keys.GetUniform()
-	if !isUniform || slices.ContainsFunc(encoder.entryParts, func(part *KeyPart) bool { return part.getWeight != nil }) {
+	if !isUniform || slices.ContainsFunc(encoder.entryParts, func(part *KeyPart) bool { return part.weights != nil }) {
 		return false
 	}
 	var sourceBuffer [8]*block.Vector

@@ -2,13 +2,21 @@ package rowcodec
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"sync"
-	"unicode/utf8"
-
-	"rangefill/internal/sqlengine/scalar"
 
 	"github.com/dolthub/go-mysql-server/sql"
+
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/collation"
+)
+
+// Under PAD SPACE, the end of a text sorts like an endless run of spaces: above the spaces that precede
+// a weight below that of a space, and below all other spaces.
+const (
+	lowSpaceSymbol   = 2
+	paddedTerminator = 3
 )
 
 // A weight that is written in full takes 1, 2, 3 or 5 bytes. Its first byte gives the length.
@@ -27,21 +35,32 @@ const (
 )
 
 // weightEncoder writes text as a string of symbols that is ordered like its collation weights.
-// The i-th lowest weight of a printable ASCII character is the even byte 2i+2. Any other weight is
-// the odd byte between those of its neighbours, followed by the weight in full.
+// The weights of the printable ASCII characters, of which that of the space is the lowest, are
+// consecutive even bytes from firstSymbol on. Any other weight is the odd byte above the symbol of the next
+// lower one, or else 1, followed by the weight in full.
 type weightEncoder struct {
-	getWeight        sql.CollationSorter
-	printableWeights []uint32
+	collation *collation.Collation
+	// version1 is set if the weights are those of KEY_ENCODING_V1.
+	version1                *version1Weights
+	firstSymbol, terminator byte
+	printableWeights        []uint32
 	// characters maps a byte to its one-byte symbol, if it has one, and its flags.
 	characters [256]uint16
 	// canonicalCharacters maps a one-byte symbol to the last character that has it, so to lowercase.
 	canonicalCharacters [256]byte
 }
 
-func newWeightEncoder(getWeight sql.CollationSorter) *weightEncoder {
-	encoder := &weightEncoder{getWeight: getWeight}
+func newWeightEncoder(id sql.CollationID, encoding pb.KeyEncoding) *weightEncoder {
+	encoder := &weightEncoder{collation: collation.GetCollation(id), firstSymbol: 2, terminator: terminator}
+	getWeight := func(character rune) uint32 { return encoder.collation.AppendWeights(nil, string(character))[0] }
+	if encoding == pb.KeyEncoding_KEY_ENCODING_V1 {
+		encoder.version1 = newVersion1Weights(id)
+		getWeight = encoder.version1.getWeight
+	} else if encoder.collation.PadWeight != 0 {
+		encoder.firstSymbol, encoder.terminator = paddedTerminator+1, paddedTerminator
+	}
 	for character := ' '; character <= '~'; character++ {
-		encoder.printableWeights = append(encoder.printableWeights, uint32(getWeight(character)))
+		encoder.printableWeights = append(encoder.printableWeights, getWeight(character))
 	}
 	slices.Sort(encoder.printableWeights)
 	encoder.printableWeights = slices.Compact(encoder.printableWeights)
@@ -49,7 +68,7 @@ func newWeightEncoder(getWeight sql.CollationSorter) *weightEncoder {
 		encoder.characters[character] = flagNotPrintable | flagNotCanonical
 	}
 	for character := '~'; character >= ' '; character-- {
-		symbol := encoder.appendSymbol(nil, character)[0]
+		symbol := encoder.appendSymbol(nil, getWeight(character))[0]
 		if encoder.characters[character] = uint16(symbol); encoder.canonicalCharacters[symbol] == 0 {
 			encoder.canonicalCharacters[symbol] = byte(character)
 		} else {
@@ -59,28 +78,33 @@ func newWeightEncoder(getWeight sql.CollationSorter) *weightEncoder {
 	return encoder
 }
 
-// weightEncoders maps a sql.CollationID to its *weightEncoder.
+type weightEncoderKey struct {
+	collation sql.CollationID
+	encoding  pb.KeyEncoding
+}
+
+// weightEncoders maps a weightEncoderKey to its *weightEncoder.
 var weightEncoders sync.Map
 
-func getWeightEncoder(collation sql.CollationID) *weightEncoder {
-	encoder, isKnown := weightEncoders.Load(collation)
+func getWeightEncoder(id sql.CollationID, encoding pb.KeyEncoding) *weightEncoder {
+	encoder, isKnown := weightEncoders.Load(weightEncoderKey{id, encoding})
 	if !isKnown {
-		encoder, _ = weightEncoders.LoadOrStore(collation, newWeightEncoder(collation.Sorter()))
+		encoder, _ = weightEncoders.LoadOrStore(weightEncoderKey{id, encoding}, newWeightEncoder(id, encoding))
 	}
 	return encoder.(*weightEncoder)
 }
 
-// AppendWeights appends the bytes by which a key orders text under a collation that has a sorter.
-func AppendWeights(destination []byte, collation sql.CollationID, text string) []byte {
-	encoder := getWeightEncoder(collation)
+// AppendWeights appends bytes that are prefix-free, and ordered as the collation id orders text.
+func AppendWeights(destination []byte, id sql.CollationID, text string) []byte {
+	encoder := getWeightEncoder(id, pb.CurrentKeyEncoding)
 	if appended, flags := encoder.appendPrintableText(destination, []byte(text)); flags&flagNotPrintable == 0 {
 		return appended
 	}
-	return encoder.appendText(destination, []byte(scalar.NormalizeText(collation, text)))
+	return encoder.appendText(destination, text, math.MaxInt)
 }
 
-// appendPrintableText is appendText for printable ASCII without a trailing space, which needs no
-// normalization. It returns the union of the bytes' flags. With flagNotPrintable, it appends nothing.
+// appendPrintableText is appendText for printable ASCII without a trailing space.
+// It returns the union of the bytes' flags. With flagNotPrintable, it appends nothing.
 func (encoder *weightEncoder) appendPrintableText(destination, text []byte) (_ []byte, flags uint16) {
 	if hasTrailingSpace(text) {
 		return destination, flagNotPrintable
@@ -90,7 +114,7 @@ func (encoder *weightEncoder) appendPrintableText(destination, text []byte) (_ [
 	if flags = translateBytes(destination[start:start+len(text)], text, &encoder.characters); flags&flagNotPrintable != 0 {
 		return destination, flags
 	}
-	return append(destination[:start+len(text)], terminator), flags
+	return append(destination[:start+len(text)], encoder.terminator), flags
 }
 
 //go:noinline
@@ -110,16 +134,29 @@ func translateBytes(output, text []byte, characters *[256]uint16) (flags uint16)
 
 func hasTrailingSpace(text []byte) bool { return len(text) > 0 && text[len(text)-1] == ' ' }
 
-func (encoder *weightEncoder) appendText(destination, text []byte) []byte {
-	for len(text) > 0 {
-		if symbol := encoder.characters[text[0]]; symbol&flagNotPrintable == 0 {
-			destination, text = append(destination, byte(symbol)), text[1:]
+// appendText appends the symbols of the first maxWeightCount weights of text, and the terminator.
+func (encoder *weightEncoder) appendText(destination []byte, text string, maxWeightCount int) []byte {
+	if encoder.version1 != nil {
+		return encoder.appendVersion1Text(destination, text, maxWeightCount)
+	}
+	scanner, spaceCount, padWeight := encoder.collation.NewScanner(text), 0, encoder.collation.PadWeight
+	for range maxWeightCount {
+		weight := scanner.ReadWeight()
+		if weight == 0 {
+			break
+		} else if weight == padWeight {
+			spaceCount++
 			continue
 		}
-		character, size := utf8.DecodeRune(text)
-		destination, text = encoder.appendSymbol(destination, character), text[size:]
+		for ; spaceCount > 0 && weight < padWeight; spaceCount-- {
+			destination = append(destination, lowSpaceSymbol)
+		}
+		for ; spaceCount > 0; spaceCount-- {
+			destination = append(destination, byte(encoder.characters[' ']))
+		}
+		destination = encoder.appendSymbol(destination, weight)
 	}
-	return append(destination, terminator)
+	return append(destination, encoder.terminator)
 }
 
 // isDecodable reports whether decodeText recovers text. Trailing spaces may have no symbols.
@@ -144,13 +181,16 @@ func (encoder *weightEncoder) decodeText(symbols []byte, mask byte) []byte {
 	return text
 }
 
-func (encoder *weightEncoder) appendSymbol(destination []byte, character rune) []byte {
-	weight := uint32(encoder.getWeight(character))
+func (encoder *weightEncoder) appendSymbol(destination []byte, weight uint32) []byte {
 	rank, isPrintable := slices.BinarySearch(encoder.printableWeights, weight)
-	if isPrintable {
-		return append(destination, byte(2*rank+2))
+	switch symbol := encoder.firstSymbol + byte(2*rank); {
+	case isPrintable:
+		return append(destination, symbol)
+	case rank == 0:
+		destination = append(destination, 1)
+	default:
+		destination = append(destination, symbol-1)
 	}
-	destination = append(destination, byte(2*rank+1))
 	switch {
 	case weight < twoByteTag:
 		return append(destination, byte(weight))

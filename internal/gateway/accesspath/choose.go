@@ -6,6 +6,7 @@
 package accesspath
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -71,6 +72,10 @@ type Query struct {
 	Order      sql.SortConditions
 	// RowLimit is the number of matching rows in that order after which the statement stops, or 0.
 	RowLimit int64
+	// AcceptsInexactOrder lets a key part without an exact order count as ordered.
+	AcceptsInexactOrder bool
+	// LastValues, if not nil, are the values of Order in a row after which the statement needs none.
+	LastValues []any
 }
 
 // Path is a way to read a table.
@@ -78,11 +83,13 @@ type Path struct {
 	Key *Key
 	// Spans are ascending and disjoint.
 	Spans []*pb.Span
-	// IsRowKeyList is set if the start of each span is a complete row key, and IsUniqueLookup if each span has at most one row.
+	// IsRowKeyList is set if the start of each span is a complete row key, and IsUniqueLookup if each span is expected to have at most one row.
 	IsRowKeyList, IsUniqueLookup bool
 	// IsOrdered is set if reading in the direction of IsReverse yields Query.Order.
 	IsOrdered, IsReverse bool
-	IsCovering           bool
+	// IsOrderInexact is set if a few rows may be out of that order, which requires Query.AcceptsInexactOrder.
+	IsOrderInexact bool
+	IsCovering     bool
 	// RowLimit is Query.RowLimit, or 0 if the rows must be sorted.
 	RowLimit int64
 
@@ -148,9 +155,10 @@ func planPath(ctx *sql.Context, query *Query, key *Key) *Path {
 			break
 		}
 	}
+	restrictToLastValues(ctx, query, key, restrictions)
 	path := makePath(key, restrictions)
 	if len(query.Order) > 0 {
-		path.IsOrdered, path.IsReverse = matchOrder(ctx, query, key, restrictions)
+		path.IsOrdered, path.IsReverse, path.IsOrderInexact = matchOrder(ctx, query, key, restrictions)
 	}
 	if path.IsCovering = key.Encoder == nil || !query.NeedsTuple && key.IsCovering(query.ColumnIndexes); path.IsOrdered || len(query.Order) == 0 {
 		path.RowLimit = query.RowLimit
@@ -167,69 +175,49 @@ func makePath(key *Key, restrictions []restriction) *Path {
 		if !current.isRestricted || len(prefixes) > 1 && len(prefixes)*len(current.intervals) > maxSpanProduct {
 			break
 		}
-		if slices.ContainsFunc(current.intervals, func(value interval) bool { return !value.isPoint }) {
+		if slices.ContainsFunc(current.intervals, func(value interval) bool { return !value.isPoint && !value.isRare }) {
 			last, path.hasRange = current.intervals, true
 			break
 		}
 		extended := make([][]byte, 0, len(prefixes)*len(current.intervals))
 		for _, prefix := range prefixes {
-			for _, point := range current.intervals {
-				extended, hasNull = append(extended, slices.Concat(prefix, point.start)), hasNull || point.isNull
+			for _, value := range current.intervals {
+				if value.isPoint {
+					extended, hasNull = append(extended, slices.Concat(prefix, value.start)), hasNull || value.isNull
+				} else {
+					path.addSpan(prefix, value)
+				}
 			}
 		}
 		prefixes = extended
 		path.equalPartCount++
 	}
-	path.IsRowKeyList = key.Encoder == nil && path.equalPartCount == len(key.Parts)
+	hasRareSpans := len(path.Spans) > 0
+	path.IsRowKeyList = key.Encoder == nil && path.equalPartCount == len(key.Parts) && !hasRareSpans
 	path.IsUniqueLookup = key.Descriptor.IsUnique && path.equalPartCount >= len(key.Descriptor.Parts) && !hasNull
 	for _, prefix := range prefixes {
 		for _, current := range last {
-			span := &pb.Span{StartKey: prefix}
-			if current.start != nil {
-				span.StartKey = slices.Concat(prefix, current.start)
-			}
-			if current.end != nil {
-				span.EndKey = slices.Concat(prefix, current.end)
-			} else {
-				span.EndKey = keys.MakeSpanEnd(prefix)
-			}
-			if string(span.StartKey) < string(span.EndKey) {
-				path.Spans = append(path.Spans, span)
-			}
+			path.addSpan(prefix, current)
 		}
+	}
+	if hasRareSpans {
+		slices.SortFunc(path.Spans, func(left, right *pb.Span) int { return bytes.Compare(left.StartKey, right.StartKey) })
 	}
 	return path
 }
 
-// matchOrder reports whether the key's order, or its reverse, is the query's order. Parts that the
-// predicates restrict to one value do not affect either.
-func matchOrder(ctx *sql.Context, query *Query, key *Key, restrictions []restriction) (isOrdered, isReverse bool) {
-	isConstant := func(partIndex int) bool {
-		intervals := restrictions[partIndex].intervals
-		return len(intervals) == 1 && intervals[0].isPoint
+// addSpan adds the keys that start with prefix and continue with an encoding in values.
+func (path *Path) addSpan(prefix []byte, values interval) {
+	span := &pb.Span{StartKey: prefix}
+	if values.start != nil {
+		span.StartKey = slices.Concat(prefix, values.start)
 	}
-	partIndex, hasDirection := 0, false
-	for _, condition := range query.Order {
-		isSortedBy := func(part *rowcodec.KeyPart) bool {
-			return part.Descriptor.PrefixLength == 0 && partAnalysis{ctx, part, query}.isPart(condition.Expr)
-		}
-		if index := slices.IndexFunc(key.Parts, isSortedBy); index >= 0 && (index < partIndex || isConstant(index)) {
-			continue
-		}
-		for partIndex < len(key.Parts) && isConstant(partIndex) {
-			partIndex++
-		}
-		if partIndex == len(key.Parts) {
-			// The preceding conditions include the primary key, so there are no ties.
-			break
-		}
-		part := key.Parts[partIndex]
-		needsReverse := (condition.Order == sql.Descending) != part.Descriptor.IsDescending
-		if !isSortedBy(part) || condition.NullOrdering != sql.NullsFirst || hasDirection && needsReverse != isReverse {
-			return false, false
-		}
-		isReverse, hasDirection = needsReverse, true
-		partIndex++
+	if values.end != nil {
+		span.EndKey = slices.Concat(prefix, values.end)
+	} else {
+		span.EndKey = keys.MakeSpanEnd(prefix)
 	}
-	return true, isReverse
+	if string(span.StartKey) < string(span.EndKey) {
+		path.Spans = append(path.Spans, span)
+	}
 }

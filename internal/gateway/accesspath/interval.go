@@ -12,6 +12,8 @@ type interval struct {
 	start, end []byte
 	// isPoint is set if start is a complete encoding and the interval holds no other.
 	isPoint, isNull bool
+	// isRare marks an interval that is expected to be empty, so that it does not keep the next key part from restricting the points.
+	isRare bool
 }
 
 // restriction is a superset of the values of one key part that satisfy a predicate. The zero value
@@ -69,7 +71,7 @@ func intersectRestrictions(left, right restriction) restriction {
 		if isEndBefore(second[0].end, first[0].end) {
 			first, second = second, first
 		}
-		common := interval{start: first[0].start, end: first[0].end}
+		common := interval{start: first[0].start, end: first[0].end, isRare: first[0].isRare || second[0].isRare}
 		if bytes.Compare(second[0].start, common.start) > 0 {
 			common.start = second[0].start
 		}
@@ -102,7 +104,7 @@ func mergeRestrictions(restrictions ...restriction) restriction {
 			continue
 		}
 		previous := &merged[len(merged)-1]
-		previous.isPoint = previous.isPoint && current.isPoint
+		previous.isPoint, previous.isRare = previous.isPoint && current.isPoint, previous.isRare && current.isRare
 		if isEndBefore(previous.end, current.end) {
 			previous.end = current.end
 		}

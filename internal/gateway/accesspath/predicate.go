@@ -150,18 +150,16 @@ func restrictValue(ctx *sql.Context, part *rowcodec.KeyPart, comparison scalar.B
 		return restrictTo()
 	}
 	isRange := comparison.AllowsLess || comparison.AllowsGreater
-	if text, isText := value.(string); isText && isRange {
-		value = scalar.WidenBound(scalar.GetTextCollation(part.Column.Type), text, comparison.AllowsLess)
-		comparison.AllowsEqual = comparison.AllowsEqual || value != text
-	}
 	field, isExact, ok := convertBound(ctx, part, value)
 	if !ok || isRange && isEnumerated(part.Column) {
 		return restriction{}
 	}
-	first, last := part.GetBounds(field)
 	if !isRange {
-		return restrictTo(interval{start: first, end: keys.MakePrefixEnd(last), isPoint: string(first) == string(last)})
+		return restrictToField(part, field)
+	} else if !part.HasExactOrder() {
+		return searchIntervals(part, comparison, field)
 	}
+	first, last := part.GetBounds(field)
 	isInclusive := comparison.AllowsEqual || !isExact || part.Descriptor.PrefixLength != 0
 	result := restrictBelow(last, isInclusive)
 	if comparison.AllowsGreater != part.Descriptor.IsDescending {
@@ -175,6 +173,34 @@ func restrictValue(ctx *sql.Context, part *rowcodec.KeyPart, comparison scalar.B
 	default:
 		return intersectRestrictions(result, restrictAbove(part.Append(nil, nil), false))
 	}
+}
+
+// restrictToField restricts a part to the values that equal field.
+func restrictToField(part *rowcodec.KeyPart, field []byte) restriction {
+	if !part.HasExactOrder() {
+		return searchIntervals(part, scalar.Bound{AllowsEqual: true}, field)
+	}
+	first, last := part.GetBounds(field)
+	return restrictTo(interval{start: first, end: keys.MakePrefixEnd(last), isPoint: string(first) == string(last)})
+}
+
+func searchIntervals(part *rowcodec.KeyPart, comparison scalar.Bound, field []byte) restriction {
+	var intervals []interval
+	for _, found := range part.SearchIntervals(field, comparison) {
+		intervals = append(intervals, interval{start: found.Start, end: found.End, isPoint: found.IsPoint, isRare: !comparison.AllowsLess && !comparison.AllowsGreater})
+	}
+	return mergeRestrictions(restrictTo(intervals...))
+}
+
+// NewRowLookup returns the path to the rows that equal fields, which is indexed by column, in the declared parts of key.
+func NewRowLookup(key *Key, fields [][]byte) *Path {
+	restrictions := make([]restriction, len(key.Descriptor.Parts))
+	for index, part := range key.GetDeclaredParts() {
+		if field, err := part.GetField(fields); field != nil && err == nil {
+			restrictions[index] = restrictToField(part, field)
+		}
+	}
+	return makePath(key, restrictions)
 }
 
 // NewLookup returns the path to the rows whose first key part equals value.

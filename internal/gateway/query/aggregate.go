@@ -159,13 +159,12 @@ type distinctAccumulator struct {
 	accumulator
 	keys     []sortKey
 	seenKeys map[string]int
-	symbols  symbolKeys
 	buffer   []byte
 	memory   *sqlmemory.Reservation
 }
 
 func (distinct *distinctAccumulator) Update(ctx *sql.Context, row sql.Row) (err error) {
-	if distinct.buffer, err = distinct.symbols.encodeGroupKey(ctx, distinct.buffer, distinct.keys, row, distinct.seenKeys); err != nil || distinct.seenKeys[string(distinct.buffer)] > 0 {
+	if distinct.buffer, _, err = appendKeys(ctx, distinct.buffer[:0], distinct.keys, row); err != nil || distinct.seenKeys[string(distinct.buffer)] > 0 {
 		return err
 	}
 	distinct.seenKeys[string(distinct.buffer)]++
@@ -190,7 +189,7 @@ func (planner *planner) bindGroupConcat(names *scope, syntax *ast.GroupConcatExp
 			}
 			value = InjectExpression(call.arguments[position-1])
 		}
-		call.order = append(call.order, planner.makeOrderKey(scalar.NewSortValue(planner.ctx, planner.bindExpression(names, value)), key.Direction))
+		call.order = append(call.order, planner.makeSortKey(scalar.NewSortValue(planner.ctx, planner.bindExpression(names, value)), key.Direction))
 	}
 	element, separator := planner.bindExpression(names, text), syntax.Separator.SeparatorString
 	if syntax.Separator.DefaultSeparator {

@@ -94,19 +94,9 @@ func (block *block) makePlan(planner *planner, consumer request) subplan {
 		stages.addStage(sql.ColSet{}, func(input operator) operator { return &limit{input, block.offset, block.limit, block.countsRows} })
 	}
 	if len(block.order) > 0 {
-		for _, key := range block.order {
-			if key.needsOrderCheck() {
-				stages.needed = stages.needed.Union(findSlots(key.value))
-			}
-		}
 		live, sortLimit := stages.getLiveSlots(), rowLimit
 		stages.addStage(findKeySlots(block.order), func(input operator) operator {
-			driver := block.requestOrder(joined.driver)
-			for index := 0; driver != nil && index < len(block.order); index++ {
-				// The answer must not depend on whether an index supplies the order.
-				block.order[index].padsSpaces = false
-			}
-			return &sort{input: input, keys: block.order, live: live, rowLimit: sortLimit, driver: driver}
+			return &sort{input: input, keys: block.order, live: live, rowLimit: sortLimit, driver: block.requestOrder(joined.driver)}
 		})
 	}
 	if block.isDistinct {

@@ -39,12 +39,11 @@ func (grouping *grouping) produceRows(ctx *sql.Context, row sql.Row, emit func()
 	defer memory.ReleaseAll(ctx)
 	var groups []group
 	var key []byte
-	var symbols symbolKeys
 	indexesByKey := map[string]int{}
 	err := grouping.produceInput(ctx, row, func() (err error) {
 		index, isKnown := 0, len(groups) > 0
 		if len(grouping.keys) > 0 {
-			if key, err = symbols.encodeGroupKey(ctx, key, grouping.keys, row, indexesByKey); err != nil {
+			if key, _, err = appendKeys(ctx, key[:0], grouping.keys, row); err != nil {
 				return err
 			}
 			index, isKnown = indexesByKey[string(key)]

@@ -181,15 +181,14 @@ func (limit *limit) describePlan(*sql.Context) (string, []operator) {
 
 // keySet is the keys of the rows that an operator has seen.
 type keySet struct {
-	counts  map[string]int
-	symbols symbolKeys
-	buffer  []byte
-	memory  sqlmemory.Reservation
+	counts map[string]int
+	buffer []byte
+	memory sqlmemory.Reservation
 }
 
 // addCount adds change to the count of the row's key, but not below 0, and returns the former count.
 func (set *keySet) addCount(ctx *sql.Context, keys []sortKey, row sql.Row, change int) (count int, err error) {
-	if set.buffer, err = set.symbols.encodeGroupKey(ctx, set.buffer, keys, row, set.counts); err != nil {
+	if set.buffer, _, err = appendKeys(ctx, set.buffer[:0], keys, row); err != nil {
 		return 0, err
 	}
 	count, isKnown := set.counts[string(set.buffer)]

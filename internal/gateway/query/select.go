@@ -155,7 +155,7 @@ func (planner *planner) bindBlock(names scope, syntax *ast.Select) *boundQuery {
 	}
 	wasGrouped := block.isGrouped()
 	for _, key := range syntax.OrderBy {
-		block.order = append(block.order, planner.makeOrderKey(scalar.NewSortValue(planner.ctx, planner.bindKey(names.enterClause(orderClause), key.Expr, syntax.GroupBy)), key.Direction))
+		block.order = append(block.order, planner.makeSortKey(scalar.NewSortValue(planner.ctx, planner.bindKey(names.enterClause(orderClause), key.Expr, syntax.GroupBy)), key.Direction))
 	}
 	if block.isGrouped() && !wasGrouped {
 		checkError(sqlerror.AggregateInOrder.New("ORDER BY contains an aggregate function and applies to the result of a non-aggregated query"))

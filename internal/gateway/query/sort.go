@@ -26,10 +26,6 @@ type sortKey struct {
 	valueType    sql.Type
 	collation    sql.CollationID
 	isDescending bool
-	// decomposesSymbols makes a hash match a symbol with its expansion, so that the comparison of the match rejects them.
-	decomposesSymbols bool
-	// padsSpaces orders control characters under PAD SPACE as MySQL does, and not as an index does.
-	padsSpaces bool
 }
 
 func (planner *planner) makeSortKey(value sql.Expression, direction string) sortKey {
@@ -44,7 +40,6 @@ func (planner *planner) makeSortKey(value sql.Expression, direction string) sort
 func (planner *planner) makeEqualityKeys(left, right sql.Expression) (leftKey, rightKey sortKey, isHashable bool) {
 	if left, right, isHashable = scalar.SplitEquality(requireValue(scalar.NewCall(planner.ctx, "=", left, right))); isHashable {
 		leftKey, rightKey = planner.makeSortKey(left, ""), planner.makeSortKey(right, "")
-		leftKey.decomposesSymbols, rightKey.decomposesSymbols = true, true
 	}
 	return leftKey, rightKey, isHashable
 }
@@ -65,17 +60,13 @@ func findKeySlots(keys []sortKey) (slots sql.ColSet) {
 
 // appendKeys appends bytes that compare as the keys of row do. NULL is the least value.
 func appendKeys(ctx *sql.Context, encoded []byte, keys []sortKey, row sql.Row) (_ []byte, hasNull bool, _ error) {
-	return appendConvertedKeys(ctx, encoded, keys, row, func(_ sql.CollationID, text string) string { return text })
-}
-
-func appendConvertedKeys(ctx *sql.Context, encoded []byte, keys []sortKey, row sql.Row, convertText func(sql.CollationID, string) string) (_ []byte, hasNull bool, _ error) {
 	for _, key := range keys {
 		start := len(encoded)
 		value, err := key.value.Eval(ctx, row)
 		if value == nil {
 			encoded, hasNull = append(encoded, 0), true
 		} else if text, isText := value.(string); isText && key.collation != sql.Collation_binary {
-			encoded = key.appendText(append(encoded, 1), convertText(key.collation, text))
+			encoded = rowcodec.AppendWeights(append(encoded, 1), key.collation, text)
 		} else if err == nil {
 			encoded, err = scalar.AppendKey(ctx, append(encoded, 1), value, key.valueType)
 		}
@@ -90,75 +81,6 @@ func appendConvertedKeys(ctx *sql.Context, encoded []byte, keys []sortKey, row s
 		}
 	}
 	return encoded, hasNull, nil
-}
-
-func (key sortKey) appendText(encoded []byte, text string) []byte {
-	if key.padsSpaces {
-		return scalar.AppendPaddedKey(encoded, key.collation, text)
-	}
-	if key.decomposesSymbols {
-		text = scalar.DecomposeSymbols(key.collation, text)
-	}
-	return rowcodec.AppendWeights(encoded, key.collation, text)
-}
-
-// makeOrderKey returns a key of an ORDER BY.
-func (planner *planner) makeOrderKey(value sql.Expression, direction string) sortKey {
-	key := planner.makeSortKey(value, direction)
-	key.padsSpaces = scalar.IsPadded(key.collation)
-	return key
-}
-
-// symbolKeys detects groups that differ only in the spelling of a symbol, such as ㎏ and kg, which are
-// one group in MySQL. It maps a key with decomposed symbols to the key as written.
-type symbolKeys map[string]string
-
-// encodeGroupKey writes the key of row over buffer. The keys of earlierKeys are those of the earlier rows.
-func (symbols *symbolKeys) encodeGroupKey(ctx *sql.Context, buffer []byte, keys []sortKey, row sql.Row, earlierKeys map[string]int) ([]byte, error) {
-	hasSymbols := false
-	key, _, err := appendConvertedKeys(ctx, buffer[:0], keys, row, func(collation sql.CollationID, text string) string {
-		hasSymbols = hasSymbols || scalar.DecomposeSymbols(collation, text) != text
-		return text
-	})
-	decomposed := key
-	if hasSymbols && err == nil {
-		decomposed, _, err = appendConvertedKeys(ctx, nil, keys, row, scalar.DecomposeSymbols)
-	}
-	written, isRecorded := (*symbols)[string(decomposed)]
-	isAmbiguous := isRecorded && written != string(key)
-	if hasSymbols && !isRecorded && !bytes.Equal(key, decomposed) {
-		if _, isAmbiguous = earlierKeys[string(decomposed)]; *symbols == nil {
-			*symbols = symbolKeys{}
-		}
-		(*symbols)[string(decomposed)] = string(key)
-	}
-	if isAmbiguous && err == nil {
-		err = sqlerror.NewNotSupported("grouping strings that differ only in compatibility or control characters; normalize text to NFKC, or use COLLATE utf8mb4_0900_bin")
-	}
-	return key, err
-}
-
-// needsOrderCheck reports whether the weights of a column order some strings in another way than MySQL.
-func (key sortKey) needsOrderCheck() bool {
-	return getFieldSlot(key.value) != 0 && scalar.NeedsNormalization(key.collation)
-}
-
-// addOrderCheck returns emit, which first rejects two such strings in adjacent rows. Sorting them
-// as MySQL does would make the answer depend on whether an index supplies the order.
-func (key sortKey) addOrderCheck(ctx *sql.Context, row sql.Row, emit func() error) func() error {
-	previous, hasPrevious, isPreviousPlain, keySlot := "", false, false, getFieldSlot(key.value)
-	return func() error {
-		text, isText := row[keySlot].(string)
-		isPlain := scalar.IsPrintableASCII(text)
-		if isText && hasPrevious && (!isPlain || !isPreviousPlain) && text != previous {
-			keyOrder := bytes.Compare(rowcodec.AppendWeights(nil, key.collation, previous), rowcodec.AppendWeights(nil, key.collation, text))
-			if err := scalar.CheckKeyOrder(ctx, key.collation, previous, text, keyOrder); err != nil {
-				return err
-			}
-		}
-		previous, hasPrevious, isPreviousPlain = text, isText, isPlain
-		return emit()
-	}
 }
 
 type sortEntry struct {
@@ -187,22 +109,21 @@ type sort struct {
 func (sort *sort) produceRows(ctx *sql.Context, row sql.Row, emit func() error) error {
 	var memory sqlmemory.Reservation
 	defer memory.ReleaseAll(ctx)
-	for _, key := range sort.keys {
-		if key.needsOrderCheck() {
-			emit = key.addOrderCheck(ctx, row, emit)
-		}
-	}
 	if sort.driver == nil {
 		return sort.sortRows(ctx, row, &memory, emit)
 	}
 	// A constant condition may keep the driver from running.
 	defer func() { sort.driver.nextChoice = nil }()
+	sort.driver.query.AcceptsInexactOrder = sort.rowLimit > 0
 	choice, err := sort.driver.choosePath(ctx, row)
+	sort.driver.query.AcceptsInexactOrder = false
 	switch sort.driver.nextChoice = choice; {
 	case err != nil:
 		return err
 	case choice == nil || !choice.IsOrdered:
 		return sort.sortRows(ctx, row, &memory, emit)
+	case choice.IsOrderInexact:
+		return sort.sortFirstRows(ctx, row, &memory, emit)
 	case choice.RowBudget == 0:
 		return sort.input.produceRows(ctx, row, emit)
 	}
@@ -221,7 +142,45 @@ func (sort *sort) produceRows(ctx *sql.Context, row sql.Row, emit func() error) 
 	return sort.live.emitRows(ctx, row, rows, emit)
 }
 
+// sortFirstRows serves a path whose order is inexact. Any rowLimit rows bound the result, and the first
+// ones of the path do so closely. A second run of the input reads only the rows up to that bound.
+func (sort *sort) sortFirstRows(ctx *sql.Context, row sql.Row, memory *sqlmemory.Reservation, emit func() error) error {
+	var lastKey []byte
+	lastValues, rowCount := make([]any, len(sort.keys)), int64(0)
+	err := produceWhile(ctx, sort.input, row, func() (bool, error) {
+		key, _, err := appendKeys(ctx, nil, sort.keys, row)
+		for index := 0; index < len(sort.keys) && err == nil && bytes.Compare(key, lastKey) >= 0; index++ {
+			lastKey = key
+			lastValues[index], err = sort.keys[index].value.Eval(ctx, row)
+		}
+		rowCount++
+		return rowCount < sort.rowLimit, err
+	})
+	if err == nil && rowCount == sort.rowLimit {
+		sort.driver.query.LastValues = lastValues
+		var entries []sortEntry
+		entries, err = sort.collectEntries(ctx, row, memory)
+		// A volatile filter may accept other rows in the second run.
+		if sort.driver.query.LastValues = nil; err == nil && int64(len(entries)) == rowCount && bytes.Compare(entries[rowCount-1].key, lastKey) <= 0 {
+			return sort.emitEntries(row, entries, emit)
+		}
+	}
+	if err != nil && !errors.Is(err, errBudgetExceeded) {
+		return err
+	}
+	return sort.sortRows(ctx, row, memory, emit)
+}
+
 func (sort *sort) sortRows(ctx *sql.Context, row sql.Row, memory *sqlmemory.Reservation, emit func() error) error {
+	entries, err := sort.collectEntries(ctx, row, memory)
+	if err != nil {
+		return err
+	}
+	return sort.emitEntries(row, entries, emit)
+}
+
+// collectEntries runs the input, and returns the needed rows in order.
+func (sort *sort) collectEntries(ctx *sql.Context, row sql.Row, memory *sqlmemory.Reservation) ([]sortEntry, error) {
 	var entries []sortEntry
 	// cutoff is the key of the last of rowLimit rows, once there are so many.
 	var key, cutoff []byte
@@ -244,7 +203,14 @@ func (sort *sort) sortRows(ctx *sql.Context, row sql.Row, memory *sqlmemory.Rese
 	if err == nil {
 		sortEntries(entries)
 	}
-	for index := 0; index < len(entries) && err == nil && (sort.rowLimit == 0 || int64(index) < sort.rowLimit); index++ {
+	if sort.rowLimit > 0 {
+		entries = entries[:min(int64(len(entries)), sort.rowLimit)]
+	}
+	return entries, err
+}
+
+func (sort *sort) emitEntries(row sql.Row, entries []sortEntry, emit func() error) (err error) {
+	for index := 0; index < len(entries) && err == nil; index++ {
 		sort.live.restoreRow(row, entries[index].row)
 		err = emit()
 	}

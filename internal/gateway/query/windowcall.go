@@ -67,7 +67,7 @@ func (planner *planner) bindWindowCall(names *scope, syntax *ast.FuncExpr) sql.E
 		if literal, isLiteral := key.Expr.(*ast.SQLVal); isLiteral && literal.Type == ast.IntVal {
 			checkError(sqlerror.WrongWindow.New("The ORDER BY of a window cannot use the position %s", literal.Val))
 		}
-		call.order = append(call.order, planner.makeOrderKey(scalar.NewSortValue(planner.ctx, planner.bindExpression(&inner, key.Expr)), key.Direction))
+		call.order = append(call.order, planner.makeSortKey(scalar.NewSortValue(planner.ctx, planner.bindExpression(&inner, key.Expr)), key.Direction))
 	}
 	call.isRange, call.start.kind, call.end.kind = true, ast.UnboundedPreceding, ast.CurrentRow
 	if frame := definition.Frame; frame != nil {

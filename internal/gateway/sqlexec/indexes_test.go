@@ -27,6 +27,7 @@ func TestIndexes(t *testing.T) {
 		"stale entries":    harness.testStaleEntries,
 		"respelled entry":  harness.testRespelledEntry,
 		"metadata reads":   harness.testMetadataReads,
+		"outdated keys":    harness.testOutdatedKeys,
 		"read counts":      harness.testReadCounts,
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -51,6 +51,14 @@ func (editor *editor) applyChanges(ctx context.Context) error {
 			}
 		}
 	}
+	for _, key := range editor.schema.publicKeys {
+		if !hasInexactUniqueness(key) {
+			continue
+		}
+		if err := editor.checkOtherSpellings(ctx, key); err != nil {
+			return err
+		}
+	}
 	if len(checks) == 0 {
 		return nil
 	}

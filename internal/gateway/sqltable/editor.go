@@ -161,6 +161,9 @@ func (editor *editor) findDuplicate(ctx context.Context, oldKey, newKey []byte, 
 		if existing == nil {
 			continue
 		}
+		if hasInexactUniqueness(key) && !slices.Equal(encodeExactValue(key, existing), encodeExactValue(key, fields)) {
+			return editor.statement.recordError(editor.makeOutdatedKeyError(key))
+		}
 		editor.duplicate = existing
 		row, err := editor.schema.decodeRow(existing, editor.schema.columnIndexes)
 		if err != nil {

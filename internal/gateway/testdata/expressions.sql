@@ -68,7 +68,7 @@ SELECT id FROM padded FORCE INDEX (name) WHERE name > 'a\t' ORDER BY id => 2 | 3
 SELECT SOUNDEX(code) FROM t => error 1235
 SELECT GREATEST(document, document) FROM t => error 1235
 UPDATE t SET n = day => error 1235
-SELECT '㎏' = 'kg' => error 1235
+SELECT '㎏' = 'kg' => 1
 CREATE TABLE accented (name VARCHAR(9) COLLATE utf8mb4_0900_as_cs) => error 1235
 CREATE TABLE checked (name VARCHAR(9) CHECK (SOUNDEX(name) <> '')) => error 1235
 CREATE INDEX sound ON t ((SOUNDEX(code))) ~> SOUNDEX

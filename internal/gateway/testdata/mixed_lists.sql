@@ -21,8 +21,8 @@ SELECT RANK() OVER (ORDER BY padded) FROM t ORDER BY id => 3 | 1 | 2 | 4 | 5
 SELECT MIN(id) FROM t GROUP BY id ORDER BY MIN(padded) LIMIT 1 => 2
 
 -- A hash does not hide a symbol from its expansion.
-SELECT COUNT(*) FROM t a JOIN t b ON a.name = b.name => error 1235
-SELECT name IN (SELECT name FROM t WHERE id > 1) FROM t WHERE id = 1 => error 1235
+SELECT COUNT(*) FROM t a JOIN t b ON a.name = b.name => 7
+SELECT name IN (SELECT name FROM t WHERE id > 1) FROM t WHERE id = 1 => 1
 
 -- In a row, MySQL orders a TIME with a literal as text, and with a parameter as a TIME.
 CREATE TABLE shifts (id INT PRIMARY KEY, start_time TIME)

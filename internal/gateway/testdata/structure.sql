@@ -54,20 +54,20 @@ INSERT INTO balances VALUES (1, 99999999999.9999999999), (2, 100000000000.000000
 SELECT id FROM balances FORCE INDEX (by_amount) WHERE amount = 1e11 ORDER BY id => 1 | 2
 SELECT id FROM balances FORCE INDEX (by_amount) WHERE amount >= 1e11 ORDER BY id => 1 | 2
 
--- Under PAD SPACE, MySQL sorts "a\t" before "a", and a key after it.
+-- Under PAD SPACE, "a\t" sorts before "a".
 CREATE TABLE labels (id INT PRIMARY KEY, label VARCHAR(9) COLLATE utf8mb4_general_ci, KEY by_label (label))
 INSERT INTO labels VALUES (1, 'a'), (2, 'a\t'), (3, 'b\n')
-SELECT id FROM labels IGNORE INDEX (by_label) ORDER BY label => error 1235
-SELECT id FROM labels FORCE INDEX (by_label) ORDER BY label DESC => error 1235
+SELECT id FROM labels IGNORE INDEX (by_label) ORDER BY label => 2 | 1 | 3
+SELECT id FROM labels FORCE INDEX (by_label) ORDER BY label DESC => 3 | 1 | 2
 SELECT id FROM labels WHERE id > 1 ORDER BY label => 2 | 3
 SELECT SEC_TO_TIME(-1 / 24), JSON_ARRAY(0.50 - 0.50) => -00:00:00.0416,[0]
 SELECT MD5(LEAST(label, '[')) FROM labels => error 1235
 SELECT JSON_TYPE(JSON_EXTRACT(JSON_ARRAY(DATE('2024-01-31')), '$[0]')) => DATE
 
--- In MySQL, the first two units are one group.
+-- The first two units are one group.
 CREATE TABLE units (id INT PRIMARY KEY, unit VARCHAR(9))
 INSERT INTO units VALUES (1, 'kg'), (2, '㎏'), (3, '㎏'), (4, 'g'), (5, 'KG')
-SELECT COUNT(*) FROM units WHERE id < 3 GROUP BY unit => error 1235
-SELECT DISTINCT unit FROM units WHERE id > 1 => error 1235
-SELECT COUNT(DISTINCT unit) FROM units => error 1235
+SELECT COUNT(*) FROM units WHERE id < 3 GROUP BY unit => 2
+SELECT DISTINCT unit FROM units WHERE id > 1 => ㎏ | g
+SELECT COUNT(DISTINCT unit) FROM units => 2
 SELECT COUNT(DISTINCT unit) FROM units WHERE id BETWEEN 2 AND 4 => 2

@@ -157,22 +157,23 @@ func (IndexState) EnumDescriptor() ([]byte, []int) {
 type KeyEncoding int32
 
 const (
-	// A prefix length counts the characters of the normalized text.
+	// Text has the SQL engine's weights, one for each character of its normalized form, whose
+	// characters a prefix length counts.
 	KeyEncoding_KEY_ENCODING_V1 KeyEncoding = 0
-	// In a unique key, a prefix length counts the characters of the stored text. A UUID in a column of
-	// 36 characters takes 17 bytes.
-	KeyEncoding_KEY_ENCODING_V2 KeyEncoding = 1
+	// Text has MySQL's weights. In a unique key, a prefix length counts the characters of the stored
+	// text. A UUID in a column of 36 characters takes 17 bytes.
+	KeyEncoding_KEY_ENCODING_V2 KeyEncoding = 2
 )
 
 // Enum value maps for KeyEncoding.
 var (
 	KeyEncoding_name = map[int32]string{
 		0: "KEY_ENCODING_V1",
-		1: "KEY_ENCODING_V2",
+		2: "KEY_ENCODING_V2",
 	}
 	KeyEncoding_value = map[string]int32{
 		"KEY_ENCODING_V1": 0,
-		"KEY_ENCODING_V2": 1,
+		"KEY_ENCODING_V2": 2,
 	}
 )
 
@@ -876,10 +877,10 @@ const file_schema_proto_rawDesc = "" +
 	"\x17INDEX_STATE_DELETE_ONLY\x10\x01\x12\x1a\n" +
 	"\x16INDEX_STATE_WRITE_ONLY\x10\x02\x12\x1a\n" +
 	"\x16INDEX_STATE_VALIDATING\x10\x03\x12\x16\n" +
-	"\x12INDEX_STATE_PUBLIC\x10\x04*7\n" +
+	"\x12INDEX_STATE_PUBLIC\x10\x04*=\n" +
 	"\vKeyEncoding\x12\x13\n" +
 	"\x0fKEY_ENCODING_V1\x10\x00\x12\x13\n" +
-	"\x0fKEY_ENCODING_V2\x10\x01B\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
+	"\x0fKEY_ENCODING_V2\x10\x02\"\x04\b\x01\x10\x01B\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
 
 var (
 	file_schema_proto_rawDescOnce sync.Once

@@ -71,8 +71,8 @@ func (binder binder) checkCollation(collation sql.CollationID) error {
 	return nil
 }
 
-// CheckCollation rejects a collation whose order has not been compared with MySQL's. The engine has
-// one weight for each character, which cannot express contractions or several levels.
+// CheckCollation rejects a collation whose order has not been compared with MySQL's. Package
+// collation cannot express contractions or several levels.
 func CheckCollation(collation sql.CollationID) error { return newBinder(nil).checkCollation(collation) }
 
 // checkOperands checks each pair of the operands that together decide a type.

@@ -2,15 +2,13 @@ package scalar
 
 import (
 	"cmp"
-	"encoding/binary"
 	"strings"
-	"unicode"
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
-	"golang.org/x/text/unicode/norm"
 
+	"rangefill/internal/sqlengine/collation"
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
@@ -100,115 +98,26 @@ func mergeDerivations(ctx *sql.Context, operands ...operand) (derivation, error)
 	return merged, nil
 }
 
-// compareText orders strings by the weights that keys have.
-func compareText(collation sql.CollationID, left, right string) int {
-	if left == right || collation == sql.Collation_binary || collation == sql.Collation_utf8mb4_0900_bin {
-		return strings.Compare(left, right)
+// GetTextCollation returns the collation of a text type, and otherwise sql.Collation_binary.
+func GetTextCollation(valueType sql.Type) sql.CollationID {
+	if text, isText := valueType.(sql.StringType); isText && types.IsTextOnly(valueType) {
+		return text.Collation()
 	}
-	order, leftRest, rightRest := compareWeights(collation, NormalizeText(collation, left), NormalizeText(collation, right))
-	if order == 0 && IsPadded(collation) {
-		order, _, _ = compareWeights(collation, strings.TrimLeft(leftRest, " ")+" ", strings.TrimLeft(rightRest, " ")+" ")
-	}
-	return cmp.Or(order, cmp.Compare(len(leftRest), len(rightRest)))
+	return sql.Collation_binary
 }
 
-// AppendPaddedKey appends bytes that compare as text does if it is followed by unlimited spaces.
-// Each space is followed by the order of the next other character relative to a space.
-func AppendPaddedKey(key []byte, collation sql.CollationID, text string) []byte {
-	getWeight, spaceCount := collation.Sorter(), 0
-	spaceWeight := getWeight(' ')
-	appendWeight := func(weight int32) []byte { return binary.BigEndian.AppendUint32(key, uint32(weight)^1<<31) }
-	for _, character := range NormalizeText(collation, text) {
-		weight := getWeight(character)
-		if weight == spaceWeight {
-			spaceCount++
-			continue
-		}
-		for ; spaceCount > 0; spaceCount-- {
-			key = append(appendWeight(spaceWeight), byte(1+cmp.Compare(weight, spaceWeight)))
-		}
-		key = appendWeight(weight)
-	}
-	return append(appendWeight(spaceWeight), 1)
-}
-
-// DecomposeSymbols expands the characters, such as ㎏, that have several weights in MySQL and one in a key,
-// and removes those that have none in MySQL and that of a space in a key.
-func DecomposeSymbols(collation sql.CollationID, text string) string {
-	if IsPrintableASCII(text) || expansionsByCollation[collation] == nil {
-		return text
-	}
-	if getWeight := collation.Sorter(); IsPadded(collation) {
-		text = strings.Map(func(character rune) rune {
-			return selectValue(getWeight(character) == getWeight(' ') && !unicode.IsSpace(character), -1, character)
-		}, text)
-	}
-	if norm.NFKC.IsNormalString(text) {
-		return text
-	}
-	return norm.NFKC.String(NormalizeText(collation, text))
-}
-
-// compareTextExactly fails if the order depends on weights that keys lack.
-func (state *evaluation) compareTextExactly(collation sql.CollationID, left, right string) int {
-	order := compareText(collation, left, right)
-	if fullLeft, fullRight := DecomposeSymbols(collation, left), DecomposeSymbols(collation, right); (fullLeft != left || fullRight != right) && (compareText(collation, fullLeft, fullRight) == 0) != (order == 0) {
-		state.rejectValue("comparing %.64q with %.64q under %s; normalize text to NFKC, or use utf8mb4_0900_bin", left, right, collation.Name())
-	}
-	return order
-}
-
-// CheckKeyOrder fails if MySQL may order two strings in another way than their keys, whose order is keyOrder.
-func CheckKeyOrder(ctx *sql.Context, collation sql.CollationID, left, right string, keyOrder int) error {
-	state := evaluation{ctx: ctx}
-	if state.compareTextExactly(collation, left, right) != keyOrder {
-		state.rejectValue("sorting %.64q and %.64q under %s; remove the control characters, or use COLLATE utf8mb4_0900_bin", left, right, collation.Name())
-	}
-	return state.err
-}
-
-// WidenBound returns text such that the keys up to it, or else from it on, include those of all strings
-// that are at most, or at least, bound. Under PAD SPACE, "a\t" is less than "a", but its key is greater.
-func WidenBound(collation sql.CollationID, bound string, isUpper bool) string {
-	if !IsPadded(collation) {
-		return bound
-	}
-	if isUpper {
-		return strings.TrimRight(bound, " ") + "!"
-	}
-	getWeight := collation.Sorter()
-	if end := strings.IndexFunc(bound, func(character rune) bool { return getWeight(character) < getWeight(' ') }); end >= 0 {
-		return bound[:end]
-	}
-	return bound
-}
-
-// compareWeights returns the order of the first characters that differ, if any, and the strings from there on.
-func compareWeights(collation sql.CollationID, left, right string) (order int, leftRest, rightRest string) {
-	getWeight := collation.Sorter()
-	for left != "" && right != "" {
-		leftCharacter, leftSize := utf8.DecodeRuneInString(left)
-		rightCharacter, rightSize := utf8.DecodeRuneInString(right)
-		if leftCharacter != rightCharacter {
-			if order = cmp.Compare(getWeight(leftCharacter), getWeight(rightCharacter)); order != 0 {
-				break
-			}
-		}
-		left, right = left[leftSize:], right[rightSize:]
-	}
-	return order, left, right
-}
-
-// listWeights returns one weight for each character.
-func listWeights(collation sql.CollationID, text string) []rune {
-	weights := []rune(text)
-	if collation != sql.Collation_binary {
-		getWeight := collation.Sorter()
-		for index, character := range weights {
-			weights[index] = getWeight(character)
+// IsPrintableASCII reports whether text has only the characters from the space to the tilde.
+func IsPrintableASCII[Text string | []byte](text Text) bool {
+	for index := range len(text) {
+		if text[index]-' ' > '~'-' ' {
+			return false
 		}
 	}
-	return weights
+	return true
+}
+
+func compareText(id sql.CollationID, left, right string) int {
+	return collation.GetCollation(id).CompareTexts(left, right)
 }
 
 // encodeText returns the bytes of text in the character set of collation. All text is UTF-8 in memory.

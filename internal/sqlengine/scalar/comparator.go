@@ -155,7 +155,7 @@ func (rule comparator) compareValues(state *evaluation, left, right any) int {
 	case kindDouble:
 		return cmp.Compare(left.(float64), right.(float64))
 	case kindText:
-		return state.compareTextExactly(rule.collation, left.(string), right.(string))
+		return compareText(rule.collation, left.(string), right.(string))
 	case kindDate, kindDatetime:
 		return left.(time.Time).Compare(right.(time.Time))
 	case kindTime:

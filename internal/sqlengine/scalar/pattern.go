@@ -7,6 +7,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"rangefill/internal/sqlengine/collation"
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
@@ -32,7 +33,7 @@ var patternFunctions = map[string]*definition{
 	"regexp_replace": defineSearch("sss?iin", returnText, replaceMatches),
 }
 
-// The elements of a LIKE pattern are weights, or one of these.
+// The elements of a LIKE pattern are characters, or one of these.
 const (
 	anyCharacter rune = -1 - iota
 	anySequence
@@ -45,20 +46,20 @@ func computeLike(in *invocation) any {
 			return in.setError(sqlerror.WrongArguments.New("Incorrect arguments to ESCAPE: expected a constant of one character"))
 		}
 	}
-	characters, weights := []rune(in.getText(1)), listWeights(in.shared.collation, in.getText(1))
-	pattern := weights[:0]
+	characters := []rune(in.getText(1))
+	pattern := characters[:0]
 	for index := 0; index < len(characters); index++ {
 		switch character := characters[index]; {
 		case character == '%':
 			pattern = append(pattern, anySequence)
 		case slices.Contains(escape, character) && index+1 < len(characters):
 			index++
-			pattern = append(pattern, weights[index])
+			pattern = append(pattern, characters[index])
 		default:
-			pattern = append(pattern, selectValue(character == '_', anyCharacter, weights[index]))
+			pattern = append(pattern, selectValue(character == '_', anyCharacter, character))
 		}
 	}
-	text := listWeights(in.shared.collation, in.getText(0))
+	text, rules := []rune(in.getText(0)), collation.GetCollation(in.shared.collation)
 	// After a mismatch, the last % takes one more character.
 	patternIndex, retryPatternIndex, retryTextIndex := 0, -1, 0
 	for textIndex := 0; textIndex < len(text); {
@@ -66,7 +67,7 @@ func computeLike(in *invocation) any {
 		case hasElement && pattern[patternIndex] == anySequence:
 			patternIndex++
 			retryPatternIndex, retryTextIndex = patternIndex, textIndex
-		case hasElement && (pattern[patternIndex] == anyCharacter || pattern[patternIndex] == text[textIndex]):
+		case hasElement && (pattern[patternIndex] == anyCharacter || rules.MatchCharacters(pattern[patternIndex], text[textIndex])):
 			patternIndex, textIndex = patternIndex+1, textIndex+1
 		case retryPatternIndex < 0, retryTextIndex%1024 == 1023 && in.isCancelled():
 			return false

@@ -1,4 +1,4 @@
-package scalar
+package scalarv1
 
 import (
 	"strings"
@@ -7,52 +7,19 @@ import (
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 	"golang.org/x/text/unicode/norm"
 )
 
-// GetTextCollation returns the collation of a text type, and otherwise sql.Collation_binary.
-func GetTextCollation(valueType sql.Type) sql.CollationID {
-	if text, isText := valueType.(sql.StringType); isText && types.IsTextOnly(valueType) {
-		return text.Collation()
-	}
-	return sql.Collation_binary
-}
-
-// NeedsNormalization reports whether NormalizeText can change text under a collation.
-func NeedsNormalization(collation sql.CollationID) bool {
-	return collation == sql.Collation_utf8mb4_0900_ai_ci || IsPadded(collation)
-}
-
-// HasExpansions reports whether NormalizeText can replace a character with several or none.
-func HasExpansions(collation sql.CollationID) bool { return expansionsByCollation[collation] != nil }
-
-// IsPadded reports whether a collation ignores trailing spaces.
-func IsPadded(collation sql.CollationID) bool { return collation.PadAttribute() == "PAD SPACE" }
-
-// NormalizeText returns text in the form in which the engine, which gives each character exactly one
-// weight, compares it as MySQL does. PAD SPACE ignores trailing spaces, and the Unicode collations
-// give some characters several weights or none: ß equals ss, and e with a combining accent equals é.
+// NormalizeText returns the text whose characters' weights, as the engine defines them, a key holds.
+// It has no trailing spaces under PAD SPACE, and ß is ss, but ㎏ is not kg.
 func NormalizeText(collation sql.CollationID, text string) string {
-	if !IsPrintableASCII(text) {
-		if getExpansions := expansionsByCollation[collation]; getExpansions != nil {
-			text = expandText(text, collation.Sorter(), getExpansions())
-		}
+	if getExpansions := expansionsByCollation[collation]; getExpansions != nil {
+		text = expandText(text, collation.Sorter(), getExpansions())
 	}
-	if strings.HasSuffix(text, " ") && IsPadded(collation) {
+	if collation.PadAttribute() == "PAD SPACE" {
 		return strings.TrimRight(text, " ")
 	}
 	return text
-}
-
-// IsPrintableASCII reports whether text has only the characters from the space to the tilde.
-func IsPrintableASCII[Text string | []byte](text Text) bool {
-	for index := range len(text) {
-		if text[index]-' ' > '~'-' ' {
-			return false
-		}
-	}
-	return true
 }
 
 // expansionsByCollation gives the replacements of characters by their weight. Characters that LIKE

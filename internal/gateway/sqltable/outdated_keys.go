@@ -1,0 +1,83 @@
+package sqltable
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"rangefill/internal/cluster/txn"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/encoding/rowcodec"
+	"rangefill/internal/gateway/accesspath"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/sqlerror"
+)
+
+// hasInexactUniqueness reports whether a unique key's encoding may disagree with MySQL on which values are duplicates.
+func hasInexactUniqueness(key *accesspath.Key) bool {
+	return key.Descriptor.IsUnique && slices.ContainsFunc(key.GetDeclaredParts(), func(part *rowcodec.KeyPart) bool { return !part.HasExactEquality() })
+}
+
+func encodeExactValue(key *accesspath.Key, fields [][]byte) []byte {
+	return rowcodec.EncodeExactValue(key.Descriptor.KeyspaceId, key.GetDeclaredParts(), fields)
+}
+
+func (editor *editor) makeOutdatedKeyError(key *accesspath.Key) error {
+	return sqlerror.NewNotSupported("IGNORE, REPLACE or ON DUPLICATE KEY UPDATE for a value that the outdated key '%s.%s' compares in another way than MySQL; "+
+		"rebuild the index, or copy the table if it is the primary key", editor.schema.Descriptor.Name, key.Descriptor.Name)
+}
+
+// checkOtherSpellings rejects a written value that equals another row's, but has another encoding in a unique key.
+func (editor *editor) checkOtherSpellings(ctx context.Context, key *accesspath.Key) error {
+	transaction := editor.statement.transaction.started
+	lockValue := selectValue(key.Encoder == nil, transaction.Lock, transaction.LockEntry)
+	var changes []*rowChange
+	for _, change := range editor.changes {
+		if value := encodeExactValue(key, change.after); value != nil && !bytes.Equal(value, encodeExactValue(key, change.before)) {
+			// Two transactions that add different spellings must conflict.
+			if err := lockValue(value[:min(len(value), keys.MaxKeyBytes)]); err != nil {
+				return err
+			}
+			changes = append(changes, change)
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentChecks)
+	for _, change := range changes {
+		for _, span := range accesspath.NewRowLookup(key, change.after).Spans {
+			group.Go(func() error { return editor.checkSpanForValue(ctx, key, span, change) })
+		}
+	}
+	return group.Wait()
+}
+
+func (editor *editor) checkSpanForValue(ctx context.Context, key *accesspath.Key, span *pb.Span, change *rowChange) error {
+	pairs := editor.statement.transaction.started.Scan(span, txn.ScanOptions{IsKeysOnly: true})
+	for {
+		found, _, err := pairs.Next(ctx)
+		if err != nil || found == nil {
+			return err
+		}
+		rowKey := found
+		if key.Encoder != nil {
+			rowKey, err = key.Encoder.AppendRowKey(nil, found)
+		}
+		var other [][]byte
+		if err == nil && !bytes.Equal(rowKey, change.rowKey) {
+			other, err = editor.readRow(ctx, rowKey)
+		}
+		switch {
+		case err != nil:
+			return err
+		case other == nil || !bytes.Equal(encodeExactValue(key, other), encodeExactValue(key, change.after)):
+		case editor.statement.HandlesDuplicates:
+			return editor.makeOutdatedKeyError(key)
+		case key.Encoder == nil:
+			return editor.makePrimaryKeyError(change)
+		default:
+			return sqlerror.DuplicateEntry.New("%s", key.Encoder.FormatDuplicate(found))
+		}
+	}
+}
