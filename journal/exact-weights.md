@@ -40,3 +40,12 @@ and then sorts the rows up to the greatest of them.
 
 A write to an old unique key reads the other spellings, and locks the value's exact encoding so that two transactions with different spellings conflict. In the other direction,
 `REPLACE` of `'a\x01b'` deleted the row `'a b'` under `unicode_ci`; that is now an error.
+
+## Cost until a rebuild
+
+3,000 statements through `rangefill sql` on 50,000 rows that 22dcf4d wrote, with a UUID as the primary key. One run each on a busy 32-core AMD EPYC host, ms per statement:
+
+| Statement | 22dcf4d | With the search |
+|---|---|---|
+| Lookup, about 7 spans | 1.1 | 3.8 |
+| `id > ? ORDER BY id LIMIT 20` | 1.3 | 12.9 |
