@@ -91,6 +91,12 @@ func (client *client) runStatement(ctx context.Context, session *Session) error 
 	if statement.Kind == Insert && client.random.IntN(2) == 0 {
 		statement.RowID = recorder.lastAppendedRowID.Add(1)
 	}
+	_, err := recorder.executeStatement(ctx, session, statement)
+	return err
+}
+
+// executeStatement runs and records statement. It returns an error only if the session is unusable.
+func (recorder *Recorder) executeStatement(ctx context.Context, session *Session, statement Statement) (Outcome, error) {
 	var affectedRowCount int64
 	var err error
 	statement.Call = recorder.GetElapsedTime()
@@ -114,10 +120,10 @@ func (client *client) runStatement(ctx context.Context, session *Session) error 
 	statement.Outcome, statement.Error = getOutcome(err)
 	recorder.updateHistory(func(history *History) { history.Statements = append(history.Statements, statement) })
 	if statement.Outcome == Unknown {
-		return err
+		return Unknown, err
 	}
 	// The session stays open after an SQL error: a later statement must not commit the failed one.
-	return nil
+	return statement.Outcome, nil
 }
 
 func (client *client) runTransaction(ctx context.Context, session *Session) error {

@@ -33,6 +33,7 @@ var (
 	indexName       = flag.String("index", "idx_customer", "index on (customer_id, ...) to query; it need not exist yet")
 	expectedIndexes = flag.Int("expected-indexes", 0, "fail unless at least this many indexes are public at the end")
 	maxRowID        = flag.Int64("max-id", 0, "use only the rows with at most this id and skip the replica check, so that other clients may write the rest; 0 uses all rows")
+	probeCount      = flag.Int("probes", 0, "number of rows per gateway to write every 100 ms, for a report of throughput and outages every second")
 	outputPath      = flag.String("output", "", "file in which to save the history")
 	inputPath       = flag.String("input", "", "check this saved history instead of a cluster")
 )
@@ -108,6 +109,9 @@ func recordAndCheck(cluster *history.Cluster) error {
 	recorder.ProbeIndex(history.IndexProbe{Name: *indexName, Expression: "customer_id", Columns: "id, customer_id, created_at"})
 	signalContext, stopSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	fmt.Printf("recording: seed=%d gateways=%v\n", *seed, gateways.Addresses)
+	if *probeCount > 0 {
+		go printAvailability(signalContext, recorder.ProbeAvailability(*probeCount))
+	}
 	select {
 	case <-signalContext.Done():
 	case <-time.After(*duration):
@@ -125,6 +129,15 @@ func recordAndCheck(cluster *history.Cluster) error {
 		err = errors.Join(err, recorded.WriteFile(*outputPath))
 	}
 	return err
+}
+
+func printAvailability(ctx context.Context, monitor *history.AvailabilityMonitor) {
+	for range time.Tick(time.Second) {
+		if ctx.Err() != nil {
+			return
+		}
+		fmt.Println(monitor.TakeSample())
+	}
 }
 
 func findGateways(ctx context.Context, cluster *history.Cluster) (gateways history.Gateways, err error) {
