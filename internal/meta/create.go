@@ -140,21 +140,26 @@ func (leader *leader) waitForCandidates() ([]placement.Candidate, error) {
 		}
 		version, _ := leader.registry.GetAddresses(0)
 		stores, loads := leader.registry.ListStores(), leader.directory.GetLoads()
-		var candidates, deadCandidates []placement.Candidate
+		var candidates, deadCandidates, lostCandidates []placement.Candidate
 		for _, store := range stores {
 			candidate := placement.Candidate{
 				StoreID: store.StoreId, Zone: store.Zone, ReplicaCount: loads[store.StoreId].ReplicaCount, LeaderCount: loads[store.StoreId].LeaderCount,
 				IsAvailable: placement.CanReceiveReplicas(store.StoreAddress, store.Statistics) && !leader.isSuspect(store),
 			}
-			if store.IsAlive {
+			switch {
+			case store.IsAlive:
 				candidates = append(candidates, candidate)
-			} else if !store.IsLost {
+			case !store.IsLost:
 				deadCandidates = append(deadCandidates, candidate)
+			case !store.IsLossAccepted && !store.IsReplaced:
+				lostCandidates = append(lostCandidates, candidate)
 			}
 		}
 		if len(stores) >= replicaCount && len(candidates) > replicaCount/2 {
-			// A dead store gets replicas only if too few are alive. It catches up when it returns.
-			return append(candidates, deadCandidates[:min(len(deadCandidates), max(replicaCount-len(candidates), 0))]...), nil
+			// A dead store gets replicas only if too few are alive. So does one that is presumed lost: as a
+			// voter, it restores the quorum by its return even if another store has died meanwhile.
+			all := slices.Concat(candidates, deadCandidates, lostCandidates)
+			return all[:min(max(len(candidates), replicaCount), len(all))], nil
 		}
 		if leader.registry.WaitForChange(ctx, version); leader.ctx.Err() != nil {
 			return nil, rpc.NewRedirectError("")

@@ -18,6 +18,7 @@ import (
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/meta"
+	"rangefill/internal/meta/rangeadmin"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
@@ -174,6 +175,36 @@ func TestKeyspaceIsCreatedDespiteStoresThatJustDied(t *testing.T) {
 	}
 	_, err := cluster.client.CreateKeyspace(cluster.ctx, 0, [][]byte{{2}, {1}}, false)
 	require.Equal(t, codes.InvalidArgument, status.Code(err))
+}
+
+// With two voters, the death of either would end the quorum although the third store has returned.
+func TestNewRangeHasVoterOnPresumedLostStore(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1, meta.Options{StoreLostTimeout: time.Millisecond})
+	cluster.startFakeStores(2)
+	cluster.registerStore("dead", reserveAddress(t))
+	lostStoreID := cluster.registerStore("dead", reserveAddress(t))
+	require.EqualValues(t, 4, lostStoreID, "store 3 is a replaced disk")
+	cluster.waitUntil("the store is presumed lost", func() bool {
+		response, err := cluster.client.ListStores(cluster.ctx)
+		return err == nil && response.Stores[len(response.Stores)-1].Store.IsLost
+	})
+	for _, report := range cluster.listRanges(cluster.createKeyspace(0, 4)) {
+		require.ElementsMatch(t, []uint64{1, 2, lostStoreID}, rangeadmin.ListVoters(report.Route.Range))
+	}
+}
+
+// The failure of that node would end the quorum.
+func TestMoveToTwoDisksOfOneNodeIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1, meta.Options{})
+	cluster.startFakeStores(3)
+	route := cluster.listRanges(cluster.createKeyspace(0, 1))[0].Route
+	replaced, err := cluster.client.GetStore(cluster.ctx, 1)
+	require.NoError(t, err)
+	newStoreID := cluster.registerStore(replaced.Name, replaced.Address)
+	_, err = rangeadmin.New(cluster.client).ChangeReplicas(cluster.ctx, route, []uint64{1, 2, newStoreID})
+	require.ErrorContains(t, err, "stores 1 and 4 are both disks of store-0")
 }
 
 func TestKeyspaceEndsWithItsLeaseUnlessAdopted(t *testing.T) {

@@ -131,7 +131,7 @@ type Statistics struct {
 	CommitCount, LargeCommitCount, QueuedCommitCount, AbortCount, UnknownOutcomeCount int
 	SplitCount, MergeCount, MoveCount, SnapshotCount, CompactedReplicaCount           int
 	FaultCount, RestartCount, TornWriteCount, FlippedBitCount, OldDiskCount           int
-	EmptyDiskCount, RemovedStoreCount, RecoveredRangeCount                            int
+	EmptyDiskCount, RemovedStoreCount                                                 int
 	StepCount, SimulatedSeconds                                                       int
 }
 

@@ -75,31 +75,13 @@ func (world *world) removeLostStores(ctx context.Context) {
 	}
 }
 
-// removeStore forces the removal only if a range has no quorum without the store. Such a range was created
-// with two voters while a third store was presumed lost, so its survivor has every committed entry.
+// removeStore never accepts a loss of data, since every range must have a quorum without the store's node.
 func (world *world) removeStore(ctx context.Context, store *pb.StoreAddress) error {
-	meta := world.client.meta
-	isSurvivor := func(member *pb.Replica) bool { return member.StoreId != store.StoreId }
-	reports, err := meta.ListAllRanges(ctx)
-	if err != nil {
-		return err
-	}
-	reports = slices.DeleteFunc(reports, func(report *pb.RangeReport) bool { return report.Route.Range.HasQuorum(isSurvivor) })
-	response, err := meta.RemoveStore(ctx, &pb.RemoveStoreRequest{Name: fmt.Sprintf("%s@%d", store.Name, store.StoreId), IsDataLossAccepted: len(reports) > 0})
-	if !response.GetIsLost() {
-		return err
-	}
-	if !store.IsLossAccepted {
+	response, err := world.client.meta.RemoveStore(ctx, &pb.RemoveStoreRequest{Name: fmt.Sprintf("%s@%d", store.Name, store.StoreId)})
+	if response.GetIsLost() && !store.IsLossAccepted {
 		world.statistics.RemovedStoreCount++
 	}
-	for _, report := range reports {
-		members := report.Route.Range.Replicas
-		if err := rangeadmin.New(meta).RecoverRange(ctx, report.Route.Range, members[slices.IndexFunc(members, isSurvivor)].StoreId); err != nil {
-			return err
-		}
-		world.statistics.RecoveredRangeCount++
-	}
-	return nil
+	return err
 }
 
 // controlJob pauses and resumes, limits or cancels a job, or drops the table.

@@ -125,6 +125,21 @@ var scenarios = map[string]scenario{
 		},
 		getCounts: func(total Statistics) []int { return []int{total.RemovedStoreCount} },
 	},
+	"death_beside_lost_store": {
+		faults: Faults{HasDeadStore: true, FaultInterval: 400 * time.Millisecond, StoreWeight: 2, WorkerWeight: 1, ChurnInterval: time.Second},
+		adjust: func(config *Config) {
+			config.StoreCount, config.BuildCount, config.Meta.StoreLostTimeout, config.FaultDuration = 3, 2, time.Second, 16*time.Second
+			config.StatementInterval = time.Second
+		},
+		getCounts: func(total Statistics) []int { return []int{total.RestartCount} },
+	},
+	"disk_loss_under_churn": {
+		faults: Faults{FaultInterval: 300 * time.Millisecond, DiskLossWeight: 10, StoreWeight: 1, ChurnInterval: 100 * time.Millisecond},
+		adjust: func(config *Config) {
+			config.StoreCount, config.FaultDuration, config.StatementInterval = min(config.StoreCount, 4), 20*time.Second, time.Second
+		},
+		getCounts: func(total Statistics) []int { return []int{total.RemovedStoreCount, total.MoveCount} },
+	},
 	"divergent_log": {
 		faults: Faults{FaultInterval: 200 * time.Millisecond, DivergentLogWeight: 1},
 		adjust: func(config *Config) {

@@ -83,16 +83,24 @@ func (client *Client) FindStore(storeID uint64) *pb.StoreAddress {
 	return nil
 }
 
-// GetStoreAddress returns the address of a store. It blocks only while the store is not cached.
-// A removed, replaced or unknown store fails with ERROR_CODE_UNAVAILABLE.
-func (client *Client) GetStoreAddress(ctx context.Context, storeID uint64) (string, error) {
+// GetStore blocks only while the store is not cached. An unknown store fails with ERROR_CODE_UNAVAILABLE.
+func (client *Client) GetStore(ctx context.Context, storeID uint64) (*pb.StoreAddress, error) {
 	store := client.FindStore(storeID)
 	if store == nil {
 		waitContext, cancel := client.Runtime.WithTimeout(ctx, unknownStoreTimeout)
 		defer cancel()
 		if client.waitForStoreList(waitContext, func() bool { store = client.FindStore(storeID); return store != nil }) != nil {
-			return "", cmp.Or(ctx.Err(), pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "address of store %d is unknown", storeID).AsError())
+			return nil, cmp.Or(ctx.Err(), pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "address of store %d is unknown", storeID).AsError())
 		}
+	}
+	return store, nil
+}
+
+// GetStoreAddress returns the address from GetStore. A removed or replaced store fails with ERROR_CODE_UNAVAILABLE.
+func (client *Client) GetStoreAddress(ctx context.Context, storeID uint64) (string, error) {
+	store, err := client.GetStore(ctx, storeID)
+	if err != nil {
+		return "", err
 	}
 	if store.IsLossAccepted || store.IsReplaced {
 		// Its address may now belong to another store.

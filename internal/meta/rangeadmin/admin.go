@@ -175,8 +175,27 @@ func (admin *Admin) Merge(ctx context.Context, left, right *pb.RangeRoute) error
 	return err
 }
 
+// checkDistinctNodes refuses two disks of one node, such as a replaced one and its successor.
+func (admin *Admin) checkDistinctNodes(ctx context.Context, storeIDs []uint64) error {
+	storeIDsByName := map[string]uint64{}
+	for _, storeID := range storeIDs {
+		store, err := admin.meta.GetStore(ctx, storeID)
+		if err != nil {
+			return err
+		}
+		if otherID, isFound := storeIDsByName[store.Name]; isFound && otherID != storeID {
+			return fmt.Errorf("stores %d and %d are both disks of %s (expected one replica per node)", otherID, storeID, store.Name)
+		}
+		storeIDsByName[store.Name] = storeID
+	}
+	return nil
+}
+
 // ChangeReplicas makes voterStoreIDs the only replicas of a range and returns its new route.
 func (admin *Admin) ChangeReplicas(ctx context.Context, route *pb.RangeRoute, voterStoreIDs []uint64) (*pb.RangeRoute, error) {
+	if err := admin.checkDistinctNodes(ctx, voterStoreIDs); err != nil {
+		return nil, fmt.Errorf("move range %d: %w", route.Range.RangeId, err)
+	}
 	routes, err := callLeader(ctx, admin, route, true, pb.RangeAdminClient.ChangeReplicas, func(header *pb.RangeHeader) *pb.ChangeReplicasRequest {
 		return &pb.ChangeReplicasRequest{Header: header, VoterStoreIds: voterStoreIDs}
 	})
