@@ -101,3 +101,13 @@ Any other character set in a handshake gives a `utf8mb4` session, and the sessio
 merely because they have no locale, and following that would encode their UTF-8 twice.
 
 The port reservations of local clusters kept `/tmp` although their directory there belonged to another user; they now fall back to `TMPDIR`. That has no test.
+
+## Fourth reading
+
+It covered the fixes of the third, the account statements with the engine's execution of them, and prepared statements. Random sequences of `GRANT` and `REVOKE`
+on users and nested roles then ran on MySQL 8.4 and on a cluster, with 20 probes of access after each statement. They found one fault: **`REVOKE ALL ON *.*` kept the
+grants on databases and tables**, which MySQL removes. In the other differences the cluster denies more: `REVOKE ALL` below the global level also removes `GRANT OPTION`, and
+`REVOKE ALL PRIVILEGES, GRANT OPTION` needs all privileges and not only `CREATE USER`.
+
+Of about 590 pairs of a prepared statement and a parameter, 9 had another answer. In 7, MySQL converts the parameter to a type that it has inferred at preparation, as in
+`COALESCE(?, float_column)`, and the gateway answers as for a literal. Two compared text with bytes that are not UTF-8. These were left.

@@ -43,8 +43,8 @@ func (session *Session) changeAccounts(ctx *sql.Context, statement *sqlparse.Sta
 				return err
 			}
 		case *plan.Revoke:
-			if syntax := statement.Tree.(*ast.RevokePrivilege); syntax.Auth.AuthType == ast.AuthType_REVOKE_ALL || change.PrivilegeLevel.Database != "*" {
-				return revokePrivileges(ctx, draft, change, syntax)
+			if isRevokingAllLevels(change) || change.PrivilegeLevel.Database != "*" {
+				return revokePrivileges(ctx, draft, change, statement.Tree.(*ast.RevokePrivilege))
 			}
 		}
 		if change, err = change.(sql.Databaser).WithDatabase(draft); err == nil {
@@ -245,6 +245,12 @@ func copyAccount(editor *mysql_db.Editor, user mysql_db.User, newName accountNam
 	editor.PutUser(&user)
 }
 
+// isRevokingAllLevels recognizes REVOKE ALL PRIVILEGES, GRANT OPTION and REVOKE ALL ON *.*, which are equal in MySQL.
+func isRevokingAllLevels(revoke *plan.Revoke) bool {
+	return revoke.PrivilegeLevel == plan.PrivilegeLevel{Database: "*", TableRoutine: "*"} && revoke.ObjectType == plan.ObjectType_Any &&
+		revoke.Privileges[0].Type == plan.PrivilegeType_All
+}
+
 // revokePrivileges executes REVOKE on all levels, for which the engine would remove only the global grants,
 // or below the global level, where it would not report a missing grant.
 func revokePrivileges(ctx *sql.Context, draft *mysql_db.MySQLDb, revoke *plan.Revoke, syntax *ast.RevokePrivilege) error {
@@ -260,7 +266,7 @@ func revokePrivileges(ctx *sql.Context, draft *mysql_db.MySQLDb, revoke *plan.Re
 		var err error
 		missingCode := sqlerror.NoTableGrant
 		switch {
-		case syntax.Auth.AuthType == ast.AuthType_REVOKE_ALL:
+		case isRevokingAllLevels(revoke):
 			user.PrivilegeSet.ClearAll()
 			continue
 		case revoke.ObjectType == plan.ObjectType_Procedure || revoke.ObjectType == plan.ObjectType_Function:

@@ -30,3 +30,9 @@ clerk> GRANT SUPER ON *.* TO clerk => error 1142
 GRANT SELECT ON rangefill.* TO clerk WITH GRANT OPTION
 clerk> GRANT EXECUTE ON PROCEDURE rangefill.pause_job TO clerk => error 1142
 clerk> GRANT UPDATE ON rangefill.* TO clerk
+
+-- ALL ON *.* includes the grants on databases and tables.
+GRANT SELECT ON Orders TO clerk
+GRANT DELETE ON Revocation.* TO clerk
+REVOKE ALL ON *.* FROM clerk
+clerk> SELECT COUNT(*) FROM revocation.orders => error 1044
