@@ -38,9 +38,8 @@ func decideAdmission(local localState, peers []peerStatus, peerCount int) (actio
 		return actionWait, reason
 	}
 	peers = selectCurrentPeers(local, peers)
-	if index := slices.IndexFunc(peers, local.identity.hasDivergedFrom); index >= 0 {
-		return actionWait, peers[index].Name + " has continued from an old copy of its data directory; start it on its current one or an empty one, " +
-			"or move this node's data directory aside to accept the loss of what only that holds"
+	if reason := local.identity.describeDivergence(peers); reason != "" {
+		return actionWait, reason
 	}
 	hasLeader := slices.ContainsFunc(peers, func(peer peerStatus) bool { return peer.IsConfirmedLeader })
 	if reason := findReasonToRejoin(local, peers); reason != "" {

@@ -9,6 +9,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -97,7 +98,7 @@ func (member *Member) Run(ctx context.Context, frames *rpc.FrameServer, register
 	httpListener, grpcListener := rpc.NewChannelListener(listener.Addr()), rpc.NewChannelListener(listener.Addr())
 	httpServer := &http.Server{
 		Handler: http.HandlerFunc(member.serveHTTP), ReadHeaderTimeout: time.Minute, IdleTimeout: 5 * time.Minute,
-		ErrorLog: slog.NewLogLogger(member.config.Logger.Handler(), slog.LevelDebug),
+		ErrorLog: slog.NewLogLogger(member.config.Logger.Handler(), slog.LevelDebug), ConnContext: makeConnectionContext,
 	}
 	defer httpServer.Close()
 	go func() { _ = httpServer.Serve(httpListener) }()
@@ -199,7 +200,7 @@ func (member *Member) maintainSequences(ctx context.Context, server *etcdserver.
 			}
 		})
 		member.disk.writeStartTime.Store(nil)
-		member.config.ReportProblem(describeWriteFailure(err))
+		member.config.ReportProblem(cmp.Or(describeWriteFailure(err), member.identity.getIdentity().describeDivergence(peers)))
 	}
 	return nil
 }

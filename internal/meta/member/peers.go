@@ -154,6 +154,10 @@ func (member *Member) serveHTTP(writer http.ResponseWriter, request *http.Reques
 		}
 		_ = json.NewEncoder(writer).Encode(members)
 	default:
+		if err := member.checkSender(request); err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
 		running.peerHandler.ServeHTTP(writer, request)
 	}
 }
@@ -162,9 +166,6 @@ func (member *Member) recordRequester(request *http.Request) {
 	var peer peerStatus
 	if json.NewDecoder(request.Body).Decode(&peer) != nil || !member.identity.getIdentity().IsInitialized {
 		return
-	}
-	if member.running.Load() == nil && member.identity.getIdentity().hasDivergedFrom(peer) {
-		return // The admission of this member needs the earlier record.
 	}
 	if err := member.identity.updateIdentity(func(next *identity) { recordPeerSequences(next, []peerStatus{peer}) }); err != nil {
 		member.config.Logger.Error("cannot record a peer's disk sequence", "peer", peer.Name, "error", err)

@@ -145,9 +145,10 @@ func (member *Member) recordFoundingPeers(peers []peerStatus) error {
 	return member.identity.updateIdentity(func(next *identity) { recordPeerSequences(next, peers) })
 }
 
+// recordPeerSequences keeps the record that shows a peer to have diverged.
 func recordPeerSequences(next *identity, peers []peerStatus) {
 	for _, peer := range peers {
-		if sequence := peer.Identity.Sequence; sequence >= next.PeerSequences[peer.Address] {
+		if sequence := peer.Identity.Sequence; sequence >= next.PeerSequences[peer.Address] && !next.hasDivergedFrom(peer) {
 			next.PeerSequences[peer.Address], next.PeerRunIDs[peer.Address] = sequence, peer.Identity.findRunID(sequence)
 		}
 	}

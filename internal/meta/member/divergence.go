@@ -1,0 +1,52 @@
+package member
+
+// Two members that were restored from block-level snapshots form a majority while the third is paused or
+// cut off. The third has the last current copy, which their leader would overwrite. A connection belongs
+// to one process, so each is checked once before it carries etcd's messages.
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+)
+
+// peerURLsHeader names the sender of every stream, message and snapshot request of etcd.
+const peerURLsHeader = "X-PeerURLs"
+
+type isCheckedKey struct{}
+
+func makeConnectionContext(ctx context.Context, _ net.Conn) context.Context {
+	return context.WithValue(ctx, isCheckedKey{}, new(atomic.Bool))
+}
+
+// checkSender tests both directions, because a stream carries messages to the member that requests it.
+func (member *Member) checkSender(request *http.Request) error {
+	isChecked := request.Context().Value(isCheckedKey{}).(*atomic.Bool)
+	address, hasAddress := strings.CutPrefix(request.Header.Get(peerURLsHeader), "https://")
+	if !hasAddress || isChecked.Load() {
+		return nil
+	}
+	peers, failures := member.probePeers(request.Context(), []string{address}, "")
+	local := member.makeStatus(request.Context(), false)
+	for _, peer := range peers {
+		if problem := local.Identity.describeDivergence(peers) + peer.Identity.describeDivergence([]peerStatus{local}); problem != "" {
+			return errors.New(problem)
+		}
+	}
+	isChecked.Store(len(failures) == 0)
+	return errors.Join(failures...)
+}
+
+// describeDivergence returns "" unless a peer has continued from an old copy of its disk.
+func (identity identity) describeDivergence(peers []peerStatus) string {
+	index := slices.IndexFunc(peers, identity.hasDivergedFrom)
+	if index < 0 {
+		return ""
+	}
+	return peers[index].Name + " has continued from an old copy of its data directory; start it on its current one or an empty one, " +
+		"or move this node's data directory aside to accept the loss of what only that holds"
+}
