@@ -67,10 +67,22 @@ the scheduler's executor. Four older faults turned up.
 A counter in meta could order a store's processes too, but a delayed registration would raise it without the process knowing.
 The disk sequence needs no counter: meta admits a disk only at or above the sequence with which the last process started.
 
+## Third reading
+
+This one started from each caveat in the README and in `docs/`. Two of them led to [pebble-inventory](pebble-inventory.md) and to the
+rules for two processes in [restart-proofs](restart-proofs.md). Two more described a loss or a leak.
+
+| Fault | Evidence before the fix | Rule now | Test |
+|---|---|---|---|
+| Only a starting meta member checked for a restored majority. A paused one rejoined it. | With real processes, it saw a new leader within 2 s. By reading, a later snapshot would overwrite it. | Each connection of etcd's peer protocol is checked once, in both directions. | `TestRunningMetaNodeKeepsItsDataBesideRestoredMajority` |
+| A gateway whose watch lagged served an account after `REVOKE` or `DROP USER` had returned, without a bound. | By reading. | A gateway uses its accounts for 250 ms after a linearizable read, and a revocation waits that long. This assumes that monotonic clocks differ in rate by under 10%. | `TestRevocationAppliesToGatewayWithStalledWatch` |
+
+Acknowledgements from all gateways would make a revocation faster, but a dead gateway would then delay it by a whole etcd lease.
+
 ## What remains
 
 These come from reading, and have no test.
 
 - A store that stays cut off from meta throughout a restore of meta and of a peer ignores that peer until it is restarted.
-- A meta member checks for a restored majority only when it starts, and only among the peers that have been admitted by then.
+- A meta member recognizes a restored majority only if it has seen a later sequence of both, which takes up to 0.5 s after their snapshots.
 - The disk that a restore has replaced is recognized by timestamps, so a clock that was set back hides it.

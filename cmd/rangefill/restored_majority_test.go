@@ -1,9 +1,12 @@
 package main
 
 import (
+	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/cluster/node"
+	"rangefill/internal/operator/localcluster"
 )
 
 func TestRunningMetaNodeKeepsItsDataBesideRestoredMajority(t *testing.T) {
@@ -32,6 +36,7 @@ func TestRunningMetaNodeKeepsItsDataBesideRestoredMajority(t *testing.T) {
 	cluster.run("cluster", "start")
 	cluster.run("sql", "-e", "CREATE TABLE d.newer (value INT); INSERT INTO d.newer VALUES (7)")
 
+	leaderCount := cluster.countEtcdLeaders(current)
 	require.NoError(t, cluster.PauseNode(current.Name))
 	for _, member := range cluster.GetNodes() {
 		if member.Name != current.Name {
@@ -55,9 +60,26 @@ func TestRunningMetaNodeKeepsItsDataBesideRestoredMajority(t *testing.T) {
 		return strings.Contains(cluster.GetHealth(t.Context(), current).Problem, "has continued from an old copy")
 	})
 	time.Sleep(2 * time.Second) // Twenty heartbeats of the restored leader.
+	require.Equal(t, leaderCount, cluster.countEtcdLeaders(current), "the current member has formed a quorum with a restored one")
 
 	require.NoError(t, cluster.KillAll())
 	cluster.run("cluster", "recover-meta", "--data-dir", current.DataDirectory, "--accept-data-loss")
+	require.NoError(t, cluster.StartNode(t.Context(), current.Name))
 	cluster.run("cluster", "start")
 	cluster.requireValues("d.newer", "7")
+}
+
+func (cluster recoveryCluster) countEtcdLeaders(member localcluster.Node) string {
+	t := cluster.t
+	password, err := os.ReadFile(filepath.Join(cluster.Directory, "certs", "root.password"))
+	require.NoError(t, err)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+member.HTTPAddress+"/metrics", nil)
+	require.NoError(t, err)
+	request.SetBasicAuth(node.RootUser, strings.TrimSpace(string(password)))
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	metrics, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	return string(regexp.MustCompile(`etcd_server_leader_changes_seen_total (\d+)`).FindSubmatch(metrics)[1])
 }

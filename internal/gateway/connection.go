@@ -154,7 +154,7 @@ func (connection *connection) authenticateClient(login wire.Login) error {
 		return sqlerror.InsecureTransport.New("Connections without TLS are prohibited: the gateway has --require-tls")
 	}
 	host, _, _ := net.SplitHostPort(connection.socket.RemoteAddr().String())
-	client, err := connection.server.executor.AuthenticateClient(connection.protocol, login, host)
+	client, err := connection.server.executor.AuthenticateClient(connection.ctx, connection.protocol, login, host)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package sqlexec
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
@@ -22,7 +23,7 @@ func (session *Session) changeAccounts(ctx *sql.Context, statement *sqlparse.Sta
 	if err := session.commitBeforeChange(ctx); err != nil {
 		return err
 	}
-	return session.executor.accounts.applyChange(ctx, func(draft *mysql_db.MySQLDb) error {
+	err := session.executor.accounts.applyChange(ctx, func(draft *mysql_db.MySQLDb) error {
 		if err := session.refreshAccount(); err != nil {
 			return err
 		}
@@ -52,6 +53,15 @@ func (session *Session) changeAccounts(ctx *sql.Context, statement *sqlparse.Sta
 		}
 		return err
 	})
+	switch statement.Tree.(type) {
+	case *ast.GrantPrivilege, *ast.GrantRole, *ast.CreateRole:
+	default:
+		// CREATE USER can take access away too, by a more specific host.
+		if err == nil {
+			time.Sleep(accountLeaseDuration + accountLeaseMargin)
+		}
+	}
+	return err
 }
 
 // hasPassword reports whether the text of a statement may contain a password.

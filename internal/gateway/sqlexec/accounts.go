@@ -40,6 +40,7 @@ type accounts struct {
 	root *mysql_db.User
 
 	byName atomic.Pointer[map[accountName]*account]
+	lease  accountLease
 
 	// mutex serializes loads, and guards loadedRevision.
 	mutex          sync.Mutex

@@ -2,6 +2,7 @@ package sqlexec
 
 import (
 	"cmp"
+	"context"
 	"crypto/subtle"
 	"net"
 	"regexp"
@@ -16,7 +17,12 @@ import (
 )
 
 // AuthenticateClient completes a login from the IP address host, and returns the account's name.
-func (executor *Executor) AuthenticateClient(conn *wire.Conn, login wire.Login, host string) (sql.Client, error) {
+func (executor *Executor) AuthenticateClient(ctx context.Context, conn *wire.Conn, login wire.Login, host string) (sql.Client, error) {
+	ctx, cancel := context.WithTimeout(ctx, LoginTimeout)
+	defer cancel()
+	if err := executor.accounts.confirmAccounts(ctx, login.User); err != nil {
+		return sql.Client{}, err
+	}
 	matched, plugin := executor.accounts.matchAccount(login.User, host), string(mysql.MysqlNativePassword)
 	if matched != nil {
 		plugin = matched.Plugin

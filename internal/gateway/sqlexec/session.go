@@ -118,7 +118,7 @@ func (session *Session) runCommand(parent context.Context, text string, run func
 		session.statement = nil
 		session.namedLocks.FinishStatement()
 	}()
-	if err := cmp.Or(session.namedLocks.CheckLease(), session.refreshAccount()); err != nil {
+	if err := cmp.Or(session.namedLocks.CheckLease(), session.executor.accounts.confirmAccounts(ctx, session.Client().User), session.refreshAccount()); err != nil {
 		return err
 	}
 	return run(ctx)

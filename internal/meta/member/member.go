@@ -114,7 +114,8 @@ func (member *Member) Run(ctx context.Context, frames *rpc.FrameServer, register
 		return err
 	}
 	// Any copy of the disk from before this start is old from now on, however short the run is.
-	member.probePeers(ctx, member.identity.getIdentity().VoterAddresses, recordParameter)
+	peers, _ := member.probePeers(ctx, member.identity.getIdentity().VoterAddresses, recordParameter)
+	member.recordPeers(peers)
 	server.Start()
 	defer server.HardStop()
 	grpcServer := v3rpc.Server(server, nil, nil, append(rpc.GetServerOptions(), grpc.ChainStreamInterceptor(member.disk.endStreamOnStall))...)

@@ -167,8 +167,12 @@ func (member *Member) recordRequester(request *http.Request) {
 	if json.NewDecoder(request.Body).Decode(&peer) != nil || !member.identity.getIdentity().IsInitialized {
 		return
 	}
-	if err := member.identity.updateIdentity(func(next *identity) { recordPeerSequences(next, []peerStatus{peer}) }); err != nil {
-		member.config.Logger.Error("cannot record a peer's disk sequence", "peer", peer.Name, "error", err)
+	member.recordPeers([]peerStatus{peer})
+}
+
+func (member *Member) recordPeers(peers []peerStatus) {
+	if err := member.identity.updateIdentity(func(next *identity) { recordPeerSequences(next, peers) }); err != nil {
+		member.config.Logger.Error("cannot record the disk sequences of the peers", "error", err)
 	}
 }
 
