@@ -10,7 +10,7 @@
 // Replica in published.go.
 //
 // Invariants, of which invariants.go asserts those that are local to a replica:
-//   - An append or a vote is acknowledged only after it is synced.
+//   - An append or a vote is acknowledged, and a vote is requested, only after the log and the term are synced.
 //   - Only synced entries are applied. Applied state and truncations share Pebble's write-ahead log,
 //     so after a crash the log continues from the applied index.
 //   - A command takes effect only if its epoch is the range's when it is applied.

@@ -43,6 +43,10 @@ type testStore struct {
 	applied AppliedState
 	// startSequences is what meta returns at the next start.
 	startSequences map[uint64]uint64
+	// isDiskHung keeps new syncs from finishing. It also stops the deferral timer, which would restart without end.
+	isDiskHung bool
+	// appliedData holds the data of the applied entries, in log order.
+	appliedData [][]byte
 }
 
 type silentLogger struct{ pebble.Logger }
@@ -134,6 +138,14 @@ type testClient struct{ result *Result }
 func (client *testClient) FinishInLoop(result Result)     { client.result = &result }
 func (client *testClient) FinishAfterApply(result Result) { client.result = &result }
 
+func (store *testStore) submitWrite() *testClient {
+	client := &testClient{}
+	request, seal := &Request{Client: client}, &pb.DataCommand{Command: &pb.DataCommand_Seal{Seal: &pb.Empty{}}}
+	require.Nil(store.cluster.t, request.SetCommand(&pb.RaftCommand{Epoch: store.getReplica().getDescriptor().Epoch, Command: &pb.RaftCommand_Data{Data: seal}}))
+	store.addEvent(func() { store.getReplica().SubmitRequest(request) })
+	return client
+}
+
 // tryWrite proposes a command on each running store in turn, for several election timeouts.
 func (cluster *testCluster) tryWrite() (isAcknowledged bool) {
 	for range 30 {
@@ -141,10 +153,8 @@ func (cluster *testCluster) tryWrite() (isAcknowledged bool) {
 			if store.core == nil {
 				continue
 			}
-			client := &testClient{}
-			request, seal := &Request{Client: client}, &pb.DataCommand{Command: &pb.DataCommand_Seal{Seal: &pb.Empty{}}}
-			require.Nil(cluster.t, request.SetCommand(&pb.RaftCommand{Epoch: store.getReplica().getDescriptor().Epoch, Command: &pb.RaftCommand_Data{Data: seal}}))
-			for store.addEvent(func() { store.getReplica().SubmitRequest(request) }); client.result == nil; {
+			client := store.submitWrite()
+			for client.result == nil {
 				cluster.runTicks(1)
 			}
 			if client.result.Rejection == nil {
@@ -189,17 +199,23 @@ func (store *testStore) SendBatch(batch *pb.RaftBatch) {
 }
 
 func (store *testStore) StartSync(target SyncTarget) {
-	store.addEvent(func() { store.core.FinishSync(target) })
+	if !store.isDiskHung {
+		store.addEvent(func() { store.core.FinishSync(target) })
+	}
 }
 
 func (store *testStore) StartDeferralTimer() {
-	store.addEvent(store.core.EndDeferral)
+	if !store.isDiskHung {
+		store.addEvent(store.core.EndDeferral)
+	}
 }
 
 func (store *testStore) StartApply(task *ApplyTask) {
 	store.addEvent(func() {
-		last := task.Entries[len(task.Entries)-1]
-		task.Applied.Index, task.Applied.Term = last.GetIndex(), last.GetTerm()
+		for _, entry := range task.Entries {
+			task.Applied.Index, task.Applied.Term = entry.GetIndex(), entry.GetTerm()
+			store.appliedData = append(store.appliedData, entry.Data)
+		}
 		require.NoError(store.cluster.t, task.Replica.CommitAndPublish(task.Applied, store.CommitBatch))
 		for position, proposal := range task.Proposals {
 			if proposal != nil {

@@ -131,3 +131,29 @@ func TestFencedStatusIsFreedOnceBothStoresStayAlive(t *testing.T) {
 	cluster.runTicks(2 * auditIntervalTicks)
 	require.Nil(t, third.getReplica().recovery.relayed)
 }
+
+// Raft elects a candidate on the votes of two followers, even if its own term is not durable.
+func TestCandidateThatLosesItsUnsyncedTermDoesNotLeadItTwice(t *testing.T) {
+	cluster := startNewRange(t)
+	first, second := cluster.getStore(1), cluster.getStore(2)
+	cluster.filterBatch = func(batch *pb.RaftBatch) bool {
+		batch.Messages = slices.DeleteFunc(batch.Messages, func(message *pb.RaftMessage) bool {
+			return batch.ToStoreId == 3 && raftpb.MessageType(message.RaftType) == raftpb.MsgApp
+		})
+		return true
+	}
+	first.isDiskHung = true
+	first.submitWrite()
+	cluster.runTicks(1)
+
+	first.isDiskHung = false
+	first.startStore(RestartProof{IsStateComplete: true})
+	cluster.filterBatch = func(batch *pb.RaftBatch) bool { return batch.ToStoreId != 2 && batch.FromStoreId != 2 }
+	client := first.submitWrite()
+	cluster.runTicks(1)
+	require.Nil(t, client.result.Rejection)
+
+	cluster.filterBatch = func(*pb.RaftBatch) bool { return true }
+	cluster.runTicks(2 * leaderTimeoutTicks)
+	require.Equal(t, first.appliedData, second.appliedData)
+}

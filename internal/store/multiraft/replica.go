@@ -223,10 +223,14 @@ func (replica *Replica) processRaftOutput() {
 			replica.requests.confirmReads(read.RequestCtx, replica.election.clampReadIndex(read.Index))
 		}
 		for _, message := range ready.Messages {
-			switch message.GetTo() {
-			case raft.LocalAppendThread:
+			switch {
+			case message.GetType() == raftpb.MsgVote:
+				// Raft would elect the candidate on the other votes alone. After a crash that loses its
+				// term, it could lead that term again and give other entries the same positions.
+				replica.deliverAfterSync([]*raftpb.Message{message}, requiredSyncer)
+			case message.GetTo() == raft.LocalAppendThread:
 				replica.deliverAfterSync(message.Responses, requiredSyncer)
-			case raft.LocalApplyThread:
+			case message.GetTo() == raft.LocalApplyThread:
 				replica.applier.committedEntries = append(replica.applier.committedEntries, message.Entries...)
 			default:
 				replica.replication.sendRaftMessage(message)
