@@ -79,10 +79,25 @@ rules for two processes in [restart-proofs](restart-proofs.md). Two more describ
 
 Acknowledgements from all gateways would make a revocation faster, but a dead gateway would then delay it by a whole etcd lease.
 
+## Fourth reading
+
+This pass read `multiraft`, `replica`, `raftlog`, `raftcommand`, `rafttransport`, `membership`, the poller, the sweep of files and meta's
+removals, beside the source of etcd/raft 3.7.0 (`raft.go`, `rawnode.go`, `read_only.go`, the log and the progress tracker) and of
+Pebble 2.1.7 (the commit pipeline, log rotation and replay, and flushable ingests).
+
+| Fault | Evidence before the fix | Rule now | Test |
+|---|---|---|---|
+| With asynchronous storage writes, Raft sends vote requests before the candidate's term is synced, and two other votes elect it. After a crash during that sync, a restart with a valid proof could win the same term again. | Two replicas applied different commands at one index and term. | A vote request waits for the candidate's sync. An election takes one sync longer. | `TestCandidateThatLosesItsUnsyncedTermDoesNotLeadItTwice` |
+| A replica that a snapshot creates as a learner skips recovery, and Raft lets a learner vote. A member that had missed a promotion could thus recreate a voter that an old disk had lost. | The voter returned at an earlier epoch with a shorter log, and was not recovering. | After the receiver has accepted the header, the sender confirms the learner's role through a read index. | `TestStaleSnapshotDoesNotRecreateVoterAsLearner` |
+
+Recovering every learner would be simpler, but the repair of a dead store's replica would then wait for that store.
+
 ## What remains
 
 These come from reading, and have no test.
 
 - A store that stays cut off from meta throughout a restore of meta and of a peer ignores that peer until it is restarted.
 - A meta member recognizes a restored majority only if it has seen a later sequence of both, which takes up to 0.5 s after their snapshots.
+- A follower that has acknowledged a split without applying it drops the child's rows when a later snapshot of the parent arrives. If the third
+  replica has missed the split too, the child has one copy until its own snapshot arrives.
 - The disk that a restore has replaced is recognized by timestamps, so a clock that was set back hides it.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -183,4 +184,38 @@ func TestSurvivorThatMissedMergeAbsorbsFrozenNeighbour(t *testing.T) {
 	require.Nil(t, cluster.recoverRange(3, merged).Error)
 	cluster.requireCounter(makeKey(10), count)
 	cluster.requireConsistency()
+}
+
+// Store 3 misses the promotion of store 4, which then restarts on a disk from before the move.
+func TestStaleSnapshotDoesNotRecreateVoterAsLearner(t *testing.T) {
+	key := makeKey(1)
+	cluster := startWithRanges(t, 4)
+	cluster.changeRange(key, cluster.makeTransfer(1))
+	oldDisk, slots := cluster.copyDisk(4), cluster.getProcess(4).manager.snapshots.incomingSlots
+	for range maxIncomingSnapshotCount {
+		require.NoError(t, slots.Acquire(t.Context()))
+	}
+	var moving sync.WaitGroup
+	moving.Go(func() { cluster.changeRange(key, cluster.makeMove(1, 2, 4)) })
+	stale := cluster.getProcess(3).manager
+	var learner *pb.Replica
+	cluster.waitUntil("store 3 knows the learner", func() error {
+		if learner = cluster.getStatus(3, key).Applied.State.Range.FindReplica(4); learner == nil {
+			return errors.New("the descriptor lacks store_id=4")
+		}
+		return nil
+	})
+	cluster.isolateStore(3)
+	slots.Release()
+	moving.Wait()
+
+	cluster.crashStore(4)
+	cluster.isolateStore(4)
+	cluster.network.blockedLinks.Delete(link{3, 4})
+	cluster.network.blockedLinks.Delete(link{4, 3})
+	cluster.getStore(4).disk = oldDisk
+	cluster.startStore(4)
+	_, err := stale.snapshots.sendSnapshot(t.Context(), stale.registry.FindReplicaByKey(key), learner)
+	require.Error(t, err)
+	require.Nil(t, cluster.getProcess(4).manager.registry.FindReplicaByKey(key))
 }

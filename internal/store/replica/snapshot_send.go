@@ -8,7 +8,9 @@ import (
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/membership"
 	"rangefill/internal/store/multiraft"
+	"rangefill/internal/store/timestampcache"
 )
 
 const (
@@ -80,6 +82,11 @@ func (streams *snapshotStreams) sendSnapshot(ctx context.Context, replica *multi
 	if isComplete || err != nil {
 		return applied.Index, err
 	}
+	if !membership.IsVoter(applied.State.Range, target.ReplicaId) {
+		if err := streams.confirmLearnerRole(ctx, replica, target); err != nil {
+			return 0, err
+		}
+	}
 	if err := streams.sendSnapshotBody(view, sendChunk); err != nil {
 		return 0, err
 	}
@@ -87,6 +94,19 @@ func (streams *snapshotStreams) sendSnapshot(ctx context.Context, replica *multi
 		err = fmt.Errorf("store_id=%d did not confirm the snapshot", target.StoreId)
 	}
 	return applied.Index, err
+}
+
+// confirmLearnerRole fails if target has been promoted before its process accepted the header. A learner
+// skips recovery, so an outdated snapshot would let a voter that an old disk has lost vote with an empty log.
+func (streams *snapshotStreams) confirmLearnerRole(ctx context.Context, replica *multiraft.Replica, target *pb.Replica) error {
+	read := makeRead(replica.GetPublishedState().State.Range.MakeHeader(), ReadFromAnyReplica, timestampcache.Scope{})
+	if rejection := streams.manager.runRequest(ctx, replica.RangeID, read).Rejection; rejection != nil {
+		return rejection
+	}
+	if membership.IsVoter(read.replica.GetPublishedState().State.Range, target.ReplicaId) {
+		return fmt.Errorf("replica_id=%d of range_id=%d is no longer a learner", target.ReplicaId, replica.RangeID)
+	}
+	return nil
 }
 
 func (streams *snapshotStreams) sendSnapshotBody(view *View, sendChunk func(*pb.SnapshotChunk) error) error {
