@@ -21,6 +21,9 @@ have a flag for those. `TestTablesMatchMySQL` checks every code point of all 15 
 Under `PAD SPACE`, the end of a text compares like endless spaces. A space therefore has two symbols, chosen by whether the next other weight is below its own, and the
 terminator lies between them. Sorts, hashes and keys now share that encoding, and the three checks are gone.
 
+Random calls of the string functions found siblings. `LOWER` and `UPPER` used Go's Unicode version, and so changed Georgian text, which MySQL leaves alone.
+`LOCATE`, `FIND_IN_SET` and `ENUM` members differed for ignorable characters and the no-break space.
+
 ## Keys that 22dcf4d wrote
 
 | Option | Verdict |

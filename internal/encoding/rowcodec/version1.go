@@ -5,12 +5,15 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"strings"
 	"sync"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"rangefill/internal/encoding/keys"
+	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/collation"
 	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/scalarv1"
@@ -101,6 +104,17 @@ func (part *KeyPart) HasExactOrder() bool { return part.weights == nil || part.w
 // HasExactEquality reports whether two values have one encoding exactly if MySQL considers them duplicates.
 func (part *KeyPart) HasExactEquality() bool {
 	return part.HasExactOrder() || !part.weights.collation.HasExpansions() && part.Descriptor.PrefixLength == 0
+}
+
+// IsSearchable is false for text that an expression may have stored in another case than MySQL gives it.
+func (part *KeyPart) IsSearchable(text string) bool {
+	if part.expression == nil || part.key.Encoding != pb.KeyEncoding_KEY_ENCODING_V1 {
+		return true
+	}
+	id := scalar.GetTextCollation(part.Column.Type)
+	return !strings.ContainsFunc(text, func(character rune) bool {
+		return collation.MapCase(id, unicode.LowerCase, character) != unicode.ToLower(character) || collation.MapCase(id, unicode.UpperCase, character) != unicode.ToUpper(character)
+	})
 }
 
 // EncodeExactValue returns a key in the keyspace that is equal for two rows exactly if MySQL considers them

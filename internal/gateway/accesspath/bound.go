@@ -51,7 +51,7 @@ func convertBound(ctx *sql.Context, part *rowcodec.KeyPart, value any) (field []
 	case pb.ColumnKind_COLUMN_KIND_TEXT, pb.ColumnKind_COLUMN_KIND_BINARY:
 		switch value := value.(type) {
 		case string:
-			return []byte(value), true, column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_BINARY || utf8.ValidString(value)
+			return []byte(value), true, column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_BINARY || utf8.ValidString(value) && part.IsSearchable(value)
 		case []byte:
 			return append([]byte{}, value...), true, part.IsOrderedByBytes()
 		}

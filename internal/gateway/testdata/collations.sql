@@ -108,3 +108,7 @@ SELECT word FROM words WHERE word = 'masse' => Maße
 CREATE INDEX by_hex ON words ((HEX(word)))
 SELECT word FROM words FORCE INDEX (by_hex) WHERE HEX(word) = '4d61c39f65' => Maße
 SELECT word FROM words IGNORE INDEX (by_hex) WHERE HEX(word) = '4d61c39f65' => Maße
+
+-- A collation has the case mappings of its Unicode version.
+SELECT UPPER('ა'), UPPER('ƀ'), UPPER('ƀ' COLLATE utf8mb4_general_ci) => ა,Ƀ,ƀ
+SELECT LOCATE('é', CONCAT('e', _utf8mb4 x'cc81')), FIND_IN_SET(_utf8mb4 x'01', 'a,') => 1,0

@@ -189,6 +189,22 @@ func (mysql *reference) checkCharacterOrder(t *testing.T) {
 	}
 }
 
+// checkCaseMappings leaves out the mappings to a longer character, at which MySQL truncates its result.
+func (mysql *reference) checkCaseMappings(t *testing.T) {
+	for targetCase, function := range map[int]string{unicode.LowerCase: "LOWER", unicode.UpperCase: "UPPER"} {
+		var pairs [][2]string
+		for _, current := range mysql.characters {
+			pair := [2]string{string(current.character), string(MapCase(mysql.id, targetCase, current.character))}
+			if len(pair[1]) <= len(pair[0]) && (current.character < 0x3000 || unicode.To(targetCase, current.character) != current.character) {
+				pairs = append(pairs, pair)
+			}
+		}
+		for index, order := range mysql.evaluatePairs(t, "STRCMP(HEX("+function+"(%s)), HEX(%s))", pairs) {
+			require.Zero(t, order, "%s of %+q", function, pairs[index])
+		}
+	}
+}
+
 // makeRandomPairs returns texts that mostly differ in a few characters, or in the spelling of equal weights.
 func (mysql *reference) makeRandomPairs(random *rand.Rand, pairCount int) (pairs [][2]string) {
 	collation, charactersByWeight, expanding := GetCollation(mysql.id), map[uint32]rune{}, []rune{' '}
@@ -250,6 +266,7 @@ func TestTablesMatchMySQL(t *testing.T) {
 				return
 			}
 			mysql.checkCharacterOrder(t)
+			mysql.checkCaseMappings(t)
 			collation := GetCollation(mysql.id)
 			pairs, results := mysql.matchEqualCharacters(t)
 			for index, pair := range pairs {

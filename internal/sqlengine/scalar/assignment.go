@@ -250,7 +250,7 @@ func (state *assigner) assignBytes() any {
 
 // findMember returns the index of a member of an ENUM or a SET, or -1.
 func (state *assigner) findMember(members []string, text string) int {
-	return slices.IndexFunc(members, func(member string) bool { return compareText(state.to.collation, member, text) == 0 })
+	return slices.IndexFunc(members, func(member string) bool { return equalsWithoutPadding(state.to.collation, member, text) })
 }
 
 // readMemberNumber returns the position or the bit mask that the value gives as a number.

@@ -4,12 +4,15 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"rangefill/internal/sqlengine/sqlerror"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
+
+	"rangefill/internal/sqlengine/collation"
 )
 
 var stringFunctions = map[string]*definition{
@@ -18,8 +21,8 @@ var stringFunctions = map[string]*definition{
 	"char_length": defineFunction("s", returnSigned, func(in *invocation) any { return utf8.RuneCountInString(in.getText(0)) }),
 	"concat":      defineFunction("s*s", returnText, func(in *invocation) any { return in.joinTexts(in.values, "") }),
 	"concat_ws":   defineFunction("ss*s", returnText, computeSeparatedConcatenation).markLazy(),
-	"lower":       defineCaseMapping(strings.ToLower),
-	"upper":       defineCaseMapping(strings.ToUpper),
+	"lower":       defineCaseMapping(unicode.LowerCase),
+	"upper":       defineCaseMapping(unicode.UpperCase),
 	"left":        defineFunction("si", returnText, func(in *invocation) any { return sliceCharacters(in.getText(0), 0, in.getCount(1)) }),
 	"right": defineFunction("si", returnText, func(in *invocation) any {
 		return sliceCharacters(in.getText(0), utf8.RuneCountInString(in.getText(0))-in.getCount(1), math.MaxInt)
@@ -138,12 +141,12 @@ func computeSeparatedConcatenation(in *invocation) any {
 	return in.joinTexts(in.values, separator)
 }
 
-func defineCaseMapping(mapText func(string) string) *definition {
+func defineCaseMapping(targetCase int) *definition {
 	return defineFunction("s", returnText, func(in *invocation) any {
 		if in.shared.collation == sql.Collation_binary {
 			return in.values[0]
 		}
-		return mapText(in.getText(0))
+		return strings.Map(func(character rune) rune { return collation.MapCase(in.shared.collation, targetCase, character) }, in.getText(0))
 	})
 }
 
@@ -230,16 +233,20 @@ func (in *invocation) findSubstring(text, pattern string, position int) int {
 	if position < 1 || position > utf8.RuneCountInString(text)+1 {
 		return 0
 	}
-	collation, characterCount := in.shared.collation, utf8.RuneCountInString(pattern)
+	id, characterCount := in.shared.collation, utf8.RuneCountInString(pattern)
 	for text = text[measureCharacters(text, position-1):]; ; position++ {
 		length := len(pattern)
-		if collation.CharacterSet().MaxLength() == 1 {
+		if id.CharacterSet().MaxLength() == 1 {
 			length = max(measureCharacters(text, characterCount), characterCount)
 		}
 		if length > len(text) || in.isCancelled() {
 			return 0
 		}
-		if utf8.ValidString(text[:length]) && equalsWithoutPadding(collation, text[:length], pattern) {
+		// The Unicode collations ignore an incomplete last character.
+		for length > 0 && length < len(text) && !utf8.RuneStart(text[length]) && collation.GetCollation(id).HasExpansions() {
+			length--
+		}
+		if utf8.ValidString(text[:length]) && equalsWithoutPadding(id, text[:length], pattern) {
 			return position
 		}
 		text = text[measureCharacters(text, 1):]
@@ -262,8 +269,9 @@ func computeSetPosition(in *invocation) any {
 		return 0
 	}
 	isSought := func(member string) bool { return equalsWithoutPadding(in.shared.collation, member, in.getText(0)) }
-	position := 0
-	for member := range strings.SplitSeq(in.getText(1), ",") {
+	// An empty last member matches only an empty string.
+	position, members := 0, selectValue(in.getText(0) == "", in.getText(1), strings.TrimSuffix(in.getText(1), ","))
+	for member := range strings.SplitSeq(members, ",") {
 		if position++; in.isCancelled() {
 			break
 		} else if !isSought(member) {
