@@ -66,8 +66,33 @@ S must know that P did not resume talking to S's old process after it sent the s
 | **Reuse the fence.** P already withdraws a fence only through meta. Meta keeps the sequence of the last withdrawal, and tells S at its registration. | One number per store. Chosen. |
 
 A relayed status cannot show a later membership change. It therefore counts only if its epoch is not above
-the one that S knows, and every learner has answered for itself. It lives in memory, so it is gone if the
-third member restarts too.
+the one that S knows. It lives in memory, so it is gone if the third member restarts too.
+
+## Fences during a move
+
+A fence replaces P's answer because whatever S has forgotten also reached a voter that does answer. That holds within one
+configuration, and we wrongly assumed it across a move. The simulation found a counterexample in 1 of 6,000 seeds of
+`disk_loss_under_churn`, after 100,000 random seeds had not:
+
+1. A range moves from {L, Q, S} to {P, Q, S} while Q is partitioned. S has fenced P.
+2. L leads the joint configuration, and commits entries with S and P. One of them demotes L to a learner.
+3. P dies and S restarts on an old disk. S skips P, ignores the learner L, and elects Q, which lacks those entries.
+
+Reading the rule again gave three more histories. Each has a test in `recovery_membership_test.go` that failed before the fix.
+
+| History | Rule now |
+|---|---|
+| A demoted leader, as above | A fence counts only if no learner's log is ahead of every known log of a voter |
+| A learner has been promoted and has led, which the answering voter does not know | A fence counts only once every learner has answered, unless it is fenced too |
+| The voter whose log covered the learner's loses unsynced entries | A reported log that shrinks starts the recovery again |
+| The answering voters have committed a promotion, but not applied it | A replica gives no status while it has such an entry. If it cannot apply, it asks for a snapshot. |
+
+The argument: a forgotten vote or acknowledgement involves a replica X on an unfenced store, which was then a voter. If X is
+a voter of the newest descriptor, its position restricts S's votes. If it is a learner, a position at least as recent does. If it was removed,
+the removal was committed later by the new voters alone. That quorum either lacks S, or has an unfenced voter that holds X's entries.
+
+Two simpler rules were rejected. Ignoring fences whenever the epoch has changed would block ranges under repair, which is when a
+store is dead. Requiring the learners' logs of every candidate is the deadlock of [the first audit](promise-audit.md#the-first-audit).
 
 ## The last surviving replica
 

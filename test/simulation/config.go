@@ -55,6 +55,8 @@ type Workload struct {
 type Faults struct {
 	// The mean intervals between range changes, and between faults. 0 = never.
 	ChurnInterval, FaultInterval time.Duration
+	// IsChurnOnlyMoves replaces the splits and merges by moves.
+	IsChurnOnlyMoves bool
 	// CommitFaultProbability injects a fault just before or after an etcd write of a worker or owner.
 	CommitFaultProbability float64
 	// The relative frequencies of the kinds of fault.

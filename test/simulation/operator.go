@@ -36,12 +36,17 @@ func (world *world) changeRandomRange(ctx context.Context) {
 			*count++
 		}
 	}
-	switch choice := world.random.IntN(4); {
+	const moveChoice = 2
+	choice := world.random.IntN(4)
+	if world.config.IsChurnOnlyMoves {
+		choice = max(choice, moveChoice)
+	}
+	switch {
 	case choice == 0:
 		runChange("split", &world.statistics.SplitCount, func() error { return world.splitRange(ctx, admin, route) })
 	case choice == 1 && slices.Equal(route.Range.Span.EndKey, right.Range.Span.StartKey) && len(right.Range.Span.StartKey) > keys.PrefixLength:
 		runChange("merge", &world.statistics.MergeCount, func() error { return admin.Merge(ctx, route, right) })
-	case choice == 2 && !slices.Contains(voters, addedStoreID):
+	case choice == moveChoice && !slices.Contains(voters, addedStoreID):
 		voters[world.random.IntN(len(voters))] = addedStoreID
 		runChange("move", &world.statistics.MoveCount, func() error {
 			_, err := admin.ChangeReplicas(ctx, route, voters)

@@ -140,6 +140,13 @@ var scenarios = map[string]scenario{
 		},
 		getCounts: func(total Statistics) []int { return []int{total.RemovedStoreCount, total.MoveCount} },
 	},
+	"disk_loss_during_moves": {
+		faults: Faults{FaultInterval: 150 * time.Millisecond, DiskLossWeight: 10, StoreWeight: 1, PartitionWeight: 1, ChurnInterval: 100 * time.Millisecond, IsChurnOnlyMoves: true},
+		adjust: func(config *Config) {
+			config.StoreCount, config.FaultDuration, config.StatementInterval = 4, 16*time.Second, time.Second
+		},
+		getCounts: func(total Statistics) []int { return []int{total.OldDiskCount, total.MoveCount} },
+	},
 	"divergent_log": {
 		faults: Faults{FaultInterval: 200 * time.Millisecond, DivergentLogWeight: 1},
 		adjust: func(config *Config) {

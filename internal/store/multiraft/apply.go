@@ -118,6 +118,10 @@ func (applier *applier) deferApply() bool {
 	return true
 }
 
+func (applier *applier) hasUnappliedMembershipChange() bool {
+	return slices.ContainsFunc(applier.committedEntries, func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal })
+}
+
 func (applier *applier) takeCommittedEntries(count int) []*raftpb.Entry {
 	entries := applier.committedEntries[:count:count]
 	applier.replica.assertFollowsAppliedIndex(entries[0])

@@ -88,22 +88,17 @@ func (recovery *recovery) dropUnneededFencedStatuses() {
 	}
 }
 
-// recordFencedStatuses lets relayed statuses stand for the voters that have not answered. They cannot
-// reveal a later promotion, so every learner must answer for itself.
+// recordFencedStatuses lets relayed statuses stand for the voters that have not answered.
 func (recovery *recovery) recordFencedStatuses(statuses []*pb.FencedStatus) {
 	core, descriptor := recovery.replica.core, recovery.newestDescriptor
-	if slices.ContainsFunc(descriptor.Replicas, func(member *pb.Replica) bool {
-		return member.Role == membership.Learner && member.StoreId != core.storeID && !recovery.hasStatus(member)
-	}) {
-		return
-	}
 	for _, status := range statuses {
 		isFenceKept := slices.ContainsFunc(core.config.Proof.MinFenceVersions, func(minVersion *pb.FenceVersion) bool {
 			return minVersion.StoreId == status.Version.GetStoreId() && minVersion.ProcessId == status.Version.ProcessId && minVersion.DiskSequence <= status.Version.DiskSequence
 		})
 		member := membership.FindMember(descriptor, status.ReplicaId)
-		if isFenceKept && status.FencedStoreId == core.storeID && status.Epoch <= descriptor.Epoch && member != nil && recovery.isStatusNeeded(member) {
-			recovery.voterStatuses = append(recovery.voterStatuses, voterStatus{member.ReplicaId, member.StoreId, status.Term, LogPosition{status.LastTerm, status.LastIndex}})
+		if isFenceKept && status.FencedStoreId == core.storeID && status.Epoch <= descriptor.Epoch && member != nil &&
+			recovery.isStatusNeeded(member) && !recovery.isFenced(member) {
+			recovery.voterStatuses = append(recovery.voterStatuses, voterStatus{member.ReplicaId, member.StoreId, status.Term, LogPosition{status.LastTerm, status.LastIndex}, true})
 		}
 	}
 }

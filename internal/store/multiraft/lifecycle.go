@@ -52,6 +52,10 @@ func (core *Core) FinishLoading() (err error) {
 		if loaded.log.Record.CommitIndex > loaded.applied.Index {
 			loaded.loadNode()
 		}
+		if loaded.log.Record.LastIndex > loaded.log.Record.CommitIndex {
+			// The entries may include a split that meta's directory shows, so that no request would cause an election.
+			loaded.unquiesceLater()
+		}
 	}
 	core.publishRecoveryReport()
 	return nil

@@ -41,6 +41,8 @@ func (position LogPosition) IsBefore(other LogPosition) bool {
 type voterStatus struct {
 	replicaID, storeID, term uint64
 	position                 LogPosition
+	// isRelayed marks a fenced status, which is older than the recovery.
+	isRelayed bool
 }
 
 // recovery keeps a replica from contradicting a vote or an acknowledgement that it has forgotten.
@@ -139,10 +141,43 @@ func (recovery *recovery) tickRecovery() {
 }
 
 func (recovery *recovery) isStatusNeeded(member *pb.Replica) bool {
-	core := recovery.replica.core
-	return member.ReplicaId != recovery.replica.ReplicaID && member.Role != membership.Learner && !core.peers.isStoreLossAccepted(member.StoreId) &&
-		(!recovery.canSkipFencedStores || !slices.Contains(core.config.Proof.FencedStoreIDs, member.StoreId)) &&
-		!recovery.hasStatus(member)
+	switch {
+	case member.Role == membership.Learner || !recovery.isOtherSurvivor(member):
+		return false
+	case recovery.isFenced(member) && !slices.ContainsFunc(recovery.voterStatuses, func(status voterStatus) bool {
+		return status.replicaID == member.ReplicaId && !status.isRelayed
+	}):
+		return slices.ContainsFunc(recovery.newestDescriptor.Replicas, recovery.mayLearnerBeAhead)
+	default:
+		return !recovery.hasStatus(member)
+	}
+}
+
+func (recovery *recovery) isOtherSurvivor(member *pb.Replica) bool {
+	return member.ReplicaId != recovery.replica.ReplicaID && !recovery.replica.core.peers.isStoreLossAccepted(member.StoreId)
+}
+
+// isFenced reports whether either store's fence shows that member has received nothing that the replica must ask it about.
+func (recovery *recovery) isFenced(member *pb.Replica) bool {
+	return recovery.canSkipFencedStores && slices.Contains(recovery.replica.core.config.Proof.FencedStoreIDs, member.StoreId) ||
+		slices.ContainsFunc(recovery.voterStatuses, func(status voterStatus) bool { return status.replicaID == member.ReplicaId && status.isRelayed })
+}
+
+// mayLearnerBeAhead reports whether member is a learner that may have entries which no known log of a voter
+// has. Before its demotion, or after a promotion that is unknown here, it may have committed them with
+// this replica and a fenced voter. A fence then does not replace that voter's answer.
+func (recovery *recovery) mayLearnerBeAhead(member *pb.Replica) bool {
+	if member.Role != membership.Learner || !recovery.isOtherSurvivor(member) || recovery.isFenced(member) {
+		return false
+	}
+	index := slices.IndexFunc(recovery.voterStatuses, func(status voterStatus) bool { return status.replicaID == member.ReplicaId })
+	if index < 0 {
+		return true
+	}
+	position := recovery.voterStatuses[index].position
+	return recovery.replica.getLogPosition().IsBefore(position) && !slices.ContainsFunc(recovery.voterStatuses, func(status voterStatus) bool {
+		return membership.IsVoter(recovery.newestDescriptor, status.replicaID) && !status.position.IsBefore(position)
+	})
 }
 
 func (recovery *recovery) hasStatus(member *pb.Replica) bool {
@@ -172,11 +207,16 @@ func (recovery *recovery) warnOfLongRecovery() {
 func (recovery *recovery) recordVoterStatus(message receivedMessage) {
 	status := message.Status
 	if !status.IsDestroyed {
-		reported := voterStatus{message.FromReplicaId, message.sender.storeID, message.Term, LogPosition{message.LogTerm, message.Index}}
+		reported := voterStatus{message.FromReplicaId, message.sender.storeID, message.Term, LogPosition{message.LogTerm, message.Index}, false}
 		position := slices.IndexFunc(recovery.voterStatuses, func(known voterStatus) bool { return known.replicaID == reported.replicaID })
-		if position >= 0 {
+		switch {
+		case position >= 0 && !recovery.isRecovering && reported.position.IsBefore(recovery.voterStatuses[position].position):
+			// The lost entries may have been the reason to discard a learner's status.
+			recovery.voterStatuses = nil
+			recovery.collectStatusesUnder(recovery.replica.getDescriptor())
+		case position >= 0:
 			recovery.voterStatuses[position] = reported
-		} else if recovery.isRecovering {
+		case recovery.isRecovering:
 			recovery.voterStatuses = append(recovery.voterStatuses, reported)
 		}
 	}

@@ -83,7 +83,13 @@ func (core *Core) auditNextReplica() {
 }
 
 func (replica *Replica) handleStatusRequest(request receivedMessage) {
-	replica.processRaftOutput()
+	if replica.processRaftOutput(); replica.applier.hasUnappliedMembershipChange() {
+		// The applied descriptor could hide a voter from a recovering requester, which asks again.
+		if replica.applier.isBlocked {
+			replica.core.peers.sendReply(request, &pb.RaftMessage{Kind: kindSnapshotRequest})
+		}
+		return
+	}
 	record := replica.log.Record
 	status := &pb.ReplicaStatus{
 		Range: replica.getDescriptor(), IsLeader: replica.IsLeader(), MatchIndex: replica.replication.getMatchIndex(request.FromReplicaId),
