@@ -37,7 +37,7 @@ func uniteChangedIndexes(previous, added []int) []int {
 // makeMutation returns a patch if that is at most half of the row. The commit fails if the row has
 // changed since it was read, so the store applies the patch to the version that the transaction saw.
 func (buffered write) makeMutation() *pb.Mutation {
-	mutation := &pb.Mutation{Operation: buffered.operation, Key: buffered.key, Value: buffered.value, IsExpectedAbsent: buffered.isExpectedAbsent}
+	mutation := &pb.Mutation{Operation: buffered.operation, Key: buffered.key, Value: buffered.value, IsExpectedAbsent: buffered.isExpectedAbsent, IsNewRow: buffered.isNewRow}
 	if buffered.changedIndexes == nil {
 		return mutation
 	}

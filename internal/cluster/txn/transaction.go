@@ -31,6 +31,8 @@ type write struct {
 	operation        pb.Operation
 	isExpectedAbsent bool
 	isRow            bool
+	// isNewRow is as in pb.Mutation.
+	isNewRow bool
 	// isNewEntry marks an index entry that the transaction has added, and that did not exist before it.
 	isNewEntry bool
 	// changedIndexes, unless nil, lists the only fields in which value differs from the stored row.
@@ -99,6 +101,11 @@ func (transaction *Transaction) Put(key, value []byte) error {
 	return transaction.addWrite(write{key: key, value: value, operation: pb.Operation_OPERATION_PUT, isRow: true})
 }
 
+// PutNewRow is Put for a row that the caller knows to be absent.
+func (transaction *Transaction) PutNewRow(key, value []byte) error {
+	return transaction.addWrite(write{key: key, value: value, operation: pb.Operation_OPERATION_PUT, isRow: true, isNewRow: true})
+}
+
 // Insert writes a row that must not exist, without reading it. Insert returns a *KeyExistsError if
 // the transaction has written the row, and Commit does if it exists in the store.
 func (transaction *Transaction) Insert(key, value []byte) error {
@@ -159,7 +166,7 @@ func (transaction *Transaction) addWrite(added write) error {
 			return &KeyExistsError{Key: added.key}
 		case previous.operation != pb.Operation_OPERATION_LOCK:
 			// The expectation concerns the store, so only the first write of a key decides it.
-			added.isExpectedAbsent, added.isNewEntry = previous.isExpectedAbsent, previous.isNewEntry
+			added.isExpectedAbsent, added.isNewEntry, added.isNewRow = previous.isExpectedAbsent, previous.isNewEntry, previous.isNewRow
 			added.changedIndexes = uniteChangedIndexes(previous.changedIndexes, added.changedIndexes)
 		}
 		sizeBytes -= previous.getSizeBytes()

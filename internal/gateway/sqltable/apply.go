@@ -109,7 +109,7 @@ func (editor *editor) writeRow(change *rowChange) error {
 		return err
 	}
 	if change.before == nil {
-		return transaction.started.Put(change.rowKey, tuple)
+		return transaction.started.PutNewRow(change.rowKey, tuple)
 	}
 	return transaction.started.Update(change.rowKey, tuple, change.before, change.after)
 }

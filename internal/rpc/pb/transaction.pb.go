@@ -781,8 +781,10 @@ type Mutation struct {
 	IsExpectedAbsent bool   `protobuf:"varint,4,opt,name=is_expected_absent,json=isExpectedAbsent,proto3" json:"is_expected_absent,omitempty"`
 	// If not 0, the versions from this timestamp on conflict too, although they precede start_timestamp.
 	ConflictTimestamp uint64 `protobuf:"varint,5,opt,name=conflict_timestamp,json=conflictTimestamp,proto3" json:"conflict_timestamp,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The transaction has found the row absent. Nothing checks this; it affects only row counts.
+	IsNewRow      bool `protobuf:"varint,6,opt,name=is_new_row,json=isNewRow,proto3" json:"is_new_row,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Mutation) Reset() {
@@ -848,6 +850,13 @@ func (x *Mutation) GetConflictTimestamp() uint64 {
 		return x.ConflictTimestamp
 	}
 	return 0
+}
+
+func (x *Mutation) GetIsNewRow() bool {
+	if x != nil {
+		return x.IsNewRow
+	}
+	return false
 }
 
 type Lock struct {
@@ -1376,13 +1385,15 @@ const file_transaction_proto_rawDesc = "" +
 	"is_reverse\x18\x04 \x01(\bR\tisReverse\x12 \n" +
 	"\fis_keys_only\x18\x05 \x01(\bR\n" +
 	"isKeysOnly\x12-\n" +
-	"\x12later_transactions\x18\t \x03(\x04R\x11laterTransactions\"\xc3\x01\n" +
+	"\x12later_transactions\x18\t \x03(\x04R\x11laterTransactions\"\xe1\x01\n" +
 	"\bMutation\x122\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x14.rangefill.OperationR\toperation\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12,\n" +
 	"\x12is_expected_absent\x18\x04 \x01(\bR\x10isExpectedAbsent\x12-\n" +
-	"\x12conflict_timestamp\x18\x05 \x01(\x04R\x11conflictTimestamp\"\x8d\x01\n" +
+	"\x12conflict_timestamp\x18\x05 \x01(\x04R\x11conflictTimestamp\x12\x1c\n" +
+	"\n" +
+	"is_new_row\x18\x06 \x01(\bR\bisNewRow\"\x8d\x01\n" +
 	"\x04Lock\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +

@@ -295,6 +295,7 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.Operation = m.Operation
 	r.IsExpectedAbsent = m.IsExpectedAbsent
 	r.ConflictTimestamp = m.ConflictTimestamp
+	r.IsNewRow = m.IsNewRow
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -980,6 +981,9 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 		return false
 	}
 	if this.ConflictTimestamp != that.ConflictTimestamp {
+		return false
+	}
+	if this.IsNewRow != that.IsNewRow {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1875,6 +1879,16 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsNewRow {
+		i--
+		if m.IsNewRow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.ConflictTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConflictTimestamp))
 		i--
@@ -2619,6 +2633,9 @@ func (m *Mutation) SizeVT() (n int) {
 	}
 	if m.ConflictTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConflictTimestamp))
+	}
+	if m.IsNewRow {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4487,6 +4504,26 @@ func (m *Mutation) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsNewRow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsNewRow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -138,7 +138,7 @@ func (writer *commandWriter) applyPrewrite(request *pb.PrewriteRequest) error {
 		lock := record{
 			operation:       mutation.Operation,
 			isLock:          true,
-			isInsert:        mutation.Operation == pb.Operation_OPERATION_PUT && (mutation.IsExpectedAbsent || len(mutation.Value) == 0),
+			isInsert:        mutation.IsExpectedAbsent || mutation.IsNewRow || mutation.Operation == pb.Operation_OPERATION_PUT && len(mutation.Value) == 0,
 			startTimestamp:  request.StartTimestamp,
 			expiryTimestamp: request.ExpiryTimestamp,
 			primaryKey:      request.PrimaryKey,
@@ -352,9 +352,9 @@ func (writer *commandWriter) writeVersion(key []byte, commitTimestamp uint64, ve
 	addUncollected(&writer.added, commitTimestamp)
 	writer.added.VersionCount++
 	writer.added.SizeBytes += version.estimateSize(key)
-	if version.isInsert {
+	if isDeletion := version.operation == pb.Operation_OPERATION_DELETE; version.isInsert && !isDeletion {
 		writer.added.RowCountChange++
-	} else if version.operation == pb.Operation_OPERATION_DELETE {
+	} else if isDeletion && !version.isInsert {
 		writer.added.RowCountChange--
 	}
 	return writer.writeRecord(key, commitTimestamp, &version)

@@ -29,7 +29,7 @@ const (
 type record struct {
 	operation pb.Operation
 	isLock    bool
-	// isInsert marks a put that probably adds a row. It affects only estimates.
+	// isInsert marks a write to a key that probably had no row. It affects only estimates.
 	isInsert       bool
 	isPacked       bool
 	startTimestamp uint64
