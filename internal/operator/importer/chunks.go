@@ -83,6 +83,8 @@ func (reader *chunkReader) readFile(ctx context.Context, fileIndex int) error {
 			data = bytes.ReplaceAll(data, []byte{'\r'}, []byte{'\n'})
 		}
 		if isFirstChunk {
+			firstLine, _, _ := bytes.Cut(data, []byte{'\n'})
+			fileLayout.hasCRLFLines = bytes.HasSuffix(firstLine, []byte{'\r'})
 			skippedLineCount, err := detectLayout(reader.input.codec, fileLayout, data)
 			if err != nil {
 				return err

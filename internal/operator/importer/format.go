@@ -75,6 +75,8 @@ type layout struct {
 	fileIndex int
 	// hasPadding means that a space follows each delimiter.
 	hasPadding bool
+	// hasCRLFLines means that the first line ends with CRLF, which then stands for LF in quoted fields too.
+	hasCRLFLines bool
 	// header is nil if the file has none.
 	header []string
 	// isHeaderValidRow means that a repetition of the header may be data.

@@ -110,6 +110,24 @@ func TestFileVariantsGiveTheSameRows(t *testing.T) {
 	}
 }
 
+func TestQuotedCRLFIsDataUnlessItEndsTheLines(t *testing.T) {
+	for content, expected := range map[string]string{
+		"id,a,b\n\n1,\"p\r\nq\nr\",\"\r\n\"\n": "1|p\r\nq\nr|\r\n",
+		"id,a,b\r\n1,\"p\r\nq\",s\r\n":         "1|p\nq|s",
+	} {
+		rows, err := importRows(t, makeTable(t, "id bigint", "a varchar(20)", "b varchar(20)"), Options{}, content)
+		require.NoError(t, err)
+		require.Equal(t, []string{expected}, rows)
+	}
+}
+
+func TestNullDefaultOfNotNullColumnIsRejected(t *testing.T) {
+	table := makeTable(t, "id bigint", "a int")
+	table.Columns[1].DefaultExpression = "(NULLIF(1, 1))"
+	_, err := importRows(t, table, Options{}, "id\n1\n")
+	require.ErrorContains(t, err, "the column is NOT NULL")
+}
+
 func TestValuesAreConvertedOrRejected(t *testing.T) {
 	for _, testCase := range []struct {
 		sqlType, text, expected, expectedError string

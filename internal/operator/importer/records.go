@@ -33,6 +33,7 @@ func (layout *layout) newRecordReader(data []byte) recordReader {
 	reader := csv.NewReader(bytes.NewReader(data))
 	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord, reader.TrimLeadingSpace = rune(layout.Delimiter[0]), -1, true, layout.hasPadding
 	return func() ([]string, int, error) {
+		startOffset := reader.InputOffset()
 		record, err := reader.Read()
 		if parseErr, isParseError := errors.AsType[*csv.ParseError](err); isParseError {
 			return nil, parseErr.StartLine, fmt.Errorf("%w; double the quotes inside a quoted field, or pass --no-quotes or --backslash escape", parseErr.Err)
@@ -40,8 +41,25 @@ func (layout *layout) newRecordReader(data []byte) recordReader {
 		if err != nil {
 			return nil, 0, err
 		}
+		if source := data[startOffset:reader.InputOffset()]; !layout.hasCRLFLines && bytes.IndexByte(source, '\r') >= 0 {
+			restoreCarriageReturns(record, bytes.TrimLeft(source, "\r\n"))
+		}
 		line, _ := reader.FieldPos(0)
 		return record, line, nil
+	}
+}
+
+// restoreCarriageReturns undoes csv.Reader's conversion of CRLF to LF in the quoted fields of source.
+func restoreCarriageReturns(record []string, source []byte) {
+	for position, field := range record {
+		lines := strings.Split(field, "\n")
+		for index := range len(lines) - 1 {
+			var sourceLine []byte
+			if sourceLine, source, _ = bytes.Cut(source, []byte{'\n'}); bytes.HasSuffix(sourceLine, []byte{'\r'}) {
+				lines[index] += "\r"
+			}
+		}
+		record[position] = strings.Join(lines, "\n")
 	}
 }
 

@@ -64,6 +64,8 @@ func evaluateDefault(column *rowcodec.Column) (field []byte, err error) {
 	}
 	if err == nil && value != nil {
 		field, err = column.AppendField(ctx, nil, value)
+	} else if err == nil && !descriptor.IsNullable {
+		err = errors.New("it is NULL, and the column is NOT NULL")
 	}
 	if err != nil {
 		return nil, fmt.Errorf("whose default %s failed: %w", descriptor.DefaultExpression, err)
