@@ -75,3 +75,22 @@ and the proxy sessions; and commit e1cc4f7. It found no loss of data and no wron
 | A gateway that has lost its reader hold locks a key behind the sweep, and the commit record is collected before that lock is resolved. | The commit timestamp is taken after the lock, and is therefore above the sweep's safe point. |
 | gRPC sends a forwarded statement twice. | Retries are disabled. A transparent retry happens only for a stream that the server has not processed. |
 | A forwarded statement commits after its session's named lock has expired. | It can, as can any commit that was already submitted. `docs/sql.md` states that. |
+
+## The SQL write path and the importer
+
+Read: the editors, inserts, updates and sequences of `sqltable`; `insert.go` and `update.go` of `query`; transactions and savepoints in `sqlexec`; and the
+importer's formats, records and values. 34 directed scripts and 150 random ones of 60 statements then ran on MySQL 8.4 and on rangefill, with a comparison of the
+table after each statement. `testdata/assignments.sql` and the importer's tests keep the findings, all of which are fixed.
+
+| Finding | Effect |
+|---|---|
+| A default that reads a later, omitted column was evaluated before that column's own default. | It read NULL in the first row of a statement, and the previous row's value afterwards. |
+| NULL for a NOT NULL column was replaced after all assignments instead of at its own. | `UPDATE IGNORE t SET a = NULL, b = a` stored NULL in `b` instead of 0. |
+| The implicit default of JSON was the SQL NULL. | `INSERT IGNORE` stored NULL in a NOT NULL column. |
+| An upsert searched the unique keys in their declared order. MySQL searches those without nullable columns and prefixes first. | With two colliding rows it changed the other one. |
+| `FLUSH PRIVILEGES` did not commit. | A later `ROLLBACK` discarded writes that MySQL keeps. |
+| Go's CSV reader turns CRLF into LF inside quotes. | An import of a file with LF line ends dropped those carriage returns. |
+| The importer accepted a default that evaluates to NULL. | It stored NULL in a NOT NULL column. |
+
+Two differences remain. In an `UPDATE` with a join, for which MySQL promises no order of assignments, an assignment always sees the earlier ones to its
+table. MySQL sometimes counts an upsert that changes nothing as one affected row; every such case had a NULL in the row.

@@ -57,8 +57,8 @@ func (planner *planner) bindInsert(syntax *ast.Insert) (*boundQuery, *insertion)
 	default:
 		checkError(sqlerror.NewNotSupported("inserting %.80s", ast.String(rows)))
 	}
-	planner.bindInsertedRows(names, bound, indexes, values.Values, len(syntax.Columns) == 0)
-	if bound.options.HasOneRow = bound.query == nil && len(bound.rows) == 1; len(syntax.OnDup) > 0 {
+	bound.isSingleRowInsert = bound.query == nil && len(values.Values) == 1
+	if planner.bindInsertedRows(names, bound, indexes, values.Values, len(syntax.Columns) == 0); len(syntax.OnDup) > 0 {
 		table.privileges = append(table.privileges, sql.PrivilegeType_Update)
 		planner.bindDuplicateUpdate(*names, bound, syntax.OnDup, values, indexes)
 	}
@@ -72,46 +72,92 @@ func (planner *planner) bindInsertedRows(names *scope, bound *insertion, indexes
 	if allowsEmptyRows && len(rows[0]) == 0 {
 		indexes = nil
 	}
-	defaults, isGiven := make([]assignment, len(bound.columns)), make([]bool, len(bound.columns))
+	binder := rowBinder{planner: planner, names: names, bound: bound, defaults: make([]sql.Expression, len(bound.columns)), states: make([]columnState, len(bound.columns))}
 	for rowIndex, values := range rows {
 		if len(values) != len(indexes) {
 			checkError(sqlerror.WrongValueCount.New("Column count doesn't match value count at row %d", rowIndex+1))
 		}
-		clear(isGiven)
-		assignments := make([]assignment, 0, len(bound.columns))
-		for position, value := range values {
-			if keyword, isDefault := value.(*ast.Default); isDefault && keyword.ColName == "" {
-				continue
-			}
-			current := assignment{slot: bound.columns[indexes[position]].slot}
-			if bound.query == nil {
-				current = planner.bindAssignment(names, bound.target, indexes[position], value)
-			} else {
-				current.value = planner.convertOutput(bound.query, position, func(source sql.Expression) sql.Expression {
-					return planner.bindAssignment(names, bound.target, indexes[position], InjectExpression(source)).value
-				})
-			}
-			if planner.references.Intersects(bound.slots) {
-				findSlots(current.value).Intersection(bound.slots).ForEach(func(read slot) {
-					if index := read - bound.columns[0].slot; !isGiven[index] {
-						checkError(sqlerror.NewNotSupported("reading the column %s in VALUES before it has a value", bound.columns[index].Name))
-					}
-				})
-			}
-			assignments, isGiven[indexes[position]] = append(assignments, current), true
-		}
-		// A default may read the other columns.
-		for index := range defaults {
-			if isGiven[index] {
-				continue
-			}
-			if defaults[index].value == nil {
-				defaults[index] = planner.bindAssignment(names, bound.target, index, &ast.Default{})
-			}
-			assignments = append(assignments, defaults[index])
-		}
-		bound.rows = append(bound.rows, assignments)
+		bound.rows = append(bound.rows, binder.bindRow(indexes, values))
 	}
+}
+
+type columnState int
+
+const (
+	columnOmitted columnState = iota
+	columnListed
+	columnAssigned
+)
+
+// rowBinder orders the assignments of an inserted row, so that none reads a slot before it is assigned.
+type rowBinder struct {
+	planner *planner
+	names   *scope
+	bound   *insertion
+	// defaults and states are indexed by column. defaults is shared by all rows.
+	defaults    []sql.Expression
+	states      []columnState
+	assignments []assignment
+}
+
+func (binder *rowBinder) bindRow(indexes []int, values ast.ValTuple) []assignment {
+	planner, bound := binder.planner, binder.bound
+	binder.assignments = make([]assignment, 0, len(bound.columns))
+	clear(binder.states)
+	for _, index := range indexes {
+		binder.states[index] = columnListed
+	}
+	for position, index := range indexes {
+		switch keyword, isDefault := values[position].(*ast.Default); {
+		case isDefault && keyword.ColName == "":
+			binder.addDefault(index)
+		case bound.query == nil:
+			binder.addValue(index, planner.bindAssignedValue(binder.names, bound.target, index, values[position]), planner.references.Intersects(bound.slots))
+		default:
+			binder.addValue(index, planner.convertOutput(bound.query, position, func(source sql.Expression) sql.Expression {
+				return planner.bindAssignedValue(binder.names, bound.target, index, InjectExpression(source))
+			}), false)
+		}
+	}
+	for index := range binder.states {
+		if binder.states[index] == columnOmitted {
+			binder.addDefault(index)
+		}
+	}
+	return binder.assignments
+}
+
+// addDefault first adds the defaults of the omitted columns that the default reads.
+func (binder *rowBinder) addDefault(index int) {
+	if binder.states[index] = columnListed; binder.defaults[index] == nil {
+		binder.defaults[index] = binder.planner.bindAssignedValue(binder.names, binder.bound.target, index, &ast.Default{})
+	}
+	binder.visitReadColumns(binder.defaults[index], func(readIndex int) {
+		if binder.states[readIndex] == columnOmitted {
+			binder.addDefault(readIndex)
+		}
+	})
+	binder.addValue(index, binder.defaults[index], true)
+}
+
+func (binder *rowBinder) addValue(index int, value sql.Expression, mayReadColumns bool) {
+	columns := binder.bound.columns
+	if mayReadColumns {
+		binder.visitReadColumns(value, func(readIndex int) {
+			if binder.states[readIndex] != columnAssigned || columns[readIndex].AutoIncrement {
+				checkError(sqlerror.NewNotSupported("reading the column %s in VALUES before it has a value", columns[readIndex].Name))
+			}
+		})
+	}
+	added := binder.bound.makeAssignment(index, value)
+	if columns[index].AutoIncrement {
+		added.notNullColumn = nil
+	}
+	binder.assignments, binder.states[index] = append(binder.assignments, added), columnAssigned
+}
+
+func (binder *rowBinder) visitReadColumns(value sql.Expression, visit func(index int)) {
+	findSlots(value).Intersection(binder.bound.slots).ForEach(func(read slot) { visit(int(read - binder.bound.columns[0].slot)) })
 }
 
 // bindDuplicateUpdate lets the assignments see the target, the alias of VALUES, and the tables of a query without groups.
@@ -191,7 +237,7 @@ func (insertion *insertion) changeRows(ctx *sql.Context, input operator, row sql
 		}
 	}
 	var err error
-	if insertRow := func() error { return inserter.InsertRow(ctx, values, &options) }; options.HasOneRow || !inserter.SearchesDuplicates() {
+	if insertRow := func() error { return inserter.InsertRow(ctx, values, &options) }; insertion.isSingleRowInsert || !inserter.SearchesDuplicates() {
 		err = input.produceRows(ctx, row, insertRow)
 	} else {
 		err = produceBatches(ctx, input, row, batchConsumer{

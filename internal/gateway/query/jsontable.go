@@ -53,7 +53,7 @@ func (planner *planner) bindJSONTable(names *scope, syntax *ast.JSONTableExpr) *
 			value = planner.bindJSONColumn(planner.bindCall("json_extract", element.makeField(), makeTextLiteral(options.Path)), added, options.Exists)
 		}
 		created.columns = append(created.columns, added)
-		table.assignments = append(table.assignments, assignment{added.slot, requireValue(scalar.NewAssignment(planner.ctx, value, added.Name, added.Type))})
+		table.assignments = append(table.assignments, assignment{slot: added.slot, value: requireValue(scalar.NewAssignment(planner.ctx, value, added.Name, added.Type))})
 	}
 	return created
 }

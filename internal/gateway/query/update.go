@@ -21,12 +21,17 @@ type target struct {
 	assignments     []assignment
 	assignedColumns []int
 	checks          []constraint
+	// isSingleRowInsert is set for an INSERT or a REPLACE with one row of VALUES.
+	isSingleRowInsert bool
 }
 
 // assignment stores a value in a column's slot.
 type assignment struct {
 	slot  slot
 	value sql.Expression
+	// notNullColumn is nil if the column accepts NULL. isStrict rejects NULL under any sql_mode.
+	notNullColumn *column
+	isStrict      bool
 }
 
 type constraint struct {
@@ -88,6 +93,18 @@ func (changed *target) makeRowCheck(row sql.Row) sqltable.RowCheck {
 
 // bindAssignment binds a value, or DEFAULT, for the column at index.
 func (planner *planner) bindAssignment(names *scope, changed *target, index int, syntax ast.Expr) assignment {
+	return changed.makeAssignment(index, planner.bindAssignedValue(names, changed, index, syntax))
+}
+
+func (changed *target) makeAssignment(index int, value sql.Expression) assignment {
+	made := assignment{slot: changed.columns[index].slot, value: value, isStrict: changed.isSingleRowInsert}
+	if !changed.table.GetSchema().Columns.Schema[index].Nullable {
+		made.notNullColumn = changed.columns[index]
+	}
+	return made
+}
+
+func (planner *planner) bindAssignedValue(names *scope, changed *target, index int, syntax ast.Expr) sql.Expression {
 	var value sql.Expression
 	assigned, text := changed.columns[index], changed.table.GetSchema().Descriptor.Columns[index].DefaultExpression
 	switch keyword, isDefault := syntax.(*ast.Default); {
@@ -95,17 +112,24 @@ func (planner *planner) bindAssignment(names *scope, changed *target, index int,
 		value = planner.bindExpression(names, syntax)
 	case strings.HasPrefix(text, "'0000-00-00") && types.IsTime(assigned.Type):
 		// As a default, this value is valid under any sql_mode.
-		return assignment{assigned.slot, expression.NewLiteral(assigned.Type.Zero(), assigned.Type)}
+		return expression.NewLiteral(assigned.Type.Zero(), assigned.Type)
 	case text != "":
 		value = planner.bindDefinition(changed, text)
 	case changed.table.GetSchema().Columns.Schema[index].Nullable || assigned.AutoIncrement:
-		return assignment{assigned.slot, expression.NewLiteral(nil, types.Null)}
+		return expression.NewLiteral(nil, types.Null)
 	case types.IsEnum(assigned.Type):
 		value = expression.NewLiteral(int64(1), types.Int64)
 	default:
-		return assignment{assigned.slot, missingDefault{expression.NewLiteral(assigned.Type.Zero(), assigned.Type), assigned.Name}}
+		return missingDefault{expression.NewLiteral(getImplicitDefault(assigned.Type), assigned.Type), assigned.Name}
 	}
-	return assignment{assigned.slot, requireValue(scalar.NewAssignment(planner.ctx, value, assigned.Name, assigned.Type))}
+	return requireValue(scalar.NewAssignment(planner.ctx, value, assigned.Name, assigned.Type))
+}
+
+func getImplicitDefault(columnType sql.Type) any {
+	if types.IsJSON(columnType) {
+		return types.JSONDocument{}
+	}
+	return columnType.Zero()
 }
 
 // missingDefault is an error in strict mode, and otherwise the embedded zero value.
@@ -125,9 +149,22 @@ func (missing missingDefault) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 
 func applyAssignments(ctx *sql.Context, assignments []assignment, row sql.Row) (err error) {
 	for index := 0; index < len(assignments) && err == nil; index++ {
-		row[assignments[index].slot], err = assignments[index].value.Eval(ctx, row)
+		current := &assignments[index]
+		if row[current.slot], err = current.value.Eval(ctx, row); err == nil && row[current.slot] == nil && current.notNullColumn != nil {
+			row[current.slot], err = current.replaceNull(ctx)
+		}
 	}
 	return err
+}
+
+// replaceNull returns the value that a NOT NULL column stores for NULL, which later assignments also read.
+func (current *assignment) replaceNull(ctx *sql.Context) (any, error) {
+	err := sql.ErrInsertIntoNonNullableProvidedNull.New(current.notNullColumn.Name)
+	if (current.isStrict || sql.LoadSqlMode(ctx).Strict()) && ctx.Session.(scalar.WritingSession).IsWritingWithoutIgnore() {
+		return nil, err
+	}
+	ctx.Warn(sql.CastSQLError(err).Num, "%v", err)
+	return getImplicitDefault(current.notNullColumn.Type), nil
 }
 
 // findAssignedColumn returns the table of a column that is assigned, and its index there.

@@ -156,6 +156,7 @@ var skipReasons = []skipReason{
 	makeSkip(`\nREPLACE INTO mytable (VALUES \(1, |SET i = 1, s = )'first row'`, "MySQL counts the replacement of an identical row once"),
 	makeSkip(`\n(update|delete) [^\n]*(offset 1|join [^\n]*order by)`, "MySQL rejects OFFSET in a write, and ORDER BY in one with a join"),
 	makeSkip(`\(NULL\), \(\)`, "MySQL rejects rows of VALUES with different lengths"),
+	makeSkip(`^Explicit default with column reference`, "the suite lets DEFAULT read a value that is listed after it, which MySQL does not"),
 	makeSkip(`^Try INSERT IGNORE with primary key, non null`, "a scalar subquery with several rows is an error even with IGNORE"),
 	makeSkip(`from b( as t)?\) on duplicate key update (a.i = b.j \+|b.i)`, "the suite expects error 1146 where MySQL returns 1054"),
 	makeSkip(`\(null, null\) <=> \(select`, "the suite expects an empty subquery to differ from a row of NULLs"),

@@ -273,6 +273,9 @@ func (session *Session) executeCommand(ctx *sql.Context, statement *sqlparse.Sta
 		return session.changeAccounts(ctx, statement)
 	case *ast.Flush:
 		if strings.EqualFold(tree.Option.Name, "privileges") {
+			if err := session.commitTransaction(ctx); err != nil {
+				return err
+			}
 			return session.executor.accounts.reloadAccounts(ctx)
 		}
 	case *ast.UnlockTables:

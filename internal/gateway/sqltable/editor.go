@@ -153,7 +153,7 @@ func (editor *editor) setUniquePrefixes(change, owner *rowChange) {
 // and ON DUPLICATE KEY UPDATE, or nil. The row at oldKey is being replaced. An index that is not
 // public may still be rolled back, so it never decides which row a statement changes.
 func (editor *editor) findDuplicate(ctx context.Context, oldKey, newKey []byte, fields [][]byte) error {
-	for _, key := range editor.schema.publicKeys {
+	for _, key := range editor.schema.duplicateSearchKeys {
 		existing, err := editor.findConflictingRow(ctx, key, oldKey, newKey, fields)
 		if err != nil {
 			return editor.statement.recordError(err)

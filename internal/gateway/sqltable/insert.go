@@ -21,8 +21,8 @@ type Inserter struct {
 
 // InsertOptions describes how a statement inserts its rows.
 type InsertOptions struct {
-	IsReplace, HasOneRow bool
-	Check                RowCheck
+	IsReplace bool
+	Check     RowCheck
 	// UpdateDuplicate is ON DUPLICATE KEY UPDATE, or nil. It returns the existing row with new AssignedColumns.
 	UpdateDuplicate func(ctx *sql.Context, existing sql.Row) (sql.Row, error)
 	AssignedColumns []int
@@ -62,10 +62,6 @@ func (inserter *Inserter) GetResult(ctx *sql.Context) types.OkResult {
 func (inserter *Inserter) InsertRow(ctx *sql.Context, row sql.Row, options *InsertOptions) error {
 	schema, statement := inserter.schema, inserter.statement
 	isGenerated, err := inserter.generateValues(ctx, row)
-	isLenient := func() bool { return statement.IsIgnoring || !options.HasOneRow && !sql.LoadSqlMode(ctx).Strict() }
-	for index := 0; index < len(row) && err == nil; index++ {
-		err = schema.replaceNull(ctx, row, index, isLenient)
-	}
 	if err == nil {
 		err = options.Check(ctx)
 	}
@@ -144,7 +140,7 @@ func (inserter *Inserter) updateDuplicate(ctx *sql.Context, options *InsertOptio
 	if err != nil {
 		return err
 	}
-	after, isChanged, err := schema.assignFields(ctx, inserter.duplicate, values, options.AssignedColumns, inserter.statement.makeLeniencyTest(ctx))
+	after, isChanged, err := schema.assignFields(ctx, inserter.duplicate, values, options.AssignedColumns)
 	if err == nil && isChanged {
 		err = options.Check(ctx)
 	}

@@ -41,6 +41,8 @@ type Schema struct {
 	maintainedIndexes []*accesspath.Key
 	// publicKeys are the primary key and the public indexes; visibleKeys omits invisible ones.
 	publicKeys, visibleKeys []*accesspath.Key
+	// duplicateSearchKeys is publicKeys in MySQL's order, which decides the row that an upsert changes.
+	duplicateSearchKeys []*accesspath.Key
 	// generatedColumn is the index of the AUTO_INCREMENT column, or -1.
 	generatedColumn int
 	hasRowID        bool
@@ -74,7 +76,23 @@ func NewSchema(descriptor *pb.Table) (*Schema, error) {
 		}
 	}
 	schema.visibleKeys = slices.DeleteFunc(slices.Clone(schema.publicKeys), func(key *accesspath.Key) bool { return key.Descriptor.IsInvisible })
+	schema.duplicateSearchKeys = slices.Clone(schema.publicKeys)
+	slices.SortStableFunc(schema.duplicateSearchKeys[1:], func(left, right *accesspath.Key) int {
+		return schema.getSearchRank(left) - schema.getSearchRank(right)
+	})
 	return schema, nil
+}
+
+// getSearchRank orders the indexes without a nullable column first, and within each group those without a prefix.
+func (schema *Schema) getSearchRank(key *accesspath.Key) (rank int) {
+	const prefixRank, nullableRank = 1, 2
+	if slices.ContainsFunc(key.Encoder.GetFieldIndexes(), func(index uint32) bool { return schema.Descriptor.Columns[index].IsNullable }) {
+		rank += nullableRank
+	}
+	if slices.ContainsFunc(key.Descriptor.Parts, func(part *pb.KeyPart) bool { return part.PrefixLength != 0 }) {
+		rank += prefixRank
+	}
+	return rank
 }
 
 func parseCollation(name string) sql.CollationID {

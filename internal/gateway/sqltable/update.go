@@ -42,7 +42,7 @@ func (table *Table) UpdateRow(ctx *sql.Context, stored *StoredRow, values sql.Ro
 	if err != nil {
 		return false, err
 	}
-	after, isChanged, err := schema.assignFields(ctx, before, values, assignedColumns, statement.makeLeniencyTest(ctx))
+	after, isChanged, err := schema.assignFields(ctx, before, values, assignedColumns)
 	if err != nil {
 		return false, err
 	}
@@ -68,11 +68,6 @@ func (table *Table) MakeUpdateResult(ctx *sql.Context, counts plan.UpdateInfo) t
 	return result
 }
 
-// makeLeniencyTest returns a function that reports whether a missing value is a warning instead of an error.
-func (statement *Statement) makeLeniencyTest(ctx *sql.Context) func() bool {
-	return func() bool { return statement.IsIgnoring || !sql.LoadSqlMode(ctx).Strict() }
-}
-
 func isDuplicateError(err error) bool {
 	return sql.ErrPrimaryKeyViolation.Is(err) || sql.ErrUniqueKeyViolation.Is(err)
 }
@@ -90,28 +85,12 @@ func addWarning(ctx *sql.Context, ignored error) {
 	ctx.Warn(sql.CastSQLError(ignored).Num, "%v", ignored)
 }
 
-// replaceNull fails for NULL in a NOT NULL column, or with isLenient sets the zero value of its type.
-func (schema *Schema) replaceNull(ctx *sql.Context, values sql.Row, index int, isLenient func() bool) error {
-	if column := schema.Codec.Columns[index]; values[index] == nil && !column.Descriptor.IsNullable {
-		err := sql.ErrInsertIntoNonNullableProvidedNull.New(column.Descriptor.Name)
-		if !isLenient() {
-			return err
-		}
-		addWarning(ctx, err)
-		values[index] = column.Type.Zero()
-	}
-	return nil
-}
-
 // assignFields returns a copy of before that has the assigned columns of values. If that changes the
 // row, it sets the unassigned ON UPDATE columns in the copy and in values.
-func (schema *Schema) assignFields(ctx *sql.Context, before [][]byte, values sql.Row, assignedColumns []int, isLenient func() bool) (after [][]byte, isChanged bool, err error) {
+func (schema *Schema) assignFields(ctx *sql.Context, before [][]byte, values sql.Row, assignedColumns []int) (after [][]byte, isChanged bool, err error) {
 	after = slices.Clone(before)
 	for _, index := range assignedColumns {
 		column := schema.Codec.Columns[index]
-		if err := schema.replaceNull(ctx, values, index, isLenient); err != nil {
-			return nil, false, err
-		}
 		if after[index] = nil; values[index] != nil {
 			if after[index], err = column.AppendField(ctx, nil, values[index]); err != nil {
 				return nil, false, err
