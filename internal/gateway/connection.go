@@ -159,8 +159,8 @@ func (connection *connection) authenticateClient(login wire.Login) error {
 		return err
 	}
 	connection.openSession(client)
-	if login.Database == "" {
-		return nil
+	if err := connection.session.SetLoginCollation(connection.ctx, login.CollationID); err != nil || login.Database == "" {
+		return err
 	}
 	return connection.session.SelectDatabase(connection.ctx, login.Database)
 }

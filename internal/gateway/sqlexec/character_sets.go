@@ -1,9 +1,12 @@
 package sqlexec
 
 import (
+	"context"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 
 	"rangefill/internal/sqlengine/sqlerror"
@@ -30,4 +33,19 @@ func (session *Session) checkClientCharacterSet(text string, bindings Bindings) 
 		return sqlerror.NewNotSupported("bytes outside ASCII with character_set_client=%s; use SET NAMES utf8mb4", characterSet)
 	}
 	return nil
+}
+
+// loginCollations are the supported collations of UTF-8, other than the default, that a handshake can name.
+var loginCollations = []sql.CollationID{
+	sql.Collation_utf8mb4_general_ci, sql.Collation_utf8mb4_unicode_ci, sql.Collation_utf8mb4_unicode_520_ci, sql.Collation_utf8mb4_bin,
+	sql.Collation_utf8mb3_general_ci, sql.Collation_utf8mb3_unicode_ci, sql.Collation_utf8mb3_bin,
+}
+
+// SetLoginCollation gives literals the collation that the client has named in its handshake.
+func (session *Session) SetLoginCollation(ctx context.Context, collationID uint64) error {
+	if !slices.Contains(loginCollations, sql.CollationID(collationID)) {
+		return nil
+	}
+	defer session.loadSettings()
+	return session.BaseSession.SetSessionVariable(sql.NewContext(ctx, sql.WithSession(session.BaseSession)), "collation_connection", sql.CollationID(collationID).Name())
 }

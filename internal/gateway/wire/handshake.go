@@ -33,8 +33,10 @@ var ambiguousCollationIDs = []uint64{1, 84, 13, 88, 28, 87, 95, 96, 248, 249, 25
 // Login is a handshake response or a COM_CHANGE_USER.
 type Login struct {
 	User, Database string
-	plugin         string
-	response       []byte
+	// CollationID is 0 if the client names none.
+	CollationID uint64
+	plugin      string
+	response    []byte
 }
 
 // ReadLogin sends the greeting, starts TLS if the client requests it, and reads the client's response.
@@ -57,8 +59,8 @@ func (conn *Conn) ReadLogin(ctx context.Context, serverVersion string, connectio
 	}
 	conn.Capabilities = capabilities & serverCapabilities
 	decoder.ReadBytes(4) // The client's packet limit.
-	if collationID := decoder.ReadInteger(1); slices.Contains(ambiguousCollationIDs, collationID) {
-		return login, sqlerror.NewNotSupported("a connection with collation_id=%d; use the character set utf8mb4", collationID)
+	if login.CollationID = decoder.ReadInteger(1); slices.Contains(ambiguousCollationIDs, login.CollationID) {
+		return login, sqlerror.NewNotSupported("a connection with collation_id=%d; use the character set utf8mb4", login.CollationID)
 	}
 	decoder.ReadBytes(23) // A filler.
 	login.User = decoder.ReadNullTerminated()
@@ -84,7 +86,9 @@ func (conn *Conn) DecodeChangeUser(decoder *Decoder) (login Login, err error) {
 	login.User = decoder.ReadNullTerminated()
 	login.response = slices.Clone(decoder.ReadBytes(decoder.ReadInteger(1)))
 	login.Database = decoder.ReadNullTerminated()
-	decoder.ReadBytes(uint64(min(len(decoder.Remainder), 2))) // The optional collation.
+	if len(decoder.Remainder) >= 2 {
+		login.CollationID = decoder.ReadInteger(2)
+	}
 	if !conn.HasCapability(mysql.CapabilityClientPluginAuth) {
 		// Other clients get a new salt, because drivers disagree on which earlier one applies.
 		login.plugin = string(mysql.MysqlNativePassword)

@@ -37,6 +37,7 @@ func Open(addresses []string, certsDirectory string, adjustments ...func(*mysql.
 	failover := &failoverConnector{addresses: addresses}
 	for _, address := range addresses {
 		config := mysql.NewConfig()
+		config.Collation = "utf8mb4_0900_ai_ci"
 		config.Net, config.Addr, config.User, config.Passwd = "tcp", address, node.RootUser, password
 		config.TLS = credentials.MakeTLSConfig()
 		config.Logger = &mysql.NopLogger{}

@@ -40,28 +40,28 @@ var numericFunctions = map[string]*definition{
 	"truncate": defineRounding("xi", apd.RoundDown, math.Trunc),
 
 	"sign":    defineFunction("f", returnSigned, func(in *invocation) any { return cmp.Compare(in.getDouble(0), 0) }),
-	"pow":     defineFunction("ff", returnDouble, func(in *invocation) any { return math.Pow(in.getDouble(0), in.getDouble(1)) }),
+	"pow":     defineFunction("ff", returnDouble, func(in *invocation) any { return computePower(in.getDouble(0), in.getDouble(1)) }),
 	"pi":      defineFunction("", returnDouble, func(*invocation) any { return math.Pi }),
 	"rand":    {inferType: returnDouble, isVolatile: true, compute: func(*invocation) any { return rand.Float64() }},
 	"sqrt":    defineRealFunction(math.Sqrt),
-	"exp":     defineRealFunction(math.Exp),
-	"sin":     defineRealFunction(math.Sin),
-	"cos":     defineRealFunction(math.Cos),
-	"tan":     defineRealFunction(math.Tan),
-	"asin":    defineRealFunction(math.Asin),
-	"acos":    defineRealFunction(math.Acos),
-	"cot":     defineRealFunction(func(angle float64) float64 { return 1 / math.Tan(angle) }),
+	"exp":     defineRealFunction(func(exponent float64) float64 { return computeExponential(makeDoubleDouble(exponent)) }),
+	"sin":     defineRealFunction(computeSine),
+	"cos":     defineRealFunction(computeCosine),
+	"tan":     defineRealFunction(computeTangent),
+	"asin":    defineRealFunction(func(sine float64) float64 { return computeAngle(makeDoubleDouble(sine), computeOtherLeg(sine)) }),
+	"acos":    defineRealFunction(func(cosine float64) float64 { return computeAngle(computeOtherLeg(cosine), makeDoubleDouble(cosine)) }),
+	"cot":     defineRealFunction(func(angle float64) float64 { return 1 / computeTangent(angle) }),
 	"degrees": defineRealFunction(func(angle float64) float64 { return angle * (180 / math.Pi) }),
 	"radians": defineRealFunction(func(angle float64) float64 { return angle * (math.Pi / 180) }),
 	"atan": defineFunction("f?f", returnDouble, func(in *invocation) any {
 		if len(in.values) == 2 {
-			return math.Atan2(in.getDouble(0), in.getDouble(1))
+			return computeAngle(makeDoubleDouble(in.getDouble(0)), makeDoubleDouble(in.getDouble(1)))
 		}
-		return math.Atan(in.getDouble(0))
+		return computeAngle(makeDoubleDouble(in.getDouble(0)), makeDoubleDouble(1))
 	}),
-	"ln":    defineLogarithm("f", math.Log),
-	"log":   defineLogarithm("f?f", math.Log),
-	"log2":  defineLogarithm("f", math.Log2),
+	"ln":    defineLogarithm("f", computeNaturalLogarithm),
+	"log":   defineLogarithm("f?f", computeNaturalLogarithm),
+	"log2":  defineLogarithm("f", func(number float64) float64 { return computeLogarithm(number).divideBy(logarithmOfTwo).high }),
 	"log10": defineLogarithm("f", computeDecimalLogarithm),
 }
 
@@ -73,10 +73,16 @@ func defineRealFunction(apply func(float64) float64) *definition {
 	})
 }
 
-// computeDecimalLogarithm is exact for a power of ten, which math.Log10 is not.
+// computeDecimalLogarithm rounds the logarithms of the mantissa and of the power of two separately, as MySQL on Linux does.
 func computeDecimalLogarithm(number float64) float64 {
-	logarithm := math.Log10(number)
-	return selectValue(math.Pow10(int(math.Round(logarithm))) == number, math.Round(logarithm), logarithm)
+	mantissa, binaryExponent := math.Frexp(number)
+	if binaryExponent > 0 {
+		mantissa, binaryExponent = 2*mantissa, binaryExponent-1
+	}
+	// leadingPart has so few bits that its product is exact.
+	const leadingPart = 0x1.34413509f6p-2
+	trailing := float64(float64(binaryExponent)*(math.Ln2/math.Ln10-leadingPart)) + float64(math.Log10E*computeNaturalLogarithm(mantissa))
+	return trailing + float64(binaryExponent)*leadingPart
 }
 
 func defineLogarithm(parameters string, apply func(float64) float64) *definition {
@@ -152,6 +158,7 @@ func computeWithIntegers(in *invocation, left, right integer) any {
 		return in.warnOfZeroDivisor()
 	case in.name == "div":
 		result = attachSign(left.magnitude/right.magnitude, left.isNegative != right.isNegative)
+		hasOverflowed = result == makeInteger(math.MinInt64)
 	default:
 		result = attachSign(left.magnitude%right.magnitude, left.isNegative)
 	}

@@ -167,6 +167,10 @@ func (state *assigner) assignFloat() any {
 }
 
 func (state *assigner) assignYear() any {
+	if text, _ := state.value.(string); strings.HasSuffix(text, " ") {
+		// MySQL accepts such a literal, but not such a parameter.
+		return state.rejectValue("assigning %.64q to the YEAR column %s; remove the trailing space", text, state.columnName)
+	}
 	number, _ := roundToInteger(state.readNumber(), apd.RoundHalfUp)
 	year := int(number.clampSigned())
 	if text, isText := state.reduceToNumber(state.value, &state.from).(string); 0 < year && year < 100 || year == 0 && isText && len(text) != 4 && strings.Contains(text, "0") {
@@ -182,7 +186,11 @@ func (state *assigner) assignBits() any {
 	if state.from.kind.isNumber() {
 		number.SetUint64(state.convertToInteger(state.value, &state.from).getBits())
 	} else {
-		number.SetBytes([]byte(state.convertToBytes(state.value, &state.from)))
+		data := state.convertToBytes(state.value, &state.from)
+		if number.SetBytes([]byte(data)); state.from.kind == kindText && strings.HasPrefix(data, "-") {
+			// MySQL takes such a parameter for a negative number.
+			return state.rejectValue("assigning the text %.64q to the BIT column %s; pass a number", data, state.columnName)
+		}
 	}
 	width := int(state.to.valueType.(types.BitType).NumberOfBits())
 	state.checkValue(number.BitLen() <= width, codeDataTooLong)
@@ -227,6 +235,9 @@ func (state *assigner) assignText() any {
 			}
 		}
 		state.checkValue(strings.TrimRight(text[end:], " ") == "", codeDataTooLong)
+		// Excess spaces are an error only if they come from another VARCHAR column.
+		state.checkValue(end == len(text) || !state.from.isColumn || columnType.Type() != sqltypes.VarChar || state.from.valueType.Type() != sqltypes.VarChar ||
+			state.from.collation != state.to.collation, codeDataTruncated)
 		text = text[:end]
 	}
 	if columnType.Type() == sqltypes.Char {

@@ -150,7 +150,7 @@ func computeWeek(in *invocation) any {
 	if len(in.operands) == 2 {
 		mode, _ = in.evaluateArgument(1).(int64)
 	}
-	if !isValid {
+	if in.requireSmallCount(int(mode)); !isValid {
 		return nil
 	}
 	if in.name == "yearweek" {

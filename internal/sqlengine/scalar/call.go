@@ -336,3 +336,11 @@ func (in *invocation) getCount(index int) int {
 func newInternalCall(ctx *sql.Context, name string, function *definition, resultType sql.Type, arguments ...sql.Expression) *call {
 	return &call{name: name, function: function, classes: []parameterClass(function.parameters), operands: describeOperands(ctx, arguments), result: describeType(resultType)}
 }
+
+// requireSmallCount rejects a count of which MySQL would use only the low 32 bits.
+func (in *invocation) requireSmallCount(count int) int {
+	if max(count, -count) >= math.MaxInt32 {
+		in.rejectValue("a count of 2^31-1 or more in %s; pass a smaller one", in.call)
+	}
+	return count
+}

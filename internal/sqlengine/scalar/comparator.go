@@ -24,6 +24,10 @@ type comparator struct {
 	collation sql.CollationID
 	// droppedDigitCount is how many fractional digits the TIME column lacks with which a constant is compared.
 	droppedDigitCount int
+	// comparesBits is set where MySQL matches integers by their two's complement, such as -1 with 2^64-1.
+	comparesBits bool
+	// hasBitOperand makes a string with a fraction an error, which in MySQL it is only as a parameter of a write.
+	hasBitOperand bool
 }
 
 func chooseComparator(ctx *sql.Context, left, right *operand) (comparator, error) {
@@ -45,7 +49,7 @@ func chooseComparator(ctx *sql.Context, left, right *operand) (comparator, error
 		return comparator{domain: domain, droppedDigitCount: maxFractionDigits - selectValue(left.isColumn, left, right).scale}, nil
 	}
 	if domain != kindText {
-		return comparator{domain: domain}, nil
+		return comparator{domain: domain, hasBitOperand: left.kind == kindBit || right.kind == kindBit}, nil
 	}
 	merged, err := mergeDerivations(ctx, *left, *right)
 	return comparator{domain: domain, collation: merged.collation}, err
@@ -110,13 +114,17 @@ func (rule comparator) convertOperand(state *evaluation, value any, from *operan
 			// MySQL compares such a literal exactly, and such a parameter approximately.
 			return state.rejectValue("comparing a BIGINT with the DOUBLE %v; pass an integer or a string", number)
 		}
+		if text, _ := value.(string); rule.hasBitOperand && strings.Contains(text, ".") {
+			return state.rejectValue("comparing a BIT with %.64q; write an integer", text)
+		}
 		return state.convertToDecimal(value, from)
 	case kindYear:
 		number := state.convertToDecimal(value, from)
 		if whole, _ := roundToInteger(number, apd.RoundHalfUp); whole.makeDecimal().Cmp(number) != 0 || from.kind == kindText && countDigits(value.(string)) < max(len(value.(string)), 1) {
 			return state.rejectValue("comparing a YEAR with %.64q; write an integer", fmt.Sprint(value))
 		} else if from.isConstant && !whole.isNegative && whole.magnitude < 100 && (whole.magnitude > 0 || from.kind.isString() && value != "0000") {
-			return int64(expandYear(int(whole.magnitude)))
+			// MySQL adds the century to such a literal, but not to such a parameter.
+			return state.rejectValue("comparing a YEAR with %.64q; write four digits", fmt.Sprint(value))
 		}
 		return number
 	case kindDouble:
@@ -165,6 +173,9 @@ func (rule comparator) compareValues(state *evaluation, left, right any) int {
 	}
 	leftInteger, isLeftInteger := readInteger(left)
 	if rightInteger, isRightInteger := readInteger(right); isLeftInteger && isRightInteger {
+		if rule.comparesBits && leftInteger != rightInteger && leftInteger.getBits() == rightInteger.getBits() {
+			state.rejectValue("matching %v with %v in IN, CASE or FIELD; CAST both to DECIMAL", left, right)
+		}
 		return compareIntegers(leftInteger, rightInteger)
 	}
 	return state.convertToDecimal(left, nil).Cmp(state.convertToDecimal(right, nil))

@@ -71,6 +71,9 @@ func (binder binder) bindComparison(operator string, arguments ...sql.Expression
 	}
 	bound := newComparison(operator, operands, rules...)
 	bound.mixedConstants = listMixedConstants(operands)
+	for index := range rules {
+		rules[index].comparesBits = operator == "in" && !bound.isConstantList
+	}
 	return bound, checkListCollations(operands, rules)
 }
 

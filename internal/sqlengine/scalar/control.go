@@ -75,6 +75,9 @@ func findCommonType(ctx *sql.Context, operands []operand) (sql.Type, derivation,
 	switch {
 	case merged == kindText:
 		shared, err := mergeDerivations(ctx, operands...)
+		if shared.collation == sql.Collation_binary && slices.ContainsFunc(operands, func(described operand) bool { return described.collation.CharacterSet() == sql.CharacterSet_latin1 }) {
+			err = sqlerror.NewNotSupported("a result that may be latin1 text or a binary string; CAST the text to BINARY")
+		}
 		return shared.makeType(), shared, err
 	case merged == kindDecimal, merged == kindSigned && digitCount > 19:
 		widest = makeDecimalType(digitCount, scale)
@@ -187,6 +190,7 @@ func (binder binder) bindSimpleCase(arguments []sql.Expression) (sql.Expression,
 		if err != nil {
 			return nil, err
 		}
+		rule.comparesBits = true
 		arguments[index] = newComparison("=", operands, rule)
 	}
 	return binder.bindCall("case", controlFunctions["case"], arguments)

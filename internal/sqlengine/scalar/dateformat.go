@@ -81,6 +81,10 @@ func formatTimePart(length int64, letter byte) string {
 
 // formatParts returns NULL for an empty format, and for a specifier of the date if date is nil.
 func (in *invocation) formatParts(date *time.Time, length int64, format string) any {
+	if encodeText(in.operands[1].collation, format) != format {
+		// MySQL copies the bytes of the format without converting them.
+		return in.rejectValue("the format %.64q in the character set %s; CONVERT it to utf8mb4", format, in.operands[1].collation.CharacterSet())
+	}
 	result := []byte(selectValue(length < 0, "-", ""))
 	for letter, isSpecifier := range splitFormat(format) {
 		switch {

@@ -75,6 +75,10 @@ func (binder binder) bindDateArithmetic(syntax intervalSyntax, arguments []sql.E
 		if seconds, isDecimal := in.values[1].(*apd.Decimal); isDecimal {
 			length = in.convertSeconds(seconds, apd.RoundDown)
 		}
+		if in.operands[1].kind == kindUnsigned && length > math.MaxInt64/2 {
+			// MySQL takes a count of 2^63 or more for a negative one.
+			return in.rejectValue("an INTERVAL of %v %s; restrict the count", in.values[1], syntax.unit)
+		}
 		return in.addInterval(selectValue(syntax.operator == "-", -length, length), unit)
 	})
 	return binder.bindCall(name, function.setSyntax("(%s "+syntax.operator+" INTERVAL %s "+syntax.unit+")"), arguments)

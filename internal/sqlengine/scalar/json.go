@@ -175,7 +175,10 @@ func countElements(_ *invocation, target any) any {
 	return len(wrapInArray(target))
 }
 
-func listKeysAsArray(_ *invocation, target any) any {
+func listKeysAsArray(in *invocation, target any) any {
+	if len(in.values) > 1 && in.parsePath(in.getText(1), false).indexesNonArray(in.getDocument(0)) {
+		return in.rejectValue("JSON_KEYS with the path %.64q, which indexes an element that is no array; apply it to the result of JSON_EXTRACT", in.getText(1))
+	}
 	object, isObject := target.(map[string]any)
 	keys := []any{}
 	for _, key := range listJSONKeys(object) {

@@ -150,3 +150,12 @@ func setMember(object map[string]any, key string, member any) map[string]any {
 	changed[key] = member
 	return changed
 }
+
+// indexesNonArray reports whether path, which has one match in element, relies on wrapInArray.
+func (path jsonPath) indexesNonArray(element any) bool {
+	if len(path) == 0 {
+		return false
+	}
+	_, isArray := element.([]any)
+	return !path[0].isMember && !isArray || path[1:].indexesNonArray(path[:1].appendMatches(nil, element)[0])
+}

@@ -130,7 +130,7 @@ func defineSearch(parameters string, inferType typeRule, compute func(*invocatio
 }
 
 func (search regexpSearch) findOccurrence(in *invocation, occurrence int) []int {
-	occurrence = max(occurrence, 1)
+	occurrence = max(in.requireSmallCount(occurrence), 1)
 	if matches := search.findMatches(in, occurrence); len(matches) == occurrence {
 		return matches[occurrence-1]
 	}
@@ -141,7 +141,7 @@ func replaceMatches(in *invocation, search regexpSearch) any {
 	if search.pattern.MatchString("") {
 		return in.rejectValue("REGEXP_REPLACE with the pattern %.64q, which matches an empty string; write + for *", in.getText(1))
 	}
-	result, copiedLength, replacement, occurrence := []byte(search.skipped), 0, in.getText(2), in.getCount(4)
+	result, copiedLength, replacement, occurrence := []byte(search.skipped), 0, in.getText(2), in.requireSmallCount(in.getCount(4))
 	for index, match := range search.findMatches(in, selectValue(occurrence == 0, math.MaxInt, max(occurrence, 1))) {
 		if occurrence != 0 && index+1 != max(occurrence, 1) {
 			continue

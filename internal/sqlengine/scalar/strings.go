@@ -183,6 +183,10 @@ func computeSubstringIndex(in *invocation) any {
 func computeInsertion(in *invocation) any {
 	text, start, count := in.getText(0), in.getCount(1)-1, in.getCount(2)
 	if start < 0 || start >= utf8.RuneCountInString(text) {
+		if 0 <= start && start < len(text) {
+			// MySQL compares the position with the length in bytes.
+			return in.rejectValue("INSERT at position=%d, after the end of %.64q; use CONCAT", start+1, text)
+		}
 		return text
 	}
 	return in.joinTexts([]any{sliceCharacters(text, 0, start), in.values[3], sliceCharacters(text, start+selectValue(count < 0, len(text), count), math.MaxInt)}, "")
@@ -232,6 +236,10 @@ func defineTrim(side string, cuts ...func(text, affix string) (string, bool)) *d
 func (in *invocation) findSubstring(text, pattern string, position int) int {
 	if position < 1 || position > utf8.RuneCountInString(text)+1 {
 		return 0
+	}
+	if pattern == "" && measureCharacters(text, position-1) != position-1 {
+		// MySQL returns a position in bytes.
+		in.rejectValue("LOCATE of an empty string from position=%d of %.64q; test for the empty string first", position, text)
 	}
 	id, characterCount := in.shared.collation, utf8.RuneCountInString(pattern)
 	for text = text[measureCharacters(text, position-1):]; ; position++ {
@@ -290,7 +298,7 @@ func areAllKinds(operands []operand, matches func(kind) bool) bool {
 }
 
 func computeFieldPosition(in *invocation) any {
-	rule := comparator{domain: kindDouble, collation: in.shared.collation}
+	rule := comparator{domain: kindDouble, collation: in.shared.collation, comparesBits: true}
 	if areAllKinds(in.operands, func(group kind) bool { return !group.isNumber() }) {
 		rule.domain = kindText
 	} else if areAllKinds(in.operands, kind.isExact) {
@@ -307,7 +315,7 @@ func computeFieldPosition(in *invocation) any {
 
 // computeGroupedNumber is FORMAT.
 func computeGroupedNumber(in *invocation) any {
-	scale := max(min(in.getCount(1), maxScale), 0)
+	scale := max(min(in.requireSmallCount(in.getCount(1)), maxScale), 0)
 	var number *apd.Decimal
 	if argument := &in.operands[0]; argument.kind.isExact() {
 		number = in.convertToDecimal(in.values[0], argument)

@@ -121,12 +121,6 @@ type template struct {
 	// columnType is set for an assignment.
 	columnType              string
 	isStrict, isApproximate bool
-	// exceptions match the cells that exceptions.txt lists.
-	exceptions []*regexp.Regexp
-}
-
-func (current *template) isException(cell []testOperand) bool {
-	return slices.ContainsFunc(current.exceptions, func(pattern *regexp.Regexp) bool { return pattern.MatchString(fmt.Sprintf("%q", cell)) })
 }
 
 var (
@@ -146,7 +140,6 @@ func expandAlternatives(line string) (lines []string) {
 }
 
 func readTemplates(t testing.TB) (templates []*template) {
-	exceptions := readLines(t, "testdata/exceptions.txt")
 	for _, line := range readLines(t, "testdata/templates.txt") {
 		for _, name := range expandAlternatives(line) {
 			parsed := &template{name: name}
@@ -164,11 +157,6 @@ func readTemplates(t testing.TB) (templates []*template) {
 				parsed.samples, parsed.isFixed = append(parsed.samples, samples), append(parsed.isFixed, isFixed)
 				return fmt.Sprint("@", len(parsed.samples))
 			})
-			for _, exception := range exceptions {
-				if fields := strings.Split(exception, "\t"); regexp.MustCompile(fields[0]).MatchString(parsed.text + " " + parsed.columnType) {
-					parsed.exceptions = append(parsed.exceptions, regexp.MustCompile(fields[1]))
-				}
-			}
 			templates = append(templates, parsed)
 		}
 	}
@@ -205,7 +193,7 @@ func (current *template) listCases(edgeValues *[len(kindNames)][]testOperand) (c
 	addCase := func(name string, choices ...[]testOperand) {
 		cases = append(cases, matrixCase{name, slices.DeleteFunc(combineOperands(choices), func(cell []testOperand) bool {
 			return !takesParameters && slices.ContainsFunc(cell, func(input testOperand) bool { return input.form == asParameter }) ||
-				len(cell) == 2 && !slices.Contains(pairedForms, [2]operandForm{cell[0].form, cell[1].form}) || current.isException(cell)
+				len(cell) == 2 && !slices.Contains(pairedForms, [2]operandForm{cell[0].form, cell[1].form})
 		})})
 	}
 	if len(current.samples) == 0 || current.samples[0] != nil {
