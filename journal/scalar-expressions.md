@@ -38,7 +38,7 @@ now rejected when they are met, and a test lists the common expressions that mus
   differ (`TestNestedExpressions`, seed 3). They are not fixed: the type of `YEAR()` next to `UNSIGNED` or `FLOAT`; the scale of a zero inside JSON; the text of a `FLOAT`
   under `IF`; `TIMEDIFF` of `CONVERT_TZ` of a `DATE`; `MD5(LEAST(...))`, where MySQL changes the collation of the argument; `UNIX_TIMESTAMP` truncating under a `CAST`; and -1 matching 2^64-1.
   Most were later fixed or rejected in `composition.go`. Seed 5 then had 10 differences, 7 of them the last kind.
-- **That MySQL has one answer.** `testdata/exceptions.txt` lists where it contradicts itself within the matrix. In statements, a row `IN` list gives NULL for any row with a NULL on
+- **That MySQL has one answer.** The matrix first omitted 14 kinds of cells in which it contradicts itself; those values are now rejected, and no cell is omitted. In statements, a row `IN` list gives NULL for any row with a NULL on
   some plans; a `TIME` is compared with an `IN` list as text if that has parameters; and the offset of `'12:00:00+02:00'` counts in a `WHERE` on a column but not in the select list.
 - **That the engine's collations are right apart from expansions.** Among 400 random strings of ASCII letters sorted by MySQL, 52 adjacent pairs were in another order under `utf8mb4_0900_as_cs`.
   With accents, nearly every language-specific collation differed. Fifteen collations are now in the matrix, and the rest are rejected.

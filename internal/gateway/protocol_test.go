@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/go-sql-driver/mysql"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -23,6 +24,7 @@ var protocolTests = map[string]func(*fixture){
 	"isolation_levels":      testMixedIsolationLevels,
 	"serializable_inserts":  testConcurrentSerializableInserts,
 	"index_usage":           testIndexSizesAndReadTimes,
+	"login_collation":       testLoginCollation,
 	"write_results":         testWriteResults,
 	"patched_rows":          testPatchedRows,
 	"autocommit_for_update": testAutocommitForUpdate,
@@ -274,4 +276,13 @@ func testStockClient(fixture *fixture) {
 	fixture.runClientProgram("mariadb", dump, "restored")
 	require.Equal(fixture, fixture.query("SELECT * FROM t"), fixture.query("SELECT * FROM restored.t"))
 	require.Equal(fixture, fixture.query("SHOW INDEX FROM t"), fixture.query("SHOW INDEX FROM restored.t"))
+}
+
+func testLoginCollation(fixture *fixture) {
+	for collation, expected := range map[string]string{"utf8mb4_0900_ai_ci": "1,0", "utf8mb4_general_ci": "1,1", "utf8mb4_bin": "0,1"} {
+		pool := fixture.openPool(0, func(config *mysql.Config) { config.Collation = collation })
+		actual, err := queryText(fixture.Context(), pool, "SELECT 'a' = 'A', 'a' = 'a '")
+		require.NoError(fixture, err)
+		assert.Equal(fixture, expected, actual, collation)
+	}
 }

@@ -2,7 +2,7 @@
 CREATE TABLE t (id BIGINT UNSIGNED PRIMARY KEY, n INT, amount DECIMAL(5,2), ratio DOUBLE, weight FLOAT, status ENUM('new','paid'), code CHAR(4), day DATE, at DATETIME(6), starts TIME, lap TIME(2), y YEAR(4), document JSON)
 INSERT INTO t VALUES (1800000000000000001, 1, 0.25, 1e6, 0.1, 'paid', 'ab ', '2024-01-31', '2024-01-31 10:00:00.25', '10:00:00.6', '100:00:00.126', 24, '{"n": 9, "f": 1.0}')
 INSERT INTO t (id, n, status, code) VALUES (1800000000000000002, -7, 'new', '9')
-SELECT CONCAT(ratio), CONCAT(weight), code, starts, lap, y, document FROM t WHERE y = 24 => 1000000,0.1,ab,10:00:01,100:00:00.13,2024,{"f": 1.0, "n": 9}
+SELECT CONCAT(ratio), CONCAT(weight), code, starts, lap, y, document FROM t WHERE y = 2024 => 1000000,0.1,ab,10:00:01,100:00:00.13,2024,{"f": 1.0, "n": 9}
 SELECT COALESCE(status, 'none'), JSON_OBJECT('s', status), FIELD(status, 'paid'), IFNULL(day, 'n/a'), id & 1 FROM t ORDER BY id => paid,{"s": "paid"},1,2024-01-31,1 | new,{"s": "new"},0,n/a,0
 SELECT n FROM t WHERE at + INTERVAL 1 DAY > '2024-02-01 10:00:00' AND at = '2024-01-31 12:00:00.25+02:00' AND day = 20240131 AND day LIKE '%-31' AND starts = '10:00:01' => 1
 SELECT n FROM t WHERE code BETWEEN 1 AND '10' OR status = '2' => -7

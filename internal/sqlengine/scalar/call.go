@@ -284,6 +284,10 @@ func (in *invocation) finishValue(value any) any {
 		}
 		return typed
 	case types.Timespan:
+		if typed < 0 && roundTime(typed, in.result.scale) == 0 {
+			// MySQL keeps the sign.
+			return in.rejectValue("%s of a negative time that rounds to zero; keep its fractional digits", in.call)
+		}
 		return roundTime(typed, in.result.scale)
 	}
 	return value

@@ -122,8 +122,8 @@ func (rule comparator) convertOperand(state *evaluation, value any, from *operan
 		number := state.convertToDecimal(value, from)
 		if whole, _ := roundToInteger(number, apd.RoundHalfUp); whole.makeDecimal().Cmp(number) != 0 || from.kind == kindText && countDigits(value.(string)) < max(len(value.(string)), 1) {
 			return state.rejectValue("comparing a YEAR with %.64q; write an integer", fmt.Sprint(value))
-		} else if from.isConstant && !whole.isNegative && whole.magnitude < 100 && (whole.magnitude > 0 || from.kind.isString() && value != "0000") {
-			// MySQL adds the century to such a literal, but not to such a parameter.
+		} else if from.isConstant && !whole.isNegative && (whole.magnitude < 100 || whole.magnitude > maxYear) && (whole.magnitude > 0 || from.kind.isString() && value != "0000") {
+			// MySQL converts such a literal in another way than such a parameter.
 			return state.rejectValue("comparing a YEAR with %.64q; write four digits", fmt.Sprint(value))
 		}
 		return number

@@ -74,7 +74,7 @@ func (binder binder) bindComparison(operator string, arguments ...sql.Expression
 	for index := range rules {
 		rules[index].comparesBits = operator == "in" && !bound.isConstantList
 	}
-	return bound, checkListCollations(operands, rules)
+	return bound, checkListCollations(binder.ctx, operands, rules)
 }
 
 // checkListKinds rejects a list in which one element makes MySQL compare a TIME as text, or a BIGINT as a DOUBLE.
@@ -131,7 +131,7 @@ func (binder binder) bindBetween(arguments []sql.Expression) (sql.Expression, er
 	}
 	if rule.domain == kindText {
 		merged, err := mergeDerivations(binder.ctx, operands...)
-		if err = cmp.Or(err, binder.checkCollation(merged.collation)); err != nil {
+		if err = cmp.Or(err, binder.checkCollation(merged.collation), checkListCollations(binder.ctx, operands, []comparator{rule, rule})); err != nil {
 			return nil, err
 		}
 		rule.collation = merged.collation
@@ -222,7 +222,7 @@ func (bound *comparison) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	if leftValue == nil && bound.operator != "<=>" {
 		return nil, state.err
 	}
-	if bound.isConstantList {
+	if bound.checkFoldedConstant(&state, row); bound.isConstantList {
 		result := bound.searchConstants(&state, bound.rules[0].convertOperand(&state, leftValue, left))
 		return result, state.err
 	}

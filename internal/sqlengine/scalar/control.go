@@ -179,6 +179,7 @@ func (binder binder) bindSimpleCase(arguments []sql.Expression) (sql.Expression,
 	if IsVolatile(binder.ctx, subject) {
 		return nil, sqlerror.NewNotSupported("CASE on the volatile expression %s; use ELT, or select it in a derived table", subject)
 	}
+	compared, rules := []operand{describeOperand(binder.ctx, subject)}, []comparator(nil)
 	for index := 1; index < len(arguments); index += 2 {
 		operands := describeOperands(binder.ctx, []sql.Expression{subject, arguments[index]})
 		if err := binder.checkPair("simple case", operands[0].kind, operands[1].kind); err != nil {
@@ -192,6 +193,10 @@ func (binder binder) bindSimpleCase(arguments []sql.Expression) (sql.Expression,
 		}
 		rule.comparesBits = true
 		arguments[index] = newComparison("=", operands, rule)
+		compared, rules = append(compared, operands[1]), append(rules, rule)
+	}
+	if err := checkListCollations(binder.ctx, compared, rules); err != nil {
+		return nil, err
 	}
 	return binder.bindCall("case", controlFunctions["case"], arguments)
 }

@@ -24,14 +24,25 @@ func checkThreeTypes(construct string, operands []operand) error {
 }
 
 // checkListCollations takes one rule for each operand after the first.
-func checkListCollations(operands []operand, rules []comparator) error {
+func checkListCollations(ctx *sql.Context, operands []operand, rules []comparator) error {
+	if !slices.ContainsFunc(rules, func(rule comparator) bool { return rule.domain == kindText }) {
+		return nil
+	}
+	// Unlike in CONCAT, a later operand does not resolve a conflict.
+	merged := operands[0]
+	for _, next := range operands[1:] {
+		var err error
+		if merged.derivation, err = mergeDerivations(ctx, merged, next); err != nil {
+			return err
+		}
+	}
 	previous := sql.Collation_Unspecified
 	for index, rule := range rules {
 		if rule.domain != kindText || operands[0].kind == kindNull || operands[index+1].kind == kindNull {
 			continue
 		}
 		if previous != sql.Collation_Unspecified && previous != rule.collation {
-			return sqlerror.NewNotSupported("IN under both %s and %s; add a COLLATE clause to its left operand", previous.Name(), rule.collation.Name())
+			return sqlerror.NewNotSupported("IN or CASE under both %s and %s; add a COLLATE clause to its left operand", previous.Name(), rule.collation.Name())
 		}
 		previous = rule.collation
 	}

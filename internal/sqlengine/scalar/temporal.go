@@ -232,7 +232,7 @@ func parseTime(text string) (types.Timespan, parseStatus) {
 	if fields[1] > 59 || fields[2] > 59 {
 		return 0, parseInvalid
 	}
-	if rest != "" && rest[0]|' ' == 'e' {
+	if rest != "" && rest[0]|' ' == 'e' || isNegative && days == 0 && fields == [3]int{} && microseconds == 0 {
 		return 0, parseUnsupported
 	}
 	length := int64(min(days*24+fields[0], 1000))*hourLength + int64(fields[1]*60+fields[2])*secondLength + microseconds

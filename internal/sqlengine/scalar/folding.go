@@ -1,0 +1,42 @@
+package scalar
+
+import (
+	"github.com/cockroachdb/apd/v3"
+	"github.com/dolthub/go-mysql-server/sql"
+)
+
+// maxExactDoubleDigits is the length up to which different decimals are different as DOUBLE.
+const maxExactDoubleDigits = 15
+
+// findFoldedColumn returns the operands of a comparison of a DECIMAL column with a constant, or nil.
+func (bound *comparison) findFoldedColumn() (column, constant *operand) {
+	column, constant = &bound.operands[0], &bound.operands[1]
+	if column.isConstant {
+		column, constant = constant, column
+	}
+	if column.kind != kindDecimal || !column.isColumn || !constant.isConstant || constant.kind.isInteger() || bound.operator == "in" {
+		return nil, nil
+	}
+	return column, constant
+}
+
+// checkFoldedConstant rejects a row on which MySQL's result differs between WHERE, where it converts the
+// constant to the type of the column, and the select list. That conversion loses the sign of -0.001.
+func (bound *comparison) checkFoldedConstant(state *evaluation, row sql.Row) {
+	column, constant := bound.findFoldedColumn()
+	if column == nil {
+		return
+	}
+	stored, _ := state.evaluateOperand(column, row).(*apd.Decimal)
+	if stored == nil || !stored.IsZero() && (bound.rules[0].domain != kindDouble || stored.NumDigits() <= maxExactDoubleDigits) {
+		return
+	}
+	compared, _ := evaluateConstant(state.ctx, constant, classDecimal).(*apd.Decimal)
+	if compared == nil || compared.Cmp(stored) == 0 {
+		return
+	}
+	losesSign := stored.IsZero() && compared.Negative && bound.results[0] != bound.results[2] && roundDecimal(compared, column.scale, apd.RoundDown).IsZero()
+	if losesSign || state.convertToDouble(stored, column) == state.convertToDouble(compared, column) {
+		state.rejectValue("comparing the value %s of %s with %s; write a DECIMAL constant with at most %d fractional digits", stored.Text('f'), column.source, compared, column.scale)
+	}
+}
