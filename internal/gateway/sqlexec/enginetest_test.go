@@ -1,6 +1,9 @@
 package sqlexec
 
 import (
+	"crypto/sha256"
+	_ "embed"
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -17,13 +20,28 @@ import (
 // foreignKeyPattern removes foreign keys from the suites' shared tables.
 var foreignKeyPattern = regexp.MustCompile(`(?i),\s*(constraint \w+ )?foreign key \([^)]*\) references \w+ ?\([^)]*\)( on delete cascade)?`)
 
+// expectedRejections has a line for each statement of the suites that fails with error 1235: a digest of its text, and the construct.
+//
+//go:embed testdata/expected_rejections.txt
+var expectedRejections string
+
+// skipIfRejected ends the test if err is error 1235, and fails it unless expectedRejections lists statement.
+func skipIfRejected(t *testing.T, statement string, err error) {
+	if !isNotSupported(err) {
+		return
+	}
+	if digest := fmt.Sprintf("%.6x ", sha256.Sum256([]byte(statement))); !strings.Contains(expectedRejections, digest) {
+		t.Fatalf("%q is newly rejected; if that is intended, add to testdata/expected_rejections.txt:\n%s%v", statement, digest, err)
+	}
+	t.Skip(err)
+}
+
 // skipIfUnsupported skips a test that has a statement which the parser rejects as not supported, or
 // whose name or statements match skipReasons.
 func skipIfUnsupported(t *testing.T, name string, statements ...string) {
 	for _, statement := range statements {
-		if _, _, err := sqlparse.Parse(t.Context(), statement, ast.ParserOptions{}); isNotSupported(err) {
-			t.Skip(err)
-		}
+		_, _, err := sqlparse.Parse(t.Context(), statement, ast.ParserOptions{})
+		skipIfRejected(t, statement, err)
 	}
 	text := name + "\n" + strings.Join(statements, "\n")
 	for _, skip := range skipReasons {
@@ -62,12 +80,6 @@ func TestEngineWriteSuites(t *testing.T) {
 }
 
 func (harness *harness) runQueries(t *testing.T, tests []queries.QueryTest) {
-	rejectedCount := 0
-	defer func() {
-		if maxCount := len(tests) / 10; rejectedCount > maxCount {
-			t.Errorf("rejected_count=%d, expected at most %d", rejectedCount, maxCount)
-		}
-	}()
 	for _, test := range tests {
 		t.Run(test.Query, func(t *testing.T) {
 			if test.Skip || test.Dialect == "postgres" || len(test.Bindings) > 0 {
@@ -78,10 +90,8 @@ func (harness *harness) runQueries(t *testing.T, tests []queries.QueryTest) {
 				enginetest.AssertErr(t, harness, harness, test.Query, nil, test.ExpectedErr)
 				return
 			}
-			if _, _, _, err := harness.Query(harness.NewContext(), test.Query); isNotSupported(err) {
-				rejectedCount++
-				t.Skip(err)
-			}
+			_, _, _, err := harness.Query(harness.NewContext(), test.Query)
+			skipIfRejected(t, test.Query, err)
 			enginetest.TestQueryWithContext(t, harness.NewContext(), harness, harness, test.Query, test.Expected, test.ExpectedColumns, nil, nil)
 		})
 	}
@@ -170,7 +180,7 @@ var skipReasons = []skipReason{
 	makeSkip(`first_value\(pk\).*avg\(v2\) over \(partition by v1 order by pk\)`, "the suite expects AVG of integers to have more than 4 fractional digits"),
 	makeSkip(`dayname\(123\)|round\(5e29|json_type\(json_extract\(.*null\)|cast\('\s123\s'|e12\d{7}|\$\.\[0|json_unquote\('"\\t|greatest\((1, 2, "9"|i, s\))|"hello"\}', '\$.xid'\)\) =`,
 		"the suite expects another value than MySQL's"),
-	makeSkip(`json_type\(cast\(cast\('2001`, "a document holds a date as a string"),
+	makeSkip(`\nselect (ln\(|log10\(|log2\(|log\(3, |tan\(|cot\()i\) from mytable`, "the suite expects the last digit of package math, not MySQL's"),
 	makeSkip(`global variables like '%mode'|^Test that INSERT IGNORE properly addresses data conversion`, "the default sql_mode and the numbers of warnings are MySQL's"),
 	makeSkip(`add primary key`, "the primary key cannot be changed"),
 	makeSkip(`\nshow (databases|schemas)$|information_schema.schemata`, "the result includes the database rangefill"),

@@ -51,8 +51,8 @@ SELECT COUNT(*) AS a FROM (SELECT id AS a, id AS b FROM readings) repeated GROUP
 -- Decimals of more than 15 digits can equal one DOUBLE.
 CREATE TABLE balances (id INT PRIMARY KEY, amount DECIMAL(30,10), KEY by_amount (amount))
 INSERT INTO balances VALUES (1, 99999999999.9999999999), (2, 100000000000.0000000001)
-SELECT id FROM balances FORCE INDEX (by_amount) WHERE amount = 1e11 ORDER BY id => 1 | 2
-SELECT id FROM balances FORCE INDEX (by_amount) WHERE amount >= 1e11 ORDER BY id => 1 | 2
+SELECT id FROM balances FORCE INDEX (by_amount) WHERE amount IN (1e11, 1e0) ORDER BY id => 1 | 2
+SELECT id FROM balances FORCE INDEX (by_amount) WHERE amount >= (SELECT MAX(id) * 5e10 FROM balances) ORDER BY id => 1 | 2
 
 -- Under PAD SPACE, "a\t" sorts before "a".
 CREATE TABLE labels (id INT PRIMARY KEY, label VARCHAR(9) COLLATE utf8mb4_general_ci, KEY by_label (label))
