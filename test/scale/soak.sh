@@ -5,7 +5,7 @@
 set -euo pipefail
 usage="usage: $0 OUTPUT_DIRECTORY [MINUTES [ROWS [KILL_SECONDS]]]"
 output_directory=${1:?$usage} duration_seconds=$((${2:-45} * 60)) row_count=${3:-500000} kill_interval_seconds=${4:-180}
-statement_rate=700 insert_rate=250 rows_per_range=29000
+statement_rate=700 rows_per_range=29000
 directory=$(mktemp -d)
 export RANGEFILL_DIR=$directory/cluster PATH=$PWD/bin:$PATH RANGEFILL_RANGE_MAX_BYTES=128MiB
 mkdir -p "$output_directory"
@@ -91,8 +91,8 @@ rangefill workload init --schema freight --state aged --rows "$row_count" --rang
 rangefill cluster stop > /dev/null
 rangefill cluster start > /dev/null
 
-# The limit applies to the scan and to the ingest. The scan ends after half of the time, and the ingest would end after all of it.
-set_row_limit $(((2 * row_count / duration_seconds + insert_rate) * 3 / 4))
+# The limit counts each row in the scan and again in the ingest. It leaves a part of the ingest for after the deadline.
+set_row_limit $((row_count * 5 / 3 / duration_seconds))
 rangefill workload run --json --rate $statement_rate --uniform-share 0.5 > "$output_directory/traffic.json" 2> "$output_directory/traffic.log" &
 traffic_pid=$!
 SECONDS=0
