@@ -22,6 +22,7 @@ import (
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/identity"
+	"rangefill/internal/store/raftlog"
 	"rangefill/internal/store/rafttransport"
 	"rangefill/internal/store/replica"
 )
@@ -66,6 +67,8 @@ func (host processHost) openListener(ctx context.Context) (net.Listener, error) 
 func (processHost) OpenDatabase(directory string, options *pebble.Options) (*pebble.DB, error) {
 	return pebble.Open(directory, options)
 }
+
+func (processHost) SyncDatabase(db *pebble.DB) error { return raftlog.SyncPebble(db) }
 
 func (host processHost) MapSyncRecord(clusterID string, storeID uint64) *identity.SyncRecord {
 	if record := host.syncRecords[storeID]; record != nil {

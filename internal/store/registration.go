@@ -22,7 +22,8 @@ func (store *storeNode) registerDisk(ctx context.Context) (err error) {
 	store.identity, err = identity.Open(ctx, identity.Config{
 		Runtime: store.runtime, ProcessID: store.Meta.GetProcessID(), Register: store.registerUntilAdmitted, MapSyncRecord: store.Host.MapSyncRecord,
 		WAL: raftlog.WALConfig{
-			FS: store.diskSpace, Directory: store.FS.PathJoin(store.directory, walDirectoryName), DB: store.db, Random: store.runtime, MaxFileBytes: store.WALFileBytes,
+			SyncDB: store.Host.SyncDatabase,
+			FS:     store.diskSpace, Directory: store.FS.PathJoin(store.directory, walDirectoryName), DB: store.db, Random: store.runtime, MaxFileBytes: store.WALFileBytes,
 		},
 	})
 	if err != nil {

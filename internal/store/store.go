@@ -77,6 +77,8 @@ type Thresholds struct {
 // Host is the part of a store that depends on a real process and network.
 type Host interface {
 	OpenDatabase(directory string, options *pebble.Options) (*pebble.DB, error)
+	// SyncDatabase is raftlog.WALConfig.SyncDB.
+	SyncDatabase(db *pebble.DB) error
 	// MapSyncRecord is identity.Config.MapSyncRecord.
 	MapSyncRecord(clusterID string, storeID uint64) *identity.SyncRecord
 	NewTransport() Transport

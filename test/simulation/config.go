@@ -60,8 +60,8 @@ type Faults struct {
 	// CommitFaultProbability injects a fault just before or after an etcd write of a worker or owner.
 	CommitFaultProbability float64
 	// The relative frequencies of the kinds of fault.
-	WorkerWeight, WorkerCutWeight, GatewayWeight, MetaWeight, ControlWeight            int
-	StoreWeight, DiskLossWeight, DivergentLogWeight, FileDamageWeight, PartitionWeight int
+	WorkerWeight, WorkerCutWeight, GatewayWeight, MetaWeight, ControlWeight                               int
+	StoreWeight, DiskLossWeight, DivergentLogWeight, StalledSyncWeight, FileDamageWeight, PartitionWeight int
 	// The probabilities per message.
 	LossProbability, DuplicateProbability, LongDelayProbability, LatePrewriteProbability float64
 	// HasDeadStore cuts the last store's power for good. The others then neither lose power nor forget, so
@@ -110,7 +110,7 @@ func NewConfig(seed uint64) Config {
 		Faults: Faults{
 			ChurnInterval: chooseMilliseconds(0, 100, 500), FaultInterval: chooseMilliseconds(0, 300, 800, 2000), CommitFaultProbability: chooseProbability(0, 0.01, 0.04),
 			WorkerWeight: chooseCount(0, 10), GatewayWeight: chooseCount(0, 4), MetaWeight: chooseCount(0, 2), StoreWeight: chooseCount(0, 10, 10),
-			DiskLossWeight: chooseCount(0, 8), DivergentLogWeight: chooseCount(0, 0, 8),
+			DiskLossWeight: chooseCount(0, 8), DivergentLogWeight: chooseCount(0, 0, 8), StalledSyncWeight: chooseCount(0, 0, 6),
 			FileDamageWeight: chooseCount(0, 3), PartitionWeight: chooseCount(0, 8), ControlWeight: chooseCount(0, 0, 3),
 			LossProbability: chooseProbability(0, 0, 0.002, 0.01), DuplicateProbability: chooseProbability(0, 0.03), LongDelayProbability: chooseProbability(0, 0, 0.002),
 			LatePrewriteProbability: chooseProbability(0, 0, 0.03), LateIngestProbability: chooseProbability(0, 0, 0.1), ExpiredLeaseProbability: chooseProbability(0, 0.15),

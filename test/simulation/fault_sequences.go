@@ -109,6 +109,19 @@ func (sequence *faultSequence) restoreDivergentLog() {
 	sequence.addPause(time.Second, 2*time.Second)
 }
 
+// crashDuringStalledSync lets a store act on state that it never syncs. It then restarts with a proof,
+// and meets only some of the peers that have seen that state.
+func (sequence *faultSequence) crashDuringStalledSync() {
+	order := sequence.random.Perm(len(sequence.stores))
+	target, peer := sequence.stores[order[0]], sequence.stores[order[1]]
+	sequence.addStep(0, sequence.drawScaledDuration(2*time.Second), func(duration time.Duration) {
+		target.stallCount++
+		sequence.healAfter(duration, "stalled disk", target.name, func() { target.stallCount-- })
+	})
+	sequence.addStep(0, 0, func(time.Duration) { sequence.crashStoreFor(target, sequence.drawChance(0.25), 0) })
+	sequence.addPartition(0, sequence.drawScaledDuration(3*time.Second), peer.name, sequence.listStoreNames(), true)
+}
+
 // interruptWrites restarts the gateways, whose sessions then only read.
 func (world *world) interruptWrites() {
 	world.isReadOnly = true

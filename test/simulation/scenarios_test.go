@@ -147,6 +147,13 @@ var scenarios = map[string]scenario{
 		},
 		getCounts: func(total Statistics) []int { return []int{total.OldDiskCount, total.MoveCount} },
 	},
+	"crash_during_stalled_sync": {
+		faults: Faults{FaultInterval: 100 * time.Millisecond, StalledSyncWeight: 1, ChurnInterval: 60 * time.Millisecond, LossProbability: 0.01},
+		adjust: func(config *Config) {
+			config.StoreCount, config.FaultDuration = min(config.StoreCount, 4), 7*time.Second
+		},
+		getCounts: func(total Statistics) []int { return []int{total.RestartCount} },
+	},
 	"divergent_log": {
 		faults: Faults{FaultInterval: 200 * time.Millisecond, DivergentLogWeight: 1},
 		adjust: func(config *Config) {

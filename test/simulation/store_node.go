@@ -12,6 +12,7 @@ import (
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store"
 	"rangefill/internal/store/identity"
+	"rangefill/internal/store/raftlog"
 	"rangefill/internal/store/replica"
 )
 
@@ -39,6 +40,7 @@ type storeMachine struct {
 type storeProcess struct {
 	*nodeProcess
 	syncRecords map[uint64]*identity.SyncRecord
+	waitForSync func()
 	// db and services are valid while the process's listener is open.
 	db       *pebble.DB
 	services store.Services
@@ -60,7 +62,7 @@ func (world *world) runStore(index int, process *nodeProcess) {
 		Options: store.Options{CacheBytes: 8 << 20}, Thresholds: world.config.Thresholds,
 		Node:   node.Config{Name: process.name, AdvertiseAddress: process.name, DataDirectory: dataDirectory},
 		Logger: process.logger, Meta: process.meta, KV: process.kv, FS: machine.disk,
-		Host: &storeProcess{nodeProcess: process, syncRecords: machine.syncRecords},
+		Host: &storeProcess{nodeProcess: process, syncRecords: machine.syncRecords, waitForSync: machine.disk.waitForSync},
 	})
 	if err != nil && !process.isCrashed {
 		world.reportViolation("%s has exited: %v", process.name, err)
@@ -79,6 +81,12 @@ func (process *storeProcess) OpenDatabase(directory string, options *pebble.Opti
 	}
 	batch, unusedKey := process.db.NewBatch(), []byte(inlineFilePrefix+"unused")
 	return process.db, errors.Join(batch.Set(unusedKey, make([]byte, 600<<10), nil), batch.Delete(unusedKey, nil), batch.Commit(pebble.NoSync), process.db.Flush())
+}
+
+// SyncDatabase takes the time of the sync first, because Pebble's goroutines cannot wait on the simulated clock.
+func (process *storeProcess) SyncDatabase(db *pebble.DB) error {
+	process.waitForSync()
+	return raftlog.SyncPebble(db)
 }
 
 type quietLogger struct{ pebble.Logger }

@@ -38,6 +38,8 @@ type WALConfig struct {
 	// DB holds the pb.WALRecord.
 	DB     *pebble.DB
 	Random rand.Source
+	// SyncDB makes DB durable. nil = SyncPebble.
+	SyncDB func(*pebble.DB) error
 	// MaxFileBytes is the size from which the active file is retired, once a spare exists. 0 = 16 MiB.
 	MaxFileBytes int
 	// ObserveSync, if set, is called after every sync, before that sync returns. The calls do not
@@ -94,6 +96,9 @@ type walFile struct {
 // It may return ErrDatabaseGap.
 func OpenWAL(config WALConfig) (*WAL, error) {
 	config.MaxFileBytes = cmp.Or(config.MaxFileBytes, defaultMaxFileBytes)
+	if config.SyncDB == nil {
+		config.SyncDB = SyncPebble
+	}
 	wal := &WAL{config: config, record: &pb.WALRecord{}}
 	if err := ReadMessage(config.DB, MakeWALRecordKey(), wal.record); err != nil {
 		return nil, fmt.Errorf("read the record of the write-ahead log: %w", err)
@@ -276,12 +281,15 @@ func (wal *WAL) reportSync() {
 	}
 }
 
+// SyncPebble is the default of WALConfig.SyncDB.
+func SyncPebble(db *pebble.DB) error { return db.LogData(nil, pebble.Sync) }
+
 // SyncDatabase makes everything committed to the database durable, together with the WAL's record.
 // Every sync of the database on which a vote or an acknowledgement depends must use it.
 func (wal *WAL) SyncDatabase() error {
 	syncCount, err := wal.writeRecord()
 	if err == nil {
-		err = wal.config.DB.LogData(nil, pebble.Sync)
+		err = wal.config.SyncDB(wal.config.DB)
 	}
 	if err != nil {
 		return err
