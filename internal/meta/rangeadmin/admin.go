@@ -183,6 +183,9 @@ func (admin *Admin) checkDistinctNodes(ctx context.Context, storeIDs []uint64) e
 		if err != nil {
 			return err
 		}
+		if store.Address == "" {
+			continue // Meta has forgotten the store, whose name is a placeholder.
+		}
 		if otherID, isFound := storeIDsByName[store.Name]; isFound && otherID != storeID {
 			return fmt.Errorf("stores %d and %d are both disks of %s (expected one replica per node)", otherID, storeID, store.Name)
 		}

@@ -287,12 +287,13 @@ func (recovery *recovery) rejectLeaderAfterLogLoss(leaderTerm uint64) {
 	replica.election.forgetLeader()
 }
 
-// adoptCommitIndex lets a learner apply its promotion without a leader. The voters may be waiting
-// for it to campaign, because its log is the longest.
+// adoptCommitIndex applies a membership change without a leader, since the election may depend on it. The
+// voters may be waiting for a promoted learner with the longest log, or for the vote of a demoted voter with it.
 func (recovery *recovery) adoptCommitIndex(status *pb.ReplicaStatus) {
 	replica := recovery.replica
 	record := replica.log.Record
-	if membership.FindMember(replica.getDescriptor(), replica.ReplicaID).GetRole() != membership.Learner || status.AppliedIndex <= record.CommitIndex ||
+	descriptor := replica.getDescriptor()
+	if membership.IsVoter(descriptor, replica.ReplicaID) && status.Range.Epoch <= descriptor.Epoch || status.AppliedIndex <= record.CommitIndex ||
 		replica.applier.isBusy || len(replica.syncWaiters) > 0 || replica.snapshots.isDamaged() {
 		return
 	}

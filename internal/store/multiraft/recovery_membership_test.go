@@ -91,6 +91,16 @@ func TestUnappliedPromotionDoesNotHideVoter(t *testing.T) {
 	require.True(t, cluster.getStore(2).getReplica().recovery.isRecovering, "store 2 may have voted for store 4")
 }
 
+// The demoted voter has the longest log and cannot campaign. The others need its vote until they leave the joint configuration.
+func TestVotersLearnOfDemotionWithoutLeader(t *testing.T) {
+	cluster := writeMove(t, [4]int{1, 3, 3, 2}, [4]int{jointStep, demotedStep, demotedStep, jointStep})
+	for _, store := range cluster.stores {
+		store.startStore(RestartProof{IsStateComplete: true})
+	}
+	cluster.getStore(2).core = nil
+	require.True(t, cluster.tryWrite())
+}
+
 // The entry may be a split that meta's directory already shows, in which case no request reaches the range.
 func TestIdleRangeAppliesItsWholeLogAfterRestart(t *testing.T) {
 	cluster := newCluster(t, 3)
