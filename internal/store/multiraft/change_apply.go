@@ -116,10 +116,11 @@ func (changes *rangeChanges) applySplit(next AppliedState, split *pb.SplitReques
 	replica.viewMutex.Unlock()
 	next.State = states[0]
 	changes.publishAdminState(next)
+	// Every replica reports all parts: all of them may apply the split as followers, and one part alone leaves a hole in the directory.
+	core.driver.ReportReplica(replica, true)
 	for _, child := range children {
 		core.registerReplica(child)
 		core.replayEarlyMessages(child.RangeID)
-		// Every replica reports the child, because all of them may apply the split as followers.
 		core.driver.ReportReplica(child, true)
 		if replica.IsLeader() {
 			child.election.suspectLeader()

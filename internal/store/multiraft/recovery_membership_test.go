@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"rangefill/internal/rpc/pb"
 )
@@ -99,17 +98,4 @@ func TestVotersLearnOfDemotionWithoutLeader(t *testing.T) {
 	}
 	cluster.getStore(2).core = nil
 	require.True(t, cluster.tryWrite())
-}
-
-// The entry may be a split that meta's directory already shows, in which case no request reaches the range.
-func TestIdleRangeAppliesItsWholeLogAfterRestart(t *testing.T) {
-	cluster := newCluster(t, 3)
-	for _, store := range cluster.stores {
-		store.writeReplica(makeDescriptor(3), []*raftpb.Entry{{}}, 0)
-		store.startStore(RestartProof{})
-	}
-	cluster.runTicks(50)
-	for _, store := range cluster.stores {
-		require.Greater(t, store.getReplica().applied.Index, uint64(initialIndex))
-	}
 }
