@@ -51,6 +51,8 @@ type planner struct {
 	readsParameters bool
 	// unorderedSlots hold an ENUM or a SET from MIN, MAX or a window, whose order depends on MySQL's plan.
 	unorderedSlots sql.ColSet
+	// notNullSlots hold a computed value that MySQL may declare as NOT NULL.
+	notNullSlots sql.ColSet
 	// quotients are the slots that hold the result of a division, which MySQL keeps with more digits than its type has.
 	quotients sql.ColSet
 	// unroundedSlots hold an aggregate of quotients with those digits.
@@ -60,6 +62,8 @@ type planner struct {
 	// pushedColumns is the same for a grouped derived table, whose digits only a pushed condition sees.
 	// It has nil for a quotient by which the table groups.
 	pushedColumns map[*column]*column
+	// conjunct is the condition of WHERE, ON or HAVING whose binding has started last.
+	conjunct ast.Expr
 	// insertion is nil except in an INSERT.
 	insertion *insertion
 }
@@ -98,6 +102,9 @@ func (planner *planner) addColumnFor(name string, value sql.Expression) *column 
 	added := planner.addColumn(sql.Column{Name: name, Type: value.Type(planner.ctx), Nullable: value.IsNullable(planner.ctx)})
 	if planner.unorderedSlots.Contains(getFieldSlot(value)) {
 		planner.unorderedSlots.Add(added.slot)
+	}
+	if !planner.isDeclaredNullable(value) {
+		planner.notNullSlots.Add(added.slot)
 	}
 	if planner.isQuotient(value) {
 		planner.quotients.Add(added.slot)
@@ -233,8 +240,9 @@ var strictComparisons = []string{ast.EqualStr, ast.NotEqualStr, ast.LessThanStr,
 // appendConjuncts binds a condition, which may be nil.
 func (planner *planner) appendConjuncts(conjuncts []*predicate, names *scope, condition ast.Expr) []*predicate {
 	created, volatileCount, subqueryCount := &predicate{}, planner.volatileCount, len(planner.subqueries)
-	written := condition
-	switch node := removeParentheses(condition).(type) {
+	written := removeParentheses(condition)
+	planner.conjunct = written
+	switch node := written.(type) {
 	case nil:
 		return conjuncts
 	case *ast.AndExpr:

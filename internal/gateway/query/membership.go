@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/sqlengine/scalar"
@@ -57,7 +56,11 @@ func (planner *planner) bindSubqueryComparison(names *scope, syntax *ast.Compari
 	case quantifier == sqlparse.AllFunction:
 		operator = negatedComparisons[operator]
 	}
+	isConjunct := planner.conjunct == ast.Expr(syntax) && syntax.Operator != ast.NotInStr && quantifier != sqlparse.AllFunction
 	test := planner.bindAny(names, syntax.Left, operator, inner)
+	if list, isMembership := test.(*membership); isMembership && !isConjunct {
+		list.checkNullAwareLookup()
+	}
 	if syntax.Operator == ast.NotInStr || quantifier == sqlparse.AllFunction {
 		return planner.bindExpression(names, &ast.NotExpr{Expr: InjectExpression(test)})
 	}
@@ -87,9 +90,7 @@ func (planner *planner) bindAny(names *scope, left ast.Expr, operator string, sy
 	test.readsLeftSlots = isNested || planner.volatileCount > 0
 	var operands, outputs []sql.Expression
 	for index, element := range test.left {
-		if _, isBlock := test.body.(*block); !isBlock && planner.quotients.Contains(test.outputs[index].slot) {
-			checkError(sqlerror.NewNotSupported("IN, ANY or ALL over a set operation of the quotient %s; ROUND it", test.outputs[index].Name))
-		}
+		test.checkOperand(index)
 		test.keepQuotientDigits(index)
 		output := test.readQuotient(index, test.outputs[index].makeField())
 		saved := planner.addColumnFor("operand", element)
@@ -104,9 +105,6 @@ func (planner *planner) bindAny(names *scope, left ast.Expr, operator string, sy
 	if test.comparison = planner.bindExpression(names, makeComparison(operands, operator, outputs)); operator != ast.EqualStr {
 		if len(operands) > 1 {
 			checkError(sqlerror.OperandColumns.New("Operand should contain 1 column(s)"))
-		}
-		if isEnumerated(operands[0].Type(planner.ctx)) && types.IsNumber(outputs[0].Type(planner.ctx)) {
-			checkError(sqlerror.NewNotSupported("comparing the ENUM or SET value %s with ANY or ALL numbers; CAST it", operands[0]))
 		}
 		return &test
 	}

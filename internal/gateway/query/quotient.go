@@ -134,7 +134,7 @@ func (planner *planner) addUnroundedColumns(table *source) *source {
 	if !isBlock || !getSlots(query.outputs).Intersects(planner.quotients) || query.isVolatile || body.hasLimit || len(body.windows) > 0 {
 		return table
 	}
-	isMerged := body.isSelectProjectJoin() && len(body.from.sources) > 0 && !slices.ContainsFunc(body.items, planner.hasCorrelatedSubquery)
+	isMerged := planner.isMerged(body)
 	if planner.unroundedColumns == nil {
 		planner.unroundedColumns, planner.pushedColumns = map[*column]*column{}, map[*column]*column{}
 	}
@@ -176,6 +176,11 @@ func (planner *planner) isPushedDown(names *scope, conjunct *predicate) bool {
 		candidates = names.tables
 	}
 	return slices.ContainsFunc(candidates, func(table *source) bool { return table.derived != nil && conjunct.slots.SubsetOf(table.slots) })
+}
+
+// isMerged reports whether MySQL merges a derived table into its query instead of materializing it.
+func (planner *planner) isMerged(body *block) bool {
+	return body.isSelectProjectJoin() && len(body.from.sources) > 0 && !slices.ContainsFunc(body.items, planner.hasCorrelatedSubquery)
 }
 
 func (planner *planner) hasCorrelatedSubquery(selected *item) bool {

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -88,6 +89,9 @@ func (planner *planner) bindOperands(names scope, queries []ast.SelectStatement,
 			if types.IsDecimal(description.Type) && slices.ContainsFunc(fields, planner.isQuotient) {
 				planner.quotients.Add(bound.outputs[index].slot)
 			}
+			if !planner.isResultNullable(operation.operands, index) {
+				planner.notNullSlots.Add(bound.outputs[index].slot)
+			}
 			operation.keys = append(operation.keys, planner.makeSortKey(bound.outputs[index].makeField(), ""))
 		}
 		for index := range operation.operands {
@@ -136,7 +140,8 @@ func (operation *setOperation) makePlan(planner *planner, consumer request) subp
 			inputs = concatenation{planner.measureOperator(&distinct{inputs, operation.keys})}
 		}
 		if operand.kind != ast.UnionStr {
-			inputs = concatenation{planner.measureOperator(&matching{inputs, next, operation.keys, operand.kind == ast.IntersectStr})}
+			inputs = concatenation{planner.measureOperator(&matching{inputs, next, operation.keys, operand.kind == ast.IntersectStr,
+				planner.makeNullCheck(operation.operands[:index+1], operation.keys)})}
 		}
 	}
 	return subplan{operator: inputs}
@@ -164,19 +169,26 @@ type matching struct {
 	left, right  operator
 	keys         []sortKey
 	keepsMatches bool
+	nullCheck    nullCheck
 }
 
 func (matching *matching) produceRows(ctx *sql.Context, row sql.Row, emit func() error) error {
 	var unmatched keySet
 	defer unmatched.memory.ReleaseAll(ctx)
+	check := matching.nullCheck
+	defer check.rightRows.memory.ReleaseAll(ctx)
+	defer check.rightRowsWithNull.memory.ReleaseAll(ctx)
 	err := matching.right.produceRows(ctx, row, func() error {
 		_, err := unmatched.addCount(ctx, matching.keys, row, 1)
-		return err
+		return cmp.Or(err, check.addRightRow(ctx, row))
 	})
 	if err != nil {
 		return err
 	}
 	return matching.left.produceRows(ctx, row, func() error {
+		if err := check.checkLeftRow(ctx, row); err != nil {
+			return err
+		}
 		if count, err := unmatched.addCount(ctx, matching.keys, row, -1); count > 0 != matching.keepsMatches || err != nil {
 			return err
 		}

@@ -248,3 +248,25 @@ func bindLiteral(ctx *sql.Context, literal *ast.SQLVal) (sql.Expression, error) 
 	}
 	return expression.NewLiteral(roundDecimal(number, scale, apd.RoundDown), makeDecimalType(digitCount, scale)), nil
 }
+
+// IsDeclaredNullable reports true only if MySQL gives root a type that allows NULL.
+func IsDeclaredNullable(ctx *sql.Context, root sql.Expression, isLeafNullable func(sql.Expression) bool) bool {
+	isNullable := func(child sql.Expression) bool { return IsDeclaredNullable(ctx, child, isLeafNullable) }
+	children := root.Children()
+	switch bound, isCall := root.(*call); {
+	case len(children) == 0:
+		return isLeafNullable(root)
+	case isCall && (bound.name == "coalesce" || bound.name == "ifnull"):
+		return !slices.ContainsFunc(children, func(child sql.Expression) bool { return !isNullable(child) })
+	case isCall && bound.result.keepsScale:
+		for index, child := range children {
+			if bound.classes[index] == classAny && isNullable(child) {
+				return true
+			}
+		}
+		return false
+	case isCall && bound.function.isLazy && bound.function != implicitConversion:
+		return false
+	}
+	return root.IsNullable(ctx) && slices.ContainsFunc(children, isNullable)
+}

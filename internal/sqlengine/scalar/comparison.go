@@ -71,6 +71,9 @@ func (binder binder) bindComparison(operator string, arguments ...sql.Expression
 	}
 	bound := newComparison(operator, operands, rules...)
 	bound.mixedConstants = listMixedConstants(operands)
+	if operator == "in" && bound.isConstantList && rules[0].domain == kindTime && !operands[0].isColumn && hasOtherTimeFormat(operands) {
+		return nil, newTimeListError(operands[0])
+	}
 	for index := range rules {
 		rules[index].comparesBits = operator == "in" && !bound.isConstantList
 	}
@@ -82,8 +85,8 @@ func checkListKinds(operands []operand) error {
 	hasKind := func(group kind) bool {
 		return slices.ContainsFunc(operands, func(described operand) bool { return described.kind == group })
 	}
-	if operands[0].kind == kindTime && hasKind(kindNull) && hasKind(kindText) {
-		return sqlerror.NewNotSupported("comparing the TIME %s with both NULL and strings; omit the NULL", operands[0].source)
+	if operands[0].kind == kindTime && len(operands) > 2 && hasKind(kindNull) && hasOtherTimeFormat(operands) {
+		return newTimeListError(operands[0])
 	}
 	if operands[0].kind.isInteger() && operands[0].isColumn && operands[0].digitCount >= 19 && len(operands) > 2 &&
 		hasKind(kindText) && slices.ContainsFunc(operands[1:], func(described operand) bool { return described.kind.isInteger() }) && hasKind(kindNull) {
@@ -110,6 +113,9 @@ func (binder binder) bindBetween(arguments []sql.Expression) (sql.Expression, er
 	if err := cmp.Or(checkListKinds(operands), checkRepetition(value.source, 2),
 		binder.checkPair("between", value.kind, lower.kind), binder.checkPair("between", value.kind, upper.kind)); err != nil {
 		return nil, err
+	}
+	if slices.ContainsFunc(operands, operand.isMixedExtremum) && containsKind(operands, kind.isNumber) {
+		return nil, sqlerror.NewNotSupported("BETWEEN with a number and a GREATEST or LEAST of several types; CAST the operands to one type")
 	}
 	lower.isColumn, upper.isColumn = false, false
 	lowerDomain, upperDomain := chooseDomain(&value, &lower), chooseDomain(&value, &upper)
@@ -251,6 +257,9 @@ func (bound *comparison) convertConstants(ctx *sql.Context) error {
 		if value := rule.convertOperand(state, state.evaluateUnrounded(element, nil), element); value != nil {
 			bound.constants = append(bound.constants, value)
 		}
+	}
+	if bound.operator == "in" && rule.domain == kindTime && len(bound.constants) < len(bound.rules) && hasOtherTimeFormat(bound.operands) {
+		state.setError(newTimeListError(bound.operands[0]))
 	}
 	if len(bound.constants) >= minSortedElementCount {
 		slices.SortFunc(bound.constants, func(left, right any) int { return rule.compareValues(state, left, right) })

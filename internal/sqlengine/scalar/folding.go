@@ -40,3 +40,18 @@ func (bound *comparison) checkFoldedConstant(state *evaluation, row sql.Row) {
 		state.rejectValue("comparing the value %s of %s with %s; write a DECIMAL constant with at most %d fractional digits", stored.Text('f'), column.source, compared, column.scale)
 	}
 }
+
+// ExceedsType reports whether source is a constant outside the range of a DECIMAL or integer type.
+func ExceedsType(ctx *sql.Context, source sql.Expression, valueType sql.Type) bool {
+	from, to := describeOperand(ctx, source), describeType(valueType)
+	number, _ := evaluateConstant(ctx, &from, classDecimal).(*apd.Decimal)
+	if number == nil || !to.kind.isExact() {
+		return false
+	}
+	_, isInRange := fitDecimal(number, to.digitCount, to.scale)
+	if to.kind == kindDecimal || !isInRange {
+		return !isInRange
+	}
+	_, conversion, err := valueType.Convert(ctx, number)
+	return conversion != sql.InRange || err != nil
+}

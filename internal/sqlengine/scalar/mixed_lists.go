@@ -123,3 +123,14 @@ func (binder binder) bindElementComparison(isOrdering bool, operator string, lef
 	}
 	return NewAgreement(binder.ctx, asText, asTime, sqlerror.NewNotSupported("%s in a row, whose result differs as text and as TIME; CAST the string to TIME", first.source)), nil
 }
+
+// hasOtherTimeFormat reports whether an element of a list may equal the TIME on its left, but not as text.
+func hasOtherTimeFormat(operands []operand) bool {
+	return slices.ContainsFunc(operands[1:], func(element operand) bool {
+		return element.kind != kindNull && (element.kind != kindTime || element.scale != operands[0].scale)
+	})
+}
+
+func newTimeListError(left operand) error {
+	return sqlerror.NewNotSupported("IN or BETWEEN that MySQL would apply to the text of the TIME %s; omit any NULL, and CAST all operands to one type", left.source)
+}

@@ -243,6 +243,10 @@ func parseTime(text string) (types.Timespan, parseStatus) {
 func (state *evaluation) readTemporalText(value any, from *operand, class parameterClass) string {
 	document, isDocument := value.(sql.JSONWrapper)
 	if !isDocument {
+		if from.choiceKinds&selectValue[uint32](class == classTime, numberKinds|1<<kindDate, numberKinds|1<<kindTime) != 0 {
+			// MySQL converts the chosen operand, and not its text.
+			state.rejectValue("%s, whose operands have several types, as a date or a time; CAST them to one type", from.source)
+		}
 		return state.convertToText(value, from)
 	}
 	switch element := state.readScalarElement(document, from).(type) {
@@ -263,6 +267,10 @@ func (state *evaluation) readDatetime(value any, from *operand) (instant time.Ti
 	case time.Time:
 		return typed.UTC(), from.kind != kindDate, parseValid
 	case types.Timespan:
+		if _, isSubquery := from.source.(interface{ GetColumnIDs() sql.ColSet }); isSubquery {
+			// MySQL parses its text as a date.
+			state.rejectValue("the TIME of %s as a date; CAST it to DATETIME inside the subquery", from.source)
+		}
 		return truncateToDate(state.ctx.QueryTime().UTC()).Add(typed.AsTimeDuration()), true, parseValid
 	}
 	if from.kind.isNumber() {
