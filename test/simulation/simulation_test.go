@@ -34,6 +34,8 @@ func TestMain(m *testing.M) {
 	// The catalog logs through the default logger.
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	debug.SetGCPercent(300)
+	// Pooled objects keep finished runs alive for one more collection, so the heap would grow geometrically.
+	debug.SetMemoryLimit(1<<30 + int64(runtime.GOMAXPROCS(0))*(384<<20))
 	debug.SetTraceback("all")
 	os.Exit(m.Run())
 }
