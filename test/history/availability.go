@@ -63,7 +63,8 @@ func (recorder *Recorder) ProbeAvailability(probeCount int) *AvailabilityMonitor
 
 func (monitor *AvailabilityMonitor) runProbe(gatewayIndex int, rowID int64) {
 	recorder, lastSuccessTime := monitor.recorder, time.Now()
-	gateway := Gateways{Addresses: recorder.config.Addresses[gatewayIndex : gatewayIndex+1], Password: recorder.config.Password}
+	gateway := recorder.config.Gateways
+	gateway.Addresses = gateway.Addresses[gatewayIndex : gatewayIndex+1]
 	_ = gateway.RunUntilSuccess(recorder.clientContext, func(session *Session) error {
 		for sleep(recorder.clientContext, probeWriteInterval) == nil {
 			ctx, cancel := context.WithTimeout(context.Background(), probeWriteTimeout)

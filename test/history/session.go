@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -136,11 +137,14 @@ func (session *Session) QueryLines(ctx context.Context, query string, arguments 
 // Gateways holds what a client needs to connect.
 type Gateways struct {
 	Addresses []string
-	Password  string
+	// User is root if empty.
+	User, Password string
 }
 
 func (gateways Gateways) openRandomSession(ctx context.Context, isPrepared bool) (*Session, error) {
-	return OpenSession(ctx, gateways.Addresses[rand.N(len(gateways.Addresses))], gateways.Password, isPrepared)
+	config := MakeSessionConfig(gateways.Addresses[rand.N(len(gateways.Addresses))], gateways.Password, isPrepared)
+	config.User = cmp.Or(gateways.User, config.User)
+	return OpenConfiguredSession(ctx, config)
 }
 
 // RunUntilSuccess calls task with a new session on a random gateway until it succeeds or ctx ends.

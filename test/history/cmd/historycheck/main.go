@@ -34,6 +34,7 @@ var (
 	expectedIndexes = flag.Int("expected-indexes", 0, "fail unless at least this many indexes are public at the end")
 	maxRowID        = flag.Int64("max-id", 0, "use only the rows with at most this id and skip the replica check, so that other clients may write the rest; 0 uses all rows")
 	probeCount      = flag.Int("probes", 0, "number of rows per gateway to write every 100 ms, for a report of throughput and outages every second")
+	user            = flag.String("user", node.RootUser, "SQL account, which must have the password of root")
 	outputPath      = flag.String("output", "", "file in which to save the history")
 	inputPath       = flag.String("input", "", "check this saved history instead of a cluster")
 )
@@ -141,6 +142,7 @@ func printAvailability(ctx context.Context, monitor *history.AvailabilityMonitor
 }
 
 func findGateways(ctx context.Context, cluster *history.Cluster) (gateways history.Gateways, err error) {
+	gateways.User = *user
 	if gateways.Password, err = node.ReadRootPassword(*certsDirectory); err != nil {
 		return gateways, err
 	}
