@@ -21,6 +21,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/lib/pq"
+
 	"rangefill/internal/tools/bench"
 	"rangefill/internal/tools/workload"
 )
@@ -30,7 +32,7 @@ var (
 	postgresqlPath   = flag.String("postgresql", "", "directory with postgres, initdb and psql (default: from PATH, or installed into .tools by micromamba)")
 	rowCount         = flag.Uint64("rows", 100_000_000, "number of rows")
 	keyKind          = flag.String("keys", string(workload.IntegerKeys), "integer, text or uuid, as in `rangefill bench`")
-	collation        = flag.String("collation", "shop.ai_ci", `PostgreSQL's collation of text keys: shop.ai_ci, which ignores accents and case as rangefill's default does, or another such as "C"`)
+	collationList    = flag.String("collations", "ai_ci", "PostgreSQL's collations of text keys, each with its own builds: ai_ci, an ICU collation that ignores accents and case as rangefill's default does, or others such as C")
 	runCount         = flag.Int("runs", 3, "builds per system and scenario")
 	scenarioList     = flag.String("scenarios", "calm,live", "calm compares with CREATE INDEX, and live with CREATE INDEX CONCURRENTLY")
 	writeRate        = flag.Float64("write-rate", 5000, "writes per second in live")
@@ -72,25 +74,42 @@ func compareSystems(ctx context.Context) (err error) {
 	fmt.Println("| Scenario | System | Seconds | Rows/s | CPU ns/row | Read p99 ms (baseline) | Write p99 ms (baseline) | Served |\n|---|---|---|---|---|---|---|---|")
 	var conclusions []string
 	for _, scenario := range scenarios {
-		var peerSeconds, ownSeconds []float64
+		var ownSeconds []float64
+		peerSeconds := map[string][]float64{}
 		for range *runCount {
-			peer, err := server.measureBuild(ctx, dataset, scenario == "live")
-			if err != nil {
-				return err
+			for _, collation := range listCollations() {
+				peer, err := server.measureBuild(ctx, dataset, collation, scenario == "live")
+				if err != nil {
+					return err
+				}
+				printRow(scenario, "PostgreSQL"+collation, peer)
+				peerSeconds[collation] = append(peerSeconds[collation], peer.BuildSeconds)
 			}
-			printRow(scenario, "PostgreSQL", peer)
 			own, err := measureRangefill(ctx, scenario)
 			if err != nil {
 				return err
 			}
 			printRow(scenario, "rangefill", own)
-			peerSeconds, ownSeconds = append(peerSeconds, peer.BuildSeconds), append(ownSeconds, own.BuildSeconds)
+			ownSeconds = append(ownSeconds, own.BuildSeconds)
 		}
-		conclusions = append(conclusions, fmt.Sprintf("%s: rangefill builds at %.1fx PostgreSQL's rate by the medians, and at %.1fx with its slowest run against PostgreSQL's fastest",
-			scenario, getMedian(peerSeconds)/getMedian(ownSeconds), slices.Min(peerSeconds)/slices.Max(ownSeconds)))
+		for _, collation := range listCollations() {
+			conclusions = append(conclusions, fmt.Sprintf("%s: rangefill builds at %.1fx the rate of PostgreSQL%s by the medians, and at %.1fx with its slowest run against PostgreSQL's fastest",
+				scenario, getMedian(peerSeconds[collation])/getMedian(ownSeconds), collation, slices.Min(peerSeconds[collation])/slices.Max(ownSeconds)))
+		}
 	}
 	fmt.Printf("\n%s\n", strings.Join(conclusions, "\n"))
 	return nil
+}
+
+// listCollations returns the COLLATE clauses of customer_id, each after a space. The first is that of the column.
+func listCollations() (clauses []string) {
+	if workload.KeyKind(*keyKind) == workload.IntegerKeys {
+		return []string{""}
+	}
+	for name := range strings.SplitSeq(*collationList, ",") {
+		clauses = append(clauses, " COLLATE "+pq.QuoteIdentifier(name))
+	}
+	return clauses
 }
 
 func measureRangefill(ctx context.Context, scenario string) (report bench.Report, err error) {

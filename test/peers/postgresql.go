@@ -95,7 +95,7 @@ func (server *postgreSQL) startAndLoad(ctx context.Context, dataset workload.Dat
 	log.Printf("loading %d rows into PostgreSQL", dataset.RowCount)
 	idType, customerType := "bigint", "bigint"
 	if dataset.Keys != workload.IntegerKeys {
-		customerType = "varchar(64) COLLATE " + *collation
+		customerType = "varchar(64)" + listCollations()[0]
 	}
 	if dataset.Keys == workload.UUIDKeys {
 		// The index that is timed does not contain id, so its collation affects only the load.
@@ -104,7 +104,7 @@ func (server *postgreSQL) startAndLoad(ctx context.Context, dataset workload.Dat
 	// FREEZE, which spares the build all visibility checks, requires one transaction.
 	load := server.makeCommand(ctx, "psql", "--host", server.directory, "--username=peer", "--dbname=postgres", "--no-psqlrc", "--single-transaction", "--set=ON_ERROR_STOP=1",
 		"--command", "CREATE SCHEMA shop",
-		"--command", "CREATE COLLATION shop.ai_ci (provider = icu, locale = 'und-u-ks-level1', deterministic = false)",
+		"--command", "CREATE COLLATION ai_ci (provider = icu, locale = 'und-u-ks-level1', deterministic = false)",
 		"--command", fmt.Sprintf(`CREATE TABLE shop.orders (id %s NOT NULL, customer_id %s NOT NULL, created_at timestamp NOT NULL,
 			status int NOT NULL, amount_cents bigint NOT NULL) WITH (parallel_workers = %d)`, idType, customerType, runtime.NumCPU()),
 		"--command", "COPY shop.orders FROM STDIN (FORMAT binary, FREEZE)")
@@ -223,7 +223,7 @@ func (server *postgreSQL) measureCPUSeconds() float64 {
 }
 
 // measureBuild fills the fields of the report that printRow uses, and leaves the server idle.
-func (server *postgreSQL) measureBuild(ctx context.Context, dataset workload.Dataset, isLive bool) (report bench.Report, err error) {
+func (server *postgreSQL) measureBuild(ctx context.Context, dataset workload.Dataset, collation string, isLive bool) (report bench.Report, err error) {
 	option := ""
 	var samples workload.SampleLog
 	traffic, groupContext := errgroup.WithContext(ctx)
@@ -244,7 +244,7 @@ func (server *postgreSQL) measureBuild(ctx context.Context, dataset workload.Dat
 		}
 	}
 	initialCPUSeconds, start := server.measureCPUSeconds(), time.Now()
-	if err := server.executeStatements(ctx, "CREATE INDEX "+option+" idx_customer ON shop.orders (customer_id, created_at)"); err != nil {
+	if err := server.executeStatements(ctx, "CREATE INDEX "+option+" idx_customer ON shop.orders (customer_id"+collation+", created_at)"); err != nil {
 		return report, err
 	}
 	end := time.Now()
