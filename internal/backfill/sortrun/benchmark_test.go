@@ -19,7 +19,7 @@ const tableRowCount = 100_000_000
 var keyShapes = []string{"integer", "text", "uuid"}
 
 func appendUUID(key []byte, high, low uint64) []byte {
-	return fmt.Appendf(key, "%08x-%04x-%04x-%04x-%012x\x00", high>>32, high>>16&0xffff, high&0xffff, low>>48, low&(1<<48-1))
+	return append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, high), low), 1)
 }
 
 // makeOrders returns entries on (customer, created_at) for consecutive orders of Zipf-distributed customers.

@@ -37,7 +37,7 @@ func resizeValues(values *[]uint64, count int) []uint64 {
 func (codec *columnCodec) encodeColumn(destination []byte, vector *Vector) []byte {
 	data, width, isUniform := vector.GetUniform()
 	if !isUniform {
-		if slices.ContainsFunc(vector.ends, func(end uint32) bool { return end >= nullFlag }) {
+		if vector.HasNull() {
 			return codec.encodeNullable(destination, vector)
 		}
 		return codec.encodePrefixed(destination, vector)

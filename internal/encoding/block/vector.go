@@ -61,9 +61,20 @@ func (vector *Vector) At(index int) []byte {
 	return vector.data[start:end:end]
 }
 
-// GetUniform returns the concatenated values if none is NULL and all have the same length.
+// GetUniform returns the concatenated values, and whether none is NULL and all have the same length.
 func (vector *Vector) GetUniform() (data []byte, width int, isUniform bool) {
 	return vector.data, vector.width, len(vector.ends) == 0
+}
+
+// HasNull reports whether any value is NULL.
+func (vector *Vector) HasNull() bool {
+	return slices.ContainsFunc(vector.ends, func(end uint32) bool { return end >= nullFlag })
+}
+
+// CopyLengths replaces the values with ones of the same lengths as those of source, and returns their uninitialized bytes.
+func (vector *Vector) CopyLengths(source *Vector) []byte {
+	vector.data, vector.ends, vector.count, vector.width = vector.data[:0], append(vector.ends[:0], source.ends...), source.count, source.width
+	return vector.extendData(len(source.data))
 }
 
 // Append copies value to the end of the vector.

@@ -1,6 +1,7 @@
 package rowcodec
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -62,6 +63,9 @@ func negateInteger(digits []byte) {
 }
 
 func invertBytes(data []byte) {
+	for ; len(data) >= 8; data = data[8:] {
+		binary.LittleEndian.PutUint64(data, ^binary.LittleEndian.Uint64(data))
+	}
 	for index := range data {
 		data[index] = ^data[index]
 	}

@@ -5,7 +5,7 @@
 // id and the encoded primary key. An index entry has no value; its key is the index's keyspace id,
 // the encoded key parts, the encoded primary key, and a tuple with the original of every part whose
 // encoding is a collation weight string. An original is NULL if the weights give it, as they do for
-// lowercase ASCII.
+// lowercase ASCII, and empty for uppercase ASCII.
 //
 // Invariants:
 //   - Integer, float, enum and time fields are FixedFieldBytes long, and ordered like their values.

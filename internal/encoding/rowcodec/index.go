@@ -1,6 +1,7 @@
 package rowcodec
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -178,8 +179,10 @@ func (encoder *IndexEncoder) decodeParts(partFields [][]byte, entry []byte) ([][
 			if len(originals) == 0 {
 				return nil, errTruncatedKey
 			}
-			if originals[0] != nil {
+			if len(originals[0]) > 0 {
 				partFields[partIndex] = originals[0]
+			} else if originals[0] != nil {
+				partFields[partIndex] = bytes.ToUpper(partFields[partIndex])
 			}
 			originals = originals[1:]
 		}

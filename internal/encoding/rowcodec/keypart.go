@@ -129,10 +129,15 @@ func (part *KeyPart) GetField(fields [][]byte) ([]byte, error) {
 	return fields[part.Descriptor.ColumnIndex], nil
 }
 
-// getOriginal returns what an entry stores besides the weights of field: nil if they suffice.
+// getOriginal returns what an entry stores besides the weights of field: nil if they decode to it,
+// and an empty field if it is their decoding in uppercase.
 func (part *KeyPart) getOriginal(field []byte) []byte {
-	if field = part.truncateField(field); part.weights.isDecodable(field) {
+	field = part.truncateField(field)
+	switch flags := part.weights.findFlags(field); {
+	case flags&flagNotCanonical == 0:
 		return nil
+	case flags&flagNotUppercase == 0 && part.weights.version1 == nil:
+		return field[:0]
 	}
 	return field
 }
@@ -156,7 +161,8 @@ func (part *KeyPart) appendField(destination, field []byte) (_ []byte, isDecodab
 		case part.Column.width != 0:
 			destination = append(destination, field...)
 		case part.uuids != nil:
-			if destination, isDecodable = appendLowercaseUUID(destination, field); !isDecodable {
+			var isUUID bool
+			if destination, isUUID = part.uuids.appendUUID(destination, field); !isUUID {
 				withWeights, _ := part.appendWeights(destination, field)
 				destination = part.uuids.convertWeights(withWeights, len(destination))
 			}

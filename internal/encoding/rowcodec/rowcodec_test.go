@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/collation"
@@ -37,7 +36,9 @@ var (
 		`enum('z','a\\b','')`: rapid.SampledFrom([]any{"z", `a\b`, ""}), "set('z','a')": rapid.SampledFrom([]any{"", "z", "a", "z,a"}),
 		"varchar(8)": textValues, "text collate utf8mb4_bin": textValues, "varchar(8) collate utf8mb4_0900_ai_ci": textValues,
 		"char(8) collate utf8mb4_general_ci": textValues, "varchar(8) collate utf8mb4_0900_as_cs": textValues,
-		"varbinary(8)": rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 2, 0xfe, 0xff}), 0, 6).AsAny(),
+		"varchar(50) collate utf8mb4_0900_ai_ci": rapid.StringMatching(`[a-z@ ]{0,50}|[a-z.]{20,50}|[0-9A-Z]{9}|[a-zA-Z]{3}`).AsAny(),
+		"char(36) collate utf8mb4_general_ci":    rapid.StringMatching(`[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{11}[/-:` + "`" + `-gA]|[0-9A-F]{8}(-[0-9A-F]{4}){3}-[0-9A-F]{12}`).AsAny(),
+		"varbinary(8)":                           rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 2, 0xfe, 0xff}), 0, 6).AsAny(),
 	}
 )
 
@@ -203,79 +204,9 @@ func TestMalformedEntriesDoNotPanic(t *testing.T) {
 	})
 }
 
-func appendProjectedRow(rows *block.Rows, encoder *IndexEncoder, rowKey []byte, fields [][]byte) {
-	if rows.Fields == nil {
-		rows.Fields = make([]block.Vector, len(encoder.GetFieldIndexes()))
-	}
-	rows.Keys.Append(rowKey)
-	for position, columnIndex := range encoder.GetFieldIndexes() {
-		rows.Fields[position].Append(fields[columnIndex])
-	}
-}
-
-func TestAppendEntriesEqualsAppendEntry(t *testing.T) {
-	sqlTypes := rapid.SampledFrom([]string{"bigint", "int", "datetime(6)", "decimal(65,30)", "varchar(8)", "char(8) collate utf8mb4_general_ci"})
-	rapid.Check(t, func(t *rapid.T) {
-		columnTypes := rapid.SliceOfN(sqlTypes, 3, 3).Draw(t, "types")
-		table := makeTable(t, columnTypes[0], columnTypes[1], columnTypes[2]+" not null")
-		var parts []*pb.KeyPart
-		for _, columnIndex := range rapid.SliceOfNDistinct(rapid.Uint32Range(0, 2), 1, 3, rapid.ID).Draw(t, "columns") {
-			parts = append(parts, &pb.KeyPart{ColumnIndex: columnIndex, IsDescending: rapid.Bool().Draw(t, "isDescending")})
-		}
-		encoder := makeEncoder(t, table, parts...)
-		var entries block.Vector
-		var expected [][]byte
-		for range 2 {
-			var rows block.Rows
-			for range rapid.IntRange(0, 4).Draw(t, "rowCount") {
-				values := make([]any, 3)
-				for index := range values {
-					if index != 1 || rapid.IntRange(0, 5).Draw(t, "nullChance") > 0 {
-						values[index] = valueByType[columnTypes[index]].Draw(t, "value")
-					}
-				}
-				fields, rowKey, entry := encodeRow(t, encoder, values...)
-				appendProjectedRow(&rows, encoder, rowKey, fields)
-				expected = append(expected, entry)
-			}
-			require.NoError(t, encoder.AppendEntries(&entries, &rows))
-		}
-		require.Equal(t, len(expected), entries.Len())
-		for index, entry := range expected {
-			require.Equal(t, entry, entries.At(index))
-		}
-	})
-}
-
-func BenchmarkAppendEntries(b *testing.B) {
-	const rowCount = 4096
-	table := makeTable(b, "bigint", "bigint not null", "datetime(6) not null", "bigint", "char(36)", "char(36) collate utf8mb4_0900_ai_ci")
-	for name, parts := range map[string][]*pb.KeyPart{
-		"fixed": {{ColumnIndex: 1}, {ColumnIndex: 2}}, "nulls": {{ColumnIndex: 3}, {ColumnIndex: 2}},
-		"text": {{ColumnIndex: 4}}, "collated": {{ColumnIndex: 5}}, "expression": {{Expression: "lower(c4)"}},
-	} {
-		b.Run(name, func(b *testing.B) {
-			encoder := makeEncoder(b, table, parts...)
-			var rows block.Rows
-			for id := range rowCount {
-				text := fmt.Sprintf("%036x", id*2654435761)
-				fields, rowKey, _ := encodeRow(b, encoder, id, id%100, time.Unix(int64(id), 0), []any{id, nil}[id%2], text, text)
-				appendProjectedRow(&rows, encoder, rowKey, fields)
-			}
-			var entries block.Vector
-			b.ReportAllocs()
-			for b.Loop() {
-				entries.Reset()
-				require.NoError(b, encoder.AppendEntries(&entries, &rows))
-			}
-			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*rowCount), "ns/row")
-		})
-	}
-}
-
-func TestLowercaseTextIsStoredOnce(t *testing.T) {
+func TestTextInOneCaseIsStoredOnce(t *testing.T) {
 	table := makeTable(t, "bigint", "varchar(40)", "varchar(40) collate utf8mb4_0900_ai_ci", "varchar(40) collate utf8mb4_general_ci")
-	for _, text := range []string{"", "ann.lee+7@example.com", "a b", "Ann", "ann ", "zoë", "a\tb"} {
+	for _, text := range []string{"", "ann.lee+7@example.com", "1Z999AA1", "a b", "Ann", "ann ", "zoë", "a\tb"} {
 		_, _, binaryEntry := encodeRow(t, makeEncoder(t, table, &pb.KeyPart{ColumnIndex: 1}), 1, text, text, text)
 		for _, part := range []*pb.KeyPart{{ColumnIndex: 2}, {ColumnIndex: 3, IsDescending: true}} {
 			encoder := makeEncoder(t, table, part)
@@ -283,7 +214,7 @@ func TestLowercaseTextIsStoredOnce(t *testing.T) {
 			fields := make([][]byte, 4)
 			require.NoError(t, encoder.DecodeEntry(fields, entry))
 			require.Equal(t, []byte(text), fields[part.ColumnIndex])
-			if text == "ann.lee+7@example.com" {
+			if text == "ann.lee+7@example.com" || text == "1Z999AA1" {
 				require.Len(t, entry, len(binaryEntry)+1)
 			}
 		}

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
-	"strings"
 )
 
 // A key part on a text column of uuidLength characters is encoded as the greatest UUID that is not above
@@ -30,6 +29,8 @@ type uuidEncoder struct {
 	// digitSymbols ascend.
 	digitSymbols, dashSymbol []byte
 	terminator               byte
+	// caseBits converts letters to lowercase if the collation ignores their case.
+	caseBits uint64
 }
 
 // newUUIDEncoder returns nil if the collation does not order the hexadecimal digits by their values.
@@ -40,36 +41,43 @@ func newUUIDEncoder(weights *weightEncoder) *uuidEncoder {
 			return nil
 		}
 	}
-	if !weights.isDecodable([]byte("-" + hexDigits)) {
+	if weights.findFlags([]byte("-"+hexDigits))&flagNotCanonical != 0 {
 		return nil
 	}
-	return &uuidEncoder{dashSymbol: symbols[:1], digitSymbols: symbols[1:], terminator: weights.terminator}
+	encoder := &uuidEncoder{dashSymbol: symbols[:1], digitSymbols: symbols[1:], terminator: weights.terminator}
+	if weights.collation.CompareTexts("abcdef", "ABCDEF") == 0 {
+		encoder.caseBits = ('a' - 'A') * everyByte
+	}
+	return encoder
 }
 
-// digitValues maps a lowercase hexadecimal digit to its value, and any other byte to -1.
-var digitValues = func() (values [256]int8) {
-	for character := range values {
-		values[character] = int8(strings.IndexByte(hexDigits, byte(character)))
+// parseUUIDs is the short path for concatenated texts of uuidLength bytes. It reports whether all are UUIDs, and output holds their encodings.
+func (encoder *uuidEncoder) parseUUIDs(output, texts []byte) bool {
+	valid, caseBits := uint64(highBits), encoder.caseBits
+	for ; len(texts) >= uuidLength && len(output) >= uuidEncodingBytes; texts, output = texts[uuidLength:], output[uuidEncodingBytes:] {
+		if texts[8] != '-' || texts[13] != '-' || texts[18] != '-' || texts[23] != '-' {
+			return false
+		}
+		parseGroups := func(outputOffset int, word uint64) {
+			binary.BigEndian.PutUint32(output[outputOffset:], parseHexDigits(word))
+			valid &= markHexDigits(word, caseBits)
+		}
+		parseGroups(0, binary.BigEndian.Uint64(texts))
+		parseGroups(4, uint64(binary.BigEndian.Uint32(texts[9:]))<<32|uint64(binary.BigEndian.Uint32(texts[14:])))
+		parseGroups(8, uint64(binary.BigEndian.Uint32(texts[19:]))<<32|uint64(binary.BigEndian.Uint32(texts[24:])))
+		parseGroups(12, binary.BigEndian.Uint64(texts[28:]))
+		output[16] = markerUUID
 	}
-	return values
-}()
+	return valid == highBits
+}
 
-// appendLowercaseUUID is the short path for text that needs no weights. It reports false for other text.
-func appendLowercaseUUID(destination, text []byte) ([]byte, bool) {
-	if len(text) != uuidLength || text[8] != '-' || text[13] != '-' || text[18] != '-' || text[23] != '-' {
+// appendUUID reports false, and appends nothing, unless parseUUIDs accepts text.
+func (encoder *uuidEncoder) appendUUID(destination, text []byte) ([]byte, bool) {
+	extended := slices.Grow(destination, uuidEncodingBytes)[:len(destination)+uuidEncodingBytes]
+	if len(text) != uuidLength || !encoder.parseUUIDs(extended[len(destination):], text) {
 		return destination, false
 	}
-	encoding, union := [uuidEncodingBytes]byte{16: markerUUID}, 0
-	for index, offset := range &[...]int{0, 4, 9, 14, 19, 24, 28, 32} {
-		digits := text[offset : offset+4 : offset+4]
-		value := int(digitValues[digits[0]])<<12 | int(digitValues[digits[1]])<<8 | int(digitValues[digits[2]])<<4 | int(digitValues[digits[3]])
-		binary.BigEndian.PutUint16(encoding[2*index:], uint16(value))
-		union |= value
-	}
-	if union < 0 {
-		return destination, false
-	}
-	return append(destination, encoding[:]...), true
+	return extended, true
 }
 
 // convertWeights replaces the weights at the end of destination, from start on, with their encoding.

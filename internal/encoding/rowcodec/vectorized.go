@@ -1,13 +1,28 @@
 package rowcodec
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/keys"
 )
+
+// columnEncoder computes the entries of a block of rows one key part at a time.
+type columnEncoder struct {
+	index  *IndexEncoder
+	rows   *block.Rows
+	joined block.Concatenation
+	// The first usedCount of vectors hold encoded columns.
+	vectors   []*block.Vector
+	usedCount int
+	encoding  []byte
+}
+
+var columnEncoders = sync.Pool{New: func() any { return new(columnEncoder) }}
 
 // AppendEntries appends the entry of each row, in row order. rows.Fields[i] holds column
 // GetFieldIndexes()[i]. Only expression parts allocate per row. Errors are those of AppendEntry.
@@ -18,126 +33,160 @@ func (encoder *IndexEncoder) AppendEntries(entries *block.Vector, rows *block.Ro
 	if len(rows.Fields) != len(encoder.fieldIndexes) {
 		return fmt.Errorf("index %s: field_count=%d, expected %d", encoder.Descriptor.Name, len(rows.Fields), len(encoder.fieldIndexes))
 	}
-	if encoder.appendUniformEntries(entries, rows) {
+	columns := columnEncoders.Get().(*columnEncoder)
+	defer columnEncoders.Put(columns)
+	columns.index, columns.rows, columns.usedCount = encoder, rows, 0
+	if !slices.ContainsFunc(encoder.Parts, (*KeyPart).IsExpression) && columns.appendEntries(entries) {
 		return nil
 	}
 	fields := make([][]byte, len(encoder.table.Columns))
-	entry := make([]byte, 0, 256)
 	for row := range rows.Len() {
 		for position, columnIndex := range encoder.fieldIndexes {
 			fields[columnIndex] = rows.Fields[position].At(row)
 		}
 		var err error
-		if entry, err = encoder.AppendEntry(entry[:0], rows.Keys.At(row), fields); err != nil {
+		if columns.encoding, err = encoder.AppendEntry(columns.encoding[:0], rows.Keys.At(row), fields); err != nil {
 			return err
 		}
-		entries.Append(entry)
+		entries.Append(columns.encoding)
 	}
 	return nil
 }
 
-// appendUniformEntries fills the entries column by column. It applies, and reports true, if all
-// row keys have one length and every part is a fixed-width column.
-func (encoder *IndexEncoder) appendUniformEntries(entries *block.Vector, rows *block.Rows) bool {
-	rowKeys, rowKeyWidth, isUniform := rows.Keys.GetUniform()
-	if !isUniform || slices.ContainsFunc(encoder.entryParts, func(part *KeyPart) bool { return part.weights != nil }) {
-		return false
-	}
-	var sourceBuffer [8]*block.Vector
-	sources, entryWidth := sourceBuffer[:0], rowKeyWidth
-	for _, part := range encoder.Parts {
-		if part.expression != nil || part.Column.width == 0 {
+// appendEntries appends nothing and reports false if AppendEntry fails for some row.
+func (columns *columnEncoder) appendEntries(entries *block.Vector) bool {
+	index, joined := columns.index, &columns.joined
+	defer joined.Reset()
+	columns.encoding = keys.AppendPrefix(columns.encoding[:0], index.Descriptor.KeyspaceId)
+	joined.AddConstant(columns.encoding...)
+	for _, part := range index.Parts {
+		if !columns.addPart(part, columns.getFields(part)) {
 			return false
 		}
-		position, _ := slices.BinarySearch(encoder.fieldIndexes, part.Descriptor.ColumnIndex)
-		source := &rows.Fields[position]
-		if !part.hasValidFields(source) {
-			return false
-		}
-		sources, entryWidth = append(sources, source), entryWidth+part.Column.width
-		if part.Column.Descriptor.IsNullable {
-			entryWidth++
+	}
+	joined.AddVector(&columns.rows.Keys, keys.PrefixLength)
+	for _, part := range index.entryParts {
+		if part.weights != nil {
+			columns.addOriginals(part, columns.getFields(part))
 		}
 	}
-	if entryWidth > keys.MaxKeyBytes {
-		return false
-	}
+	return joined.AppendValues(entries, columns.rows.Len(), keys.MaxKeyBytes)
+}
 
-	output := entries.ExtendUniform(rows.Len(), entryWidth)
-	for offset := 0; offset < len(output); offset += entryWidth {
-		binary.BigEndian.PutUint32(output[offset:], encoder.Descriptor.KeyspaceId)
+func (columns *columnEncoder) getFields(part *KeyPart) *block.Vector {
+	position, _ := slices.BinarySearch(columns.index.fieldIndexes, part.Descriptor.ColumnIndex)
+	return &columns.rows.Fields[position]
+}
+
+func (columns *columnEncoder) takeVector() *block.Vector {
+	if columns.usedCount++; columns.usedCount > len(columns.vectors) {
+		columns.vectors = append(columns.vectors, new(block.Vector))
 	}
-	partOffset := keys.PrefixLength
-	for partIndex, part := range encoder.Parts {
-		source, width, isUniform := sources[partIndex].GetUniform()
-		if !isUniform {
-			part.copyFields(output[partOffset:], entryWidth, sources[partIndex])
-			if partOffset += part.Column.width; part.Column.Descriptor.IsNullable {
-				partOffset++
-			}
-			continue
-		}
+	columns.vectors[columns.usedCount-1].Reset()
+	return columns.vectors[columns.usedCount-1]
+}
+
+func (columns *columnEncoder) addPart(part *KeyPart, fields *block.Vector) (isValid bool) {
+	joined := &columns.joined
+	if values := columns.convertColumn(part, fields); values != nil {
 		if part.Column.Descriptor.IsNullable {
-			for offset := partOffset; offset < len(output); offset += entryWidth {
-				output[offset] = valueMarker ^ part.getMask()
-			}
-			partOffset++
+			joined.AddConstant(valueMarker ^ part.getMask())
 		}
-		copyStrided(output[partOffset:], entryWidth, source, width, width, part.getMask())
-		partOffset += width
+		if joined.AddVector(values, 0); part.Column.width == 0 && part.uuids == nil {
+			joined.AddConstant(part.getTerminator() ^ part.getMask())
+		}
+		return true
 	}
-	copyStrided(output[partOffset:], entryWidth, rowKeys[keys.PrefixLength:], rowKeyWidth, rowKeyWidth-keys.PrefixLength, 0)
+	encodings := columns.takeVector()
+	if part.Column.width == FixedFieldBytes && part.Column.Descriptor.IsNullable {
+		isValid = encodeNullableWords(encodings.ExtendUniform(fields.Len(), 1+FixedFieldBytes), fields, part.getMask())
+		joined.AddVector(encodings, 0)
+		return isValid
+	}
+	for row := range fields.Len() {
+		field := fields.At(row)
+		if part.checkField(field) != nil {
+			return false
+		}
+		if columns.encoding = part.Append(columns.encoding[:0], field); len(columns.encoding) > keys.MaxKeyBytes {
+			return false
+		}
+		encodings.Append(columns.encoding)
+	}
+	joined.AddVector(encodings, 0)
 	return true
 }
 
-// hasValidFields reports whether checkField accepts every value of a fixed-width column.
-func (part *KeyPart) hasValidFields(source *block.Vector) bool {
-	if _, width, isUniform := source.GetUniform(); isUniform {
-		return width == part.Column.width
+// convertColumn returns the encodings without their markers and terminators, or nil unless one loop over all bytes gives them.
+func (columns *columnEncoder) convertColumn(part *KeyPart, fields *block.Vector) *block.Vector {
+	data, width, isUniform := fields.GetUniform()
+	converted, isConverted := fields, false
+	switch {
+	case part.Column.width != 0:
+		isConverted = isUniform && width == part.Column.width
+	case part.Descriptor.PrefixLength != 0 || fields.HasNull():
+	case part.weights == nil:
+		isConverted = bytes.IndexByte(data, terminator) < 0 && bytes.IndexByte(data, escapeByte) < 0
+	case part.uuids != nil:
+		converted = columns.takeVector()
+		isConverted = isUniform && width == uuidLength && part.uuids.parseUUIDs(converted.ExtendUniform(fields.Len(), uuidEncodingBytes), data)
+	case !hasAnyTrailingSpace(fields):
+		converted = columns.takeVector()
+		isConverted = translateBytes(converted.CopyLengths(fields), data, &part.weights.characters)&flagNotPrintable == 0
 	}
-	width, isNullable := part.Column.width, part.Column.Descriptor.IsNullable
-	for row := range source.Len() {
-		if field := source.At(row); len(field) != width && (field != nil || !isNullable) {
-			return false
-		}
+	if !isConverted {
+		return nil
 	}
-	return true
+	if part.Descriptor.IsDescending {
+		ascending, _, _ := converted.GetUniform()
+		inverted := columns.takeVector()
+		data = inverted.CopyLengths(converted)
+		invertBytes(data[:copy(data, ascending)])
+		return inverted
+	}
+	return converted
 }
 
-// copyFields writes the encoding of each value of source, which may be NULL, to one stride of destination.
-func (part *KeyPart) copyFields(destination []byte, stride int, source *block.Vector) {
-	if part.Column.width != FixedFieldBytes || !part.Column.Descriptor.IsNullable {
-		for row := range source.Len() {
-			part.Append(destination[row*stride:row*stride], source.At(row))
-		}
-		return
+func hasAnyTrailingSpace(fields *block.Vector) bool {
+	data, _, _ := fields.GetUniform()
+	if bytes.IndexByte(data, ' ') < 0 {
+		return false
 	}
-	mask := part.getMask()
-	wordMask := uint64(mask) * 0x0101010101010101
-	for row := range source.Len() {
+	for row := range fields.Len() {
+		if hasTrailingSpace(fields.At(row)) {
+			return true
+		}
+	}
+	return false
+}
+
+// encodeNullableWords reports false if a field is neither NULL nor FixedFieldBytes long.
+func encodeNullableWords(output []byte, fields *block.Vector, mask byte) bool {
+	wordMask := uint64(mask) * everyByte
+	for row := range fields.Len() {
 		marker, word := byte(nullMarker), uint64(0)
-		if field := source.At(row); field != nil {
+		if field := fields.At(row); len(field) == FixedFieldBytes {
 			marker, word = valueMarker, binary.LittleEndian.Uint64(field)
+		} else if field != nil {
+			return false
 		}
-		output := destination[row*stride:][:1+FixedFieldBytes]
-		output[0] = marker ^ mask
-		binary.LittleEndian.PutUint64(output[1:], word^wordMask)
+		encoding := output[row*(1+FixedFieldBytes):][:1+FixedFieldBytes]
+		encoding[0] = marker ^ mask
+		binary.LittleEndian.PutUint64(encoding[1:], word^wordMask)
 	}
+	return true
 }
 
-// copyStrided copies width bytes, XORed with mask, from each stride of source to each stride of
-// destination. mask must be 0 unless width is a multiple of 8.
-func copyStrided(destination []byte, destinationStride int, source []byte, sourceStride, width int, mask byte) {
-	if width%8 != 0 {
-		for from, to := 0, 0; to < len(destination); from, to = from+sourceStride, to+destinationStride {
-			copy(destination[to:to+width], source[from:])
-		}
+func (columns *columnEncoder) addOriginals(part *KeyPart, fields *block.Vector) {
+	if data, _, _ := fields.GetUniform(); part.Descriptor.PrefixLength == 0 && part.weights.isLowercaseCanonical && isLowercaseASCII(data) && !hasAnyTrailingSpace(fields) {
+		columns.encoding = keys.AppendField(columns.encoding[:0], nil)
+		columns.joined.AddConstant(columns.encoding...)
 		return
 	}
-	wordMask := uint64(mask) * 0x0101010101010101
-	for word := 0; word < width; word += 8 {
-		for from, to := word, word; to < len(destination); from, to = from+sourceStride, to+destinationStride {
-			binary.LittleEndian.PutUint64(destination[to:to+8], binary.LittleEndian.Uint64(source[from:from+8])^wordMask)
-		}
+	originals := columns.takeVector()
+	for row := range fields.Len() {
+		columns.encoding = keys.AppendField(columns.encoding[:0], part.getOriginal(fields.At(row)))
+		originals.Append(columns.encoding)
 	}
+	columns.joined.AddVector(originals, 0)
 }

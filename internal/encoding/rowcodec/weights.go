@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"unicode"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -32,6 +33,8 @@ const (
 	flagNotCanonical = 1 << 8
 	// flagNotPrintable marks a byte without a one-byte symbol.
 	flagNotPrintable = 1 << 9
+	// flagNotUppercase marks a byte that is not the uppercase form of what its symbol decodes to.
+	flagNotUppercase = 1 << 10
 )
 
 // weightEncoder writes text as a string of symbols that is ordered like its collation weights.
@@ -48,10 +51,12 @@ type weightEncoder struct {
 	characters [256]uint16
 	// canonicalCharacters maps a one-byte symbol to the last character that has it, so to lowercase.
 	canonicalCharacters [256]byte
+	// isLowercaseCanonical is set if only A to Z among the printable characters can have flagNotCanonical.
+	isLowercaseCanonical bool
 }
 
 func newWeightEncoder(id sql.CollationID, encoding pb.KeyEncoding) *weightEncoder {
-	encoder := &weightEncoder{collation: collation.GetCollation(id), firstSymbol: 2, terminator: terminator}
+	encoder := &weightEncoder{collation: collation.GetCollation(id), firstSymbol: 2, terminator: terminator, isLowercaseCanonical: true}
 	getWeight := func(character rune) uint32 { return encoder.collation.AppendWeights(nil, string(character))[0] }
 	if encoding == pb.KeyEncoding_KEY_ENCODING_V1 {
 		encoder.version1 = newVersion1Weights(id)
@@ -65,7 +70,7 @@ func newWeightEncoder(id sql.CollationID, encoding pb.KeyEncoding) *weightEncode
 	slices.Sort(encoder.printableWeights)
 	encoder.printableWeights = slices.Compact(encoder.printableWeights)
 	for character := range encoder.characters {
-		encoder.characters[character] = flagNotPrintable | flagNotCanonical
+		encoder.characters[character] = flagNotPrintable | flagNotCanonical | flagNotUppercase
 	}
 	for character := '~'; character >= ' '; character-- {
 		symbol := encoder.appendSymbol(nil, getWeight(character))[0]
@@ -73,6 +78,10 @@ func newWeightEncoder(id sql.CollationID, encoding pb.KeyEncoding) *weightEncode
 			encoder.canonicalCharacters[symbol] = byte(character)
 		} else {
 			encoder.characters[character] |= flagNotCanonical
+			encoder.isLowercaseCanonical = encoder.isLowercaseCanonical && unicode.IsUpper(character)
+		}
+		if unicode.ToUpper(rune(encoder.canonicalCharacters[symbol])) != character {
+			encoder.characters[character] |= flagNotUppercase
 		}
 	}
 	return encoder
@@ -159,8 +168,11 @@ func (encoder *weightEncoder) appendText(destination []byte, text string, maxWei
 	return append(destination, encoder.terminator)
 }
 
-// isDecodable reports whether decodeText recovers text. Trailing spaces may have no symbols.
-func (encoder *weightEncoder) isDecodable(text []byte) bool {
+// findFlags returns the union of the flags of text. Trailing spaces may have no symbols.
+func (encoder *weightEncoder) findFlags(text []byte) uint16 {
+	if hasTrailingSpace(text) {
+		return flagNotPrintable | flagNotCanonical | flagNotUppercase
+	}
 	characters, flags, index := &encoder.characters, uint16(0), 0
 	for ; index+4 <= len(text); index += 4 {
 		group := text[index : index+4 : index+4]
@@ -169,7 +181,7 @@ func (encoder *weightEncoder) isDecodable(text []byte) bool {
 	for _, character := range text[index:] {
 		flags |= characters[character]
 	}
-	return flags&flagNotCanonical == 0 && !hasTrailingSpace(text)
+	return flags
 }
 
 // decodeText returns the text of one-byte symbols that are XORed with mask. The result is never nil.
