@@ -16,10 +16,16 @@ import (
 
 const tableRowCount = 100_000_000
 
-var keyShapes = []string{"integer", "text", "uuid"}
+var keyShapes = []string{"integer", "text", "hexadecimal"}
 
-func appendUUID(key []byte, high, low uint64) []byte {
-	return append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, high), low), 1)
+// benchmarkShapes adds keys that are incompressible in part.
+var benchmarkShapes = append([]string{"uuid"}, keyShapes...)
+
+func appendUUID(key []byte, shape string, high, low uint64) []byte {
+	if shape == "uuid" {
+		return append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, high), low), 1)
+	}
+	return fmt.Appendf(key, "%08x-%04x-%04x-%04x-%012x\x00", high>>32, high>>16&0xffff, high&0xffff, low>>48, low&(1<<48-1))
 }
 
 // makeOrders returns entries on (customer, created_at) for consecutive orders of Zipf-distributed customers.
@@ -41,9 +47,9 @@ func makeOrders(shape string, firstID, count uint64) *block.Vector {
 			key = fmt.Appendf(key, ".%d@%s\x00", customerID, []string{"example.com", "mail.example.org"}[customerRandom.Uint64()%2])
 			key = append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, createdAt), 1<<63+id), 0)
 		default:
-			key = appendUUID(key, customerRandom.Uint64(), customerRandom.Uint64())
+			key = appendUUID(key, shape, customerRandom.Uint64(), customerRandom.Uint64())
 			key = binary.BigEndian.AppendUint64(key, 1.7e15+rand.Uint64N(tableRowCount*10_000))
-			key = append(appendUUID(key, id*(math.MaxUint64/tableRowCount)+rand.Uint64N(1<<37), rand.Uint64()), 0, 0)
+			key = append(appendUUID(key, shape, id*(math.MaxUint64/tableRowCount)+rand.Uint64N(1<<37), rand.Uint64()), 0, 0)
 		}
 		keys.Append(key)
 	}
@@ -67,7 +73,7 @@ func reportPerKey(b *testing.B, keyCount, sizeBytes int) {
 }
 
 func BenchmarkEncodeRun(b *testing.B) {
-	for _, shape := range keyShapes {
+	for _, shape := range benchmarkShapes {
 		for _, keyCount := range []uint64{1 << 18, 1 << 20, 1 << 22} {
 			b.Run(fmt.Sprintf("%s/%d", shape, keyCount), func(b *testing.B) {
 				var builder RunBuilder
@@ -85,7 +91,7 @@ func BenchmarkEncodeRun(b *testing.B) {
 
 func BenchmarkMergeIntoSegment(b *testing.B) {
 	const keyCount = 1 << 21
-	for _, shape := range keyShapes {
+	for _, shape := range benchmarkShapes {
 		for _, runCount := range []uint64{8, 128, 512, 2048} {
 			b.Run(fmt.Sprintf("%s/%d", shape, runCount), func(b *testing.B) {
 				var builder RunBuilder
