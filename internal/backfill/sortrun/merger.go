@@ -118,7 +118,7 @@ func (merger *Merger) fillBatch() error {
 	}
 	merger.order.loadKeys(&merger.batch)
 	for _, current := range merger.unsorted {
-		merger.order.sortGroup(merger.order.records[current.start:current.end], current.depth)
+		merger.order.sortRange(current.start, current.end, current.depth)
 	}
 	return nil
 }

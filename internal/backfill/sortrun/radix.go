@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"rangefill/internal/encoding/block"
+	"rangefill/internal/platform/simd"
 )
 
 const (
@@ -35,12 +36,15 @@ type keyOrder struct {
 	indexBits        uint
 	indexMask        uint64
 	records, scratch []uint64
-	positions        [maxPassCount][1 << maxDigitBits]uint32
+	// identity holds the integers from 0. offsetWidth is the width of the keys if offsets are its multiples.
+	identity    []uint64
+	offsetWidth int
+	positions   [maxPassCount][1 << maxDigitBits]uint32
 }
 
 func (order *keyOrder) sortKeys(keys *block.Vector) {
 	order.loadKeys(keys)
-	order.sortGroup(order.records, 0)
+	order.sortRange(0, keys.Len(), 0)
 }
 
 // loadKeys sets the order to that of keys.
@@ -48,12 +52,27 @@ func (order *keyOrder) loadKeys(keys *block.Vector) {
 	count := keys.Len()
 	order.keys, order.indexBits = keys, uint(bits.Len(uint(max(count, 1)-1)))
 	order.indexMask = 1<<order.indexBits - 1
-	order.data, order.offsets = keys.GetPaddedData(), keys.AppendOffsets(order.offsets[:0])
-	records := slices.Grow(order.records[:0], count)[:count]
-	for index := range records {
-		records[index] = uint64(index)
+	_, width, isUniform := keys.GetUniform()
+	if !isUniform {
+		width = 0
 	}
-	order.records, order.scratch = records, slices.Grow(order.scratch[:0], count)[:count]
+	if width == 0 || width != order.offsetWidth || count >= len(order.offsets) {
+		order.offsets, order.offsetWidth = keys.AppendOffsets(order.offsets[:0]), width
+	}
+	for len(order.identity) < count {
+		order.identity = append(order.identity, uint64(len(order.identity)))
+	}
+	order.data, order.records = keys.GetPaddedData(), append(order.records[:0], order.identity[:count]...)
+	order.scratch = slices.Grow(order.scratch[:0], count)[:count]
+}
+
+// sortRange sorts the positions [start, end), which are as loadKeys left them and share their first depth bytes.
+func (order *keyOrder) sortRange(start, end, depth int) {
+	var consecutive []byte
+	if wordBytes <= order.offsetWidth && order.offsetWidth <= simd.MaxStride {
+		consecutive = order.data[order.offsets[start]:]
+	}
+	order.sortGroup(order.records[start:end], depth, consecutive)
 }
 
 // gatherKeys appends the keys of sorted positions [from, to) to destination.
@@ -67,16 +86,17 @@ func (order *keyOrder) getSuffix(record uint64, depth int) []byte {
 	return order.data[int(order.offsets[index])+depth : order.offsets[index+1]]
 }
 
-// sortGroup sorts records whose keys share their first depth bytes.
-func (order *keyOrder) sortGroup(records []uint64, depth int) {
+// sortGroup sorts records whose keys share their first depth bytes. consecutive is nil, or starts with their
+// keys, in order and of one width.
+func (order *keyOrder) sortGroup(records []uint64, depth int, consecutive []byte) {
 	for len(records) > maxComparedCount {
 		digitBits := min(max(uint(bits.Len(uint(len(records)))), minDigitBits), maxDigitBits)
 		bitLimit := 64 - order.indexBits
-		if len(records) > maxInsertedCount {
+		if len(records) > maxInsertedCount && !simd.CanSort() {
 			bitLimit = min(bitLimit, min((uint(bits.Len(uint(len(records))))+spareBitCount)/digitBits+1, maxPassCount)*digitBits)
 		}
 		var bitCount uint
-		if bitCount, depth = order.extractBits(records, depth, bitLimit); bitCount > 0 {
+		if bitCount, depth = order.extractBits(records, depth, bitLimit, consecutive); bitCount > 0 {
 			order.sortRecords(records, bitCount, digitBits)
 			order.sortTies(records, depth)
 			return
@@ -92,13 +112,13 @@ func (order *keyOrder) sortGroup(records []uint64, depth int) {
 
 func (order *keyOrder) sortTies(records []uint64, depth int) {
 	indexMask := order.indexMask
-	for end := 1; end < len(records); end++ {
-		if start := end - 1; records[start]^records[end] <= indexMask {
-			for end < len(records) && records[start]^records[end] <= indexMask {
-				end++
-			}
-			order.sortGroup(records[start:end], depth)
+	for records = records[simd.FindTie(records, indexMask):]; len(records) > 0; records = records[simd.FindTie(records, indexMask):] {
+		end := 2
+		for end < len(records) && records[0]^records[end] <= indexMask {
+			end++
 		}
+		order.sortGroup(records[:end], depth, nil)
+		records = records[end:]
 	}
 }
 
@@ -127,11 +147,17 @@ func (order *keyOrder) findMinLength(records []uint64) int {
 
 // extractBits stores in the records the first bits, at most bitLimit, in which the keys differ between
 // depth and the end of the shortest key. Keys with equal bits share their first nextDepth bytes.
-func (order *keyOrder) extractBits(records []uint64, depth int, bitLimit uint) (bitCount uint, nextDepth int) {
+func (order *keyOrder) extractBits(records []uint64, depth int, bitLimit uint, consecutive []byte) (bitCount uint, nextDepth int) {
 	minLength, words := order.findMinLength(records), order.scratch[:len(records)]
 	keepMask := order.indexMask
 	for ; depth < minLength && bitCount < bitLimit; depth = min(depth+wordBytes, minLength) {
-		varyingBits := loadWords(words, records, order.data[depth:], order.offsets, order.indexMask)
+		var varyingBits uint64
+		if consecutive == nil {
+			varyingBits = loadWords(words, records, order.data[depth:], order.offsets, order.indexMask)
+		} else {
+			simd.LoadFields(words, consecutive, minLength, simd.Field{Offset: depth, Mask: math.MaxUint64})
+			varyingBits = simd.FindVaryingBits(words)
+		}
 		varyingBits &^= math.MaxUint64 >> (8 * uint(minLength-depth))
 		for varyingBits != 0 {
 			start := uint(bits.LeadingZeros64(varyingBits))
@@ -141,7 +167,7 @@ func (order *keyOrder) extractBits(records []uint64, depth int, bitLimit uint) (
 			width := min(uint(bits.LeadingZeros64(^(varyingBits << start))), bitLimit-bitCount)
 			bitCount += width
 			// The bits fill the record from its top.
-			copyField(records, words, keepMask, int(start)-int(bitCount-width), (1<<width-1)<<(64-bitCount))
+			simd.CopyField(records, words, keepMask, int(start)-int(bitCount-width), (1<<width-1)<<(64-bitCount))
 			varyingBits &= 1<<(64-start-width) - 1
 			keepMask = math.MaxUint64
 		}
@@ -165,21 +191,16 @@ func loadWords(words, records []uint64, data []byte, offsets []uint32, indexMask
 	return varyingBits
 }
 
-//go:noinline
-func copyField(records, words []uint64, keepMask uint64, rotation int, fieldMask uint64) {
-	words = words[:len(records)]
-	for index, record := range records {
-		records[index] = record&keepMask | bits.RotateLeft64(words[index], rotation)&fieldMask
-	}
-}
-
-// sortRecords sorts by the top bitCount bits, least significant digit first.
+// sortRecords sorts by the top bitCount bits. Without vector instructions, it sorts by the least significant digit first.
 func (order *keyOrder) sortRecords(records []uint64, bitCount, digitBits uint) {
-	if len(records) <= maxInsertedCount {
-		insertRecords(records)
+	switch {
+	case slices.IsSorted(records):
 		return
-	}
-	if slices.IsSorted(records) {
+	case simd.CanSort():
+		simd.Sort(records, order.scratch)
+		return
+	case len(records) <= maxInsertedCount:
+		insertRecords(records)
 		return
 	}
 	passCount := (bitCount + digitBits - 1) / digitBits

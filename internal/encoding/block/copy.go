@@ -1,5 +1,7 @@
 package block
 
+import "rangefill/internal/platform/simd"
+
 // moveShortValue copies shortValueBytes in two moves, which cost less than a call.
 func moveShortValue(target, source *[shortValueBytes]byte) {
 	*(*[16]byte)(target[:16]) = *(*[16]byte)(source[:16])
@@ -20,6 +22,12 @@ func copyPadded(output []byte, to int, data []byte, from, length int) {
 
 //go:noinline
 func copySelected(output, data []byte, selectors []uint64, indexMask uint64, width int) {
+	if simd.TryCopySelected(output, data, selectors, indexMask, width) {
+		return
+	} else if 0 < width && width <= shortValueBytes {
+		copyShortSelected(output, data, selectors, indexMask, width)
+		return
+	}
 	for position, selector := range selectors {
 		copyPadded(output, position*width, data, int(selector&indexMask)*width, width)
 	}

@@ -2,10 +2,10 @@ package block
 
 import (
 	"bytes"
-	"encoding/binary"
-	"math/bits"
 	"slices"
 	"sort"
+
+	"rangefill/internal/platform/simd"
 )
 
 const (
@@ -15,7 +15,7 @@ const (
 	// PaddingBytes of capacity follow the last value, so that a short value can be read or written in
 	// whole words.
 	PaddingBytes    = shortValueBytes
-	shortValueBytes = 32
+	shortValueBytes = simd.ShortValueBytes
 )
 
 // Vector is a sequence of byte strings in one buffer. A nil value is NULL. The zero value is empty.
@@ -171,10 +171,7 @@ func (vector *Vector) AppendRange(source *Vector, from, to int) {
 // AppendSelected appends the values of source, none of them NULL, at the indexes selector&indexMask.
 func (vector *Vector) AppendSelected(source *Vector, selectors []uint64, indexMask uint64) {
 	data, width, isUniform := source.GetUniform()
-	if isUniform && 0 < width && width <= shortValueBytes {
-		copyShortSelected(vector.ExtendUniform(len(selectors), width), data, selectors, indexMask, width)
-		return
-	} else if isUniform {
+	if isUniform {
 		copySelected(vector.ExtendUniform(len(selectors), width), data, selectors, indexMask, width)
 		return
 	}
@@ -194,7 +191,7 @@ func (vector *Vector) AppendSelected(source *Vector, selectors []uint64, indexMa
 func (vector *Vector) FindDisorder() int {
 	index := 1
 	if len(vector.ends) == 0 && vector.count > 1 {
-		index = countAscending(vector.data, vector.width)
+		index = simd.CountAscending(vector.data, vector.width)
 	}
 	for ; index < vector.count; index++ {
 		if bytes.Compare(vector.At(index-1), vector.At(index)) >= 0 {
@@ -202,31 +199,6 @@ func (vector *Vector) FindDisorder() int {
 		}
 	}
 	return 0
-}
-
-// countAscending returns a number of leading values that ascend strictly. It subtracts neighbours
-// as integers of four words, without a branch that depends on the data. Words may overlap.
-//
-//go:noinline
-func countAscending(data []byte, width int) (count int) {
-	if width < wordBytes || width > 4*wordBytes {
-		return 1
-	}
-	second, third, fourth := min(wordBytes, width-wordBytes), min(2*wordBytes, width-wordBytes), width-wordBytes
-	var previous0, previous1, previous2, previous3 uint64
-	for ; len(data) >= width; data = data[width:] {
-		word0, word1 := binary.BigEndian.Uint64(data), binary.BigEndian.Uint64(data[second:second+wordBytes])
-		word2, word3 := binary.BigEndian.Uint64(data[third:third+wordBytes]), binary.BigEndian.Uint64(data[fourth:fourth+wordBytes])
-		_, borrow := bits.Sub64(previous3, word3, 0)
-		_, borrow = bits.Sub64(previous2, word2, borrow)
-		_, borrow = bits.Sub64(previous1, word1, borrow)
-		if _, borrow = bits.Sub64(previous0, word0, borrow); borrow == 0 && count > 0 {
-			break
-		}
-		previous0, previous1, previous2, previous3 = word0, word1, word2, word3
-		count++
-	}
-	return count
 }
 
 // GetPaddedData returns the concatenated values and, unless there are none, PaddingBytes arbitrary bytes.

@@ -1,0 +1,50 @@
+package simd
+
+import "golang.org/x/sys/cpu"
+
+var isEnabled = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512VBMI && cpu.X86.HasBMI2
+
+//go:noescape
+func subtractConstantAVX512(residuals, values []uint64, constant uint64) (lowest, highest int64)
+
+//go:noescape
+func subtractPreviousAVX512(residuals, values []uint64) (lowest, highest int64)
+
+//go:noescape
+func addProductsAVX512(sums, values, factors []uint64, inversionMask, mantissa, shift, negationMask uint64) (lowest, highest int64)
+
+//go:noescape
+func sumPrefixesAVX512(values []uint64)
+
+//go:noescape
+func packNarrowAVX512(packed []byte, values []uint64, base uint64, width uint)
+
+//go:noescape
+func packWideAVX512(packed []byte, values []uint64, base uint64, width uint, layout *packingLayout)
+
+//go:noescape
+func unpackAVX512(packed []byte, values []uint64, base uint64, width uint, layout *packingLayout)
+
+//go:noescape
+func moveBytesAVX512(destination, source []byte, move *byteMove)
+
+//go:noescape
+func findVaryingBitsAVX512(varyingBits *[vectorBytes / wordBytes]uint64, data []byte, width int) (varyingBytes uint64)
+
+//go:noescape
+func countAscendingAVX512(data []byte, width int) (count int)
+
+//go:noescape
+func copySelectedAVX512(output, data []byte, selectors []uint64, indexMask uint64, width int) (count int)
+
+//go:noescape
+func copyFieldAVX512(records, words []uint64, keepMask uint64, rotation int, fieldMask uint64)
+
+//go:noescape
+func findTieAVX512(records []uint64, indexMask uint64) (index int)
+
+//go:noescape
+func partitionAVX512(values, scratch []uint64, pivot uint64) (lowCount int)
+
+//go:noescape
+func sortNetworkAVX512(sorted, values []uint64)
