@@ -4,14 +4,11 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"math"
-	"slices"
 
 	"rangefill/internal/backfill/entries"
 	"rangefill/internal/backfill/sortrun"
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/encoding/block"
-	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -22,39 +19,13 @@ type tableSample struct {
 	entries []*block.Vector
 }
 
-// sampleInParallel divides a large sample among several requests per store, because a store serves
-// each request on one core.
-func sampleInParallel(ctx context.Context, client *kvclient.Client, ranges []kvclient.SpanEstimate, fieldIndexes []uint32, sampleRowCount int) ([][]byte, error) {
-	groups := make([][]kvclient.SpanEstimate, min(sampleRowCount/firstSampleRowCount+1, sampleParallelism))
-	rowCounts, totalRowCount := make([]uint64, len(groups)), uint64(0)
-	for position, estimate := range ranges {
-		index := position * len(groups) / len(ranges)
-		groups[index] = append(groups[index], estimate)
-		rowCounts[index] += estimate.RowCount
-		totalRowCount += estimate.RowCount
-	}
-	blocks := make([][][]byte, len(groups))
-	tasks, ctx := concurrency.NewGroup(ctx, client.GetRuntime(), 0)
-	for index, rowCount := range rowCounts {
-		if rowCount > 0 {
-			tasks.Go(func() (err error) {
-				share := float64(rowCount) / float64(totalRowCount)
-				blocks[index], err = client.SampleRows(ctx, groups[index], fieldIndexes, int(math.Ceil(share*float64(sampleRowCount))))
-				return err
-			})
-		}
-	}
-	err := tasks.Wait()
-	return slices.Concat(blocks...), err
-}
-
 func sampleTable(ctx context.Context, client *kvclient.Client, ranges []kvclient.SpanEstimate, table *pb.Table, indexes []*pb.Index, sampleRowCount int,
 ) (*tableSample, error) {
 	encoder, err := entries.NewEncoder(table, indexes)
 	if err != nil {
 		return nil, err
 	}
-	blocks, err := sampleInParallel(ctx, client, ranges, encoder.GetFieldIndexes(), sampleRowCount)
+	blocks, err := client.SampleRows(ctx, ranges, encoder.GetFieldIndexes(), sampleRowCount)
 	if err != nil {
 		return nil, err
 	}

@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	sampleTimeout       = 3 * time.Second
-	maxSamplePieceCount = 1024
+	sampleTimeout = 3 * time.Second
+	// A store serves a request on one core, with one disk read at a time.
+	maxSamplePieceCount = 16
 )
 
 // SpanEstimate is the approximate size of a span that is about one range.

@@ -13,6 +13,8 @@ const (
 )
 
 // partitionIndexes holds, for each set of lanes, the 8 bytes of a permutation that moves them to the front.
+//
+//nolint:unused // The assembly reads it.
 var partitionIndexes = func() (table [256][8]byte) {
 	for laneSet := range table {
 		lowCount, highStart := 0, 8
