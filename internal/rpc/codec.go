@@ -59,6 +59,12 @@ type bufferPool [bits.UintSize]sync.Pool
 
 var buffers = new(bufferPool)
 
+// AcquireBuffer returns length uninitialized bytes from the pool of message buffers.
+func AcquireBuffer(length int) []byte { return *buffers.Get(length) }
+
+// ReleaseBuffer gives the whole capacity of buffer to the pool.
+func ReleaseBuffer(buffer []byte) { buffers.Put(&buffer) }
+
 func (pool *bufferPool) Get(length int) *[]byte {
 	sizeClass := bits.Len(uint(max(length, 1) - 1))
 	buffer, isPooled := pool[sizeClass].Get().(*[]byte)

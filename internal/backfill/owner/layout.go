@@ -41,7 +41,6 @@ const (
 	sampleRangesPerPartition = 8
 	firstSampleRangeCount    = 256
 	maxSampleRangeCount      = 8192
-	sampleParallelism        = 6
 	maxSampleRowCount        = 1 << 20
 	maxSampleBytes           = 64 << 20
 

@@ -45,7 +45,7 @@ type ScanOptions struct {
 }
 
 // ScanBlocks calls onChunk, on the calling goroutine and in key order, with chunks that tile a
-// prefix of the span, and resolves locks. onChunk owns the chunk, which may have no rows.
+// prefix of the span, and resolves locks. A chunk may have no rows. Its blocks are valid only during the call.
 //
 // Whatever err is, onChunk has accepted exactly the rows of [Span.StartKey, reachedKey). Without an
 // error, reachedKey is Span.EndKey unless RowLimit, Duration or ErrStopScan ended the scan.
@@ -178,6 +178,7 @@ func (scan *blockScan) deliverChunks(ctx context.Context, window *pb.Span) error
 		if err = scan.onChunk(chunk); err != nil && !errors.Is(err, ErrStopScan) {
 			return err
 		}
+		releaseBlocks(chunk)
 		scan.condition.Lock()
 		delete(scan.chunks, string(scan.reachedKey))
 		scan.reachedKey = endKey

@@ -100,8 +100,8 @@ func (transport *networkTransport) withIdleTimer(ctx context.Context, idleTimeou
 	}
 }
 
-func receiveStream[Request, Response any](ctx context.Context, transport *networkTransport, storeID uint64, request *Request,
-	method func(pb.BulkClient, context.Context, *Request, ...grpc.CallOption) (grpc.ServerStreamingClient[Response], error),
+func receiveStream[Request, Sent, Response any](ctx context.Context, transport *networkTransport, storeID uint64, request *Request,
+	method func(pb.BulkClient, context.Context, *Request, ...grpc.CallOption) (grpc.ServerStreamingClient[Sent], error),
 	idleTimeout time.Duration, getEmptyResponse func() *Response, onResponse func(*Response) error,
 ) error {
 	ctx, timer, cancel := transport.withIdleTimer(ctx, idleTimeout)
@@ -134,7 +134,9 @@ func receiveStream[Request, Response any](ctx context.Context, transport *networ
 func (transport *networkTransport) ScanBlocks(ctx context.Context, storeID uint64, request *pb.ScanBlocksRequest,
 	idleTimeout time.Duration, onResponse func(*pb.ScanBlocksResponse) error,
 ) error {
-	return receiveStream(ctx, transport, storeID, request, pb.BulkClient.ScanBlocks, idleTimeout, func() *pb.ScanBlocksResponse { return new(pb.ScanBlocksResponse) }, onResponse)
+	return receiveStream(ctx, transport, storeID, request, pb.BulkClient.ScanBlocks, idleTimeout,
+		func() *pooledScanResponse { return &pooledScanResponse{new(pb.ScanBlocksResponse)} },
+		func(response *pooledScanResponse) error { return onResponse(response.ScanBlocksResponse) })
 }
 
 // fileResponsePool keeps messages whose data capacity the codec reuses.
