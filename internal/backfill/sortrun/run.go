@@ -13,9 +13,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
-	"math/bits"
-
-	"github.com/zeebo/xxh3"
 
 	"rangefill/internal/encoding/block"
 )
@@ -42,36 +39,7 @@ type Digest struct {
 // AddKeys adds keys to the multiset.
 func (digest *Digest) AddKeys(keys *block.Vector) {
 	digest.RowCount += uint64(keys.Len())
-	if data, width, isUniform := keys.GetUniform(); isUniform && isShortKey(width) {
-		digest.Checksum += hashShortKeys(data, width)
-		return
-	}
-	for index := range keys.Len() {
-		if key := keys.At(index); isShortKey(len(key)) {
-			digest.Checksum += hashShortKeys(key, len(key))
-		} else {
-			digest.Checksum += xxh3.Hash(key)
-		}
-	}
-}
-
-func isShortKey(length int) bool { return 2*wordBytes <= length && length <= 4*wordBytes }
-
-// hashShortKeys sums the hashes of concatenated keys. A call per key would cost three times as much.
-func hashShortKeys(data []byte, width int) (sum uint64) {
-	for ; len(data) >= width; data = data[width:] {
-		head, tail := data[:2*wordBytes], data[width-2*wordBytes:][:2*wordBytes]
-		first := mixWords(binary.LittleEndian.Uint64(head), binary.LittleEndian.Uint64(head[wordBytes:]))
-		second := mixWords(binary.LittleEndian.Uint64(tail), binary.LittleEndian.Uint64(tail[wordBytes:]))
-		sum += mixWords(first+uint64(width), second)
-	}
-	return sum
-}
-
-// mixWords folds a 128-bit product. The constants are the fractions of the square roots of 2 and 3.
-func mixWords(left, right uint64) uint64 {
-	high, low := bits.Mul64(left^0x6a09e667f3bcc908, right^0xbb67ae8584caa73b)
-	return high ^ low
+	digest.Checksum += keys.SumHashes()
 }
 
 // Add adds another multiset.

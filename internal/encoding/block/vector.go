@@ -201,6 +201,14 @@ func (vector *Vector) FindDisorder() int {
 	return 0
 }
 
+// SumHashes returns a checksum of the values, none of them NULL, that does not depend on their order.
+func (vector *Vector) SumHashes() uint64 {
+	if len(vector.ends) == 0 && vector.width > 0 {
+		return simd.SumUniformHashes(vector.data, vector.width)
+	}
+	return simd.SumHashes(vector.data, vector.ends)
+}
+
 // GetPaddedData returns the concatenated values and, unless there are none, PaddingBytes arbitrary bytes.
 func (vector *Vector) GetPaddedData() []byte { return vector.data[:cap(vector.data)] }
 

@@ -48,3 +48,9 @@ func partitionAVX512(values, scratch []uint64, pivot uint64) (lowCount int)
 
 //go:noescape
 func sortNetworkAVX512(sorted, values []uint64)
+
+//go:noescape
+func sumUniformHashesAVX512(data []byte, width int) (sum uint64)
+
+//go:noescape
+func sumHashesAVX512(data []byte, ends []uint32, start uint64) (sum uint64, count int)

@@ -21,4 +21,6 @@ var (
 	findTieAVX512          func(records []uint64, indexMask uint64) (index int)
 	partitionAVX512        func(values, scratch []uint64, pivot uint64) (lowCount int)
 	sortNetworkAVX512      func(sorted, values []uint64)
+	sumUniformHashesAVX512 func(data []byte, width int) (sum uint64)
+	sumHashesAVX512        func(data []byte, ends []uint32, start uint64) (sum uint64, count int)
 )

@@ -99,7 +99,7 @@ var kernels = map[string]func(input *generator, count int) []any{
 		width := 1 + input.IntN(20)
 		sourceStride, destinationStride := min(input.IntN(4), 1)*(width+input.IntN(50)), width+input.IntN(50)
 		destination := input.makeBytes(count*destinationStride + width)
-		CopyStrided(destination, destinationStride, input.makeBytes(count*sourceStride+width), sourceStride, width, byte(input.Uint32()))
+		CopyStrided(destination, destinationStride, input.makeBytes(count*sourceStride+width), sourceStride, width)
 		return []any{destination}
 	},
 	"FindVaryingBytes": func(input *generator, count int) []any {
@@ -125,6 +125,15 @@ var kernels = map[string]func(input *generator, count int) []any{
 			}
 		}
 		return []any{output, TryCopySelected(data, data, []uint64{16}, 31, width)}
+	},
+	"Hashes": func(input *generator, count int) []any {
+		width, ends, end := 1+input.IntN(vectorBytes+4), make([]uint32, count), uint32(0)
+		for index := range ends {
+			end += input.Uint32N(uint32(width) + 1)
+			ends[index] = end
+		}
+		data := input.makeBytes(count*width + wordBytes)[:count*width]
+		return []any{SumUniformHashes(data, width), SumHashes(data[:end], ends)}
 	},
 	"Records": func(input *generator, count int) []any {
 		records, words := input.makeWords(count, 64), input.makeWords(count, 0)

@@ -26,9 +26,9 @@ func (field Field) getByteSets() (wordSet, integerSet uint64) {
 
 // byteMove copies bytes from a group of values to a group of others with one permutation.
 type byteMove struct {
-	indexes               [vectorBytes]byte
-	source, destination   moveSide
-	groupCount, inversion uint64
+	indexes             [vectorBytes]byte
+	source, destination moveSide
+	groupCount          uint64
 }
 
 type moveSide struct {
@@ -108,23 +108,22 @@ func StoreFields(data []byte, stride int, field Field, values []uint64) {
 	}
 }
 
-// CopyStrided copies width bytes, XORed with mask, from each stride of source to each stride of
+// CopyStrided copies width bytes from each stride of source to each stride of
 // destination. sourceStride may be 0.
-func CopyStrided(destination []byte, destinationStride int, source []byte, sourceStride, width int, mask byte) {
-	wordMask := uint64(mask) * everyByte
+func CopyStrided(destination []byte, destinationStride int, source []byte, sourceStride, width int) {
 	for start := 0; start < width; start += wordBytes {
 		switch length := min(width-start, wordBytes); {
 		case isEnabled && wordBytes <= destinationStride && max(sourceStride, destinationStride) <= MaxStride:
-			move := byteMove{source: moveSide{stride: sourceStride, byteSet: 1<<length - 1}, destination: moveSide{stride: destinationStride, byteSet: 1<<length - 1}, inversion: wordMask}
+			move := byteMove{source: moveSide{stride: sourceStride, byteSet: 1<<length - 1}, destination: moveSide{stride: destinationStride, byteSet: 1<<length - 1}}
 			move.moveWords(destination[start:], source[start:], (len(destination)+destinationStride-1)/destinationStride, 0x0706050403020100)
 		case length == wordBytes:
 			for from, to := start, start; to < len(destination); from, to = from+sourceStride, to+destinationStride {
-				binary.LittleEndian.PutUint64(destination[to:to+wordBytes], binary.LittleEndian.Uint64(source[from:from+wordBytes])^wordMask)
+				binary.LittleEndian.PutUint64(destination[to:to+wordBytes], binary.LittleEndian.Uint64(source[from:from+wordBytes]))
 			}
 		default:
-			for from, to := start, start; to < len(destination); from, to = from+sourceStride, to+destinationStride {
-				for offset, value := range source[from : from+length] {
-					destination[to+offset] = value ^ mask
+			for offset := start; offset < width; offset++ {
+				for from, to := offset, offset; to < len(destination); from, to = from+sourceStride, to+destinationStride {
+					destination[to] = source[from]
 				}
 			}
 		}

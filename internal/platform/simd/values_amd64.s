@@ -5,7 +5,6 @@
 #define MOVE_GROUP \
 	VMOVDQU8.Z (SI), K1, Z0; \
 	VPERMB     Z0, Z1, Z0; \
-	VPXORQ     Z2, Z0, Z0; \
 	VMOVDQU8   Z0, K2, (DI)
 
 TEXT ·moveBytesAVX512(SB), NOSPLIT, $0-56
@@ -13,7 +12,6 @@ TEXT ·moveBytesAVX512(SB), NOSPLIT, $0-56
 	MOVQ         source_base+24(FP), SI
 	MOVQ         move+48(FP), BX
 	VMOVDQU64    byteMove_indexes(BX), Z1
-	VPBROADCASTQ byteMove_inversion(BX), Z2
 	MOVQ         (byteMove_source+moveSide_groupBytes)(BX), R8
 	MOVQ         (byteMove_destination+moveSide_groupBytes)(BX), R9
 	KMOVQ        (byteMove_source+moveSide_groupSet)(BX), K1
