@@ -32,8 +32,8 @@ type columnType struct {
 
 const (
 	plainTexts    = "''|'a'|'A'|'ä'|'ab'|'AB'|'a b'|'a_b'|'abc'|'abd'|'b'|'B'|'z'|'é'|'E'|'0'|'10'|'9'|'€'"
-	paddedTexts   = plainTexts + "|' '|'a '|'a  '|'AB '"
-	expandedTexts = plainTexts + "|'ß'|'ss'|'SSa'|'ßb'|'st'|'ﬁ'|'fi'|'…'|'...'"
+	paddedTexts   = plainTexts + "|' '|'a '|'a  '|'AB '|'a\x01'"
+	expandedTexts = plainTexts + "|'ß'|'ss'|'SSa'|'ßb'|'st'|'ﬁ'|'fi'|'…'|'...'|'㎏'|'kg'|'a\x01b'"
 )
 
 var columnTypes = []columnType{
