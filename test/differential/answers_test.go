@@ -174,9 +174,15 @@ func (runner *runner) writeRows(ctx context.Context, current execution) (affecte
 	return result.RowsAffected()
 }
 
-// getOtherAnswers runs a statement on MySQL as text, with and without its optimizer's transformations.
+// getOtherAnswers runs a statement on MySQL as text, with and without its optimizer's transformations. It first
+// prepares it again, because MySQL gives a NULL parameter the type that it had in the previous execution.
 func getOtherAnswers(ctx context.Context, runner runner, current execution) (answers []answer) {
 	const simple = "default,semijoin=off,materialization=off,derived_condition_pushdown=off,block_nested_loop=off"
+	if runner.prepared = nil; runner.isPrepared {
+		_, _ = runner.session.ExecContext(ctx, "ROLLBACK")
+		answers = append(answers, runner.getAnswer(ctx, current))
+		runner.closeStatement()
+	}
 	runner.isPrepared = false
 	for _, switches := range []string{simple, simple + ",derived_merge=off", "default"} {
 		for _, text := range []string{current.text, current.opaqueText} {

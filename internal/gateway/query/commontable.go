@@ -73,20 +73,11 @@ func (planner *planner) bindCommonTable(definition *commonTable, name string) *s
 	if bound.isVolatile && definition.referenceCount > 1 {
 		checkError(sqlerror.NewNotSupported("several references to the common table %s, which calls a function such as RAND", definition.syntax.As))
 	}
-	if definition.referenceCount > 1 && endsWithMatching(query) {
+	if definition.referenceCount > 1 && bound.findMatching() != nil {
 		// In MySQL, every reference but the first sees the rows that the operator has removed.
 		checkError(sqlerror.NewNotSupported("several references to the common table %s, which is an EXCEPT or an INTERSECT; SELECT from that as a derived table", definition.syntax.As))
 	}
 	return planner.addUnroundedColumns(makeDerivedTable(bound, name, definition.syntax.Columns))
-}
-
-// endsWithMatching reports whether the last operator of query is EXCEPT or INTERSECT.
-func endsWithMatching(query ast.SelectStatement) bool {
-	if enclosed, isEnclosed := query.(*ast.ParenSelect); isEnclosed {
-		return endsWithMatching(enclosed.Select)
-	}
-	operation, isOperation := query.(*ast.SetOp)
-	return isOperation && !strings.HasPrefix(operation.Type, ast.UnionStr)
 }
 
 // recursion is a recursive common table expression, and its operator.

@@ -172,11 +172,9 @@ func (planner *planner) bindBlock(names scope, syntax *ast.Select) *boundQuery {
 	if block.roundAggregateStates(); syntax == planner.syntax {
 		planner.roundToBranchScales(block)
 	}
-	if syntax != planner.syntax || block.isDistinct || len(block.groupKeys)+len(block.windows) > 0 || len(block.order) > 0 && len(block.from.sources) > 1 {
-		for _, selected := range block.items {
-			selected.value = scalar.NewStoredValue(selected.value)
-		}
-	}
+	planner.checkStoredItems(block, syntax != planner.syntax)
+	planner.checkJoinedMatchings(block)
+	planner.checkSimilarKeys(block)
 	planner.checkGrouping(block)
 	return bound
 }

@@ -89,6 +89,9 @@ func (planner *planner) bindOperands(names scope, queries []ast.SelectStatement,
 			if types.IsDecimal(description.Type) && slices.ContainsFunc(fields, planner.isQuotient) {
 				planner.quotients.Add(bound.outputs[index].slot)
 			}
+			if typed, _ := partitionSlice(fields, func(field sql.Expression) bool { return field.Type(planner.ctx) != types.Null }); len(typed) == 1 && isEnumerated(typed[0].Type(planner.ctx)) {
+				planner.unorderedSlots.Add(bound.outputs[index].slot)
+			}
 			if !planner.isResultNullable(operation.operands, index) {
 				planner.notNullSlots.Add(bound.outputs[index].slot)
 			}
@@ -114,6 +117,9 @@ func (planner *planner) bindConversions(operand *setOperand, results []*column) 
 		_, isString := result.Type.(sql.StringType)
 		if output := operand.outputs[index]; isString && (types.IsDecimal(output.Type) || output.Type.Type() == sqltypes.Float32 || isNested && (types.IsTime(output.Type) || output.Type.Type() == sqltypes.Time)) {
 			checkError(sqlerror.NewNotSupported("a set operation that turns the %s value %s into a string; CAST it to CHAR", output.Type, output.Name))
+		}
+		if output := operand.outputs[index]; output.Type.Type() == sqltypes.Time && types.IsTime(result.Type) {
+			checkError(sqlerror.NewNotSupported("a set operation that turns the TIME value %s into a date; CAST it to DATETIME", output.Name))
 		}
 		value := planner.convertOutput(operand.boundQuery, index, func(source sql.Expression) sql.Expression {
 			return scalar.NewConversion(planner.ctx, source, result.Type)

@@ -69,7 +69,7 @@ func chooseDomain(left, right *operand) kind {
 		return kindJSON
 	case first == kindTime && (second == kindTime || isConverted && !second.hasDate()):
 		return kindTime
-	case first == kindDate && isConverted && second.isNumber(), left.isColumn && right.isColumn && min(first, second) == kindText && max(first, second) == kindDate:
+	case first == kindDate && isConverted && second.isNumber():
 		return kindDate
 	case first.hasDate() && (!second.isNumber() || isConverted), second.hasDate() && !first.isNumber():
 		return kindDatetime

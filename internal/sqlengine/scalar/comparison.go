@@ -69,6 +69,10 @@ func (binder binder) bindComparison(operator string, arguments ...sql.Expression
 			return nil, err
 		}
 	}
+	if left, right := operands[0], operands[1]; operator != "in" && !left.isConstant && !right.isConstant && min(left.kind, right.kind).isString() && max(left.kind, right.kind) == kindDate {
+		// MySQL drops the time of such a string.
+		rules[0].domain = kindDate
+	}
 	bound := newComparison(operator, operands, rules...)
 	bound.mixedConstants = listMixedConstants(operands)
 	if operator == "in" && bound.isConstantList && rules[0].domain == kindTime && !operands[0].isColumn && hasOtherTimeFormat(operands) {
@@ -114,9 +118,6 @@ func (binder binder) bindBetween(arguments []sql.Expression) (sql.Expression, er
 		binder.checkPair("between", value.kind, lower.kind), binder.checkPair("between", value.kind, upper.kind)); err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(operands, operand.isMixedExtremum) && containsKind(operands, kind.isNumber) {
-		return nil, sqlerror.NewNotSupported("BETWEEN with a number and a GREATEST or LEAST of several types; CAST the operands to one type")
-	}
 	lower.isColumn, upper.isColumn = false, false
 	lowerDomain, upperDomain := chooseDomain(&value, &lower), chooseDomain(&value, &upper)
 	rule := comparator{domain: selectValue(lower.kind == kindNull, upperDomain, lowerDomain)}
@@ -137,10 +138,13 @@ func (binder binder) bindBetween(arguments []sql.Expression) (sql.Expression, er
 	}
 	if rule.domain == kindText {
 		merged, err := mergeDerivations(binder.ctx, operands...)
-		if err = cmp.Or(err, binder.checkCollation(merged.collation), checkListCollations(binder.ctx, operands, []comparator{rule, rule})); err != nil {
+		if err = cmp.Or(err, binder.checkCollation(merged.collation)); err != nil {
 			return nil, err
 		}
 		rule.collation = merged.collation
+	}
+	if err := checkListCollations(binder.ctx, operands, []comparator{rule, rule}); err != nil && !containsKind(operands, kind.isNumber) {
+		return nil, err
 	}
 	if IsVolatile(binder.ctx, value.source) {
 		return nil, sqlerror.NewNotSupported("BETWEEN on the volatile expression %s; select it in a derived table", value.source)

@@ -2,10 +2,10 @@ package scalar
 
 import (
 	"slices"
-	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"rangefill/internal/sqlengine/collation"
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
@@ -16,16 +16,16 @@ func (described operand) isCallOf(names ...string) bool {
 
 // checkComposition rejects a call whose result in MySQL depends on the function that computes an operand,
 // and not only on the operand's type and value. TestNestedExpressions finds these.
-func checkComposition(ctx *sql.Context, bound *call) error {
+func checkComposition(bound *call) error {
 	for _, described := range bound.operands {
-		if inner, isCall := described.source.(*call); isCall && dependsOnFunction(ctx, bound, inner) {
+		if inner, isCall := described.source.(*call); isCall && dependsOnFunction(bound, inner) {
 			return sqlerror.NewNotSupported("%s as an operand of %s; CAST that operand", inner, bound.name)
 		}
 	}
 	return nil
 }
 
-func dependsOnFunction(ctx *sql.Context, outer, inner *call) bool {
+func dependsOnFunction(outer, inner *call) bool {
 	isFractionalUnixTime := inner.name == "unix_timestamp" && inner.result.scale > 0
 	switch outer.name {
 	case "coalesce", "ifnull", "if", "case", "greatest", "least":
@@ -40,7 +40,7 @@ func dependsOnFunction(ctx *sql.Context, outer, inner *call) bool {
 	case "cast to signed", "cast to unsigned":
 		return isFractionalUnixTime || roundsChosenOperand(inner)
 	case "div", "cast to decimal":
-		return roundsChosenOperand(inner) || describeOperand(ctx, inner).isMixedExtremum()
+		return roundsChosenOperand(inner)
 	}
 	return false
 }
@@ -60,29 +60,21 @@ func checkBitOperands(bound *call) error {
 	return nil
 }
 
-// NewStoredValue returns source as an item that MySQL may write to a temporary table. It rejects a
-// result of REPLACE that is longer than the type that MySQL derives for it, and so would be truncated.
-func NewStoredValue(source sql.Expression) sql.Expression {
-	bound, isCall := source.(*call)
-	if !isCall || bound.name != "replace" {
-		return source
-	}
-	checked := *bound
-	checked.function = defineFunction(bound.function.parameters, nil, func(in *invocation) any {
-		result := computeReplacement(in)
-		if text, _ := result.(string); utf8.RuneCountInString(text) > in.getDeclaredLength(0)*max(in.getDeclaredLength(2)-1, 1) {
-			return in.rejectValue("storing the result %.64q of %s in a derived or grouped table; CAST its first argument to a longer CHAR", text, in.call)
+// DifferOnlyInSpelling reports whether two calls differ only in string constants that the connection's collation considers equal.
+func DifferOnlyInSpelling(ctx *sql.Context, left, right sql.Expression) (hasDifference bool) {
+	var areSimilar func(left, right sql.Expression) bool
+	areSimilar = func(left, right sql.Expression) bool {
+		first, second := describeOperand(ctx, left), describeOperand(ctx, right)
+		if bound, isCall := left.(*call); isCall {
+			return second.isCallOf(bound.name) && slices.EqualFunc(left.Children(), right.Children(), areSimilar)
 		}
-		return result
-	})
-	return &checked
-}
-
-// getDeclaredLength returns the characters of an argument's string type, or else of its value.
-func (in *invocation) getDeclaredLength(index int) int {
-	described := &in.operands[index]
-	if textType, isText := described.valueType.(sql.StringType); isText && (!described.isConstant || described.isCallOf("cast to char")) {
-		return int(min(textType.MaxCharacterLength(), MaxStringBytes))
+		leftText, isLeftText := evaluateConstant(ctx, &first, classAny).(string)
+		if rightText, isRightText := evaluateConstant(ctx, &second, classAny).(string); isLeftText && isRightText {
+			hasDifference = hasDifference || leftText != rightText
+			return collation.GetCollation(ctx.GetCollation()).CompareTexts(leftText, rightText) == 0
+		}
+		return left.String() == right.String()
 	}
-	return utf8.RuneCountInString(in.getText(index))
+	isSimilar := areSimilar(left, right)
+	return isSimilar && hasDifference
 }

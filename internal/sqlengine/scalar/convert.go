@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/big"
+	"math/bits"
 	"strconv"
 	"strings"
 	"time"
@@ -265,20 +266,23 @@ func (state *evaluation) reduceToNumber(value any, from *operand) any {
 	switch value := value.(type) {
 	case string:
 		// MySQL uses the position of the weekday, or the branch as a number, instead of the text.
-		if nested, isCall := from.source.(*call); isCall && (nested.name == "dayname" || from.keepsScale && from.choiceKinds&(1<<kindEnum|1<<kindSet|temporalKinds) != 0) {
+		if nested, isCall := from.source.(*call); isCall && (nested.name == "dayname" || from.isMixedExtremum() || from.keepsScale && from.choiceKinds&(1<<kindEnum|1<<kindSet|temporalKinds) != 0) {
 			state.rejectValue("%s as a number; CAST it to CHAR first", nested)
 		}
 	case float32:
 		return float64(value)
 	case []byte:
 		if from.kind != kindHex {
-			return string(value)
+			return state.reduceToNumber(string(value), from)
 		}
 		if len(value) > 8 {
 			state.rejectValue("a hexadecimal literal of %d bytes as a number; write at most 8", len(value))
 		}
 		return new(big.Int).SetBytes(value).Uint64()
 	case time.Time, types.Timespan:
+		if from.keepsScale && bits.OnesCount32(from.choiceKinds&temporalKinds) > 1 {
+			state.rejectValue("%s, whose branches have several types, as a number; CAST them to one type", from.source)
+		}
 		text := state.convertToText(value, from)
 		return parseDecimal(text[:1] + temporalSeparatorRemover.Replace(text[1:]))
 	case sql.JSONWrapper:

@@ -4,7 +4,6 @@ package scalar
 // reject the lists for which that differs from the choice for each pair, which TestMatrix has verified.
 
 import (
-	"math"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -25,7 +24,7 @@ func checkThreeTypes(construct string, operands []operand) error {
 
 // checkListCollations takes one rule for each operand after the first.
 func checkListCollations(ctx *sql.Context, operands []operand, rules []comparator) error {
-	if !slices.ContainsFunc(rules, func(rule comparator) bool { return rule.domain == kindText }) {
+	if len(rules) < 2 || operands[0].kind.isNumber() {
 		return nil
 	}
 	// Unlike in CONCAT, a later operand does not resolve a conflict.
@@ -57,7 +56,7 @@ func listMixedConstants(operands []operand) []operand {
 	return slices.DeleteFunc(slices.Clone(operands[1:]), func(described operand) bool { return !described.isConstant })
 }
 
-// checkMixedConstants rejects a number that a DOUBLE cannot hold, if a string that is no integer makes MySQL compare it as one.
+// checkMixedConstants rejects a number whose digits or sign MySQL ignores if the list has a string that is no integer.
 func checkMixedConstants(ctx *sql.Context, constants []operand) error {
 	state, hasLargeNumber, hasNonInteger := evaluation{ctx: ctx, isQuiet: true}, false, false
 	for index := range constants {
@@ -67,10 +66,10 @@ func checkMixedConstants(ctx *sql.Context, constants []operand) error {
 			hasNonInteger = hasNonInteger || hasRest || digits == ""
 		}
 		number, _ := state.convertValue(value, &constants[index], classDouble, defaultCollation).(float64)
-		hasLargeNumber = hasLargeNumber || math.Abs(number) >= 1<<53
+		hasLargeNumber = hasLargeNumber || number >= 1<<53 || number < 0 && constants[index].kind.isInteger() || number <= -1<<53
 	}
 	if hasLargeNumber && hasNonInteger {
-		return sqlerror.NewNotSupported("comparing a BIGINT with both a number of 2^53 or more and a string that is no integer; write only numbers")
+		return sqlerror.NewNotSupported("comparing a BIGINT with both a string that is no integer and a number below 0 or from 2^53; write only numbers")
 	}
 	return nil
 }

@@ -1,0 +1,95 @@
+package query
+
+// These checks reject the queries for which MySQL's result contradicts that of an equivalent query.
+
+import (
+	"slices"
+
+	"rangefill/internal/sqlengine/scalar"
+	"rangefill/internal/sqlengine/sqlerror"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// checkStoredItems applies scalar.NewStoredValue where MySQL may write the select list to a temporary table.
+func (planner *planner) checkStoredItems(block *block, isNested bool) {
+	storesAggregates := isNested || block.isDistinct || len(block.windows) > 0
+	if !storesAggregates && len(block.groupKeys) == 0 && (len(block.order) == 0 || len(block.from.sources) < 2) {
+		return
+	}
+	aggregates := slices.Clone(block.aggregates)
+	for _, call := range block.windows {
+		if call.name == "avg" {
+			aggregates = append(aggregates, call.aggregate)
+		}
+	}
+	for _, selected := range block.items {
+		for _, call := range aggregates {
+			isAverage := call.name == "avg" || call.name == "sum" && containsDivision(selected.value)
+			if storesAggregates && isAverage && selected.value != nil && findSlots(selected.value).Contains(call.output.slot) {
+				selected.value = scalar.NewStoredQuotient(planner.ctx, selected.value, call.arguments[0])
+			}
+		}
+		selected.value = scalar.NewStoredValue(planner.ctx, selected.value)
+	}
+}
+
+// findMatching returns the set operation of a query whose last operator is EXCEPT or INTERSECT, or else nil.
+func (query *boundQuery) findMatching() *setOperation {
+	switch body := query.body.(type) {
+	case *setOperation:
+		if body.operands[len(body.operands)-1].kind != ast.UnionStr {
+			return body
+		}
+	case *block:
+		// The table of bindOrderedResult has no name.
+		if tables := body.names.tables; len(tables) == 1 && tables[0].name == "" {
+			return tables[0].derived.findMatching()
+		}
+	}
+	return nil
+}
+
+// checkJoinedMatchings rejects an EXCEPT or an INTERSECT that MySQL knows to have at most one row. It finds no row in such a table if it joins it.
+func (planner *planner) checkJoinedMatchings(block *block) {
+	for _, table := range block.names.tables {
+		if table.derived != nil && len(block.names.tables) > 1 && table.derived.findMatching() != nil && planner.hasOneRow(table.derived) {
+			checkError(sqlerror.NewNotSupported("a join with %s, an EXCEPT or INTERSECT of one row; use EXISTS or NOT EXISTS", table.name))
+		}
+	}
+}
+
+// hasOneRow reports whether MySQL may derive that query has at most one row. It ignores which columns are unique.
+func (planner *planner) hasOneRow(query *boundQuery) (hasOne bool) {
+	if operation := query.findMatching(); operation != nil {
+		for index, operand := range operation.operands {
+			if operand.kind != ast.ExceptStr {
+				hasOne = (index == 0 || operand.kind == ast.IntersectStr) && (hasOne || planner.hasOneRow(operand.boundQuery))
+			}
+		}
+	}
+	body, isBlock := query.body.(*block)
+	return hasOne || isBlock && (len(body.from.sources) == 0 || body.limit <= 1 || body.isGrouped() && len(body.groupKeys) == 0 ||
+		slices.ContainsFunc(body.from.conjuncts, func(conjunct *predicate) bool {
+			own, _ := conjunct.splitEquality(body.from.getSlots())
+			return own != nil && !own.IsNullable(planner.ctx)
+		}))
+}
+
+// checkSimilarKeys rejects two keys of GROUP BY of which MySQL keeps one, because it compares their literals under a collation.
+func (planner *planner) checkSimilarKeys(block *block) {
+	var keys []sql.Expression
+	for _, key := range block.groupKeys {
+		for _, selected := range block.items {
+			if selected.value != nil && selected.output.slot == getFieldSlot(key) {
+				key = selected.value
+			}
+		}
+		if slices.ContainsFunc(keys, func(earlier sql.Expression) bool { return scalar.DifferOnlyInSpelling(planner.ctx, earlier, key) }) {
+			checkError(sqlerror.NewNotSupported("GROUP BY on %s and on the same expression with another spelling of a literal; write that in hexadecimal", key))
+		}
+		checkError(planner.ctx.Err())
+		keys = append(keys, key)
+	}
+}

@@ -1,0 +1,60 @@
+package scalar
+
+// MySQL derives too narrow a type for a few expressions, and so truncates their values if its plan writes
+// them to a temporary table. The expressions in this file reject those values.
+
+import (
+	"unicode/utf8"
+
+	"github.com/cockroachdb/apd/v3"
+	"github.com/dolthub/go-mysql-server/sql"
+)
+
+// NewStoredValue returns source as an item that MySQL may write to a temporary table.
+func NewStoredValue(ctx *sql.Context, source sql.Expression) sql.Expression {
+	bound, isCall := source.(*call)
+	if isCall && bound.name == "/" {
+		return NewStoredQuotient(ctx, source, bound.operands[0].source)
+	} else if !isCall || bound.name != "replace" {
+		return source
+	}
+	checked := *bound
+	checked.function = defineFunction(bound.function.parameters, nil, func(in *invocation) any {
+		result := computeReplacement(in)
+		if text, _ := result.(string); utf8.RuneCountInString(text) > in.getDeclaredLength(0)*max(in.getDeclaredLength(2)-1, 1) {
+			return in.rejectValue("storing the result %.64q of %s in a derived or grouped table; CAST its first argument to a longer CHAR", text, in.call)
+		}
+		return result
+	})
+	return &checked
+}
+
+// getDeclaredLength returns the characters of an argument's string type, or else of its value.
+func (in *invocation) getDeclaredLength(index int) int {
+	described := &in.operands[index]
+	if textType, isText := described.valueType.(sql.StringType); isText && (!described.isConstant || described.isCallOf("cast to char")) {
+		return int(min(textType.MaxCharacterLength(), MaxStringBytes))
+	}
+	return utf8.RuneCountInString(in.getText(index))
+}
+
+// NewStoredQuotient takes a quotient or an average of dividend. If that is a choice between signed and
+// unsigned integers, MySQL counts one of the unsigned digits as a sign.
+func NewStoredQuotient(ctx *sql.Context, quotient, dividend sql.Expression) sql.Expression {
+	choice, isCall := dividend.(*call)
+	if !isCall || choice.result.kind != kindSigned || controlFunctions[choice.name] == nil || !containsKind(choice.operands, func(group kind) bool { return group == kindUnsigned }) {
+		return quotient
+	}
+	digitCount := 0
+	for index, branch := range choice.operands {
+		if choice.classes[index] == classAny && !branch.isConstant {
+			digitCount = max(digitCount, branch.digitCount-selectValue(branch.kind == kindUnsigned, 1, 0))
+		}
+	}
+	return newInternalCall(ctx, "stored quotient", defineFunction("x", nil, func(in *invocation) any {
+		if number, isDecimal := in.values[0].(*apd.Decimal); isDecimal && int(number.NumDigits())+int(number.Exponent) > digitCount {
+			return in.rejectValue("storing the quotient %s of %s in a derived, grouped or windowed table; CAST that operand to SIGNED", number, dividend)
+		}
+		return in.values[0]
+	}).setSyntax("%s"), quotient.Type(ctx), quotient)
+}
