@@ -44,6 +44,10 @@ type outcomeCounts struct {
 	counts map[bool]map[outcome]int
 }
 
+func newOutcomeCounts() *outcomeCounts {
+	return &outcomeCounts{counts: map[bool]map[outcome]int{false: {}, true: {}}}
+}
+
 func TestDifferential(t *testing.T) {
 	reference, err := sql.Open("mysql", mysqltest.StartServer(t).FormatDSN())
 	require.NoError(t, err)
@@ -53,7 +57,8 @@ func TestDifferential(t *testing.T) {
 	require.NoError(t, err)
 	defer gateway.Close()
 
-	totals := &outcomeCounts{counts: map[bool]map[outcome]int{false: {}, true: {}}}
+	checkQuotients(t, reference, gateway)
+	totals := newOutcomeCounts()
 	var group errgroup.Group
 	group.SetLimit(*workerCount)
 	for seed, start := *firstSeed, time.Now(); seed < *firstSeed+*seedCount && (*duration == 0 || time.Since(start) < *duration); seed++ {
@@ -86,18 +91,26 @@ type trial struct {
 	script   strings.Builder
 }
 
-func (trial *trial) runSeed(ctx context.Context, reference, gateway *sql.DB) (err error) {
-	setup := trial.makeSetup()
+func (trial *trial) getDatabase(sessionIndex int) string {
+	return fmt.Sprintf("seed%d_%d", trial.seed, sessionIndex)
+}
+
+func (trial *trial) closeSessions(ctx context.Context) {
+	for index, session := range trial.sessions {
+		if session != nil {
+			_, _ = session.ExecContext(ctx, "DROP DATABASE "+trial.getDatabase(index))
+			_ = session.Close()
+		}
+	}
+}
+
+func (trial *trial) openSessions(ctx context.Context, reference, gateway *sql.DB, setup []string) (err error) {
 	trial.script.WriteString(strings.Join(setup, ";\n") + ";\n")
 	for index, pool := range []*sql.DB{reference, gateway, gateway} {
 		if trial.sessions[index], err = pool.Conn(ctx); err != nil {
 			return err
 		}
-		database := fmt.Sprintf("seed%d_%d", trial.seed, index)
-		defer func() {
-			_, _ = trial.sessions[index].ExecContext(ctx, "DROP DATABASE "+database)
-			_ = trial.sessions[index].Close()
-		}()
+		database := trial.getDatabase(index)
 		for _, text := range append([]string{"SET NAMES utf8mb4 COLLATE utf8mb4_0900_ai_ci", "SET autocommit = 1, sql_mode = '" + scalar.DefaultMode + "'", "CREATE DATABASE " + database, "USE " + database}, setup...) {
 			if index < 2 && strings.HasPrefix(text, "ALTER") {
 				continue
@@ -107,8 +120,14 @@ func (trial *trial) runSeed(ctx context.Context, reference, gateway *sql.DB) (er
 			}
 		}
 	}
+	return nil
+}
+
+func (trial *trial) runSeed(ctx context.Context, reference, gateway *sql.DB) error {
+	defer trial.closeSessions(ctx)
+	err := trial.openSessions(ctx, reference, gateway, trial.makeSetup())
 	// A snapshot for each statement costs the cluster most of its time.
-	if trial.seed%8 != 0 {
+	if err == nil && trial.seed%8 != 0 {
 		err = trial.runEverywhere(ctx, "SET autocommit = 0")
 	}
 	for count := 0; count < *statementCount && err == nil; {

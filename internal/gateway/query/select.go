@@ -169,10 +169,10 @@ func (planner *planner) bindBlock(names scope, syntax *ast.Select) *boundQuery {
 	if block.limit, block.hasLimit = noLimit, syntax.Limit != nil; block.hasLimit {
 		block.offset, block.limit = planner.bindCount(syntax.Limit.Offset, "OFFSET"), planner.bindCount(syntax.Limit.Rowcount, "LIMIT")
 	}
+	planner.checkStoredItems(block, syntax != planner.syntax)
 	if block.roundAggregateStates(); syntax == planner.syntax {
 		planner.roundToBranchScales(block)
 	}
-	planner.checkStoredItems(block, syntax != planner.syntax)
 	planner.checkJoinedMatchings(block)
 	planner.checkSimilarKeys(block)
 	planner.checkGrouping(block)

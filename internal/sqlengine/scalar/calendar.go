@@ -320,5 +320,5 @@ func computeUnixDate(in *invocation) any {
 	case len(in.values) == 2:
 		return in.formatInstant(instant, in.getText(1))
 	}
-	return instant
+	return instant.Truncate(getResolution(in.result.scale))
 }

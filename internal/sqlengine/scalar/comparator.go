@@ -151,6 +151,9 @@ func (rule comparator) convertOperand(state *evaluation, value any, from *operan
 			return value
 		}
 		if instant := state.convertToDatetime(value, from); instant != nil {
+			if rule.domain == kindDate && from.kind.isString() && getTimeOfDay(instant.(time.Time)) != 0 {
+				return state.rejectValue("comparing a DATE with the computed string %.64q, which has a time; CAST that to DATE or DATETIME", state.convertToText(value, from))
+			}
 			return selectValue[any](rule.domain == kindDate, truncateToDate(instant.(time.Time)), instant)
 		}
 	}

@@ -70,7 +70,7 @@ func (binder binder) bindComparison(operator string, arguments ...sql.Expression
 		}
 	}
 	if left, right := operands[0], operands[1]; operator != "in" && !left.isConstant && !right.isConstant && min(left.kind, right.kind).isString() && max(left.kind, right.kind) == kindDate {
-		// MySQL drops the time of such a string.
+		// MySQL drops the time of such a string, unless its plan makes that a constant.
 		rules[0].domain = kindDate
 	}
 	bound := newComparison(operator, operands, rules...)
@@ -125,7 +125,8 @@ func (binder binder) bindBetween(arguments []sql.Expression) (sql.Expression, er
 		return matches(value.kind) || matches(lower.kind) || matches(upper.kind)
 	}
 	switch isMixed := lowerDomain != upperDomain && lower.kind != kindNull && upper.kind != kindNull && value.kind != kindNull; {
-	case isMixed && (hasKind(kind.isTemporal) || value.kind == kindYear || value.kind == kindBinary):
+	case isMixed && (hasKind(kind.isTemporal) || value.kind == kindYear || value.kind == kindBinary ||
+		value.kind.isInteger() && (lower.isConstant && lower.kind == kindUnsigned || upper.isConstant && upper.kind == kindUnsigned)):
 		return nil, sqlerror.NewNotSupported("%s BETWEEN %s AND %s; CAST both bounds to one type", value.kind, lower.kind, upper.kind)
 	case rule.domain == kindDecimal && (lower.kind == kindNull || upper.kind == kindNull):
 		// For MySQL, NULL has the type of a string.

@@ -330,6 +330,9 @@ func (state *evaluation) convertToDecimal(value any, from *operand) *apd.Decimal
 		if hasRest || text == "" {
 			state.warnOfTruncation("DECIMAL", value)
 		}
+		if exponentIndex := strings.IndexAny(text, "eE"); exponentIndex >= 0 && len(text)-exponentIndex > 10 {
+			state.rejectValue("converting %.64q, whose exponent has more than 9 digits, to DECIMAL; CAST it to DOUBLE", value)
+		}
 		return parseDecimal(text)
 	default:
 		return state.requireInteger(value).makeDecimal()
