@@ -92,7 +92,7 @@ func BenchmarkEncodeRun(b *testing.B) {
 func BenchmarkMergeIntoSegment(b *testing.B) {
 	const keyCount = 1 << 21
 	for _, shape := range benchmarkShapes {
-		for _, runCount := range []uint64{8, 128, 512, 2048} {
+		for _, runCount := range []uint64{8, 128, 512, 2048, 8192} {
 			b.Run(fmt.Sprintf("%s/%d", shape, runCount), func(b *testing.B) {
 				var builder RunBuilder
 				var merger Merger

@@ -3,6 +3,8 @@ package block
 import (
 	"encoding/binary"
 	"slices"
+
+	"rangefill/internal/platform/simd"
 )
 
 // Concatenation joins the values of several vectors row by row. It copies one operand at a time, so that
@@ -51,8 +53,16 @@ func (joined *Concatenation) AddVector(values *Vector, skippedBytes int) {
 
 // AppendValues appends the count joined values to destination, unless one exceeds maxLength. count is the length of all vectors.
 func (joined *Concatenation) AppendValues(destination *Vector, count, maxLength int) (isAppended bool) {
+	fixedWidth := 0
+	for _, current := range joined.operands {
+		fixedWidth += current.width
+	}
+	if !slices.ContainsFunc(joined.operands, operand.isVariable) && fixedWidth <= maxLength {
+		joined.fillUniformValues(destination.ExtendUniform(count, fixedWidth), fixedWidth)
+		return true
+	}
 	positions := slices.Grow(joined.positions[:0], count)[:count]
-	if joined.positions = positions; !joined.reserveValues(destination, maxLength) {
+	if joined.positions = positions; !joined.reserveValues(destination, fixedWidth, maxLength) {
 		return false
 	}
 	output, constants := destination.data, joined.constants
@@ -71,19 +81,24 @@ func (joined *Concatenation) AppendValues(destination *Vector, count, maxLength 
 	return true
 }
 
-// reserveValues extends destination, and sets positions to the starts of its new values.
-func (joined *Concatenation) reserveValues(destination *Vector, maxLength int) bool {
-	positions, fixedWidth, start := joined.positions, 0, uint32(len(destination.data))
+func (joined *Concatenation) fillUniformValues(output []byte, width int) {
+	constants := joined.constants
 	for _, current := range joined.operands {
-		fixedWidth += current.width
-	}
-	if !slices.ContainsFunc(joined.operands, operand.isVariable) && fixedWidth <= maxLength {
-		destination.ExtendUniform(len(positions), fixedWidth)
-		for row := range positions {
-			positions[row] = start + uint32(row*fixedWidth)
+		if len(output) == 0 {
+			return
+		} else if current.values == nil {
+			simd.CopyStrided(output, width, constants, 0, current.width)
+			constants = constants[current.width:]
+		} else {
+			simd.CopyStrided(output, width, current.values.data[current.skippedBytes:], current.values.width, current.width)
 		}
-		return true
+		output = output[current.width:]
 	}
+}
+
+// reserveValues extends destination, and sets positions to the starts of its new values.
+func (joined *Concatenation) reserveValues(destination *Vector, fixedWidth, maxLength int) bool {
+	positions, start := joined.positions, uint32(len(destination.data))
 	lengths := positions
 	clear(lengths)
 	for _, current := range joined.operands {
