@@ -25,11 +25,6 @@ const (
 	bulkReadBytes    = 1 << 20
 )
 
-// prefetcher is a file that can start a read without waiting for it.
-type prefetcher interface {
-	Prefetch(offset, length int64) error
-}
-
 // interval is the indexes [first, end).
 type interval struct{ first, end int }
 
@@ -95,15 +90,6 @@ func (loader *blockLoader) planRead(regionIndex, index int) interval {
 			return blocks
 		}
 		blocks = extended
-	}
-}
-
-// prefetchBlock starts the read that readBlock would wait for, so that those of several regions overlap.
-func (loader *blockLoader) prefetchBlock(regionIndex, index int) {
-	if file, canPrefetch := loader.reader.file.(prefetcher); canPrefetch && !loader.extents[regionIndex].blocks.containsIndex(index) {
-		part, blocks := &loader.reader.regions[regionIndex], loader.planRead(regionIndex, index)
-		// The read itself reports a failure.
-		_ = file.Prefetch(int64(part.offsets[blocks.first]), part.measureBlocks(blocks.first, blocks.end))
 	}
 }
 

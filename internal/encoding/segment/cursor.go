@@ -90,11 +90,8 @@ func (cursor *Cursor) StartSpan(span *pb.Span, pattern AccessPattern) {
 
 // PrefetchFields starts the first reads of a span of a column table concurrently. Call it after StartSpan.
 func (cursor *Cursor) PrefetchFields(fieldIndexes []uint32) {
-	if reader := cursor.blocks.reader; reader.isColumnTable && !cursor.pendingBlocks.isEmpty() {
-		cursor.blocks.prefetchBlock(0, cursor.pendingBlocks.first)
-		for _, field := range fieldIndexes {
-			cursor.blocks.prefetchBlock(reader.findColumn(field), cursor.pendingBlocks.first)
-		}
+	if reader := cursor.blocks.reader; reader.isColumnTable {
+		reader.PrefetchFields(cursor.pendingBlocks.first, cursor.pendingBlocks.end, fieldIndexes)
 	}
 }
 
@@ -126,8 +123,8 @@ func (cursor *Cursor) MergeKey(row *packedrow.Row, key []byte) error {
 		return nil
 	}
 	// Most keys that are sought in a patch file are absent, or have no long field.
-	for regionIndex := 1; reader.columnTable != nil && !row.HasProjection() && regionIndex < len(reader.regions); regionIndex++ {
-		cursor.blocks.prefetchBlock(regionIndex, index)
+	if reader.columnTable != nil && !row.HasProjection() && len(reader.regions) > 1 && index != cursor.blocks.index {
+		reader.prefetchRegions(index, index+1, 1)
 	}
 	blockKeys, err := cursor.ReadKeys(index)
 	if err != nil {

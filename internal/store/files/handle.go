@@ -72,6 +72,23 @@ func (store *Store) Acquire(id ID) (*Handle, error) {
 	return handle, nil
 }
 
+// PrefetchIndexes starts the disk reads that Acquire would wait for. The segment files may be nil or missing.
+func (store *Store) PrefetchIndexes(references ...*pb.FileReference) {
+	for _, reference := range references {
+		store.mutex.Lock()
+		source := store.entries[ID{Name: reference.GetName()}]
+		isNeeded := source != nil && source.handle == nil && !source.isInline()
+		store.mutex.Unlock()
+		if !isNeeded {
+			continue
+		}
+		if file, err := store.fileSystem.Open(store.makePath(source.formatFileName())); err == nil {
+			segment.PrefetchIndex(file, int64(source.sizeBytes))
+			_ = file.Close()
+		}
+	}
+}
+
 func (store *Store) openHandle(source *entry) (handle *Handle, err error) {
 	if source == nil {
 		return nil, fs.ErrNotExist

@@ -30,9 +30,11 @@ type BlockScanner struct {
 	position, endKey []byte
 	// segments are the clipped, visible segments that end after position.
 	segments []*pb.Segment
-	delta    *deltaCursor
-	base     segmentCursors
-	row      packedrow.Row
+	// prefetchedCount is the number of leading segments whose reads have started.
+	prefetchedCount int
+	delta           *deltaCursor
+	base            segmentCursors
+	row             packedrow.Row
 
 	// output backs the blocks of all chunks since ResetOutput.
 	output       []byte
@@ -51,7 +53,7 @@ func (scanner *BlockScanner) Start(engine *Engine, view View, span *pb.Span, tim
 	}
 	scanner.fieldIndexes = fieldIndexes
 	scanner.position, scanner.endKey = span.StartKey, span.EndKey
-	scanner.segments = listVisibleSegments(view.State, span, timestamp)
+	scanner.segments, scanner.prefetchedCount = listVisibleSegments(view.State, span, timestamp), 0
 	fields := projection{isPartial: true, fieldIndexes: fieldIndexes}
 	scanner.base, scanner.row = engine.makeSegmentCursors(fields), fields.makeRow()
 	scanner.delta, err = openDeltaCursor(view.Reader, span, timestamp, false)
@@ -82,6 +84,9 @@ func (scanner *BlockScanner) ReadChunk(rowLimit uint64) (*pb.ScanChunk, error) {
 		scanner.position = scanner.endKey
 		return &pb.ScanChunk{Locks: delta.collectLocks(maxScanKeyCount)}, nil
 	}
+	if scanner.prefetchedCount == 0 && len(scanner.segments) > 0 {
+		scanner.prefetchedCount = scanner.base.rows.engine.prefetchScan(scanner.segments, scanner.fieldIndexes, rowLimit)
+	}
 	limit := int(min(rowLimit, maxChunkBaseRowCount+maxChunkDeltaKeyCount))
 	outputBytes := len(scanner.output)
 	rebuild := func(endKey []byte, baseRowLimit int) (*pb.ScanChunk, error) {
@@ -105,7 +110,7 @@ func (scanner *BlockScanner) ReadChunk(rowLimit uint64) (*pb.ScanChunk, error) {
 	}
 	scanner.position = chunk.EndKey
 	if len(scanner.segments) > 0 && bytes.Compare(scanner.segments[0].Span.EndKey, scanner.position) <= 0 {
-		scanner.segments = scanner.segments[1:]
+		scanner.segments, scanner.prefetchedCount = scanner.segments[1:], scanner.prefetchedCount-1
 	}
 	return chunk, nil
 }

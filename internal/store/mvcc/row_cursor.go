@@ -28,7 +28,9 @@ func resolveRow(row *packedrow.Row, delta versionCursor, baseTimestamp uint64, m
 // resolveKey is resolveRow with a lookup of key in part, which may be nil.
 func (cursors *segmentCursors) resolveKey(row *packedrow.Row, delta versionCursor, part *pb.Segment, key []byte) error {
 	return resolveRow(row, delta, part.GetTimestamp(), func() error {
-		cursors.setSegment(part)
+		if cursors.setSegment(part); part.GetPatchFile() != nil && !row.HasProjection() {
+			cursors.prefetchRow(key)
+		}
 		return errors.Join(cursors.patches.mergeKey(row, key), cursors.rows.mergeKey(row, key))
 	})
 }

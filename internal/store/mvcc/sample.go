@@ -1,9 +1,11 @@
 package mvcc
 
 import (
+	"bytes"
 	"errors"
 	"math"
 	"math/rand/v2"
+	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -11,6 +13,7 @@ import (
 
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/packedrow"
+	"rangefill/internal/encoding/segment"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/rangestate"
 )
@@ -21,6 +24,10 @@ const (
 	sampleRowsPerBlock  = 8
 	sampleBlockDivisor  = 16
 	minSampleBlockLimit = 4
+	// A sparse sample of delta takes deltaClusterRowCount adjacent rows at a time, which share Pebble's blocks.
+	deltaClusterRowCount = 4
+	// Fewer than minClusteredRowCount rows are always sampled independently.
+	minClusteredRowCount = 256
 
 	rankPropertyName = "rangefill.sample_rank"
 	rankCount        = 1 << 28
@@ -45,6 +52,8 @@ type spanSampler struct {
 	*Sampler
 	view        View
 	probability float64
+	// blockCredit is the fraction of a block that the skipped segments have passed on.
+	blockCredit float64
 	base        segmentCursors
 	delta       *keyCursor
 	row         packedrow.Row
@@ -56,14 +65,14 @@ type spanSampler struct {
 func (engine *Engine) SampleSpan(view View, span *pb.Span, probability float64, sampler *Sampler) (err error) {
 	fields := projection{isPartial: true, fieldIndexes: sampler.FieldIndexes}
 	sample := &spanSampler{Sampler: sampler, view: view, probability: probability, base: engine.makeSegmentCursors(fields), row: fields.makeRow()}
+	sample.blockCredit = sampler.Random.Float64()
 	defer sample.base.close()
 	if sample.delta, err = openKeyCursor(view.Reader); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, sample.delta.close()) }()
-	for _, part := range listVisibleSegments(view.State, span, math.MaxUint64) {
-		sample.base.setSegment(part)
-		if err := errors.Join(sample.sampleFile(&sample.base.rows, part.Span), sample.sampleFile(&sample.base.patches, part.Span)); err != nil {
+	for _, part := range rangestate.FindSegments(view.State, span) {
+		if err := sample.sampleSegment(engine, part, span); err != nil {
 			return err
 		}
 	}
@@ -73,20 +82,39 @@ func (engine *Engine) SampleSpan(view View, span *pb.Span, probability float64, 
 	return sample.sampleDelta(span)
 }
 
-func (sample *spanSampler) sampleFile(file *fileCursor, span *pb.Span) error {
+// sampleSegment opens a wide segment only for sampleRowsPerBlock rows, and otherwise passes its share on to the next one.
+func (sample *spanSampler) sampleSegment(engine *Engine, part *pb.Segment, span *pb.Span) error {
+	size, err := engine.measureSegment(part, span)
+	if err != nil {
+		return err
+	}
+	probability := sample.probability
+	blockShare := probability * float64(size.RowCount) / sampleRowsPerBlock
+	if blockShare < 1 && size.RowCount >= minClusteredRowCount && segment.IsWide(size.RowCount, size.SizeBytes) {
+		if sample.blockCredit += blockShare; sample.blockCredit < 1 {
+			return nil
+		}
+		sample.blockCredit, probability = sample.blockCredit-1, probability/blockShare
+	}
+	sample.base.setSegment(part)
+	span = span.Intersect(part.Span)
+	return errors.Join(sample.sampleFile(&sample.base.rows, span, probability), sample.sampleFile(&sample.base.patches, span, probability))
+}
+
+func (sample *spanSampler) sampleFile(file *fileCursor, span *pb.Span, probability float64) error {
 	if isOpen, err := file.openFile(); !isOpen {
 		return err
 	}
 	reader, isPatchFile := file.cursor.GetReader(), file == &sample.base.patches
 	first, end := reader.FindBlocks(span)
 	rowCount, _ := reader.MeasureBlocks(first, end)
-	count := sample.drawCount(sample.probability * float64(rowCount))
+	count := sample.drawCount(probability * float64(rowCount))
 	if count == 0 || isPatchFile && reader.RowCountChange <= 0 {
 		return nil
 	}
 	blockLimit := max((end-first)/sampleBlockDivisor, minSampleBlockLimit)
 	blockCount := min((count+sampleRowsPerBlock-1)/sampleRowsPerBlock, blockLimit, end-first)
-	if sample.probability >= 1 {
+	if probability >= 1 {
 		blockCount = end - first
 	}
 	var olderFiles []*fileCursor
@@ -96,8 +124,14 @@ func (sample *spanSampler) sampleFile(file *fileCursor, span *pb.Span) error {
 	for stratum := range blockCount {
 		stratumFirst, stratumEnd := first+(end-first)*stratum/blockCount, first+(end-first)*(stratum+1)/blockCount
 		stratumRowCount, _ := reader.MeasureBlocks(stratumFirst, stratumEnd)
+		drawnRow := sample.Random.Int64N(stratumRowCount)
+		blockIndex := stratumFirst + sort.Search(stratumEnd-stratumFirst, func(index int) bool {
+			precedingCount, _ := reader.MeasureBlocks(stratumFirst, stratumFirst+index+1)
+			return precedingCount > drawnRow
+		})
+		reader.PrefetchFields(blockIndex, blockIndex+1, sample.FieldIndexes)
 		// The lookups of these keys stay within their block, so keys remains valid.
-		keys, err := file.cursor.ReadKeys(stratumFirst + sample.Random.IntN(stratumEnd-stratumFirst))
+		keys, err := file.cursor.ReadKeys(blockIndex)
 		if err != nil {
 			return classifyFileError(file.file, err)
 		}
@@ -115,25 +149,37 @@ func (sample *spanSampler) sampleFile(file *fileCursor, span *pb.Span) error {
 	return nil
 }
 
-// sampleDelta draws the keys with the lowest ranks. Pebble skips the blocks that have none.
+// sampleDelta draws the keys with the lowest ranks, and their successors. Pebble skips the blocks that have none.
 func (sample *spanSampler) sampleDelta(span *pb.Span) error {
-	endRank, bounds := uint64(sample.probability*rankCount), makePhysicalSpan(versionPrefix, span)
+	clusterRowCount := 1
+	if sample.probability*deltaClusterRowCount*sampleBlockDivisor < 1 && sample.view.State.DeltaStatistics.GetRowCountChange() >= minClusteredRowCount {
+		clusterRowCount = deltaClusterRowCount
+	}
+	cluster, err := openIterator(sample.view.Reader, versionPrefix, span)
+	if err != nil {
+		return err
+	}
+	endRank, bounds := uint64(sample.probability*rankCount/float64(clusterRowCount)), makePhysicalSpan(versionPrefix, span)
 	iterator, err := sample.view.Reader.NewIter(&pebble.IterOptions{
 		LowerBound: bounds.Start, UpperBound: bounds.End,
 		PointKeyFilters: []pebble.BlockPropertyFilter{sstable.NewBlockIntervalFilter(rankPropertyName, 0, endRank, nil)},
 	})
 	if err != nil {
-		return err
+		return errors.Join(err, cluster.Close())
 	}
-	// A skipped block may hold the deletion of a visited record, but addRow reads the key again.
+	// A skipped block may hold the deletion of a visited record. cluster skips no block.
 	for isValid := iterator.First(); isValid && err == nil; isValid = iterator.NextPrefix() {
-		if computeRank(iterator.Key()) < endRank {
-			key := appendLogicalKey(nil, iterator.Key())
+		prefix := trimTimestamp(iterator.Key())
+		if computeRank(iterator.Key()) >= endRank || !cluster.SeekGE(prefix) || !bytes.HasPrefix(cluster.Key(), prefix) {
+			continue
+		}
+		for count := 0; count < clusterRowCount && err == nil && (count == 0 || cluster.NextPrefix()); count++ {
+			key := appendLogicalKey(nil, cluster.Key())
 			sample.base.setSegment(rangestate.FindSegment(sample.view.State, key))
 			err = sample.addRow(key, &sample.base.patches, &sample.base.rows)
 		}
 	}
-	return errors.Join(err, iterator.Close())
+	return errors.Join(err, iterator.Close(), cluster.Close())
 }
 
 // addRow adds the row of key, unless it is deleted or olderFiles have it, from which it is drawn instead.
