@@ -148,6 +148,12 @@ func (order *keyOrder) findMinLength(records []uint64) int {
 // extractBits stores in the records the first bits, at most bitLimit, in which the keys differ between
 // depth and the end of the shortest key. Keys with equal bits share their first nextDepth bytes.
 func (order *keyOrder) extractBits(records []uint64, depth int, bitLimit uint, consecutive []byte) (bitCount uint, nextDepth int) {
+	if consecutive == nil {
+		group := simd.KeyGroup{Records: records, IndexMask: order.indexMask, Data: order.data, Offsets: order.offsets}
+		if bitCount, nextDepth, isDone := simd.TryExtractBits(&group, depth, bitLimit); isDone {
+			return bitCount, nextDepth
+		}
+	}
 	minLength, words := order.findMinLength(records), order.scratch[:len(records)]
 	keepMask := order.indexMask
 	for ; depth < minLength && bitCount < bitLimit; depth = min(depth+wordBytes, minLength) {

@@ -3,6 +3,9 @@ package block
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
+
+	"rangefill/internal/platform/simd"
 )
 
 // A prefixed column cuts each value into a head and a tail of one length. It is: the tail length, the
@@ -82,32 +85,38 @@ func (codec *columnCodec) encodePrefixed(destination []byte, vector *Vector) []b
 	lengths := resizeValues(&codec.lengths, 2*count)
 	destination = append(destination, encodingPrefixed, byte(tailLength), 0, 0, 0, 0)
 	suffixStart := len(destination)
-	destination = appendSuffixes(destination, lengths, vector.data, codec.offsets, tailLength)
+	destination = slices.Grow(destination, len(vector.data))
+	codec.tails.Reset()
+	parts := simd.Parts{
+		PrefixLengths: lengths[:count], SuffixLengths: lengths[count:], Suffixes: destination[suffixStart:cap(destination)],
+		Tails: codec.tails.ExtendUniform(count, tailLength), TailLength: tailLength,
+	}
+	if !simd.TrySplitValues(&parts, vector.data, codec.offsets) {
+		splitValues(&parts, vector.data, codec.offsets)
+	}
+	destination = destination[:suffixStart+len(parts.Suffixes)]
 	binary.LittleEndian.PutUint32(destination[suffixStart-4:], uint32(len(destination)-suffixStart))
 	destination = codec.frame.appendIntegers(codec.frame.appendIntegers(destination, lengths[:count], nil), lengths[count:], nil)
 	if tailLength == 0 {
 		return destination
 	}
-	codec.tails.Reset()
-	tails := codec.tails.ExtendUniform(count, tailLength)
-	for index, end := range codec.offsets[1:] {
-		copyPadded(tails, index*tailLength, vector.data, int(end)-tailLength, tailLength)
-	}
-	return codec.encodePacked(destination, tails, tailLength)
+	return codec.encodePacked(destination, parts.Tails, tailLength)
 }
 
-// appendSuffixes sets lengths to those of all prefixes, followed by those of all suffixes.
-func appendSuffixes(destination []byte, lengths []uint64, data []byte, offsets []uint32, tailLength int) []byte {
+// splitValues requires padding after data and the tails.
+func splitValues(parts *simd.Parts, data []byte, offsets []uint32) {
 	var previous []byte
+	suffixes, tailLength := parts.Suffixes[:0], parts.TailLength
 	for index, end := range offsets[1:] {
 		head := data[offsets[index] : int(end)-tailLength]
 		prefixLength := GetSharedPrefixLength(previous, head)
-		lengths[index], lengths[len(lengths)/2+index] = uint64(prefixLength), uint64(len(head)-prefixLength)
+		parts.PrefixLengths[index], parts.SuffixLengths[index] = uint64(prefixLength), uint64(len(head)-prefixLength)
 		if previous = head; prefixLength < len(head) {
-			destination = append(destination, head[prefixLength:]...)
+			suffixes = append(suffixes, head[prefixLength:]...)
 		}
+		copyPadded(parts.Tails, index*tailLength, data, int(end)-tailLength, tailLength)
 	}
-	return destination
+	parts.Suffixes = suffixes
 }
 
 func (codec *columnCodec) decodePrefixed(vector *Vector, input *cursor, count int) {
@@ -127,8 +136,12 @@ func (codec *columnCodec) decodePrefixed(vector *Vector, input *cursor, count in
 		return
 	}
 	if count > 0 {
-		codec.payload = append(append(codec.payload[:0], suffixes...), make([]byte, PaddingBytes)...)
-		joinValues(vector.extendData(int(ends[count-1])-start), prefixLengths, suffixLengths, codec.payload, codec.tails.data, tailLength)
+		output := vector.extendData(int(ends[count-1]) - start)
+		parts := simd.Parts{PrefixLengths: prefixLengths, SuffixLengths: suffixLengths, Suffixes: suffixes, Tails: codec.tails.data, TailLength: tailLength}
+		if !simd.TryJoinValues(output, &parts) {
+			codec.payload = append(append(codec.payload[:0], suffixes...), make([]byte, PaddingBytes)...)
+			joinValues(output, prefixLengths, suffixLengths, codec.payload, codec.tails.data, tailLength)
+		}
 	}
 	vector.finishEnds(count)
 }

@@ -177,6 +177,12 @@ func (vector *Vector) AppendSelected(source *Vector, selectors []uint64, indexMa
 	}
 	start := len(vector.data)
 	ends, end := vector.extendEnds(len(selectors)), uint32(start)
+	// The capacity that earlier calls have left usually suffices, and saves a pass over the lengths.
+	if spare := vector.data[start:max(cap(vector.data)-PaddingBytes, start)]; len(spare) > 0 && simd.TryCopyVariable(spare, ends, start, data, source.ends, selectors, indexMask) {
+		vector.data = vector.data[:ends[len(ends)-1]]
+		vector.finishEnds(len(selectors))
+		return
+	}
 	for position, selector := range selectors {
 		index := int(selector & indexMask)
 		end += source.ends[index] - uint32(source.getStart(index))
@@ -192,6 +198,8 @@ func (vector *Vector) FindDisorder() int {
 	index := 1
 	if len(vector.ends) == 0 && vector.count > 1 {
 		index = simd.CountAscending(vector.data, vector.width)
+	} else if vector.count > 1 {
+		index = simd.CountVariableAscending(vector.data, vector.ends)
 	}
 	for ; index < vector.count; index++ {
 		if bytes.Compare(vector.At(index-1), vector.At(index)) >= 0 {

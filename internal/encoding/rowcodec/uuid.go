@@ -2,20 +2,22 @@ package rowcodec
 
 import (
 	"cmp"
-	"encoding/binary"
 	"math"
 	"slices"
+
+	"rangefill/internal/platform/simd"
 )
 
 // A key part on a text column of uuidLength characters is encoded as the greatest UUID that is not above
 // the value, in 16 bytes, and a marker. The weights follow only if the value is not that UUID. The
 // order is that of the weights, and the entries of an index on UUIDs have one length.
 const (
-	uuidLength        = 36
+	uuidLength        = simd.UUIDLength
 	uuidEncodingBytes = 16 + 1
 	// uuidDashPositions has bit i set if character i is a dash.
 	uuidDashPositions = 1<<8 | 1<<13 | 1<<18 | 1<<23
 	hexDigits         = "0123456789abcdef"
+	digitFlag         = 0x80
 )
 
 const (
@@ -29,8 +31,8 @@ type uuidEncoder struct {
 	// digitSymbols ascend.
 	digitSymbols, dashSymbol []byte
 	terminator               byte
-	// caseBits converts letters to lowercase if the collation ignores their case.
-	caseBits uint64
+	// digitValues maps each character with the symbol of a digit to digitFlag plus its value, and others to 0.
+	digitValues [256]byte
 }
 
 // newUUIDEncoder returns nil if the collation does not order the hexadecimal digits by their values.
@@ -45,30 +47,31 @@ func newUUIDEncoder(weights *weightEncoder) *uuidEncoder {
 		return nil
 	}
 	encoder := &uuidEncoder{dashSymbol: symbols[:1], digitSymbols: symbols[1:], terminator: weights.terminator}
-	if weights.collation.CompareTexts("abcdef", "ABCDEF") == 0 {
-		encoder.caseBits = ('a' - 'A') * everyByte
+	for character, symbol := range weights.symbols {
+		if value := slices.Index(encoder.digitSymbols, symbol); value >= 0 {
+			encoder.digitValues[character] = digitFlag + byte(value)
+		}
 	}
 	return encoder
 }
 
 // parseUUIDs is the short path for concatenated texts of uuidLength bytes. It reports whether all are UUIDs, and output holds their encodings.
 func (encoder *uuidEncoder) parseUUIDs(output, texts []byte) bool {
-	valid, caseBits := uint64(highBits), encoder.caseBits
+	if simd.TryParseUUIDs(output, texts, (*[128]byte)(encoder.digitValues[:]), markerUUID) {
+		return true
+	}
+	commonBits := byte(digitFlag)
 	for ; len(texts) >= uuidLength && len(output) >= uuidEncodingBytes; texts, output = texts[uuidLength:], output[uuidEncodingBytes:] {
 		if texts[8] != '-' || texts[13] != '-' || texts[18] != '-' || texts[23] != '-' {
 			return false
 		}
-		parseGroups := func(outputOffset int, word uint64) {
-			binary.BigEndian.PutUint32(output[outputOffset:], parseHexDigits(word))
-			valid &= markHexDigits(word, caseBits)
+		for index, offset := range &[...]int{0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34} {
+			high, low := encoder.digitValues[texts[offset]], encoder.digitValues[texts[offset+1]]
+			output[index], commonBits = high<<4|low&15, commonBits&high&low
 		}
-		parseGroups(0, binary.BigEndian.Uint64(texts))
-		parseGroups(4, uint64(binary.BigEndian.Uint32(texts[9:]))<<32|uint64(binary.BigEndian.Uint32(texts[14:])))
-		parseGroups(8, uint64(binary.BigEndian.Uint32(texts[19:]))<<32|uint64(binary.BigEndian.Uint32(texts[24:])))
-		parseGroups(12, binary.BigEndian.Uint64(texts[28:]))
 		output[16] = markerUUID
 	}
-	return valid == highBits
+	return commonBits != 0
 }
 
 // appendUUID reports false, and appends nothing, unless parseUUIDs accepts text.

@@ -9,6 +9,7 @@ import (
 
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/keys"
+	"rangefill/internal/platform/simd"
 )
 
 // columnEncoder computes the entries of a block of rows one key part at a time.
@@ -132,7 +133,8 @@ func (columns *columnEncoder) convertColumn(part *KeyPart, fields *block.Vector)
 		isConverted = isUniform && width == uuidLength && part.uuids.parseUUIDs(converted.ExtendUniform(fields.Len(), uuidEncodingBytes), data)
 	case !hasAnyTrailingSpace(fields):
 		converted = columns.takeVector()
-		isConverted = translateBytes(converted.CopyLengths(fields), data, &part.weights.characters)&flagNotPrintable == 0
+		symbols := converted.CopyLengths(fields)
+		isConverted = simd.TryTranslateASCII(symbols, data, &part.weights.symbols) || translateBytes(symbols, data, &part.weights.characters)&flagNotPrintable == 0
 	}
 	if !isConverted {
 		return nil
@@ -162,7 +164,7 @@ func hasAnyTrailingSpace(fields *block.Vector) bool {
 
 // encodeNullableWords reports false if a field is neither NULL nor FixedFieldBytes long.
 func encodeNullableWords(output []byte, fields *block.Vector, mask byte) bool {
-	wordMask := uint64(mask) * everyByte
+	wordMask := uint64(mask) * 0x0101010101010101
 	for row := range fields.Len() {
 		marker, word := byte(nullMarker), uint64(0)
 		if field := fields.At(row); len(field) == FixedFieldBytes {
@@ -178,7 +180,10 @@ func encodeNullableWords(output []byte, fields *block.Vector, mask byte) bool {
 }
 
 func (columns *columnEncoder) addOriginals(part *KeyPart, fields *block.Vector) {
-	if data, _, _ := fields.GetUniform(); part.Descriptor.PrefixLength == 0 && part.weights.isLowercaseCanonical && isLowercaseASCII(data) && !hasAnyTrailingSpace(fields) {
+	data, _, _ := fields.GetUniform()
+	columns.encoding = slices.Grow(columns.encoding[:0], len(data))
+	if part.Descriptor.PrefixLength == 0 && !hasAnyTrailingSpace(fields) &&
+		(simd.TryTranslateASCII(columns.encoding, data, &part.weights.canonicalSymbols) || part.weights.findFlags(data)&flagNotCanonical == 0) {
 		columns.encoding = keys.AppendField(columns.encoding[:0], nil)
 		columns.joined.AddConstant(columns.encoding...)
 		return

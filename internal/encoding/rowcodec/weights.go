@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -51,12 +52,12 @@ type weightEncoder struct {
 	characters [256]uint16
 	// canonicalCharacters maps a one-byte symbol to the last character that has it, so to lowercase.
 	canonicalCharacters [256]byte
-	// isLowercaseCanonical is set if only A to Z among the printable characters can have flagNotCanonical.
-	isLowercaseCanonical bool
+	// symbols holds the one-byte symbols of characters, or 0, and canonicalSymbols those without flagNotCanonical.
+	symbols, canonicalSymbols [utf8.RuneSelf]byte
 }
 
 func newWeightEncoder(id sql.CollationID, encoding pb.KeyEncoding) *weightEncoder {
-	encoder := &weightEncoder{collation: collation.GetCollation(id), firstSymbol: 2, terminator: terminator, isLowercaseCanonical: true}
+	encoder := &weightEncoder{collation: collation.GetCollation(id), firstSymbol: 2, terminator: terminator}
 	getWeight := func(character rune) uint32 { return encoder.collation.AppendWeights(nil, string(character))[0] }
 	if encoding == pb.KeyEncoding_KEY_ENCODING_V1 {
 		encoder.version1 = newVersion1Weights(id)
@@ -74,11 +75,11 @@ func newWeightEncoder(id sql.CollationID, encoding pb.KeyEncoding) *weightEncode
 	}
 	for character := '~'; character >= ' '; character-- {
 		symbol := encoder.appendSymbol(nil, getWeight(character))[0]
+		encoder.symbols[character] = symbol
 		if encoder.characters[character] = uint16(symbol); encoder.canonicalCharacters[symbol] == 0 {
-			encoder.canonicalCharacters[symbol] = byte(character)
+			encoder.canonicalCharacters[symbol], encoder.canonicalSymbols[character] = byte(character), symbol
 		} else {
 			encoder.characters[character] |= flagNotCanonical
-			encoder.isLowercaseCanonical = encoder.isLowercaseCanonical && unicode.IsUpper(character)
 		}
 		if unicode.ToUpper(rune(encoder.canonicalCharacters[symbol])) != character {
 			encoder.characters[character] |= flagNotUppercase

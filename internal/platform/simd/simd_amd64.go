@@ -54,3 +54,24 @@ func sumUniformHashesAVX512(data []byte, width int) (sum uint64)
 
 //go:noescape
 func sumHashesAVX512(data []byte, ends []uint32, start uint64) (sum uint64, count int)
+
+//go:noescape
+func splitValuesAVX512(parts *Parts, data []byte, offsets []uint32) (isDone bool)
+
+//go:noescape
+func joinValuesAVX512(output []byte, parts *Parts) (isDone bool)
+
+//go:noescape
+func copyVariableAVX512(output []byte, ends []uint32, start int, data []byte, sourceEnds []uint32, selectors []uint64, indexMask uint64) (isDone bool)
+
+//go:noescape
+func countVariableAscendingAVX512(data []byte, ends []uint32) (count int)
+
+//go:noescape
+func extractBitsAVX512(group *KeyGroup, depth int, bitLimit uint) (bitCount uint, nextDepth int, isDone bool)
+
+//go:noescape
+func translateASCIIAVX512(output, text []byte, table *[128]byte) (isValid bool)
+
+//go:noescape
+func parseUUIDsAVX512(output, texts []byte, digitValues *[128]byte, marker byte) (isValid bool)

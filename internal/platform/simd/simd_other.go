@@ -24,3 +24,14 @@ var (
 	sumUniformHashesAVX512 func(data []byte, width int) (sum uint64)
 	sumHashesAVX512        func(data []byte, ends []uint32, start uint64) (sum uint64, count int)
 )
+
+// Neither are these, for values of any length.
+var (
+	splitValuesAVX512            func(parts *Parts, data []byte, offsets []uint32) (isDone bool)
+	joinValuesAVX512             func(output []byte, parts *Parts) (isDone bool)
+	copyVariableAVX512           func(output []byte, ends []uint32, start int, data []byte, sourceEnds []uint32, selectors []uint64, indexMask uint64) (isDone bool)
+	countVariableAscendingAVX512 func(data []byte, ends []uint32) (count int)
+	extractBitsAVX512            func(group *KeyGroup, depth int, bitLimit uint) (bitCount uint, nextDepth int, isDone bool)
+	translateASCIIAVX512         func(output, text []byte, table *[128]byte) (isValid bool)
+	parseUUIDsAVX512             func(output, texts []byte, digitValues *[128]byte, marker byte) (isValid bool)
+)
