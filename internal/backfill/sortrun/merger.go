@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sort"
 
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/keys"
@@ -22,6 +21,8 @@ const (
 	// A round of many sources takes about this many keys from each.
 	roundKeysPerSource = 32
 	minRoundKeyCount   = 128
+	// The sources do not fit the cache, so a visit prefetches for the one that many visits later.
+	prefetchDistance = 8
 	// maxEncodedBlockBytes bounds the allocation that a corrupt length can cause.
 	maxEncodedBlockBytes = 2*keys.MaxValueBytes + maxBlockRowCount*keys.MaxKeyBytes
 )
@@ -65,7 +66,9 @@ type Merger struct {
 	waiting sourceHeap
 	// quota limits the keys that one source gives to a round.
 	quota int
-	batch block.Vector
+	// meanCount is what a source gave to the last round, on average.
+	meanCount int
+	batch     block.Vector
 	// unsorted holds the rounds of batch that have several sources.
 	unsorted []round
 	order    keyOrder
@@ -152,11 +155,16 @@ func (merger *Merger) chooseBound() (bound []byte, isBounded bool) {
 			}
 			merger.active = append(merger.active, heap.Pop(&merger.waiting).(*mergeSource))
 		}
+		if position+prefetchDistance < len(merger.active) {
+			later := merger.active[position+prefetchDistance]
+			end := later.getQuotaEnd(merger.quota)
+			later.keys.PrefetchValues(end-1, end)
+		}
 		source := merger.active[position]
 		if source.isEnded && source.countUnread() <= merger.quota {
 			continue
 		}
-		if key := source.keys.At(source.position + min(source.countUnread(), merger.quota) - 1); !isBounded || bytes.Compare(key, bound) < 0 {
+		if key := source.keys.At(source.getQuotaEnd(merger.quota) - 1); !isBounded || bytes.Compare(key, bound) < 0 {
 			bound, isBounded = key, true
 		}
 	}
@@ -167,10 +175,14 @@ func (merger *Merger) chooseBound() (bound []byte, isBounded bool) {
 func (merger *Merger) collectRound(bound []byte, isBounded bool) {
 	previousCount, previousBytes, visitCount := merger.batch.Len(), merger.batch.GetSizeBytes(), len(merger.active)
 	active, depth := merger.active[:0], len(bound)
-	for _, source := range merger.active {
+	for position, source := range merger.active {
+		if position+prefetchDistance < visitCount {
+			later := merger.active[position+prefetchDistance]
+			later.keys.PrefetchValues(later.position, later.position+min(merger.meanCount*3/2+2, roundKeysPerSource))
+		}
 		end := source.keys.Len()
 		if isBounded {
-			end = source.findEnd(bound)
+			end = source.keys.FindAbove(source.position, bound)
 		}
 		if end == source.position {
 			heap.Push(&merger.waiting, source)
@@ -187,6 +199,7 @@ func (merger *Merger) collectRound(bound []byte, isBounded bool) {
 
 	// A round must be large enough to pay for its visits, and small enough to be sorted in the cache.
 	roundCount, roundBytes := merger.batch.Len()-previousCount, merger.batch.GetSizeBytes()-previousBytes
+	merger.meanCount = roundCount / max(visitCount, 1)
 	if roundCount > 2*max(mergeBatchRowCount, roundKeysPerSource*visitCount) || roundBytes > maxRoundBytes {
 		merger.quota = max(merger.quota/2, 1)
 	} else if roundCount < max(minRoundKeyCount, roundKeysPerSource*visitCount/2) && roundBytes < maxRoundBytes/4 {
@@ -239,17 +252,11 @@ func convertTruncation(err error) error {
 	return err
 }
 
-// findEnd returns the position of the first unread key above bound, by exponential search.
-func (source *mergeSource) findEnd(bound []byte) int {
-	isAbove := func(index int) bool { return bytes.Compare(source.keys.At(index), bound) > 0 }
-	low, step := source.position, 1
-	for low+step <= source.keys.Len() && !isAbove(low+step-1) {
-		low, step = low+step, 2*step
-	}
-	return low + sort.Search(min(step-1, source.keys.Len()-low), func(offset int) bool { return isAbove(low + offset) })
-}
-
 func (source *mergeSource) countUnread() int { return source.keys.Len() - source.position }
+
+func (source *mergeSource) getQuotaEnd(quota int) int {
+	return min(source.position+quota, source.keys.Len())
+}
 
 func (source *mergeSource) getHead() []byte { return source.keys.At(source.position) }
 

@@ -238,6 +238,32 @@ func (vector *Vector) Search(key []byte) (index int, isFound bool) {
 	return sort.Find(vector.count, func(index int) int { return bytes.Compare(key, vector.At(index)) })
 }
 
+// FindAbove returns the index of the first value above bound in a sorted vector. It is at least from, and
+// the search is fastest if it is near.
+func (vector *Vector) FindAbove(from int, bound []byte) int {
+	const linearCount = 48
+	step := 1
+	if len(vector.ends) == 0 && vector.width == len(bound) {
+		if count, isCounted := simd.TryCountAtMost(vector.getBytes(from, from+linearCount), bound); isCounted && count < linearCount {
+			return from + count
+		} else if isCounted {
+			from, step = from+count, linearCount
+		}
+	}
+	isAbove := func(index int) bool { return bytes.Compare(vector.At(index), bound) > 0 }
+	for from+step <= vector.count && !isAbove(from+step-1) {
+		from, step = from+step, 2*step
+	}
+	return from + sort.Search(min(step-1, vector.count-from), func(offset int) bool { return isAbove(from + offset) })
+}
+
+// PrefetchValues starts to load those of the values [from, to) that exist into the cache.
+func (vector *Vector) PrefetchValues(from, to int) { simd.Prefetch(vector.getBytes(from, to)) }
+
+func (vector *Vector) getBytes(from, to int) []byte {
+	return vector.data[vector.getStart(from):vector.getStart(min(to, vector.count))]
+}
+
 // RemovePrefix deletes the first count values.
 func (vector *Vector) RemovePrefix(count int) {
 	start := vector.getStart(count)

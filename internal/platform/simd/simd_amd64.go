@@ -75,3 +75,9 @@ func translateASCIIAVX512(output, text []byte, table *[128]byte) (isValid bool)
 
 //go:noescape
 func parseUUIDsAVX512(output, texts []byte, digitValues *[128]byte, marker byte) (isValid bool)
+
+//go:noescape
+func countAtMostAVX512(data, bound []byte) (count int)
+
+//go:noescape
+func prefetchLines(data []byte)

@@ -23,6 +23,8 @@ var (
 	sortNetworkAVX512      func(sorted, values []uint64)
 	sumUniformHashesAVX512 func(data []byte, width int) (sum uint64)
 	sumHashesAVX512        func(data []byte, ends []uint32, start uint64) (sum uint64, count int)
+	countAtMostAVX512      func(data, bound []byte) (count int)
+	prefetchLines          func(data []byte)
 )
 
 // Neither are these, for values of any length.

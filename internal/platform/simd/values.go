@@ -3,6 +3,7 @@ package simd
 import (
 	"encoding/binary"
 	"math/bits"
+	"runtime"
 	"unsafe"
 )
 
@@ -77,4 +78,20 @@ func CountAscending(data []byte, width int) (count int) {
 func TryCopySelected(output, data []byte, selectors []uint64, indexMask uint64, width int) bool {
 	return isEnabled && width <= min(MaxStride, len(data)) && indexMask < 1<<32 &&
 		copySelectedAVX512(output[:len(selectors)*width], data, selectors, indexMask, width) == len(selectors)
+}
+
+// TryCountAtMost returns the number of leading values that are not above bound, which has their width.
+// It has no portable form.
+func TryCountAtMost(data, bound []byte) (count int, isCounted bool) {
+	if !isEnabled || len(bound) == 0 || len(bound) > MaxStride {
+		return 0, false
+	}
+	return countAtMostAVX512(data, bound), true
+}
+
+// Prefetch starts to load data into the cache, on amd64.
+func Prefetch(data []byte) {
+	if runtime.GOARCH == "amd64" {
+		prefetchLines(data)
+	}
 }

@@ -67,7 +67,15 @@ done:
 	VZEROUPPER
 	RET
 
-// A value ascends if the first byte that differs from its predecessor is greater.
+// TEST_GREATER clears the zero flag if the first byte in which Z0 differs from Z1 is greater.
+#define TEST_GREATER \
+	VPCMPUB $4, Z0, Z1, K2; \
+	VPCMPUB $1, Z0, Z1, K3; \
+	KMOVQ   K2, AX; \
+	KMOVQ   K3, BX; \
+	BLSIQ   AX, AX; \
+	TESTQ   AX, BX
+
 TEXT ·countAscendingAVX512(SB), NOSPLIT, $0-40
 	MOVQ       data_base+0(FP), SI
 	MOVQ       data_len+8(FP), CX
@@ -85,12 +93,7 @@ nextValue:
 	JL         done
 	VMOVDQA64  Z0, Z1
 	VMOVDQU8.Z (SI), K1, Z0
-	VPCMPUB    $4, Z0, Z1, K2
-	VPCMPUB    $1, Z0, Z1, K3
-	KMOVQ      K2, AX
-	KMOVQ      K3, BX
-	BLSIQ      AX, AX
-	TESTQ      AX, BX
+	TEST_GREATER
 	JNZ        nextValue
 
 done:
@@ -135,4 +138,40 @@ TEXT ·copySelectedAVX512(SB), NOSPLIT, $0-96
 done:
 	MOVQ R10, count+88(FP)
 	VZEROUPPER
+	RET
+
+TEXT ·countAtMostAVX512(SB), NOSPLIT, $0-56
+	MOVQ       data_base+0(FP), SI
+	MOVQ       data_len+8(FP), CX
+	MOVQ       bound_base+24(FP), BX
+	MOVQ       bound_len+32(FP), DX
+	MOVQ       $-1, R8
+	SET_BYTE_MASK(DX, K1)
+	VMOVDQU8.Z (BX), K1, Z1
+
+nextValue:
+	INCQ       R8
+	SUBQ       DX, CX
+	JL         done
+	VMOVDQU8.Z (SI), K1, Z0
+	ADDQ       DX, SI
+	TEST_GREATER
+	JZ         nextValue
+
+done:
+	MOVQ R8, count+48(FP)
+	VZEROUPPER
+	RET
+
+TEXT ·prefetchLines(SB), NOSPLIT, $0-24
+	MOVQ data_base+0(FP), SI
+	MOVQ data_len+8(FP), CX
+	ADDQ SI, CX
+	ANDQ $-64, SI
+
+nextLine:
+	PREFETCHT0 (SI)
+	ADDQ       $64, SI
+	CMPQ       SI, CX
+	JCS        nextLine
 	RET
