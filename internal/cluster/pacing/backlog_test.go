@@ -16,26 +16,79 @@ func makeWindow(random *rand.Rand, count, meanMilliseconds float64) *[classCount
 	return &latencies
 }
 
-// The cluster has 10% of spare capacity. Unlimited work takes 30%, and acts with a delay of a second.
-func TestBacklogDoesNotBecomeTheBaseline(t *testing.T) {
-	const arrivalCount, connectionCount, delayWindowCount, windowCount = 2500.0, 15_000.0, 20, 2000
-	state, random := newPolicy(), rand.New(rand.NewPCG(1, 2))
-	shares := make([]float64, delayWindowCount)
-	var backlogCount, shareSum float64
-	for window := -200; window < windowCount; window++ {
-		share := shares[len(shares)-delayWindowCount]
-		completionCount := min(backlogCount+arrivalCount, arrivalCount*(1.1-0.3*share))
-		if isFailover := window >= 400 && window < 440; isFailover {
-			completionCount = 0
-		}
-		backlogCount += arrivalCount - completionCount
-		budget := state.applyWindow(makeWindow(random, completionCount, 60*(1+share)+50*min(backlogCount, connectionCount)/arrivalCount), window >= 0)
-		if window >= 0 {
-			shares, shareSum = append(shares, budget.GetShare()), shareSum+budget.GetShare()
+// queueModel is a cluster near its capacity, with open-loop clients. Work acts with a delay of a second.
+type queueModel struct {
+	policy *policy
+	random *rand.Rand
+	// capacity is relative to the arrivals. Unlimited work takes workCost of it.
+	capacity, workCost float64
+	shares             []float64
+	backlogCount       float64
+}
+
+const modelArrivalCount, modelConnectionCount = 2500.0, 15_000.0
+
+func newQueueModel(capacity, workCost float64) *queueModel {
+	model := &queueModel{policy: newPolicy(), random: rand.New(rand.NewPCG(1, 2)), capacity: capacity, workCost: workCost, shares: make([]float64, 20)}
+	for range 200 {
+		model.policy.applyWindow(makeWindow(model.random, modelArrivalCount, 60), false)
+	}
+	return model
+}
+
+func (model *queueModel) runWindows(windowCount int) (meanShare, meanBacklogCount float64) {
+	for range windowCount {
+		share, arrivalCount := model.shares[0], modelArrivalCount+50*model.random.NormFloat64()
+		completionCount := min(model.backlogCount+arrivalCount, modelArrivalCount*max(model.capacity-model.workCost*share, 0))
+		model.backlogCount += arrivalCount - completionCount
+		meanMilliseconds := 60*(1+share/2) + 50*min(model.backlogCount, modelConnectionCount)/modelArrivalCount
+		budget := model.policy.applyWindow(makeWindow(model.random, completionCount, meanMilliseconds), true)
+		model.shares = append(model.shares[1:], budget.GetShare())
+		meanShare, meanBacklogCount = meanShare+budget.GetShare()/float64(windowCount), meanBacklogCount+model.backlogCount/float64(windowCount)
+	}
+	return meanShare, meanBacklogCount
+}
+
+func TestWorkYieldsToABacklogThatCanDrain(t *testing.T) {
+	for name, fault := range map[string]struct {
+		capacity       float64
+		replacesLeader bool
+	}{"stall": {}, "partial stall": {capacity: 0.5}, "meta failover": {replacesLeader: true}} {
+		t.Run(name, func(t *testing.T) {
+			model := newQueueModel(1.15, 0.3)
+			model.runWindows(400)
+			exported := model.policy.exportState()
+			model.capacity = fault.capacity
+			model.runWindows(40)
+			if model.capacity = 1.15; fault.replacesLeader {
+				model.policy = newPolicy()
+				model.policy.importState(exported)
+			}
+			model.runWindows(400)
+			meanShare, meanBacklogCount := model.runWindows(1200)
+			require.Less(t, meanBacklogCount, modelArrivalCount)
+			require.Greater(t, meanShare, 0.3)
+		})
+	}
+}
+
+func TestWorkContinuesUnderLastingOverload(t *testing.T) {
+	for workCost, minShare := range map[float64]float64{0.02: 0.5, 0.3: 0.15} {
+		model := newQueueModel(0.75, workCost)
+		meanShare, _ := model.runWindows(1200)
+		require.Greater(t, meanShare, minShare, "work_cost=%v", workCost)
+		require.Less(t, meanShare*workCost, 0.1)
+	}
+}
+
+func TestDecliningLoadIsNoBacklog(t *testing.T) {
+	for _, count := range []float64{2300, 1000, 100} {
+		model := newQueueModel(1, 0)
+		for range 400 {
+			model.policy.applyWindow(makeWindow(model.random, count, 60), true)
+			require.False(t, model.policy.backlog.isActive(), "count=%v", count)
 		}
 	}
-	require.Less(t, backlogCount, 4*arrivalCount)
-	require.Greater(t, shareSum/windowCount, 0.1)
 }
 
 // Maintaining the index halves the rate of clients that wait for each reply, which is no backlog.

@@ -39,7 +39,7 @@ func FollowBudget(ctx context.Context, runtime concurrency.Runtime, pollBudget P
 		if err == nil {
 			known, budget = response, Budget(response.Budget)
 		} else {
-			known = &pb.PacingBudget{Budget: unknownBudget}
+			known = &pb.PacingBudget{Budget: unknownBudget, State: known.State}
 			_ = concurrency.Sleep(ctx, runtime, windowDuration)
 		}
 		if lastPositive = cmp.Or(budget, lastPositive); !applyBudget(budget) {

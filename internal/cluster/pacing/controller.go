@@ -1,6 +1,7 @@
 package pacing
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"time"
@@ -32,6 +33,9 @@ type Controller struct {
 	condition *concurrency.Condition
 	latencies [classCount]Histogram
 	budget    Budget
+	policy    *policy
+	// state is nil until the policy has a baseline during work.
+	state *pb.PacingState
 	// A node polls only while it has bulk work. wasPolled covers the current window.
 	pollCount int
 	wasPolled bool
@@ -39,16 +43,18 @@ type Controller struct {
 
 // NewController returns a controller that has seen no statement. Run adapts its budget.
 func NewController(runtime concurrency.Runtime) *Controller {
-	return &Controller{runtime: runtime, condition: concurrency.NewCondition(runtime), budget: InitialBudget}
+	return &Controller{runtime: runtime, condition: concurrency.NewCondition(runtime), budget: InitialBudget, policy: newPolicy()}
 }
 
 // Run closes a window every windowDuration until ctx ends.
 func (controller *Controller) Run(ctx context.Context) {
-	state := newPolicy()
 	for interval := idleInterval; concurrency.SleepUntilTick(ctx, controller.runtime, interval) == nil; {
 		controller.condition.Lock()
 		hasWork := controller.wasPolled || controller.pollCount > 0
-		budget := state.applyWindow(&controller.latencies, hasWork)
+		budget := controller.policy.applyWindow(&controller.latencies, hasWork)
+		if hasWork {
+			controller.state = cmp.Or(controller.policy.exportState(), controller.state)
+		}
 		controller.latencies, controller.wasPolled = [classCount]Histogram{}, false
 		if budget != controller.budget && (budget == Unlimited || math.Abs(float64(budget-controller.budget)) > minPublishedChange*float64(budget)) {
 			controller.budget = budget
@@ -70,15 +76,26 @@ func (controller *Controller) AddLatencies(report *pb.LatencyReport) {
 	controller.latencies[ClassWrite].AddCounts(report.WriteCounts)
 }
 
+// GetBudget returns the current budget to work that cannot be paused for a probe.
+func (controller *Controller) GetBudget() Budget {
+	controller.condition.Lock()
+	defer controller.condition.Unlock()
+	return controller.policy.getBudget()
+}
+
 // PollBudget returns the budget once it differs from known, or after pollDuration.
 func (controller *Controller) PollBudget(ctx context.Context, known *pb.PacingBudget) *pb.PacingBudget {
 	ctx, cancel := controller.runtime.WithTimeout(ctx, pollDuration)
 	defer cancel()
 	controller.condition.Lock()
 	defer controller.condition.Unlock()
+	if controller.state == nil && known.State != nil {
+		controller.state = known.State
+		controller.policy.importState(known.State)
+	}
 	controller.pollCount++
 	_ = controller.condition.WaitUntil(ctx, func() bool { return controller.budget != Budget(known.Budget) })
 	controller.pollCount--
 	controller.wasPolled = true
-	return &pb.PacingBudget{Budget: float64(controller.budget)}
+	return &pb.PacingBudget{Budget: float64(controller.budget), State: controller.state}
 }

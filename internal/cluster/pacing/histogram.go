@@ -87,6 +87,14 @@ func (histogram *Histogram) countFrom(latency time.Duration) (total float64) {
 	return total
 }
 
+// sumLatencies rounds each sample up to the end of its bucket.
+func (histogram *Histogram) sumLatencies() (total time.Duration) {
+	for bucket, count := range histogram {
+		total += time.Duration(count * float64(getBucketEnd(bucket)))
+	}
+	return total
+}
+
 // GetP99 returns 0 for an empty histogram.
 func (histogram *Histogram) GetP99() time.Duration { return histogram.getPercentile(guardTailShare) }
 

@@ -42,13 +42,12 @@ func (model *loadModel) runWindows(windowCount int, hasWork bool) (meanBudget fl
 	return meanBudget, total.GetP99()
 }
 
-// requireNearGuard expects the guard to hold with at least a third of the greatest budget that it
-// allows. The policy aims at half.
+// requireNearGuard expects the guard to hold with at least 40% of the greatest budget that it allows.
 func (model *loadModel) requireNearGuard(t *testing.T) {
 	limit := max(model.baselineP99*3/2, model.baselineP99+4*time.Millisecond)
 	meanBudget, p99 := model.runWindows(2000, true)
 	require.LessOrEqual(t, p99, limit)
-	require.Greater(t, meanBudget, (float64(limit)/float64(model.baselineP99)-1)/model.sensitivity/3)
+	require.Greater(t, meanBudget, (float64(limit)/float64(model.baselineP99)-1)/model.sensitivity*0.4)
 }
 
 func TestPolicyHoldsTheGuardAtAnyLoad(t *testing.T) {
@@ -76,6 +75,17 @@ func TestBaselineFollowsTheLoadDuringWork(t *testing.T) {
 			model.requireNearGuard(t)
 		})
 	}
+}
+
+func TestBudgetRecoversSoonAfterAStall(t *testing.T) {
+	model := newLoadModel(10*time.Millisecond, 250, 0.5)
+	model.runWindows(100, false)
+	budgetBefore, _ := model.runWindows(100, true)
+	model.baselineP99 *= 30
+	model.runWindows(12, true)
+	model.baselineP99 /= 30
+	budgetAfter, _ := model.runWindows(30, true)
+	require.Greater(t, budgetAfter, 0.6*budgetBefore)
 }
 
 func TestLoadMayStartAndEndDuringWork(t *testing.T) {

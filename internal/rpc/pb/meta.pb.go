@@ -128,8 +128,10 @@ func (x *LatencyReport) GetWriteCounts() []uint32 {
 }
 
 type PacingBudget struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Budget        float64                `protobuf:"fixed64,1,opt,name=budget,proto3" json:"budget,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Budget float64                `protobuf:"fixed64,1,opt,name=budget,proto3" json:"budget,omitempty"`
+	// Pollers return it unchanged, which passes it to the next meta leader.
+	State         *PacingState `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -171,6 +173,91 @@ func (x *PacingBudget) GetBudget() float64 {
 	return 0
 }
 
+func (x *PacingBudget) GetState() *PacingState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+// PacingState is what a controller has learned about the traffic. It affects only speed.
+type PacingState struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Budget              float64                `protobuf:"fixed64,1,opt,name=budget,proto3" json:"budget,omitempty"`
+	StatementsPerWindow float64                `protobuf:"fixed64,2,opt,name=statements_per_window,json=statementsPerWindow,proto3" json:"statements_per_window,omitempty"`
+	Concurrency         float64                `protobuf:"fixed64,3,opt,name=concurrency,proto3" json:"concurrency,omitempty"`
+	// These are indexed by the class of statements.
+	BaselineP90Seconds []float64 `protobuf:"fixed64,4,rep,packed,name=baseline_p90_seconds,json=baselineP90Seconds,proto3" json:"baseline_p90_seconds,omitempty"`
+	BaselineP99Seconds []float64 `protobuf:"fixed64,5,rep,packed,name=baseline_p99_seconds,json=baselineP99Seconds,proto3" json:"baseline_p99_seconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *PacingState) Reset() {
+	*x = PacingState{}
+	mi := &file_meta_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PacingState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PacingState) ProtoMessage() {}
+
+func (x *PacingState) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PacingState.ProtoReflect.Descriptor instead.
+func (*PacingState) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PacingState) GetBudget() float64 {
+	if x != nil {
+		return x.Budget
+	}
+	return 0
+}
+
+func (x *PacingState) GetStatementsPerWindow() float64 {
+	if x != nil {
+		return x.StatementsPerWindow
+	}
+	return 0
+}
+
+func (x *PacingState) GetConcurrency() float64 {
+	if x != nil {
+		return x.Concurrency
+	}
+	return 0
+}
+
+func (x *PacingState) GetBaselineP90Seconds() []float64 {
+	if x != nil {
+		return x.BaselineP90Seconds
+	}
+	return nil
+}
+
+func (x *PacingState) GetBaselineP99Seconds() []float64 {
+	if x != nil {
+		return x.BaselineP99Seconds
+	}
+	return nil
+}
+
 // TimestampRequest is a frame of the protocol rangefill.Timestamp.
 type TimestampRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -182,7 +269,7 @@ type TimestampRequest struct {
 
 func (x *TimestampRequest) Reset() {
 	*x = TimestampRequest{}
-	mi := &file_meta_proto_msgTypes[2]
+	mi := &file_meta_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -194,7 +281,7 @@ func (x *TimestampRequest) String() string {
 func (*TimestampRequest) ProtoMessage() {}
 
 func (x *TimestampRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[2]
+	mi := &file_meta_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -207,7 +294,7 @@ func (x *TimestampRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimestampRequest.ProtoReflect.Descriptor instead.
 func (*TimestampRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{2}
+	return file_meta_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TimestampRequest) GetCount() uint32 {
@@ -237,7 +324,7 @@ type TimestampResponse struct {
 
 func (x *TimestampResponse) Reset() {
 	*x = TimestampResponse{}
-	mi := &file_meta_proto_msgTypes[3]
+	mi := &file_meta_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -249,7 +336,7 @@ func (x *TimestampResponse) String() string {
 func (*TimestampResponse) ProtoMessage() {}
 
 func (x *TimestampResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[3]
+	mi := &file_meta_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -262,7 +349,7 @@ func (x *TimestampResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimestampResponse.ProtoReflect.Descriptor instead.
 func (*TimestampResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{3}
+	return file_meta_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TimestampResponse) GetFirstTimestamp() uint64 {
@@ -313,7 +400,7 @@ type RegisterStoreRequest struct {
 
 func (x *RegisterStoreRequest) Reset() {
 	*x = RegisterStoreRequest{}
-	mi := &file_meta_proto_msgTypes[4]
+	mi := &file_meta_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -325,7 +412,7 @@ func (x *RegisterStoreRequest) String() string {
 func (*RegisterStoreRequest) ProtoMessage() {}
 
 func (x *RegisterStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[4]
+	mi := &file_meta_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -338,7 +425,7 @@ func (x *RegisterStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterStoreRequest.ProtoReflect.Descriptor instead.
 func (*RegisterStoreRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{4}
+	return file_meta_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RegisterStoreRequest) GetStoreId() uint64 {
@@ -443,7 +530,7 @@ type RegisterStoreResponse struct {
 
 func (x *RegisterStoreResponse) Reset() {
 	*x = RegisterStoreResponse{}
-	mi := &file_meta_proto_msgTypes[5]
+	mi := &file_meta_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +542,7 @@ func (x *RegisterStoreResponse) String() string {
 func (*RegisterStoreResponse) ProtoMessage() {}
 
 func (x *RegisterStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[5]
+	mi := &file_meta_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +555,7 @@ func (x *RegisterStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterStoreResponse.ProtoReflect.Descriptor instead.
 func (*RegisterStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{5}
+	return file_meta_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RegisterStoreResponse) GetStoreId() uint64 {
@@ -554,7 +641,7 @@ type RangeReport struct {
 
 func (x *RangeReport) Reset() {
 	*x = RangeReport{}
-	mi := &file_meta_proto_msgTypes[6]
+	mi := &file_meta_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +653,7 @@ func (x *RangeReport) String() string {
 func (*RangeReport) ProtoMessage() {}
 
 func (x *RangeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[6]
+	mi := &file_meta_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +666,7 @@ func (x *RangeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeReport.ProtoReflect.Descriptor instead.
 func (*RangeReport) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{6}
+	return file_meta_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RangeReport) GetRoute() *RangeRoute {
@@ -638,7 +725,7 @@ type StoreStatistics struct {
 
 func (x *StoreStatistics) Reset() {
 	*x = StoreStatistics{}
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +737,7 @@ func (x *StoreStatistics) String() string {
 func (*StoreStatistics) ProtoMessage() {}
 
 func (x *StoreStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +750,7 @@ func (x *StoreStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatistics.ProtoReflect.Descriptor instead.
 func (*StoreStatistics) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{7}
+	return file_meta_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoreStatistics) GetCapacityBytes() uint64 {
@@ -776,7 +863,7 @@ type RangeLoad struct {
 
 func (x *RangeLoad) Reset() {
 	*x = RangeLoad{}
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +875,7 @@ func (x *RangeLoad) String() string {
 func (*RangeLoad) ProtoMessage() {}
 
 func (x *RangeLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +888,7 @@ func (x *RangeLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLoad.ProtoReflect.Descriptor instead.
 func (*RangeLoad) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{8}
+	return file_meta_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RangeLoad) GetRangeId() uint64 {
@@ -849,7 +936,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +948,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +961,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{9}
+	return file_meta_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HeartbeatRequest) GetStoreId() uint64 {
@@ -969,7 +1056,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1068,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1081,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{10}
+	return file_meta_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HeartbeatResponse) GetIsRetired() bool {
@@ -1072,7 +1159,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1171,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1184,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{11}
+	return file_meta_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoreStatus) GetStore() *StoreAddress {
@@ -1136,7 +1223,7 @@ type RangeProblem struct {
 
 func (x *RangeProblem) Reset() {
 	*x = RangeProblem{}
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1235,7 @@ func (x *RangeProblem) String() string {
 func (*RangeProblem) ProtoMessage() {}
 
 func (x *RangeProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1248,7 @@ func (x *RangeProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeProblem.ProtoReflect.Descriptor instead.
 func (*RangeProblem) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{12}
+	return file_meta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RangeProblem) GetIsUnavailable() bool {
@@ -1213,7 +1300,7 @@ type RangeHealth struct {
 
 func (x *RangeHealth) Reset() {
 	*x = RangeHealth{}
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1312,7 @@ func (x *RangeHealth) String() string {
 func (*RangeHealth) ProtoMessage() {}
 
 func (x *RangeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1325,7 @@ func (x *RangeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeHealth.ProtoReflect.Descriptor instead.
 func (*RangeHealth) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{13}
+	return file_meta_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RangeHealth) GetUnavailableRangeCount() uint64 {
@@ -1273,7 +1360,7 @@ type ListStoresResponse struct {
 
 func (x *ListStoresResponse) Reset() {
 	*x = ListStoresResponse{}
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1372,7 @@ func (x *ListStoresResponse) String() string {
 func (*ListStoresResponse) ProtoMessage() {}
 
 func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1385,7 @@ func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoresResponse.ProtoReflect.Descriptor instead.
 func (*ListStoresResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{14}
+	return file_meta_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListStoresResponse) GetStores() []*StoreStatus {
@@ -1339,7 +1426,7 @@ type LookupRangesRequest struct {
 
 func (x *LookupRangesRequest) Reset() {
 	*x = LookupRangesRequest{}
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1438,7 @@ func (x *LookupRangesRequest) String() string {
 func (*LookupRangesRequest) ProtoMessage() {}
 
 func (x *LookupRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1451,7 @@ func (x *LookupRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRangesRequest.ProtoReflect.Descriptor instead.
 func (*LookupRangesRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{15}
+	return file_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LookupRangesRequest) GetSpan() *Span {
@@ -1419,7 +1506,7 @@ type DirectoryPosition struct {
 
 func (x *DirectoryPosition) Reset() {
 	*x = DirectoryPosition{}
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1518,7 @@ func (x *DirectoryPosition) String() string {
 func (*DirectoryPosition) ProtoMessage() {}
 
 func (x *DirectoryPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1531,7 @@ func (x *DirectoryPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryPosition.ProtoReflect.Descriptor instead.
 func (*DirectoryPosition) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16}
+	return file_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DirectoryPosition) GetDirectoryId() uint64 {
@@ -1474,7 +1561,7 @@ type DirectoryChanges struct {
 
 func (x *DirectoryChanges) Reset() {
 	*x = DirectoryChanges{}
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1573,7 @@ func (x *DirectoryChanges) String() string {
 func (*DirectoryChanges) ProtoMessage() {}
 
 func (x *DirectoryChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1586,7 @@ func (x *DirectoryChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryChanges.ProtoReflect.Descriptor instead.
 func (*DirectoryChanges) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17}
+	return file_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DirectoryChanges) GetPosition() *DirectoryPosition {
@@ -1542,7 +1629,7 @@ type LookupRangesResponse struct {
 
 func (x *LookupRangesResponse) Reset() {
 	*x = LookupRangesResponse{}
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1641,7 @@ func (x *LookupRangesResponse) String() string {
 func (*LookupRangesResponse) ProtoMessage() {}
 
 func (x *LookupRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1654,7 @@ func (x *LookupRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRangesResponse.ProtoReflect.Descriptor instead.
 func (*LookupRangesResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18}
+	return file_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LookupRangesResponse) GetRanges() []*RangeReport {
@@ -1605,7 +1692,7 @@ type CreateKeyspaceRequest struct {
 
 func (x *CreateKeyspaceRequest) Reset() {
 	*x = CreateKeyspaceRequest{}
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1704,7 @@ func (x *CreateKeyspaceRequest) String() string {
 func (*CreateKeyspaceRequest) ProtoMessage() {}
 
 func (x *CreateKeyspaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1717,7 @@ func (x *CreateKeyspaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyspaceRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyspaceRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CreateKeyspaceRequest) GetKeyspaceId() uint32 {
@@ -1663,7 +1750,7 @@ type PollStoresRequest struct {
 
 func (x *PollStoresRequest) Reset() {
 	*x = PollStoresRequest{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1762,7 @@ func (x *PollStoresRequest) String() string {
 func (*PollStoresRequest) ProtoMessage() {}
 
 func (x *PollStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1775,7 @@ func (x *PollStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollStoresRequest.ProtoReflect.Descriptor instead.
 func (*PollStoresRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PollStoresRequest) GetStoreListVersion() uint64 {
@@ -1709,7 +1796,7 @@ type PollStoresResponse struct {
 
 func (x *PollStoresResponse) Reset() {
 	*x = PollStoresResponse{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1808,7 @@ func (x *PollStoresResponse) String() string {
 func (*PollStoresResponse) ProtoMessage() {}
 
 func (x *PollStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1821,7 @@ func (x *PollStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollStoresResponse.ProtoReflect.Descriptor instead.
 func (*PollStoresResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PollStoresResponse) GetStoreListVersion() uint64 {
@@ -1761,7 +1848,7 @@ type StoreName struct {
 
 func (x *StoreName) Reset() {
 	*x = StoreName{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1860,7 @@ func (x *StoreName) String() string {
 func (*StoreName) ProtoMessage() {}
 
 func (x *StoreName) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1873,7 @@ func (x *StoreName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreName.ProtoReflect.Descriptor instead.
 func (*StoreName) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StoreName) GetName() string {
@@ -1808,7 +1895,7 @@ type RemoveStoreRequest struct {
 
 func (x *RemoveStoreRequest) Reset() {
 	*x = RemoveStoreRequest{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1907,7 @@ func (x *RemoveStoreRequest) String() string {
 func (*RemoveStoreRequest) ProtoMessage() {}
 
 func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1920,7 @@ func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
 func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RemoveStoreRequest) GetName() string {
@@ -1861,7 +1948,7 @@ type RemoveStoreResponse struct {
 
 func (x *RemoveStoreResponse) Reset() {
 	*x = RemoveStoreResponse{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +1960,7 @@ func (x *RemoveStoreResponse) String() string {
 func (*RemoveStoreResponse) ProtoMessage() {}
 
 func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +1973,7 @@ func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreResponse.ProtoReflect.Descriptor instead.
 func (*RemoveStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RemoveStoreResponse) GetIsLost() bool {
@@ -1912,9 +1999,16 @@ const file_meta_proto_rawDesc = "" +
 	"\rLatencyReport\x12\x1f\n" +
 	"\vread_counts\x18\x01 \x03(\rR\n" +
 	"readCounts\x12!\n" +
-	"\fwrite_counts\x18\x02 \x03(\rR\vwriteCounts\"&\n" +
+	"\fwrite_counts\x18\x02 \x03(\rR\vwriteCounts\"T\n" +
 	"\fPacingBudget\x12\x16\n" +
-	"\x06budget\x18\x01 \x01(\x01R\x06budget\"G\n" +
+	"\x06budget\x18\x01 \x01(\x01R\x06budget\x12,\n" +
+	"\x05state\x18\x02 \x01(\v2\x16.rangefill.PacingStateR\x05state\"\xdf\x01\n" +
+	"\vPacingState\x12\x16\n" +
+	"\x06budget\x18\x01 \x01(\x01R\x06budget\x122\n" +
+	"\x15statements_per_window\x18\x02 \x01(\x01R\x13statementsPerWindow\x12 \n" +
+	"\vconcurrency\x18\x03 \x01(\x01R\vconcurrency\x120\n" +
+	"\x14baseline_p90_seconds\x18\x04 \x03(\x01R\x12baselineP90Seconds\x120\n" +
+	"\x14baseline_p99_seconds\x18\x05 \x03(\x01R\x12baselineP99Seconds\"G\n" +
 	"\x10TimestampRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x1d\n" +
 	"\n" +
@@ -2109,96 +2203,98 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_meta_proto_goTypes = []any{
 	(DiskRecency)(0),              // 0: rangefill.DiskRecency
 	(*LatencyReport)(nil),         // 1: rangefill.LatencyReport
 	(*PacingBudget)(nil),          // 2: rangefill.PacingBudget
-	(*TimestampRequest)(nil),      // 3: rangefill.TimestampRequest
-	(*TimestampResponse)(nil),     // 4: rangefill.TimestampResponse
-	(*RegisterStoreRequest)(nil),  // 5: rangefill.RegisterStoreRequest
-	(*RegisterStoreResponse)(nil), // 6: rangefill.RegisterStoreResponse
-	(*RangeReport)(nil),           // 7: rangefill.RangeReport
-	(*StoreStatistics)(nil),       // 8: rangefill.StoreStatistics
-	(*RangeLoad)(nil),             // 9: rangefill.RangeLoad
-	(*HeartbeatRequest)(nil),      // 10: rangefill.HeartbeatRequest
-	(*HeartbeatResponse)(nil),     // 11: rangefill.HeartbeatResponse
-	(*StoreStatus)(nil),           // 12: rangefill.StoreStatus
-	(*RangeProblem)(nil),          // 13: rangefill.RangeProblem
-	(*RangeHealth)(nil),           // 14: rangefill.RangeHealth
-	(*ListStoresResponse)(nil),    // 15: rangefill.ListStoresResponse
-	(*LookupRangesRequest)(nil),   // 16: rangefill.LookupRangesRequest
-	(*DirectoryPosition)(nil),     // 17: rangefill.DirectoryPosition
-	(*DirectoryChanges)(nil),      // 18: rangefill.DirectoryChanges
-	(*LookupRangesResponse)(nil),  // 19: rangefill.LookupRangesResponse
-	(*CreateKeyspaceRequest)(nil), // 20: rangefill.CreateKeyspaceRequest
-	(*PollStoresRequest)(nil),     // 21: rangefill.PollStoresRequest
-	(*PollStoresResponse)(nil),    // 22: rangefill.PollStoresResponse
-	(*StoreName)(nil),             // 23: rangefill.StoreName
-	(*RemoveStoreRequest)(nil),    // 24: rangefill.RemoveStoreRequest
-	(*RemoveStoreResponse)(nil),   // 25: rangefill.RemoveStoreResponse
-	nil,                           // 26: rangefill.RegisterStoreResponse.StartSequencesEntry
-	(*MetaPosition)(nil),          // 27: rangefill.MetaPosition
-	(*FenceVersion)(nil),          // 28: rangefill.FenceVersion
-	(*RangeRoute)(nil),            // 29: rangefill.RangeRoute
-	(*StoreAddress)(nil),          // 30: rangefill.StoreAddress
-	(*Span)(nil),                  // 31: rangefill.Span
-	(*Empty)(nil),                 // 32: rangefill.Empty
+	(*PacingState)(nil),           // 3: rangefill.PacingState
+	(*TimestampRequest)(nil),      // 4: rangefill.TimestampRequest
+	(*TimestampResponse)(nil),     // 5: rangefill.TimestampResponse
+	(*RegisterStoreRequest)(nil),  // 6: rangefill.RegisterStoreRequest
+	(*RegisterStoreResponse)(nil), // 7: rangefill.RegisterStoreResponse
+	(*RangeReport)(nil),           // 8: rangefill.RangeReport
+	(*StoreStatistics)(nil),       // 9: rangefill.StoreStatistics
+	(*RangeLoad)(nil),             // 10: rangefill.RangeLoad
+	(*HeartbeatRequest)(nil),      // 11: rangefill.HeartbeatRequest
+	(*HeartbeatResponse)(nil),     // 12: rangefill.HeartbeatResponse
+	(*StoreStatus)(nil),           // 13: rangefill.StoreStatus
+	(*RangeProblem)(nil),          // 14: rangefill.RangeProblem
+	(*RangeHealth)(nil),           // 15: rangefill.RangeHealth
+	(*ListStoresResponse)(nil),    // 16: rangefill.ListStoresResponse
+	(*LookupRangesRequest)(nil),   // 17: rangefill.LookupRangesRequest
+	(*DirectoryPosition)(nil),     // 18: rangefill.DirectoryPosition
+	(*DirectoryChanges)(nil),      // 19: rangefill.DirectoryChanges
+	(*LookupRangesResponse)(nil),  // 20: rangefill.LookupRangesResponse
+	(*CreateKeyspaceRequest)(nil), // 21: rangefill.CreateKeyspaceRequest
+	(*PollStoresRequest)(nil),     // 22: rangefill.PollStoresRequest
+	(*PollStoresResponse)(nil),    // 23: rangefill.PollStoresResponse
+	(*StoreName)(nil),             // 24: rangefill.StoreName
+	(*RemoveStoreRequest)(nil),    // 25: rangefill.RemoveStoreRequest
+	(*RemoveStoreResponse)(nil),   // 26: rangefill.RemoveStoreResponse
+	nil,                           // 27: rangefill.RegisterStoreResponse.StartSequencesEntry
+	(*MetaPosition)(nil),          // 28: rangefill.MetaPosition
+	(*FenceVersion)(nil),          // 29: rangefill.FenceVersion
+	(*RangeRoute)(nil),            // 30: rangefill.RangeRoute
+	(*StoreAddress)(nil),          // 31: rangefill.StoreAddress
+	(*Span)(nil),                  // 32: rangefill.Span
+	(*Empty)(nil),                 // 33: rangefill.Empty
 }
 var file_meta_proto_depIdxs = []int32{
-	27, // 0: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
-	27, // 1: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
-	0,  // 2: rangefill.RegisterStoreResponse.disk_recency:type_name -> rangefill.DiskRecency
-	28, // 3: rangefill.RegisterStoreResponse.min_fence_versions:type_name -> rangefill.FenceVersion
-	26, // 4: rangefill.RegisterStoreResponse.start_sequences:type_name -> rangefill.RegisterStoreResponse.StartSequencesEntry
-	29, // 5: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
-	9,  // 6: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
-	8,  // 7: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
-	7,  // 8: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
-	27, // 9: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
-	30, // 10: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
-	27, // 11: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
-	30, // 12: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
-	8,  // 13: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
-	13, // 14: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
-	12, // 15: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
-	14, // 16: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
-	31, // 17: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
-	17, // 18: rangefill.DirectoryChanges.position:type_name -> rangefill.DirectoryPosition
-	7,  // 19: rangefill.DirectoryChanges.reports:type_name -> rangefill.RangeReport
-	7,  // 20: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
-	30, // 21: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
-	5,  // 22: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
-	10, // 23: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
-	32, // 24: rangefill.Meta.ListStores:input_type -> rangefill.Empty
-	16, // 25: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
-	17, // 26: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
-	20, // 27: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
-	21, // 28: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
-	1,  // 29: rangefill.Meta.ReportLatencies:input_type -> rangefill.LatencyReport
-	2,  // 30: rangefill.Meta.PollBudget:input_type -> rangefill.PacingBudget
-	24, // 31: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
-	23, // 32: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
-	32, // 33: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.Empty
-	23, // 34: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
-	6,  // 35: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
-	11, // 36: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
-	15, // 37: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
-	19, // 38: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
-	18, // 39: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
-	32, // 40: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
-	22, // 41: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
-	32, // 42: rangefill.Meta.ReportLatencies:output_type -> rangefill.Empty
-	2,  // 43: rangefill.Meta.PollBudget:output_type -> rangefill.PacingBudget
-	25, // 44: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
-	32, // 45: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.Empty
-	32, // 46: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.Empty
-	32, // 47: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
-	35, // [35:48] is the sub-list for method output_type
-	22, // [22:35] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	3,  // 0: rangefill.PacingBudget.state:type_name -> rangefill.PacingState
+	28, // 1: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
+	28, // 2: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
+	0,  // 3: rangefill.RegisterStoreResponse.disk_recency:type_name -> rangefill.DiskRecency
+	29, // 4: rangefill.RegisterStoreResponse.min_fence_versions:type_name -> rangefill.FenceVersion
+	27, // 5: rangefill.RegisterStoreResponse.start_sequences:type_name -> rangefill.RegisterStoreResponse.StartSequencesEntry
+	30, // 6: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
+	10, // 7: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
+	9,  // 8: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
+	8,  // 9: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
+	28, // 10: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
+	31, // 11: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
+	28, // 12: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
+	31, // 13: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
+	9,  // 14: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
+	14, // 15: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
+	13, // 16: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
+	15, // 17: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
+	32, // 18: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
+	18, // 19: rangefill.DirectoryChanges.position:type_name -> rangefill.DirectoryPosition
+	8,  // 20: rangefill.DirectoryChanges.reports:type_name -> rangefill.RangeReport
+	8,  // 21: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
+	31, // 22: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
+	6,  // 23: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
+	11, // 24: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
+	33, // 25: rangefill.Meta.ListStores:input_type -> rangefill.Empty
+	17, // 26: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
+	18, // 27: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
+	21, // 28: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
+	22, // 29: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
+	1,  // 30: rangefill.Meta.ReportLatencies:input_type -> rangefill.LatencyReport
+	2,  // 31: rangefill.Meta.PollBudget:input_type -> rangefill.PacingBudget
+	25, // 32: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
+	24, // 33: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
+	33, // 34: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.Empty
+	24, // 35: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
+	7,  // 36: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
+	12, // 37: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
+	16, // 38: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
+	20, // 39: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
+	19, // 40: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
+	33, // 41: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
+	23, // 42: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
+	33, // 43: rangefill.Meta.ReportLatencies:output_type -> rangefill.Empty
+	2,  // 44: rangefill.Meta.PollBudget:output_type -> rangefill.PacingBudget
+	26, // 45: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
+	33, // 46: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.Empty
+	33, // 47: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.Empty
+	33, // 48: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
+	36, // [36:49] is the sub-list for method output_type
+	23, // [23:36] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -2213,7 +2309,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,180 @@
+package pacing
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// The latency guard.
+	guardTailShare = 0.01
+	guardRatio     = 1.5
+	guardAllowance = 4 * time.Millisecond
+
+	// Without a slow statement, the logarithm of the budget grows by maxGrowth per window. One slow
+	// statement, and one window, lowers it by at most maxPenalty.
+	maxGrowth  = 0.06
+	maxPenalty = 0.1
+	// Slow statements show a change of the budget later, so the gain falls to as little as minGainShare.
+	minGainShare = 0.25
+	// Below recoveredShare of its moving average, a budget grows recoveryFactor times as fast.
+	recoveredShare = 0.8
+	recoveryFactor = 3
+	// A percentile that does not limit the budget keeps its own at most maxBudgetLead times as high.
+	maxBudgetLead = 1.5
+
+	// A class is idle below minActiveCount statements per window, averaged with rateRetention.
+	minActiveCount = 0.5
+	rateRetention  = 0.9
+	// Without bulk work, silence cannot be a stall that the work caused, so idleWindowCount windows of it suffice.
+	idleWindowCount = 10
+
+	// Without bulk work, the baseline covers about baselineWindowCount windows.
+	baselineWindowCount = 40
+	// During work, it is the geometric mean of about the last pooledProbeCount probes.
+	pooledProbeCount = 3
+	// A probe may have met a stall, so it counts as at most maxBaselineGrowth times the baseline.
+	maxBaselineGrowth = 2.5
+	// A probe of tailSampleCount statements weighs as much in the ratio of p99 to p90 as all earlier ones.
+	tailSampleCount = 2000
+)
+
+// percentileTarget bounds the latency that tailShare of the statements exceed.
+type percentileTarget struct {
+	tailShare float64
+	// usedMarginShare is the share of the guard's relative increase that bulk work may cause. The rest
+	// covers the error of the baseline and the delay outside the gateways.
+	usedMarginShare float64
+}
+
+// Bulk work raises most percentiles by about the same factor, and the p90 has ten times the samples
+// of the p99. So the p90 normally sets the budget, and the p99 covers rare stalls.
+const p90, p99 = 0, 1
+
+var percentileTargets = [...]percentileTarget{p90: {tailShare: 0.1, usedMarginShare: 0.55}, p99: {tailShare: guardTailShare, usedMarginShare: 0.85}}
+
+// latencyControl has, for each percentile of one class, an integral controller on the number of
+// statements above the percentile's limit.
+type latencyControl struct {
+	// meanCount is the number of statements per window.
+	meanCount         float64
+	silentWindowCount int
+	// samples holds the statements of the time without work, or of the running probe.
+	samples Histogram
+	// baselineSeconds is 0 while there is no baseline.
+	baselineSeconds [len(percentileTargets)]float64
+	// trustedSeconds is the p90 of the baseline when a probe was last free to raise it.
+	trustedSeconds float64
+	probeCount     int
+	budgets        [len(percentileTargets)]Budget
+	// period holds the statements since the work started or a probe ended, at which the budgets were periodBudgets.
+	period        Histogram
+	periodBudgets [len(percentileTargets)]Budget
+}
+
+func (control *latencyControl) isActive() bool { return control.meanCount >= minActiveCount }
+
+func (control *latencyControl) hasBaseline() bool { return control.baselineSeconds[p90] > 0 }
+
+func (control *latencyControl) getBudget() Budget {
+	switch {
+	case !control.isActive():
+		return Unlimited
+	case !control.hasBaseline():
+		return InitialBudget
+	}
+	return min(control.budgets[p90], control.budgets[p99])
+}
+
+func (control *latencyControl) setBudget(budget Budget) {
+	control.budgets = [...]Budget{budget, budget}
+	control.period, control.periodBudgets = Histogram{}, control.budgets
+}
+
+func (control *latencyControl) limitBudget(budget Budget) {
+	control.budgets = [...]Budget{min(control.budgets[p90], budget), min(control.budgets[p99], budget)}
+}
+
+func (control *latencyControl) updateRate(count float64, hasWork bool) {
+	control.meanCount = rateRetention*control.meanCount + (1-rateRetention)*count
+	if control.silentWindowCount++; count > 0 {
+		control.silentWindowCount = 0
+	}
+	if control.silentWindowCount >= idleWindowCount && (!hasWork || !control.isActive()) {
+		*control = latencyControl{}
+	}
+}
+
+// learnBaseline takes a window without work.
+func (control *latencyControl) learnBaseline(window *Histogram) {
+	control.samples.addHistogram(window)
+	control.samples.limitCount(max(baselineWindowCount*control.meanCount, probeSampleCount))
+	for percentile, target := range percentileTargets {
+		control.baselineSeconds[percentile] = control.samples.getPercentile(target.tailShare).Seconds()
+	}
+	control.trustedSeconds, control.probeCount = control.baselineSeconds[p90], 0
+	control.setBudget(InitialBudget)
+}
+
+func (control *latencyControl) getGainShare() float64 {
+	return min(max(2*windowDuration.Seconds()/control.baselineSeconds[p99], minGainShare), 1)
+}
+
+// computeChange returns by how much samples change the logarithm of a percentile's budget.
+func (control *latencyControl) computeChange(percentile int, samples *Histogram) float64 {
+	target := percentileTargets[percentile]
+	// Each further reduction of a low budget costs more time and gains less latency, so the reserve shrinks.
+	reserveShare := (1 - target.usedMarginShare) * min(float64(control.budgets[percentile]/InitialBudget), 1)
+	allowedIncrease := max(guardRatio-1, guardAllowance.Seconds()/control.baselineSeconds[p99])
+	limit := time.Duration(control.baselineSeconds[percentile] * (1 + (1-reserveShare)*allowedIncrease) * float64(time.Second))
+	penalty := min(control.getGainShare()*maxGrowth/(target.tailShare*control.meanCount), maxPenalty)
+	return penalty * (target.tailShare*samples.countFrom(0) - samples.countFrom(limit))
+}
+
+// adjustBudget takes a window with work, and reports whether it lowered a budget.
+func (control *latencyControl) adjustBudget(window *Histogram, meanBudget Budget) (isLowered bool) {
+	control.period.addHistogram(window)
+	for percentile, budget := range control.budgets {
+		change := min(max(control.computeChange(percentile, window), -maxPenalty*control.getGainShare()), 2*maxGrowth)
+		if change > 0 && budget < recoveredShare*meanBudget {
+			change *= recoveryFactor
+		}
+		control.budgets[percentile], isLowered = max(budget*Budget(math.Exp(change)), MinBudget), isLowered || change < 0
+	}
+	return isLowered
+}
+
+// finishProbe adds the samples to the baseline. Unless isTrusted, they may include lasting effects of
+// the work, and a baseline that followed those would permit ever more of them.
+func (control *latencyControl) finishProbe(isTrusted bool) {
+	const noiseFactor = 1.1
+	count, baseline := control.samples.countFrom(0), &control.baselineSeconds
+	if count == 0 {
+		return
+	}
+	probeSeconds := control.samples.getPercentile(percentileTargets[p90].tailShare).Seconds()
+	tailRatio := control.samples.GetP99().Seconds() / probeSeconds
+	if !control.hasBaseline() {
+		control.setBudget(InitialBudget)
+	}
+	if control.probeCount++; !control.hasBaseline() || probeSeconds < baseline[p90]/guardRatio {
+		baseline[p90], control.probeCount, isTrusted = probeSeconds, 1, true
+	} else {
+		tailRatio = interpolateGeometrically(baseline[p99]/baseline[p90], tailRatio, count/(count+tailSampleCount))
+		baseline[p90] = interpolateGeometrically(baseline[p90], probeSeconds, 1/float64(min(control.probeCount, pooledProbeCount)))
+	}
+	if isTrusted {
+		control.trustedSeconds = baseline[p90]
+	}
+	baseline[p90] = min(baseline[p90], noiseFactor*control.trustedSeconds)
+	baseline[p99] = tailRatio * baseline[p90]
+	for percentile, budget := range control.periodBudgets {
+		// This undoes the reductions that only the outdated baseline caused.
+		control.budgets[percentile] = max(control.budgets[percentile], budget*Budget(math.Exp(min(control.computeChange(percentile, &control.period), 0))))
+	}
+	control.period, control.periodBudgets = Histogram{}, control.budgets
+}
+
+func interpolateGeometrically(previous, sample, sampleWeight float64) float64 {
+	return previous * math.Pow(min(sample/previous, maxBaselineGrowth), sampleWeight)
+}
