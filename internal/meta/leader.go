@@ -128,7 +128,7 @@ func (server *Server) loadLeader(ctx context.Context) (_ *leader, err error) {
 			MergeDelay: cmp.Or(server.options.RangeMergeDelay, DefaultRangeMergeDelay),
 		},
 		Runtime: server.runtime, Directory: leader.directory, Registry: leader.registry, Admin: rangeadmin.New(server.meta),
-		Store: server.meta.KV, ListKeyspaces: leader.listAdoptedKeyspaces, Logger: server.logger,
+		Store: server.meta.KV, ListKeyspaces: leader.listAdoptedKeyspaces, GetBudget: leader.pacing.GetBudget, Logger: server.logger,
 	})
 	return leader, nil
 }

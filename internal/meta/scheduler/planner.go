@@ -269,12 +269,21 @@ func (planner *planner) planRepair(descriptor *pb.RangeDescriptor) *operation {
 	if len(voters) > planner.options.ReplicaCount {
 		return &operation{reason: reasonRepair, voters: voters[:lastIndex], storeID: voters[0]}
 	}
+	isUnderReplicated := planner.stores[voters[lastIndex]].IsLost
 	if planner.isLeaving(voters[lastIndex]) {
 		voters = voters[:lastIndex]
 	}
 	target := planner.chooseTarget(descriptor, voters, func(*plannedStore) bool { return true })
 	if target == nil {
 		return nil
+	}
+	// An empty store would receive every replica of a lost one, one after another. Redundancy returns
+	// sooner if all stores share that work, and balancing fills the empty one later.
+	if isUnderReplicated && target.pendingCount >= maxPendingPerStore/2 {
+		zoneCount := planner.countInZone(target, voters)
+		target = cmp.Or(planner.chooseTarget(descriptor, voters, func(store *plannedStore) bool {
+			return store.pendingCount < maxPendingPerStore/2 && planner.countInZone(store, voters) == zoneCount
+		}), target)
 	}
 	return &operation{reason: reasonRepair, voters: append(voters, target.StoreId), storeID: target.StoreId}
 }

@@ -2,7 +2,8 @@
 // decides when a store is lost.
 //
 // Invariants:
-//   - It runs at most one operation per range, and a bounded number per store.
+//   - It runs at most one operation per range, and a bounded number per store. Moves yield to
+//     statements, but a store with a queued repair starts no pause.
 //   - Its only durable state is the merge limits. Each operation is checked by the range's own Raft group, so an
 //     outdated directory or a second scheduler costs only work.
 //   - No timer gives up a store's data. Only RemoveStore accepts a loss.
@@ -19,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/cluster/pacing"
 	"rangefill/internal/meta/directory"
 	"rangefill/internal/meta/rangeadmin"
 	"rangefill/internal/meta/registry"
@@ -36,9 +38,8 @@ const (
 	// reportDelay is the time in which the directory learns the result of an operation.
 	reportDelay = time.Second
 	// retryDelay is the pause for a range after a failed operation.
-	retryDelay         = 5 * time.Second
-	operationTimeout   = 5 * time.Minute
-	maxRunningPerStore = 4
+	retryDelay       = 5 * time.Second
+	operationTimeout = 5 * time.Minute
 )
 
 var (
@@ -70,7 +71,9 @@ type Config struct {
 	Admin     *rangeadmin.Admin
 	// ListKeyspaces returns the keyspaces that are in use, and so must be in the directory.
 	ListKeyspaces func() []uint32
-	Logger        *slog.Logger
+	// GetBudget is pacing.Controller.GetBudget.
+	GetBudget func() pacing.Budget
+	Logger    *slog.Logger
 }
 
 // Scheduler is safe for concurrent use.
@@ -135,6 +138,7 @@ func (scheduler *Scheduler) Run(ctx context.Context) {
 				slots[operation.storeID] = concurrency.NewSemaphore(scheduler.config.Runtime, maxRunningPerStore)
 			}
 			storeSlots := slots[operation.storeID]
+			storeSlots.SetSlotCount(getSlotCount(scheduler.config.GetBudget()))
 			scheduler.mutex.Lock()
 			for _, rangeID := range operation.listRangeIDs() {
 				scheduler.pending[rangeID] = operation
@@ -149,7 +153,13 @@ func (scheduler *Scheduler) runOperation(ctx context.Context, operation *operati
 	if slots.Acquire(ctx) != nil {
 		return
 	}
+	runtime := scheduler.config.Runtime
+	startUptime := runtime.GetUptime()
 	err := scheduler.executeOperation(ctx, operation)
+	if pause := operation.computePause(runtime.GetUptime()-startUptime, scheduler.config.GetBudget()); pause > 0 && !scheduler.hasUrgentOperation(operation.storeID) {
+		_ = concurrency.Sleep(ctx, runtime, pause)
+	}
+	slots.SetSlotCount(getSlotCount(scheduler.config.GetBudget()))
 	slots.Release()
 	rangeID, delay, result := operation.route.Range.RangeId, reportDelay, "success"
 	if err != nil {
