@@ -13,10 +13,11 @@ import (
 const (
 	// A value of at most maxUngroupedBytes stays in its record.
 	maxUngroupedBytes = 256
-	// Fields of numericFieldBytes, as numbers and dates are, stay in the record. Other fields of at most
-	// maxShortFieldBytes are divided among the groups before longGroup, which takes the rest.
-	numericFieldBytes  = 8
+	// Numbers and dates are in numericGroup. Other fields of at most maxShortFieldBytes are divided among
+	// the groups from firstShortGroup up to longGroup, which takes the rest.
 	maxShortFieldBytes = 64
+	numericGroup       = 0
+	firstShortGroup    = 1
 	longGroup          = packedrow.GroupCount - 1
 	// One command replaces patches with about maxMaterializedBytes of whole rows. A later one does the rest.
 	maxMaterializedBytes = 4 << 20
@@ -60,7 +61,12 @@ func (writer *commandWriter) limitPatchChain(mutation *pb.Mutation) (*pb.Mutatio
 	return &pb.Mutation{Key: mutation.Key, Value: row.AppendTuple(nil)}, nil
 }
 
-// writeGroups moves the text fields of a large value from entry to their own Pebble keys, so that
+// isProbablyNumeric excludes ASCII text of 8 bytes, so that a scan of a text column needs only one group.
+func isProbablyNumeric(field []byte) bool {
+	return len(field) == 8 && (field[0] < ' ' || field[0] > '~')
+}
+
+// writeGroups moves the fields of a large value from entry to their own Pebble keys, so that
 // conflict checks, collections and scans of other fields do not read them.
 func (writer *commandWriter) writeGroups(key []byte, entry *record) (err error) {
 	entry.isPacked = entry.operation == pb.Operation_OPERATION_PATCH
@@ -84,10 +90,12 @@ func (writer *commandWriter) writeGroups(key []byte, entry *record) (err error) 
 		switch {
 		case kind == packedrow.Patch && !buffers.row.IsSet(index):
 			return packedrow.Omitted
-		case len(fields[index]) == numericFieldBytes || len(fields[index]) == 0:
+		case len(fields[index]) == 0:
 			return packedrow.InHead
+		case isProbablyNumeric(fields[index]):
+			return numericGroup
 		case len(fields[index]) <= maxShortFieldBytes:
-			return packedrow.Location(index % longGroup)
+			return packedrow.Location(firstShortGroup + index%(longGroup-firstShortGroup))
 		default:
 			return longGroup
 		}

@@ -194,7 +194,8 @@ func TestHotRowHasAShortChainOfPatches(t *testing.T) {
 
 func TestScanOfDeltaOpensOnlyTheGroupsOfItsFields(t *testing.T) {
 	table := insertWideRows(openMemoryStore(t), 100)
-	for field, expectedGroups := range map[uint32][]int{statusField: nil, firstShortField: {firstShortField % longGroup}, firstLongField: {longGroup}} {
+	// Some of the short fields are 8 random bytes, which resemble numbers.
+	for field, expectedGroups := range map[uint32][]int{statusField: {numericGroup}, firstShortField: {numericGroup, firstShortGroup}, firstLongField: {longGroup}} {
 		var scanner BlockScanner
 		require.NoError(t, scanner.Start(table.engine, table.makeView(table.state), table.state.Range.Span, table.now, []uint32{field}))
 		chunk, err := scanner.ReadChunk(1000)
