@@ -219,7 +219,7 @@ func (runner *runner) readRows(rows *sql.Rows, err error) (lines []string, _ err
 	return lines, cmp.Or(err, rows.Err())
 }
 
-var accentRemover = strings.NewReplacer("\u0301", "", "\u0308", "", "ß", "ss")
+var accentRemover = strings.NewReplacer("\x01", "", "\u0301", "", "\u0308", "", "ß", "ss")
 
 // formatValue omits what depends on MySQL's plan: the trailing zeros of a decimal, the sign of zero,
 // and which of several equal strings stands for all.

@@ -58,6 +58,7 @@ func TestDifferential(t *testing.T) {
 	defer gateway.Close()
 
 	checkQuotients(t, reference, gateway)
+	checkParameterTypes(t, reference, gateway)
 	totals := newOutcomeCounts()
 	var group errgroup.Group
 	group.SetLimit(*workerCount)

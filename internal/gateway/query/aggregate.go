@@ -48,7 +48,7 @@ func (call *aggregate) findSlots() sql.ColSet {
 }
 
 func (planner *planner) bindAggregate(names *scope, syntax ast.Expr) sql.Expression {
-	inner, volatileCount := *names, planner.volatileCount
+	inner := *names
 	inner.isInAggregate = true
 	var call *aggregate
 	if concatenation, isConcatenation := syntax.(*ast.GroupConcatExpr); isConcatenation {
@@ -62,12 +62,9 @@ func (planner *planner) bindAggregate(names *scope, syntax ast.Expr) sql.Express
 	if !names.isAfterGrouping() {
 		checkError(sqlerror.AggregateMisused.New("Invalid use of group function"))
 	}
-	if call.name == "avg" && types.IsDecimal(call.output.Type) && planner.volatileCount == volatileCount {
-		return planner.bindAverage(names, call, syntax.(*ast.FuncExpr).Distinct)
-	}
 	names.block.aggregates = append(names.block.aggregates, call)
-	if types.IsDecimal(call.output.Type) && planner.isComputedDecimal(call.arguments[0]) {
-		if call.function.IsUnrounded = true; planner.isQuotient(call.arguments[0]) {
+	if types.IsDecimal(call.output.Type) && (call.name == "avg" || planner.isComputedDecimal(call.arguments[0])) {
+		if call.function.IsUnrounded = true; call.name == "avg" || planner.isQuotient(call.arguments[0]) {
 			planner.unroundedSlots.Add(call.output.slot)
 		}
 		return scalar.NewConversion(planner.ctx, call.output.makeField(), call.output.Type)
@@ -111,7 +108,7 @@ func (planner *planner) bindAggregateCall(names *scope, syntax *ast.FuncExpr) *a
 	if (call.name == "min" || call.name == "max") && isEnumerated(call.arguments[0].Type(planner.ctx)) {
 		planner.unorderedSlots.Add(call.output.slot)
 	}
-	if call.name == "avg" {
+	if call.name == "avg" && syntax.Over != nil && types.IsDecimal(call.output.Type) {
 		planner.quotients.Add(call.output.slot)
 	}
 	if syntax.Distinct {
@@ -201,6 +198,10 @@ func (planner *planner) bindGroupConcat(names *scope, syntax *ast.GroupConcatExp
 	}
 	if syntax.Distinct != "" {
 		planner.omitDuplicateArguments(call, call.arguments)
+		// MySQL removes the duplicates in a tree, and returns its order.
+		for index := 0; len(syntax.OrderBy) == 0 && index < len(call.arguments); index++ {
+			call.order = append(call.order, planner.makeSortKey(call.arguments[index], ""))
+		}
 	}
 	return call
 }

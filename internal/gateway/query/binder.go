@@ -62,6 +62,8 @@ type planner struct {
 	// pushedColumns is the same for a grouped derived table, whose digits only a pushed condition sees.
 	// It has nil for a quotient by which the table groups.
 	pushedColumns map[*column]*column
+	// mergedItems has the expressions of the computed columns of derived tables that MySQL merges.
+	mergedItems map[slot]sql.Expression
 	// conjunct is the condition of WHERE, ON or HAVING whose binding has started last.
 	conjunct ast.Expr
 	// insertion is nil except in an INSERT.
@@ -155,7 +157,7 @@ func (planner *planner) resolveNode(names *scope, node ast.Expr) sql.Expression 
 		} else if slices.Contains(aggregateNames, name) {
 			return planner.bindAggregate(names, node)
 		} else if name == "any_value" && len(node.Exprs) == 1 {
-			return planner.bindUnchecked(names, getArguments(node.Exprs)[0])
+			return planner.convertMemberToText(planner.bindUnchecked(names, getArguments(node.Exprs)[0]))
 		} else if name == "last_insert_id" && len(node.Exprs) == 1 {
 			planner.volatileCount++
 			argument := sqltable.InsertIDArgument{Expression: planner.bindExpression(names, getArguments(node.Exprs)[0])}
@@ -174,6 +176,7 @@ func (planner *planner) resolveNode(names *scope, node ast.Expr) sql.Expression 
 	case *ast.ExistsExpr:
 		return &existence{subqueryExpression{planner.bindSubquery(names, node.Subquery, existenceRowLimit)}}
 	case *ast.ComparisonExpr:
+		planner.checkRowOrdering(names, node)
 		return planner.bindSubqueryComparison(names, node)
 	}
 	return nil
@@ -287,6 +290,7 @@ func (planner *planner) appendConjuncts(conjuncts []*predicate, names *scope, co
 }
 
 func (planner *planner) bindComparedRows(names *scope, syntax *ast.ComparisonExpr) (left, right []sql.Expression) {
+	planner.checkRowOrdering(names, syntax)
 	left = planner.bindRow(names, syntax.Left, anyLength)
 	return left, planner.bindRow(names, syntax.Right, len(left))
 }
@@ -319,10 +323,7 @@ func (planner *planner) bindRow(names *scope, syntax ast.Expr, expectedLength in
 		bound := planner.bindSubquery(names, node, scalarRowLimit)
 		for index := range bound.outputs {
 			bound.keepQuotientDigits(index)
-			// In MySQL an ENUM or a SET leaves a subquery as a string.
-			if elements = append(elements, bound.readQuotient(index, &scalarSubquery{subqueryExpression{bound}, index})); isEnumerated(bound.outputs[index].Type) {
-				elements[index] = scalar.NewText(planner.ctx, elements[index])
-			}
+			elements = append(elements, planner.convertMemberToText(bound.readQuotient(index, &scalarSubquery{subqueryExpression{bound}, index})))
 		}
 	default:
 		elements = append(elements, planner.bindExpression(names, node))
@@ -331,4 +332,12 @@ func (planner *planner) bindRow(names *scope, syntax ast.Expr, expectedLength in
 		checkError(sqlerror.OperandColumns.New("Operand should contain %d column(s)", expectedLength))
 	}
 	return elements
+}
+
+// convertMemberToText returns an ENUM or a SET as the string that a subquery or a function of MySQL returns for it.
+func (planner *planner) convertMemberToText(value sql.Expression) sql.Expression {
+	if isEnumerated(value.Type(planner.ctx)) {
+		return scalar.NewText(planner.ctx, value)
+	}
+	return value
 }

@@ -9,6 +9,7 @@ import (
 	"rangefill/internal/sqlengine/sqlerror"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/sqltypes"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
@@ -26,8 +27,7 @@ func (planner *planner) checkStoredItems(block *block, isNested bool) {
 	}
 	for _, selected := range block.items {
 		for _, call := range aggregates {
-			isAverage := call.name == "avg" || call.name == "sum" && containsDivision(selected.value)
-			if storesAggregates && isAverage && selected.value != nil && findSlots(selected.value).Contains(call.output.slot) {
+			if storesAggregates && call.name == "avg" && selected.value != nil && findSlots(selected.value).Contains(call.output.slot) {
 				selected.value = scalar.NewStoredQuotient(planner.ctx, selected.value, call.arguments[0])
 			}
 		}
@@ -91,5 +91,49 @@ func (planner *planner) checkSimilarKeys(block *block) {
 		}
 		checkError(planner.ctx.Err())
 		keys = append(keys, key)
+	}
+}
+
+// checkRowOrdering rejects (a.x, b.y) > (...) where an outer join may make only b.y NULL. MySQL assumes
+// that such a comparison is never true, and drops the rows without a match.
+func (planner *planner) checkRowOrdering(names *scope, syntax *ast.ComparisonExpr) {
+	if names == nil || names.clause != whereClause && names.clause != onClause || syntax.Operator == ast.EqualStr || negatedComparisons[syntax.Operator] == "" {
+		return
+	}
+	for _, operand := range []ast.Expr{syntax.Left, syntax.Right} {
+		var slots sql.ColSet
+		elements, _ := removeParentheses(operand).(ast.ValTuple)
+		for _, element := range elements {
+			if name, isName := element.(*ast.ColName); isName {
+				current := getSlots(names.findCandidates(name))
+				if names.block.from.extendsSeparately(current, slots) || syntax.Operator == ast.NotEqualStr && names.block.from.extendsSeparately(slots, current) {
+					checkError(sqlerror.NewNotSupported("comparing the row %s, which spans an outer join; compare its elements", ast.String(operand)))
+				}
+				slots.UnionWith(current)
+			}
+		}
+	}
+}
+
+// extendsSeparately reports whether an outer join may set one of slots to NULL, but not all of otherSlots.
+func (group *joinGroup) extendsSeparately(slots, otherSlots sql.ColSet) bool {
+	return slices.ContainsFunc(group.sources, func(member *source) bool {
+		return member.kind == outerJoin && member.slots.Intersects(slots) && (!otherSlots.SubsetOf(member.slots) || member.group.extendsSeparately(slots, otherSlots))
+	})
+}
+
+// checkYearWidth rejects a column with a year and a TINYINT, to which MySQL gives the latter type.
+func (operation *setOperation) checkYearWidth(index int) {
+	hasYear, hasByte := false, false
+	for _, operand := range operation.operands {
+		wireType := operand.outputs[index].Type.Type()
+		hasYear, hasByte = hasYear || wireType == sqltypes.Year, hasByte || wireType == sqltypes.Int8 || wireType == sqltypes.Uint8
+		if body, isBlock := operand.body.(*block); isBlock {
+			call, isCall := body.items[index].value.(sql.FunctionExpression)
+			hasYear = hasYear || isCall && call.FunctionName() == "year"
+		}
+	}
+	if hasYear && hasByte {
+		checkError(sqlerror.NewNotSupported("a set operation of a year and a TINYINT in column %d; CAST both to SIGNED", index+1))
 	}
 }

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
@@ -126,6 +128,13 @@ func (planner *planner) bindRecursion(definition *commonTable, query ast.SelectS
 					"and have no aggregate, window, DISTINCT, ORDER BY or LIMIT", name))
 			}
 			planner.bindConversions(&step, created.columns)
+			for position, conversion := range step.conversions {
+				declared := created.anchor.outputs[position].makeField()
+				if body, isBlock := created.anchor.body.(*setOperation).operands[0].body.(*block); isBlock && anchorCount == 1 {
+					declared = cmp.Or(body.items[position].value, body.items[position].output.makeField())
+				}
+				conversion.value = scalar.NewLengthCheck(planner.ctx, conversion.value, declared, conversion.output.Name)
+			}
 			created.steps, created.isDistinct = append(created.steps, step), created.isDistinct || step.isDistinct
 		}
 		return &boundQuery{body: created, outputs: created.columns}

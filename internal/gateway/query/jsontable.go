@@ -72,18 +72,24 @@ func isNullOrAbsent(value ast.Expr) bool {
 	return isNull || value == nil
 }
 
-// bindJSONColumn returns the value of a column before its conversion. Only a JSON column holds null, an array or an object.
+// bindJSONColumn returns the value of a column before its conversion. Only a JSON column holds an array or an object.
 func (planner *planner) bindJSONColumn(match sql.Expression, target *column, testsExistence bool) sql.Expression {
 	switch {
 	case testsExistence:
 		return planner.bindCall("not", planner.bindCall("isnull", match))
 	case types.IsJSON(target.Type):
-		return match
+		return planner.bindCall("if", planner.bindCall("=", planner.bindCall("json_type", match), makeTextLiteral("NULL")), expression.NewLiteral(nil, types.Null), match)
 	case !types.IsNumber(target.Type) && !types.IsTextOnly(target.Type) && !types.IsTime(target.Type) || types.IsBit(target.Type) || types.IsYear(target.Type):
 		checkError(sqlerror.NewNotSupported("a column of the type %s in JSON_TABLE; declare it as VARCHAR", target.Type))
 	}
 	isComposite := planner.bindCall("in", planner.bindCall("json_type", match), makeTextLiteral("NULL"), makeTextLiteral("ARRAY"), makeTextLiteral("OBJECT"))
-	return planner.bindCall("if", isComposite, expression.NewLiteral(nil, types.Null), planner.bindCall("json_unquote", match))
+	text := planner.bindCall("json_unquote", match)
+	if types.IsInteger(target.Type) {
+		// A DOUBLE is rounded to even.
+		isDouble := planner.bindCall("=", planner.bindCall("json_type", match), makeTextLiteral("DOUBLE"))
+		text = planner.bindCall("if", isDouble, planner.bindCall("round", planner.bindCall("+", match, expression.NewLiteral(0.0, types.Float64))), text)
+	}
+	return planner.bindCall("if", isComposite, expression.NewLiteral(nil, types.Null), text)
 }
 
 func (table *jsonTable) produceRows(ctx *sql.Context, row sql.Row, emit func() error) error {

@@ -106,6 +106,10 @@ func (planner *planner) bindAny(names *scope, left ast.Expr, operator string, sy
 		if len(operands) > 1 {
 			checkError(sqlerror.OperandColumns.New("Operand should contain 1 column(s)"))
 		}
+		// MySQL compares only with the subquery's MIN or MAX.
+		if operator != ast.NotEqualStr && !scalar.ComparesInOwnOrder(planner.ctx, outputs[0], operands[0]) {
+			checkError(sqlerror.NewNotSupported("comparing %s with ANY or ALL values of the type %s; CAST both to one type", operands[0], outputs[0].Type(planner.ctx)))
+		}
 		return &test
 	}
 	list := &membership{anyComparison: test, equalities: planner.appendConjuncts(nil, names, makeComparison(test.left, operator, outputs))}

@@ -57,7 +57,7 @@ type Plan struct {
 // Bind resolves the names and types of a statement. It ignores INTO. The caller checks ListAccesses.
 func Bind(ctx *sql.Context, environment Environment, syntax ast.Statement) (_ *Plan, err error) {
 	defer recoverBindError(&err)
-	planner := &planner{Environment: environment, ctx: ctx, syntax: syntax}
+	planner := &planner{Environment: environment, ctx: ctx, syntax: syntax, mergedItems: map[slot]sql.Expression{}}
 	plan := &Plan{planner: planner}
 	switch syntax := syntax.(type) {
 	case ast.SelectStatement:

@@ -11,7 +11,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/sqlengine/scalar"
@@ -51,14 +50,6 @@ func (planner *planner) convertOutput(query *boundQuery, index int, convert func
 		checkError(sqlerror.NewNotSupported("converting the quotient %s to %s here; ROUND or CAST it", output.Name, converted.Type(planner.ctx)))
 	}
 	return converted
-}
-
-// bindAverage returns AVG of exact numbers as their SUM divided by their COUNT.
-func (planner *planner) bindAverage(names *scope, average *aggregate, isDistinct bool) sql.Expression {
-	makeCall := func(name string) ast.Expr {
-		return &ast.FuncExpr{Name: ast.NewColIdent(name), Distinct: isDistinct, Exprs: ast.SelectExprs{&ast.AliasedExpr{Expr: InjectExpression(average.arguments[0])}}}
-	}
-	return planner.bindExpression(names, &ast.BinaryExpr{Left: makeCall("sum"), Operator: ast.DivStr, Right: makeCall("count")})
 }
 
 // keepQuotientDigits makes the output at index hold the digits of a quotient beyond the scale of its type.
@@ -117,11 +108,21 @@ func (block *block) aggregatesInTemporaryTable() bool {
 	return !unordered.Empty()
 }
 
-// roundAggregateStates rounds the values that the aggregates of block read, where MySQL does.
-func (block *block) roundAggregateStates() {
+// sortsInTemporaryTable reports whether MySQL writes the rows or the groups to a table in order to sort them.
+func (block *block) sortsInTemporaryTable() bool {
+	if len(block.groupKeys) > 0 {
+		return !block.aggregatesInTemporaryTable() && !findKeySlots(block.order).SubsetOf(block.keySlots)
+	}
+	return len(block.order) > 0 && len(block.from.sources) > 1 && block.getOrderOn(block.from.sources[0].slots) == nil
+}
+
+// roundAggregates rounds the states and the results of the aggregates that MySQL stores.
+func (block *block) roundAggregates() {
+	storesStates := block.aggregatesInTemporaryTable()
+	storesResults := len(block.groupKeys) > 0 && (len(block.windows) > 0 || !storesStates && block.sortsInTemporaryTable())
 	for _, call := range block.aggregates {
 		if call.function != nil && call.function.IsUnrounded {
-			call.function.RoundsEachStep = block.aggregatesInTemporaryTable()
+			call.function.RoundsEachStep, call.function.IsUnrounded = storesStates, !storesResults
 		}
 	}
 }
@@ -131,6 +132,9 @@ func (block *block) roundAggregateStates() {
 func (planner *planner) addUnroundedColumns(table *source) *source {
 	query := table.derived
 	body, isBlock := query.body.(*block)
+	if isBlock {
+		planner.recordMergedItems(body, planner.isMerged(body) && !query.isVolatile)
+	}
 	if !isBlock || !getSlots(query.outputs).Intersects(planner.quotients) || query.isVolatile || body.hasLimit || len(body.windows) > 0 {
 		return table
 	}
@@ -164,6 +168,17 @@ func (planner *planner) addUnroundedColumns(table *source) *source {
 	return table
 }
 
+func (planner *planner) recordMergedItems(body *block, isMerged bool) {
+	for _, selected := range body.items {
+		if !isMerged {
+			selected.value = scalar.NewPadded(selected.value)
+			delete(planner.mergedItems, selected.output.slot)
+		} else if selected.value != nil {
+			planner.mergedItems[selected.output.slot] = selected.value
+		}
+	}
+}
+
 // isPushedDown reports whether MySQL moves conjunct into a derived table with a quotient.
 func (planner *planner) isPushedDown(names *scope, conjunct *predicate) bool {
 	if len(planner.pushedColumns) == 0 || names == nil || names.clause != whereClause && names.clause != onClause ||
@@ -190,10 +205,6 @@ func (planner *planner) hasCorrelatedSubquery(selected *item) bool {
 	})
 }
 
-func (planner *planner) hasUnroundedColumn(visible *column) bool {
-	return planner.unroundedColumns[visible] != nil
-}
-
 // readUnroundedColumn returns the value of a column or an alias as an operand.
 func (planner *planner) readUnroundedColumn(names *scope, visible *column) sql.Expression {
 	hidden := planner.unroundedColumns[visible]
@@ -206,29 +217,37 @@ func (planner *planner) readUnroundedColumn(names *scope, visible *column) sql.E
 		planner.references.Add(hidden.slot)
 		return scalar.NewConversion(planner.ctx, hidden.makeField(), visible.Type)
 	}
-	if block := names.block; planner.quotients.Contains(visible.slot) && planner.volatileCount == 0 {
+	if original := planner.mergedItems[visible.slot]; original != nil {
+		return scalar.NewMergedValue(planner.ctx, visible.makeField(), original)
+	}
+	if block := names.block; planner.volatileCount == 0 && (names.clause == havingClause || names.clause == orderClause) {
 		for _, selected := range block.items {
 			// MySQL evaluates the item again unless it has stored it.
 			if selected.output == visible && selected.value != nil && !selected.hasWindow && (selected.hasAggregate || !block.isGrouped()) &&
 				!block.storesItems() && len(block.windows) == 0 {
-				return selected.value
+				if planner.quotients.Contains(visible.slot) {
+					return selected.value
+				}
+				return scalar.NewMergedValue(planner.ctx, visible.makeField(), selected.value)
 			}
 		}
 	}
 	return visible.makeField()
 }
 
-// roundToBranchScales gives each IF or CASE of the select list the scale with which MySQL sends it.
-func (planner *planner) roundToBranchScales(block *block) {
-	usesTable := block.aggregatesInTemporaryTable()
-	sortsTable := len(block.order) > 0 && !usesTable && (len(block.groupKeys) == 0 && len(block.from.sources) > 1 && block.getOrderOn(block.from.sources[0].slots) == nil ||
-		len(block.groupKeys) > 0 && !findKeySlots(block.order).SubsetOf(block.keySlots))
+// roundResultItems gives the decimals of the statement's select list the scale with which MySQL sends them.
+func (planner *planner) roundResultItems(block *block, hasVariables bool) {
+	storesAll, storesKeys := block.storesItems() || len(block.windows) > 0 || block.sortsInTemporaryTable(), block.aggregatesInTemporaryTable()
 	for _, selected := range block.items {
-		if isStored := block.storesItems() || len(block.windows) > 0 || sortsTable || usesTable && !selected.hasAggregate; !isStored {
+		switch {
+		case storesAll || storesKeys && !selected.hasAggregate:
+			selected.value = scalar.NewPadded(selected.value)
+		case hasVariables:
+			selected.value = scalar.NewUnrounded(selected.value)
+		default:
 			selected.value = scalar.NewBranchRounded(selected.value)
-		} else if selected.value != nil {
-			selected.value = planner.roundToType(selected.value)
 		}
+		selected.value = scalar.NewPrinted(planner.ctx, selected.value)
 	}
 }
 

@@ -43,8 +43,8 @@ func (list *membership) checkQuotients(names *scope, left, outputs []sql.Express
 	variants := [][2][]sql.Expression{{roundedLeft, roundedOutputs}}
 	// MySQL may round only the side that divides an aggregate.
 	body, isBlock := list.body.(*block)
-	if names.block.isGrouped() && slices.ContainsFunc(left, containsDivision) ||
-		isBlock && body.isGrouped() && slices.ContainsFunc(body.items, func(selected *item) bool { return containsDivision(selected.value) }) {
+	if slices.ContainsFunc(left, names.block.dividesAggregate) ||
+		isBlock && slices.ContainsFunc(body.items, func(selected *item) bool { return body.dividesAggregate(selected.value) }) {
 		variants = append(variants, [2][]sql.Expression{left, roundedOutputs}, [2][]sql.Expression{roundedLeft, outputs})
 	}
 	for _, operands := range variants {
@@ -53,9 +53,11 @@ func (list *membership) checkQuotients(names *scope, left, outputs []sql.Express
 	return roundedLeft, roundedOutputs
 }
 
-func containsDivision(value sql.Expression) bool {
-	call, isCall := value.(sql.FunctionExpression)
-	return isCall && (call.FunctionName() == "/" || slices.ContainsFunc(call.Children(), containsDivision))
+func (block *block) dividesAggregate(value sql.Expression) bool {
+	if call, isCall := value.(sql.FunctionExpression); isCall {
+		return call.FunctionName() == "/" && block.isGrouped() || slices.ContainsFunc(call.Children(), block.dividesAggregate)
+	}
+	return slices.ContainsFunc(block.aggregates, func(call *aggregate) bool { return call.name == "avg" && call.output.slot == getFieldSlot(value) })
 }
 
 // joinsOnQuotient reports whether conjunct equates a quotient with a decimal of another table.

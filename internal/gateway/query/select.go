@@ -170,8 +170,8 @@ func (planner *planner) bindBlock(names scope, syntax *ast.Select) *boundQuery {
 		block.offset, block.limit = planner.bindCount(syntax.Limit.Offset, "OFFSET"), planner.bindCount(syntax.Limit.Rowcount, "LIMIT")
 	}
 	planner.checkStoredItems(block, syntax != planner.syntax)
-	if block.roundAggregateStates(); syntax == planner.syntax {
-		planner.roundToBranchScales(block)
+	if block.roundAggregates(); syntax == planner.syntax {
+		planner.roundResultItems(block, syntax.Into != nil)
 	}
 	planner.checkJoinedMatchings(block)
 	planner.checkSimilarKeys(block)
@@ -293,7 +293,7 @@ func (planner *planner) bindKey(names *scope, key ast.Expr, groupKeys ast.GroupB
 // bindGrouped exempts an expression from ONLY_FULL_GROUP_BY if it is one of groupKeys.
 func (planner *planner) bindGrouped(names *scope, syntax ast.Expr, groupKeys ast.GroupBy) sql.Expression {
 	// A whole item or key is rounded to its type.
-	if name, isName := removeParentheses(syntax).(*ast.ColName); isName && slices.ContainsFunc(names.findCandidates(name), planner.hasUnroundedColumn) {
+	if name, isName := removeParentheses(syntax).(*ast.ColName); isName && len(names.findCandidates(name)) > 0 {
 		return planner.resolveColumn(names, name).makeField()
 	}
 	for _, key := range groupKeys {

@@ -85,6 +85,7 @@ func (planner *planner) bindOperands(names scope, queries []ast.SelectStatement,
 				fields, description.Nullable = append(fields, operand.outputs[index].makeField()), description.Nullable || operand.outputs[index].Nullable
 			}
 			description.Type = requireValue(scalar.FindCommonType(planner.ctx, fields...))
+			operation.checkYearWidth(index)
 			bound.outputs = append(bound.outputs, planner.addColumn(description))
 			if types.IsDecimal(description.Type) && slices.ContainsFunc(fields, planner.isQuotient) {
 				planner.quotients.Add(bound.outputs[index].slot)

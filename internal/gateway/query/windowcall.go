@@ -114,6 +114,10 @@ func (planner *planner) bindWindowArguments(names *scope, call *windowCall, synt
 	}
 	if call.output = planner.addColumn(result); isEnumerated(result.Type) {
 		planner.unorderedSlots.Add(call.output.slot)
+		call.value = planner.convertMemberToText(call.value)
+		call.output.Type = call.value.Type(planner.ctx)
+	} else if types.IsBit(result.Type) {
+		checkError(sqlerror.NewNotSupported("%s of a BIT value; add 0 to it", call.name))
 	}
 }
 

@@ -178,7 +178,7 @@ var skipReasons = []skipReason{
 	makeSkip(`\nflush \w+ logs`, "there are no logs to flush, so the statement is rejected"),
 	makeSkip(`sum\(.?c3.?\) \+ +min\(`, "the suite expects SUM of integers to have the type DOUBLE"),
 	makeSkip(`first_value\(pk\).*avg\(v2\) over \(partition by v1 order by pk\)`, "the suite expects AVG of integers to have more than 4 fractional digits"),
-	makeSkip(`dayname\(123\)|round\(5e29|json_type\(json_extract\(.*null\)|cast\('\s123\s'|e12\d{7}|\$\.\[0|json_unquote\('"\\t|greatest\((1, 2, "9"|i, s\))|"hello"\}', '\$.xid'\)\) =`,
+	makeSkip(`i . pi\(\) from|dayname\(123\)|round\(5e29|json_type\(json_extract\(.*null\)|cast\('\s123\s'|e12\d{7}|\$\.\[0|json_unquote\('"\\t|greatest\((1, 2, "9"|i, s\))|"hello"\}', '\$.xid'\)\) =`,
 		"the suite expects another value than MySQL's"),
 	makeSkip(`\nselect (ln\(|log10\(|log2\(|log\(3, |tan\(|cot\()i\) from mytable`, "the suite expects the last digit of package math, not MySQL's"),
 	makeSkip(`global variables like '%mode'|^Test that INSERT IGNORE properly addresses data conversion`, "the default sql_mode and the numbers of warnings are MySQL's"),

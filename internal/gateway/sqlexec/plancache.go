@@ -15,6 +15,7 @@ import (
 
 	"rangefill/internal/gateway/query"
 	"rangefill/internal/gateway/sqltable"
+	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlparse"
 )
 
@@ -67,7 +68,7 @@ func (session *Session) Parse(ctx context.Context, text string) (statement *sqlp
 
 // parseTemplate returns nil if the plan of text cannot be cached.
 func (session *Session) parseTemplate(ctx context.Context, text string) (*sqlparse.Statement, Bindings) {
-	if len(text) > maxCachedTextBytes {
+	if len(text) > maxCachedTextBytes || session.GetCollation() == sql.Collation_binary {
 		return nil, nil
 	}
 	template, values, ok := sqlparse.Parameterize(session.templateBuffer[:0], text)
@@ -80,7 +81,7 @@ func (session *Session) parseTemplate(ctx context.Context, text string) (*sqlpar
 			session.clearPlans()
 		}
 		if parsed, _, err := sqlparse.Parse(ctx, string(template), session.GetParserOptions()); err == nil && parsed.IsCacheable {
-			statement = parsed
+			statement, parsed.IsTemplate = parsed, true
 		}
 		session.templates[string(template)] = statement
 	}
@@ -110,16 +111,7 @@ type planKey struct {
 type cachedPlan struct {
 	plan       *query.Plan
 	schema     *sqltable.Schema
-	parameters []*parameter
-}
-
-// parameter stands in a cached plan for the literal of the current execution.
-type parameter struct {
-	*expression.Literal
-}
-
-func (placeholder *parameter) WithChildren(*sql.Context, ...sql.Expression) (sql.Expression, error) {
-	return placeholder, nil
+	parameters []*scalar.Parameter
 }
 
 func (session *Session) makePlanKey(statement *sqlparse.Statement, bindings Bindings) (planKey, bool) {
@@ -152,17 +144,14 @@ func (session *Session) getPlan(ctx *sql.Context, statement *sqlparse.Statement,
 	if !isCacheable {
 		return session.bindQuery(ctx, statement.Tree, bindings)
 	}
-	if cached := session.plans[key]; cached != nil && session.statement.IsCurrent(ctx, cached.schema) {
-		for position, placeholder := range cached.parameters {
-			placeholder.Literal = bindings[parameterNames[position]].(*expression.Literal)
-		}
+	if cached := session.plans[key]; cached != nil && session.statement.IsCurrent(ctx, cached.schema) && cached.replaceValues(bindings) {
 		planReuseCount.Inc()
 		return cached.plan, nil
 	}
 	delete(session.plans, key)
-	parameters, placeholders := make([]*parameter, len(bindings)), make(Bindings, len(bindings))
+	parameters, placeholders := make([]*scalar.Parameter, len(bindings)), make(Bindings, len(bindings))
 	for position, name := range parameterNames[:len(bindings)] {
-		parameters[position] = &parameter{bindings[name].(*expression.Literal)}
+		parameters[position] = &scalar.Parameter{Literal: bindings[name].(*expression.Literal), IsLiteral: statement.IsTemplate}
 		placeholders[name] = parameters[position]
 	}
 	bound, err := session.bindQuery(ctx, statement.Tree, placeholders)
@@ -170,6 +159,16 @@ func (session *Session) getPlan(ctx *sql.Context, statement *sqlparse.Statement,
 		session.storePlan(key, &cachedPlan{bound, bound.GetReusableSchema(), parameters})
 	}
 	return bound, err
+}
+
+// replaceValues returns false if the plan does not suit bindings.
+func (cached *cachedPlan) replaceValues(bindings Bindings) bool {
+	for position, placeholder := range cached.parameters {
+		if !placeholder.ReplaceValue(bindings[parameterNames[position]].(*expression.Literal)) {
+			return false
+		}
+	}
+	return true
 }
 
 // getDescribingPlan returns a plan without parameter values. It is cached, because many drivers prepare before every execution.

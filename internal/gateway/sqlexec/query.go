@@ -12,6 +12,7 @@ import (
 
 	"rangefill/internal/gateway/query"
 	"rangefill/internal/gateway/sqltable"
+	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlparse"
 )
@@ -76,7 +77,10 @@ func (names environment) BindVariable(ctx *sql.Context, name *ast.ColName) (sql.
 }
 
 func (names environment) BindParameter(name string) (sql.Expression, error) {
-	switch value := names.bindings[name]; {
+	value := names.bindings[name]
+	switch literal, isLiteral := value.(*expression.Literal); {
+	case isLiteral:
+		return &scalar.Parameter{Literal: literal}, nil
 	case value != nil:
 		return value, nil
 	case names.session.GetStatement().IsMetadataOnly:

@@ -158,7 +158,7 @@ func computeSum(state *accumulator) any {
 	total := state.partial.makeDecimal()
 	_, err := apd.BaseContext.Add(total, total, &state.total)
 	if state.setError(err); state.name == "avg" {
-		return computeQuotient(total, apd.New(state.valueCount, 0))
+		return selectValue(total.IsZero(), new(apd.Decimal), computeQuotient(total, apd.New(state.valueCount, 0)))
 	}
 	return total
 }

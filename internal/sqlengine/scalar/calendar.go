@@ -268,7 +268,7 @@ func (in *invocation) formatIfText(value any, isDate bool) any {
 	if !in.result.kind.isTemporal() {
 		switch value := value.(type) {
 		case time.Time:
-			return formatDatetime(value, isDate, selectValue(value.Nanosecond() == 0, 0, maxFractionDigits))
+			return formatDatetime(value, isDate, selectValue(value.Nanosecond() == 0 && !in.operands[0].isParameter(), 0, maxFractionDigits))
 		case types.Timespan:
 			return formatTime(value, selectValue(value%secondLength == 0, 0, maxFractionDigits))
 		}

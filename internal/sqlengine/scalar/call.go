@@ -115,11 +115,17 @@ func (binder binder) bindCall(name string, function *definition, arguments []sql
 		return nil, codeArgumentCount.New("Incorrect parameter count in the call to native function '%s'", name)
 	}
 	bound := &call{name: name, function: function, operands: describeOperands(binder.ctx, arguments)}
+	for _, slot := range slots {
+		bound.classes = append(bound.classes, function.parameters[slot])
+	}
+	if err := binder.typeParameters(bound); err != nil {
+		return nil, err
+	}
 	var texts, untyped []operand
 	isConstant := !function.isVolatile
 	for index, described := range bound.operands {
-		class := function.parameters[slots[index]]
-		bound.classes, isConstant = append(bound.classes, class), isConstant && described.isConstant
+		class := bound.classes[index]
+		isConstant = isConstant && described.isConstant
 		if class == classText {
 			texts = append(texts, described)
 		}

@@ -300,3 +300,10 @@ func appendDigitsKey(destination, digits []byte, exponent int, isNegative bool) 
 	}
 	return destination
 }
+
+// ComparesInOwnOrder reports whether a comparison with other orders the values of source as MIN and MAX do.
+func ComparesInOwnOrder(ctx *sql.Context, source, other sql.Expression) bool {
+	own, compared := describeOperand(ctx, source), describeOperand(ctx, other)
+	rule, err := chooseComparator(ctx, &own, &compared)
+	return err != nil || own.kind == kindNull || compared.kind == kindNull || rule.followsKeyOrder(&own, true) || own.kind == kindSet && rule.domain == kindText
+}

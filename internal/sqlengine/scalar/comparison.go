@@ -50,6 +50,9 @@ func (binder binder) bindComparison(operator string, arguments ...sql.Expression
 		operator = "="
 	}
 	operands := describeOperands(binder.ctx, arguments)
+	if err := binder.typeComparedParameters(operands); err != nil {
+		return nil, err
+	}
 	rules := make([]comparator, len(operands)-1)
 	if err := checkListKinds(operands); err != nil {
 		return nil, err
@@ -113,6 +116,9 @@ func newComparison(operator string, operands []operand, rules ...comparator) *co
 // bindBetween compares all three operands in one domain.
 func (binder binder) bindBetween(arguments []sql.Expression) (sql.Expression, error) {
 	operands := describeOperands(binder.ctx, arguments)
+	if err := binder.typeComparedParameters(operands); err != nil {
+		return nil, err
+	}
 	value, lower, upper := operands[0], operands[1], operands[2]
 	if err := cmp.Or(checkListKinds(operands), checkRepetition(value.source, 2),
 		binder.checkPair("between", value.kind, lower.kind), binder.checkPair("between", value.kind, upper.kind)); err != nil {

@@ -30,7 +30,7 @@ func dependsOnFunction(outer, inner *call) bool {
 	switch outer.name {
 	case "coalesce", "ifnull", "if", "case", "greatest", "least":
 		return slices.ContainsFunc(outer.operands, func(other operand) bool {
-			return inner.name == "year" && (other.kind == kindFloat || other.kind == kindUnsigned && other.digitCount >= 19) ||
+			return inner.name == "year" && (other.kind == kindFloat || other.isColumn && other.kind.isInteger() && other.digitCount < 4 || other.kind == kindUnsigned && other.digitCount >= 19) ||
 				isFractionalUnixTime && other.kind == kindDecimal && other.scale > inner.result.scale
 		})
 	case "timediff":

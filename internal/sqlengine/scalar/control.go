@@ -198,7 +198,7 @@ func (binder binder) bindSimpleCase(arguments []sql.Expression) (sql.Expression,
 	if err := checkListCollations(binder.ctx, compared, rules); err != nil {
 		return nil, err
 	}
-	return binder.bindCall("case", controlFunctions["case"], arguments)
+	return binder.bindNamed("case", arguments)
 }
 
 func (binder binder) bindNullIf(value, excluded sql.Expression) (sql.Expression, error) {

@@ -280,8 +280,8 @@ func (state *evaluation) reduceToNumber(value any, from *operand) any {
 		}
 		return new(big.Int).SetBytes(value).Uint64()
 	case time.Time, types.Timespan:
-		if from.keepsScale && bits.OnesCount32(from.choiceKinds&temporalKinds) > 1 {
-			state.rejectValue("%s, whose branches have several types, as a number; CAST them to one type", from.source)
+		if from.isChosen && bits.OnesCount32(from.choiceKinds&temporalKinds) > 1 {
+			state.rejectValue("%s, whose operands have several types, as a number; CAST them to one type", from.source)
 		}
 		text := state.convertToText(value, from)
 		return parseDecimal(text[:1] + temporalSeparatorRemover.Replace(text[1:]))

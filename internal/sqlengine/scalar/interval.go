@@ -57,7 +57,7 @@ func (binder binder) bindDateArithmetic(syntax intervalSyntax, arguments []sql.E
 		base, amount := &bound.operands[0], &bound.operands[1]
 		fractionDigits := selectValue(unit.name == "microsecond", maxFractionDigits, base.scale)
 		if bound.classes[1] == classDecimal {
-			fractionDigits = max(fractionDigits, selectValue(amount.kind.isExact() || amount.kind.isTemporal(), amount.scale, maxFractionDigits))
+			fractionDigits = max(fractionDigits, selectValue(amount.kind.isExact() && !amount.isParameter() || amount.kind.isTemporal(), amount.scale, maxFractionDigits))
 		}
 		switch {
 		case base.kind == kindDate && !unit.isTimeOfDay():

@@ -254,7 +254,12 @@ func (state *evaluation) convertToJSONValue(value any, from *operand) any {
 	switch typed := value.(type) {
 	case sql.JSONWrapper:
 		return state.unwrapDocument(typed)
-	case bool, float64:
+	case bool:
+		// A condition is an integer once it is a column of a derived table or a window.
+		if !from.isColumn && !from.isCallOf("conversion") {
+			return value
+		}
+	case float64:
 		return value
 	case float32:
 		return float64(typed)

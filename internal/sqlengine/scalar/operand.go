@@ -142,7 +142,7 @@ func describeOperand(ctx *sql.Context, source sql.Expression) operand {
 		described.isColumn = true
 	case *call:
 		described.isConstant, described.isChosen, described.keepsScale = node.result.isConstant, node.result.isChosen, node.result.keepsScale
-		if described.choiceKinds = node.result.choiceKinds; described.kind.isString() {
+		if described.kind, described.choiceKinds = node.result.kind, node.result.choiceKinds; described.kind.isString() {
 			described.coercibility = node.result.coercibility
 		}
 	case constant:

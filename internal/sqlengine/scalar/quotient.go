@@ -47,6 +47,17 @@ func NewBranchRounded(source sql.Expression) sql.Expression {
 	return source
 }
 
+// NewPadded returns source as a temporary table holds it: an IF or a CASE has all digits of its type.
+func NewPadded(source sql.Expression) sql.Expression {
+	bound, isCall := source.(*call)
+	if !isCall || !bound.result.keepsScale || bound.result.kind != kindDecimal {
+		return source
+	}
+	padded := *bound
+	padded.result.keepsScale = false
+	return &padded
+}
+
 // branchChecked is an IF or a CASE of which it is unknown whether MySQL rounds it as branchRounded does.
 type branchChecked struct{ *call }
 

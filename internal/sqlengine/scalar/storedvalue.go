@@ -4,10 +4,12 @@ package scalar
 // them to a temporary table. The expressions in this file reject those values.
 
 import (
+	"fmt"
 	"unicode/utf8"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 )
 
 // NewStoredValue returns source as an item that MySQL may write to a temporary table.
@@ -57,4 +59,37 @@ func NewStoredQuotient(ctx *sql.Context, quotient, dividend sql.Expression) sql.
 		}
 		return in.values[0]
 	}).setSyntax("%s"), quotient.Type(ctx), quotient)
+}
+
+// NewMergedValue returns field, which holds the value of original, as an operand. If MySQL merges a derived
+// table, it evaluates original itself, and so does not convert constants to its type as to a column's.
+func NewMergedValue(ctx *sql.Context, field, original sql.Expression) sql.Expression {
+	from := describeOperand(ctx, original)
+	if !from.kind.isTemporal() && from.kind != kindHex && (!from.kind.isInteger() || from.digitCount < 19) && (from.kind != kindDecimal || !from.keepsScale) {
+		return field
+	}
+	merged := newInternalCall(ctx, "merged value", mergedValue, from.valueType, field)
+	merged.result.kind, merged.result.keepsScale, merged.operands[0].keepsScale = from.kind, from.keepsScale, from.keepsScale
+	return merged
+}
+
+var mergedValue = defineFunction("x", nil, getFirstArgument).setSyntax("%s")
+
+// NewLengthCheck returns source, which fails if it is longer than declared, a text literal or column.
+func NewLengthCheck(ctx *sql.Context, source, declared sql.Expression, columnName string) sql.Expression {
+	described := describeOperand(ctx, declared)
+	if described.kind != kindText {
+		return source
+	}
+	maxLength := int(described.valueType.(sql.StringType).MaxCharacterLength())
+	if literal, isLiteral := declared.(*expression.Literal); isLiteral {
+		maxLength = utf8.RuneCountInString(fmt.Sprint(literal.Value()))
+	}
+	return newInternalCall(ctx, "length check", defineFunction("x", nil, func(in *invocation) any {
+		text := in.getText(0)
+		if utf8.RuneCountInString(text) > maxLength {
+			return in.setError(codeDataTooLong.New("Data too long for column '%s': expected at most %d characters; CAST it in the first SELECT", columnName, maxLength))
+		}
+		return text
+	}).setSyntax("%s"), source.Type(ctx), source)
 }

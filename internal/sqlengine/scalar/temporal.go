@@ -334,6 +334,9 @@ func (state *evaluation) clampTime(length int64) types.Timespan {
 
 // countFractionDigits returns the fractional precision of an operand as a value of classDatetime or classTime.
 func countFractionDigits(ctx *sql.Context, described *operand, class parameterClass) int {
+	if described.isParameter() {
+		return maxFractionDigits
+	}
 	if described.kind.isTemporal() || described.kind.isExact() || described.kind == kindNull {
 		return min(described.scale, maxFractionDigits)
 	}

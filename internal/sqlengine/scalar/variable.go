@@ -1,6 +1,7 @@
 package scalar
 
 import (
+	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
@@ -21,7 +22,7 @@ func (variableSource) WithChildren(_ *sql.Context, children ...sql.Expression) (
 }
 
 func (source variableSource) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	value, err := source.Expression.Eval(ctx, row)
+	value, err := NewUnrounded(source.Expression).Eval(ctx, row)
 	return typedValue{value, source.Type(ctx)}, err
 }
 
@@ -36,7 +37,10 @@ func ConvertForVariable(ctx *sql.Context, value any, valueType sql.Type) (any, s
 		from.collation = ctx.GetCollation()
 	}
 	to := from
-	switch {
+	switch number, isDecimal := value.(*apd.Decimal); {
+	case isDecimal:
+		scale := min(max(-int(number.Exponent), 0), maxScale)
+		value, to = roundDecimal(number, scale, apd.RoundHalfUp), describeType(makeDecimalType(from.digitCount, scale))
 	case from.kind.isInteger():
 		to = describeType(makeIntegerType(from.kind != kindSigned))
 	case from.kind == kindFloat:

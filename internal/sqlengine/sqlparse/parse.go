@@ -26,6 +26,8 @@ type Statement struct {
 	ParserOptions ast.ParserOptions
 	// IsCacheable is set if a plan for the statement depends on no values but those of LimitParameters.
 	IsCacheable bool
+	// IsTemplate is set if the parameters are the literals that Parameterize has replaced.
+	IsTemplate bool
 	// LimitParameters names the parameters in LIMIT and OFFSET.
 	LimitParameters []string
 	// VisibilityChanges are the ALTER INDEX clauses of an ALTER TABLE, which Tree lacks.

@@ -1,0 +1,176 @@
+package scalar
+
+// Unlike a literal, a parameter takes the type of the other operands: price * '1.1' is a DOUBLE, and price * ? a DECIMAL.
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/apd/v3"
+
+	"rangefill/internal/sqlengine/sqlerror"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+// Parameter stands in a plan for the value of the current execution.
+type Parameter struct {
+	*expression.Literal
+	// IsLiteral is set if the client wrote the value into the statement's text.
+	IsLiteral bool
+	// decidesType is set if the plan depends on isIntegerText.
+	decidesType bool
+	// isTemporal is set if checkTemporalText has accepted the value.
+	isTemporal bool
+}
+
+// WithChildren implements sql.Expression.
+func (parameter *Parameter) WithChildren(*sql.Context, ...sql.Expression) (sql.Expression, error) {
+	return parameter, nil
+}
+
+// ReplaceValue takes a value of the same type. It returns false if the plan must be bound again.
+func (parameter *Parameter) ReplaceValue(value *expression.Literal) bool {
+	isValid := !parameter.decidesType || isIntegerText(value) == isIntegerText(parameter.Literal)
+	parameter.Literal = value
+	return isValid && (!parameter.isTemporal || parameter.checkTemporalText() == nil)
+}
+
+// checkTemporalText fails, as MySQL does before it reads a row, for text that it cannot convert for a comparison with a date or a time.
+func (parameter *Parameter) checkTemporalText() error {
+	parameter.isTemporal = true
+	if text, _ := parameter.Value().(string); restrictText(sql.Collation_latin1_swedish_ci, text) != text {
+		return codeCannotConvert.New("Cannot convert the parameter %.64q to a date or a time", text)
+	}
+	return nil
+}
+
+func isIntegerText(literal *expression.Literal) bool {
+	text, _ := literal.Value().(string)
+	_, err := strconv.ParseInt(strings.Trim(text, " "), 10, 64)
+	return err == nil
+}
+
+func (described operand) isParameter() bool {
+	parameter, isParameter := described.source.(*Parameter)
+	return isParameter && !parameter.IsLiteral
+}
+
+var parameterConversion = defineFunction("x", nil, func(in *invocation) any {
+	value, from := in.values[0], &in.operands[0]
+	text, isText := value.(string)
+	number, hasRest := splitNumber(text, false)
+	isValid := !isText || number != "" && !hasRest
+	if in.result.kind == kindTime {
+		span, status := in.readTime(value, from)
+		value, isValid = span, status == parseValid
+	} else if in.result.kind.hasDate() {
+		_, hasTime, status := in.readDatetime(value, from)
+		isValid = status == parseValid && (!hasTime || in.result.kind != kindDate)
+	}
+	if !isValid {
+		return in.rejectValue("the parameter %.64q next to an operand of type %s; CAST one of them", text, in.result.kind)
+	}
+	return in.convertToType(value, from, &in.result)
+}).setSyntax("%s")
+
+// typeComparedParameters converts the parameters that are compared with a computed TIME or integer.
+// Other comparisons convert any constant as MySQL converts a parameter.
+func (binder binder) typeComparedParameters(operands []operand) (err error) {
+	hasTemporal := containsKind(operands, kind.isTemporal)
+	for _, described := range operands {
+		if hasTemporal && described.isParameter() && err == nil {
+			err = described.source.(*Parameter).checkTemporalText()
+		}
+	}
+	index := slices.IndexFunc(operands, operand.isTyped)
+	if index >= 0 && !operands[index].isColumn && (operands[index].kind == kindTime || operands[index].kind.isInteger()) {
+		for position := range operands {
+			binder.convertParameter(&operands[position], deriveParameterType(operands[position], operands[index].kind))
+		}
+	}
+	return err
+}
+
+// typeParameters converts the parameters among the operands of a call to the types that MySQL derives for them.
+func (binder binder) typeParameters(bound *call) error {
+	// Without another operand, a numeric function has a default.
+	context := selectValue(bound.name == "round" || bound.name == "truncate", kindDecimal, selectValue(numericFunctions[bound.name] != nil, kindDouble, kindNull))
+	for index, described := range slices.Backward(bound.operands) {
+		if bound.classes[index] == classAny && described.isTyped() {
+			context = described.kind
+		}
+	}
+	for index, described := range bound.operands {
+		var target sql.Type
+		isText := described.isParameter() && described.kind == kindText
+		switch _, isVariable := described.source.(*expression.UserVar); {
+		case bound.classes[index] == classInteger || bound.classes[index] == classBits:
+			target = selectValue(isText, deriveParameterType(described, kindSigned), nil)
+		case isText && index == 0 && readsParameterAsOtherTemporal(bound.name, described.source.(*Parameter)):
+			return sqlerror.NewNotSupported("%s of the parameter %s; CAST it to CHAR", strings.ToUpper(bound.name), described.source)
+		case bound.classes[index] != classAny || numericFunctions[bound.name] == nil && controlFunctions[bound.name] == nil:
+		case isVariable && described.kind == kindDecimal:
+			target = widestDecimalType
+		default:
+			target = deriveParameterType(described, context)
+		}
+		// A branch keeps the scale of its value. No plan with IF or CASE is cached.
+		if (bound.name == "if" || bound.name == "case") && types.IsDecimal(target) {
+			if number, _ := evaluateConstant(binder.ctx, &described, classDecimal).(*apd.Decimal); number != nil {
+				target = makeDecimalType(maxPrecision-maxScale, max(-int(number.Exponent), 0))
+			}
+		}
+		binder.convertParameter(&bound.operands[index], target)
+	}
+	return nil
+}
+
+// readsParameterAsOtherTemporal reports whether MySQL may parse a time as a date, or the reverse.
+func readsParameterAsOtherTemporal(functionName string, parameter *Parameter) bool {
+	if slices.Contains([]string{"time", "hour", "minute", "second", "microsecond", "extract"}, functionName) {
+		_, hasTime, _ := parseDatetime(fmt.Sprint(parameter.Value()))
+		return !hasTime
+	}
+	return functionName == "addtime" || functionName == "subtime"
+}
+
+func (described operand) isTyped() bool {
+	return !described.isParameter() && described.kind != kindNull
+}
+
+// convertParameter does nothing if target is nil.
+func (binder binder) convertParameter(described *operand, target sql.Type) {
+	if target != nil {
+		converted := newInternalCall(binder.ctx, "parameter", parameterConversion, target, described.source)
+		converted.result.isConstant = true
+		*described = describeOperand(binder.ctx, converted)
+	}
+}
+
+var widestDecimalType = makeDecimalType(maxPrecision-maxScale, maxScale)
+
+// deriveParameterType returns nil if described is no parameter, or keeps the type of its value.
+func deriveParameterType(described operand, context kind) sql.Type {
+	isText := described.kind == kindText
+	isConvertible := isText || described.kind == kindNull || context.isNumber() && described.kind.isExact()
+	switch {
+	case !described.isParameter() || !isConvertible:
+		return nil
+	case context == kindSigned || context == kindUnsigned:
+		parameter := described.source.(*Parameter)
+		if parameter.decidesType = isText; isText && isIntegerText(parameter.Literal) {
+			return types.Int64
+		}
+		return selectValue(isText || described.kind == kindDecimal, widestDecimalType, nil)
+	}
+	return parameterTypes[context]
+}
+
+var parameterTypes = map[kind]sql.Type{
+	kindDecimal: widestDecimalType, kindFloat: types.Float64, kindDouble: types.Float64, kindDate: types.Date, kindDatetime: types.DatetimeMaxPrecision, kindTime: types.Time,
+}
