@@ -118,7 +118,12 @@ var (
 )
 
 // Encode appends a block of at most MaxRowCount rows to destination.
-func Encode(destination []byte, rows *Rows) []byte {
+func Encode(destination []byte, rows *Rows) []byte { return encodeBlock(destination, rows, false) }
+
+// EncodeSorted is Encode for sorted keys that are stored for long. It takes more time for fewer bytes.
+func EncodeSorted(destination []byte, rows *Rows) []byte { return encodeBlock(destination, rows, true) }
+
+func encodeBlock(destination []byte, rows *Rows, allowsKeyGaps bool) []byte {
 	if rows.Len() > MaxRowCount {
 		panic(fmt.Sprintf("block: row count %d exceeds %d", rows.Len(), MaxRowCount))
 	}
@@ -126,6 +131,7 @@ func Encode(destination []byte, rows *Rows) []byte {
 	defer codecPool.Put(codec)
 	destination = appendHeader(destination, rows.Len(), 1+len(rows.Fields))
 	appendVector := func(vector *Vector) {
+		codec.frame.allowsGaps = allowsKeyGaps && vector == &rows.Keys
 		codec.payload = codec.encodeColumn(codec.payload[:0], vector)
 		destination = appendColumn(destination, Column{computeChecksum(rows.Len(), codec.payload), codec.payload})
 	}

@@ -1,8 +1,10 @@
 package block
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -144,6 +146,38 @@ func TestEncodedSizeIsNearEntropy(t *testing.T) {
 	}
 }
 
+// makeSortedRows returns keys of groupCount groups, each with ascending random integers of spreadBits.
+func makeSortedRows(random *rand.Rand, rowCount, groupCount, spreadBits int) *Rows {
+	sorted, base := make([][]byte, rowCount), random.Uint64()
+	for row := range sorted {
+		sorted[row] = binary.BigEndian.AppendUint64([]byte{byte(random.IntN(groupCount)), 0}, base+random.Uint64()>>(64-spreadBits))
+	}
+	rows := &Rows{}
+	for _, key := range slices.SortedFunc(slices.Values(sorted), bytes.Compare) {
+		rows.Keys.Append(key)
+	}
+	return rows
+}
+
+func TestDecodeReturnsSortedKeys(t *testing.T) {
+	random := rand.New(rand.NewPCG(9, 10))
+	var decoded Rows
+	for range 5000 {
+		rows := makeSortedRows(random, 1+random.IntN(400), 1<<random.IntN(8), random.IntN(65))
+		require.NoError(t, Decode(&decoded, EncodeSorted(nil, rows)))
+		require.Equal(t, rows.Keys.data, decoded.Keys.data)
+	}
+}
+
+func TestSortedKeysTakeTheEntropyOfTheirGaps(t *testing.T) {
+	const rowBits, spreadBits = 9, 40
+	for _, groupBits := range []int{0, 4} {
+		rows := makeSortedRows(rand.New(rand.NewPCG(1, 2)), 1<<rowBits, 1<<groupBits, spreadBits)
+		entropyBits := spreadBits - rowBits + float64(groupBits) + math.Log2E
+		require.InDelta(t, entropyBits, float64(8*len(EncodeSorted(nil, rows)))/(1<<rowBits), 1+float64(groupBits)/2)
+	}
+}
+
 func TestRemoveRowsKeepsOtherRows(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
@@ -176,8 +210,9 @@ func TestDecodeRejectsEveryBitFlipAndTruncation(t *testing.T) {
 // FuzzDecodeColumn supplies a matching checksum, so that the input reaches the column decoders.
 func FuzzDecodeColumn(f *testing.F) {
 	rows, _ := makeRows(rand.New(rand.NewPCG(3, 4)), 140, 30)
+	rows.Keys = makeSortedRows(rand.New(rand.NewPCG(3, 4)), 140, 3, 30).Keys
 	var seeds Layout
-	require.NoError(f, seeds.Parse(Encode(nil, rows)))
+	require.NoError(f, seeds.Parse(EncodeSorted(nil, rows)))
 	for _, column := range seeds.Columns {
 		f.Add(column.Payload, uint8(seeds.RowCount))
 	}

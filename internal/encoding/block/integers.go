@@ -34,7 +34,11 @@ const (
 )
 
 // frameCodec holds the scratch memory of one frame.
-type frameCodec struct{ residuals [frameLength]uint64 }
+type frameCodec struct {
+	residuals, gaps [frameLength]uint64
+	// allowsGaps permits frames of gaps (gaps.go).
+	allowsGaps bool
+}
 
 func isSlopeValid(slope float32) bool { return slope > -1 && slope < 1 }
 
@@ -111,6 +115,12 @@ func (codec *frameCodec) appendIntegers(destination []byte, values, predictors [
 		if width > simd.MaxShiftedWidth {
 			width = 64
 		}
+		if codec.allowsGaps && mode <= modeDelta {
+			if extended, isAppended := codec.tryAppendGaps(destination, frame, previous, width); isAppended {
+				destination, previous = extended, frame[len(frame)-1]
+				continue
+			}
+		}
 		switch destination = binary.AppendUvarint(destination, uint64(4*width+mode)); mode {
 		case modeDelta:
 			destination = binary.AppendVarint(destination, int64(frame[0]-previous))
@@ -137,15 +147,17 @@ func (codec *frameCodec) readIntegers(values, predictors []uint64, input *cursor
 	previous := uint64(0)
 	for len(values) > 0 && !input.hasFailed {
 		frame, framePredictors := takeFrame(&values), takeFrame(&predictors)
-		header := uint(input.readCount(4*64 + modeRepeats))
-		switch width := header / 4; header % 4 {
-		case modeOffset:
+		header := uint(input.readCount(firstGapHeader + simd.MaxShiftedWidth))
+		switch width, mode := header/4, header%4; {
+		case header >= firstGapHeader:
+			readGaps(frame, input, previous, header-firstGapHeader)
+		case mode == modeOffset:
 			codec.readResiduals(frame, input, previous, width)
-		case modeDelta:
+		case mode == modeDelta:
 			frame[0] = previous + uint64(input.readVarint())
 			codec.readResiduals(frame[1:], input, 0, width)
 			simd.SumPrefixes(frame)
-		case modeLinear:
+		case mode == modeLinear:
 			slope := math.Float32frombits(input.readUint32())
 			if framePredictors == nil || !isSlopeValid(slope) {
 				input.markFailed()
@@ -153,7 +165,7 @@ func (codec *frameCodec) readIntegers(values, predictors []uint64, input *cursor
 			}
 			codec.readResiduals(frame, input, 0, width)
 			simd.MakeFraction(slope).AddProducts(frame, framePredictors)
-		case modeRepeats:
+		default:
 			codec.readRepeats(frame, input, previous, width)
 		}
 		previous = frame[len(frame)-1]

@@ -58,7 +58,7 @@ func (table *tableWriter) endBlock() {
 	if pending.Len() == 0 {
 		return
 	}
-	table.encoded = block.Encode(table.encoded[:0], pending)
+	table.encoded = block.EncodeSorted(table.encoded[:0], pending)
 	if err := layout.Parse(table.encoded); err != nil {
 		panic(err)
 	}
