@@ -44,7 +44,7 @@ Asking each leader for its local locks is unsafe: it may be deposed, or hold the
 Instead the sweep asks a quorum, in one request per store and 8,192 ranges. A replica answers "none" only
 if it has applied its whole log, is at the requested epoch outside any range change, and may campaign,
 which excludes an old disk. Every committed entry is in one of those logs. Any other range gets the
-linearizable read. The sweep runs at 2,000 ranges/s.
+linearizable read. The sweep runs at 2,000 ranges/s. Since [parallel-commit](parallel-commit.md), it asks all replicas.
 
 The stores' own maintenance rounds were spaced by their measured duration, up to 10 s; now by 2 ms per
 replica. With 12 idle stores of 20,000 replicas on an 8-core AMD EPYC virtual machine, profiles of 10 s

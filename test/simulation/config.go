@@ -64,6 +64,10 @@ type Faults struct {
 	StoreWeight, DiskLossWeight, DivergentLogWeight, StalledSyncWeight, FileDamageWeight, PartitionWeight int
 	// The probabilities per message.
 	LossProbability, DuplicateProbability, LongDelayProbability, LatePrewriteProbability float64
+	// LostResolveProbability drops a lazy commit, so that another transaction must recover its lock.
+	LostResolveProbability float64
+	// HasExpiredHolds hides all reader holds from the garbage collector, as if their leases had expired.
+	HasExpiredHolds bool
 	// HasDeadStore cuts the last store's power for good. The others then neither lose power nor forget, so
 	// every restart has a proof, and every range must stay available without an operator.
 	HasDeadStore bool
@@ -118,6 +122,7 @@ func NewConfig(seed uint64) Config {
 			PreemptionProbability: chooseProbability(0, 0.05), PublicationPowerLossProbability: chooseProbability(0, 0, 0.5),
 		},
 	}
+	config.LostResolveProbability = chooseProbability(0, 0.3)
 	if config.MaxPayloadBytes > 1000 {
 		config.RowCount, config.MaxFlushInterval = min(config.RowCount, 30), 2*time.Second
 	}
@@ -131,6 +136,7 @@ type Statistics struct {
 	PauseCount, ElectionCount, OwnerReturnCount, RevocationCount                      int
 	StaleEpochCount, StaleTokenCount, ZombieIngestCount, UnknownEtcdOutcomeCount      int
 	CommitCount, LargeCommitCount, QueuedCommitCount, AbortCount, UnknownOutcomeCount int
+	StagedCheckCount, ExpiredStagedCheckCount                                         int
 	SplitCount, MergeCount, MoveCount, SnapshotCount, CompactedReplicaCount           int
 	FaultCount, RestartCount, TornWriteCount, FlippedBitCount, OldDiskCount           int
 	EmptyDiskCount, RemovedStoreCount                                                 int

@@ -94,6 +94,8 @@ func (transport *kvTransport) SendKV(ctx context.Context, storeID uint64, reques
 	if !request.IsLazy {
 		connection.lastID++
 		request.RequestId = connection.lastID
+	} else if request.GetResolve() != nil && world.drawFault(world.config.LostResolveProbability) {
+		return &pb.KVResponse{}, nil
 	}
 	data := encodeMessage(request)
 	deliver := func() { connection.requests.TryPut(data) }
@@ -138,6 +140,11 @@ func (connection *kvConnection) Receive(onFrame func(body []byte) error, onDrain
 func (connection *kvConnection) Queue(response rpc.Message) error {
 	world, requestID, data := connection.client.world, response.(*pb.KVResponse).RequestId, encodeMessage(response)
 	world.countResponse(response)
+	if status := response.(*pb.KVResponse).TransactionStatus; status.GetIsExpired() {
+		world.statistics.ExpiredStagedCheckCount++
+	} else if len(status.GetSecondaryKeys()) > 0 {
+		world.statistics.StagedCheckCount++
+	}
 	world.sendDatagram(connection.server.process, connection.client.name, func() {
 		if responses := connection.calls[requestID]; responses != nil {
 			responses.TryPut(data)

@@ -81,6 +81,9 @@ func (client *metadataClient) List(ctx context.Context, prefix string) ([]metakv
 		result.entries, result.revision, err = client.world.metadata.List(context.Background(), prefix)
 		return result, err
 	})
+	if prefix == metakv.ReaderHoldPrefix && client.world.config.HasExpiredHolds && client.world.areFaultsActive {
+		result.entries = nil
+	}
 	return result.entries, result.revision, err
 }
 

@@ -56,6 +56,25 @@ var scenarios = map[string]scenario{
 		},
 		getCounts: func(total Statistics) []int { return []int{total.LargeCommitCount, total.AbortCount} },
 	},
+	"parallel_commits": {
+		faults: Faults{
+			FaultInterval: 500 * time.Millisecond, GatewayWeight: 4, ControlWeight: 1, ChurnInterval: 700 * time.Millisecond,
+			LostResolveProbability: 0.5, LatePrewriteProbability: 0.03, DuplicateProbability: 0.03, PreemptionProbability: 0.05,
+		},
+		adjust: func(config *Config) {
+			config.RowCount, config.SessionCount, config.FaultDuration, config.LargeTransactionProbability = 20, 6, 10*time.Second, 0
+		},
+		getCounts: func(total Statistics) []int { return []int{total.StagedCheckCount, total.ExpiredStagedCheckCount} },
+	},
+	"expired_reader_holds": {
+		faults: Faults{HasExpiredHolds: true, LostResolveProbability: 0.7},
+		adjust: func(config *Config) {
+			config.Meta.GCRetention, config.Thresholds.MinCompactedVersionCount = 100*time.Millisecond, 1
+			config.StallProbability, config.SessionCount, config.FaultDuration = 0.7, 4, 20*time.Second
+			config.HotRowProbability, config.LargeTransactionProbability = 0, 0
+		},
+		getCounts: func(total Statistics) []int { return []int{total.StagedCheckCount, total.CompactedReplicaCount} },
+	},
 	"hot_rows": {
 		faults:    Faults{FaultInterval: 500 * time.Millisecond, GatewayWeight: 2, StoreWeight: 1, ChurnInterval: 300 * time.Millisecond},
 		adjust:    func(config *Config) { config.HotRowProbability, config.RowCount = 0.5, 8 },

@@ -55,6 +55,7 @@ type Client struct {
 	health         *storeHealth
 	outcomes       outcomeCache
 	ingestSequence atomic.Uint64
+	stallUptime    atomic.Int64
 	// readSequences maps a store id to an *atomic.Uint64 with the read sequence of a recent response.
 	readSequences sync.Map
 	// lookupFailureTime is the time of the last failed directory lookup.

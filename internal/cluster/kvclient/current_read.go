@@ -35,7 +35,8 @@ func (client *Client) recordReadSequence(storeID uint64, response *pb.KVResponse
 // TimestampWaiter returns a timestamp that was requested earlier.
 type TimestampWaiter = func(context.Context) (uint64, error)
 
-// RequestTimestamp starts GetTimestamp, and needs no goroutine for that on a real network.
+// RequestTimestamp starts GetTimestamp, and needs no goroutine for that on a real network. The request
+// may outlast ctx.
 func (client *Client) RequestTimestamp(ctx context.Context) TimestampWaiter {
 	if network, isNetwork := client.transport.(*networkTransport); isNetwork && network.Pool != nil {
 		return network.RequestTimestamp()
@@ -44,12 +45,17 @@ func (client *Client) RequestTimestamp(ctx context.Context) TimestampWaiter {
 	var err error
 	finished := client.runtime.NewEvent()
 	client.runtime.Go(func() {
+		ctx, cancel := client.runtime.WithTimeout(context.WithoutCancel(ctx), kvAttemptTimeout)
+		defer cancel()
 		timestamp, err = client.GetTimestamp(ctx)
 		finished.Set()
 	})
 	return func(ctx context.Context) (uint64, error) {
 		if err := finished.Wait(ctx); err != nil {
 			return 0, err
+		}
+		if err != nil {
+			timestamp, err = client.GetTimestamp(ctx)
 		}
 		return timestamp, err
 	}

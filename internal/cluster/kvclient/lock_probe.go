@@ -18,15 +18,16 @@ const (
 // RemoveLockFreePieces returns the pieces that may have a lock that started at or before
 // maxTimestamp. It wakes no range, and sends one request per store.
 //
-// A piece is removed if a quorum of its replicas has applied its whole log and has no such lock.
-// Every committed entry is in the log of one of them, so the one with the longest log had the
-// result of a linearizable read.
+// A piece is removed if all its replicas have applied their whole log and have no such lock. The one with the
+// longest log then had the result of a linearizable read, and the one that leads has counted it as one.
 func (client *Client) RemoveLockFreePieces(ctx context.Context, pieces []*Piece, maxTimestamp uint64) []*Piece {
 	pieceIndexes, missingCounts := map[uint64][]int{}, make([]int, len(pieces))
 	for index, piece := range pieces {
-		replicas := slices.DeleteFunc(slices.Clone(piece.Range.Replicas), func(replica *pb.Replica) bool { return client.IsStoreSuspect(replica.StoreId) })
-		missingCounts[index] = len(piece.Range.Replicas)/2 + 1
-		for _, replica := range replicas[:min(len(replicas), missingCounts[index])] {
+		missingCounts[index] = len(piece.Range.Replicas)
+		if slices.ContainsFunc(piece.Range.Replicas, func(replica *pb.Replica) bool { return client.IsStoreSuspect(replica.StoreId) }) {
+			continue
+		}
+		for _, replica := range piece.Range.Replicas {
 			pieceIndexes[replica.StoreId] = append(pieceIndexes[replica.StoreId], index)
 		}
 	}

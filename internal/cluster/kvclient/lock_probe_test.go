@@ -24,9 +24,9 @@ func (stores probedStores) ProbeLocks(_ context.Context, storeID uint64, _ *pb.P
 	return &pb.ProbeLocksResponse{AreLockFree: []bool{stores.states[storeID-1] == 'f'}}, nil
 }
 
-func TestPieceIsLockFreeOnlyOnAQuorum(t *testing.T) {
+func TestPieceIsLockFreeOnlyOnAllReplicas(t *testing.T) {
 	pieces := []*Piece{{Range: &pb.RangeDescriptor{Replicas: []*pb.Replica{{StoreId: 1}, {StoreId: 2}, {StoreId: 3}}}}}
-	for states, expectedCount := range map[string]int{"fff": 0, "uff": 0, "fll": 1, "ufl": 1, "uuf": 1, "fuu": 1} {
+	for states, expectedCount := range map[string]int{"fff": 0, "uff": 1, "ffl": 1, "fll": 1, "ufl": 1, "uuf": 1, "fuu": 1} {
 		client := New(concurrency.System, probedStores{states: states})
 		// The first call finds the unreachable stores.
 		client.RemoveLockFreePieces(t.Context(), pieces, 1)

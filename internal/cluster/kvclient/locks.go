@@ -159,13 +159,14 @@ func (client *Client) checkTransaction(ctx context.Context, lock *pb.Lock) (*pb.
 	if err != nil {
 		return nil, err
 	}
-	response, err := client.SendForKey(ctx, lock.PrimaryKey, &pb.KVRequest{Request: &pb.KVRequest_CheckTransaction{
-		CheckTransaction: &pb.CheckTransactionRequest{
-			PrimaryKey: lock.PrimaryKey, StartTimestamp: lock.StartTimestamp, CurrentTimestamp: currentTimestamp,
-			// Prewrites run in parallel, so the primary lock of a running transaction can be missing.
-			IsRollbackIfMissing: currentTimestamp > lock.ExpiryTimestamp,
-		},
-	}})
+	status, err := client.readStatus(ctx, &pb.CheckTransactionRequest{
+		PrimaryKey: lock.PrimaryKey, StartTimestamp: lock.StartTimestamp, CurrentTimestamp: currentTimestamp,
+		// Prewrites run in parallel, so the primary lock of a running transaction can be missing.
+		IsRollbackIfMissing: currentTimestamp > lock.ExpiryTimestamp,
+	})
+	if status.GetStagedTimestamp() != 0 {
+		status, err = client.recoverTransaction(ctx, lock, status)
+	}
 	switch code := pb.GetErrorCode(err); {
 	case code == pb.ErrorCode_ERROR_CODE_KEYSPACE_DROPPED || code == pb.ErrorCode_ERROR_CODE_BELOW_SAFE_POINT:
 		// Garbage collection resolves the locks of committed transactions before it drops a table or
@@ -174,12 +175,16 @@ func (client *Client) checkTransaction(ctx context.Context, lock *pb.Lock) (*pb.
 	case err != nil:
 		return nil, err
 	}
-	status := response.TransactionStatus
 	if status.GetState() == pb.TransactionState_TRANSACTION_STATE_PENDING {
 		return status, nil
 	}
 	client.RecordOutcome(lock.StartTimestamp, status.CommitTimestamp)
 	return status, nil
+}
+
+func (client *Client) readStatus(ctx context.Context, request *pb.CheckTransactionRequest) (*pb.TransactionStatus, error) {
+	response, err := client.SendForKey(ctx, request.PrimaryKey, &pb.KVRequest{Request: &pb.KVRequest_CheckTransaction{CheckTransaction: request}})
+	return response.GetTransactionStatus(), err
 }
 
 // ResolveKeys applies a transaction's known outcome to request.Keys, which are ascending and
@@ -202,7 +207,7 @@ func (client *Client) ResolveKeys(ctx context.Context, request *pb.ResolveReques
 }
 
 // ResolveKeysLazily is ResolveKeys without waiting and without retries. A lock that it misses costs the
-// next reader a request to the primary key.
+// next reader a request to the primary key. A following ReleaseRows sends it at once.
 func (client *Client) ResolveKeysLazily(ctx context.Context, request *pb.ResolveRequest) {
 	client.sendLazily(ctx, request.Keys, func(sentKeys [][]byte) *pb.KVRequest { return makeResolveRequest(request, sentKeys) })
 }

@@ -19,46 +19,9 @@ const (
 	maxRequestKeyCount    = 2048
 	maxRequestBytes       = 1 << 20
 	keyRequestParallelism = 32
+	// The retries of a pipelined operation run one after another, so it must have few.
+	maxPipelinedKeyCount = 16
 )
-
-// sendRequest sends the request that buildRequest makes for the current route of target to the
-// range's leader, and returns the first response that is not a rejection.
-func (client *Client) sendRequest(ctx context.Context, target routingKey, buildRequest func(route) *pb.KVRequest) (*pb.KVResponse, error) {
-	var state retryState
-	for {
-		current, err := client.locateRange(ctx, target, pointLookupLimit)
-		if err != nil {
-			return nil, err
-		}
-		storeID := client.health.selectLeader(current, &state)
-		request := buildRequest(current)
-		request.Header = current.descriptor.MakeHeader()
-		attemptContext, cancel := client.runtime.WithTimeout(ctx, state.getTimeout(kvAttemptTimeout))
-		response, err := client.transport.SendKV(attemptContext, storeID, request)
-		cancel()
-		client.recordAttempt(ctx, storeID, err)
-		if err == nil {
-			if response.Error == nil {
-				client.recordLeader(current, storeID)
-				client.recordReadSequence(storeID, response)
-				return response, nil
-			}
-			err = response.Error
-		}
-		needsBackoff, err := client.prepareRetry(ctx, &state, failedAttempt{target: target, route: current, storeID: storeID, err: err})
-		if err != nil {
-			return nil, err
-		}
-		if needsBackoff {
-			state.backoff.Limit = kvBackoffLimit
-			if pb.GetErrorCode(state.cause) == pb.ErrorCode_ERROR_CODE_OVERLOADED {
-				state.backoff.Limit = overloadBackoffLimit
-			}
-			// If ctx ends, the next attempt fails and reports it together with the range.
-			_ = client.waitForBackoff(ctx, &state.backoff, state.cause)
-		}
-	}
-}
 
 // SendForKey sends request, without its header, to the leader of the range that holds key.
 func (client *Client) SendForKey(ctx context.Context, key []byte, request *pb.KVRequest) (*pb.KVResponse, error) {
@@ -105,6 +68,9 @@ type KeyOperation struct {
 // SendForKeys runs operation on all its ranges in parallel. It returns the first error, once no
 // function of operation is running.
 func (client *Client) SendForKeys(ctx context.Context, operation KeyOperation) error {
+	if len(operation.Keys) > 1 && len(operation.Keys) <= maxPipelinedKeyCount {
+		return client.sendPipelined(ctx, &operation)
+	}
 	var group *concurrency.Group
 	for nextIndex := 0; nextIndex < len(operation.Keys); {
 		first := nextIndex
@@ -154,25 +120,59 @@ func (operation *KeyOperation) findBatchEnd(current route, first, end int) int {
 	return first + count
 }
 
-// sendKeyBatch sends Keys[first:end] in one request, or in several if their range has split.
+// keyBatch is the requests for Keys[first:end]: one, or several if their range has split.
+type keyBatch struct {
+	rangeCall
+	first, sentEnd, end int
+}
+
+func (operation *KeyOperation) newBatch(first, end int) *keyBatch {
+	batch := &keyBatch{first: first, end: end}
+	batch.target, batch.buildRequest = routingKey{key: operation.Keys[first]}, func(current route) *pb.KVRequest {
+		batch.sentEnd = operation.findBatchEnd(current, batch.first, batch.end)
+		return operation.BuildRequest(batch.first, batch.sentEnd)
+	}
+	return batch
+}
+
+// sendPipelined sends the first request of every range before it waits for one, and so needs no goroutine.
+func (client *Client) sendPipelined(ctx context.Context, operation *KeyOperation) (err error) {
+	batches := make([]*keyBatch, 0, maxPipelinedKeyCount)
+	for first := 0; first < len(operation.Keys) && err == nil; {
+		batch := operation.newBatch(first, len(operation.Keys))
+		if err = client.startAttempt(ctx, &batch.rangeCall, true); err == nil {
+			batches, batch.end, first = append(batches, batch), batch.sentEnd, batch.sentEnd
+		}
+	}
+	for _, batch := range batches {
+		if err == nil {
+			err = client.finishKeyBatch(ctx, operation, batch)
+		} else {
+			batch.abandonAttempt()
+		}
+	}
+	return err
+}
+
 func (client *Client) sendKeyBatch(ctx context.Context, operation *KeyOperation, first, end int) error {
-	for first < end {
-		var sentEnd int
-		response, err := client.sendRequest(ctx, routingKey{key: operation.Keys[first]}, func(current route) *pb.KVRequest {
-			sentEnd = operation.findBatchEnd(current, first, end)
-			return operation.BuildRequest(first, sentEnd)
-		})
+	return client.finishKeyBatch(ctx, operation, operation.newBatch(first, end))
+}
+
+func (client *Client) finishKeyBatch(ctx context.Context, operation *KeyOperation, batch *keyBatch) error {
+	for batch.first < batch.end {
+		batch.target.key = operation.Keys[batch.first]
+		response, err := client.finishCall(ctx, &batch.rangeCall)
 		if err != nil {
 			return err
 		}
 		isDone := true
 		if operation.HandleResponse != nil {
-			if isDone, err = operation.HandleResponse(ctx, first, sentEnd, response); err != nil {
+			if isDone, err = operation.HandleResponse(ctx, batch.first, batch.sentEnd, response); err != nil {
 				return err
 			}
 		}
 		if isDone {
-			first = sentEnd
+			batch.first = batch.sentEnd
 		}
 	}
 	return nil

@@ -118,7 +118,16 @@ func (client *Client) recordAttempt(ctx context.Context, storeID uint64, err err
 		client.health.recordResponse(storeID)
 	} else if ctx.Err() == nil {
 		client.health.recordFailure(storeID)
+		client.recordStall()
 	}
+}
+
+func (client *Client) recordStall() { client.stallUptime.Store(int64(client.runtime.GetUptime())) }
+
+// HasStalledWithin reports whether a request has found a store unreachable, or a range unavailable or overloaded, in the last duration.
+func (client *Client) HasStalledWithin(duration time.Duration) bool {
+	stallUptime := time.Duration(client.stallUptime.Load())
+	return stallUptime != 0 && client.runtime.GetUptime()-stallUptime < duration
 }
 
 func (client *Client) recordLeader(used route, storeID uint64) {
@@ -130,6 +139,7 @@ func (client *Client) recordLeader(used route, storeID uint64) {
 func (client *Client) waitForBackoff(ctx context.Context, backoff *concurrency.Backoff, cause error) error {
 	backoffCounter.WithLabelValues(pb.GetErrorCode(cause).String()).Inc()
 	getCounters(ctx).BackoffCount.Add(1)
+	client.recordStall()
 	if handleStall, isSet := ctx.Value(stallHandlerKey{}).(func()); isSet && pb.GetErrorCode(cause) != pb.ErrorCode_ERROR_CODE_OVERLOADED {
 		handleStall()
 	}

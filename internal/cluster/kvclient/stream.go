@@ -45,8 +45,18 @@ func (transport *networkTransport) SendKV(ctx context.Context, storeID uint64, r
 		}
 		return new(pb.KVResponse), nil
 	}
+	return stream.startCall(request).waitForResponse(ctx)
+}
+
+// streamCall implements startedRequest.
+type streamCall struct {
+	stream    *kvStream
+	requestID uint64
+	results   chan kvResult
+}
+
+func (stream *kvStream) startCall(request *pb.KVRequest) streamCall {
 	results := resultChannels.Get().(chan kvResult)
-	defer resultChannels.Put(results)
 	stream.mutex.Lock()
 	stream.lastID++
 	request.RequestId, stream.calls[stream.lastID] = stream.lastID, results
@@ -55,10 +65,19 @@ func (transport *networkTransport) SendKV(ctx context.Context, storeID uint64, r
 		stream.finishCall(request.RequestId, kvResult{err: stream.describeFailure(err)})
 	}
 	stream.frames.Flush()
-	result, err := concurrency.Receive(ctx, results)
+	return streamCall{stream, request.RequestId, results}
+}
+
+func (call streamCall) waitForResponse(ctx context.Context) (*pb.KVResponse, error) {
+	defer resultChannels.Put(call.results)
+	var result kvResult
+	err := ctx.Err()
+	if err == nil {
+		result, err = concurrency.Receive(ctx, call.results)
+	}
 	if err != nil {
-		stream.finishCall(request.RequestId, kvResult{err: err})
-		result = <-results
+		call.stream.finishCall(call.requestID, kvResult{err: err})
+		result = <-call.results
 	}
 	return result.response, result.err
 }

@@ -1,10 +1,11 @@
-// Package txn implements snapshot-isolation transactions by one-phase and Percolator-style two-phase
+// Package txn implements snapshot-isolation transactions by one-phase, parallel and Percolator-style two-phase
 // commit, and the garbage collector that advances the safe point behind them.
 //
 // Invariants:
-//   - A transaction is committed if and only if its primary key, always a table row, is committed.
-//   - The commit timestamp is taken after all locks are durable. A one-phase commit locks no key in
-//     the range of its primary key, whose leader refuses a commit timestamp that a read has passed.
+//   - A transaction is committed if its primary key, always a table row, is committed, or if its gateway has
+//     seen staged locks on all its keys. The primary key can then only be committed at the same timestamp.
+//   - Each key is locked before the commit timestamp is taken, or its leader confirms that no read has passed
+//     that timestamp.
 //   - A start timestamp names at most one commit, and no outcome is recorded without one (type identity).
 //   - A prewrite waits only for older transactions, and a reader holds no locks, so no wait cycle exists.
 //   - Commit returns an error other than ErrOutcomeUnknown only if the transaction can never commit.
@@ -55,8 +56,6 @@ type Client struct {
 	active map[*Transaction]uint64
 	// minStartTimestamp was issued before any transaction that is not in active starts.
 	minStartTimestamp uint64
-	// spareIdentities are recent commit timestamps that no transaction has used as its start timestamp.
-	spareIdentities []identity
 }
 
 // NewClient returns a client. Run must be running for long transactions to succeed.

@@ -86,17 +86,18 @@ type committer struct {
 	transaction *Transaction
 	kv          *kvclient.Client
 	// keys and mutations are parallel and ascend.
-	keys         [][]byte
-	mutations    []*pb.Mutation
-	primaryIndex int
+	keys      [][]byte
+	mutations []*pb.Mutation
+	// primaryIndex and lastRowIndex are the indexes of the first and the last row.
+	primaryIndex, lastRowIndex int
 	// sendCounts counts, by key, the prewrites that may have locked it.
 	sendCounts []int32
 	// unlockedKeyCount is the number of first keys that the two-phase protocol has to lock.
 	unlockedKeyCount int
-	// onePhaseSendCount counts the one-phase requests that may commit the transaction.
-	onePhaseSendCount int
-	// hasSpareTimestamp means that the start timestamp may be older than the transaction.
-	hasSpareTimestamp bool
+	// decidingSendCount counts the one-phase requests, and the staged ones of the primary key, that may have succeeded.
+	decidingSendCount int
+	// staging is set during the prewrites of a parallel commit.
+	staging *staging
 }
 
 func newCommitter(transaction *Transaction, writes *btree.BTreeG[write]) (*committer, error) {
@@ -106,8 +107,10 @@ func newCommitter(transaction *Transaction, writes *btree.BTreeG[write]) (*commi
 		keys: make([][]byte, 0, keyCount), mutations: make([]*pb.Mutation, 0, keyCount), sendCounts: make([]int32, keyCount),
 	}
 	writes.Ascend(func(buffered write) bool {
-		if buffered.isRow && commit.primaryIndex < 0 {
-			commit.primaryIndex = len(commit.keys)
+		if buffered.isRow {
+			if commit.lastRowIndex = len(commit.keys); commit.primaryIndex < 0 {
+				commit.primaryIndex = commit.lastRowIndex
+			}
 		}
 		commit.keys = append(commit.keys, buffered.key)
 		commit.mutations = append(commit.mutations, buffered.makeMutation())
@@ -125,7 +128,7 @@ func (commit *committer) runProtocol(ctx context.Context, checkTimestamp func(ui
 	if err == nil && commitTimestamp == 0 {
 		commitTimestamp, err = commit.commitInTwoPhases(ctx, checkTimestamp)
 	}
-	if err != nil && commit.onePhaseSendCount > 0 && !errors.Is(err, ErrOutcomeUnknown) {
+	if err != nil && commit.decidingSendCount > 0 && !errors.Is(err, ErrOutcomeUnknown) {
 		// Only a rollback of the primary key excludes that an earlier request has committed, or still will.
 		var resolveErr error
 		if commitTimestamp, resolveErr = commit.resolvePrimary(ctx, 0); commitTimestamp != 0 || resolveErr != nil {
@@ -167,19 +170,19 @@ func (commit *committer) prepareCommit(ctx context.Context, checkTimestamp func(
 	}
 	ctx, cancel := runtime.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	issued, err := commit.issueCommitTimestamp(ctx, checkTimestamp)
+	issued, err := commit.receiveCommitTimestamp(ctx, commit.kv.GetTimestamp, checkTimestamp)
 	if err != nil {
 		return 0, err
 	}
 	return issued.timestamp, commit.validateReads(ctx, issued.timestamp)
 }
 
-// issueCommitTimestamp returns a timestamp that one transaction may also use as its identity.
-func (commit *committer) issueCommitTimestamp(ctx context.Context, checkTimestamp func(uint64) error) (identity, error) {
+// receiveCommitTimestamp returns a timestamp that the transaction may also use as its identity.
+func (commit *committer) receiveCommitTimestamp(ctx context.Context, waitForTimestamp kvclient.TimestampWaiter, checkTimestamp func(uint64) error) (identity, error) {
 	if err := faults.Reach(ctx, "txn.after_prewrite"); err != nil {
 		return identity{}, err
 	}
-	issued, err := commit.transaction.client.issueIdentity(ctx)
+	issued, err := commit.transaction.client.receiveIdentity(ctx, waitForTimestamp)
 	if err != nil {
 		return identity{}, fmt.Errorf("get a commit timestamp: %w", err)
 	}
@@ -218,15 +221,19 @@ func (commit *committer) prewritePage(ctx context.Context, pageFirst, pageEnd in
 		GetValueBytes: func(index int) int { return len(mutations[index].Value) },
 		BuildRequest: func(first, end int) *pb.KVRequest {
 			addSendCount(first, end, 1)
-			return &pb.KVRequest{Request: &pb.KVRequest_Prewrite{Prewrite: &pb.PrewriteRequest{
+			request := &pb.KVRequest{Request: &pb.KVRequest_Prewrite{Prewrite: &pb.PrewriteRequest{
 				StartTimestamp: commit.transaction.identity.timestamp, PrimaryKey: commit.keys[commit.primaryIndex],
 				ExpiryTimestamp: expiryTimestamp, Mutations: mutations[first:end],
 			}}}
+			if commit.staging != nil {
+				commit.stageRequest(request, first, end)
+			}
+			return request
 		},
 		HandleResponse: func(ctx context.Context, first, end int, response *pb.KVResponse) (bool, error) {
 			err := getPrewriteError(response)
-			if len(response.ExistingKey) > 0 && commit.hasSpareTimestamp {
-				err = &ConflictError{Reason: "the row exists at a timestamp before the transaction"}
+			if commit.staging != nil {
+				commit.recordStaging(response, first, err)
 			}
 			if err == nil && len(response.Locks) == 0 {
 				return true, nil

@@ -4,17 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"time"
 
 	"rangefill/internal/cluster/kvclient"
-	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/faults"
-)
-
-const (
-	// An old start timestamp shortens the life of its locks and causes needless conflicts.
-	maxSpareTimestampAge   = 100 * time.Millisecond
-	maxSpareTimestampCount = 1024
 )
 
 // identity is a start timestamp that names one transaction in locks, versions and cached outcomes.
@@ -71,27 +63,4 @@ func (transaction *Transaction) recordOutcome(commitTimestamp uint64) {
 	} else if faults.IsDisabled(faults.TransactionIdentity) {
 		transaction.client.kv.RecordOutcome(uint64(transaction.lowerBound), commitTimestamp)
 	}
-}
-
-// addSpareIdentity saves a later transaction a request to the oracle. A speculative transaction reads
-// nothing at its start timestamp, which only has to be unique and above the versions of its keys.
-func (client *Client) addSpareIdentity(unused identity) {
-	client.mutex.Lock()
-	defer client.mutex.Unlock()
-	if len(client.spareIdentities) == maxSpareTimestampCount {
-		client.spareIdentities = client.spareIdentities[:0]
-	}
-	client.spareIdentities = append(client.spareIdentities, unused)
-}
-
-// takeSpareIdentity returns a recent identity at or above minTimestamp, if there is one.
-func (client *Client) takeSpareIdentity(minTimestamp uint64) (spare identity, isFound bool) {
-	client.mutex.Lock()
-	defer client.mutex.Unlock()
-	last := len(client.spareIdentities) - 1
-	if last < 0 {
-		return identity{}, false
-	}
-	spare, client.spareIdentities = client.spareIdentities[last], client.spareIdentities[:last]
-	return spare, spare.timestamp >= max(minTimestamp, client.minStartTimestamp, keys.AddDuration(client.newestTimestamp.Load(), -maxSpareTimestampAge))
 }

@@ -1,9 +1,5 @@
 package txn
 
-// A transaction of one page locks only its secondary keys, which are those outside the range of its primary
-// key. It then takes its commit timestamp, and one log entry checks and commits all other keys. If the
-// leader refuses that timestamp (package timestampcache), the transaction continues in two phases.
-
 import (
 	"bytes"
 	"context"
@@ -17,9 +13,13 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
+// A one-phase commit locks only its secondary keys, which are those outside the range of its primary
+// key. It then takes its commit timestamp, and one log entry checks and commits all other keys. If the
+// leader refuses that timestamp (package timestampcache), the transaction continues in two phases.
+
 var onePhaseCounter = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "rangefill_txn_one_phase_attempts_total",
-	Help: "One-phase commit requests, by whether they committed or the transaction continued in two phases.",
+	Help: "One-phase and parallel commits, by whether they committed or the transaction continued in two phases.",
 }, []string{"outcome"})
 
 var onePhaseCommitCounter, onePhaseFallbackCounter = onePhaseCounter.WithLabelValues("committed"), onePhaseCounter.WithLabelValues("two_phases")
@@ -40,29 +40,34 @@ func (commit *committer) tryOnePhase(ctx context.Context, checkTimestamp func(ui
 	if err != nil {
 		return 0, convertError(err)
 	}
-	hasSecondaryKeys := keyCount < len(commit.keys)
-	hasStartTimestamp, err := commit.endSpeculation(ctx, hasSecondaryKeys)
+	isParallel := keyCount < len(commit.keys) && commit.canStage(keyCount)
+	locksFirst := keyCount < len(commit.keys) && !isParallel
+	state, err := commit.endSpeculation(ctx, locksFirst)
 	if err != nil {
 		return 0, err
 	}
-	if hasSecondaryKeys {
+	if locksFirst {
 		if err := commit.prewritePage(ctx, keyCount, len(commit.keys)); err != nil {
 			return 0, convertError(err)
 		}
 		commit.unlockedKeyCount = keyCount
 	}
-	readSequence := commit.kv.GetReadSequence(commit.keys[0])
-	issued, err := commit.issueCommitTimestamp(ctx, checkTimestamp)
+	requested, isUsable := state.getEarlyTimestamp(ctx)
+	if !isUsable {
+		requested = transaction.client.requestCommitTimestamp(ctx, commit.keys[0])
+	}
+	issued, err := commit.receiveCommitTimestamp(ctx, requested.waitForTimestamp, checkTimestamp)
 	if err != nil {
 		return 0, err
 	}
-	if !hasStartTimestamp {
+	if state != nil {
 		transaction.setIdentity(issued)
-	} else if hasSecondaryKeys {
-		defer transaction.client.addSpareIdentity(issued)
 	}
-	commitTimestamp := issued.timestamp
-	isCommitted, err := commit.sendOnePhaseRequest(ctx, keyCount, commitTimestamp, readSequence)
+	commitTimestamp, sendRequests := issued.timestamp, commit.sendOnePhaseRequest
+	if isParallel {
+		sendRequests = commit.stageKeys
+	}
+	isCommitted, err := sendRequests(ctx, keyCount, commitTimestamp, requested.readSequence)
 	switch {
 	case err != nil:
 		return 0, convertError(err)
@@ -71,47 +76,59 @@ func (commit *committer) tryOnePhase(ctx context.Context, checkTimestamp func(ui
 		return 0, nil
 	default:
 		onePhaseCommitCounter.Inc()
-		transaction.locks.forgetRows(commit.keys[:keyCount])
 		return commitTimestamp, nil
 	}
 }
 
-// endSpeculation has the prewrite verify a speculative read. If no lock needs a start timestamp
-// earlier, it returns false, and the commit timestamp serves as both.
-func (commit *committer) endSpeculation(ctx context.Context, hasSecondaryKeys bool) (hasStartTimestamp bool, err error) {
+// timestampRequest is a request for the timestamp of a commit whose rows are not locked.
+type timestampRequest struct {
+	// readSequence was known before the request.
+	readSequence     uint64
+	waitForTimestamp kvclient.TimestampWaiter
+}
+
+func (client *Client) requestCommitTimestamp(ctx context.Context, rowKey []byte) timestampRequest {
+	readSequence := client.kv.GetReadSequence(rowKey)
+	return timestampRequest{readSequence, client.kv.RequestTimestamp(ctx)}
+}
+
+// getEarlyTimestamp returns the request that accompanied the read, if its timestamp is above the version that was read.
+func (state *speculation) getEarlyTimestamp(ctx context.Context) (_ timestampRequest, isUsable bool) {
+	if state == nil || state.earlyTimestamp.waitForTimestamp == nil {
+		return timestampRequest{}, false
+	}
+	timestamp, err := state.earlyTimestamp.waitForTimestamp(ctx)
+	return state.earlyTimestamp, err == nil && timestamp >= state.conflictTimestamp
+}
+
+// endSpeculation has the prewrite verify a speculative read. It returns nil if the transaction then has its
+// start timestamp. Otherwise the commit timestamp serves as both.
+func (commit *committer) endSpeculation(ctx context.Context, needsStartTimestamp bool) (*speculation, error) {
 	transaction, state := commit.transaction, commit.transaction.speculation
 	if state == nil || state.err != nil {
-		return true, transaction.confirmSnapshot(ctx)
+		return nil, transaction.confirmSnapshot(ctx)
 	}
 	if state.key != nil {
 		index, isWritten := slices.BinarySearchFunc(commit.keys, state.key, bytes.Compare)
 		// An insert can fail before the read is verified, and its key may depend on that read.
 		if !isWritten || slices.ContainsFunc(commit.mutations, (*pb.Mutation).GetIsExpectedAbsent) {
-			return true, transaction.confirmSnapshot(ctx)
+			return nil, transaction.confirmSnapshot(ctx)
 		}
 		commit.mutations[index].ConflictTimestamp = state.conflictTimestamp
 	}
-	transaction.speculation = nil
-	if !hasSecondaryKeys {
-		return false, nil
-	}
-	if len(commit.keys) <= maxSmallKeyCount {
-		if spare, isFound := transaction.client.takeSpareIdentity(state.conflictTimestamp); isFound {
-			commit.hasSpareTimestamp = true
-			transaction.setIdentity(spare)
-			return true, nil
-		}
+	if transaction.speculation = nil; !needsStartTimestamp {
+		return state, nil
 	}
 	if err := transaction.takeSnapshot(ctx); err != nil {
-		return false, err
+		return nil, err
 	}
-	return true, state.checkSnapshot(transaction.identity.timestamp)
+	return nil, state.checkSnapshot(transaction.identity.timestamp)
 }
 
 // sendOnePhaseRequest sends the first keyCount keys. Without an error, false leaves the outcome open.
 func (commit *committer) sendOnePhaseRequest(ctx context.Context, keyCount int, commitTimestamp, readSequence uint64) (isCommitted bool, err error) {
 	response, _, err := commit.kv.SendForFirstKeys(ctx, commit.keys[:keyCount], func(sentKeys [][]byte) *pb.KVRequest {
-		commit.onePhaseSendCount++
+		commit.decidingSendCount++
 		request := &pb.PrewriteRequest{
 			StartTimestamp: commit.transaction.identity.timestamp, PrimaryKey: commit.keys[0], CommitTimestamp: commitTimestamp,
 			ExpiryTimestamp: keys.AddDuration(commitTimestamp, lockTTL), Mutations: commit.mutations[:len(sentKeys)],
@@ -123,6 +140,7 @@ func (commit *committer) sendOnePhaseRequest(ctx context.Context, keyCount int, 
 		return &pb.KVRequest{Request: &pb.KVRequest_Prewrite{Prewrite: request}, RowLockOwner: commit.transaction.locks.ownerID, ReadSequence: readSequence}
 	})
 	if response.GetTransactionStatus().GetState() == pb.TransactionState_TRANSACTION_STATE_COMMITTED {
+		commit.transaction.locks.forgetRows(commit.keys[:keyCount])
 		return true, nil
 	}
 	switch pb.GetErrorCode(err) {
@@ -133,7 +151,7 @@ func (commit *committer) sendOnePhaseRequest(ctx context.Context, keyCount int, 
 		return false, err
 	case pb.ErrorCode_ERROR_CODE_INVALID_REQUEST:
 	default:
-		if err != nil && ctx.Err() != nil && commit.onePhaseSendCount > 0 {
+		if err != nil && ctx.Err() != nil && commit.decidingSendCount > 0 {
 			return false, makeUnknownOutcomeError(err)
 		}
 		if err != nil {
@@ -144,6 +162,6 @@ func (commit *committer) sendOnePhaseRequest(ctx context.Context, keyCount int, 
 		}
 	}
 	// The last request has failed for a reason that is permanent.
-	commit.onePhaseSendCount--
+	commit.decidingSendCount--
 	return false, err
 }

@@ -55,6 +55,9 @@ func (transaction *Transaction) LockRows(ctx context.Context, rowKeys [][]byte, 
 		if err := transaction.checkHotRow(rowKeys[0]); err != nil || state.key != nil {
 			return err
 		}
+		if transaction.retry.sequence == 0 {
+			state.earlyTimestamp = transaction.client.requestCommitTimestamp(ctx, rowKeys[0])
+		}
 		response, err := transaction.lockRow(ctx, rowKeys[0])
 		return state.recordRead(rowKeys[0], response, err)
 	}

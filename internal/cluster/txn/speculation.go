@@ -19,6 +19,9 @@ type speculation struct {
 	key               []byte
 	pairs             []*pb.KeyValue
 	conflictTimestamp uint64
+	// earlyTimestamp is requested together with the row lock, so that the commit need not wait for the oracle.
+	// A retry has none, because a commit group needs a timestamp from after its last member began.
+	earlyTimestamp timestampRequest
 	// isQuery makes the read a current one. isConfirmed is set once that has succeeded.
 	isQuery, isConfirmed bool
 	// err is the first failure, after which the transaction can only fail.

@@ -22,10 +22,15 @@ const (
 	LogDamageCheck        Safeguard = "log_damage_check"
 	HeartbeatLogCheck     Safeguard = "heartbeat_log_check"
 	// Without TransactionIdentity, a speculative transaction that fails early is recorded under its lower bound.
-	TransactionIdentity Safeguard = "transaction_identity"
-	PeerFence           Safeguard = "peer_fence"
-	ReadSequence        Safeguard = "read_sequence"
-	PrimaryKeyRead      Safeguard = "primary_key_read"
+	TransactionIdentity   Safeguard = "transaction_identity"
+	PeerFence             Safeguard = "peer_fence"
+	ReadSequence          Safeguard = "read_sequence"
+	PrimaryKeyRead        Safeguard = "primary_key_read"
+	SecondaryCheck        Safeguard = "secondary_check"
+	SecondaryRollback     Safeguard = "secondary_rollback"
+	StagedPrimaryRollback Safeguard = "staged_primary_rollback"
+	StagedReadTracking    Safeguard = "staged_read_tracking"
+	SweepRead             Safeguard = "sweep_read"
 	// ImmediateRetry affects speed only. Without it, a stale epoch is followed by 2/4/8/16 s backoff.
 	ImmediateRetry Safeguard = "immediate_retry"
 )

@@ -143,11 +143,11 @@ type KVRequest struct {
 	//	*KVRequest_GetCurrent
 	Request isKVRequest_Request `protobuf_oneof:"request"`
 	// If not 0, a get of one key first waits in the row's queue at the leader, and then holds the row for
-	// this owner. A prewrite that commits releases its rows. The queue only avoids conflicts.
+	// this owner. A prewrite that commits or stages releases its rows. The queue only avoids conflicts.
 	RowLockOwner uint64 `protobuf:"fixed64,11,opt,name=row_lock_owner,json=rowLockOwner,proto3" json:"row_lock_owner,omitempty"`
 	// The owner's turn expires after this time.
 	RowHoldMilliseconds uint32 `protobuf:"varint,14,opt,name=row_hold_milliseconds,json=rowHoldMilliseconds,proto3" json:"row_hold_milliseconds,omitempty"`
-	// A one-phase prewrite: a KVResponse.read_sequence that arrived before its commit timestamp was requested.
+	// A one-phase or staged prewrite: a KVResponse.read_sequence that arrived before its commit timestamp was requested.
 	ReadSequence uint64 `protobuf:"fixed64,13,opt,name=read_sequence,json=readSequence,proto3" json:"read_sequence,omitempty"`
 	// The request is sent with the next one or after a short delay, has no response, and may be lost.
 	IsLazy        bool `protobuf:"varint,15,opt,name=is_lazy,json=isLazy,proto3" json:"is_lazy,omitempty"`
@@ -353,7 +353,7 @@ type KVRequest_ReleaseRows struct {
 }
 
 type KVRequest_GetCurrent struct {
-	// A linearizable read of one key, without a timestamp.
+	// A linearizable read of one row, never an index key, without a timestamp.
 	GetCurrent []byte `protobuf:"bytes,12,opt,name=get_current,json=getCurrent,proto3,oneof"`
 }
 
@@ -390,12 +390,12 @@ type KVResponse struct {
 	ConflictingKey []byte `protobuf:"bytes,6,opt,name=conflicting_key,json=conflictingKey,proto3" json:"conflicting_key,omitempty"`
 	// prewrite: a key with is_expected_absent that exists. Nothing was written.
 	ExistingKey []byte `protobuf:"bytes,7,opt,name=existing_key,json=existingKey,proto3" json:"existing_key,omitempty"`
-	// check_transaction, extend_lock, resolve of a primary key; prewrite if it committed or is rolled back.
+	// check_transaction, extend_lock, resolve of a primary key; prewrite if it staged, committed or is rolled back.
 	TransactionStatus *TransactionStatus `protobuf:"bytes,8,opt,name=transaction_status,json=transactionStatus,proto3" json:"transaction_status,omitempty"`
 	// get with is_unconfirmed, get_current: the Mutation.conflict_timestamp that verifies the read.
 	ConflictTimestamp uint64 `protobuf:"varint,9,opt,name=conflict_timestamp,json=conflictTimestamp,proto3" json:"conflict_timestamp,omitempty"`
 	// get with row_lock_owner: nothing was read, because the row's queue is long. The owner keeps its
-	// position, and repeats the request or releases the row.
+	// position, and repeats the request or releases the row. A staged prewrite: another owner now waits for its locks.
 	IsQueued bool `protobuf:"varint,11,opt,name=is_queued,json=isQueued,proto3" json:"is_queued,omitempty"`
 	// get_current: nothing was read, because the key is being written.
 	NeedsTimestamp bool `protobuf:"varint,12,opt,name=needs_timestamp,json=needsTimestamp,proto3" json:"needs_timestamp,omitempty"`
@@ -938,8 +938,13 @@ type PrewriteRequest struct {
 	// If not 0, the mutations include the primary key, all other keys of the transaction are locked, and
 	// the mutations are committed at this timestamp instead of locked. A repeated request only locks.
 	CommitTimestamp uint64 `protobuf:"varint,5,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The mutations instead get staged locks, which hold commit_timestamp, whatever keys they include. If the
+	// leader refuses that timestamp, or the request is repeated, they get ordinary locks.
+	IsStaged bool `protobuf:"varint,6,opt,name=is_staged,json=isStaged,proto3" json:"is_staged,omitempty"`
+	// With is_staged and the primary key: the transaction's keys that are not in this request.
+	SecondaryKeys [][]byte `protobuf:"bytes,7,rep,name=secondary_keys,json=secondaryKeys,proto3" json:"secondary_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PrewriteRequest) Reset() {
@@ -1005,6 +1010,20 @@ func (x *PrewriteRequest) GetCommitTimestamp() uint64 {
 		return x.CommitTimestamp
 	}
 	return 0
+}
+
+func (x *PrewriteRequest) GetIsStaged() bool {
+	if x != nil {
+		return x.IsStaged
+	}
+	return false
+}
+
+func (x *PrewriteRequest) GetSecondaryKeys() [][]byte {
+	if x != nil {
+		return x.SecondaryKeys
+	}
+	return nil
 }
 
 // ResolveRequest commits keys, or rolls them back if commit_timestamp is 0. If primary_key is among
@@ -1078,7 +1097,7 @@ func (x *ResolveRequest) GetKeys() [][]byte {
 }
 
 // CheckTransactionRequest reads the outcome from the primary key. It rolls the transaction back if
-// its primary lock expired before current_timestamp, or if that lock is missing, is_rollback_if_missing
+// its primary lock is not staged and expired before current_timestamp, or if that lock is missing, is_rollback_if_missing
 // is set and no extension lasts until current_timestamp.
 type CheckTransactionRequest struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -1269,8 +1288,14 @@ type TransactionStatus struct {
 	// The transaction is pending without a primary lock. Since check_transaction counts as a read of that
 	// key, the transaction can commit only above the request's current_timestamp.
 	IsPrimaryUnlocked bool `protobuf:"varint,3,opt,name=is_primary_unlocked,json=isPrimaryUnlocked,proto3" json:"is_primary_unlocked,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// If not 0, the transaction is pending with a staged lock, and may be committed at this timestamp if the
+	// locks of secondary_keys are staged too.
+	StagedTimestamp uint64   `protobuf:"varint,4,opt,name=staged_timestamp,json=stagedTimestamp,proto3" json:"staged_timestamp,omitempty"`
+	SecondaryKeys   [][]byte `protobuf:"bytes,5,rep,name=secondary_keys,json=secondaryKeys,proto3" json:"secondary_keys,omitempty"`
+	// The staged lock expired before current_timestamp.
+	IsExpired     bool `protobuf:"varint,6,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TransactionStatus) Reset() {
@@ -1320,6 +1345,27 @@ func (x *TransactionStatus) GetCommitTimestamp() uint64 {
 func (x *TransactionStatus) GetIsPrimaryUnlocked() bool {
 	if x != nil {
 		return x.IsPrimaryUnlocked
+	}
+	return false
+}
+
+func (x *TransactionStatus) GetStagedTimestamp() uint64 {
+	if x != nil {
+		return x.StagedTimestamp
+	}
+	return 0
+}
+
+func (x *TransactionStatus) GetSecondaryKeys() [][]byte {
+	if x != nil {
+		return x.SecondaryKeys
+	}
+	return nil
+}
+
+func (x *TransactionStatus) GetIsExpired() bool {
+	if x != nil {
+		return x.IsExpired
 	}
 	return false
 }
@@ -1399,14 +1445,16 @@ const file_transaction_proto_rawDesc = "" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
 	"primaryKey\x12'\n" +
 	"\x0fstart_timestamp\x18\x03 \x01(\x04R\x0estartTimestamp\x12)\n" +
-	"\x10expiry_timestamp\x18\x04 \x01(\x04R\x0fexpiryTimestamp\"\xe4\x01\n" +
+	"\x10expiry_timestamp\x18\x04 \x01(\x04R\x0fexpiryTimestamp\"\xa8\x02\n" +
 	"\x0fPrewriteRequest\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
 	"primaryKey\x12)\n" +
 	"\x10expiry_timestamp\x18\x03 \x01(\x04R\x0fexpiryTimestamp\x121\n" +
 	"\tmutations\x18\x04 \x03(\v2\x13.rangefill.MutationR\tmutations\x12)\n" +
-	"\x10commit_timestamp\x18\x05 \x01(\x04R\x0fcommitTimestamp\"\x99\x01\n" +
+	"\x10commit_timestamp\x18\x05 \x01(\x04R\x0fcommitTimestamp\x12\x1b\n" +
+	"\tis_staged\x18\x06 \x01(\bR\bisStaged\x12%\n" +
+	"\x0esecondary_keys\x18\a \x03(\fR\rsecondaryKeys\"\x99\x01\n" +
 	"\x0eResolveRequest\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12)\n" +
 	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\x12\x1f\n" +
@@ -1426,11 +1474,15 @@ const file_transaction_proto_rawDesc = "" +
 	"\x10expiry_timestamp\x18\x03 \x01(\x04R\x0fexpiryTimestamp\"\\\n" +
 	"\x10ScanLocksRequest\x12#\n" +
 	"\x04span\x18\x01 \x01(\v2\x0f.rangefill.SpanR\x04span\x12#\n" +
-	"\rmax_timestamp\x18\x02 \x01(\x04R\fmaxTimestamp\"\xa1\x01\n" +
+	"\rmax_timestamp\x18\x02 \x01(\x04R\fmaxTimestamp\"\x92\x02\n" +
 	"\x11TransactionStatus\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.rangefill.TransactionStateR\x05state\x12)\n" +
 	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\x12.\n" +
-	"\x13is_primary_unlocked\x18\x03 \x01(\bR\x11isPrimaryUnlocked*]\n" +
+	"\x13is_primary_unlocked\x18\x03 \x01(\bR\x11isPrimaryUnlocked\x12)\n" +
+	"\x10staged_timestamp\x18\x04 \x01(\x04R\x0fstagedTimestamp\x12%\n" +
+	"\x0esecondary_keys\x18\x05 \x03(\fR\rsecondaryKeys\x12\x1d\n" +
+	"\n" +
+	"is_expired\x18\x06 \x01(\bR\tisExpired*]\n" +
 	"\tOperation\x12\x11\n" +
 	"\rOPERATION_PUT\x10\x00\x12\x14\n" +
 	"\x10OPERATION_DELETE\x10\x01\x12\x12\n" +

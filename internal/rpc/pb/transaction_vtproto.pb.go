@@ -353,6 +353,7 @@ func (m *PrewriteRequest) CloneVT() *PrewriteRequest {
 	r.StartTimestamp = m.StartTimestamp
 	r.ExpiryTimestamp = m.ExpiryTimestamp
 	r.CommitTimestamp = m.CommitTimestamp
+	r.IsStaged = m.IsStaged
 	if rhs := m.PrimaryKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -364,6 +365,15 @@ func (m *PrewriteRequest) CloneVT() *PrewriteRequest {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Mutations = tmpContainer
+	}
+	if rhs := m.SecondaryKeys; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.SecondaryKeys = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -481,6 +491,17 @@ func (m *TransactionStatus) CloneVT() *TransactionStatus {
 	r.State = m.State
 	r.CommitTimestamp = m.CommitTimestamp
 	r.IsPrimaryUnlocked = m.IsPrimaryUnlocked
+	r.StagedTimestamp = m.StagedTimestamp
+	r.IsExpired = m.IsExpired
+	if rhs := m.SecondaryKeys; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.SecondaryKeys = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1059,6 +1080,18 @@ func (this *PrewriteRequest) EqualVT(that *PrewriteRequest) bool {
 	if this.CommitTimestamp != that.CommitTimestamp {
 		return false
 	}
+	if this.IsStaged != that.IsStaged {
+		return false
+	}
+	if len(this.SecondaryKeys) != len(that.SecondaryKeys) {
+		return false
+	}
+	for i, vx := range this.SecondaryKeys {
+		vy := that.SecondaryKeys[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1191,6 +1224,21 @@ func (this *TransactionStatus) EqualVT(that *TransactionStatus) bool {
 		return false
 	}
 	if this.IsPrimaryUnlocked != that.IsPrimaryUnlocked {
+		return false
+	}
+	if this.StagedTimestamp != that.StagedTimestamp {
+		return false
+	}
+	if len(this.SecondaryKeys) != len(that.SecondaryKeys) {
+		return false
+	}
+	for i, vx := range this.SecondaryKeys {
+		vy := that.SecondaryKeys[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
+	if this.IsExpired != that.IsExpired {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2013,6 +2061,25 @@ func (m *PrewriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SecondaryKeys) > 0 {
+		for iNdEx := len(m.SecondaryKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.SecondaryKeys[iNdEx])
+			copy(dAtA[i:], m.SecondaryKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SecondaryKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x3a
+		}
+	}
+	if m.IsStaged {
+		i--
+		if m.IsStaged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.CommitTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTimestamp))
 		i--
@@ -2296,6 +2363,30 @@ func (m *TransactionStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsExpired {
+		i--
+		if m.IsExpired {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if len(m.SecondaryKeys) > 0 {
+		for iNdEx := len(m.SecondaryKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.SecondaryKeys[iNdEx])
+			copy(dAtA[i:], m.SecondaryKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SecondaryKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
+	if m.StagedTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StagedTimestamp))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.IsPrimaryUnlocked {
 		i--
@@ -2690,6 +2781,15 @@ func (m *PrewriteRequest) SizeVT() (n int) {
 	if m.CommitTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitTimestamp))
 	}
+	if m.IsStaged {
+		n += 2
+	}
+	if len(m.SecondaryKeys) > 0 {
+		for _, b := range m.SecondaryKeys {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2793,6 +2893,18 @@ func (m *TransactionStatus) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitTimestamp))
 	}
 	if m.IsPrimaryUnlocked {
+		n += 2
+	}
+	if m.StagedTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StagedTimestamp))
+	}
+	if len(m.SecondaryKeys) > 0 {
+		for _, b := range m.SecondaryKeys {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.IsExpired {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4857,6 +4969,58 @@ func (m *PrewriteRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStaged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStaged = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecondaryKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SecondaryKeys = append(m.SecondaryKeys, make([]byte, postIndex-iNdEx))
+			copy(m.SecondaryKeys[len(m.SecondaryKeys)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5493,6 +5657,77 @@ func (m *TransactionStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsPrimaryUnlocked = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StagedTimestamp", wireType)
+			}
+			m.StagedTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StagedTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecondaryKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SecondaryKeys = append(m.SecondaryKeys, make([]byte, postIndex-iNdEx))
+			copy(m.SecondaryKeys[len(m.SecondaryKeys)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExpired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExpired = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

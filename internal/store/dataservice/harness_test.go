@@ -97,7 +97,7 @@ func (ranges *singleRange) StartRead(header *pb.RangeHeader, mode replica.ReadMo
 
 func (*singleRange) ProcessEvents() {}
 
-func (*singleRange) FindFullyAppliedReplicas(_ context.Context, headers []*pb.RangeHeader) ([]bool, error) {
+func (*singleRange) FindFullyAppliedReplicas(_ context.Context, headers []*pb.RangeHeader, _ timestampcache.Scope) ([]bool, error) {
 	return make([]bool, len(headers)), nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/mvcc"
@@ -20,9 +21,9 @@ const maxInlineKeyCount, maxInlineBytes = 8, 64 << 10
 type kvOperation struct {
 	header  *pb.RangeHeader
 	command *pb.DataCommand
-	// onePhaseMutations and readSequence are set for a one-phase commit.
-	onePhaseMutations []*pb.Mutation
-	readSequence      uint64
+	// committedRows and readSequence are set for a prewrite of rows that has a commit timestamp.
+	committedRows []*pb.Mutation
+	readSequence  uint64
 
 	mode     replica.ReadMode
 	scope    timestampcache.Scope
@@ -44,7 +45,7 @@ func (service *Service) makeOperation(request *pb.KVRequest) (operation kvOperat
 	operation.header = request.Header
 	switch body := request.Request.(type) {
 	case *pb.KVRequest_Get:
-		operation.evaluate = func(view mvcc.View) (*pb.KVResponse, error) { return service.engine.Get(view, body.Get) }
+		operation.evaluate = func(view mvcc.View) (*pb.KVResponse, error) { return service.getKeys(view, body.Get) }
 		operation.waitTimestamp, operation.isInline = body.Get.Timestamp, len(body.Get.Keys) <= maxInlineKeyCount
 		if body.Get.IsUnconfirmed {
 			operation.mode = replica.ReadFromPresumedLeader
@@ -54,14 +55,14 @@ func (service *Service) makeOperation(request *pb.KVRequest) (operation kvOperat
 	case *pb.KVRequest_GetCurrent:
 		// The view is confirmed. The flag makes the engine report the version's timestamp and every lock.
 		get := &pb.GetRequest{Timestamp: math.MaxUint64, Keys: [][]byte{body.GetCurrent}, IsUnconfirmed: true}
-		operation.evaluate = func(view mvcc.View) (*pb.KVResponse, error) { return service.engine.Get(view, get) }
+		operation.evaluate = func(view mvcc.View) (*pb.KVResponse, error) { return service.getKeys(view, get) }
 		operation.scope, operation.isInline = timestampcache.Scope{Keys: get.Keys}, true
 	case *pb.KVRequest_Scan:
 		operation.evaluate = func(view mvcc.View) (*pb.KVResponse, error) { return service.engine.Scan(view, body.Scan) }
 		operation.waitTimestamp, operation.scope = body.Scan.Timestamp, timestampcache.Scope{Timestamp: body.Scan.Timestamp, IsSpan: true}
 	case *pb.KVRequest_ScanLocks:
 		operation.evaluate = func(view mvcc.View) (*pb.KVResponse, error) { return service.engine.ScanLocks(view, body.ScanLocks) }
-		operation.isBackground = true
+		operation.isBackground, operation.scope = true, makeSweepScope(body.ScanLocks.MaxTimestamp)
 	case *pb.KVRequest_CheckTransaction:
 		operation.evaluate = func(view mvcc.View) (*pb.KVResponse, error) {
 			status, err := service.engine.ReadTransactionStatus(view, body.CheckTransaction)
@@ -74,10 +75,9 @@ func (service *Service) makeOperation(request *pb.KVRequest) (operation kvOperat
 	case *pb.KVRequest_Prewrite:
 		operation.command = &pb.DataCommand{Command: &pb.DataCommand_Prewrite{Prewrite: body.Prewrite}}
 		operation.waitTimestamp, operation.isInline = body.Prewrite.StartTimestamp, request.SizeVT() <= maxInlineBytes
-		if body.Prewrite.CommitTimestamp != 0 {
-			operation.onePhaseMutations, operation.readSequence = body.Prewrite.Mutations, request.ReadSequence
+		if err = validatePrewrite(body.Prewrite); err == nil && body.Prewrite.CommitTimestamp != 0 && hasRows(body.Prewrite) {
+			operation.committedRows, operation.readSequence = body.Prewrite.Mutations, request.ReadSequence
 		}
-		err = validatePrewrite(body.Prewrite)
 	case *pb.KVRequest_Resolve:
 		operation.command, operation.isInline = &pb.DataCommand{Command: &pb.DataCommand_Resolve{Resolve: body.Resolve}}, request.SizeVT() <= maxInlineBytes
 		err = validateResolve(body.Resolve)
@@ -90,6 +90,16 @@ func (service *Service) makeOperation(request *pb.KVRequest) (operation kvOperat
 	return operation, err
 }
 
+// hasRows relies on the rule that all rows of a parallel commit belong to the table of its primary key.
+func hasRows(request *pb.PrewriteRequest) bool {
+	return len(request.Mutations) > 0 && keys.GetKeyspaceID(request.Mutations[0].Key) == keys.GetKeyspaceID(request.PrimaryKey)
+}
+
+func (service *Service) getKeys(view mvcc.View, request *pb.GetRequest) (*pb.KVResponse, error) {
+	view.FindCommit = service.lockWaits.findCommit
+	return service.engine.Get(view, request)
+}
+
 // startAttempt is runAttempt without blocking. The attempt starts at the caller's next ProcessEvents.
 func (service *Service) startAttempt(operation *kvOperation, finish func(*pb.KVResponse, error)) {
 	startUptime := service.runtime.GetUptime()
@@ -99,7 +109,10 @@ func (service *Service) startAttempt(operation *kvOperation, finish func(*pb.KVR
 		})
 		return
 	}
-	mutations := operation.onePhaseMutations
+	if operation.command.GetPrewrite().GetIsStaged() {
+		finish = service.lockIfRefused(operation, finish)
+	}
+	mutations := operation.committedRows
 	if mutations != nil && !service.currentReads.admitCommit(mutations, operation.readSequence) {
 		finish(nil, pb.NewError(pb.ErrorCode_ERROR_CODE_STALE_COMMIT_TIMESTAMP, "range_id=%d has served a read after read_sequence=%d", operation.header.RangeId, operation.readSequence))
 		return
@@ -112,6 +125,21 @@ func (service *Service) startAttempt(operation *kvOperation, finish func(*pb.KVR
 		response, err = convertProposalResult(operation.header, response, err)
 		finish(service.finishWrite(operation.header, command, startUptime, response, err))
 	})
+}
+
+// lockIfRefused wraps finish so that a staged prewrite whose commit timestamp is refused becomes an ordinary one.
+func (service *Service) lockIfRefused(staged *kvOperation, finish func(*pb.KVResponse, error)) func(*pb.KVResponse, error) {
+	return func(response *pb.KVResponse, err error) {
+		if pb.GetErrorCode(err) != pb.ErrorCode_ERROR_CODE_STALE_COMMIT_TIMESTAMP {
+			finish(response, err)
+			return
+		}
+		command := staged.command.CloneVT()
+		prewrite := command.GetPrewrite()
+		prewrite.CommitTimestamp, prewrite.IsStaged, prewrite.SecondaryKeys = 0, false, nil
+		service.startAttempt(&kvOperation{header: staged.header, command: command}, finish)
+		service.ranges.ProcessEvents()
+	}
 }
 
 // runAttempt evaluates a read on the leader, or replicates a command.

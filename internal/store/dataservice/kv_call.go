@@ -83,10 +83,9 @@ func (call *kvCall) completeOnWorker(blocked *pb.KVResponse) {
 	}
 }
 
-// finishCall queues the response. It releases the rows that the request has committed, or could not read.
+// finishCall queues the response. It releases the rows that the request has committed or staged, or could not read.
 func (call *kvCall) finishCall(response *pb.KVResponse, err error) {
 	service, ownerID, hasStarted := call.session.service, call.request.RowLockOwner, false
-	call.session.queueResponse(call.request, response, err)
 	switch {
 	case ownerID == 0:
 	case err != nil:
@@ -97,7 +96,9 @@ func (call *kvCall) finishCall(response *pb.KVResponse, err error) {
 		for _, mutation := range call.request.GetPrewrite().GetMutations() {
 			hasStarted = service.rows.releaseRow(mutation.Key, ownerID) || hasStarted
 		}
+		response.IsQueued = hasStarted
 	}
+	call.session.queueResponse(call.request, response, err)
 	if hasStarted {
 		service.ranges.ProcessEvents()
 	}

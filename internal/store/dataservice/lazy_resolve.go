@@ -1,8 +1,8 @@
 package dataservice
 
-// The commit of a secondary key needs no log entry of its own: it travels in the next command of its
+// The commit of a secondary or staged lock needs no log entry of its own: it travels in the next command of its
 // range. It is proposed alone only after a delay, or when a request waits for its lock. If the range
-// or its leader has changed, the store forwards it. It may be lost, because the primary key holds the outcome. See journal/one-phase-commit.md.
+// or its leader has changed, the store forwards it. It may be lost, because the locks and the primary key determine the outcome. See journal/one-phase-commit.md.
 
 import (
 	"cmp"
@@ -92,9 +92,11 @@ func (service *Service) deferResolve(header *pb.RangeHeader, request *pb.Resolve
 	if header == nil || request == nil || validateResolve(request) != nil || request.SizeVT() > maxLazyResolveBytes {
 		return
 	}
-	if service.resolves.addResolve(header, request) || slices.ContainsFunc(request.Keys, service.lockWaits.hasWaiter) {
+	if service.resolves.addResolve(header, request) {
 		service.startResolves(header, service.resolves.takeResolves(header))
 	}
+	// A waiting write then carries the resolve, and a waiting scan proposes it.
+	service.lockWaits.recordCommit(request)
 }
 
 // addResolves returns the operation's command with the deferred resolves of its range.

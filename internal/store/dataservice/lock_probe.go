@@ -4,12 +4,19 @@ import (
 	"context"
 	"slices"
 
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/mvcc"
+	"rangefill/internal/store/timestampcache"
 )
 
 // probeBatchLength bounds the time for which a probe holds the event loop of replication.
 const probeBatchLength = 256
+
+// makeSweepScope counts a search for locks as a read, so that no lock that it misses is staged at or below maxTimestamp.
+func makeSweepScope(maxTimestamp uint64) timestampcache.Scope {
+	return timestampcache.Scope{Timestamp: maxTimestamp, IsSpan: !faults.IsDisabled(faults.SweepRead)}
+}
 
 // ProbeLocks implements pb.BulkServer.
 func (server *bulkServer) ProbeLocks(ctx context.Context, request *pb.ProbeLocksRequest) (*pb.ProbeLocksResponse, error) {
@@ -18,7 +25,7 @@ func (server *bulkServer) ProbeLocks(ctx context.Context, request *pb.ProbeLocks
 		return response, nil
 	}
 	for headers := range slices.Chunk(request.Ranges, probeBatchLength) {
-		areLockFree, err := server.ranges.FindFullyAppliedReplicas(ctx, headers)
+		areLockFree, err := server.ranges.FindFullyAppliedReplicas(ctx, headers, makeSweepScope(request.MaxTimestamp))
 		if err != nil {
 			return nil, err
 		}

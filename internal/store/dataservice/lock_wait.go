@@ -26,6 +26,8 @@ type lockWaitSlot struct {
 	// resolvedTimestamp is the start timestamp of the last lock resolved, for a waiter that comes late.
 	resolvedTimestamp uint64
 	resolved          concurrency.Event
+	// lastCommit is the last lazy commit that has arrived. It may not be applied yet.
+	lastCommit struct{ startTimestamp, commitTimestamp uint64 }
 }
 
 func (table *lockWaitTable) findSlot(key []byte) *lockWaitSlot {
@@ -45,6 +47,28 @@ func (table *lockWaitTable) notifyResolved(startTimestamp uint64, keys ...[]byte
 	}
 }
 
+// recordCommit lets point reads pass the locks of a commit that has yet to be replicated.
+func (table *lockWaitTable) recordCommit(request *pb.ResolveRequest) {
+	for _, key := range request.Keys {
+		slot := table.findSlot(key)
+		slot.mutex.Lock()
+		slot.lastCommit.startTimestamp, slot.lastCommit.commitTimestamp = request.StartTimestamp, request.CommitTimestamp
+		slot.mutex.Unlock()
+	}
+	table.notifyResolved(request.StartTimestamp, request.Keys...)
+}
+
+// findCommit is mvcc.View.FindCommit.
+func (table *lockWaitTable) findCommit(key []byte, startTimestamp uint64) uint64 {
+	slot := table.findSlot(key)
+	slot.mutex.Lock()
+	defer slot.mutex.Unlock()
+	if slot.lastCommit.startTimestamp != startTimestamp {
+		return 0
+	}
+	return slot.lastCommit.commitTimestamp
+}
+
 // notifyApplied wakes the waiters for all locks that command has resolved.
 func (table *lockWaitTable) notifyApplied(command *pb.DataCommand, response *pb.KVResponse) {
 	for _, request := range command.Resolutions {
@@ -58,16 +82,8 @@ func (table *lockWaitTable) notifyApplied(command *pb.DataCommand, response *pb.
 	}
 }
 
-// hasWaiter may also be true after a waiter's timeout.
-func (table *lockWaitTable) hasWaiter(key []byte) bool {
-	slot := table.findSlot(key)
-	slot.mutex.Lock()
-	defer slot.mutex.Unlock()
-	return slot.resolved != nil
-}
-
 // waitForRelease returns true if the lock may have been resolved within timeout. It calls
-// beforeWait once hasWaiter is true. previousLock, which may be nil, has blocked the previous attempt.
+// beforeWait once it cannot miss a notification. previousLock, which may be nil, has blocked the previous attempt.
 func (table *lockWaitTable) waitForRelease(ctx context.Context, runtime concurrency.Runtime, lock, previousLock *pb.Lock,
 	timeout time.Duration, beforeWait func(),
 ) bool {

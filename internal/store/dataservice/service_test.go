@@ -46,7 +46,7 @@ func TestInvalidRequestsAreRejected(t *testing.T) {
 		makePrewrite(5, &pb.Mutation{Key: append(makeRowKey(1), make([]byte, keys.MaxKeyBytes)...)}),
 		makePrewrite(5, &pb.Mutation{Key: key, Operation: 7}),
 		makePrewrite(5, &pb.Mutation{Key: key, Value: []byte{9}}),
-		makeCommit(5, 5, key),
+		makeCommit(5, 4, key),
 	) {
 		require.Equal(t, pb.ErrorCode_ERROR_CODE_INVALID_REQUEST, response.Error.GetCode(), "request_id=%d", response.RequestId)
 	}

@@ -72,13 +72,13 @@ func validatePrewrite(request *pb.PrewriteRequest) error {
 	if request.CommitTimestamp != 0 && request.CommitTimestamp < request.StartTimestamp {
 		return makeInvalidRequestError("commit_timestamp=%d (expected 0 or >= start_timestamp=%d)", request.CommitTimestamp, request.StartTimestamp)
 	}
-	return errors.Join(validateTransaction(request.PrimaryKey, request.StartTimestamp), validateCommandSize(request.SizeVT()))
+	return errors.Join(validateTransaction(request.PrimaryKey, request.StartTimestamp), validateKeys(request.SecondaryKeys...), validateCommandSize(request.SizeVT()))
 }
 
 // validateResolve accepts an unset primary_key.
 func validateResolve(request *pb.ResolveRequest) error {
-	if request.CommitTimestamp != 0 && request.CommitTimestamp <= request.StartTimestamp {
-		return makeInvalidRequestError("commit_timestamp=%d (expected 0 or > start_timestamp=%d)", request.CommitTimestamp, request.StartTimestamp)
+	if request.CommitTimestamp != 0 && request.CommitTimestamp < request.StartTimestamp {
+		return makeInvalidRequestError("commit_timestamp=%d (expected 0 or >= start_timestamp=%d)", request.CommitTimestamp, request.StartTimestamp)
 	}
 	return errors.Join(validateKeys(request.Keys...), validateCommandSize(request.SizeVT()))
 }

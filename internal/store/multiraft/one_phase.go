@@ -1,9 +1,10 @@
 package multiraft
 
-// A leader passes its reads and one-phase commits through a timestampcache.Cache, whose package
+// A leader passes its reads, one-phase commits and staged prewrites through a timestampcache.Cache, whose package
 // comment has the argument. See journal/one-phase-commit.md.
 
 import (
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/timestampcache"
 )
@@ -22,9 +23,14 @@ func (queue *requestQueue) recordRead(term uint64, scope timestampcache.Scope) (
 	return queue.timestampCache.RecordRead(scope)
 }
 
+// RecordLocalRead makes a fully applied replica refuse the later commits that would change scope.
+func (replica *Replica) RecordLocalRead(scope timestampcache.Scope) {
+	replica.requests.recordRead(replica.log.Record.Term, scope)
+}
+
 // admitPrewrite is the last check before a leader appends a command. request may be nil.
 func (queue *requestQueue) admitPrewrite(epoch uint64, request *pb.PrewriteRequest) *pb.Error {
-	if request.GetCommitTimestamp() != 0 && !queue.admitCommit(epoch, request) {
+	if request.GetCommitTimestamp() != 0 && !queue.admitCommit(epoch, request) && (!request.IsStaged || !faults.IsDisabled(faults.StagedReadTracking)) {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_STALE_COMMIT_TIMESTAMP, "range_id=%d may have served a read at or above commit_timestamp=%d",
 			queue.replica.RangeID, request.CommitTimestamp)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/packedrow"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/rangestate"
@@ -90,8 +91,8 @@ func (writer *commandWriter) applyCommand(command *pb.DataCommand) error {
 }
 
 // acceptKeys records a rejection and returns false if a key is outside the range.
-func (writer *commandWriter) acceptKeys(keys ...[]byte) bool {
-	for _, key := range keys {
+func (writer *commandWriter) acceptKeys(requestKeys ...[]byte) bool {
+	for _, key := range requestKeys {
 		if writer.response.Error = rangestate.CheckKey(writer.state, key); writer.response.Error != nil {
 			return false
 		}
@@ -130,9 +131,13 @@ func (writer *commandWriter) applyPrewrite(request *pb.PrewriteRequest) error {
 	if len(response.Locks) > 0 {
 		return nil
 	}
-	isOnePhase := request.CommitTimestamp != 0 && len(pending) == len(request.Mutations)
-	if isOnePhase {
-		response.TransactionStatus = pb.MakeFinalStatus(request.CommitTimestamp)
+	isOnePhase := false
+	switch {
+	case request.CommitTimestamp == 0 || len(pending) < len(request.Mutations):
+	case request.IsStaged:
+		response.TransactionStatus = &pb.TransactionStatus{StagedTimestamp: request.CommitTimestamp}
+	default:
+		response.TransactionStatus, isOnePhase = pb.MakeFinalStatus(request.CommitTimestamp), true
 	}
 	for _, mutation := range pending {
 		lock := record{
@@ -142,7 +147,13 @@ func (writer *commandWriter) applyPrewrite(request *pb.PrewriteRequest) error {
 			startTimestamp:  request.StartTimestamp,
 			expiryTimestamp: request.ExpiryTimestamp,
 			primaryKey:      request.PrimaryKey,
+			stagedTimestamp: response.TransactionStatus.GetStagedTimestamp(),
 			value:           mutation.Value,
+		}
+		if bytes.Equal(mutation.Key, request.PrimaryKey) {
+			for _, key := range request.SecondaryKeys {
+				lock.secondaryKeys = keys.AppendField(lock.secondaryKeys, key)
+			}
 		}
 		err := writer.writeGroups(mutation.Key, &lock)
 		if err != nil {
@@ -244,7 +255,7 @@ func (writer *commandWriter) applyResolve(request *pb.ResolveRequest) error {
 }
 
 // resolveKey commits a lock, or rolls it back if commitTimestamp is 0, and returns the key's final
-// status. The status is nil if the key has no lock and startTimestamp is below the safe point.
+// status. The status is nil if another replica may have collected the transaction's record.
 func (writer *commandWriter) resolveKey(key []byte, startTimestamp, commitTimestamp uint64, isPrimary bool) (*pb.TransactionStatus, error) {
 	cursor := writer.cursor
 	isFound := cursor.seekTransaction(key, startTimestamp)
@@ -254,10 +265,10 @@ func (writer *commandWriter) resolveKey(key []byte, startTimestamp, commitTimest
 		return nil, cursor.err
 	case isLocked && commitTimestamp != 0:
 		return pb.MakeFinalStatus(commitTimestamp), writer.commitLock(key, commitTimestamp)
+	case isFound && !isLocked && cursor.timestamp >= writer.state.SafePoint:
+		return pb.MakeFinalStatus(cursor.timestamp), nil
 	case !isLocked && startTimestamp < writer.state.SafePoint:
 		return nil, nil
-	case isFound && !isLocked:
-		return pb.MakeFinalStatus(cursor.timestamp), nil
 	case isLocked || isPrimary || commitTimestamp == 0:
 		return pb.MakeFinalStatus(0), writer.rollBackKey(key, startTimestamp, isLocked)
 	default:
@@ -284,6 +295,11 @@ func evaluateTransaction(state *pb.RangeState, cursor *keyCursor, request *pb.Ch
 		switch {
 		case !cursor.record.isLock:
 			return pb.MakeFinalStatus(cursor.timestamp), nil
+		case cursor.record.stagedTimestamp != 0:
+			var err error
+			pending.StagedTimestamp, pending.IsExpired = cursor.record.stagedTimestamp, cursor.record.expiryTimestamp < request.CurrentTimestamp
+			pending.SecondaryKeys, err = keys.SplitTuple(nil, bytes.Clone(cursor.record.secondaryKeys))
+			return pending, err
 		case cursor.record.expiryTimestamp < request.CurrentTimestamp:
 			return nil, nil
 		default:
@@ -340,11 +356,12 @@ func (writer *commandWriter) applyExtendLock(request *pb.ExtendLockRequest) erro
 // commitLock replaces the lock at the cursor with a version.
 func (writer *commandWriter) commitLock(key []byte, commitTimestamp uint64) error {
 	lock := writer.cursor.record
-	return errors.Join(
-		writer.deleteKey(versionPrefix, key, lock.startTimestamp),
-		writer.deleteKey(markerPrefix, key, lock.startTimestamp),
-		writer.writeVersion(key, commitTimestamp, lock),
-	)
+	if commitTimestamp != lock.startTimestamp {
+		if err := writer.deleteKey(versionPrefix, key, lock.startTimestamp); err != nil {
+			return err
+		}
+	}
+	return errors.Join(writer.deleteKey(markerPrefix, key, lock.startTimestamp), writer.writeVersion(key, commitTimestamp, lock))
 }
 
 func (writer *commandWriter) writeVersion(key []byte, commitTimestamp uint64, version record) error {

@@ -38,6 +38,9 @@ const (
 type View struct {
 	State  *pb.RangeState
 	Reader pebble.Reader
+	// FindCommit, if set, returns the commit timestamp of a lock's transaction, or 0 if none is known. Get then
+	// reads the lock as the version that it will become.
+	FindCommit func(key []byte, startTimestamp uint64) uint64
 }
 
 // Engine reads and writes ranges. It is safe for concurrent use.

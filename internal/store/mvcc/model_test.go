@@ -227,7 +227,7 @@ func (machine *modelMachine) resolveLock(t *rapid.T, transaction *modelTransacti
 		StartTimestamp: start, CommitTimestamp: commitTimestamp, PrimaryKey: primaryKey, Keys: [][]byte{key},
 	}))
 	expectedTimestamp := machine.model.getKey(key).resolveLock(start, commitTimestamp, isPrimary)
-	if isPrimary && isUnknown {
+	if isPrimary && isUnknown && expectedTimestamp < (*state).SafePoint {
 		require.Equal(t, pb.ErrorCode_ERROR_CODE_BELOW_SAFE_POINT, response.Error.GetCode())
 	} else if isPrimary {
 		require.Equal(t, pb.MakeFinalStatus(expectedTimestamp), response.TransactionStatus)

@@ -125,3 +125,27 @@ func TestCommandThatIsRepeatedAfterDamageCountsItsResolutions(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 1, state.DeltaStatistics.GetUncollectedCount())
 }
+
+func TestResolveReportsACommitAboveTheSafePoint(t *testing.T) {
+	store, state, key := openMemoryStore(t), makeState(), makeRowKey(1)
+	store.commit(&state, 20, &pb.Mutation{Key: key})
+	state.SafePoint = 20
+	response := store.apply(&state, makeResolve(&pb.ResolveRequest{StartTimestamp: 19, PrimaryKey: key, Keys: [][]byte{key}}))
+	require.Equal(t, pb.MakeFinalStatus(20), response.TransactionStatus)
+}
+
+func TestGetReadsALockWhoseCommitIsKnown(t *testing.T) {
+	store, state, key := openMemoryStore(t), makeState(), makeRowKey(1)
+	store.commit(&state, 5, &pb.Mutation{Key: key, Value: makeTuple(1, 1)})
+	store.apply(&state, makePrewrite(&pb.PrewriteRequest{StartTimestamp: 10, PrimaryKey: key, Mutations: []*pb.Mutation{makePatch(key, makeTuple(1, 2), 1)}}))
+	view := store.makeView(state)
+	view.FindCommit = func([]byte, uint64) uint64 { return 20 }
+	for timestamp, expected := range map[uint64][]byte{19: makeTuple(1, 1), 20: makeTuple(1, 2)} {
+		response, err := store.engine.Get(view, &pb.GetRequest{Timestamp: timestamp, Keys: [][]byte{key}})
+		require.NoError(t, err)
+		require.Equal(t, expected, response.Pairs[0].Value)
+	}
+	response, err := store.engine.Get(view, &pb.GetRequest{Timestamp: math.MaxUint64, Keys: [][]byte{key}, IsUnconfirmed: true})
+	require.NoError(t, err)
+	require.EqualValues(t, 21, response.ConflictTimestamp)
+}

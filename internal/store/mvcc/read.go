@@ -39,7 +39,12 @@ func (engine *Engine) Get(view View, request *pb.GetRequest) (_ *pb.KVResponse, 
 			return nil, rejection
 		}
 		isValid := cursor.seek(key, request.Timestamp)
-		if isValid && cursor.record.isLockOf(request.LaterTransactions) {
+		if isValid && cursor.record.isLock && view.FindCommit != nil {
+			if commitTimestamp := view.FindCommit(key, cursor.record.startTimestamp); commitTimestamp != 0 {
+				cursor.record.isLock, cursor.timestamp = false, commitTimestamp
+			}
+		}
+		if isValid && (cursor.timestamp > request.Timestamp || cursor.record.isLockOf(request.LaterTransactions)) {
 			isValid = cursor.next()
 		}
 		if isValid && cursor.record.isLock && (cursor.record.changesValue() || request.IsUnconfirmed) && len(response.Locks) < maxLockCount {

@@ -16,6 +16,7 @@ import (
 //
 //	operation and flags (1), start timestamp (8)
 //	with flagLock:   expiry timestamp (8), primary key length (4), primary key
+//	with flagStaged: commit timestamp (8), length (4) and tuple of the secondary keys
 //	with flagPacked: uvarint(size) of each group
 //	value: a tuple or, with flagPacked, the head of a packed row
 const (
@@ -23,6 +24,7 @@ const (
 	flagLock      = 0x04
 	flagInsert    = 0x08
 	flagPacked    = 0x10
+	flagStaged    = 0x20
 )
 
 // record is a value under versionPrefix: a committed version or a lock. Its slices alias their source.
@@ -36,6 +38,9 @@ type record struct {
 	// expiryTimestamp and primaryKey are set only in a lock.
 	expiryTimestamp uint64
 	primaryKey      []byte
+	// stagedTimestamp is set only in a staged lock, and the tuple secondaryKeys only in that of a primary key.
+	stagedTimestamp uint64
+	secondaryKeys   []byte
 	// groupSizes is 0 for a group that has no Pebble key.
 	groupSizes [packedrow.GroupCount]uint32
 	value      []byte
@@ -54,11 +59,15 @@ func appendRecord(destination []byte, entry *record) []byte {
 	if entry.isPacked {
 		header |= flagPacked
 	}
+	if entry.isLock && entry.stagedTimestamp != 0 {
+		header |= flagStaged
+	}
 	destination = binary.BigEndian.AppendUint64(append(destination, header), entry.startTimestamp)
 	if entry.isLock {
-		destination = binary.BigEndian.AppendUint64(destination, entry.expiryTimestamp)
-		destination = binary.BigEndian.AppendUint32(destination, uint32(len(entry.primaryKey)))
-		destination = append(destination, entry.primaryKey...)
+		destination = appendLockPart(destination, entry.expiryTimestamp, entry.primaryKey)
+	}
+	if header&flagStaged != 0 {
+		destination = appendLockPart(destination, entry.stagedTimestamp, entry.secondaryKeys)
 	}
 	if entry.isPacked {
 		for _, sizeBytes := range entry.groupSizes {
@@ -66,6 +75,24 @@ func appendRecord(destination []byte, entry *record) []byte {
 		}
 	}
 	return append(destination, entry.value...)
+}
+
+func appendLockPart(destination []byte, timestamp uint64, content []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(destination, timestamp), uint32(len(content))), content...)
+}
+
+// takeLockPart removes a result of appendLockPart from the start of value.
+func (entry *record) takeLockPart(timestamp *uint64, content *[]byte) (isValid bool) {
+	const headerLength = timestampLength + 4
+	data := entry.value
+	if len(data) < headerLength {
+		return false
+	}
+	end := headerLength + int(binary.BigEndian.Uint32(data[timestampLength:]))
+	if end <= len(data) {
+		*timestamp, *content, entry.value = binary.BigEndian.Uint64(data), data[headerLength:end], data[end:]
+	}
+	return end <= len(data)
 }
 
 // readValue decodes the record at the iterator's position. It is valid until the iterator moves.
@@ -79,7 +106,7 @@ func (entry *record) readValue(iterator *pebble.Iterator) error {
 
 // decodeValue is the inverse of appendRecord.
 func (entry *record) decodeValue(data []byte) (isValid bool) {
-	const versionHeaderLength, lockHeaderLength = 9, 21
+	const versionHeaderLength = 9
 	if len(data) < versionHeaderLength {
 		return false
 	}
@@ -92,16 +119,9 @@ func (entry *record) decodeValue(data []byte) (isValid bool) {
 		value:          data[versionHeaderLength:],
 		encodedBytes:   uint32(len(data)),
 	}
-	if entry.isLock {
-		if len(data) < lockHeaderLength {
-			return false
-		}
-		end := lockHeaderLength + int(binary.BigEndian.Uint32(data[17:]))
-		if end > len(data) {
-			return false
-		}
-		entry.expiryTimestamp = binary.BigEndian.Uint64(data[versionHeaderLength:])
-		entry.primaryKey, entry.value = data[lockHeaderLength:end], data[end:]
+	if entry.isLock && !entry.takeLockPart(&entry.expiryTimestamp, &entry.primaryKey) ||
+		data[0]&flagStaged != 0 && !entry.takeLockPart(&entry.stagedTimestamp, &entry.secondaryKeys) {
+		return false
 	}
 	for group := 0; entry.isPacked && group < packedrow.GroupCount; group++ {
 		sizeBytes, length := binary.Uvarint(entry.value)

@@ -7,10 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/timestampcache"
 )
 
 func (cluster *testCluster) isFullyApplied(storeID uint64, header *pb.RangeHeader) bool {
-	areFullyApplied, err := cluster.getProcess(storeID).manager.FindFullyAppliedReplicas(cluster.t.Context(), []*pb.RangeHeader{header})
+	areFullyApplied, err := cluster.getProcess(storeID).manager.FindFullyAppliedReplicas(cluster.t.Context(), []*pb.RangeHeader{header}, timestampcache.Scope{})
 	require.NoError(cluster.t, err)
 	return areFullyApplied[0]
 }

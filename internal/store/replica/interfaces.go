@@ -94,8 +94,8 @@ type Ranges interface {
 	// and synced on every live voter and on a quorum. It may ignore the commands that follow a seal.
 	WaitUntilReplicated(ctx context.Context, header *pb.RangeHeader) error
 	// FindFullyAppliedReplicas reports, per header, whether the local replica is a voter at that epoch, is
-	// in no range change, and has applied every entry that it has ever acknowledged.
-	FindFullyAppliedReplicas(ctx context.Context, headers []*pb.RangeHeader) ([]bool, error)
+	// in no range change, and has applied every entry that it has ever acknowledged. A leader counts that as a read of scope.
+	FindFullyAppliedReplicas(ctx context.Context, headers []*pb.RangeHeader, scope timestampcache.Scope) ([]bool, error)
 	// RewriteLocally runs a change that leaves the logical contents at and above the safe point
 	// unchanged, serialized with Apply and committed atomically with the state that it returns.
 	RewriteLocally(ctx context.Context, rangeID uint64, rewrite func(*pebble.Batch, *pb.RangeState) (*pb.RangeState, error)) error

@@ -8,6 +8,7 @@ import (
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/membership"
 	"rangefill/internal/store/multiraft"
+	"rangefill/internal/store/timestampcache"
 )
 
 // Sync returns once everything committed to the database before the call is durable. A slow call
@@ -88,12 +89,14 @@ func (manager *Manager) WaitUntilReplicated(ctx context.Context, header *pb.Rang
 }
 
 // FindFullyAppliedReplicas implements Ranges.
-func (manager *Manager) FindFullyAppliedReplicas(ctx context.Context, headers []*pb.RangeHeader) ([]bool, error) {
+func (manager *Manager) FindFullyAppliedReplicas(ctx context.Context, headers []*pb.RangeHeader, scope timestampcache.Scope) ([]bool, error) {
 	return callLoop(ctx, manager, func(finish func([]bool)) {
 		areFullyApplied := make([]bool, len(headers))
 		for index, header := range headers {
 			replica := manager.registry.FindReplica(header.GetRangeId())
-			areFullyApplied[index] = replica != nil && replica.IsFullyApplied(header.Epoch)
+			if areFullyApplied[index] = replica != nil && replica.IsFullyApplied(header.Epoch); areFullyApplied[index] {
+				replica.RecordLocalRead(scope)
+			}
 		}
 		finish(areFullyApplied)
 	})
