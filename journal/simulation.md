@@ -44,8 +44,8 @@ Any change of the code changes which seeds fail, so CI searches scenarios with h
 
 - A store that crashed within a few milliseconds of its registration lost every
   [restart proof](restart-proofs.md) (3 of 300 seeds). It now registers twice.
-- A range that has two voters and loses the disk of one needs `range recover`. That is intended, and the simulated
-  operator does it.
+- A range that had two voters and lost the disk of one needed `range recover`. We took that as intended and taught
+  the simulated operator to do it, which hid the first cause [below](#the-runs-without-progress).
 
 ## Seeds 1 to 100,000
 
@@ -60,7 +60,34 @@ In seed 20482 a committed transaction was reported as a conflict. The client too
 one-phase request had no effect, but the range gives that answer without looking for the transaction. The likely trigger is a
 duplicated request; the trace was not followed that far. The client now resolves the outcome. No process-level fault test had found this.
 
-The five runs without progress are **not diagnosed**. Jobs do not end in seeds 15044, 16122, 28221 and 99963; in the first and the
-last, a range has no quorum after a disk replacement. In seed 82763 one replica serves no read.
+A seed costs about 0.2 CPU-seconds, so 100,000 take about 6 core-hours.
 
-A seed costs about 0.17 CPU-seconds, so 100,000 take about 5 core-hours.
+## The runs without progress
+
+| Seeds at cbbd12a | Cause | Fix | Test |
+|---|---|---|---|
+| 16122, 28221, 82763 | An index was planned while one of three stores was presumed lost, so its ranges had two voters. That store returned, and one of the two died before the repair. | The presumed-lost store is the third voter. | `TestNewRangeHasVoterOnPresumedLostStore` |
+| 15044, 99963 | A move made a replaced disk and its successor voters of one range, and then the successor failed too. | A move to two disks of one node is refused. | `TestMoveToTwoDisksOfOneNodeIsRefused` |
+
+Each range had really lost its quorum, so a more forgiving operator would have passed all five. Instead the simulated operator now accepts no loss of data at all.
+
+## Scenarios reach what random seeds do not
+
+One failure in 20,000 seeds cannot show that a fix works. Each cause therefore got a scenario with its faults only, for 16 to 20 s.
+Before the fix, `death_beside_lost_store` failed 8 of 500 seeds. `disk_loss_under_churn` did not repeat the second cause in 500 seeds, but it and
+`disk_loss_during_moves` found four other defects in about 25,000. Meanwhile 50,000 new random seeds passed with all four present.
+
+| Defect | Effect | Test |
+|---|---|---|
+| A [fence hid a demoted leader's log](old-disks.md#fences-during-a-move). | **Committed entries lost** | `TestFenceDoesNotHideLogOfDemotedLeader` |
+| All replicas restarted with a reported split still uncommitted. The directory had a hole, so no request came to cause an election. | Keys unavailable until an election | `TestIdleRangeAppliesItsWholeLogAfterRestart` |
+| A follower reported only the child of a split, which made that hole. | `remove-node` refused | `TestFollowerReportsAllPartsOfSplit` |
+| With one store gone, voters in a joint configuration needed the vote of a demoted member with a longer log, which could not campaign. | No leader | `TestVotersLearnOfDemotionWithoutLeader` |
+
+## Gaps of the simulation itself
+
+- Pebble's syncs took no simulated time, so no crash could precede the sync of a term or a vote. A review, not a seed, found that a candidate
+  could lead one term twice. The syncs now take time, and a fault sequence crashes a store during one. With that fix removed, 500 seeds of
+  `crash_during_stalled_sync` still pass, so only its directed test guards it.
+- Long runs exhausted 32 GB. Pooled objects keep finished runs reachable for one more collection, and the collector
+  then sets its next target from that. We first blamed slow machines. The test now sets a memory limit.
