@@ -112,7 +112,11 @@ func (planner *planner) bindAggregateCall(names *scope, syntax *ast.FuncExpr) *a
 		planner.quotients.Add(call.output.slot)
 	}
 	if syntax.Distinct {
-		planner.omitDuplicateArguments(call, call.arguments)
+		keys := call.arguments
+		if call.output.Type == types.Float64 && types.IsTextOnly(keys[0].Type(planner.ctx)) {
+			keys = []sql.Expression{scalar.NewConversion(planner.ctx, keys[0], types.Float64)}
+		}
+		planner.omitDuplicateArguments(call, keys)
 	}
 	return call
 }

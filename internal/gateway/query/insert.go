@@ -53,6 +53,10 @@ func (planner *planner) bindInsert(syntax *ast.Insert) (*boundQuery, *insertion)
 		values.Values = rows
 	case ast.SelectStatement:
 		bound.query = planner.bindQuery(nil, names.commonTable, rows)
+		if slices.ContainsFunc(planner.tables[1:], func(read *source) bool { return read.table != nil && read.table.GetSchema() == table.table.GetSchema() }) {
+			// MySQL buffers the rows of a query that reads the target, which rounds their quotients.
+			planner.quotients = planner.quotients.Difference(getSlots(bound.query.outputs))
+		}
 		values.Values = ast.Values{make(ast.ValTuple, len(bound.query.outputs))}
 	default:
 		checkError(sqlerror.NewNotSupported("inserting %.80s", ast.String(rows)))

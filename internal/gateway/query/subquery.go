@@ -36,6 +36,10 @@ type subquery struct {
 
 func (planner *planner) bindSubquery(names *scope, syntax *ast.Subquery, rowLimit int64) *subquery {
 	created := &subquery{boundQuery: planner.bindQuery(names, names.commonTable, syntax.Select), planner: planner, rowLimit: rowLimit}
+	if body, isBlock := created.body.(*block); isBlock && rowLimit == existenceRowLimit && body.offset > 0 && (body.isDistinct || len(body.groupKeys) > 0) {
+		// MySQL removes those clauses before it applies the offset.
+		checkError(sqlerror.NewNotSupported("EXISTS over DISTINCT or GROUP BY with an OFFSET; use a derived table"))
+	}
 	planner.subqueries = append(planner.subqueries, created)
 	created.number, created.inputSlots = len(planner.subqueries), makeSlotList(created.outerSlots)
 	for _, output := range created.outputs {

@@ -235,6 +235,7 @@ type update struct {
 func (planner *planner) bindUpdate(syntax *ast.Update) (*boundQuery, *update) {
 	names := planner.bindWrittenTables(syntax.With, syntax.TableExprs)
 	bound := &update{isJoin: len(names.tables) > 1}
+	var assignedSlots sql.ColSet
 	for _, current := range syntax.Exprs {
 		table, columnIndex := names.findAssignedColumn(current.Name)
 		index := slices.IndexFunc(bound.targets, func(changed *target) bool { return changed.source == table })
@@ -242,7 +243,13 @@ func (planner *planner) bindUpdate(syntax *ast.Update) (*boundQuery, *update) {
 			index, bound.targets = len(bound.targets), append(bound.targets, newTarget(table, sql.PrivilegeType_Update))
 			planner.bindChecks(bound.targets[index])
 		}
-		bound.targets[index].addAssignment(columnIndex, planner.bindAssignment(names.enterClause(setClause), bound.targets[index], columnIndex, current.Expr))
+		added := planner.bindAssignment(names.enterClause(setClause), bound.targets[index], columnIndex, current.Expr)
+		if bound.isJoin && findSlots(added.value).Intersects(assignedSlots) {
+			// MySQL's join order decides whether it reads the old or the new value.
+			checkError(sqlerror.NewNotSupported("the assignment to %s in an UPDATE of a join, which reads a column that an earlier one sets; move it before that", formatName(current.Name)))
+		}
+		bound.targets[index].addAssignment(columnIndex, added)
+		assignedSlots.Add(added.slot)
 	}
 	return planner.bindMatches(names, bound.targets, &ast.Select{Where: syntax.Where, OrderBy: syntax.OrderBy, Limit: syntax.Limit}), bound
 }

@@ -44,3 +44,21 @@ SELECT LAG(bt) OVER () FROM o => error 1235
 SELECT a.id FROM o a LEFT JOIN o b ON b.id = a.q WHERE (a.id, b.id) > (3, 0) => error 1235
 SELECT a.id FROM o a LEFT JOIN o b ON b.id = a.q WHERE (b.id, a.id) > (2, 0) => 1
 SELECT YEAR(d) FROM o UNION SELECT b FROM o => error 1235
+
+CREATE TABLE w (id INT PRIMARY KEY, n INT, p DECIMAL(12,8), date DATE DEFAULT '2024-01-02', CHECK (date > DATE '2000-01-01'))
+INSERT INTO w (id, n) VALUES (1, 1)
+INSERT INTO w (id, n, p) SELECT 2, 2, n / 7 FROM w WHERE n = 1 =>
+SELECT p, w.date 'alias' FROM w WHERE id = 2 AND date = DATE '2024-01-02' => 0.14290000,2024-01-02
+UPDATE w JOIN w v USING (id) SET w.n = 7, w.p = w.n => error 1235
+UPDATE w JOIN w v USING (id) SET w.p = w.n, w.n = 7
+SELECT SUM(DISTINCT CONCAT(n, IF(id = 1, '.0', ''))) FROM w => 7
+SELECT EXISTS (SELECT DISTINCT n FROM w LIMIT 1 OFFSET 1) => error 1235
+
+SELECT TIME '10:00', TIME '-1:02:03.5', TIMESTAMP '2024-01-02 03:04:05.5', DATE '2024-01-02' + 0, DATE '2024-01-02' = '2024-1-2' => 10:00:00,-01:02:03.5,2024-01-02 03:04:05.5,20240102,1
+SELECT DATE '2024-01-02 03:04:05' => error 1525
+SELECT TIMESTAMP '2024-01-02' => error 1525
+SELECT COLLATION(UUID()), UPPER(DATABASE()) = DATABASE() => utf8mb3_general_ci,1
+SELECT 'ß' REGEXP 'SS' => error 1235
+SELECT 'a' REGEXP '[[a][b]]' => error 1235
+SELECT 'b' REGEXP '[:alpha:]' => error 1235
+SELECT 'Straße' REGEXP '^stra', 'Straße' REGEXP '^[a-z]+$', 'Straße' REGEXP 'STRAßE', 'a-' REGEXP '^[[:alpha:]_-]+$', '[' REGEXP '[\\[]' => 1,0,1,1,1

@@ -193,6 +193,8 @@ func (binder binder) bindNamed(name string, arguments []sql.Expression) (sql.Exp
 			return nil, codeOperandColumns.New("Operand should contain 1 column(s)")
 		}
 		return expression.NewIsNull(arguments[0]), nil
+	case "date literal", "time literal", "timestamp literal":
+		return binder.bindTemporalLiteral(strings.TrimSuffix(name, " literal"), arguments)
 	case "nullif":
 		return binder.bindNullIf(arguments[0], arguments[1])
 	case "row":
@@ -211,7 +213,11 @@ func (binder binder) bindNamed(name string, arguments []sql.Expression) (sql.Exp
 		return binder.bindAggregate(name, arguments)
 	}
 	if builtIn := getEngineFunctions()[name]; builtIn != nil && slices.Contains(engineFunctionNames, name) {
-		return builtIn.NewInstance(binder.ctx, arguments)
+		bound, err := builtIn.NewInstance(binder.ctx, arguments)
+		if err == nil && len(arguments) == 0 && types.IsTextOnly(bound.Type(binder.ctx)) {
+			bound = NewConversion(binder.ctx, bound, derivation{sql.Collation_utf8mb3_general_ci, selectValue[byte](name == "uuid", literalCoercibility, systemCoercibility)}.makeType())
+		}
+		return bound, err
 	}
 	return nil, sqlerror.NewNotSupported("the function %s; compute it in the application", strings.ToUpper(name))
 }

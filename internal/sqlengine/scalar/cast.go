@@ -169,3 +169,21 @@ func (binder binder) bindIntroducer(characterSetName string, arguments []sql.Exp
 	})
 	return binder.bindCall("introducer", function.setSyntax("_"+characterSetName+" %s"), arguments)
 }
+
+// bindTemporalLiteral binds DATE '2024-01-31' and the like, which package sqlparse writes as calls.
+func (binder binder) bindTemporalLiteral(typeName string, arguments []sql.Expression) (sql.Expression, error) {
+	bound, err := binder.bindNamed(typeName, arguments)
+	if err != nil {
+		return nil, err
+	}
+	text, _ := evaluateConstant(binder.ctx, &bound.(*call).operands[0], className).(string)
+	_, hasTime, status := parseDatetime(text)
+	if typeName == "time" {
+		_, status = parseTime(text)
+		hasTime = strings.LastIndexByte(text, '-') > 0
+	}
+	if status != parseValid || hasTime != (typeName == "timestamp") {
+		return nil, codeWrongLiteral.New("Incorrect %s value: %.64q", strings.ToUpper(typeName), text)
+	}
+	return bound, nil
+}

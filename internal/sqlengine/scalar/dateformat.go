@@ -166,10 +166,15 @@ func (scanner *dateScanner) scanSpecifier(letter byte) parseStatus {
 		scanner.fields[3] += selectValue(strings.EqualFold(word, "PM"), 12, 0)
 		isValid = scanner.isTwelveHour && (strings.EqualFold(word, "AM") || strings.EqualFold(word, "PM"))
 	case 'M', 'b', 'W', 'a':
-		parsed, err := time.Parse(dateLayouts[letter], word)
-		if isValid = err == nil; letter == 'M' || letter == 'b' {
-			scanner.fields[1] = int(parsed.Month())
+		// A name may be shortened to a prefix that no other has.
+		isMonth, matchCount := letter == 'M' || letter == 'b', 0
+		for number := 1; number <= selectValue(isMonth, 12, 7); number++ {
+			name := selectValue(isMonth, makeDate(2000, number, 1), makeDate(2000, 1, number)).Format(dateLayouts[letter])
+			if strings.HasPrefix(strings.ToLower(name), strings.ToLower(word)) {
+				matchCount, scanner.fields[1] = matchCount+1, selectValue(isMonth, number, scanner.fields[1])
+			}
 		}
+		isValid = matchCount == 1
 	default:
 		return parseUnsupported
 	}

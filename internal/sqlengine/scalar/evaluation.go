@@ -25,6 +25,7 @@ const (
 	codeWrongArgument      sqlerror.Code = 1411
 	codeTooBigPrecision    sqlerror.Code = 1426
 	codeDatetimeOverflow   sqlerror.Code = 1441
+	codeWrongLiteral       sqlerror.Code = 1525
 	codeArgumentCount      sqlerror.Code = 1582
 	codeOutOfRange         sqlerror.Code = 1690
 	codeInvalidLogarithm   sqlerror.Code = 3020

@@ -7,7 +7,10 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"golang.org/x/text/cases"
+
 	"rangefill/internal/sqlengine/collation"
+
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
@@ -112,7 +115,7 @@ func defineSearch(parameters string, inferType typeRule, compute func(*invocatio
 		}
 		if in.lastPattern.Regexp == nil || in.lastPattern.String() != flags+source {
 			pattern, err := compileRegexp(flags + source)
-			if err != nil || source == "" || strings.Contains(source, "&&") {
+			if err != nil || source == "" || strings.Contains(source, "&&") || hasOtherMeaningInICU(source) {
 				return in.rejectValue("the regular expression %.64q; use the syntax of RE2, and at most %d elements with repetitions expanded", source, maxRegexpProgramLength)
 			}
 			in.lastPattern = pattern
@@ -124,6 +127,9 @@ func defineSearch(parameters string, inferType typeRule, compute func(*invocatio
 				return in.rejectValue("%s from position=%d with the pattern %.64q; search a SUBSTRING", strings.ToUpper(in.name), position, source)
 			}
 			offset = measureCharacters(text, position-1)
+		}
+		if strings.Contains(flags+source, "(?i") && in.dependsOnFullCaseFolding(flags, source, text) {
+			return in.rejectValue("the regular expression %.64q on %.64q, where one letter equals several; use the match type 'c'", source, text)
 		}
 		return compute(in, regexpSearch{in.lastPattern, text[:offset], text[offset:]})
 	})
@@ -165,4 +171,48 @@ func replaceMatches(in *invocation, search regexpSearch) any {
 		}
 	}
 	return string(result) + search.text[copiedLength:]
+}
+
+// hasOtherMeaningInICU reports whether a regular expression has a set operation inside brackets, or a repetition without a minimum.
+func hasOtherMeaningInICU(source string) bool {
+	isInBrackets := false
+	for index := 0; index < len(source); index++ {
+		switch rest := source[index:]; {
+		case rest[0] == '\\':
+			index++
+		case isInBrackets && strings.HasPrefix(rest, "[:") && strings.Contains(rest, ":]"):
+			index += strings.Index(rest, ":]") + 1
+		case isInBrackets && (rest[0] == '[' || strings.HasPrefix(rest, "--")), !isInBrackets && (strings.HasPrefix(rest, "{,") || strings.HasPrefix(rest, "[:") && strings.Contains(rest[2:], ":]")):
+			return true
+		case rest[0] == '[' || rest[0] == ']':
+			isInBrackets = rest[0] == '['
+		}
+	}
+	return false
+}
+
+var bracketsPattern, literalLettersPattern = regexp.MustCompile(`\\.|\[[^\]]*\]`), regexp.MustCompile(`\pL[\pL\pM]`)
+
+// dependsOnFullCaseFolding reports whether the pattern matches only with, or only without, ß as ss and the like.
+func (in *invocation) dependsOnFullCaseFolding(flags, source, text string) bool {
+	foldedSource, foldedText := expandFoldedLetters(source), expandFoldedLetters(text)
+	// Only literal letters are folded in full.
+	if foldedSource == source && foldedText == text || !literalLettersPattern.MatchString(bracketsPattern.ReplaceAllString(foldedSource, " ")) {
+		return false
+	}
+	folded, err := compileRegexp(flags + foldedSource)
+	return err == nil && regexpSearch{pattern: folded, text: foldedText}.hasMatch(in) != regexpSearch{pattern: in.lastPattern, text: text}.hasMatch(in)
+}
+
+func expandFoldedLetters(text string) string {
+	if len(text) == utf8.RuneCountInString(text) {
+		return text
+	}
+	var expanded strings.Builder
+	folder := cases.Fold()
+	for _, character := range text {
+		folded := folder.String(string(character))
+		expanded.WriteString(selectValue(utf8.RuneCountInString(folded) > 1, folded, string(character)))
+	}
+	return expanded.String()
 }

@@ -121,11 +121,13 @@ func rewriteQuerySyntax(source *source) error {
 	return nil
 }
 
-// rewriteStringPrefix handles the tokens before a string that the parser would take for an expression with an alias.
+// rewriteStringPrefix handles the tokens before a string that the parser would drop, or take for an expression with an alias.
 func rewriteStringPrefix(source *source, index int) {
 	switch previous := source.getToken(index - 1); {
 	case strings.EqualFold(previous, "n") && source.tokens[index-1].end == source.tokens[index].start:
 		source.replaceTokens(index-1, 1, " _utf8mb3")
+	case source.matchesAt(index-1, "DATE|TIME|TIMESTAMP") && !source.matchesAt(index-2, ".|@|DEFAULT"):
+		source.replaceTokens(index-1, 2, " `"+strings.ToLower(previous)+" literal`("+source.getToken(index)+")")
 	case strings.HasPrefix(previous, "'"):
 		source.edits = append(source.edits, edit{token{source.tokens[index-1].end, source.tokens[index].start}, " "})
 	}
