@@ -88,7 +88,7 @@ func (layout *Layout) appendColumnValues(vector *Vector, index int) error {
 	}
 	codec := codecPool.Get().(*columnCodec)
 	defer codecPool.Put(codec)
-	input := cursor{data: layout.Columns[index].Payload}
+	input := cursor{data: codec.decompressPayload(layout.Columns[index].Payload)}
 	codec.decodeColumn(vector, &input, layout.RowCount)
 	if !input.isComplete() {
 		return fmt.Errorf("%w: column %d does not hold %d values", ErrCorrupt, index, layout.RowCount)
@@ -118,12 +118,23 @@ var (
 )
 
 // Encode appends a block of at most MaxRowCount rows to destination.
-func Encode(destination []byte, rows *Rows) []byte { return encodeBlock(destination, rows, false) }
+func Encode(destination []byte, rows *Rows) []byte {
+	return encodeBlock(destination, rows, encodeOptions{})
+}
 
 // EncodeSorted is Encode for sorted keys that are stored for long. It takes more time for fewer bytes.
-func EncodeSorted(destination []byte, rows *Rows) []byte { return encodeBlock(destination, rows, true) }
+func EncodeSorted(destination []byte, rows *Rows) []byte {
+	return encodeBlock(destination, rows, encodeOptions{allowsKeyGaps: true})
+}
 
-func encodeBlock(destination []byte, rows *Rows, allowsKeyGaps bool) []byte {
+// EncodeCompressed is EncodeSorted, and compresses the fields whose lengths vary.
+func EncodeCompressed(destination []byte, rows *Rows) []byte {
+	return encodeBlock(destination, rows, encodeOptions{allowsKeyGaps: true, compressesFields: true})
+}
+
+type encodeOptions struct{ allowsKeyGaps, compressesFields bool }
+
+func encodeBlock(destination []byte, rows *Rows, options encodeOptions) []byte {
 	if rows.Len() > MaxRowCount {
 		panic(fmt.Sprintf("block: row count %d exceeds %d", rows.Len(), MaxRowCount))
 	}
@@ -131,8 +142,11 @@ func encodeBlock(destination []byte, rows *Rows, allowsKeyGaps bool) []byte {
 	defer codecPool.Put(codec)
 	destination = appendHeader(destination, rows.Len(), 1+len(rows.Fields))
 	appendVector := func(vector *Vector) {
-		codec.frame.allowsGaps = allowsKeyGaps && vector == &rows.Keys
+		codec.frame.allowsGaps = options.allowsKeyGaps && vector == &rows.Keys
 		codec.payload = codec.encodeColumn(codec.payload[:0], vector)
+		if options.compressesFields && vector != &rows.Keys && len(vector.ends) > 0 {
+			codec.compressPayload(rows.Len())
+		}
 		destination = appendColumn(destination, Column{computeChecksum(rows.Len(), codec.payload), codec.payload})
 	}
 	appendVector(&rows.Keys)

@@ -17,6 +17,8 @@ const (
 	// Values of any length (prefixed.go): each omits the prefix that it shares with its predecessor.
 	// Their last bytes, typically fixed-width key parts and the primary key, are a packed column.
 	encodingPrefixed
+	// Another column, compressed (compressed.go). It is never nested in one.
+	encodingCompressed
 )
 
 // columnCodec holds the scratch memory for encoding and decoding columns.
@@ -26,7 +28,8 @@ type columnCodec struct {
 	lengths, flags []uint64
 	offsets        []uint32
 	nonNull, tails Vector
-	payload        []byte
+	// converted is a payload after compression or decompression.
+	payload, converted []byte
 }
 
 func resizeValues(values *[]uint64, count int) []uint64 {

@@ -12,7 +12,9 @@ const maxBlockRowCount = 512
 
 // tableWriter builds one table in memory. The zero value has one region.
 type tableWriter struct {
-	firstRegion []byte
+	// Text is compressed in a column table and in the blocks of narrow rows, which scans read.
+	isColumnTable bool
+	firstRegion   []byte
 	// otherRegions holds the last columns, one each.
 	otherRegions [][]byte
 	index        block.Rows
@@ -58,7 +60,11 @@ func (table *tableWriter) endBlock() {
 	if pending.Len() == 0 {
 		return
 	}
-	table.encoded = block.EncodeSorted(table.encoded[:0], pending)
+	if table.isColumnTable || len(table.otherRegions) == 0 && table.pendingBytes <= maxNarrowBytes*pending.Len() {
+		table.encoded = block.EncodeCompressed(table.encoded[:0], pending)
+	} else {
+		table.encoded = block.EncodeSorted(table.encoded[:0], pending)
+	}
 	if err := layout.Parse(table.encoded); err != nil {
 		panic(err)
 	}

@@ -66,6 +66,7 @@ func (writer *Writer) encodeWideFile() []byte {
 	layout := chooseLayout(fieldBytes, rowCount)
 	rowTable.reset(layout.groupCount)
 	columnTable.reset(len(layout.copiedFields))
+	columnTable.isColumnTable = true
 	if rowTable.firstRegion = slices.Grow(rowTable.firstRegion, sizeBytes+sizeBytes/4); layout.groupCount > 0 {
 		rowTable.otherRegions[layout.groupCount-1] = slices.Grow(rowTable.otherRegions[layout.groupCount-1], sizeBytes)
 	}
