@@ -5,7 +5,7 @@
 // uvarint(payload length), a CRC-32C of the row count and the payload, and the payload.
 //
 // Invariants:
-//   - Columns are independent, so a projection copies them without decoding, checksums included.
+//   - A field depends at most on the keys, so a projection copies columns without decoding, checksums included.
 //   - Decoding arbitrary bytes returns rows or ErrCorrupt; it never panics.
 package block
 
@@ -89,7 +89,14 @@ func (layout *Layout) appendColumnValues(vector *Vector, index int) error {
 	codec := codecPool.Get().(*columnCodec)
 	defer codecPool.Put(codec)
 	input := cursor{data: codec.decompressPayload(layout.Columns[index].Payload)}
-	codec.decodeColumn(vector, &input, layout.RowCount)
+	if index == 0 || len(input.data) == 0 || input.data[0] != encodingKeyUUID {
+		codec.decodeColumn(vector, &input, layout.RowCount)
+	} else {
+		input.readBytes(1)
+		if err := layout.appendKeyUUIDs(vector, &codec.nonNull, &input); err != nil {
+			return err
+		}
+	}
 	if !input.isComplete() {
 		return fmt.Errorf("%w: column %d does not hold %d values", ErrCorrupt, index, layout.RowCount)
 	}
@@ -127,7 +134,7 @@ func EncodeSorted(destination []byte, rows *Rows) []byte {
 	return encodeBlock(destination, rows, encodeOptions{allowsKeyGaps: true})
 }
 
-// EncodeCompressed is EncodeSorted, and compresses the fields whose lengths vary.
+// EncodeCompressed is EncodeSorted, and compresses the fields whose lengths vary or that repeat a UUID of the key.
 func EncodeCompressed(destination []byte, rows *Rows) []byte {
 	return encodeBlock(destination, rows, encodeOptions{allowsKeyGaps: true, compressesFields: true})
 }
@@ -143,8 +150,11 @@ func encodeBlock(destination []byte, rows *Rows, options encodeOptions) []byte {
 	destination = appendHeader(destination, rows.Len(), 1+len(rows.Fields))
 	appendVector := func(vector *Vector) {
 		codec.frame.allowsGaps = options.allowsKeyGaps && vector == &rows.Keys
-		codec.payload = codec.encodeColumn(codec.payload[:0], vector)
-		if options.compressesFields && vector != &rows.Keys && len(vector.ends) > 0 {
+		isCompressible := options.compressesFields && vector != &rows.Keys
+		if !isCompressible || !codec.encodeKeyUUIDs(vector, &rows.Keys) {
+			codec.payload = codec.encodeColumn(codec.payload[:0], vector)
+		}
+		if isCompressible && len(vector.ends) > 0 {
 			codec.compressPayload(rows.Len())
 		}
 		destination = appendColumn(destination, Column{computeChecksum(rows.Len(), codec.payload), codec.payload})

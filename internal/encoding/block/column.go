@@ -19,6 +19,8 @@ const (
 	encodingPrefixed
 	// Another column, compressed (compressed.go). It is never nested in one.
 	encodingCompressed
+	// A field that the keys determine (key_uuid.go). It is never nested either.
+	encodingKeyUUID
 )
 
 // columnCodec holds the scratch memory for encoding and decoding columns.

@@ -35,3 +35,24 @@ func TestCompressedTextIsSmallerAndDecodes(t *testing.T) {
 		}
 	}
 }
+
+func TestUUIDOfKeyIsStoredOnce(t *testing.T) {
+	var rows, decoded Rows
+	random := rand.NewChaCha8([32]byte{})
+	for row := range 100 {
+		key := make([]byte, 3+uuidBytes)
+		_, _ = random.Read(key)
+		text := fmt.Appendf(nil, "%x-%x-%x-%x-%x", key[3:7], key[7:9], key[9:11], key[11:13], key[13:])
+		rows.AppendRow(key, [][]byte{text, [][]byte{text, bytes.ToUpper(text)}[row/99]})
+	}
+	var layout Layout
+	require.NoError(t, layout.Parse(EncodeCompressed(nil, &rows)))
+	require.Equal(t, []byte{encodingKeyUUID, 3}, layout.Columns[1].Payload)
+	require.NoError(t, Decode(&decoded, layout.Append(nil)))
+	require.Equal(t, getColumns(&rows), getColumns(&decoded))
+	for _, index := range []int{1, 0} {
+		payload := []byte{encodingKeyUUID, byte(3 + index)}
+		layout.Columns[index] = Column{computeChecksum(rows.Len(), payload), payload}
+		require.ErrorIs(t, layout.DecodeColumn(&decoded.Keys, index), ErrCorrupt)
+	}
+}
