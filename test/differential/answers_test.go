@@ -87,6 +87,8 @@ const (
 	// MySQL gives the cluster's answer with fewer optimizations, or with literals for the parameters.
 	inconsistentReference outcome = "MySQL disagrees with itself"
 	failedReference       outcome = "MySQL fails in a temporary table"
+	// That ends all running seeds.
+	crashedReference outcome = "MySQL crashes"
 
 	wrongAnswer    outcome = "WRONG"
 	changedByIndex outcome = "CHANGED BY AN INDEX"
@@ -114,6 +116,8 @@ func compareAnswers(reference, plain, indexed answer) outcome {
 		return errorChangedByIndex
 	case !plain.isEqual(indexed):
 		return changedByIndex
+	case reference.err != nil && sqlclient.GetErrorNumber(reference.err) == 0:
+		return crashedReference
 	case plain.isEqual(reference):
 		return equalAnswers
 	case isValueError(reference.err):

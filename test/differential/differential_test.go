@@ -140,6 +140,12 @@ func (trial *trial) runSeed(ctx context.Context, reference, gateway *sql.DB) err
 		}
 		count, err = count+len(executions), trial.runStatement(ctx, generated, executions, isPrepared)
 	}
+	if err != nil && (trial.sessions[0] == nil || trial.sessions[0].PingContext(ctx) != nil) {
+		trial.Logf("seed=%d ends early, because MySQL has crashed: %v", trial.seed, err)
+		for deadline := time.Now().Add(time.Minute); err != nil && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+			err = reference.PingContext(ctx)
+		}
+	}
 	if *outputDirectory != "" && err == nil {
 		err = os.WriteFile(filepath.Join(*outputDirectory, fmt.Sprint(trial.seed, ".sql")), []byte(trial.script.String()), 0o600)
 	}

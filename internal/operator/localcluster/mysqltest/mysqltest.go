@@ -2,12 +2,15 @@
 package mysqltest
 
 import (
+	"bytes"
 	"cmp"
+	"context"
 	"database/sql"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -42,16 +45,24 @@ func StartServer(t testing.TB) *mysql.Config {
 	config := mysql.NewConfig()
 	config.User, config.Net, config.Addr = "root", "unix", filepath.Join(directory, "socket")
 	logPath := filepath.Join(directory, "error.log")
-	server := exec.Command(program, append(arguments, "--socket="+config.Addr, "--log-error="+logPath, "--skip-networking", "--mysqlx=0",
+	arguments = append(arguments, "--socket="+config.Addr, "--log-error="+logPath, "--skip-networking", "--mysqlx=0",
 		"--skip-log-bin", "--performance-schema=0", "--innodb-flush-log-at-trx-commit=0", "--default-time-zone=+00:00",
 		// Some builds of MySQL are compiled with other defaults.
-		"--character-set-server=utf8mb4", "--collation-server=utf8mb4_0900_ai_ci")...)
-	if err := server.Start(); err != nil {
-		t.Fatal(err)
-	}
+		"--character-set-server=utf8mb4", "--collation-server=utf8mb4_0900_ai_ci")
+	ctx, stopServer := context.WithCancel(context.Background())
+	var supervisor sync.WaitGroup
+	supervisor.Go(func() {
+		// Some random statements crash MySQL 8.4.2.
+		for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+			if err := exec.CommandContext(ctx, program, arguments...).Run(); ctx.Err() == nil {
+				log, _ := os.ReadFile(logPath)
+				t.Logf("restarting MySQL: err=%v\n%s", err, log[max(bytes.LastIndex(log, []byte("Query (")), 0):])
+			}
+		}
+	})
 	t.Cleanup(func() {
-		_ = server.Process.Kill()
-		_ = server.Wait()
+		stopServer()
+		supervisor.Wait()
 	})
 	database, err := sql.Open("mysql", config.FormatDSN())
 	if err != nil {
