@@ -91,7 +91,10 @@ func (block *block) makePlan(planner *planner, consumer request) subplan {
 		if rowLimit = block.offset + block.limit; block.countsRows {
 			rowLimit = 0
 		}
-		stages.addStage(sql.ColSet{}, func(input operator) operator { return &limit{input, block.offset, block.limit, block.countsRows} })
+		stages.addStage(sql.ColSet{}, func(input operator) operator {
+			block.limiter = &limit{input: input, offset: block.offset, count: block.limit, countsRows: block.countsRows}
+			return block.limiter
+		})
 	}
 	if len(block.order) > 0 {
 		live, sortLimit := stages.getLiveSlots(), rowLimit

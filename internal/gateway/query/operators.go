@@ -156,6 +156,8 @@ type limit struct {
 	offset, count int64
 	// countsRows makes the operator read all rows, for FOUND_ROWS().
 	countsRows bool
+	// skippedCount is that of the last run.
+	skippedCount int64
 }
 
 func (limit *limit) produceRows(ctx *sql.Context, row sql.Row, emit func() error) error {
@@ -169,7 +171,7 @@ func (limit *limit) produceRows(ctx *sql.Context, row sql.Row, emit func() error
 		}
 		return limit.countsRows || rowCount < limit.offset+limit.count, err
 	})
-	if limit.countsRows {
+	if limit.skippedCount = min(rowCount, limit.offset); limit.countsRows {
 		ctx.GetLastQueryInfo().FoundRows.Store(rowCount)
 	}
 	return err

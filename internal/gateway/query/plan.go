@@ -118,6 +118,14 @@ func (plan *Plan) SetsFoundRows() bool {
 	return isBlock && body.countsRows && body.hasLimit
 }
 
+// GetSkippedRowCount returns the number of rows that the query's OFFSET skipped in the last run.
+func (plan *Plan) GetSkippedRowCount() int64 {
+	if body, isBlock := plan.query.body.(*block); isBlock && body.limiter != nil {
+		return body.limiter.skippedCount
+	}
+	return 0
+}
+
 func (plan *Plan) getRoot() operator {
 	if plan.root == nil {
 		plan.root = plan.query.body.makePlan(plan.planner, request{needed: getSlots(plan.query.outputs)}).operator

@@ -49,6 +49,8 @@ type block struct {
 	hasLimit      bool
 	// countsRows is SQL_CALC_FOUND_ROWS.
 	countsRows bool
+	// limiter is nil until a block with LIMIT is planned.
+	limiter *limit
 }
 
 const noLimit = math.MaxInt64 / 2

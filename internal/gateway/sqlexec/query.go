@@ -3,6 +3,7 @@ package sqlexec
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -152,7 +153,7 @@ func (session *Session) runQuery(ctx *sql.Context, statement *sqlparse.Statement
 			return writer.WriteRow(ctx, row)
 		})
 		if ctx.GetLastQueryInfo().RowCount.Store(-1); !bound.SetsFoundRows() {
-			ctx.GetLastQueryInfo().FoundRows.Store(rowCount)
+			ctx.GetLastQueryInfo().FoundRows.Store(rowCount + bound.GetSkippedRowCount())
 		}
 		return result, err
 	}
@@ -208,16 +209,19 @@ func (session *Session) explainQuery(ctx *sql.Context, explain *ast.Explain, bin
 }
 
 // evaluateSubqueries returns a SET whose values with subqueries have become literals, so that the engine
-// plans no query.
+// plans no query. So have those with user variables, which MySQL reads before it assigns any.
 func (session *Session) evaluateSubqueries(ctx *sql.Context, tree ast.Statement, bindings Bindings) (ast.Statement, error) {
 	set, isSet := tree.(*ast.Set)
-	if !isSet || !slices.ContainsFunc(set.Exprs, func(assignment *ast.SetVarExpr) bool { return hasSubquery(assignment.Expr) }) {
+	isEvaluated := func(assignment *ast.SetVarExpr) bool {
+		return hasSubquery(assignment.Expr) || assignment != set.Exprs[0] && hasUserVariable(assignment.Expr)
+	}
+	if !isSet || !slices.ContainsFunc(set.Exprs, isEvaluated) {
 		return tree, nil
 	}
 	evaluated := &ast.Set{}
 	for _, assignment := range set.Exprs {
 		replaced := *assignment
-		if evaluated.Exprs = append(evaluated.Exprs, &replaced); !hasSubquery(assignment.Expr) {
+		if evaluated.Exprs = append(evaluated.Exprs, &replaced); !isEvaluated(assignment) {
 			continue
 		}
 		bound, err := session.bindQuery(ctx, &ast.Select{SelectExprs: ast.SelectExprs{&ast.AliasedExpr{Expr: assignment.Expr}}, Into: &ast.Into{}}, bindings)
@@ -233,11 +237,24 @@ func (session *Session) evaluateSubqueries(ctx *sql.Context, tree ast.Statement,
 	return evaluated, nil
 }
 
-func hasSubquery(tree ast.SQLNode) (isFound bool) {
+func containsNode(tree ast.SQLNode, matches func(ast.SQLNode) bool) (isFound bool) {
 	_ = ast.Walk(func(node ast.SQLNode) (bool, error) {
-		_, isSubquery := node.(*ast.Subquery)
-		isFound = isFound || isSubquery
+		isFound = isFound || matches(node)
 		return !isFound, nil
 	}, tree)
 	return isFound
+}
+
+func hasSubquery(tree ast.SQLNode) bool {
+	return containsNode(tree, func(node ast.SQLNode) bool {
+		_, isSubquery := node.(*ast.Subquery)
+		return isSubquery
+	})
+}
+
+func hasUserVariable(tree ast.SQLNode) bool {
+	return containsNode(tree, func(node ast.SQLNode) bool {
+		name, isName := node.(*ast.ColName)
+		return isName && name != nil && strings.LastIndexByte(name.Name.String(), '@') == 0
+	})
 }

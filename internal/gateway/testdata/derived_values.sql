@@ -62,3 +62,13 @@ SELECT 'ß' REGEXP 'SS' => error 1235
 SELECT 'a' REGEXP '[[a][b]]' => error 1235
 SELECT 'b' REGEXP '[:alpha:]' => error 1235
 SELECT 'Straße' REGEXP '^stra', 'Straße' REGEXP '^[a-z]+$', 'Straße' REGEXP 'STRAßE', 'a-' REGEXP '^[[:alpha:]_-]+$', '[' REGEXP '[\\[]' => 1,0,1,1,1
+
+SET @first = 1
+SET @first = 10, @second = @first + 1
+SELECT @first, @second => 10,2
+SELECT * FROM (SELECT 1 UNION SELECT 2 UNION SELECT 3) t ORDER BY 1 LIMIT 1, 1 => 2
+SELECT FOUND_ROWS() => 2
+SELECT INTERVAL 1 DAY + DATE '2024-01-01' > DATE '2024-01-01' => error 1235
+SELECT (INTERVAL 1 DAY + DATE '2024-01-01') > DATE '2024-01-01' => 1
+SET sql_mode = 'REAL_AS_FLOAT'
+SELECT CAST(1 / 3 AS REAL) => 0.333333

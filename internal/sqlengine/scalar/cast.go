@@ -27,6 +27,9 @@ func getFirstArgument(in *invocation) any { return in.values[0] }
 func (binder binder) bindCast(target *ast.ConvertType, arguments []sql.Expression) (sql.Expression, error) {
 	var function *definition
 	name, length := strings.ToLower(target.Type), parseLength(target.Length, 0)
+	if name == "real" && (sql.LoadSqlMode(binder.ctx).ModeEnabled("REAL_AS_FLOAT") || sql.LoadSqlMode(binder.ctx).ModeEnabled("ANSI")) {
+		name = "float"
+	}
 	switch name {
 	case "signed":
 		function = defineFunction("u", returnSigned, func(in *invocation) any { return int64(in.getBits(0)) })

@@ -61,6 +61,12 @@ func (statement *Statement) annotateTree(tree ast.Statement) error {
 					return false, sqlerror.NewNotSupported("the hint SET_VAR; use SET")
 				}
 			}
+		case *ast.BinaryExpr:
+			return true, checkLeftOperand(node.Left)
+		case *ast.ComparisonExpr:
+			return true, checkLeftOperand(node.Left)
+		case *ast.RangeCond:
+			return true, checkLeftOperand(node.Left)
 		case *ast.Limit:
 			statement.recordLimitParameters(node)
 		case *ast.Select:
@@ -166,6 +172,16 @@ func checkWrite(returning ast.SelectExprs, partitions ast.Partitions) error {
 	}
 	if len(partitions) > 0 {
 		return sqlerror.NewNotSupported("PARTITION")
+	}
+	return nil
+}
+
+// checkLeftOperand rejects INTERVAL 1 DAY + a > b, which MySQL reads as INTERVAL 1 DAY + (a > b).
+func checkLeftOperand(left ast.Expr) error {
+	if sum, isBinary := left.(*ast.BinaryExpr); isBinary {
+		if _, isInterval := sum.Left.(*ast.IntervalExpr); isInterval {
+			return sqlerror.NewNotSupported("an operator after %.80s; put that sum in parentheses", ast.String(sum))
+		}
 	}
 	return nil
 }
