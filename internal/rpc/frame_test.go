@@ -152,12 +152,13 @@ func TestConcurrentSendersKeepTheirOrderAcrossAFullSocket(t *testing.T) {
 }
 
 func TestPausedPeerBoundsTheBacklogFailsAndIsRedialled(t *testing.T) {
-	t.Parallel()
 	client, listener := startFramePair(t)
 	require.NoError(t, client.exchangeBytes(nil))
 	listener.isPaused.Store(true)
 	require.NoError(t, client.sendBytes(make([]byte, 129<<20)))
 	require.ErrorIs(t, client.sendBytes(nil), rpc.ErrBacklogFull)
+	// Under the race detector, the large copy above stalls the servers of parallel tests for seconds.
+	t.Parallel()
 	require.ErrorContains(t, <-client.failures, "silent")
 	require.ErrorContains(t, client.exchangeBytes(nil), "connect to")
 	listener.isPaused.Store(false)
