@@ -37,6 +37,8 @@ func addDatasetFlags(command *cobra.Command, dataset *workload.Dataset, rangeCou
 func addMixFlags(command *cobra.Command, mix *workload.Mix) {
 	command.Flags().Float64Var(&mix.UniformShare, "uniform-share", 0, "share of the reads and updates that choose their row uniformly, not by the Zipf distribution")
 	command.Flags().BoolVar(&mix.HasOnlyUpdates, "updates-only", false, "make every write raise a status")
+	command.Flags().BoolVar(&mix.HasOnlyInserts, "inserts-only", false, "make every write insert a row")
+	command.MarkFlagsMutuallyExclusive("updates-only", "inserts-only")
 }
 
 func newWorkloadInitCommand() *cobra.Command {

@@ -38,6 +38,8 @@ type Mix struct {
 	UniformShare float64
 	// HasOnlyUpdates makes every write raise a status.
 	HasOnlyUpdates bool
+	// HasOnlyInserts makes every write insert a row.
+	HasOnlyInserts bool
 }
 
 const (
@@ -87,7 +89,7 @@ func (planner *planner) chooseOperation(isWrite bool, scheduledAt time.Time) ope
 		result.kind = readOrder
 	case planner.mix.HasOnlyUpdates:
 		result.kind = updateStatus
-	case percentile < insertPercent:
+	case percentile < insertPercent || planner.mix.HasOnlyInserts:
 		// Ids ascend with time, like a sequence, and need no coordination between runs.
 		planner.lastInsertOffset = max(planner.lastInsertOffset+1, uint64(scheduledAt.Sub(firstCreatedAt).Abs().Microseconds()))
 		result.kind, result.rowNumber = insertOrder, maxRowCount+planner.lastInsertOffset*maxShardCount+planner.insertSalt
