@@ -123,8 +123,10 @@ type DeltaStatistics struct {
 	RewriteId uint64 `protobuf:"fixed64,9,opt,name=rewrite_id,json=rewriteId,proto3" json:"rewrite_id,omitempty"`
 	// An exact upper bound: no rollback marker of the range has a greater start timestamp.
 	NewestRollbackTimestamp uint64 `protobuf:"varint,10,opt,name=newest_rollback_timestamp,json=newestRollbackTimestamp,proto3" json:"newest_rollback_timestamp,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The last collection has skipped a compaction, for lack of disk space or because of a lock.
+	IsCompactionPostponed bool `protobuf:"varint,11,opt,name=is_compaction_postponed,json=isCompactionPostponed,proto3" json:"is_compaction_postponed,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *DeltaStatistics) Reset() {
@@ -225,6 +227,13 @@ func (x *DeltaStatistics) GetNewestRollbackTimestamp() uint64 {
 		return x.NewestRollbackTimestamp
 	}
 	return 0
+}
+
+func (x *DeltaStatistics) GetIsCompactionPostponed() bool {
+	if x != nil {
+		return x.IsCompactionPostponed
+	}
+	return false
 }
 
 // DataCommand is a replicated command that leaves the descriptor unchanged.
@@ -412,7 +421,7 @@ const file_state_proto_rawDesc = "" +
 	"\tis_sealed\x18\x03 \x01(\bR\bisSealed\x12\x1d\n" +
 	"\n" +
 	"safe_point\x18\x04 \x01(\x04R\tsafePoint\x12E\n" +
-	"\x10delta_statistics\x18\x05 \x01(\v2\x1a.rangefill.DeltaStatisticsR\x0fdeltaStatistics\"\xe9\x03\n" +
+	"\x10delta_statistics\x18\x05 \x01(\v2\x1a.rangefill.DeltaStatisticsR\x0fdeltaStatistics\"\xa1\x04\n" +
 	"\x0fDeltaStatistics\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\x04R\tsizeBytes\x12#\n" +
@@ -426,7 +435,8 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"rewrite_id\x18\t \x01(\x06R\trewriteId\x12:\n" +
 	"\x19newest_rollback_timestamp\x18\n" +
-	" \x01(\x04R\x17newestRollbackTimestamp\"\xe0\x03\n" +
+	" \x01(\x04R\x17newestRollbackTimestamp\x126\n" +
+	"\x17is_compaction_postponed\x18\v \x01(\bR\x15isCompactionPostponed\"\xe0\x03\n" +
 	"\vDataCommand\x128\n" +
 	"\bprewrite\x18\x01 \x01(\v2\x1a.rangefill.PrewriteRequestH\x00R\bprewrite\x125\n" +
 	"\aresolve\x18\x02 \x01(\v2\x19.rangefill.ResolveRequestH\x00R\aresolve\x12Q\n" +

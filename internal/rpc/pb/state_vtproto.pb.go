@@ -62,6 +62,7 @@ func (m *DeltaStatistics) CloneVT() *DeltaStatistics {
 	r.IsRecountNeeded = m.IsRecountNeeded
 	r.RewriteId = m.RewriteId
 	r.NewestRollbackTimestamp = m.NewestRollbackTimestamp
+	r.IsCompactionPostponed = m.IsCompactionPostponed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -241,6 +242,9 @@ func (this *DeltaStatistics) EqualVT(that *DeltaStatistics) bool {
 		return false
 	}
 	if this.NewestRollbackTimestamp != that.NewestRollbackTimestamp {
+		return false
+	}
+	if this.IsCompactionPostponed != that.IsCompactionPostponed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -575,6 +579,16 @@ func (m *DeltaStatistics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsCompactionPostponed {
+		i--
+		if m.IsCompactionPostponed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.NewestRollbackTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestRollbackTimestamp))
 		i--
@@ -879,6 +893,9 @@ func (m *DeltaStatistics) SizeVT() (n int) {
 	}
 	if m.NewestRollbackTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewestRollbackTimestamp))
+	}
+	if m.IsCompactionPostponed {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1393,6 +1410,26 @@ func (m *DeltaStatistics) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCompactionPostponed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCompactionPostponed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -14,6 +14,7 @@ import (
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/mvcc"
+	"rangefill/internal/store/rangestate"
 )
 
 const (
@@ -70,14 +71,20 @@ type garbageEstimate struct {
 func (service *Service) collectGarbage(ctx context.Context) error {
 	safePoint, replicaCount := service.safePoint.Load(), int64(0)
 	var estimates []garbageEstimate
-	var dueHeaders []*pb.RangeHeader
+	var dueHeaders, postponedHeaders []*pb.RangeHeader
 	service.ranges.VisitStates(func(state *pb.RangeState, isLeader bool) {
 		if replicaCount++; mvcc.IsCollectionDue(state) {
 			dueHeaders = append(dueHeaders, state.Range.MakeHeader())
 		} else if recordCount := mvcc.EstimateGarbage(state, safePoint); isLeader && recordCount > 0 {
 			estimates = append(estimates, garbageEstimate{state.Range.MakeHeader(), recordCount})
+		} else if state.DeltaStatistics.GetIsCompactionPostponed() && rangestate.IsCollectable(state) {
+			postponedHeaders = append(postponedHeaders, state.Range.MakeHeader())
 		}
 	})
+	// A range may get no further writes. Its lock may remain, so a round retries only one.
+	if len(postponedHeaders) > 0 && service.checkDiskSpace(0) == nil {
+		dueHeaders = append(dueHeaders, postponedHeaders[service.runtime.Uint64()%uint64(len(postponedHeaders))])
+	}
 	service.replicaCount.Store(replicaCount)
 
 	slices.SortFunc(estimates, func(left, right garbageEstimate) int { return cmp.Compare(right.recordCount, left.recordCount) })

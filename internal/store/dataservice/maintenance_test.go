@@ -5,6 +5,7 @@ import (
 	"os"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/encoding/keys"
@@ -36,6 +37,30 @@ func TestCompactedDeltaLeavesTheDisk(t *testing.T) {
 	store.runBackgroundWork()
 	waitUntil(t, isReclaimed)
 	require.Equal(t, keys.AppendField(nil, field), store.sendBatch(makeGet(100, makeRowKey(1)))[0].Pairs[0].Value)
+}
+
+type fullDisk struct{ vfs.FS }
+
+func (fullDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 1 << 40, UsedBytes: 1 << 40}, nil
+}
+
+func TestPostponedCompactionNeedsNoFurtherWrites(t *testing.T) {
+	store := startStores(t)[0]
+	store.sendBatch(makePrewrite(10, &pb.Mutation{Key: makeRowKey(1), Value: keys.AppendField(nil, make([]byte, 2<<20))}))
+	store.sendBatch(makeCommit(10, 11, makeRowKey(1)))
+	store.sealRange()
+	store.SetSafePoint(100)
+	for index, fileSystem := range []vfs.FS{fullDisk{store.config.FS}, store.config.FS} {
+		store.config.FS = fileSystem
+		for range 3 {
+			require.NoError(t, store.collectGarbage(t.Context()))
+		}
+		store.ranges.VisitStates(func(state *pb.RangeState, _ bool) {
+			require.EqualValues(t, 1-index, state.DeltaStatistics.VersionCount)
+			require.Equal(t, index == 0, state.DeltaStatistics.IsCompactionPostponed)
+		})
+	}
 }
 
 func TestMigrationWaitsForTheSealAndRecordsItsEnd(t *testing.T) {

@@ -70,9 +70,15 @@ func (pass *collection) compactDelta() error {
 	if isDue, err := pass.mayNeedCompaction(); !isDue {
 		return err
 	}
+	if !pass.options.IsCompactionAllowed {
+		pass.retained.IsCompactionPostponed = true
+		return nil
+	}
 	for _, span := range pass.listCompactionSpans() {
 		// The outcome of a lock below the safe point is unknown, so its span must wait.
-		if err := pass.compactSpan(span); err != nil && !errors.Is(err, errLocked) {
+		if err := pass.compactSpan(span); errors.Is(err, errLocked) {
+			pass.retained.IsCompactionPostponed = true
+		} else if err != nil {
 			return err
 		}
 	}
@@ -86,7 +92,7 @@ func (pass *collection) mayNeedCompaction() (bool, error) {
 	oldCount := statistics.GetVersionCount() - min(newCount, statistics.GetVersionCount())
 	// A prewrite compares with the timestamp of an empty segment too, so all replicas must keep it.
 	hasNewSegment := slices.ContainsFunc(state.Segments, func(part *pb.Segment) bool { return part.Timestamp >= state.SafePoint })
-	if !pass.options.IsCompactionAllowed || hasNewSegment || state.SafePoint == 0 || oldCount == 0 {
+	if hasNewSegment || state.SafePoint == 0 || oldCount == 0 {
 		return false, nil
 	}
 	if oldCount >= pass.engine.MinCompactedVersionCount || statistics.SizeBytes >= minCompactedBytes {

@@ -68,6 +68,7 @@ func AddStatistics(current, added *pb.DeltaStatistics) *pb.DeltaStatistics {
 		NewestUncollectedTimestamp: max(current.GetNewestUncollectedTimestamp(), added.GetNewestUncollectedTimestamp()),
 		CollectedSafePoint:         current.GetCollectedSafePoint(),
 		IsRecountNeeded:            current.GetIsRecountNeeded() || added.GetIsRecountNeeded(),
+		IsCompactionPostponed:      current.GetIsCompactionPostponed() || added.GetIsCompactionPostponed(),
 		RewriteId:                  current.GetRewriteId(),
 		NewestRollbackTimestamp:    max(current.GetNewestRollbackTimestamp(), added.GetNewestRollbackTimestamp()),
 	}
