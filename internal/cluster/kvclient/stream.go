@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
@@ -23,6 +24,8 @@ var resultChannels = sync.Pool{New: func() any { return make(chan kvResult, 1) }
 type kvStream struct {
 	storeID uint64
 	frames  *rpc.FrameClient
+	// prewriteCount calls of flushPrewrite await their response, and unflushedCount have followed the last flushRequests.
+	prewriteCount, unflushedCount atomic.Int64
 
 	mutex  sync.Mutex
 	lastID uint64
@@ -50,9 +53,10 @@ func (transport *networkTransport) SendKV(ctx context.Context, storeID uint64, r
 
 // streamCall implements startedRequest.
 type streamCall struct {
-	stream    *kvStream
-	requestID uint64
-	results   chan kvResult
+	stream      *kvStream
+	requestID   uint64
+	results     chan kvResult
+	isBatchable bool
 }
 
 func (stream *kvStream) startCall(request *pb.KVRequest) streamCall {
@@ -64,12 +68,21 @@ func (stream *kvStream) startCall(request *pb.KVRequest) streamCall {
 	if err := stream.frames.Queue(request); err != nil {
 		stream.finishCall(request.RequestId, kvResult{err: stream.describeFailure(err)})
 	}
-	stream.frames.Flush()
-	return streamCall{stream, request.RequestId, results}
+	// Other transactions may be queued behind the owner of a row lock.
+	isBatchable := request.GetPrewrite() != nil && request.RowLockOwner == 0
+	if isBatchable {
+		stream.flushPrewrite()
+	} else {
+		stream.flushRequests()
+	}
+	return streamCall{stream, request.RequestId, results, isBatchable}
 }
 
 func (call streamCall) waitForResponse(ctx context.Context) (*pb.KVResponse, error) {
 	defer resultChannels.Put(call.results)
+	if call.isBatchable {
+		defer call.stream.prewriteCount.Add(-1)
+	}
 	var result kvResult
 	err := ctx.Err()
 	if err == nil {
@@ -80,6 +93,21 @@ func (call streamCall) waitForResponse(ctx context.Context) (*pb.KVResponse, err
 		result = <-call.results
 	}
 	return result.response, result.err
+}
+
+func (stream *kvStream) flushRequests() {
+	stream.unflushedCount.Store(0)
+	stream.frames.Flush()
+}
+
+// flushPrewrite lets the prewrites for a busy store share a packet, which costs that store more than a request does.
+func (stream *kvStream) flushPrewrite() {
+	const packetsPerRoundTrip = 6
+	if stream.unflushedCount.Add(1) < stream.prewriteCount.Add(1)/packetsPerRoundTrip {
+		stream.frames.FlushLazily()
+	} else {
+		stream.flushRequests()
+	}
 }
 
 func (transport *networkTransport) getStream(storeID uint64) *kvStream {

@@ -31,6 +31,16 @@ type ApplyTask struct {
 	IsUrgent, IsShort bool
 }
 
+// GetCommand returns the command of the entry at position, or nil if it is empty.
+func (task *ApplyTask) GetCommand(position int) (*pb.RaftCommand, error) {
+	// The range's state would retain parts of the other classes, which their proposers own.
+	if task.Proposals != nil && task.Proposals[position] != nil && task.Proposals[position].GetClass() == raftcommand.ClassTransactional {
+		return task.Proposals[position].Command, nil
+	}
+	_, command, err := raftcommand.Decode(task.Entries[position].GetType(), task.Entries[position].Data)
+	return command, err
+}
+
 // Finish reports that the entries are applied and their proposals answered or, if damage is not nil,
 // that damaged data has prevented all of that.
 func (task *ApplyTask) Finish(damage error) {

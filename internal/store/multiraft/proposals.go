@@ -15,6 +15,14 @@ import (
 // those being replicated, of which a range with 50,000 writes/s and round trips of 20 ms has 1,000.
 const MaxBacklogCount = 8192
 
+// isBatchIncomplete reports whether the parked proposals of a busy range wait until they are an eighth as many
+// as those in flight. The range then needs about nine appends and syncs in each
+// round trip. No timer is needed, because the proposals in flight finish. See journal/hot-ranges.md.
+func (queue *requestQueue) isBatchIncomplete() bool {
+	const maxBatchCount = 64
+	return len(queue.parkedRequests) < min(len(queue.proposals)/8, maxBatchCount) && queue.replica.IsLeader()
+}
+
 // isOverloaded bounds the unapplied log. Without it, clients time out and resend commands that are
 // still queued, and the range never catches up. Commands that release locks are refused last.
 func (queue *requestQueue) isOverloaded(command *pb.DataCommand) bool {

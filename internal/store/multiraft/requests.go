@@ -148,7 +148,11 @@ func (replica *Replica) Watch(condition Condition, isCancelled func() bool, fini
 func (queue *requestQueue) advanceRequests() {
 	var entries []*raftpb.Entry
 	var reads []*Request
+	isBatchIncomplete := queue.isBatchIncomplete()
 	queue.parkedRequests = slices.DeleteFunc(queue.parkedRequests, func(pending *Request) bool {
+		if isBatchIncomplete && pending.Command != nil {
+			return false
+		}
 		isReady, rejection := queue.admitRequest(pending)
 		switch {
 		case rejection != nil:

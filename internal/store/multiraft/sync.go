@@ -6,6 +6,7 @@ package multiraft
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"rangefill/internal/rpc/pb"
@@ -169,48 +170,43 @@ func (replica *Replica) appendEntries(entries []*raftpb.Entry) *syncer {
 	return &core.walSyncer
 }
 
+// syncWaiter holds Raft's messages until a sync, and all earlier ones of the replica, have finished.
+type syncWaiter struct {
+	isSynced bool
+	node     *raft.RawNode
+	messages []*raftpb.Message
+}
+
 // deliverAfterSync delivers acknowledgements and votes once all the replica's writes are durable.
 // requiredSyncer is nil if there are no new writes.
-func (replica *Replica) deliverAfterSync(responses []*raftpb.Message, requiredSyncer *syncer) {
-	node := replica.node
-	deliverResponses := func() {
-		if replica.node != node {
-			return
+func (replica *Replica) deliverAfterSync(messages []*raftpb.Message, requiredSyncer *syncer) {
+	if requiredSyncer == nil && len(messages) == 0 {
+		return
+	}
+	waiter := &syncWaiter{isSynced: requiredSyncer == nil, node: replica.node, messages: messages}
+	replica.syncWaiters = append(replica.syncWaiters, waiter)
+	if requiredSyncer != nil {
+		requiredSyncer.runAfterSync(!replica.replication.isFollowingLazily, func() {
+			waiter.isSynced = true
+			replica.deliverSyncedMessages()
+		})
+	} else if len(replica.syncWaiters) == 1 {
+		replica.deliverSyncedMessages()
+	}
+}
+
+func (replica *Replica) deliverSyncedMessages() {
+	for len(replica.syncWaiters) > 0 && replica.syncWaiters[0].isSynced {
+		waiter := replica.syncWaiters[0]
+		if replica.syncWaiters = slices.Delete(replica.syncWaiters, 0, 1); waiter.node != replica.node {
+			continue
 		}
-		for _, response := range responses {
-			if response.GetTo() == replica.ReplicaID {
-				replica.stepMessage(response)
+		for _, message := range waiter.messages {
+			if message.GetTo() == replica.ReplicaID {
+				replica.stepMessage(message)
 			} else {
-				replica.replication.sendRaftMessage(response)
+				replica.replication.sendRaftMessage(message)
 			}
 		}
 	}
-	switch {
-	case requiredSyncer != nil:
-		replica.runAfterSync(requiredSyncer, deliverResponses)
-	case len(replica.syncWaiters) > 0:
-		replica.runAfterSync(&replica.core.walSyncer, deliverResponses)
-	default:
-		deliverResponses()
-	}
-}
-
-// syncWaiter is a callback of a replica that runs after its sync and after all earlier ones.
-type syncWaiter struct {
-	isSynced bool
-	callback func()
-}
-
-// runAfterSync also holds back every response that the replica produces until then.
-func (replica *Replica) runAfterSync(syncer *syncer, callback func()) {
-	waiter := &syncWaiter{callback: callback}
-	replica.syncWaiters = append(replica.syncWaiters, waiter)
-	syncer.runAfterSync(!replica.replication.isFollowingLazily, func() {
-		waiter.isSynced = true
-		for len(replica.syncWaiters) > 0 && replica.syncWaiters[0].isSynced {
-			first := replica.syncWaiters[0]
-			replica.syncWaiters = slices.Delete(replica.syncWaiters, 0, 1)
-			first.callback()
-		}
-	})
 }

@@ -37,7 +37,7 @@ func (manager *Manager) applyDataEntries(task *multiraft.ApplyTask) error {
 	results := make([]multiraft.Result, len(proposals))
 	writeState := applied.WriteProgress
 	for position, entry := range task.Entries {
-		_, command, err := raftcommand.Decode(entry.GetType(), entry.Data)
+		command, err := task.GetCommand(position)
 		if err != nil {
 			return err
 		}
