@@ -22,6 +22,7 @@ import (
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/meta/member"
+	"rangefill/internal/platform/poller"
 	"rangefill/internal/rpc"
 )
 
@@ -67,14 +68,22 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	if err != nil {
 		return err
 	}
-	server := NewServer(config.Name, options, environment.Logger, environment.Meta, kvclient.Connect(environment.Meta), embeddedMember{etcdMember, environment.Meta})
+	// Without a poller, each connection has its own goroutine.
+	socketPoller, err := poller.New(func() {})
+	if err == nil {
+		defer socketPoller.Close()
+	}
+	server := NewServer(config.Name, options, environment.Logger, environment.Meta, kvclient.Connect(environment.Meta), embeddedMember{etcdMember, environment.Meta, socketPoller})
 
 	var duties sync.WaitGroup
 	defer duties.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	duties.Go(func() { server.Run(ctx) })
-	frames := rpc.NewFrameServer(map[string]rpc.FrameHandler{rpc.TimestampProtocol: service{server: server}.serveTimestamps})
+	frames := rpc.NewFrameServer(map[string]rpc.FrameHandler{
+		rpc.TimestampProtocol: service{server: server}.serveTimestamps, rpc.LeaderProbeProtocol: etcdMember.AnswerProbes,
+	})
+	frames.Poller = socketPoller
 	frames.RelayToPeers(environment.Meta.Pool)
 	defer frames.Stop()
 	return etcdMember.Run(ctx, frames, server.Register, environment.MarkReady)
@@ -82,14 +91,15 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 
 type embeddedMember struct {
 	*member.Member
-	meta *metaclient.Client
+	meta         *metaclient.Client
+	socketPoller *poller.Poller
 }
 
 // BeginLeadership implements Member.
-func (embedded embeddedMember) BeginLeadership(ctx context.Context) func() bool {
+func (embedded embeddedMember) BeginLeadership(ctx context.Context) func(finish func(bool)) {
 	// This node's etcd calls go to its own member, not to a predecessor that may be paused.
 	embedded.meta.PreferMember(embedded.GetLeaderAddress())
-	return embedded.NewLeadership(ctx).Confirm
+	return embedded.NewLeadership(ctx, embedded.socketPoller).Confirm
 }
 
 // RecoverFromSurvivor makes the stopped meta node with dataDirectory the only member from its next start on.

@@ -22,7 +22,7 @@ type Member interface {
 	// WaitForLeadership returns nil once isLeader says whether the member leads, or ctx.Err().
 	WaitForLeadership(ctx context.Context, isLeader bool) error
 	// BeginLeadership returns a timestamp.Config.ConfirmLeadership for the period that ends with ctx.
-	BeginLeadership(ctx context.Context) (confirm func() bool)
+	BeginLeadership(ctx context.Context) (confirm func(finish func(isConfirmed bool)))
 	// ReadAsLeader is timestamp.Config.ReadAsLeader.
 	ReadAsLeader(ctx context.Context, key string) ([]byte, error)
 	GetLeaderAddress() string
@@ -66,11 +66,11 @@ func (server *Server) Run(ctx context.Context) {
 	duties.Wait()
 }
 
-// GrantTimestamps returns the first of count consecutive timestamps. Only the leader grants.
-func (server *Server) GrantTimestamps(ctx context.Context, count uint32) (uint64, error) {
-	leader, err := service{server: server}.getLeader()
-	if err != nil {
-		return 0, err
+// GrantTimestamps is timestamp.Oracle.Grant. Only the leader grants.
+func (server *Server) GrantTimestamps(ctx context.Context, count uint32, finish func(firstTimestamp uint64, err error)) {
+	if leader, err := (service{server: server}).getLeader(); err != nil {
+		finish(0, err)
+	} else {
+		leader.oracle.Grant(ctx, count, finish)
 	}
-	return leader.oracle.Grant(ctx, count)
 }

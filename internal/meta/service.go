@@ -53,12 +53,16 @@ func (service service) serveTimestamps(ctx context.Context, connection *rpc.Fram
 		if err := request.UnmarshalVT(frame); err != nil {
 			return err
 		}
-		firstTimestamp, err := service.server.GrantTimestamps(ctx, request.Count)
-		response := &pb.TimestampResponse{RequestId: request.RequestId, FirstTimestamp: firstTimestamp}
-		if err != nil {
-			response.Error = status.Convert(err).Message()
-		}
-		return connection.Send(response)
+		service.server.GrantTimestamps(ctx, request.Count, func(firstTimestamp uint64, err error) {
+			response := &pb.TimestampResponse{RequestId: request.RequestId, FirstTimestamp: firstTimestamp}
+			if err != nil {
+				response.Error = status.Convert(err).Message()
+			}
+			if err := connection.Send(response); err != nil {
+				connection.Close(err)
+			}
+		})
+		return nil
 	}, nil)
 }
 

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/platform/poller"
 )
 
@@ -15,27 +16,27 @@ import (
 // reads the socket again. It closes the connection and returns the cause. On a server with a poller,
 // onFrame must not block, and nothing may be sent before the call.
 func (connection *FrameConn) Receive(onFrame func(body []byte) error, onDrained func()) (err error) {
-	socket := connection.moveToPoller()
-	if socket == nil {
+	connection.MoveToPoller(connection.poller)
+	socket, isPolled := connection.secure.socket.(*poller.Socket)
+	if !isPolled {
 		return connection.readFrames(onFrame, onDrained)
 	}
 	socket.RunReader(func() { err = connection.readFrames(onFrame, nil) }, onDrained)
 	return err
 }
 
-// moveToPoller returns nil if the connection stays with Go's poller.
-func (connection *FrameConn) moveToPoller() *poller.Socket {
+// MoveToPoller makes target, unless it is nil, read a connection that has sent nothing. Receive must follow.
+func (connection *FrameConn) MoveToPoller(target *poller.Poller) {
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
 	original, _ := connection.secure.socket.(*tcpSocket)
-	if connection.poller == nil || original == nil || connection.err != nil {
-		return nil
+	// Network faults are injected at the dialling end, by a wrapper that the poller would bypass.
+	if target == nil || original == nil || connection.err != nil || faults.IsEnabled && original.address != "" {
+		return
 	}
-	socket, err := connection.poller.AdoptSocket(original.Conn.(*net.TCPConn))
-	if err == nil {
+	if socket, err := target.AdoptSocket(original.Conn.(*net.TCPConn)); err == nil {
 		connection.secure.socket, connection.secure.records.Conn = socket, socket
 	}
-	return socket
 }
 
 func (connection *FrameConn) readFrames(onFrame func(body []byte) error, onDrained func()) error {

@@ -13,9 +13,10 @@ import (
 
 // The ALPN protocols of frame connections. The proto files describe their messages.
 const (
-	KVProtocol        = "rangefill.KV"
-	RaftProtocol      = "rangefill.Raft"
-	TimestampProtocol = "rangefill.Timestamp"
+	KVProtocol          = "rangefill.KV"
+	LeaderProbeProtocol = "rangefill.LeaderProbe"
+	RaftProtocol        = "rangefill.Raft"
+	TimestampProtocol   = "rangefill.Timestamp"
 )
 
 // FrameHandler serves one connection by calling its Receive. ctx ends when the server stops.

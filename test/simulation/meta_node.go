@@ -41,8 +41,8 @@ func (member metaMember) WaitForLeadership(ctx context.Context, isLeader bool) e
 }
 
 // BeginLeadership can rely on isLeader, because a member is elected only after its last period has ended.
-func (member metaMember) BeginLeadership(ctx context.Context) func() bool {
-	return func() bool { return member.isLeader() && ctx.Err() == nil }
+func (member metaMember) BeginLeadership(ctx context.Context) func(finish func(bool)) {
+	return func(finish func(bool)) { finish(member.isLeader() && ctx.Err() == nil) }
 }
 
 func (metaMember) ReadAsLeader(context.Context, string) ([]byte, error) {
@@ -59,7 +59,16 @@ func (world *world) runMeta(_ int, node *nodeProcess) {
 		if err := stream.RecvMsg(&pb.TimestampRequest{}); err != nil {
 			return err
 		}
-		timestamp, err := server.GrantTimestamps(stream.context, 1)
+		var timestamp uint64
+		var err error
+		finished := node.NewEvent()
+		server.GrantTimestamps(stream.context, 1, func(granted uint64, cause error) {
+			timestamp, err = granted, cause
+			finished.Set()
+		})
+		if err := finished.Wait(stream.context); err != nil {
+			return status.Error(codes.Unavailable, err.Error())
+		}
 		if err != nil {
 			return status.Error(codes.Unavailable, err.Error())
 		}

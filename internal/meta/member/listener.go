@@ -9,7 +9,7 @@ import (
 // acceptConnections terminates TLS and hands each connection to the server of its ALPN protocol,
 // until the listener is closed. etcd's peers offer no protocol.
 func (member *Member) acceptConnections(listener net.Listener, frames *rpc.FrameServer, httpListener, grpcListener *rpc.ChannelListener) {
-	protocols := append(frames.ListProtocols(), rpc.GRPCProtocol, probeProtocol)
+	protocols := append(frames.ListProtocols(), rpc.GRPCProtocol)
 	rpc.AcceptConnections(listener, func(socket net.Conn) {
 		connection, err := rpc.AcceptTLS(member.config.Credentials, socket, protocols...)
 		if err != nil {
@@ -22,8 +22,6 @@ func (member *Member) acceptConnections(listener net.Listener, frames *rpc.Frame
 			_ = socket.Close()
 		case protocol == rpc.GRPCProtocol:
 			grpcListener.DeliverConnection(connection)
-		case protocol == probeProtocol:
-			answerProbes(connection, running.server)
 		default:
 			frames.ServeConn(connection)
 		}

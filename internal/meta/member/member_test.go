@@ -6,9 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/quorum"
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 func TestDecideAdmission(t *testing.T) {
@@ -85,31 +82,6 @@ func TestIdentityFileRecognizesACopy(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, 20, reopened.getIdentity().Sequence)
 		require.Equal(t, expected, reopened.isCopy())
-	}
-}
-
-func TestHasQuorumInTerm(t *testing.T) {
-	const term = 5
-	for name, test := range map[string]struct {
-		voterCount, localTerm, followerID, followedID uint64
-		expected                                      bool
-	}{
-		"follower":                   {3, term, 2, 1, true},
-		"follower of another leader": {3, term, 2, 3, false},
-		"follower without a leader":  {3, term, 2, 0, false},
-		"follower is not a voter":    {3, term, 9, 1, false},
-		"follower is the leader":     {3, term, 1, 1, false},
-		"elected again":              {3, term + 2, 2, 1, false},
-		"five voters":                {5, term, 2, 1, false},
-		"one voter":                  {1, term, 0, 0, true},
-	} {
-		var status raft.Status
-		status.ID, status.RaftState, status.HardState = 1, raft.StateLeader, &raftpb.HardState{Term: new(test.localTerm)}
-		status.Config.Voters[0] = quorum.MajorityConfig{}
-		for index := range test.voterCount {
-			status.Config.Voters[0][index+1] = struct{}{}
-		}
-		require.Equal(t, test.expected, hasQuorumInTerm(status, term, test.followerID, test.followedID), name)
 	}
 }
 

@@ -52,10 +52,10 @@ type Config struct {
 	// Runtime supplies the wall clock, which may jump.
 	Runtime concurrency.Runtime
 	Store   metakv.Store
-	// ConfirmLeadership returns true only if this node has led from before Start until the call.
-	ConfirmLeadership func() bool
+	// ConfirmLeadership reports true only if this node has led from before Start until the call. It does not block.
+	ConfirmLeadership func(finish func(isConfirmed bool))
 	// ReadAsLeader is a linearizable read of Store that fails unless this node leads. It is slower,
-	// and decides when ConfirmLeadership returns false.
+	// and decides when ConfirmLeadership reports false.
 	ReadAsLeader func(ctx context.Context, key string) ([]byte, error)
 }
 
@@ -155,19 +155,29 @@ func (oracle *Oracle) SkipPast(highWaterMark uint64) {
 	}
 }
 
-// Grant returns the first of count consecutive timestamps.
-func (oracle *Oracle) Grant(ctx context.Context, count uint32) (uint64, error) {
-	startTime := concurrency.GetMonotonicTime(oracle.config.Runtime)
-	if !oracle.config.ConfirmLeadership() {
+// Grant calls finish, on any goroutine, with the first of count consecutive timestamps. Neither of them blocks.
+func (oracle *Oracle) Grant(ctx context.Context, count uint32, finish func(firstTimestamp uint64, err error)) {
+	startUptime := oracle.config.Runtime.GetUptime()
+	oracle.config.ConfirmLeadership(func(isConfirmed bool) {
+		if isConfirmed {
+			finish(oracle.allocateTimestamps(count, startUptime))
+			return
+		}
 		slowConfirmationCount.Inc()
-		value, err := oracle.config.ReadAsLeader(ctx, writerKey)
-		if err != nil {
-			return 0, err
-		}
-		if !oracle.writer.IsOwner(value) {
-			return 0, fmt.Errorf("grant timestamps: %w", metakv.ErrFenced)
-		}
-	}
+		oracle.config.Runtime.Go(func() {
+			switch value, err := oracle.config.ReadAsLeader(ctx, writerKey); {
+			case err != nil:
+				finish(0, err)
+			case !oracle.writer.IsOwner(value):
+				finish(0, fmt.Errorf("grant timestamps: %w", metakv.ErrFenced))
+			default:
+				finish(oracle.allocateTimestamps(count, startUptime))
+			}
+		})
+	})
+}
+
+func (oracle *Oracle) allocateTimestamps(count uint32, startUptime time.Duration) (uint64, error) {
 	oracle.mutex.Lock()
 	defer oracle.mutex.Unlock()
 	// While etcd's writes stall, the physical part stops just below the mark and the counter goes on.
@@ -177,6 +187,6 @@ func (oracle *Oracle) Grant(ctx context.Context, count uint32) (uint64, error) {
 	}
 	oracle.nextTimestamp = firstTimestamp + uint64(count)
 	grantedCount.Add(float64(count))
-	grantSeconds.Observe(concurrency.GetElapsedTime(oracle.config.Runtime, startTime).Seconds())
+	grantSeconds.Observe((oracle.config.Runtime.GetUptime() - startUptime).Seconds())
 	return firstTimestamp, nil
 }

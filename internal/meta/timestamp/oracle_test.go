@@ -25,7 +25,7 @@ func (runtime *skewedRuntime) Now() time.Time { return time.Now().Add(runtime.of
 func startOracle(t *testing.T, store metakv.Store, clockOffset time.Duration) (*Oracle, *skewedRuntime) {
 	runtime := &skewedRuntime{Runtime: concurrency.System, offset: clockOffset}
 	oracle, err := Start(t.Context(), Config{
-		Runtime: runtime, Store: store, ConfirmLeadership: func() bool { return false },
+		Runtime: runtime, Store: store, ConfirmLeadership: func(finish func(bool)) { finish(false) },
 		ReadAsLeader: func(ctx context.Context, key string) ([]byte, error) {
 			entry, err := store.Get(ctx, key)
 			return entry.Value, err
@@ -35,8 +35,18 @@ func startOracle(t *testing.T, store metakv.Store, clockOffset time.Duration) (*
 	return oracle, runtime
 }
 
+func tryGrant(t *testing.T, oracle *Oracle, count uint32) (firstTimestamp uint64, err error) {
+	finished := make(chan struct{})
+	oracle.Grant(t.Context(), count, func(granted uint64, cause error) {
+		firstTimestamp, err = granted, cause
+		close(finished)
+	})
+	<-finished
+	return firstTimestamp, err
+}
+
 func grantTimestamps(t *testing.T, oracle *Oracle, count uint32) uint64 {
-	timestamp, err := oracle.Grant(t.Context(), count)
+	timestamp, err := tryGrant(t, oracle, count)
 	require.NoError(t, err)
 	return timestamp
 }
@@ -47,7 +57,7 @@ func TestSuccessorWithSlowClockFencesAndExceedsPredecessor(t *testing.T) {
 	last := grantTimestamps(t, predecessor, 100) + 99
 	successor, _ := startOracle(t, store, -time.Hour)
 	require.Greater(t, grantTimestamps(t, successor, 1), last)
-	_, err := predecessor.Grant(t.Context(), 1)
+	_, err := tryGrant(t, predecessor, 1)
 	require.ErrorIs(t, err, metakv.ErrFenced)
 	require.ErrorIs(t, predecessor.Run(t.Context()), metakv.ErrFenced)
 }
@@ -74,7 +84,7 @@ func TestGrantsStayBelowThePersistedMark(t *testing.T) {
 		const count = 1 << 20
 		last := grantTimestamps(t, oracle, 1)
 		for {
-			first, err := oracle.Grant(t.Context(), count)
+			first, err := tryGrant(t, oracle, count)
 			if err != nil {
 				break
 			}

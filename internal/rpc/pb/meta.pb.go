@@ -373,6 +373,59 @@ func (x *TimestampResponse) GetError() string {
 	return ""
 }
 
+// LeaderProbeResponse answers each empty frame of the protocol rangefill.LeaderProbe, in order. The ids are etcd's.
+type LeaderProbeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MemberId      uint64                 `protobuf:"varint,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	LeaderId      uint64                 `protobuf:"varint,2,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaderProbeResponse) Reset() {
+	*x = LeaderProbeResponse{}
+	mi := &file_meta_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaderProbeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaderProbeResponse) ProtoMessage() {}
+
+func (x *LeaderProbeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaderProbeResponse.ProtoReflect.Descriptor instead.
+func (*LeaderProbeResponse) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LeaderProbeResponse) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
+	}
+	return 0
+}
+
+func (x *LeaderProbeResponse) GetLeaderId() uint64 {
+	if x != nil {
+		return x.LeaderId
+	}
+	return 0
+}
+
 type RegisterStoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 for an empty disk.
@@ -400,7 +453,7 @@ type RegisterStoreRequest struct {
 
 func (x *RegisterStoreRequest) Reset() {
 	*x = RegisterStoreRequest{}
-	mi := &file_meta_proto_msgTypes[5]
+	mi := &file_meta_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +465,7 @@ func (x *RegisterStoreRequest) String() string {
 func (*RegisterStoreRequest) ProtoMessage() {}
 
 func (x *RegisterStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[5]
+	mi := &file_meta_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +478,7 @@ func (x *RegisterStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterStoreRequest.ProtoReflect.Descriptor instead.
 func (*RegisterStoreRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{5}
+	return file_meta_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RegisterStoreRequest) GetStoreId() uint64 {
@@ -530,7 +583,7 @@ type RegisterStoreResponse struct {
 
 func (x *RegisterStoreResponse) Reset() {
 	*x = RegisterStoreResponse{}
-	mi := &file_meta_proto_msgTypes[6]
+	mi := &file_meta_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +595,7 @@ func (x *RegisterStoreResponse) String() string {
 func (*RegisterStoreResponse) ProtoMessage() {}
 
 func (x *RegisterStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[6]
+	mi := &file_meta_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +608,7 @@ func (x *RegisterStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterStoreResponse.ProtoReflect.Descriptor instead.
 func (*RegisterStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{6}
+	return file_meta_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RegisterStoreResponse) GetStoreId() uint64 {
@@ -641,7 +694,7 @@ type RangeReport struct {
 
 func (x *RangeReport) Reset() {
 	*x = RangeReport{}
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +706,7 @@ func (x *RangeReport) String() string {
 func (*RangeReport) ProtoMessage() {}
 
 func (x *RangeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +719,7 @@ func (x *RangeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeReport.ProtoReflect.Descriptor instead.
 func (*RangeReport) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{7}
+	return file_meta_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RangeReport) GetRoute() *RangeRoute {
@@ -725,7 +778,7 @@ type StoreStatistics struct {
 
 func (x *StoreStatistics) Reset() {
 	*x = StoreStatistics{}
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +790,7 @@ func (x *StoreStatistics) String() string {
 func (*StoreStatistics) ProtoMessage() {}
 
 func (x *StoreStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +803,7 @@ func (x *StoreStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatistics.ProtoReflect.Descriptor instead.
 func (*StoreStatistics) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{8}
+	return file_meta_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoreStatistics) GetCapacityBytes() uint64 {
@@ -863,7 +916,7 @@ type RangeLoad struct {
 
 func (x *RangeLoad) Reset() {
 	*x = RangeLoad{}
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +928,7 @@ func (x *RangeLoad) String() string {
 func (*RangeLoad) ProtoMessage() {}
 
 func (x *RangeLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +941,7 @@ func (x *RangeLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLoad.ProtoReflect.Descriptor instead.
 func (*RangeLoad) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{9}
+	return file_meta_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RangeLoad) GetRangeId() uint64 {
@@ -936,7 +989,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1001,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1014,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{10}
+	return file_meta_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HeartbeatRequest) GetStoreId() uint64 {
@@ -1056,7 +1109,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1121,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1134,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{11}
+	return file_meta_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HeartbeatResponse) GetIsRetired() bool {
@@ -1159,7 +1212,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1224,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1237,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{12}
+	return file_meta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StoreStatus) GetStore() *StoreAddress {
@@ -1223,7 +1276,7 @@ type RangeProblem struct {
 
 func (x *RangeProblem) Reset() {
 	*x = RangeProblem{}
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1288,7 @@ func (x *RangeProblem) String() string {
 func (*RangeProblem) ProtoMessage() {}
 
 func (x *RangeProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1301,7 @@ func (x *RangeProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeProblem.ProtoReflect.Descriptor instead.
 func (*RangeProblem) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{13}
+	return file_meta_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RangeProblem) GetIsUnavailable() bool {
@@ -1300,7 +1353,7 @@ type RangeHealth struct {
 
 func (x *RangeHealth) Reset() {
 	*x = RangeHealth{}
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1365,7 @@ func (x *RangeHealth) String() string {
 func (*RangeHealth) ProtoMessage() {}
 
 func (x *RangeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1378,7 @@ func (x *RangeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeHealth.ProtoReflect.Descriptor instead.
 func (*RangeHealth) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{14}
+	return file_meta_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RangeHealth) GetUnavailableRangeCount() uint64 {
@@ -1360,7 +1413,7 @@ type ListStoresResponse struct {
 
 func (x *ListStoresResponse) Reset() {
 	*x = ListStoresResponse{}
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1425,7 @@ func (x *ListStoresResponse) String() string {
 func (*ListStoresResponse) ProtoMessage() {}
 
 func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1438,7 @@ func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoresResponse.ProtoReflect.Descriptor instead.
 func (*ListStoresResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{15}
+	return file_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListStoresResponse) GetStores() []*StoreStatus {
@@ -1426,7 +1479,7 @@ type LookupRangesRequest struct {
 
 func (x *LookupRangesRequest) Reset() {
 	*x = LookupRangesRequest{}
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1491,7 @@ func (x *LookupRangesRequest) String() string {
 func (*LookupRangesRequest) ProtoMessage() {}
 
 func (x *LookupRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1504,7 @@ func (x *LookupRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRangesRequest.ProtoReflect.Descriptor instead.
 func (*LookupRangesRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16}
+	return file_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LookupRangesRequest) GetSpan() *Span {
@@ -1506,7 +1559,7 @@ type DirectoryPosition struct {
 
 func (x *DirectoryPosition) Reset() {
 	*x = DirectoryPosition{}
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1571,7 @@ func (x *DirectoryPosition) String() string {
 func (*DirectoryPosition) ProtoMessage() {}
 
 func (x *DirectoryPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1584,7 @@ func (x *DirectoryPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryPosition.ProtoReflect.Descriptor instead.
 func (*DirectoryPosition) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17}
+	return file_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DirectoryPosition) GetDirectoryId() uint64 {
@@ -1561,7 +1614,7 @@ type DirectoryChanges struct {
 
 func (x *DirectoryChanges) Reset() {
 	*x = DirectoryChanges{}
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1626,7 @@ func (x *DirectoryChanges) String() string {
 func (*DirectoryChanges) ProtoMessage() {}
 
 func (x *DirectoryChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1639,7 @@ func (x *DirectoryChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryChanges.ProtoReflect.Descriptor instead.
 func (*DirectoryChanges) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18}
+	return file_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DirectoryChanges) GetPosition() *DirectoryPosition {
@@ -1629,7 +1682,7 @@ type LookupRangesResponse struct {
 
 func (x *LookupRangesResponse) Reset() {
 	*x = LookupRangesResponse{}
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1694,7 @@ func (x *LookupRangesResponse) String() string {
 func (*LookupRangesResponse) ProtoMessage() {}
 
 func (x *LookupRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1707,7 @@ func (x *LookupRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRangesResponse.ProtoReflect.Descriptor instead.
 func (*LookupRangesResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LookupRangesResponse) GetRanges() []*RangeReport {
@@ -1692,7 +1745,7 @@ type CreateKeyspaceRequest struct {
 
 func (x *CreateKeyspaceRequest) Reset() {
 	*x = CreateKeyspaceRequest{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1757,7 @@ func (x *CreateKeyspaceRequest) String() string {
 func (*CreateKeyspaceRequest) ProtoMessage() {}
 
 func (x *CreateKeyspaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1770,7 @@ func (x *CreateKeyspaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyspaceRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyspaceRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CreateKeyspaceRequest) GetKeyspaceId() uint32 {
@@ -1750,7 +1803,7 @@ type PollStoresRequest struct {
 
 func (x *PollStoresRequest) Reset() {
 	*x = PollStoresRequest{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1815,7 @@ func (x *PollStoresRequest) String() string {
 func (*PollStoresRequest) ProtoMessage() {}
 
 func (x *PollStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1828,7 @@ func (x *PollStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollStoresRequest.ProtoReflect.Descriptor instead.
 func (*PollStoresRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PollStoresRequest) GetStoreListVersion() uint64 {
@@ -1796,7 +1849,7 @@ type PollStoresResponse struct {
 
 func (x *PollStoresResponse) Reset() {
 	*x = PollStoresResponse{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +1861,7 @@ func (x *PollStoresResponse) String() string {
 func (*PollStoresResponse) ProtoMessage() {}
 
 func (x *PollStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +1874,7 @@ func (x *PollStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollStoresResponse.ProtoReflect.Descriptor instead.
 func (*PollStoresResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PollStoresResponse) GetStoreListVersion() uint64 {
@@ -1848,7 +1901,7 @@ type StoreName struct {
 
 func (x *StoreName) Reset() {
 	*x = StoreName{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +1913,7 @@ func (x *StoreName) String() string {
 func (*StoreName) ProtoMessage() {}
 
 func (x *StoreName) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +1926,7 @@ func (x *StoreName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreName.ProtoReflect.Descriptor instead.
 func (*StoreName) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StoreName) GetName() string {
@@ -1895,7 +1948,7 @@ type RemoveStoreRequest struct {
 
 func (x *RemoveStoreRequest) Reset() {
 	*x = RemoveStoreRequest{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +1960,7 @@ func (x *RemoveStoreRequest) String() string {
 func (*RemoveStoreRequest) ProtoMessage() {}
 
 func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1920,7 +1973,7 @@ func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
 func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RemoveStoreRequest) GetName() string {
@@ -1948,7 +2001,7 @@ type RemoveStoreResponse struct {
 
 func (x *RemoveStoreResponse) Reset() {
 	*x = RemoveStoreResponse{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2013,7 @@ func (x *RemoveStoreResponse) String() string {
 func (*RemoveStoreResponse) ProtoMessage() {}
 
 func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2026,7 @@ func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreResponse.ProtoReflect.Descriptor instead.
 func (*RemoveStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RemoveStoreResponse) GetIsLost() bool {
@@ -2017,7 +2070,10 @@ const file_meta_proto_rawDesc = "" +
 	"\x0ffirst_timestamp\x18\x01 \x01(\x04R\x0efirstTimestamp\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\x04R\trequestId\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05error\"\x9d\x03\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\"O\n" +
+	"\x13LeaderProbeResponse\x12\x1b\n" +
+	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12\x1b\n" +
+	"\tleader_id\x18\x02 \x01(\x04R\bleaderId\"\x9d\x03\n" +
 	"\x14RegisterStoreRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2203,7 +2259,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_meta_proto_goTypes = []any{
 	(DiskRecency)(0),              // 0: rangefill.DiskRecency
 	(*LatencyReport)(nil),         // 1: rangefill.LatencyReport
@@ -2211,85 +2267,86 @@ var file_meta_proto_goTypes = []any{
 	(*PacingState)(nil),           // 3: rangefill.PacingState
 	(*TimestampRequest)(nil),      // 4: rangefill.TimestampRequest
 	(*TimestampResponse)(nil),     // 5: rangefill.TimestampResponse
-	(*RegisterStoreRequest)(nil),  // 6: rangefill.RegisterStoreRequest
-	(*RegisterStoreResponse)(nil), // 7: rangefill.RegisterStoreResponse
-	(*RangeReport)(nil),           // 8: rangefill.RangeReport
-	(*StoreStatistics)(nil),       // 9: rangefill.StoreStatistics
-	(*RangeLoad)(nil),             // 10: rangefill.RangeLoad
-	(*HeartbeatRequest)(nil),      // 11: rangefill.HeartbeatRequest
-	(*HeartbeatResponse)(nil),     // 12: rangefill.HeartbeatResponse
-	(*StoreStatus)(nil),           // 13: rangefill.StoreStatus
-	(*RangeProblem)(nil),          // 14: rangefill.RangeProblem
-	(*RangeHealth)(nil),           // 15: rangefill.RangeHealth
-	(*ListStoresResponse)(nil),    // 16: rangefill.ListStoresResponse
-	(*LookupRangesRequest)(nil),   // 17: rangefill.LookupRangesRequest
-	(*DirectoryPosition)(nil),     // 18: rangefill.DirectoryPosition
-	(*DirectoryChanges)(nil),      // 19: rangefill.DirectoryChanges
-	(*LookupRangesResponse)(nil),  // 20: rangefill.LookupRangesResponse
-	(*CreateKeyspaceRequest)(nil), // 21: rangefill.CreateKeyspaceRequest
-	(*PollStoresRequest)(nil),     // 22: rangefill.PollStoresRequest
-	(*PollStoresResponse)(nil),    // 23: rangefill.PollStoresResponse
-	(*StoreName)(nil),             // 24: rangefill.StoreName
-	(*RemoveStoreRequest)(nil),    // 25: rangefill.RemoveStoreRequest
-	(*RemoveStoreResponse)(nil),   // 26: rangefill.RemoveStoreResponse
-	nil,                           // 27: rangefill.RegisterStoreResponse.StartSequencesEntry
-	(*MetaPosition)(nil),          // 28: rangefill.MetaPosition
-	(*FenceVersion)(nil),          // 29: rangefill.FenceVersion
-	(*RangeRoute)(nil),            // 30: rangefill.RangeRoute
-	(*StoreAddress)(nil),          // 31: rangefill.StoreAddress
-	(*Span)(nil),                  // 32: rangefill.Span
-	(*Empty)(nil),                 // 33: rangefill.Empty
+	(*LeaderProbeResponse)(nil),   // 6: rangefill.LeaderProbeResponse
+	(*RegisterStoreRequest)(nil),  // 7: rangefill.RegisterStoreRequest
+	(*RegisterStoreResponse)(nil), // 8: rangefill.RegisterStoreResponse
+	(*RangeReport)(nil),           // 9: rangefill.RangeReport
+	(*StoreStatistics)(nil),       // 10: rangefill.StoreStatistics
+	(*RangeLoad)(nil),             // 11: rangefill.RangeLoad
+	(*HeartbeatRequest)(nil),      // 12: rangefill.HeartbeatRequest
+	(*HeartbeatResponse)(nil),     // 13: rangefill.HeartbeatResponse
+	(*StoreStatus)(nil),           // 14: rangefill.StoreStatus
+	(*RangeProblem)(nil),          // 15: rangefill.RangeProblem
+	(*RangeHealth)(nil),           // 16: rangefill.RangeHealth
+	(*ListStoresResponse)(nil),    // 17: rangefill.ListStoresResponse
+	(*LookupRangesRequest)(nil),   // 18: rangefill.LookupRangesRequest
+	(*DirectoryPosition)(nil),     // 19: rangefill.DirectoryPosition
+	(*DirectoryChanges)(nil),      // 20: rangefill.DirectoryChanges
+	(*LookupRangesResponse)(nil),  // 21: rangefill.LookupRangesResponse
+	(*CreateKeyspaceRequest)(nil), // 22: rangefill.CreateKeyspaceRequest
+	(*PollStoresRequest)(nil),     // 23: rangefill.PollStoresRequest
+	(*PollStoresResponse)(nil),    // 24: rangefill.PollStoresResponse
+	(*StoreName)(nil),             // 25: rangefill.StoreName
+	(*RemoveStoreRequest)(nil),    // 26: rangefill.RemoveStoreRequest
+	(*RemoveStoreResponse)(nil),   // 27: rangefill.RemoveStoreResponse
+	nil,                           // 28: rangefill.RegisterStoreResponse.StartSequencesEntry
+	(*MetaPosition)(nil),          // 29: rangefill.MetaPosition
+	(*FenceVersion)(nil),          // 30: rangefill.FenceVersion
+	(*RangeRoute)(nil),            // 31: rangefill.RangeRoute
+	(*StoreAddress)(nil),          // 32: rangefill.StoreAddress
+	(*Span)(nil),                  // 33: rangefill.Span
+	(*Empty)(nil),                 // 34: rangefill.Empty
 }
 var file_meta_proto_depIdxs = []int32{
 	3,  // 0: rangefill.PacingBudget.state:type_name -> rangefill.PacingState
-	28, // 1: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
-	28, // 2: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
+	29, // 1: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
+	29, // 2: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
 	0,  // 3: rangefill.RegisterStoreResponse.disk_recency:type_name -> rangefill.DiskRecency
-	29, // 4: rangefill.RegisterStoreResponse.min_fence_versions:type_name -> rangefill.FenceVersion
-	27, // 5: rangefill.RegisterStoreResponse.start_sequences:type_name -> rangefill.RegisterStoreResponse.StartSequencesEntry
-	30, // 6: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
-	10, // 7: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
-	9,  // 8: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
-	8,  // 9: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
-	28, // 10: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
-	31, // 11: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
-	28, // 12: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
-	31, // 13: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
-	9,  // 14: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
-	14, // 15: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
-	13, // 16: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
-	15, // 17: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
-	32, // 18: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
-	18, // 19: rangefill.DirectoryChanges.position:type_name -> rangefill.DirectoryPosition
-	8,  // 20: rangefill.DirectoryChanges.reports:type_name -> rangefill.RangeReport
-	8,  // 21: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
-	31, // 22: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
-	6,  // 23: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
-	11, // 24: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
-	33, // 25: rangefill.Meta.ListStores:input_type -> rangefill.Empty
-	17, // 26: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
-	18, // 27: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
-	21, // 28: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
-	22, // 29: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
+	30, // 4: rangefill.RegisterStoreResponse.min_fence_versions:type_name -> rangefill.FenceVersion
+	28, // 5: rangefill.RegisterStoreResponse.start_sequences:type_name -> rangefill.RegisterStoreResponse.StartSequencesEntry
+	31, // 6: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
+	11, // 7: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
+	10, // 8: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
+	9,  // 9: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
+	29, // 10: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
+	32, // 11: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
+	29, // 12: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
+	32, // 13: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
+	10, // 14: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
+	15, // 15: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
+	14, // 16: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
+	16, // 17: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
+	33, // 18: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
+	19, // 19: rangefill.DirectoryChanges.position:type_name -> rangefill.DirectoryPosition
+	9,  // 20: rangefill.DirectoryChanges.reports:type_name -> rangefill.RangeReport
+	9,  // 21: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
+	32, // 22: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
+	7,  // 23: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
+	12, // 24: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
+	34, // 25: rangefill.Meta.ListStores:input_type -> rangefill.Empty
+	18, // 26: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
+	19, // 27: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
+	22, // 28: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
+	23, // 29: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
 	1,  // 30: rangefill.Meta.ReportLatencies:input_type -> rangefill.LatencyReport
 	2,  // 31: rangefill.Meta.PollBudget:input_type -> rangefill.PacingBudget
-	25, // 32: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
-	24, // 33: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
-	33, // 34: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.Empty
-	24, // 35: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
-	7,  // 36: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
-	12, // 37: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
-	16, // 38: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
-	20, // 39: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
-	19, // 40: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
-	33, // 41: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
-	23, // 42: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
-	33, // 43: rangefill.Meta.ReportLatencies:output_type -> rangefill.Empty
+	26, // 32: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
+	25, // 33: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
+	34, // 34: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.Empty
+	25, // 35: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
+	8,  // 36: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
+	13, // 37: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
+	17, // 38: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
+	21, // 39: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
+	20, // 40: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
+	34, // 41: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
+	24, // 42: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
+	34, // 43: rangefill.Meta.ReportLatencies:output_type -> rangefill.Empty
 	2,  // 44: rangefill.Meta.PollBudget:output_type -> rangefill.PacingBudget
-	26, // 45: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
-	33, // 46: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.Empty
-	33, // 47: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.Empty
-	33, // 48: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
+	27, // 45: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
+	34, // 46: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.Empty
+	34, // 47: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.Empty
+	34, // 48: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
 	36, // [36:49] is the sub-list for method output_type
 	23, // [23:36] is the sub-list for method input_type
 	23, // [23:23] is the sub-list for extension type_name
@@ -2309,7 +2366,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
