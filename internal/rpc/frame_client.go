@@ -9,6 +9,7 @@ import (
 
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/platform/faults"
+	"rangefill/internal/platform/poller"
 )
 
 // FrameClientConfig describes the peer of a FrameClient.
@@ -16,8 +17,11 @@ type FrameClientConfig struct {
 	Protocol string
 	// ResolveAddress is called before each dial.
 	ResolveAddress func(ctx context.Context) (string, error)
-	// OnFrame is as in FrameConn.Receive. nil rejects all frames.
-	OnFrame func(body []byte) error
+	// OnFrame and OnDrained are as in FrameConn.Receive.
+	OnFrame   func(body []byte) error
+	OnDrained func()
+	// Poller, if set, reads the connection.
+	Poller *poller.Poller
 	// OnFailure is called when a connection has ended, or a dial has failed. Any message queued until
 	// then may or may not have arrived.
 	OnFailure func(err error, wasConnected bool)
@@ -39,9 +43,6 @@ type FrameClient struct {
 
 // NewFrameClient returns a client whose connections end with the pool.
 func (pool *Pool) NewFrameClient(config FrameClientConfig) *FrameClient {
-	if config.OnFrame == nil {
-		config.OnFrame = func([]byte) error { return fmt.Errorf("unexpected response in protocol %s", config.Protocol) }
-	}
 	return &FrameClient{pool: pool, config: config}
 }
 
@@ -77,7 +78,7 @@ func (client *FrameClient) getConnection() *FrameConn {
 	defer client.mutex.Unlock()
 	connection := client.current.Load()
 	if connection == nil {
-		connection = &FrameConn{isClient: true}
+		connection = &FrameConn{isMonitored: true}
 		client.current.Store(connection)
 		dialDelay := max(minReconnectionBackoff-time.Since(client.dialTime), 0)
 		client.dialTime = time.Now().Add(dialDelay)
@@ -90,12 +91,13 @@ func (client *FrameClient) runConnection(connection *FrameConn, dialDelay time.D
 	ctx := client.pool.lifetime
 	secure, err := client.dialPeer(ctx, dialDelay)
 	if err == nil {
+		secure.moveToPoller(client.config.Poller)
 		connection.mutex.Lock()
 		connection.secure = secure
 		connection.mutex.Unlock()
 		defer context.AfterFunc(ctx, func() { connection.Close(ErrPoolClosed) })()
 		connection.Flush()
-		err = connection.Receive(client.config.OnFrame, nil)
+		err = connection.Receive(client.config.OnFrame, client.config.OnDrained)
 	}
 	client.current.Store(nil)
 	connection.Close(err)

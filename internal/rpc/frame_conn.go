@@ -21,7 +21,7 @@ import (
 
 const (
 	frameHeaderBytes = 4
-	// These lengths mark frames without a body. A server answers a ping with a pong.
+	// These lengths mark frames without a body. A reader answers a ping with a pong.
 	pingHeader = math.MaxUint32
 	pongHeader = math.MaxUint32 - 1
 
@@ -30,7 +30,7 @@ const (
 	// A producer writes at most maxInlineWriteCount times maxInlineWriteBytes. A goroutine writes the rest.
 	maxInlineWriteBytes = 64 << 10
 	maxInlineWriteCount = 4
-	// A server sends a pong for every chunkBytes that it reads, so that a slow link does not look dead.
+	// A reader sends a pong for every chunkBytes that it reads, so that a slow link does not look dead.
 	chunkBytes = 256 << 10
 	// chunkWriteTimeout releases the backlog of a peer that has stopped reading.
 	chunkWriteTimeout = 30 * time.Second
@@ -51,8 +51,6 @@ type Message interface {
 // FrameConn carries frames in order. Its methods are safe for concurrent use, never wait for the
 // peer, and retain no message.
 type FrameConn struct {
-	// isClient makes the connection fail if the peer does not react to a write.
-	isClient bool
 	// silentTickCount is 0 if something was received since the last write, and otherwise 1 more than
 	// the monitor's ticks since the first such write.
 	silentTickCount atomic.Int32
@@ -70,12 +68,20 @@ type FrameConn struct {
 	isWriting, isFlushDue bool
 	lazyTimer, monitor    *time.Timer
 	isLazyTimerRunning    bool
-	isMonitorRunning      bool
+	// hasPendingMessage is false while pending holds only control frames, which expect no reaction.
+	isMonitored, isMonitorRunning, hasPendingMessage bool
 }
 
 // NewFrameConn returns a connection that does not monitor its peer.
 func NewFrameConn(secure *SecureConn) *FrameConn {
 	return &FrameConn{secure: secure}
+}
+
+// MonitorPeer makes the connection fail, like that of a FrameClient, if the peer does not react to a message.
+func (connection *FrameConn) MonitorPeer() {
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	connection.isMonitored = true
 }
 
 // Send queues message and flushes.
@@ -101,6 +107,7 @@ func (connection *FrameConn) Queue(message Message) error {
 		return ErrBacklogFull
 	}
 	connection.pending = append(connection.pending, make([]byte, frameHeaderBytes+sizeBytes)...)
+	connection.hasPendingMessage = true
 	binary.BigEndian.PutUint32(connection.pending[offset:], uint32(sizeBytes))
 	_, err := message.MarshalToSizedBufferVT(connection.pending[offset+frameHeaderBytes:])
 	if err != nil {
@@ -210,9 +217,10 @@ func (connection *FrameConn) writeChunks(writer io.Writer, data []byte) error {
 
 // startMonitor records a write. The caller holds mutex.
 func (connection *FrameConn) startMonitor() {
-	if !connection.isClient {
+	if !connection.isMonitored || !connection.hasPendingMessage {
 		return
 	}
+	connection.hasPendingMessage = false
 	connection.silentTickCount.CompareAndSwap(0, 1)
 	if connection.monitor == nil {
 		connection.monitor = time.AfterFunc(concurrency.GetTickDelay(monitorInterval), connection.checkLiveness)

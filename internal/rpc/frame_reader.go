@@ -29,13 +29,19 @@ func (connection *FrameConn) Receive(onFrame func(body []byte) error, onDrained 
 func (connection *FrameConn) MoveToPoller(target *poller.Poller) {
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
-	original, _ := connection.secure.socket.(*tcpSocket)
+	if connection.err == nil {
+		connection.secure.moveToPoller(target)
+	}
+}
+
+func (connection *SecureConn) moveToPoller(target *poller.Poller) {
+	original, _ := connection.socket.(*tcpSocket)
 	// Network faults are injected at the dialling end, by a wrapper that the poller would bypass.
-	if target == nil || original == nil || connection.err != nil || faults.IsEnabled && original.address != "" {
+	if target == nil || original == nil || faults.IsEnabled && original.address != "" {
 		return
 	}
 	if socket, err := target.AdoptSocket(original.Conn.(*net.TCPConn)); err == nil {
-		connection.secure.socket, connection.secure.records.Conn = socket, socket
+		connection.socket, connection.records.Conn = socket, socket
 	}
 }
 
@@ -78,9 +84,8 @@ func (source *frameSource) reportDrained() {
 func (source *frameSource) Read(buffer []byte) (int, error) {
 	connection := source.connection
 	count, err := connection.secure.Read(buffer)
-	if connection.isClient {
-		connection.silentTickCount.Store(0)
-	} else if source.unacknowledgedBytes += count; source.unacknowledgedBytes >= chunkBytes {
+	connection.silentTickCount.Store(0)
+	if source.unacknowledgedBytes += count; source.unacknowledgedBytes >= chunkBytes {
 		source.unacknowledgedBytes = 0
 		connection.sendControlFrame(pongHeader)
 	}

@@ -84,25 +84,39 @@ func (host processHost) MapSyncRecord(clusterID string, storeID uint64) *identit
 }
 
 func (host processHost) NewTransport() Transport {
-	return rafttransport.New(host.Meta, host.Credentials)
+	return polledTransport{rafttransport.New(host.Meta, host.Credentials), host.Logger}
+}
+
+// polledTransport owns the store's poller, which must exist before the manager sends its first batch.
+type polledTransport struct {
+	*rafttransport.Transport
+	logger *slog.Logger
+}
+
+func (transport polledTransport) SetManager(manager *replica.Manager) {
+	transport.Transport.SetManager(manager)
+	var err error
+	if transport.Poller, err = poller.New(manager.ProcessEvents); err != nil {
+		transport.logger.Info("epoll is unavailable; each connection has its own goroutine", slog.Any("error", err))
+	} else {
+		manager.AttachPoller(transport.Poller)
+	}
 }
 
 func (host processHost) Serve(ctx context.Context, services Services) error {
+	transport := services.Transport.(polledTransport)
+	if transport.Poller != nil {
+		defer transport.Poller.Close()
+	}
 	listener, err := host.openListener(ctx)
 	if err != nil {
 		return err
 	}
-	transport := services.Transport.(*rafttransport.Transport)
 	frames := rpc.NewFrameServer(map[string]rpc.FrameHandler{
 		rpc.RaftProtocol: transport.ReceiveBatches,
 		rpc.KVProtocol:   func(ctx context.Context, connection *rpc.FrameConn) { services.Data.ServeKV(ctx, connection) },
 	})
-	if frames.Poller, err = poller.New(services.Manager.ProcessEvents); err != nil {
-		host.Logger.Info("epoll is unavailable; each connection has its own goroutine", slog.Any("error", err))
-	} else {
-		defer frames.Poller.Close()
-		services.Manager.AttachPoller(frames.Poller)
-	}
+	frames.Poller = transport.Poller
 	frames.RelayToPeers(host.Meta.Pool)
 	server := rpc.NewServer(host.Credentials, frames.MakeServerOption(host.Credentials), grpc.WaitForHandlers(true))
 	pb.RegisterRaftServer(server, transport)

@@ -30,6 +30,8 @@ type Poller struct {
 	onDrained      func()
 	disk           *diskWriter
 	runners        sync.WaitGroup
+	// stopped is closed once no handler can run.
+	stopped chan struct{}
 
 	mutex    sync.Mutex
 	handlers map[int32]handler
@@ -51,7 +53,7 @@ func New(onDrained func()) (*Poller, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
-	poller := &Poller{descriptor: descriptor, onDrained: onDrained, handlers: map[int32]handler{}}
+	poller := &Poller{descriptor: descriptor, onDrained: onDrained, handlers: map[int32]handler{}, stopped: make(chan struct{})}
 	if poller.stopDescriptor, err = poller.addEventDescriptor(func() func() { return nil }); err != nil {
 		return nil, errors.Join(err, unix.Close(descriptor))
 	}
@@ -60,13 +62,14 @@ func New(onDrained func()) (*Poller, error) {
 	return poller, nil
 }
 
-// Close waits for the running callbacks and for a write in progress. All sockets must have ended.
+// Close waits for the running callbacks and for a write in progress. The readers of the remaining sockets then fail.
 func (poller *Poller) Close() {
 	poller.mutex.Lock()
 	poller.isClosed = true
 	poller.mutex.Unlock()
 	_, _ = unix.Write(poller.stopDescriptor, binary.NativeEndian.AppendUint64(nil, 1))
 	poller.runners.Wait()
+	close(poller.stopped)
 	poller.disk.releaseResources()
 	for _, timer := range poller.timers {
 		timer.closeDescriptor()

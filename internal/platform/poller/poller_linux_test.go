@@ -129,3 +129,13 @@ func TestDurableWritePadsDataAndReportsFailure(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "..ab\x00\x00..", string(contents))
 }
+
+func TestCloseEndsRemainingSockets(t *testing.T) {
+	poller, err := New(func() {})
+	require.NoError(t, err)
+	client, _ := connectSocket(t, poller, echoBytes, nil)
+	requireEcho(t, client)
+	poller.Close()
+	_, err = client.Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
+}

@@ -72,7 +72,10 @@ func (socket *Socket) RunReader(read, onDrained func()) {
 		close(hasEnded)
 		return nil
 	}) == nil {
-		<-hasEnded
+		select {
+		case <-hasEnded:
+		case <-socket.poller.stopped:
+		}
 	}
 }
 

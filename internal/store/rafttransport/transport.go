@@ -4,7 +4,8 @@
 // Invariants:
 //   - Send and Flush never wait for a peer, and the bytes queued for one store are bounded. Excess
 //     batches are dropped.
-//   - Each store has one connection, opened on first use, that carries the batches of all ranges.
+//   - Connections open on first use and carry the batches of all ranges. Both stores of a pair prefer the
+//     one that the lower id has dialled, so that TCP's acknowledgements travel with the replies.
 package rafttransport
 
 import (
@@ -16,6 +17,7 @@ import (
 	"google.golang.org/grpc"
 
 	"rangefill/internal/cluster/metaclient"
+	"rangefill/internal/platform/poller"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/replica"
@@ -38,15 +40,30 @@ type Transport struct {
 	// pool holds only this transport's connections, which end before meta's.
 	pool    *rpc.Pool
 	manager *replica.Manager
+	// Poller, if set before the first batch, reads the dialled connections.
+	Poller *poller.Poller
 
 	mutex       sync.Mutex
 	connections map[uint64]*rpc.FrameClient
-	unflushed   rpc.FlushSet
+	// accepted holds the connections from stores with lower ids.
+	accepted  map[uint64]acceptedConnection
+	unflushed rpc.FlushSet
+}
+
+type acceptedConnection struct {
+	*rpc.FrameConn
+	// startSequence identifies the process of the store that has dialled.
+	startSequence uint64
+}
+
+type batchWriter interface {
+	rpc.Flusher
+	Queue(message rpc.Message) error
 }
 
 // New returns a transport. Call SetManager before the manager runs.
 func New(meta *metaclient.Client, credentials *rpc.Credentials) *Transport {
-	return &Transport{meta: meta, pool: rpc.NewPool(credentials), connections: map[uint64]*rpc.FrameClient{}}
+	return &Transport{meta: meta, pool: rpc.NewPool(credentials), connections: map[uint64]*rpc.FrameClient{}, accepted: map[uint64]acceptedConnection{}}
 }
 
 // SetManager names the receiver of incoming traffic and of disconnections.
@@ -63,7 +80,7 @@ func (transport *Transport) Close() {
 func (transport *Transport) Send(batch *pb.RaftBatch) {
 	transport.mutex.Lock()
 	defer transport.mutex.Unlock()
-	connection := transport.getConnection(batch.ToStoreId)
+	connection := transport.getConnection(batch.ToStoreId, batch.AddresseeStartSequence)
 	splitBatch(batch, func(frame *pb.RaftBatch) {
 		frameCounter.Inc()
 		_ = connection.Queue(frame)
@@ -77,12 +94,18 @@ func (transport *Transport) Flush() {
 }
 
 // getConnection requires mutex.
-func (transport *Transport) getConnection(storeID uint64) *rpc.FrameClient {
+func (transport *Transport) getConnection(storeID, minStartSequence uint64) batchWriter {
+	if accepted, isFound := transport.accepted[storeID]; isFound && accepted.startSequence >= minStartSequence {
+		return accepted.FrameConn
+	}
 	connection := transport.connections[storeID]
 	if connection == nil {
 		connection = transport.pool.NewFrameClient(rpc.FrameClientConfig{
 			Protocol:       rpc.RaftProtocol,
 			ResolveAddress: func(ctx context.Context) (string, error) { return transport.meta.GetStoreAddress(ctx, storeID) },
+			OnFrame:        func(frame []byte) error { return transport.queueBatch(frame, new(pb.RaftBatch)) },
+			OnDrained:      transport.manager.ProcessEvents,
+			Poller:         transport.Poller,
 			OnFailure:      func(_ error, wasConnected bool) { transport.manager.ReportDisconnection(storeID, !wasConnected) },
 		})
 		transport.connections[storeID] = connection
@@ -121,14 +144,40 @@ func (transport *Transport) OpenSnapshotStream(ctx context.Context, storeID uint
 
 // ReceiveBatches is the rpc.FrameHandler of rpc.RaftProtocol.
 func (transport *Transport) ReceiveBatches(_ context.Context, connection *rpc.FrameConn) {
+	var storeID uint64
 	_ = connection.Receive(func(frame []byte) error {
 		batch := new(pb.RaftBatch)
-		err := batch.UnmarshalVT(frame)
-		if err == nil {
-			transport.manager.QueueBatch(batch)
+		err := transport.queueBatch(frame, batch)
+		if err == nil && storeID == 0 && batch.FromStoreId < batch.ToStoreId {
+			storeID = batch.FromStoreId
+			transport.addAccepted(storeID, acceptedConnection{connection, batch.StartSequence})
 		}
 		return err
 	}, transport.manager.ProcessEvents)
+	transport.mutex.Lock()
+	defer transport.mutex.Unlock()
+	if transport.accepted[storeID].FrameConn == connection {
+		delete(transport.accepted, storeID)
+		transport.manager.ReportDisconnection(storeID, false)
+	}
+}
+
+// queueBatch decodes frame into batch, whose messages then belong to the manager.
+func (transport *Transport) queueBatch(frame []byte, batch *pb.RaftBatch) error {
+	err := batch.UnmarshalVT(frame)
+	if err == nil {
+		transport.manager.QueueBatch(batch)
+	}
+	return err
+}
+
+func (transport *Transport) addAccepted(storeID uint64, connection acceptedConnection) {
+	transport.mutex.Lock()
+	defer transport.mutex.Unlock()
+	if connection.startSequence >= transport.accepted[storeID].startSequence {
+		connection.MonitorPeer()
+		transport.accepted[storeID] = connection
+	}
 }
 
 // InstallSnapshot implements pb.RaftServer.
