@@ -100,7 +100,7 @@ func (client *Client) finishCall(ctx context.Context, call *rangeCall) (*pb.KVRe
 		if err == nil {
 			if response.Error == nil {
 				client.recordLeader(call.route, call.storeID)
-				client.recordReadSequence(call.storeID, response)
+				client.recordStoreReport(call.storeID, response)
 				*state = retryState{}
 				return response, nil
 			}

@@ -56,8 +56,8 @@ type Client struct {
 	outcomes       outcomeCache
 	ingestSequence atomic.Uint64
 	stallUptime    atomic.Int64
-	// readSequences maps a store id to an *atomic.Uint64 with the read sequence of a recent response.
-	readSequences sync.Map
+	// storeReports maps a store id to its *storeReport.
+	storeReports sync.Map
 	// lookupFailureTime is the time of the last failed directory lookup.
 	lookupFailureTime atomic.Pointer[time.Time]
 }

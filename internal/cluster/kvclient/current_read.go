@@ -15,21 +15,39 @@ func (client *Client) ReadCurrent(ctx context.Context, key []byte) (*pb.KVRespon
 	})
 }
 
-// GetReadSequence returns a read sequence that the presumed leader of key has sent, or 0.
-func (client *Client) GetReadSequence(key []byte) uint64 {
-	current, _ := client.cache.findRoute(routingKey{key: key})
-	if sequence, isKnown := client.readSequences.Load(current.leaderStoreID); isKnown {
-		return sequence.(*atomic.Uint64).Load()
-	}
-	return 0
+// storeReport holds values from a recent response of a store.
+type storeReport struct {
+	readSequence atomic.Uint64
+	isBusy       atomic.Bool
 }
 
-func (client *Client) recordReadSequence(storeID uint64, response *pb.KVResponse) {
-	sequence, isKnown := client.readSequences.Load(storeID)
+func (client *Client) getStoreReport(storeID uint64) *storeReport {
+	report, isKnown := client.storeReports.Load(storeID)
 	if !isKnown {
-		sequence, _ = client.readSequences.LoadOrStore(storeID, new(atomic.Uint64))
+		report, _ = client.storeReports.LoadOrStore(storeID, new(storeReport))
 	}
-	sequence.(*atomic.Uint64).Store(response.ReadSequence)
+	return report.(*storeReport)
+}
+
+func (client *Client) getLeaderReport(key []byte) *storeReport {
+	current, _ := client.cache.findRoute(routingKey{key: key})
+	return client.getStoreReport(current.leaderStoreID)
+}
+
+// GetReadSequence returns a read sequence that the presumed leader of key has sent, or 0.
+func (client *Client) GetReadSequence(key []byte) uint64 {
+	return client.getLeaderReport(key).readSequence.Load()
+}
+
+// IsLeaderBusy reports whether the presumed leader of key has last sent pb.KVResponse.IsStoreBusy.
+func (client *Client) IsLeaderBusy(key []byte) bool {
+	return client.getLeaderReport(key).isBusy.Load()
+}
+
+func (client *Client) recordStoreReport(storeID uint64, response *pb.KVResponse) {
+	report := client.getStoreReport(storeID)
+	report.readSequence.Store(response.ReadSequence)
+	report.isBusy.Store(response.IsStoreBusy)
 }
 
 // TimestampWaiter returns a timestamp that was requested earlier.

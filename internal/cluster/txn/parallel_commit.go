@@ -33,6 +33,10 @@ func (commit *committer) canStage(keyCount int) bool {
 	if len(commit.keys) > maxSmallKeyCount || commit.lastRowIndex >= keyCount || commit.kv.HasStalledWithin(stallAvoidanceDuration) {
 		return false
 	}
+	// A lock and its resolve take three times as long to apply as a one-phase commit, and a range applies serially.
+	if commit.kv.IsLeaderBusy(commit.keys[0]) {
+		return false
+	}
 	sizeBytes := 0
 	for _, key := range commit.keys[1:] {
 		sizeBytes += len(key)

@@ -400,7 +400,9 @@ type KVResponse struct {
 	// get_current: nothing was read, because the key is being written.
 	NeedsTimestamp bool `protobuf:"varint,12,opt,name=needs_timestamp,json=needsTimestamp,proto3" json:"needs_timestamp,omitempty"`
 	// The number of the store's newest get_current request. Each process starts at a random number.
-	ReadSequence  uint64 `protobuf:"fixed64,13,opt,name=read_sequence,json=readSequence,proto3" json:"read_sequence,omitempty"`
+	ReadSequence uint64 `protobuf:"fixed64,13,opt,name=read_sequence,json=readSequence,proto3" json:"read_sequence,omitempty"`
+	// One range takes much of the store's time, so its rows should be committed with the least work.
+	IsStoreBusy   bool `protobuf:"varint,15,opt,name=is_store_busy,json=isStoreBusy,proto3" json:"is_store_busy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -517,6 +519,13 @@ func (x *KVResponse) GetReadSequence() uint64 {
 		return x.ReadSequence
 	}
 	return 0
+}
+
+func (x *KVResponse) GetIsStoreBusy() bool {
+	if x != nil {
+		return x.IsStoreBusy
+	}
+	return false
 }
 
 // ReleaseRowsRequest removes KVRequest.row_lock_owner from the queues of keys.
@@ -1396,7 +1405,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\x15row_hold_milliseconds\x18\x0e \x01(\rR\x13rowHoldMilliseconds\x12#\n" +
 	"\rread_sequence\x18\r \x01(\x06R\freadSequence\x12\x17\n" +
 	"\ais_lazy\x18\x0f \x01(\bR\x06isLazyB\t\n" +
-	"\arequest\"\x90\x04\n" +
+	"\arequest\"\xb4\x04\n" +
 	"\n" +
 	"KVResponse\x12\x1d\n" +
 	"\n" +
@@ -1411,7 +1420,8 @@ const file_transaction_proto_rawDesc = "" +
 	"\x12conflict_timestamp\x18\t \x01(\x04R\x11conflictTimestamp\x12\x1b\n" +
 	"\tis_queued\x18\v \x01(\bR\bisQueued\x12'\n" +
 	"\x0fneeds_timestamp\x18\f \x01(\bR\x0eneedsTimestamp\x12#\n" +
-	"\rread_sequence\x18\r \x01(\x06R\freadSequence\"(\n" +
+	"\rread_sequence\x18\r \x01(\x06R\freadSequence\x12\"\n" +
+	"\ris_store_busy\x18\x0f \x01(\bR\visStoreBusy\"(\n" +
 	"\x12ReleaseRowsRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"2\n" +
 	"\bKeyValue\x12\x10\n" +

@@ -143,6 +143,7 @@ func (m *KVResponse) CloneVT() *KVResponse {
 	r.IsQueued = m.IsQueued
 	r.NeedsTimestamp = m.NeedsTimestamp
 	r.ReadSequence = m.ReadSequence
+	r.IsStoreBusy = m.IsStoreBusy
 	if rhs := m.Locks; rhs != nil {
 		tmpContainer := make([]*Lock, len(rhs))
 		for k, v := range rhs {
@@ -846,6 +847,9 @@ func (this *KVResponse) EqualVT(that *KVResponse) bool {
 	if this.ReadSequence != that.ReadSequence {
 		return false
 	}
+	if this.IsStoreBusy != that.IsStoreBusy {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1530,6 +1534,16 @@ func (m *KVResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsStoreBusy {
+		i--
+		if m.IsStoreBusy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.ReadSequence != 0 {
 		i -= 8
@@ -2601,6 +2615,9 @@ func (m *KVResponse) SizeVT() (n int) {
 	}
 	if m.ReadSequence != 0 {
 		n += 9
+	}
+	if m.IsStoreBusy {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3798,6 +3815,26 @@ func (m *KVResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReadSequence = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStoreBusy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStoreBusy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

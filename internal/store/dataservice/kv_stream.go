@@ -99,6 +99,7 @@ func (session *kvStream) queueResponse(request *pb.KVRequest, response *pb.KVRes
 		response = &pb.KVResponse{Error: session.service.makeRejection(err)}
 	}
 	response.RequestId, response.ReadSequence = request.RequestId, session.service.currentReads.getSequence()
+	response.IsStoreBusy = session.service.loads.isBusy.Load()
 	_ = session.connection.Queue(response)
 	session.service.unflushed.AddConnection(session.connection)
 }

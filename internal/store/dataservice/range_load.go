@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rangefill/internal/rpc/pb"
@@ -17,6 +18,8 @@ const (
 	loadWindow         = 5 * time.Second
 	// A range is reported from minReportedRate requests per second.
 	minReportedRate = 500
+	// A store is busy once a range has minBusyRate requests per second, and until none has half of that.
+	minBusyRate = 10_000
 	// maxLoadSampleCount bounds the memory of a window, at more than 200,000 requests per second.
 	maxLoadSampleCount = 1 << 14
 	// Each part of a split must receive at least 1/minPartDivisor of the requests.
@@ -25,6 +28,8 @@ const (
 
 // loadTracker finds the busy ranges that a store leads, and where to split them.
 type loadTracker struct {
+	isBusy atomic.Bool
+
 	mutex       sync.Mutex
 	windowStart time.Time
 	// samples holds keys by range id, in the order of their requests.
@@ -76,6 +81,9 @@ func (tracker *loadTracker) getLoads(now time.Time) []*pb.RangeLoad {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
 	tracker.loads = loads
+	tracker.isBusy.Store(slices.ContainsFunc(loads, func(load *pb.RangeLoad) bool {
+		return load.RequestsPerSecond >= minBusyRate || tracker.isBusy.Load() && load.RequestsPerSecond >= minBusyRate/2
+	}))
 	return loads
 }
 

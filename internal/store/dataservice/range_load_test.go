@@ -47,7 +47,9 @@ func TestLoadTrackerProposesOnlyUsefulSplits(t *testing.T) {
 				require.GreaterOrEqual(t, binary.BigEndian.Uint64(loads[0].SplitKey), test.minKey)
 				require.LessOrEqual(t, binary.BigEndian.Uint64(loads[0].SplitKey), test.maxKey)
 			}
+			require.True(t, tracker.isBusy.Load())
 			require.Empty(t, tracker.getLoads(startTime.Add(2*loadWindow)))
+			require.False(t, tracker.isBusy.Load())
 		})
 	}
 }
