@@ -38,7 +38,7 @@ func (machine stateMachine) Apply(batch *pebble.Batch, state *pb.RangeState, com
 	return next, response, markDamage(err)
 }
 
-func (machine stateMachine) BeginRun(batch *pebble.Batch) (endRun func()) {
+func (machine stateMachine) BeginRun(batch *pebble.Batch) (endRun func() error) {
 	return machine.service.engine.BeginRun(batch)
 }
 

@@ -50,7 +50,7 @@ func (engine *Engine) Apply(batch *pebble.Batch, state *pb.RangeState, command *
 	return state, response, err
 }
 
-// commandWriter applies one transactional command. Its cursor does not see the command's own writes.
+// commandWriter applies one transactional command. Its cursor may not see the command's own writes.
 type commandWriter struct {
 	engine      *Engine
 	batch       *pebble.Batch
@@ -71,8 +71,6 @@ func (writer *commandWriter) applyCommand(command *pb.DataCommand) error {
 		if err := writer.applyResolve(resolution); err != nil {
 			return err
 		}
-	}
-	if len(command.Resolutions) > 0 {
 		writer.response.Reset()
 		writer.cursor.refreshBatchView()
 	}
@@ -162,10 +160,7 @@ func (writer *commandWriter) applyPrewrite(request *pb.PrewriteRequest) error {
 		if isOnePhase {
 			err = writer.writeVersion(mutation.Key, request.CommitTimestamp, lock)
 		} else {
-			err = errors.Join(
-				writer.writeRecord(mutation.Key, request.StartTimestamp, &lock),
-				writer.writeMarker(mutation.Key, request.StartTimestamp, markerLocked),
-			)
+			err = writer.writeLock(mutation.Key, &lock)
 		}
 		if err != nil {
 			return err
@@ -258,6 +253,9 @@ func (writer *commandWriter) applyResolve(request *pb.ResolveRequest) error {
 // status. The status is nil if another replica may have collected the transaction's record.
 func (writer *commandWriter) resolveKey(key []byte, startTimestamp, commitTimestamp uint64, isPrimary bool) (*pb.TransactionStatus, error) {
 	cursor := writer.cursor
+	if lock := cursor.run.findLock(key); lock != nil && lock.startTimestamp == startTimestamp && commitTimestamp != 0 {
+		return pb.MakeFinalStatus(commitTimestamp), writer.commitDeferredLock(lock, commitTimestamp)
+	}
 	isFound := cursor.seekTransaction(key, startTimestamp)
 	isLocked := isFound && cursor.record.isLock
 	switch {

@@ -7,21 +7,22 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/packedrow"
 	"rangefill/internal/rpc/pb"
 )
 
-// Pebble continues an ascending seek from the previous position, which the batch's later writes may precede.
-func TestSharedIteratorSeesEarlierCommandsOfItsRun(t *testing.T) {
+// A run defers its locks. Pebble also continues an ascending seek from the previous position, which the batch's later writes may precede.
+func TestRunHasTheEffectOfSeparateCommands(t *testing.T) {
 	const runCount, commandsPerRun, keyCount = 200, 30, 12
 	var patch packedrow.Packer
 	patch.PackRow(packedrow.Patch, [][]byte{{1}}, func(int) packedrow.Location { return packedrow.InHead })
 	values := map[pb.Operation][]byte{
 		pb.Operation_OPERATION_PUT: keys.AppendField(keys.AppendField(nil, nil), make([]byte, 2*maxUngroupedBytes)), pb.Operation_OPERATION_PATCH: patch.Head,
 	}
-	applyRuns := func(isShared bool) (responses []*pb.KVResponse, writes [][]byte) {
+	applyRuns := func(isShared bool) (responses []*pb.KVResponse, digests []uint64, writeCount uint32) {
 		options := &pebble.Options{FS: vfs.NewMem(), FormatMajorVersion: pebble.FormatDeleteSizedAndObsolete}
 		ConfigurePebble(options)
 		database, err := pebble.Open("", options)
@@ -31,8 +32,9 @@ func TestSharedIteratorSeesEarlierCommandsOfItsRun(t *testing.T) {
 		engine.maxPatchChainLength = 1
 		state := &pb.RangeState{Range: &pb.RangeDescriptor{Span: keys.MakeKeyspaceSpan(1)}}
 		response := &pb.KVResponse{}
+		var previous *pb.PrewriteRequest
 		for run := range runCount {
-			batch, endRun := database.NewIndexedBatch(), func() {}
+			batch, endRun := database.NewIndexedBatch(), func() error { return nil }
 			if isShared {
 				endRun = engine.BeginRun(batch)
 			}
@@ -47,26 +49,44 @@ func TestSharedIteratorSeesEarlierCommandsOfItsRun(t *testing.T) {
 					command.Resolutions = append(command.Resolutions,
 						&pb.ResolveRequest{StartTimestamp: lock.StartTimestamp, CommitTimestamp: (timestamp - 1) * random.Uint64N(2), Keys: [][]byte{lock.Key}})
 				}
+				// No command has read the key of these resolves since its prewrite.
+				for resolveCount := random.IntN(3); previous != nil && resolveCount > 0; resolveCount-- {
+					command.Resolutions = append(command.Resolutions, &pb.ResolveRequest{
+						StartTimestamp: previous.StartTimestamp, CommitTimestamp: timestamp - 1, PrimaryKey: previous.PrimaryKey, Keys: [][]byte{previous.PrimaryKey},
+					})
+				}
+				previous = command.GetPrewrite()
 				state, response, err = engine.Apply(batch, state, command)
 				require.NoError(t, err)
 				responses = append(responses, response)
 			}
-			endRun()
-			writes = append(writes, append([]byte{}, batch.Repr()...))
+			require.NoError(t, endRun())
+			writeCount += batch.Count()
 			require.NoError(t, batch.Commit(pebble.NoSync))
+			digests = append(digests, computeDatabaseDigest(t, database))
 			if run%50 == 0 {
 				require.NoError(t, database.Flush())
 			}
 		}
 		require.Greater(t, state.DeltaStatistics.GetVersionCount(), uint64(runCount))
-		return responses, writes
+		return responses, digests, writeCount
 	}
-	expectedResponses, expectedWrites := applyRuns(false)
-	responses, writes := applyRuns(true)
+	expectedResponses, expectedDigests, separateWriteCount := applyRuns(false)
+	responses, digests, writeCount := applyRuns(true)
 	for index, expected := range expectedResponses {
 		require.Equal(t, expected, responses[index], "command_index=%d", index)
 	}
-	for run, expected := range expectedWrites {
-		require.Equal(t, expected, writes[run], "run=%d", run)
+	require.Equal(t, expectedDigests, digests)
+	require.Less(t, writeCount, separateWriteCount)
+}
+
+func computeDatabaseDigest(t *testing.T, database *pebble.DB) uint64 {
+	iterator, err := database.NewIter(nil)
+	require.NoError(t, err)
+	var pairs []byte
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		pairs = keys.AppendField(keys.AppendField(pairs, iterator.Key()), iterator.Value())
 	}
+	require.NoError(t, iterator.Close())
+	return xxh3.Hash(pairs)
 }

@@ -32,6 +32,8 @@ type keyCursor struct {
 	timestamp    uint64
 	record       record
 	err          error
+	// run is set if the cursor belongs to one.
+	run *applyRun
 }
 
 var keyCursorOptions = pebble.IterOptions{LowerBound: []byte{markerPrefix}, UpperBound: []byte{versionPrefix + 1}, UseL6Filters: true}
@@ -53,6 +55,9 @@ func (cursor *keyCursor) close() error {
 
 // seek moves to the newest record of key at or below timestamp.
 func (cursor *keyCursor) seek(key []byte, timestamp uint64) bool {
+	if cursor.err == nil {
+		cursor.err = cursor.run.writeDeferredLock(key)
+	}
 	cursor.key, cursor.seekKey = key, appendPhysicalKey(cursor.seekKey[:0], versionPrefix, key, timestamp)
 	return cursor.err == nil && cursor.loadKey(cursor.iterator.SeekPrefixGE(cursor.seekKey))
 }

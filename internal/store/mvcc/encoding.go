@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -94,7 +95,7 @@ func appendPrefixSuccessor(destination, prefix []byte) []byte {
 // appendBound appends a Pebble key that sorts after the records of all smaller keys and before
 // those of key.
 func appendBound(destination []byte, prefix byte, key []byte) []byte {
-	destination = append(destination, prefix)
+	destination = append(slices.Grow(destination, 1+2*len(key)+suffixLength), prefix)
 	for _, value := range key {
 		destination = append(destination, value)
 		if value == 0 {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -49,6 +50,8 @@ type record struct {
 }
 
 func appendRecord(destination []byte, entry *record) []byte {
+	const maxHeaderBytes = 48
+	destination = slices.Grow(destination, maxHeaderBytes+len(entry.primaryKey)+len(entry.secondaryKeys)+len(entry.value))
 	header := byte(entry.operation)
 	if entry.isLock {
 		header |= flagLock

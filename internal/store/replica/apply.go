@@ -29,10 +29,10 @@ func (manager *Manager) applyDataEntries(task *multiraft.ApplyTask) error {
 	applied, proposals := &task.Applied, task.Proposals
 	batch := manager.config.DB.NewIndexedBatch()
 	defer func() { _ = batch.Close() }()
-	endRun := func() {}
+	endRun := func() error { return nil }
 	if len(task.Entries) > 1 {
-		endRun = sync.OnceFunc(manager.config.StateMachine.BeginRun(batch))
-		defer endRun()
+		endRun = sync.OnceValue(manager.config.StateMachine.BeginRun(batch))
+		defer func() { _ = endRun() }()
 	}
 	results := make([]multiraft.Result, len(proposals))
 	writeState := applied.WriteProgress
@@ -56,8 +56,7 @@ func (manager *Manager) applyDataEntries(task *multiraft.ApplyTask) error {
 		}
 		applied.Index, applied.Term = entry.GetIndex(), entry.GetTerm()
 	}
-	endRun()
-	if err := writeState(batch); err != nil {
+	if err := errors.Join(endRun(), writeState(batch)); err != nil {
 		return err
 	}
 	if err := commitAndPublish(task.Replica, batch, *applied); err != nil {

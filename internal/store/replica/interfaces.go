@@ -22,7 +22,7 @@ type StateMachine interface {
 	// than ErrDamaged stops the store. A transactional command changes only DeltaStatistics.
 	Apply(batch *pebble.Batch, state *pb.RangeState, command *pb.DataCommand) (*pb.RangeState, *pb.KVResponse, error)
 	// BeginRun precedes several calls of Apply on one batch, and endRun precedes its commit.
-	BeginRun(batch *pebble.Batch) (endRun func())
+	BeginRun(batch *pebble.Batch) (endRun func() error)
 	// GetPhysicalSpans returns the Pebble key spans of the locks and the delta in a logical span.
 	GetPhysicalSpans(span *pb.Span) []pebble.KeyRange
 	// EstimateSize returns the logical size and the row count of base and delta.

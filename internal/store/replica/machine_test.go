@@ -161,4 +161,4 @@ func (machine counterMachine) describeContents(view *View) (string, error) {
 	return text.String(), nil
 }
 
-func (counterMachine) BeginRun(*pebble.Batch) func() { return func() {} }
+func (counterMachine) BeginRun(*pebble.Batch) func() error { return func() error { return nil } }
