@@ -12,7 +12,7 @@ import (
 
 const (
 	// maxEntriesPerApply makes a replica with a backlog publish its progress regularly.
-	maxEntriesPerApply = 256
+	maxEntriesPerApply = 1024
 	maxShortEntryCount = 16
 	// A follower that nobody waits for applies once per tick, unless it has more or larger entries.
 	maxDeferredEntryCount = 64
@@ -41,8 +41,8 @@ func (task *ApplyTask) GetCommand(position int) (*pb.RaftCommand, error) {
 	return command, err
 }
 
-// Finish reports that the entries are applied and their proposals answered or, if damage is not nil,
-// that damaged data has prevented all of that.
+// Finish reports that the entries are applied and that the executor answers their proposals or, if damage
+// is not nil, that damaged data has prevented all of that.
 func (task *ApplyTask) Finish(damage error) {
 	applier := &task.Replica.applier
 	if damage != nil {

@@ -17,15 +17,26 @@ import (
 
 // runApplyTask runs outside the event loop.
 func (manager *Manager) runApplyTask(task *multiraft.ApplyTask) {
-	err := manager.applyDataEntries(task)
+	results, err := manager.applyDataEntries(task)
 	if err != nil && !errors.Is(err, ErrDamaged) {
 		manager.stopWithCause(fmt.Errorf("apply range_id=%d after index=%d: %w", task.Replica.RangeID, task.Applied.Index, err))
 		return
 	}
-	manager.events.addEvents(func() { task.Finish(err) })
+	if finishTask := func() { task.Finish(err) }; task.IsShort || task.Proposals == nil {
+		manager.events.addEvents(finishTask)
+	} else {
+		// Another worker applies the range's next entries while this one answers.
+		manager.events.postEvents(finishTask)
+	}
+	for position, result := range results {
+		if pending := task.Proposals[position]; pending != nil {
+			pending.Client.FinishAfterApply(result)
+		}
+	}
 }
 
-func (manager *Manager) applyDataEntries(task *multiraft.ApplyTask) error {
+// applyDataEntries returns one result per element of task.Proposals.
+func (manager *Manager) applyDataEntries(task *multiraft.ApplyTask) ([]multiraft.Result, error) {
 	applied, proposals := &task.Applied, task.Proposals
 	batch := manager.config.DB.NewIndexedBatch()
 	defer func() { _ = batch.Close() }()
@@ -39,12 +50,12 @@ func (manager *Manager) applyDataEntries(task *multiraft.ApplyTask) error {
 	for position, entry := range task.Entries {
 		command, err := task.GetCommand(position)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		result := multiraft.Result{Index: entry.GetIndex()}
 		if command != nil {
 			if result.Response, result.Rejection, err = manager.applyDataCommand(batch, applied, command); err != nil {
-				return err
+				return nil, err
 			}
 		}
 		if raftcommand.GetClass(entry.GetType(), entry.Data) != raftcommand.ClassTransactional {
@@ -57,17 +68,9 @@ func (manager *Manager) applyDataEntries(task *multiraft.ApplyTask) error {
 		applied.Index, applied.Term = entry.GetIndex(), entry.GetTerm()
 	}
 	if err := errors.Join(endRun(), writeState(batch)); err != nil {
-		return err
+		return nil, err
 	}
-	if err := commitAndPublish(task.Replica, batch, *applied); err != nil {
-		return err
-	}
-	for position, pending := range proposals {
-		if pending != nil {
-			pending.Client.FinishAfterApply(results[position])
-		}
-	}
-	return nil
+	return results, commitAndPublish(task.Replica, batch, *applied)
 }
 
 func (manager *Manager) applyDataCommand(batch *pebble.Batch, applied *multiraft.AppliedState, command *pb.RaftCommand) (*pb.KVResponse, *pb.Error, error) {
