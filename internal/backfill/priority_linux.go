@@ -1,14 +1,14 @@
 package backfill
 
 import (
-	"errors"
 	"fmt"
 	"os"
-	"strconv"
 	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"rangefill/internal/platform/threads"
 )
 
 const (
@@ -89,24 +89,6 @@ func (controller *priorityController) hasSpareCPU() bool {
 	return hasSpare
 }
 
-// setProcessPolicy sets the policy of every thread. A new thread inherits its creator's, so the
-// second pass covers the threads created during the first.
 func (controller *priorityController) setProcessPolicy(policy uint32) error {
-	for range 2 {
-		threads, err := os.ReadDir("/proc/self/task")
-		if err != nil {
-			return err
-		}
-		for _, thread := range threads {
-			threadID, _ := strconv.Atoi(thread.Name())
-			if err := controller.setThreadPolicy(threadID, policy); err != nil && !errors.Is(err, unix.ESRCH) {
-				return fmt.Errorf("set policy=%d and niceness=%d for thread_id=%d: %w", policy, controller.niceness, threadID, err)
-			}
-		}
-	}
-	return nil
-}
-
-func (controller *priorityController) setThreadPolicy(threadID int, policy uint32) error {
-	return unix.SchedSetAttr(threadID, &unix.SchedAttr{Policy: policy, Nice: controller.niceness, Runtime: uint64(workerTimeSlice)}, 0)
+	return threads.SetPolicy(policy, controller.niceness, workerTimeSlice)
 }

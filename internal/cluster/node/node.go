@@ -71,6 +71,7 @@ func (environment *Environment) openResources() (err error) {
 		return err
 	}
 	relaxTimers()
+	shortenTimeSlice()
 	if config.Role == RoleGateway {
 		environment.addCleanup(reserveHeap())
 	}
