@@ -10,6 +10,9 @@ const (
 	maxHeapReserveBytes       = 256 << 20
 )
 
+// initialThreadCount precedes the changes that gateways and workers make to GOMAXPROCS.
+var initialThreadCount = runtime.GOMAXPROCS(0)
+
 // reserveHeap raises the heap size at which garbage collection starts by a constant, until release
 // is called. A gateway has a small live heap and a high allocation rate, so it would otherwise
 // collect about every 1,000 statements. The reserve is never written and takes no physical memory.
@@ -24,5 +27,5 @@ func GetHeapReserveBytes() int64 {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return 0
 	}
-	return int64(min(runtime.GOMAXPROCS(0)*heapReservePerThreadBytes, maxHeapReserveBytes))
+	return int64(min(initialThreadCount*heapReservePerThreadBytes, maxHeapReserveBytes))
 }
