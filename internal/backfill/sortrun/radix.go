@@ -69,7 +69,7 @@ func (order *keyOrder) loadKeys(keys *block.Vector) {
 // sortRange sorts the positions [start, end), which are as loadKeys left them and share their first depth bytes.
 func (order *keyOrder) sortRange(start, end, depth int) {
 	var consecutive []byte
-	if wordBytes <= order.offsetWidth && order.offsetWidth <= simd.MaxStride {
+	if order.offsetWidth > 0 {
 		consecutive = order.data[order.offsets[start]:]
 	}
 	order.sortGroup(order.records[start:end], depth, consecutive)
@@ -161,8 +161,7 @@ func (order *keyOrder) extractBits(records []uint64, depth int, bitLimit uint, c
 		if consecutive == nil {
 			varyingBits = loadWords(words, records, order.data[depth:], order.offsets, order.indexMask)
 		} else {
-			simd.LoadFields(words, consecutive, minLength, simd.Field{Offset: depth, Mask: math.MaxUint64})
-			varyingBits = simd.FindVaryingBits(words)
+			varyingBits = simd.LoadFields(words, consecutive, minLength, simd.Field{Offset: depth, Mask: math.MaxUint64})
 		}
 		varyingBits &^= math.MaxUint64 >> (8 * uint(minLength-depth))
 		for varyingBits != 0 {

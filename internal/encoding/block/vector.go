@@ -211,8 +211,8 @@ func (vector *Vector) FindDisorder() int {
 
 // SumHashes returns a checksum of the values, none of them NULL, that does not depend on their order.
 func (vector *Vector) SumHashes() uint64 {
-	if len(vector.ends) == 0 && vector.width > 0 {
-		return simd.SumUniformHashes(vector.data, vector.width)
+	if len(vector.ends) == 0 {
+		return simd.SumUniformHashes(vector.data, vector.width, vector.count)
 	}
 	return simd.SumHashes(vector.data, vector.ends)
 }
@@ -244,7 +244,7 @@ func (vector *Vector) FindAbove(from int, bound []byte) int {
 	const linearCount = 48
 	step := 1
 	if len(vector.ends) == 0 && vector.width == len(bound) {
-		if count, isCounted := simd.TryCountAtMost(vector.getBytes(from, from+linearCount), bound); isCounted && count < linearCount {
+		if count, isCounted := simd.TryCountAtMost(vector.getBytes(from, vector.count), bound, min(linearCount, vector.count-from)); isCounted && count < linearCount {
 			return from + count
 		} else if isCounted {
 			from, step = from+count, linearCount

@@ -1,70 +1,85 @@
 #include "go_asm.h"
 #include "textflag.h"
-#include "vector_amd64.h"
 
-// Z8 holds the padding, Z9 the factors, Z10 and Z11 the mixers, and Z12 the sums.
+// Y8 holds the padding, Y9 and Y10 the keys, and Y12 the sums. R11 is the end of the ones in prefixMasks.
 #define BEGIN_HASHES \
 	MOVQ         $const_hashPadding, AX; \
-	VPBROADCASTQ AX, Z8; \
-	VMOVDQU64    ·hashFactors(SB), Z9; \
-	MOVQ         $const_firstMixer, AX; \
-	VPBROADCASTQ AX, Z10; \
-	MOVQ         $const_lastMixer, AX; \
-	VPBROADCASTQ AX, Z11; \
-	VPXORQ       Z12, Z12, Z12
+	VMOVQ        AX, X8; \
+	VPBROADCASTQ X8, Y8; \
+	VMOVDQU      ·hashKeys(SB), Y9; \
+	VPXOR        ·hashKeys+32(SB), Y8, Y10; \
+	VPXOR        Y12, Y12, Y12; \
+	LEAQ         ·prefixMasks+const_MaxStride(SB), R11
 
-// LOAD_PRODUCTS consumes the DX bytes at SI, whose mask is K1.
-#define LOAD_PRODUCTS(vector) \
-	VPBLENDMB (SI), Z8, K1, vector; \
-	VPXORQ    Z8, vector, vector; \
-	VPMULLQ   Z9, vector, vector; \
-	ADDQ      DX, SI
+// SET_MASK sets Y11 to the mask of a value of DX bytes.
+#define SET_MASK MOVQ R11, AX; SUBQ DX, AX; VMOVDQU (AX), Y11
+#define MULTIPLY_HALVES(words, products) VPSRLQ $32, words, Y4; VPMULUDQ Y4, words, products
+#define LOAD_TAIL(end) VPXOR -32(end), Y10, Y5; MULTIPLY_HALVES(Y5, Y5)
+
+// These consume the DX bytes at SI.
+#define LOAD_SHORT(a) VPXOR (SI), Y8, a; VPAND Y11, a, a; VPXOR Y9, a, a; MULTIPLY_HALVES(a, a); ADDQ DX, SI
+#define LOAD_LONG(a) LOAD_SHORT(a); LOAD_TAIL(SI); VPADDQ Y5, a, a
 
 // Each of these halves the number of partial sums of every value in a and b, and joins them in a.
-#define ADD_WORDS(a, b) VPUNPCKLQDQ b, a, Z13; VPUNPCKHQDQ b, a, a; VPADDQ Z13, a, a
-#define ADD_QUARTERS(a, b) VSHUFI64X2 $0x88, b, a, Z13; VSHUFI64X2 $0xdd, b, a, a; VPADDQ Z13, a, a
-
-#define XOR_SHIFTED(count) VPSRLQ $count, Z0, Z13; VPXORQ Z13, Z0, Z0
+#define ADD_WORDS(a, b) VPUNPCKLQDQ b, a, Y4; VPUNPCKHQDQ b, a, a; VPADDQ Y4, a, a
+#define ADD_HALVES(a, b) VPERM2I128 $0x21, b, a, Y4; VPBLENDD $0xf0, b, a, a; VPADDQ Y4, a, a
 
 #define HASH_GROUP(load) \
-	load(Z0); load(Z1); load(Z2); load(Z3); load(Z4); load(Z5); load(Z6); load(Z7); \
-	ADD_WORDS(Z0, Z1); ADD_WORDS(Z2, Z3); ADD_WORDS(Z4, Z5); ADD_WORDS(Z6, Z7); \
-	ADD_QUARTERS(Z0, Z2); ADD_QUARTERS(Z4, Z6); ADD_QUARTERS(Z0, Z4); \
-	XOR_SHIFTED(30); VPMULLQ Z10, Z0, Z0; XOR_SHIFTED(27); VPMULLQ Z11, Z0, Z0; XOR_SHIFTED(31); \
-	VPADDQ Z0, Z12, Z12
+	load(Y0); load(Y1); load(Y2); load(Y3); \
+	ADD_WORDS(Y0, Y1); ADD_WORDS(Y2, Y3); ADD_HALVES(Y0, Y2); \
+	MULTIPLY_HALVES(Y0, Y1); VPADDQ Y0, Y1, Y1; MULTIPLY_HALVES(Y1, Y1); VPADDQ Y0, Y1, Y1; \
+	VPADDQ Y1, Y12, Y12
 
-#define END_HASHES ADD_WORDS(Z12, Z12); ADD_QUARTERS(Z12, Z12); ADD_QUARTERS(Z12, Z12); VZEROUPPER
+#define END_HASHES ADD_WORDS(Y12, Y12); ADD_HALVES(Y12, Y12); VZEROUPPER
 
-TEXT ·sumUniformHashesAVX512(SB), NOSPLIT, $0-40
+TEXT ·sumUniformHashesAVX2(SB), NOSPLIT, $0-40
 	MOVQ data_base+0(FP), SI
 	MOVQ data_len+8(FP), CX
 	MOVQ width+24(FP), DX
 	ADDQ SI, CX
-	SET_BYTE_MASK(DX, K1)
 	BEGIN_HASHES
+	SET_MASK
+	CMPQ DX, $32
+	JG   nextLong
 
-nextGroup:
-	HASH_GROUP(LOAD_PRODUCTS)
-	CMPQ  SI, CX
-	JCS   nextGroup
+nextShort:
+	HASH_GROUP(LOAD_SHORT)
+	CMPQ SI, CX
+	JCS  nextShort
+	JMP  done
+
+nextLong:
+	HASH_GROUP(LOAD_LONG)
+	CMPQ SI, CX
+	JCS  nextLong
+
+done:
 	END_HASHES
 	VMOVQ X12, sum+32(FP)
 	RET
 
-// LOAD_NEXT abandons the group at a value that is long or ends outside data. R8 is the previous end.
-#define LOAD_NEXT(vector) \
-	MOVL (BX), DX; \
-	ADDQ $4, BX; \
-	CMPQ DX, R9; \
-	JHI  done; \
-	SUBQ R8, DX; \
-	ADDQ DX, R8; \
-	CMPQ DX, $64; \
-	JHI  done; \
-	SET_BYTE_MASK(DX, K1); \
-	LOAD_PRODUCTS(vector)
+// LOAD_NEXT abandons the group at a value that is too long or ends outside data. R8 is the previous end.
+// The tail of a short value is read from prefixMasks, and cleared by the mask of its byte 32.
+#define LOAD_NEXT(a) \
+	MOVL         (BX), DX; \
+	ADDQ         $4, BX; \
+	CMPQ         DX, R9; \
+	JHI          done; \
+	SUBQ         R8, DX; \
+	ADDQ         DX, R8; \
+	CMPQ         DX, $const_MaxStride; \
+	JHI          done; \
+	SET_MASK; \
+	LOAD_SHORT(a); \
+	VPBROADCASTB 32(AX), Y6; \
+	MOVQ         SI, AX; \
+	CMPQ         DX, $32; \
+	CMOVQLE      R11, AX; \
+	LOAD_TAIL(AX); \
+	VPAND        Y6, Y5, Y5; \
+	VPADDQ       Y5, a, a
 
-TEXT ·sumHashesAVX512(SB), NOSPLIT, $0-72
+TEXT ·sumHashesAVX2(SB), NOSPLIT, $0-72
 	MOVQ data_base+0(FP), SI
 	MOVQ data_len+8(FP), R9
 	MOVQ ends_base+24(FP), BX
@@ -75,10 +90,10 @@ TEXT ·sumHashesAVX512(SB), NOSPLIT, $0-72
 	BEGIN_HASHES
 
 nextGroup:
-	SUBQ $8, CX
+	SUBQ $4, CX
 	JL   done
 	HASH_GROUP(LOAD_NEXT)
-	ADDQ $8, R10
+	ADDQ $4, R10
 	JMP  nextGroup
 
 done:

@@ -11,8 +11,6 @@ type Bounds struct{ Lowest, Highest int64 }
 // MakeEmptyBounds returns the interval of no integers.
 func MakeEmptyBounds() Bounds { return Bounds{math.MaxInt64, math.MinInt64} }
 
-func makeBounds(lowest, highest int64) Bounds { return Bounds{lowest, highest} }
-
 // AddValue returns the interval that also contains value.
 func (interval Bounds) AddValue(value uint64) Bounds {
 	return Bounds{min(interval.Lowest, int64(value)), max(interval.Highest, int64(value))}
@@ -23,32 +21,36 @@ func (interval Bounds) GetSpread() uint64 { return uint64(interval.Highest - int
 
 // SubtractConstant sets residuals[i] to values[i] - constant.
 func SubtractConstant(residuals, values []uint64, constant uint64) Bounds {
-	if values = values[:len(residuals)]; isEnabled {
-		return makeBounds(subtractConstantAVX512(residuals, values, constant))
+	interval, index := MakeEmptyBounds(), countVectorWords(len(residuals))
+	if values = values[:len(residuals)]; index > 0 {
+		interval.Lowest, interval.Highest = subtractConstantAVX2(residuals[:index], values, constant)
 	}
-	interval := MakeEmptyBounds()
-	for index, value := range values {
-		residuals[index] = value - constant
-		interval = interval.AddValue(value - constant)
+	for ; uint(index) < uint(len(values)); index++ {
+		residual := values[index] - constant
+		residuals[index], interval = residual, interval.AddValue(residual)
 	}
 	return interval
 }
 
 // SubtractPrevious sets residuals[i] to values[i+1] - values[i].
 func SubtractPrevious(residuals, values []uint64) Bounds {
-	if values = values[:len(residuals)+1]; isEnabled {
-		return makeBounds(subtractPreviousAVX512(residuals, values))
+	interval, index := MakeEmptyBounds(), countVectorWords(len(residuals))
+	if values = values[:len(residuals)+1]; index > 0 {
+		interval.Lowest, interval.Highest = subtractPreviousAVX2(residuals[:index], values)
 	}
-	interval, previous := MakeEmptyBounds(), values[0]
-	for index, value := range values[1:][:len(residuals)] {
-		residuals[index] = value - previous
-		interval, previous = interval.AddValue(value-previous), value
+	for previous, values := values[index], values[1:][:len(residuals)]; uint(index) < uint(len(values)); index++ {
+		residual := values[index] - previous
+		residuals[index], interval, previous = residual, interval.AddValue(residual), values[index]
 	}
 	return interval
 }
 
 // Fraction multiplies integers by a number in (-1, 1), up to an additive constant.
-type Fraction struct{ inversionMask, multiplier uint64 }
+type Fraction struct {
+	inversionMask, multiplier uint64
+	// The multiplier has 24 significant bits. It is mantissa << (32 - shift), with a mantissa below 2^32.
+	mantissa, shift uint64
+}
 
 // MakeFraction requires a value in (-1, 1).
 func MakeFraction(value float32) Fraction {
@@ -56,6 +58,8 @@ func MakeFraction(value float32) Fraction {
 	if value < 0 {
 		fraction.inversionMask = math.MaxUint64
 	}
+	zeroCount := uint64(max(bits.Len64(fraction.multiplier), 32) - 32)
+	fraction.mantissa, fraction.shift = fraction.multiplier>>zeroCount, 32-zeroCount
 	return fraction
 }
 
@@ -67,12 +71,12 @@ func (fraction Fraction) MultiplyValue(factor uint64) uint64 {
 
 // SubtractProducts sets residuals[i] to values[i] - MultiplyValue(factors[i]).
 func (fraction Fraction) SubtractProducts(residuals, values, factors []uint64) Bounds {
-	if values, factors = values[:len(residuals)], factors[:len(residuals)]; isEnabled {
-		return fraction.addVectorProducts(residuals, values, factors, math.MaxUint64)
+	interval, index := MakeEmptyBounds(), countVectorWords(len(residuals))
+	if values, factors = values[:len(residuals)], factors[:len(residuals)]; index > 0 {
+		interval.Lowest, interval.Highest = subtractProductsAVX2(residuals[:index], values, factors, new(fraction))
 	}
-	interval := MakeEmptyBounds()
-	for index, value := range values {
-		residual := value - fraction.MultiplyValue(factors[index])
+	for ; uint(index) < uint(len(values)); index++ {
+		residual := values[index] - fraction.MultiplyValue(factors[index])
 		residuals[index], interval = residual, interval.AddValue(residual)
 	}
 	return interval
@@ -80,28 +84,23 @@ func (fraction Fraction) SubtractProducts(residuals, values, factors []uint64) B
 
 // AddProducts reverses SubtractProducts in place.
 func (fraction Fraction) AddProducts(values, factors []uint64) {
-	if factors = factors[:len(values)]; isEnabled {
-		fraction.addVectorProducts(values, values, factors, 0)
-		return
+	index := countVectorWords(len(values))
+	if factors = factors[:len(values)]; index > 0 {
+		addProductsAVX2(values[:index], factors, new(fraction))
 	}
-	for index, factor := range factors {
-		values[index] += fraction.MultiplyValue(factor)
+	for ; uint(index) < uint(len(values)); index++ {
+		values[index] += fraction.MultiplyValue(factors[index])
 	}
-}
-
-// addVectorProducts needs only 32-bit multiplications, because the multiplier has 24 significant bits.
-func (fraction Fraction) addVectorProducts(sums, values, factors []uint64, negationMask uint64) Bounds {
-	zeroCount := max(bits.Len64(fraction.multiplier), 32) - 32
-	return makeBounds(addProductsAVX512(sums, values, factors, fraction.inversionMask, fraction.multiplier>>zeroCount, uint64(32-zeroCount), negationMask))
 }
 
 // SumPrefixes replaces each value with the sum of itself and all before it.
 func SumPrefixes(values []uint64) {
-	if isEnabled {
-		sumPrefixesAVX512(values)
-		return
-	}
 	sum := uint64(0)
+	for ; len(values) > 4; values = values[4:] {
+		first, third := sum+values[0], values[1]+values[2]
+		values[0], values[1], values[2], sum = first, first+values[1], first+third, first+(third+values[3])
+		values[3] = sum
+	}
 	for index, delta := range values {
 		sum += delta
 		values[index] = sum

@@ -1,195 +1,142 @@
 #include "go_asm.h"
 #include "textflag.h"
-#include "vector_amd64.h"
 
-// Z1 and Z2 hold the lowest and the highest result of each lane.
-#define CLEAR_BOUNDS \
-	VPTERNLOGQ $0xff, Z2, Z2, Z2; \
-	VPSRLQ     $1, Z2, Z1; \
-	VPSLLQ     $63, Z2, Z2
+// The loops of this file handle the words from AX to CX, a positive multiple of 4.
+#define NEXT_WORDS ADDQ $4, AX; CMPQ AX, CX; JL nextWords
 
-// STORE_RESULTS stores Z0 at DI, and advances DI and SI.
-#define STORE_RESULTS \
-	VMOVDQU64 Z0, K1, (DI); \
-	VPMINSQ   Z0, Z1, K1, Z1; \
-	VPMAXSQ   Z0, Z2, K1, Z2; \
-	ADDQ      $64, SI; \
-	ADDQ      $64, DI
-
-#define REDUCE_LANES(operation, vector) \
-	VALIGNQ   $4, vector, vector, Z0; \
-	operation Z0, vector, vector; \
-	VALIGNQ   $2, vector, vector, Z0; \
-	operation Z0, vector, vector; \
-	VALIGNQ   $1, vector, vector, Z0; \
-	operation Z0, vector, vector
-
+// Y1 and Y2 hold the lowest and the highest result of each lane.
+#define CLEAR_BOUNDS XORL AX, AX; VPCMPEQQ Y2, Y2, Y2; VPSRLQ $1, Y2, Y1; VPSLLQ $63, Y2, Y2
+#define LOWER_BOUND VPCMPGTQ Y0, Y1, Y8; VBLENDVPD Y8, Y0, Y1, Y1
+#define RAISE_BOUND VPCMPGTQ Y2, Y0, Y9; VBLENDVPD Y9, Y0, Y2, Y2
+#define STORE_RESULTS VMOVDQU Y0, (DI)(AX*8); LOWER_BOUND; RAISE_BOUND
 #define REDUCE_BOUNDS \
-	REDUCE_LANES(VPMINSQ, Z1); \
-	REDUCE_LANES(VPMAXSQ, Z2); \
+	VPERMQ $0x4e, Y1, Y0; LOWER_BOUND; VPSHUFD $0x4e, Y1, Y0; LOWER_BOUND; \
+	VPERMQ $0x4e, Y2, Y0; RAISE_BOUND; VPSHUFD $0x4e, Y2, Y0; RAISE_BOUND; \
 	VZEROUPPER
 
-TEXT ·subtractConstantAVX512(SB), NOSPLIT, $0-72
+TEXT ·subtractConstantAVX2(SB), NOSPLIT, $0-72
 	MOVQ         residuals_base+0(FP), DI
 	MOVQ         residuals_len+8(FP), CX
 	MOVQ         values_base+24(FP), SI
-	VPBROADCASTQ constant+48(FP), Z3
+	VPBROADCASTQ constant+48(FP), Y3
 	CLEAR_BOUNDS
-	BEGIN_WORDS
-	VMOVDQU64.Z  (SI), K1, Z0
-	VPSUBQ       Z3, Z0, Z0
+
+nextWords:
+	VMOVDQU (SI)(AX*8), Y0
+	VPSUBQ  Y3, Y0, Y0
 	STORE_RESULTS
-	END_WORDS
+	NEXT_WORDS
 	REDUCE_BOUNDS
-	VMOVQ        X1, lowest+56(FP)
-	VMOVQ        X2, highest+64(FP)
+	VMOVQ   X1, lowest+56(FP)
+	VMOVQ   X2, highest+64(FP)
 	RET
 
-TEXT ·subtractPreviousAVX512(SB), NOSPLIT, $0-64
-	MOVQ        residuals_base+0(FP), DI
-	MOVQ        residuals_len+8(FP), CX
-	MOVQ        values_base+24(FP), SI
+TEXT ·subtractPreviousAVX2(SB), NOSPLIT, $0-64
+	MOVQ residuals_base+0(FP), DI
+	MOVQ residuals_len+8(FP), CX
+	MOVQ values_base+24(FP), SI
 	CLEAR_BOUNDS
-	BEGIN_WORDS
-	VMOVDQU64.Z 8(SI), K1, Z0
-	VPSUBQ.Z    (SI), Z0, K1, Z0
+
+nextWords:
+	VMOVDQU 8(SI)(AX*8), Y0
+	VPSUBQ  (SI)(AX*8), Y0, Y0
 	STORE_RESULTS
-	END_WORDS
+	NEXT_WORDS
 	REDUCE_BOUNDS
-	VMOVQ       X1, lowest+48(FP)
-	VMOVQ       X2, highest+56(FP)
+	VMOVQ   X1, lowest+48(FP)
+	VMOVQ   X2, highest+56(FP)
 	RET
+
+#define LOAD_FRACTION VPBROADCASTQ Fraction_inversionMask(DX), Y3; VPBROADCASTQ Fraction_mantissa(DX), Y4; VPBROADCASTQ Fraction_shift(DX), Y5
 
 // A product is (high half * mantissa + (low half * mantissa >> 32)) >> shift.
-TEXT ·addProductsAVX512(SB), NOSPLIT, $0-120
-	MOVQ         sums_base+0(FP), DI
-	MOVQ         sums_len+8(FP), CX
-	MOVQ         values_base+24(FP), SI
-	MOVQ         factors_base+48(FP), BX
-	VPBROADCASTQ inversionMask+72(FP), Z3
-	VPBROADCASTQ mantissa+80(FP), Z4
-	VPBROADCASTQ shift+88(FP), Z5
-	VPBROADCASTQ negationMask+96(FP), Z6
+#define LOAD_PRODUCTS \
+	VPXOR    (BX)(AX*8), Y3, Y6; \
+	VPSRLQ   $32, Y6, Y7; \
+	VPMULUDQ Y4, Y6, Y6; \
+	VPMULUDQ Y4, Y7, Y7; \
+	VPSRLQ   $32, Y6, Y6; \
+	VPADDQ   Y7, Y6, Y6; \
+	VPSRLVQ  Y5, Y6, Y6
+
+TEXT ·subtractProductsAVX2(SB), NOSPLIT, $0-96
+	MOVQ residuals_base+0(FP), DI
+	MOVQ residuals_len+8(FP), CX
+	MOVQ values_base+24(FP), SI
+	MOVQ factors_base+48(FP), BX
+	MOVQ fraction+72(FP), DX
+	LOAD_FRACTION
 	CLEAR_BOUNDS
-	BEGIN_WORDS
-	VPXORQ.Z     (BX), Z3, K1, Z0
-	VPSRLQ       $32, Z0, Z7
-	VPMULUDQ     Z4, Z0, Z0
-	VPMULUDQ     Z4, Z7, Z7
-	VPSRLQ       $32, Z0, Z0
-	VPADDQ       Z7, Z0, Z0
-	VPSRLVQ      Z5, Z0, Z0
-	VPXORQ       Z6, Z0, Z0
-	VPSUBQ       Z6, Z0, Z0
-	VPADDQ.Z     (SI), Z0, K1, Z0
-	ADDQ         $64, BX
+
+nextWords:
+	LOAD_PRODUCTS
+	VMOVDQU (SI)(AX*8), Y0
+	VPSUBQ  Y6, Y0, Y0
 	STORE_RESULTS
-	END_WORDS
+	NEXT_WORDS
 	REDUCE_BOUNDS
-	VMOVQ        X1, lowest+104(FP)
-	VMOVQ        X2, highest+112(FP)
+	VMOVQ   X1, lowest+80(FP)
+	VMOVQ   X2, highest+88(FP)
 	RET
 
-// Z2 holds the sum of the earlier vectors in every lane.
-TEXT ·sumPrefixesAVX512(SB), NOSPLIT, $0-24
-	MOVQ        values_base+0(FP), SI
-	MOVQ        values_len+8(FP), CX
-	VPXORQ      Z1, Z1, Z1
-	VPXORQ      Z2, Z2, Z2
-	VPTERNLOGQ  $0xff, Z3, Z3, Z3
-	BEGIN_WORDS
-	VMOVDQU64.Z (SI), K1, Z0
-	VALIGNQ     $7, Z1, Z0, Z4
-	VPADDQ      Z4, Z0, Z0
-	VALIGNQ     $6, Z1, Z0, Z4
-	VPADDQ      Z4, Z0, Z0
-	VALIGNQ     $4, Z1, Z0, Z4
-	VPADDQ      Z4, Z0, Z0
-	VPERMQ      Z0, Z3, Z4
-	VPADDQ      Z2, Z0, Z0
-	VPADDQ      Z4, Z2, Z2
-	VMOVDQU64   Z0, K1, (SI)
-	ADDQ        $64, SI
-	END_WORDS
+TEXT ·addProductsAVX2(SB), NOSPLIT, $0-56
+	MOVQ values_base+0(FP), DI
+	MOVQ values_len+8(FP), CX
+	MOVQ factors_base+24(FP), BX
+	MOVQ fraction+48(FP), DX
+	LOAD_FRACTION
+	XORL AX, AX
+
+nextWords:
+	LOAD_PRODUCTS
+	VPADDQ  (DI)(AX*8), Y6, Y0
+	VMOVDQU Y0, (DI)(AX*8)
+	NEXT_WORDS
 	VZEROUPPER
 	RET
 
-TEXT ·packNarrowAVX512(SB), NOSPLIT, $0-64
-	MOVQ         packed_base+0(FP), DI
-	MOVQ         values_base+24(FP), SI
-	MOVQ         values_len+32(FP), CX
-	VPBROADCASTQ base+48(FP), Z1
-	MOVQ         width+56(FP), DX
-	MOVQ         $0x0101010101010101, AX
-	SHLXQ        DX, AX, BX
-	SUBQ         AX, BX
-	BEGIN_WORDS
-	VMOVDQU64.Z  (SI), K1, Z0
-	VPSUBQ.Z     Z1, Z0, K1, Z0
-	VPMOVQB      Z0, X0
-	VMOVQ        X0, R8
-	PEXTQ        BX, R8, R8
-	MOVQ         R8, (DI)
-	ADDQ         $64, SI
-	ADDQ         DX, DI
-	END_WORDS
+TEXT ·copyFieldAVX2(SB), NOSPLIT, $0-72
+	MOVQ         records_base+0(FP), DI
+	MOVQ         records_len+8(FP), CX
+	MOVQ         words_base+24(FP), SI
+	VPBROADCASTQ keepMask+48(FP), Y1
+	VPBROADCASTQ rotation+56(FP), Y2
+	VPBROADCASTQ fieldMask+64(FP), Y3
+	MOVQ         $64, AX
+	SUBQ         rotation+56(FP), AX
+	VMOVQ        AX, X4
+	VPBROADCASTQ X4, Y4
+	XORL         AX, AX
+
+nextWords:
+	VMOVDQU (SI)(AX*8), Y5
+	VPSLLVQ Y2, Y5, Y0
+	VPSRLVQ Y4, Y5, Y5
+	VPOR    Y5, Y0, Y0
+	VPAND   Y3, Y0, Y0
+	VPAND   (DI)(AX*8), Y1, Y5
+	VPOR    Y5, Y0, Y0
+	VMOVDQU Y0, (DI)(AX*8)
+	NEXT_WORDS
 	VZEROUPPER
 	RET
 
-TEXT ·packWideAVX512(SB), NOSPLIT, $0-72
-	MOVQ         packed_base+0(FP), DI
-	MOVQ         values_base+24(FP), SI
-	MOVQ         values_len+32(FP), CX
-	VPBROADCASTQ base+48(FP), Z1
-	MOVQ         width+56(FP), DX
-	MOVQ         layout+64(FP), BX
-	VMOVDQU64    packingLayout_shifts(BX), Z2
-	VMOVDQU64    packingLayout_storeIndexes(BX), Z3
-	VMOVDQU64    (packingLayout_storeIndexes+64)(BX), Z4
-	KMOVQ        packingLayout_storeMasks(BX), K2
-	KMOVQ        (packingLayout_storeMasks+8)(BX), K3
-	BEGIN_WORDS
-	VMOVDQU64.Z  (SI), K1, Z0
-	VPSUBQ.Z     Z1, Z0, K1, Z0
-	VPSLLVQ      Z2, Z0, Z0
-	VPERMB.Z     Z0, Z3, K2, Z5
-	VPERMB.Z     Z0, Z4, K3, Z0
-	VPORQ        Z5, Z0, Z0
-	VMOVDQU64    Z0, (DI)
-	ADDQ         $64, SI
-	ADDQ         DX, DI
-	END_WORDS
-	VZEROUPPER
-	RET
+// The result is the start of the first 4 records with a tie. One more record follows records.
+TEXT ·findTieAVX2(SB), NOSPLIT, $0-40
+	MOVQ         records_base+0(FP), SI
+	MOVQ         records_len+8(FP), CX
+	VPBROADCASTQ indexMask+24(FP), Y1
+	XORL         AX, AX
 
-// R8 counts the unread bytes, and K2 holds those of one vector.
-TEXT ·unpackAVX512(SB), NOSPLIT, $0-72
-	MOVQ         packed_base+0(FP), SI
-	MOVQ         packed_len+8(FP), R8
-	MOVQ         values_base+24(FP), DI
-	MOVQ         values_len+32(FP), CX
-	VPBROADCASTQ base+48(FP), Z1
-	MOVQ         width+56(FP), DX
-	MOVQ         layout+64(FP), BX
-	VMOVDQU64    packingLayout_shifts(BX), Z2
-	VMOVDQU64    packingLayout_loadIndexes(BX), Z3
-	SET_BYTE_MASK(DX, K2)
-	VPBROADCASTQ AX, Z4
-	BEGIN_WORDS
-	CMPQ         R8, DX
-	JGE          load
-	SET_BYTE_MASK(R8, K2)
+nextWords:
+	VPOR     (SI)(AX*8), Y1, Y0
+	VPOR     8(SI)(AX*8), Y1, Y2
+	VPCMPEQQ Y2, Y0, Y0
+	VPTEST   Y0, Y0
+	JNZ      done
+	NEXT_WORDS
 
-load:
-	VMOVDQU8.Z (SI), K2, Z0
-	VPERMB     Z0, Z3, Z0
-	VPSRLVQ    Z2, Z0, Z0
-	VPANDQ     Z4, Z0, Z0
-	VPADDQ     Z1, Z0, Z0
-	VMOVDQU64  Z0, K1, (DI)
-	ADDQ       DX, SI
-	SUBQ       DX, R8
-	ADDQ       $64, DI
-	END_WORDS
+done:
+	MOVQ AX, index+32(FP)
 	VZEROUPPER
 	RET

@@ -1,6 +1,6 @@
-// Package simd holds the inner loops of the block codec and of the sort. Each has a portable form in Go,
-// and one in AVX-512 that is used where the processor has it (Ice Lake, Zen 4 and later).
-// GODEBUG=cpu.avx512f=off selects the portable form. See journal/vector-kernels.md.
+// Package simd holds the inner loops of the block codec and of the sort. Each has a portable form in Go, here
+// or in its caller, and one in AVX2 or AVX-512 that is used where the processor has those.
+// GODEBUG=cpu.avx2=off selects the portable forms. See journal/vector-kernels.md.
 //
 // Invariants:
 //   - Both forms give the same result.
@@ -10,4 +10,14 @@ package simd
 const (
 	wordBytes   = 8
 	vectorBytes = 64
+	// laneCount is the number of words in an AVX2 register.
+	laneCount = 4
 )
+
+// countVectorWords returns how many of count words an AVX2 loop handles. The portable loop handles the rest.
+func countVectorWords(count int) int {
+	if !hasAVX2 {
+		return 0
+	}
+	return count &^ (laneCount - 1)
+}

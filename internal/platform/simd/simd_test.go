@@ -38,9 +38,13 @@ func (input *generator) makeWords(count int, width uint) []uint64 {
 	return words
 }
 
+func (input *generator) makePadded(length int) []byte {
+	return input.makeBytes(length + ShortValueBytes)[:length]
+}
+
 // makeValues returns values that differ in few bytes, with padding.
 func (input *generator) makeValues(count, width int) []byte {
-	data := input.makeBytes(count*width + ShortValueBytes)[:count*width]
+	data := input.makePadded(count * width)
 	for index := width; index < len(data); index++ {
 		if input.IntN(count*2) > 0 {
 			data[index] = data[index%width]
@@ -81,19 +85,15 @@ var kernels = map[string]func(input *generator, count int) []any{
 			width = 64
 		}
 		values := input.makeWords(count, 64)
-		Unpack(values, input.makeBytes(GetPackedBytes(count, width)), base, width)
+		Unpack(values, input.makeBytes(GetPackedBytes(count, width)+input.IntN(2)*groupAccessBytes), base, width)
 		return []any{values, AppendPacked([]byte{1}, values, base, width)}
 	},
 	"Fields": func(input *generator, count int) []any {
 		stride := wordBytes + input.IntN(MaxStride-wordBytes+1)
 		field, values, data := input.makeField(stride), input.makeWords(count+1, 64), input.makeBytes((count+1)*stride)
-		LoadFields(values, data, stride, field)
-		wordSet, _ := field.getByteSets()
-		for index := range data {
-			data[index] *= byte(^(wordSet << field.Offset) >> (index % stride) & 1)
-		}
+		varyingBits := LoadFields(values, data, stride, field)
 		StoreFields(data, stride, field, input.makeWords(count+1, 64))
-		return []any{values, data}
+		return []any{varyingBits, values, data}
 	},
 	"CopyStrided": func(input *generator, count int) []any {
 		width := 1 + input.IntN(20)
@@ -108,7 +108,7 @@ var kernels = map[string]func(input *generator, count int) []any{
 	},
 	"CountAscending": func(input *generator, count int) []any {
 		width := wordBytes + input.IntN(ShortValueBytes-wordBytes+1)
-		data := input.makeBytes((count + 1) * width)
+		data := input.makePadded((count + 1) * width)
 		sharedBytes := input.IntN(width)
 		for value := range slices.Chunk(data, width) {
 			copy(value, data[:sharedBytes])
@@ -118,7 +118,7 @@ var kernels = map[string]func(input *generator, count int) []any{
 	},
 	"CopySelected": func(input *generator, count int) []any {
 		width := 1 + input.IntN(MaxStride)
-		output, data, selectors := input.makeBytes(count*width), input.makeBytes(16*width), input.makeWords(count, 64)
+		output, data, selectors := input.makePadded(count*width), input.makePadded(16*width), input.makeWords(count, 64)
 		if !TryCopySelected(output, data, selectors, 15, width) {
 			for position, selector := range selectors {
 				copy(output[position*width:], data[int(selector&15)*width:][:width])
@@ -132,22 +132,19 @@ var kernels = map[string]func(input *generator, count int) []any{
 			end += input.Uint32N(uint32(width) + 1)
 			ends[index] = end
 		}
-		data := input.makeBytes(count*width + wordBytes)[:count*width]
-		return []any{SumUniformHashes(data, width), SumHashes(data[:end], ends)}
+		data := input.makePadded(count * width)
+		return []any{SumUniformHashes(data, width, count), SumHashes(data[:end], ends)}
 	},
 	"Records": func(input *generator, count int) []any {
-		records, words := input.makeWords(count, 64), input.makeWords(count, 0)
+		records := input.makeWords(count, 64)
 		CopyField(records, input.makeWords(count, 64), 255, input.IntN(128)-64, input.Uint64()&input.Uint64()&input.Uint64())
-		for range min(count, 3) {
-			words[input.IntN(count)] = 1 << input.IntN(64)
-		}
-		return []any{records, FindTie(records, 255), FindVaryingBits(words)}
+		return []any{records, FindTie(records, 255)}
 	},
 }
 
-func mapGuardedRegions(t *testing.T) (regions [][]byte) {
-	if !isEnabled {
-		t.Skip("the processor lacks AVX-512")
+func mapGuardedRegions(t *testing.T, isSupported bool) (regions [][]byte) {
+	if !isSupported {
+		t.Skip("the processor lacks the instructions")
 	}
 	for range 3 {
 		region, err := unix.Mmap(-1, 0, guardedBytes+os.Getpagesize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
@@ -160,12 +157,12 @@ func mapGuardedRegions(t *testing.T) (regions [][]byte) {
 }
 
 func TestVectorFormsEqualPortableForms(t *testing.T) {
-	regions := mapGuardedRegions(t)
-	defer func() { isEnabled = true }()
+	regions := mapGuardedRegions(t, hasAVX2)
+	defer func() { hasAVX2 = true }()
 	for name, runKernel := range kernels {
 		for seed := range uint64(2000) {
 			formatResults := func(isVector bool) string {
-				isEnabled = isVector
+				hasAVX2 = isVector
 				return fmt.Sprintf("%x", runKernel(&generator{rand.New(rand.NewPCG(seed, 0)), regions}, int(seed%(MaxPackedCount+1))))
 			}
 			require.Equal(t, formatResults(false), formatResults(true), "kernel=%s, seed=%d", name, seed)
@@ -174,7 +171,7 @@ func TestVectorFormsEqualPortableForms(t *testing.T) {
 }
 
 func TestSortEqualsStandardSort(t *testing.T) {
-	regions := mapGuardedRegions(t)
+	regions := mapGuardedRegions(t, hasAVX512)
 	for seed := range uint64(3000) {
 		input := &generator{rand.New(rand.NewPCG(seed, 0)), regions}
 		count := input.IntN([]int{130, 130, 300, 8000}[seed%4])

@@ -30,7 +30,7 @@ var partitionIndexes = func() (table [256][8]byte) {
 }()
 
 // CanSort reports whether Sort may be called. Its portable counterpart is a radix sort, for which a caller prepares other values.
-func CanSort() bool { return isEnabled }
+func CanSort() bool { return hasAVX512 }
 
 // Sort sorts values with a quicksort that ends in sorting networks. scratch is at least as long.
 // It is fast only if few values are equal.

@@ -4,23 +4,21 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"runtime"
-	"unsafe"
 )
 
-// ShortValueBytes is the width that the portable loops handle at once. That much capacity must follow
+// ShortValueBytes is the width that a loop handles at once. That much capacity must follow
 // the concatenated values in this file.
 const ShortValueBytes = 32
 
-func getBytes(words []uint64) []byte {
-	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(words))), wordBytes*len(words))
-}
+func requirePadding(data []byte) { _ = data[:len(data)+ShortValueBytes] }
 
 // FindVaryingBytes returns a set with bit i if the values in data differ in byte i. width is 1 to MaxStride.
 func FindVaryingBytes(data []byte, width int) (varyingBytes uint64) {
-	if isEnabled {
-		return findVaryingBitsAVX512(new([vectorBytes / wordBytes]uint64), data, width)
-	}
 	for start := 0; start < width; start += ShortValueBytes {
+		if requirePadding(data); hasAVX2 {
+			varyingBytes |= findVaryingBytesAVX2(data[start:], width) << start & (1<<width - 1)
+			continue
+		}
 		for word, difference := range compareShortValues(data[start:], width) {
 			for offset := start + word*wordBytes; difference != 0 && offset < width; difference, offset = difference>>8, offset+1 {
 				if byte(difference) != 0 {
@@ -50,8 +48,8 @@ func compareShortValues(data []byte, stride int) [ShortValueBytes / wordBytes]ui
 
 // CountAscending returns a number of leading values, at least 1, that ascend strictly. data is not empty.
 func CountAscending(data []byte, width int) (count int) {
-	if isEnabled && 0 < width && width <= MaxStride {
-		return countAscendingAVX512(data, width)
+	if requirePadding(data); hasAVX2 && width > 0 {
+		return 1 + countOrderedAVX2(data, data[width:], width, width, len(data)/width-1, false)
 	} else if width < wordBytes || width > ShortValueBytes {
 		return 1
 	}
@@ -76,17 +74,23 @@ func CountAscending(data []byte, width int) (count int) {
 // TryCopySelected copies the values at the indexes selector&indexMask to output, or reports false.
 // It has no portable form.
 func TryCopySelected(output, data []byte, selectors []uint64, indexMask uint64, width int) bool {
-	return isEnabled && width <= min(MaxStride, len(data)) && indexMask < 1<<32 &&
-		copySelectedAVX512(output[:len(selectors)*width], data, selectors, indexMask, width) == len(selectors)
+	if !hasAVX2 || width > min(MaxStride, len(data)) || indexMask >= 1<<32 || len(selectors) == 0 {
+		return false
+	}
+	requirePadding(data)
+	requirePadding(output[:len(selectors)*width])
+	return copySelectedAVX2(output, data, selectors, indexMask, width) == len(selectors)
 }
 
-// TryCountAtMost returns the number of leading values that are not above bound, which has their width.
+// TryCountAtMost returns the number of leading values, at most maxCount, that are not above bound, which has their width.
 // It has no portable form.
-func TryCountAtMost(data, bound []byte) (count int, isCounted bool) {
-	if !isEnabled || len(bound) == 0 || len(bound) > MaxStride {
+func TryCountAtMost(data, bound []byte, maxCount int) (count int, isCounted bool) {
+	if !hasAVX2 || maxCount == 0 || len(bound) > MaxStride {
 		return 0, false
 	}
-	return countAtMostAVX512(data, bound), true
+	var padded [MaxStride + ShortValueBytes]byte
+	requirePadding(data[:maxCount*len(bound)])
+	return countOrderedAVX2(data, padded[:], 0, copy(padded[:], bound), maxCount, true), true
 }
 
 // Prefetch starts to load data into the cache, on amd64.

@@ -1,165 +1,209 @@
-#include "go_asm.h"
 #include "textflag.h"
-#include "vector_amd64.h"
 
-#define MOVE_GROUP \
-	VMOVDQU8.Z (SI), K1, Z0; \
-	VPERMB     Z0, Z1, Z0; \
-	VMOVDQU8   Z0, K2, (DI)
+DATA byteReversal<>+0(SB)/8, $0x0001020304050607
+DATA byteReversal<>+8(SB)/8, $0x08090a0b0c0d0e0f
+GLOBL byteReversal<>(SB), RODATA|NOPTR, $16
 
-TEXT ·moveBytesAVX512(SB), NOSPLIT, $0-56
-	MOVQ         destination_base+0(FP), DI
-	MOVQ         source_base+24(FP), SI
-	MOVQ         move+48(FP), BX
-	VMOVDQU64    byteMove_indexes(BX), Z1
-	MOVQ         (byteMove_source+moveSide_groupBytes)(BX), R8
-	MOVQ         (byteMove_destination+moveSide_groupBytes)(BX), R9
-	KMOVQ        (byteMove_source+moveSide_groupSet)(BX), K1
-	KMOVQ        (byteMove_destination+moveSide_groupSet)(BX), K2
-	MOVQ         byteMove_groupCount(BX), CX
-	TESTQ        CX, CX
-	JZ           lastGroup
+// Y4 collects the bits in which a field differs from the first, Y5. The count is a positive multiple of 4.
+TEXT ·loadFieldsAVX2(SB), NOSPLIT, $0-80
+	MOVQ           values_base+0(FP), DI
+	MOVQ           values_len+8(FP), CX
+	MOVQ           data_base+24(FP), SI
+	MOVQ           stride+48(FP), DX
+	LEAQ           (DX)(DX*2), BX
+	VBROADCASTI128 byteReversal<>(SB), Y1
+	VPBROADCASTQ   shift+56(FP), Y2
+	VPBROADCASTQ   mask+64(FP), Y3
+	VPXOR          Y4, Y4, Y4
+	VPBROADCASTQ   (SI), Y5
+	VPSHUFB        Y1, Y5, Y5
+	VPSRLVQ        Y2, Y5, Y5
+	VPAND          Y3, Y5, Y5
 
-nextGroup:
-	MOVE_GROUP
-	ADDQ R8, SI
-	ADDQ R9, DI
-	DECQ CX
-	JNZ  nextGroup
-
-lastGroup:
-	KMOVQ (byteMove_source+moveSide_lastGroup)(BX), K1
-	KMOVQ (byteMove_destination+moveSide_lastGroup)(BX), K2
-	MOVE_GROUP
+nextValues:
+	VMOVQ        (SI), X0
+	VMOVHPS      (SI)(DX*1), X0, X0
+	VMOVQ        (SI)(DX*2), X6
+	VMOVHPS      (SI)(BX*1), X6, X6
+	VINSERTI128  $1, X6, Y0, Y0
+	VPSHUFB      Y1, Y0, Y0
+	VPSRLVQ      Y2, Y0, Y0
+	VPAND        Y3, Y0, Y0
+	VMOVDQU      Y0, (DI)
+	VPXOR        Y5, Y0, Y0
+	VPOR         Y0, Y4, Y4
+	LEAQ         (SI)(DX*4), SI
+	ADDQ         $32, DI
+	SUBQ         $4, CX
+	JG           nextValues
+	VEXTRACTI128 $1, Y4, X0
+	VPOR         X4, X0, X0
+	VPSHUFD      $0x4e, X0, X4
+	VPOR         X4, X0, X0
+	VMOVQ        X0, varyingBits+72(FP)
 	VZEROUPPER
 	RET
 
-// Every value is compared with the first. A partial value at the end is ignored.
-TEXT ·findVaryingBitsAVX512(SB), NOSPLIT, $0-48
-	MOVQ       varyingBits+0(FP), DI
-	MOVQ       data_base+8(FP), SI
-	MOVQ       data_len+16(FP), CX
-	MOVQ       width+32(FP), DX
-	VPXORQ     Z1, Z1, Z1
-	SET_BYTE_MASK(DX, K1)
-	SUBQ       DX, CX
-	JL         done
-	VMOVDQU8.Z (SI), K1, Z2
-	LEAQ       (SI)(CX*1), CX
+#define STORE_FIELD(value, word) SHLXQ R8, value, AX; BSWAPQ AX; ORQ AX, word
 
-	// The second value of the last pair may be the first one again.
-nextPair:
-	LEAQ       (SI)(DX*1), BX
-	CMPQ       BX, CX
-	CMOVQHI    SI, BX
-	VMOVDQU8.Z (SI), K1, Z0
-	VMOVDQU8.Z (BX), K1, Z3
-	VPTERNLOGQ $0x7e, Z2, Z3, Z0
-	VPORQ      Z0, Z1, Z1
-	LEAQ       (SI)(DX*2), SI
-	CMPQ       SI, CX
-	JLS        nextPair
+TEXT ·storeFieldsAVX2(SB), NOSPLIT, $0-64
+	MOVQ values_base+0(FP), SI
+	MOVQ values_len+8(FP), CX
+	MOVQ data_base+24(FP), DI
+	MOVQ stride+48(FP), DX
+	MOVQ shift+56(FP), R8
+	LEAQ (DX)(DX*2), BX
 
-done:
-	VMOVDQU64 Z1, (DI)
-	VPTESTMB  Z1, Z1, K1
-	KMOVQ     K1, varyingBytes+40(FP)
-	VZEROUPPER
+nextValues:
+	STORE_FIELD(0(SI), (DI))
+	STORE_FIELD(8(SI), (DI)(DX*1))
+	STORE_FIELD(16(SI), (DI)(DX*2))
+	STORE_FIELD(24(SI), (DI)(BX*1))
+	LEAQ (DI)(DX*4), DI
+	ADDQ $32, SI
+	SUBQ $4, CX
+	JG   nextValues
 	RET
 
-// TEST_GREATER clears the zero flag if the first byte in which Z0 differs from Z1 is greater.
-#define TEST_GREATER \
-	VPCMPUB $4, Z0, Z1, K2; \
-	VPCMPUB $1, Z0, Z1, K3; \
-	KMOVQ   K2, AX; \
-	KMOVQ   K3, BX; \
-	BLSIQ   AX, AX; \
-	TESTQ   AX, BX
+// COPY_STRIDED copies an even count of values, if their width is size.
+#define COPY_STRIDED(size, move, nextPair, otherWidth) \
+	CMPQ R8, $size; \
+	JNE  otherWidth; \
+nextPair: \
+	move (SI), AX; \
+	move (SI)(BX*1), R9; \
+	move AX, (DI); \
+	move R9, (DI)(DX*1); \
+	LEAQ (SI)(BX*2), SI; \
+	LEAQ (DI)(DX*2), DI; \
+	SUBQ $2, CX; \
+	JG   nextPair; \
+otherWidth:
 
-TEXT ·countAscendingAVX512(SB), NOSPLIT, $0-40
-	MOVQ       data_base+0(FP), SI
-	MOVQ       data_len+8(FP), CX
-	MOVQ       width+24(FP), DX
-	XORL       R8, R8
-	SET_BYTE_MASK(DX, K1)
-	SUBQ       DX, CX
-	JL         done
-	VMOVDQU8.Z (SI), K1, Z0
+TEXT ·copyStridedAVX2(SB), NOSPLIT, $0-80
+	MOVQ destination_base+0(FP), DI
+	MOVQ destinationStride+24(FP), DX
+	MOVQ source_base+32(FP), SI
+	MOVQ sourceStride+56(FP), BX
+	MOVQ count+64(FP), CX
+	MOVQ width+72(FP), R8
+	COPY_STRIDED(8, MOVQ, copy8, below8)
+	COPY_STRIDED(4, MOVL, copy4, below4)
+	COPY_STRIDED(2, MOVW, copy2, below2)
+	COPY_STRIDED(1, MOVB, copy1, done)
+	RET
+
+TEXT ·findVaryingBytesAVX2(SB), NOSPLIT, $0-40
+	MOVQ    data_base+0(FP), SI
+	MOVQ    data_len+8(FP), CX
+	MOVQ    stride+24(FP), DX
+	ADDQ    SI, CX
+	VMOVDQU (SI), Y2
+	VPXOR   Y1, Y1, Y1
 
 nextValue:
-	INCQ       R8
-	ADDQ       DX, SI
-	SUBQ       DX, CX
-	JL         done
-	VMOVDQA64  Z0, Z1
-	VMOVDQU8.Z (SI), K1, Z0
-	TEST_GREATER
-	JNZ        nextValue
-
-done:
-	MOVQ R8, count+32(FP)
+	VPXOR     (SI), Y2, Y0
+	VPOR      Y0, Y1, Y1
+	ADDQ      DX, SI
+	CMPQ      SI, CX
+	JCS       nextValue
+	VPXOR     Y0, Y0, Y0
+	VPCMPEQB  Y0, Y1, Y1
+	VPMOVMSKB Y1, AX
+	NOTL      AX
+	MOVQ      AX, varyingBytes+32(FP)
 	VZEROUPPER
 	RET
 
-// COPY_VALUES stops at an index outside data, whose last value is at offset R9.
-#define COPY_VALUES(label, vector) \
-label: \
-	MOVQ       (BX)(R10*8), AX; \
-	ANDQ       R8, AX; \
-	IMULQ      DX, AX; \
-	CMPQ       AX, R9; \
-	JHI        done; \
-	VMOVDQU8.Z (SI)(AX*1), K1, vector; \
-	VMOVDQU8   vector, K1, (DI); \
-	ADDQ       DX, DI; \
-	INCQ       R10; \
-	CMPQ       R10, CX; \
-	JL         label
+// The result counts the leading values of left that are below those of right. R9 is the offset within a value.
+TEXT ·countOrderedAVX2(SB), NOSPLIT, $0-88
+	MOVQ left_base+0(FP), SI
+	MOVQ right_base+24(FP), DI
+	MOVQ rightStride+48(FP), BX
+	MOVQ width+56(FP), DX
+	MOVQ maxCount+64(FP), CX
+	JMP  checkCount
 
-TEXT ·copySelectedAVX512(SB), NOSPLIT, $0-96
-	MOVQ  output_base+0(FP), DI
-	MOVQ  data_base+24(FP), SI
-	MOVQ  data_len+32(FP), R9
-	MOVQ  selectors_base+48(FP), BX
-	MOVQ  selectors_len+56(FP), CX
-	MOVQ  indexMask+72(FP), R8
-	MOVQ  width+80(FP), DX
-	SUBQ  DX, R9
-	XORL  R10, R10
-	SET_BYTE_MASK(DX, K1)
-	TESTQ CX, CX
-	JZ    done
-	CMPQ  DX, $32
-	JG    nextLong
-	COPY_VALUES(nextShort, Y0)
-	JMP   done
-	COPY_VALUES(nextLong, Z0)
+equalBytes:
+	ADDQ $32, R9
+	CMPQ R9, DX
+	JL   compareBytes
+
+equalValues:
+	CMPB allowsEqual+72(FP), $0
+	JEQ  done
+
+nextValue:
+	ADDQ DX, SI
+	ADDQ BX, DI
+
+checkCount:
+	XORL R9, R9
+	DECQ CX
+	JL   done
+
+compareBytes:
+	VMOVDQU   (SI)(R9*1), Y0
+	VPCMPEQB  (DI)(R9*1), Y0, Y0
+	VPMOVMSKB Y0, AX
+	INCL      AX
+	JZ        equalBytes
+	TZCNTL    AX, AX
+	ADDQ      AX, R9
+	CMPQ      R9, DX
+	JGE       equalValues
+	MOVBLZX   (SI)(R9*1), AX
+	CMPB      AL, (DI)(R9*1)
+	JCS       nextValue
+
+done:
+	NOTQ CX
+	ADDQ maxCount+64(FP), CX
+	MOVQ CX, count+80(FP)
+	VZEROUPPER
+	RET
+
+// COPY_VALUE stops at an index outside data, whose last value is at offset R9.
+#define COPY_VALUE \
+	MOVQ    (BX)(R10*8), AX; \
+	ANDQ    R8, AX; \
+	IMULQ   DX, AX; \
+	CMPQ    AX, R9; \
+	JHI     done; \
+	VMOVDQU (SI)(AX*1), Y0; \
+	VMOVDQU Y0, (DI); \
+	ADDQ    DX, DI; \
+	INCQ    R10
+
+TEXT ·copySelectedAVX2(SB), NOSPLIT, $0-96
+	MOVQ output_base+0(FP), DI
+	MOVQ data_base+24(FP), SI
+	MOVQ data_len+32(FP), R9
+	MOVQ selectors_base+48(FP), BX
+	MOVQ selectors_len+56(FP), CX
+	MOVQ indexMask+72(FP), R8
+	MOVQ width+80(FP), DX
+	SUBQ DX, R9
+	XORL R10, R10
+	LEAQ -32(SI)(DX*1), R11
+	CMPQ DX, $32
+	JG   nextLong
+
+nextShort:
+	COPY_VALUE
+	CMPQ R10, CX
+	JL   nextShort
+	JMP  done
+
+nextLong:
+	COPY_VALUE
+	VMOVDQU (R11)(AX*1), Y0
+	VMOVDQU Y0, -32(DI)
+	CMPQ    R10, CX
+	JL      nextLong
 
 done:
 	MOVQ R10, count+88(FP)
-	VZEROUPPER
-	RET
-
-TEXT ·countAtMostAVX512(SB), NOSPLIT, $0-56
-	MOVQ       data_base+0(FP), SI
-	MOVQ       data_len+8(FP), CX
-	MOVQ       bound_base+24(FP), BX
-	MOVQ       bound_len+32(FP), DX
-	MOVQ       $-1, R8
-	SET_BYTE_MASK(DX, K1)
-	VMOVDQU8.Z (BX), K1, Z1
-
-nextValue:
-	INCQ       R8
-	SUBQ       DX, CX
-	JL         done
-	VMOVDQU8.Z (SI), K1, Z0
-	ADDQ       DX, SI
-	TEST_GREATER
-	JZ         nextValue
-
-done:
-	MOVQ R8, count+48(FP)
 	VZEROUPPER
 	RET
 

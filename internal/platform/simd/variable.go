@@ -19,23 +19,23 @@ func (parts *Parts) isValid() bool {
 
 // TrySplitValues fills parts with the longest prefixes, and shortens Suffixes, which must be as long as data.
 func TrySplitValues(parts *Parts, data []byte, offsets []uint32) bool {
-	return isEnabled && parts.isValid() && len(parts.Suffixes) >= len(data) && splitValuesAVX512(parts, data, offsets[:len(parts.PrefixLengths)+1])
+	return hasAVX512 && parts.isValid() && len(parts.Suffixes) >= len(data) && splitValuesAVX512(parts, data, offsets[:len(parts.PrefixLengths)+1])
 }
 
 // TryJoinValues is the inverse of TrySplitValues.
 func TryJoinValues(output []byte, parts *Parts) bool {
-	return isEnabled && parts.isValid() && joinValuesAVX512(output, parts)
+	return hasAVX512 && parts.isValid() && joinValuesAVX512(output, parts)
 }
 
 // TryCopyVariable copies to output the values at the indexes selector&indexMask. Value i ends at sourceEnds[i] in
 // data. It sets ends to start plus the ends of the copies.
 func TryCopyVariable(output []byte, ends []uint32, start int, data []byte, sourceEnds []uint32, selectors []uint64, indexMask uint64) bool {
-	return isEnabled && len(selectors) > 0 && copyVariableAVX512(output, ends[:len(selectors)], start, data, sourceEnds, selectors, indexMask)
+	return hasAVX512 && len(selectors) > 0 && copyVariableAVX512(output, ends[:len(selectors)], start, data, sourceEnds, selectors, indexMask)
 }
 
 // CountVariableAscending returns a number of leading values, at least 1, that ascend strictly. Value i ends at ends[i].
 func CountVariableAscending(data []byte, ends []uint32) int {
-	if !isEnabled || len(ends) == 0 {
+	if !hasAVX512 || len(ends) == 0 {
 		return 1
 	}
 	return countVariableAscendingAVX512(data, ends)
@@ -54,7 +54,7 @@ type KeyGroup struct {
 // differ. It takes at most bitLimit bits, from at most 64 bytes between depth and the end of the shortest key.
 // Keys with equal bits share their bytes from depth to nextDepth. If bitCount is 0, the records are unchanged.
 func TryExtractBits(group *KeyGroup, depth int, bitLimit uint) (bitCount uint, nextDepth int, isDone bool) {
-	if !isEnabled || len(group.Records) == 0 || len(group.Offsets) == 0 || depth < 0 {
+	if !hasAVX512 || len(group.Records) == 0 || len(group.Offsets) == 0 || depth < 0 {
 		return 0, depth, false
 	}
 	return extractBitsAVX512(group, depth, bitLimit)

@@ -34,7 +34,7 @@ func (input *generator) makeVariable(count, minLength, paddingBytes int) (data [
 }
 
 func runWithSeeds(t *testing.T, check func(input *generator, count int)) {
-	regions := append(mapGuardedRegions(t), mapGuardedRegions(t)...)
+	regions := append(mapGuardedRegions(t, hasAVX512), mapGuardedRegions(t, hasAVX512)...)
 	for seed := range uint64(2000) {
 		check(&generator{rand.New(rand.NewPCG(seed, 0)), regions}, 1+int(seed%12))
 	}
