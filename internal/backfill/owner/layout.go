@@ -19,7 +19,7 @@ const DefaultCheckpointRowLimit = 4_000_000
 
 const (
 	// A phase has several subtasks per slot, so that the slots finish at about the same time.
-	minSubtasksPerSlot = 3
+	minSubtasksPerSlot = 2
 	maxSubtasksPerSlot = 8
 	// A small cluster may have more per slot, up to this many in all.
 	smallClusterSubtaskCount = 2048
