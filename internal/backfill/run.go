@@ -39,6 +39,9 @@ const (
 	// The heap is mostly reused buffers without pointers, so a collection costs less than the page
 	// faults of letting the heap double.
 	garbageCollectionPercent = 50
+	// A reserve that is never written takes no physical memory. It avoids the many collections of a small
+	// heap at the start of a build, each of which also empties the pools of buffers.
+	heapReserveDivisor = 6
 
 	storeListRefreshAge = 200 * time.Millisecond
 	storeListMaxAge     = 3 * time.Second
@@ -89,7 +92,9 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	if err != nil {
 		return err
 	}
-	debug.SetMemoryLimit(int64(options.MemoryBytes - codeBytes))
+	heapReserve := make([]byte, options.MemoryBytes/heapReserveDivisor)
+	defer runtime.KeepAlive(heapReserve)
+	debug.SetMemoryLimit(int64(options.MemoryBytes-codeBytes) + int64(len(heapReserve)))
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(garbageCollectionPercent)
 	}

@@ -263,7 +263,8 @@ func (scanner *BlockScanner) addBase(chunk *pb.ScanChunk, reader *segment.Reader
 	first, end := reader.FindBlocks(span)
 	rowBlocks := make([]pb.RowBlock, end-first)
 	chunk.Blocks = slices.Grow(chunk.Blocks, end-first)
-	scanner.consumedKeyCount = 0
+	_, sizeBytes := reader.MeasureProjection(first, end, scanner.fieldIndexes)
+	scanner.consumedKeyCount, scanner.output = 0, slices.Grow(scanner.output, int(min(sizeBytes, maxChunkBaseBytes)))
 	return scanner.base.rows.cursor.ReadProjectedBlocks(first, end, scanner.fieldIndexes, func(index int, encoded []byte) error {
 		info, rowBlock := reader.GetBlock(index), &rowBlocks[index-first]
 		if !isBlockWithin(info, span) || scanner.hasShadowedKey(info) {
