@@ -39,7 +39,7 @@ const (
 	// The heap is mostly reused buffers without pointers, so a collection costs less than the page
 	// faults of letting the heap double.
 	garbageCollectionPercent = 50
-	// A reserve that is never written takes no physical memory. It avoids the many collections of a small
+	// A heap reserve of this part of the budget avoids the many collections of a small
 	// heap at the start of a build, each of which also empties the pools of buffers.
 	heapReserveDivisor = 6
 
@@ -92,9 +92,9 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	if err != nil {
 		return err
 	}
-	heapReserve := make([]byte, options.MemoryBytes/heapReserveDivisor)
-	defer runtime.KeepAlive(heapReserve)
-	debug.SetMemoryLimit(int64(options.MemoryBytes-codeBytes) + int64(len(heapReserve)))
+	reserveBytes := int64(options.MemoryBytes / heapReserveDivisor)
+	defer node.ReserveHeap(reserveBytes)()
+	debug.SetMemoryLimit(int64(options.MemoryBytes-codeBytes) + reserveBytes)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(garbageCollectionPercent)
 	}

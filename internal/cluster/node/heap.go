@@ -3,6 +3,8 @@ package node
 import (
 	"os"
 	"runtime"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -13,16 +15,17 @@ const (
 // initialThreadCount precedes the changes that gateways and workers make to GOMAXPROCS.
 var initialThreadCount = runtime.GOMAXPROCS(0)
 
-// reserveHeap raises the heap size at which garbage collection starts by a constant, until release
-// is called. A gateway has a small live heap and a high allocation rate, so it would otherwise
-// collect about every 1,000 statements. The reserve is never written and takes no physical memory.
-// It is omitted if GOGC or GOMEMLIMIT is set. See journal/local-clusters.md.
-func reserveHeap() (release func()) {
-	reserve := make([]byte, GetHeapReserveBytes())
+// ReserveHeap adds sizeBytes to the live heap until release is called, which delays garbage collections.
+// The reserve takes no physical memory.
+func ReserveHeap(sizeBytes int64) (release func()) {
+	reserve := make([]byte, sizeBytes)
+	// The runtime clears the whole reserve if it has used any of its pages before. A failure only wastes memory.
+	_ = unix.Madvise(reserve[:len(reserve)&^(os.Getpagesize()-1)], unix.MADV_DONTNEED)
 	return func() { runtime.KeepAlive(reserve) }
 }
 
-// GetHeapReserveBytes returns the part of a node's live heap that reserveHeap holds.
+// GetHeapReserveBytes returns the reserve of a gateway, which has a small live heap and would otherwise collect
+// about every 1,000 statements. It is 0 if GOGC or GOMEMLIMIT is set. See journal/local-clusters.md.
 func GetHeapReserveBytes() int64 {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return 0

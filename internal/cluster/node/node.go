@@ -73,7 +73,7 @@ func (environment *Environment) openResources() (err error) {
 	relaxTimers()
 	shortenTimeSlice()
 	if config.Role == RoleGateway {
-		environment.addCleanup(reserveHeap())
+		environment.addCleanup(ReserveHeap(GetHeapReserveBytes()))
 	}
 	if environment.Credentials, err = rpc.LoadCredentials(config.CertsDirectory); err != nil {
 		return err
