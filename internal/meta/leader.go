@@ -30,6 +30,7 @@ type leader struct {
 	meta    *metaclient.Client
 	runtime concurrency.Runtime
 
+	leadership  Leadership
 	oracle      *timestamp.Oracle
 	registry    *registry.Registry
 	directory   *directory.Directory
@@ -106,11 +107,11 @@ func (server *Server) loadLeader(ctx context.Context) (_ *leader, err error) {
 	leader := &leader{
 		ctx: ctx, meta: server.meta, runtime: server.runtime,
 		directory: server.directory, directoryID: server.runtime.Uint64() | 1, isDirectoryInherited: server.hasRecentDirectory(),
-		reportQueue: concurrency.NewQueue[reportPage](server.runtime, reportQueueLength),
+		reportQueue: concurrency.NewQueue[reportPage](server.runtime, reportQueueLength), leadership: server.member.BeginLeadership(ctx),
 	}
 	if leader.oracle, err = timestamp.Start(ctx, timestamp.Config{
 		Runtime: server.runtime, Store: server.meta.KV,
-		ConfirmLeadership: server.member.BeginLeadership(ctx), ReadAsLeader: server.member.ReadAsLeader,
+		ConfirmLeadership: leader.leadership.Confirm, ReadAsLeader: server.member.ReadAsLeader,
 	}); err != nil {
 		return nil, err
 	}

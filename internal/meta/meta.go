@@ -96,10 +96,10 @@ type embeddedMember struct {
 }
 
 // BeginLeadership implements Member.
-func (embedded embeddedMember) BeginLeadership(ctx context.Context) func(finish func(bool)) {
+func (embedded embeddedMember) BeginLeadership(ctx context.Context) Leadership {
 	// This node's etcd calls go to its own member, not to a predecessor that may be paused.
 	embedded.meta.PreferMember(embedded.GetLeaderAddress())
-	return embedded.NewLeadership(ctx, embedded.socketPoller).Confirm
+	return embedded.NewLeadership(ctx, embedded.socketPoller)
 }
 
 // RecoverFromSurvivor makes the stopped meta node with dataDirectory the only member from its next start on.

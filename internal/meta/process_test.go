@@ -61,11 +61,25 @@ func TestPausedLeaderGrantsNoStaleTimestamp(t *testing.T) {
 		require.NoError(t, err)
 		client := rpctest.WrapConn(t, connection)
 		var response pb.TimestampResponse
-		require.NoError(t, client.Send(&pb.TimestampRequest{Count: 1}))
-		require.NoError(t, client.Receive(&response))
-		require.Empty(t, response.Error)
+		cluster.waitUntil("the leader names a follower", func() bool {
+			require.NoError(t, client.Send(&pb.TimestampRequest{Count: 1}))
+			require.NoError(t, client.Receive(&response))
+			require.Empty(t, response.Error)
+			return response.FollowerToken != 0
+		})
+		connection, err = rpc.DialTLS(cluster.ctx, credentials, response.FollowerAddress, rpc.LeaderProbeProtocol)
+		require.NoError(t, err)
+		follower := rpctest.WrapConn(t, connection)
+		probeToken := func() uint64 {
+			var reply pb.LeaderProbeResponse
+			require.NoError(t, follower.Send(&pb.TimestampRequest{}))
+			require.NoError(t, follower.Receive(&reply))
+			return reply.Token
+		}
+		require.Equal(t, response.FollowerToken, probeToken())
 		require.NoError(t, processes.PauseNode(leader.Name))
 		lowerBound := cluster.getTimestamp()
+		require.NotEqual(t, response.FollowerToken, probeToken())
 		// The request waits in the socket, so the old leader reads it before it learns of its successor.
 		require.NoError(t, client.Send(&pb.TimestampRequest{Count: 1}))
 		require.NoError(t, processes.ResumeNode(leader.Name))

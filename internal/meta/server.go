@@ -21,11 +21,17 @@ import (
 type Member interface {
 	// WaitForLeadership returns nil once isLeader says whether the member leads, or ctx.Err().
 	WaitForLeadership(ctx context.Context, isLeader bool) error
-	// BeginLeadership returns a timestamp.Config.ConfirmLeadership for the period that ends with ctx.
-	BeginLeadership(ctx context.Context) (confirm func(finish func(isConfirmed bool)))
+	// BeginLeadership starts a period that ends with ctx.
+	BeginLeadership(ctx context.Context) Leadership
 	// ReadAsLeader is timestamp.Config.ReadAsLeader.
 	ReadAsLeader(ctx context.Context, key string) ([]byte, error)
 	GetLeaderAddress() string
+}
+
+// Leadership is one period in which a Member leads. member.Leadership describes the methods.
+type Leadership interface {
+	Confirm(finish func(isConfirmed bool))
+	FindFollower() (token uint64, address string)
 }
 
 // Server is the part of a meta node that outlives leadership, without etcd and the network.

@@ -53,15 +53,26 @@ func (service service) serveTimestamps(ctx context.Context, connection *rpc.Fram
 		if err := request.UnmarshalVT(frame); err != nil {
 			return err
 		}
-		service.server.GrantTimestamps(ctx, request.Count, func(firstTimestamp uint64, err error) {
-			response := &pb.TimestampResponse{RequestId: request.RequestId, FirstTimestamp: firstTimestamp}
+		response := &pb.TimestampResponse{RequestId: request.RequestId}
+		sendResponse := func(firstTimestamp uint64, err error) {
+			response.FirstTimestamp = firstTimestamp
 			if err != nil {
 				response.Error = status.Convert(err).Message()
 			}
 			if err := connection.Send(response); err != nil {
 				connection.Close(err)
 			}
-		})
+		}
+		leader := service.server.leader.Load()
+		if leader != nil {
+			response.FollowerToken, response.FollowerAddress = leader.leadership.FindFollower()
+		}
+		if request.FollowerToken != 0 && request.FollowerToken == response.FollowerToken {
+			response.IsTentative, response.FollowerToken, response.FollowerAddress = true, 0, ""
+			sendResponse(leader.oracle.GrantTentatively(request.Count))
+		} else {
+			service.server.GrantTimestamps(ctx, request.Count, sendResponse)
+		}
 		return nil
 	}, nil)
 }

@@ -60,7 +60,7 @@ type Faults struct {
 	// CommitFaultProbability injects a fault just before or after an etcd write of a worker or owner.
 	CommitFaultProbability float64
 	// The relative frequencies of the kinds of fault.
-	WorkerWeight, WorkerCutWeight, GatewayWeight, MetaWeight, ControlWeight                               int
+	WorkerWeight, WorkerCutWeight, GatewayWeight, MetaWeight, ControlWeight, DeposedLeaderWeight          int
 	StoreWeight, DiskLossWeight, DivergentLogWeight, StalledSyncWeight, FileDamageWeight, PartitionWeight int
 	// The probabilities per message.
 	LossProbability, DuplicateProbability, LongDelayProbability, LatePrewriteProbability float64
@@ -136,7 +136,7 @@ type Statistics struct {
 	PauseCount, ElectionCount, OwnerReturnCount, RevocationCount                      int
 	StaleEpochCount, StaleTokenCount, ZombieIngestCount, UnknownEtcdOutcomeCount      int
 	CommitCount, LargeCommitCount, QueuedCommitCount, AbortCount, UnknownOutcomeCount int
-	StagedCheckCount, ExpiredStagedCheckCount                                         int
+	ConfirmedReadCount, StagedCheckCount, ExpiredStagedCheckCount                     int
 	SplitCount, MergeCount, MoveCount, SnapshotCount, CompactedReplicaCount           int
 	FaultCount, RestartCount, TornWriteCount, FlippedBitCount, OldDiskCount           int
 	EmptyDiskCount, RemovedStoreCount                                                 int

@@ -122,6 +122,21 @@ func (sequence *faultSequence) crashDuringStalledSync() {
 	sequence.addPartition(0, sequence.drawScaledDuration(3*time.Second), peer.name, sequence.listStoreNames(), true)
 }
 
+// resumeDeposedLeader pauses a store and a gateway while the store's leaders are replaced. When the two resume,
+// neither knows that, and the store cannot learn it from its peers.
+func (sequence *faultSequence) resumeDeposedLeader() {
+	target := drawElement(sequence.scheduler, sequence.stores)
+	sequence.addStep(2*time.Second, 5*time.Second, func(duration time.Duration) {
+		sequence.healAfter(duration+time.Second, "partition", target.name, sequence.blockLinks([]string{target.name}, sequence.listStoreNames(), true))
+		for _, paused := range []*machine{target.machine, sequence.gateways[0]} {
+			if paused.current != nil {
+				sequence.healAfter(duration, "pause", paused.name, paused.current.pauseTasks())
+			}
+		}
+	})
+	sequence.addPause(time.Second, 2*time.Second)
+}
+
 // interruptWrites restarts the gateways, whose sessions then only read.
 func (world *world) interruptWrites() {
 	world.isReadOnly = true

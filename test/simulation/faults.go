@@ -108,6 +108,7 @@ func (world *world) injectFault(worker *machine) {
 		{config.DiskLossWeight, func() { world.runSequence((*faultSequence).loseAcknowledgedWrites) }},
 		{config.DivergentLogWeight, func() { world.runSequence((*faultSequence).restoreDivergentLog) }},
 		{config.StalledSyncWeight, func() { world.runSequence((*faultSequence).crashDuringStalledSync) }},
+		{config.DeposedLeaderWeight, func() { world.runSequence((*faultSequence).resumeDeposedLeader) }},
 		{config.FileDamageWeight, world.damageFile},
 		{config.PartitionWeight, world.injectPartition},
 		{config.ControlWeight, func() { world.startClient(world.controlJob) }},

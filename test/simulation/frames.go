@@ -139,7 +139,9 @@ func (connection *kvConnection) Receive(onFrame func(body []byte) error, onDrain
 
 func (connection *kvConnection) Queue(response rpc.Message) error {
 	world, requestID, data := connection.client.world, response.(*pb.KVResponse).RequestId, encodeMessage(response)
-	world.countResponse(response)
+	if world.countResponse(response); response.(*pb.KVResponse).Leadership != nil {
+		world.statistics.ConfirmedReadCount++
+	}
 	if status := response.(*pb.KVResponse).TransactionStatus; status.GetIsExpired() {
 		world.statistics.ExpiredStagedCheckCount++
 	} else if len(status.GetSecondaryKeys()) > 0 {

@@ -41,9 +41,15 @@ func (member metaMember) WaitForLeadership(ctx context.Context, isLeader bool) e
 }
 
 // BeginLeadership can rely on isLeader, because a member is elected only after its last period has ended.
-func (member metaMember) BeginLeadership(ctx context.Context) func(finish func(bool)) {
-	return func(finish func(bool)) { finish(member.isLeader() && ctx.Err() == nil) }
+func (member metaMember) BeginLeadership(ctx context.Context) meta.Leadership {
+	return metaLeadership(func() bool { return member.isLeader() && ctx.Err() == nil })
 }
+
+// metaLeadership implements meta.Leadership without followers.
+type metaLeadership func() bool
+
+func (isLeader metaLeadership) Confirm(finish func(bool)) { finish(isLeader()) }
+func (metaLeadership) FindFollower() (uint64, string)     { return 0, "" }
 
 func (metaMember) ReadAsLeader(context.Context, string) ([]byte, error) {
 	return nil, rpc.NewRedirectError("")

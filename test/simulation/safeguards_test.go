@@ -33,6 +33,7 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.StagedPrimaryRollback: "parallel_commits",
 		faults.StagedReadTracking:    "slow_and_large_transactions",
 		faults.SweepRead:             "expired_reader_holds",
+		faults.FollowerConfirmation:  "deposed_leaders",
 		faults.OldDiskCheck:          "disk_loss",
 		faults.LogDamageCheck:        "disk_loss",
 		faults.HeartbeatLogCheck:     "divergent_log",

@@ -75,6 +75,13 @@ var scenarios = map[string]scenario{
 		},
 		getCounts: func(total Statistics) []int { return []int{total.StagedCheckCount, total.CompactedReplicaCount} },
 	},
+	"deposed_leaders": {
+		faults: Faults{FaultInterval: 700 * time.Millisecond, DeposedLeaderWeight: 6, StoreWeight: 1, ChurnInterval: time.Second},
+		adjust: func(config *Config) {
+			config.StoreCount, config.RowCount, config.SessionCount, config.FaultDuration = 3, 12, 6, 10*time.Second
+		},
+		getCounts: func(total Statistics) []int { return []int{total.ConfirmedReadCount} },
+	},
 	"hot_rows": {
 		faults:    Faults{FaultInterval: 500 * time.Millisecond, GatewayWeight: 2, StoreWeight: 1, ChurnInterval: 300 * time.Millisecond},
 		adjust:    func(config *Config) { config.HotRowProbability, config.RowCount = 0.5, 8 },

@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"context"
+	"time"
 
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
@@ -12,6 +13,8 @@ type rangeCall struct {
 	target       routingKey
 	buildRequest func(route) *pb.KVRequest
 	state        retryState
+	// asksFollower marks a linearizable read whose leader the client confirms itself.
+	asksFollower bool
 
 	// The remaining fields describe the current attempt. request is nil between attempts.
 	request *pb.KVRequest
@@ -23,14 +26,18 @@ type rangeCall struct {
 	started startedRequest
 }
 
-// startedRequest is a call of Transport.SendKV in progress. It must be awaited once, under the context of that call.
+// startedRequest is a call of Transport.SendKV in progress. Exactly one method must be called, once.
 type startedRequest interface {
+	// waitForResponse takes the context of the call.
 	waitForResponse(ctx context.Context) (*pb.KVResponse, error)
+	// pollResponse returns nil unless the response arrives within timeout.
+	pollResponse(timeout time.Duration) *pb.KVResponse
 }
 
 // backgroundRequest implements startedRequest for any Transport.
 type backgroundRequest struct {
 	kvResult
+	runtime  concurrency.Runtime
 	finished concurrency.Event
 }
 
@@ -41,11 +48,20 @@ func (request *backgroundRequest) waitForResponse(ctx context.Context) (*pb.KVRe
 	return request.response, request.err
 }
 
+func (request *backgroundRequest) pollResponse(timeout time.Duration) *pb.KVResponse {
+	ctx, cancel := request.runtime.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	if request.finished.Wait(ctx) != nil {
+		return nil
+	}
+	return request.response
+}
+
 func (client *Client) startRequest(ctx context.Context, storeID uint64, request *pb.KVRequest) startedRequest {
 	if network, isNetwork := client.transport.(*networkTransport); isNetwork && ctx.Err() == nil {
 		return network.getStream(storeID).startCall(request)
 	}
-	started := &backgroundRequest{finished: client.runtime.NewEvent()}
+	started := &backgroundRequest{runtime: client.runtime, finished: client.runtime.NewEvent()}
 	client.runtime.Go(func() {
 		started.response, started.err = client.transport.SendKV(ctx, storeID, request)
 		started.finished.Set()
@@ -78,13 +94,18 @@ func (client *Client) finishAttempt(call *rangeCall) (*pb.KVResponse, error) {
 	if call.request, call.started = nil, nil; started != nil {
 		return started.waitForResponse(call.ctx)
 	}
+	if call.asksFollower {
+		if response, isConfirmed, err := client.tryConfirmedRead(call, request); isConfirmed || err != nil {
+			return response, err
+		}
+	}
 	return client.transport.SendKV(call.ctx, call.storeID, request)
 }
 
 // abandonAttempt discards the response to a request that has been sent.
 func (call *rangeCall) abandonAttempt() {
 	call.cancel()
-	_, _ = call.started.waitForResponse(call.ctx)
+	call.started.pollResponse(0)
 }
 
 // finishCall returns the first response that is not a rejection. The call may then be used again.

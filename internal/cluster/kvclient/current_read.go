@@ -10,7 +10,7 @@ import (
 // ReadCurrent is a linearizable read of one key without a timestamp. It has failed if the response has
 // locks or NeedsTimestamp.
 func (client *Client) ReadCurrent(ctx context.Context, key []byte) (*pb.KVResponse, error) {
-	return client.sendRequest(ctx, routingKey{key: key}, func(route) *pb.KVRequest {
+	return client.sendRead(ctx, routingKey{key: key}, func(route) *pb.KVRequest {
 		return &pb.KVRequest{Request: &pb.KVRequest_GetCurrent{GetCurrent: key}}
 	})
 }
@@ -19,6 +19,8 @@ func (client *Client) ReadCurrent(ctx context.Context, key []byte) (*pb.KVRespon
 type storeReport struct {
 	readSequence atomic.Uint64
 	isBusy       atomic.Bool
+	// nextConfirmationUptime is the time before which the store is not asked to confirm a leader.
+	nextConfirmationUptime atomic.Int64
 }
 
 func (client *Client) getStoreReport(storeID uint64) *storeReport {

@@ -63,6 +63,8 @@ type KeyOperation struct {
 	BuildRequest func(first, end int) *pb.KVRequest
 	// HandleResponse, if set, returns false to have the same keys sent again.
 	HandleResponse func(ctx context.Context, first, end int, response *pb.KVResponse) (isDone bool, err error)
+	// asksFollower is as in rangeCall.
+	asksFollower bool
 }
 
 // SendForKeys runs operation on all its ranges in parallel. It returns the first error, once no
@@ -127,7 +129,7 @@ type keyBatch struct {
 }
 
 func (operation *KeyOperation) newBatch(first, end int) *keyBatch {
-	batch := &keyBatch{first: first, end: end}
+	batch := &keyBatch{rangeCall: rangeCall{asksFollower: operation.asksFollower}, first: first, end: end}
 	batch.target, batch.buildRequest = routingKey{key: operation.Keys[first]}, func(current route) *pb.KVRequest {
 		batch.sentEnd = operation.findBatchEnd(current, batch.first, batch.end)
 		return operation.BuildRequest(batch.first, batch.sentEnd)
@@ -184,7 +186,8 @@ func (client *Client) Get(ctx context.Context, timestamp uint64, sortedKeys [][]
 	pairsByFirstIndex := make([][]*pb.KeyValue, len(sortedKeys))
 	laterByFirstIndex := make([][]uint64, len(sortedKeys))
 	err := client.SendForKeys(ctx, KeyOperation{
-		Keys: sortedKeys,
+		// The leaders of many ranges confirm themselves with fewer packets than the client would need.
+		Keys: sortedKeys, asksFollower: len(sortedKeys) == 1,
 		BuildRequest: func(first, end int) *pb.KVRequest {
 			return &pb.KVRequest{Request: &pb.KVRequest_Get{Get: &pb.GetRequest{
 				Timestamp: timestamp, Keys: sortedKeys[first:end], LaterTransactions: laterByFirstIndex[first],
@@ -244,7 +247,7 @@ func (client *Client) ScanPageWithLockHandler(ctx context.Context, request *pb.S
 	laterTransactions := slices.Clip(request.LaterTransactions)
 	for {
 		var sentSpan *pb.Span
-		response, err := client.sendRequest(ctx, target, func(current route) *pb.KVRequest {
+		response, err := client.sendRead(ctx, target, func(current route) *pb.KVRequest {
 			sentSpan = current.clipSpan(span)
 			return &pb.KVRequest{Request: &pb.KVRequest_Scan{Scan: &pb.ScanRequest{
 				Timestamp: request.Timestamp, Span: sentSpan, RowLimit: request.RowLimit,

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
@@ -79,18 +80,37 @@ func (stream *kvStream) startCall(request *pb.KVRequest) streamCall {
 }
 
 func (call streamCall) waitForResponse(ctx context.Context) (*pb.KVResponse, error) {
-	defer resultChannels.Put(call.results)
-	if call.isBatchable {
-		defer call.stream.prewriteCount.Add(-1)
-	}
 	var result kvResult
 	err := ctx.Err()
 	if err == nil {
 		result, err = concurrency.Receive(ctx, call.results)
 	}
-	if err != nil {
-		call.stream.finishCall(call.requestID, kvResult{err: err})
+	return call.endWait(result, err)
+}
+
+func (call streamCall) pollResponse(timeout time.Duration) *pb.KVResponse {
+	result, err := kvResult{}, context.DeadlineExceeded
+	if len(call.results) == 0 && timeout > 0 {
+		timer := time.NewTimer(timeout)
+		defer timer.Stop()
+		select {
+		case result = <-call.results:
+			err = nil
+		case <-timer.C:
+		}
+	}
+	response, _ := call.endWait(result, err)
+	return response
+}
+
+// endWait returns result. After a wait that has failed with waitErr, it returns that error or a result that has arrived anyway.
+func (call streamCall) endWait(result kvResult, waitErr error) (*pb.KVResponse, error) {
+	if waitErr != nil {
+		call.stream.finishCall(call.requestID, kvResult{err: waitErr})
 		result = <-call.results
+	}
+	if resultChannels.Put(call.results); call.isBatchable {
+		call.stream.prewriteCount.Add(-1)
 	}
 	return result.response, result.err
 }

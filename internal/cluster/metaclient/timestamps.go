@@ -35,7 +35,7 @@ type timestampBatcher struct {
 	// with that id counts, because an earlier attempt may predate the callers of current.
 	requestID uint64
 	address   string
-	// timer starts the next attempt at dueTime. It is not reset for a later dueTime, which makes
+	// timer starts the next attempt at dueTime. It is not reset for a new dueTime, which makes
 	// an attempt cost no timer operation.
 	timer          *time.Timer
 	isTimerRunning bool
@@ -44,6 +44,7 @@ type timestampBatcher struct {
 	timeout    time.Duration
 	retryDelay time.Duration
 	lastError  error
+	probe      followerProbe
 }
 
 type timestampBatch struct {
@@ -54,6 +55,7 @@ type timestampBatch struct {
 
 func newTimestampBatcher(client *Client) *timestampBatcher {
 	batcher := &timestampBatcher{client: client, connections: map[string]*rpc.FrameClient{}, timeout: timestampTimeout}
+	batcher.probe.connections = map[string]*rpc.FrameClient{}
 	batcher.timer = time.AfterFunc(timestampTimeout, batcher.handleTimer)
 	return batcher
 }
@@ -114,13 +116,17 @@ func (batcher *timestampBatcher) sendAndUnlock() {
 	batcher.address, batcher.dueTime = batcher.client.members.GetCurrentAddress(), time.Now().Add(batcher.timeout)
 	if !batcher.isTimerRunning {
 		batcher.isTimerRunning = true
-		batcher.timer.Reset(batcher.timeout)
+		batcher.timer.Reset(probeTimeout)
 	}
 	connection := batcher.getConnection(batcher.address)
+	request := &pb.TimestampRequest{RequestId: batcher.requestID, Count: batcher.current.count}
+	follower := batcher.queueProbe(request)
 	// A failure is reported by OnFailure or by the timer.
-	_ = connection.Queue(&pb.TimestampRequest{RequestId: batcher.requestID, Count: batcher.current.count})
+	_ = connection.Queue(request)
 	batcher.mutex.Unlock()
-	connection.Flush()
+	if connection.Flush(); follower != nil {
+		follower.Flush()
+	}
 }
 
 // getConnection requires mutex.
@@ -159,13 +165,19 @@ func (batcher *timestampBatcher) handleResponse(frame []byte) error {
 		batcher.mutex.Unlock()
 		return nil
 	}
+	batcher.current.firstTimestamp = response.FirstTimestamp
+	batcher.recordGrant(&response)
+	batcher.advanceAndUnlock()
+	return nil
+}
+
+// finishAndUnlock hands the current batch to its callers, starts the next one and releases mutex.
+func (batcher *timestampBatcher) finishAndUnlock() {
 	batch := batcher.current
-	batch.firstTimestamp = response.FirstTimestamp
 	batcher.current, batcher.next = batcher.next, nil
 	batcher.address, batcher.timeout, batcher.retryDelay, batcher.lastError = "", timestampTimeout, 0, nil
 	batcher.sendAndUnlock()
 	close(batch.done)
-	return nil
 }
 
 // failAttempt ends the attempt in flight and schedules the next one. It requires mutex.
@@ -184,7 +196,11 @@ func (batcher *timestampBatcher) handleTimer() {
 	case batcher.current == nil:
 	case delay > 0:
 		batcher.isTimerRunning = true
-		batcher.timer.Reset(delay)
+		batcher.timer.Reset(min(delay, probeTimeout))
+	case batcher.address != "" && batcher.probe.hasGrant:
+		batcher.probe.state = probeFailed
+		batcher.advanceAndUnlock()
+		return
 	case batcher.address != "":
 		batcher.timeout = min(batcher.timeout*5/4, 10*timestampTimeout)
 		batcher.failAttempt("no answer in time")

@@ -31,7 +31,7 @@ func connectToManualOracle(t *testing.T) (*Client, <-chan receivedRequest) {
 			requests <- receivedRequest{request, connection}
 			return err
 		}, nil)
-	})
+	}, rpc.LeaderProbeProtocol)
 	client, err := Connect([]string{server.Address}, server.Credentials)
 	require.NoError(t, err)
 	t.Cleanup(client.Close)
@@ -80,4 +80,42 @@ func TestCallersDuringARequestShareTheNextOne(t *testing.T) {
 	require.EqualValues(t, 100, <-first)
 	inFlight.sendGrant(t, 200)
 	require.ElementsMatch(t, []uint64{200, 201}, []uint64{<-second, <-third})
+}
+
+func TestTentativeGrantNeedsTheTokenOfItsOwnProbe(t *testing.T) {
+	const token, tentativeTimestamp, confirmedTimestamp = 7, 200, 300
+	for name, test := range map[string]struct{ replyToken, requestIDOffset, expected uint64 }{
+		"same token":       {token, 0, tentativeTimestamp},
+		"changed token":    {token + 1, 0, confirmedTimestamp},
+		"an earlier probe": {token, 1, confirmedTimestamp},
+	} {
+		t.Run(name, func(t *testing.T) {
+			client, requests := connectToManualOracle(t)
+			first, initial := startCall(t, client), <-requests
+			require.NoError(t, initial.connection.Send(&pb.TimestampResponse{
+				RequestId: initial.RequestId, FirstTimestamp: 100, FollowerToken: token, FollowerAddress: client.members.GetCurrentAddress(),
+			}))
+			<-first
+
+			second, request, probe := startCall(t, client), <-requests, <-requests
+			if probe.connection == initial.connection {
+				request, probe = probe, request
+			}
+			require.NoError(t, probe.connection.Send(&pb.LeaderProbeResponse{RequestId: probe.RequestId - test.requestIDOffset, Token: test.replyToken}))
+			require.Eventually(t, func() bool {
+				client.timestamps.mutex.Lock()
+				defer client.timestamps.mutex.Unlock()
+				return client.timestamps.probe.state != probePending || test.requestIDOffset != 0
+			}, time.Minute, time.Millisecond)
+			require.NoError(t, request.connection.Send(&pb.TimestampResponse{RequestId: request.RequestId, FirstTimestamp: tentativeTimestamp, IsTentative: true}))
+			select {
+			case timestamp := <-second:
+				require.Equal(t, test.expected, timestamp)
+			case retry := <-requests:
+				require.Zero(t, retry.FollowerToken)
+				retry.sendGrant(t, confirmedTimestamp)
+				require.Equal(t, test.expected, <-second)
+			}
+		})
+	}
 }

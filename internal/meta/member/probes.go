@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
 	"rangefill/internal/platform/concurrency"
@@ -26,15 +29,26 @@ const (
 
 // AnswerProbes is the rpc.FrameHandler of rpc.LeaderProbeProtocol.
 func (member *Member) AnswerProbes(_ context.Context, connection *rpc.FrameConn) {
-	_ = connection.Receive(func([]byte) error {
+	_ = connection.Receive(func(frame []byte) error {
+		var request pb.TimestampRequest
+		if err := request.UnmarshalVT(frame); err != nil {
+			return err
+		}
 		running := member.running.Load()
 		if running == nil {
 			return errors.New("etcd is not running")
 		}
 		// etcd stores the leader's id before it sends any message of a new term.
-		return connection.Send(&pb.LeaderProbeResponse{MemberId: uint64(running.server.MemberID()), LeaderId: running.server.Lead()})
+		state, _ := etcdObserver{running.server}.getPublishedState()
+		response := &pb.LeaderProbeResponse{RequestId: request.RequestId, MemberId: uint64(running.server.MemberID()), LeaderId: state.leaderID}
+		if state.leaderID != 0 && state.leaderChangeCount != 0 {
+			response.Token = firstProbeToken + state.leaderID + uint64(state.leaderChangeCount)
+		}
+		return connection.Send(response)
 	}, nil)
 }
+
+var firstProbeToken = rand.Uint64()
 
 // Leadership confirms that this member has led without interruption since NewLeadership.
 //
@@ -46,6 +60,8 @@ type Leadership struct {
 	server      *etcdserver.EtcdServer
 	// term is nil if the member did not lead at NewLeadership.
 	term *leaderTerm
+	// follower is nil until the connected follower has confirmed a probe.
+	follower atomic.Pointer[confirmingFollower]
 
 	mutex sync.Mutex
 	// connection is nil while no follower is connected.
@@ -55,6 +71,11 @@ type Leadership struct {
 	probes          []probe
 	queuedCallbacks []func(isConfirmed bool)
 	isTimerRunning  bool
+}
+
+type confirmingFollower struct {
+	reply   *pb.LeaderProbeResponse
+	address string
 }
 
 type probe struct {
@@ -82,6 +103,7 @@ func (leadership *Leadership) maintainConnection(ctx context.Context, socketPoll
 			cancelClose := context.AfterFunc(ctx, func() { connection.Close(ctx.Err()) })
 			leadership.replaceConnection(connection, minProbeTimeout+time.Since(startTime))
 			_ = connection.Receive(leadership.handleReply, nil)
+			leadership.follower.Store(nil)
 			leadership.replaceConnection(nil, 0)
 			cancelClose()
 		}
@@ -147,6 +169,24 @@ func (leadership *Leadership) Confirm(finish func(isConfirmed bool)) {
 	leadership.sendProbeIfDue()
 }
 
+// FindFollower returns a follower whose probe confirms this call as Confirm would, if it returns token. The probe
+// may also precede the call. token is 0 if there is none.
+func (leadership *Leadership) FindFollower() (token uint64, address string) {
+	follower := leadership.follower.Load()
+	if follower == nil || !leadership.term.hasQuorum(follower.reply) {
+		return 0, ""
+	}
+	return follower.reply.Token, follower.address
+}
+
+func (leadership *Leadership) recordFollower(reply *pb.LeaderProbeResponse) {
+	if known := leadership.follower.Load(); known == nil || known.reply.Token != reply.Token {
+		if peer := leadership.server.Cluster().Member(types.ID(reply.MemberId)); peer != nil {
+			leadership.follower.Store(&confirmingFollower{reply, getAddress(peer)})
+		}
+	}
+}
+
 // sendProbeIfDue requires mutex.
 func (leadership *Leadership) sendProbeIfDue() {
 	if len(leadership.queuedCallbacks) == 0 || len(leadership.probes) == maxProbeCount {
@@ -154,7 +194,7 @@ func (leadership *Leadership) sendProbeIfDue() {
 	}
 	leadership.probes, leadership.queuedCallbacks = append(leadership.probes, probe{time.Now().Add(leadership.timeout), leadership.queuedCallbacks}), nil
 	// After an error the connection ends.
-	_ = leadership.connection.Send(&pb.Empty{})
+	_ = leadership.connection.Send(&pb.TimestampRequest{})
 	if !leadership.isTimerRunning {
 		leadership.isTimerRunning = true
 		time.AfterFunc(leadership.timeout, leadership.checkDeadline)
@@ -191,6 +231,7 @@ func (leadership *Leadership) handleReply(frame []byte) error {
 	leadership.probes = slices.Delete(leadership.probes, 0, 1)
 	leadership.sendProbeIfDue()
 	leadership.mutex.Unlock()
+	leadership.recordFollower(reply)
 	for _, finish := range callbacks {
 		finish(true)
 	}

@@ -2,7 +2,7 @@
 //
 // Invariants:
 //   - Every granted timestamp is below the high-water mark in etcd, and a new oracle starts at that mark.
-//   - Only the etcd leader grants. After a request has arrived, a quorum confirms either that no
+//   - Only the etcd leader grants. After a request has begun, a quorum confirms either that no
 //     other leader has been elected or that no other oracle has started. No clock is involved.
 //   - The physical part advances at 90% to 110% of real time, whatever the wall clock does.
 package timestamp
@@ -175,6 +175,11 @@ func (oracle *Oracle) Grant(ctx context.Context, count uint32, finish func(first
 			}
 		})
 	})
+}
+
+// GrantTentatively is Grant for a client that uses the result only once it has confirmed the leadership itself.
+func (oracle *Oracle) GrantTentatively(count uint32) (firstTimestamp uint64, err error) {
+	return oracle.allocateTimestamps(count, oracle.config.Runtime.GetUptime())
 }
 
 func (oracle *Oracle) allocateTimestamps(count uint32, startUptime time.Duration) (uint64, error) {

@@ -31,6 +31,7 @@ const (
 	StagedPrimaryRollback Safeguard = "staged_primary_rollback"
 	StagedReadTracking    Safeguard = "staged_read_tracking"
 	SweepRead             Safeguard = "sweep_read"
+	FollowerConfirmation  Safeguard = "follower_confirmation"
 	// ImmediateRetry affects speed only. Without it, a stale epoch is followed by 2/4/8/16 s backoff.
 	ImmediateRetry Safeguard = "immediate_retry"
 )

@@ -421,9 +421,11 @@ func (x *RangeRoute) GetLeaderStoreId() uint64 {
 
 // RangeHeader addresses a request to one range.
 type RangeHeader struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RangeId       uint64                 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	RangeId uint64                 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	Epoch   uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// A read and its confirm_leader request each name the store that receives the other.
+	PeerStoreId   uint64 `protobuf:"varint,3,opt,name=peer_store_id,json=peerStoreId,proto3" json:"peer_store_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +470,13 @@ func (x *RangeHeader) GetRangeId() uint64 {
 func (x *RangeHeader) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *RangeHeader) GetPeerStoreId() uint64 {
+	if x != nil {
+		return x.PeerStoreId
 	}
 	return 0
 }
@@ -982,10 +991,11 @@ const file_common_proto_rawDesc = "" +
 	"\n" +
 	"RangeRoute\x120\n" +
 	"\x05range\x18\x01 \x01(\v2\x1a.rangefill.RangeDescriptorR\x05range\x12&\n" +
-	"\x0fleader_store_id\x18\x02 \x01(\x04R\rleaderStoreId\">\n" +
+	"\x0fleader_store_id\x18\x02 \x01(\x04R\rleaderStoreId\"b\n" +
 	"\vRangeHeader\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"z\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\"\n" +
+	"\rpeer_store_id\x18\x03 \x01(\x04R\vpeerStoreId\"z\n" +
 	"\x05Error\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.rangefill.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12-\n" +

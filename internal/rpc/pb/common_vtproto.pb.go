@@ -117,6 +117,7 @@ func (m *RangeHeader) CloneVT() *RangeHeader {
 	r := new(RangeHeader)
 	r.RangeId = m.RangeId
 	r.Epoch = m.Epoch
+	r.PeerStoreId = m.PeerStoreId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -397,6 +398,9 @@ func (this *RangeHeader) EqualVT(that *RangeHeader) bool {
 		return false
 	}
 	if this.Epoch != that.Epoch {
+		return false
+	}
+	if this.PeerStoreId != that.PeerStoreId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -858,6 +862,11 @@ func (m *RangeHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PeerStoreId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeerStoreId))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Epoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
@@ -1378,6 +1387,9 @@ func (m *RangeHeader) SizeVT() (n int) {
 	}
 	if m.Epoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
+	if m.PeerStoreId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PeerStoreId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2117,6 +2129,25 @@ func (m *RangeHeader) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerStoreId", wireType)
+			}
+			m.PeerStoreId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeerStoreId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -260,9 +260,11 @@ func (x *PacingState) GetBaselineP99Seconds() []float64 {
 
 // TimestampRequest is a frame of the protocol rangefill.Timestamp.
 type TimestampRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Count         uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
-	RequestId     uint64                 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Count     uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	RequestId uint64                 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// If not 0, the client sends this request also as a leader probe to the follower that had this token.
+	FollowerToken uint64 `protobuf:"fixed64,3,opt,name=follower_token,json=followerToken,proto3" json:"follower_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,15 +313,27 @@ func (x *TimestampRequest) GetRequestId() uint64 {
 	return 0
 }
 
+func (x *TimestampRequest) GetFollowerToken() uint64 {
+	if x != nil {
+		return x.FollowerToken
+	}
+	return 0
+}
+
 // TimestampResponse grants [first_timestamp, first_timestamp + count), unless it has an error.
 type TimestampResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	FirstTimestamp uint64                 `protobuf:"varint,1,opt,name=first_timestamp,json=firstTimestamp,proto3" json:"first_timestamp,omitempty"`
 	RequestId      uint64                 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// A follower's error names the leader.
-	Error         string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Error string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	// The grant is valid only if the client's probe returns the request's follower_token.
+	IsTentative bool `protobuf:"varint,4,opt,name=is_tentative,json=isTentative,proto3" json:"is_tentative,omitempty"`
+	// Unless is_tentative is set: a follower that the client may probe with its next requests.
+	FollowerToken   uint64 `protobuf:"fixed64,5,opt,name=follower_token,json=followerToken,proto3" json:"follower_token,omitempty"`
+	FollowerAddress string `protobuf:"bytes,6,opt,name=follower_address,json=followerAddress,proto3" json:"follower_address,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TimestampResponse) Reset() {
@@ -373,11 +387,35 @@ func (x *TimestampResponse) GetError() string {
 	return ""
 }
 
-// LeaderProbeResponse answers each empty frame of the protocol rangefill.LeaderProbe, in order. The ids are etcd's.
+func (x *TimestampResponse) GetIsTentative() bool {
+	if x != nil {
+		return x.IsTentative
+	}
+	return false
+}
+
+func (x *TimestampResponse) GetFollowerToken() uint64 {
+	if x != nil {
+		return x.FollowerToken
+	}
+	return 0
+}
+
+func (x *TimestampResponse) GetFollowerAddress() string {
+	if x != nil {
+		return x.FollowerAddress
+	}
+	return ""
+}
+
+// LeaderProbeResponse answers each TimestampRequest of the protocol rangefill.LeaderProbe, in order. The ids are etcd's.
 type LeaderProbeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MemberId      uint64                 `protobuf:"varint,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
-	LeaderId      uint64                 `protobuf:"varint,2,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	MemberId  uint64                 `protobuf:"varint,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	LeaderId  uint64                 `protobuf:"varint,2,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
+	RequestId uint64                 `protobuf:"varint,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Differs between processes, and changes with the member's leader. 0 = unknown.
+	Token         uint64 `protobuf:"fixed64,4,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -422,6 +460,20 @@ func (x *LeaderProbeResponse) GetMemberId() uint64 {
 func (x *LeaderProbeResponse) GetLeaderId() uint64 {
 	if x != nil {
 		return x.LeaderId
+	}
+	return 0
+}
+
+func (x *LeaderProbeResponse) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *LeaderProbeResponse) GetToken() uint64 {
+	if x != nil {
+		return x.Token
 	}
 	return 0
 }
@@ -2061,19 +2113,26 @@ const file_meta_proto_rawDesc = "" +
 	"\x15statements_per_window\x18\x02 \x01(\x01R\x13statementsPerWindow\x12 \n" +
 	"\vconcurrency\x18\x03 \x01(\x01R\vconcurrency\x120\n" +
 	"\x14baseline_p90_seconds\x18\x04 \x03(\x01R\x12baselineP90Seconds\x120\n" +
-	"\x14baseline_p99_seconds\x18\x05 \x03(\x01R\x12baselineP99Seconds\"G\n" +
+	"\x14baseline_p99_seconds\x18\x05 \x03(\x01R\x12baselineP99Seconds\"n\n" +
 	"\x10TimestampRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\x04R\trequestId\"q\n" +
+	"request_id\x18\x02 \x01(\x04R\trequestId\x12%\n" +
+	"\x0efollower_token\x18\x03 \x01(\x06R\rfollowerToken\"\xe6\x01\n" +
 	"\x11TimestampResponse\x12'\n" +
 	"\x0ffirst_timestamp\x18\x01 \x01(\x04R\x0efirstTimestamp\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\x04R\trequestId\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05error\"O\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\x12!\n" +
+	"\fis_tentative\x18\x04 \x01(\bR\visTentative\x12%\n" +
+	"\x0efollower_token\x18\x05 \x01(\x06R\rfollowerToken\x12)\n" +
+	"\x10follower_address\x18\x06 \x01(\tR\x0ffollowerAddress\"\x84\x01\n" +
 	"\x13LeaderProbeResponse\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12\x1b\n" +
-	"\tleader_id\x18\x02 \x01(\x04R\bleaderId\"\x9d\x03\n" +
+	"\tleader_id\x18\x02 \x01(\x04R\bleaderId\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\x04R\trequestId\x12\x14\n" +
+	"\x05token\x18\x04 \x01(\x06R\x05token\"\x9d\x03\n" +
 	"\x14RegisterStoreRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +

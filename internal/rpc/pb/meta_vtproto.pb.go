@@ -101,6 +101,7 @@ func (m *TimestampRequest) CloneVT() *TimestampRequest {
 	r := new(TimestampRequest)
 	r.Count = m.Count
 	r.RequestId = m.RequestId
+	r.FollowerToken = m.FollowerToken
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -120,6 +121,9 @@ func (m *TimestampResponse) CloneVT() *TimestampResponse {
 	r.FirstTimestamp = m.FirstTimestamp
 	r.RequestId = m.RequestId
 	r.Error = m.Error
+	r.IsTentative = m.IsTentative
+	r.FollowerToken = m.FollowerToken
+	r.FollowerAddress = m.FollowerAddress
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -138,6 +142,8 @@ func (m *LeaderProbeResponse) CloneVT() *LeaderProbeResponse {
 	r := new(LeaderProbeResponse)
 	r.MemberId = m.MemberId
 	r.LeaderId = m.LeaderId
+	r.RequestId = m.RequestId
+	r.Token = m.Token
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -809,6 +815,9 @@ func (this *TimestampRequest) EqualVT(that *TimestampRequest) bool {
 	if this.RequestId != that.RequestId {
 		return false
 	}
+	if this.FollowerToken != that.FollowerToken {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -834,6 +843,15 @@ func (this *TimestampResponse) EqualVT(that *TimestampResponse) bool {
 	if this.Error != that.Error {
 		return false
 	}
+	if this.IsTentative != that.IsTentative {
+		return false
+	}
+	if this.FollowerToken != that.FollowerToken {
+		return false
+	}
+	if this.FollowerAddress != that.FollowerAddress {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -854,6 +872,12 @@ func (this *LeaderProbeResponse) EqualVT(that *LeaderProbeResponse) bool {
 		return false
 	}
 	if this.LeaderId != that.LeaderId {
+		return false
+	}
+	if this.RequestId != that.RequestId {
+		return false
+	}
+	if this.Token != that.Token {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1923,6 +1947,12 @@ func (m *TimestampRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FollowerToken != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FollowerToken))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.RequestId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestId))
 		i--
@@ -1965,6 +1995,29 @@ func (m *TimestampResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FollowerAddress) > 0 {
+		i -= len(m.FollowerAddress)
+		copy(dAtA[i:], m.FollowerAddress)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FollowerAddress)))
+		i--
+		dAtA[i] = 0x32
+	}
+	if m.FollowerToken != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FollowerToken))
+		i--
+		dAtA[i] = 0x29
+	}
+	if m.IsTentative {
+		i--
+		if m.IsTentative {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Error) > 0 {
 		i -= len(m.Error)
@@ -2015,6 +2068,17 @@ func (m *LeaderProbeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Token != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Token))
+		i--
+		dAtA[i] = 0x21
+	}
+	if m.RequestId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestId))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.LeaderId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderId))
@@ -3674,6 +3738,9 @@ func (m *TimestampRequest) SizeVT() (n int) {
 	if m.RequestId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestId))
 	}
+	if m.FollowerToken != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3694,6 +3761,16 @@ func (m *TimestampResponse) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsTentative {
+		n += 2
+	}
+	if m.FollowerToken != 0 {
+		n += 9
+	}
+	l = len(m.FollowerAddress)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3709,6 +3786,12 @@ func (m *LeaderProbeResponse) SizeVT() (n int) {
 	}
 	if m.LeaderId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaderId))
+	}
+	if m.RequestId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestId))
+	}
+	if m.Token != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4879,6 +4962,16 @@ func (m *TimestampRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowerToken", wireType)
+			}
+			m.FollowerToken = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FollowerToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5000,6 +5093,68 @@ func (m *TimestampResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Error = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTentative", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTentative = bool(v != 0)
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowerToken", wireType)
+			}
+			m.FollowerToken = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FollowerToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowerAddress", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FollowerAddress = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5089,6 +5244,35 @@ func (m *LeaderProbeResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestId", wireType)
+			}
+			m.RequestId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Token", wireType)
+			}
+			m.Token = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Token = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -141,6 +141,7 @@ type KVRequest struct {
 	//	*KVRequest_ExtendLock
 	//	*KVRequest_ReleaseRows
 	//	*KVRequest_GetCurrent
+	//	*KVRequest_ConfirmLeader
 	Request isKVRequest_Request `protobuf_oneof:"request"`
 	// If not 0, a get of one key first waits in the row's queue at the leader, and then holds the row for
 	// this owner. A prewrite that commits or stages releases its rows. The queue only avoids conflicts.
@@ -287,6 +288,15 @@ func (x *KVRequest) GetGetCurrent() []byte {
 	return nil
 }
 
+func (x *KVRequest) GetConfirmLeader() *Empty {
+	if x != nil {
+		if x, ok := x.Request.(*KVRequest_ConfirmLeader); ok {
+			return x.ConfirmLeader
+		}
+	}
+	return nil
+}
+
 func (x *KVRequest) GetRowLockOwner() uint64 {
 	if x != nil {
 		return x.RowLockOwner
@@ -357,6 +367,11 @@ type KVRequest_GetCurrent struct {
 	GetCurrent []byte `protobuf:"bytes,12,opt,name=get_current,json=getCurrent,proto3,oneof"`
 }
 
+type KVRequest_ConfirmLeader struct {
+	// Asks a follower for KVResponse.leadership.
+	ConfirmLeader *Empty `protobuf:"bytes,16,opt,name=confirm_leader,json=confirmLeader,proto3,oneof"`
+}
+
 func (*KVRequest_Get) isKVRequest_Request() {}
 
 func (*KVRequest_Scan) isKVRequest_Request() {}
@@ -374,6 +389,8 @@ func (*KVRequest_ExtendLock) isKVRequest_Request() {}
 func (*KVRequest_ReleaseRows) isKVRequest_Request() {}
 
 func (*KVRequest_GetCurrent) isKVRequest_Request() {}
+
+func (*KVRequest_ConfirmLeader) isKVRequest_Request() {}
 
 // KVResponse holds the fields that apply to its request.
 type KVResponse struct {
@@ -402,7 +419,9 @@ type KVResponse struct {
 	// The number of the store's newest get_current request. Each process starts at a random number.
 	ReadSequence uint64 `protobuf:"fixed64,13,opt,name=read_sequence,json=readSequence,proto3" json:"read_sequence,omitempty"`
 	// One range takes much of the store's time, so its rows should be committed with the least work.
-	IsStoreBusy   bool `protobuf:"varint,15,opt,name=is_store_busy,json=isStoreBusy,proto3" json:"is_store_busy,omitempty"`
+	IsStoreBusy bool `protobuf:"varint,15,opt,name=is_store_busy,json=isStoreBusy,proto3" json:"is_store_busy,omitempty"`
+	// A read: if set, the response is valid only if confirm_leader returns the same value.
+	Leadership    *Leadership `protobuf:"bytes,16,opt,name=leadership,proto3" json:"leadership,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -528,6 +547,74 @@ func (x *KVResponse) GetIsStoreBusy() bool {
 	return false
 }
 
+func (x *KVResponse) GetLeadership() *Leadership {
+	if x != nil {
+		return x.Leadership
+	}
+	return nil
+}
+
+// Leadership is what a leader and a follower must agree on to confirm a read.
+type Leadership struct {
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	Term                  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	LeaderStartSequence   uint64                 `protobuf:"varint,2,opt,name=leader_start_sequence,json=leaderStartSequence,proto3" json:"leader_start_sequence,omitempty"`
+	FollowerStartSequence uint64                 `protobuf:"varint,3,opt,name=follower_start_sequence,json=followerStartSequence,proto3" json:"follower_start_sequence,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *Leadership) Reset() {
+	*x = Leadership{}
+	mi := &file_transaction_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leadership) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leadership) ProtoMessage() {}
+
+func (x *Leadership) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
+func (*Leadership) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Leadership) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Leadership) GetLeaderStartSequence() uint64 {
+	if x != nil {
+		return x.LeaderStartSequence
+	}
+	return 0
+}
+
+func (x *Leadership) GetFollowerStartSequence() uint64 {
+	if x != nil {
+		return x.FollowerStartSequence
+	}
+	return 0
+}
+
 // ReleaseRowsRequest removes KVRequest.row_lock_owner from the queues of keys.
 type ReleaseRowsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -538,7 +625,7 @@ type ReleaseRowsRequest struct {
 
 func (x *ReleaseRowsRequest) Reset() {
 	*x = ReleaseRowsRequest{}
-	mi := &file_transaction_proto_msgTypes[2]
+	mi := &file_transaction_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +637,7 @@ func (x *ReleaseRowsRequest) String() string {
 func (*ReleaseRowsRequest) ProtoMessage() {}
 
 func (x *ReleaseRowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[2]
+	mi := &file_transaction_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +650,7 @@ func (x *ReleaseRowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRowsRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRowsRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{2}
+	return file_transaction_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReleaseRowsRequest) GetKeys() [][]byte {
@@ -583,7 +670,7 @@ type KeyValue struct {
 
 func (x *KeyValue) Reset() {
 	*x = KeyValue{}
-	mi := &file_transaction_proto_msgTypes[3]
+	mi := &file_transaction_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +682,7 @@ func (x *KeyValue) String() string {
 func (*KeyValue) ProtoMessage() {}
 
 func (x *KeyValue) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[3]
+	mi := &file_transaction_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +695,7 @@ func (x *KeyValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyValue.ProtoReflect.Descriptor instead.
 func (*KeyValue) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{3}
+	return file_transaction_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *KeyValue) GetKey() []byte {
@@ -639,7 +726,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_transaction_proto_msgTypes[4]
+	mi := &file_transaction_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +738,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[4]
+	mi := &file_transaction_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +751,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{4}
+	return file_transaction_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetRequest) GetTimestamp() uint64 {
@@ -711,7 +798,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_transaction_proto_msgTypes[5]
+	mi := &file_transaction_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +810,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[5]
+	mi := &file_transaction_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +823,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{5}
+	return file_transaction_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ScanRequest) GetTimestamp() uint64 {
@@ -798,7 +885,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_transaction_proto_msgTypes[6]
+	mi := &file_transaction_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +897,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[6]
+	mi := &file_transaction_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +910,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{6}
+	return file_transaction_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Mutation) GetOperation() Operation {
@@ -881,7 +968,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_transaction_proto_msgTypes[7]
+	mi := &file_transaction_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +980,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[7]
+	mi := &file_transaction_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +993,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{7}
+	return file_transaction_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Lock) GetKey() []byte {
@@ -958,7 +1045,7 @@ type PrewriteRequest struct {
 
 func (x *PrewriteRequest) Reset() {
 	*x = PrewriteRequest{}
-	mi := &file_transaction_proto_msgTypes[8]
+	mi := &file_transaction_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1057,7 @@ func (x *PrewriteRequest) String() string {
 func (*PrewriteRequest) ProtoMessage() {}
 
 func (x *PrewriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[8]
+	mi := &file_transaction_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1070,7 @@ func (x *PrewriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewriteRequest.ProtoReflect.Descriptor instead.
 func (*PrewriteRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{8}
+	return file_transaction_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PrewriteRequest) GetStartTimestamp() uint64 {
@@ -1049,7 +1136,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_transaction_proto_msgTypes[9]
+	mi := &file_transaction_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1148,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[9]
+	mi := &file_transaction_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1161,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{9}
+	return file_transaction_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ResolveRequest) GetStartTimestamp() uint64 {
@@ -1120,7 +1207,7 @@ type CheckTransactionRequest struct {
 
 func (x *CheckTransactionRequest) Reset() {
 	*x = CheckTransactionRequest{}
-	mi := &file_transaction_proto_msgTypes[10]
+	mi := &file_transaction_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1219,7 @@ func (x *CheckTransactionRequest) String() string {
 func (*CheckTransactionRequest) ProtoMessage() {}
 
 func (x *CheckTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[10]
+	mi := &file_transaction_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1232,7 @@ func (x *CheckTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTransactionRequest.ProtoReflect.Descriptor instead.
 func (*CheckTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{10}
+	return file_transaction_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CheckTransactionRequest) GetPrimaryKey() []byte {
@@ -1188,7 +1275,7 @@ type ExtendLockRequest struct {
 
 func (x *ExtendLockRequest) Reset() {
 	*x = ExtendLockRequest{}
-	mi := &file_transaction_proto_msgTypes[11]
+	mi := &file_transaction_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1287,7 @@ func (x *ExtendLockRequest) String() string {
 func (*ExtendLockRequest) ProtoMessage() {}
 
 func (x *ExtendLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[11]
+	mi := &file_transaction_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1300,7 @@ func (x *ExtendLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendLockRequest.ProtoReflect.Descriptor instead.
 func (*ExtendLockRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{11}
+	return file_transaction_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExtendLockRequest) GetPrimaryKey() []byte {
@@ -1248,7 +1335,7 @@ type ScanLocksRequest struct {
 
 func (x *ScanLocksRequest) Reset() {
 	*x = ScanLocksRequest{}
-	mi := &file_transaction_proto_msgTypes[12]
+	mi := &file_transaction_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1347,7 @@ func (x *ScanLocksRequest) String() string {
 func (*ScanLocksRequest) ProtoMessage() {}
 
 func (x *ScanLocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[12]
+	mi := &file_transaction_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1360,7 @@ func (x *ScanLocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanLocksRequest.ProtoReflect.Descriptor instead.
 func (*ScanLocksRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{12}
+	return file_transaction_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ScanLocksRequest) GetSpan() *Span {
@@ -1309,7 +1396,7 @@ type TransactionStatus struct {
 
 func (x *TransactionStatus) Reset() {
 	*x = TransactionStatus{}
-	mi := &file_transaction_proto_msgTypes[13]
+	mi := &file_transaction_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1408,7 @@ func (x *TransactionStatus) String() string {
 func (*TransactionStatus) ProtoMessage() {}
 
 func (x *TransactionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[13]
+	mi := &file_transaction_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1421,7 @@ func (x *TransactionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionStatus.ProtoReflect.Descriptor instead.
 func (*TransactionStatus) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{13}
+	return file_transaction_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TransactionStatus) GetState() TransactionState {
@@ -1383,7 +1470,7 @@ var File_transaction_proto protoreflect.FileDescriptor
 
 const file_transaction_proto_rawDesc = "" +
 	"\n" +
-	"\x11transaction.proto\x12\trangefill\x1a\fcommon.proto\"\x80\x06\n" +
+	"\x11transaction.proto\x12\trangefill\x1a\fcommon.proto\"\xbb\x06\n" +
 	"\tKVRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12.\n" +
@@ -1400,12 +1487,13 @@ const file_transaction_proto_rawDesc = "" +
 	"\frelease_rows\x18\n" +
 	" \x01(\v2\x1d.rangefill.ReleaseRowsRequestH\x00R\vreleaseRows\x12!\n" +
 	"\vget_current\x18\f \x01(\fH\x00R\n" +
-	"getCurrent\x12$\n" +
+	"getCurrent\x129\n" +
+	"\x0econfirm_leader\x18\x10 \x01(\v2\x10.rangefill.EmptyH\x00R\rconfirmLeader\x12$\n" +
 	"\x0erow_lock_owner\x18\v \x01(\x06R\frowLockOwner\x122\n" +
 	"\x15row_hold_milliseconds\x18\x0e \x01(\rR\x13rowHoldMilliseconds\x12#\n" +
 	"\rread_sequence\x18\r \x01(\x06R\freadSequence\x12\x17\n" +
 	"\ais_lazy\x18\x0f \x01(\bR\x06isLazyB\t\n" +
-	"\arequest\"\xb4\x04\n" +
+	"\arequest\"\xeb\x04\n" +
 	"\n" +
 	"KVResponse\x12\x1d\n" +
 	"\n" +
@@ -1421,7 +1509,15 @@ const file_transaction_proto_rawDesc = "" +
 	"\tis_queued\x18\v \x01(\bR\bisQueued\x12'\n" +
 	"\x0fneeds_timestamp\x18\f \x01(\bR\x0eneedsTimestamp\x12#\n" +
 	"\rread_sequence\x18\r \x01(\x06R\freadSequence\x12\"\n" +
-	"\ris_store_busy\x18\x0f \x01(\bR\visStoreBusy\"(\n" +
+	"\ris_store_busy\x18\x0f \x01(\bR\visStoreBusy\x125\n" +
+	"\n" +
+	"leadership\x18\x10 \x01(\v2\x15.rangefill.LeadershipR\n" +
+	"leadership\"\x8c\x01\n" +
+	"\n" +
+	"Leadership\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x122\n" +
+	"\x15leader_start_sequence\x18\x02 \x01(\x04R\x13leaderStartSequence\x126\n" +
+	"\x17follower_start_sequence\x18\x03 \x01(\x04R\x15followerStartSequence\"(\n" +
 	"\x12ReleaseRowsRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"2\n" +
 	"\bKeyValue\x12\x10\n" +
@@ -1516,53 +1612,57 @@ func file_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_transaction_proto_goTypes = []any{
 	(Operation)(0),                  // 0: rangefill.Operation
 	(TransactionState)(0),           // 1: rangefill.TransactionState
 	(*KVRequest)(nil),               // 2: rangefill.KVRequest
 	(*KVResponse)(nil),              // 3: rangefill.KVResponse
-	(*ReleaseRowsRequest)(nil),      // 4: rangefill.ReleaseRowsRequest
-	(*KeyValue)(nil),                // 5: rangefill.KeyValue
-	(*GetRequest)(nil),              // 6: rangefill.GetRequest
-	(*ScanRequest)(nil),             // 7: rangefill.ScanRequest
-	(*Mutation)(nil),                // 8: rangefill.Mutation
-	(*Lock)(nil),                    // 9: rangefill.Lock
-	(*PrewriteRequest)(nil),         // 10: rangefill.PrewriteRequest
-	(*ResolveRequest)(nil),          // 11: rangefill.ResolveRequest
-	(*CheckTransactionRequest)(nil), // 12: rangefill.CheckTransactionRequest
-	(*ExtendLockRequest)(nil),       // 13: rangefill.ExtendLockRequest
-	(*ScanLocksRequest)(nil),        // 14: rangefill.ScanLocksRequest
-	(*TransactionStatus)(nil),       // 15: rangefill.TransactionStatus
-	(*RangeHeader)(nil),             // 16: rangefill.RangeHeader
-	(*Error)(nil),                   // 17: rangefill.Error
-	(*Span)(nil),                    // 18: rangefill.Span
+	(*Leadership)(nil),              // 4: rangefill.Leadership
+	(*ReleaseRowsRequest)(nil),      // 5: rangefill.ReleaseRowsRequest
+	(*KeyValue)(nil),                // 6: rangefill.KeyValue
+	(*GetRequest)(nil),              // 7: rangefill.GetRequest
+	(*ScanRequest)(nil),             // 8: rangefill.ScanRequest
+	(*Mutation)(nil),                // 9: rangefill.Mutation
+	(*Lock)(nil),                    // 10: rangefill.Lock
+	(*PrewriteRequest)(nil),         // 11: rangefill.PrewriteRequest
+	(*ResolveRequest)(nil),          // 12: rangefill.ResolveRequest
+	(*CheckTransactionRequest)(nil), // 13: rangefill.CheckTransactionRequest
+	(*ExtendLockRequest)(nil),       // 14: rangefill.ExtendLockRequest
+	(*ScanLocksRequest)(nil),        // 15: rangefill.ScanLocksRequest
+	(*TransactionStatus)(nil),       // 16: rangefill.TransactionStatus
+	(*RangeHeader)(nil),             // 17: rangefill.RangeHeader
+	(*Empty)(nil),                   // 18: rangefill.Empty
+	(*Error)(nil),                   // 19: rangefill.Error
+	(*Span)(nil),                    // 20: rangefill.Span
 }
 var file_transaction_proto_depIdxs = []int32{
-	16, // 0: rangefill.KVRequest.header:type_name -> rangefill.RangeHeader
-	6,  // 1: rangefill.KVRequest.get:type_name -> rangefill.GetRequest
-	7,  // 2: rangefill.KVRequest.scan:type_name -> rangefill.ScanRequest
-	10, // 3: rangefill.KVRequest.prewrite:type_name -> rangefill.PrewriteRequest
-	11, // 4: rangefill.KVRequest.resolve:type_name -> rangefill.ResolveRequest
-	12, // 5: rangefill.KVRequest.check_transaction:type_name -> rangefill.CheckTransactionRequest
-	14, // 6: rangefill.KVRequest.scan_locks:type_name -> rangefill.ScanLocksRequest
-	13, // 7: rangefill.KVRequest.extend_lock:type_name -> rangefill.ExtendLockRequest
-	4,  // 8: rangefill.KVRequest.release_rows:type_name -> rangefill.ReleaseRowsRequest
-	17, // 9: rangefill.KVResponse.error:type_name -> rangefill.Error
-	9,  // 10: rangefill.KVResponse.locks:type_name -> rangefill.Lock
-	5,  // 11: rangefill.KVResponse.pairs:type_name -> rangefill.KeyValue
-	18, // 12: rangefill.KVResponse.remaining_span:type_name -> rangefill.Span
-	15, // 13: rangefill.KVResponse.transaction_status:type_name -> rangefill.TransactionStatus
-	18, // 14: rangefill.ScanRequest.span:type_name -> rangefill.Span
-	0,  // 15: rangefill.Mutation.operation:type_name -> rangefill.Operation
-	8,  // 16: rangefill.PrewriteRequest.mutations:type_name -> rangefill.Mutation
-	18, // 17: rangefill.ScanLocksRequest.span:type_name -> rangefill.Span
-	1,  // 18: rangefill.TransactionStatus.state:type_name -> rangefill.TransactionState
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	17, // 0: rangefill.KVRequest.header:type_name -> rangefill.RangeHeader
+	7,  // 1: rangefill.KVRequest.get:type_name -> rangefill.GetRequest
+	8,  // 2: rangefill.KVRequest.scan:type_name -> rangefill.ScanRequest
+	11, // 3: rangefill.KVRequest.prewrite:type_name -> rangefill.PrewriteRequest
+	12, // 4: rangefill.KVRequest.resolve:type_name -> rangefill.ResolveRequest
+	13, // 5: rangefill.KVRequest.check_transaction:type_name -> rangefill.CheckTransactionRequest
+	15, // 6: rangefill.KVRequest.scan_locks:type_name -> rangefill.ScanLocksRequest
+	14, // 7: rangefill.KVRequest.extend_lock:type_name -> rangefill.ExtendLockRequest
+	5,  // 8: rangefill.KVRequest.release_rows:type_name -> rangefill.ReleaseRowsRequest
+	18, // 9: rangefill.KVRequest.confirm_leader:type_name -> rangefill.Empty
+	19, // 10: rangefill.KVResponse.error:type_name -> rangefill.Error
+	10, // 11: rangefill.KVResponse.locks:type_name -> rangefill.Lock
+	6,  // 12: rangefill.KVResponse.pairs:type_name -> rangefill.KeyValue
+	20, // 13: rangefill.KVResponse.remaining_span:type_name -> rangefill.Span
+	16, // 14: rangefill.KVResponse.transaction_status:type_name -> rangefill.TransactionStatus
+	4,  // 15: rangefill.KVResponse.leadership:type_name -> rangefill.Leadership
+	20, // 16: rangefill.ScanRequest.span:type_name -> rangefill.Span
+	0,  // 17: rangefill.Mutation.operation:type_name -> rangefill.Operation
+	9,  // 18: rangefill.PrewriteRequest.mutations:type_name -> rangefill.Mutation
+	20, // 19: rangefill.ScanLocksRequest.span:type_name -> rangefill.Span
+	1,  // 20: rangefill.TransactionStatus.state:type_name -> rangefill.TransactionState
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_transaction_proto_init() }
@@ -1581,6 +1681,7 @@ func file_transaction_proto_init() {
 		(*KVRequest_ExtendLock)(nil),
 		(*KVRequest_ReleaseRows)(nil),
 		(*KVRequest_GetCurrent)(nil),
+		(*KVRequest_ConfirmLeader)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1588,7 +1689,7 @@ func file_transaction_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_transaction_proto_rawDesc), len(file_transaction_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

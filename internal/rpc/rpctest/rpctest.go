@@ -19,15 +19,19 @@ type Server struct {
 	protocol    string
 }
 
-// StartServer serves until the test ends.
-func StartServer(t *testing.T, protocol string, handler rpc.FrameHandler) *Server {
+// StartServer serves until the test ends. handler also serves furtherProtocols.
+func StartServer(t *testing.T, protocol string, handler rpc.FrameHandler, furtherProtocols ...string) *Server {
 	directory := t.TempDir()
 	require.NoError(t, rpc.CreateCertificates(directory))
 	credentials, err := rpc.LoadCredentials(directory)
 	require.NoError(t, err)
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	frames := rpc.NewFrameServer(map[string]rpc.FrameHandler{protocol: handler})
+	handlers := map[string]rpc.FrameHandler{protocol: handler}
+	for _, further := range furtherProtocols {
+		handlers[further] = handler
+	}
+	frames := rpc.NewFrameServer(handlers)
 	server := rpc.NewServer(credentials, frames.MakeServerOption(credentials))
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(frames.Stop)

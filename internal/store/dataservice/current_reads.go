@@ -1,6 +1,6 @@
 package dataservice
 
-// A current read has no timestamp, and must behave as if the oracle had issued one when it arrived. So it
+// A current read has no timestamp, and must behave as if the oracle had issued one when it began. So it
 // must not miss a commit whose timestamp was issued earlier. A two-phase commit has locked the key by
 // then. A one-phase or parallel commit names the newest read sequence that its gateway knew before it asked the oracle:
 //   - If the commit is admitted first, the read is refused until the commit's proposal has ended. The

@@ -97,6 +97,8 @@ func (ranges *singleRange) StartRead(header *pb.RangeHeader, mode replica.ReadMo
 
 func (*singleRange) ProcessEvents() {}
 
+func (*singleRange) DescribeLeadership(_ *pb.RangeHeader, finish func(*pb.Leadership)) { finish(nil) }
+
 func (*singleRange) FindFullyAppliedReplicas(_ context.Context, headers []*pb.RangeHeader, _ timestampcache.Scope) ([]bool, error) {
 	return make([]bool, len(headers)), nil
 }

@@ -173,12 +173,15 @@ func (service *Service) finishRead(operation *kvOperation, startUptime time.Dura
 		response, err = operation.evaluate(view)
 		return err
 	})
-	if err == nil && !operation.isBackground {
+	if err != nil {
+		return nil, err
+	}
+	if response.Leadership = view.Leadership; !operation.isBackground {
 		latency := service.runtime.GetUptime() - startUptime
 		service.admission.Latencies.RecordLatency(latency)
 		readDurations.Observe(latency.Seconds())
 	}
-	return response, err
+	return response, nil
 }
 
 func (service *Service) finishWrite(header *pb.RangeHeader, command *pb.DataCommand, startUptime time.Duration, response *pb.KVResponse, err error) (*pb.KVResponse, error) {

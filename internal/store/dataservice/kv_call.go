@@ -25,6 +25,12 @@ func (session *kvStream) startRequest(ctx context.Context, request *pb.KVRequest
 		}
 		return
 	}
+	if request.GetConfirmLeader() != nil {
+		service.ranges.DescribeLeadership(request.Header, func(leadership *pb.Leadership) {
+			session.queueResponse(request, &pb.KVResponse{Leadership: leadership}, nil)
+		})
+		return
+	}
 	call := &kvCall{ctx: ctx, session: session, request: request}
 	var err error
 	if call.kvOperation, err = service.makeOperation(request); err != nil {

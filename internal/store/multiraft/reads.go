@@ -18,6 +18,46 @@ type readRound struct {
 	// minIndex covers the uncommitted one-phase commits that the reads must see.
 	minIndex uint64
 	reads    []*Request
+	// leadership is set if the client of the only read obtains the confirmation.
+	leadership *pb.Leadership
+}
+
+// DescribeLeadership returns nil unless one of this store and its peer leads the range at epoch, the two form a
+// quorum, and this one would accept the other's heartbeat. If both return the same value after a read has
+// begun, no later leader was elected before that read. That is the argument of Raft's ReadIndex.
+func (replica *Replica) DescribeLeadership(epoch, peerStoreID uint64) *pb.Leadership {
+	core, descriptor := replica.core, replica.getDescriptor()
+	if !replica.isActive() || replica.recovery.isRecovering || descriptor.Epoch != epoch || core.peers.isStoreLossAccepted(peerStoreID) ||
+		!descriptor.HasQuorum(func(member *pb.Replica) bool { return member.StoreId == core.storeID || member.StoreId == peerStoreID }) {
+		return nil
+	}
+	replica.processRaftOutput()
+	term, ownSequence, peerSequence := replica.log.Record.Term, core.peers.startSequences[core.storeID], core.peers.startSequences[peerStoreID]
+	switch {
+	case replica.IsLeader():
+		return &pb.Leadership{Term: term, LeaderStartSequence: ownSequence, FollowerStartSequence: peerSequence}
+	case replica.election.leaderID != 0 && replica.findStoreID(replica.election.leaderID) == peerStoreID:
+		return &pb.Leadership{Term: term, LeaderStartSequence: peerSequence, FollowerStartSequence: ownSequence}
+	default:
+		return nil
+	}
+}
+
+// startTentativeRead gives a read its index at once if its client can obtain the confirmation.
+func (queue *requestQueue) startTentativeRead(read *Request) (isStarted bool) {
+	replica := queue.replica
+	if read.PeerStoreID == 0 || read.Mode != ReadFromLeader {
+		return false
+	}
+	leadership := replica.DescribeLeadership(read.Epoch, read.PeerStoreID)
+	if leadership == nil || !replica.IsLeader() {
+		return false
+	}
+	queue.readRounds = append(queue.readRounds, &readRound{
+		sentTick: replica.core.tick, reads: []*Request{read}, leadership: leadership,
+		index: max(replica.election.clampReadIndex(replica.log.Record.CommitIndex), queue.recordRead(leadership.Term, read.Scope)),
+	})
+	return true
 }
 
 func (queue *requestQueue) startReadRound(reads []*Request) {

@@ -43,6 +43,8 @@ type Request struct {
 	Scope   timestampcache.Scope
 	Command *pb.RaftCommand
 	Client  Client
+	// PeerStoreID, if not 0, is a follower that the client of a read has asked to confirm this leader.
+	PeerStoreID uint64
 
 	data      []byte
 	startTick uint64
@@ -57,6 +59,8 @@ type Result struct {
 	// Index is that of a proposal's log entry.
 	Index     uint64
 	Rejection *pb.Error
+	// Leadership is set if a read relies on the confirmation by PeerStoreID.
+	Leadership *pb.Leadership
 }
 
 // Client receives the result of a Request through exactly one call.
@@ -171,7 +175,7 @@ func (queue *requestQueue) advanceRequests() {
 	if len(entries) > 0 {
 		queue.proposeEntries(entries)
 	}
-	if len(reads) > 0 {
+	if reads = slices.DeleteFunc(reads, queue.startTentativeRead); len(reads) > 0 {
 		queue.startReadRound(reads)
 	}
 	queue.readRounds = slices.DeleteFunc(queue.readRounds, func(round *readRound) bool {
@@ -179,7 +183,7 @@ func (queue *requestQueue) advanceRequests() {
 			return false
 		}
 		for _, read := range round.reads {
-			read.finishRequest(Result{})
+			read.finishRequest(Result{Leadership: round.leadership})
 		}
 		return true
 	})

@@ -47,6 +47,8 @@ type View struct {
 	// Reader is valid only within the physical spans of State's range.
 	Reader pebble.Reader
 
+	// Leadership, if set, makes the view linearizable only once the store header.PeerStoreId confirms it.
+	Leadership *pb.Leadership
 	// manager, if set, counts the view as a reference to State's files.
 	manager *Manager
 }
@@ -87,6 +89,8 @@ type Ranges interface {
 	StartProposal(header *pb.RangeHeader, command *pb.DataCommand, finish func(*pb.KVResponse, error))
 	// StartRead is to OpenView what StartProposal is to Propose. mode is not ReadStale.
 	StartRead(header *pb.RangeHeader, mode ReadMode, scope timestampcache.Scope, finish func(*View, error))
+	// DescribeLeadership is that of multiraft.Replica. It starts and finishes as StartRead does.
+	DescribeLeadership(header *pb.RangeHeader, finish func(*pb.Leadership))
 	// ProcessEvents has the started requests handled. It may run Raft and any request's finish on
 	// the calling goroutine, which must hold no lock that those need.
 	ProcessEvents()

@@ -25,7 +25,7 @@ type request struct {
 }
 
 func makeRead(header *pb.RangeHeader, mode ReadMode, scope timestampcache.Scope) *request {
-	return &request{Request: multiraft.Request{Epoch: header.GetEpoch(), Mode: mode, Scope: scope}}
+	return &request{Request: multiraft.Request{Epoch: header.GetEpoch(), Mode: mode, Scope: scope, PeerStoreID: header.GetPeerStoreId()}}
 }
 
 func makeDataCommand(header *pb.RangeHeader, command *pb.DataCommand) *pb.RaftCommand {
@@ -185,6 +185,17 @@ func (manager *Manager) StartRead(header *pb.RangeHeader, mode ReadMode, scope t
 	manager.startRequest(header.GetRangeId(), read)
 }
 
+// DescribeLeadership implements Ranges.
+func (manager *Manager) DescribeLeadership(header *pb.RangeHeader, finish func(*pb.Leadership)) {
+	manager.events.addEvents(func() {
+		var leadership *pb.Leadership
+		if replica := manager.registry.FindReplica(header.GetRangeId()); replica != nil {
+			leadership = replica.DescribeLeadership(header.Epoch, header.PeerStoreId)
+		}
+		manager.scheduler.addTask(true, true, func() { finish(leadership) })
+	})
+}
+
 // openView completes a read.
 func (pending *request) openView(result multiraft.Result) (*View, error) {
 	if result.Rejection != nil {
@@ -202,6 +213,7 @@ func (pending *request) openView(result multiraft.Result) (*View, error) {
 		view.Close()
 		return nil, pending.replica.AddRoutes(rejection)
 	}
+	view.Leadership = result.Leadership
 	return view, nil
 }
 
