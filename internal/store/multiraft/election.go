@@ -196,7 +196,10 @@ func (election *election) admitVoteRequest(message receivedMessage) bool {
 // startTransfer hands leadership to a voter once it has the whole log.
 func (election *election) startTransfer(target *pb.Replica) {
 	replica := election.replica
-	election.transferEndTick = replica.core.tick + transferTimeoutTicks
+	// Raft ignores a repeated request, so a new deadline would let a lost transfer block proposals for ever.
+	if election.transferEndTick == 0 {
+		election.transferEndTick = replica.core.tick + transferTimeoutTicks
+	}
 	replica.replication.isProbingFollower = true
 	replica.loadNode().TransferLeader(target.ReplicaId)
 	replica.unquiesce()
