@@ -96,6 +96,9 @@ func (state *State) ListWorkers() []*pb.WorkerRegistration {
 	})
 }
 
+// HasWorker reports whether a worker is registered under name.
+func (state *State) HasWorker(name string) bool { return state.workers[name] != nil }
+
 // applyEntry updates the state from a put or a delete. It ignores unknown keys.
 func (state *State) applyEntry(entry metakv.Entry) error {
 	if entry.Key == metakv.OwnerKey {

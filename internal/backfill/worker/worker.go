@@ -90,18 +90,37 @@ func Run(ctx context.Context, config Config, lease metakv.LeaseID) error {
 		writeLimit:      newStageLimit(config.Runtime, transferCount),
 		requestedClaims: map[subtaskID]bool{}, isChanged: true,
 	}
-	// This replaces the registration of an earlier process with the same name.
-	registration := metakv.PutWithLease(queue.MakeWorkerKey(config.Registration.Name), queue.Encode(config.Registration), lease)
-	if _, err := queue.CommitUntilKnown(ctx, config.Runtime, config.Metadata, nil, registration); err != nil {
+	revision, err := worker.writeRegistration(ctx)
+	if err != nil {
 		return err
 	}
 	if config.OnRegistered != nil {
 		config.OnRegistered()
 	}
 	group, ctx := concurrency.NewGroup(ctx, config.Runtime, 0)
+	group.Go(func() error { return worker.maintainRegistration(ctx, revision) })
 	group.Go(func() error { worker.followBudget(ctx); return nil })
 	worker.scheduleUntilDone(ctx, group)
 	return group.Wait()
+}
+
+// writeRegistration replaces the registration of an earlier process with the same name.
+func (worker *worker) writeRegistration(ctx context.Context) (revision int64, err error) {
+	registration := metakv.PutWithLease(queue.MakeWorkerKey(worker.Registration.Name), queue.Encode(worker.Registration), worker.lease)
+	result, err := queue.CommitUntilKnown(ctx, worker.Runtime, worker.Metadata, nil, registration)
+	return result.Revision, err
+}
+
+// maintainRegistration registers again whenever the key is deleted after revision. A delayed
+// request of an earlier process attaches the key to a lease that then expires.
+func (worker *worker) maintainRegistration(ctx context.Context, revision int64) (err error) {
+	isDeleted := func(state *queue.State) bool {
+		return state.Revision > revision && !state.HasWorker(worker.Registration.Name)
+	}
+	for err == nil && worker.Mirror.WaitForState(ctx, isDeleted) == nil {
+		revision, err = worker.writeRegistration(ctx)
+	}
+	return err
 }
 
 func (worker *worker) scheduleUntilDone(ctx context.Context, group *concurrency.Group) {

@@ -105,8 +105,14 @@ func holdRegistration(ctx context.Context, store metakv.Store, name string, valu
 	if err != nil {
 		return
 	}
-	_, err = store.Commit(requestContext, nil, metakv.Put(recordPrefix+name, value), metakv.PutWithLease(livenessPrefix+name, nil, lease))
-	for err == nil && concurrency.SleepUntilTick(ctx, concurrency.System, renewalInterval) == nil {
+	previous, err := store.Get(requestContext, recordPrefix+name)
+	if err != nil {
+		return
+	}
+	// Without the condition, a delayed request would attach the key to a lease that nobody renews.
+	result, err := store.Commit(requestContext, []metakv.Condition{metakv.RequireModifiedAt(recordPrefix+name, previous.ModRevision)},
+		metakv.Put(recordPrefix+name, value), metakv.PutWithLease(livenessPrefix+name, nil, lease))
+	for err == nil && result.IsApplied && concurrency.SleepUntilTick(ctx, concurrency.System, renewalInterval) == nil {
 		renewalContext, cancel := context.WithTimeout(ctx, renewalInterval)
 		err = store.RenewLease(renewalContext, lease)
 		cancel()
