@@ -27,6 +27,7 @@ checked, on a shared 32-core host. The figure is the slowest round of 20 locking
 | Hung database on the meta leader | 3.1, 4.6, 4.6 |
 
 The 3.5 s of silence after which a connection is closed dominate the first two rows.
+[On separate machines](../docs/availability.md) they took 3.6 to 4.3 s. The second run there used an account other than root, whose statements also need a lease from meta.
 
 ## A full disk
 
@@ -34,6 +35,9 @@ etcd logs a fatal error at a failed write and exits. Stopping it before the disk
 program can fill the disk between two checks. Recovering inside the process cannot either: the goroutine that failed
 holds locks that shutdown needs. So the logger's fatal hook calls `exec` on the node's own binary. The pid stays, the
 file locks are released, and the new image waits until it can write 1 MiB.
+
+On a real file system the fault is milder than the injected one. Writing zeros until the first error had no visible effect for 20 s. With a loop that also took every freed block,
+the member's identity write failed and it reported the full disk, but etcd served for the whole 35 s, presumably from its preallocated files. So only the injected fault has exercised the `exec`.
 
 ## A stalled database
 

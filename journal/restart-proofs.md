@@ -53,6 +53,8 @@ locked a row in each of 20 ranges. The histories passed.
 | Power loss 5 s after the death | 0.83 |
 | Power loss 5 s before the death | 0.89 |
 
+[On separate machines](../docs/availability.md) the same faults took 1.4 to 4.0 s. There a dead peer is silent instead of refusing connections, which is the likely cause.
+
 ## Two processes of one store
 
 Each proof assumed that the previous process had ended, and that no other was starting. The docs asked the operator to ensure that.

@@ -84,6 +84,15 @@ Before the fix, `death_beside_lost_store` failed 8 of 500 seeds. `disk_loss_unde
 | A follower reported only the child of a split, which made that hole. | `remove-node` refused | `TestFollowerReportsAllPartsOfSplit` |
 | With one store gone, voters in a joint configuration needed the vote of a demoted member with a longer log, which could not campaign. | No leader | `TestVotersLearnOfDemotionWithoutLeader` |
 
+## The second 100,000 seeds
+
+At eaca21c, with those fixes, seeds 1 to 100,000 had no safety violation and two new runs without progress. 10,000 seeds of each of the two scenarios passed.
+
+| Seed | Cause | Test |
+|---|---|---|
+| 83694 | A killed worker's registration reached etcd after its successor's, and took the key along when its lease expired. The liveness keys of all nodes had the same defect. | `TestRegistrationOutlivesDelayedOneOfEarlierProcess`, `TestNodeStaysAliveAfterDelayedRegistration` |
+| 89848 | A damaged leader renewed the deadline of its transfer just before each timeout. Raft ignores a repeated request, so the transfer neither happened nor ended. | `TestDamagedLeaderRepeatsLostTransfer` |
+
 ## Gaps of the simulation itself
 
 - Pebble's syncs took no simulated time, so no crash could precede the sync of a term or a vote. A review, not a seed, found that a candidate

@@ -24,8 +24,7 @@ when all disks are slow; the median and the second ignore a single long sync. Th
 In `TestStoreWithSlowDiskLeadsNoRange`, a store whose syncs take 400 ms had no leader left after 3.4 s.
 
 The same injected delay on one of six stores, 1 million rows in 300 ranges and `workload run --rate 1400`, on an
-overloaded 32-core AMD EPYC virtual machine, one run each. The figures are write p50 and p99 in ms. A real limit
-on operations per second, which also slows reads, was not measured.
+overloaded 32-core AMD EPYC virtual machine, one run each. The figures are write p50 and p99 in ms.
 
 | Seconds after the fault | 22dcf4d | Handing over |
 |---|---|---|
@@ -34,3 +33,11 @@ on operations per second, which also slows reads, was not measured.
 | 10 to 15 | 161, 1,721 | 5.4, 24 |
 | 15 to 20 | 6.4, 1,497 | 5.0, 26 |
 | 20 to 25 | 501, 2,487 | 5.5, 29 |
+
+With a real limit of 20 IOPS [on separate machines](../docs/availability.md), closed-loop clients completed these requests per second. Under that
+noise, no loss is visible after the first 4 s. The table fitted in memory, so cold reads from the slow disk were not measured.
+
+| Code | The 22 s before | 10 to 20 s after | From 10 s to the fault's end |
+|---|---|---|---|
+| cbbd12a with 212263d | 755 | 733 | 789 |
+| eaca21c | 756 | 876 | 874 |
