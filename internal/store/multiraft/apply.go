@@ -166,7 +166,9 @@ func (applier *applier) startDataApply(entries []*raftpb.Entry) {
 }
 
 func (applier *applier) acknowledgeApply(entries []*raftpb.Entry) {
-	applier.replica.stepMessage(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: entries})
+	message := &applier.replica.core.scratchMessage
+	*message = raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: entries}
+	applier.replica.stepMessage(message)
 }
 
 // blockApply puts back the entries that could not be applied to damaged data.

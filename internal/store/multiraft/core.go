@@ -28,6 +28,8 @@ import (
 	"maps"
 	"math/rand/v2"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/timestampcache"
 )
@@ -74,7 +76,9 @@ type Core struct {
 	checkpointState
 	keyReads timestampcache.KeyReads
 
-	dirtyReplicas []*Replica
+	// scratchMessage is valid for one step. Raft keeps only a MsgReadIndex for longer.
+	scratchMessage raftpb.Message
+	dirtyReplicas  []*Replica
 	// tickingReplicas also holds the replicas that have quiesced since the last tick.
 	tickingReplicas    []*Replica
 	deferredUnquiesces []*Replica

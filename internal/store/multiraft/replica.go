@@ -162,6 +162,7 @@ func (replica *Replica) forceCommitIndex(index uint64) {
 // stepMessage ignores Raft's errors, which report a response from a removed member.
 func (replica *Replica) stepMessage(message *raftpb.Message) {
 	_ = replica.loadNode().Step(message)
+	replica.core.scratchMessage = raftpb.Message{}
 }
 
 // stepLocalMessage injects a message that Raft would send to itself on a tick.

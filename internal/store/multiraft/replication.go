@@ -68,19 +68,21 @@ func (replication *logReplication) sendRaftMessage(message *raftpb.Message) {
 	replica.sendMessage(replica.findStoreID(message.GetTo()), message.GetTo(), encoded)
 }
 
-// decodeRaftMessage returns the message with its first entryCount entries. The result points into message.
-func decodeRaftMessage(message *pb.RaftMessage, entryCount int) *raftpb.Message {
-	decoded := &raftpb.Message{
+// stepReceivedMessage passes message, with its first entryCount entries, to Raft, which keeps pointers into it.
+func (replica *Replica) stepReceivedMessage(message *pb.RaftMessage, entryCount int) {
+	decoded := &replica.core.scratchMessage
+	if raftpb.MessageType(message.RaftType) == raftpb.MsgReadIndex {
+		decoded = new(raftpb.Message)
+	}
+	*decoded = raftpb.Message{
 		Type: (*raftpb.MessageType)(&message.RaftType), To: &message.ToReplicaId, From: &message.FromReplicaId,
 		Term: &message.Term, LogTerm: &message.LogTerm, Index: &message.Index, Commit: &message.CommitIndex,
-		Reject: &message.IsRejection, RejectHint: &message.RejectionHint, Context: message.Context,
+		Reject: &message.IsRejection, RejectHint: &message.RejectionHint, Context: message.Context, Entries: make([]*raftpb.Entry, entryCount),
 	}
-	for _, entry := range message.Entries[:entryCount] {
-		decoded.Entries = append(decoded.Entries, &raftpb.Entry{
-			Term: &entry.Term, Index: &entry.Index, Type: (*raftpb.EntryType)(&entry.Type), Data: entry.Data,
-		})
+	for position, entry := range message.Entries[:entryCount] {
+		decoded.Entries[position] = &raftpb.Entry{Term: &entry.Term, Index: &entry.Index, Type: (*raftpb.EntryType)(&entry.Type), Data: entry.Data}
 	}
-	return decoded
+	replica.stepMessage(decoded)
 }
 
 func (replication *logReplication) handleProtocolMessage(message receivedMessage) {
@@ -124,7 +126,7 @@ func (replication *logReplication) handleProtocolMessage(message receivedMessage
 		replication.recordFollowerResponse(message)
 	default:
 	}
-	replica.stepMessage(decodeRaftMessage(message.RaftMessage, entryCount))
+	replica.stepReceivedMessage(message.RaftMessage, entryCount)
 }
 
 // handleLeaderMessage notes an append or a heartbeat, and reports whether Raft must see it.
@@ -153,7 +155,7 @@ func (replication *logReplication) handleLeaderMessage(message receivedMessage) 
 	replication.quiescedIndex, replica.applier.isApplyDue = message.CommitIndex, true
 	replica.markDirty()
 	if message.Term > record.Term || message.CommitIndex > record.CommitIndex {
-		replica.stepMessage(decodeRaftMessage(message.RaftMessage, 0))
+		replica.stepReceivedMessage(message.RaftMessage, 0)
 		replication.isQuiescing = true
 		replica.processRaftOutput()
 		replication.isQuiescing = false

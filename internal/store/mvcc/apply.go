@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -36,12 +37,10 @@ func (engine *Engine) Apply(batch *pebble.Batch, state *pb.RangeState, command *
 	if err != nil {
 		return nil, nil, err
 	}
-	writer := &commandWriter{
-		engine: engine, batch: batch, state: state, cursor: cursor, response: response,
-		base: engine.makeSegmentCursors(projection{}), buffers: valueBufferPool.Get().(*valueBuffers),
-	}
-	defer valueBufferPool.Put(writer.buffers)
-	defer writer.base.close()
+	writer := commandWriterPool.Get().(*commandWriter)
+	writer.engine, writer.batch, writer.state, writer.cursor, writer.response = engine, batch, state, cursor, response
+	writer.base = engine.makeSegmentCursors(projection{})
+	defer writer.close()
 	err = errors.Join(writer.applyCommand(command), finishCursor(cursor))
 	if writer.added.UncollectedCount > 0 {
 		state = rangestate.Copy(state)
@@ -64,6 +63,15 @@ type commandWriter struct {
 	buffers     *valueBuffers
 	// materializedBytes is the size of the rows that limitPatchChain has made.
 	materializedBytes int
+}
+
+var commandWriterPool = sync.Pool{New: func() any { return &commandWriter{buffers: valueBufferPool.Get().(*valueBuffers)} }}
+
+// close recycles the writer with its buffers.
+func (writer *commandWriter) close() {
+	writer.base.close()
+	*writer = commandWriter{keyBuffer: writer.keyBuffer, valueBuffer: writer.valueBuffer, buffers: writer.buffers}
+	commandWriterPool.Put(writer)
 }
 
 func (writer *commandWriter) applyCommand(command *pb.DataCommand) error {

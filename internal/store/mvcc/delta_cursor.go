@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -38,9 +39,13 @@ type keyCursor struct {
 
 var keyCursorOptions = pebble.IterOptions{LowerBound: []byte{markerPrefix}, UpperBound: []byte{versionPrefix + 1}, UseL6Filters: true}
 
+var keyCursorPool = sync.Pool{New: func() any { return new(keyCursor) }}
+
 func openKeyCursor(reader pebble.Reader) (*keyCursor, error) {
 	iterator, err := reader.NewIter(&keyCursorOptions)
-	return &keyCursor{iterator: iterator, merger: recordMerger{reader: reader}}, err
+	cursor := keyCursorPool.Get().(*keyCursor)
+	cursor.iterator, cursor.merger.reader = iterator, reader
+	return cursor, err
 }
 
 // refreshBatchView makes the cursor of a batch see the writes since it was opened.
@@ -48,9 +53,13 @@ func (cursor *keyCursor) refreshBatchView() {
 	cursor.iterator.SetOptions(&keyCursorOptions)
 }
 
+// close recycles the cursor.
 func (cursor *keyCursor) close() error {
 	cursor.merger.close()
-	return errors.Join(cursor.err, cursor.iterator.Close())
+	err := errors.Join(cursor.err, cursor.iterator.Close())
+	*cursor = keyCursor{seekKey: cursor.seekKey}
+	keyCursorPool.Put(cursor)
+	return err
 }
 
 // seek moves to the newest record of key at or below timestamp.
