@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -15,6 +16,7 @@ import (
 
 const (
 	defaultCacheBytes = 256 << 20
+	memTableBytes     = 16 << 20
 	// pebbleFormat is pinned, because Pebble converts a database for good when it opens it with a newer
 	// format. Changing it requires a new format version of the data directory.
 	pebbleFormat = pebble.FormatValueSeparation
@@ -27,7 +29,7 @@ func makePebbleOptions(fileSystem vfs.FS, blockCache *pebble.Cache, logger *slog
 		FormatMajorVersion: pebbleFormat,
 		Cache:              blockCache,
 		Cleaner:            nonRecyclingCleaner{},
-		MemTableSize:       16 << 20,
+		MemTableSize:       memTableBytes,
 		// A write stall would block the event loop of every range, so both limits are generous.
 		MemTableStopWritesThreshold: 12,
 		L0StopWritesThreshold:       1000,
@@ -42,6 +44,18 @@ func makePebbleOptions(fileSystem vfs.FS, blockCache *pebble.Cache, logger *slog
 	mvcc.ConfigurePebble(pebbleOptions)
 	pebbleOptions.EnsureDefaults()
 	return pebbleOptions
+}
+
+// growMemTables makes Pebble allocate its active and its spare memtable at their full size. It would otherwise
+// double them from 256 KiB under traffic, and block every commit while Go zeroes one. See journal/store-event-loop.md.
+func growMemTables(db *pebble.DB) error {
+	// No other key starts with 0. The batch needs a memtable of half the size, so the next one is full-sized.
+	batch, paddingKey := db.NewBatch(), []byte{0}
+	defer func() { _ = batch.Close() }()
+	if err := errors.Join(batch.Set(paddingKey, make([]byte, memTableBytes/4), nil), batch.Delete(paddingKey, nil), batch.Commit(pebble.NoSync)); err != nil {
+		return err
+	}
+	return errors.Join(db.Flush(), db.Flush())
 }
 
 // nonRecyclingCleaner deletes obsolete files. Pebble recycles no write-ahead logs for a cleaner that

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -39,4 +40,21 @@ func TestReadAheadFollowsOnlySequentialReaders(t *testing.T) {
 		require.Zero(t, file.recordRead(1<<30+2*offset, blockBytes))
 	}
 	require.Less(t, deviceReadCount, int64(blockCount/10))
+}
+
+func TestGrownMemTablesHaveTheirFullSizeAndNoKey(t *testing.T) {
+	blockCache := pebble.NewCache(1 << 20)
+	defer blockCache.Unref()
+	db, err := pebble.Open("db", makePebbleOptions(vfs.NewMem(), blockCache, slog.New(slog.DiscardHandler)))
+	require.NoError(t, err)
+	defer db.Close()
+	require.NoError(t, growMemTables(db))
+	require.Eventually(t, func() bool {
+		memTables := db.Metrics().MemTable
+		return memTables.Size == memTableBytes && memTables.ZombieSize == memTableBytes
+	}, time.Minute, time.Millisecond)
+	iterator, err := db.NewIter(nil)
+	require.NoError(t, err)
+	require.False(t, iterator.First())
+	require.NoError(t, iterator.Close())
 }

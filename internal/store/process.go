@@ -108,6 +108,9 @@ func (host processHost) Serve(ctx context.Context, services Services) error {
 	if transport.Poller != nil {
 		defer transport.Poller.Close()
 	}
+	if err := services.growMemTables(); err != nil {
+		return fmt.Errorf("allocate the memtables: %w", err)
+	}
 	listener, err := host.openListener(ctx)
 	if err != nil {
 		return err

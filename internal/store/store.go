@@ -102,6 +102,8 @@ type Services struct {
 	Manager    *replica.Manager
 	Data       *dataservice.Service
 	BlockCache *pebble.Cache
+	// growMemTables does nothing on a full disk.
+	growMemTables func() error
 }
 
 // storeNode is one life of a store, under one store id.
@@ -226,7 +228,12 @@ func (store *storeNode) openAndServe(ctx context.Context) (err error) {
 	store.identity.EnableProofs()
 	transport.SetManager(store.manager)
 	store.service.SetRanges(store.manager)
-	return store.serveRequests(ctx, Services{Transport: transport, Manager: store.manager, Data: store.service, BlockCache: blockCache})
+	return store.serveRequests(ctx, Services{Transport: transport, Manager: store.manager, Data: store.service, BlockCache: blockCache, growMemTables: func() error {
+		if usage, err := fileSystem.GetDiskUsage(store.directory); err == nil && usage.AvailBytes < 2*minAvailableBytes {
+			return nil
+		}
+		return growMemTables(store.db)
+	}})
 }
 
 func (store *storeNode) serveRequests(ctx context.Context, services Services) error {

@@ -52,15 +52,6 @@ func (service *Service) sweepRuns(ctx context.Context) error {
 	return nil
 }
 
-// flushQueuedMemTables shortens seeks after a start. Pebble doubles its memtable from 256 KiB and
-// flushes only at half the full size, so every seek would search up to seven skip lists.
-func (service *Service) flushQueuedMemTables(context.Context) (err error) {
-	if metrics := service.config.DB.Metrics(); metrics.MemTable.Count > 1 && metrics.Flush.NumInProgress == 0 {
-		_, err = service.config.DB.AsyncFlush()
-	}
-	return err
-}
-
 type garbageEstimate struct {
 	header      *pb.RangeHeader
 	recordCount uint64

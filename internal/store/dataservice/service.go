@@ -142,7 +142,6 @@ func (service *Service) Run(ctx context.Context) error {
 	group.Go(func() {
 		service.runPeriodically(ctx, "trimming of files failed", (&fileTrimmer{Service: service}).trimFiles)
 	})
-	group.Go(func() { service.runPeriodically(ctx, "flush of memtables failed", service.flushQueuedMemTables) })
 	group.Wait()
 	return nil
 }
