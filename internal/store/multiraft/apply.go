@@ -14,7 +14,9 @@ const (
 	// maxEntriesPerApply makes a replica with a backlog publish its progress regularly.
 	maxEntriesPerApply = 1024
 	maxShortEntryCount = 16
-	// A follower that nobody waits for applies once per tick, unless it has more or larger entries.
+	// A follower that nobody waits for applies after applyDeferralTicks, unless it has more or larger entries.
+	// By then it has also learned that the resolves of their locks are committed.
+	applyDeferralTicks    = 4
 	maxDeferredEntryCount = 64
 )
 
@@ -67,6 +69,8 @@ type applier struct {
 	isBlocked bool
 	// isApplyDue ends the deferral of committed entries.
 	isApplyDue bool
+	// isDeferred means that the replica is in Core.deferredApplies.
+	isDeferred bool
 	// isReportDue means that the data has changed since the last tick.
 	isReportDue bool
 }
@@ -112,20 +116,35 @@ func (applier *applier) applyCommittedEntries() {
 	}
 }
 
-// deferApply reports whether the committed entries wait for the next tick. A transaction's lock and
+func (applier *applier) addCommittedEntries(entries []*raftpb.Entry) {
+	applier.committedEntries = append(applier.committedEntries, entries...)
+	applier.isApplyDue = applier.isApplyDue || !isShortRun(entries, maxDeferredEntryCount)
+}
+
+// deferApply reports whether the committed entries wait for a later tick. A transaction's lock and
 // commit then share one batch.
 func (applier *applier) deferApply() bool {
 	replica := applier.replica
 	if len(applier.committedEntries) == 0 {
 		applier.isApplyDue = false
 	}
-	if applier.isApplyDue || replica.IsLeader() || replica.requests.hasRequests() || !isShortRun(applier.committedEntries, maxDeferredEntryCount) {
+	if applier.isApplyDue || replica.IsLeader() || replica.requests.hasRequests() || len(applier.committedEntries) > maxDeferredEntryCount {
 		return false
 	}
-	if len(applier.committedEntries) > 0 {
-		replica.unquiesce()
+	if core := replica.core; len(applier.committedEntries) > 0 && !applier.isDeferred {
+		due := &core.deferredApplies[core.tick%applyDeferralTicks]
+		*due, applier.isDeferred = append(*due, replica), true
 	}
 	return true
+}
+
+func (core *Core) startDeferredApplies() {
+	due := &core.deferredApplies[core.tick%applyDeferralTicks]
+	for _, replica := range *due {
+		replica.applier.isDeferred, replica.applier.isApplyDue = false, true
+		replica.markDirty()
+	}
+	*due = slices.Delete(*due, 0, len(*due))
 }
 
 func (applier *applier) hasUnappliedMembershipChange() bool {

@@ -82,6 +82,8 @@ type Core struct {
 	// tickingReplicas also holds the replicas that have quiesced since the last tick.
 	tickingReplicas    []*Replica
 	deferredUnquiesces []*Replica
+	// deferredApplies is indexed by the tick at which its replicas apply.
+	deferredApplies    [applyDeferralTicks][]*Replica
 	recoveringReplicas map[*Replica]struct{}
 	earlyMessages      map[uint64]*earlyMessages
 	// fileFetches holds, by file name and range id, the appends that wait for a file.
@@ -178,6 +180,7 @@ func (core *Core) handleTick() {
 	core.detectSlowDisk()
 	core.expireEarlyMessages()
 	core.unquiesceDeferredReplicas()
+	core.startDeferredApplies()
 	core.tickReplicas()
 	core.auditNextReplica()
 	core.publishRecoveryReport()

@@ -27,7 +27,7 @@ func (replica *Replica) GetStatus() ReplicaStatus {
 	return ReplicaStatus{
 		RangeID: replica.RangeID, StoreID: replica.core.config.StoreID, ReplicaID: replica.ReplicaID,
 		Applied: replica.applied, Log: replica.log.Record.CloneVT(), Role: replica.election.role, LeaderID: replica.election.leaderID,
-		IsLogSaved: replica.log.IsSaved(), IsQuiescent: !replica.isTicking, IsRecovering: replica.recovery.isRecovering, IsApplyBlocked: replica.applier.isBlocked,
+		IsLogSaved: replica.log.IsSaved(), IsQuiescent: !replica.isTicking && !replica.applier.isDeferred, IsRecovering: replica.recovery.isRecovering, IsApplyBlocked: replica.applier.isBlocked,
 	}
 }
 

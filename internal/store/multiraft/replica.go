@@ -232,7 +232,7 @@ func (replica *Replica) processRaftOutput() {
 			case message.GetTo() == raft.LocalAppendThread:
 				replica.deliverAfterSync(message.Responses, requiredSyncer)
 			case message.GetTo() == raft.LocalApplyThread:
-				replica.applier.committedEntries = append(replica.applier.committedEntries, message.Entries...)
+				replica.applier.addCommittedEntries(message.Entries)
 			default:
 				replica.replication.sendRaftMessage(message)
 			}

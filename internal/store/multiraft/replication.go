@@ -152,7 +152,7 @@ func (replication *logReplication) handleLeaderMessage(message receivedMessage) 
 	if message.Kind != kindQuiesce {
 		return true
 	}
-	replication.quiescedIndex, replica.applier.isApplyDue = message.CommitIndex, true
+	replication.quiescedIndex = message.CommitIndex
 	replica.markDirty()
 	if message.Term > record.Term || message.CommitIndex > record.CommitIndex {
 		replica.stepReceivedMessage(message.RaftMessage, 0)

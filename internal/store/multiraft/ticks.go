@@ -80,7 +80,6 @@ func (replica *Replica) handleTick() {
 	replica.processRaftOutput()
 	replica.markDirty()
 	replica.election.silentTicks++
-	replica.applier.isApplyDue = true
 	replica.requests.expireRequests()
 	replica.snapshots.cancelSnapshotsToDeadStores()
 	replica.snapshots.tickRepair()
