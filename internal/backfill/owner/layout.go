@@ -21,6 +21,8 @@ const (
 	// A phase has several subtasks per slot, so that the slots finish at about the same time.
 	minSubtasksPerSlot = 2
 	maxSubtasksPerSlot = 8
+	// Up to this many rows per slot, the round trips of a second subtask cost more than an uneven finish.
+	maxUndividedSlotRowCount = 400_000
 	// A small cluster may have more per slot, up to this many in all.
 	smallClusterSubtaskCount = 2048
 	// Below minSubtaskRowCount, a subtask's round trips would cost more than its rows.
@@ -145,6 +147,9 @@ func chooseSubtaskCount(rowCount, slotCount, preferredRowCount uint64, sizing Si
 	}
 	subtasksPerSlot := min(max(divideRoundingUp(rowCount, slotCount*preferredRowCount), minSubtasksPerSlot),
 		max(maxSubtasksPerSlot, smallClusterSubtaskCount/slotCount))
+	if rowCount <= slotCount*min(maxUndividedSlotRowCount, preferredRowCount) {
+		subtasksPerSlot = 1
+	}
 	return max(min(subtasksPerSlot*slotCount, rowCount/min(minSubtaskRowCount, preferredRowCount), maxSubtaskCount), 1)
 }
 
