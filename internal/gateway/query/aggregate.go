@@ -3,6 +3,7 @@ package query
 import (
 	"slices"
 	"strconv"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -102,7 +103,7 @@ func (planner *planner) bindAggregateCall(names *scope, syntax *ast.FuncExpr) *a
 			call.arguments[0] = planner.roundToType(call.arguments[0])
 		}
 		function := requireValue(scalar.NewCall(planner.ctx, call.name, call.arguments...)).(*scalar.Aggregate)
-		call.function, call.output = function, planner.addColumn(sql.Column{Name: call.name, Type: function.Type(planner.ctx), Nullable: true})
+		call.function, call.output = function, planner.addColumn(sql.Column{Name: call.name, Type: function.Type(planner.ctx), Nullable: !strings.HasPrefix(call.name, "bit_")})
 		call.newAccumulator = func(ctx *sql.Context, _ *sqlmemory.Reservation) (accumulator, error) { return function.NewBuffer(ctx) }
 	}
 	if (call.name == "min" || call.name == "max") && isEnumerated(call.arguments[0].Type(planner.ctx)) {

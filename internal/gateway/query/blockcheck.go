@@ -35,18 +35,20 @@ func (planner *planner) checkStoredItems(block *block, isNested bool) {
 	}
 }
 
-// findMatching returns the set operation of a query whose last operator is EXCEPT or INTERSECT, or else nil.
+// findSetOperation returns nil unless query is a set operation, with or without ORDER BY and LIMIT.
+func (query *boundQuery) findSetOperation() *setOperation {
+	// The table of bindOrderedResult has no name.
+	if body, isBlock := query.body.(*block); isBlock && len(body.names.tables) == 1 && body.names.tables[0].name == "" {
+		return body.names.tables[0].derived.findSetOperation()
+	}
+	operation, _ := query.body.(*setOperation)
+	return operation
+}
+
+// findMatching is findSetOperation for one whose last operator is EXCEPT or INTERSECT.
 func (query *boundQuery) findMatching() *setOperation {
-	switch body := query.body.(type) {
-	case *setOperation:
-		if body.operands[len(body.operands)-1].kind != ast.UnionStr {
-			return body
-		}
-	case *block:
-		// The table of bindOrderedResult has no name.
-		if tables := body.names.tables; len(tables) == 1 && tables[0].name == "" {
-			return tables[0].derived.findMatching()
-		}
+	if operation := query.findSetOperation(); operation != nil && operation.operands[len(operation.operands)-1].kind != ast.UnionStr {
+		return operation
 	}
 	return nil
 }

@@ -20,6 +20,8 @@ func (test *anyComparison) checkOperand(index int) {
 		checkError(sqlerror.NewNotSupported("IN, ANY or ALL over a set operation of the quotient %s; ROUND it", output.Name))
 	case isEnumerated(left.Type(planner.ctx)) && types.IsNumber(output.Type):
 		checkError(sqlerror.NewNotSupported("comparing the ENUM or SET value %s with the numbers of a subquery; CAST it", left))
+	case types.IsDecimal(output.Type) && scalar.IsNonNumericText(planner.ctx, left):
+		checkError(sqlerror.NewNotSupported("comparing the string %s with the DECIMAL values of a subquery; write a number", left))
 	case isBlock && body.isGrouped() && findSlots(left).Empty() && scalar.ExceedsType(planner.ctx, left, output.Type):
 		checkError(sqlerror.NewNotSupported("comparing %s with the grouped %s values of a subquery, which cannot hold it; use EXISTS", left, output.Type))
 	}

@@ -113,14 +113,17 @@ func (operand *setOperand) checkColumnCount(expectedCount int) {
 
 func (planner *planner) bindConversions(operand *setOperand, results []*column) {
 	for index, result := range results {
-		// How many digits MySQL prints depends on the expression and on the operands of nested operations.
-		_, isNested := operand.body.(*setOperation)
+		// How many digits MySQL prints depends on the expression.
 		_, isString := result.Type.(sql.StringType)
-		if output := operand.outputs[index]; isString && (types.IsDecimal(output.Type) || output.Type.Type() == sqltypes.Float32 || isNested && (types.IsTime(output.Type) || output.Type.Type() == sqltypes.Time)) {
+		if output := operand.outputs[index]; isString && (types.IsDecimal(output.Type) || output.Type.Type() == sqltypes.Float32) {
 			checkError(sqlerror.NewNotSupported("a set operation that turns the %s value %s into a string; CAST it to CHAR", output.Type, output.Name))
 		}
 		if output := operand.outputs[index]; output.Type.Type() == sqltypes.Time && types.IsTime(result.Type) {
 			checkError(sqlerror.NewNotSupported("a set operation that turns the TIME value %s into a date; CAST it to DATETIME", output.Name))
+		}
+		if output := operand.outputs[index]; operand.findSetOperation() != nil && !scalar.HaveSameEquality(output.Type, result.Type) {
+			// MySQL runs the nested operation in the types of the enclosing one.
+			checkError(sqlerror.NewNotSupported("a set operation that turns the %s column %s of a nested one into %s; CAST the operands to one type", output.Type, output.Name, result.Type))
 		}
 		value := planner.convertOutput(operand.boundQuery, index, func(source sql.Expression) sql.Expression {
 			return scalar.NewConversion(planner.ctx, source, result.Type)

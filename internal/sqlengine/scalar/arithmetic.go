@@ -184,7 +184,7 @@ func computeWithDecimals(in *invocation, left, right *apd.Decimal) any {
 	case right.IsZero():
 		return in.warnOfZeroDivisor()
 	case in.name == "/":
-		result = computeQuotient(in.operands[0].trimZeroMicroseconds(left), in.operands[1].trimZeroMicroseconds(right))
+		result = computeQuotient(left, right)
 	default:
 		if _, err = apd.BaseContext.Mul(result, divideDecimals(left, right, 0), right); err == nil {
 			_, err = apd.BaseContext.Sub(result, left, result)
@@ -198,16 +198,6 @@ func computeWithDecimals(in *invocation, left, right *apd.Decimal) any {
 		return new(apd.Decimal)
 	}
 	return result
-}
-
-// trimZeroMicroseconds removes the fraction of a temporal operand's value if it is zero, which shortens MySQL's quotient.
-func (described *operand) trimZeroMicroseconds(number *apd.Decimal) *apd.Decimal {
-	if !described.kind.isTemporal() {
-		return number
-	}
-	var whole, fraction apd.Decimal
-	number.Modf(&whole, &fraction)
-	return selectValue(fraction.IsZero(), &whole, number)
 }
 
 // computeQuotient keeps as many fractional digits as MySQL, which computes them in groups of 9.

@@ -307,3 +307,15 @@ func ComparesInOwnOrder(ctx *sql.Context, source, other sql.Expression) bool {
 	rule, err := chooseComparator(ctx, &own, &compared)
 	return err != nil || own.kind == kindNull || compared.kind == kindNull || rule.followsKeyOrder(&own, true) || own.kind == kindSet && rule.domain == kindText
 }
+
+// HaveSameEquality reports whether values are equal in commonType, a result of FindCommonType, exactly if they are in valueType.
+func HaveSameEquality(valueType, commonType sql.Type) bool {
+	from, to := describeType(valueType), describeType(commonType)
+	switch {
+	case from.kind == kindNull:
+		return true
+	case to.kind.isString():
+		return from.kind.isString() && from.collation == to.collation
+	}
+	return to.kind != kindFloat && to.kind != kindDouble || !from.kind.isExact()
+}

@@ -120,7 +120,7 @@ func (binder binder) bindBetween(arguments []sql.Expression) (sql.Expression, er
 		return nil, err
 	}
 	value, lower, upper := operands[0], operands[1], operands[2]
-	if err := cmp.Or(checkListKinds(operands), checkRepetition(value.source, 2),
+	if err := cmp.Or(checkListKinds(operands), checkThreeTypes("BETWEEN", operands), checkRepetition(value.source, 2),
 		binder.checkPair("between", value.kind, lower.kind), binder.checkPair("between", value.kind, upper.kind)); err != nil {
 		return nil, err
 	}
@@ -262,7 +262,7 @@ func (bound *comparison) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 func (bound *comparison) convertConstants(ctx *sql.Context) error {
 	state, rule := &evaluation{ctx: ctx}, bound.rules[0]
 	bound.statementID, bound.constants = 0, bound.constants[:0]
-	state.setError(checkMixedConstants(ctx, bound.mixedConstants))
+	state.setError(checkMixedConstants(ctx, bound.mixedConstants, bound.operator != "in"))
 	for index := range bound.rules {
 		element := &bound.operands[index+1]
 		if value := rule.convertOperand(state, state.evaluateUnrounded(element, nil), element); value != nil {
@@ -350,7 +350,7 @@ func ListBounds(predicate sql.Expression, isPart func(sql.Expression) bool) []Bo
 		}
 	}
 	if bound.mixedConstants != nil {
-		bounds[0].Value = checkedBound{bounds[0].Value, bound.mixedConstants}
+		bounds[0].Value = checkedBound{bounds[0].Value, bound.mixedConstants, bound.operator != "in"}
 	}
 	return bounds
 }

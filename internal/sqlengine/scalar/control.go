@@ -225,6 +225,8 @@ func (binder binder) bindNullIf(value, excluded sql.Expression) (sql.Expression,
 			return nil, err
 		}
 		value.(*call).result.choiceKinds = 1 << first
+	} else if second.isTemporal() && first != kindNull {
+		return nil, sqlerror.NewNotSupported("NULLIF of a %s and a %s; write CASE WHEN", first, second)
 	}
 	return binder.bindCall("case", controlFunctions["case"], []sql.Expression{value, isExcluded, expression.NewLiteral(nil, types.Null)})
 }

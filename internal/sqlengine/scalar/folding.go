@@ -41,17 +41,24 @@ func (bound *comparison) checkFoldedConstant(state *evaluation, row sql.Row) {
 	}
 }
 
-// ExceedsType reports whether source is a constant outside the range of a DECIMAL or integer type.
+// ExceedsType reports whether source is a constant that a DECIMAL or integer type cannot hold.
 func ExceedsType(ctx *sql.Context, source sql.Expression, valueType sql.Type) bool {
 	from, to := describeOperand(ctx, source), describeType(valueType)
 	number, _ := evaluateConstant(ctx, &from, classDecimal).(*apd.Decimal)
 	if number == nil || !to.kind.isExact() {
 		return false
 	}
-	_, isInRange := fitDecimal(number, to.digitCount, to.scale)
-	if to.kind == kindDecimal || !isInRange {
-		return !isInRange
+	if nearest, _ := fitDecimal(number, to.digitCount, to.scale); nearest.Cmp(number) != 0 || to.kind == kindDecimal {
+		return nearest.Cmp(number) != 0
 	}
 	_, conversion, err := valueType.Convert(ctx, number)
 	return conversion != sql.InRange || err != nil
+}
+
+// IsNonNumericText reports whether source is a constant string with more than a number in it.
+func IsNonNumericText(ctx *sql.Context, source sql.Expression) bool {
+	described := describeOperand(ctx, source)
+	text, isConstant := evaluateConstant(ctx, &described, className).(string)
+	number, hasRest := splitNumber(text, false)
+	return isConstant && described.kind.isString() && described.kind != kindHex && (number == "" || hasRest)
 }

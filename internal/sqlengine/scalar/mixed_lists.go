@@ -16,8 +16,9 @@ func containsKind(operands []operand, matches func(kind) bool) bool {
 }
 
 func checkThreeTypes(construct string, operands []operand) error {
-	if containsKind(operands, kind.isTemporal) && containsKind(operands, kind.isNumber) && containsKind(operands, kind.isString) {
-		return sqlerror.NewNotSupported("%s with a number, a string and a temporal value; CAST the operands to one type", construct)
+	if containsKind(operands, kind.isTemporal) && containsKind(operands, kind.isNumber) &&
+		containsKind(operands, func(group kind) bool { return group.isString() || group == kindNull }) {
+		return sqlerror.NewNotSupported("%s with a number, a string or NULL, and a temporal value; CAST the operands to one type", construct)
 	}
 	return nil
 }
@@ -57,8 +58,9 @@ func listMixedConstants(operands []operand) []operand {
 }
 
 // checkMixedConstants rejects a number whose digits or sign MySQL ignores if the list has a string that is no integer.
-func checkMixedConstants(ctx *sql.Context, constants []operand) error {
-	state, hasLargeNumber, hasNonInteger := evaluation{ctx: ctx, isQuiet: true}, false, false
+// In BETWEEN, any string has that effect.
+func checkMixedConstants(ctx *sql.Context, constants []operand, isRange bool) error {
+	state, hasLargeNumber, hasNonInteger := evaluation{ctx: ctx, isQuiet: true}, false, isRange
 	for index := range constants {
 		value := state.evaluateOperand(&constants[index], nil)
 		if text, isText := value.(string); isText {
@@ -66,10 +68,10 @@ func checkMixedConstants(ctx *sql.Context, constants []operand) error {
 			hasNonInteger = hasNonInteger || hasRest || digits == ""
 		}
 		number, _ := state.convertValue(value, &constants[index], classDouble, defaultCollation).(float64)
-		hasLargeNumber = hasLargeNumber || number >= 1<<53 || number < 0 && constants[index].kind.isInteger() || number <= -1<<53
+		hasLargeNumber = hasLargeNumber || number >= 1<<53 || !isRange && number < 0 && constants[index].kind.isInteger() || number <= -1<<53
 	}
 	if hasLargeNumber && hasNonInteger {
-		return sqlerror.NewNotSupported("comparing a BIGINT with both a string that is no integer and a number below 0 or from 2^53; write only numbers")
+		return sqlerror.NewNotSupported("comparing a BIGINT with both a string and a number below 0 or from 2^53; write only numbers")
 	}
 	return nil
 }
@@ -78,10 +80,11 @@ func checkMixedConstants(ctx *sql.Context, constants []operand) error {
 type checkedBound struct {
 	sql.Expression
 	constants []operand
+	isRange   bool
 }
 
 func (bound checkedBound) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	if err := checkMixedConstants(ctx, bound.constants); err != nil {
+	if err := checkMixedConstants(ctx, bound.constants, bound.isRange); err != nil {
 		return nil, err
 	}
 	return bound.Expression.Eval(ctx, row)
@@ -91,6 +94,9 @@ func (bound checkedBound) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 func checkExtremum(bound *call) error {
 	if bound.name != "greatest" && bound.name != "least" {
 		return nil
+	}
+	if containsKind(bound.operands, kind.isTemporal) && slices.ContainsFunc(bound.operands, func(described operand) bool { return described.kind.isNumber() && !described.isConstant }) {
+		return sqlerror.NewNotSupported("GREATEST or LEAST of a temporal value and a computed number; CAST the operands to one type")
 	}
 	return checkThreeTypes("GREATEST or LEAST", bound.operands)
 }

@@ -274,7 +274,10 @@ func (state *evaluation) readDatetime(value any, from *operand) (instant time.Ti
 		return truncateToDate(state.ctx.QueryTime().UTC()).Add(typed.AsTimeDuration()), true, parseValid
 	}
 	if from.kind.isNumber() {
-		instant, hasTime, status = parseNumericDatetime(state.convertToDecimal(value, from))
+		number := state.convertToDecimal(value, from)
+		if instant, hasTime, status = parseNumericDatetime(number); number.Negative && roundDecimal(number, 0, apd.RoundDown).IsZero() {
+			status = parseUnsupported
+		}
 	} else {
 		instant, hasTime, status = parseDatetime(state.readTemporalText(value, from, classDatetime))
 	}
