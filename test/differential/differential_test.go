@@ -179,7 +179,9 @@ func (trial *trial) runStatement(ctx context.Context, generated statement, execu
 		if result == wrongAnswer && slices.ContainsFunc(getOtherAnswers(ctx, *runners[0], current), answers[1].isEqual) {
 			result = inconsistentReference
 		}
-		trial.recordOutcome(generated, current, isPrepared, result, answers)
+		if trial.recordOutcome(generated, current, isPrepared, result, answers); result == crashedReference {
+			return answers[0].err
+		}
 		// Most writes are undone, so that the tables keep their variety.
 		if ending := trial.pickFrom("COMMIT|ROLLBACK|ROLLBACK|ROLLBACK"); generated.writtenTables != nil {
 			if result != equalAnswers || strings.HasPrefix(generated.text, "DELETE") || answers[0].affectedRowCount > 3 {

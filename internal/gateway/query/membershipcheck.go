@@ -3,12 +3,9 @@ package query
 // These checks reject the forms of IN, ANY and ALL for which MySQL's result contradicts that of the equivalent EXISTS.
 
 import (
-	"slices"
-
 	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
 
-	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
@@ -27,15 +24,17 @@ func (test *anyComparison) checkOperand(index int) {
 	}
 }
 
-// checkNullAwareLookup precedes a use that distinguishes NULL from false. For a left operand that may be NULL,
-// MySQL looks it up in a materialized table, and drops the rest of the subquery's WHERE.
+// checkNullAwareLookup precedes a use that distinguishes NULL from false. If an operand may be NULL, MySQL's
+// lookup in a materialized table drops the rest of a correlated WHERE, and the other elements of a row.
 func (test *membership) checkNullAwareLookup() {
 	body, isBlock := test.body.(*block)
-	if !isBlock || test.outerSlots.Empty() || body.isGrouped() || !test.planner.readsOneMaterializedTable(body) {
+	if !isBlock || test.outerSlots.Empty() && len(test.left) == 1 || body.isGrouped() || !test.planner.readsOneMaterializedTable(body) {
 		return
 	}
-	if slices.ContainsFunc(test.left, func(left sql.Expression) bool { return left.IsNullable(test.planner.ctx) }) || len(test.left) > 1 {
-		checkError(sqlerror.NewNotSupported("NOT IN, or IN as a value, over a correlated subquery of a materialized derived table; use EXISTS"))
+	for index, left := range test.left {
+		if left.IsNullable(test.planner.ctx) || test.outputs[index].Nullable {
+			checkError(sqlerror.NewNotSupported("NOT IN, or IN as a value, of nullable operands over a materialized derived table, with a correlation or a row; use EXISTS"))
+		}
 	}
 }
 

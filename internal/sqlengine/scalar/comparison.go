@@ -78,7 +78,7 @@ func (binder binder) bindComparison(operator string, arguments ...sql.Expression
 	}
 	bound := newComparison(operator, operands, rules...)
 	bound.mixedConstants = listMixedConstants(operands)
-	if operator == "in" && bound.isConstantList && rules[0].domain == kindTime && !operands[0].isColumn && hasOtherTimeFormat(operands) {
+	if operator == "in" && rules[0].domain == kindTime && !operands[0].isColumn && hasOtherTimeFormat(operands) {
 		return nil, newTimeListError(operands[0])
 	}
 	for index := range rules {
@@ -123,6 +123,9 @@ func (binder binder) bindBetween(arguments []sql.Expression) (sql.Expression, er
 	if err := cmp.Or(checkListKinds(operands), checkThreeTypes("BETWEEN", operands), checkRepetition(value.source, 2),
 		binder.checkPair("between", value.kind, lower.kind), binder.checkPair("between", value.kind, upper.kind)); err != nil {
 		return nil, err
+	}
+	if value.kind == kindTime && (lower.kind == kindNull || upper.kind == kindNull) {
+		return nil, newTimeListError(value)
 	}
 	lower.isColumn, upper.isColumn = false, false
 	lowerDomain, upperDomain := chooseDomain(&value, &lower), chooseDomain(&value, &upper)
