@@ -10,7 +10,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/sqlengine/sqlerror"
 )
@@ -201,6 +200,14 @@ func (binder binder) bindSimpleCase(arguments []sql.Expression) (sql.Expression,
 	return binder.bindNamed("case", arguments)
 }
 
+var nullIfText = defineFunction("n", nil, func(in *invocation) any {
+	if _, fraction, _ := strings.Cut(in.getText(0), "."); strings.Trim(fraction, "0") != "" {
+		// MySQL rounds it to seconds in some enclosing calls.
+		return in.rejectValue("NULLIF of %q, which has fractional seconds; write CASE WHEN", in.getText(0))
+	}
+	return in.values[0]
+}).setSyntax("cast(%s as char)")
+
 func (binder binder) bindNullIf(value, excluded sql.Expression) (sql.Expression, error) {
 	if err := checkRepetition(value, 2); err != nil {
 		return nil, err
@@ -218,13 +225,11 @@ func (binder binder) bindNullIf(value, excluded sql.Expression) (sql.Expression,
 	}
 	if first, second := describeOperand(binder.ctx, value).kind, describeOperand(binder.ctx, excluded).kind; first.isTemporal() {
 		// The result is a string, from which MySQL derives numbers and dates by rules of its own.
-		if !second.isString() && second != kindNull {
+		if !second.isString() && second != kindNull && (!first.hasDate() || !second.hasDate()) {
 			return nil, sqlerror.NewNotSupported("NULLIF of a %s and a %s; write CASE WHEN", first, second)
 		}
-		if value, err = binder.bindCast(&ast.ConvertType{Type: "char"}, []sql.Expression{value}); err != nil {
-			return nil, err
-		}
-		value.(*call).result.choiceKinds = 1 << first
+		text := newInternalCall(binder.ctx, "nullif text", nullIfText, derivation{binder.ctx.GetCollation(), literalCoercibility}.makeType(), value)
+		text.result.choiceKinds, text.result.isConstant, value = 1<<first, text.operands[0].isConstant, text
 	} else if second.isTemporal() && first != kindNull {
 		return nil, sqlerror.NewNotSupported("NULLIF of a %s and a %s; write CASE WHEN", first, second)
 	}
