@@ -17,6 +17,12 @@ const (
 	maxPenalty = 0.1
 	// Slow statements show a change of the budget later, so the gain falls to as little as minGainShare.
 	minGainShare = 0.25
+	// The gain also falls with the square root of the work's duration from fullGainWindowCount windows on, to lateGainShare.
+	fullGainWindowCount = 40
+	lateGainShare       = 0.3
+	// The guard covers the whole work. So a percentile saves the growth that it could not use, up to
+	// maxSavedGrowth, and pays for later stalls with that.
+	maxSavedGrowth = 2
 	// Below recoveredShare of its moving average, a budget grows recoveryFactor times as fast.
 	recoveredShare = 0.8
 	recoveryFactor = 3
@@ -35,6 +41,11 @@ const (
 	pooledProbeCount = 3
 	// A probe may have met a stall, so it counts as at most maxBaselineGrowth times the baseline.
 	maxBaselineGrowth = 2.5
+	// Probes miss stalls that have other causes. So the latency of futileWindowCount windows at a budget of
+	// at most maxFutileBudget also counts as a baseline. Its excess over the probes' decays by excessRetention per probe.
+	futileWindowCount = 40
+	maxFutileBudget   = 1.5 * MinBudget
+	excessRetention   = 0.95
 	// A probe of tailSampleCount statements weighs as much in the ratio of p99 to p90 as all earlier ones.
 	tailSampleCount = 2000
 )
@@ -64,9 +75,15 @@ type latencyControl struct {
 	// baselineSeconds is 0 while there is no baseline.
 	baselineSeconds [len(percentileTargets)]float64
 	// trustedSeconds is the p90 of the baseline when a probe was last free to raise it.
-	trustedSeconds float64
-	probeCount     int
-	budgets        [len(percentileTargets)]Budget
+	trustedSeconds  float64
+	probeCount      int
+	budgets         [len(percentileTargets)]Budget
+	savedGrowth     [len(percentileTargets)]float64
+	workWindowCount int
+	// lowBudgetSamples covers lowBudgetWindowCount windows. excess is the logarithm of their ratio to the baseline.
+	lowBudgetSamples     Histogram
+	lowBudgetWindowCount int
+	excess               [len(percentileTargets)]float64
 	// period holds the statements since the work started or a probe ended, at which the budgets were periodBudgets.
 	period        Histogram
 	periodBudgets [len(percentileTargets)]Budget
@@ -92,7 +109,12 @@ func (control *latencyControl) setBudget(budget Budget) {
 }
 
 func (control *latencyControl) limitBudget(budget Budget) {
-	control.budgets = [...]Budget{min(control.budgets[p90], budget), min(control.budgets[p99], budget)}
+	for percentile, current := range control.budgets {
+		if current > budget {
+			control.budgets[percentile] = budget
+			control.savedGrowth[percentile] = min(control.savedGrowth[percentile]+math.Log(float64(current/budget)), maxSavedGrowth*control.getGainShare())
+		}
+	}
 }
 
 func (control *latencyControl) updateRate(count float64, hasWork bool) {
@@ -107,26 +129,29 @@ func (control *latencyControl) updateRate(count float64, hasWork bool) {
 
 // learnBaseline takes a window without work.
 func (control *latencyControl) learnBaseline(window *Histogram) {
+	*control = latencyControl{meanCount: control.meanCount, silentWindowCount: control.silentWindowCount, samples: control.samples}
 	control.samples.addHistogram(window)
 	control.samples.limitCount(max(baselineWindowCount*control.meanCount, probeSampleCount))
 	for percentile, target := range percentileTargets {
 		control.baselineSeconds[percentile] = control.samples.getPercentile(target.tailShare).Seconds()
 	}
-	control.trustedSeconds, control.probeCount = control.baselineSeconds[p90], 0
+	control.trustedSeconds = control.baselineSeconds[p90]
 	control.setBudget(InitialBudget)
 }
 
 func (control *latencyControl) getGainShare() float64 {
-	return min(max(2*windowDuration.Seconds()/control.baselineSeconds[p99], minGainShare), 1)
+	return min(max(2*windowDuration.Seconds()/control.baselineSeconds[p99], minGainShare),
+		max(math.Sqrt(fullGainWindowCount/float64(control.workWindowCount)), lateGainShare), 1)
 }
 
 // computeChange returns by how much samples change the logarithm of a percentile's budget.
 func (control *latencyControl) computeChange(percentile int, samples *Histogram) float64 {
 	target := percentileTargets[percentile]
 	// Each further reduction of a low budget costs more time and gains less latency, so the reserve shrinks.
-	reserveShare := (1 - target.usedMarginShare) * min(float64(control.budgets[percentile]/InitialBudget), 1)
+	// It also shrinks with the error of the baseline.
+	reserveShare := (1 - target.usedMarginShare) * min(float64(control.budgets[percentile]/InitialBudget), max(pooledProbeCount/float64(control.probeCount), 0.6), 1)
 	allowedIncrease := max(guardRatio-1, guardAllowance.Seconds()/control.baselineSeconds[p99])
-	limit := time.Duration(control.baselineSeconds[percentile] * (1 + (1-reserveShare)*allowedIncrease) * float64(time.Second))
+	limit := time.Duration(control.baselineSeconds[percentile] * math.Exp(control.excess[percentile]) * (1 + (1-reserveShare)*allowedIncrease) * float64(time.Second))
 	penalty := min(control.getGainShare()*maxGrowth/(target.tailShare*control.meanCount), maxPenalty)
 	return penalty * (target.tailShare*samples.countFrom(0) - samples.countFrom(limit))
 }
@@ -134,14 +159,34 @@ func (control *latencyControl) computeChange(percentile int, samples *Histogram)
 // adjustBudget takes a window with work, and reports whether it lowered a budget.
 func (control *latencyControl) adjustBudget(window *Histogram, meanBudget Budget) (isLowered bool) {
 	control.period.addHistogram(window)
+	control.workWindowCount++
+	control.measureExcess(window, meanBudget)
 	for percentile, budget := range control.budgets {
 		change := min(max(control.computeChange(percentile, window), -maxPenalty*control.getGainShare()), 2*maxGrowth)
 		if change > 0 && budget < recoveredShare*meanBudget {
 			change *= recoveryFactor
+		} else if change < 0 {
+			spent := min(-change, control.savedGrowth[percentile])
+			change, control.savedGrowth[percentile] = change+spent, control.savedGrowth[percentile]-spent
 		}
 		control.budgets[percentile], isLowered = max(budget*Budget(math.Exp(change)), MinBudget), isLowered || change < 0
 	}
 	return isLowered
+}
+
+func (control *latencyControl) measureExcess(window *Histogram, meanBudget Budget) {
+	if control.getBudget() <= maxFutileBudget {
+		control.lowBudgetSamples.addHistogram(window)
+		if control.lowBudgetWindowCount++; control.lowBudgetWindowCount%futileWindowCount != 0 {
+			return
+		}
+		for percentile, target := range percentileTargets {
+			ratio := control.lowBudgetSamples.getPercentile(target.tailShare).Seconds() / control.baselineSeconds[percentile]
+			control.excess[percentile] = max(math.Log(ratio), 0)
+		}
+	} else if control.lowBudgetWindowCount > 0 && meanBudget > maxTrustedBudget {
+		control.lowBudgetSamples, control.lowBudgetWindowCount = Histogram{}, 0
+	}
 }
 
 // finishProbe adds the samples to the baseline. Unless isTrusted, they may include lasting effects of
@@ -152,6 +197,7 @@ func (control *latencyControl) finishProbe(isTrusted bool) {
 	if count == 0 {
 		return
 	}
+	previous := *baseline
 	probeSeconds := control.samples.getPercentile(percentileTargets[p90].tailShare).Seconds()
 	tailRatio := control.samples.GetP99().Seconds() / probeSeconds
 	if !control.hasBaseline() {
@@ -169,6 +215,7 @@ func (control *latencyControl) finishProbe(isTrusted bool) {
 	baseline[p90] = min(baseline[p90], noiseFactor*control.trustedSeconds)
 	baseline[p99] = tailRatio * baseline[p90]
 	for percentile, budget := range control.periodBudgets {
+		control.excess[percentile] = max(excessRetention*control.excess[percentile]-max(math.Log(baseline[percentile]/previous[percentile]/noiseFactor), 0), 0)
 		// This undoes the reductions that only the outdated baseline caused.
 		control.budgets[percentile] = max(control.budgets[percentile], budget*Budget(math.Exp(min(control.computeChange(percentile, &control.period), 0))))
 	}

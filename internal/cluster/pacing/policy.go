@@ -135,7 +135,7 @@ func (state *policy) continueProbe(latencies *[classCount]Histogram) {
 		return
 	}
 	state.probeCount++
-	isTrusted := state.probeCount <= pooledProbeCount && delayWindowCount == 0 || state.getBudget() <= maxTrustedBudget
+	isTrusted := state.probeCount <= pooledProbeCount || state.getBudget() <= maxTrustedBudget
 	for index := range state.classes {
 		state.classes[index].finishProbe(isTrusted)
 	}

@@ -88,6 +88,21 @@ func TestBudgetRecoversSoonAfterAStall(t *testing.T) {
 	require.Greater(t, budgetAfter, 0.6*budgetBefore)
 }
 
+func TestStallsWithOtherCausesDoNotKeepTheBudgetLow(t *testing.T) {
+	for _, stall := range []struct{ windowCount, intervalWindowCount int }{{20, 140}, {1, 3}, {10, 10}} {
+		model := newLoadModel(90*time.Millisecond, 1000, 0.1)
+		model.runWindows(100, false)
+		var budget float64
+		for range 800 / (stall.windowCount + stall.intervalWindowCount) {
+			model.baselineP99 *= 3
+			model.runWindows(stall.windowCount, true)
+			model.baselineP99 /= 3
+			budget, _ = model.runWindows(stall.intervalWindowCount, true)
+		}
+		require.Greater(t, budget, 1.0, "%+v", stall)
+	}
+}
+
 func TestLoadMayStartAndEndDuringWork(t *testing.T) {
 	model := newLoadModel(10*time.Millisecond, 0, 1)
 	model.runWindows(100, true)
