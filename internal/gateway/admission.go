@@ -17,14 +17,19 @@ import (
 )
 
 const (
-	minSlotCount, initialSlotCount, maxSlotCount = 48, 256, 2048
+	minSlotCount, initialSlotCount, maxSlotCount = 32, 64, 2048
 	// While statements wait, each one that ends moves the slot count by slotStep, so that half of them meet the target latency.
+	// Below a quarter of the target it adds a whole slot, which doubles the count per round trip.
 	slotStep = 0.25
 	// The target latency is targetRoundTripCount round trips to the meta leader, and at least minTargetLatency.
 	minTargetLatency     = 250 * time.Millisecond
 	targetRoundTripCount = 30
-	// A statement loses its slot after slotLifetimeFactor times the target latency, and runs on.
-	slotLifetimeFactor = 4
+	// A statement is overdue after slotLifetimeFactor times the target latency, or once it waits for an unavailable
+	// range. It runs on, and a credit frees its slot. Under overload nearly all statements would become overdue, so
+	// credits come from those that meet the target latency. The credits of a tick find out whether any does.
+	slotLifetimeFactor  = 4
+	creditsPerStatement = 4
+	creditsPerTick      = 2
 	// Once clients have kept leaving for minAbandonmentSpan, unlike those of a process that exits,
 	// waits are limited to a third of their mean timeout, and the
 	// target latency to an eighth. That ends sheddingDuration after the last departure or rejection.
@@ -48,8 +53,9 @@ type admissionQueue struct {
 	mutex         sync.Mutex
 	slotCount     float64
 	targetLatency time.Duration
-	// running and waiting hold *ticket values, oldest first.
-	running, waiting list.List
+	// The lists hold *ticket values, oldest first.
+	running, overdue, waiting list.List
+	creditCount               int
 	// meanClientTimeout is the moving average of the age of abandonmentCount abandoned statements.
 	abandonmentCount                          int
 	meanClientTimeout                         time.Duration
@@ -90,7 +96,7 @@ func (queue *admissionQueue) addTicket(now time.Duration) *ticket {
 	entry := &ticket{queue: queue}
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	if queue.waiting.Len() == 0 && queue.running.Len() < int(queue.slotCount) {
+	if queue.waiting.Len() == 0 && queue.findFreeSlot() {
 		entry.moveTo(&queue.running, now)
 	} else {
 		entry.result = make(chan error, 1)
@@ -112,17 +118,39 @@ func (entry *ticket) waitForSlot(ctx context.Context) error {
 	}
 }
 
-// releaseSlot may be called repeatedly. isFinished is false for a statement that waits for an unavailable
-// range, whose latency says nothing about load.
-func (entry *ticket) releaseSlot(now time.Duration, isFinished bool) {
+func (entry *ticket) releaseSlot(now time.Duration) {
 	queue := entry.queue
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	if isFinished && entry.owner == &queue.running {
-		queue.adjustSlotCount(now - entry.startUptime)
+	if latency := now - entry.startUptime; entry.owner == &queue.running {
+		if queue.adjustSlotCount(latency); latency <= queue.targetLatency {
+			queue.addCredits(creditsPerStatement)
+		}
 	}
 	entry.moveTo(nil, now)
 	queue.admitWaiters(now)
+}
+
+func (entry *ticket) markOverdue(now time.Duration) {
+	queue := entry.queue
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if entry.owner == &queue.running {
+		entry.moveTo(&queue.overdue, now)
+		queue.admitWaiters(now)
+	}
+}
+
+func (queue *admissionQueue) addCredits(count int) {
+	queue.creditCount = min(queue.creditCount+count, int(queue.slotCount))
+}
+
+// findFreeSlot spends credits on overdue statements, and reports whether a slot is free.
+func (queue *admissionQueue) findFreeSlot() bool {
+	for ; queue.creditCount > 0 && queue.overdue.Len() > 0; queue.creditCount-- {
+		queue.overdue.Front().Value.(*ticket).moveTo(nil, 0)
+	}
+	return queue.running.Len()+queue.overdue.Len() < int(queue.slotCount)
 }
 
 func (queue *admissionQueue) adjustSlotCount(latency time.Duration) {
@@ -130,6 +158,8 @@ func (queue *admissionQueue) adjustSlotCount(latency time.Duration) {
 	case queue.waiting.Len() == 0:
 	case latency > queue.targetLatency:
 		queue.slotCount = max(queue.slotCount-slotStep, minSlotCount)
+	case latency < queue.targetLatency/4:
+		queue.slotCount = min(queue.slotCount+1, maxSlotCount)
 	default:
 		queue.slotCount = min(queue.slotCount+slotStep, maxSlotCount)
 	}
@@ -143,7 +173,7 @@ func (queue *admissionQueue) admitWaiters(now time.Duration) {
 			oldest.result <- errOverloaded
 			queue.sheddingEndUptime = now + sheddingDuration
 			shedCount.Inc()
-		case queue.running.Len() < int(queue.slotCount):
+		case queue.findFreeSlot():
 			oldest.moveTo(&queue.running, now)
 			oldest.result <- nil
 		default:
@@ -174,6 +204,12 @@ func (queue *admissionQueue) isOverloaded() bool {
 	return queue.abandonmentCount >= minAbandonmentCount
 }
 
+func (queue *admissionQueue) hasWaiters() bool {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	return queue.waiting.Len() > 0
+}
+
 // handleTick expires slots and waits.
 func (queue *admissionQueue) handleTick(now, roundTrip time.Duration) {
 	queue.mutex.Lock()
@@ -190,8 +226,9 @@ func (queue *admissionQueue) handleTick(now, roundTrip time.Duration) {
 			break
 		}
 		queue.adjustSlotCount(now - oldest.startUptime)
-		oldest.moveTo(nil, now)
+		oldest.moveTo(&queue.overdue, now)
 	}
+	queue.addCredits(creditsPerTick)
 	queue.admitWaiters(now)
 }
 
@@ -214,13 +251,13 @@ func (connection *connection) admitStatement(queue *admissionQueue, statement *s
 }
 
 func (connection *connection) finishAdmission() {
-	connection.ticket.Swap(nil).releaseSlot(time.Duration(getUptime()), true)
+	connection.ticket.Swap(nil).releaseSlot(time.Duration(getUptime()))
 }
 
 // handleStall keeps the statements for an unavailable range from taking the slots of all others.
 func (connection *connection) handleStall() {
 	if entry := connection.ticket.Load(); entry != nil {
-		entry.releaseSlot(time.Duration(getUptime()), false)
+		entry.markOverdue(time.Duration(getUptime()))
 	}
 }
 

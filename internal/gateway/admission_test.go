@@ -16,12 +16,13 @@ func fillQueue(waitingCount int) (queue *admissionQueue, running, waiting []*tic
 }
 
 func TestAdmissionIsInOrderAndSkipsCancelledStatements(t *testing.T) {
-	_, running, waiting := fillQueue(3)
-	waiting[0].releaseSlot(0, true)
+	queue, running, waiting := fillQueue(3)
+	queue.addCredits(initialSlotCount)
+	waiting[0].releaseSlot(0)
 	require.Empty(t, waiting[1].result)
 	// A stalled statement that later finishes frees one slot.
-	running[0].releaseSlot(0, false)
-	running[0].releaseSlot(0, true)
+	running[0].markOverdue(0)
+	running[0].releaseSlot(0)
 	require.NoError(t, waiting[1].waitForSlot(t.Context()))
 	require.Empty(t, waiting[2].result)
 }
@@ -34,6 +35,25 @@ func TestSlowStatementsLoseTheirSlotsAndNoneIsRejected(t *testing.T) {
 	require.EqualValues(t, minSlotCount, queue.slotCount)
 	for _, entry := range waiting {
 		require.NoError(t, entry.waitForSlot(t.Context()))
+	}
+}
+
+func TestStalledStatementsFreeTheirSlotsOnlyWhileOthersSucceed(t *testing.T) {
+	for successInterval, isQueueDrained := range map[int]bool{3: true, 10_000: false} {
+		queue, _, _ := fillQueue(1000)
+		for index := 1; queue.running.Len() > 0; index++ {
+			if oldest := queue.running.Front().Value.(*ticket); index%successInterval == 0 {
+				oldest.releaseSlot(0)
+			} else {
+				oldest.markOverdue(0)
+			}
+		}
+		if isQueueDrained {
+			require.Zero(t, queue.waiting.Len())
+		} else {
+			queue.handleTick(0, 0)
+			require.Equal(t, 1000-creditsPerTick, queue.waiting.Len())
+		}
 	}
 }
 
@@ -51,6 +71,9 @@ func TestWaitsAreLimitedOnlyWhileClientsTimeOut(t *testing.T) {
 	require.ErrorIs(t, waiting[0].waitForSlot(t.Context()), errOverloaded)
 
 	late := queue.addTicket(clientTimeout)
-	queue.handleTick(2*sheddingDuration, 0)
+	for range initialSlotCount / creditsPerTick {
+		queue.handleTick(2*sheddingDuration, 0)
+	}
+	require.Len(t, late.result, 1)
 	require.NoError(t, late.waitForSlot(t.Context()))
 }

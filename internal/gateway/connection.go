@@ -29,7 +29,6 @@ type connection struct {
 	server   *server
 	id       uint32
 	socket   net.Conn
-	stream   loginSocket
 	protocol *wire.Conn
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -52,8 +51,7 @@ type connection struct {
 
 func newConnection(server *server, socket net.Conn) *connection {
 	created := &connection{server: server, socket: socket}
-	created.stream = loginSocket{Conn: rpc.UseRawSystemCalls(socket), connection: created}
-	created.protocol = wire.NewConn(&created.stream)
+	created.protocol = wire.NewConn(rpc.UseRawSystemCalls(socket))
 	created.ctx, created.cancel = context.WithCancel(sqlmemory.WithAccount(kvclient.WithStallHandler(context.Background(), created.handleStall), &created.packetMemory))
 	created.packetMemory.Budget, created.retainedMemory.Budget = &server.executor.Memory, &server.executor.Memory
 	created.parsed, created.handles = map[parsedKey]*parsedStatement{}, map[uint32]*statementHandle{}
@@ -70,15 +68,15 @@ func (connection *connection) serveClient() {
 		if cause := recover(); cause != nil {
 			slog.Error("connection panicked", "connection_id", connection.id, "panic", cause, "stack", string(debug.Stack()))
 		}
-		connection.stream.releasePermit()
 		connection.cancel()
 		connection.closeSession()
 	}()
+	if connection.admitLogin() != nil {
+		return
+	}
 	connection.logIn(func() (wire.Login, error) {
 		return connection.protocol.ReadLogin(connection.ctx, serverVersion, connection.id, connection.server.tlsConfig)
 	})
-	connection.stream.releasePermit()
-	connection.stream.isLoggedIn = true
 	admitLength := connection.admitPacketLength
 	for connection.finishReply() == nil && connection.ctx.Err() == nil {
 		packet, commandError, err := connection.protocol.ReadCommand(admitLength)

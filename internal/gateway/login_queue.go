@@ -2,37 +2,35 @@ package gateway
 
 import (
 	"context"
-	"net"
 	"slices"
 	"sync"
 	"time"
 )
 
-// Clients that have timed out all reconnect, and thousands of concurrent handshakes make each other and
-// the remaining statements time out too. Under overload, logins therefore compute one at a time.
-
-// loginPauseFactor leaves logins at most a fifth of the time of one thread.
+// Clients that have timed out all reconnect, and a login costs as much as several statements. Under
+// overload, logins therefore start at intervals. See journal/overload.md.
 const (
-	loginPauseFactor = 4
-	maxLoginPause    = 10 * time.Millisecond
+	// While statements wait for admission, a further connection adds no goodput.
+	saturatedLoginInterval = 50 * time.Millisecond
+	minLoginInterval       = 2 * time.Millisecond
 )
 
-// loginQueue is a mutex that serves the newest waiter first, whose client is the least likely to give up.
+// loginQueue serves the newest waiter first, whose client is the least likely to give up.
 type loginQueue struct {
-	mutex   sync.Mutex
-	isHeld  bool
-	waiters []chan struct{}
+	getInterval func() time.Duration
+
+	mutex sync.Mutex
+	// isPausing is set during an interval.
+	isPausing bool
+	waiters   []chan struct{}
 }
 
-func (queue *loginQueue) acquirePermit(ctx context.Context) error {
-	queue.mutex.Lock()
-	if !queue.isHeld {
-		queue.isHeld = true
-		queue.mutex.Unlock()
-		return nil
-	}
+func (queue *loginQueue) waitForTurn(ctx context.Context) error {
 	granted := make(chan struct{})
-	queue.waiters = append(queue.waiters, granted)
+	queue.mutex.Lock()
+	if queue.waiters = append(queue.waiters, granted); !queue.isPausing {
+		queue.grantTurn()
+	}
 	queue.mutex.Unlock()
 	select {
 	case <-granted:
@@ -41,63 +39,40 @@ func (queue *loginQueue) acquirePermit(ctx context.Context) error {
 	}
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	index := slices.Index(queue.waiters, granted)
-	if index < 0 {
-		return nil
-	}
-	queue.waiters = slices.Delete(queue.waiters, index, index+1)
+	queue.waiters = slices.DeleteFunc(queue.waiters, func(waiter chan struct{}) bool { return waiter == granted })
 	return ctx.Err()
 }
 
-func (queue *loginQueue) releasePermit() {
-	queue.mutex.Lock()
-	defer queue.mutex.Unlock()
-	last := len(queue.waiters) - 1
-	if queue.isHeld = last >= 0; queue.isHeld {
-		close(queue.waiters[last])
-		queue.waiters = queue.waiters[:last]
+// grantTurn requires mutex.
+func (queue *loginQueue) grantTurn() {
+	lastIndex := len(queue.waiters) - 1
+	if queue.isPausing = lastIndex >= 0; !queue.isPausing {
+		return
 	}
+	close(queue.waiters[lastIndex])
+	queue.waiters = queue.waiters[:lastIndex]
+	time.AfterFunc(queue.getInterval(), func() {
+		queue.mutex.Lock()
+		defer queue.mutex.Unlock()
+		queue.grantTurn()
+	})
 }
 
-// loginSocket makes a login hold a permit between each read and its next input or output.
-type loginSocket struct {
-	net.Conn
-	connection *connection
-	isLoggedIn bool
-	// permitStartUptime is 0 without a permit.
-	permitStartUptime int64
+func (server *server) getLoginInterval() time.Duration {
+	if server.readQueue.hasWaiters() || server.writeQueue.hasWaiters() {
+		return saturatedLoginInterval
+	}
+	return minLoginInterval
 }
 
-func (socket *loginSocket) Read(buffer []byte) (int, error) {
-	socket.releasePermit()
-	count, err := socket.Conn.Read(buffer)
-	current := socket.connection
-	if socket.isLoggedIn || err != nil || !current.server.writeQueue.isOverloaded() && !current.server.readQueue.isOverloaded() {
-		return count, err
+// admitLogin precedes the greeting, so a client that leaves meanwhile has cost almost nothing.
+func (connection *connection) admitLogin() error {
+	server := connection.server
+	if !server.readQueue.isOverloaded() && !server.writeQueue.isOverloaded() {
+		return nil
 	}
 	// The watchdog cancels the wait if the client leaves.
-	current.computingSince.Store(getUptime())
-	defer current.computingSince.Store(0)
-	if err := current.server.logins.acquirePermit(current.ctx); err != nil {
-		return 0, err
-	}
-	socket.permitStartUptime = getUptime()
-	return count, nil
-}
-
-func (socket *loginSocket) Write(data []byte) (int, error) {
-	socket.releasePermit()
-	return socket.Conn.Write(data)
-}
-
-func (socket *loginSocket) releasePermit() {
-	if socket.permitStartUptime != 0 {
-		pause := min(loginPauseFactor*time.Duration(getUptime()-socket.permitStartUptime), maxLoginPause)
-		if logins := &socket.connection.server.logins; pause < time.Millisecond {
-			logins.releasePermit()
-		} else {
-			time.AfterFunc(pause, logins.releasePermit)
-		}
-		socket.permitStartUptime = 0
-	}
+	connection.computingSince.Store(getUptime())
+	defer connection.computingSince.Store(0)
+	return server.logins.waitForTurn(connection.ctx)
 }

@@ -9,25 +9,23 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestLoginQueueServesTheNewestWaiterAndSurvivesTimeouts(t *testing.T) {
+func TestLoginsStartAtIntervalsNewestFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var queue loginQueue
-		require.NoError(t, queue.acquirePermit(t.Context()))
-		granted := make(chan int, 3)
-		for index, timeout := range []time.Duration{time.Hour, time.Hour, time.Second} {
+		queue, startTime := &loginQueue{getInterval: func() time.Duration { return time.Second }}, time.Now()
+		var delays [4]time.Duration
+		for index, timeout := range []time.Duration{time.Hour, time.Hour, time.Hour, time.Millisecond} {
 			go func() {
 				ctx, cancel := context.WithTimeout(t.Context(), timeout)
 				defer cancel()
-				if queue.acquirePermit(ctx) == nil {
-					granted <- index
-					queue.releasePermit()
+				if delays[index] = -1; queue.waitForTurn(ctx) == nil {
+					delays[index] = time.Since(startTime)
 				}
 			}()
 			synctest.Wait()
 		}
 		time.Sleep(time.Minute)
-		queue.releasePermit()
-		require.Equal(t, []int{1, 0}, []int{<-granted, <-granted})
-		require.NoError(t, queue.acquirePermit(t.Context()))
+		synctest.Wait()
+		require.Equal(t, [4]time.Duration{0, 2 * time.Second, time.Second, -1}, delays)
+		require.False(t, queue.isPausing)
 	})
 }

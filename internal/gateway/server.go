@@ -40,11 +40,13 @@ type server struct {
 }
 
 func newServer(executor *sqlexec.Executor, options Options, certificates []tls.Certificate) *server {
-	return &server{
+	created := &server{
 		executor: executor, options: options, cursorFiles: sqlmemory.Budget{LimitBytes: maxCursorFileBytes},
 		readQueue: newAdmissionQueue(), writeQueue: newAdmissionQueue(),
 		tlsConfig: &tls.Config{MinVersion: tls.VersionTLS12, Certificates: certificates},
 	}
+	created.logins.getInterval = created.getLoginInterval
+	return created
 }
 
 // serveSocket runs a connection until it ends, and closes socket.
