@@ -41,7 +41,10 @@ func (engine *Engine) Apply(batch *pebble.Batch, state *pb.RangeState, command *
 	writer.engine, writer.batch, writer.state, writer.cursor, writer.response = engine, batch, state, cursor, response
 	writer.base = engine.makeSegmentCursors(projection{})
 	defer writer.close()
-	err = errors.Join(writer.applyCommand(command), finishCursor(cursor))
+	if err = errors.Join(writer.applyCommand(command), finishCursor(cursor)); err != nil {
+		// The filter may rely on deletions in the batch, which the caller can now discard.
+		engine.appendFilters.Remove(state.Range.RangeId)
+	}
 	if writer.added.UncollectedCount > 0 {
 		state = rangestate.Copy(state)
 		state.DeltaStatistics = rangestate.AddStatistics(state.DeltaStatistics, &writer.added)
@@ -111,6 +114,10 @@ func (writer *commandWriter) applyPrewrite(request *pb.PrewriteRequest) error {
 	if response.Error = rangestate.CheckTimestamp(writer.state, request.StartTimestamp); response.Error != nil {
 		return nil
 	}
+	filter, err := writer.findAppendFilter(request.Mutations)
+	if err != nil {
+		return err
+	}
 	pending := make([]*pb.Mutation, 0, len(request.Mutations))
 	for _, mutation := range request.Mutations {
 		if !writer.acceptKeys(mutation.Key) {
@@ -119,7 +126,7 @@ func (writer *commandWriter) applyPrewrite(request *pb.PrewriteRequest) error {
 		if response.Error = rangestate.CheckTimestamp(writer.state, cmp.Or(mutation.ConflictTimestamp, request.StartTimestamp)); response.Error != nil {
 			return nil
 		}
-		isWritable, err := writer.checkMutation(mutation, request.StartTimestamp)
+		isWritable, err := writer.checkMutation(mutation, request.StartTimestamp, filter)
 		if err != nil {
 			return err
 		}
@@ -146,6 +153,7 @@ func (writer *commandWriter) applyPrewrite(request *pb.PrewriteRequest) error {
 		response.TransactionStatus, isOnePhase = pb.MakeFinalStatus(request.CommitTimestamp), true
 	}
 	for _, mutation := range pending {
+		filter.addKey(mutation.Key)
 		lock := record{
 			operation:       mutation.Operation,
 			isLock:          true,
@@ -179,7 +187,7 @@ func (writer *commandWriter) applyPrewrite(request *pb.PrewriteRequest) error {
 
 // checkMutation records in the response why a mutation cannot be locked. It also returns false,
 // with nothing recorded, if the transaction has already locked or committed the key.
-func (writer *commandWriter) checkMutation(mutation *pb.Mutation, startTimestamp uint64) (isWritable bool, err error) {
+func (writer *commandWriter) checkMutation(mutation *pb.Mutation, startTimestamp uint64, filter *appendFilter) (isWritable bool, err error) {
 	cursor, key := writer.cursor, mutation.Key
 	isRolledBack, err := cursor.isRolledBack(writer.state, key, startTimestamp)
 	if err != nil {
@@ -197,7 +205,8 @@ func (writer *commandWriter) checkMutation(mutation *pb.Mutation, startTimestamp
 		conflictTimestamp = min(mutation.ConflictTimestamp, startTimestamp)
 		hasConflict = rangestate.FindSegment(writer.state, key).GetTimestamp() >= conflictTimestamp
 	}
-	for isValid := cursor.seek(key, math.MaxUint64); isValid && (cursor.record.isLock || cursor.timestamp >= conflictTimestamp); isValid = cursor.next() {
+	cursor.isValid = filter.mayContainKey(key) && cursor.seek(key, math.MaxUint64)
+	for ; cursor.isValid && (cursor.record.isLock || cursor.timestamp >= conflictTimestamp); cursor.isValid = cursor.next() {
 		switch {
 		case cursor.record.startTimestamp == startTimestamp:
 			return false, nil

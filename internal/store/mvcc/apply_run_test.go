@@ -1,6 +1,8 @@
 package mvcc
 
 import (
+	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"testing"
 
@@ -12,9 +14,10 @@ import (
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/packedrow"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/rangestate"
 )
 
-// A run defers its locks. Pebble also continues an ascending seek from the previous position, which the batch's later writes may precede.
+// A run defers its locks, and an append filter skips seeks. Pebble also continues an ascending seek from the previous position, which the batch's later writes may precede.
 func TestRunHasTheEffectOfSeparateCommands(t *testing.T) {
 	const runCount, commandsPerRun, keyCount = 200, 30, 12
 	var patch packedrow.Packer
@@ -29,7 +32,9 @@ func TestRunHasTheEffectOfSeparateCommands(t *testing.T) {
 		require.NoError(t, err)
 		defer database.Close()
 		engine, random, timestamp := NewEngine(nil), rand.New(rand.NewPCG(1, 1)), uint64(100)
-		engine.maxPatchChainLength = 1
+		if engine.maxPatchChainLength = 1; isShared {
+			engine.minFilteredInsertCount = 1
+		}
 		state := &pb.RangeState{Range: &pb.RangeDescriptor{Span: keys.MakeKeyspaceSpan(1)}}
 		response := &pb.KVResponse{}
 		var previous *pb.PrewriteRequest
@@ -38,9 +43,13 @@ func TestRunHasTheEffectOfSeparateCommands(t *testing.T) {
 			if isShared {
 				endRun = engine.BeginRun(batch)
 			}
+			if run%5 == 0 {
+				state = rangestate.Copy(state)
+				state.Range = state.Range.CloneVT()
+			}
 			for range commandsPerRun {
 				timestamp += 10
-				key, operation := append(keys.AppendPrefix(nil, 1), byte(random.IntN(keyCount))), pb.Operation(random.IntN(len(pb.Operation_name)))
+				key, operation := binary.BigEndian.AppendUint16(keys.AppendPrefix(nil, 1), uint16(run*keyCount/3+random.IntN(keyCount))), pb.Operation(random.IntN(len(pb.Operation_name)))
 				command := &pb.DataCommand{Command: &pb.DataCommand_Prewrite{Prewrite: &pb.PrewriteRequest{
 					StartTimestamp: timestamp - random.Uint64N(50), CommitTimestamp: timestamp * random.Uint64N(2), PrimaryKey: key,
 					Mutations: []*pb.Mutation{{Key: key, Operation: operation, Value: values[operation], IsExpectedAbsent: random.IntN(8) == 0}},
@@ -89,4 +98,33 @@ func computeDatabaseDigest(t *testing.T, database *pebble.DB) uint64 {
 	}
 	require.NoError(t, iterator.Close())
 	return xxh3.Hash(pairs)
+}
+
+func TestAppendFilterEndsWithItsDescriptor(t *testing.T) {
+	options := &pebble.Options{FS: vfs.NewMem()}
+	ConfigurePebble(options)
+	database, err := pebble.Open("", options)
+	require.NoError(t, err)
+	defer database.Close()
+	state, timestamp := &pb.RangeState{Range: &pb.RangeDescriptor{Span: keys.MakeKeyspaceSpan(1)}}, uint64(1)
+	insertKey := func(engine *Engine, suffix byte) (isInserted bool) {
+		timestamp++
+		batch, key := database.NewIndexedBatch(), append(keys.AppendPrefix(nil, 1), suffix)
+		_, response, err := engine.Apply(batch, state, &pb.DataCommand{Command: &pb.DataCommand_Prewrite{Prewrite: &pb.PrewriteRequest{
+			StartTimestamp: timestamp, CommitTimestamp: timestamp, PrimaryKey: key,
+			Mutations: []*pb.Mutation{{Key: key, Operation: pb.Operation_OPERATION_PUT, IsExpectedAbsent: true}},
+		}}})
+		require.NoError(t, errors.Join(err, batch.Commit(pebble.NoSync)))
+		return response.ExistingKey == nil
+	}
+	engine := NewEngine(nil)
+	engine.minFilteredInsertCount = 1
+	require.True(t, insertKey(engine, 1) && insertKey(engine, 2))
+	require.False(t, insertKey(engine, 1) || insertKey(engine, 2))
+	// A snapshot adds a row that the filter excludes.
+	require.True(t, insertKey(NewEngine(nil), 3))
+	filter, _ := engine.appendFilters.Get(state.Range.RangeId)
+	require.False(t, filter.(*appendFilter).mayContainKey(append(keys.AppendPrefix(nil, 1), 3)))
+	state = state.CloneVT()
+	require.False(t, insertKey(engine, 3))
 }

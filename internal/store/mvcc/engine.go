@@ -50,6 +50,9 @@ type Engine struct {
 	files      *files.Store
 	// segmentSizes maps a *pb.Segment to its Size, so that the report of a changed range opens no file.
 	segmentSizes *lru.Cache
+	// appendFilters maps a range id to its *appendFilter, which starts after minFilteredInsertCount inserts.
+	appendFilters          *lru.Cache
+	minFilteredInsertCount int
 	// MinCompactedVersionCount is the number of old versions from which a range of small rows is compacted.
 	MinCompactedVersionCount uint64
 	// segmentBytes is the size at which a compaction starts a new segment.
@@ -66,8 +69,9 @@ type Engine struct {
 // NewEngine returns an engine that keeps segments in fileStore.
 func NewEngine(fileStore *files.Store) *Engine {
 	segmentSizes, _ := lru.New(maxCachedSizeCount) // It fails only for a capacity below 1.
+	appendFilters, _ := lru.New(maxAppendFilterCount)
 	return &Engine{
-		files: fileStore, segmentSizes: segmentSizes,
+		files: fileStore, segmentSizes: segmentSizes, appendFilters: appendFilters, minFilteredInsertCount: 4096,
 		MinCompactedVersionCount: 256, segmentBytes: 16 << 20, rewriteDivisor: 10, maxDeletionCount: 1024, maxPatchChainLength: 16,
 	}
 }
