@@ -33,10 +33,11 @@ func makePebbleOptions(fileSystem vfs.FS, blockCache *pebble.Cache, logger *slog
 		// A write stall would block the event loop of every range, so both limits are generous.
 		MemTableStopWritesThreshold: 12,
 		L0StopWritesThreshold:       1000,
-		L0CompactionThreshold:       4,
-		LBaseMaxBytes:               256 << 20,
-		MaxOpenFiles:                4096,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 3) },
+		// Pebble compacts at half this many sublevels, and then rewrites most of the next level.
+		L0CompactionThreshold:      8,
+		LBaseMaxBytes:              256 << 20,
+		MaxOpenFiles:               4096,
+		CompactionConcurrencyRange: func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 3) },
 	}
 	// Only compactions use the read-ahead of the kernel. Iterators have that of readAheadFS.
 	pebbleOptions.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
