@@ -69,6 +69,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [build-sizing](build-sizing.md): subtask memory, run sizes, size estimates and the ETA.
 - [build-timeline](build-timeline.md): keeping the disk busy, with huge pages, a limit per stage and tapered subtasks.
 - [sort-and-merge](sort-and-merge.md): sorting by distinguishing bits in cache-sized batches, and merging by sorting.
+- [vector-kernels](vector-kernels.md): AVX2 and AVX-512 in the codec and the sort, a Rice code for sorted keys, and the roofline after them.
 - [exact-weights](exact-weights.md): MySQL's weights for every character, and right answers from keys that lack them.
 - [unique-keys](unique-keys.md): unique prefixes, failing a unique build early, and size estimates for frequent values.
 - [long-keys](long-keys.md): the cost of text and UUID keys, and a compact encoding of UUIDs.
