@@ -253,6 +253,7 @@ func computeLayout(ctx context.Context, client *kvclient.Client, table *pb.Table
 		result.indexBytes += uint64(float64(rowCount) * model.predictBytesPerEntry(rowCount))
 		result.runBytes += uint64(float64(rowCount) * model.predictBytesPerEntry(min(rowCount/scanCount, runRowCount)))
 	}
+	plan.IndexSizeRatio = min(float32(result.indexBytes)/float32(max(result.runBytes, 1)), 1)
 	if minSampleRowCount >= estimateSampleRowCount {
 		err = result.measureTrialRuns(ctx, client, table, indexes, min(rowCount/scanCount, runRowCount))
 	}

@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"cmp"
 	"time"
 
 	"rangefill/internal/rpc/pb"
@@ -12,14 +13,18 @@ const (
 	rateWindowDivisor = 4
 
 	// Until it starts, an ingest is predicted from the time in which the scan sorts and writes. The
-	// reads are left out, because wide rows and collations make only them longer. A change of either
-	// phase's speed may need a new factor (journal/build-sizing.md).
-	ingestCostFactor = 1.25
+	// reads are left out, because wide rows and collations make only them longer. The unit of these fitted
+	// costs is that of writing one index replica of the runs' size. A change of either phase's speed may
+	// need new values (journal/build-sizing.md).
+	mergeCost       = 0.5
+	volatileRunCost = 1.8
+	durableRunCost  = 2.2
+	indexCopyCount  = 3
 	// validateCostFactor is relative to an ingest.
 	validateCostFactor = 0.3
 	// predictionWeight is the share of a phase's rows at which its own measurement weighs as much as
 	// the prediction from the previous phase.
-	predictionWeight = 0.03
+	predictionWeight = 0.08
 )
 
 // phaseMeasurement holds the rows that all workers processed within a window of time.
@@ -87,6 +92,16 @@ func (phase phaseMeasurement) getRemainingSeconds(uncommittedRowCount, cost floa
 	return seconds - min(max(phase.lagSeconds-phase.laterRowCount*cost, 0), 0.9*seconds)
 }
 
+// predictIngestCostFactor returns the cost of an ingest, which reads the runs and writes the replicas of
+// the indexes, relative to that of sorting and writing the runs.
+func predictIngestCostFactor(plan *pb.JobPlan) float64 {
+	runCost := durableRunCost
+	if plan.GetHasVolatileRuns() {
+		runCost = volatileRunCost
+	}
+	return (mergeCost + indexCopyCount*float64(cmp.Or(plan.GetIndexSizeRatio(), 1))) / runCost
+}
+
 // fillForecast sets the progress, the rate and the remaining time.
 func (job *Job) fillForecast(status *JobStatus, environment statusEnvironment, uniqueCount int) {
 	countRemaining := func(doneCount uint64) float64 { return float64(status.RowsTotal - min(doneCount, status.RowsTotal)) }
@@ -123,7 +138,7 @@ func (job *Job) fillForecast(status *JobStatus, environment statusEnvironment, u
 		return max(min(predictionWeight*float64(status.RowsTotal), previous.rowCount/rateWindowDivisor), 1e-9)
 	}
 	scanCost := scan.getCost(0, 1e-9)
-	ingestCost := max(ingest.getCost(max(scanCost*(1-scan.readShare)*ingestCostFactor, limitCost), getWeight(scan)), limitCost)
+	ingestCost := max(ingest.getCost(max(scanCost*(1-scan.readShare)*predictIngestCostFactor(job.Record.Plan), limitCost), getWeight(scan)), limitCost)
 	validateCost := ingestCost * validateCostFactor
 	if ingestCost < 1.25*limitCost {
 		// The limit sets the pace, and it does not apply to validation.

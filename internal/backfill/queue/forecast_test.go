@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -19,6 +20,7 @@ const (
 type buildModel struct {
 	scanDuration, readDuration, ingestDuration time.Duration
 	rowLimit                                   uint64
+	indexSizeRatio                             float32
 	// The build is paused for pauseDuration after its fifth wave.
 	pauseDuration time.Duration
 }
@@ -29,7 +31,7 @@ func (model buildModel) getStatusAt(elapsed time.Duration) (*JobStatus, time.Dur
 	now, waveEnd := startTime.Add(elapsed), startTime
 	job := &Job{Record: &pb.Job{
 		State: pb.JobState_JOB_STATE_RUNNING, Step: pb.JobStep_JOB_STEP_BACKFILL, Indexes: []*pb.Index{{}}, Counters: &pb.JobCounters{},
-		Plan: &pb.JobPlan{EstimatedRowCount: modelSubtaskCount * modelSubtaskRowCount}, SubtaskCount: 2 * modelSubtaskCount,
+		Plan: &pb.JobPlan{EstimatedRowCount: modelSubtaskCount * modelSubtaskRowCount, IndexSizeRatio: cmp.Or(model.indexSizeRatio, 0.75)}, SubtaskCount: 2 * modelSubtaskCount,
 	}}
 	for index := range 2 * modelSubtaskCount {
 		record := &pb.Subtask{Span: &pb.Span{StartKey: []byte{1}, EndKey: []byte{2}}, NextKey: []byte{1}}
@@ -59,10 +61,11 @@ func (model buildModel) getStatusAt(elapsed time.Duration) (*JobStatus, time.Dur
 
 func TestForecastOfASteadyBuildIsWithinTwentyPercent(t *testing.T) {
 	for name, model := range map[string]buildModel{
-		"narrow rows": {scanDuration: time.Second, readDuration: 500 * time.Millisecond, ingestDuration: 650 * time.Millisecond},
-		"wide rows":   {scanDuration: 10 * time.Second, readDuration: 9250 * time.Millisecond, ingestDuration: time.Second},
-		"row limit":   {scanDuration: 2 * time.Second, readDuration: 1990 * time.Millisecond, ingestDuration: 2 * time.Second, rowLimit: 2000},
-		"paused once": {scanDuration: time.Second, readDuration: 400 * time.Millisecond, ingestDuration: 750 * time.Millisecond, pauseDuration: 10 * time.Second},
+		"narrow rows":   {scanDuration: time.Second, readDuration: 500 * time.Millisecond, ingestDuration: 650 * time.Millisecond},
+		"wide rows":     {scanDuration: 10 * time.Second, readDuration: 9250 * time.Millisecond, ingestDuration: time.Second},
+		"repeated text": {scanDuration: time.Second, readDuration: 400 * time.Millisecond, ingestDuration: 450 * time.Millisecond, indexSizeRatio: 0.4},
+		"row limit":     {scanDuration: 2 * time.Second, readDuration: 1990 * time.Millisecond, ingestDuration: 2 * time.Second, rowLimit: 2000},
+		"paused once":   {scanDuration: time.Second, readDuration: 400 * time.Millisecond, ingestDuration: 750 * time.Millisecond, pauseDuration: 10 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for elapsed := time.Duration(0); ; elapsed += 130 * time.Millisecond {

@@ -413,8 +413,10 @@ type JobPlan struct {
 	MergeSlotBytes uint64 `protobuf:"varint,10,opt,name=merge_slot_bytes,json=mergeSlotBytes,proto3" json:"merge_slot_bytes,omitempty"`
 	// If set, a run has one copy that is not synced. Otherwise it has two synced copies.
 	HasVolatileRuns bool `protobuf:"varint,11,opt,name=has_volatile_runs,json=hasVolatileRuns,proto3" json:"has_volatile_runs,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The estimated size of one copy of the indexes, divided by that of the runs. Only for the forecast.
+	IndexSizeRatio float32 `protobuf:"fixed32,20,opt,name=index_size_ratio,json=indexSizeRatio,proto3" json:"index_size_ratio,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *JobPlan) Reset() {
@@ -522,6 +524,13 @@ func (x *JobPlan) GetHasVolatileRuns() bool {
 		return x.HasVolatileRuns
 	}
 	return false
+}
+
+func (x *JobPlan) GetIndexSizeRatio() float32 {
+	if x != nil {
+		return x.IndexSizeRatio
+	}
+	return 0
 }
 
 // PlanPage holds the next keys of the plan's two ascending lists.
@@ -1276,7 +1285,7 @@ const file_job_proto_rawDesc = "" +
 	"\bJobEvent\x12+\n" +
 	"\x11unix_milliseconds\x18\x01 \x01(\x03R\x10unixMilliseconds\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\tR\amessage\"\xe8\x03\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\"\x92\x04\n" +
 	"\aJobPlan\x12&\n" +
 	"\x05table\x18\x01 \x01(\v2\x10.rangefill.TableR\x05table\x12\x1d\n" +
 	"\n" +
@@ -1290,7 +1299,8 @@ const file_job_proto_rawDesc = "" +
 	"\x0fscan_slot_bytes\x18\t \x01(\x04R\rscanSlotBytes\x12(\n" +
 	"\x10merge_slot_bytes\x18\n" +
 	" \x01(\x04R\x0emergeSlotBytes\x12*\n" +
-	"\x11has_volatile_runs\x18\v \x01(\bR\x0fhasVolatileRuns\"N\n" +
+	"\x11has_volatile_runs\x18\v \x01(\bR\x0fhasVolatileRuns\x12(\n" +
+	"\x10index_size_ratio\x18\x14 \x01(\x02R\x0eindexSizeRatio\"N\n" +
 	"\bPlanPage\x12%\n" +
 	"\x0epartition_keys\x18\x01 \x03(\fR\rpartitionKeys\x12\x1b\n" +
 	"\tscan_keys\x18\x02 \x03(\fR\bscanKeys\"\xb0\x03\n" +

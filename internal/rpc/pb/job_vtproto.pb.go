@@ -11,6 +11,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	math "math"
 )
 
 const (
@@ -73,6 +74,7 @@ func (m *JobPlan) CloneVT() *JobPlan {
 	r.ScanSlotBytes = m.ScanSlotBytes
 	r.MergeSlotBytes = m.MergeSlotBytes
 	r.HasVolatileRuns = m.HasVolatileRuns
+	r.IndexSizeRatio = m.IndexSizeRatio
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -391,6 +393,9 @@ func (this *JobPlan) EqualVT(that *JobPlan) bool {
 		return false
 	}
 	if this.HasVolatileRuns != that.HasVolatileRuns {
+		return false
+	}
+	if this.IndexSizeRatio != that.IndexSizeRatio {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -900,6 +905,14 @@ func (m *JobPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IndexSizeRatio != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.IndexSizeRatio))))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa5
 	}
 	if m.HasVolatileRuns {
 		i--
@@ -1713,6 +1726,9 @@ func (m *JobPlan) SizeVT() (n int) {
 	if m.HasVolatileRuns {
 		n += 2
 	}
+	if m.IndexSizeRatio != 0 {
+		n += 6
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2489,6 +2505,17 @@ func (m *JobPlan) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasVolatileRuns = bool(v != 0)
+		case 20:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexSizeRatio", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.IndexSizeRatio = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
