@@ -85,10 +85,10 @@ func (codec *columnCodec) encodePrefixed(destination []byte, vector *Vector) []b
 	lengths := resizeValues(&codec.lengths, 2*count)
 	destination = append(destination, encodingPrefixed, byte(tailLength), 0, 0, 0, 0)
 	suffixStart := len(destination)
-	destination = slices.Grow(destination, len(vector.data))
+	destination = slices.Grow(destination, len(vector.data)+PaddingBytes)
 	codec.tails.Reset()
 	parts := simd.Parts{
-		PrefixLengths: lengths[:count], SuffixLengths: lengths[count:], Suffixes: destination[suffixStart:cap(destination)],
+		PrefixLengths: lengths[:count], SuffixLengths: lengths[count:], Suffixes: destination[suffixStart : suffixStart+len(vector.data)],
 		Tails: codec.tails.ExtendUniform(count, tailLength), TailLength: tailLength,
 	}
 	if !simd.TrySplitValues(&parts, vector.data, codec.offsets) {
@@ -126,7 +126,8 @@ func (codec *columnCodec) decodePrefixed(vector *Vector, input *cursor, count in
 	prefixLengths, suffixLengths := lengths[:count], lengths[count:]
 	codec.frame.readIntegers(prefixLengths, nil, input)
 	codec.frame.readIntegers(suffixLengths, nil, input)
-	if codec.tails.Reset(); tailLength > 0 && input.readCount(encodingPacked) == encodingPacked {
+	codec.tails.Reset()
+	if codec.tails.extendData(0); tailLength > 0 && input.readCount(encodingPacked) == encodingPacked {
 		codec.decodePacked(&codec.tails, input, count)
 	}
 	start := len(vector.data)
@@ -137,10 +138,11 @@ func (codec *columnCodec) decodePrefixed(vector *Vector, input *cursor, count in
 	}
 	if count > 0 {
 		output := vector.extendData(int(ends[count-1]) - start)
-		parts := simd.Parts{PrefixLengths: prefixLengths, SuffixLengths: suffixLengths, Suffixes: suffixes, Tails: codec.tails.data, TailLength: tailLength}
+		var padding [simd.SuffixPaddingBytes]byte
+		codec.payload = append(append(append(codec.payload[:0], padding[:]...), suffixes...), padding[:]...)
+		parts := simd.Parts{PrefixLengths: prefixLengths, SuffixLengths: suffixLengths, Suffixes: codec.payload, Tails: codec.tails.data, TailLength: tailLength}
 		if !simd.TryJoinValues(output, &parts) {
-			codec.payload = append(append(codec.payload[:0], suffixes...), make([]byte, PaddingBytes)...)
-			joinValues(output, prefixLengths, suffixLengths, codec.payload, codec.tails.data, tailLength)
+			joinValues(output, prefixLengths, suffixLengths, codec.payload[len(padding):], codec.tails.data, tailLength)
 		}
 	}
 	vector.finishEnds(count)

@@ -64,25 +64,25 @@ func partitionAVX512(values, scratch []uint64, pivot uint64) (lowCount int)
 func sortNetworkAVX512(sorted, values []uint64)
 
 //go:noescape
-func splitValuesAVX512(parts *Parts, data []byte, offsets []uint32) (isDone bool)
+func splitValuesAVX2(parts *Parts, data []byte, offsets []uint32) (isDone bool)
 
 //go:noescape
-func joinValuesAVX512(output []byte, parts *Parts) (isDone bool)
+func joinValuesAVX2(output []byte, parts *Parts) (isDone bool)
 
 //go:noescape
-func copyVariableAVX512(output []byte, ends []uint32, start int, data []byte, sourceEnds []uint32, selectors []uint64, indexMask uint64) (isDone bool)
+func copyVariableAVX2(output []byte, ends []uint32, start int, data []byte, sourceEnds []uint32, selectors []uint64, indexMask uint64) (isDone bool)
 
 //go:noescape
-func countVariableAscendingAVX512(data []byte, ends []uint32) (count int)
+func countVariableAscendingAVX2(data []byte, ends []uint32) (count int)
 
 //go:noescape
-func extractBitsAVX512(group *KeyGroup, depth int, bitLimit uint) (bitCount uint, nextDepth int, isDone bool)
+func extractBitsAVX2(group *KeyGroup, depth int, bitLimit uint) (bitCount uint, nextDepth int, isDone bool)
 
 //go:noescape
-func translateASCIIAVX512(output, text []byte, table *[128]byte) (isValid bool)
+func translateASCIIAVX2(output, text []byte, table *[128]byte) (isValid bool)
 
 //go:noescape
-func parseUUIDsAVX512(output, texts []byte, digitValues *[128]byte, marker byte) (isValid bool)
+func parseUUIDsAVX2(output, texts []byte, digitValues *[128]byte, marker byte) (isValid bool)
 
 //go:noescape
 func prefetchLines(data []byte)

@@ -1,8 +1,9 @@
 package simd
 
-// TryTranslateASCII sets output[i] to table[text[i]]. It reports false if a byte is not ASCII or becomes 0. It has no portable form.
+// TryTranslateASCII sets output[i] to table[text[i]]. It reports false if text is short, or a byte is not printable ASCII
+// or becomes 0. It has no portable form.
 func TryTranslateASCII(output, text []byte, table *[128]byte) bool {
-	return hasAVX512 && translateASCIIAVX512(output[:len(text)], text, table)
+	return hasAVX2 && len(text) >= ShortValueBytes && translateASCIIAVX2(output[:len(text)], text, table)
 }
 
 // UUIDLength is the length of a UUID as text.
@@ -17,5 +18,5 @@ var uuidDigitOffsets = [vectorBytes]byte{0, 1, 2, 3, 4, 5, 6, 7, 9, 10, 11, 12, 
 // 128 plus its value, and other characters to 0. It reports false if some text is no UUID. It has no portable form.
 func TryParseUUIDs(output, texts []byte, digitValues *[128]byte, marker byte) bool {
 	count := len(texts) / UUIDLength
-	return hasAVX512 && count > 0 && parseUUIDsAVX512(output[:count*(16+1)], texts[:count*UUIDLength], digitValues, marker)
+	return hasAVX2 && count > 0 && parseUUIDsAVX2(output[:count*(16+1)], texts[:count*UUIDLength], digitValues, marker)
 }

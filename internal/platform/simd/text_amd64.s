@@ -1,81 +1,112 @@
 #include "textflag.h"
-#include "vector_amd64.h"
 
-// K2 collects the bytes that are not valid.
-TEXT ·translateASCIIAVX512(SB), NOSPLIT, $0-57
-	MOVQ      output_base+0(FP), DI
-	MOVQ      text_base+24(FP), SI
-	MOVQ      text_len+32(FP), CX
-	MOVQ      table+48(FP), AX
-	VMOVDQU64 (AX), Z2
-	VMOVDQU64 64(AX), Z3
-	KXNORQ    K1, K1, K1
-	KXORQ     K2, K2, K2
+#define BROADCAST_BYTE(value, register) \
+	MOVL         $value, DX; \
+	VMOVD        DX, X0; \
+	VPBROADCASTB X0, register
+
+// LOAD_TABLE puts the six rows of printable characters of the table at AX into Y8 to Y13.
+#define LOAD_TABLE \
+	VBROADCASTI128 32(AX), Y8; \
+	VBROADCASTI128 48(AX), Y9; \
+	VBROADCASTI128 64(AX), Y10; \
+	VBROADCASTI128 80(AX), Y11; \
+	VBROADCASTI128 96(AX), Y12; \
+	VBROADCASTI128 112(AX), Y13; \
+	BROADCAST_BYTE(0x10, Y6); \
+	BROADCAST_BYTE(0x70, Y7); \
+	VPCMPEQB       Y5, Y5, Y5
+
+// The saturating addition sets the high bit of a byte outside the row, for which the shuffle gives 0.
+#define LOOK_UP_ROW(row) \
+	VPSUBB   Y6, Y0, Y0; \
+	VPADDUSB Y7, Y0, Y2; \
+	VPSHUFB  Y2, row, Y2; \
+	VPOR     Y2, Y1, Y1
+
+// TRANSLATE sets Y1 to the values of the characters in Y0, and keeps the least values in Y5.
+#define TRANSLATE \
+	VPSUBB  Y6, Y0, Y0; \
+	VPXOR   Y1, Y1, Y1; \
+	LOOK_UP_ROW(Y8); \
+	LOOK_UP_ROW(Y9); \
+	LOOK_UP_ROW(Y10); \
+	LOOK_UP_ROW(Y11); \
+	LOOK_UP_ROW(Y12); \
+	LOOK_UP_ROW(Y13); \
+	VPMINUB Y1, Y5, Y5
+
+// TEST_VALUES sets the zero flag if no value was 0.
+#define TEST_VALUES \
+	VPXOR    Y0, Y0, Y0; \
+	VPCMPEQB Y0, Y5, Y5; \
+	VPTEST   Y5, Y5
+
+// The last vector overlaps the one before it.
+TEXT ·translateASCIIAVX2(SB), NOSPLIT, $0-57
+	MOVQ output_base+0(FP), DI
+	MOVQ text_base+24(FP), SI
+	MOVQ text_len+32(FP), CX
+	MOVQ table+48(FP), AX
+	LOAD_TABLE
+	SUBQ $32, CX
+	MOVQ $-32, BX
 
 nextVector:
-	CMPQ CX, $64
-	JGE  wholeVector
-	SET_BYTE_MASK(CX, K1)
-
-wholeVector:
-	VMOVDQU8.Z (SI), K1, Z0
-	VPMOVB2M   Z0, K3
-	VPERMI2B   Z3, Z2, Z0
-	VPTESTNMB  Z0, Z0, K1, K4
-	VMOVDQU8   Z0, K1, (DI)
-	KORQ       K3, K4, K3
-	KORQ       K3, K2, K2
-	ADDQ       $64, SI
-	ADDQ       $64, DI
-	SUBQ       $64, CX
-	JG         nextVector
-	KORTESTQ   K2, K2
-	SETEQ      isValid+56(FP)
+	ADDQ    $32, BX
+	CMPQ    BX, CX
+	CMOVQGT CX, BX
+	VMOVDQU (SI)(BX*1), Y0
+	TRANSLATE
+	VMOVDQU Y1, (DI)(BX*1)
+	JL      nextVector
+	TEST_VALUES
+	SETEQ   isValid+56(FP)
 	VZEROUPPER
 	RET
 
-// K2 holds the positions of the dashes, K3 collects those with another byte, and Y8 keeps the high bits of valid digits.
-TEXT ·parseUUIDsAVX512(SB), NOSPLIT, $0-65
+// R8 keeps the positions at which all texts have a dash.
+TEXT ·parseUUIDsAVX2(SB), NOSPLIT, $0-65
 	MOVQ         output_base+0(FP), DI
 	MOVQ         texts_base+24(FP), SI
 	MOVQ         texts_len+32(FP), CX
 	MOVQ         digitValues+48(FP), AX
 	MOVBLZX      marker+56(FP), BX
-	VMOVDQU64    (AX), Z2
-	VMOVDQU64    64(AX), Z3
-	VMOVDQU64    ·uuidDigitOffsets(SB), Z4
-	MOVL         $0x2d, AX
-	VPBROADCASTB AX, Z5
-	MOVL         $0x0110, AX
-	VPBROADCASTW AX, Y6
-	MOVL         $36, DX
-	SET_BYTE_MASK(DX, K1)
-	MOVL         $(1<<8|1<<13|1<<18|1<<23), AX
-	KMOVQ        AX, K2
-	KXORQ        K3, K3, K3
-	VPCMPEQB     Y8, Y8, Y8
+	LOAD_TABLE
+	BROADCAST_BYTE(0x2d, Y4)
+	MOVL         $0x0110, DX
+	VMOVD        DX, X3
+	VPBROADCASTW X3, Y3
+	MOVL         $-1, R8
 
 nextText:
-	VMOVDQU8.Z (SI), K1, Z0
-	VPCMPUB    $4, Z5, Z0, K2, K4
-	KORQ       K4, K3, K3
-	VPERMB     Z0, Z4, Z0
-	VPANDN     Y8, Y0, Y8
-	VPERMI2B   Z3, Z2, Z0
-	VPAND      Y8, Y0, Y8
-	VPADDB     Y0, Y0, Y0
-	VPMADDUBSW Y6, Y0, Y0
-	VPSRLW     $1, Y0, Y0
-	VPMOVWB    Y0, (DI)
-	MOVB       BX, 16(DI)
-	ADDQ       $17, DI
-	ADDQ       DX, SI
-	SUBQ       DX, CX
-	JG         nextText
-	VPMOVMSKB  Y8, AX
-	NOTL       AX
-	KMOVD      K3, BX
-	ORL        BX, AX
-	SETEQ      isValid+64(FP)
+	VPCMPEQB     (SI), Y4, Y0
+	VPMOVMSKB    Y0, AX
+	ANDL         AX, R8
+	VMOVQ        (SI), X0
+	VPINSRD      $2, 9(SI), X0, X0
+	VPINSRD      $3, 14(SI), X0, X0
+	VMOVDQU      20(SI), X1
+	VPINSRD      $0, 19(SI), X1, X1
+	VINSERTI128  $1, X1, Y0, Y0
+	TRANSLATE
+	VPADDB       Y1, Y1, Y1
+	VPMADDUBSW   Y3, Y1, Y1
+	VPSRLW       $1, Y1, Y1
+	VEXTRACTI128 $1, Y1, X2
+	VPACKUSWB    X2, X1, X1
+	VMOVDQU      X1, (DI)
+	MOVB         BX, 16(DI)
+	ADDQ         $17, DI
+	ADDQ         $36, SI
+	SUBQ         $36, CX
+	JG           nextText
+	TEST_VALUES
+	SETEQ        AX
+	NOTL         R8
+	TESTL        $(1<<8|1<<13|1<<18|1<<23), R8
+	SETEQ        BX
+	ANDB         BX, AX
+	MOVB         AX, isValid+64(FP)
 	VZEROUPPER
 	RET

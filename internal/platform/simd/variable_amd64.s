@@ -1,164 +1,182 @@
 #include "go_asm.h"
 #include "textflag.h"
-#include "vector_amd64.h"
 
-// SET_CLAMPED_MASK is SET_BYTE_MASK for any count.
-#define SET_CLAMPED_MASK(count, mask) \
-	MOVQ  $-1, AX; \
-	CMPQ  count, $64; \
-	JCC   2(PC); \
-	BZHIQ count, AX, AX; \
-	KMOVQ AX, mask
+// SET_SECOND_OFFSET sets AX to the offset of the second vector of count bytes. A shorter value needs no
+// second vector, and gets one within its padding instead of a branch.
+#define SET_SECOND_OFFSET(count) \
+	MOVL    $32, AX; \
+	CMPQ    count, AX; \
+	CMOVQLT count, AX
 
-// COPY_BYTES clobbers its three registers, AX, K1 and Z1.
+// COPY_BYTES accesses up to 32 more bytes. It clobbers its three registers, AX, Y2 and Y3.
 #define COPY_BYTES(label, source, target, count) \
 label: \
-	SET_CLAMPED_MASK(count, K1); \
-	VMOVDQU8.Z (source), K1, Z1; \
-	VMOVDQU8   Z1, K1, (target); \
-	ADDQ       $64, source; \
-	ADDQ       $64, target; \
-	SUBQ       $64, count; \
-	JG         label
+	SET_SECOND_OFFSET(count); \
+	VMOVDQU (source), Y2; \
+	VMOVDQU (source)(AX*1), Y3; \
+	VMOVDQU Y2, (target); \
+	VMOVDQU Y3, (target)(AX*1); \
+	ADDQ    $64, source; \
+	ADDQ    $64, target; \
+	SUBQ    $64, count; \
+	JG      label
 
-// MEASURE_PREFIX sets length to the number of equal leading bytes, at most limit. It clobbers AX, CX, K1, Z1 and Z2.
+// MEASURE_PREFIX sets length to the number of equal leading bytes, at most limit. It clobbers AX, CX, R15, Y2 and Y3.
 #define MEASURE_PREFIX(left, right, limit, length) \
-	XORL       length, length; \
-compareVector: \
-	MOVQ       limit, CX; \
-	SUBQ       length, CX; \
-	SET_CLAMPED_MASK(CX, K1); \
-	VMOVDQU8.Z (left)(length*1), K1, Z1; \
-	VMOVDQU8.Z (right)(length*1), K1, Z2; \
-	VPCMPUB    $4, Z1, Z2, K1; \
-	KMOVQ      K1, AX; \
-	TZCNTQ     AX, AX; \
-	ADDQ       AX, length; \
-	CMPQ       CX, $64; \
-	JLS        3(PC); \
-	CMPQ       AX, $64; \
-	JEQ        compareVector; \
-	CMPQ       length, limit; \
-	CMOVQHI    limit, length
+	XORL      length, length; \
+compareVectors: \
+	MOVQ      limit, CX; \
+	SUBQ      length, CX; \
+	SET_SECOND_OFFSET(CX); \
+	ADDQ      length, AX; \
+	VMOVDQU   (left)(length*1), Y2; \
+	VMOVDQU   (left)(AX*1), Y3; \
+	VPCMPEQB  (right)(length*1), Y2, Y2; \
+	VPCMPEQB  (right)(AX*1), Y3, Y3; \
+	VPMOVMSKB Y2, AX; \
+	VPMOVMSKB Y3, R15; \
+	SHLQ      $32, R15; \
+	ORQ       R15, AX; \
+	NOTQ      AX; \
+	TZCNTQ    AX, AX; \
+	ADDQ      AX, length; \
+	CMPQ      CX, $64; \
+	JLS       3(PC); \
+	CMPQ      AX, $64; \
+	JEQ       compareVectors; \
+	CMPQ      length, limit; \
+	CMOVQHI   limit, length
 
 // SI and R9 are the address and the length of a head, and R10 and R11 those of the previous one.
-TEXT ·splitValuesAVX512(SB), NOSPLIT, $0-57
+TEXT ·splitValuesAVX2(SB), NOSPLIT, $0-57
 	MOVB $0, isDone+56(FP)
 	MOVQ parts+0(FP), BX
 	MOVQ Parts_Suffixes(BX), DI
 	MOVQ Parts_Tails(BX), R12
 	MOVQ Parts_TailLength(BX), R13
 	MOVQ offsets_base+32(FP), R14
-	SET_BYTE_MASK(R13, K2)
 	MOVQ data_base+8(FP), R10
 	XORL R11, R11
 	XORL R8, R8
 
 nextValue:
-	MOVL       (R14)(R8*4), SI
-	MOVL       4(R14)(R8*4), R9
-	CMPQ       R9, data_len+16(FP)
-	JHI        done
-	SUBQ       SI, R9
-	SUBQ       R13, R9
-	JL         done
-	ADDQ       data_base+8(FP), SI
-	CMPQ       R11, R9
-	CMOVQHI    R9, R11
+	MOVL    (R14)(R8*4), SI
+	MOVL    4(R14)(R8*4), R9
+	CMPQ    R9, data_len+16(FP)
+	JHI     done
+	SUBQ    SI, R9
+	SUBQ    R13, R9
+	JL      done
+	ADDQ    data_base+8(FP), SI
+	CMPQ    R11, R9
+	CMOVQHI R9, R11
 	MEASURE_PREFIX(SI, R10, R11, DX)
-	VMOVDQU8.Z (SI)(R9*1), K2, Z3
-	VMOVDQU8   Z3, K2, (R12)
-	ADDQ       R13, R12
-	MOVQ       SI, R10
-	MOVQ       R9, R11
-	SUBQ       DX, R9
-	MOVQ       Parts_PrefixLengths(BX), AX
-	MOVQ       DX, (AX)(R8*8)
-	MOVQ       Parts_SuffixLengths(BX), AX
-	MOVQ       R9, (AX)(R8*8)
-	ADDQ       DX, SI
-	MOVQ       DI, DX
-	ADDQ       R9, DI
+	LEAQ    (SI)(R9*1), CX
+	MOVQ    R12, R10
+	MOVQ    R13, R11
+	COPY_BYTES(copyTail, CX, R10, R11)
+	ADDQ    R13, R12
+	MOVQ    SI, R10
+	MOVQ    R9, R11
+	SUBQ    DX, R9
+	MOVQ    Parts_PrefixLengths(BX), AX
+	MOVQ    DX, (AX)(R8*8)
+	MOVQ    Parts_SuffixLengths(BX), AX
+	MOVQ    R9, (AX)(R8*8)
+	ADDQ    DX, SI
+	MOVQ    DI, DX
+	ADDQ    R9, DI
 	COPY_BYTES(copySuffix, SI, DX, R9)
-	INCQ       R8
-	CMPQ       R8, (Parts_PrefixLengths+8)(BX)
-	JL         nextValue
-	SUBQ       Parts_Suffixes(BX), DI
-	MOVQ       DI, (Parts_Suffixes+8)(BX)
-	MOVB       $1, isDone+56(FP)
+	INCQ    R8
+	CMPQ    R8, (Parts_PrefixLengths+8)(BX)
+	JL      nextValue
+	SUBQ    Parts_Suffixes(BX), DI
+	MOVQ    DI, (Parts_Suffixes+8)(BX)
+	MOVB    $1, isDone+56(FP)
 
 done:
 	VZEROUPPER
 	RET
 
-// Z0 holds the first 64 bytes of the head, so that only a longer prefix is read from output. R10 and R11 are the
+// Y0 and Y1 hold the first 64 bytes of the head, so that only a longer prefix is read from output. R10 and R11 are the
 // address and the length of the previous head, and DX and R9 the lengths of the prefix and the suffix.
-TEXT ·joinValuesAVX512(SB), NOSPLIT, $16-33
+TEXT ·joinValuesAVX2(SB), NOSPLIT, $16-33
 	MOVB $0, isDone+32(FP)
 	MOVQ parts+24(FP), BX
 	MOVQ output_base+0(FP), DI
+	MOVQ DI, R10
 	MOVQ output_len+8(FP), AX
 	ADDQ DI, AX
 	MOVQ AX, outputEnd-8(SP)
+	LEAQ ·slidingMask+64(SB), AX
+	MOVQ AX, maskEdge-16(SP)
 	MOVQ Parts_Suffixes(BX), SI
+	ADDQ $const_SuffixPaddingBytes, SI
 	MOVQ (Parts_Suffixes+8)(BX), R14
+	SUBQ $(2*const_SuffixPaddingBytes), R14
 	MOVQ Parts_Tails(BX), R12
 	MOVQ Parts_TailLength(BX), R13
-	SET_BYTE_MASK(R13, K2)
 	XORL R11, R11
 	XORL R8, R8
 
 nextValue:
-	MOVQ     Parts_PrefixLengths(BX), AX
-	MOVQ     (AX)(R8*8), DX
-	MOVQ     Parts_SuffixLengths(BX), AX
-	MOVQ     (AX)(R8*8), R9
-	CMPQ     DX, R11
-	JHI      done
-	SUBQ     R9, R14
-	JCS      done
-	LEAQ     (DX)(R9*1), R11
-	LEAQ     (DI)(R11*1), AX
-	ADDQ     R13, AX
-	CMPQ     AX, outputEnd-8(SP)
-	JHI      done
-	SET_CLAMPED_MASK(DX, K3)
-	SET_CLAMPED_MASK(R11, K4)
-	KANDNQ   K4, K3, K3
-	MOVQ     SI, CX
-	SUBQ     DX, CX
-	VMOVDQU8 (CX), K3, Z0
-	VMOVDQU8 Z0, K4, (DI)
-	ADDQ     R9, SI
-	CMPQ     R11, $64
-	JHI      longHead
+	MOVQ      Parts_PrefixLengths(BX), AX
+	MOVQ      (AX)(R8*8), DX
+	MOVQ      Parts_SuffixLengths(BX), AX
+	MOVQ      (AX)(R8*8), R9
+	CMPQ      DX, R11
+	JHI       done
+	SUBQ      R9, R14
+	JCS       done
+	LEAQ      (DX)(R9*1), R11
+	LEAQ      (DI)(R11*1), AX
+	ADDQ      R13, AX
+	CMPQ      AX, outputEnd-8(SP)
+	JHI       done
+	MOVL      $64, CX
+	CMPQ      DX, CX
+	CMOVQLT   DX, CX
+	NEGQ      CX
+	MOVQ      maskEdge-16(SP), AX
+	VMOVDQU   (AX)(CX*1), Y2
+	VMOVDQU   32(AX)(CX*1), Y3
+	VPBLENDVB Y2, (SI)(CX*1), Y0, Y0
+	VPBLENDVB Y3, 32(SI)(CX*1), Y1, Y1
+	SET_SECOND_OFFSET(R11)
+	VMOVDQU   Y0, (DI)
+	VMOVDQU   Y1, (DI)(AX*1)
+	MOVQ      SI, CX
+	ADDQ      R9, SI
+	CMPQ      R11, $64
+	JHI       longHead
 
-copyTail:
-	MOVQ       DI, R10
-	ADDQ       R11, DI
-	VMOVDQU8.Z (R12), K2, Z1
-	VMOVDQU8   Z1, K2, (DI)
-	ADDQ       R13, R12
-	ADDQ       R13, DI
-	INCQ       R8
-	CMPQ       R8, (Parts_PrefixLengths+8)(BX)
-	JL         nextValue
-	MOVB       $1, isDone+32(FP)
+appendTail:
+	MOVQ DI, R10
+	LEAQ (DI)(R11*1), DX
+	LEAQ (DX)(R13*1), DI
+	MOVQ R12, CX
+	MOVQ R13, R9
+	COPY_BYTES(copyTail, CX, DX, R9)
+	ADDQ R13, R12
+	INCQ R8
+	CMPQ R8, (Parts_PrefixLengths+8)(BX)
+	JL   nextValue
+	MOVB $1, isDone+32(FP)
 
 done:
 	VZEROUPPER
 	RET
 
 longHead:
-	ADDQ DX, CX
 	LEAQ (DI)(DX*1), R15
+	COPY_BYTES(copyPrefix, R10, DI, DX)
+	LEAQ (R15)(R9*1), DI
+	SUBQ R11, DI
 	COPY_BYTES(copySuffix, CX, R15, R9)
-	MOVQ DI, R15
-	COPY_BYTES(copyPrefix, R10, R15, DX)
-	JMP  copyTail
+	JMP  appendTail
 
 // R11 is the number of bytes copied.
-TEXT ·copyVariableAVX512(SB), NOSPLIT, $0-137
+TEXT ·copyVariableAVX2(SB), NOSPLIT, $0-137
 	MOVB $0, isDone+136(FP)
 	MOVQ ends_base+24(FP), R12
 	MOVQ start+48(FP), R13
@@ -169,31 +187,31 @@ TEXT ·copyVariableAVX512(SB), NOSPLIT, $0-137
 	XORL R8, R8
 
 nextValue:
-	MOVQ (BX)(R8*8), SI
-	ANDQ R10, SI
-	CMPQ SI, sourceEnds_len+88(FP)
-	JCC  done
-	MOVL (R9)(SI*4), DX
+	MOVQ  (BX)(R8*8), SI
+	ANDQ  R10, SI
+	CMPQ  SI, sourceEnds_len+88(FP)
+	JCC   done
+	MOVL  (R9)(SI*4), DX
 	TESTQ SI, SI
-	JZ   2(PC)
-	MOVL -4(R9)(SI*4), SI
-	CMPQ DX, data_len+64(FP)
-	JHI  done
-	SUBQ SI, DX
-	JCS  done
-	ADDQ data_base+56(FP), SI
-	MOVQ output_base+0(FP), DI
-	ADDQ R11, DI
-	ADDQ DX, R11
-	CMPQ R11, output_len+8(FP)
-	JHI  done
-	LEAQ (R11)(R13*1), AX
-	MOVL AX, (R12)(R8*4)
+	JZ    2(PC)
+	MOVL  -4(R9)(SI*4), SI
+	CMPQ  DX, data_len+64(FP)
+	JHI   done
+	SUBQ  SI, DX
+	JCS   done
+	ADDQ  data_base+56(FP), SI
+	MOVQ  output_base+0(FP), DI
+	ADDQ  R11, DI
+	ADDQ  DX, R11
+	CMPQ  R11, output_len+8(FP)
+	JHI   done
+	LEAQ  (R11)(R13*1), AX
+	MOVL  AX, (R12)(R8*4)
 	COPY_BYTES(copyValue, SI, DI, DX)
-	INCQ R8
-	CMPQ R8, selectors_len+112(FP)
-	JL   nextValue
-	MOVB $1, isDone+136(FP)
+	INCQ  R8
+	CMPQ  R8, selectors_len+112(FP)
+	JL    nextValue
+	MOVB  $1, isDone+136(FP)
 
 done:
 	VZEROUPPER
@@ -201,7 +219,7 @@ done:
 
 // SI and R9 are the address and the length of a value, and R10 and R11 those of the previous one.
 // A value that continues the previous one ends the count.
-TEXT ·countVariableAscendingAVX512(SB), NOSPLIT, $0-56
+TEXT ·countVariableAscendingAVX2(SB), NOSPLIT, $0-56
 	MOVQ data_base+0(FP), R10
 	MOVQ ends_base+24(FP), BX
 	MOVL (BX), R11
@@ -236,7 +254,7 @@ done:
 
 // The first pass finds the varying bits of 64 bytes, and in R13 how many of those bytes all keys have.
 // Each word with varying bits then takes a pass, at offset R11 and with R12 bits extracted before it.
-TEXT ·extractBitsAVX512(SB), NOSPLIT, $64-41
+TEXT ·extractBitsAVX2(SB), NOSPLIT, $64-41
 	MOVB   $0, isDone+40(FP)
 	MOVQ   group+0(FP), BX
 	MOVQ   KeyGroup_Records(BX), DI
@@ -248,11 +266,12 @@ TEXT ·extractBitsAVX512(SB), NOSPLIT, $64-41
 	MOVQ   (KeyGroup_Offsets+8)(BX), R11
 	DECQ   R11
 	MOVQ   (KeyGroup_Data+8)(BX), R14
-	SUBQ   $8, R14
+	SUBQ   $const_ShortValueBytes, R14
 	MOVL   $64, R13
 	XORL   R12, R12
 	XORL   R8, R8
-	VPXORQ Z2, Z2, Z2
+	VPXOR  Y4, Y4, Y4
+	VPXOR  Y5, Y5, Y5
 
 compareKey:
 	MOVQ       (DI)(R8*8), AX
@@ -268,19 +287,37 @@ compareKey:
 	JL         invalid
 	CMPQ       CX, R13
 	CMOVQLT    CX, R13
-	SET_BYTE_MASK(R13, K1)
-	VMOVDQU8.Z (SI)(DX*1), K1, Z1
+	SET_SECOND_OFFSET(R13)
+	ADDQ       DX, AX
+	VMOVDQU    (SI)(DX*1), Y2
+	VMOVDQU    (SI)(AX*1), Y3
 	TESTQ      R8, R8
-	JNZ        2(PC)
-	VMOVDQA64  Z1, Z0
-	VPTERNLOGQ $0xf6, Z0, Z1, Z2
+	JNZ        3(PC)
+	VMOVDQA    Y2, Y0
+	VMOVDQA    Y3, Y1
+	VPXOR      Y0, Y2, Y2
+	VPXOR      Y1, Y3, Y3
+	VPOR       Y2, Y4, Y4
+	VPOR       Y3, Y5, Y5
 	INCQ       R8
 	CMPQ       R8, (KeyGroup_Records+8)(BX)
 	JL         compareKey
-	VMOVDQU8.Z Z2, K1, Z2
-	VMOVDQU64  Z2, (SP)
-	VPTESTMQ   Z2, Z2, K1
-	KMOVB      K1, R15
+	LEAQ       ·slidingMask+64(SB), AX
+	SUBQ       R13, AX
+	VMOVDQU    (AX), Y2
+	VMOVDQU    32(AX), Y3
+	VPANDN     Y4, Y2, Y4
+	VPANDN     Y5, Y3, Y5
+	VMOVDQU    Y4, (SP)
+	VMOVDQU    Y5, 32(SP)
+	VPXOR      Y0, Y0, Y0
+	VPCMPEQQ   Y0, Y4, Y4
+	VPCMPEQQ   Y0, Y5, Y5
+	VMOVMSKPD  Y4, R15
+	VMOVMSKPD  Y5, AX
+	SHLL       $4, AX
+	ORL        AX, R15
+	XORL       $0xff, R15
 	MOVQ       R9, R14
 
 nextWord:

@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// makeVariable returns values of at least minLength bytes with long shared prefixes. paddingBytes follow them.
-func (input *generator) makeVariable(count, minLength, paddingBytes int) (data []byte, offsets []uint32, values [][]byte) {
+// makeVariable returns values of at least minLength bytes with long shared prefixes.
+func (input *generator) makeVariable(count, minLength int) (data []byte, offsets []uint32, values [][]byte) {
 	offsets, lengthSpread, changeInterval := []uint32{0}, 1+input.IntN(200), 1+input.IntN(300)
 	for range count {
 		value := make([]byte, minLength+input.IntN(lengthSpread))
@@ -28,13 +28,13 @@ func (input *generator) makeVariable(count, minLength, paddingBytes int) (data [
 	for index, value := range values {
 		offsets = append(offsets, offsets[index]+uint32(len(value)))
 	}
-	data = input.makeBytes(int(offsets[count]) + paddingBytes)
+	data = input.makePadded(int(offsets[count]))
 	copy(data, slices.Concat(values...))
 	return data, offsets, values
 }
 
 func runWithSeeds(t *testing.T, check func(input *generator, count int)) {
-	regions := append(mapGuardedRegions(t, hasAVX512), mapGuardedRegions(t, hasAVX512)...)
+	regions := append(mapGuardedRegions(t, hasAVX2), mapGuardedRegions(t, hasAVX2)...)
 	for seed := range uint64(2000) {
 		check(&generator{rand.New(rand.NewPCG(seed, 0)), regions}, 1+int(seed%12))
 	}
@@ -43,8 +43,8 @@ func runWithSeeds(t *testing.T, check func(input *generator, count int)) {
 func TestSplitValuesFindsLongestPrefixesAndJoins(t *testing.T) {
 	runWithSeeds(t, func(input *generator, count int) {
 		tailLength := input.IntN(MaxStride + 1)
-		data, offsets, values := input.makeVariable(count, tailLength, 0)
-		parts := Parts{make([]uint64, count), make([]uint64, count), input.makeBytes(len(data)), input.makeBytes(count * tailLength), tailLength}
+		data, offsets, values := input.makeVariable(count, tailLength)
+		parts := Parts{make([]uint64, count), make([]uint64, count), input.makePadded(len(data)), input.makePadded(count * tailLength), tailLength}
 		require.True(t, TrySplitValues(&parts, data, offsets))
 		var previous, suffixes []byte
 		for index, value := range values {
@@ -56,8 +56,9 @@ func TestSplitValuesFindsLongestPrefixesAndJoins(t *testing.T) {
 			previous, suffixes = head, append(suffixes, head[length:]...)
 		}
 		require.True(t, bytes.Equal(suffixes, parts.Suffixes))
-		parts.Suffixes = append(input.makeBytes(len(suffixes))[:0], suffixes...)
-		output := input.makeBytes(len(data))
+		parts.Suffixes = input.makeBytes(len(suffixes) + 2*SuffixPaddingBytes)
+		copy(parts.Suffixes[SuffixPaddingBytes:], suffixes)
+		output := input.makePadded(len(data))
 		require.True(t, TryJoinValues(output, &parts))
 		require.Equal(t, data, output)
 		[][]uint64{parts.PrefixLengths, parts.SuffixLengths}[input.IntN(2)][input.IntN(count)] += 1 << input.IntN(64)
@@ -67,7 +68,7 @@ func TestSplitValuesFindsLongestPrefixesAndJoins(t *testing.T) {
 
 func TestCopyAndCountVariable(t *testing.T) {
 	runWithSeeds(t, func(input *generator, count int) {
-		data, offsets, values := input.makeVariable(count, 0, 0)
+		data, offsets, values := input.makeVariable(count, 0)
 		expectedCount := 1
 		for expectedCount < count && bytes.Compare(values[expectedCount-1], values[expectedCount]) < 0 && !bytes.HasPrefix(values[expectedCount], values[expectedCount-1]) {
 			expectedCount++
@@ -78,7 +79,7 @@ func TestCopyAndCountVariable(t *testing.T) {
 			expected = append(expected, values[index]...)
 			selectors, expectedEnds = append(selectors, input.Uint64()<<4|uint64(index)), append(expectedEnds, uint32(7+len(expected)))
 		}
-		output, ends := input.makeBytes(len(data)), make([]uint32, count)
+		output, ends := input.makePadded(len(data)), make([]uint32, count)
 		require.True(t, TryCopyVariable(output, ends, 7, data, offsets[1:], selectors, 15))
 		require.Equal(t, expected, output)
 		require.Equal(t, expectedEnds, ends)
@@ -88,10 +89,12 @@ func TestCopyAndCountVariable(t *testing.T) {
 }
 
 func TestExtractedBitsOrderTheKeys(t *testing.T) {
+	defer func(wasSlow bool) { isBitExtractionSlow = wasSlow }(isBitExtractionSlow)
+	isBitExtractionSlow = false
 	runWithSeeds(t, func(input *generator, count int) {
 		depth, bitLimit := input.IntN(20), 1+input.UintN(60)
-		data, offsets, values := input.makeVariable(count, depth+input.IntN(70), wordBytes)
-		group, minLength := KeyGroup{input.makeWords(count, 0), 15, data, offsets}, depth+vectorBytes
+		data, offsets, values := input.makeVariable(count, depth+input.IntN(70))
+		group, minLength := KeyGroup{input.makeWords(count, 0), 15, data[:cap(data)], offsets}, depth+vectorBytes
 		for position, index := range input.Perm(count) {
 			group.Records[position], minLength = uint64(index), min(minLength, len(values[index]))
 		}
@@ -121,7 +124,7 @@ func TestTextKernels(t *testing.T) {
 		for id := range slices.Chunk(raw, 16) {
 			texts, expected = fmt.Appendf(texts, "%x-%x-%x-%x-%x", id[:4], id[4:6], id[6:8], id[8:10], id[10:]), append(append(expected, id...), 9)
 		}
-		digits := hex.AppendEncode(input.makeBytes(2 * len(raw))[:0], raw)[input.IntN(32):]
+		digits := hex.AppendEncode(input.makeBytes(2 * len(raw))[:0], raw)[input.IntN(2*len(raw)-ShortValueBytes+1):]
 		for _, digit := range digits {
 			expectedValues = append(expectedValues, digitValues[digit])
 		}
