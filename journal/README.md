@@ -44,6 +44,8 @@ it was written; [docs/](../docs/) describes the current product.
 
 - [schema-leases](schema-leases.md): schema versions, their leases, and dropping tables.
 - [one-phase-commit](one-phase-commit.md): one log entry and one timestamp per write.
+- [parallel-commit](parallel-commit.md): one Raft round for an indexed write.
+- [client-confirmation](client-confirmation.md): reads and timestamps in two hops instead of four.
 - [lost-writes](lost-writes.md): a borrowed timestamp, rows changed in place and generated ids, and why the chaos suite missed them.
 - [hot-rows](hot-rows.md): commit groups and forwarding for contended rows.
 - [hot-ranges](hot-ranges.md): splits by load, and the behaviour of an overloaded range.

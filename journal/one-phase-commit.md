@@ -105,14 +105,13 @@ a read of the key. Without that safeguard, `primary_key_read`, the simulation's 
 
 | Idea | Reason |
 |---|---|
-| One parallel round for an indexed write: lock all keys at once under one timestamp, and count the transaction as committed once all locks exist | The row needs a lock and a later commit: four log entries instead of three where ranges are cold, and five Pebble operations instead of one on the append range. A prototype without storage saved a quarter of the latency. Recovery would have to visit every secondary key. |
 | No lock markers, and commits that do not read their lock | About 1.3% of the stores' and gateways' CPU each, projected from a profile in which `mvcc.Apply` was 5.4% |
 | No conflict check on index entries | The row is not locked first, and the seek also detects duplicate requests |
 | Reads without a confirmation round, under a lease that ends at an oracle timestamp | About 4% of the frames, projected. Every change of leader would stall writes for one lease. |
 
 ## Limits
 
-An indexed write still takes two Raft rounds in sequence. A store's crash or a broken connection drops the lazy
+An indexed write took two Raft rounds in sequence until [parallel-commit](parallel-commit.md). A store's crash or a broken connection drops the lazy
 commits of up to 100 ms, and the next request for such a key waits 20 ms before it asks the primary key.
 A write whose range stays unavailable for a minute now has an unknown outcome, because its only request
 may have committed it; before, it failed in the prewrite.

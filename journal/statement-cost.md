@@ -22,17 +22,22 @@ They were measured only together, and with the new planner and wire protocol: `t
 
 Wrong guess: that a profile from a saturated host shows what an idle one spends. The difference between the two is probably thread wake-ups, which none of these changes removes.
 
-## Tried and left out
+## The thread count
 
-The runtime wakes a thread for each ready goroutine while it has an idle processor. A prototype sampled the process's CPU time every
-10 ms, doubled `GOMAXPROCS` above 90% utilization, and lowered it toward 65% every 250 ms. One run each of the same scenario, at a load average of about 100:
+The runtime wakes a thread for each ready goroutine while it has an idle processor. On a shared 32-core host, one gateway at 3,500 statements/s
+used 329 us per statement with `GOMAXPROCS=8`, 243 with 2 and 180 with 1 (one run each). One thread would be busy 63% of the time there, and makes point
+statements wait for a large query or for the garbage collector.
 
-| `GOMAXPROCS` | 8 | Adaptive from 2 | Adaptive from 1 | 1 |
-|---|---|---|---|---|
-| Gateway CPU (us) | 244 | 214 | 184 | 178 |
+A gateway now samples its CPU time every 20 ms, doubles `GOMAXPROCS` above 85% utilization, and lowers it every 500 ms to no less than 2.
+`ROWS=2000000 DURATION_SECONDS=9 test/scale/statement-cost.sh` on a quiet 32-core AMD EPYC virtual machine, three alternating runs:
 
-That host's latencies mean nothing, and one thread makes point statements wait for a large query or for the garbage collector. The prototype
-needs p99 figures from a quiet host before it can be the default.
+| `GOMAXPROCS` | Gateway CPU (us) | Read p50; p99 (ms) | Write p50; p99 (ms) |
+|---|---|---|---|
+| 8 | 389, 372, 358 | 1.91, 1.98, 1.89; 21.2, 7.6, 7.0 | 3.86, 3.94, 3.71; 32.5, 10.7, 10.0 |
+| Adaptive | 260, 278, 282 | 1.62, 1.89, 1.96; 5.8, 7.7, 7.2 | 3.23, 3.75, 3.90; 7.9, 10.4, 10.3 |
+
+In a profile with 8 threads, socket writes were 22%, the scheduler 20% and allocation 7%, in which no site made more than 6% of the objects. Event loops
+with statements as coroutines were not built: every blocking call in SQL would need a yield, for at most the difference to one thread.
 
 ## Large statements
 
