@@ -236,6 +236,10 @@ func (runner *runner) formatValue(value sql.NullString, typeName string) string 
 	case (typeName == "DOUBLE" || typeName == "FLOAT") && text == "-0":
 		return "0"
 	case runner.hasRepresentatives && runner.writtenTables == nil:
+		// A write may have copied a zero byte, which has no weight, from a binary string into text.
+		if strings.HasSuffix(typeName, "CHAR") || strings.HasSuffix(typeName, "TEXT") {
+			text = strings.ReplaceAll(text, "\x00", "")
+		}
 		return strings.TrimRight(accentRemover.Replace(strings.ToLower(norm.NFKD.String(text))), " ")
 	default:
 		return text

@@ -1,6 +1,7 @@
 package scalar
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -270,7 +271,7 @@ func computeExtremum(in *invocation) any {
 // FindCommonType returns the type of a column that has the values of all sources, as in a UNION.
 func FindCommonType(ctx *sql.Context, sources ...sql.Expression) (sql.Type, error) {
 	operands := describeOperands(ctx, sources)
-	if err := newBinder(ctx).checkOperands("coalesce", operands); err != nil {
+	if err := cmp.Or(newBinder(ctx).checkOperands("coalesce", operands), checkCollationSequence(ctx, operands)); err != nil {
 		return nil, err
 	}
 	commonType, _, err := findCommonType(ctx, operands)

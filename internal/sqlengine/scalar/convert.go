@@ -266,7 +266,7 @@ func (state *evaluation) reduceToNumber(value any, from *operand) any {
 	switch value := value.(type) {
 	case string:
 		// MySQL uses the position of the weekday, or the branch as a number, instead of the text.
-		if nested, isCall := from.source.(*call); isCall && (nested.name == "dayname" || from.isMixedExtremum() || from.keepsScale && from.choiceKinds&(1<<kindEnum|1<<kindSet|temporalKinds) != 0) {
+		if nested, isCall := from.source.(*call); isCall && (nested.name == "dayname" || from.isMixedExtremum() || from.keepsScale && from.choiceKinds&(1<<kindEnum|1<<kindSet|1<<kindFloat|1<<kindJSON|temporalKinds) != 0) {
 			state.rejectValue("%s as a number; CAST it to CHAR first", nested)
 		}
 	case float32:

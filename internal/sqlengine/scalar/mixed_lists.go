@@ -4,6 +4,7 @@ package scalar
 // reject the lists for which that differs from the choice for each pair, which TestMatrix has verified.
 
 import (
+	"math"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -28,13 +29,8 @@ func checkListCollations(ctx *sql.Context, operands []operand, rules []comparato
 	if len(rules) < 2 || operands[0].kind.isNumber() {
 		return nil
 	}
-	// Unlike in CONCAT, a later operand does not resolve a conflict.
-	merged := operands[0]
-	for _, next := range operands[1:] {
-		var err error
-		if merged.derivation, err = mergeDerivations(ctx, merged, next); err != nil {
-			return err
-		}
+	if err := checkCollationSequence(ctx, operands); err != nil {
+		return err
 	}
 	previous := sql.Collation_Unspecified
 	for index, rule := range rules {
@@ -49,29 +45,31 @@ func checkListCollations(ctx *sql.Context, operands []operand, rules []comparato
 	return nil
 }
 
-// listMixedConstants returns the constants with which a BIGINT is compared, if they are both strings and numbers.
+// listMixedConstants returns a BIGINT and the constants with which it is compared, if only some of those are integers.
 func listMixedConstants(operands []operand) []operand {
-	if !operands[0].kind.isInteger() || operands[0].digitCount < 19 || !containsKind(operands[1:], kind.isString) || !containsKind(operands[1:], kind.isNumber) {
+	if !operands[0].kind.isInteger() || operands[0].digitCount < 19 || len(operands) < 3 || areAllKinds(operands, kind.isInteger) || !containsKind(operands[1:], kind.isNumber) {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(operands[1:]), func(described operand) bool { return !described.isConstant })
+	return append(operands[:1:1], slices.DeleteFunc(slices.Clone(operands[1:]), func(described operand) bool { return !described.isConstant })...)
 }
 
-// checkMixedConstants rejects a number whose digits or sign MySQL ignores if the list has a string that is no integer.
-// In BETWEEN, any string has that effect.
-func checkMixedConstants(ctx *sql.Context, constants []operand, isRange bool) error {
+// checkMixedConstants takes a result of listMixedConstants. It rejects a negative integer, whose sign IN ignores
+// for an unsigned operand, and a large number that MySQL may compare as a DOUBLE.
+func checkMixedConstants(ctx *sql.Context, operands []operand, isRange bool) error {
 	state, hasLargeNumber, hasNonInteger := evaluation{ctx: ctx, isQuiet: true}, false, isRange
-	for index := range constants {
-		value := state.evaluateOperand(&constants[index], nil)
+	for index := 1; index < len(operands); index++ {
+		value := state.evaluateOperand(&operands[index], nil)
 		if text, isText := value.(string); isText {
 			digits, hasRest := splitNumber(text, true)
 			hasNonInteger = hasNonInteger || hasRest || digits == ""
 		}
-		number, _ := state.convertValue(value, &constants[index], classDouble, defaultCollation).(float64)
-		hasLargeNumber = hasLargeNumber || number >= 1<<53 || !isRange && number < 0 && constants[index].kind.isInteger() || number <= -1<<53
+		number, _ := state.convertValue(value, &operands[index], classDouble, defaultCollation).(float64)
+		if hasLargeNumber = hasLargeNumber || math.Abs(number) >= 1<<53; !isRange && number < 0 && operands[0].kind == kindUnsigned {
+			return sqlerror.NewNotSupported("comparing a BIGINT UNSIGNED with %v in a list of several types; write only integers", number)
+		}
 	}
 	if hasLargeNumber && hasNonInteger {
-		return sqlerror.NewNotSupported("comparing a BIGINT with both a string and a number below 0 or from 2^53; write only numbers")
+		return sqlerror.NewNotSupported("comparing a BIGINT with a number of 2^53 or more in a list of several types; write only integers")
 	}
 	return nil
 }
@@ -138,4 +136,13 @@ func hasOtherTimeFormat(operands []operand) bool {
 
 func newTimeListError(left operand) error {
 	return sqlerror.NewNotSupported("IN or BETWEEN that MySQL would apply to the text of the TIME %s; omit any NULL, and CAST all operands to one type", left.source)
+}
+
+// checkCollationSequence merges the collations from left to right. Unlike in CONCAT, a later operand does not resolve a conflict.
+func checkCollationSequence(ctx *sql.Context, operands []operand) (err error) {
+	merged := operands[0]
+	for index := 1; index < len(operands) && err == nil; index++ {
+		merged.derivation, err = mergeDerivations(ctx, merged, operands[index])
+	}
+	return err
 }
