@@ -110,4 +110,23 @@ grants on databases and tables**, which MySQL removes. In the other differences 
 `REVOKE ALL PRIVILEGES, GRANT OPTION` needs all privileges and not only `CREATE USER`.
 
 Of about 590 pairs of a prepared statement and a parameter, 9 had another answer. In 7, MySQL converts the parameter to a type that it has inferred at preparation, as in
-`COALESCE(?, float_column)`, and the gateway answers as for a literal. Two compared text with bytes that are not UTF-8. These were left.
+`COALESCE(?, float_column)`, and the gateway answered as for a literal until the next reading. Two compared text with bytes that are not UTF-8; those were left.
+
+## Reading of the planner and the expressions
+
+All of `gateway/query` and `sqlengine/scalar` was read, 90de42d included. Each suspicion became a statement for MySQL 8.4 and a cluster. Of about 280 such statements,
+about 60 had another answer without an error, far more than [random statements](differential-fuzzer.md) find, because their grammar has none of these constructs.
+
+| Finding | Now |
+|---|---|
+| 90de42d rounded the wrong side in most kinds of subquery | [Replaced](quotient-digits.md) |
+| A date in a JSON document equalled a string | A type of its own. It is stored as a number with the exponent `E1` to `E4`, so documents stay JSON text. |
+| `price * ?` with a string was a `DOUBLE`, and `GREATEST(n, ?)` compared text | Parameters take the type of their context. All 652 generated calls agree or are rejected. |
+| The parser dropped the keyword of `DATE '...'`; the handshake's collation was ignored | Fixed |
+| A column of a merged derived table, or an alias, was compared like a stored column | Fixed |
+| `SET @a = 1, @b = @a`; `FOUND_ROWS()` with `OFFSET`; booleans, nulls and halves in JSON; shortened names in `STR_TO_DATE` | Fixed |
+| Assignments in an `UPDATE` of a join; nested brackets in a regular expression; sorts of JSON arrays | Rejected |
+| `POW(1.05, 30)` differed in two digits | Double-double arithmetic. 32 of 30,000 random calls still differ from MySQL's C library. |
+| `2 ^ 1 \|\| 0` under `PIPES_AS_CONCAT`; the collation of a variable that was set to NULL; `0X41` is accepted | Left |
+
+The exact collation weights were read in `rowcodec/version1.go`, `accesspath/order.go`, `sqltable/outdated_keys.go` and `sortFirstRows`, without running them. No fault was found.
