@@ -13,7 +13,7 @@ const (
 	replicaCount = 3
 	// The duration model: a fixed cost, plus the slower of the workers and the stores' disks.
 	fixedSeconds            = 0.2
-	entriesPerSecondPerSlot = 700_000
+	entriesPerSecondPerSlot = 900_000
 	diskBytesPerSecond      = 150 << 20
 
 	// Runs stay in memory if they are deleted before the kernel would write them back in bursts. A longer
