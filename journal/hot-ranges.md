@@ -26,6 +26,46 @@ one range took 78,200, 82,300 and 73,300 inserts/s, and 77,000, 82,000 and 82,90
 small machine. Merging several inserts into one log entry was therefore not built. Seeks and insertions in Pebble's
 memtable are two thirds of the serial apply, and one entry would not save them.
 
+## The append range on separate machines
+
+On 300 stores, one range took only 18,800 inserts/s. The guess was the cost of a log entry per insert.
+
+**The range alone does not show that limit.** The setup was three stores on AMD EPYC virtual machines with 4 cores each, 40 gateways
+on four more, and no index. Each row is one new cluster: 6 s at 50,000 inserts/s, then 6 s with 8,000 sessions in a closed loop.
+The leader's machine differed between runs, so differences of 15% mean little.
+
+| Version | Closed loop, inserts/s | p50 at 50,000/s (ms) | Packets/s to the leader at 50,000/s |
+|---|---|---|---|
+| Before | 79,900; 75,700 | 16-29; 21-32 | 74,000; 67,000 |
+| A gateway batches a third of its prewrites in flight, and the leader half of its proposals | 68,400 | 26-34 | 34,000 |
+| The same with one Raft connection per pair, and all else that had changed by then | 88,300 | 19-35 | 36,000 |
+| **A sixth and an eighth; 1,024 entries per apply, answered while the next runs** | 92,800 | 20-34 | 41,000 |
+| That without the gateways' batches | 91,900 | 20-39 | 66,000 |
+
+Before, at 25,000/s, the leader's machine used 0.9 cores for the store and 1.3 for its network tunnel. So the batches stay, although
+they add no capacity while that machine has idle cores. They are fractions of what is in flight, so they cost nothing at low rates.
+
+**Staged rows.** With [parallel commits](../docs/transactions.md#parallel-commit), a row needs a lock, a marker and a resolve. By
+two profiles on one host, that is 16 µs of serial apply instead of 5. A store with a range above 10,000 requests/s says so in its responses, and gateways
+then commit its rows in one phase. The flag follows the rate, because one that followed the queue would let a build switch the protocol.
+It belongs to the store, so that a split does not reset it. It takes 5 to 10 s to appear.
+
+**Lasting load.** Those runs were too short. After five minutes on 36 stores with the index, the limit was 25,000 inserts/s, with 105 ms
+per proposal. By its profile, the leader's serial apply used half a core, on a machine where threads ran for about half of their time. Searches
+of delta were 43% of the apply, and Pebble's compactions 23% of the store.
+
+| Change | CPU per insert of the leader and both followers (µs) | In the profile |
+|---|---|---|
+| None | 27.0, 14.5, 15.7 | Commands 13.4%, compactions 6.0% |
+| A Bloom filter of the keys above the range's former last key (`mvcc/append_filter.go`) | 26.9, 14.4, 15.5 | Commands 10.9% |
+| Also `L0CompactionThreshold` 12 instead of 4 | 25.7, 13.7, 14.5 | Compactions below 3%, collection 16% instead of 10% |
+
+These are three clusters at once on a busy 32-core host, at 20,000 inserts/s for 50 s, with `--gc-retention 10s` and ranges of 24 MiB.
+Delta had few files there, so a search was cheap. The threshold is now 8, between the two. Neither change was measured by itself on separate machines.
+
+Not built: skipping the search only above the greatest key, since inserts from many gateways arrive out of order. Several inserts
+per entry, since the Raft library is under a tenth of the cost. Range deletions for collected rows, since each one slows every later seek.
+
 ## Overload
 
 A leader refuses writes beyond 1,024 unapplied commands. The refused sessions backed off and retried, so

@@ -53,3 +53,5 @@ busy host, 14 s profiles, one run each:
 Storing rollbacks among the versions would save the same seek without new state. It was rejected
 because a key that only aborts, such as a repeated duplicate insert, would make each read step over
 all its rollbacks until the next collection.
+
+A store now starts with full-sized memtables, which replaces that flush ([store-event-loop](store-event-loop.md)).

@@ -70,8 +70,17 @@ With `workload run --rate 3000` for 10 s, alternating, on a 32-core host with a 
 processes together used 338, 297 and 326 us per batch before, and 285, 276 and 278 after: 13% less. Per statement the
 runs overlap (183 to 236 us against 143 to 222), and an idle cluster's 130 millicores are 43 us of that.
 
-The leader's own read of its term remains. Caching it while etcd's commit index is unchanged fails if a member that
-lost its hard state in a torn write passes a successor's entries on without their commit.
+**One poller, and no question to the leader's Raft goroutine.** 42% of meta's profile was Go's scheduler, because each of the three
+socket reads of a batch woke a goroutine and a spare thread. Requests and probes now share [one poller](store-event-loop.md).
+
+The leader reuses etcd's Raft status while three values are unchanged that etcd stores before it sends anything: the leader's id,
+the count of leader changes, and the commit index, which must have been applied. The commit index alone would fail if a member that
+lost its hard state in a torn write passed a successor's entries on without their commit. `LeaderChangedNotify` would leave a
+window, because etcd stores the id before it closes that channel. The count is a Prometheus counter; without it, nothing is cached.
+
+On an 8-core AMD EPYC virtual machine with 3 stores and one gateway at `workload run --rate 3500`, meta used 158 and 159 us per
+statement before, and 138 and 135 after, of which about 37 are its idle cost. A batch took 189 us in the leader before, and 165 and 126 after.
+Most of the rest was in the kernel. Gateways later took over the probe ([client-confirmation](client-confirmation.md)).
 
 ## The high-water mark
 

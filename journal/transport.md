@@ -33,8 +33,11 @@ Considered and not built:
 
 - *Skipping the read that returns `EAGAIN`.* It causes no wakeup, and with edge-triggered polling a
   shutdown that arrives together with data would go unnoticed.
-- *One connection per pair of stores*, so that acknowledgements ride on replies. All socket reads together
-  are 5% of a store, which bounds the gain.
+
+**One Raft connection per pair of stores** lets TCP's acknowledgements travel with the replies. In two profiles on a 32-core host, sending
+them fell from 2.5% to 1.4% of a store. Both stores prefer the connection that the lower id has dialled, unless it comes from a
+superseded process, and both monitor it. Forcing delayed acknowledgements on one-way connections was not tried: ten small
+unacknowledged packets can fill the congestion window and stall the sender for 40 ms.
 
 ## Detecting paused peers
 

@@ -111,3 +111,30 @@ func TestLeaderHandsOverOnlyIfItsDiskIsMuchSlowerThanItsPeers(t *testing.T) {
 		})
 	}
 }
+
+func TestProposalsOfBusyRangeWaitForTheirBatchAndFinish(t *testing.T) {
+	const inFlightCount = 80
+	cluster := startNewRange(t)
+	require.True(t, cluster.tryWrite())
+	leader := cluster.getStore(1)
+	var clients []*testClient
+	submitWrites := func(count int) (appendedCount uint64) {
+		for range count {
+			clients = append(clients, leader.submitWrite())
+		}
+		// The other events, which include the end of the sync, stay queued.
+		keptCount, lastIndex := len(leader.events)-count, leader.getReplica().log.Record.LastIndex
+		events := slices.Clone(leader.events[keptCount:])
+		leader.events = leader.events[:keptCount]
+		require.NoError(t, leader.core.RunIteration(events))
+		return leader.getReplica().log.Record.LastIndex - lastIndex
+	}
+	require.EqualValues(t, inFlightCount, submitWrites(inFlightCount))
+	require.Zero(t, submitWrites(inFlightCount/8-1))
+	require.EqualValues(t, inFlightCount/8, submitWrites(1))
+	require.Zero(t, submitWrites(1))
+	cluster.runTicks(1)
+	for _, client := range clients {
+		require.Nil(t, client.result.Rejection)
+	}
+}
