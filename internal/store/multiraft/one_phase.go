@@ -20,7 +20,16 @@ func (queue *requestQueue) recordRead(term uint64, scope timestampcache.Scope) (
 	if queue.timestampCache == nil || queue.timestampCache.term != term {
 		return 0
 	}
-	return queue.timestampCache.RecordRead(scope)
+	minIndex = queue.timestampCache.RecordRead(scope)
+	// Otherwise the next commit would be refused, however long after a follower's scan it arrived.
+	queue.requestLowWaterMark()
+	return minIndex
+}
+
+func (queue *requestQueue) requestLowWaterMark() {
+	if request := queue.timestampCache.RequestLowWaterMark(); request != nil {
+		queue.replica.core.driver.RequestTimestamp(request)
+	}
 }
 
 // RecordLocalRead makes a fully applied replica refuse the later commits that would change scope.
@@ -54,9 +63,7 @@ func (queue *requestQueue) admitCommit(epoch uint64, prewrite *pb.PrewriteReques
 	if cache := queue.timestampCache; cache == nil || cache.term != term || cache.epoch != epoch {
 		queue.timestampCache = &leaderCache{Cache: timestampcache.New(&core.keyReads), term: term, epoch: epoch}
 	}
-	if request := queue.timestampCache.RequestLowWaterMark(); request != nil {
-		core.driver.RequestTimestamp(request)
-	}
+	queue.requestLowWaterMark()
 	keys := make([][]byte, len(prewrite.Mutations))
 	for index, mutation := range prewrite.Mutations {
 		keys[index] = mutation.Key

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -205,4 +206,19 @@ func TestReadWaitsForAppendedOnePhaseCommit(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A build scans every range, so refusing the next commit of each would raise the p99 of writes.
+func TestLeaderRenewsLowWaterMarkAfterFollowerReadWithoutCommit(t *testing.T) {
+	t.Parallel()
+	cluster, key := startOnePhaseCluster(t), makeKey(150)
+	cluster.waitUntil("the leader asks the oracle", func() error {
+		cluster.waitForLowWaterMark(key)
+		initialTimestamp := cluster.lastTimestamp.Load()
+		_, err := cluster.readAt(cluster.findLeaderStore(key)%3+1, key, timestampcache.UnknownScope)
+		if time.Sleep(50 * time.Millisecond); err == nil && cluster.lastTimestamp.Load() == initialTimestamp {
+			return errors.New("no timestamp was requested")
+		}
+		return errors.Join(err, cluster.tryCommit(key, cluster.issueTimestamp()))
+	})
 }
