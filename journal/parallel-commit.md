@@ -60,7 +60,7 @@ Earlier commit timestamps no longer serve as start timestamps, since the transac
 | Safeguard removed | Scenario that fails |
 |---|---|
 | `secondary_check`: recovery trusts a staged primary key | `parallel_commits` |
-| `secondary_rollback`: recovery leaves no marker on a missing key | `parallel_commits` |
+| `secondary_rollback`: recovery leaves no marker on a missing key | `paused_parallel_commits`. Random pauses needed up to 1,201 seeds. |
 | `staged_primary_rollback`: a gateway reports a failure without rolling back the primary key | `parallel_commits` |
 | `staged_read_tracking`: a leader stages whatever it has served | `slow_and_large_transactions` |
 | `sweep_read`: the sweep is not a read | `expired_reader_holds` |

@@ -66,6 +66,8 @@ type Faults struct {
 	LossProbability, DuplicateProbability, LongDelayProbability, LatePrewriteProbability float64
 	// LostResolveProbability drops a lazy commit, so that another transaction must recover its lock.
 	LostResolveProbability float64
+	// PausedStagingProbability pauses a gateway between the prewrites of a parallel commit until its locks expire.
+	PausedStagingProbability float64
 	// HasExpiredHolds hides all reader holds from the garbage collector, as if their leases had expired.
 	HasExpiredHolds bool
 	// HasDeadStore cuts the last store's power for good. The others then neither lose power nor forget, so

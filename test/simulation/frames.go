@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -83,6 +84,12 @@ var errStoreUnreachable = errors.New("the store does not accept connections")
 // SendKV implements kvclient.Transport.
 func (transport *kvTransport) SendKV(ctx context.Context, storeID uint64, request *pb.KVRequest) (*pb.KVResponse, error) {
 	client, world := transport.client, transport.client.world
+	if prewrite := request.GetPrewrite(); prewrite.GetIsStaged() && len(prewrite.SecondaryKeys) == 0 && world.drawFault(world.config.PausedStagingProbability) {
+		world.callAfter(0, func() {
+			world.healAfter(world.drawDuration(3*time.Second, 5*time.Second), "pause", client.name, client.pauseTasks())
+		})
+		_ = client.sleep(ctx, time.Millisecond)
+	}
 	address, err := client.meta.GetStoreAddress(ctx, storeID)
 	if ctx.Err() != nil {
 		return nil, ctx.Err()

@@ -29,7 +29,7 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.ReadSequence:          "slow_and_large_transactions",
 		faults.PrimaryKeyRead:        "slow_and_large_transactions",
 		faults.SecondaryCheck:        "parallel_commits",
-		faults.SecondaryRollback:     "parallel_commits",
+		faults.SecondaryRollback:     "paused_parallel_commits",
 		faults.StagedPrimaryRollback: "parallel_commits",
 		faults.StagedReadTracking:    "slow_and_large_transactions",
 		faults.SweepRead:             "expired_reader_holds",

@@ -66,6 +66,13 @@ var scenarios = map[string]scenario{
 		},
 		getCounts: func(total Statistics) []int { return []int{total.StagedCheckCount, total.ExpiredStagedCheckCount} },
 	},
+	"paused_parallel_commits": {
+		faults: Faults{PausedStagingProbability: 0.3},
+		adjust: func(config *Config) {
+			config.SessionCount, config.StatementInterval, config.FaultDuration, config.Meta.GCRetention = 2, 700*time.Millisecond, 20*time.Second, 0
+		},
+		getCounts: func(total Statistics) []int { return []int{total.ExpiredStagedCheckCount} },
+	},
 	"expired_reader_holds": {
 		faults: Faults{HasExpiredHolds: true, LostResolveProbability: 0.7},
 		adjust: func(config *Config) {
