@@ -25,6 +25,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
 	"rangefill/internal/platform/concurrency"
@@ -118,7 +119,8 @@ func (member *Member) Run(ctx context.Context, frames *rpc.FrameServer, register
 	member.recordPeers(peers)
 	server.Start()
 	defer server.HardStop()
-	grpcServer := v3rpc.Server(server, nil, nil, append(rpc.GetServerOptions(), grpc.ChainStreamInterceptor(member.disk.endStreamOnStall))...)
+	interceptors := grpc.ChainStreamInterceptor(member.disk.endStreamOnStall, newWatchBatcher(rate.NewLimiter(watchMessagesPerSecond, watchMessageBurst)))
+	grpcServer := v3rpc.Server(server, nil, nil, append(rpc.GetServerOptions(), interceptors)...)
 	defer grpcServer.Stop()
 	registerServices(grpcServer)
 	go func() { _ = grpcServer.Serve(grpcListener) }()
