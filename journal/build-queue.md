@@ -87,3 +87,18 @@ workers' CPU fell from 110 and 102 s to 88 and 88 s. A pass still took a fifth o
 the records, so the mirror keeps each subtask's kind and completion in its slice: 77 and 68 s.
 The watch events themselves still grow with workers times
 checkpoints. Avoiding that needs an assignment by the owner, which would put it on the data path.
+
+## Watch messages
+
+etcd sends one message per revision and watch. The busy watches of a member now share 2,000 messages per second, and
+the responses that wait are merged. With 60 workers that delays an event by up to 30 ms; a quiet watch, such as the schema's, never waits.
+
+Measured on a shared 32-core host with `GOMAXPROCS=2 RANGEFILL_SUBTASK_ROWS=4000 rangefill bench --rows 8000000 --workers 40 --stores 3 --ranges 100`, alternating:
+
+| | Build (s) | Meta nodes (CPU s) | Of that, watch and gRPC send loops (one profile) |
+|---|---|---|---|
+| A message per revision | 7.0, 5.8, 6.8 | 13.9, 13.0, 12.6 | 3.6 |
+| Merged | 6.7, 5.6, 7.3 | 13.0, 12.2, 12.7 | 2.2 |
+
+Wrong guess: that watches were most of meta's time. They were a third, and the total's gain is within the noise. The change stays because
+it bounds the packets that compete with timestamp requests. The bytes still grow with workers times checkpoints.
