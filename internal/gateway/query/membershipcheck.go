@@ -28,11 +28,14 @@ func (test *anyComparison) checkOperand(index int) {
 // lookup in a materialized table drops the rest of a correlated WHERE, and the other elements of a row.
 func (test *membership) checkNullAwareLookup() {
 	body, isBlock := test.body.(*block)
-	if !isBlock || test.outerSlots.Empty() && len(test.left) == 1 || body.isGrouped() || !test.planner.readsOneMaterializedTable(body) {
+	if !isBlock || body.isGrouped() || !test.planner.readsOneMaterializedTable(body) {
 		return
 	}
 	for index, left := range test.left {
-		if left.IsNullable(test.planner.ctx) || test.outputs[index].Nullable {
+		// The lookup also rounds its key to the type of the column.
+		if leftType, output := left.Type(test.planner.ctx), test.outputs[index]; types.IsInteger(output.Type) && types.IsNumber(leftType) && !types.IsInteger(leftType) {
+			checkError(sqlerror.NewNotSupported("NOT IN, or IN as a value, of a %s over the integers of a materialized derived table; use EXISTS", leftType))
+		} else if (!test.outerSlots.Empty() || len(test.left) > 1) && (left.IsNullable(test.planner.ctx) || output.Nullable) {
 			checkError(sqlerror.NewNotSupported("NOT IN, or IN as a value, of nullable operands over a materialized derived table, with a correlation or a row; use EXISTS"))
 		}
 	}

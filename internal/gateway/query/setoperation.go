@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -125,6 +126,10 @@ func (planner *planner) bindConversions(operand *setOperand, results []*column) 
 			// MySQL runs the nested operation in the types of the enclosing one.
 			checkError(sqlerror.NewNotSupported("a set operation that turns the %s column %s of a nested one into %s; CAST the operands to one type", output.Type, output.Name, result.Type))
 		}
+		if body, isBlock := operand.body.(*block); isBlock && body.items[index].value == nil && operand.outputs[index].Type == types.Null && (types.IsTime(result.Type) || result.Type.Type() == sqltypes.Time) {
+			// MySQL stores that column as a string.
+			checkError(sqlerror.NewNotSupported("a set operation that turns the derived table's column of NULLs %s into %s; CAST the NULL", operand.outputs[index].Name, result.Type))
+		}
 		value := planner.convertOutput(operand.boundQuery, index, func(source sql.Expression) sql.Expression {
 			return scalar.NewConversion(planner.ctx, source, result.Type)
 		})
@@ -190,13 +195,13 @@ func (matching *matching) produceRows(ctx *sql.Context, row sql.Row, emit func()
 	defer check.rightRowsWithNull.memory.ReleaseAll(ctx)
 	err := matching.right.produceRows(ctx, row, func() error {
 		_, err := unmatched.addCount(ctx, matching.keys, row, 1)
-		return cmp.Or(err, check.addRightRow(ctx, row))
+		return cmp.Or(err, check.addRightRow(ctx, row), matching.checkZeroSigns(row))
 	})
 	if err != nil {
 		return err
 	}
 	return matching.left.produceRows(ctx, row, func() error {
-		if err := check.checkLeftRow(ctx, row); err != nil {
+		if err := cmp.Or(check.checkLeftRow(ctx, row), matching.checkZeroSigns(row)); err != nil {
 			return err
 		}
 		if count, err := unmatched.addCount(ctx, matching.keys, row, -1); count > 0 != matching.keepsMatches || err != nil {
@@ -204,6 +209,16 @@ func (matching *matching) produceRows(ctx *sql.Context, row sql.Row, emit func()
 		}
 		return emit()
 	})
+}
+
+// checkZeroSigns rejects -0, which MySQL hashes in another way than the equal 0.
+func (matching *matching) checkZeroSigns(row sql.Row) error {
+	for _, key := range matching.keys {
+		if number, isDouble := row[getFieldSlot(key.value)].(float64); isDouble && number == 0 && math.Signbit(number) {
+			return sqlerror.NewNotSupported("the DOUBLE -0 in the column %s of EXCEPT or INTERSECT; add 0 to it", key.value)
+		}
+	}
+	return nil
 }
 
 func (matching *matching) describePlan(*sql.Context) (string, []operator) {

@@ -32,6 +32,8 @@ type comparison struct {
 	isConstantList bool
 	// mixedConstants is the result of listMixedConstants.
 	mixedConstants []operand
+	// upperBound is the other half of a BETWEEN of temporal constants, whose invalid value would change how MySQL compares both.
+	upperBound *comparison
 
 	// The fields below describe such a list in the statement that statementID names.
 	statementID uint64
@@ -161,7 +163,11 @@ func (binder binder) bindBetween(arguments []sql.Expression) (sql.Expression, er
 	}
 	isAtLeastLower := newComparison(">=", []operand{value, lower}, rule)
 	isAtLeastLower.mixedConstants = listMixedConstants(operands)
-	return expression.NewAnd(isAtLeastLower, newComparison("<=", []operand{value, upper}, rule)), nil
+	isAtMostUpper := newComparison("<=", []operand{value, upper}, rule)
+	if rule.domain.isTemporal() && upper.isConstant {
+		isAtLeastLower.upperBound = isAtMostUpper
+	}
+	return expression.NewAnd(isAtLeastLower, isAtMostUpper), nil
 }
 
 func isRow(candidate sql.Expression) bool {
@@ -223,7 +229,7 @@ func (bound *comparison) Children() []sql.Expression   { return listSources(boun
 
 func (bound *comparison) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
 	changed := newComparison(bound.operator, replaceSources(bound.operands, children), bound.rules...)
-	changed.mixedConstants = bound.mixedConstants
+	changed.mixedConstants, changed.upperBound = bound.mixedConstants, bound.upperBound
 	return changed, nil
 }
 
@@ -266,6 +272,9 @@ func (bound *comparison) convertConstants(ctx *sql.Context) error {
 	state, rule := &evaluation{ctx: ctx}, bound.rules[0]
 	bound.statementID, bound.constants = 0, bound.constants[:0]
 	state.setError(checkMixedConstants(ctx, bound.mixedConstants, bound.operator != "in"))
+	if bound.upperBound != nil {
+		state.setError(bound.upperBound.convertConstants(ctx))
+	}
 	for index := range bound.rules {
 		element := &bound.operands[index+1]
 		if value := rule.convertOperand(state, state.evaluateUnrounded(element, nil), element); value != nil {

@@ -93,7 +93,9 @@ func checkExtremum(bound *call) error {
 	if bound.name != "greatest" && bound.name != "least" {
 		return nil
 	}
-	if containsKind(bound.operands, kind.isTemporal) && slices.ContainsFunc(bound.operands, func(described operand) bool { return described.kind.isNumber() && !described.isConstant }) {
+	if containsKind(bound.operands, kind.isTemporal) && slices.ContainsFunc(bound.operands, func(described operand) bool {
+		return (described.kind.isNumber() || described.choiceKinds&numberKinds != 0) && !described.isConstant
+	}) {
 		return sqlerror.NewNotSupported("GREATEST or LEAST of a temporal value and a computed number; CAST the operands to one type")
 	}
 	return checkThreeTypes("GREATEST or LEAST", bound.operands)

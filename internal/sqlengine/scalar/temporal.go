@@ -281,7 +281,8 @@ func (state *evaluation) readDatetime(value any, from *operand) (instant time.Ti
 	} else {
 		instant, hasTime, status = parseDatetime(state.readTemporalText(value, from, classDatetime))
 	}
-	if status == parseUnsupported {
+	// MySQL reads some invalid results of NULLIF as zero.
+	if status == parseUnsupported || status == parseInvalid && from.isCallOf("case") {
 		state.rejectValue("the date %.64q; write 'YYYY-MM-DD hh:mm:ss' with a year, month and day other than 0", state.convertToText(value, from))
 	} else if status < parseInvalid && instant.Equal(types.ZeroTime) && hasMode(state.ctx, "NO_ZERO_DATE") {
 		status = parseInvalid
@@ -295,6 +296,9 @@ func (state *evaluation) readTime(value any, from *operand) (span types.Timespan
 	case types.Timespan:
 		return typed, parseValid
 	case time.Time:
+		if from.choiceKinds&(1<<kindTime) != 0 {
+			state.rejectValue("%s, which may be a date or a TIME, as a time; CAST its operands to one type", from.source)
+		}
 		return getTimeOfDay(typed.UTC()), parseValid
 	}
 	if !from.kind.isNumber() {
@@ -302,7 +306,7 @@ func (state *evaluation) readTime(value any, from *operand) (span types.Timespan
 	} else if span, status = parseTime(state.convertToDecimal(value, from).Text('f')); status == parseTruncated {
 		status = parseUnsupported
 	}
-	if status == parseUnsupported {
+	if status == parseUnsupported || status == parseInvalid && from.isCallOf("case") {
 		state.rejectValue("the time %.64q; write 'hh:mm:ss'", state.convertToText(value, from))
 	}
 	return span, status
