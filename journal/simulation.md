@@ -93,6 +93,8 @@ At eaca21c, with those fixes, seeds 1 to 100,000 had no safety violation and two
 | 83694 | A killed worker's registration reached etcd after its successor's, and took the key along when its lease expired. The liveness keys of all nodes had the same defect. | `TestRegistrationOutlivesDelayedOneOfEarlierProcess`, `TestNodeStaysAliveAfterDelayedRegistration` |
 | 89848 | A damaged leader renewed the deadline of its transfer just before each timeout. Raft ignores a repeated request, so the transfer neither happened nor ended. | `TestDamagedLeaderRepeatsLostTransfer` |
 
+At 9f441c6, which has both fixes, 54,000 new seeds passed (26,000 from 200,001 and 28,000 from 300,001). That does not exclude another cause at one in 100,000.
+
 ## Gaps of the simulation itself
 
 - Pebble's syncs took no simulated time, so no crash could precede the sync of a term or a vote. A review, not a seed, found that a candidate
