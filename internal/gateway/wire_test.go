@@ -186,6 +186,12 @@ func testWireCommands(fixture *fixture) {
 	_, err := client.socket.Read(make([]byte, 1))
 	require.ErrorIs(fixture, err, io.EOF)
 	require.Equal(fixture, "long | short", fixture.query("SELECT v FROM t"))
+
+	// An empty database name precedes the id of gbk_chinese_ci, or of MariaDB's gbk_chinese_nopad_ci.
+	for _, suffix := range []string{"\x00\x1c\x00", "\x00\x1c\x04"} {
+		client = fixture.openRawSession()
+		require.Equal(fixture, 1235, client.runCommand(changeUser, client.encodeCredentials("changed", "changed")+suffix))
+	}
 }
 
 // testBinaryValues compares the binary protocol with the text protocol.

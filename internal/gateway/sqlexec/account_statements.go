@@ -3,6 +3,7 @@ package sqlexec
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -35,6 +36,10 @@ func (session *Session) changeAccounts(ctx *sql.Context, statement *sqlparse.Sta
 			return err
 		}
 		switch change := change.(type) {
+		case *plan.AlterUser:
+			if err := keepPlugin(draft, change, *statement.Tree.(*ast.DDL).Authentication); err != nil {
+				return err
+			}
 		case *plan.DropUser:
 			return moveAccounts(ctx, draft, change.Users, nil, change.IfExists)
 		case *plan.RenameUser:
@@ -80,6 +85,8 @@ func checkAccountClauses(statement *sqlparse.Statement) (err error) {
 		}
 		if options := tree.TLSOptions; options != nil && (options.X509 || options.Issuer != "" || options.Subject != "") {
 			return sqlerror.NewNotSupported("client certificates; use REQUIRE SSL")
+		} else if options != nil && !options.SSL && options.Cipher == "" {
+			return sqlerror.NewNotSupported("REQUIRE with an empty value; use REQUIRE SSL")
 		}
 		for _, user := range tree.Users {
 			err = cmp.Or(err, checkAuthentication(user.Auth1))
@@ -131,6 +138,30 @@ func checkAuthentication(clause *ast.Authentication) error {
 	return nil
 }
 
+// keepPlugin applies to an ALTER USER that names no plugin. The engine would switch the account to
+// mysql_native_password, which needs no TLS and whose hash has no salt.
+func keepPlugin(draft *mysql_db.MySQLDb, change *plan.AlterUser, clause ast.Authentication) error {
+	reader := draft.Reader()
+	defer reader.Close()
+	if user, exists := reader.GetUser(getAccountName(change.User.UserName)); exists && clause.Plugin == "" && user.Plugin == string(mysql.CachingSha2Password) {
+		clause.Plugin, change.User.Auth1 = user.Plugin, plan.NewCachingSha2PasswordAuthentication(clause.Password)
+	}
+	return checkAuthentication(&clause)
+}
+
+// findAccountIgnoringHostCase returns name's account, or else one whose host differs only in letter case, or nil.
+func findAccountIgnoringHostCase(reader *mysql_db.Reader, name plan.UserName) *mysql_db.User {
+	if user, exists := reader.GetUser(getAccountName(name)); exists {
+		return user
+	}
+	for _, user := range reader.GetUsersByUsername(name.Name) {
+		if strings.EqualFold(user.Host, getAccountName(name).Host) {
+			return user
+		}
+	}
+	return nil
+}
+
 func getAccountName(name plan.UserName) accountName {
 	return accountName{User: name.Name, Host: cmp.Or(name.Host, anyHost)}
 }
@@ -140,10 +171,7 @@ func getAccountName(name plan.UserName) accountName {
 func checkAccountNames(change sql.Node, draft *mysql_db.MySQLDb) error {
 	reader := draft.Reader()
 	defer reader.Close()
-	isUnknown := func(name plan.UserName) bool {
-		_, exists := reader.GetUser(getAccountName(name))
-		return !exists
-	}
+	isUnknown := func(name plan.UserName) bool { return findAccountIgnoringHostCase(reader, name) == nil }
 	var names, existingNames []plan.UserName
 	switch change := change.(type) {
 	case *plan.CreateUser:
@@ -182,6 +210,11 @@ func checkAccountNames(change sql.Node, draft *mysql_db.MySQLDb) error {
 	}
 	if slices.ContainsFunc(slices.Concat(names, existingNames), func(name plan.UserName) bool { return name.Name == node.RootUser }) {
 		return sqlerror.NewNotSupported("changing %s; its password is in the certificate directory", node.RootUser)
+	}
+	for _, name := range slices.Concat(names, existingNames) {
+		if user := findAccountIgnoringHostCase(reader, name); user != nil && user.Host != getAccountName(name).Host {
+			return sqlerror.NewNotSupported("another letter case in the host of an account; write %s", user.UserHostToString("'"))
+		}
 	}
 	for _, name := range existingNames {
 		exact, exists := reader.GetUser(getAccountName(name))

@@ -36,3 +36,18 @@ GRANT SELECT ON Orders TO clerk
 GRANT DELETE ON Revocation.* TO clerk
 REVOKE ALL ON *.* FROM clerk
 clerk> SELECT COUNT(*) FROM revocation.orders => error 1044
+
+-- A host in another letter case names the same account in MySQL, so it must not count as unknown.
+CREATE USER courier@'LocalHost' IDENTIFIED BY 'courier'
+DROP USER IF EXISTS courier@localhost => error 1235
+ALTER USER IF EXISTS courier@localhost IDENTIFIED BY 'changed' => error 1235
+REVOKE SELECT ON *.* FROM courier@localhost IGNORE UNKNOWN USER => error 1235
+CREATE USER IF NOT EXISTS courier@localhost => error 1235
+
+-- No statement drops a requirement for TLS silently.
+CREATE USER salted IDENTIFIED WITH caching_sha2_password BY 'first'
+ALTER USER salted IDENTIFIED BY 'second'
+SELECT plugin FROM mysql.user WHERE user = 'salted' => caching_sha2_password
+CREATE USER unencrypted REQUIRE CIPHER '' => error 1235
+CREATE USER unencrypted REQUIRE ISSUER '' => error 1235
+CREATE USER unencrypted IDENTIFIED BY 'unencrypted' REQUIRE NONE

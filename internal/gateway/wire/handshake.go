@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
@@ -29,6 +30,15 @@ const (
 // ambiguousCollationIDs are those of big5, sjis, gbk, cp932 and gb18030, in which a character can end
 // with the byte of a backslash. A client does not escape that byte, so a value could end its literal.
 var ambiguousCollationIDs = []uint64{1, 84, 13, 88, 28, 87, 95, 96, 248, 249, 250}
+
+func checkCollation(collationID uint64) error {
+	// MariaDB adds noPadOffset to the id of a collation for its NO PAD variant.
+	const noPadOffset = 1024
+	if slices.Contains(ambiguousCollationIDs, collationID&^noPadOffset) {
+		return sqlerror.NewNotSupported("a connection with collation_id=%d; use the character set utf8mb4", collationID)
+	}
+	return nil
+}
 
 // Login is a handshake response or a COM_CHANGE_USER.
 type Login struct {
@@ -59,9 +69,7 @@ func (conn *Conn) ReadLogin(ctx context.Context, serverVersion string, connectio
 	}
 	conn.Capabilities = capabilities & serverCapabilities
 	decoder.ReadBytes(4) // The client's packet limit.
-	if login.CollationID = decoder.ReadInteger(1); slices.Contains(ambiguousCollationIDs, login.CollationID) {
-		return login, sqlerror.NewNotSupported("a connection with collation_id=%d; use the character set utf8mb4", login.CollationID)
-	}
+	login.CollationID = decoder.ReadInteger(1)
 	decoder.ReadBytes(23) // A filler.
 	login.User = decoder.ReadNullTerminated()
 	if conn.HasCapability(mysql.CapabilityClientPluginAuthLenencClientData) {
@@ -76,7 +84,7 @@ func (conn *Conn) ReadLogin(ctx context.Context, serverVersion string, connectio
 	if decoder.Err != nil || !conn.HasCapability(mysql.CapabilityClientProtocol41|mysql.CapabilityClientSecureConnection) {
 		return login, errBadHandshake
 	}
-	return login, nil
+	return login, checkCollation(login.CollationID)
 }
 
 var errBadHandshake = sqlerror.BadHandshake.New("Bad handshake: expected protocol 4.1 and packets of at most %d bytes", maxHandshakeBytes)
@@ -93,7 +101,7 @@ func (conn *Conn) DecodeChangeUser(decoder *Decoder) (login Login, err error) {
 		// Other clients get a new salt, because drivers disagree on which earlier one applies.
 		login.plugin = string(mysql.MysqlNativePassword)
 	}
-	return login, decoder.Err
+	return login, cmp.Or(decoder.Err, checkCollation(login.CollationID))
 }
 
 func (conn *Conn) readPluginName(decoder *Decoder) string {
