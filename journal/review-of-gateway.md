@@ -130,3 +130,19 @@ about 60 had another answer without an error, far more than [random statements](
 | `2 ^ 1 \|\| 0` under `PIPES_AS_CONCAT`; the collation of a variable that was set to NULL; `0X41` is accepted | Left |
 
 The exact collation weights were read in `rowcodec/version1.go`, `accesspath/order.go`, `sqltable/outdated_keys.go` and `sortFirstRows`, without running them. No fault was found.
+
+## Fifth reading of connections and accounts
+
+It covered the connections, commands, prepared statements and login queue of `gateway`; `wire` except `reply.go`; and in `sqlexec` the accounts, privileges, sessions,
+plan cache, variables, DDL and forwarding. Of the dependencies it read the grammar of account names, and the binding, checks and execution of account statements.
+Not read: cursors, results, `transaction.go`, `settings.go`, and `gateway/query` beyond its privileges. Each finding is a sibling of an earlier one.
+
+| Finding | Now |
+|---|---|
+| `DROP USER IF EXISTS a@localhost` succeeded and kept `a@LocalHost`, which is the same account in MySQL. So did `ALTER USER IF EXISTS` and `REVOKE ... IGNORE UNKNOWN USER`. | Error 1235 with the stored name. Folding the case would merge stored accounts that differ only in it. |
+| `ALTER USER ... IDENTIFIED BY` switched `caching_sha2_password` to `mysql_native_password`, which needs no TLS and has no salt. | The account keeps its plugin. |
+| `REQUIRE CIPHER ''` and `REQUIRE ISSUER ''` created an account that needed no TLS. | Error 1235 |
+| `COM_CHANGE_USER` accepted `gbk` and the other character sets that a login refuses. | Both use one check. |
+
+`revocation.sql` and `wire_test.go` fail without these fixes. The DDL statements, the command loop and the packet codec were read after them, with no finding.
+No other reader has yet repeated the pass on the account statements.

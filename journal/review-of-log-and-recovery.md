@@ -92,6 +92,14 @@ Pebble 2.1.7 (the commit pipeline, log rotation and replay, and flushable ingest
 
 Recovering every learner would be simpler, but the repair of a dead store's replica would then wait for that store.
 
+## Fifth reading
+
+This pass read the fixes from cbbd12a to f369088, and had no finding. It ran no experiment beyond the upgrade test.
+
+Read: `store/inventory` and the ingest markers; the takeover, fences and sync record in `identity` and meta's registry; in `multiraft` the recovery, fenced statuses,
+deferred applies and sync waiters; the apply and the learner's snapshot in `replica`; and the divergence check and watch batching in `meta/member`.
+Not read: reads and probes, `rafttransport`, the unchanged parts of those packages, and the source of etcd/raft and Pebble.
+
 ## What remains
 
 These come from reading, and have no test.

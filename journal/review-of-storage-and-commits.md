@@ -94,3 +94,25 @@ table after each statement. `testdata/assignments.sql` and the importer's tests 
 
 Two differences remain. In an `UPDATE` with a join, for which MySQL promises no order of assignments, an assignment always sees the earlier ones to its
 table. MySQL sometimes counts an upsert that changes nothing as one affected row; every such case had a NULL in the row.
+
+## The vector kernels and the new encodings
+
+This pass covered the changes from cbbd12a to f369088, and had no finding.
+
+Read: `platform/simd` with all its assembly; the gap, compressed, UUID and prefixed columns of `block`; the writers, cursor and prefetching of `segment`; the key parts,
+weights, first encoding and columnar encoder of `rowcodec`; the sort and the merger; the pooled scan buffers and their consumers in the build; and in `mvcc` the groups,
+postponed compactions, deferred locks, pooled cursors and the append filter. Not read: the source of Zstandard, the collation tables, `mvcc/sample.go` and the unchanged `packedrow`.
+
+| Suspicion | Why it does not occur |
+|---|---|
+| The unary part of a frame of gaps overflows its 64 bytes. | The low width keeps the mean high part below 2, so a frame takes fewer than 384 bits. |
+| A projection separates a UUID column from the keys that determine it. | Every projection copies the keys, and a column from another region is decoded in the layout that has them. |
+| A prefetch discards the error of a missing file, and the row then seems absent. | A failed open leaves no handle, so the read opens the file again and fails. |
+| A prefixed column overwrites its own decompressed input. | They are in different buffers of the codec. |
+
+The digest pads a key with the byte `Z`, so it cannot tell a short key from the same key with that byte appended. It only detects defects, and decides no result.
+
+| Experiment, none kept as a test | Result |
+|---|---|
+| 25,000 random sets of up to 1,024 keys, with extreme integers, long shared prefixes and empty keys, were sorted, hashed, and encoded plain and compressed with UUID fields. | All decoded to their input. The blocks and digests were identical with AVX-512, with AVX2 only, and with neither. |
+| 30,000 narrow and 30,000 wide rows with UUID primary keys, some in uppercase or malformed, were imported and given two indexes. | The tables and a covering index returned the input files, and all indexes verified. |
