@@ -11,6 +11,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [design-comparisons](design-comparisons.md): out-of-line values, follower scans, forwarding, packing and base, each against its alternative.
 - [lock-layout](lock-layout.md): where locks are stored among the versions.
 - [wide-rows](wide-rows.md): a copy of the narrow columns against column groups, and groups in delta.
+- [large-stores](large-stores.md): wide tables on stores of 400 GB and on capped disks.
 - [row-patches](row-patches.md): patches, patch files, collection without base reads, and freeing space.
 - [garbage-collection](garbage-collection.md): removing old versions and compacting delta into base.
 - [admission](admission.md): pacing background work by foreground latency.

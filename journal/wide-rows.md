@@ -67,12 +67,19 @@ Rows cannot leave Pebble before the safe point passes them. Disk bytes per row o
 | Fields of up to 8 bytes in the record, two short groups and a long one | 150,000 | 325 | 638 |
 | Only numbers in the record; the sample skips blocks | 150,000 | 269 | 636 |
 | Also read-ahead in proportion to the bytes read (`CREATE INDEX` after a restart) | 150,000 | 200 | 433 |
-| **Also three short groups** | 200,000 | 189 | 380 |
+| Also three short groups | 200,000 | 189 | 380 |
 | The same | 500,000 | | 350 |
+| Also a sample of four adjacent rows at a time | 200,000 | 172 | 358 |
+| **Also the numbers in a group, which leaves two for short values** (three runs) | 200,000 | 189-194 | 298-308 |
 
 **Wrong guess.** The records take 153 bytes per row, so 325 looked like a poor encoding. But the plan's sample read all of
 delta on the leader, and the scan read it again on another replica. The sample now takes the keys with the lowest hashes, and a block
 property lets Pebble skip the blocks without one. That alone gained little, because Pebble takes nearby reads
 for sequential ones and reads ahead by 64 to 256 KiB. `fincore` showed more than half of each table in the page cache.
 
-Text misses its target of 330 bytes while rows are in delta, about a minute by default. After aging, the same index reads 81.
+A scan of text read 151 bytes of record per row, most of them numbers, and 120 of its group. About 45 more are the build's own runs.
+With the numbers in a group, the record holds only the locations of the fields, and an insert writes as many keys as before. A scan of numbers
+pays 20 bytes for that group's key. An index on both a number and a text column reads both groups, which has not been measured.
+
+**Another wrong guess.** Storing a date as days instead of microseconds should have saved 15 bytes per row. It saved 3, because
+Pebble's compression already shared the repeated dates, so it was not kept.
