@@ -133,6 +133,6 @@ the same time: 2.20, 1.65 and 2.57 s against 8.6, 13.9 and 14.4 s, which is 6.3x
 row instead of 1,700, so they consist mostly of round trips; a larger table should widen the ratio, and none was tried. 22dcf4d missed
 the guard for reads in two of its runs, and one new run was at 1.50x for writes.
 
-**The 45-minute build** under rolling kills has only run before 22dcf4d: 2,711 s, 15 kills, 91 moves of a 95 MB range, a largest
+**The 45-minute build** on narrow rows, before 22dcf4d: 2,711 s, 15 kills, 91 moves of a 95 MB range, a largest
 store of 414 MiB, an etcd database of 4 MiB, and fewer than 0.01% of failed statements. On one host, 22dcf4d idled at 1.1 to 2.2 cores
 with 400,000 ranges, took 11 to 12 KB per idle replica, and built 1.6 to 2.2 times slower than with 1,000 ranges.
