@@ -250,7 +250,9 @@ func TestWritesResumeAfterNodeDeath(t *testing.T) {
 		outages := make([]time.Duration, rangeCount)
 		var writers sync.WaitGroup
 		for position := range outages {
-			writers.Go(func() { outages[position] = cluster.measureLongestOutage(ctx, 1+position*rowCount/rangeCount) })
+			writers.Go(func() {
+				outages[position] = cluster.measureLongestOutage(ctx, node.RootUser, 1+position*rowCount/rangeCount)
+			})
 		}
 		cluster.sleep(2 * time.Second)
 		var heal func()
@@ -270,9 +272,10 @@ func TestWritesResumeAfterNodeDeath(t *testing.T) {
 	}
 }
 
-func (cluster *testCluster) measureLongestOutage(ctx context.Context, rowID int) (longest time.Duration) {
-	lastSuccess := time.Now()
-	_ = cluster.gateways.RunUntilSuccess(ctx, func(session *history.Session) error {
+func (cluster *testCluster) measureLongestOutage(ctx context.Context, user string, rowID int) (longest time.Duration) {
+	lastSuccess, gateways := time.Now(), cluster.gateways
+	gateways.User = user
+	_ = gateways.RunUntilSuccess(ctx, func(session *history.Session) error {
 		for {
 			if _, err := session.Execute(ctx, "UPDATE shop.orders SET customer_id = customer_id + 1 WHERE id = ?", rowID); err != nil {
 				return err

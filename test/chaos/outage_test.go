@@ -53,9 +53,12 @@ func TestWritesResumeDuringEachFault(t *testing.T) {
 				var writers sync.WaitGroup
 				for index := range outages {
 					writers.Go(func() {
-						outages[index] = cluster.measureLongestOutage(ctx, 2+index*cluster.options.rowCount/len(outages))
+						outages[index] = cluster.measureLongestOutage(ctx, node.RootUser, 2+index*cluster.options.rowCount/len(outages))
 					})
 				}
+				var nonRootOutage time.Duration
+				cluster.createApplicationUser()
+				writers.Go(func() { nonRootOutage = cluster.measureLongestOutage(ctx, applicationUser, 3) })
 				cluster.sleep(2 * time.Second)
 				random := rand.New(rand.NewPCG(*firstSeed, 0))
 				heal := kind.inject(cluster, cluster.drawTarget(scheduledFault{role: role, isLeaderPreferred: true, random: random}), random)
@@ -66,7 +69,7 @@ func TestWritesResumeDuringEachFault(t *testing.T) {
 				cluster.sleep(3 * time.Second)
 				cancel()
 				writers.Wait()
-				t.Logf("fault=%s role=%s longest_outage_seconds=%.1f", kind.name, role, slices.Max(outages).Seconds())
+				t.Logf("fault=%s role=%s longest_outage_seconds=%.1f non_root_outage_seconds=%.1f", kind.name, role, slices.Max(outages).Seconds(), nonRootOutage.Seconds())
 				cluster.checkCluster(1)
 			})
 		}

@@ -32,6 +32,7 @@ const (
 	StagedReadTracking    Safeguard = "staged_read_tracking"
 	SweepRead             Safeguard = "sweep_read"
 	FollowerConfirmation  Safeguard = "follower_confirmation"
+	OracleConfirmation    Safeguard = "oracle_confirmation"
 	// ImmediateRetry affects speed only. Without it, a stale epoch is followed by 2/4/8/16 s backoff.
 	ImmediateRetry Safeguard = "immediate_retry"
 )

@@ -1,0 +1,94 @@
+package chaos
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/cluster/node"
+	"rangefill/internal/platform/faults"
+	"rangefill/test/history"
+)
+
+const stagingPoint = "txn.after_staging"
+
+// The index is still empty, so the update finds no duplicate. Its gateway then stops until the job has ended.
+func TestParallelCommitAcrossValidationAddsNoDuplicate(t *testing.T) {
+	requireFullRun(t)
+	t.Parallel()
+	for _, point := range []string{"txn.before_commit_primary", stagingPoint} {
+		t.Run(point, func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t, clusterOptions{rowCount: 1000, rangeCount: 1, workerCount: 1})
+			gateway, session := cluster.controllers["gateway-2"], cluster.openSession(1, false)
+			cluster.executeAll(session, "CREATE TABLE shop.pairs (id BIGINT PRIMARY KEY, amount BIGINT)", "INSERT INTO shop.pairs VALUES (1, 7), (2, 100)")
+			build, resumeBuild := cluster.startHeldPairsBuild(ingestStagedPoint, nil)
+			// These commits give both leaders their low-water marks.
+			for range 5 {
+				cluster.executeAll(session, "UPDATE shop.pairs SET amount = amount + 1 WHERE id = 2")
+				cluster.sleep(12 * pollInterval)
+			}
+			wait, answer := cluster.armTrigger(makeStopTrigger(point), gateway), make(chan error, 1)
+			cluster.background.Go(func() {
+				_, err := session.Execute(cluster.ctx, "UPDATE shop.pairs SET amount = 7 WHERE id = 2")
+				answer <- err
+			})
+			wait()
+			resumeBuild()
+			status := build.waitUntil("the job ends", isFinished)
+			require.NoError(t, cluster.ResumeNode(gateway.Name))
+			updateErr := <-answer
+			t.Logf("state=%s UPDATE: error=%v", status.State, updateErr)
+			amounts, err := cluster.openSession(0, false).QueryLines(cluster.makeStepContext(), "SELECT amount FROM shop.pairs FORCE INDEX (PRIMARY) ORDER BY id")
+			require.NoError(t, err)
+			if status.State == "public" {
+				require.Equal(t, []string{"7", "105"}, amounts, "a unique index has a duplicate")
+				require.EqualValues(t, history.DuplicateKeyErrorNumber, history.GetErrorNumber(updateErr))
+			} else {
+				build.waitForRollback(history.DuplicateKeyErrorNumber)
+				require.Equal(t, []string{"7", "7"}, amounts)
+				require.NoError(t, updateErr)
+			}
+			cluster.checkReplicas("shop.pairs")
+		})
+	}
+}
+
+// The gateway acknowledges its updates and resolves none of their locks, so no key records the commits.
+func TestStagedCommitsSurviveWithoutTheirGateway(t *testing.T) {
+	requireFullRun(t)
+	t.Parallel()
+	for name, runStep := range map[string]func(*testCluster){
+		"dropped_index": func(cluster *testCluster) { cluster.executeIdempotent("DROP INDEX idx_unique ON shop.orders") },
+		"new_index":     func(cluster *testCluster) { cluster.startBuild(makeCustomerIndex("idx_later")).waitForPublic() },
+		"power_loss":    func(cluster *testCluster) { cutPower(cluster.getControllers(node.RoleStore))() },
+		"churn":         func(cluster *testCluster) { defer cluster.startChurn(60)(); cluster.waitForGarbageCollection(0, 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const updateCount = 200
+			cluster := startCluster(t, clusterOptions{storeCount: 4, rowCount: 20_000, metaFlags: []string{"--gc-retention=5s"}})
+			cluster.startBuild(customerIndex, uniqueIndex).waitForPublic()
+			gateway, session := cluster.controllers["gateway-2"], cluster.openSession(1, false)
+			updateRows := func(value int) {
+				for index := range updateCount {
+					cluster.executeAll(session, fmt.Sprintf("UPDATE shop.orders SET customer_id = %d WHERE id = %d", value, 1+index*cluster.options.rowCount/updateCount))
+				}
+			}
+			updateRows(-1)
+			gateway.setTriggers(faults.Trigger{Point: "txn.before_resolve_secondaries", Action: faults.ActionError})
+			previousCount := gateway.getPointStatistics()[stagingPoint].VisitCount
+			updateRows(-2)
+			require.Greater(t, gateway.getPointStatistics()[stagingPoint].VisitCount, previousCount, "no update used a parallel commit")
+			gateway.kill(false)()
+
+			runStep(cluster)
+			cluster.waitForGarbageCollection(0, 0)
+			counts, err := cluster.openSession(0, false).QueryLines(cluster.makeStepContext(), "SELECT COUNT(*) FROM shop.orders FORCE INDEX (PRIMARY) WHERE customer_id = -2")
+			require.NoError(t, err)
+			require.Equal(t, []string{fmt.Sprint(updateCount)}, counts, "an acknowledged write is lost")
+			cluster.checkCluster(len(cluster.getTable().Indexes))
+		})
+	}
+}
