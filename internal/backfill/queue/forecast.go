@@ -12,14 +12,11 @@ const (
 	minRateWindow     = 20 * time.Second
 	rateWindowDivisor = 4
 
-	// Until it starts, an ingest is predicted from the time in which the scan sorts and writes. The
-	// reads are left out, because wide rows and collations make only them longer. The unit of these fitted
-	// costs is that of writing one index replica of the runs' size. A change of either phase's speed may
-	// need new values (journal/build-sizing.md).
-	mergeCost       = 0.5
-	volatileRunCost = 1.8
-	durableRunCost  = 2.2
-	indexCopyCount  = 3
+	// Until it starts, an ingest is predicted to cost the scan's time multiplied by JobPlan.IndexSizeRatio.
+	// A scan of narrow rows spends up to narrowReadShare of its time reading. Further reads, as of wide rows,
+	// are left out. A change of either phase's speed may need a new fit (journal/build-sizing.md).
+	narrowReadShare   = 0.53
+	minIndexSizeRatio = 0.4
 	// validateCostFactor is relative to an ingest.
 	validateCostFactor = 0.3
 	// predictionWeight is the share of a phase's rows at which its own measurement weighs as much as
@@ -92,14 +89,9 @@ func (phase phaseMeasurement) getRemainingSeconds(uncommittedRowCount, cost floa
 	return seconds - min(max(phase.lagSeconds-phase.laterRowCount*cost, 0), 0.9*seconds)
 }
 
-// predictIngestCostFactor returns the cost of an ingest, which reads the runs and writes the replicas of
-// the indexes, relative to that of sorting and writing the runs.
-func predictIngestCostFactor(plan *pb.JobPlan) float64 {
-	runCost := durableRunCost
-	if plan.GetHasVolatileRuns() {
-		runCost = volatileRunCost
-	}
-	return (mergeCost + indexCopyCount*float64(cmp.Or(plan.GetIndexSizeRatio(), 1))) / runCost
+// predictIngestCostFactor returns the cost of an ingest relative to that of the scan.
+func predictIngestCostFactor(plan *pb.JobPlan, readShare float64) float64 {
+	return max(float64(cmp.Or(plan.GetIndexSizeRatio(), 1)), minIndexSizeRatio) * min((1-readShare)/(1-narrowReadShare), 1)
 }
 
 // fillForecast sets the progress, the rate and the remaining time.
@@ -138,7 +130,7 @@ func (job *Job) fillForecast(status *JobStatus, environment statusEnvironment, u
 		return max(min(predictionWeight*float64(status.RowsTotal), previous.rowCount/rateWindowDivisor), 1e-9)
 	}
 	scanCost := scan.getCost(0, 1e-9)
-	ingestCost := max(ingest.getCost(max(scanCost*(1-scan.readShare)*predictIngestCostFactor(job.Record.Plan), limitCost), getWeight(scan)), limitCost)
+	ingestCost := max(ingest.getCost(max(scanCost*predictIngestCostFactor(job.Record.Plan, scan.readShare), limitCost), getWeight(scan)), limitCost)
 	validateCost := ingestCost * validateCostFactor
 	if ingestCost < 1.25*limitCost {
 		// The limit sets the pace, and it does not apply to validation.

@@ -31,7 +31,7 @@ func (model buildModel) getStatusAt(elapsed time.Duration) (*JobStatus, time.Dur
 	now, waveEnd := startTime.Add(elapsed), startTime
 	job := &Job{Record: &pb.Job{
 		State: pb.JobState_JOB_STATE_RUNNING, Step: pb.JobStep_JOB_STEP_BACKFILL, Indexes: []*pb.Index{{}}, Counters: &pb.JobCounters{},
-		Plan: &pb.JobPlan{EstimatedRowCount: modelSubtaskCount * modelSubtaskRowCount, IndexSizeRatio: cmp.Or(model.indexSizeRatio, 0.75)}, SubtaskCount: 2 * modelSubtaskCount,
+		Plan: &pb.JobPlan{EstimatedRowCount: modelSubtaskCount * modelSubtaskRowCount, IndexSizeRatio: cmp.Or(model.indexSizeRatio, 0.7)}, SubtaskCount: 2 * modelSubtaskCount,
 	}}
 	for index := range 2 * modelSubtaskCount {
 		record := &pb.Subtask{Span: &pb.Span{StartKey: []byte{1}, EndKey: []byte{2}}, NextKey: []byte{1}}
