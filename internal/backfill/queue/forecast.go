@@ -17,6 +17,8 @@ const (
 	// are left out. A change of either phase's speed may need a new fit (journal/build-sizing.md).
 	narrowReadShare   = 0.53
 	minIndexSizeRatio = 0.4
+	// volatileRunFactor allows for the shorter scan of a build with one unsynced copy of each run.
+	volatileRunFactor = 1.3
 	// validateCostFactor is relative to an ingest.
 	validateCostFactor = 0.3
 	// predictionWeight is the share of a phase's rows at which its own measurement weighs as much as
@@ -91,7 +93,11 @@ func (phase phaseMeasurement) getRemainingSeconds(uncommittedRowCount, cost floa
 
 // predictIngestCostFactor returns the cost of an ingest relative to that of the scan.
 func predictIngestCostFactor(plan *pb.JobPlan, readShare float64) float64 {
-	return max(float64(cmp.Or(plan.GetIndexSizeRatio(), 1)), minIndexSizeRatio) * min((1-readShare)/(1-narrowReadShare), 1)
+	factor := max(float64(cmp.Or(plan.GetIndexSizeRatio(), 1)), minIndexSizeRatio) * min((1-readShare)/(1-narrowReadShare), 1)
+	if plan.GetHasVolatileRuns() {
+		return factor * volatileRunFactor
+	}
+	return factor
 }
 
 // fillForecast sets the progress, the rate and the remaining time.
