@@ -230,12 +230,14 @@ func (server *bulkServer) SampleRows(ctx context.Context, request *pb.SampleRows
 			encodeSample()
 		}
 	}
+	startUptime, pausedDuration := server.runtime.GetUptime(), time.Duration(0)
 	// The random order spreads a truncated sample over all spans.
 	for _, index := range sampler.Random.Perm(len(request.Spans)) {
 		span, estimate := request.Spans[index], response.Estimates[index]
 		if estimate.RowCount == 0 || sizeBytes > maxSampleBytes {
 			continue
 		}
+		pausedDuration += server.pauseSample(ctx, server.runtime.GetUptime()-startUptime-pausedDuration, pausedDuration)
 		estimate.Error = server.makeRejection(server.useStaleView(ctx, span.Header, func(view mvcc.View) error {
 			sampleSpan := func() error {
 				return server.engine.SampleSpan(view, span.Span, min(probability*scales[index], 1), sampler)
@@ -249,6 +251,17 @@ func (server *bulkServer) SampleRows(ctx context.Context, request *pb.SampleRows
 	}
 	encodeSample()
 	return response, nil
+}
+
+// pauseSample returns how long it has slept. Under traffic, it spreads the random reads of a sample, which would
+// queue before the log's syncs. Unlike a wait for admission, it adds a bounded time to the request.
+func (service *Service) pauseSample(ctx context.Context, busyDuration, pausedDuration time.Duration) time.Duration {
+	const pauseFactor, maxPausedDuration = 2, 2 * time.Second
+	pause, startUptime := min(pauseFactor*busyDuration, maxPausedDuration)-pausedDuration, service.runtime.GetUptime()
+	if pause > 0 && service.admission.IsPacing() {
+		_ = concurrency.Sleep(ctx, service.runtime, pause)
+	}
+	return service.runtime.GetUptime() - startUptime
 }
 
 func (service *Service) estimateSpan(ctx context.Context, request *pb.SampleRowsRequest, span *pb.RangeSpan) *pb.SpanEstimate {
