@@ -29,6 +29,8 @@ const (
 	sampleBlockBytes       = 1 << 20
 	// A sample of a range with at most this many versions in delta does not wait for admission.
 	maxUnadmittedVersionCount = 32 << 10
+	// Under traffic it does for maxSampleAdmissionDuration, which is well below the timeout of the request.
+	maxSampleAdmissionDuration = 500 * time.Millisecond
 )
 
 var scannerPool = sync.Pool{New: func() any { return new(mvcc.BlockScanner) }}
@@ -230,20 +232,20 @@ func (server *bulkServer) SampleRows(ctx context.Context, request *pb.SampleRows
 			encodeSample()
 		}
 	}
-	startUptime, pausedDuration := server.runtime.GetUptime(), time.Duration(0)
+	admissionEndUptime := server.runtime.GetUptime() + maxSampleAdmissionDuration
 	// The random order spreads a truncated sample over all spans.
 	for _, index := range sampler.Random.Perm(len(request.Spans)) {
 		span, estimate := request.Spans[index], response.Estimates[index]
 		if estimate.RowCount == 0 || sizeBytes > maxSampleBytes {
 			continue
 		}
-		pausedDuration += server.pauseSample(ctx, server.runtime.GetUptime()-startUptime-pausedDuration, pausedDuration)
 		estimate.Error = server.makeRejection(server.useStaleView(ctx, span.Header, func(view mvcc.View) error {
 			sampleSpan := func() error {
 				return server.engine.SampleSpan(view, span.Span, min(probability*scales[index], 1), sampler)
 			}
 			// The sample size bounds the work on base, but all of delta may be read.
-			if view.State.DeltaStatistics.GetVersionCount() > maxUnadmittedVersionCount {
+			// Under traffic, the random reads of base would also queue before the log's syncs.
+			if view.State.DeltaStatistics.GetVersionCount() > maxUnadmittedVersionCount || server.admission.IsPacing() && server.runtime.GetUptime() < admissionEndUptime {
 				return server.admission.RunUnit(ctx, sampleSpan)
 			}
 			return sampleSpan()
@@ -251,17 +253,6 @@ func (server *bulkServer) SampleRows(ctx context.Context, request *pb.SampleRows
 	}
 	encodeSample()
 	return response, nil
-}
-
-// pauseSample returns how long it has slept. Under traffic, it spreads the random reads of a sample, which would
-// queue before the log's syncs. Unlike a wait for admission, it adds a bounded time to the request.
-func (service *Service) pauseSample(ctx context.Context, busyDuration, pausedDuration time.Duration) time.Duration {
-	const pauseFactor, maxPausedDuration = 2, 2 * time.Second
-	pause, startUptime := min(pauseFactor*busyDuration, maxPausedDuration)-pausedDuration, service.runtime.GetUptime()
-	if pause > 0 && service.admission.IsPacing() {
-		_ = concurrency.Sleep(ctx, service.runtime, pause)
-	}
-	return service.runtime.GetUptime() - startUptime
 }
 
 func (service *Service) estimateSpan(ctx context.Context, request *pb.SampleRowsRequest, span *pb.RangeSpan) *pb.SpanEstimate {
