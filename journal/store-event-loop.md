@@ -64,3 +64,36 @@ remains is work:
 The polling goroutine is busy about 45% of the time, and an indexed write passes it about ten times, so queueing
 probably takes back what the missing wakeups save. Fewer Raft rounds per statement, and several cores per store,
 each with its own ranges and connections, are the next steps. The core was not sharded.
+
+## Less work per statement
+
+A quiet 32-core AMD EPYC virtual machine, the cluster and traffic of `test/scale/statement-cost.sh` with 2 million rows and one worker, seconds 8 to 12,
+alternating. Latencies are means of two p50s, in ms. The second row includes the parallel commit and the
+[gateways' confirmations](client-confirmation.md), which probably account for most of its gain in latency.
+
+| Variant | Stores (µs) | Gateways (µs) | Meta (µs) | Reads | Writes |
+|---|---|---|---|---|---|
+| a71987c | 594, 580, 577 | 381, 365, 362 | 126, 126, 128 | 1.84, 1.82, 1.69 | 4.86, 4.91, 4.62 |
+| **f1d3062** | 541, 550, 544 | 289, 307, 298 | 83, 87, 85 | 1.39, 1.41, 1.38 | 3.01, 3.10, 3.03 |
+| f1d3062, with `epoll_wait` as a raw system call | 538, 537, 516 | 305, 318, 290 | 83, 82, 80 | 1.36, 1.33, 1.27 | 3.01, 2.97, 2.79 |
+| f1d3062, never moving short tasks to workers | 553, 553, 524 | 306, 300, 280 | 87, 86, 81 | 1.43, 1.40, 1.33 | 3.14, 3.15, 2.88 |
+
+The raw call gains about 3%, near the noise. It keeps one of Go's processors from all other work, and was not measured during a build, so it was not adopted.
+Huge pages for the heap and a deferral of 12 ms changed the CPU time by less than the noise of clusters that ran side by side.
+
+A proposal takes 1.3 ms in its leader, as before, and a sync 0.45 ms. A read takes 0.11 ms there, so most of a read's latency is outside the stores.
+The changes in the stores were each too small for the noise of that measurement. These shares are from single profiles on a busy host:
+
+| Change | Effect |
+|---|---|
+| A run of commands writes no lock that it also commits, and followers apply every fourth tick | With the second change, applies on workers fell from 14% of a store to 6%, and those in the loop rose from 10% to 12%. |
+| A leader applies its own proposals without decoding them | 0.7% |
+| Raft's input messages, cursors and command writers are reused | About an eighth of the allocated bytes |
+| A response without new writes waits for the replica's earlier syncs, not for one more | Not measured |
+
+A saving returns only in part as CPU time: a faster loop makes smaller batches, and so more packets and syncs. System calls are still a third of a store.
+
+**Stalls while memtables grow.** In the first 20 s of traffic, statements stalled for up to 90 ms. Stack dumps showed Go zeroing a new memtable inside
+Pebble's commit path, with a page fault per 4 KiB. Pebble doubles its memtable from 256 KiB and has no setting for that. A store now commits a
+padding batch at its start and flushes twice, which allocates both memtables. Its idle memory rose from 14 to 25 MB. A long scan
+that holds an old memtable can still force an allocation.
