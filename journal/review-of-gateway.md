@@ -145,4 +145,4 @@ Not read: cursors, results, `transaction.go`, `settings.go`, and `gateway/query`
 | `COM_CHANGE_USER` accepted `gbk` and the other character sets that a login refuses. | Both use one check. |
 
 `revocation.sql` and `wire_test.go` fail without these fixes. The DDL statements, the command loop and the packet codec were read after them, with no finding.
-No other reader has yet repeated the pass on the account statements.
+Another reader then repeated the pass on the account statements, the account lease and the authorizer, without the engine's source, and had no finding.
