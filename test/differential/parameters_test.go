@@ -40,4 +40,8 @@ func checkParameterTypes(t *testing.T, reference, gateway *sql.DB) {
 			reused.closeStatement()
 		}
 	}
+	for _, text := range []string{"SELECT 1 IN (?, 2.5)", "SELECT ? IN (0, 'a')"} {
+		_, err := gateway.ExecContext(t.Context(), text, "ﬁ")
+		assert.ErrorContains(t, err, "Error 1235", text)
+	}
 }

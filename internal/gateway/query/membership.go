@@ -2,6 +2,7 @@ package query
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -77,6 +78,8 @@ type anyComparison struct {
 	// readsLeftSlots is set if comparison must not evaluate left again: it may be volatile, or nest another
 	// such comparison, which would take exponential time.
 	readsLeftSlots bool
+	// usesExtremum is set if MySQL compares only with the subquery's MIN or MAX.
+	usesExtremum bool
 }
 
 func (planner *planner) bindAny(names *scope, left ast.Expr, operator string, syntax *ast.Subquery) sql.Expression {
@@ -106,8 +109,7 @@ func (planner *planner) bindAny(names *scope, left ast.Expr, operator string, sy
 		if len(operands) > 1 {
 			checkError(sqlerror.OperandColumns.New("Operand should contain 1 column(s)"))
 		}
-		// MySQL compares only with the subquery's MIN or MAX.
-		if operator != ast.NotEqualStr && !scalar.ComparesInOwnOrder(planner.ctx, outputs[0], operands[0]) {
+		if test.usesExtremum = operator != ast.NotEqualStr; test.usesExtremum && !scalar.ComparesInOwnOrder(planner.ctx, outputs[0], operands[0]) {
 			checkError(sqlerror.NewNotSupported("comparing %s with ANY or ALL values of the type %s; CAST both to one type", operands[0], outputs[0].Type(planner.ctx)))
 		}
 		return &test
@@ -142,13 +144,21 @@ func (test *anyComparison) evaluateLeft(ctx *sql.Context, row sql.Row) (err erro
 }
 
 func (test *anyComparison) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	if _, err := test.refreshRows(ctx, row); err != nil {
+	if hasRun, err := test.refreshRows(ctx, row); err != nil {
 		return nil, err
+	} else if hasRun && test.usesExtremum && slices.ContainsFunc(test.rows, exceedsBigint) {
+		test.inputs = nil
+		return nil, sqlerror.NewNotSupported("ANY or ALL of an integer of 2^63 or more, which MySQL sorts as negative; compare with MIN or MAX")
 	}
 	if err := test.evaluateLeft(ctx, row); err != nil {
 		return nil, err
 	}
 	return test.compareRows(ctx, row, test.rows, true)
+}
+
+func exceedsBigint(candidate sql.Row) bool {
+	number, _ := candidate[0].(uint64)
+	return number > math.MaxInt64
 }
 
 // compareRows returns the disjunction of the comparisons with candidates. It stops at the result decisive.

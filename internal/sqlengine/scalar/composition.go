@@ -33,6 +33,8 @@ func dependsOnFunction(outer, inner *call) bool {
 			return inner.name == "year" && (other.kind == kindFloat || other.isColumn && other.kind.isInteger() && other.digitCount < 4 || other.kind == kindUnsigned && other.digitCount >= 19) ||
 				isFractionalUnixTime && other.kind == kindDecimal && other.scale > inner.result.scale
 		})
+	case "/":
+		return (inner.name == "abs" || inner.name == "negate") && inner.operands[0].kind.isTemporal()
 	case "timediff":
 		return inner.name == "convert_tz" && inner.operands[0].kind == kindDate
 	case "md5", "sha1", "sha2":

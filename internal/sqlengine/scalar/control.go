@@ -220,7 +220,8 @@ func (binder binder) bindNullIf(value, excluded sql.Expression) (sql.Expression,
 	if first, second := describeOperand(binder.ctx, value), describeOperand(binder.ctx, excluded); first.isConstant && first.kind > kindUnsigned && second.isColumn && second.kind.isInteger() {
 		return nil, sqlerror.NewNotSupported("NULLIF of a %s constant and an integer column; write CASE WHEN", first.kind)
 	}
-	if first, second := describeOperand(binder.ctx, value), describeOperand(binder.ctx, excluded); first.isCallOf("year") || first.kind.isString() && second.kind.isNumber() && !second.isConstant {
+	if first, second := describeOperand(binder.ctx, value), describeOperand(binder.ctx, excluded); first.isCallOf("year") || first.kind.isString() && second.kind.isNumber() && !second.isConstant ||
+		first.kind.isNumber() && (types.IsSet(excluded.Type(binder.ctx)) || types.IsEnum(excluded.Type(binder.ctx))) {
 		return nil, sqlerror.NewNotSupported("NULLIF of %s and %s; write CASE WHEN", value, excluded)
 	}
 	isExcluded, err := binder.bindComparison("=", value, excluded)

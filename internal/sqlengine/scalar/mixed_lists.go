@@ -32,6 +32,10 @@ func checkListCollations(ctx *sql.Context, operands []operand, rules []comparato
 	if err := checkCollationSequence(ctx, operands); err != nil {
 		return err
 	}
+	// In MySQL, the integer result of FIELD has the collation of its operands.
+	if slices.ContainsFunc(operands, func(element operand) bool { return element.isCallOf("field") }) {
+		return sqlerror.NewNotSupported("FIELD in a list that is compared with %s; CAST it to CHAR", operands[0].source)
+	}
 	previous := sql.Collation_Unspecified
 	for index, rule := range rules {
 		if rule.domain != kindText || operands[0].kind == kindNull || operands[index+1].kind == kindNull {

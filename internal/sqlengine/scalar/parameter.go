@@ -82,10 +82,18 @@ var parameterConversion = defineFunction("x", nil, func(in *invocation) any {
 // Other comparisons convert any constant as MySQL converts a parameter.
 func (binder binder) typeComparedParameters(operands []operand) (err error) {
 	hasTemporal := containsKind(operands, kind.isTemporal)
+	isList := len(operands) > 2
 	for _, described := range operands {
-		if hasTemporal && described.isParameter() && err == nil {
+		if (hasTemporal || isList && operands[0].kind.isNumber()) && described.isParameter() && err == nil {
 			err = described.source.(*Parameter).checkTemporalText()
 		}
+	}
+	// In a list of numbers, MySQL applies that check only for some types of the other elements.
+	if err != nil && !hasTemporal {
+		return sqlerror.NewNotSupported("a parameter outside latin1 in a list of numbers; send a number")
+	}
+	if isList && operands[0].isParameter() && operands[0].kind.isString() && containsKind(operands, kind.isNumber) && containsKind(operands[1:], kind.isString) {
+		return sqlerror.NewNotSupported("comparing a string parameter with a list of numbers and strings; CAST the parameter")
 	}
 	index := slices.IndexFunc(operands, operand.isTyped)
 	if index >= 0 && !operands[index].isColumn && (operands[index].kind == kindTime || operands[index].kind.isInteger()) {
