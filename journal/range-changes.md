@@ -47,6 +47,34 @@ removes data from open Pebble snapshots, and reads use those.
 A snapshot that overlaps a replica which it does not prove obsolete is refused, and that replica is
 made to ask its group.
 
+## Unapplied splits
+
+A and B commit a split, and B is cut off before it learns of the commit. C has missed the split and gets
+the narrowed parent by snapshot. The child's second copy is now B's parent replica and its log. A later
+snapshot of the parent deleted it, and so did B's removal from the parent. If A then lost its disk before
+it had sent the child, no store had a replica of those keys: one disk's loss destroyed acknowledged rows.
+`TestFollowerKeepsChildOfUnappliedSplit` failed that way for both triggers, in 3 of 3 runs.
+
+| Rule (argued; only the last was built) | Objection |
+|---|---|
+| Send no narrowed parent until the child has a quorum | With B dead, C accepts the child only after the parent has narrowed: a deadlock. |
+| Truncate no split until a quorum has applied it | C has no such log, and can lead the parent. Does not cover the removal. |
+| Apply every split in the log first | The entry may have been overwritten, even by another split at the same key. |
+| **Name the committed splits** | Chosen. |
+
+A range's record keeps the index and term of its last 16 splits. Snapshots, statuses and tombstones carry
+them. A replica whose log holds such an entry knows, by log matching, that its log is committed up to there.
+It applies that prefix, which needs no other store, and meanwhile refuses the snapshot or ignores the removal.
+Every member of the split's quorum therefore creates the children.
+
+A merge has no such window: every voter has synced the frozen right replica, which stays while its left
+neighbour needs it, and a snapshot of the merged range contains its rows. A split after an unapplied merge
+falls under the rule above. This was read, not tested.
+
+**Not covered**, each only while the child still has no second replica: B is itself damaged or blocked and
+cannot apply; the parent splits 16 more times; or the parent leaves B and is merged away, and B first learns
+of that from the merged range's snapshot or from a store that has no record of the split.
+
 ## Moves
 
 A move adds a learner, enters and leaves a joint configuration, and removes a learner. The outgoing

@@ -106,6 +106,6 @@ These come from reading, and have no test.
 
 - A store that stays cut off from meta throughout a restore of meta and of a peer ignores that peer until it is restarted.
 - A meta member recognizes a restored majority only if it has seen a later sequence of both, which takes up to 0.5 s after their snapshots.
-- A follower that has acknowledged a split without applying it drops the child's rows when a later snapshot of the parent arrives. If the third
-  replica has missed the split too, the child has one copy until its own snapshot arrives.
+- A follower applies an acknowledged split before a snapshot or a removal deletes the child's rows, except in the three cases
+  that [range-changes.md](range-changes.md#unapplied-splits) lists.
 - The disk that a restore has replaced is recognized by timestamps, so a clock that was set back hides it.

@@ -494,8 +494,10 @@ type ReplicaStatus struct {
 	AppliedIndex   uint64          `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	AppliedTerm    uint64          `protobuf:"varint,6,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
 	FencedStatuses []*FencedStatus `protobuf:"bytes,7,rep,name=fenced_statuses,json=fencedStatuses,proto3" json:"fenced_statuses,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in the addressed replica's ReplicaRecord.
+	RecentSplits  []*EntryPosition `protobuf:"bytes,8,rep,name=recent_splits,json=recentSplits,proto3" json:"recent_splits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -573,6 +575,13 @@ func (x *ReplicaStatus) GetAppliedTerm() uint64 {
 func (x *ReplicaStatus) GetFencedStatuses() []*FencedStatus {
 	if x != nil {
 		return x.FencedStatuses
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetRecentSplits() []*EntryPosition {
+	if x != nil {
+		return x.RecentSplits
 	}
 	return nil
 }
@@ -1211,10 +1220,12 @@ func (x *FreezeState) GetMergeId() uint64 {
 
 // ReplicaRecord is the applied state of a replica that transactions do not change.
 type ReplicaRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	State         *RangeState            `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
-	Merge         *MergeState            `protobuf:"bytes,2,opt,name=merge,proto3" json:"merge,omitempty"`
-	Freeze        *FreezeState           `protobuf:"bytes,3,opt,name=freeze,proto3" json:"freeze,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	State  *RangeState            `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	Merge  *MergeState            `protobuf:"bytes,2,opt,name=merge,proto3" json:"merge,omitempty"`
+	Freeze *FreezeState           `protobuf:"bytes,3,opt,name=freeze,proto3" json:"freeze,omitempty"`
+	// The entries of the range's latest splits, oldest first.
+	RecentSplits  []*EntryPosition `protobuf:"bytes,4,rep,name=recent_splits,json=recentSplits,proto3" json:"recent_splits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1270,6 +1281,66 @@ func (x *ReplicaRecord) GetFreeze() *FreezeState {
 	return nil
 }
 
+func (x *ReplicaRecord) GetRecentSplits() []*EntryPosition {
+	if x != nil {
+		return x.RecentSplits
+	}
+	return nil
+}
+
+// EntryPosition identifies an entry of a range's log.
+type EntryPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryPosition) Reset() {
+	*x = EntryPosition{}
+	mi := &file_replication_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryPosition) ProtoMessage() {}
+
+func (x *EntryPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryPosition.ProtoReflect.Descriptor instead.
+func (*EntryPosition) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *EntryPosition) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *EntryPosition) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 // AppliedRecord is the applied state that every entry changes.
 type AppliedRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1283,7 +1354,7 @@ type AppliedRecord struct {
 
 func (x *AppliedRecord) Reset() {
 	*x = AppliedRecord{}
-	mi := &file_replication_proto_msgTypes[11]
+	mi := &file_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1366,7 @@ func (x *AppliedRecord) String() string {
 func (*AppliedRecord) ProtoMessage() {}
 
 func (x *AppliedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[11]
+	mi := &file_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1379,7 @@ func (x *AppliedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedRecord.ProtoReflect.Descriptor instead.
 func (*AppliedRecord) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{11}
+	return file_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AppliedRecord) GetIndex() uint64 {
@@ -1358,7 +1429,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_replication_proto_msgTypes[12]
+	mi := &file_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1441,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[12]
+	mi := &file_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1454,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{12}
+	return file_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LogRecord) GetReplicaId() uint64 {
@@ -1492,7 +1563,7 @@ type WALRecord struct {
 
 func (x *WALRecord) Reset() {
 	*x = WALRecord{}
-	mi := &file_replication_proto_msgTypes[13]
+	mi := &file_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1575,7 @@ func (x *WALRecord) String() string {
 func (*WALRecord) ProtoMessage() {}
 
 func (x *WALRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[13]
+	mi := &file_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1588,7 @@ func (x *WALRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WALRecord.ProtoReflect.Descriptor instead.
 func (*WALRecord) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{13}
+	return file_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WALRecord) GetFirstFileSequence() uint64 {
@@ -1559,7 +1630,7 @@ type LogFile struct {
 
 func (x *LogFile) Reset() {
 	*x = LogFile{}
-	mi := &file_replication_proto_msgTypes[14]
+	mi := &file_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1642,7 @@ func (x *LogFile) String() string {
 func (*LogFile) ProtoMessage() {}
 
 func (x *LogFile) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[14]
+	mi := &file_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1655,7 @@ func (x *LogFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFile.ProtoReflect.Descriptor instead.
 func (*LogFile) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{14}
+	return file_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LogFile) GetIndex() uint64 {
@@ -1608,14 +1679,16 @@ type RangeTombstone struct {
 	MinReplicaId uint64 `protobuf:"varint,1,opt,name=min_replica_id,json=minReplicaId,proto3" json:"min_replica_id,omitempty"`
 	StartKey     []byte `protobuf:"bytes,2,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
 	// The descriptor that proved the replica obsolete. Unset if the keyspace was dropped.
-	Successor     *RangeDescriptor `protobuf:"bytes,3,opt,name=successor,proto3" json:"successor,omitempty"`
+	Successor *RangeDescriptor `protobuf:"bytes,3,opt,name=successor,proto3" json:"successor,omitempty"`
+	// As in the destroyed replica's ReplicaRecord.
+	RecentSplits  []*EntryPosition `protobuf:"bytes,4,rep,name=recent_splits,json=recentSplits,proto3" json:"recent_splits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RangeTombstone) Reset() {
 	*x = RangeTombstone{}
-	mi := &file_replication_proto_msgTypes[15]
+	mi := &file_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1700,7 @@ func (x *RangeTombstone) String() string {
 func (*RangeTombstone) ProtoMessage() {}
 
 func (x *RangeTombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[15]
+	mi := &file_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1713,7 @@ func (x *RangeTombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeTombstone.ProtoReflect.Descriptor instead.
 func (*RangeTombstone) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{15}
+	return file_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RangeTombstone) GetMinReplicaId() uint64 {
@@ -1660,6 +1733,13 @@ func (x *RangeTombstone) GetStartKey() []byte {
 func (x *RangeTombstone) GetSuccessor() *RangeDescriptor {
 	if x != nil {
 		return x.Successor
+	}
+	return nil
+}
+
+func (x *RangeTombstone) GetRecentSplits() []*EntryPosition {
+	if x != nil {
+		return x.RecentSplits
 	}
 	return nil
 }
@@ -1685,7 +1765,7 @@ type StoreIdentity struct {
 
 func (x *StoreIdentity) Reset() {
 	*x = StoreIdentity{}
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1777,7 @@ func (x *StoreIdentity) String() string {
 func (*StoreIdentity) ProtoMessage() {}
 
 func (x *StoreIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1790,7 @@ func (x *StoreIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreIdentity.ProtoReflect.Descriptor instead.
 func (*StoreIdentity) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{16}
+	return file_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StoreIdentity) GetStoreId() uint64 {
@@ -1783,7 +1863,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +1875,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +1888,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{17}
+	return file_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SnapshotHeader) GetToStoreId() uint64 {
@@ -1862,7 +1942,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_replication_proto_msgTypes[18]
+	mi := &file_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +1954,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[18]
+	mi := &file_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +1967,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{18}
+	return file_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SnapshotChunk) GetHeader() *SnapshotHeader {
@@ -1943,7 +2023,7 @@ type SnapshotResponse struct {
 
 func (x *SnapshotResponse) Reset() {
 	*x = SnapshotResponse{}
-	mi := &file_replication_proto_msgTypes[19]
+	mi := &file_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2035,7 @@ func (x *SnapshotResponse) String() string {
 func (*SnapshotResponse) ProtoMessage() {}
 
 func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[19]
+	mi := &file_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2048,7 @@ func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{19}
+	return file_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SnapshotResponse) GetError() *Error {
@@ -2031,7 +2111,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xac\x02\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xeb\x02\n" +
 	"\rReplicaStatus\x120\n" +
 	"\x05range\x18\x01 \x01(\v2\x1a.rangefill.RangeDescriptorR\x05range\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x1f\n" +
@@ -2040,7 +2120,8 @@ const file_replication_proto_rawDesc = "" +
 	"\fis_destroyed\x18\x04 \x01(\bR\visDestroyed\x12#\n" +
 	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndex\x12!\n" +
 	"\fapplied_term\x18\x06 \x01(\x04R\vappliedTerm\x12@\n" +
-	"\x0ffenced_statuses\x18\a \x03(\v2\x17.rangefill.FencedStatusR\x0efencedStatuses\"\xee\x01\n" +
+	"\x0ffenced_statuses\x18\a \x03(\v2\x17.rangefill.FencedStatusR\x0efencedStatuses\x12=\n" +
+	"\rrecent_splits\x18\b \x03(\v2\x18.rangefill.EntryPositionR\frecentSplits\"\xee\x01\n" +
 	"\fFencedStatus\x121\n" +
 	"\aversion\x18\x01 \x01(\v2\x17.rangefill.FenceVersionR\aversion\x12&\n" +
 	"\x0ffenced_store_id\x18\x02 \x01(\x04R\rfencedStoreId\x12\x1d\n" +
@@ -2092,11 +2173,15 @@ const file_replication_proto_rawDesc = "" +
 	"\rleft_range_id\x18\x01 \x01(\x04R\vleftRangeId\x12\x1d\n" +
 	"\n" +
 	"left_epoch\x18\x02 \x01(\x04R\tleftEpoch\x12\x19\n" +
-	"\bmerge_id\x18\x03 \x01(\x04R\amergeId\"\x99\x01\n" +
+	"\bmerge_id\x18\x03 \x01(\x04R\amergeId\"\xd8\x01\n" +
 	"\rReplicaRecord\x12+\n" +
 	"\x05state\x18\x01 \x01(\v2\x15.rangefill.RangeStateR\x05state\x12+\n" +
 	"\x05merge\x18\x02 \x01(\v2\x15.rangefill.MergeStateR\x05merge\x12.\n" +
-	"\x06freeze\x18\x03 \x01(\v2\x16.rangefill.FreezeStateR\x06freeze\"\x80\x01\n" +
+	"\x06freeze\x18\x03 \x01(\v2\x16.rangefill.FreezeStateR\x06freeze\x12=\n" +
+	"\rrecent_splits\x18\x04 \x03(\v2\x18.rangefill.EntryPositionR\frecentSplits\"9\n" +
+	"\rEntryPosition\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\x80\x01\n" +
 	"\rAppliedRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12E\n" +
@@ -2127,11 +2212,12 @@ const file_replication_proto_rawDesc = "" +
 	"\x13database_sync_count\x18\x04 \x01(\x04R\x11databaseSyncCount\"3\n" +
 	"\aLogFile\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\x8d\x01\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xcc\x01\n" +
 	"\x0eRangeTombstone\x12$\n" +
 	"\x0emin_replica_id\x18\x01 \x01(\x04R\fminReplicaId\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x128\n" +
-	"\tsuccessor\x18\x03 \x01(\v2\x1a.rangefill.RangeDescriptorR\tsuccessor\"\xc9\x02\n" +
+	"\tsuccessor\x18\x03 \x01(\v2\x1a.rangefill.RangeDescriptorR\tsuccessor\x12=\n" +
+	"\rrecent_splits\x18\x04 \x03(\v2\x18.rangefill.EntryPositionR\frecentSplits\"\xc9\x02\n" +
 	"\rStoreIdentity\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1d\n" +
 	"\n" +
@@ -2184,7 +2270,7 @@ func file_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_replication_proto_goTypes = []any{
 	(RaftMessageKind)(0),          // 0: rangefill.RaftMessageKind
 	(*RaftBatch)(nil),             // 1: rangefill.RaftBatch
@@ -2198,26 +2284,27 @@ var file_replication_proto_goTypes = []any{
 	(*MergeState)(nil),            // 9: rangefill.MergeState
 	(*FreezeState)(nil),           // 10: rangefill.FreezeState
 	(*ReplicaRecord)(nil),         // 11: rangefill.ReplicaRecord
-	(*AppliedRecord)(nil),         // 12: rangefill.AppliedRecord
-	(*LogRecord)(nil),             // 13: rangefill.LogRecord
-	(*WALRecord)(nil),             // 14: rangefill.WALRecord
-	(*LogFile)(nil),               // 15: rangefill.LogFile
-	(*RangeTombstone)(nil),        // 16: rangefill.RangeTombstone
-	(*StoreIdentity)(nil),         // 17: rangefill.StoreIdentity
-	(*SnapshotHeader)(nil),        // 18: rangefill.SnapshotHeader
-	(*SnapshotChunk)(nil),         // 19: rangefill.SnapshotChunk
-	(*SnapshotResponse)(nil),      // 20: rangefill.SnapshotResponse
-	(*RangeDescriptor)(nil),       // 21: rangefill.RangeDescriptor
-	(*FenceVersion)(nil),          // 22: rangefill.FenceVersion
-	(*ChangeReplicasRequest)(nil), // 23: rangefill.ChangeReplicasRequest
-	(*Empty)(nil),                 // 24: rangefill.Empty
-	(*Error)(nil),                 // 25: rangefill.Error
-	(*RangeRoute)(nil),            // 26: rangefill.RangeRoute
-	(*DataCommand)(nil),           // 27: rangefill.DataCommand
-	(*SplitRequest)(nil),          // 28: rangefill.SplitRequest
-	(*RangeState)(nil),            // 29: rangefill.RangeState
-	(*DeltaStatistics)(nil),       // 30: rangefill.DeltaStatistics
-	(*MetaPosition)(nil),          // 31: rangefill.MetaPosition
+	(*EntryPosition)(nil),         // 12: rangefill.EntryPosition
+	(*AppliedRecord)(nil),         // 13: rangefill.AppliedRecord
+	(*LogRecord)(nil),             // 14: rangefill.LogRecord
+	(*WALRecord)(nil),             // 15: rangefill.WALRecord
+	(*LogFile)(nil),               // 16: rangefill.LogFile
+	(*RangeTombstone)(nil),        // 17: rangefill.RangeTombstone
+	(*StoreIdentity)(nil),         // 18: rangefill.StoreIdentity
+	(*SnapshotHeader)(nil),        // 19: rangefill.SnapshotHeader
+	(*SnapshotChunk)(nil),         // 20: rangefill.SnapshotChunk
+	(*SnapshotResponse)(nil),      // 21: rangefill.SnapshotResponse
+	(*RangeDescriptor)(nil),       // 22: rangefill.RangeDescriptor
+	(*FenceVersion)(nil),          // 23: rangefill.FenceVersion
+	(*ChangeReplicasRequest)(nil), // 24: rangefill.ChangeReplicasRequest
+	(*Empty)(nil),                 // 25: rangefill.Empty
+	(*Error)(nil),                 // 26: rangefill.Error
+	(*RangeRoute)(nil),            // 27: rangefill.RangeRoute
+	(*DataCommand)(nil),           // 28: rangefill.DataCommand
+	(*SplitRequest)(nil),          // 29: rangefill.SplitRequest
+	(*RangeState)(nil),            // 30: rangefill.RangeState
+	(*DeltaStatistics)(nil),       // 31: rangefill.DeltaStatistics
+	(*MetaPosition)(nil),          // 32: rangefill.MetaPosition
 }
 var file_replication_proto_depIdxs = []int32{
 	2,  // 0: rangefill.RaftBatch.messages:type_name -> rangefill.RaftMessage
@@ -2226,38 +2313,41 @@ var file_replication_proto_depIdxs = []int32{
 	0,  // 3: rangefill.RaftMessage.kind:type_name -> rangefill.RaftMessageKind
 	3,  // 4: rangefill.RaftMessage.entries:type_name -> rangefill.RaftEntry
 	4,  // 5: rangefill.RaftMessage.status:type_name -> rangefill.ReplicaStatus
-	21, // 6: rangefill.ReplicaStatus.range:type_name -> rangefill.RangeDescriptor
+	22, // 6: rangefill.ReplicaStatus.range:type_name -> rangefill.RangeDescriptor
 	5,  // 7: rangefill.ReplicaStatus.fenced_statuses:type_name -> rangefill.FencedStatus
-	22, // 8: rangefill.FencedStatus.version:type_name -> rangefill.FenceVersion
-	8,  // 9: rangefill.PeerRequest.propose:type_name -> rangefill.RaftCommand
-	23, // 10: rangefill.PeerRequest.change_replicas:type_name -> rangefill.ChangeReplicasRequest
-	24, // 11: rangefill.PeerRequest.describe_log:type_name -> rangefill.Empty
-	25, // 12: rangefill.PeerResponse.error:type_name -> rangefill.Error
-	26, // 13: rangefill.PeerResponse.routes:type_name -> rangefill.RangeRoute
-	27, // 14: rangefill.RaftCommand.data:type_name -> rangefill.DataCommand
-	28, // 15: rangefill.RaftCommand.split:type_name -> rangefill.SplitRequest
-	21, // 16: rangefill.RaftCommand.change_replicas:type_name -> rangefill.RangeDescriptor
-	21, // 17: rangefill.RaftCommand.begin_merge:type_name -> rangefill.RangeDescriptor
-	10, // 18: rangefill.RaftCommand.freeze:type_name -> rangefill.FreezeState
-	24, // 19: rangefill.RaftCommand.unfreeze:type_name -> rangefill.Empty
-	21, // 20: rangefill.MergeState.right:type_name -> rangefill.RangeDescriptor
-	29, // 21: rangefill.ReplicaRecord.state:type_name -> rangefill.RangeState
-	9,  // 22: rangefill.ReplicaRecord.merge:type_name -> rangefill.MergeState
-	10, // 23: rangefill.ReplicaRecord.freeze:type_name -> rangefill.FreezeState
-	30, // 24: rangefill.AppliedRecord.delta_statistics:type_name -> rangefill.DeltaStatistics
-	15, // 25: rangefill.LogRecord.files:type_name -> rangefill.LogFile
-	21, // 26: rangefill.RangeTombstone.successor:type_name -> rangefill.RangeDescriptor
-	31, // 27: rangefill.StoreIdentity.meta_position:type_name -> rangefill.MetaPosition
-	11, // 28: rangefill.SnapshotHeader.record:type_name -> rangefill.ReplicaRecord
-	18, // 29: rangefill.SnapshotChunk.header:type_name -> rangefill.SnapshotHeader
-	25, // 30: rangefill.SnapshotResponse.error:type_name -> rangefill.Error
-	19, // 31: rangefill.Raft.InstallSnapshot:input_type -> rangefill.SnapshotChunk
-	20, // 32: rangefill.Raft.InstallSnapshot:output_type -> rangefill.SnapshotResponse
-	32, // [32:33] is the sub-list for method output_type
-	31, // [31:32] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	12, // 8: rangefill.ReplicaStatus.recent_splits:type_name -> rangefill.EntryPosition
+	23, // 9: rangefill.FencedStatus.version:type_name -> rangefill.FenceVersion
+	8,  // 10: rangefill.PeerRequest.propose:type_name -> rangefill.RaftCommand
+	24, // 11: rangefill.PeerRequest.change_replicas:type_name -> rangefill.ChangeReplicasRequest
+	25, // 12: rangefill.PeerRequest.describe_log:type_name -> rangefill.Empty
+	26, // 13: rangefill.PeerResponse.error:type_name -> rangefill.Error
+	27, // 14: rangefill.PeerResponse.routes:type_name -> rangefill.RangeRoute
+	28, // 15: rangefill.RaftCommand.data:type_name -> rangefill.DataCommand
+	29, // 16: rangefill.RaftCommand.split:type_name -> rangefill.SplitRequest
+	22, // 17: rangefill.RaftCommand.change_replicas:type_name -> rangefill.RangeDescriptor
+	22, // 18: rangefill.RaftCommand.begin_merge:type_name -> rangefill.RangeDescriptor
+	10, // 19: rangefill.RaftCommand.freeze:type_name -> rangefill.FreezeState
+	25, // 20: rangefill.RaftCommand.unfreeze:type_name -> rangefill.Empty
+	22, // 21: rangefill.MergeState.right:type_name -> rangefill.RangeDescriptor
+	30, // 22: rangefill.ReplicaRecord.state:type_name -> rangefill.RangeState
+	9,  // 23: rangefill.ReplicaRecord.merge:type_name -> rangefill.MergeState
+	10, // 24: rangefill.ReplicaRecord.freeze:type_name -> rangefill.FreezeState
+	12, // 25: rangefill.ReplicaRecord.recent_splits:type_name -> rangefill.EntryPosition
+	31, // 26: rangefill.AppliedRecord.delta_statistics:type_name -> rangefill.DeltaStatistics
+	16, // 27: rangefill.LogRecord.files:type_name -> rangefill.LogFile
+	22, // 28: rangefill.RangeTombstone.successor:type_name -> rangefill.RangeDescriptor
+	12, // 29: rangefill.RangeTombstone.recent_splits:type_name -> rangefill.EntryPosition
+	32, // 30: rangefill.StoreIdentity.meta_position:type_name -> rangefill.MetaPosition
+	11, // 31: rangefill.SnapshotHeader.record:type_name -> rangefill.ReplicaRecord
+	19, // 32: rangefill.SnapshotChunk.header:type_name -> rangefill.SnapshotHeader
+	26, // 33: rangefill.SnapshotResponse.error:type_name -> rangefill.Error
+	20, // 34: rangefill.Raft.InstallSnapshot:input_type -> rangefill.SnapshotChunk
+	21, // 35: rangefill.Raft.InstallSnapshot:output_type -> rangefill.SnapshotResponse
+	35, // [35:36] is the sub-list for method output_type
+	34, // [34:35] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -2291,7 +2381,7 @@ func file_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replication_proto_rawDesc), len(file_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -115,6 +115,7 @@ func (changes *rangeChanges) applySplit(next AppliedState, split *pb.SplitReques
 	replica.formerEndKey = parent.Span.EndKey
 	replica.viewMutex.Unlock()
 	next.State = states[0]
+	next.recordSplit()
 	changes.publishAdminState(next)
 	// Every replica reports all parts: all of them may apply the split as followers, and one part alone leaves a hole in the directory.
 	core.driver.ReportReplica(replica, true)
@@ -202,7 +203,8 @@ func (changes *rangeChanges) applyMembership(next AppliedState, descriptor *pb.R
 	}
 	for _, member := range previous.Replicas {
 		if membership.FindMember(descriptor, member.ReplicaId) == nil {
-			replica.sendMessage(member.StoreId, member.ReplicaId, &pb.RaftMessage{Kind: kindStatusResponse, Status: &pb.ReplicaStatus{Range: descriptor}})
+			status := &pb.ReplicaStatus{Range: descriptor, RecentSplits: next.RecentSplits}
+			replica.sendMessage(member.StoreId, member.ReplicaId, &pb.RaftMessage{Kind: kindStatusResponse, Status: status})
 			if snapshot := replica.snapshots.findOutgoing(member.ReplicaId); snapshot != nil {
 				snapshot.cancel()
 			}

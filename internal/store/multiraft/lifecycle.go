@@ -136,7 +136,7 @@ func (core *Core) CreateRange(route *pb.RangeRoute, request *pb.CreateRangesRequ
 // writeRemoval replaces the replica's log and records with a tombstone. successor is the evidence
 // that the replica is obsolete, or nil if its keyspace was dropped.
 func (replica *Replica) writeRemoval(writer raftlog.Writer, successor *pb.RangeDescriptor) error {
-	tombstone := &pb.RangeTombstone{MinReplicaId: math.MaxUint64, StartKey: replica.startKey, Successor: successor}
+	tombstone := &pb.RangeTombstone{MinReplicaId: math.MaxUint64, StartKey: replica.startKey, Successor: successor, RecentSplits: replica.applied.RecentSplits}
 	if successor.GetRangeId() == replica.RangeID {
 		tombstone.MinReplicaId = replica.ReplicaID + 1
 	}

@@ -18,6 +18,8 @@ type AppliedState struct {
 	Freeze *pb.FreezeState
 	Index  uint64
 	Term   uint64
+	// RecentSplits holds the entries of the latest splits, oldest first.
+	RecentSplits []*pb.EntryPosition
 }
 
 type marshaler interface{ MarshalVT() ([]byte, error) }
@@ -32,7 +34,7 @@ func writeMessage(writer raftlog.Writer, key []byte, message marshaler) error {
 
 // MakeRecord returns the part of the state that transactional commands do not change.
 func (applied *AppliedState) MakeRecord() *pb.ReplicaRecord {
-	return &pb.ReplicaRecord{State: applied.State, Merge: applied.Merge, Freeze: applied.Freeze}
+	return &pb.ReplicaRecord{State: applied.State, Merge: applied.Merge, Freeze: applied.Freeze, RecentSplits: applied.RecentSplits}
 }
 
 // WriteProgress saves what a transactional command changes.

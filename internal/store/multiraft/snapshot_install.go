@@ -58,6 +58,9 @@ func (core *Core) PlanInstall(header *pb.SnapshotHeader) *InstallPlan {
 		return &InstallPlan{Response: &pb.SnapshotResponse{Error: core.makeDiskFullError()}}
 	}
 	for _, other := range core.ListOverlappingReplicas(descriptor.Span, math.MaxInt) {
+		if other.RangeID == descriptor.RangeId && other.commitUnappliedSplits(header.Record.RecentSplits) {
+			return refuseSnapshot("range_id=%d has yet to apply a split in its log", other.RangeID)
+		}
 		if other != plan.own {
 			// A frozen replica at the start of the span has its left neighbour outside the snapshot.
 			isNeeded := bytes.Equal(other.startKey, descriptor.Span.StartKey) && other.changes.isNeededByMerge()
@@ -127,7 +130,7 @@ func (core *Core) BeginInstall(header *pb.SnapshotHeader, records raftlog.Writer
 }
 
 func makeSnapshotState(header *pb.SnapshotHeader) AppliedState {
-	return AppliedState{header.Record.State, header.Record.Merge, header.Record.Freeze, header.Index, header.Term}
+	return AppliedState{header.Record.State, header.Record.Merge, header.Record.Freeze, header.Index, header.Term, header.Record.RecentSplits}
 }
 
 // FinishInstall starts the replica that a snapshot has written.

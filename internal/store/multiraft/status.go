@@ -94,6 +94,7 @@ func (replica *Replica) handleStatusRequest(request receivedMessage) {
 	status := &pb.ReplicaStatus{
 		Range: replica.getDescriptor(), IsLeader: replica.IsLeader(), MatchIndex: replica.replication.getMatchIndex(request.FromReplicaId),
 		AppliedIndex: replica.applied.Index, AppliedTerm: replica.applied.Term, FencedStatuses: replica.recovery.relayed.GetFencedStatuses(),
+		RecentSplits: replica.applied.RecentSplits,
 	}
 	if status.IsLeader && request.CommitIndex < record.CommitIndex {
 		replica.unquiesceLater()
@@ -108,13 +109,13 @@ func (replica *Replica) handleStatusRequest(request receivedMessage) {
 // never existed here has an empty log.
 func (core *Core) describeMissingReplica(message receivedMessage) *pb.ReplicaStatus {
 	if other := core.replicas[message.RangeId]; other != nil {
-		return &pb.ReplicaStatus{Range: other.getDescriptor(), IsDestroyed: message.ToReplicaId < other.ReplicaID}
+		return &pb.ReplicaStatus{Range: other.getDescriptor(), IsDestroyed: message.ToReplicaId < other.ReplicaID, RecentSplits: other.applied.RecentSplits}
 	}
 	if _, isInstalling := core.installs[message.RangeId]; isInstalling {
 		return &pb.ReplicaStatus{}
 	}
 	tombstone := core.readTombstone(message.RangeId)
-	status := &pb.ReplicaStatus{Range: tombstone.GetSuccessor(), IsDestroyed: message.ToReplicaId < tombstone.GetMinReplicaId()}
+	status := &pb.ReplicaStatus{Range: tombstone.GetSuccessor(), IsDestroyed: message.ToReplicaId < tombstone.GetMinReplicaId(), RecentSplits: tombstone.GetRecentSplits()}
 	if message.Kind == kindStatusRequest {
 		if holder := core.FindReplicaByKey(message.Context); holder != nil && holder.getDescriptor().Epoch > status.Range.GetEpoch() {
 			status.Range = holder.getDescriptor()
@@ -126,7 +127,9 @@ func (core *Core) describeMissingReplica(message receivedMessage) *pb.ReplicaSta
 func (replica *Replica) handleStatusResponse(message receivedMessage) {
 	status := message.Status
 	if replica.isObsolete(status.GetRange()) {
-		replica.collectAsGarbage(status.Range)
+		if !replica.commitUnappliedSplits(status.RecentSplits) {
+			replica.collectAsGarbage(status.Range)
+		}
 		return
 	}
 	if replica.recovery.isRecovering && status.GetRange().GetRangeId() == replica.RangeID && status.Range.Epoch > replica.recovery.newestDescriptor.Epoch {

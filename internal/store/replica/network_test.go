@@ -10,8 +10,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/raftcommand"
 )
 
 type link struct{ fromStoreID, toStoreID uint64 }
@@ -24,6 +27,10 @@ type testNetwork struct {
 	// latency is the one-way delay of every batch, in nanoseconds.
 	latency      atomic.Int64
 	blockedLinks sync.Map
+	// isLinkBlockedAfterSplit makes a batch with a split entry the last one that its link delivers.
+	isLinkBlockedAfterSplit atomic.Bool
+	// blockedSnapshotRangeID is the range whose snapshots fail. 0 = none.
+	blockedSnapshotRangeID atomic.Uint64
 }
 
 func (network *testNetwork) isBlocked(fromStoreID, toStoreID uint64) bool {
@@ -47,6 +54,9 @@ func (transport testTransport) Send(batch *pb.RaftBatch) {
 	if transport.process.isCrashed.Load() || network.isBlocked(batch.FromStoreId, batch.ToStoreId) || network.drawFault() {
 		return
 	}
+	if network.isLinkBlockedAfterSplit.Load() && hasSplitEntry(batch) {
+		network.blockedLinks.Store(link{batch.FromStoreId, batch.ToStoreId}, true)
+	}
 	batch = batch.CloneVT()
 	arrivalTime := time.Now().Add(time.Duration(network.latency.Load()))
 	deliverBatch := func() {
@@ -62,6 +72,17 @@ func (transport testTransport) Send(batch *pb.RaftBatch) {
 	if !network.drawFault() {
 		transport.process.getOutbox(batch.ToStoreId).putItems(deliverBatch)
 	}
+}
+
+func hasSplitEntry(batch *pb.RaftBatch) bool {
+	for _, message := range batch.Messages {
+		for _, entry := range message.Entries {
+			if _, command, err := raftcommand.Decode(raftpb.EntryType(entry.Type), entry.Data); err == nil && command.GetSplit() != nil {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (testTransport) Flush() {}
@@ -88,11 +109,11 @@ type testStream[Outgoing interface{ CloneVT() Outgoing }, Incoming any] struct {
 	outgoing chan<- Outgoing
 	incoming <-chan Incoming
 	done     <-chan struct{}
-	isBroken func() bool
+	isBroken func(message any) bool
 }
 
 func (stream testStream[Outgoing, Incoming]) Send(message Outgoing) error {
-	if stream.isBroken() {
+	if stream.isBroken(message) {
 		return io.ErrClosedPipe
 	}
 	select {
@@ -120,7 +141,10 @@ func (transport testTransport) OpenSnapshotStream(ctx context.Context, storeID u
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	sourceID := source.manager.config.StoreID
-	isBroken := func() bool {
+	isBroken := func(message any) bool {
+		if chunk, _ := message.(*pb.SnapshotChunk); chunk.GetHeader() != nil && chunk.Header.Record.State.Range.RangeId == network.blockedSnapshotRangeID.Load() {
+			return true
+		}
 		return source.isCrashed.Load() || target.isCrashed.Load() || network.isBlocked(sourceID, storeID) || network.isBlocked(storeID, sourceID)
 	}
 	chunks, responses := make(chan *pb.SnapshotChunk), make(chan *pb.SnapshotResponse)

@@ -129,7 +129,9 @@ func (storage *storage) loadReplicas(core *multiraft.Core) error {
 			return errors.Join(fmt.Errorf("incomplete replica records at key %x", key), err)
 		}
 		record.State.DeltaStatistics = progress.DeltaStatistics
-		core.LoadReplica(logRecord, multiraft.AppliedState{State: record.State, Merge: record.Merge, Freeze: record.Freeze, Index: progress.Index, Term: progress.Term})
+		core.LoadReplica(logRecord, multiraft.AppliedState{
+			State: record.State, Merge: record.Merge, Freeze: record.Freeze, Index: progress.Index, Term: progress.Term, RecentSplits: record.RecentSplits,
+		})
 		logRecord = nil
 		return nil
 	})
