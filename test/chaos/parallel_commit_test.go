@@ -11,7 +11,10 @@ import (
 	"rangefill/test/history"
 )
 
-const stagingPoint = "txn.after_staging"
+const (
+	stagingPoint        = "txn.after_staging"
+	conflictErrorNumber = 1213
+)
 
 // The index is still empty, so the update finds no duplicate. Its gateway then stops until the job has ended.
 func TestParallelCommitAcrossValidationAddsNoDuplicate(t *testing.T) {
@@ -24,11 +27,7 @@ func TestParallelCommitAcrossValidationAddsNoDuplicate(t *testing.T) {
 			gateway, session := cluster.controllers["gateway-2"], cluster.openSession(1, false)
 			cluster.executeAll(session, "CREATE TABLE shop.pairs (id BIGINT PRIMARY KEY, amount BIGINT)", "INSERT INTO shop.pairs VALUES (1, 7), (2, 100)")
 			build, resumeBuild := cluster.startHeldPairsBuild(ingestStagedPoint, nil)
-			// These commits give both leaders their low-water marks.
-			for range 5 {
-				cluster.executeAll(session, "UPDATE shop.pairs SET amount = amount + 1 WHERE id = 2")
-				cluster.sleep(12 * pollInterval)
-			}
+			cluster.obtainLowWaterMarks(session)
 			wait, answer := cluster.armTrigger(makeStopTrigger(point), gateway), make(chan error, 1)
 			cluster.background.Go(func() {
 				_, err := session.Execute(cluster.ctx, "UPDATE shop.pairs SET amount = 7 WHERE id = 2")
@@ -90,5 +89,45 @@ func TestStagedCommitsSurviveWithoutTheirGateway(t *testing.T) {
 			require.Equal(t, []string{fmt.Sprint(updateCount)}, counts, "an acknowledged write is lost")
 			cluster.checkCluster(len(cluster.getTable().Indexes))
 		})
+	}
+}
+
+// A snapshot reads the index between an update's commit timestamp and its prewrites, so only the row is staged.
+// The gateway then dies. Once the index is gone, nothing shows that its lock was not staged.
+func TestDroppedIndexCommitsNothingBelowItsReaders(t *testing.T) {
+	requireFullRun(t)
+	t.Parallel()
+	for name, statement := range map[string]string{"drop_index": "DROP INDEX idx_amount ON shop.pairs", "truncate_table": "TRUNCATE TABLE shop.pairs"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t, clusterOptions{rowCount: 1000, rangeCount: 1, workerCount: 1})
+			gateway, writer, reader := cluster.controllers["gateway-2"], cluster.openSession(1, false), cluster.openSession(0, false)
+			cluster.executeAll(writer, "CREATE TABLE shop.pairs (id BIGINT PRIMARY KEY, amount BIGINT, KEY idx_amount (amount))", "INSERT INTO shop.pairs VALUES (2, 100)")
+			cluster.obtainLowWaterMarks(writer)
+			wait := cluster.armTrigger(faults.Trigger{Point: "txn.before_commit_primary", Action: faults.ActionPause}, gateway)
+			cluster.background.Go(func() { _, _ = writer.Execute(cluster.ctx, "UPDATE shop.pairs SET amount = 7 WHERE id = 2") })
+			wait()
+			ctx := cluster.makeStepContext()
+			cluster.executeAll(reader, "BEGIN")
+			expected, err := reader.QueryLines(ctx, "SELECT amount FROM shop.pairs FORCE INDEX (idx_amount) WHERE amount > 0")
+			require.NoError(t, err)
+			cluster.armTrigger(faults.Trigger{Point: stagingPoint, Action: faults.ActionPause}, gateway)()
+			gateway.kill(false)()
+
+			cluster.executeAll(cluster.openSession(0, false), statement)
+			actual, err := reader.QueryLines(ctx, "SELECT amount FROM shop.pairs WHERE id = 2")
+			if name == "drop_index" || history.GetErrorNumber(err) != conflictErrorNumber {
+				require.NoError(t, err)
+				require.Equal(t, expected, actual, "one snapshot has two values of a row")
+			}
+		})
+	}
+}
+
+// obtainLowWaterMarks raises the amount of row 2 by 5, after which the leaders of table and index stage locks.
+func (cluster *testCluster) obtainLowWaterMarks(session *history.Session) {
+	for range 5 {
+		cluster.executeAll(session, "UPDATE shop.pairs SET amount = amount + 1 WHERE id = 2")
+		cluster.sleep(12 * pollInterval)
 	}
 }

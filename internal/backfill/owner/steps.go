@@ -242,6 +242,11 @@ func (driver *driver) rollBack(ctx context.Context) error {
 	case pb.IndexState_INDEX_STATE_ABSENT:
 		return driver.finishRollback(ctx, nil, nil)
 	case pb.IndexState_INDEX_STATE_DELETE_ONLY:
+		if next.IsDrop {
+			if err := driver.resolveStagedRows(ctx, table.Table, next.Indexes[0].KeyspaceId); err != nil {
+				return err
+			}
+		}
 		return driver.finishRollback(ctx, &table, nil)
 	case pb.IndexState_INDEX_STATE_WRITE_ONLY:
 		if next.Step == pb.JobStep_JOB_STEP_BACKFILL || next.Step == pb.JobStep_JOB_STEP_SEAL {

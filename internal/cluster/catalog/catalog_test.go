@@ -284,8 +284,8 @@ func TestGatewayFinishesAnInterruptedDrop(t *testing.T) {
 		fixture.startGateway(false)
 		time.Sleep(2 * recoveryInterval)
 		require.Zero(t, fixture.countKeys(tablePrefix)+fixture.countKeys(namePrefix)+fixture.countKeys(offlinePrefix))
-		require.Equal(t, 1, fixture.countKeys(metakv.KeyspacePrefix), "the rows remain until their locks are resolved")
-		require.Equal(t, 1, fixture.countKeys(txn.RetiredKeyspacePrefix))
+		require.Equal(t, 2, fixture.countKeys(metakv.KeyspacePrefix), "the rows and the index remain until their locks are resolved")
+		require.Equal(t, 2, fixture.countKeys(txn.RetiredKeyspacePrefix))
 	})
 }
 

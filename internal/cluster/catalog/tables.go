@@ -182,7 +182,7 @@ func (catalog *Catalog) addKeyspaceChanges(ctx context.Context, pending *change,
 	for _, keyspaceID := range currentIDs {
 		switch {
 		case slices.Contains(nextIDs, keyspaceID):
-		case keyspaceID == current.KeyspaceId:
+		case current.KeyspaceId != next.GetKeyspaceId():
 			pending.operations = append(pending.operations, txn.RetireKeyspace(keyspaceID, timestamp), metakv.DeletePrefix(MakeSequencePrefix(keyspaceID)))
 		default:
 			pending.operations = append(pending.operations, metakv.Delete(metakv.MakeKeyspaceKey(keyspaceID)), metakv.Delete(metakv.MakeReadTimeKey(keyspaceID)))

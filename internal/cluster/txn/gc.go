@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -23,7 +24,7 @@ const (
 	DefaultRetention = time.Minute
 	// RetiredKeyspacePrefix holds, by keyspace id, the timestamp after which no transaction writes a
 	// dropped table. Its rows may be the primary keys of locks elsewhere, so the garbage collector
-	// drops the keyspace only after it has resolved those.
+	// drops the keyspace only after it has resolved those. Its indexes decide the outcome of its staged rows.
 	RetiredKeyspacePrefix = "gc/retired-keyspaces/"
 
 	minCollectionInterval = 500 * time.Millisecond
@@ -34,7 +35,7 @@ const (
 	lockScanTimeout     = time.Minute
 )
 
-// RetireKeyspace returns the operation that has the garbage collector drop a table's keyspace. No
+// RetireKeyspace returns the operation that has the garbage collector drop a keyspace of a table. No
 // transaction that writes the table may have a commit timestamp above timestamp.
 func RetireKeyspace(keyspaceID uint32, timestamp uint64) metakv.Operation {
 	return metakv.Put(fmt.Sprintf("%s%010d", RetiredKeyspacePrefix, keyspaceID), metakv.EncodeNumber(timestamp))
@@ -129,16 +130,27 @@ func (collector *garbageCollector) collectOnce(ctx context.Context) (rangeCount 
 	if err := faults.Reach(ctx, "txn.before_safe_point"); err != nil {
 		return rangeCount, err
 	}
-	for _, entry := range retired {
-		keyspaceID, err := parseKeyspaceID(entry.Key, RetiredKeyspacePrefix)
-		if err == nil && !sweep.pendingKeyspaces[keyspaceID] {
-			_, err = collector.metadata.Commit(ctx, nil, metakv.Delete(metakv.MakeKeyspaceKey(keyspaceID)), metakv.Delete(metakv.MakeReadTimeKey(keyspaceID)), metakv.Delete(entry.Key))
-		}
-		if err != nil {
-			return rangeCount, err
-		}
+	if err := collector.dropKeyspaces(ctx, retired, sweep); err != nil {
+		return rangeCount, err
 	}
 	return rangeCount, collector.publishSafePoint(ctx, sweep.safePoint)
+}
+
+// dropKeyspaces drops none of retired while one has a pending primary key, whose outcome may depend on the others.
+func (collector *garbageCollector) dropKeyspaces(ctx context.Context, retired []metakv.Entry, sweep *lockSweep) (err error) {
+	keyspaceIDs := make([]uint32, len(retired))
+	for index, entry := range retired {
+		if keyspaceIDs[index], err = parseKeyspaceID(entry.Key, RetiredKeyspacePrefix); err != nil || sweep.pendingKeyspaces[keyspaceIDs[index]] {
+			return err
+		}
+	}
+	for index, keyspaceID := range keyspaceIDs {
+		_, err := collector.metadata.Commit(ctx, nil, metakv.Delete(metakv.MakeKeyspaceKey(keyspaceID)), metakv.Delete(metakv.MakeReadTimeKey(keyspaceID)), metakv.Delete(retired[index].Key))
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // sweepKeyspaces resolves the locks of every table and index, public or not. It is not paced
@@ -154,26 +166,30 @@ func (collector *garbageCollector) sweepKeyspaces(ctx context.Context, sweep *lo
 			// No table refers to the keyspace yet, so it has no locks.
 			continue
 		}
-		var pieces []*kvclient.Piece
 		keyspaceID, err := parseKeyspaceID(record.Key, metakv.KeyspacePrefix)
 		if err == nil {
-			pieces, err = collector.kv.CutSpan(ctx, keys.MakeKeyspaceSpan(keyspaceID))
+			err = sweep.startKeyspace(ctx, group, keyspaceID, isPaced)
 		}
-		if err = ignoreDroppedKeyspace(err); err != nil {
+		if err != nil {
 			group.Go(func() error { return err })
 			break
 		}
-		for page := range slices.Chunk(pieces, probedRangeCount) {
-			if rangeCount += len(page); isPaced && len(page) == probedRangeCount {
-				// If ctx has ended, resolveSpan reports it.
-				_ = concurrency.Sleep(ctx, collector.kv.GetRuntime(), probedRangeCount*intervalPerRange)
-			}
-			for _, piece := range collector.kv.RemoveLockFreePieces(ctx, page, sweep.maxTimestamp) {
-				group.Go(func() error { return ignoreDroppedKeyspace(sweep.resolveSpan(ctx, piece.Span)) })
-			}
+	}
+	return sweep.rangeCount, group.Wait()
+}
+
+// ResolveKeyspaceLocks returns once every lock of the keyspace that started before the call is resolved.
+// A lock that arrives later cannot be staged at a timestamp from before the call.
+func ResolveKeyspaceLocks(ctx context.Context, kv *kvclient.Client, keyspaceID uint32) error {
+	timestamp, err := kv.GetTimestamp(ctx)
+	for backoff := (concurrency.Backoff{Limit: minCollectionInterval}); err == nil; err = backoff.Wait(ctx, kv.GetRuntime()) {
+		sweep := &lockSweep{kv: kv, maxTimestamp: timestamp, pendingKeyspaces: map[uint32]bool{}}
+		group, groupContext := concurrency.NewGroup(ctx, kv.GetRuntime(), lockScanParallelism)
+		if err := errors.Join(sweep.startKeyspace(groupContext, group, keyspaceID, false), group.Wait()); err != nil || len(sweep.pendingKeyspaces) == 0 {
+			return err
 		}
 	}
-	return rangeCount, group.Wait()
+	return err
 }
 
 func ignoreDroppedKeyspace(err error) error {
@@ -203,11 +219,30 @@ func (collector *garbageCollector) publishSafePoint(ctx context.Context, safePoi
 type lockSweep struct {
 	kv           *kvclient.Client
 	maxTimestamp uint64
+	rangeCount   int
 
 	mutex     sync.Mutex
 	safePoint uint64
 	// pendingKeyspaces holds the keyspaces of the running transactions' primary keys.
 	pendingKeyspaces map[uint32]bool
+}
+
+// startKeyspace has group resolve the locks of one keyspace.
+func (sweep *lockSweep) startKeyspace(ctx context.Context, group *concurrency.Group, keyspaceID uint32, isPaced bool) error {
+	pieces, err := sweep.kv.CutSpan(ctx, keys.MakeKeyspaceSpan(keyspaceID))
+	if err != nil {
+		return ignoreDroppedKeyspace(err)
+	}
+	for page := range slices.Chunk(pieces, probedRangeCount) {
+		if sweep.rangeCount += len(page); isPaced && len(page) == probedRangeCount {
+			// If ctx has ended, resolveSpan reports it.
+			_ = concurrency.Sleep(ctx, sweep.kv.GetRuntime(), probedRangeCount*intervalPerRange)
+		}
+		for _, piece := range sweep.kv.RemoveLockFreePieces(ctx, page, sweep.maxTimestamp) {
+			group.Go(func() error { return ignoreDroppedKeyspace(sweep.resolveSpan(ctx, piece.Span)) })
+		}
+	}
+	return nil
 }
 
 func (sweep *lockSweep) resolveSpan(ctx context.Context, span *pb.Span) error {

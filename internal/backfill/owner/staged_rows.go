@@ -1,0 +1,51 @@
+package owner
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/cluster/txn"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/rpc/pb"
+)
+
+// resolveStagedRows precedes the deletion of an index that queries have read. Recovery counts the key of a deleted
+// index as staged, and could thus commit a row below a snapshot that has missed its entry.
+//
+// If the index has lost a quorum, some rows cannot be resolved. It is then deleted once no such snapshot is in use.
+func (driver *driver) resolveStagedRows(ctx context.Context, table *pb.Table, indexKeyspaceID uint32) error {
+	resolveErr := driver.runWithWaitReason(ctx, "a range of the table is unavailable or locked by a transaction", func() error {
+		return txn.ResolveKeyspaceLocks(ctx, driver.KV, table.KeyspaceId)
+	})
+	if resolveErr == nil {
+		return nil
+	}
+	if hasLostQuorum, err := driver.hasRangeWithoutQuorum(ctx, indexKeyspaceID); !hasLostQuorum {
+		return errors.Join(resolveErr, err)
+	}
+	holds, _, err := driver.Metadata.List(ctx, metakv.ReaderHoldPrefix)
+	for _, hold := range holds {
+		if timestamp, err := metakv.DecodeNumber(hold); err != nil || timestamp < table.ActivationTimestamp {
+			return errors.Join(resolveErr, err)
+		}
+	}
+	return err
+}
+
+func (driver *driver) hasRangeWithoutQuorum(ctx context.Context, keyspaceID uint32) (bool, error) {
+	stores, err := driver.Cluster.ListStores(ctx)
+	if err != nil {
+		return false, err
+	}
+	isAliveByStoreID := map[uint64]bool{}
+	for _, status := range stores {
+		isAliveByStoreID[status.Store.StoreId] = status.Store.IsAlive
+	}
+	pieces, err := driver.KV.CutSpan(ctx, keys.MakeKeyspaceSpan(keyspaceID))
+	return err == nil && slices.ContainsFunc(pieces, func(piece *kvclient.Piece) bool {
+		return !piece.Range.HasQuorum(func(member *pb.Replica) bool { return isAliveByStoreID[member.StoreId] })
+	}), err
+}
