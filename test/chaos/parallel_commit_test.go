@@ -3,6 +3,7 @@ package chaos
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,8 +13,9 @@ import (
 )
 
 const (
-	stagingPoint        = "txn.after_staging"
-	conflictErrorNumber = 1213
+	stagingPoint                = "txn.after_staging"
+	conflictErrorNumber         = 1213
+	createIndexedPairsStatement = "CREATE TABLE shop.pairs (id BIGINT PRIMARY KEY, amount BIGINT, KEY idx_amount (amount))"
 )
 
 // The index is still empty, so the update finds no duplicate. Its gateway then stops until the job has ended.
@@ -102,7 +104,7 @@ func TestDroppedIndexCommitsNothingBelowItsReaders(t *testing.T) {
 			t.Parallel()
 			cluster := startCluster(t, clusterOptions{rowCount: 1000, rangeCount: 1, workerCount: 1})
 			gateway, writer, reader := cluster.controllers["gateway-2"], cluster.openSession(1, false), cluster.openSession(0, false)
-			cluster.executeAll(writer, "CREATE TABLE shop.pairs (id BIGINT PRIMARY KEY, amount BIGINT, KEY idx_amount (amount))", "INSERT INTO shop.pairs VALUES (2, 100)")
+			cluster.executeAll(writer, createIndexedPairsStatement, "INSERT INTO shop.pairs VALUES (2, 100)")
 			cluster.obtainLowWaterMarks(writer)
 			wait := cluster.armTrigger(faults.Trigger{Point: "txn.before_commit_primary", Action: faults.ActionPause}, gateway)
 			cluster.background.Go(func() { _, _ = writer.Execute(cluster.ctx, "UPDATE shop.pairs SET amount = 7 WHERE id = 2") })
@@ -122,6 +124,34 @@ func TestDroppedIndexCommitsNothingBelowItsReaders(t *testing.T) {
 			}
 		})
 	}
+}
+
+// An acknowledged row is still staged when two of the index's three stores die.
+func TestIndexWithoutQuorumIsDroppedWithoutLoss(t *testing.T) {
+	requireFullRun(t)
+	t.Parallel()
+	cluster := startCluster(t, clusterOptions{storeCount: 5, rowCount: 1000, rangeCount: 1, workerCount: 1})
+	gateway, session := cluster.controllers["gateway-2"], cluster.openSession(1, false)
+	cluster.executeAll(session, createIndexedPairsStatement, "INSERT INTO shop.pairs VALUES (2, 100)")
+	table, err := cluster.client.GetTable(cluster.makeStepContext(), "shop.pairs")
+	require.NoError(t, err)
+	for keyspaceID, storeNames := range map[uint32]string{table.KeyspaceId: "store-1,store-2,store-3", table.Indexes[0].KeyspaceId: "store-3,store-4,store-5"} {
+		reports, err := cluster.listRanges(cluster.makeStepContext(), keyspaceID)
+		require.NoError(t, err)
+		cluster.runCommand("range", "move", fmt.Sprint(reports[0].Route.Range.RangeId), "--to", storeNames)
+	}
+	cluster.obtainLowWaterMarks(session)
+	gateway.setTriggers(faults.Trigger{Point: "txn.before_resolve_secondaries", Action: faults.ActionError})
+	cluster.obtainLowWaterMarks(session)
+	gateway.kill(false)()
+	cutPower(cluster.getControllers(node.RoleStore)[3:])
+
+	startTime, session := time.Now(), cluster.openSession(0, false)
+	cluster.executeAll(session, "DROP INDEX idx_amount ON shop.pairs")
+	t.Logf("drop_seconds=%.1f", time.Since(startTime).Seconds())
+	amounts, err := session.QueryLines(cluster.makeStepContext(), "SELECT amount FROM shop.pairs")
+	require.NoError(t, err)
+	require.Equal(t, []string{"110"}, amounts)
 }
 
 // obtainLowWaterMarks raises the amount of row 2 by 5, after which the leaders of table and index stage locks.
