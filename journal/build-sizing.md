@@ -104,10 +104,12 @@ interleaved, the mean stayed between 10.2 and 11.1 million.
 |---|---|
 | As long as the scan | Right at first, and 63% too high once the kernels had changed |
 | 0.7 times the scan | Right for integers, 99% too high for text, whose collation weights only the scan computes |
-| 1.25 times the scan's sorts, writes and checkpoints | Kept. Between integer, text and UUID keys, the ingest varied 1.3x relative to those, and 1.85x relative to the whole scan. |
+| 1.25 times the scan's sorts, writes and checkpoints | With the vector kernels, up to 32% too high for text and 40% too low for UUIDs |
+| Those stages, scaled by the bytes that each phase writes | Two fits, each up to 45% too low in its next runs. On busy cores, a stage's share is mostly queueing. |
+| **The scan, multiplied by the size of the index over that of the runs** | Kept. Only reads beyond 53% of the scan are left out, and volatile runs add 30%. |
 
-The factor remains a constant. To check it, divide the ingest's duration by the scan's, and by the share of
-the scan's `rangefill_worker_stage_seconds_total` outside the stage `read`. The factor of 0.3 for a
+The ratio is a fit and no law: the plan estimates 0.6 for email addresses and 0.8 to 0.9 for the other keys. To check the
+constants, divide the ingest's duration by the scan's and by that ratio. The factor of 0.3 for a
 validation is rough: a unique build of 5 million rows took 1.5 s, and plain ones 1.2 and 1.5 s.
 
 ## Merging many small runs

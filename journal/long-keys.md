@@ -59,6 +59,19 @@ Blocks of 512 email addresses of 28.6 bytes, best of 7:
 Decoding costs what the smaller transfer saves, so the gain is disk traffic and space. A point read of a narrow row pays about 13 us per compressed column, and
 a compaction 127 ns per value (both projected from this table). The random text of `--schema freight` hardly compresses: 77 bytes read per row became 74 for `consignee_email`.
 
+## Against PostgreSQL
+
+`go run ./test/peers -keys KIND -rows N -collations ai_ci,C -scenarios calm`, measured on a quiet 8-core AMD EPYC virtual machine. The ICU collation ignores case and accents.
+
+| Keys | Rows | PostgreSQL with ICU, s | With `C`, s | rangefill, s | Ratio of the medians: ICU; `C` |
+|---|---|---|---|---|---|
+| Email addresses | 30 million | 30.9, 27.7, 30.8 | 25.0, 23.2, 27.7 | 3.10, 3.26, 3.35 | 9.4; 7.6 |
+| UUIDs | 25 million | 27.2, 28.3, 24.7 | 26.5, 26.2, 20.1 | 3.35, 3.84, 3.61 | 7.5; 7.3 |
+
+Both miss the target of 10. **Wrong guess:** ICU was expected to double PostgreSQL's time, and adds at most a quarter.
+
+100 million email keys on a Zen 3 machine with 32 logical cores and a contended host took 9.3 s as the machine's first build, and 4.4 s (858 CPU ns per row) later.
+
 ## Roofline
 
 Projected for 100 million rows, 32 logical cores and one disk that writes 1.7 GB/s. The scan is bound by CPU and takes about two thirds of it. The ingest writes three replicas.

@@ -21,12 +21,23 @@ returned. `taskset` confined each cluster, so that a build takes over 30 s. Pace
 | 120 million rows, paced, twice | 4 | 46.6, 51.4 | **37 of 53, 16 of 67** | -26 to +35%, -50 to +4% |
 | 50 million rows, text keys | 2 | 34.4 | **9 of 34** | +6 to +99% |
 
-The first three rows are the current model, with one run each; the unpaced two ran at the same time on
+The first three rows are of the model with the factor 1.25, with one run each; the unpaced two ran at the same time on
 different cores. Under a binding row limit both predictions give the same result.
 
-- **Text keys miss the target.** Their ingest is faster than predicted.
+The current model, in runs made after its constants were chosen; one each, unpaced, sampled every 0.5 s:
+
+| Build | Cores | Duration (s) | Errors from 25% to 90% progress |
+|---|---|---|---|
+| 140 million rows, text keys | 4 | 27.3 | -19 to -2% |
+| 90 million rows, text keys | 2 | 32.4 | -19 to +6% |
+| 50 million rows, UUID keys | 2 | 21.8 | -20 to -4% |
+| 40 million rows, text keys, `(amount_cents, customer_id)` | 2 | 21.6 | **-31** to +1% |
+
+Two earlier runs had durable runs, for which the constants were already final: -18 to +25% for 90 million text keys, and -9 to +11% for 140 million integers.
+
+- **An index that compresses badly misses the target** during the scan.
 - **A paced build can miss it.** Its rate follows the foreground and drifted by 30% within one phase. The
-  one run of the current model does not show that this is solved.
+  current model has not been measured under pacing.
 - In the last second or two, an error of 0.2 s already exceeds 20%.
 
 ## Size estimates
