@@ -118,7 +118,7 @@ func TestNamedLockUnderFaults(t *testing.T) {
 	})
 }
 
-// runGatewayAndMetaFaults returns once all its overlapping faults have healed. Half of them outlast a lease.
+// runGatewayAndMetaFaults returns once all its overlapping faults have healed.
 func (cluster *testCluster) runGatewayAndMetaFaults(random *rand.Rand) {
 	schedule := slices.DeleteFunc(drawSchedule(random, 10*namedLockFaultCount), func(fault scheduledFault) bool {
 		return fault.role != node.RoleGateway && fault.role != node.RoleMeta
