@@ -46,10 +46,29 @@ One run each on the same host, whose load average was 70 to 120, so capacity dri
 
 Goodput no longer approaches zero, but the aim of 80% of capacity is met only in the second row. In the last, p99 was still 1.7 s six seconds after the overload.
 
+## A second collapse
+
+On an 8-core virtual machine, `burst` still fell from a capacity of 3,490/s to 656, 247 and, after the burst, 138/s. A statement gave up its slot after 1 s or at its first backoff,
+so that an unavailable range could not block the others. Under overload that applied to every statement, and the limit was gone. The 16 gateways also began with 8,192 slots.
+
+Now such a slot is freed only for a credit, which statements that meet the target latency earn. A queue begins with 64 slots, has at least 32, and doubles them while latency is low. These
+changes were measured only together. On 32 cores, attempts without an answer fell from 16,700 to 15.
+
+Logins took up to a fifth of each gateway, although waiting statements already filled the cluster. They now wait before the greeting, and start every 50 ms while
+statements wait. Deriving that interval from the age of the running statements gave 64, 70 and 58% against 50, 80 and 69%, and was dropped.
+
+| Scenario on 8 cores | Offered load over capacity | Goodput over capacity, before | After |
+|---|---|---|---|
+| `burst` | 9 to 10 | 35% | 107, 95, 126% |
+| `timeouts` | 4 to 8 | 64% | 61, 80, 80, 50, 80, 69% |
+
+The capacity is measured for 3 s on a cold cluster, and so is probably too low. `timeouts` has hardly gained. Its clients open about 3,000 connections per second, which
+the nodes' two cores must accept and close. Six seconds after the overload, its p99 was normal in one run of six.
+
 ## Wrong guesses
 
 - The first target was 100 ms, with at least 16 slots. On a host whose disk was merely slow, the limit then throttled 7,000
-  statements/s that the cluster could serve. It is now 250 ms and 48 slots.
+  statements/s that the cluster could serve. It is now 250 ms.
 - Four departures were enough to start rejecting. A load generator that exited thus caused 13,900 rejections. Departures must now continue for 250 ms.
 
 ## Limits

@@ -84,4 +84,41 @@ but the run was interrupted before its baseline and verification. [docs/performa
 
 - The p99 depends only weakly on the budget: a ratio of 1.22 at 0.2 and 1.28 at 0.4, for 9.0 and 6.0 s, one build each. A small error in a probe thus changes the time a lot.
 - Workers keep one thread during a probe, and the first probe meets cold index ranges. Both may raise its baseline.
-- Not tried: more probes early in a build, pooled into one baseline.
+
+## The second controller
+
+A review of the first one confirmed three faults in a model, and runs on separate machines showed two more.
+
+| Fault | Evidence | Change |
+|---|---|---|
+| A declining load counted as a backlog | After a decline of 5%, no probe ran for 290 s | A backlog also needs twice the usual concurrency, which is the sum of a window's latencies over its length |
+| A new meta leader took the failover's backlog for the baseline | The budget rose to 4.7, where 0.5 was the limit | The state travels with the budget, and pollers return it to the next leader |
+| One stall cost seconds | After 0.6 s of stall, the budget needed 5 s to recover | Half the penalty, and triple growth below the recent mean |
+| A lasting overload kept the minimum budget | [310 s instead of 66 s](scale.md) | The work yields only to a backlog that drains within 30 s. Otherwise it alternates 10 s of work with 2 s at the minimum, and aims at a tenth of the throughput. |
+| Stalls with other causes lowered the budget | 67 s on 36 stores at a ratio of 1.2, with a stall of 1 s every 8 s | A percentile saves unused growth for later stalls, the gain falls with time, and latency that persists at the minimum budget joins the baseline |
+
+With slow statements, only a probe at a low budget could raise the baseline, so the cost of maintaining the index counted against the build. Now the first three can.
+Probes follow 0.4, 1.2 and 3.6 s of work, then take a thirtieth of the time, and the last three or so are pooled. The reserve within the guard's margin shrinks at low budgets, where
+a further reduction gains little, and with the number of probes. None of these changes was measured by itself on a cluster.
+
+Two versions failed in the model. Taking the latency at any budget up to 0.15 for the baseline ratcheted a sensitive load to a ratio of 1.84. Growing at the usual rate
+after a backlog caused the next one, so the budget then stays within 5% of its moving average.
+
+Fixed budgets show what a controller can reach, here in a cluster's later builds and with the [short time slice](interference.md):
+
+| Budget | Seconds | Read p99, ms (baseline) | Write p99, ms (baseline) |
+|---|---|---|---|
+| 0.15 | 9.6 | 6.1 (4.9) | 10.6 (8.3) |
+| 0.3 | 5.4 | 6.6 (5.3) | 12.2 (8.5) |
+| 0.45 | 4.1 | 7.4 (5.7) | 14.3 (9.9) |
+| 0.6 | 3.7 | 7.8 (5.0) | 15.9 (8.7) |
+
+Between the first two rows the write p90 differs by 3%, which is less than a probe's error. That probably explains the remaining spread of the
+times in [docs/performance.md](../docs/performance.md).
+
+## Repair and balancing
+
+The scheduler ran four moves per receiving store under any traffic, and gave all replicas of a lost store to its empty replacement. Pacing alone would have
+multiplied the time without redundancy. So a store now runs the budget's share of four moves, at least one; balancing also pauses between moves; and
+once 32 operations wait for one store, further repairs go to others. Those replicas move a second time when balancing fills the replacement.
+On 36 stores, 4,000 replicas were restored in under 75 s. The bytes of one snapshot are not paced, because a slow snapshot of a busy range can fall behind its log.
