@@ -29,6 +29,8 @@ const (
 	// clusterStopTimeout is short, because no node is left to take over.
 	clusterStopTimeout = 2 * time.Second
 	killTimeout        = time.Minute
+	// pauseTimeout ends the wait for a node that something else resumes meanwhile.
+	pauseTimeout = 5 * time.Second
 )
 
 // ErrNotRunning means that a node has no process.
@@ -179,9 +181,22 @@ func (cluster *Cluster) sendSignal(name string, signal syscall.Signal) error {
 	return nil
 }
 
-// PauseNode sends SIGSTOP.
+// PauseNode sends SIGSTOP and waits until it has taken effect. On a busy host, threads keep running after the signal is sent.
 func (cluster *Cluster) PauseNode(name string) error {
-	return cluster.sendSignal(name, syscall.SIGSTOP)
+	err := cluster.sendSignal(name, syscall.SIGSTOP)
+	for deadline := time.Now().Add(pauseTimeout); err == nil && hasUnstoppedThread(cluster.GetPID(name)) && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+	return err
+}
+
+// hasUnstoppedThread ignores a thread in uninterruptible I/O, which stops when that ends.
+func hasUnstoppedThread(pid int) bool {
+	threads, _ := procfs.AllThreads(pid) // Empty without /proc or after an exit.
+	return slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+		statistics, err := thread.Stat()
+		return err == nil && (statistics.State == "R" || statistics.State == "S")
+	})
 }
 
 // ResumeNode sends SIGCONT.
