@@ -24,7 +24,9 @@ type compiledExpression struct {
 	encoding pb.KeyEncoding
 	// canonicalText is empty if a query may compute other values than the entries hold.
 	canonicalText string
-	columnIndexes []uint32
+	// hasOutdatedCase is set if the entries may hold some letters in another case than a query computes.
+	hasOutdatedCase bool
+	columnIndexes   []uint32
 	// evaluators holds *evaluator values; the engine's expressions cache state and cannot be shared.
 	evaluators sync.Pool
 }
@@ -77,7 +79,7 @@ func compileExpression(table *Table, text string, encoding pb.KeyEncoding) (*com
 		compiled.canonicalText = formatCanonically(first.ctx, first.root)
 	} else if current, bindErr := newEvaluator(table, text, pb.CurrentKeyEncoding); bindErr == nil && scalarv1.HasSameValues(current.ctx, current.root) &&
 		scalar.GetTextCollation(current.root.Type(current.ctx)) == scalar.GetTextCollation(valueType) {
-		compiled.canonicalText = formatCanonically(current.ctx, current.root)
+		compiled.canonicalText, compiled.hasOutdatedCase = formatCanonically(current.ctx, current.root), scalarv1.IsCaseMapping(current.root)
 	}
 	return compiled, column, err
 }

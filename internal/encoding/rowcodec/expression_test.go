@@ -1,11 +1,15 @@
 package rowcodec
 
 import (
+	"slices"
 	"testing"
+	"unicode"
 
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/collation"
 )
 
 // A query reads an index of the first encoding only if its entries are those of the current one.
@@ -40,5 +44,30 @@ func TestFirstEncodingIsOutdatedUnlessValuesAgree(t *testing.T) {
 		} else {
 			require.Equal(t, expectedOldValue, parts[0].Column.FormatField(values[0]), text)
 		}
+	}
+}
+
+func TestOutdatedCaseAffectsNoLetterThatEqualsASCIIText(t *testing.T) {
+	for _, id := range []sql.CollationID{
+		sql.Collation_utf8mb4_0900_ai_ci, sql.Collation_utf8mb4_0900_bin, sql.Collation_utf8mb4_bin,
+		sql.Collation_utf8mb4_general_ci, sql.Collation_utf8mb4_unicode_ci, sql.Collation_utf8mb4_unicode_520_ci,
+	} {
+		rules, isASCIIWeight, differingCount := collation.GetCollation(id), map[uint32]bool{}, 0
+		for character := ' '; character <= '~'; character++ {
+			isASCIIWeight[rules.AppendWeights(nil, string(character))[0]] = true
+		}
+		hasOtherWeight := func(weights []uint32) bool {
+			return slices.ContainsFunc(weights, func(weight uint32) bool { return !isASCIIWeight[weight] })
+		}
+		for character := range rune(firstUnlistedCharacter) {
+			for _, targetCase := range []int{unicode.LowerCase, unicode.UpperCase} {
+				stored := rules.AppendWeights(nil, string(unicode.To(targetCase, character)))
+				if computed := rules.AppendWeights(nil, string(collation.MapCase(id, targetCase, character))); !slices.Equal(stored, computed) {
+					differingCount++
+					require.True(t, hasOtherWeight(stored) && hasOtherWeight(computed), "%s: %U", id, character)
+				}
+			}
+		}
+		require.Positive(t, differingCount, id)
 	}
 }

@@ -5,15 +5,12 @@ import (
 	"math"
 	"slices"
 	"sort"
-	"strings"
 	"sync"
-	"unicode"
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"rangefill/internal/encoding/keys"
-	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/collation"
 	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/scalarv1"
@@ -106,15 +103,14 @@ func (part *KeyPart) HasExactEquality() bool {
 	return part.HasExactOrder() || !part.weights.collation.HasExpansions() && part.Descriptor.PrefixLength == 0
 }
 
+// HasOutdatedCase reports whether the part is a LOWER or UPPER of KEY_ENCODING_V1, which serves no range and no order.
+func (part *KeyPart) HasOutdatedCase() bool {
+	return part.expression != nil && part.expression.hasOutdatedCase
+}
+
 // IsSearchable is false for text that an expression may have stored in another case than MySQL gives it.
 func (part *KeyPart) IsSearchable(text string) bool {
-	if part.expression == nil || part.key.Encoding != pb.KeyEncoding_KEY_ENCODING_V1 {
-		return true
-	}
-	id := scalar.GetTextCollation(part.Column.Type)
-	return !strings.ContainsFunc(text, func(character rune) bool {
-		return collation.MapCase(id, unicode.LowerCase, character) != unicode.ToLower(character) || collation.MapCase(id, unicode.UpperCase, character) != unicode.ToUpper(character)
-	})
+	return !part.HasOutdatedCase() || scalar.IsPrintableASCII(text)
 }
 
 // EncodeExactValue returns a key in the keyspace that is equal for two rows exactly if MySQL considers them

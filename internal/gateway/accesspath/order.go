@@ -60,7 +60,7 @@ func restrictToLastValues(ctx *sql.Context, query *Query, key *Key, restrictions
 }
 
 func isSortedBy(ctx *sql.Context, query *Query, part *rowcodec.KeyPart, condition sql.SortCondition) bool {
-	return part.Descriptor.PrefixLength == 0 && partAnalysis{ctx, part, query}.isPart(condition.Expr)
+	return part.Descriptor.PrefixLength == 0 && !part.HasOutdatedCase() && partAnalysis{ctx, part, query}.isPart(condition.Expr)
 }
 
 func (values restriction) isConstant() bool {

@@ -151,7 +151,7 @@ func restrictValue(ctx *sql.Context, part *rowcodec.KeyPart, comparison scalar.B
 	}
 	isRange := comparison.AllowsLess || comparison.AllowsGreater
 	field, isExact, ok := convertBound(ctx, part, value)
-	if !ok || isRange && isEnumerated(part.Column) {
+	if !ok || isRange && (isEnumerated(part.Column) || part.HasOutdatedCase()) {
 		return restriction{}
 	}
 	if !isRange {

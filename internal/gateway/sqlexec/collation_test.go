@@ -10,6 +10,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/enginetest/scriptgen/setup"
 	"github.com/go-sql-driver/mysql"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/operator/localcluster/mysqltest"
@@ -94,6 +95,37 @@ func TestIrregularTextMatchesMySQL(t *testing.T) {
 					checkStatement(fmt.Sprintf("SELECT id FROM t HINT WHERE n = 1 AND v <= '%s' ORDER BY v DESC, id LIMIT 3", drawText()))
 				}
 				checkStatement("DROP TABLE t")
+			}
+		}
+	}
+}
+
+func TestOutdatedCaseIndexChangesNoAnswer(t *testing.T) {
+	t.Parallel()
+	harness := newHarness(t)
+	harness.resetData(t, setup.MydbData)
+	ctx := harness.NewContext()
+	// Some of these letters have a case in package unicode, but none in a collation.
+	letters := []string{"a", "B", "ss", "ẞ", "ß", "Ⱥ", "ⱥ", "Ა", "ა", "Ⴀ", "ⴀ", "ϲ", "Ϲ", "σ", "ϴ", "θ", "ϵ", "ε"}
+	for _, collation := range []string{"0900_ai_ci", "0900_bin", "unicode_ci", "general_ci"} {
+		for _, expression := range []string{"LOWER(v)", "UPPER(v)", "LENGTH(LOWER(v))"} {
+			require.Empty(t, harness.run(ctx, "DROP TABLE IF EXISTS t",
+				fmt.Sprintf("CREATE TABLE t (id INT PRIMARY KEY, v VARCHAR(9) COLLATE utf8mb4_%s, KEY i ((%s)))", collation, expression)))
+			harness.setKeyEncoding(t, pb.KeyEncoding_KEY_ENCODING_V1)
+			clauses := []string{"ORDER BY " + expression + ", id LIMIT 12"}
+			for id, letter := range letters {
+				require.Empty(t, harness.run(ctx, fmt.Sprintf("INSERT INTO t VALUES (%d, '%s')", id, letter)))
+				for _, condition := range []string{"= '%s'", "> '%s'", "LIKE '%s%%'"} {
+					clauses = append(clauses, fmt.Sprintf("WHERE %s "+condition+" ORDER BY id", expression, letter))
+				}
+			}
+			if strings.HasPrefix(expression, "LENGTH") {
+				clauses = []string{"WHERE " + expression + " = 2 ORDER BY id"}
+			}
+			for _, clause := range clauses {
+				expected := harness.run(ctx, "SELECT id FROM t USE INDEX () "+clause)
+				require.NotContains(t, expected, "error", clause)
+				assert.Equal(t, expected, harness.run(ctx, "SELECT id FROM t FORCE INDEX (i) "+clause), "%s: %s", collation, clause)
 			}
 		}
 	}

@@ -63,13 +63,22 @@ var agreeingOperands = map[string]func(sql.Type) bool{
 	"+": types.IsInteger, "-": types.IsInteger, "*": types.IsInteger, "abs": types.IsInteger,
 }
 
-// HasSameValues reports whether this package computes the values of root, an expression of package scalar.
+// IsCaseMapping reports whether node is LOWER or UPPER, which in this package also map letters that are caseless in MySQL.
+func IsCaseMapping(node sql.Expression) bool {
+	call, isCall := node.(sql.FunctionExpression)
+	return isCall && (call.FunctionName() == "lower" || call.FunctionName() == "upper")
+}
+
+// HasSameValues reports whether this package computes the values of root, an expression of package scalar,
+// apart from a case mapping by root itself.
 func HasSameValues(ctx *sql.Context, root sql.Expression) bool {
 	return !transform.InspectExpr(ctx, root, func(_ *sql.Context, node sql.Expression) bool {
 		var isAgreeing func(sql.Type) bool
 		if call, isCall := node.(sql.FunctionExpression); isCall {
 			isAgreeing = agreeingOperands[call.FunctionName()]
 		}
-		return slices.ContainsFunc(node.Children(), func(operand sql.Expression) bool { return isAgreeing == nil || !isAgreeing(operand.Type(ctx)) })
+		return slices.ContainsFunc(node.Children(), func(operand sql.Expression) bool {
+			return isAgreeing == nil || !isAgreeing(operand.Type(ctx)) || IsCaseMapping(operand)
+		})
 	})
 }
