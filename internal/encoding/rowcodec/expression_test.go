@@ -64,7 +64,8 @@ func TestOutdatedCaseAffectsNoLetterThatEqualsASCIIText(t *testing.T) {
 				stored := rules.AppendWeights(nil, string(unicode.To(targetCase, character)))
 				if computed := rules.AppendWeights(nil, string(collation.MapCase(id, targetCase, character))); !slices.Equal(stored, computed) {
 					differingCount++
-					require.True(t, hasOtherWeight(stored) && hasOtherWeight(computed), "%s: %U", id, character)
+					// An entry that matches only as stored is removed by the query's filter.
+					require.True(t, hasOtherWeight(computed), "%s: %U", id, character)
 				}
 			}
 		}

@@ -106,7 +106,7 @@ func TestOutdatedCaseIndexChangesNoAnswer(t *testing.T) {
 	harness.resetData(t, setup.MydbData)
 	ctx := harness.NewContext()
 	// Some of these letters have a case in package unicode, but none in a collation.
-	letters := []string{"a", "B", "ss", "ẞ", "ß", "Ⱥ", "ⱥ", "Ა", "ა", "Ⴀ", "ⴀ", "ϲ", "Ϲ", "σ", "ϴ", "θ", "ϵ", "ε"}
+	letters := []string{"a", "B", "s", "ss", "ẞ", "ß", "Ⱥ", "ⱥ", "Ა", "ა", "Ⴀ", "ⴀ", "ϲ", "Ϲ", "σ", "ϴ", "θ", "ϵ", "ε"}
 	for _, collation := range []string{"0900_ai_ci", "0900_bin", "unicode_ci", "general_ci"} {
 		for _, expression := range []string{"LOWER(v)", "UPPER(v)", "LENGTH(LOWER(v))"} {
 			require.Empty(t, harness.run(ctx, "DROP TABLE IF EXISTS t",
