@@ -94,6 +94,11 @@ func (world *world) checkFinalState(ctx context.Context, checker *gateway) error
 	if err != nil && !world.isTableDropped {
 		return err
 	}
+	if world.isTableDropped {
+		if err := world.retryUntilSuccess(ctx, "drop the retired keyspaces", world.checkNoRetiredKeyspace); err != nil {
+			return err
+		}
+	}
 	if world.checkCatalog(table.Table); world.isTableDropped {
 		return nil
 	}
@@ -115,10 +120,20 @@ func (world *world) checkFinalState(ctx context.Context, checker *gateway) error
 	}))
 }
 
+func (world *world) checkNoRetiredKeyspace(ctx context.Context) error {
+	entries, _, err := world.metadata.List(ctx, txn.RetiredKeyspacePrefix)
+	if len(entries) > 0 {
+		return fmt.Errorf("key %q remains", entries[0].Key)
+	}
+	return err
+}
+
 // checkCatalog checks that exactly the indexes that clients were told about exist, and nothing else.
 func (world *world) checkCatalog(table *pb.Table) {
-	var names []string
-	keyspaceKeys := []string{metakv.MakeKeyspaceKey(world.table.KeyspaceId)}
+	var names, keyspaceKeys []string
+	if table != nil {
+		keyspaceKeys = append(keyspaceKeys, metakv.MakeKeyspaceKey(world.table.KeyspaceId))
+	}
 	for _, index := range table.GetIndexes() {
 		if index.State != pb.IndexState_INDEX_STATE_PUBLIC {
 			world.reportViolation("G5: index %s remains in state %s", index.Name, index.State)
