@@ -113,8 +113,28 @@ Fixed budgets show what a controller can reach, here in a cluster's later builds
 | 0.45 | 4.1 | 7.4 (5.7) | 14.3 (9.9) |
 | 0.6 | 3.7 | 7.8 (5.0) | 15.9 (8.7) |
 
-Between the first two rows the write p90 differs by 3%, which is less than a probe's error. That probably explains the remaining spread of the
-times in [docs/performance.md](../docs/performance.md).
+Between the first two rows the write p90 differs by 3%, which is less than a probe's error. That probably explains the spread of the
+times below, which are from the unchanged benchmark at 397c076. Every index was verified and every statement served.
+
+| Scenario | Seconds | Read p99, ms (baseline) | Write p99, ms (baseline) | Guard |
+|---|---|---|---|---|
+| `live` | 10.2 | 8.2 (6.2) | 14.2 (10.3) | Held |
+| `live` | 5.3 | 8.9 (6.1) | 14.5 (10.0) | Held |
+| `live` | 7.2 | 7.5 (5.9) | 13.4 (10.0) | Held |
+| `live` | 8.4 | 6.5 (5.8) | 12.1 (10.1) | Held |
+| `live` | 4.8 | 7.2 (5.5) | 11.9 (9.3) | Held |
+| `live --write-rate 500` | 5.1 | 4.8 (2.5) | 11.7 (5.3) | Missed |
+| `churn` | 6.1 | 9.7 (6.4) | 20.5 (11.1) | Missed |
+| `chaos` | 10.8 | 10.0 (5.8) | 22.5 (10.5) | Missed |
+
+A later alternation with the release met a busy host, on which the machine's cores waited 111 to 887 s per run instead of at most 6 s:
+
+| `live` | Seconds | Write p99, ms (baseline) | Guard held |
+|---|---|---|---|
+| 22dcf4d | 38.2, 22.8, 15.0 | 114 (64), 71 (28), 35 (10) | 0 of 3 |
+| 3916dfc | 8.5, 8.2, 18.6 | 98 (21), 35 (14), 24 (19) | 1 of 3 |
+
+The first two builds should have slowed down more. Either the host's load fell before their baselines, or their probes were too slow; that was not examined.
 
 ## Repair and balancing
 
