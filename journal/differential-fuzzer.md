@@ -5,47 +5,49 @@ MariaDB. The goal, a million statements without a difference, is not met.
 
 ## Result
 
-Measured at commit 5bba2f9 against MySQL 8.4.2, with 1,191 fresh seeds of 1,000 executions, starting at 500000, 600000, 700000 and 800000. It took 20
-minutes on 12 cores of a busy 32-core host.
+Measured at commit f369088 against MySQL 8.4.2, with fresh seeds from 4,000,000 on four VMs of 8 cores and from 1,800,000 on a shared host.
 
 | Outcome | Matching types | Mixed types |
 |---|---|---|
-| Executions | about 595,000 | about 595,000 |
+| Executions | 610,416 | 610,193 |
 | Other rows with an index than without; a crash | 0 | 0 |
-| Not MySQL's answer | 112 | 119 |
-| Rejected with 1235 | 5,273 (0.9%) | 103,312 (17%) |
-| A value fails only with or only without an index | 6 | 1,308 |
-| A value fails only in MySQL | 32 | 2,300 |
-| MySQL gives our answer only under another plan | 348 | 269 |
+| Not MySQL's answer | 0 | 5 |
+| Rejected with 1235 | 1.66% | 18.85% |
+| A value fails only with or only without an index | 51 | 1,319 |
+| A value fails only in MySQL | 46 | 2,261 |
+| MySQL gives our answer only under another plan, or when prepared again | 114 | 165 |
 
-The causes below are model-labelled from each statement and its two answers; most were not reduced to a minimal case.
+The table omits one process that stalled in MySQL after about 130,000 executions, with a sixth difference. At commit 5bba2f9 there were 231
+differences in 1.19 million, and 0.9% and 17% were rejected. Runs between the two had 14 and 13 differences in about 1.3 and 1.4 million.
 
-| Count | Cause | Now |
-|---|---|---|
-| 67 | `GROUP_CONCAT` leaves a derived table with a column's coercibility, so MySQL refuses a `UNION` (1271) | Error 1267 |
-| 10 | A `BIGINT` above 2^53 in a list with a string that is no integer | Rejected |
-| 10 | A `TIME` and a string parameter in a row comparison | Rejected if text and `TIME` order differ |
-| 9 | `GREATEST` or `LEAST` of unlike types, used as a number | Rejected in comparisons and `DIV` |
-| 8 | The digits of a quotient of a `DATETIME(6)` without microseconds | Fixed |
-| 5 | The digits of a quotient under `IF` or `CASE` | Fixed in the result of an ungrouped query |
-| 5 | `IN` has one collation for all elements | Rejected |
-| 11 | MySQL returns 1270 (9), 1366 or 3988 | Some are still answered |
-| 3 | Control characters | Fixed for windows; open otherwise |
-| 1 | The digits of `AVG(COALESCE(decimal, 1))` | Open |
-| 19 | Unclassified; among them `-00:00:00`, and a column compared with `-1e-30` or `0.00000000005` | Open |
-| 36 | Apparently MySQL's: `NOT IN` or `<> ALL` with NULL over a derived or grouped table | Kept |
-| 27 | Apparently MySQL's: `EXCEPT` and `INTERSECT` convert right rows to the left's narrower or non-null type | Kept |
-| 11 | Apparently MySQL's: -1 equals 2^64-1 in `IN` and `CASE` | Kept |
-| 9 | Apparently MySQL's: a temporary table truncates a value | Kept |
+The six have five causes, which commit 8c2e025 rejects:
 
-After these changes, 35 of those seeds, chosen for the causes that were addressed, have 4 differences instead of 54. No fresh long run has been made.
+| Construct | MySQL |
+|---|---|
+| `u >= ALL (SELECT u ...)` with a value of 2^63 or more | Returns more rows than `u >= (SELECT MAX(u) ...)` |
+| `NULLIF(-0.01, set_column)` | Returns NULL, although `-0.01 = set_column` is false |
+| `1 / ABS(datetime)` | Prints 0 |
+| `FIELD(...)` in a list that is compared with a string | Error 1270 for the collation of an integer |
+| A parameter outside latin1 in a list of numbers | Error 3988, for some types of the other elements |
+
+At that commit, 657,338 executions on seeds from 5,000,000 had two differences, both open and not reduced. No index changed an answer, and 1.65% and 19.10% were rejected.
+
+| Seed | Statement | MySQL | Here |
+|---|---|---|---|
+| 5000117, mixed types | `INSERT IGNORE ... SELECT n + id * time3` into a `VARBINARY` | `2` | `2.000` |
+| 5001197, matching types | A prepared `COUNT(*)` of a join under `time IN (NULL, CAST('23:59:59' AS TIME))` | 0 | 13 |
+
+Every long run has found new causes, and about 60 of 280 hand-written statements outside the grammar were wrong before they were
+[fixed](review-of-gateway.md). Widening the grammar should find more than further seeds.
+
+One statement (seed 3364045) kept a gateway busy for over 10 minutes: it joins three copies of a common table expression under
+`x < NULL XOR ...`. MySQL returned no rows without that delay, presumably because it folds the condition. This is not fixed. MySQL itself crashes on some statements;
+the test then restarts it and ends the seeds that were running.
 
 A quotient of a derived table that MySQL merges has a second, hidden column with all its digits, which operators read. Rejecting it instead would have
-refused common statements such as `SUM(ratio)`. Sorts that no index can supply use a key with MySQL's `PAD SPACE` order; the others keep the index's, so that adding one changes no answer.
+refused common statements such as `SUM(ratio)`. See [quotient digits](quotient-digits.md).
 
 A failed `CREATE UNIQUE INDEX` quotes a duplicate value to an account that has only `INDEX` in MySQL 8.4 too. Ours quotes up to 10.
-
-Twice a long run ended early. In the one whose log was kept, MySQL closed all connections; the cause was not found. Continue with later seeds.
 
 ## What it found
 
@@ -57,6 +59,7 @@ Twice a long run ended early. In the one whose log was kept, MySQL closed all co
 
 ## Where MySQL is no oracle
 
-After a difference, the test asks MySQL again with fewer optimizations, and accepts any of its answers. The grammar omits constructs that MySQL often
+After a difference, the test asks MySQL again with fewer optimizations, and accepts any of its answers. It also prepares the statement again,
+because MySQL keeps the type of an earlier NULL parameter. The grammar omits constructs that MySQL often
 answered wrongly: `LATERAL` with `EXCEPT`, `INTERSECT`, `OFFSET` or `GROUP BY`; `MIN` and `MAX` over a window's own sort key; a `TIME` in a list of
 strings; and lists of rows with NULL or unlike types.

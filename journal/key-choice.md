@@ -33,3 +33,6 @@ compacted into base.
 
 Measured with the program of `make bench-plans` on 10 million orders, on a local cluster on a busy 32-core host: over 10 indexes and 30 queries, the
 worst slowdown was 1.58 times, and the best speedup about 2,000 times. This was one run, before the last change to large spans above.
+
+Two later runs gave 2.05 times on the same busy host, which exceeds the goal of 2, and 1.73 times on an idle VM of 8 cores. The worst query in both was
+`MAX(created_at) ... WHERE id < 20000`, with an index on `created_at DESC, status`. Without the index it takes 14 ms on the host and 35 ms on the VM.
