@@ -30,18 +30,23 @@ The six have five causes, which commit 8c2e025 rejects:
 | `FIELD(...)` in a list that is compared with a string | Error 1270 for the collation of an integer |
 | A parameter outside latin1 in a list of numbers | Error 3988, for some types of the other elements |
 
-At that commit, 657,338 executions on seeds from 5,000,000 had two differences, both open and not reduced. No index changed an answer, and 1.65% and 19.10% were rejected.
+At that commit, 657,338 executions on seeds from 5,000,000 had two differences. No index changed an answer, and 1.65% and 19.10% were rejected.
 
-| Seed | Statement | MySQL | Here |
-|---|---|---|---|
-| 5000117, mixed types | `INSERT IGNORE ... SELECT n + id * time3` into a `VARBINARY` | `2` | `2.000` |
-| 5001197, matching types | A prepared `COUNT(*)` of a join under `time IN (NULL, CAST('23:59:59' AS TIME))` | 0 | 13 |
+These, and three differences from the [review](review-of-gateway.md), are now cases of `regressions_test.go`:
+
+| Statement | MySQL | Change |
+|---|---|---|
+| Seed 5000117: `INSERT ... SELECT n + id * time3` into a `VARBINARY` | Stores any computed `DECIMAL` unpadded (`2`, not `2.000`), unless a temporary table has held it. Fractional seconds have 0 or 6 digits. | Fixed. Rejected through a merged derived table or an aggregate, whose slots hold padded values. |
+| Seed 5001197: `time IN (NULL, CAST('23:59:59' AS TIME))` | Misses the equal row, also without the join or preparation, and with a typed NULL. It finds the row for `TIME '23:59:59'`. | Rejected |
+| `0X41`, `0x` | Reads an identifier | Fixed |
+| `2 ^ 1 \|\| 0` under `PIPES_AS_CONCAT` | Concatenates first | Rejected by token, because the syntax tree does not distinguish `\|\|` from `CONCAT` |
+| `COALESCE(@v, 'a') = 'A'` after `SET @v = NULL` | Keeps the variable's previous type and collation; a new variable is binary | Rejected. Storing a binary NULL would also change the type in comparisons and in `EXECUTE ... USING`. |
 
 Every long run has found new causes, and about 60 of 280 hand-written statements outside the grammar were wrong before they were
 [fixed](review-of-gateway.md). Widening the grammar should find more than further seeds.
 
 One statement (seed 3364045) kept a gateway busy for over 10 minutes: it joins three copies of a common table expression under
-`x < NULL XOR ...`. MySQL returned no rows without that delay, presumably because it folds the condition. This is not fixed. MySQL itself crashes on some statements;
+`x < NULL XOR ...`. MySQL returned no rows without that delay, presumably because it folds the condition. That folding is not implemented; `KILL QUERY` and `max_execution_time` end a join of that shape (`checkJoinCancellation`). MySQL itself crashes on some statements;
 the test then restarts it and ends the seeds that were running.
 
 A quotient of a derived table that MySQL merges has a second, hidden column with all its digits, which operators read. Rejecting it instead would have

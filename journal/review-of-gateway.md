@@ -127,7 +127,7 @@ about 60 had another answer without an error, far more than [random statements](
 | `SET @a = 1, @b = @a`; `FOUND_ROWS()` with `OFFSET`; booleans, nulls and halves in JSON; shortened names in `STR_TO_DATE` | Fixed |
 | Assignments in an `UPDATE` of a join; nested brackets in a regular expression; sorts of JSON arrays | Rejected |
 | `POW(1.05, 30)` differed in two digits | Double-double arithmetic. 32 of 30,000 random calls still differ from MySQL's C library. |
-| `2 ^ 1 \|\| 0` under `PIPES_AS_CONCAT`; the collation of a variable that was set to NULL; `0X41` is accepted | Left |
+| `2 ^ 1 \|\| 0` under `PIPES_AS_CONCAT`; the collation of a variable that was set to NULL; `0X41` is accepted | [Rejected; `0X41` is an identifier](differential-fuzzer.md) |
 
 The exact collation weights were read in `rowcodec/version1.go`, `accesspath/order.go`, `sqltable/outdated_keys.go` and `sortFirstRows`, without running them. No fault was found.
 

@@ -59,6 +59,8 @@ func TestDifferential(t *testing.T) {
 
 	checkQuotients(t, reference, gateway)
 	checkParameterTypes(t, reference, gateway)
+	checkRegressions(t, reference, gateway)
+	checkJoinCancellation(t, gateway)
 	totals := newOutcomeCounts()
 	var group errgroup.Group
 	group.SetLimit(*workerCount)

@@ -53,9 +53,17 @@ func (planner *planner) bindInsert(syntax *ast.Insert) (*boundQuery, *insertion)
 		values.Values = rows
 	case ast.SelectStatement:
 		bound.query = planner.bindQuery(nil, names.commonTable, rows)
-		if slices.ContainsFunc(planner.tables[1:], func(read *source) bool { return read.table != nil && read.table.GetSchema() == table.table.GetSchema() }) {
+		isBuffered := slices.ContainsFunc(planner.tables[1:], func(read *source) bool { return read.table != nil && read.table.GetSchema() == table.table.GetSchema() })
+		if isBuffered {
 			// MySQL buffers the rows of a query that reads the target, which rounds their quotients.
 			planner.quotients = planner.quotients.Difference(getSlots(bound.query.outputs))
+		}
+		if body, isBlock := bound.query.body.(*block); isBlock && len(indexes) == len(bound.query.outputs) {
+			for position, index := range indexes {
+				if types.IsText(names.columns[index].Type) {
+					planner.keepValueScale(body, body.items[position], isBuffered)
+				}
+			}
 		}
 		values.Values = ast.Values{make(ast.ValTuple, len(bound.query.outputs))}
 	default:

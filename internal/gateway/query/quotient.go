@@ -19,7 +19,7 @@ import (
 
 // isQuotient reports whether value may have such digits.
 func (planner *planner) isQuotient(value sql.Expression) bool {
-	if call, isCall := value.(sql.FunctionExpression); isCall && (call.FunctionName() == "round" || call.FunctionName() == "truncate" || strings.HasPrefix(call.FunctionName(), "cast")) {
+	if isExplicitlyRounded(value) {
 		return false
 	}
 	return types.IsDecimal(value.Type(planner.ctx)) && transform.InspectExpr(planner.ctx, value, func(_ *sql.Context, node sql.Expression) bool {
@@ -29,6 +29,43 @@ func (planner *planner) isQuotient(value sql.Expression) bool {
 		call, isCall := node.(sql.FunctionExpression)
 		return isCall && call.FunctionName() == "/" || planner.quotients.Contains(getFieldSlot(node)) || planner.unroundedSlots.Contains(getFieldSlot(node))
 	})
+}
+
+func isExplicitlyRounded(value sql.Expression) bool {
+	call, isCall := value.(sql.FunctionExpression)
+	return isCall && (call.FunctionName() == "round" || call.FunctionName() == "truncate" || strings.HasPrefix(call.FunctionName(), "cast"))
+}
+
+// keepValueScale makes convertOutput treat a computed decimal as a quotient. MySQL inserts it into a string column
+// without padding it to the scale of its type, unless a temporary table has held it.
+func (planner *planner) keepValueScale(body *block, selected *item, isBuffered bool) {
+	if !types.IsDecimal(selected.output.Type) || planner.quotients.Contains(selected.output.slot) || isExplicitlyRounded(selected.value) {
+		return
+	}
+	if isBuffered || body.storesItems() || len(body.windows) > 0 || body.aggregatesInTemporaryTable() || body.sortsInTemporaryTable() {
+		selected.value = scalar.NewPadded(selected.value)
+		return
+	}
+	inputs := sql.NewColSet(selected.output.slot)
+	if selected.value != nil {
+		inputs = findSlots(selected.value)
+	}
+	// The slots of these expressions hold padded values.
+	var origins []sql.Expression
+	inputs.ForEach(func(input sql.ColumnId) { origins = append(origins, planner.mergedItems[input]) })
+	for _, call := range body.aggregates {
+		if inputs.Contains(call.output.slot) {
+			origins = append(origins, call.arguments...)
+		}
+	}
+	if slices.ContainsFunc(origins, func(origin sql.Expression) bool {
+		return planner.isComputedDecimal(origin) && !isExplicitlyRounded(origin)
+	}) {
+		checkError(sqlerror.NewNotSupported("inserting %s, a DECIMAL computed in a derived table or an aggregate, into a string column; ROUND or CAST it", selected.output.Name))
+	}
+	if planner.isComputedDecimal(selected.value) {
+		planner.quotients.Add(selected.output.slot)
+	}
 }
 
 // convertOutput returns a column of query in another type. It converts a quotient inside the query.

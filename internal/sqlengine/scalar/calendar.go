@@ -291,7 +291,9 @@ func computeUnixTime(in *invocation) any {
 		instant, _ = in.convertToDatetime(value, &in.operands[0]).(time.Time)
 	}
 	length := selectValue(instant.Unix() < 1 || instant.Unix() > maxUnixSeconds, 0, instant.UnixMicro())
-	return selectValue[any](in.result.kind == kindDecimal, apd.New(length, -maxFractionDigits), length/secondLength)
+	// MySQL omits a fraction of zero, as in reduceToNumber.
+	seconds := selectValue(length%secondLength == 0, apd.New(length/secondLength, 0), apd.New(length, -maxFractionDigits))
+	return selectValue[any](in.result.kind == kindDecimal, seconds, length/secondLength)
 }
 
 func inferUnixDateType(ctx *sql.Context, bound *call) (sql.Type, error) {

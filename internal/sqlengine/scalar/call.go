@@ -139,7 +139,7 @@ func (binder binder) bindCall(name string, function *definition, arguments []sql
 			return nil, err
 		}
 	}
-	if err := cmp.Or(binder.checkOperands(name, untyped), checkComposition(bound), checkExtremum(bound), checkBitOperands(bound)); err != nil {
+	if err := cmp.Or(binder.checkOperands(name, untyped), checkComposition(binder.ctx, bound), checkExtremum(bound), checkBitOperands(bound)); err != nil {
 		return nil, err
 	}
 	if bound.shared, err = mergeDerivations(binder.ctx, texts...); err != nil {

@@ -281,7 +281,8 @@ func (bound *comparison) convertConstants(ctx *sql.Context) error {
 			bound.constants = append(bound.constants, value)
 		}
 	}
-	if bound.operator == "in" && rule.domain == kindTime && len(bound.constants) < len(bound.rules) && hasOtherTimeFormat(bound.operands) {
+	// Next to a NULL, MySQL does not match a TIME column even with a computed constant of its own type.
+	if bound.operator == "in" && rule.domain == kindTime && len(bound.constants) < len(bound.rules) && (bound.operands[0].isColumn || hasOtherTimeFormat(bound.operands)) {
 		state.setError(newTimeListError(bound.operands[0]))
 	}
 	if len(bound.constants) >= minSortedElementCount {

@@ -16,7 +16,10 @@ func (described operand) isCallOf(names ...string) bool {
 
 // checkComposition rejects a call whose result in MySQL depends on the function that computes an operand,
 // and not only on the operand's type and value. TestNestedExpressions finds these.
-func checkComposition(bound *call) error {
+func checkComposition(ctx *sql.Context, bound *call) error {
+	if err := checkNullVariables(ctx, bound); err != nil {
+		return err
+	}
 	for _, described := range bound.operands {
 		if inner, isCall := described.source.(*call); isCall && dependsOnFunction(bound, inner) {
 			return sqlerror.NewNotSupported("%s as an operand of %s; CAST that operand", inner, bound.name)

@@ -284,9 +284,11 @@ func (state *evaluation) reduceToNumber(value any, from *operand) any {
 			state.rejectValue("%s, whose operands have several types, as a number; CAST them to one type", from.source)
 		}
 		text := state.convertToText(value, from)
-		// MySQL omits a fraction of zero, which shortens a later quotient.
+		// MySQL omits a fraction of zero, and gives any other 6 digits. That decides the length of a later quotient.
 		if whole, fraction, _ := strings.Cut(text, "."); strings.Trim(fraction, "0") == "" {
 			text = whole
+		} else {
+			text += strings.Repeat("0", maxFractionDigits-len(fraction))
 		}
 		return parseDecimal(text[:1] + temporalSeparatorRemover.Replace(text[1:]))
 	case sql.JSONWrapper:

@@ -1,9 +1,14 @@
 package scalar
 
 import (
+	"slices"
+
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"rangefill/internal/sqlengine/sqlerror"
 )
 
 // typedValue carries the type of a value through the engine's SET, which would guess one from the Go type.
@@ -51,4 +56,40 @@ func ConvertForVariable(ctx *sql.Context, value any, valueType sql.Type) (any, s
 	state := evaluation{ctx: ctx}
 	value = state.convertToType(value, &from, &to)
 	return value, to.valueType, state.err
+}
+
+// nullTypeFunctionNames lists the functions whose result depends on the type and collation of a NULL operand.
+var nullTypeFunctionNames = []string{"coalesce", "ifnull", "if", "case", "concat_ws", "elt", "field", "collation", "charset"}
+
+// checkNullVariables rejects such a function of a variable that was set to an untyped NULL. In MySQL, that variable
+// keeps the type and collation of its previous value, or else is a binary string.
+func checkNullVariables(ctx *sql.Context, bound *call) error {
+	if slices.Contains(nullTypeFunctionNames, bound.name) {
+		if variable := findNullVariable(ctx, bound); variable != nil {
+			return sqlerror.NewNotSupported("%s, which was set to NULL, as an operand of %s; CAST the variable", variable, bound.name)
+		}
+	}
+	return nil
+}
+
+// findNullVariable searches the operands of bound, and those of nested string functions that checkNullVariables has not checked.
+func findNullVariable(ctx *sql.Context, bound *call) *expression.UserVar {
+	for index, described := range bound.operands {
+		if bound.classes[index] == classBoolean || bound.classes[index] == classInteger {
+			continue
+		}
+		switch source := described.source.(type) {
+		case *expression.UserVar:
+			if valueType, _, _ := ctx.GetUserVariable(ctx, source.Name); valueType != nil && described.kind == kindNull {
+				return source
+			}
+		case *call:
+			if described.kind.isString() && stringFunctions[source.name] != nil && !slices.Contains(nullTypeFunctionNames, source.name) {
+				if variable := findNullVariable(ctx, source); variable != nil {
+					return variable
+				}
+			}
+		}
+	}
+	return nil
 }

@@ -20,6 +20,9 @@ const acceptedOption = " ALGORITHM=DEFAULT "
 func rewriteSource(source *source, statement *Statement) (optionCount int, err error) {
 	const routines = "TRIGGER|PROCEDURE|FUNCTION|EVENT"
 	switch {
+	case statement.ParserOptions.PipesAsConcat && source.hasOperator("^") && source.hasOperator("||"):
+		// MySQL gives || a higher precedence than ^, and the parser a lower one.
+		return 0, sqlerror.NewNotSupported("^ and || in one statement under PIPES_AS_CONCAT; use CONCAT")
 	case source.matchesAt(0, "CHECK", "TABLE"):
 		return 0, sqlerror.NewNotSupported("CHECK TABLE; run `rangefill index verify`")
 	case source.matchesAt(0, "CREATE|ALTER", routines), source.matchesAt(0, "CREATE|ALTER", "DEFINER") && source.countMatches(routines) > 0:

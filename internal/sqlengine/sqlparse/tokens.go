@@ -46,6 +46,10 @@ func scanFirstStatement(text string, options ast.ParserOptions) (first *source, 
 		case character == ' ' || '\t' <= character && character <= '\r':
 		case isWordCharacter(character):
 			length, isToken = measureWord(rest), true
+			// MySQL reads 0X41 and 0x as identifiers, and the parser as hexadecimal literals.
+			if (strings.HasPrefix(rest, "0X") || rest[:length] == "0x") && !strings.ContainsAny(text[max(position-1, 0):position], ".@") {
+				replaceWith(" `" + rest[:length] + "` ")
+			}
 		case character == '`' || character == '"' && options.AnsiQuotes:
 			length, isToken = measureQuoted(rest, false), true
 		case character == '\'' || character == '"':
@@ -148,6 +152,10 @@ func (source *source) countMatches(patterns ...string) (count int) {
 		}
 	}
 	return count
+}
+
+func (source *source) hasOperator(operator string) bool {
+	return slices.ContainsFunc(source.tokens, func(current token) bool { return strings.HasPrefix(source.text[current.start:], operator) })
 }
 
 func (source *source) replaceTokens(index, count int, replacement string) {
