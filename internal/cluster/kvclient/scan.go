@@ -137,6 +137,7 @@ func (scan *blockScan) readWindow(ctx context.Context) error {
 	if scan.options.RowLimit > 0 {
 		rowLimit = scan.remainingRowCount
 	}
+	startTime := scan.client.runtime.Now()
 	windowContext, cancel := context.WithCancel(ctx)
 	scan.client.runtime.Go(func() {
 		err := scan.client.RunOnRanges(windowContext, RangeOperation{
@@ -156,7 +157,6 @@ func (scan *blockScan) readWindow(ctx context.Context) error {
 		defer scan.condition.Unlock()
 		_ = scan.condition.WaitUntil(context.WithoutCancel(ctx), func() bool { return scan.isWindowDone })
 	}()
-	startTime := scan.client.runtime.Now()
 	// A part of a range says nothing about the size of the next ranges.
 	if err = scan.deliverChunks(ctx, window); wholeRangeCount > 0 {
 		scan.resizeWindow(wholeRangeCount, scan.client.runtime.Now().Sub(startTime))
