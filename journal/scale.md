@@ -123,16 +123,37 @@ for the backlog, and raises the baseline only at a low budget.
 | The home's longer timeout, by itself; with churn | 30 | All five | 66 | 100% | 4,600, 5,600 |
 | The same code; one client's windows | 30 | None | 65 | 100% | 2,900, 3,700; afterwards 100, 450 |
 
-These three are fast because they break the guard. The builds with the pacing fix are in docs/scale.md. They ran on other machines and
+These three are fast because they break the guard. With the pacing fix, a build at 35,000 writes/s took 314 s and served 92%; it waited 90 s for `range recover`, which restored
+the 31 ranges of two destroyed stores in 16 s. It and one at 50,000 writes/s, of a capacity of 37,600, ran on other machines and
 with further changes, and there most sessions waited for one-phase commits even at the smallest budget. So they were slower (310 s) and
 served less (81%). The fix by itself was measured only in the model (`TestBacklogDoesNotBecomeTheBaseline`). Whether the machines or the
 code lowered the capacity is open, and needs both versions on one cluster. Under lasting overload, slowing the build buys little.
 
 **The wide, aged table against 22dcf4d.** Three stores per version, 1.4 million rows, the method of docs/scale.md, both clusters at
 the same time: 2.20, 1.65 and 2.57 s against 8.6, 13.9 and 14.4 s, which is 6.3x by the medians. The new builds read 11 bytes per
-row instead of 1,700, so they consist mostly of round trips; a larger table should widen the ratio, and none was tried. 22dcf4d missed
+row instead of 1,700, so they consist mostly of round trips; the guess that a larger table would widen the ratio was wrong. On 3.9 million rows, 22dcf4d took
+10.1, 16.2 and 10.2 s, at read and write ratios of up to 3.42 and 1.97, which is 3.7x the time in docs/scale.md. On the smaller one, 22dcf4d missed
 the guard for reads in two of its runs, and one new run was at 1.50x for writes.
 
 **The 45-minute build** on narrow rows, before 22dcf4d: 2,711 s, 15 kills, 91 moves of a 95 MB range, a largest
 store of 414 MiB, an etcd database of 4 MiB, and fewer than 0.01% of failed statements. On one host, 22dcf4d idled at 1.1 to 2.2 cores
 with 400,000 ranges, took 11 to 12 KB per idle replica, and built 1.6 to 2.2 times slower than with 1,000 ranges.
+
+## Serving 50,000 writes per second during the build
+
+Three trials on 36 stores came before the full-size builds of docs/scale.md.
+
+| Trial | Finding |
+|---|---|
+| No traffic, 18 workers | Ingest subtasks spent 48 of 75 slot-seconds writing. Wrong guess: the limit on concurrent writes. Tripling it left a worker at 1.9 cores, so the limit is probably its tunnel, at 200 MB/s. Forwarding by stores was not tried again, since it costs the machines that serve the traffic. |
+| 50,000 writes/s for five minutes | That was the capacity, also with the job paused. The append range's leader took 31,000 proposals/s at 105 ms each, with Pebble's compactions and garbage collection running. A test of 6 s had shown 92,800. See [hot-ranges](hot-ranges.md). |
+| 20,000 writes/s, 7 workers | 67 s, at a write p99 of about 105 ms under every budget, and 90 ms afterwards. See [pacing](pacing.md). |
+
+At full size, the capacity then rose from 37,600 to about 83,000 writes/s, on other machines and over only 20 s. The changes were not measured separately.
+
+The aims of 60 s, 99.9% in every run, the guard and 3 s per failover were missed. Pacing held the share at 0.04 to 0.18 through the first 35 s of faults, and
+mostly at 0.15 to 0.4 afterwards, so the workers were more than half idle. The read p99 was about 300 ms at every share of the first build. The baseline has no churn,
+so churn and the dead store may account for part of the ratio; no run separated them. A meta failover stops all commits for 2 to 3 s, and that backlog takes 10 s to drain.
+
+The slowdown of the second build affected writes only. No machine showed more CPU use or I/O wait, and the nodes' logs were not kept. A move or a split of the append range is the first suspect.
+Scaling at 100 stores was not measured again.
