@@ -42,6 +42,17 @@ These, and three differences from the [review](review-of-gateway.md), are now ca
 | `2 ^ 1 \|\| 0` under `PIPES_AS_CONCAT` | Concatenates first | Rejected by token, because the syntax tree does not distinguish `\|\|` from `CONCAT` |
 | `COALESCE(@v, 'a') = 'A'` after `SET @v = NULL` | Keeps the variable's previous type and collation; a new variable is binary | Rejected. Storing a binary NULL would also change the type in comparisons and in `EXECUTE ... USING`. |
 
+Two variants outside the grammar still differ without an error:
+
+| Statement | MySQL | Here |
+|---|---|---|
+| `SELECT @v UNION SELECT 'a' UNION SELECT 'A'` after `SET @v = NULL`. A derived table and a subquery also lose the binary type. | 3 rows | 2 rows |
+| `(SELECT 2 + 7 * price ...)` with a price of 0.000, inserted into a `VARCHAR` | `2` | `2.000` |
+
+At commit b1e9625, 422,219 executions (211,812 with matching types) had no wrong answer, no rows changed by an index and no crash; 1.58% and 19.03% were rejected.
+In 79, MySQL agreed only on a retry. A value failed under only one plan in 487, and only in MySQL in 738. Two processes shared 6 cores, with
+`-seed 6100000` or `6200000` and `-seed-count 90000 -duration 11m30s`. The earlier rate predicts about one difference, so this run does not show a lower rate.
+
 Every long run has found new causes, and about 60 of 280 hand-written statements outside the grammar were wrong before they were
 [fixed](review-of-gateway.md). Widening the grammar should find more than further seeds.
 
@@ -68,3 +79,13 @@ After a difference, the test asks MySQL again with fewer optimizations, and acce
 because MySQL keeps the type of an earlier NULL parameter. The grammar omits constructs that MySQL often
 answered wrongly: `LATERAL` with `EXCEPT`, `INTERSECT`, `OFFSET` or `GROUP BY`; `MIN` and `MAX` over a window's own sort key; a `TIME` in a list of
 strings; and lists of rows with NULL or unlike types.
+
+## Strictness of the comparison
+
+These findings come from reading the test.
+
+| Rule | Finding |
+|---|---|
+| The retry prepares again | Strict: it uses the same statement and arguments, needs an equal answer, and cannot excuse a difference that an index causes. |
+| Where one string stands for several equal ones, `\x01` is ignored, and `\x00` in text | Too broad. Like the case folding, it covers every column of such a query, also under collations that give these bytes a weight, and the comparison with and without indexes. Other queries and written tables keep these bytes. |
+| MySQL restarts after a crash | Recorded differences still fail the test. However, a seed's set-up or `COMMIT` error from the gateway is only logged if MySQL is down too, and the number of seeds that end early has no limit. |
