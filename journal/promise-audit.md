@@ -1,10 +1,117 @@
 # Promise audit
 
-The third audit followed the rewrite of storage, recovery and the SQL engine. A model that had written none of that code ran it.
-No run with faults lost an acknowledged write or gave a wrong answer. One left a range unavailable, and reading the code
-found wrong answers for quotients. The [second](#the-second-audit) and [first](#the-first-audit) audits follow it.
+The fourth audit covers the changes from cbbd12a to **53331da**. A model that had written none of them ran it, and then wrote the fix of failure 1,
+which another model read. No random run lost an acknowledged write or gave a wrong answer. Reading the code found one wrong answer.
+The [third](#the-third-audit), [second](#the-second-audit) and [first](#the-first-audit) audits follow it.
 
 ## Runs
+
+Each chaos run was `./chaos.test -binary ./rangefill -full -test.run NAME -seed N`. The earlier ones ran on 8-core virtual machines. Those at 53331da ran on one
+shared 32-core virtual machine, with up to 16 clusters at a time and a load average of up to 140. Cells give passed runs of all runs.
+
+| Test | f1d3062 | With the fix of failure 1 | 53331da |
+|---|---|---|---|
+| `TestChaos` | 40 of 40 | | 200 of 200, seeds 8001 to 8200 |
+| Continuous faults, ledger, hot rows, batches, wide rows | 45 of 45 | 42 of 42 | 40 of 40 |
+| `TestReplayOnMySQLUnderFaults`; `TestNamedLockUnderFaults` | | | 8 of 8 each |
+| The named tests | 59 of 59 | 62 of 62 | 66 of 66 |
+| Safeguard removals | 12 of 12 | | 15 of 15 |
+| Simulation | | At least 19 seeds failed (failure 2) | 100,000 of 100,000, from seed 8,000,001 |
+| Its scenarios `disk_loss_during_moves`; `disk_loss_under_churn` | | 2,100 of 2,100; 3,000 of 3,000 | 1,200 of 1,200 each |
+
+Seeds 8001 to 8200 recorded 1,681,972 statements and 303,599 transactions, 8,761 of them with an unknown outcome, and 1,399 faults landed within a build.
+
+## Promises
+
+The promises of the earlier audits still apply. These are new or rest on changed code.
+
+| Promise | Check | Result |
+|---|---|---|
+| G1 to G6 with parallel commits, skipped locks and seeks, and deferred applies | Their tests in [guarantees.md](../docs/guarantees.md); the comparison of all voters after each seed | Hold |
+| G7 under faults | The replay on MySQL 8.4 | Holds |
+| An acknowledged parallel commit survives although no key records it | `TestStagedCommitsSurviveWithoutTheirGateway`: power loss, churn, a new index or a dropped one, then garbage collection | Holds |
+| A parallel commit appears below no read that has missed it | Histories; `TestDroppedIndexCommitsNothingBelowItsReaders` | **Violated before 4cfd7cb** (failure 1) |
+| No duplicate passes the validation of a unique index | `TestParallelCommitAcrossValidationAddsNoDuplicate` | Holds; fails without `staged_read_tracking` |
+| `DROP INDEX` of an index without a quorum loses no row | `TestIndexWithoutQuorumIsDroppedWithoutLoss` | Holds. The statement takes 63 s. |
+| A gateway accepts no timestamp from a deposed oracle | `TestDeposedMetaLeaderCausesNoStaleRead`: paused and partitioned, with and without reachable followers | Holds; fails without `oracle_confirmation` |
+| A gateway accepts no read from a deposed leader | `TestDeposedRangeLeaderCausesNoStaleRead` | Holds; fails without `follower_confirmation` |
+| A revocation holds on every gateway once it returns | `TestRevocationHoldsOnIsolatedGateway` | Holds. It relies on the rates of monotonic clocks, which were not skewed. |
+| A named lock has one holder, and ends with its connection | `TestNamedLockUnderFaults`: overlapping faults of gateways and meta nodes | Holds |
+| Writes resume within 5 s of a node's death | The outages below, now also for an account other than root | Holds |
+| A store and a copy of its disk never form two quorums; a split survives a snapshot of its parent | The restart tests, and the simulation's scenarios with lost disks | Hold, except in the cases that [range-changes.md](range-changes.md#unapplied-splits) lists, which no test covers |
+
+Read without a finding: the recovery of parallel commits against schema leases, scans, validation and the lock sweep; both confirmations; deferred locks and the append filter;
+deferred applies; the shared Raft connection; merged watch responses; and unapplied splits. The order in which etcd publishes its leader was not checked against its source.
+
+## Failures
+
+**1. One snapshot returned two values of a row (product, wrong answer).** An `UPDATE` takes its commit timestamp. A later snapshot reads the index, so only the row's lock is staged,
+and the gateway dies. After `DROP INDEX` or `TRUNCATE TABLE`, recovery counted the deleted index's key as staged and committed the row below that snapshot, which read 105 and then 7.
+The written argument said that nothing depends on a dropped index, and overlooked the reads that it had already served. The simulation drops indexes, but had not found it.
+
+| Fix (argued; only the last was built) | Objection |
+|---|---|
+| Roll back, or commit at a new timestamp | The commit may have been acknowledged. |
+| Make the row's range refuse older snapshots | It fails readers that never used the index, and needs new replicated state. |
+| Fail a transaction whose index has been dropped | It needs a clock or a round trip per statement, and two snapshots could still disagree. |
+| **Resolve the table's locks before deleting the index** | Chosen. |
+
+`DROP INDEX` now needs a quorum of every range of its table. A dropped table's indexes wait for the garbage collector, so one without a quorum blocks it until `range recover`.
+One case remains, which has no test. An index without a quorum is deleted after a failed sweep, once no gateway reports an older snapshot. A gateway that is paused or cut off from meta
+for longer than its reader hold lasts reports none, and could then see the wrong answer.
+
+**2. The simulation reported a leaked keyspace after that fix (test).** It expected `DROP TABLE` to delete the indexes at once, and never checked the table's keyspace.
+It now waits for the garbage collector and requires that all are deleted. The 19 seeds pass.
+
+## Longest outages on one host
+
+Seconds without a write to some one of 20 ranges, from one run of `TestWritesResumeDuringEachFault` at 53331da. Partitions give the worst of three directions.
+The other account writes one row, and also needs the lease on its gateway's accounts.
+
+| Fault | Store | Meta leader | Meta leader, other account |
+|---|---|---|---|
+| SIGKILL | 0.6 | 1.3 | 1.3 |
+| Power loss | 0.3 | | |
+| SIGSTOP | 3.7 | 2.4 | 2.3 |
+| Empty disk; old disk | 0.3; 0.3 | 1.1; 1.4 | 1.1; 1.4 |
+| Full; hung; slow disk | 0.2; 3.8; 0.5 | 1.4; 0.1; 0.1 | 1.3; 1.6; 0.5 |
+| Partition from all nodes; from meta; from the stores | 3.7; 0.1; 2.5 | **5.0**; 1.4; 0.2 | 4.9; 2.3; 0.1 |
+| Cut from the gateways; from the workers | 3.7; 0.2 | 3.8; 0.2 | 3.8; 0.1 |
+| Slow network, delayed and duplicated requests, clock jump | 0.3 | 0.2 | 0.1 |
+
+The 5.0 s is for a meta leader that sends but receives nothing. That took 3.5 s at f1d3062, and the difference was not investigated. A hung store disk took 4.0 s there.
+
+## Separate machines
+
+The cluster and the command are those of [availability.md](../docs/availability.md#method), for 320 to 330 s, with an account other than root and churn at 2 operations/s.
+Of the fault runs, only these use the default binary, in which the poller also reads the Raft connections that a store has dialled.
+
+| Fault | Longest outage at 95d4193, s | At 53331da |
+|---|---|---|
+| The meta leader is cut from its followers | 1.6 | 1.5 |
+| A store is cut from the other stores; receives nothing from them | 2.6; 2.7 | 2.7; 2.5 |
+| A store is cut from the gateways | 4.0 | 4.0 |
+| A store's disk is limited to 20 IOPS | 3.1 | 1.4 |
+| A store loses power | 1.1 | 1.1 |
+| A zone falls silent | 3.7 | 3.6 |
+| Meanwhile another store has no power for 3 s | 4.7 | 5.3 |
+| A gateway is paused for 12 s: through it; through the other | 13.6; below 1 | 12.2; below 1 |
+| A store's packets are lost, duplicated and reordered | Below 1 | Below 1 |
+| All stores and meta nodes lose power in turn, and restart about 10 s after the first | 15.9 | 15.7 |
+
+Both histories passed. That of 53331da has 350,268 statements, 22,402 transactions and 809 comparisons through an index. Six builds verified, and the table matched its indexes on 342 replicas.
+
+## Not run
+
+`make demo` and the README's commands, the upgrade from 22dcf4d at 53331da, random SQL without faults, and the latency guard. No fault test reaches the rate at which watch responses are merged.
+
+## The third audit
+
+The third audit followed the rewrite of storage, recovery and the SQL engine. A model that had written none of that code ran it.
+No run with faults lost an acknowledged write or gave a wrong answer. One left a range unavailable, and reading the code
+found wrong answers for quotients.
+
+### Runs
 
 Measured on one shared 32-core virtual machine, at a load average of 45 to 225, with about 10 to 15 clusters at a time. Each run was
 `./chaos.test -binary ./rangefill -full -test.run NAME -seed N`. Cells give passed runs of all runs.
@@ -23,7 +130,7 @@ Seeds 6001 to 6235 recorded 1,974,574 statements and 371,938 transactions, 11,07
 The replay compared 1,159,252 responses with MySQL 8.4. Its clients read 31,762 cursors, and 147 builds succeeded while as many had to roll back.
 Its first 7 seeds used only the default isolation level, and its first 27 had no deliberate restart beside a dead store.
 
-## Promises
+### Promises
 
 | Promise | Check | Result |
 |---|---|---|
@@ -40,7 +147,7 @@ Its first 7 seeds used only the default isolation level, and its first 27 had no
 The replay failed on a stale index entry with `read_tracking`, `transaction_identity`, `read_sequence` and `primary_key_read` removed together.
 It passed its one seed without `schema_lease_wait`, `activation_timestamp` and `garbage_collection_hold`, so it does not replace their named tests.
 
-## Longest outages
+### Longest outages
 
 Seconds without a write to some one of 20 ranges, with 4 stores and one fault of at least 12 s. Each is the worst of two runs, or of one run per direction for partitions.
 
@@ -58,7 +165,7 @@ Seconds without a write to some one of 20 ranges, with 4 stores and one fault of
 
 A first version used the suite's random partitions, and their outages lasted the whole 15 s. Their sides can cut off a quorum or both gateways, so the test now isolates one node.
 
-## Failures
+### Failures
 
 1. **One of 21 ranges waited for a dead peer despite a relayed status (product, availability).** The third replica audits one range a second, and
    freed a relayed status if meta listed neither store as dead. That is so from the restarted store's registration until meta notices the second death, here for 2.4 s.
@@ -70,11 +177,11 @@ A first version used the suite's random partitions, and their outages lasted the
    90de42d keeps the digits, and 9 instead of 97 of the 219 queries differ. Those compare an aggregate of quotients with a subquery by `IN` or `=`; one of them agreed before.
    Outside that set, `IN` still rounds where MySQL's plan does not. With an index on the quotient, MySQL's own answers change, so that case has no reference.
 
-## Not run
+### Not run
 
 Separate machines, real power loss, the simulation, `make demo`, `GET_LOCK` under faults, and outages for faults of gateways or workers.
 
-## History check on virtual machines
+### History check on virtual machines
 
 An author of the code, not the auditor, ran `historycheck` against 3 meta nodes, 5 stores, 2 workers and 2 gateways on separate machines,
 with 1 million rows, a build and churn, before e1cc4f7. The faults were a store cut from the gateways, a disk capped at 20 IOPS, a power loss of all

@@ -116,3 +116,7 @@ The digest pads a key with the byte `Z`, so it cannot tell a short key from the 
 |---|---|
 | 25,000 random sets of up to 1,024 keys, with extreme integers, long shared prefixes and empty keys, were sorted, hashed, and encoded plain and compressed with UUID fields. | All decoded to their input. The blocks and digests were identical with AVX-512, with AVX2 only, and with neither. |
 | 30,000 narrow and 30,000 wide rows with UUID primary keys, some in uppercase or malformed, were imported and given two indexes. | The tables and a covering index returned the input files, and all indexes verified. |
+
+## Parallel commit and client confirmation
+
+This pass found one wrong answer: recovery could commit a row below a reader of a dropped index. [The audit](promise-audit.md#failures) has its scope, the fix and the remaining case.
