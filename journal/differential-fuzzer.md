@@ -42,7 +42,7 @@ These, and three differences from the [review](review-of-gateway.md), are now ca
 | `2 ^ 1 \|\| 0` under `PIPES_AS_CONCAT` | Concatenates first | Rejected by token, because the syntax tree does not distinguish `\|\|` from `CONCAT` |
 | `COALESCE(@v, 'a') = 'A'` after `SET @v = NULL` | Keeps the variable's previous type and collation; a new variable is binary | Rejected. Storing a binary NULL would also change the type in comparisons and in `EXECUTE ... USING`. |
 
-Two variants outside the grammar still differ without an error:
+Two variants outside the grammar also differed, and were rejected after the run below:
 
 | Statement | MySQL | Here |
 |---|---|---|

@@ -60,11 +60,17 @@ func checkRegressions(t *testing.T, reference, gateway *sql.DB) {
 	checkOutcome(equalAnswers, target, insertLabel+"1, SUM(price) FROM source", insertLabel+"1, ROUND(SUM(7 * price), 3) FROM source WHERE id = 0",
 		insertLabel+"id, IF(id, id, 7 * price) FROM source LEFT JOIN target USING (id)", insertLabel+"id, 7 * price FROM source UNION ALL SELECT 9, 1")
 	checkOutcome(rejected, target, insertLabel+"1, SUM(7 * price) FROM source WHERE id = 0", insertLabel+"* FROM (SELECT id, 7 * price FROM source) derived")
+	const computedPrice = "(SELECT 2 + 7 * price FROM source WHERE id = 0)"
+	checkOutcome(rejected, target, insertLabel+"1, "+computedPrice, "INSERT INTO target (id, label) VALUES (1, "+computedPrice+")", "UPDATE target SET data = "+computedPrice)
+	checkOutcome(equalAnswers, target, insertLabel+"1, ROUND("+computedPrice+", 3)", insertLabel+"1, (SELECT price FROM source WHERE id = 0)")
 
 	checkOutcome(equalAnswers, nil, "SELECT 0X42, 0x42, 1 0X43, @0X42 FROM source")
 	checkOutcome(equalErrors, nil, "SELECT 0X41", "SELECT 0x")
 
 	checkOutcome(rejected, nil, "SELECT COALESCE(@untyped, 'a') = 'A'", "SELECT IFNULL(CONCAT(@untyped, 'b'), 'a') = 'A'", "SELECT COLLATION(@untyped)", "SELECT IFNULL(@untyped, 10) < '9'")
+	checkOutcome(rejected, nil, "SELECT @untyped UNION SELECT 'a' UNION SELECT 'A'", "SELECT IFNULL((SELECT @untyped), 'a') = 'A'",
+		"SELECT IFNULL(label, 'a') = 'A' FROM (SELECT CONCAT(@untyped, 'b') label) derived")
+	checkOutcome(equalAnswers, nil, "SELECT @untyped", "SELECT CAST(@untyped AS CHAR) UNION SELECT 'a' UNION SELECT 'A'")
 	checkOutcome(equalAnswers, nil, "SELECT COALESCE(CAST(@untyped AS CHAR), 'a') = 'A', COALESCE(@typed, 'a') = 'A', COALESCE(@unset, 'a') = 'A'",
 		"SELECT COLLATION(@typed), COLLATION(@unset), IF(@untyped, 1, 2), IFNULL(CAST(@untyped AS SIGNED), 1)", selectByTime+"= @untyped OR @untyped IS NULL")
 

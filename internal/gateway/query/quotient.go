@@ -49,6 +49,7 @@ func (planner *planner) keepValueScale(body *block, selected *item, isBuffered b
 	inputs := sql.NewColSet(selected.output.slot)
 	if selected.value != nil {
 		inputs = findSlots(selected.value)
+		planner.checkSubqueryScale(selected.value)
 	}
 	// The slots of these expressions hold padded values.
 	var origins []sql.Expression
@@ -65,6 +66,21 @@ func (planner *planner) keepValueScale(body *block, selected *item, isBuffered b
 	}
 	if planner.isComputedDecimal(selected.value) {
 		planner.quotients.Add(selected.output.slot)
+	}
+}
+
+// checkSubqueryScale rejects, as the value of a string column, a decimal that a scalar subquery has computed and padded.
+func (planner *planner) checkSubqueryScale(value sql.Expression) {
+	isComputedBySubquery := func(ctx *sql.Context, node sql.Expression) bool {
+		leaf, isSubquery := node.(*scalarSubquery)
+		if !isSubquery || !types.IsDecimal(leaf.Type(ctx)) {
+			return false
+		}
+		body, isBlock := leaf.body.(*block)
+		return !isBlock || body.items[leaf.columnIndex].value != nil && !isExplicitlyRounded(body.items[leaf.columnIndex].value)
+	}
+	if types.IsDecimal(value.Type(planner.ctx)) && !isExplicitlyRounded(value) && transform.InspectExpr(planner.ctx, value, isComputedBySubquery) {
+		checkError(sqlerror.NewNotSupported("storing a DECIMAL that a subquery computes in a string column; ROUND or CAST it"))
 	}
 }
 

@@ -107,6 +107,17 @@ func (planner *planner) bindQuery(parent *scope, visible *commonTable, syntax as
 	})
 }
 
+// bindNestedQuery is bindQuery for a query whose column types an enclosing one uses.
+func (planner *planner) bindNestedQuery(parent *scope, visible *commonTable, syntax ast.SelectStatement) *boundQuery {
+	bound := planner.bindQuery(parent, visible, syntax)
+	if body, isBlock := bound.body.(*block); isBlock {
+		for _, selected := range body.items {
+			checkError(scalar.CheckNestedResult(planner.ctx, selected.value))
+		}
+	}
+	return bound
+}
+
 // trackReferences sets outerSlots and isVolatile of the query that bind returns.
 func (planner *planner) trackReferences(bind func() *boundQuery) *boundQuery {
 	enclosing, lastOuterSlot, volatileCount := planner.references, slot(planner.slotCount), planner.volatileCount

@@ -68,7 +68,7 @@ func (planner *planner) bindValues(names scope, syntax *ast.ValuesStatement) *bo
 
 func (planner *planner) bindOperand(names scope, query ast.SelectStatement, operator string) setOperand {
 	kind, modifier, _ := strings.Cut(operator, " ")
-	return setOperand{boundQuery: planner.bindQuery(names.parent, names.commonTable, query), kind: kind, isDistinct: modifier != "all"}
+	return setOperand{boundQuery: planner.bindNestedQuery(names.parent, names.commonTable, query), kind: kind, isDistinct: modifier != "all"}
 }
 
 func (planner *planner) bindOperands(names scope, queries []ast.SelectStatement, operators []string) *boundQuery {

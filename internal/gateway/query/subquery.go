@@ -35,7 +35,7 @@ type subquery struct {
 }
 
 func (planner *planner) bindSubquery(names *scope, syntax *ast.Subquery, rowLimit int64) *subquery {
-	created := &subquery{boundQuery: planner.bindQuery(names, names.commonTable, syntax.Select), planner: planner, rowLimit: rowLimit}
+	created := &subquery{boundQuery: planner.bindNestedQuery(names, names.commonTable, syntax.Select), planner: planner, rowLimit: rowLimit}
 	if body, isBlock := created.body.(*block); isBlock && rowLimit == existenceRowLimit && body.offset > 0 && (body.isDistinct || len(body.groupKeys) > 0) {
 		// MySQL removes those clauses before it applies the offset.
 		checkError(sqlerror.NewNotSupported("EXISTS over DISTINCT or GROUP BY with an OFFSET; use a derived table"))

@@ -109,7 +109,9 @@ func (planner *planner) bindAssignedValue(names *scope, changed *target, index i
 	assigned, text := changed.columns[index], changed.table.GetSchema().Descriptor.Columns[index].DefaultExpression
 	switch keyword, isDefault := syntax.(*ast.Default); {
 	case !isDefault || keyword.ColName != "" && !strings.EqualFold(keyword.ColName, assigned.Name):
-		value = planner.bindExpression(names, syntax)
+		if value = planner.bindExpression(names, syntax); types.IsText(assigned.Type) {
+			planner.checkSubqueryScale(value)
+		}
 	case strings.HasPrefix(text, "'0000-00-00") && types.IsTime(assigned.Type):
 		// As a default, this value is valid under any sql_mode.
 		return expression.NewLiteral(assigned.Type.Zero(), assigned.Type)

@@ -72,6 +72,23 @@ func checkNullVariables(ctx *sql.Context, bound *call) error {
 	return nil
 }
 
+// CheckNestedResult rejects such a variable, or a string function of it, as a column of a nested query. value may be nil.
+func CheckNestedResult(ctx *sql.Context, value sql.Expression) error {
+	variable, _ := value.(*expression.UserVar)
+	if bound, isCall := value.(*call); isCall && stringFunctions[bound.name] != nil {
+		variable = findNullVariable(ctx, bound)
+	}
+	if variable != nil && isSetToNull(ctx, variable) {
+		return sqlerror.NewNotSupported("%s, which was set to NULL, in a column of a UNION, a derived table or a subquery; CAST the variable", variable)
+	}
+	return nil
+}
+
+func isSetToNull(ctx *sql.Context, variable *expression.UserVar) bool {
+	valueType, _, _ := ctx.GetUserVariable(ctx, variable.Name)
+	return valueType == types.Null
+}
+
 // findNullVariable searches the operands of bound, and those of nested string functions that checkNullVariables has not checked.
 func findNullVariable(ctx *sql.Context, bound *call) *expression.UserVar {
 	for index, described := range bound.operands {
@@ -80,7 +97,7 @@ func findNullVariable(ctx *sql.Context, bound *call) *expression.UserVar {
 		}
 		switch source := described.source.(type) {
 		case *expression.UserVar:
-			if valueType, _, _ := ctx.GetUserVariable(ctx, source.Name); valueType != nil && described.kind == kindNull {
+			if isSetToNull(ctx, source) {
 				return source
 			}
 		case *call:
