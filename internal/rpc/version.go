@@ -21,7 +21,7 @@ import (
 
 // ProtocolVersion is raised by every release whose messages or replicated commands an earlier one
 // could misread. Only peers with equal versions talk to each other.
-const ProtocolVersion = 3
+const ProtocolVersion = 4
 
 const (
 	// implicitProtocolVersion is that of a peer without a version certificate.

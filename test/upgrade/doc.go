@@ -1,7 +1,7 @@
 // Package upgrade tests that this version opens the data directories of every release.
 //
-// testdata/generate.sh writes the archive with the release's own binary. Never regenerate it to make
-// a test pass: users have such directories. The archive holds every column type, wide rows, base and
+// testdata/generate.sh writes each archive with the release's own binary. Never regenerate it to make
+// a test pass: users have such directories. An archive holds every column type, wide rows, base and
 // delta, indexes of every kind, accounts, unresolved locks, an entry that only the Raft logs hold, and
-// two builds that SIGKILL has interrupted.
+// two builds that SIGKILL has interrupted. That of 3bddb47 also holds a staged commit.
 package upgrade

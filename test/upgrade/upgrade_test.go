@@ -173,10 +173,18 @@ func (cluster upgradedCluster) writeRows(t *testing.T) {
 		SELECT id > 50, credit, (SELECT COUNT(*) FROM app.events) FROM app.customers WHERE email = 'new@example.com'`))
 }
 
-func TestDirectoriesOfRelease22dcf4d(t *testing.T) {
-	cluster := startFromArchive(t, filepath.Join("testdata", "22dcf4d.tar.zst"))
+func TestDirectoriesOfRelease22dcf4d(t *testing.T) { checkUpgrade(t, "22dcf4d", 2) }
+
+func TestDirectoriesOfRelease3bddb47(t *testing.T) {
+	cluster := checkUpgrade(t, "3bddb47", 3)
+	require.Equal(t, []string{"1\t1", "2\t5"}, cluster.queryRows(t, "SELECT * FROM app.staged ORDER BY id"))
+	cluster.runCommand(t, "index", "verify", "app.staged", "by_amount")
+}
+
+func checkUpgrade(t *testing.T, release string, formatVersion int) upgradedCluster {
+	cluster := startFromArchive(t, filepath.Join("testdata", release+".tar.zst"))
 	for _, member := range cluster.GetNodes(node.RoleMeta, node.RoleStore) {
-		require.NotContains(t, readFile(t, member.DataDirectory, "node.json"), `"format_version":2,`, "22dcf4d would still open %s", member.Name)
+		require.NotContains(t, readFile(t, member.DataDirectory, "node.json"), fmt.Sprintf(`"format_version":%d,`, formatVersion), "%s would still open %s", release, member.Name)
 	}
 	t.Run("answers", cluster.checkAnswersOfRelease)
 	require.NoError(t, cluster.KillAll())
@@ -188,4 +196,5 @@ func TestDirectoriesOfRelease22dcf4d(t *testing.T) {
 	t.Run("indexes", cluster.verifyIndexes)
 	t.Run("writes", cluster.writeRows)
 	t.Run("indexes after writes", cluster.verifyIndexes)
+	return cluster
 }

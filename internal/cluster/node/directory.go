@@ -16,7 +16,7 @@ const (
 	LockFileName  = "node.lock"
 	stampFileName = "node.json"
 	// formatVersion is raised by every release that stores something which an earlier one could misread.
-	formatVersion = 3
+	formatVersion = 4
 	// minFormatVersion is the oldest version that migrateDirectory accepts.
 	minFormatVersion = 2
 )
@@ -128,7 +128,7 @@ func writeStamp(path string, value stamp) error {
 }
 
 // migrateDirectory converts a directory to formatVersion before its role opens it. Every record and
-// file of version 2 is valid in version 3, so the conversion is the atomic replacement of the stamp,
+// file of versions 2 and 3 is valid in version 4, so the conversion is the atomic replacement of the stamp,
 // which keeps older binaries out from then on. A crash leaves a complete directory of either version.
 func migrateDirectory(stampPath string, existing stamp) error {
 	if existing.FormatVersion == formatVersion {

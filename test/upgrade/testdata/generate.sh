@@ -1,18 +1,18 @@
 #!/usr/bin/env bash
-# Writes 22dcf4d.tar.zst: a cluster directory of that release, killed in the middle of a build, with the
+# Writes RELEASE.tar.zst: a cluster directory of that release, killed in the middle of a build, with the
 # release's answers to queries.sql.
-# Usage: generate.sh [BINARY]
-# BINARY is 22dcf4d with the build tag faultinject, whose hooks pause it at chosen points and change no
+# Usage: generate.sh RELEASE [BINARY]
+# BINARY is RELEASE with the build tag faultinject, whose hooks pause it at chosen points and change no
 # format. The default builds it from the repository's history.
 set -euo pipefail
 cd "$(dirname "$0")"
-release=22dcf4d
+release=$1
 work_directory=$(mktemp -d)
-binary=${1:-$work_directory/rangefill}
+binary=${2:-$work_directory/rangefill}
 export RANGEFILL_DIR=$work_directory/cluster
 trap '"$binary" cluster stop >/dev/null; rm -rf "$work_directory"' EXIT
-if (($# == 0)); then
-  git -C ../../.. archive --prefix=source/ $release | tar -x -C "$work_directory"
+if (($# == 1)); then
+  git -C ../../.. archive --prefix=source/ "$release" | tar -x -C "$work_directory"
   CGO_ENABLED=0 go build -C "$work_directory/source" -tags gms_pure_go,faultinject -o "$binary" ./cmd/rangefill
 fi
 
@@ -45,6 +45,7 @@ wait_for_pause() {
 RANGEFILL_GC_RETENTION=1s RANGEFILL_SUBTASK_ROWS=300 RANGEFILL_CHECKPOINT_ROWS=100 "$binary" cluster start --lease-ttl 3s
 "$binary" workload init --rows 600 --ranges 3 --row-bytes 700 --padding-columns 3 --seed 1
 "$binary" sql <schema.sql
+[[ $release != 3bddb47 ]] || run_sql 'CREATE TABLE app.staged (id INT PRIMARY KEY, amount INT, KEY by_amount (amount)); INSERT INTO app.staged VALUES (1, 1)'
 for id in {1..200}; do echo "$id,item $((id % 7)),$id.25,2021-03-$((10 + id % 19)),0.$id,$(printf "%0300d" "$id")"; done >"$work_directory/rows.csv"
 "$binary" import --table app.imported --decimal-separator . "$work_directory/rows.csv"
 sleep 15 # Garbage collection compacts the delta of app.types into base.
@@ -68,11 +69,19 @@ wait_for_pause worker-1 worker.scan.before_checkpoint
 # Transaction 1 has committed its primary key only. Transaction 2 has only taken locks.
 make_transfer() { echo "BEGIN; INSERT INTO app.debits VALUES ($1, -5); INSERT INTO app.credits VALUES ($1, 5); COMMIT"; }
 run_sql "INSERT INTO app.recent VALUES (1, 'applied')"
-set_triggers gateway-1 "$(make_pause txn.before_commit_primary 0 1), $(make_pause txn.before_resolve_secondaries 0)"
+staging_pause=
+[[ $release != 3bddb47 ]] || staging_pause=", $(make_pause txn.after_staging 0)"
+set_triggers gateway-1 "$(make_pause txn.before_commit_primary 0 1), $(make_pause txn.before_resolve_secondaries 0)$staging_pause"
 run_sql "$(make_transfer 2)" 2>/dev/null &
 wait_for_pause gateway-1 txn.before_commit_primary
 run_sql "$(make_transfer 1)" 2>/dev/null &
 wait_for_pause gateway-1 txn.before_resolve_secondaries
+
+# A parallel commit has staged all its locks, and nothing has recorded its outcome.
+if [[ -n $staging_pause ]]; then
+  run_sql 'INSERT INTO app.staged VALUES (2, 5)' 2>/dev/null &
+  wait_for_pause gateway-1 txn.after_staging
+fi
 
 # SIGKILL discards what Pebble has buffered since its last sync, which is repeated every 500 ms.
 run_sql "INSERT INTO app.recent VALUES (2, 'only in the Raft log')"
@@ -85,4 +94,4 @@ if grep -rl 'only in the Raft log' "$RANGEFILL_DIR"/data/store-*/store/pebble; t
   exit 1
 fi
 
-tar -c -C "$RANGEFILL_DIR" --sort=name --owner=0 --group=0 --numeric-owner cluster.json data expected | zstd -19 --long >$release.tar.zst
+tar -c -C "$RANGEFILL_DIR" --sort=name --owner=0 --group=0 --numeric-owner cluster.json data expected | zstd -19 --long >"$release.tar.zst"
