@@ -183,14 +183,39 @@ func (client *Client) finishKeyBatch(ctx context.Context, operation *KeyOperatio
 // Get returns the keys that exist at timestamp, in ascending order. It resolves locks.
 // sortedKeys are ascending and distinct.
 func (client *Client) Get(ctx context.Context, timestamp uint64, sortedKeys [][]byte) ([]*pb.KeyValue, error) {
-	pairsByFirstIndex := make([][]*pb.KeyValue, len(sortedKeys))
+	responses, err := client.sendGetRequests(ctx, timestamp, sortedKeys, false)
+	if pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_INVALID_REQUEST && len(sortedKeys) > 1 {
+		// A store limits the size of a response, which is unknown until it has read the values.
+		return client.getInHalves(ctx, timestamp, sortedKeys)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var pairs []*pb.KeyValue
+	for _, response := range responses {
+		pairs = append(pairs, response.GetPairs()...)
+	}
+	return pairs, nil
+}
+
+// HasNoCommitBetween reports whether the stores can prove that no transaction has written or locked one of
+// sortedKeys, or ever will, with a commit timestamp in [startTimestamp, endTimestamp]. It resolves locks.
+func (client *Client) HasNoCommitBetween(ctx context.Context, startTimestamp, endTimestamp uint64, sortedKeys [][]byte) (bool, error) {
+	responses, err := client.sendGetRequests(ctx, endTimestamp, sortedKeys, true)
+	hasCommit := func(response *pb.KVResponse) bool { return response.GetConflictTimestamp() > startTimestamp }
+	return err == nil && !slices.ContainsFunc(responses, hasCommit), err
+}
+
+// sendGetRequests returns each response at the index of its first key. The other elements are nil.
+func (client *Client) sendGetRequests(ctx context.Context, timestamp uint64, sortedKeys [][]byte, isVersionsOnly bool) ([]*pb.KVResponse, error) {
+	responses := make([]*pb.KVResponse, len(sortedKeys))
 	laterByFirstIndex := make([][]uint64, len(sortedKeys))
-	err := client.SendForKeys(ctx, KeyOperation{
+	return responses, client.SendForKeys(ctx, KeyOperation{
 		// The leaders of many ranges confirm themselves with fewer packets than the client would need.
 		Keys: sortedKeys, asksFollower: len(sortedKeys) == 1,
 		BuildRequest: func(first, end int) *pb.KVRequest {
 			return &pb.KVRequest{Request: &pb.KVRequest_Get{Get: &pb.GetRequest{
-				Timestamp: timestamp, Keys: sortedKeys[first:end], LaterTransactions: laterByFirstIndex[first],
+				Timestamp: timestamp, Keys: sortedKeys[first:end], LaterTransactions: laterByFirstIndex[first], IsVersionsOnly: isVersionsOnly,
 			}}}
 		},
 		HandleResponse: func(ctx context.Context, first, _ int, response *pb.KVResponse) (bool, error) {
@@ -199,18 +224,10 @@ func (client *Client) Get(ctx context.Context, timestamp uint64, sortedKeys [][]
 				laterByFirstIndex[first] = append(laterByFirstIndex[first], later...)
 				return false, err
 			}
-			pairsByFirstIndex[first] = response.Pairs
+			responses[first] = response
 			return true, nil
 		},
 	})
-	if pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_INVALID_REQUEST && len(sortedKeys) > 1 {
-		// A store limits the size of a response, which is unknown until it has read the values.
-		return client.getInHalves(ctx, timestamp, sortedKeys)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return slices.Concat(pairsByFirstIndex...), nil
 }
 
 func (client *Client) getInHalves(ctx context.Context, timestamp uint64, sortedKeys [][]byte) ([]*pb.KeyValue, error) {

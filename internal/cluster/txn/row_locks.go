@@ -29,7 +29,7 @@ type rowLocks struct {
 
 type lockedRow struct {
 	key []byte
-	// pairs is the row in the snapshot, if isRead is set.
+	// pairs is the row at the read timestamp, if isRead is set.
 	pairs  []*pb.KeyValue
 	isRead bool
 }
@@ -110,8 +110,9 @@ func (transaction *Transaction) PinSnapshot() {
 	transaction.isSnapshotPinned = true
 }
 
-// advanceSnapshot moves to a new snapshot if every earlier read has the same result there. The transaction
-// has sent no write, so it is then indistinguishable from one that began at that snapshot.
+// advanceSnapshot moves to a new snapshot if no other transaction has meanwhile written or locked a row that this one
+// has read, written or locked. It has sent no write, so it is then indistinguishable from one that began at that snapshot.
+// Equal values would not prove that, because FOR UPDATE changes none.
 func (transaction *Transaction) advanceSnapshot(ctx context.Context, checkSnapshot func(uint64) error) error {
 	issued, err := transaction.client.issueIdentity(ctx)
 	if err == nil {
@@ -120,15 +121,14 @@ func (transaction *Transaction) advanceSnapshot(ctx context.Context, checkSnapsh
 	if err != nil {
 		return err
 	}
-	var readKeys [][]byte
-	var expectedPairs []*pb.KeyValue
+	var usedKeys [][]byte
 	for _, row := range transaction.locks.rows {
-		if row.isRead {
-			readKeys, expectedPairs = append(readKeys, row.key), append(expectedPairs, row.pairs...)
+		if row.isRead || transaction.writes != nil && transaction.writes.Has(write{key: row.key}) {
+			usedKeys = append(usedKeys, row.key)
 		}
 	}
-	pairs, err := transaction.client.kv.Get(ctx, issued.timestamp, readKeys)
-	if err == nil && hasEqualPairs(pairs, expectedPairs) {
+	isUnchanged, err := transaction.client.kv.HasNoCommitBetween(ctx, transaction.identity.timestamp, issued.timestamp, usedKeys)
+	if isUnchanged {
 		transaction.beginTime = transaction.client.runtime.Now()
 		transaction.setIdentity(issued)
 	}

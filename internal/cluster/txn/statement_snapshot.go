@@ -28,11 +28,8 @@ func (transaction *Transaction) RefreshReads(ctx context.Context, checkSnapshot 
 		return err
 	}
 	transaction.refreshedTimestamp = issued.timestamp
-	// advanceSnapshot must still verify the rows from which a buffered write derives.
 	for _, row := range transaction.locks.rows {
-		if transaction.writes == nil || !transaction.writes.Has(write{key: row.key}) {
-			row.pairs, row.isRead = nil, false
-		}
+		row.pairs, row.isRead = nil, false
 	}
 	return nil
 }

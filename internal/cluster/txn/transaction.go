@@ -75,6 +75,8 @@ type Transaction struct {
 	writes     *btree.BTreeG[write]
 	sizeBytes  int
 	isFinished bool
+	// existingRowKeys lists, in the order of their first write or lock, the rows of writes that are not new.
+	existingRowKeys [][]byte
 	// readKey is the first key that was read from the snapshot; hasOtherReads covers all other keys.
 	readKey          []byte
 	hasOtherReads    bool
@@ -153,7 +155,8 @@ func (transaction *Transaction) addWrite(added write) error {
 		transaction.writes = btree.NewWithFreeListG(bufferDegree, isWriteBefore, bufferFreeList)
 	}
 	sizeBytes := transaction.sizeBytes + added.getSizeBytes()
-	if previous, isPresent := transaction.writes.Get(added); isPresent {
+	previous, isPresent := transaction.writes.Get(added)
+	if isPresent {
 		switch {
 		case added.operation == pb.Operation_OPERATION_LOCK:
 			return nil
@@ -175,6 +178,13 @@ func (transaction *Transaction) addWrite(added write) error {
 		return fmt.Errorf("%w: the transaction writes more than %d bytes; split it into smaller transactions", ErrTooLarge, MaxTransactionBytes)
 	}
 	transaction.writes.ReplaceOrInsert(added)
+	if added.isRow && !isPresent && !added.isNewRow && !added.isExpectedAbsent {
+		transaction.existingRowKeys = append(transaction.existingRowKeys, added.key)
+	}
+	// advanceSnapshot verifies only the keys with a row lock. An index entry conflicts only if its row does.
+	if _, hasRowLock := transaction.locks.findRow(added.key); !hasRowLock && (added.isRow || added.operation == pb.Operation_OPERATION_LOCK) {
+		transaction.isSnapshotPinned = true
+	}
 	if added.isRow && transaction.refreshedTimestamp != 0 {
 		transaction.recordRefreshedWrite(added.key)
 	}
@@ -189,8 +199,9 @@ func isWriteBefore(left, right write) bool { return bytes.Compare(left.key, righ
 
 // Savepoint is a state of a transaction's writes. Taking one costs O(1). The zero value is its beginning.
 type Savepoint struct {
-	writes    *btree.BTreeG[write]
-	sizeBytes int
+	writes           *btree.BTreeG[write]
+	sizeBytes        int
+	existingRowCount int
 }
 
 // CreateSavepoint returns the current state of the writes.
@@ -200,7 +211,7 @@ func (transaction *Transaction) CreateSavepoint() Savepoint {
 	if transaction.writes == nil {
 		return Savepoint{}
 	}
-	return Savepoint{writes: transaction.writes.Clone(), sizeBytes: transaction.sizeBytes}
+	return Savepoint{writes: transaction.writes.Clone(), sizeBytes: transaction.sizeBytes, existingRowCount: len(transaction.existingRowKeys)}
 }
 
 // RollbackTo discards the writes since savepoint, which stays valid.
@@ -214,6 +225,20 @@ func (transaction *Transaction) RollbackTo(savepoint Savepoint) {
 	if savepoint.writes != nil {
 		transaction.writes = savepoint.writes.Clone()
 	}
+	transaction.existingRowKeys = transaction.existingRowKeys[:savepoint.existingRowCount]
+}
+
+// RollbackKeepingLocks is RollbackTo, except that the existing rows which were written or locked since savepoint
+// stay locked: later writes may derive from what was read there. It is not called concurrently with another method.
+func (transaction *Transaction) RollbackKeepingLocks(savepoint Savepoint) error {
+	rowKeys := slices.Clone(transaction.existingRowKeys[savepoint.existingRowCount:])
+	transaction.RollbackTo(savepoint)
+	for _, key := range rowKeys {
+		if err := transaction.Lock(key); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // findWrite returns the buffered put or delete of key.

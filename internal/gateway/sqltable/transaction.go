@@ -207,17 +207,19 @@ func (transaction *Transaction) findSavepoint(name string) (int, error) {
 	return position, nil
 }
 
-// RollbackToSavepoint discards the writes and the savepoints that follow a savepoint.
+// RollbackToSavepoint discards the writes and the savepoints that follow a savepoint. As in MySQL, rows stay locked.
 func (transaction *Transaction) RollbackToSavepoint(name string) error {
 	position, err := transaction.findSavepoint(name)
 	if err != nil {
 		return err
 	}
-	if transaction.started != nil {
-		transaction.started.RollbackTo(transaction.savepoints[position].writes)
-	}
 	transaction.savepoints = transaction.savepoints[:position+1]
-	return nil
+	if target := &transaction.savepoints[position]; transaction.started != nil {
+		err = transaction.started.RollbackKeepingLocks(target.writes)
+		// The next rollback then need not lock the same rows again.
+		target.writes = transaction.started.CreateSavepoint()
+	}
+	return err
 }
 
 // ReleaseSavepoint removes a savepoint and those that follow it.

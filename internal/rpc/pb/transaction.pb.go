@@ -410,6 +410,7 @@ type KVResponse struct {
 	// check_transaction, extend_lock, resolve of a primary key; prewrite if it staged, committed or is rolled back.
 	TransactionStatus *TransactionStatus `protobuf:"bytes,8,opt,name=transaction_status,json=transactionStatus,proto3" json:"transaction_status,omitempty"`
 	// get with is_unconfirmed, get_current: the Mutation.conflict_timestamp that verifies the read.
+	// get with is_versions_only: the greatest one of all keys.
 	ConflictTimestamp uint64 `protobuf:"varint,9,opt,name=conflict_timestamp,json=conflictTimestamp,proto3" json:"conflict_timestamp,omitempty"`
 	// get with row_lock_owner: nothing was read, because the row's queue is long. The owner keeps its
 	// position, and repeats the request or releases the row. A staged prewrite: another owner now waits for its locks.
@@ -720,8 +721,10 @@ type GetRequest struct {
 	IsUnconfirmed bool `protobuf:"varint,3,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
 	// The locks with these start timestamps are ignored: their transactions cannot commit at or below timestamp.
 	LaterTransactions []uint64 `protobuf:"varint,4,rep,packed,name=later_transactions,json=laterTransactions,proto3" json:"later_transactions,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Every lock blocks the read, even one that changes no value. The response has conflict_timestamp and no pairs.
+	IsVersionsOnly bool `protobuf:"varint,5,opt,name=is_versions_only,json=isVersionsOnly,proto3" json:"is_versions_only,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetRequest) Reset() {
@@ -780,6 +783,13 @@ func (x *GetRequest) GetLaterTransactions() []uint64 {
 		return x.LaterTransactions
 	}
 	return nil
+}
+
+func (x *GetRequest) GetIsVersionsOnly() bool {
+	if x != nil {
+		return x.IsVersionsOnly
+	}
+	return false
 }
 
 type ScanRequest struct {
@@ -1522,13 +1532,14 @@ const file_transaction_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x94\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xbe\x01\n" +
 	"\n" +
 	"GetRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12%\n" +
 	"\x0eis_unconfirmed\x18\x03 \x01(\bR\risUnconfirmed\x12-\n" +
-	"\x12later_transactions\x18\x04 \x03(\x04R\x11laterTransactions\"\xdd\x01\n" +
+	"\x12later_transactions\x18\x04 \x03(\x04R\x11laterTransactions\x12(\n" +
+	"\x10is_versions_only\x18\x05 \x01(\bR\x0eisVersionsOnly\"\xdd\x01\n" +
 	"\vScanRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12#\n" +
 	"\x04span\x18\x02 \x01(\v2\x0f.rangefill.SpanR\x04span\x12\x1b\n" +

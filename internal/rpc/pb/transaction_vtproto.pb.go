@@ -266,6 +266,7 @@ func (m *GetRequest) CloneVT() *GetRequest {
 	r := new(GetRequest)
 	r.Timestamp = m.Timestamp
 	r.IsUnconfirmed = m.IsUnconfirmed
+	r.IsVersionsOnly = m.IsVersionsOnly
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -1018,6 +1019,9 @@ func (this *GetRequest) EqualVT(that *GetRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IsVersionsOnly != that.IsVersionsOnly {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1933,6 +1937,16 @@ func (m *GetRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsVersionsOnly {
+		i--
+		if m.IsVersionsOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.LaterTransactions) > 0 {
 		var pksize2 int
@@ -2879,6 +2893,9 @@ func (m *GetRequest) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.IsVersionsOnly {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4618,6 +4635,26 @@ func (m *GetRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LaterTransactions", wireType)
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsVersionsOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsVersionsOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

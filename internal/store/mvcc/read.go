@@ -30,6 +30,7 @@ func (engine *Engine) Get(view View, request *pb.GetRequest) (_ *pb.KVResponse, 
 	}
 	defer func() { err = errors.Join(err, cursor.close()) }()
 	response, sizeBytes := &pb.KVResponse{}, 0
+	reportsVersions := request.IsUnconfirmed || request.IsVersionsOnly
 	base := engine.makeSegmentCursors(projection{})
 	defer base.close()
 	buffers := valueBufferPool.Get().(*valueBuffers)
@@ -47,17 +48,20 @@ func (engine *Engine) Get(view View, request *pb.GetRequest) (_ *pb.KVResponse, 
 		if isValid && (cursor.timestamp > request.Timestamp || cursor.record.isLockOf(request.LaterTransactions)) {
 			isValid = cursor.next()
 		}
-		if isValid && cursor.record.isLock && (cursor.record.changesValue() || request.IsUnconfirmed) && len(response.Locks) < maxLockCount {
+		if isValid && cursor.record.isLock && (cursor.record.changesValue() || reportsVersions) && len(response.Locks) < maxLockCount {
 			response.Pairs, response.Locks = nil, append(response.Locks, cursor.record.makeLock(key))
 		}
 		if len(response.Locks) > 0 {
 			continue
 		}
-		if request.IsUnconfirmed {
-			response.ConflictTimestamp = max(view.State.SafePoint, rangestate.FindSegment(view.State, key).GetTimestamp()+1)
+		if reportsVersions {
+			response.ConflictTimestamp = max(response.ConflictTimestamp, view.State.SafePoint, rangestate.FindSegment(view.State, key).GetTimestamp()+1)
 			if isValid {
 				response.ConflictTimestamp = max(response.ConflictTimestamp, cursor.timestamp+1)
 			}
+		}
+		if request.IsVersionsOnly {
+			continue
 		}
 		buffers.row.Reset()
 		if err := base.resolveKey(&buffers.row, cursor, findVisibleSegment(view.State, key, request.Timestamp), key); err != nil {
