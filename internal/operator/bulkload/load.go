@@ -128,13 +128,26 @@ func (load *Load) PublishNewTable(ctx context.Context, definition *pb.Table) (ca
 
 // PublishReplacement is PublishNewTable in place of an existing table, where next is current with
 // the load's keyspaces. It fails with ErrTableNotEmpty, or catalog.ErrConflict if the schema changed.
+// Once the table is found empty, it ignores the end of ctx, which would hide the outcome of the commit.
 func (load *Load) PublishReplacement(ctx context.Context, current catalog.Table, next *pb.Table) (catalog.Table, error) {
 	if err := load.sealTable(ctx, next); err != nil {
 		return catalog.Table{}, err
 	}
-	return load.catalog.ReplaceKeyspaces(ctx, current, catalog.Replacement{
+	publicationContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	stopCancellation := context.AfterFunc(ctx, cancel)
+	defer stopCancellation()
+	return load.catalog.ReplaceKeyspaces(publicationContext, current, catalog.Replacement{
 		Next: next, Lease: load.session.GetLease(),
-		Check: func(ctx context.Context) error { return load.CheckEmpty(ctx, current) },
+		Check: func(checkContext context.Context) error {
+			if err := load.CheckEmpty(checkContext, current); err != nil {
+				return err
+			}
+			if !stopCancellation() {
+				return ctx.Err()
+			}
+			return nil
+		},
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"golang.org/x/text/encoding/htmlindex"
@@ -63,7 +64,13 @@ func (reader *chunkReader) readFile(ctx context.Context, fileIndex int) error {
 	if encoding, err := htmlindex.Get(options.Encoding); err == nil && encoding != unicode.UTF8 {
 		decoder = encoding.NewDecoder()
 	}
-	text := transform.NewReader(bufio.NewReaderSize(countingReader{file, &options.Progress.ReadBytes}, chunkBytes), unicode.BOMOverride(decoder))
+	encoded := bufio.NewReaderSize(countingReader{file, &options.Progress.ReadBytes}, chunkBytes)
+	mark, err := encoded.Peek(2)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return &InputError{Path: path, Err: err}
+	}
+	isDecoded := decoder != transform.Nop || string(mark) == "\xff\xfe" || string(mark) == "\xfe\xff"
+	text := transform.NewReader(encoded, unicode.BOMOverride(decoder))
 	fileLayout := &layout{Format: options.Format, path: path, fileIndex: fileIndex}
 	var data []byte
 	hasCarriageReturnLines := false
@@ -82,9 +89,13 @@ func (reader *chunkReader) readFile(ctx context.Context, fileIndex int) error {
 		if hasCarriageReturnLines = hasCarriageReturnLines || (isFirstChunk && bytes.IndexByte(data, '\n') < 0 && bytes.IndexByte(data, '\r') >= 0); hasCarriageReturnLines {
 			data = bytes.ReplaceAll(data, []byte{'\r'}, []byte{'\n'})
 		}
+		// The decoders write U+FFFD for invalid input, and report no error.
+		if validText, _, isInvalid := bytes.Cut(data, []byte("\ufffd")); isDecoded && isInvalid {
+			return &InputError{Path: path, Line: line + bytes.Count(validText, []byte{'\n'}), Err: errors.New(
+				"the text is not valid in its encoding, or holds U+FFFD; check --encoding, or convert the file to UTF-8")}
+		}
 		if isFirstChunk {
-			firstLine, _, _ := bytes.Cut(data, []byte{'\n'})
-			fileLayout.hasCRLFLines = bytes.HasSuffix(firstLine, []byte{'\r'})
+			fileLayout.hasCRLFLines = hasMostlyCRLFLines(data)
 			skippedLineCount, err := detectLayout(reader.input.codec, fileLayout, data)
 			if err != nil {
 				return err
@@ -145,23 +156,31 @@ func (layout *layout) findRecordEnd(data []byte) int {
 }
 
 // visitRecords calls visit with each record that is neither blank nor a repetition of the header.
-func (chunk chunk) visitRecords(visit func(record []string, line int) *InputError) *InputError {
+func (chunk chunk) visitRecords(visit func(record []string, isQuoted []bool, line int) *InputError) *InputError {
 	readRecord := chunk.layout.newRecordReader(chunk.data)
 	for {
-		record, line, err := readRecord()
+		record, isQuoted, line, err := readRecord()
 		line += chunk.firstLine - 1
+		// Each part of a concatenation of files may start with a byte order mark.
+		hasByteOrderMark := false
+		if err == nil && !isQuoted[0] {
+			record[0], hasByteOrderMark = strings.CutPrefix(record[0], "\ufeff")
+		}
 		switch {
 		case errors.Is(err, io.EOF):
 			return nil
 		case err != nil:
 			return &InputError{Path: chunk.layout.path, Line: line, Err: err}
-		case chunk.layout.isHeaderValidRow && slices.Equal(record, chunk.layout.header):
+		case chunk.layout.isHeaderValidRow && chunk.layout.hasHeaderNames(record):
 			return &InputError{Path: chunk.layout.path, Line: line, Err: errors.New(
 				"the line repeats the header and is also a valid row; remove it, or remove the header and pass --no-header")}
 		case isBlankRecord(record) || slices.Equal(record, chunk.layout.header):
 			continue
+		case hasByteOrderMark:
+			return &InputError{Path: chunk.layout.path, Line: line, Err: errors.New(
+				"the line starts with a byte order mark; pass concatenated files separately, or quote the field if the mark is data")}
 		}
-		if inputErr := visit(record, line); inputErr != nil {
+		if inputErr := visit(record, isQuoted, line); inputErr != nil {
 			inputErr.Path, inputErr.Line = chunk.layout.path, line
 			return inputErr
 		}
@@ -175,7 +194,7 @@ func (chunk chunk) takeFirstOrdinal() int64 {
 	}
 	var rowCount int64
 	// The conversion reports a malformed record.
-	_ = chunk.visitRecords(func([]string, int) *InputError {
+	_ = chunk.visitRecords(func([]string, []bool, int) *InputError {
 		rowCount++
 		return nil
 	})

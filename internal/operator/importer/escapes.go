@@ -57,9 +57,9 @@ func (layout *layout) newEscapedRecordReader(data []byte) recordReader {
 	delimiter := layout.Delimiter[0]
 	// The exporters enclose no fields in their tab-separated formats.
 	allowsQuotes := !layout.HasNoQuotes && delimiter != '\t'
-	return func() (record []string, firstLine int, err error) {
+	return func() (record []string, isQuoted []bool, firstLine int, err error) {
 		if firstLine = line; offset >= len(text) {
-			return nil, firstLine, io.EOF
+			return nil, nil, firstLine, io.EOF
 		}
 		for {
 			fieldStart := offset
@@ -75,21 +75,36 @@ func (layout *layout) newEscapedRecordReader(data []byte) recordReader {
 			line += strings.Count(field, "\n")
 			isLastField := offset == len(text) || text[offset] == '\n'
 			offset++
-			if isLastField {
-				field = strings.TrimSuffix(field, "\r")
+			// The exporters do not escape CR, so it is data in a file whose lines end with LF.
+			if isLastField && (layout.hasCRLFLines || isEnclosed) {
+				var hasCarriageReturn bool
+				if field, hasCarriageReturn = strings.CutSuffix(field, "\r"); !hasCarriageReturn && !isEnclosed && offset <= len(text) && (field != "" || record != nil) {
+					return nil, nil, firstLine, errors.New(`the line ends with LF and most others with CRLF; use one line end, and write a CR in a value as \r`)
+				}
 			}
 			if isEnclosed {
 				var isClosed bool
 				if field, isClosed = strings.CutSuffix(field[1:], `"`); !isClosed {
-					return nil, firstLine, errors.New("a quoted field lacks its closing quote; escape the quote, or pass --no-quotes")
+					return nil, nil, firstLine, errors.New("a quoted field lacks its closing quote; escape the quote, or pass --no-quotes")
 				}
 			}
-			if record = append(record, field); isLastField {
+			if record, isQuoted = append(record, field), append(isQuoted, isEnclosed); isLastField {
 				line++
-				return record, firstLine, nil
+				return record, isQuoted, firstLine, nil
 			}
 		}
 	}
+}
+
+// hasMostlyCRLFLines reports whether CR precedes most of the line breaks that are not escaped.
+func hasMostlyCRLFLines(data []byte) bool {
+	lineCount, crlfCount := 0, 0
+	for end := findEscapedRecordEnd(data); end > 0; end = findEscapedRecordEnd(data[:end-1]) {
+		if lineCount++; bytes.HasSuffix(data[:end], []byte("\r\n")) {
+			crlfCount++
+		}
+	}
+	return 2*crlfCount > lineCount
 }
 
 // findEscapedRecordEnd returns the offset after the last line break that is not escaped, or 0.

@@ -24,6 +24,10 @@ const (
 	possibleEscape
 	// provenLiteralBackslash is a text such as C:\docks, which no exporter that escapes can write.
 	provenLiteralBackslash
+	// quotedNullText is the spelling of NULL in quotes, read as a value.
+	quotedNullText
+	// provenNullText is the exact spelling of NULL, which shows that the exporter does not add quotes to it.
+	provenNullText
 	evidenceKindCount
 )
 
@@ -102,6 +106,9 @@ func (input *sortedInput) checkEvidence() error {
 		return rejectValue(roundedDecimalPoint, `the column has fewer than three decimals, so "." may separate thousands; `+decimalSeparatorAdvice)
 	case evidence.hasValue(possibleEscape) && !evidence.hasValue(provenLiteralBackslash):
 		return rejectValue(possibleEscape, "its backslashes may start escape sequences; pass --backslash escape or --backslash literal")
+	case evidence.hasValue(quotedNullText) && !evidence.hasValue(provenNullText):
+		return rejectValue(quotedNullText, fmt.Sprintf(
+			`it is quoted; pass --null '"%s"' if it is the SQL NULL, or --null with another text if it is a value`, evidence[quotedNullText].text))
 	}
 	return nil
 }

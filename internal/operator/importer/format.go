@@ -24,9 +24,11 @@ type Format struct {
 	HasNoHeader bool
 	// HasNoQuotes makes '"' an ordinary character.
 	HasNoQuotes bool
+	// HasQuotes declares that '"' encloses fields, also where the lines of a field resemble rows.
+	HasQuotes bool
 	// IgnoresUnknownColumns skips the fields whose header is not a column of the table.
 	IgnoresUnknownColumns bool
-	// NullText, if not nil, is the only spelling of NULL in text columns.
+	// NullText, if not nil, is the only spelling of NULL in text columns. It includes any quotes.
 	NullText *string
 	// Encoding is a WHATWG label such as "windows-1252". A byte order mark overrides it.
 	Encoding string
@@ -75,7 +77,7 @@ type layout struct {
 	fileIndex int
 	// hasPadding means that a space follows each delimiter.
 	hasPadding bool
-	// hasCRLFLines means that the first line ends with CRLF, which then stands for LF in quoted fields too.
+	// hasCRLFLines means that most lines of the first chunk end with CRLF.
 	hasCRLFLines bool
 	// header is nil if the file has none.
 	header []string
@@ -174,16 +176,53 @@ func detectLayout(codec *rowcodec.Table, result *layout, data []byte) (skippedLi
 		return 0, err
 	}
 	converter := newRowConverter(codec, result)
-	result.isHeaderValidRow = converter.convertRecord(header) == nil
-	// Titles and notes are skipped, but never something that is a valid row.
+	result.isHeaderValidRow = converter.convertRecord(header, nil) == nil
+	// Titles and notes are skipped, but never something that may be a row.
 	for lineIndex, line := range lines[:bestLine] {
-		record, _, _ := result.newRecordReader(line)()
-		if !isBlankRecord(record) && (bestMatchCount == 1 || !isBlankRecord(record[1:])) && converter.convertRecord(record) == nil {
+		record, isQuoted, _, readErr := result.newRecordReader(line)()
+		if !isBlankRecord(record) && (bestMatchCount == 1 || !isBlankRecord(record[1:])) && converter.convertRecord(record, isQuoted) == nil {
 			return 0, &InputError{Path: result.path, Line: lineIndex + 1, Err: fmt.Errorf(
 				"the line is a valid row, but line %d is a header; remove one of them, or pass --no-header", bestLine+1)}
 		}
+		if readErr != nil {
+			record = strings.Split(string(line), result.Delimiter)
+		}
+		if converter.resemblesRow(record) {
+			return 0, &InputError{Path: result.path, Line: lineIndex + 1, Err: fmt.Errorf(
+				"the line may be a row with a bad value, but line %d is a header; remove the line, or move it below the header", bestLine+1)}
+		}
 	}
 	return bestLine + 1, nil
+}
+
+// hasTypedColumn reports whether a field belongs to a column that is neither text nor binary.
+func (layout *layout) hasTypedColumn(codec *rowcodec.Table) bool {
+	return slices.ContainsFunc(layout.columnIndexes, func(index int) bool { return index >= 0 && !isText(codec.Columns[index]) })
+}
+
+// resemblesRow reports whether an invalid record with several values differs from a title: it starts
+// with a valid value of a typed column, or has all fields and such a value, if any column is typed.
+func (converter *rowConverter) resemblesRow(record []string) bool {
+	layout := converter.layout
+	valueCount := len(slices.DeleteFunc(slices.Clone(record), isBlank))
+	if valueCount < 2 {
+		return false
+	}
+	hasAllFields := valueCount >= layout.requiredFieldCount
+	for position, columnIndex := range layout.columnIndexes[:min(len(record), len(layout.columnIndexes))] {
+		if (position == 0 || hasAllFields) && columnIndex >= 0 && !isText(converter.codec.Columns[columnIndex]) && !isBlank(record[position]) &&
+			converter.convertField(position+1, columnIndex, record[position], false) == nil {
+			return true
+		}
+	}
+	return hasAllFields && !layout.hasTypedColumn(converter.codec)
+}
+
+// hasHeaderNames reports whether record holds every name of the header, in any order and letter case.
+func (layout *layout) hasHeaderNames(record []string) bool {
+	return !slices.ContainsFunc(layout.header, func(name string) bool {
+		return !isBlank(name) && !slices.ContainsFunc(record, func(text string) bool { return strings.EqualFold(strings.TrimSpace(text), strings.TrimSpace(name)) })
+	})
 }
 
 func (layout *layout) useHeader(codec *rowcodec.Table, header []string, line int) error {
@@ -212,22 +251,22 @@ func (layout *layout) useHeader(codec *rowcodec.Table, header []string, line int
 	return layout.fillMissingColumns(codec, line)
 }
 
-// usePositions maps fields to columns in table order, with the delimiter that makes the first record a
-// valid row or, failing that, gives it the right number of fields.
+// usePositions maps fields to columns in table order, with the delimiter that gives a valid row or,
+// failing that, the first record the right number of fields. It fails if two delimiters give valid rows.
 func (layout *layout) usePositions(codec *rowcodec.Table, data []byte, delimiters []string) error {
 	var names []string
 	layout.columnIndexes, names = listVisibleColumns(codec.Descriptor)
 	layout.requiredFieldCount, layout.hasPadding = len(names), false
-	hasTypedColumn := slices.ContainsFunc(layout.columnIndexes, func(index int) bool { return !isText(codec.Columns[index]) })
 	if err := layout.fillMissingColumns(codec, 0); err != nil {
 		return err
 	}
 	selectedDelimiter := ""
+	var validDelimiters []string
 	for _, layout.Delimiter = range delimiters {
 		readRecord := layout.newRecordReader(data)
-		record, _, err := readRecord()
+		record, isQuoted, _, err := readRecord()
 		for err == nil && isBlankRecord(record) {
-			record, _, err = readRecord()
+			record, isQuoted, _, err = readRecord()
 		}
 		if errors.Is(err, io.EOF) {
 			return nil
@@ -236,14 +275,21 @@ func (layout *layout) usePositions(codec *rowcodec.Table, data []byte, delimiter
 			continue
 		}
 		// A header with other names is a valid row of a table that has only text columns.
-		if !hasTypedColumn && !layout.HasNoHeader {
+		if !layout.hasTypedColumn(codec) && !layout.HasNoHeader {
 			return &InputError{Path: layout.path, Err: fmt.Errorf(
 				"no header names the columns (%s); correct the header, or pass --no-header if the first line is a row", strings.Join(names, ", "))}
 		}
-		if newRowConverter(codec, layout).convertRecord(record) == nil {
+		// A line that is one value has the same reading under each delimiter that it lacks.
+		if len(names) == 1 && newRowConverter(codec, layout).convertRecord(record, isQuoted) == nil {
 			return nil
 		}
+		if len(names) > 1 && layout.hasValidRow(codec, data) {
+			validDelimiters, selectedDelimiter = append(validDelimiters, layout.Delimiter), layout.Delimiter
+		}
 		selectedDelimiter = cmp.Or(selectedDelimiter, layout.Delimiter)
+	}
+	if len(validDelimiters) > 1 {
+		return &InputError{Path: layout.path, Line: 1, Err: fmt.Errorf("each of %q may separate the fields; pass --delimiter", validDelimiters)}
 	}
 	// The conversion reports why the first record is not a valid row.
 	if layout.Delimiter = selectedDelimiter; selectedDelimiter != "" {
@@ -252,6 +298,25 @@ func (layout *layout) usePositions(codec *rowcodec.Table, data []byte, delimiter
 	return &InputError{Path: layout.path, Err: fmt.Errorf(
 		"no header names the columns (%s), and the first line does not have %d fields separated by one of %q; check the file, --delimiter and --encoding",
 		strings.Join(names, ", "), len(names), strings.Join(delimiters, ""))}
+}
+
+// hasValidRow reports whether one of the first records is a valid row, for some value of the flags
+// that decide ambiguous spellings.
+func (layout *layout) hasValidRow(codec *rowcodec.Table, data []byte) bool {
+	for _, decimalSeparator := range []string{".", ","} {
+		decided := *layout
+		decided.DecimalSeparator, decided.NullText = cmp.Or(layout.DecimalSeparator, decimalSeparator), cmp.Or(layout.NullText, new(defaultNullText))
+		for _, dateOrder := range []string{"dmy", "mdy"} {
+			decided.DateOrder = cmp.Or(layout.DateOrder, dateOrder)
+			converter, readRecord := newRowConverter(codec, &decided), decided.newRecordReader(data)
+			for record, isQuoted, _, err := readRecord(); err == nil; record, isQuoted, _, err = readRecord() {
+				if !isBlankRecord(record) && converter.convertRecord(record, isQuoted) == nil {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }
 
 func (layout *layout) fillMissingColumns(codec *rowcodec.Table, headerLine int) (err error) {

@@ -110,10 +110,10 @@ func TestFileVariantsGiveTheSameRows(t *testing.T) {
 	}
 }
 
-func TestQuotedCRLFIsDataUnlessItEndsTheLines(t *testing.T) {
+func TestQuotedCRLFIsData(t *testing.T) {
 	for content, expected := range map[string]string{
 		"id,a,b\n\n1,\"p\r\nq\nr\",\"\r\n\"\n": "1|p\r\nq\nr|\r\n",
-		"id,a,b\r\n1,\"p\r\nq\",s\r\n":         "1|p\nq|s",
+		"id,a,b\r\n1,\"p\r\nq\",s\r\n":         "1|p\r\nq|s",
 	} {
 		rows, err := importRows(t, makeTable(t, "id bigint", "a varchar(20)", "b varchar(20)"), Options{}, content)
 		require.NoError(t, err)
@@ -160,7 +160,7 @@ func TestValuesAreConvertedOrRejected(t *testing.T) {
 		{sqlType: "date", text: "3-FEB-1927", expected: "1927-02-03"},
 		{sqlType: "datetime(6)", text: "2027-02-03 10:00:00.123456+02", expected: "2027-02-03 08:00:00.123456"},
 		{sqlType: "varchar(3)", text: "äöü", expected: "äöü"},
-		{sqlType: "varchar(3)", text: "abcd", expectedError: "too large"},
+		{sqlType: "varchar(3)", text: "abcd", expectedError: "too long"},
 		{sqlType: "text", text: "", expected: ""},
 		{sqlType: "text", text: "NULL", expectedError: "--null"},
 		{sqlType: "text", text: "caf\xe9", expectedError: "--encoding"},

@@ -96,17 +96,15 @@ func (input *sortedInput) visitPartition(stream *stream, splitSuffixes [][]byte,
 			return fmt.Errorf("read a temporary file: %w", err)
 		}
 	}
-	var previousKey, movedKey []byte
-	var previousPosition uint64
+	checkKey := input.newDuplicateCheck(stream)
+	var movedKey []byte
 	var fields [][]byte
 	reader.sorter.VisitSorted(func(records *block.Vector) {
 		for index := 0; index < records.Len() && err == nil; index++ {
 			key, tuple, position := splitRecord(records.At(index))
-			if bytes.HasPrefix(previousKey, stream.getUniquePrefix(key)) {
-				err = input.makeDuplicateError(stream, key, min(position, previousPosition), max(position, previousPosition))
+			if err = checkKey(key, position); err != nil {
 				return
 			}
-			previousKey, previousPosition = append(previousKey[:0], key...), position
 			movedKey = append(keys.AppendPrefix(movedKey[:0], keyspaceID), key[keys.PrefixLength:]...)
 			if fields, err = keys.SplitTuple(fields[:0], tuple); err == nil {
 				err = visit(movedKey, fields)
@@ -115,6 +113,19 @@ func (input *sortedInput) visitPartition(stream *stream, splitSuffixes [][]byte,
 		input.options.Progress.WrittenKeyCount.Add(int64(records.Len()))
 	})
 	return err
+}
+
+// newDuplicateCheck returns a function that takes the keys of stream in order, and fails on a duplicate.
+func (input *sortedInput) newDuplicateCheck(stream *stream) func(key []byte, position uint64) error {
+	var previousKey []byte
+	var previousPosition uint64
+	return func(key []byte, position uint64) error {
+		if bytes.HasPrefix(previousKey, stream.getUniquePrefix(key)) {
+			return input.makeDuplicateError(stream, key, min(position, previousPosition), max(position, previousPosition))
+		}
+		previousKey, previousPosition = append(previousKey[:0], key...), position
+		return nil
+	}
 }
 
 func (input *sortedInput) makeDuplicateError(stream *stream, key []byte, firstPosition, secondPosition uint64) error {

@@ -11,8 +11,9 @@ import (
 	"unicode"
 )
 
-// recordReader returns records with their first line, which starts at 1, until io.EOF.
-type recordReader func() (record []string, line int, err error)
+// recordReader returns records with their first line, which starts at 1, until io.EOF. isQuoted has one
+// element per field.
+type recordReader func() (record []string, isQuoted []bool, line int, err error)
 
 func (layout *layout) newRecordReader(data []byte) recordReader {
 	if layout.Backslash == backslashEscape {
@@ -20,38 +21,85 @@ func (layout *layout) newRecordReader(data []byte) recordReader {
 	}
 	if layout.HasNoQuotes {
 		remaining, line := string(data), 0
-		return func() ([]string, int, error) {
+		return func() ([]string, []bool, int, error) {
 			if remaining == "" {
-				return nil, line, io.EOF
+				return nil, nil, line, io.EOF
 			}
 			var text string
 			text, remaining, _ = strings.Cut(remaining, "\n")
 			line++
-			return strings.Split(strings.TrimSuffix(text, "\r"), layout.Delimiter), line, nil
+			record := strings.Split(strings.TrimRight(text, "\r"), layout.Delimiter)
+			return record, make([]bool, len(record)), line, nil
 		}
 	}
 	reader := csv.NewReader(bytes.NewReader(data))
 	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord, reader.TrimLeadingSpace = rune(layout.Delimiter[0]), -1, true, layout.hasPadding
-	return func() ([]string, int, error) {
+	var isQuoted []bool
+	return func() ([]string, []bool, int, error) {
 		startOffset := reader.InputOffset()
 		record, err := reader.Read()
 		if parseErr, isParseError := errors.AsType[*csv.ParseError](err); isParseError {
-			return nil, parseErr.StartLine, fmt.Errorf("%w; double the quotes inside a quoted field, or pass --no-quotes or --backslash escape", parseErr.Err)
+			return nil, nil, parseErr.StartLine, fmt.Errorf("%w; double the quotes inside a quoted field, or pass --no-quotes or --backslash escape", parseErr.Err)
 		}
 		if err != nil {
-			return nil, 0, err
-		}
-		if source := data[startOffset:reader.InputOffset()]; !layout.hasCRLFLines && bytes.IndexByte(source, '\r') >= 0 {
-			restoreCarriageReturns(record, bytes.TrimLeft(source, "\r\n"))
+			return nil, nil, 0, err
 		}
 		line, _ := reader.FieldPos(0)
-		return record, line, nil
+		source := data[startOffset:reader.InputOffset()]
+		// csv.Reader has skipped the empty lines.
+		for bytes.HasPrefix(source, []byte("\n")) || bytes.HasPrefix(source, []byte("\r\n")) {
+			_, source, _ = bytes.Cut(source, []byte{'\n'})
+		}
+		if layout.mayHoldSeveralRows(source) {
+			return nil, nil, line, errors.New(
+				"a quoted field spans lines that may be rows; pass --no-quotes if quotes are ordinary characters, or --no-quotes=false if they enclose fields")
+		}
+		if bytes.IndexByte(source, '\r') >= 0 {
+			restoreCarriageReturns(record, source)
+		}
+		isQuoted = findQuotedFields(isQuoted[:0], reader, record, source)
+		// Python's csv module ends lines with CR CR LF on Windows.
+		if last := len(record) - 1; !isQuoted[last] {
+			record[last] = strings.TrimRight(record[last], "\r")
+		}
+		return record, isQuoted, line, nil
 	}
+}
+
+// findQuotedFields appends whether each field of reader's last record, whose text is source, is quoted.
+func findQuotedFields(isQuoted []bool, reader *csv.Reader, record []string, source []byte) []bool {
+	sourceLine, _ := reader.FieldPos(0)
+	for position := range record {
+		line, column := reader.FieldPos(position)
+		for ; sourceLine < line; sourceLine++ {
+			_, source, _ = bytes.Cut(source, []byte{'\n'})
+		}
+		isQuoted = append(isQuoted, column <= len(source) && source[column-1] == '"')
+	}
+	return isQuoted
+}
+
+// mayHoldSeveralRows reports whether source, one record, has several lines with a whole row's fields
+// each. The tab-separated formats of databases have no quoting.
+func (layout *layout) mayHoldSeveralRows(source []byte) bool {
+	if layout.Delimiter != "\t" || layout.HasQuotes {
+		return false
+	}
+	lineCount := 0
+	for line := range bytes.Lines(source) {
+		if lineCount++; bytes.Count(line, []byte{'\t'})+1 < layout.requiredFieldCount {
+			return false
+		}
+	}
+	return lineCount > 1
 }
 
 // restoreCarriageReturns undoes csv.Reader's conversion of CRLF to LF in the quoted fields of source.
 func restoreCarriageReturns(record []string, source []byte) {
 	for position, field := range record {
+		if !strings.Contains(field, "\n") {
+			continue
+		}
 		lines := strings.Split(field, "\n")
 		for index := range len(lines) - 1 {
 			var sourceLine []byte
@@ -68,7 +116,7 @@ func (layout *layout) splitLine(line []byte, delimiter string) []string {
 	layout.Delimiter = delimiter
 	delimiterCount := bytes.Count(line, []byte(delimiter))
 	layout.hasPadding = delimiterCount > 0 && !unicode.IsSpace(rune(delimiter[0])) && bytes.Count(line, []byte(delimiter+" ")) == delimiterCount
-	record, _, _ := layout.newRecordReader(line)()
+	record, _, _, _ := layout.newRecordReader(line)()
 	return record
 }
 

@@ -177,9 +177,9 @@ func (worker *sortWorker) addChunk(next chunk) error {
 	}
 	firstOrdinal := next.takeFirstOrdinal()
 	var rowCount int64
-	inputErr := next.visitRecords(func(record []string, line int) *InputError {
+	inputErr := next.visitRecords(func(record []string, isQuoted []bool, line int) *InputError {
 		worker.converter.position = makePosition(next.layout.fileIndex, line)
-		if inputErr := worker.converter.convertRecord(record); inputErr != nil {
+		if inputErr := worker.converter.convertRecord(record, isQuoted); inputErr != nil {
 			return inputErr
 		}
 		if err := worker.addRow(firstOrdinal+rowCount, worker.converter.position); err != nil {
@@ -266,9 +266,9 @@ func (worker *sortWorker) writeRuns() error {
 		}
 	}
 	for index, stream := range input.streams {
-		written, err := worker.writeRun(&worker.sorters[index])
+		written, err := worker.writeRun(stream, &worker.sorters[index])
 		if err != nil {
-			return fmt.Errorf("write a temporary file (see --temp-dir): %w", err)
+			return err
 		}
 		input.mutex.Lock()
 		stream.runs = append(stream.runs, written)
@@ -277,7 +277,8 @@ func (worker *sortWorker) writeRuns() error {
 	return nil
 }
 
-func (worker *sortWorker) writeRun(sorter *sortrun.Sorter) (written run, err error) {
+// writeRun fails on a duplicate, so a partition holds at most one record of a key per run.
+func (worker *sortWorker) writeRun(stream *stream, sorter *sortrun.Sorter) (written run, err error) {
 	defer sorter.Reset()
 	written.file = worker.file
 	records := &worker.pendingBlock.Keys
@@ -292,11 +293,16 @@ func (worker *sortWorker) writeRun(sorter *sortrun.Sorter) (written run, err err
 			firstKey: bytes.Clone(firstKey), offset: worker.fileBytes, length: len(worker.encoded),
 			memoryBytes: records.GetSizeBytes() + records.Len()*sortrun.OverheadBytesPerKey,
 		})
-		_, err = worker.file.Write(worker.encoded)
+		if _, err = worker.file.Write(worker.encoded); err != nil {
+			err = fmt.Errorf("write a temporary file (see --temp-dir): %w", err)
+		}
 		worker.fileBytes += int64(len(worker.encoded))
 	}
+	checkKey := worker.input.newDuplicateCheck(stream)
 	sorter.VisitSorted(func(sorted *block.Vector) {
-		for index := range sorted.Len() {
+		for index := 0; index < sorted.Len() && err == nil; index++ {
+			key, _, position := splitRecord(sorted.At(index))
+			err = checkKey(key, position)
 			if records.Append(sorted.At(index)); records.GetSizeBytes() >= runBlockBytes {
 				writeBlock()
 			}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,6 +13,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/proto/query"
 
@@ -24,6 +27,8 @@ const (
 	defaultNullText     = `\N`
 	maxQuotedValueRunes = 60
 )
+
+var byteaPattern = regexp.MustCompile(`^\\x([0-9a-f]{2})+$`)
 
 func quoteValue(text string) string {
 	if len(text) > maxQuotedValueRunes {
@@ -41,6 +46,18 @@ func isNumber(column *rowcodec.Column) bool {
 	return sqltypes.IsIntegral(wireType) || sqltypes.IsFloat(wireType) || wireType == sqltypes.Decimal
 }
 
+type strictSession struct{ sql.Session }
+
+// IsWritingWithoutIgnore implements scalar.WritingSession.
+func (strictSession) IsWritingWithoutIgnore() bool { return true }
+
+// newStrictContext returns a context in which a value that does not fit its column is an error.
+func newStrictContext() (*sql.Context, error) {
+	ctx, err := scalar.NewDefaultContext()
+	ctx.Session = strictSession{ctx.Session}
+	return ctx, err
+}
+
 // evaluateDefault returns the field of a column that a file lacks. Its error continues a sentence.
 func evaluateDefault(column *rowcodec.Column) (field []byte, err error) {
 	descriptor := column.Descriptor
@@ -50,7 +67,7 @@ func evaluateDefault(column *rowcodec.Column) (field []byte, err error) {
 	if descriptor.DefaultExpression == "" {
 		return nil, nil
 	}
-	ctx, err := scalar.NewDefaultContext()
+	ctx, err := newStrictContext()
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +115,8 @@ func newRowConverter(codec *rowcodec.Table, layout *layout) *rowConverter {
 }
 
 // convertRecord sets every field except the generated one. Its error has no path and line.
-func (converter *rowConverter) convertRecord(record []string) *InputError {
+// isQuoted is nil if no field is quoted.
+func (converter *rowConverter) convertRecord(record []string, isQuoted []bool) *InputError {
 	layout := converter.layout
 	if len(record) < layout.requiredFieldCount {
 		return &InputError{Err: fmt.Errorf("the line has %d fields (expected %d)", len(record), layout.requiredFieldCount)}
@@ -110,7 +128,7 @@ func (converter *rowConverter) convertRecord(record []string) *InputError {
 			columnIndex = layout.columnIndexes[position]
 		}
 		if columnIndex >= 0 {
-			if err := converter.convertField(position+1, columnIndex, text); err != nil {
+			if err := converter.convertField(position+1, columnIndex, text, isQuoted != nil && isQuoted[position]); err != nil {
 				descriptor := converter.codec.Columns[columnIndex].Descriptor
 				return &InputError{FieldNumber: position + 1, ColumnName: descriptor.Name,
 					Err: fmt.Errorf("cannot store %s as %s: %w", quoteValue(text), descriptor.SqlType, err)}
@@ -123,14 +141,15 @@ func (converter *rowConverter) convertRecord(record []string) *InputError {
 	return nil
 }
 
-func (converter *rowConverter) convertField(fieldNumber, columnIndex int, text string) error {
-	column, nullText := converter.codec.Columns[columnIndex], converter.layout.NullText
-	isNull := (nullText == nil && text == defaultNullText) || (nullText != nil && text == *nullText)
-	if !isText(column) {
-		text = strings.TrimSpace(text)
-		isNull = isNull || text == "" || (len(text) == len("null") && strings.EqualFold(text, "null") && !isNullAValue(column, text))
-	} else if text == "NULL" && nullText == nil && column.Descriptor.IsNullable {
-		return errors.New(`it may be text or the SQL NULL; pass --null NULL if it is the SQL NULL, or --null '\N' if it is text`)
+func (converter *rowConverter) convertField(fieldNumber, columnIndex int, text string, isQuoted bool) error {
+	column := converter.codec.Columns[columnIndex]
+	location := valueLocation{position: converter.position, fieldNumber: fieldNumber, columnName: column.Descriptor.Name, text: text}
+	isNull, err := converter.detectNull(column, location, isQuoted)
+	if err != nil {
+		return err
+	}
+	if trimmedText := strings.TrimSpace(text); trimmedText != text && !isText(column) && !isMemberText(column, text) {
+		text = trimmedText
 	}
 	if isNull {
 		if converter.fields[columnIndex] = nil; !column.Descriptor.IsNullable {
@@ -141,6 +160,8 @@ func (converter *rowConverter) convertField(fieldNumber, columnIndex int, text s
 	format := &converter.layout.Format
 	if format.Backslash == backslashEscape {
 		text = decodeEscapes(text)
+	} else if format.Backslash == "" && column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_BINARY && byteaPattern.MatchString(text) {
+		return errors.New("it may be PostgreSQL's hexadecimal form of bytea; export the bytes themselves, or pass --backslash literal to store this text")
 	}
 	offset := len(converter.buffer)
 	buffer, err := converter.parsers[columnIndex](converter.buffer, text)
@@ -148,7 +169,7 @@ func (converter *rowConverter) convertField(fieldNumber, columnIndex int, text s
 		return err
 	}
 	converter.buffer, converter.fields[columnIndex] = buffer, buffer[offset:]
-	location := valueLocation{position: converter.position, fieldNumber: fieldNumber, columnName: column.Descriptor.Name, text: text}
+	location.text = text
 	if isNumber(column) && format.DecimalSeparator == "" {
 		converter.evidence.recordNumber(location, column, format)
 	} else if format.Backslash == "" {
@@ -157,20 +178,37 @@ func (converter *rowConverter) convertField(fieldNumber, columnIndex int, text s
 	return nil
 }
 
-// isNullAValue reports whether text, a spelling of "null", is JSON or an ENUM member.
-func isNullAValue(column *rowcodec.Column, text string) bool {
-	if enum, isEnum := column.Type.(sql.EnumType); isEnum {
-		return slices.Contains(enum.Values(), text)
+// newAssignmentParser converts a text as INSERT does in strict mode.
+func newAssignmentParser(column *rowcodec.Column) fieldParser {
+	sourceType, isBinary := types.LongText, column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_BINARY
+	if isBinary {
+		sourceType = types.LongBlob
 	}
-	return column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_JSON && text == "null"
+	var assignment sql.Expression
+	ctx, bindErr := newStrictContext()
+	if name := column.Descriptor.Name; bindErr == nil {
+		assignment, bindErr = scalar.NewAssignment(ctx, expression.NewGetField(0, sourceType, name, false), name, column.Type)
+	}
+	return func(destination []byte, text string) ([]byte, error) {
+		if bindErr != nil {
+			return nil, bindErr
+		}
+		row := sql.Row{text}
+		if isBinary {
+			row[0] = []byte(text)
+		}
+		value, err := assignment.Eval(ctx, row)
+		if err != nil {
+			return nil, err
+		}
+		return column.AppendConvertedField(ctx, destination, value)
+	}
 }
 
 // newFieldParser handles the usual spellings itself, and leaves the rest to the SQL engine once they
 // are normalized. The engine alone would accept the numeric prefix of a malformed number.
 func newFieldParser(column *rowcodec.Column, format Format) fieldParser {
-	convert := func(destination []byte, value any) ([]byte, error) {
-		return column.AppendField(context.Background(), destination, value)
-	}
+	convert := newAssignmentParser(column)
 	switch wireType := column.Type.Type(); {
 	case sqltypes.IsIntegral(wireType) || wireType == sqltypes.Bit:
 		return newIntegerParser(column, format)
@@ -180,17 +218,10 @@ func newFieldParser(column *rowcodec.Column, format Format) fieldParser {
 			if err != nil {
 				return nil, err
 			}
-			if wireType == sqltypes.Decimal {
-				return convert(destination, number)
-			}
-			value, err := strconv.ParseFloat(number, 64)
-			if err != nil {
-				return nil, errOutOfRange
-			}
-			return convert(destination, value)
+			return convert(destination, number)
 		}
 	case column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_DATETIME:
-		return newTimeParser(column, format)
+		return newTimeParser(column, format, convert)
 	case column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_TEXT:
 		stringType := column.Type.(sql.StringType)
 		return func(destination []byte, text string) ([]byte, error) {
@@ -203,7 +234,7 @@ func newFieldParser(column *rowcodec.Column, format Format) fieldParser {
 			return convert(destination, text)
 		}
 	default:
-		return func(destination []byte, text string) ([]byte, error) { return convert(destination, text) }
+		return convert
 	}
 }
 
@@ -230,6 +261,9 @@ func newIntegerParser(column *rowcodec.Column, format Format) fieldParser {
 		return rowcodec.AppendUnsigned(destination, value), err
 	}
 	return func(destination []byte, text string) ([]byte, error) {
+		if column.Type.Type() == sqltypes.Bit && strings.HasPrefix(text, "0") && strings.Trim(text, "01") == "" && len(strings.TrimLeft(text, "0")) > 1 {
+			return nil, errors.New("it may have decimal or binary digits; export the column as a decimal number without leading zeros")
+		}
 		if result, err := parseDigits(destination, text); err == nil {
 			return result, nil
 		}
@@ -255,7 +289,7 @@ func newIntegerParser(column *rowcodec.Column, format Format) fieldParser {
 	}
 }
 
-func newTimeParser(column *rowcodec.Column, format Format) fieldParser {
+func newTimeParser(column *rowcodec.Column, format Format, convert fieldParser) fieldParser {
 	isDate := column.Type.Type() == sqltypes.Date
 	precision := time.Second
 	for range column.Type.(sql.DatetimeType).Precision() {
@@ -273,7 +307,7 @@ func newTimeParser(column *rowcodec.Column, format Format) fieldParser {
 		case value.After(minTime) && value.Before(maxTime) && value.Nanosecond()%int(precision) == 0:
 			return rowcodec.AppendTime(destination, value), nil
 		default:
-			return column.AppendField(context.Background(), destination, value)
+			return convert(destination, value.Format("2006-01-02 15:04:05.999999999"))
 		}
 	}
 }
