@@ -17,8 +17,10 @@ import (
 
 const (
 	supervisionInterval = time.Second
-	// stallTimeout is half again the longest interval between checkpoints.
-	stallTimeout = 30 * time.Second
+	// stallTimeout is half again the longest interval between the writes of an active claim. It doubles with each
+	// revocation, so that a subtask also finishes if one step, such as one message, takes longer.
+	stallTimeout                 = 30 * time.Second
+	maxStallTimeoutDoublingCount = 16
 	// A job that a full disk paused is resumed once no disk is full, and otherwise tried again
 	// periodically, because the replicas may have moved.
 	minDiskPause       = 2 * time.Second
@@ -167,14 +169,18 @@ func (driver *driver) finishSubtasks(ctx context.Context, current *snapshot) err
 	// Rescans that are no longer needed end with their claims.
 	var operations []metakv.Operation
 	for _, subtask := range current.subtasks {
-		if record := subtask.Record; !record.IsDone() && len(operations) < maxPageOperationCount {
+		if record := subtask.Record; !record.IsDone() {
 			record = record.CloneVT()
 			record.NextKey = record.Span.EndKey
 			operations = append(operations,
 				metakv.Put(queue.MakeSubtaskKey(driver.jobID, record.Id), queue.Encode(record)), metakv.Delete(queue.MakeClaimKey(driver.jobID, record.Id)))
 		}
 	}
-	return driver.writeJob(ctx, next, nil, operations...)
+	lastPage, err := driver.writePages(ctx, operations)
+	if err != nil {
+		return err
+	}
+	return driver.writeJob(ctx, next, nil, lastPage...)
 }
 
 // findRunGaps returns the parts of the table that neither a run nor an unfinished scan covers.
@@ -245,37 +251,47 @@ func (driver *driver) deleteObsoleteRuns(ctx context.Context, obsoleteRuns []que
 	return driver.writeJob(ctx, driver.job.CloneVT(), nil, operations...)
 }
 
-// revokeStalledClaims ends the claims whose holders renew their leases but commit nothing.
+// revokeStalledClaims ends the claims whose holders renew their leases but neither commit nor report activity.
 func (driver *driver) revokeStalledClaims(ctx context.Context, current *snapshot) error {
 	now, lastWrites := driver.Runtime.Now(), map[uint64]observedWrite{}
 	var conditions []metakv.Condition
 	var operations []metakv.Operation
 	var example queue.Subtask
+	var revokedCount, recordBytes int
 	for _, subtask := range current.subtasks {
 		if subtask.FencingToken == 0 {
 			continue
 		}
 		id := subtask.Record.Id
 		lastWrite := driver.supervision.lastWrites[id]
-		if lastWrite.modRevision != subtask.ModRevision || lastWrite.time.After(now) {
-			lastWrite = observedWrite{modRevision: subtask.ModRevision, time: now}
+		if modRevision := max(subtask.ModRevision, subtask.ClaimModRevision); lastWrite.modRevision != modRevision || lastWrite.time.After(now) {
+			lastWrite = observedWrite{modRevision: modRevision, time: now}
 		}
-		if lastWrites[id] = lastWrite; now.Sub(lastWrite.time) >= stallTimeout && len(operations) < maxPageOperationCount {
-			conditions = append(conditions, metakv.RequireModifiedAt(queue.MakeSubtaskKey(driver.jobID, id), subtask.ModRevision))
-			operations, example = append(operations, metakv.Delete(queue.MakeClaimKey(driver.jobID, id))), subtask
+		lastWrites[id] = lastWrite
+		if now.Sub(lastWrite.time) < getStallTimeout(subtask.Record) || len(operations) >= maxPageOperationCount || recordBytes >= maxPageBytes {
+			continue
 		}
+		subtaskKey, claimKey, record := queue.MakeSubtaskKey(driver.jobID, id), queue.MakeClaimKey(driver.jobID, id), subtask.Record.CloneVT()
+		record.RevocationCount++
+		conditions = append(conditions, metakv.RequireModifiedAt(subtaskKey, subtask.ModRevision), metakv.RequireModifiedAt(claimKey, subtask.ClaimModRevision))
+		operations = append(operations, metakv.Delete(claimKey), metakv.Put(subtaskKey, queue.Encode(record)))
+		example, revokedCount, recordBytes = subtask, revokedCount+1, recordBytes+record.SizeVT()
 	}
 	if driver.supervision.lastWrites = lastWrites; len(operations) == 0 {
 		return nil
 	}
 	next := driver.job.CloneVT()
-	queue.AddJobEvent(next, now, "revocation", "revoked %d claims without a checkpoint for %s, such as that of %s on subtask %d",
-		len(operations), stallTimeout, example.Holder, example.Record.Id)
+	queue.AddJobEvent(next, now, "revocation", "revoked %d claims without progress for %s, such as that of %s on subtask %d",
+		revokedCount, getStallTimeout(example.Record), example.Holder, example.Record.Id)
 	if err := driver.writeJob(ctx, next, conditions, operations...); err != nil {
 		return err
 	}
-	revokedClaimsCounter.Add(float64(len(operations)))
+	revokedClaimsCounter.Add(float64(revokedCount))
 	return nil
+}
+
+func getStallTimeout(subtask *pb.Subtask) time.Duration {
+	return stallTimeout << min(subtask.RevocationCount, maxStallTimeoutDoublingCount)
 }
 
 // describeSlowStores names the stores that most likely slow a build, or returns "".

@@ -47,6 +47,8 @@ type Subtask struct {
 	ModRevision int64
 	// FencingToken is 0 if the subtask has no claim.
 	FencingToken int64
+	// ClaimModRevision rises when the holder reports activity between checkpoints.
+	ClaimModRevision int64
 	// Holder is the name of the worker with the claim.
 	Holder string
 	Lease  metakv.LeaseID
@@ -156,6 +158,7 @@ func (job *Job) applyEntry(path string, entry metakv.Entry) error {
 	subtask := &job.subtasks[number-1]
 	if kind == "claims" {
 		subtask.FencingToken, subtask.Holder, subtask.Lease = entry.CreateRevision, string(entry.Value), entry.Lease
+		subtask.ClaimModRevision = entry.ModRevision
 		return nil
 	}
 	record := &pb.Subtask{}

@@ -20,6 +20,8 @@ const (
 	// runs smaller.
 	rowsPerSecondPerSlot = 50_000
 	maxClaimsPerRequest  = 128
+	// A subtask's record holds up to five keys, and a request must fit in metakv.MaxTransactionBytes.
+	maxClaimRequestBytes = 1 << 20
 
 	// The checkpoint interval grows with the number of claims, which bounds the write rate in etcd.
 	checkpointIntervalPerClaim = 100 * time.Millisecond
@@ -141,7 +143,7 @@ func (worker *worker) selectClaims(state *queue.State) (requests []*claimRequest
 	worker.pendingSince = pendingSince
 	for {
 		jobs = slices.DeleteFunc(jobs, func(job *candidateJob) bool {
-			return len(job.candidates) == 0 || len(job.request.subtasks) == maxClaimsPerRequest ||
+			return len(job.candidates) == 0 || len(job.request.subtasks) == maxClaimsPerRequest || job.request.recordBytes >= maxClaimRequestBytes ||
 				usedSlotCount >= worker.load.getSlotCount(worker.Registration, job.candidates[0].Record.Kind)
 		})
 		if len(jobs) == 0 {
@@ -156,6 +158,7 @@ func (worker *worker) selectClaims(state *queue.State) (requests []*claimRequest
 			requests = append(requests, job.request)
 		}
 		job.request.subtasks = append(job.request.subtasks, job.candidates[0])
+		job.request.recordBytes += job.candidates[0].Record.SizeVT()
 		worker.requestedClaims[subtaskID{job.request.jobID, job.candidates[0].Record.Id}] = true
 		job.candidates, worker.lastJobID = job.candidates[1:], job.request.jobID
 		job.claimCount++
@@ -219,8 +222,9 @@ func (worker *worker) listCandidates(job *jobLoad, usedSlotCount int, pendingSin
 }
 
 // shouldYield reports whether an execution should release its claim at its next checkpoint. It
-// counts the claim as released if so.
-func (worker *worker) shouldYield(task *execution) bool {
+// counts the claim as released if so. Only a checkpoint with progress yields to another subtask, because
+// two jobs could otherwise exchange a slot without end.
+func (worker *worker) shouldYield(task *execution, hasProgress bool) bool {
 	worker.Mirror.Lock()
 	defer worker.Mirror.Unlock()
 	load, usedSlotCount := &worker.load, 0
@@ -238,6 +242,6 @@ func (worker *worker) shouldYield(task *execution) bool {
 		return other != own && len(other.claimable) > 0 && (other.claimCount == 0 || other.claimCount+1 < own.claimCount)
 	})
 	isRescanWaiting := task.kind == pb.SubtaskKind_SUBTASK_KIND_INGEST && len(own.claimable) > 0 && own.claimable[0].Record.Kind != task.kind
-	task.isYielding = usedSlotCount > slotCount || (usedSlotCount == slotCount && (isOtherJobStarved || isRescanWaiting))
+	task.isYielding = usedSlotCount > slotCount || (usedSlotCount == slotCount && hasProgress && (isOtherJobStarved || isRescanWaiting))
 	return task.isYielding
 }

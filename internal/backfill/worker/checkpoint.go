@@ -53,7 +53,7 @@ func (task *execution) commitCheckpoint(ctx context.Context, work checkpoint) er
 		return err
 	}
 	hasProgress := !bytes.Equal(work.nextKey, task.subtask.NextKey)
-	isReleasing, err := task.commitSubtask(ctx, task.worker.shouldYield(task), work, func(subtask *pb.Subtask) {
+	isReleasing, err := task.commitSubtask(ctx, task.worker.shouldYield(task, hasProgress), work, func(subtask *pb.Subtask) {
 		subtask.NextKey, subtask.DefectCount = work.nextKey, 0
 		if hasProgress {
 			subtask.Counters.CheckpointCount++
@@ -76,15 +76,6 @@ func (task *execution) commitCheckpoint(ctx context.Context, work checkpoint) er
 	}
 	task.startCheckpoint()
 	return faults.Reach(ctx, "worker."+phase+".after_checkpoint")
-}
-
-// reportActivity shows the owner that a claim whose next checkpoint is far away is still reading.
-func (task *execution) reportActivity(ctx context.Context) error {
-	if elapsed := task.worker.Runtime.Now().Sub(task.lastWriteTime); 0 <= elapsed && elapsed < 2*maxCheckpointInterval {
-		return nil
-	}
-	_, err := task.commitSubtask(ctx, false, checkpoint{}, func(*pb.Subtask) {})
-	return err
 }
 
 // releaseClaim ends the claim without a checkpoint.
@@ -134,7 +125,6 @@ func (task *execution) commitSubtask(ctx context.Context, shouldRelease bool, wo
 			return false, err
 		}
 		if task.subtask.WriteId == next.WriteId {
-			task.lastWriteTime = worker.Runtime.Now()
 			task.retryCounters.StaleEpochCount.Add(-staleEpochCount)
 			return isReleased, nil
 		}

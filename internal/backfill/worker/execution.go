@@ -75,9 +75,8 @@ type execution struct {
 	buffers                 *slotBuffers
 
 	// subtask is the last committed record, written at modRevision.
-	subtask       *pb.Subtask
-	modRevision   int64
-	lastWriteTime time.Time
+	subtask     *pb.Subtask
+	modRevision int64
 	// isYielding is guarded by the mirror's mutex.
 	isYielding         bool
 	checkpointStart    time.Time

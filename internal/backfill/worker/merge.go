@@ -59,9 +59,12 @@ func (task *execution) newMerge(runs []queue.Run, output mergeOutput) *merge {
 // runMerge merges until the claim ends.
 func (merge *merge) runMerge(ctx context.Context) error {
 	for {
+		fetchStart := merge.worker.Runtime.GetUptime()
 		if err := merge.worker.fetchLimit.runTransfer(ctx, merge.worker.Runtime, func() error { return merge.openWindow(ctx) }); err != nil {
 			return err
 		}
+		// Otherwise a slow fetch would leave no time to merge before the claim yields.
+		merge.checkpointInterval += merge.worker.Runtime.GetUptime() - fetchStart
 		// A split of the subtask inside the window needs a narrower one.
 		for span := merge.window.span; span.ContainsKey(merge.subtask.NextKey) && merge.subtask.Span.ContainsSpan(span); {
 			if err := merge.commitNextEntries(ctx); err != nil {

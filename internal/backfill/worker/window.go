@@ -264,8 +264,5 @@ func (merge *merge) refillReaders(ctx context.Context) error {
 		reader.data = reader.unread[len(kept):]
 		extents = append(extents, &reader.extent)
 	}
-	if err := merge.fetchExtents(ctx, extents); err != nil {
-		return err
-	}
-	return merge.reportActivity(ctx)
+	return merge.fetchExtents(ctx, extents)
 }

@@ -137,6 +137,7 @@ func (worker *worker) scheduleUntilDone(ctx context.Context, group *concurrency.
 
 		for _, task := range tasks {
 			group.Go(func() error { worker.executeSubtask(task); return nil })
+			group.Go(func() error { task.reportActivity(); return nil })
 		}
 		for _, request := range requests {
 			group.Go(func() error { worker.requestClaims(ctx, request); return nil })
@@ -190,7 +191,7 @@ func (worker *worker) reconcileExecutions(ctx context.Context, state *queue.Stat
 func (worker *worker) newExecution(ctx context.Context, job *queue.Job, subtask queue.Subtask) *execution {
 	task := &execution{
 		worker: worker, id: subtaskID{job.Record.Id, subtask.Record.Id}, kind: subtask.Record.Kind,
-		job: job.Record, plan: job.GetPlan(), subtask: subtask.Record, modRevision: subtask.ModRevision, lastWriteTime: worker.Runtime.Now(),
+		job: job.Record, plan: job.GetPlan(), subtask: subtask.Record, modRevision: subtask.ModRevision,
 		claim:   &pb.Claim{Key: queue.MakeClaimKey(job.Record.Id, subtask.Record.Id), FencingToken: subtask.FencingToken},
 		buffers: &slotBuffers{}, sessionContext: ctx, slotBytes: min(job.Record.Plan.GetSlotBytes(subtask.Record.Kind), entries.GetMaxSlotBytes(worker.Registration)),
 	}
@@ -232,6 +233,7 @@ type claimRequest struct {
 	// stateRevision is the revision at which the subtasks were pending.
 	stateRevision int64
 	subtasks      []queue.Subtask
+	recordBytes   int
 }
 
 func (worker *worker) requestClaims(ctx context.Context, request *claimRequest) {
@@ -258,7 +260,9 @@ func (worker *worker) requestClaims(ctx context.Context, request *claimRequest) 
 		result, err = queue.CommitUntilKnown(ctx, worker.Runtime, worker.Metadata, conditions, operations...)
 	}
 	if err != nil {
-		_ = concurrency.Sleep(ctx, worker.Runtime, assignmentTimeout)
+		if concurrency.Sleep(ctx, worker.Runtime, assignmentTimeout) == nil {
+			worker.Logger.Warn("a claim request failed", "job_id", request.jobID, "subtask_count", len(request.subtasks), "error", err)
+		}
 	} else if !result.IsApplied {
 		claimConflictsCounter.Inc()
 	}

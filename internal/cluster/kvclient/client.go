@@ -77,13 +77,17 @@ func (client *Client) GetTimestamp(ctx context.Context) (uint64, error) {
 	return client.transport.GetTimestamp(ctx)
 }
 
-// Counters accumulates the retries of the operations that run under a context from WithCounters.
+// Counters accumulates the retries and the progress of the operations that run under a context from WithCounters.
 type Counters struct {
 	// StaleEpochCount counts the stale-epoch rejections that were retried at once.
 	StaleEpochCount atomic.Uint64
 	StaleTokenCount atomic.Uint64
 	// BackoffCount counts sleeps, all of which follow unavailability or overload.
 	BackoffCount atomic.Uint64
+	// TransferredMessageCount counts the messages of files and scans that were sent or received.
+	TransferredMessageCount atomic.Uint64
+	// expiredIdleTimeout is the longest time.Duration after which a file transfer has timed out.
+	expiredIdleTimeout atomic.Int64
 }
 
 type countersKey struct{}

@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -14,16 +15,35 @@ const (
 	checksumTimeout   = time.Minute
 )
 
+// transferFile makes one attempt of transfer, with at least twice the last idle timeout that expired under
+// the same Counters. Streams that share a slow link can take any time per message.
+func (client *Client) transferFile(ctx context.Context, storeID uint64, idleTimeout time.Duration, transfer func(idleTimeout time.Duration) error) error {
+	expired := &getCounters(ctx).expiredIdleTimeout
+	idleTimeout = max(idleTimeout, 2*time.Duration(expired.Load()))
+	err := transfer(idleTimeout)
+	if errors.Is(err, context.DeadlineExceeded) {
+		expired.Store(max(expired.Load(), int64(min(idleTimeout, fileIdleTimeout<<maxBulkTimeoutDoublingCount))))
+	}
+	client.recordAttempt(ctx, storeID, err)
+	return err
+}
+
 // PutFile makes one attempt to store request.Data, the whole file, durably on one store.
 func (client *Client) PutFile(ctx context.Context, storeID uint64, request *pb.PutFileRequest) error {
 	return client.putFile(ctx, storeID, request, fileIdleTimeout)
 }
 
 func (client *Client) putFile(ctx context.Context, storeID uint64, request *pb.PutFileRequest, idleTimeout time.Duration) error {
-	response, err := client.transport.PutFile(ctx, storeID, request, idleTimeout)
-	client.recordAttempt(ctx, storeID, err)
+	var response *pb.BulkResponse
+	err := client.transferFile(ctx, storeID, idleTimeout, func(idleTimeout time.Duration) (err error) {
+		response, err = client.transport.PutFile(ctx, storeID, request, idleTimeout)
+		return err
+	})
 	if err != nil {
 		return err
+	}
+	if response.Error == nil {
+		getCounters(ctx).TransferredMessageCount.Add(1)
 	}
 	if response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_STALE_TOKEN {
 		getCounters(ctx).StaleTokenCount.Add(1)
@@ -48,7 +68,7 @@ func (err *ExtentError) Unwrap() error { return err.Rejection }
 // after the other, and expects an empty one exactly at the end of the response. A rejection is an *ExtentError.
 func (client *Client) ReadFiles(ctx context.Context, storeID uint64, request *pb.ReadFilesRequest, getNextBuffer func() []byte) error {
 	unfilled := getNextBuffer()
-	err := client.transport.ReadFiles(ctx, storeID, request, fileIdleTimeout, func(response *pb.ReadFilesResponse) error {
+	onResponse := func(response *pb.ReadFilesResponse) error {
 		for data := response.Data; len(data) > 0; {
 			if len(unfilled) == 0 {
 				return fmt.Errorf("read files from store_id=%d: %d unexpected bytes", storeID, len(data))
@@ -61,9 +81,12 @@ func (client *Client) ReadFiles(ctx context.Context, storeID uint64, request *pb
 		if response.Error != nil {
 			return &ExtentError{ExtentIndex: int(response.FailedExtentIndex), Rejection: response.Error}
 		}
+		getCounters(ctx).TransferredMessageCount.Add(1)
 		return nil
+	}
+	err := client.transferFile(ctx, storeID, fileIdleTimeout, func(idleTimeout time.Duration) error {
+		return client.transport.ReadFiles(ctx, storeID, request, idleTimeout, onResponse)
 	})
-	client.recordAttempt(ctx, storeID, err)
 	if err == nil && len(unfilled) > 0 {
 		return errIncompleteResponse
 	}

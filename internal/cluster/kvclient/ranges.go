@@ -15,6 +15,8 @@ const (
 	defaultParallelism   = 64
 	// broadcastParallelism lets an operation of small requests reach all stores at once.
 	broadcastParallelism = 1024
+	// maxBulkTimeoutDoublingCount only prevents an overflow: a bulk request must finish at any bandwidth.
+	maxBulkTimeoutDoublingCount = 16
 )
 
 // Piece is the part of a span that lies within one range.
@@ -48,7 +50,7 @@ type Batch struct {
 func (batch Batch) GetTimeout(initialTimeout time.Duration) time.Duration {
 	var timeout time.Duration
 	for _, piece := range batch.Pieces {
-		timeout = max(timeout, piece.retry.getTimeout(initialTimeout))
+		timeout = max(timeout, initialTimeout<<min(piece.retry.timeoutCount, maxBulkTimeoutDoublingCount))
 	}
 	return timeout
 }

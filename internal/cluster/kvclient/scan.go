@@ -179,6 +179,7 @@ func (scan *blockScan) deliverChunks(ctx context.Context, window *pb.Span) error
 			return err
 		}
 		releaseBlocks(chunk)
+		getCounters(ctx).TransferredMessageCount.Add(1)
 		scan.condition.Lock()
 		delete(scan.chunks, string(scan.reachedKey))
 		scan.reachedKey = endKey

@@ -176,6 +176,10 @@ func (transport *networkTransport) PutFile(ctx context.Context, storeID uint64, 
 		if stream.Send(message) != nil || len(data) == 0 {
 			break
 		}
+		// The first Send only buffers its message.
+		if message.File == nil {
+			getCounters(ctx).TransferredMessageCount.Add(1)
+		}
 		timer.Reset(idleTimeout)
 	}
 	timer.Reset(idleTimeout + time.Duration(len(request.Data)/minSyncBytesPerSecond)*time.Second)

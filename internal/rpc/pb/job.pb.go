@@ -927,8 +927,10 @@ type Subtask struct {
 	// When the first checkpoint began and the last one ended, by the workers' clocks. Only for the forecast.
 	StartUnixMicroseconds          int64 `protobuf:"varint,18,opt,name=start_unix_microseconds,json=startUnixMicroseconds,proto3" json:"start_unix_microseconds,omitempty"`
 	LastCheckpointUnixMicroseconds int64 `protobuf:"varint,19,opt,name=last_checkpoint_unix_microseconds,json=lastCheckpointUnixMicroseconds,proto3" json:"last_checkpoint_unix_microseconds,omitempty"`
-	unknownFields                  protoimpl.UnknownFields
-	sizeCache                      protoimpl.SizeCache
+	// The claims that the owner has revoked. Each one doubles the stall timeout of the next.
+	RevocationCount uint32 `protobuf:"varint,20,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Subtask) Reset() {
@@ -1076,6 +1078,13 @@ func (x *Subtask) GetStartUnixMicroseconds() int64 {
 func (x *Subtask) GetLastCheckpointUnixMicroseconds() int64 {
 	if x != nil {
 		return x.LastCheckpointUnixMicroseconds
+	}
+	return 0
+}
+
+func (x *Subtask) GetRevocationCount() uint32 {
+	if x != nil {
+		return x.RevocationCount
 	}
 	return 0
 }
@@ -1339,7 +1348,7 @@ const file_job_proto_rawDesc = "" +
 	"\bcounters\x18\x11 \x01(\v2\x16.rangefill.JobCountersR\bcounters\x12+\n" +
 	"\x06events\x18\x12 \x03(\v2\x13.rangefill.JobEventR\x06events\x12:\n" +
 	"\x19created_unix_milliseconds\x18\x13 \x01(\x03R\x17createdUnixMilliseconds\x12<\n" +
-	"\x1afinished_unix_milliseconds\x18\x14 \x01(\x03R\x18finishedUnixMilliseconds\"\x82\x06\n" +
+	"\x1afinished_unix_milliseconds\x18\x14 \x01(\x03R\x18finishedUnixMilliseconds\"\xad\x06\n" +
 	"\aSubtask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x16.rangefill.SubtaskKindR\x04kind\x12#\n" +
@@ -1359,7 +1368,8 @@ const file_job_proto_rawDesc = "" +
 	"\bwrite_id\x18\x10 \x01(\x06R\awriteId\x124\n" +
 	"\x16last_read_microseconds\x18\x11 \x01(\x04R\x14lastReadMicroseconds\x126\n" +
 	"\x17start_unix_microseconds\x18\x12 \x01(\x03R\x15startUnixMicroseconds\x12I\n" +
-	"!last_checkpoint_unix_microseconds\x18\x13 \x01(\x03R\x1elastCheckpointUnixMicrosecondsJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"!last_checkpoint_unix_microseconds\x18\x13 \x01(\x03R\x1elastCheckpointUnixMicroseconds\x12)\n" +
+	"\x10revocation_count\x18\x14 \x01(\rR\x0frevocationCountJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"\"\x91\x01\n" +
 	"\aRunPart\x12\x1b\n" +
 	"\tfile_name\x18\x01 \x01(\tR\bfileName\x12\x1b\n" +

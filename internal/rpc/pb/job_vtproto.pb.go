@@ -211,6 +211,7 @@ func (m *Subtask) CloneVT() *Subtask {
 	r.LastReadMicroseconds = m.LastReadMicroseconds
 	r.StartUnixMicroseconds = m.StartUnixMicroseconds
 	r.LastCheckpointUnixMicroseconds = m.LastCheckpointUnixMicroseconds
+	r.RevocationCount = m.RevocationCount
 	if rhs := m.NextKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -669,6 +670,9 @@ func (this *Subtask) EqualVT(that *Subtask) bool {
 		return false
 	}
 	if this.LastCheckpointUnixMicroseconds != that.LastCheckpointUnixMicroseconds {
+		return false
+	}
+	if this.RevocationCount != that.RevocationCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1328,6 +1332,13 @@ func (m *Subtask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RevocationCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.LastCheckpointUnixMicroseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastCheckpointUnixMicroseconds))
 		i--
@@ -1938,6 +1949,9 @@ func (m *Subtask) SizeVT() (n int) {
 	}
 	if m.LastCheckpointUnixMicroseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastCheckpointUnixMicroseconds))
+	}
+	if m.RevocationCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RevocationCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3853,6 +3867,25 @@ func (m *Subtask) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastCheckpointUnixMicroseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationCount", wireType)
+			}
+			m.RevocationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -33,8 +33,14 @@ func (service *Service) runPeriodically(ctx context.Context, failureMessage stri
 	}
 }
 
-func (service *Service) sweepSegments(context.Context) error {
-	return service.files.SweepSegments(concurrency.GetMonotonicTime(service.runtime), service.ranges.ListReferencedFiles)
+func (service *Service) sweepSegments(ctx context.Context) error {
+	return service.files.SweepSegments(concurrency.GetMonotonicTime(service.runtime), func() (map[string]struct{}, error) {
+		referenced, err := service.ranges.ListReferencedFiles()
+		if err == nil {
+			service.retainStagedSegments(ctx, referenced)
+		}
+		return referenced, err
+	})
 }
 
 // sweepRuns deletes the runs of jobs without a run owner key. The key is written before a job's

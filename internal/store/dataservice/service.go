@@ -80,6 +80,7 @@ type Service struct {
 	currentReads *currentReads
 	rows         *rowQueues
 	resolves     *resolveQueue
+	staged       stagedSegments
 	// repairs is lossy: the next read of a damaged file requests its repair again.
 	repairs      *concurrency.Queue[repairRequest]
 	warningLimit rate.Sometimes

@@ -71,11 +71,14 @@ func (machine stateMachine) HasFile(file *pb.FileReference) bool {
 	return machine.service.files.HasFile(0, file)
 }
 
+// FetchFile doubles its idle timeout until no peer exceeds it, since the range's log waits for the file.
 func (machine stateMachine) FetchFile(ctx context.Context, file *pb.FileReference, storeIDs []uint64) error {
-	if machine.HasFile(file) {
-		return nil
+	for idleTimeout := requestTimeout; !machine.HasFile(file); idleTimeout *= 2 {
+		if err := machine.service.fetchFile(ctx, file, storeIDs, idleTimeout); !errors.Is(err, errFetchTimeout) {
+			return err
+		}
 	}
-	return machine.service.fetchFile(ctx, file, storeIDs)
+	return nil
 }
 
 func (machine stateMachine) ExportSegment(segment *pb.Segment) ([]byte, error) {
@@ -124,7 +127,7 @@ func (service *Service) runRepairs(ctx context.Context) {
 // repairFile copies the file from a peer. A compaction or a snapshot writes files that no peer may have,
 // and then the whole replica is replaced.
 func (service *Service) repairFile(ctx context.Context, request repairRequest) (isRepaired bool) {
-	err := service.fetchFile(ctx, request.file, request.storeIDs)
+	err := service.fetchFile(ctx, request.file, request.storeIDs, requestTimeout)
 	if err == nil {
 		damagedFileCounts.WithLabelValues("repaired").Inc()
 		service.config.Logger.Warn("replaced a damaged segment file from a peer", "name", request.file.Name)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
@@ -71,6 +72,9 @@ func (service *Service) receiveFile(stream pb.Bulk_PutFileServer) error {
 	}
 	if err := service.commitFile(ctx, writer); err != nil {
 		return err
+	}
+	if request.Kind == pb.FileKind_FILE_KIND_SEGMENT && request.Claim.GetFencingToken() > 0 {
+		service.staged.addSegments(stagedSegment{file: request.File, claim: request.Claim, checkUptime: service.runtime.GetUptime()})
 	}
 	if request.JobId != 0 {
 		kind := formatEnumLabel(request.Kind.String(), "FILE_KIND_")
@@ -183,28 +187,35 @@ func (server *bulkServer) ReadFiles(request *pb.ReadFilesRequest, stream pb.Bulk
 	return stream.Send(&pb.ReadFilesResponse{Error: server.makeRejection(readError), FailedExtentIndex: uint32(reader.index)})
 }
 
+var errFetchTimeout = errors.New("a peer exceeded the idle timeout")
+
 // fetchFile stores a copy of a segment from the first peer that has an intact one. Otherwise it
 // returns ERROR_CODE_FILE_NOT_FOUND with each peer's failure.
-func (service *Service) fetchFile(ctx context.Context, file *pb.FileReference, storeIDs []uint64) error {
+func (service *Service) fetchFile(ctx context.Context, file *pb.FileReference, storeIDs []uint64, idleTimeout time.Duration) error {
 	var failures error
 	for _, storeID := range storeIDs {
 		if storeID == service.config.StoreID {
 			continue
 		}
-		err := service.fetchFileFromStore(ctx, file, storeID)
+		err := service.fetchFileFromStore(ctx, file, storeID, idleTimeout)
 		if err == nil {
 			return nil
 		}
 		failures = errors.Join(failures, err)
 	}
-	return pb.NewError(pb.ErrorCode_ERROR_CODE_FILE_NOT_FOUND, "fetch segment name=%s from store_ids=%v: %v", file.Name, storeIDs, failures)
+	return errors.Join(pb.NewError(pb.ErrorCode_ERROR_CODE_FILE_NOT_FOUND, "fetch segment name=%s from store_ids=%v", file.Name, storeIDs), failures)
 }
 
-func (service *Service) fetchFileFromStore(ctx context.Context, file *pb.FileReference, storeID uint64) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+func (service *Service) fetchFileFromStore(ctx context.Context, file *pb.FileReference, storeID uint64, idleTimeout time.Duration) (err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer func() {
+		if err != nil {
+			err = cmp.Or(context.Cause(ctx), err)
+		}
+		cancel(nil)
+	}()
 	// A peer with a hung disk keeps its connection alive, so each message has a timeout.
-	watchdog := service.runtime.AfterFunc(requestTimeout, cancel)
+	watchdog := service.runtime.AfterFunc(idleTimeout, func() { cancel(errFetchTimeout) })
 	defer watchdog.Stop()
 	client, err := service.config.GetBulkClient(ctx, storeID)
 	if err != nil {
@@ -220,7 +231,7 @@ func (service *Service) fetchFileFromStore(ctx context.Context, file *pb.FileRef
 	}
 	defer writer.Close()
 	for response := new(pb.ReadFilesResponse); err == nil; response.Data = response.Data[:0] {
-		watchdog.Reset(requestTimeout)
+		watchdog.Reset(idleTimeout)
 		if err = stream.RecvMsg(response); err == nil {
 			err = errors.Join(response.Error.AsError(), writer.Append(response.Data))
 		}

@@ -14,8 +14,7 @@ import (
 
 const (
 	// deferralsPerTick makes the deferral period 4 ms at the default tick.
-	deferralsPerTick  = 25
-	fetchTimeoutTicks = 300
+	deferralsPerTick = 25
 )
 
 // coreDriver implements multiraft.Driver.
@@ -64,7 +63,9 @@ func (driver coreDriver) SendSnapshot(sender *multiraft.Replica, target *pb.Repl
 }
 
 func (driver coreDriver) FetchFile(file *pb.FileReference, storeIDs []uint64) {
-	driver.startTask(fetchTimeoutTicks, func(ctx context.Context) {
+	driver.tasks.Go(func() {
+		// Only each message has a timeout, because a slow link needs any time for the whole file.
+		ctx := driver.lifetime
 		err := faults.Reach(ctx, "replica.ingest.before_fetch")
 		if err == nil {
 			err = driver.config.StateMachine.FetchFile(ctx, file, storeIDs)

@@ -1,0 +1,36 @@
+package worker
+
+import (
+	"time"
+
+	"rangefill/internal/backfill/queue"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/platform/concurrency"
+)
+
+// activityInterval exceeds maxCheckpointInterval, so that regular checkpoints need no report.
+const activityInterval = 10 * time.Second
+
+// reportActivity rewrites the claim after each interval with transfers but no checkpoint, which keeps the
+// owner from revoking it. It returns when the claim ends.
+func (task *execution) reportActivity() {
+	ctx, worker := task.context, task.worker
+	getModRevision := func() (modRevision int64) {
+		worker.Mirror.ReadState(func(state *queue.State) {
+			modRevision = state.GetJob(task.id.jobID).GetSubtask(task.id.subtaskID).ModRevision
+		})
+		return modRevision
+	}
+	lastModRevision, reportedCount := getModRevision(), uint64(0)
+	for concurrency.Sleep(ctx, worker.Runtime, activityInterval) == nil {
+		modRevision, messageCount := getModRevision(), task.retryCounters.TransferredMessageCount.Load()
+		if modRevision == lastModRevision && messageCount != reportedCount {
+			// An error means that the claim has ended.
+			_, _ = queue.CommitUntilKnown(ctx, worker.Runtime, worker.Metadata,
+				[]metakv.Condition{metakv.RequireCreatedAt(task.claim.Key, task.claim.FencingToken)},
+				metakv.PutWithLease(task.claim.Key, []byte(worker.Registration.Name), worker.lease))
+			reportedCount = messageCount
+		}
+		lastModRevision = modRevision
+	}
+}
