@@ -159,7 +159,7 @@ func (client *Client) waitForFinalRecord(ctx context.Context, jobID uint64) (*pb
 
 // Pause stops a queued or running job. No checkpoint commits after it returns.
 func (client *Client) Pause(ctx context.Context, jobID uint64) error {
-	return client.UpdateJob(ctx, jobID, func(job *pb.Job) error {
+	return client.updateJobOnce(ctx, jobID, func(job *pb.Job) error {
 		if job.IsFinished() || job.State == pb.JobState_JOB_STATE_ROLLING_BACK {
 			return makeStateError(job, "pause")
 		}
@@ -173,7 +173,7 @@ func (client *Client) Pause(ctx context.Context, jobID uint64) error {
 
 // Resume continues a paused job. It has no effect on a queued, running or public job.
 func (client *Client) Resume(ctx context.Context, jobID uint64) error {
-	return client.UpdateJob(ctx, jobID, func(job *pb.Job) error {
+	return client.updateJobOnce(ctx, jobID, func(job *pb.Job) error {
 		if job.State == pb.JobState_JOB_STATE_ROLLING_BACK || job.State == pb.JobState_JOB_STATE_ROLLED_BACK {
 			return makeStateError(job, "resume")
 		}
@@ -219,6 +219,22 @@ func (client *Client) UpdateJob(ctx context.Context, jobID uint64, update func(j
 			return err
 		}
 	}
+}
+
+// updateJobOnce is UpdateJob for an update that adds an event whenever it changes the job. That event
+// shows whether an attempt with an unknown outcome was applied.
+func (client *Client) updateJobOnce(ctx context.Context, jobID uint64, update func(job *pb.Job) error) error {
+	var addedEvent *pb.JobEvent
+	return client.UpdateJob(ctx, jobID, func(job *pb.Job) error {
+		if slices.ContainsFunc(job.Events, addedEvent.EqualVT) {
+			return nil
+		}
+		err := update(job)
+		if len(job.Events) > 0 {
+			addedEvent = job.Events[len(job.Events)-1]
+		}
+		return err
+	})
 }
 
 // readJob returns the active or the final record of a job.
@@ -268,18 +284,15 @@ func (client *Client) GetRowLimit(ctx context.Context) (uint64, error) {
 
 // SetRowLimit durably sets the limit that GetRowLimit returns. Running jobs follow it at once.
 func (client *Client) SetRowLimit(ctx context.Context, rowsPerSecond uint64) error {
-	for {
-		entry, limit, err := client.readNumber(ctx, rowLimitKey)
-		if err != nil || limit == rowsPerSecond {
-			return err
-		}
-		result, err := CommitUntilKnown(ctx, client.runtime, client.store,
-			[]metakv.Condition{metakv.RequireModifiedAt(rowLimitKey, entry.ModRevision)},
-			metakv.Put(rowLimitKey, strconv.AppendUint(nil, rowsPerSecond, 10)))
-		if err != nil || result.IsApplied {
-			return err
-		}
+	entry, _, err := client.readNumber(ctx, rowLimitKey)
+	if err != nil {
+		return err
 	}
+	// If the condition fails, either an earlier attempt was applied or a concurrent call overwrites this one.
+	_, err = CommitUntilKnown(ctx, client.runtime, client.store,
+		[]metakv.Condition{metakv.RequireModifiedAt(rowLimitKey, entry.ModRevision)},
+		metakv.Put(rowLimitKey, strconv.AppendUint(nil, rowsPerSecond, 10)))
+	return err
 }
 
 func (client *Client) readNumber(ctx context.Context, key string) (metakv.Entry, uint64, error) {

@@ -8,6 +8,7 @@
 //   - Expiry is an oracle timestamp. A transaction's start and commit timestamps are below the expiry
 //     of its lease, and its start timestamp is at or above the version's activation timestamp.
 //   - A keyspace's record is permanent while a table refers to it, and is dropped afterwards.
+//   - A change falsifies one of its etcd conditions permanently, so a retried or delayed attempt has no effect.
 //   - Database and table names are compared without regard to case.
 package catalog
 
@@ -51,6 +52,10 @@ const (
 	creationTokenPrefix = "database-creation-tokens/"
 	// formerNamePrefix maps the old name of a renamed table to "TABLE VERSION" while gateways may use it.
 	formerNamePrefix = "former-table-names/"
+	// nameReleasePrefix holds nameReleaseKeyCount keys without values, by the hash of a name's key.
+	// The transaction that frees the name of a table or a database rewrites one.
+	nameReleasePrefix   = "name-releases/"
+	nameReleaseKeyCount = 4096
 	// offlinePrefix marks the offline tables, so that anybody can finish a drop or
 	// undo a replacement whose process died. A replacement is live while its replacerPrefix key exists.
 	offlinePrefix   = "offline-tables/"
@@ -126,54 +131,91 @@ func (catalog *Catalog) CreateDatabase(ctx context.Context, database *pb.Databas
 		return err
 	}
 	key := makeDatabaseKey(database.Name)
-	existing, err := catalog.store.Get(ctx, key)
-	if err != nil {
-		return err
-	}
-	existsError := fmt.Errorf("%w: %s", ErrDatabaseExists, database.Name)
-	if existing.Exists() {
-		return existsError
-	}
 	tokenKey, token := makeCreationTokenKey(database.Name), fmt.Sprintf("%016x", catalog.runtime.Uint64())
-	result, isAmbiguous, err := catalog.commitOperations(ctx, []metakv.Condition{metakv.RequireAbsent(key)}, metakv.Put(key, value), metakv.Put(tokenKey, []byte(token)))
-	if err != nil || result.IsApplied {
-		return err
-	}
-	if !isAmbiguous {
-		return existsError
-	}
-	// Another token does not prove failure: the database may have been dropped and created again.
-	if stored, err := catalog.store.Get(ctx, tokenKey); err != nil || string(stored.Value) != token {
-		return errors.Join(fmt.Errorf("%w: create database %s", txn.ErrOutcomeUnknown, database.Name), err)
-	}
-	return nil
-}
-
-// DropDatabase drops a database and its tables. An interrupted call leaves some of the tables.
-func (catalog *Catalog) DropDatabase(ctx context.Context, database string) error {
-	if _, err := catalog.GetDatabase(ctx, database); err != nil {
-		return err
-	}
 	for {
-		names, _, err := catalog.store.List(ctx, makeNamePrefix(database))
+		existing, err := catalog.store.Get(ctx, key)
 		if err != nil {
 			return err
 		}
-		for _, entry := range names {
-			tableID, err := metakv.DecodeNumber(entry)
-			if err == nil {
-				err = catalog.dropTableByID(ctx, tableID, entry.Key)
-			}
-			if err != nil && !errors.Is(err, ErrTableNotFound) {
-				return err
-			}
+		if existing.Exists() {
+			return fmt.Errorf("%w: %s", ErrDatabaseExists, database.Name)
 		}
-		result, _, err := catalog.commitOperations(ctx, []metakv.Condition{metakv.RequireEmptyPrefix(makeNamePrefix(database))},
-			metakv.Delete(makeDatabaseKey(database)), metakv.Delete(makeCreationTokenKey(database)))
-		if err != nil || result.IsApplied {
+		conditions, err := catalog.requireUnusedName(ctx, key)
+		if err != nil {
 			return err
 		}
+		result, isAmbiguous, err := catalog.commitOperations(ctx, conditions, metakv.Put(key, value), metakv.Put(tokenKey, []byte(token)))
+		if result.IsApplied || err != nil && !isAmbiguous {
+			return err
+		}
+		if isAmbiguous {
+			// Another token does not prove failure: the database may have been dropped and created again.
+			if stored, err := catalog.store.Get(ctx, tokenKey); err != nil || string(stored.Value) != token {
+				return errors.Join(fmt.Errorf("%w: create database %s", txn.ErrOutcomeUnknown, database.Name), err)
+			}
+			return nil
+		}
 	}
+}
+
+// DropDatabase drops a database and its tables, but not a later database with the same name. An
+// interrupted call leaves some of the tables.
+func (catalog *Catalog) DropDatabase(ctx context.Context, database string) error {
+	original, err := catalog.readDatabaseEntry(ctx, database)
+	if err != nil {
+		return err
+	}
+	requireOriginal := func() ([]metakv.Condition, error) {
+		current, err := catalog.store.Get(ctx, original.Key)
+		if err == nil && current.CreateRevision != original.CreateRevision {
+			err = ErrDatabaseNotFound
+		}
+		return []metakv.Condition{metakv.RequireCreatedAt(original.Key, original.CreateRevision)}, err
+	}
+	for isDropped := false; !isDropped && err == nil; {
+		isDropped, err = catalog.tryDropDatabase(ctx, database, requireOriginal)
+	}
+	if errors.Is(err, ErrDatabaseNotFound) {
+		return nil
+	}
+	return err
+}
+
+// tryDropDatabase commits each step under the conditions from makeConditions.
+func (catalog *Catalog) tryDropDatabase(ctx context.Context, database string, makeConditions func() ([]metakv.Condition, error)) (isDropped bool, err error) {
+	names, _, err := catalog.store.List(ctx, makeNamePrefix(database))
+	if err != nil {
+		return false, err
+	}
+	for _, entry := range names {
+		tableID, err := metakv.DecodeNumber(entry)
+		if err == nil {
+			err = catalog.dropTableByID(ctx, tableID, entry.Key, makeConditions)
+		}
+		if err == nil || errors.Is(err, ErrTableNotFound) {
+			// The entry is unchanged only if no table has its name, which data of format 3 may contain.
+			_, _, err = catalog.commitOperations(ctx, []metakv.Condition{metakv.RequireModifiedAt(entry.Key, entry.ModRevision)}, releaseName(entry.Key)...)
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	conditions, err := makeConditions()
+	if err != nil {
+		return false, err
+	}
+	result, _, err := catalog.commitOperations(ctx, append(conditions, metakv.RequireEmptyPrefix(makeNamePrefix(database))),
+		append(releaseName(makeDatabaseKey(database)), metakv.Delete(makeCreationTokenKey(database)))...)
+	return result.IsApplied, err
+}
+
+// readDatabaseEntry fails with ErrDatabaseNotFound.
+func (catalog *Catalog) readDatabaseEntry(ctx context.Context, name string) (metakv.Entry, error) {
+	entry, err := catalog.store.Get(ctx, makeDatabaseKey(name))
+	if err == nil && !entry.Exists() {
+		err = fmt.Errorf("%w: %s", ErrDatabaseNotFound, name)
+	}
+	return entry, err
 }
 
 func decodeDatabase(entry metakv.Entry) (*pb.Database, error) {
@@ -186,12 +228,9 @@ func decodeDatabase(entry metakv.Entry) (*pb.Database, error) {
 
 // GetDatabase fails with ErrDatabaseNotFound.
 func (catalog *Catalog) GetDatabase(ctx context.Context, name string) (*pb.Database, error) {
-	entry, err := catalog.store.Get(ctx, makeDatabaseKey(name))
+	entry, err := catalog.readDatabaseEntry(ctx, name)
 	if err != nil {
 		return nil, err
-	}
-	if !entry.Exists() {
-		return nil, fmt.Errorf("%w: %s", ErrDatabaseNotFound, name)
 	}
 	return decodeDatabase(entry)
 }

@@ -277,7 +277,7 @@ func TestReusedNameNeverResolvesToTheOldTable(t *testing.T) {
 
 func TestGatewayFinishesAnInterruptedDrop(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, fixture *fixture) {
-		offline, err := fixture.publishOffline(fixture.ctx, fixture.orders, metakv.Put(makeIDKey(droppingPrefix, fixture.orders.TableId), nil))
+		offline, err := fixture.publishOffline(fixture.ctx, fixture.orders, nil, metakv.Put(makeIDKey(droppingPrefix, fixture.orders.TableId), nil))
 		require.NoError(t, err)
 		_, err = fixture.PublishTable(fixture.ctx, offline, offline.Table, nil)
 		require.ErrorIs(t, err, ErrTableNotFound)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"slices"
 
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/rpc/pb"
@@ -11,6 +13,22 @@ import (
 
 func makeFormerNameKey(database, table string) string {
 	return formerNamePrefix + escapeName(database) + "/" + escapeName(table)
+}
+
+func makeNameReleaseKey(nameKey string) string {
+	return fmt.Sprint(nameReleasePrefix, crc32.ChecksumIEEE([]byte(nameKey))%nameReleaseKeyCount)
+}
+
+// requireUnusedName returns the conditions that the key of a table's name or of a database is absent.
+// Unlike RequireAbsent alone, they stay false once the name has been taken.
+func (catalog *Catalog) requireUnusedName(ctx context.Context, nameKey string) ([]metakv.Condition, error) {
+	release, err := catalog.store.Get(ctx, makeNameReleaseKey(nameKey))
+	return []metakv.Condition{metakv.RequireAbsent(nameKey), metakv.RequireModifiedAt(release.Key, release.ModRevision)}, err
+}
+
+// releaseName returns the operations that delete the key of a table's name or of a database.
+func releaseName(nameKey string) []metakv.Operation {
+	return []metakv.Operation{metakv.Delete(nameKey), metakv.Put(makeNameReleaseKey(nameKey), nil)}
 }
 
 // checkName fails with ErrTableNotFound if the table was renamed while a change waited for it.
@@ -49,12 +67,9 @@ func (catalog *Catalog) checkNameAvailable(ctx context.Context, database, name s
 // prepareName returns the change that gives table its name, once no gateway resolves the name to
 // another table. It sets table.Database to the database's own spelling.
 func (catalog *Catalog) prepareName(ctx context.Context, table *pb.Table) (change, error) {
-	databaseEntry, err := catalog.store.Get(ctx, makeDatabaseKey(table.Database))
+	databaseEntry, err := catalog.readDatabaseEntry(ctx, table.Database)
 	if err != nil {
 		return change{}, err
-	}
-	if !databaseEntry.Exists() {
-		return change{}, fmt.Errorf("%w: %s", ErrDatabaseNotFound, table.Database)
 	}
 	database, err := decodeDatabase(databaseEntry)
 	if err != nil {
@@ -78,13 +93,12 @@ func (catalog *Catalog) prepareName(ctx context.Context, table *pb.Table) (chang
 		}
 	}
 	nameKey, formerNameKey := makeNameKey(table.Database, table.Name), makeFormerNameKey(table.Database, table.Name)
+	conditions, err := catalog.requireUnusedName(ctx, nameKey)
 	return change{
-		conditions: []metakv.Condition{
-			metakv.RequireAbsent(nameKey), metakv.RequireModifiedAt(formerNameKey, formerName.ModRevision),
-			metakv.RequireCreatedAt(databaseEntry.Key, databaseEntry.CreateRevision),
-		},
+		conditions: append(conditions, metakv.RequireModifiedAt(formerNameKey, formerName.ModRevision),
+			metakv.RequireCreatedAt(databaseEntry.Key, databaseEntry.CreateRevision)),
 		operations: []metakv.Operation{metakv.Put(nameKey, metakv.EncodeNumber(table.TableId)), metakv.Delete(formerNameKey)},
-	}, nil
+	}, err
 }
 
 // RenameTable returns once every gateway uses the new name. It fails with ErrTableNotFound,
@@ -112,8 +126,8 @@ func (catalog *Catalog) RenameTable(ctx context.Context, table Table, database, 
 			return Table{}, err
 		}
 		formerNameKey := makeFormerNameKey(current.Database, current.Name)
-		renamed, err := catalog.PublishTable(ctx, current, next, pending.conditions, append(pending.operations,
-			metakv.Delete(oldNameKey), metakv.Put(formerNameKey, fmt.Append(nil, tableID, current.Version+1)))...)
+		renamed, err := catalog.PublishTable(ctx, current, next, pending.conditions, append(slices.Concat(pending.operations, releaseName(oldNameKey)),
+			metakv.Put(formerNameKey, fmt.Append(nil, tableID, current.Version+1)))...)
 		if isUnappliedConflict(err) {
 			continue
 		}

@@ -26,10 +26,11 @@ func (catalog *Catalog) DropTable(ctx context.Context, database, name string) er
 	if tableID == 0 {
 		return fmt.Errorf("%w: %s.%s", ErrTableNotFound, database, name)
 	}
-	return catalog.dropTableByID(ctx, tableID, makeNameKey(database, name))
+	return catalog.dropTableByID(ctx, tableID, makeNameKey(database, name), func() ([]metakv.Condition, error) { return nil, nil })
 }
 
-func (catalog *Catalog) dropTableByID(ctx context.Context, tableID uint64, nameKey string) error {
+// dropTableByID calls makeConditions before each attempt to start the drop.
+func (catalog *Catalog) dropTableByID(ctx context.Context, tableID uint64, nameKey string, makeConditions func() ([]metakv.Condition, error)) error {
 	for {
 		current, err := catalog.waitUntilOnline(ctx, tableID)
 		if errors.Is(err, ErrTableNotFound) {
@@ -41,7 +42,11 @@ func (catalog *Catalog) dropTableByID(ctx context.Context, tableID uint64, nameK
 		if err != nil {
 			return err
 		}
-		_, err = catalog.publishOffline(ctx, current, metakv.Put(makeIDKey(droppingPrefix, tableID), nil))
+		conditions, err := makeConditions()
+		if err != nil {
+			return err
+		}
+		_, err = catalog.publishOffline(ctx, current, conditions, metakv.Put(makeIDKey(droppingPrefix, tableID), nil))
 		if err != nil && !errors.Is(err, ErrConflict) {
 			return err
 		}
@@ -51,10 +56,10 @@ func (catalog *Catalog) dropTableByID(ctx context.Context, tableID uint64, nameK
 	}
 }
 
-func (catalog *Catalog) publishOffline(ctx context.Context, current Table, markers ...metakv.Operation) (Table, error) {
+func (catalog *Catalog) publishOffline(ctx context.Context, current Table, conditions []metakv.Condition, markers ...metakv.Operation) (Table, error) {
 	next := current.CloneVT()
 	next.IsOffline = true
-	return catalog.PublishTable(ctx, current, next, nil, markers...)
+	return catalog.PublishTable(ctx, current, next, conditions, markers...)
 }
 
 // finishDrop removes a table whose drop has started. The name stays taken until then, because a
@@ -74,11 +79,10 @@ func (catalog *Catalog) finishDrop(ctx context.Context, tableID uint64) error {
 	if err != nil {
 		return err
 	}
-	pending := change{conditions: []metakv.Condition{table.RequireCurrent()}, operations: []metakv.Operation{
-		metakv.Delete(makeIDKey(tablePrefix, tableID)), metakv.Delete(makeNameKey(table.Database, table.Name)),
-		metakv.Delete(makeIDKey(droppingPrefix, tableID)),
+	pending := change{conditions: []metakv.Condition{table.RequireCurrent()}, operations: append(releaseName(makeNameKey(table.Database, table.Name)),
+		metakv.Delete(makeIDKey(tablePrefix, tableID)), metakv.Delete(makeIDKey(droppingPrefix, tableID)),
 		metakv.DeletePrefix(makeTableLeasePrefix(tableID)),
-	}}
+	)}
 	if err := catalog.addKeyspaceChanges(ctx, &pending, table.Table, nil, timestamp); err != nil {
 		return err
 	}
@@ -134,7 +138,7 @@ func (catalog *Catalog) ReplaceKeyspaces(ctx context.Context, current Table, rep
 		return Table{}, err
 	}
 	replacerKey := makeIDKey(replacerPrefix, current.TableId)
-	offline, err := catalog.publishOffline(ctx, current,
+	offline, err := catalog.publishOffline(ctx, current, nil,
 		metakv.Put(makeIDKey(replacingPrefix, current.TableId), nil), metakv.PutWithLease(replacerKey, nil, replacement.Lease))
 	if err != nil {
 		return Table{}, err

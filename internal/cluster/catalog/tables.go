@@ -176,7 +176,7 @@ func (catalog *Catalog) addKeyspaceChanges(ctx context.Context, pending *change,
 		if !record.Exists() {
 			return fmt.Errorf("%w: keyspace_id=%d was dropped with its creator's lease", ErrConflict, keyspaceID)
 		}
-		pending.conditions = append(pending.conditions, metakv.RequireCreatedAt(record.Key, record.CreateRevision))
+		pending.conditions = append(pending.conditions, metakv.RequireModifiedAt(record.Key, record.ModRevision))
 		pending.operations = append(pending.operations, metakv.Put(record.Key, record.Value))
 	}
 	for _, keyspaceID := range currentIDs {
@@ -208,6 +208,9 @@ func (catalog *Catalog) commitVersion(ctx context.Context, current, next *pb.Tab
 	}
 	operations := append(pending.operations, metakv.Put(makeIDKey(tablePrefix, next.TableId), value))
 	result, isAmbiguous, err := catalog.commitOperations(ctx, pending.conditions, operations...)
+	if err != nil && isAmbiguous {
+		err = fmt.Errorf("%w: %w", txn.ErrOutcomeUnknown, err)
+	}
 	if err != nil {
 		return Table{}, err
 	}
@@ -342,14 +345,15 @@ func (catalog *Catalog) AddTable(ctx context.Context, definition *pb.Table) (Tab
 		index.State = pb.IndexState_INDEX_STATE_PUBLIC
 	}
 	pending, err := catalog.prepareName(ctx, table)
-	if err != nil {
-		return Table{}, err
-	}
-	created, err := catalog.commitVersion(ctx, nil, table, pending)
-	if isUnappliedConflict(err) {
-		if _, cause := catalog.prepareName(ctx, table); cause != nil {
-			return Table{}, cause
+	for err == nil {
+		created, commitError := catalog.commitVersion(ctx, nil, table, pending)
+		if !isUnappliedConflict(commitError) {
+			return created, commitError
+		}
+		failedConditions := pending.conditions
+		if pending, err = catalog.prepareName(ctx, table); err == nil && slices.Equal(pending.conditions, failedConditions) {
+			return Table{}, commitError
 		}
 	}
-	return created, err
+	return Table{}, err
 }

@@ -81,8 +81,17 @@ func decodeRecords(entries []metakv.Entry) ([]Record, error) {
 
 // RemoveRecord unregisters a node. A node that starts again registers again.
 func RemoveRecord(ctx context.Context, store metakv.Store, name string) error {
-	_, err := store.Commit(ctx, nil, metakv.Delete(recordPrefix+name), metakv.Delete(livenessPrefix+name))
-	return err
+	for {
+		record, err := store.Get(ctx, recordPrefix+name)
+		if err != nil || !record.Exists() {
+			return err
+		}
+		// Without the condition, a delayed request would delete a later registration.
+		result, err := store.Commit(ctx, []metakv.Condition{metakv.RequireModifiedAt(record.Key, record.ModRevision)}, metakv.Delete(record.Key), metakv.Delete(livenessPrefix+name))
+		if err != nil || result.IsApplied {
+			return err
+		}
+	}
 }
 
 // maintainRegistration keeps record registered and alive until ctx ends.
