@@ -22,7 +22,7 @@ func newClusterCommand() *cobra.Command {
 	return newParentCommand("cluster", "Start, inspect and change a cluster",
 		newClusterStartCommand(), newClusterStatusCommand(), newClusterEventsCommand(), newClusterStopCommand(), newAddNodeCommand(),
 		newRemoveNodeCommand(), newRestartNodeCommand(), newStopNodeCommand(), newRollingRestartCommand(), newWaitUntilStoppableCommand(),
-		newAcceptOldDiskCommand(), newAcceptOldMetaCommand(), newRecoverMetaCommand())
+		newAcceptOldDiskCommand(), newAcceptOldMetaCommand(), newDeleteOrphanedDataCommand(), newRecoverMetaCommand())
 }
 
 // addClusterSizeFlags adds the flags that describe a local cluster, with the values in config as defaults.

@@ -40,9 +40,10 @@ func newAcceptOldMetaCommand() *cobra.Command {
 		Short: "Continue with an old copy of the meta nodes' data, which loses data",
 		Long: `Admit the running stores that are refused because they have seen a later state of the meta nodes.
 
-Tables and indexes created after the copy was taken are deleted. Accounts, grants and settings return
-to their state in the copy. The other tables keep all their rows. Use this only if the current
-directories are gone and 'rangefill cluster status' names this command.`,
+Tables and indexes created after the copy was taken are lost; 'rangefill cluster delete-orphaned-data'
+frees their space. Accounts, grants and settings return to their state in the copy. The other tables
+keep all their rows. Use this only if the current directories are gone and 'rangefill cluster status'
+names this command.`,
 		Example: "  rangefill cluster accept-old-meta --dir /tmp/shop",
 	}, func(command *cobra.Command, client *admin.Client, _ []string) error {
 		if err := client.Meta.AcceptOldMeta(command.Context()); err != nil {
@@ -51,6 +52,31 @@ directories are gone and 'rangefill cluster status' names this command.`,
 		_, err := fmt.Fprintln(command.OutOrStdout(), "The old data is accepted. Restart every gateway and worker that ran before the meta nodes were restored.", verificationAdvice)
 		return err
 	})
+}
+
+func newDeleteOrphanedDataCommand() *cobra.Command {
+	var isLossAccepted bool
+	command := makeClientCommand(&cobra.Command{
+		Use:   "delete-orphaned-data [--accept-data-loss]",
+		Short: "Delete the data that the stores hold and the meta nodes do not know",
+		Long: `Without a flag, list the keyspaces that belong to no table or index and were never dropped, and change nothing.
+
+The stores keep such data after 'rangefill cluster accept-old-meta'. With --accept-data-loss, they delete it.`,
+		Example: "  rangefill cluster delete-orphaned-data --dir /tmp/shop --accept-data-loss",
+	}, func(command *cobra.Command, client *admin.Client, _ []string) error {
+		keyspaceIDs, err := client.Meta.DeleteOrphanedKeyspaces(command.Context(), isLossAccepted)
+		if err != nil {
+			return err
+		}
+		verb := "hold"
+		if isLossAccepted {
+			verb = "are deleting"
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "The stores %s %s orphaned keyspaces: %v\n", verb, formatCount(len(keyspaceIDs)), keyspaceIDs)
+		return err
+	})
+	command.Flags().BoolVar(&isLossAccepted, "accept-data-loss", false, "delete the keyspaces for good")
+	return command
 }
 
 func newRecoverMetaCommand() *cobra.Command {

@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -41,9 +42,27 @@ func (service service) AcceptOldMeta(ctx context.Context, _ *pb.Empty) (*pb.Empt
 		// A grant shows that the new high-water mark is durable.
 		_, err = leader.meta.GetTimestamp(ctx)
 	}
+	for _, replaced := range leader.registry.FindLatestReplacedTables().GetTables() {
+		if err == nil {
+			err = leader.catalog.RepeatReplacement(ctx, replaced)
+		}
+	}
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	service.server.logger.Warn("old meta data is accepted", "store_count", len(positions))
 	return &pb.Empty{}, leader.registry.AcceptPositions(positions)
+}
+
+// followReplacedTables maintains the list that the stores keep for AcceptOldMeta, until ctx ends.
+func (leader *leader) followReplacedTables(ctx context.Context) {
+	leader.catalog.WatchReplacedTables(ctx, func(tables []*pb.ReplacedTable) {
+		if previous := leader.replacedTables.Load(); previous != nil && slices.EqualFunc(previous.Tables, tables, (*pb.ReplacedTable).EqualVT) {
+			return
+		}
+		// It fails only when ctx has ended.
+		if timestamp, err := leader.meta.GetTimestamp(ctx); err == nil {
+			leader.replacedTables.Store(&pb.ReplacedTables{Timestamp: timestamp, Tables: tables})
+		}
+	})
 }

@@ -30,8 +30,6 @@ const (
 	stragglerTimeout = 2 * time.Second
 	// storeWaitTimeout is the wait for enough stores, which may still be starting.
 	storeWaitTimeout = 30 * time.Second
-	// startedValue in a keyspace's record shows that some leader has begun to create its ranges.
-	startedValue = "started"
 )
 
 // createKeyspace runs a request once; a duplicate gets the same result.
@@ -121,7 +119,7 @@ func (leader *leader) markCreationStarted(keyspaceID uint32) error {
 	var result metakv.CommitResult
 	if entry.Exists() && entry.ModRevision == entry.CreateRevision {
 		result, err = leader.meta.KV.Commit(leader.ctx, []metakv.Condition{metakv.RequireModifiedAt(entry.Key, entry.ModRevision)},
-			metakv.PutWithLease(entry.Key, []byte(startedValue), entry.Lease))
+			metakv.PutWithLease(entry.Key, entry.Value, entry.Lease))
 	}
 	if err == nil && !result.IsApplied {
 		return fmt.Errorf("keyspace %d is dropped, or its creation has started before", keyspaceID)

@@ -30,33 +30,51 @@ func (leader *leader) listAdoptedKeyspaces() (keyspaceIDs []uint32) {
 	return keyspaceIDs
 }
 
-// isKeyspaceDropped destroys data if it returns true, so it does not trust the mirror, which may lag.
-// A keyspace whose id was never allocated is not dropped: etcd is then older than the store.
-func (leader *leader) isKeyspaceDropped(ctx context.Context, keyspaceID uint32) (bool, error) {
+type keyspaceState int
+
+const (
+	// keyspaceLive also covers an id that was never allocated: etcd is then older than the store.
+	keyspaceLive keyspaceState = iota
+	// keyspaceOrphaned has neither a record nor a tombstone, because etcd is damaged or an accepted old copy.
+	keyspaceOrphaned
+	keyspaceDropped
+)
+
+// readKeyspaceState destroys data if it returns keyspaceDropped, so it does not trust the mirror, which may lag.
+func (leader *leader) readKeyspaceState(ctx context.Context, keyspaceID uint32) (keyspaceState, error) {
 	key := metakv.MakeKeyspaceKey(keyspaceID)
 	if leader.keyspaces.Get(key).Exists() {
-		return false, nil
+		return keyspaceLive, nil
 	}
-	counter, err := leader.meta.KV.Get(ctx, metakv.KeyspaceCounterKey)
+	if _, isOrphaned := leader.orphanedKeyspaces.Load(keyspaceID); isOrphaned {
+		return keyspaceOrphaned, nil
+	}
+	if lastID, err := metakv.GetNumber(ctx, leader.meta.KV, metakv.KeyspaceCounterKey); err != nil || uint64(keyspaceID) > lastID {
+		return keyspaceLive, err
+	}
+	if record, err := leader.meta.KV.Get(ctx, key); err != nil || record.Exists() {
+		return keyspaceLive, err
+	}
+	tombstone, err := leader.meta.KV.Get(ctx, metakv.MakeTombstoneKey(keyspaceID))
 	if err != nil {
-		return false, err
+		return keyspaceLive, err
 	}
-	if lastID, err := metakv.DecodeNumber(counter); err != nil || uint64(keyspaceID) > lastID {
-		return false, err
+	if tombstone.Exists() || leader.initialKeyspaces.isDropped(keyspaceID) {
+		return keyspaceDropped, nil
 	}
-	entry, err := leader.meta.KV.Get(ctx, key)
-	return err == nil && !entry.Exists(), err
+	leader.orphanedKeyspaces.Store(keyspaceID, nil)
+	return keyspaceOrphaned, nil
 }
 
 // findDroppedKeyspaces returns the dropped ones among keyspaceIDs and removes their ranges from the
 // directory. Call it after adding ranges: a drop that it misses is then handled by the mirror.
 func (leader *leader) findDroppedKeyspaces(ctx context.Context, keyspaceIDs []uint32) (droppedIDs []uint32, err error) {
 	for _, keyspaceID := range keyspaceIDs {
-		isDropped, err := leader.isKeyspaceDropped(ctx, keyspaceID)
+		state, err := leader.readKeyspaceState(ctx, keyspaceID)
 		if err != nil {
 			return nil, err
 		}
-		if isDropped {
+		if state == keyspaceDropped {
 			leader.directory.RemoveKeyspace(keyspaceID)
 			droppedIDs = append(droppedIDs, keyspaceID)
 		}
@@ -64,18 +82,19 @@ func (leader *leader) findDroppedKeyspaces(ctx context.Context, keyspaceIDs []ui
 	return droppedIDs, nil
 }
 
-// applyKeyspaceChanges drops the keyspaces whose records were deleted.
+// applyKeyspaceChanges drops the keyspaces with a tombstone whose records were deleted.
 func (leader *leader) applyKeyspaceChanges(changes []metakv.Entry) {
-	request := &pb.DropKeyspacesRequest{}
+	var deletedIDs []uint32
 	for _, change := range changes {
 		if keyspaceID, isValid := parseKeyspaceKey(change.Key); isValid && !change.Exists() {
-			leader.directory.RemoveKeyspace(keyspaceID)
 			leader.creations.Delete(keyspaceID)
-			request.KeyspaceIds = append(request.KeyspaceIds, keyspaceID)
+			leader.orphanedKeyspaces.Delete(keyspaceID)
+			deletedIDs = append(deletedIDs, keyspaceID)
 		}
 	}
-	if len(request.KeyspaceIds) > 0 {
-		leader.runtime.Go(func() { leader.pushDrop(request) })
+	// After an error, the heartbeats repeat the check.
+	if droppedIDs, _ := leader.findDroppedKeyspaces(leader.ctx, deletedIDs); len(droppedIDs) > 0 {
+		leader.runtime.Go(func() { leader.pushDrop(&pb.DropKeyspacesRequest{KeyspaceIds: droppedIDs}) })
 	}
 }
 

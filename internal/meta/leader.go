@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/pacing"
@@ -38,6 +39,7 @@ type leader struct {
 	reportQueue *concurrency.Queue[reportPage]
 	scheduler   *scheduler.Scheduler
 	pacing      *pacing.Controller
+	catalog     *catalog.Catalog
 	keyspaces   *metakv.Mirror
 	safePoint   atomic.Uint64
 	health      atomic.Pointer[pb.RangeHealth]
@@ -47,6 +49,11 @@ type leader struct {
 	creations sync.Map
 	// failureTimes maps a store id to the time.Time of its last failure to create ranges.
 	failureTimes sync.Map
+	// orphanedKeyspaces has the ids that were found in the state keyspaceOrphaned as its keys.
+	orphanedKeyspaces sync.Map
+	initialKeyspaces  initialKeyspaces
+	// replacedTables is nil until the catalog is loaded.
+	replacedTables atomic.Pointer[pb.ReplacedTables]
 }
 
 // followLeadership runs the leader's duties whenever this node's etcd member leads.
@@ -76,6 +83,7 @@ func (server *Server) serveAsLeader(ctx context.Context) error {
 		group.Go(leader.registry.Run)
 		group.Go(leader.applyQueuedReports)
 		runTask(leader.keyspaces.Run)
+		runTask(leader.followReplacedTables)
 		runTask(metakv.NewMirror(server.runtime, server.meta.KV, metakv.SafePointKey, leader.applySafePoint).Run)
 		if err := leader.keyspaces.WaitForRevision(ctx, 1); err != nil {
 			return err
@@ -121,6 +129,10 @@ func (server *Server) loadLeader(ctx context.Context) (_ *leader, err error) {
 	}); err != nil {
 		return nil, err
 	}
+	if leader.initialKeyspaces, err = loadInitialKeyspaces(ctx, server.meta.KV); err != nil {
+		return nil, err
+	}
+	leader.catalog = catalog.New(server.runtime, server.meta.KV, server.meta)
 	leader.pacing = pacing.NewController(leader.runtime)
 	leader.keyspaces = metakv.NewMirror(server.runtime, server.meta.KV, metakv.KeyspacePrefix, leader.applyKeyspaceChanges)
 	leader.scheduler = scheduler.New(scheduler.Config{

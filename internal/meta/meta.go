@@ -5,7 +5,7 @@
 // Invariants:
 //   - etcd leadership only selects who serves. The oracle and the registry fence their predecessors
 //     in etcd, and everything else that a leader holds is a hint.
-//   - A store is told that a keyspace is dropped only after etcd has shown that its record is gone.
+//   - A store is told that a keyspace is dropped only after etcd has shown its tombstone and that its record is gone.
 //   - The ranges of a keyspace are created at most once.
 package meta
 

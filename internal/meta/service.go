@@ -105,6 +105,9 @@ func (service service) Heartbeat(ctx context.Context, request *pb.HeartbeatReque
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	response.StoreListVersion, response.Stores = leader.registry.GetAddresses(request.StoreListVersion)
+	if replaced := leader.replacedTables.Load(); replaced.GetTimestamp() != request.ReplacedTablesTimestamp {
+		response.ReplacedTables = replaced
+	}
 	return response, nil
 }
 
@@ -196,9 +199,11 @@ func (service service) LookupRanges(ctx context.Context, request *pb.LookupRange
 	lookupCount.Inc()
 	lookupRangeCount.Add(float64(len(response.Ranges)))
 	if startKey := request.Span.GetStartKey(); leader != nil && len(response.Ranges) == 0 && len(startKey) >= keys.PrefixLength {
-		if response.IsKeyspaceDropped, err = leader.isKeyspaceDropped(ctx, keys.GetKeyspaceID(startKey)); err != nil {
+		state, err := leader.readKeyspaceState(ctx, keys.GetKeyspaceID(startKey))
+		if err != nil {
 			return nil, status.Error(codes.Unavailable, err.Error())
 		}
+		response.IsKeyspaceDropped = state != keyspaceLive
 	}
 	return response, nil
 }

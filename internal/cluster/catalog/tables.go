@@ -177,15 +177,15 @@ func (catalog *Catalog) addKeyspaceChanges(ctx context.Context, pending *change,
 			return fmt.Errorf("%w: keyspace_id=%d was dropped with its creator's lease", ErrConflict, keyspaceID)
 		}
 		pending.conditions = append(pending.conditions, metakv.RequireModifiedAt(record.Key, record.ModRevision))
-		pending.operations = append(pending.operations, metakv.Put(record.Key, record.Value))
+		pending.operations = append(pending.operations, metakv.AdoptKeyspace(keyspaceID)...)
 	}
 	for _, keyspaceID := range currentIDs {
 		switch {
 		case slices.Contains(nextIDs, keyspaceID):
 		case current.KeyspaceId != next.GetKeyspaceId():
-			pending.operations = append(pending.operations, txn.RetireKeyspace(keyspaceID, timestamp), metakv.DeletePrefix(MakeSequencePrefix(keyspaceID)))
+			pending.operations = append(pending.operations, metakv.PutTombstone(keyspaceID), txn.RetireKeyspace(keyspaceID, timestamp), metakv.DeletePrefix(MakeSequencePrefix(keyspaceID)))
 		default:
-			pending.operations = append(pending.operations, metakv.Delete(metakv.MakeKeyspaceKey(keyspaceID)), metakv.Delete(metakv.MakeReadTimeKey(keyspaceID)))
+			pending.operations = append(pending.operations, metakv.DropKeyspace(keyspaceID)...)
 		}
 	}
 	return nil

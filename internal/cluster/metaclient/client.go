@@ -198,6 +198,13 @@ func (client *Client) AcceptOldMeta(ctx context.Context) error {
 	return err
 }
 
+// DeleteOrphanedKeyspaces returns the keyspaces that stores hold and meta does not know, and has them
+// deleted if isDataLossAccepted.
+func (client *Client) DeleteOrphanedKeyspaces(ctx context.Context, isDataLossAccepted bool) (keyspaceIDs []uint32, err error) {
+	response, err := callLeader(ctx, client, operatorTimeout, pb.MetaClient.DeleteOrphanedKeyspaces, &pb.DeleteOrphanedKeyspacesRequest{IsDataLossAccepted: isDataLossAccepted})
+	return response.GetKeyspaceIds(), err
+}
+
 // CheckStoreStop fails with codes.FailedPrecondition if a range needs the store for its quorum.
 func (client *Client) CheckStoreStop(ctx context.Context, name string) error {
 	_, err := callLeader(ctx, client, operatorTimeout, pb.MetaClient.CheckStoreStop, &pb.StoreName{Name: name})

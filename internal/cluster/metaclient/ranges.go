@@ -1,6 +1,7 @@
 package metaclient
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -133,41 +133,66 @@ func (client *Client) SkipForgottenIDs(ctx context.Context, position *pb.MetaPos
 // transaction has put the record again without one. With lease 0 it is permanent at once.
 func (client *Client) CreateKeyspace(ctx context.Context, lease metakv.LeaseID, splitSuffixes [][]byte, isSealed bool) (uint32, error) {
 	for backoff := (concurrency.Backoff{}); ; {
-		id, err := metakv.AllocateIDs(ctx, client.Runtime, client.KV, metakv.KeyspaceCounterKey, 1)
-		if err != nil {
-			return 0, err
-		}
-		if id >= math.MaxUint32 {
-			return 0, fmt.Errorf("keyspace id %d exceeds 32 bits", id)
-		}
-		isRetryable, err := client.tryCreateKeyspace(ctx, lease, &pb.CreateKeyspaceRequest{KeyspaceId: uint32(id), SplitSuffixes: splitSuffixes, IsSealed: isSealed})
+		token := fmt.Appendf(nil, "%016x", client.Runtime.Uint64())
+		keyspaceID, err := client.createKeyspaceRecord(ctx, lease, token)
 		if err == nil {
-			return uint32(id), nil
+			_, err = callLeader(ctx, client, createKeyspaceTimeout, pb.MetaClient.CreateKeyspace,
+				&pb.CreateKeyspaceRequest{KeyspaceId: keyspaceID, SplitSuffixes: splitSuffixes, IsSealed: isSealed})
 		}
-		client.Runtime.Go(func() { client.dropKeyspace(uint32(id)) })
-		if !isRetryable || backoff.Wait(ctx, client.Runtime) != nil {
+		if err == nil {
+			return keyspaceID, nil
+		}
+		client.Runtime.Go(func() { client.dropKeyspace(keyspaceID, token) })
+		// The leader answers codes.Aborted if an earlier attempt has started on this keyspace id.
+		if status.Code(err) != codes.Aborted || backoff.Wait(ctx, client.Runtime) != nil {
 			return 0, fmt.Errorf("create keyspace: %w", err)
 		}
 	}
 }
 
-func (client *Client) tryCreateKeyspace(ctx context.Context, lease metakv.LeaseID, request *pb.CreateKeyspaceRequest) (isRetryable bool, err error) {
-	if _, err := client.KV.Commit(ctx, nil, metakv.PutWithLease(metakv.MakeKeyspaceKey(request.KeyspaceId), nil, lease)); err != nil {
-		return !errors.Is(err, metakv.ErrLeaseNotFound), err
+// createKeyspaceRecord allocates an id and writes its record, with the value token, in one transaction.
+// After an error, keyspaceID is that of the last attempt, or 0.
+func (client *Client) createKeyspaceRecord(ctx context.Context, lease metakv.LeaseID, token []byte) (keyspaceID uint32, err error) {
+	for backoff := (concurrency.Backoff{}); err == nil; err = backoff.Wait(ctx, client.Runtime) {
+		counter, readError := client.KV.Get(ctx, metakv.KeyspaceCounterKey)
+		lastID, decodeError := metakv.DecodeNumber(counter)
+		if err := errors.Join(readError, decodeError); err != nil {
+			return keyspaceID, err
+		}
+		// This read follows that of the counter, so an attempt that it misses has the same id as the next.
+		if keyspaceID != 0 {
+			if record, err := client.KV.Get(ctx, metakv.MakeKeyspaceKey(keyspaceID)); err != nil || bytes.Equal(record.Value, token) {
+				return keyspaceID, err
+			}
+		}
+		if lastID+1 >= math.MaxUint32 {
+			return keyspaceID, fmt.Errorf("keyspace id %d exceeds 32 bits", lastID+1)
+		}
+		keyspaceID = uint32(lastID + 1)
+		recordKey := metakv.MakeKeyspaceKey(keyspaceID)
+		// With a damaged counter, the id could be that of a table.
+		result, err := client.KV.Commit(ctx, []metakv.Condition{metakv.RequireModifiedAt(counter.Key, counter.ModRevision), metakv.RequireAbsent(recordKey)},
+			metakv.Put(counter.Key, metakv.EncodeNumber(lastID+1)), metakv.PutWithLease(recordKey, token, lease), metakv.PutTombstone(keyspaceID))
+		if result.IsApplied || errors.Is(err, metakv.ErrLeaseNotFound) {
+			return keyspaceID, err
+		}
 	}
-	// The leader answers codes.Aborted if an earlier attempt has started on this keyspace id.
-	err = client.transport.CallLeader(ctx, createKeyspaceTimeout, func(ctx context.Context, connection grpc.ClientConnInterface) error {
-		_, err := pb.NewMetaClient(connection).CreateKeyspace(ctx, request)
-		return err
-	})
-	return status.Code(err) == codes.Aborted, removeStatusPrefix(err)
+	return keyspaceID, err
 }
 
-// dropKeyspace deletes the record of a keyspace that nobody uses, retrying until the client is closed.
-func (client *Client) dropKeyspace(keyspaceID uint32) {
+// dropKeyspace deletes the record of a keyspace that nobody uses if its value is token, retrying until
+// the client is closed.
+func (client *Client) dropKeyspace(keyspaceID uint32, token []byte) {
 	for backoff := (concurrency.Backoff{}); ; {
-		_, err := client.KV.Commit(client.ctx, nil, metakv.Delete(metakv.MakeKeyspaceKey(keyspaceID)))
-		if err == nil || backoff.Wait(client.ctx, client.Runtime) != nil {
+		record, err := client.KV.Get(client.ctx, metakv.MakeKeyspaceKey(keyspaceID))
+		if err == nil {
+			if !bytes.Equal(record.Value, token) {
+				return
+			}
+			// The next read shows the outcome.
+			_, _ = client.KV.Commit(client.ctx, []metakv.Condition{metakv.RequireModifiedAt(record.Key, record.ModRevision)}, metakv.Delete(record.Key))
+		}
+		if backoff.Wait(client.ctx, client.Runtime) != nil {
 			return
 		}
 	}

@@ -4,8 +4,11 @@ import "fmt"
 
 // The etcd keys that more than one package uses. Every other key is private to its package.
 const (
-	// KeyspacePrefix holds one record per keyspace. An allocated keyspace without one is dropped.
+	// KeyspacePrefix holds one record per keyspace, from the allocation of its id until it is dropped.
 	KeyspacePrefix = "keyspaces/"
+	// TombstonePrefix holds one key per keyspace to which no table refers, not yet or no longer. Stores
+	// delete a keyspace only if it has a tombstone and no record.
+	TombstonePrefix = "keyspace-tombstones/"
 	// KeyspaceCounterKey holds the last allocated keyspace id.
 	KeyspaceCounterKey = "counters/keyspace"
 	// RangeCounterKey holds the last allocated range id.
@@ -31,6 +34,24 @@ const (
 // MakeKeyspaceKey returns the key of a keyspace's record.
 func MakeKeyspaceKey(keyspaceID uint32) string {
 	return fmt.Sprintf("%s%010d", KeyspacePrefix, keyspaceID)
+}
+
+// MakeTombstoneKey returns the key of a keyspace's tombstone.
+func MakeTombstoneKey(keyspaceID uint32) string {
+	return fmt.Sprintf("%s%010d", TombstonePrefix, keyspaceID)
+}
+
+// PutTombstone returns the operation that lets the stores delete a keyspace once its record is gone.
+func PutTombstone(keyspaceID uint32) Operation { return Put(MakeTombstoneKey(keyspaceID), nil) }
+
+// AdoptKeyspace returns the operations that make a keyspace permanent.
+func AdoptKeyspace(keyspaceID uint32) []Operation {
+	return []Operation{Put(MakeKeyspaceKey(keyspaceID), nil), Delete(MakeTombstoneKey(keyspaceID))}
+}
+
+// DropKeyspace returns the operations after which the stores delete a keyspace.
+func DropKeyspace(keyspaceID uint32) []Operation {
+	return []Operation{PutTombstone(keyspaceID), Delete(MakeKeyspaceKey(keyspaceID)), Delete(MakeReadTimeKey(keyspaceID))}
 }
 
 // MakeMergeLimitKey returns the key of a keyspace's merge limit.

@@ -96,9 +96,24 @@ func (registry *Registry) AdvancePosition() error {
 }
 
 // refuseForOldMeta requires condition.
-func (registry *Registry) refuseForOldMeta(name string, storeID uint64, position *pb.MetaPosition) string {
-	position.StoreCount = max(position.StoreCount, storeID)
-	return registry.recordRefusal(name, refusedRequest{Refusal: OldMetaRefusal, storeID: storeID, unknownPosition: position})
+func (registry *Registry) refuseForOldMeta(request *pb.RegisterStoreRequest) string {
+	position := request.MetaPosition
+	position.StoreCount = max(position.StoreCount, request.StoreId)
+	return registry.recordRefusal(request.Name, refusedRequest{
+		Refusal: OldMetaRefusal, storeID: request.StoreId, unknownPosition: position, replacedTables: request.ReplacedTables,
+	})
+}
+
+// FindLatestReplacedTables returns the latest list of a store that is being refused because meta is older, or nil.
+func (registry *Registry) FindLatestReplacedTables() (latest *pb.ReplacedTables) {
+	registry.condition.Lock()
+	defer registry.condition.Unlock()
+	for _, refused := range registry.refusals {
+		if registry.isCurrent(refused) && refused.replacedTables.GetTimestamp() > latest.GetTimestamp() {
+			latest = refused.replacedTables
+		}
+	}
+	return latest
 }
 
 // listUnknownPositions requires condition.

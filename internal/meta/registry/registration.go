@@ -33,6 +33,7 @@ type refusedRequest struct {
 	diskSequence uint64
 	// unknownPosition is set if the store has seen a state that meta lacks.
 	unknownPosition *pb.MetaPosition
+	replacedTables  *pb.ReplacedTables
 }
 
 // isCurrent reports whether the store still repeats the request.
@@ -111,7 +112,7 @@ func (registry *Registry) planRestart(request *pb.RegisterStoreRequest, response
 	switch {
 	case !isOldDisk && !registry.history.containsPosition(request.MetaPosition):
 		// An old disk that has run under a copy of meta does not show that this meta is old.
-		response.Refusal = registry.refuseForOldMeta(request.Name, request.StoreId, request.MetaPosition)
+		response.Refusal = registry.refuseForOldMeta(request)
 		return nil, nil
 	case state == nil || state.record.Name != request.Name && state.record.Name != forgottenStoreName:
 		return nil, status.Errorf(codes.FailedPrecondition, "store_id=%d is not registered as %q in cluster %q", request.StoreId, request.Name, request.ClusterId)

@@ -498,7 +498,8 @@ type RegisterStoreRequest struct {
 	DiskProcessId uint64 `protobuf:"fixed64,10,opt,name=disk_process_id,json=diskProcessId,proto3" json:"disk_process_id,omitempty"`
 	// A request whose disk names its own process takes the store over. It succeeds only if the store's
 	// start sequence is still this one, which the process's first registration returned.
-	PreviousStartSequence uint64 `protobuf:"varint,11,opt,name=previous_start_sequence,json=previousStartSequence,proto3" json:"previous_start_sequence,omitempty"`
+	PreviousStartSequence uint64          `protobuf:"varint,11,opt,name=previous_start_sequence,json=previousStartSequence,proto3" json:"previous_start_sequence,omitempty"`
+	ReplacedTables        *ReplacedTables `protobuf:"bytes,12,opt,name=replaced_tables,json=replacedTables,proto3" json:"replaced_tables,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -610,6 +611,287 @@ func (x *RegisterStoreRequest) GetPreviousStartSequence() uint64 {
 	return 0
 }
 
+func (x *RegisterStoreRequest) GetReplacedTables() *ReplacedTables {
+	if x != nil {
+		return x.ReplacedTables
+	}
+	return nil
+}
+
+// ReplacedTables lists the tables whose keyspaces a bulk load or TRUNCATE has replaced. Every store keeps
+// a copy, without which an old copy of meta could not find the rows of those tables.
+type ReplacedTables struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Taken by the meta leader after the list's last change.
+	Timestamp     uint64           `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Tables        []*ReplacedTable `protobuf:"bytes,2,rep,name=tables,proto3" json:"tables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplacedTables) Reset() {
+	*x = ReplacedTables{}
+	mi := &file_meta_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplacedTables) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplacedTables) ProtoMessage() {}
+
+func (x *ReplacedTables) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplacedTables.ProtoReflect.Descriptor instead.
+func (*ReplacedTables) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ReplacedTables) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *ReplacedTables) GetTables() []*ReplacedTable {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+type ReplacedTable struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	TableId            uint64                 `protobuf:"varint,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	KeyspaceId         uint32                 `protobuf:"varint,2,opt,name=keyspace_id,json=keyspaceId,proto3" json:"keyspace_id,omitempty"`
+	PrimaryKeyEncoding KeyEncoding            `protobuf:"varint,3,opt,name=primary_key_encoding,json=primaryKeyEncoding,proto3,enum=rangefill.KeyEncoding" json:"primary_key_encoding,omitempty"`
+	// Only public indexes.
+	Indexes       []*ReplacedIndex `protobuf:"bytes,4,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplacedTable) Reset() {
+	*x = ReplacedTable{}
+	mi := &file_meta_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplacedTable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplacedTable) ProtoMessage() {}
+
+func (x *ReplacedTable) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplacedTable.ProtoReflect.Descriptor instead.
+func (*ReplacedTable) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ReplacedTable) GetTableId() uint64 {
+	if x != nil {
+		return x.TableId
+	}
+	return 0
+}
+
+func (x *ReplacedTable) GetKeyspaceId() uint32 {
+	if x != nil {
+		return x.KeyspaceId
+	}
+	return 0
+}
+
+func (x *ReplacedTable) GetPrimaryKeyEncoding() KeyEncoding {
+	if x != nil {
+		return x.PrimaryKeyEncoding
+	}
+	return KeyEncoding_KEY_ENCODING_V1
+}
+
+func (x *ReplacedTable) GetIndexes() []*ReplacedIndex {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+type ReplacedIndex struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Covers the index's name, parts and uniqueness.
+	DefinitionHash uint64      `protobuf:"fixed64,1,opt,name=definition_hash,json=definitionHash,proto3" json:"definition_hash,omitempty"`
+	KeyspaceId     uint32      `protobuf:"varint,2,opt,name=keyspace_id,json=keyspaceId,proto3" json:"keyspace_id,omitempty"`
+	Encoding       KeyEncoding `protobuf:"varint,3,opt,name=encoding,proto3,enum=rangefill.KeyEncoding" json:"encoding,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ReplacedIndex) Reset() {
+	*x = ReplacedIndex{}
+	mi := &file_meta_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplacedIndex) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplacedIndex) ProtoMessage() {}
+
+func (x *ReplacedIndex) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplacedIndex.ProtoReflect.Descriptor instead.
+func (*ReplacedIndex) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ReplacedIndex) GetDefinitionHash() uint64 {
+	if x != nil {
+		return x.DefinitionHash
+	}
+	return 0
+}
+
+func (x *ReplacedIndex) GetKeyspaceId() uint32 {
+	if x != nil {
+		return x.KeyspaceId
+	}
+	return 0
+}
+
+func (x *ReplacedIndex) GetEncoding() KeyEncoding {
+	if x != nil {
+		return x.Encoding
+	}
+	return KeyEncoding_KEY_ENCODING_V1
+}
+
+type DeleteOrphanedKeyspacesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If false, the keyspaces are only listed.
+	IsDataLossAccepted bool `protobuf:"varint,1,opt,name=is_data_loss_accepted,json=isDataLossAccepted,proto3" json:"is_data_loss_accepted,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *DeleteOrphanedKeyspacesRequest) Reset() {
+	*x = DeleteOrphanedKeyspacesRequest{}
+	mi := &file_meta_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteOrphanedKeyspacesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteOrphanedKeyspacesRequest) ProtoMessage() {}
+
+func (x *DeleteOrphanedKeyspacesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteOrphanedKeyspacesRequest.ProtoReflect.Descriptor instead.
+func (*DeleteOrphanedKeyspacesRequest) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DeleteOrphanedKeyspacesRequest) GetIsDataLossAccepted() bool {
+	if x != nil {
+		return x.IsDataLossAccepted
+	}
+	return false
+}
+
+type DeleteOrphanedKeyspacesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	KeyspaceIds   []uint32               `protobuf:"varint,1,rep,packed,name=keyspace_ids,json=keyspaceIds,proto3" json:"keyspace_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteOrphanedKeyspacesResponse) Reset() {
+	*x = DeleteOrphanedKeyspacesResponse{}
+	mi := &file_meta_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteOrphanedKeyspacesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteOrphanedKeyspacesResponse) ProtoMessage() {}
+
+func (x *DeleteOrphanedKeyspacesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteOrphanedKeyspacesResponse.ProtoReflect.Descriptor instead.
+func (*DeleteOrphanedKeyspacesResponse) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *DeleteOrphanedKeyspacesResponse) GetKeyspaceIds() []uint32 {
+	if x != nil {
+		return x.KeyspaceIds
+	}
+	return nil
+}
+
 type RegisterStoreResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StoreId uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
@@ -635,7 +917,7 @@ type RegisterStoreResponse struct {
 
 func (x *RegisterStoreResponse) Reset() {
 	*x = RegisterStoreResponse{}
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +929,7 @@ func (x *RegisterStoreResponse) String() string {
 func (*RegisterStoreResponse) ProtoMessage() {}
 
 func (x *RegisterStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +942,7 @@ func (x *RegisterStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterStoreResponse.ProtoReflect.Descriptor instead.
 func (*RegisterStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{7}
+	return file_meta_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RegisterStoreResponse) GetStoreId() uint64 {
@@ -746,7 +1028,7 @@ type RangeReport struct {
 
 func (x *RangeReport) Reset() {
 	*x = RangeReport{}
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +1040,7 @@ func (x *RangeReport) String() string {
 func (*RangeReport) ProtoMessage() {}
 
 func (x *RangeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +1053,7 @@ func (x *RangeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeReport.ProtoReflect.Descriptor instead.
 func (*RangeReport) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{8}
+	return file_meta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RangeReport) GetRoute() *RangeRoute {
@@ -830,7 +1112,7 @@ type StoreStatistics struct {
 
 func (x *StoreStatistics) Reset() {
 	*x = StoreStatistics{}
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +1124,7 @@ func (x *StoreStatistics) String() string {
 func (*StoreStatistics) ProtoMessage() {}
 
 func (x *StoreStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +1137,7 @@ func (x *StoreStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatistics.ProtoReflect.Descriptor instead.
 func (*StoreStatistics) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{9}
+	return file_meta_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StoreStatistics) GetCapacityBytes() uint64 {
@@ -968,7 +1250,7 @@ type RangeLoad struct {
 
 func (x *RangeLoad) Reset() {
 	*x = RangeLoad{}
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1262,7 @@ func (x *RangeLoad) String() string {
 func (*RangeLoad) ProtoMessage() {}
 
 func (x *RangeLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1275,7 @@ func (x *RangeLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLoad.ProtoReflect.Descriptor instead.
 func (*RangeLoad) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{10}
+	return file_meta_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RangeLoad) GetRangeId() uint64 {
@@ -1034,14 +1316,16 @@ type HeartbeatRequest struct {
 	// Meta answers only once disk_sequence is in etcd.
 	ShouldPersistSequence bool `protobuf:"varint,9,opt,name=should_persist_sequence,json=shouldPersistSequence,proto3" json:"should_persist_sequence,omitempty"`
 	// Set by the meta client.
-	ProcessId     uint64 `protobuf:"fixed64,10,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ProcessId uint64 `protobuf:"fixed64,10,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// The timestamp of the ReplacedTables that the store has.
+	ReplacedTablesTimestamp uint64 `protobuf:"varint,11,opt,name=replaced_tables_timestamp,json=replacedTablesTimestamp,proto3" json:"replaced_tables_timestamp,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1337,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1350,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{11}
+	return file_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HeartbeatRequest) GetStoreId() uint64 {
@@ -1139,6 +1423,13 @@ func (x *HeartbeatRequest) GetProcessId() uint64 {
 	return 0
 }
 
+func (x *HeartbeatRequest) GetReplacedTablesTimestamp() uint64 {
+	if x != nil {
+		return x.ReplacedTablesTimestamp
+	}
+	return 0
+}
+
 type HeartbeatResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	IsRetired bool                   `protobuf:"varint,1,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
@@ -1153,15 +1444,17 @@ type HeartbeatResponse struct {
 	// Set only if store_list_version differs from the request's.
 	Stores []*StoreAddress `protobuf:"bytes,6,rep,name=stores,proto3" json:"stores,omitempty"`
 	// If set, the store must stop serving and register again.
-	Refusal       string        `protobuf:"bytes,8,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	MetaPosition  *MetaPosition `protobuf:"bytes,9,opt,name=meta_position,json=metaPosition,proto3" json:"meta_position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Refusal      string        `protobuf:"bytes,8,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	MetaPosition *MetaPosition `protobuf:"bytes,9,opt,name=meta_position,json=metaPosition,proto3" json:"meta_position,omitempty"`
+	// Set only if its timestamp differs from the request's.
+	ReplacedTables *ReplacedTables `protobuf:"bytes,10,opt,name=replaced_tables,json=replacedTables,proto3" json:"replaced_tables,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1466,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1479,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{12}
+	return file_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HeartbeatResponse) GetIsRetired() bool {
@@ -1252,6 +1545,13 @@ func (x *HeartbeatResponse) GetMetaPosition() *MetaPosition {
 	return nil
 }
 
+func (x *HeartbeatResponse) GetReplacedTables() *ReplacedTables {
+	if x != nil {
+		return x.ReplacedTables
+	}
+	return nil
+}
+
 type StoreStatus struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Store      *StoreAddress          `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
@@ -1264,7 +1564,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1576,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1589,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{13}
+	return file_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StoreStatus) GetStore() *StoreAddress {
@@ -1328,7 +1628,7 @@ type RangeProblem struct {
 
 func (x *RangeProblem) Reset() {
 	*x = RangeProblem{}
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1640,7 @@ func (x *RangeProblem) String() string {
 func (*RangeProblem) ProtoMessage() {}
 
 func (x *RangeProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1653,7 @@ func (x *RangeProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeProblem.ProtoReflect.Descriptor instead.
 func (*RangeProblem) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{14}
+	return file_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RangeProblem) GetIsUnavailable() bool {
@@ -1405,7 +1705,7 @@ type RangeHealth struct {
 
 func (x *RangeHealth) Reset() {
 	*x = RangeHealth{}
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1717,7 @@ func (x *RangeHealth) String() string {
 func (*RangeHealth) ProtoMessage() {}
 
 func (x *RangeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1730,7 @@ func (x *RangeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeHealth.ProtoReflect.Descriptor instead.
 func (*RangeHealth) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{15}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RangeHealth) GetUnavailableRangeCount() uint64 {
@@ -1465,7 +1765,7 @@ type ListStoresResponse struct {
 
 func (x *ListStoresResponse) Reset() {
 	*x = ListStoresResponse{}
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1777,7 @@ func (x *ListStoresResponse) String() string {
 func (*ListStoresResponse) ProtoMessage() {}
 
 func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1790,7 @@ func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoresResponse.ProtoReflect.Descriptor instead.
 func (*ListStoresResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListStoresResponse) GetStores() []*StoreStatus {
@@ -1531,7 +1831,7 @@ type LookupRangesRequest struct {
 
 func (x *LookupRangesRequest) Reset() {
 	*x = LookupRangesRequest{}
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1843,7 @@ func (x *LookupRangesRequest) String() string {
 func (*LookupRangesRequest) ProtoMessage() {}
 
 func (x *LookupRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1856,7 @@ func (x *LookupRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRangesRequest.ProtoReflect.Descriptor instead.
 func (*LookupRangesRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LookupRangesRequest) GetSpan() *Span {
@@ -1611,7 +1911,7 @@ type DirectoryPosition struct {
 
 func (x *DirectoryPosition) Reset() {
 	*x = DirectoryPosition{}
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1923,7 @@ func (x *DirectoryPosition) String() string {
 func (*DirectoryPosition) ProtoMessage() {}
 
 func (x *DirectoryPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1936,7 @@ func (x *DirectoryPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryPosition.ProtoReflect.Descriptor instead.
 func (*DirectoryPosition) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DirectoryPosition) GetDirectoryId() uint64 {
@@ -1666,7 +1966,7 @@ type DirectoryChanges struct {
 
 func (x *DirectoryChanges) Reset() {
 	*x = DirectoryChanges{}
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1978,7 @@ func (x *DirectoryChanges) String() string {
 func (*DirectoryChanges) ProtoMessage() {}
 
 func (x *DirectoryChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1991,7 @@ func (x *DirectoryChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryChanges.ProtoReflect.Descriptor instead.
 func (*DirectoryChanges) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DirectoryChanges) GetPosition() *DirectoryPosition {
@@ -1734,7 +2034,7 @@ type LookupRangesResponse struct {
 
 func (x *LookupRangesResponse) Reset() {
 	*x = LookupRangesResponse{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +2046,7 @@ func (x *LookupRangesResponse) String() string {
 func (*LookupRangesResponse) ProtoMessage() {}
 
 func (x *LookupRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +2059,7 @@ func (x *LookupRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRangesResponse.ProtoReflect.Descriptor instead.
 func (*LookupRangesResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LookupRangesResponse) GetRanges() []*RangeReport {
@@ -1797,7 +2097,7 @@ type CreateKeyspaceRequest struct {
 
 func (x *CreateKeyspaceRequest) Reset() {
 	*x = CreateKeyspaceRequest{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +2109,7 @@ func (x *CreateKeyspaceRequest) String() string {
 func (*CreateKeyspaceRequest) ProtoMessage() {}
 
 func (x *CreateKeyspaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +2122,7 @@ func (x *CreateKeyspaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyspaceRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyspaceRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CreateKeyspaceRequest) GetKeyspaceId() uint32 {
@@ -1855,7 +2155,7 @@ type PollStoresRequest struct {
 
 func (x *PollStoresRequest) Reset() {
 	*x = PollStoresRequest{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +2167,7 @@ func (x *PollStoresRequest) String() string {
 func (*PollStoresRequest) ProtoMessage() {}
 
 func (x *PollStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +2180,7 @@ func (x *PollStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollStoresRequest.ProtoReflect.Descriptor instead.
 func (*PollStoresRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PollStoresRequest) GetStoreListVersion() uint64 {
@@ -1901,7 +2201,7 @@ type PollStoresResponse struct {
 
 func (x *PollStoresResponse) Reset() {
 	*x = PollStoresResponse{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +2213,7 @@ func (x *PollStoresResponse) String() string {
 func (*PollStoresResponse) ProtoMessage() {}
 
 func (x *PollStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +2226,7 @@ func (x *PollStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollStoresResponse.ProtoReflect.Descriptor instead.
 func (*PollStoresResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PollStoresResponse) GetStoreListVersion() uint64 {
@@ -1953,7 +2253,7 @@ type StoreName struct {
 
 func (x *StoreName) Reset() {
 	*x = StoreName{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2265,7 @@ func (x *StoreName) String() string {
 func (*StoreName) ProtoMessage() {}
 
 func (x *StoreName) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2278,7 @@ func (x *StoreName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreName.ProtoReflect.Descriptor instead.
 func (*StoreName) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StoreName) GetName() string {
@@ -2000,7 +2300,7 @@ type RemoveStoreRequest struct {
 
 func (x *RemoveStoreRequest) Reset() {
 	*x = RemoveStoreRequest{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2312,7 @@ func (x *RemoveStoreRequest) String() string {
 func (*RemoveStoreRequest) ProtoMessage() {}
 
 func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2325,7 @@ func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
 func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RemoveStoreRequest) GetName() string {
@@ -2053,7 +2353,7 @@ type RemoveStoreResponse struct {
 
 func (x *RemoveStoreResponse) Reset() {
 	*x = RemoveStoreResponse{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +2365,7 @@ func (x *RemoveStoreResponse) String() string {
 func (*RemoveStoreResponse) ProtoMessage() {}
 
 func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +2378,7 @@ func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreResponse.ProtoReflect.Descriptor instead.
 func (*RemoveStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RemoveStoreResponse) GetIsLost() bool {
@@ -2100,7 +2400,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\trangefill\x1a\fcommon.proto\"S\n" +
+	"meta.proto\x12\trangefill\x1a\fcommon.proto\x1a\fschema.proto\"S\n" +
 	"\rLatencyReport\x12\x1f\n" +
 	"\vread_counts\x18\x01 \x03(\rR\n" +
 	"readCounts\x12!\n" +
@@ -2132,7 +2432,7 @@ const file_meta_proto_rawDesc = "" +
 	"\tleader_id\x18\x02 \x01(\x04R\bleaderId\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\x04R\trequestId\x12\x14\n" +
-	"\x05token\x18\x04 \x01(\x06R\x05token\"\x9d\x03\n" +
+	"\x05token\x18\x04 \x01(\x06R\x05token\"\xe1\x03\n" +
 	"\x14RegisterStoreRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2147,7 +2447,26 @@ const file_meta_proto_rawDesc = "" +
 	"\rmeta_position\x18\t \x01(\v2\x17.rangefill.MetaPositionR\fmetaPosition\x12&\n" +
 	"\x0fdisk_process_id\x18\n" +
 	" \x01(\x06R\rdiskProcessId\x126\n" +
-	"\x17previous_start_sequence\x18\v \x01(\x04R\x15previousStartSequence\"\xbd\x04\n" +
+	"\x17previous_start_sequence\x18\v \x01(\x04R\x15previousStartSequence\x12B\n" +
+	"\x0freplaced_tables\x18\f \x01(\v2\x19.rangefill.ReplacedTablesR\x0ereplacedTables\"`\n" +
+	"\x0eReplacedTables\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x120\n" +
+	"\x06tables\x18\x02 \x03(\v2\x18.rangefill.ReplacedTableR\x06tables\"\xc9\x01\n" +
+	"\rReplacedTable\x12\x19\n" +
+	"\btable_id\x18\x01 \x01(\x04R\atableId\x12\x1f\n" +
+	"\vkeyspace_id\x18\x02 \x01(\rR\n" +
+	"keyspaceId\x12H\n" +
+	"\x14primary_key_encoding\x18\x03 \x01(\x0e2\x16.rangefill.KeyEncodingR\x12primaryKeyEncoding\x122\n" +
+	"\aindexes\x18\x04 \x03(\v2\x18.rangefill.ReplacedIndexR\aindexes\"\x8d\x01\n" +
+	"\rReplacedIndex\x12'\n" +
+	"\x0fdefinition_hash\x18\x01 \x01(\x06R\x0edefinitionHash\x12\x1f\n" +
+	"\vkeyspace_id\x18\x02 \x01(\rR\n" +
+	"keyspaceId\x122\n" +
+	"\bencoding\x18\x03 \x01(\x0e2\x16.rangefill.KeyEncodingR\bencoding\"S\n" +
+	"\x1eDeleteOrphanedKeyspacesRequest\x121\n" +
+	"\x15is_data_loss_accepted\x18\x01 \x01(\bR\x12isDataLossAccepted\"D\n" +
+	"\x1fDeleteOrphanedKeyspacesResponse\x12!\n" +
+	"\fkeyspace_ids\x18\x01 \x03(\rR\vkeyspaceIds\"\xbd\x04\n" +
 	"\x15RegisterStoreResponse\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1d\n" +
 	"\n" +
@@ -2193,7 +2512,7 @@ const file_meta_proto_rawDesc = "" +
 	"\tRangeLoad\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12.\n" +
 	"\x13requests_per_second\x18\x02 \x01(\x04R\x11requestsPerSecond\x12\x1b\n" +
-	"\tsplit_key\x18\x03 \x01(\fR\bsplitKey\"\xc5\x03\n" +
+	"\tsplit_key\x18\x03 \x01(\fR\bsplitKey\"\x81\x04\n" +
 	"\x10HeartbeatRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12#\n" +
 	"\rdisk_sequence\x18\x02 \x01(\x04R\fdiskSequence\x12:\n" +
@@ -2209,7 +2528,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x17should_persist_sequence\x18\t \x01(\bR\x15shouldPersistSequence\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\n" +
-	" \x01(\x06R\tprocessId\"\x99\x03\n" +
+	" \x01(\x06R\tprocessId\x12:\n" +
+	"\x19replaced_tables_timestamp\x18\v \x01(\x04R\x17replacedTablesTimestamp\"\xdd\x03\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"is_retired\x18\x01 \x01(\bR\tisRetired\x12!\n" +
@@ -2221,7 +2541,9 @@ const file_meta_proto_rawDesc = "" +
 	"\x12store_list_version\x18\x05 \x01(\x04R\x10storeListVersion\x12/\n" +
 	"\x06stores\x18\x06 \x03(\v2\x17.rangefill.StoreAddressR\x06stores\x12\x18\n" +
 	"\arefusal\x18\b \x01(\tR\arefusal\x12<\n" +
-	"\rmeta_position\x18\t \x01(\v2\x17.rangefill.MetaPositionR\fmetaPositionJ\x04\b\a\x10\b\"\x92\x01\n" +
+	"\rmeta_position\x18\t \x01(\v2\x17.rangefill.MetaPositionR\fmetaPosition\x12B\n" +
+	"\x0freplaced_tables\x18\n" +
+	" \x01(\v2\x19.rangefill.ReplacedTablesR\x0ereplacedTablesJ\x04\b\a\x10\b\"\x92\x01\n" +
 	"\vStoreStatus\x12-\n" +
 	"\x05store\x18\x01 \x01(\v2\x17.rangefill.StoreAddressR\x05store\x12:\n" +
 	"\n" +
@@ -2286,7 +2608,7 @@ const file_meta_proto_rawDesc = "" +
 	"\vDiskRecency\x12\x18\n" +
 	"\x14DISK_RECENCY_UNKNOWN\x10\x00\x12\x1e\n" +
 	"\x1aDISK_RECENCY_LAST_RECORDED\x10\x01\x12\x1e\n" +
-	"\x1aDISK_RECENCY_LAST_OBSERVED\x10\x022\x86\a\n" +
+	"\x1aDISK_RECENCY_LAST_OBSERVED\x10\x022\xf8\a\n" +
 	"\x04Meta\x12R\n" +
 	"\rRegisterStore\x12\x1f.rangefill.RegisterStoreRequest\x1a .rangefill.RegisterStoreResponse\x12F\n" +
 	"\tHeartbeat\x12\x1b.rangefill.HeartbeatRequest\x1a\x1c.rangefill.HeartbeatResponse\x12=\n" +
@@ -2302,7 +2624,8 @@ const file_meta_proto_rawDesc = "" +
 	"PollBudget\x12\x17.rangefill.PacingBudget\x1a\x17.rangefill.PacingBudget\x12L\n" +
 	"\vRemoveStore\x12\x1d.rangefill.RemoveStoreRequest\x1a\x1e.rangefill.RemoveStoreResponse\x127\n" +
 	"\rAcceptOldDisk\x12\x14.rangefill.StoreName\x1a\x10.rangefill.Empty\x123\n" +
-	"\rAcceptOldMeta\x12\x10.rangefill.Empty\x1a\x10.rangefill.Empty\x128\n" +
+	"\rAcceptOldMeta\x12\x10.rangefill.Empty\x1a\x10.rangefill.Empty\x12p\n" +
+	"\x17DeleteOrphanedKeyspaces\x12).rangefill.DeleteOrphanedKeyspacesRequest\x1a*.rangefill.DeleteOrphanedKeyspacesResponse\x128\n" +
 	"\x0eCheckStoreStop\x12\x14.rangefill.StoreName\x1a\x10.rangefill.EmptyB\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
 
 var (
@@ -2318,99 +2641,113 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_meta_proto_goTypes = []any{
-	(DiskRecency)(0),              // 0: rangefill.DiskRecency
-	(*LatencyReport)(nil),         // 1: rangefill.LatencyReport
-	(*PacingBudget)(nil),          // 2: rangefill.PacingBudget
-	(*PacingState)(nil),           // 3: rangefill.PacingState
-	(*TimestampRequest)(nil),      // 4: rangefill.TimestampRequest
-	(*TimestampResponse)(nil),     // 5: rangefill.TimestampResponse
-	(*LeaderProbeResponse)(nil),   // 6: rangefill.LeaderProbeResponse
-	(*RegisterStoreRequest)(nil),  // 7: rangefill.RegisterStoreRequest
-	(*RegisterStoreResponse)(nil), // 8: rangefill.RegisterStoreResponse
-	(*RangeReport)(nil),           // 9: rangefill.RangeReport
-	(*StoreStatistics)(nil),       // 10: rangefill.StoreStatistics
-	(*RangeLoad)(nil),             // 11: rangefill.RangeLoad
-	(*HeartbeatRequest)(nil),      // 12: rangefill.HeartbeatRequest
-	(*HeartbeatResponse)(nil),     // 13: rangefill.HeartbeatResponse
-	(*StoreStatus)(nil),           // 14: rangefill.StoreStatus
-	(*RangeProblem)(nil),          // 15: rangefill.RangeProblem
-	(*RangeHealth)(nil),           // 16: rangefill.RangeHealth
-	(*ListStoresResponse)(nil),    // 17: rangefill.ListStoresResponse
-	(*LookupRangesRequest)(nil),   // 18: rangefill.LookupRangesRequest
-	(*DirectoryPosition)(nil),     // 19: rangefill.DirectoryPosition
-	(*DirectoryChanges)(nil),      // 20: rangefill.DirectoryChanges
-	(*LookupRangesResponse)(nil),  // 21: rangefill.LookupRangesResponse
-	(*CreateKeyspaceRequest)(nil), // 22: rangefill.CreateKeyspaceRequest
-	(*PollStoresRequest)(nil),     // 23: rangefill.PollStoresRequest
-	(*PollStoresResponse)(nil),    // 24: rangefill.PollStoresResponse
-	(*StoreName)(nil),             // 25: rangefill.StoreName
-	(*RemoveStoreRequest)(nil),    // 26: rangefill.RemoveStoreRequest
-	(*RemoveStoreResponse)(nil),   // 27: rangefill.RemoveStoreResponse
-	nil,                           // 28: rangefill.RegisterStoreResponse.StartSequencesEntry
-	(*MetaPosition)(nil),          // 29: rangefill.MetaPosition
-	(*FenceVersion)(nil),          // 30: rangefill.FenceVersion
-	(*RangeRoute)(nil),            // 31: rangefill.RangeRoute
-	(*StoreAddress)(nil),          // 32: rangefill.StoreAddress
-	(*Span)(nil),                  // 33: rangefill.Span
-	(*Empty)(nil),                 // 34: rangefill.Empty
+	(DiskRecency)(0),                        // 0: rangefill.DiskRecency
+	(*LatencyReport)(nil),                   // 1: rangefill.LatencyReport
+	(*PacingBudget)(nil),                    // 2: rangefill.PacingBudget
+	(*PacingState)(nil),                     // 3: rangefill.PacingState
+	(*TimestampRequest)(nil),                // 4: rangefill.TimestampRequest
+	(*TimestampResponse)(nil),               // 5: rangefill.TimestampResponse
+	(*LeaderProbeResponse)(nil),             // 6: rangefill.LeaderProbeResponse
+	(*RegisterStoreRequest)(nil),            // 7: rangefill.RegisterStoreRequest
+	(*ReplacedTables)(nil),                  // 8: rangefill.ReplacedTables
+	(*ReplacedTable)(nil),                   // 9: rangefill.ReplacedTable
+	(*ReplacedIndex)(nil),                   // 10: rangefill.ReplacedIndex
+	(*DeleteOrphanedKeyspacesRequest)(nil),  // 11: rangefill.DeleteOrphanedKeyspacesRequest
+	(*DeleteOrphanedKeyspacesResponse)(nil), // 12: rangefill.DeleteOrphanedKeyspacesResponse
+	(*RegisterStoreResponse)(nil),           // 13: rangefill.RegisterStoreResponse
+	(*RangeReport)(nil),                     // 14: rangefill.RangeReport
+	(*StoreStatistics)(nil),                 // 15: rangefill.StoreStatistics
+	(*RangeLoad)(nil),                       // 16: rangefill.RangeLoad
+	(*HeartbeatRequest)(nil),                // 17: rangefill.HeartbeatRequest
+	(*HeartbeatResponse)(nil),               // 18: rangefill.HeartbeatResponse
+	(*StoreStatus)(nil),                     // 19: rangefill.StoreStatus
+	(*RangeProblem)(nil),                    // 20: rangefill.RangeProblem
+	(*RangeHealth)(nil),                     // 21: rangefill.RangeHealth
+	(*ListStoresResponse)(nil),              // 22: rangefill.ListStoresResponse
+	(*LookupRangesRequest)(nil),             // 23: rangefill.LookupRangesRequest
+	(*DirectoryPosition)(nil),               // 24: rangefill.DirectoryPosition
+	(*DirectoryChanges)(nil),                // 25: rangefill.DirectoryChanges
+	(*LookupRangesResponse)(nil),            // 26: rangefill.LookupRangesResponse
+	(*CreateKeyspaceRequest)(nil),           // 27: rangefill.CreateKeyspaceRequest
+	(*PollStoresRequest)(nil),               // 28: rangefill.PollStoresRequest
+	(*PollStoresResponse)(nil),              // 29: rangefill.PollStoresResponse
+	(*StoreName)(nil),                       // 30: rangefill.StoreName
+	(*RemoveStoreRequest)(nil),              // 31: rangefill.RemoveStoreRequest
+	(*RemoveStoreResponse)(nil),             // 32: rangefill.RemoveStoreResponse
+	nil,                                     // 33: rangefill.RegisterStoreResponse.StartSequencesEntry
+	(*MetaPosition)(nil),                    // 34: rangefill.MetaPosition
+	(KeyEncoding)(0),                        // 35: rangefill.KeyEncoding
+	(*FenceVersion)(nil),                    // 36: rangefill.FenceVersion
+	(*RangeRoute)(nil),                      // 37: rangefill.RangeRoute
+	(*StoreAddress)(nil),                    // 38: rangefill.StoreAddress
+	(*Span)(nil),                            // 39: rangefill.Span
+	(*Empty)(nil),                           // 40: rangefill.Empty
 }
 var file_meta_proto_depIdxs = []int32{
 	3,  // 0: rangefill.PacingBudget.state:type_name -> rangefill.PacingState
-	29, // 1: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
-	29, // 2: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
-	0,  // 3: rangefill.RegisterStoreResponse.disk_recency:type_name -> rangefill.DiskRecency
-	30, // 4: rangefill.RegisterStoreResponse.min_fence_versions:type_name -> rangefill.FenceVersion
-	28, // 5: rangefill.RegisterStoreResponse.start_sequences:type_name -> rangefill.RegisterStoreResponse.StartSequencesEntry
-	31, // 6: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
-	11, // 7: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
-	10, // 8: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
-	9,  // 9: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
-	29, // 10: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
-	32, // 11: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
-	29, // 12: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
-	32, // 13: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
-	10, // 14: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
-	15, // 15: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
-	14, // 16: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
-	16, // 17: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
-	33, // 18: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
-	19, // 19: rangefill.DirectoryChanges.position:type_name -> rangefill.DirectoryPosition
-	9,  // 20: rangefill.DirectoryChanges.reports:type_name -> rangefill.RangeReport
-	9,  // 21: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
-	32, // 22: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
-	7,  // 23: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
-	12, // 24: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
-	34, // 25: rangefill.Meta.ListStores:input_type -> rangefill.Empty
-	18, // 26: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
-	19, // 27: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
-	22, // 28: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
-	23, // 29: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
-	1,  // 30: rangefill.Meta.ReportLatencies:input_type -> rangefill.LatencyReport
-	2,  // 31: rangefill.Meta.PollBudget:input_type -> rangefill.PacingBudget
-	26, // 32: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
-	25, // 33: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
-	34, // 34: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.Empty
-	25, // 35: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
-	8,  // 36: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
-	13, // 37: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
-	17, // 38: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
-	21, // 39: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
-	20, // 40: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
-	34, // 41: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
-	24, // 42: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
-	34, // 43: rangefill.Meta.ReportLatencies:output_type -> rangefill.Empty
-	2,  // 44: rangefill.Meta.PollBudget:output_type -> rangefill.PacingBudget
-	27, // 45: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
-	34, // 46: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.Empty
-	34, // 47: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.Empty
-	34, // 48: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
-	36, // [36:49] is the sub-list for method output_type
-	23, // [23:36] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	34, // 1: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
+	8,  // 2: rangefill.RegisterStoreRequest.replaced_tables:type_name -> rangefill.ReplacedTables
+	9,  // 3: rangefill.ReplacedTables.tables:type_name -> rangefill.ReplacedTable
+	35, // 4: rangefill.ReplacedTable.primary_key_encoding:type_name -> rangefill.KeyEncoding
+	10, // 5: rangefill.ReplacedTable.indexes:type_name -> rangefill.ReplacedIndex
+	35, // 6: rangefill.ReplacedIndex.encoding:type_name -> rangefill.KeyEncoding
+	34, // 7: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
+	0,  // 8: rangefill.RegisterStoreResponse.disk_recency:type_name -> rangefill.DiskRecency
+	36, // 9: rangefill.RegisterStoreResponse.min_fence_versions:type_name -> rangefill.FenceVersion
+	33, // 10: rangefill.RegisterStoreResponse.start_sequences:type_name -> rangefill.RegisterStoreResponse.StartSequencesEntry
+	37, // 11: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
+	16, // 12: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
+	15, // 13: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
+	14, // 14: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
+	34, // 15: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
+	38, // 16: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
+	34, // 17: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
+	8,  // 18: rangefill.HeartbeatResponse.replaced_tables:type_name -> rangefill.ReplacedTables
+	38, // 19: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
+	15, // 20: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
+	20, // 21: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
+	19, // 22: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
+	21, // 23: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
+	39, // 24: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
+	24, // 25: rangefill.DirectoryChanges.position:type_name -> rangefill.DirectoryPosition
+	14, // 26: rangefill.DirectoryChanges.reports:type_name -> rangefill.RangeReport
+	14, // 27: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
+	38, // 28: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
+	7,  // 29: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
+	17, // 30: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
+	40, // 31: rangefill.Meta.ListStores:input_type -> rangefill.Empty
+	23, // 32: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
+	24, // 33: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
+	27, // 34: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
+	28, // 35: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
+	1,  // 36: rangefill.Meta.ReportLatencies:input_type -> rangefill.LatencyReport
+	2,  // 37: rangefill.Meta.PollBudget:input_type -> rangefill.PacingBudget
+	31, // 38: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
+	30, // 39: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
+	40, // 40: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.Empty
+	11, // 41: rangefill.Meta.DeleteOrphanedKeyspaces:input_type -> rangefill.DeleteOrphanedKeyspacesRequest
+	30, // 42: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
+	13, // 43: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
+	18, // 44: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
+	22, // 45: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
+	26, // 46: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
+	25, // 47: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
+	40, // 48: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
+	29, // 49: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
+	40, // 50: rangefill.Meta.ReportLatencies:output_type -> rangefill.Empty
+	2,  // 51: rangefill.Meta.PollBudget:output_type -> rangefill.PacingBudget
+	32, // 52: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
+	40, // 53: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.Empty
+	40, // 54: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.Empty
+	12, // 55: rangefill.Meta.DeleteOrphanedKeyspaces:output_type -> rangefill.DeleteOrphanedKeyspacesResponse
+	40, // 56: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
+	43, // [43:57] is the sub-list for method output_type
+	29, // [29:43] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -2419,13 +2756,14 @@ func file_meta_proto_init() {
 		return
 	}
 	file_common_proto_init()
+	file_schema_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,19 +19,20 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Meta_RegisterStore_FullMethodName   = "/rangefill.Meta/RegisterStore"
-	Meta_Heartbeat_FullMethodName       = "/rangefill.Meta/Heartbeat"
-	Meta_ListStores_FullMethodName      = "/rangefill.Meta/ListStores"
-	Meta_LookupRanges_FullMethodName    = "/rangefill.Meta/LookupRanges"
-	Meta_FollowDirectory_FullMethodName = "/rangefill.Meta/FollowDirectory"
-	Meta_CreateKeyspace_FullMethodName  = "/rangefill.Meta/CreateKeyspace"
-	Meta_PollStores_FullMethodName      = "/rangefill.Meta/PollStores"
-	Meta_ReportLatencies_FullMethodName = "/rangefill.Meta/ReportLatencies"
-	Meta_PollBudget_FullMethodName      = "/rangefill.Meta/PollBudget"
-	Meta_RemoveStore_FullMethodName     = "/rangefill.Meta/RemoveStore"
-	Meta_AcceptOldDisk_FullMethodName   = "/rangefill.Meta/AcceptOldDisk"
-	Meta_AcceptOldMeta_FullMethodName   = "/rangefill.Meta/AcceptOldMeta"
-	Meta_CheckStoreStop_FullMethodName  = "/rangefill.Meta/CheckStoreStop"
+	Meta_RegisterStore_FullMethodName           = "/rangefill.Meta/RegisterStore"
+	Meta_Heartbeat_FullMethodName               = "/rangefill.Meta/Heartbeat"
+	Meta_ListStores_FullMethodName              = "/rangefill.Meta/ListStores"
+	Meta_LookupRanges_FullMethodName            = "/rangefill.Meta/LookupRanges"
+	Meta_FollowDirectory_FullMethodName         = "/rangefill.Meta/FollowDirectory"
+	Meta_CreateKeyspace_FullMethodName          = "/rangefill.Meta/CreateKeyspace"
+	Meta_PollStores_FullMethodName              = "/rangefill.Meta/PollStores"
+	Meta_ReportLatencies_FullMethodName         = "/rangefill.Meta/ReportLatencies"
+	Meta_PollBudget_FullMethodName              = "/rangefill.Meta/PollBudget"
+	Meta_RemoveStore_FullMethodName             = "/rangefill.Meta/RemoveStore"
+	Meta_AcceptOldDisk_FullMethodName           = "/rangefill.Meta/AcceptOldDisk"
+	Meta_AcceptOldMeta_FullMethodName           = "/rangefill.Meta/AcceptOldMeta"
+	Meta_DeleteOrphanedKeyspaces_FullMethodName = "/rangefill.Meta/DeleteOrphanedKeyspaces"
+	Meta_CheckStoreStop_FullMethodName          = "/rangefill.Meta/CheckStoreStop"
 )
 
 // MetaClient is the client API for Meta service.
@@ -62,6 +63,8 @@ type MetaClient interface {
 	AcceptOldDisk(ctx context.Context, in *StoreName, opts ...grpc.CallOption) (*Empty, error)
 	// AcceptOldMeta admits the stores that were refused because they have seen a later state of meta.
 	AcceptOldMeta(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
+	// DeleteOrphanedKeyspaces has the stores delete the keyspaces that have neither a record nor a tombstone.
+	DeleteOrphanedKeyspaces(ctx context.Context, in *DeleteOrphanedKeyspacesRequest, opts ...grpc.CallOption) (*DeleteOrphanedKeyspacesResponse, error)
 	// CheckStoreStop fails with FAILED_PRECONDITION if a range needs the store for its quorum.
 	CheckStoreStop(ctx context.Context, in *StoreName, opts ...grpc.CallOption) (*Empty, error)
 }
@@ -194,6 +197,16 @@ func (c *metaClient) AcceptOldMeta(ctx context.Context, in *Empty, opts ...grpc.
 	return out, nil
 }
 
+func (c *metaClient) DeleteOrphanedKeyspaces(ctx context.Context, in *DeleteOrphanedKeyspacesRequest, opts ...grpc.CallOption) (*DeleteOrphanedKeyspacesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DeleteOrphanedKeyspacesResponse)
+	err := c.cc.Invoke(ctx, Meta_DeleteOrphanedKeyspaces_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *metaClient) CheckStoreStop(ctx context.Context, in *StoreName, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
@@ -232,6 +245,8 @@ type MetaServer interface {
 	AcceptOldDisk(context.Context, *StoreName) (*Empty, error)
 	// AcceptOldMeta admits the stores that were refused because they have seen a later state of meta.
 	AcceptOldMeta(context.Context, *Empty) (*Empty, error)
+	// DeleteOrphanedKeyspaces has the stores delete the keyspaces that have neither a record nor a tombstone.
+	DeleteOrphanedKeyspaces(context.Context, *DeleteOrphanedKeyspacesRequest) (*DeleteOrphanedKeyspacesResponse, error)
 	// CheckStoreStop fails with FAILED_PRECONDITION if a range needs the store for its quorum.
 	CheckStoreStop(context.Context, *StoreName) (*Empty, error)
 	mustEmbedUnimplementedMetaServer()
@@ -279,6 +294,9 @@ func (UnimplementedMetaServer) AcceptOldDisk(context.Context, *StoreName) (*Empt
 }
 func (UnimplementedMetaServer) AcceptOldMeta(context.Context, *Empty) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcceptOldMeta not implemented")
+}
+func (UnimplementedMetaServer) DeleteOrphanedKeyspaces(context.Context, *DeleteOrphanedKeyspacesRequest) (*DeleteOrphanedKeyspacesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeleteOrphanedKeyspaces not implemented")
 }
 func (UnimplementedMetaServer) CheckStoreStop(context.Context, *StoreName) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckStoreStop not implemented")
@@ -520,6 +538,24 @@ func _Meta_AcceptOldMeta_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Meta_DeleteOrphanedKeyspaces_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeleteOrphanedKeyspacesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MetaServer).DeleteOrphanedKeyspaces(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Meta_DeleteOrphanedKeyspaces_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MetaServer).DeleteOrphanedKeyspaces(ctx, req.(*DeleteOrphanedKeyspacesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Meta_CheckStoreStop_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(StoreName)
 	if err := dec(in); err != nil {
@@ -592,6 +628,10 @@ var Meta_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AcceptOldMeta",
 			Handler:    _Meta_AcceptOldMeta_Handler,
+		},
+		{
+			MethodName: "DeleteOrphanedKeyspaces",
+			Handler:    _Meta_DeleteOrphanedKeyspaces_Handler,
 		},
 		{
 			MethodName: "CheckStoreStop",

@@ -65,17 +65,24 @@ type Identity struct {
 	durableFences   []uint64
 	// metaPosition is the latest one that meta has sent. It is written with the next sequence.
 	metaPosition atomic.Pointer[pb.MetaPosition]
+	// replacedTables is the latest list that meta has sent, and durableReplacedTables the one on the disk.
+	replacedTables, durableReplacedTables atomic.Pointer[pb.ReplacedTables]
 	// writeStartUptime is nil unless a new sequence is being written.
 	writeStartUptime atomic.Pointer[time.Duration]
 }
 
+// makeReplacedTablesKey returns the key of the store's pb.ReplacedTables.
+func makeReplacedTablesKey() []byte { return append(raftlog.MakeIdentityKey(), 1) }
+
 // Open reads the write-ahead log, registers the disk and evaluates the proofs. It may return
 // ErrRetired or ErrSuperseded.
 func Open(ctx context.Context, config Config) (_ *Identity, err error) {
-	identity, stored := &Identity{config: config}, &pb.StoreIdentity{}
-	if err := raftlog.ReadMessage(config.WAL.DB, raftlog.MakeIdentityKey(), stored); err != nil {
+	identity, stored, replacedTables := &Identity{config: config}, &pb.StoreIdentity{}, &pb.ReplacedTables{}
+	if err := errors.Join(raftlog.ReadMessage(config.WAL.DB, raftlog.MakeIdentityKey(), stored), raftlog.ReadMessage(config.WAL.DB, makeReplacedTablesKey(), replacedTables)); err != nil {
 		return nil, fmt.Errorf("read the store identity: %w", err)
 	}
+	identity.replacedTables.Store(replacedTables)
+	identity.durableReplacedTables.Store(replacedTables)
 	config.WAL.ObserveSync = identity.recordSync
 	if identity.WAL, err = raftlog.OpenWAL(config.WAL); err != nil {
 		return nil, err
@@ -96,7 +103,7 @@ func Open(ctx context.Context, config Config) (_ *Identity, err error) {
 func (identity *Identity) registerDisk(ctx context.Context, stored *pb.StoreIdentity, previousStartSequence uint64) (*pb.RegisterStoreResponse, error) {
 	response, err := identity.config.Register(ctx, &pb.RegisterStoreRequest{
 		StoreId: stored.StoreId, ClusterId: stored.ClusterId, DiskSequence: stored.DiskSequence, MetaPosition: stored.MetaPosition,
-		DiskProcessId: stored.ProcessId, PreviousStartSequence: previousStartSequence,
+		DiskProcessId: stored.ProcessId, PreviousStartSequence: previousStartSequence, ReplacedTables: identity.replacedTables.Load(),
 	})
 	if err != nil {
 		return nil, errors.Join(ctx.Err(), fmt.Errorf("register with meta: %w", err))
@@ -193,9 +200,19 @@ func (identity *Identity) writeSequence(syncDatabase func() error, isCleanStop b
 	if err := identity.config.WAL.DB.Set(raftlog.MakeIdentityKey(), value, pebble.NoSync); err != nil {
 		return err
 	}
+	replacedTables := identity.replacedTables.Load()
+	if replacedTables != identity.durableReplacedTables.Load() {
+		if value, err = replacedTables.MarshalVT(); err == nil {
+			err = identity.config.WAL.DB.Set(makeReplacedTablesKey(), value, pebble.NoSync)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	if err := syncDatabase(); err != nil {
 		return err
 	}
+	identity.durableReplacedTables.Store(replacedTables)
 	identity.durableSequence.Store(sequence)
 	identity.durableFences = fencedStoreIDs
 	return nil
@@ -211,13 +228,16 @@ func (identity *Identity) MakeHeartbeat() *pb.HeartbeatRequest {
 	sequence := identity.durableSequence.Load()
 	return &pb.HeartbeatRequest{
 		StoreId: identity.StoreID, DiskSequence: sequence, MetaPosition: identity.metaPosition.Load(),
-		ShouldPersistSequence: identity.Fences.isReleasedBy(sequence),
+		ShouldPersistSequence: identity.Fences.isReleasedBy(sequence), ReplacedTablesTimestamp: identity.replacedTables.Load().Timestamp,
 	}
 }
 
 // ApplyHeartbeat takes the response with which meta has accepted request.
 func (identity *Identity) ApplyHeartbeat(request *pb.HeartbeatRequest, response *pb.HeartbeatResponse) {
 	identity.metaPosition.Store(response.MetaPosition)
+	if response.ReplacedTables != nil {
+		identity.replacedTables.Store(response.ReplacedTables)
+	}
 	identity.Fences.updateStores(identity.StoreID, response.Stores)
 	if request.ShouldPersistSequence {
 		identity.Fences.releasePeers(request.DiskSequence)

@@ -1,0 +1,93 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"hash/fnv"
+	"maps"
+	"slices"
+
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/rpc/pb"
+)
+
+func hashDefinition(index *pb.Index) uint64 {
+	encoded, _ := (&pb.Index{Name: index.Name, Parts: index.Parts, IsUnique: index.IsUnique}).MarshalVT() // An Index always encodes.
+	hash := fnv.New64a()
+	hash.Write(encoded)
+	return hash.Sum64()
+}
+
+// describeReplacement returns nil unless entry is a table whose keyspaces have been replaced.
+func describeReplacement(entry metakv.Entry) *pb.ReplacedTable {
+	table, err := decodeTable(entry)
+	if err != nil || uint64(table.KeyspaceId) == table.TableId {
+		return nil
+	}
+	replaced := &pb.ReplacedTable{TableId: table.TableId, KeyspaceId: table.KeyspaceId, PrimaryKeyEncoding: table.PrimaryKeyEncoding}
+	for _, index := range table.Indexes {
+		if index.State == pb.IndexState_INDEX_STATE_PUBLIC {
+			replaced.Indexes = append(replaced.Indexes, &pb.ReplacedIndex{DefinitionHash: hashDefinition(index), KeyspaceId: index.KeyspaceId, Encoding: index.Encoding})
+		}
+	}
+	return replaced
+}
+
+// WatchReplacedTables calls onChange, at first and after each change of a table, with the tables whose
+// keyspaces a bulk load or TRUNCATE has replaced, ordered by id. It returns when ctx ends.
+func (catalog *Catalog) WatchReplacedTables(ctx context.Context, onChange func(tables []*pb.ReplacedTable)) {
+	tablesByKey := map[string]*pb.ReplacedTable{}
+	metakv.NewMirror(catalog.runtime, catalog.store, tablePrefix, func(changes []metakv.Entry) {
+		for _, entry := range changes {
+			if tablesByKey[entry.Key] = describeReplacement(entry); tablesByKey[entry.Key] == nil {
+				delete(tablesByKey, entry.Key)
+			}
+		}
+		onChange(slices.SortedFunc(maps.Values(tablesByKey), func(left, right *pb.ReplacedTable) int { return cmp.Compare(left.TableId, right.TableId) }))
+	}).Run(ctx)
+}
+
+// RepeatReplacement gives a table of an old copy of etcd the keyspaces that it got after the copy was
+// taken, and removes the indexes that replaced lacks. It has no effect unless the table has older keyspaces.
+func (catalog *Catalog) RepeatReplacement(ctx context.Context, replaced *pb.ReplacedTable) error {
+	for {
+		current, err := catalog.GetTableByID(ctx, replaced.TableId)
+		if errors.Is(err, ErrTableNotFound) {
+			return nil
+		}
+		if err != nil || current.KeyspaceId >= replaced.KeyspaceId {
+			return err
+		}
+		next := current.CloneVT()
+		next.KeyspaceId, next.PrimaryKeyEncoding = replaced.KeyspaceId, replaced.PrimaryKeyEncoding
+		next.Indexes = slices.DeleteFunc(next.Indexes, func(index *pb.Index) bool {
+			position := slices.IndexFunc(replaced.Indexes, func(other *pb.ReplacedIndex) bool { return other.DefinitionHash == hashDefinition(index) })
+			if position >= 0 {
+				index.KeyspaceId, index.Encoding, index.State = replaced.Indexes[position].KeyspaceId, replaced.Indexes[position].Encoding, pb.IndexState_INDEX_STATE_PUBLIC
+			}
+			return position < 0
+		})
+		var pending change
+		for _, keyspaceID := range listKeyspaceIDs(next) {
+			pending.operations = append(pending.operations, metakv.AdoptKeyspace(keyspaceID)...)
+		}
+		// The stores have normally deleted the previous keyspaces, so the garbage collector could not sweep them.
+		for _, keyspaceID := range listKeyspaceIDs(current.Table) {
+			pending.operations = append(pending.operations, metakv.DropKeyspace(keyspaceID)...)
+		}
+		// pending has all changes of keyspaces, so next also stands for the previous version.
+		if _, err = catalog.publishOnline(ctx, Table{Table: next, Revision: current.Revision}, next, pending); !errors.Is(err, ErrConflict) {
+			return err
+		}
+	}
+}
+
+// ListReferencedKeyspaces returns the keyspaces of all tables and of their indexes.
+func (catalog *Catalog) ListReferencedKeyspaces(ctx context.Context) (keyspaceIDs []uint32, err error) {
+	tables, err := catalog.ListTables(ctx, "")
+	for _, table := range tables {
+		keyspaceIDs = append(keyspaceIDs, listKeyspaceIDs(table.Table)...)
+	}
+	return keyspaceIDs, err
+}

@@ -1,0 +1,56 @@
+package meta_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/meta"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc/pb"
+)
+
+func (cluster *testCluster) commitOperations(operations ...metakv.Operation) {
+	_, err := cluster.client.KV.Commit(cluster.ctx, nil, operations...)
+	require.NoError(cluster.t, err)
+}
+
+func (cluster *testCluster) selectDroppedKeyspaces(keyspaceIDs ...uint32) []uint32 {
+	response, err := cluster.client.Heartbeat(cluster.ctx, &pb.HeartbeatRequest{StoreId: 1, KeyspaceIds: keyspaceIDs})
+	require.NoError(cluster.t, err)
+	return response.DroppedKeyspaceIds
+}
+
+func TestAbsentRecordDoesNotDropKeyspace(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1, meta.Options{})
+	cluster.startFakeStores(3)
+	tables := catalog.New(concurrency.System, cluster.client.KV, cluster.client)
+	require.NoError(t, tables.CreateDatabase(cluster.ctx, &pb.Database{Name: "shop"}))
+	table, err := tables.CreateTable(cluster.ctx, &pb.Table{Database: "shop", Name: "orders"})
+	require.NoError(t, err)
+	// One page of etcd's file holds the record and the descriptor.
+	cluster.commitOperations(metakv.Delete(metakv.MakeKeyspaceKey(table.KeyspaceId)), metakv.DeletePrefix("catalog/tables/"))
+	cluster.stopNode(0)
+	cluster.startNode(0)
+	require.Empty(t, cluster.selectDroppedKeyspaces(table.KeyspaceId))
+}
+
+func TestKeyspacesOfFormatWithoutTombstonesAreDropped(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1, meta.Options{})
+	cluster.startFakeStores(3)
+	lease, err := cluster.client.KV.GrantLease(cluster.ctx, testTimeout)
+	require.NoError(t, err)
+	liveID, droppedID, leasedID := cluster.createKeyspace(0, 1), cluster.createKeyspace(0, 1), cluster.createKeyspace(lease, 1)
+	cluster.commitOperations(metakv.Delete(metakv.MakeKeyspaceKey(droppedID)), metakv.DeletePrefix("keyspace-tombstones/"), metakv.Delete("meta/initial-keyspaces"))
+	cluster.stopNode(0)
+	cluster.startNode(0)
+	require.Equal(t, []uint32{droppedID}, cluster.selectDroppedKeyspaces(liveID, droppedID, leasedID))
+	cluster.commitOperations(metakv.Delete(metakv.MakeKeyspaceKey(liveID)))
+	require.NoError(t, cluster.client.KV.RevokeLease(cluster.ctx, lease))
+	cluster.waitUntil("the leased keyspace is dropped", func() bool { return len(cluster.selectDroppedKeyspaces(leasedID)) == 1 })
+	require.Empty(t, cluster.selectDroppedKeyspaces(liveID))
+}
