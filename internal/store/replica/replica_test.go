@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/membership"
 	"rangefill/internal/store/multiraft"
@@ -378,13 +380,31 @@ func TestFollowerReportsSplitChild(t *testing.T) {
 	require.True(t, slices.ContainsFunc(reports, func(report *pb.RangeReport) bool { return report.Route.Range.Span.ContainsKey(makeKey(10)) }))
 }
 
+// pausableRuntime delays the callbacks of its timers while timerGate is write-locked.
+type pausableRuntime struct {
+	concurrency.Runtime
+	timerGate sync.RWMutex
+}
+
+func (runtime *pausableRuntime) AfterFunc(delay time.Duration, callback func()) concurrency.Timer {
+	return runtime.Runtime.AfterFunc(delay, func() {
+		runtime.timerGate.RLock()
+		defer runtime.timerGate.RUnlock()
+		callback()
+	})
+}
+
 func TestLeaderRefusesWritesBeyondItsBacklog(t *testing.T) {
 	t.Parallel()
-	// Under the race detector, the burst can outlast peerTimeoutTicks of testTickInterval, and the leader is replaced.
-	cluster, key := startCluster(t, 3, func(config *Config) { config.TickInterval = DefaultTickInterval }), makeKey(1)
+	runtime := &pausableRuntime{Runtime: concurrency.System}
+	cluster, key := startCluster(t, 3, func(config *Config) { config.TickInterval, config.Runtime = DefaultTickInterval, runtime }), makeKey(1)
 	cluster.createRanges(nil, 1, 2, 3)
 	cluster.incrementCounter(key)
 	cluster.changeRange(key, cluster.makeTransfer(1))
+	// The burst occupies the leader's event loop. If ticks continued, its peers would replace it on a busy machine.
+	runtime.timerGate.Lock()
+	resumeTimers := sync.OnceFunc(runtime.timerGate.Unlock)
+	defer resumeTimers()
 	expectedCount, descriptor := cluster.incrementCounter(key), cluster.findRange(key)
 	results, manager := make(chan error, 3*multiraft.MaxBacklogCount), cluster.getProcess(1).manager
 	// Requests that start during an iteration all arrive in the next one.
@@ -402,6 +422,7 @@ func TestLeaderRefusesWritesBeyondItsBacklog(t *testing.T) {
 			expectedCount++
 		}
 	}
+	resumeTimers()
 	require.GreaterOrEqual(t, overloadCount, multiraft.MaxBacklogCount)
 	require.Less(t, overloadCount, cap(results))
 	cluster.requireCounter(key, expectedCount)
