@@ -43,16 +43,23 @@ func (task *ApplyTask) GetCommand(position int) (*pb.RaftCommand, error) {
 	return command, err
 }
 
-// Finish reports that the entries are applied and that the executor answers their proposals or, if damage
-// is not nil, that damaged data has prevented all of that.
+// Finish reports that the entries up to Applied.Index are applied and that the executor answers their proposals
+// or, if damage is not nil, that damaged data has prevented all of that. A later task gets the remaining entries.
 func (task *ApplyTask) Finish(damage error) {
 	applier := &task.Replica.applier
 	if damage != nil {
 		applier.blockApply(task.Entries, task.Proposals, damage)
 		return
 	}
+	appliedCount := int(task.Applied.Index - task.Replica.applied.Index)
+	if appliedCount < len(task.Entries) {
+		requests := &task.Replica.requests
+		proposals := slices.Concat(task.Proposals[min(appliedCount, len(task.Proposals)):], requests.proposals)
+		requests.proposals = slices.DeleteFunc(proposals, func(pending *Request) bool { return pending == nil })
+		applier.committedEntries, applier.isApplyDue = slices.Concat(task.Entries[appliedCount:], applier.committedEntries), true
+	}
 	task.Replica.applied, applier.isReportDue = task.Applied, true
-	applier.acknowledgeApply(task.Entries)
+	applier.acknowledgeApply(task.Entries[:appliedCount])
 	applier.markIdle()
 }
 

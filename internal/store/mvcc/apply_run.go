@@ -4,6 +4,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
+// maxDeferredLockBytes bounds the memory of a run that the size of its batch does not show.
+const maxDeferredLockBytes = 4 << 20
+
 // applyRun is the state that consecutive commands of one range share. It writes a lock only when a command
 // reads its key or the run ends. A follower applies many commands at once, so it never writes most locks.
 type applyRun struct {
@@ -12,8 +15,9 @@ type applyRun struct {
 	// deferredLocks has a nil key for each lock that has been written or committed.
 	deferredLocks []deferredLock
 	// lockIndexes maps the other keys to their index in deferredLocks.
-	lockIndexes map[string]int
-	keyBuffer   []byte
+	lockIndexes   map[string]int
+	keyBuffer     []byte
+	deferredBytes int
 }
 
 type deferredLock struct {
@@ -71,9 +75,10 @@ func (lock deferredLock) writeTo(batch *pebble.Batch, keyBuffer *[]byte) error {
 func (writer *commandWriter) writeLock(key []byte, entry *record) error {
 	writer.valueBuffer = appendRecord(writer.valueBuffer[:0], entry)
 	lock, run := deferredLock{key, writer.valueBuffer, entry.startTimestamp}, writer.cursor.run
-	if run == nil {
+	if run == nil || run.deferredBytes >= maxDeferredLockBytes {
 		return lock.writeTo(writer.batch, &writer.keyBuffer)
 	}
+	run.deferredBytes += len(lock.encodedRecord)
 	run.lockIndexes[string(key)] = len(run.deferredLocks)
 	run.deferredLocks, writer.valueBuffer = append(run.deferredLocks, lock), nil
 	return nil

@@ -15,6 +15,10 @@ import (
 	"rangefill/internal/store/rangestate"
 )
 
+// maxApplyBatchBytes ends a task between two entries. The effects of an entry can be a thousand times its
+// size, and Pebble panics at a batch of 4 GiB.
+const maxApplyBatchBytes = 4 << 20
+
 // runApplyTask runs outside the event loop.
 func (manager *Manager) runApplyTask(task *multiraft.ApplyTask) {
 	results, err := manager.applyDataEntries(task)
@@ -35,7 +39,7 @@ func (manager *Manager) runApplyTask(task *multiraft.ApplyTask) {
 	}
 }
 
-// applyDataEntries returns one result per element of task.Proposals.
+// applyDataEntries applies a prefix of the entries, and returns their results unless task.Proposals is nil.
 func (manager *Manager) applyDataEntries(task *multiraft.ApplyTask) ([]multiraft.Result, error) {
 	applied, proposals := &task.Applied, task.Proposals
 	batch := manager.config.DB.NewIndexedBatch()
@@ -66,6 +70,10 @@ func (manager *Manager) applyDataEntries(task *multiraft.ApplyTask) ([]multiraft
 			results[position] = result
 		}
 		applied.Index, applied.Term = entry.GetIndex(), entry.GetTerm()
+		if batch.Len() >= maxApplyBatchBytes {
+			results = results[:min(len(results), position+1)]
+			break
+		}
 	}
 	if err := errors.Join(endRun(), writeState(batch)); err != nil {
 		return nil, err

@@ -15,6 +15,7 @@ import (
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/multiraft"
+	"rangefill/internal/store/rangestate"
 )
 
 // changeSet collects writes for a batch or a table. A nil value is a deletion.
@@ -66,6 +67,9 @@ type snapshotStaging struct {
 
 func newSnapshotStaging(manager *Manager, header *pb.SnapshotHeader) *snapshotStaging {
 	state := header.Record.State
+	// A running garbage collection must notice the new base, also if the sender's id equals that of its view.
+	state.DeltaStatistics = rangestate.AddStatistics(state.DeltaStatistics, nil)
+	state.DeltaStatistics.RewriteId = manager.runtime.Uint64()
 	return &snapshotStaging{
 		manager: manager, state: state, records: changeSet{}, physicalSpans: manager.config.StateMachine.GetPhysicalSpans(state.Range.Span),
 		pendingSegments: slices.DeleteFunc(slices.Clone(state.Segments), func(segment *pb.Segment) bool { return segment.File == nil }),
