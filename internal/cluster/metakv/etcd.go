@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -237,8 +236,7 @@ func (store *etcdStore) Watch(ctx context.Context, prefix string, afterRevision 
 func (store *etcdStore) GrantLease(ctx context.Context, ttl time.Duration) (lease LeaseID, err error) {
 	// A lease granted by a failed attempt is unused and expires.
 	err = store.callEtcd(ctx, readTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
-		response, err := etcdserverpb.NewLeaseClient(connection).LeaseGrant(ctx, &etcdserverpb.LeaseGrantRequest{TTL: int64(math.Ceil(ttl.Seconds()))})
-		lease = LeaseID(response.GetID())
+		lease, err = createLease(ctx, connection, ttl)
 		return err
 	})
 	return lease, err
@@ -246,18 +244,7 @@ func (store *etcdStore) GrantLease(ctx context.Context, ttl time.Duration) (leas
 
 func (store *etcdStore) RenewLease(ctx context.Context, lease LeaseID) error {
 	return store.callEtcd(ctx, readTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
-		stream, err := etcdserverpb.NewLeaseClient(connection).LeaseKeepAlive(ctx)
-		if err != nil {
-			return err
-		}
-		if err := stream.Send(&etcdserverpb.LeaseKeepAliveRequest{ID: int64(lease)}); err != nil {
-			return err
-		}
-		response, err := stream.Recv()
-		if err == nil && response.TTL <= 0 {
-			return ErrLeaseNotFound
-		}
-		return err
+		return writeRenewal(ctx, connection, lease)
 	})
 }
 

@@ -4,6 +4,7 @@
 // Invariants:
 //   - Reads are linearizable and are retried until ctx ends.
 //   - Commit is attempted once. After an error its outcome is unknown, and it may apply later.
+//   - A lease does not expire within its TTL after a successful grant or renewal was sent.
 package metakv
 
 import (

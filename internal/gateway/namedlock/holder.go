@@ -119,7 +119,8 @@ func (holder *Holder) tryCommit(ctx context.Context, awaitedKey string, conditio
 
 // checkDeadlock adds an edge to the wait-for graph and then reads the graph, so the last session to join a cycle finds it.
 func (holder *Holder) checkDeadlock(ctx context.Context, awaitedKey string) error {
-	if holder.countAcquisitions() == 0 {
+	// A lock that the running statement has released still blocks other sessions. counts includes awaitedKey.
+	if len(holder.counts) == 1 {
 		return nil
 	}
 	for !holder.tryCommit(ctx, awaitedKey, nil) {

@@ -102,3 +102,23 @@ func TestLastWaiterOfACycleGetsADeadlockError(t *testing.T) {
 		require.True(t, <-outcome)
 	})
 }
+
+func TestCycleThroughLocksReleasedInTheStatementIsADeadlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := metakvtest.NewMemory(concurrency.System)
+		first, second := newHolder(t, store, "first", t.Fail), newHolder(t, store, "second", t.Fail)
+		first.ReleaseLock("first")
+		second.ReleaseLock("second")
+		outcome := make(chan bool, 1)
+		go func() {
+			isAcquired, _ := first.AcquireLock(t.Context(), "second", time.Minute)
+			outcome <- isAcquired
+		}()
+		synctest.Wait()
+		_, err := second.AcquireLock(t.Context(), "first", time.Minute)
+		second.FinishStatement()
+		isAcquired := <-outcome
+		require.ErrorContains(t, err, "3058")
+		require.True(t, isAcquired)
+	})
+}

@@ -132,6 +132,7 @@ func (member *Member) Run(ctx context.Context, frames *rpc.FrameServer, register
 	defer cancel()
 	tasks.Go(func() { member.monitorDisk(taskContext, server) })
 	tasks.Go(func() { member.maintainDatabase(taskContext, server) })
+	tasks.Go(func() { expireLeases(taskContext, server) })
 	exclusion := make(chan error, 1)
 	tasks.Go(func() {
 		if err := member.maintainSequences(taskContext, server); err != nil {
