@@ -144,7 +144,7 @@ var crashPoints = map[node.Role][]string{
 		"dataservice.put_file_synced", "dataservice.ingest_proposed", "mvcc.collect",
 	},
 	node.RoleWorker:  {"worker.scan.before_checkpoint", "worker.ingest.before_checkpoint", "kvclient.ingest_staged", "owner."},
-	node.RoleGateway: {"txn.after_prewrite", "txn.after_staging", "txn.before_commit_primary", "txn.before_resolve_secondaries"},
+	node.RoleGateway: {"txn.after_prewrite", "txn.before_commit_primary", "txn.before_resolve_secondaries"},
 }
 
 // injectCrashAtPoint cuts the power of target when it next reaches one of two points.

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
@@ -18,6 +19,12 @@ const (
 	createIndexedPairsStatement = "CREATE TABLE shop.pairs (id BIGINT PRIMARY KEY, amount BIGINT, KEY idx_amount (amount))"
 )
 
+// startStagingCluster starts gateways that leave the staged locks which data of format 3 can hold.
+func startStagingCluster(t *testing.T, options clusterOptions) *testCluster {
+	options.environment = []string{fmt.Sprintf("%s=%s,%s", faults.DisabledSafeguardsVariable, faults.CommitRecord, os.Getenv(faults.DisabledSafeguardsVariable))}
+	return startCluster(t, options)
+}
+
 // The index is still empty, so the update finds no duplicate. Its gateway then stops until the job has ended.
 func TestParallelCommitAcrossValidationAddsNoDuplicate(t *testing.T) {
 	requireFullRun(t)
@@ -25,7 +32,7 @@ func TestParallelCommitAcrossValidationAddsNoDuplicate(t *testing.T) {
 	for _, point := range []string{"txn.before_commit_primary", stagingPoint} {
 		t.Run(point, func(t *testing.T) {
 			t.Parallel()
-			cluster := startCluster(t, clusterOptions{rowCount: 1000, rangeCount: 1, workerCount: 1})
+			cluster := startStagingCluster(t, clusterOptions{rowCount: 1000, rangeCount: 1, workerCount: 1})
 			gateway, session := cluster.controllers["gateway-2"], cluster.openSession(1, false)
 			cluster.executeAll(session, "CREATE TABLE shop.pairs (id BIGINT PRIMARY KEY, amount BIGINT)", "INSERT INTO shop.pairs VALUES (1, 7), (2, 100)")
 			build, resumeBuild := cluster.startHeldPairsBuild(ingestStagedPoint, nil)
@@ -69,7 +76,7 @@ func TestStagedCommitsSurviveWithoutTheirGateway(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			const updateCount = 200
-			cluster := startCluster(t, clusterOptions{storeCount: 4, rowCount: 20_000, metaFlags: []string{"--gc-retention=5s"}})
+			cluster := startStagingCluster(t, clusterOptions{storeCount: 4, rowCount: 20_000, metaFlags: []string{"--gc-retention=5s"}})
 			cluster.startBuild(customerIndex, uniqueIndex).waitForPublic()
 			gateway, session := cluster.controllers["gateway-2"], cluster.openSession(1, false)
 			updateRows := func(value int) {
@@ -102,7 +109,7 @@ func TestDroppedIndexCommitsNothingBelowItsReaders(t *testing.T) {
 	for name, statement := range map[string]string{"drop_index": "DROP INDEX idx_amount ON shop.pairs", "truncate_table": "TRUNCATE TABLE shop.pairs"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster := startCluster(t, clusterOptions{rowCount: 1000, rangeCount: 1, workerCount: 1})
+			cluster := startStagingCluster(t, clusterOptions{rowCount: 1000, rangeCount: 1, workerCount: 1})
 			gateway, writer, reader := cluster.controllers["gateway-2"], cluster.openSession(1, false), cluster.openSession(0, false)
 			cluster.executeAll(writer, createIndexedPairsStatement, "INSERT INTO shop.pairs VALUES (2, 100)")
 			cluster.obtainLowWaterMarks(writer)
@@ -130,7 +137,7 @@ func TestDroppedIndexCommitsNothingBelowItsReaders(t *testing.T) {
 func TestIndexWithoutQuorumIsDroppedWithoutLoss(t *testing.T) {
 	requireFullRun(t)
 	t.Parallel()
-	cluster := startCluster(t, clusterOptions{storeCount: 5, rowCount: 1000, rangeCount: 1, workerCount: 1})
+	cluster := startStagingCluster(t, clusterOptions{storeCount: 5, rowCount: 1000, rangeCount: 1, workerCount: 1})
 	gateway, session := cluster.controllers["gateway-2"], cluster.openSession(1, false)
 	cluster.executeAll(session, createIndexedPairsStatement, "INSERT INTO shop.pairs VALUES (2, 100)")
 	table, err := cluster.client.GetTable(cluster.makeStepContext(), "shop.pairs")

@@ -41,6 +41,8 @@ type Workload struct {
 	RowCount, MaxPayloadBytes int
 	// IsBulkLoaded puts the first rows in base instead of delta.
 	IsBulkLoaded bool
+	// StagesCommits creates the staged locks that data of format 3 can hold.
+	StagesCommits bool
 	// ReportsLatency lets the transactions pace the builds.
 	ReportsLatency bool
 	// Each gateway has SessionCount sessions, which wait for a mean of StatementInterval between transactions.

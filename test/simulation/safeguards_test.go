@@ -31,7 +31,7 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.SecondaryCheck:        "parallel_commits",
 		faults.SecondaryRollback:     "paused_parallel_commits",
 		faults.StagedPrimaryRollback: "parallel_commits",
-		faults.StagedReadTracking:    "slow_and_large_transactions",
+		faults.StagedReadTracking:    "slow_parallel_commits",
 		faults.SweepRead:             "expired_reader_holds",
 		faults.FollowerConfirmation:  "deposed_leaders",
 		faults.OldDiskCheck:          "disk_loss",

@@ -10,7 +10,8 @@ import (
 
 // scenario concentrates on one kind of fault. The seed still chooses everything else.
 type scenario struct {
-	faults Faults
+	faults        Faults
+	stagesCommits bool
 	// adjust may be nil.
 	adjust func(*Config)
 	// getCounts returns statistics that show that the scenario has reached its subject.
@@ -18,7 +19,7 @@ type scenario struct {
 }
 
 func (scenario scenario) runSeed(config Config) Result {
-	config.Faults, config.FaultDuration = scenario.faults, 4*time.Second
+	config.Faults, config.FaultDuration, config.StagesCommits = scenario.faults, 4*time.Second, scenario.stagesCommits
 	config.RowCount, config.MaxPayloadBytes, config.DuplicateCodeProbability = 60, min(config.MaxPayloadBytes, 300), 0
 	config.WorkerCount, config.BuildCount, config.Sizing.CheckpointRowLimit = 2, 1, 10
 	if scenario.adjust != nil {
@@ -29,6 +30,10 @@ func (scenario scenario) runSeed(config Config) Result {
 
 func useWideRows(config *Config) {
 	config.RowCount, config.MaxPayloadBytes, config.MaxFlushInterval = 30, 4000, 2*time.Second
+}
+
+func useSlowTransactions(config *Config) {
+	config.StallProbability, config.LargeTransactionProbability, config.SessionCount = 0.2, 0.1, 8
 }
 
 var scenarios = map[string]scenario{
@@ -50,13 +55,18 @@ var scenarios = map[string]scenario{
 		},
 	},
 	"slow_and_large_transactions": {
-		faults: Faults{LatePrewriteProbability: 0.02, ExpiredLeaseProbability: 0.2},
-		adjust: func(config *Config) {
-			config.StallProbability, config.LargeTransactionProbability, config.SessionCount = 0.2, 0.1, 8
-		},
+		faults:    Faults{LatePrewriteProbability: 0.02, ExpiredLeaseProbability: 0.2},
+		adjust:    useSlowTransactions,
 		getCounts: func(total Statistics) []int { return []int{total.LargeCommitCount, total.AbortCount} },
 	},
+	"slow_parallel_commits": {
+		stagesCommits: true,
+		faults:        Faults{LatePrewriteProbability: 0.02, ExpiredLeaseProbability: 0.2},
+		adjust:        useSlowTransactions,
+		getCounts:     func(total Statistics) []int { return []int{total.LargeCommitCount, total.AbortCount} },
+	},
 	"parallel_commits": {
+		stagesCommits: true,
 		faults: Faults{
 			FaultInterval: 500 * time.Millisecond, GatewayWeight: 4, ControlWeight: 1, ChurnInterval: 700 * time.Millisecond,
 			LostResolveProbability: 0.5, LatePrewriteProbability: 0.03, DuplicateProbability: 0.03, PreemptionProbability: 0.05,
@@ -67,14 +77,16 @@ var scenarios = map[string]scenario{
 		getCounts: func(total Statistics) []int { return []int{total.StagedCheckCount, total.ExpiredStagedCheckCount} },
 	},
 	"paused_parallel_commits": {
-		faults: Faults{PausedStagingProbability: 0.3},
+		stagesCommits: true,
+		faults:        Faults{PausedStagingProbability: 0.3},
 		adjust: func(config *Config) {
 			config.SessionCount, config.StatementInterval, config.FaultDuration, config.Meta.GCRetention = 2, 700*time.Millisecond, 20*time.Second, 0
 		},
 		getCounts: func(total Statistics) []int { return []int{total.ExpiredStagedCheckCount} },
 	},
 	"expired_reader_holds": {
-		faults: Faults{HasExpiredHolds: true, LostResolveProbability: 0.7},
+		stagesCommits: true,
+		faults:        Faults{HasExpiredHolds: true, LostResolveProbability: 0.7},
 		adjust: func(config *Config) {
 			config.Meta.GCRetention, config.Thresholds.MinCompactedVersionCount = 100*time.Millisecond, 1
 			config.StallProbability, config.SessionCount, config.FaultDuration = 0.7, 4, 20*time.Second

@@ -1,9 +1,9 @@
-// Package txn implements snapshot-isolation transactions by one-phase, parallel and Percolator-style two-phase
+// Package txn implements snapshot-isolation transactions by one-phase and Percolator-style two-phase
 // commit, and the garbage collector that advances the safe point behind them.
 //
 // Invariants:
-//   - A transaction is committed if its primary key, always a table row, is committed, or if its gateway has
-//     seen staged locks on all its keys. The primary key can then only be committed at the same timestamp.
+//   - A transaction is committed if its primary key, always a table row, is committed. Only the staged
+//     commits of format 3 also depend on their other keys (parallel_commit.go).
 //   - Each key is locked before the commit timestamp is taken, or its leader confirms that no read has passed
 //     that timestamp.
 //   - A start timestamp names at most one commit, and no outcome is recorded without one (type identity).
@@ -25,6 +25,7 @@ import (
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/platform/faults"
 )
 
 const (
@@ -43,6 +44,8 @@ type Client struct {
 	metadata metakv.Store
 	runtime  concurrency.Runtime
 	queues   *keyQueues
+	// isStagingEnabled is set only in tests.
+	isStagingEnabled bool
 	// cleanups counts the asynchronous commits and rollbacks of secondary keys.
 	cleanups *taskCounter
 	// newestTimestamp is one of the last timestamps that the oracle has issued to this client.
@@ -64,6 +67,7 @@ func NewClient(kv *kvclient.Client, metadata metakv.Store) *Client {
 	return &Client{
 		kv: kv, metadata: metadata, runtime: runtime, active: map[*Transaction]uint64{},
 		queues: newKeyQueues(runtime), cleanups: &taskCounter{condition: concurrency.NewCondition(runtime)},
+		isStagingEnabled: faults.IsDisabled(faults.CommitRecord),
 	}
 }
 

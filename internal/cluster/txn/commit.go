@@ -155,8 +155,8 @@ func (commit *committer) commitInTwoPhases(ctx context.Context, checkTimestamp f
 func (commit *committer) prepareCommit(ctx context.Context, checkTimestamp func(uint64) error) (uint64, error) {
 	runtime := commit.transaction.client.runtime
 	intervals := [][2]int{{0, commit.unlockedKeyCount}}
-	if primary := commit.primaryIndex; commit.unlockedKeyCount > pageKeyCount {
-		// Readers pass the other locks for as long as the primary key has none.
+	if primary := commit.primaryIndex; commit.needsTwoPhases() {
+		// Readers pass the other locks for as long as the primary key has none, so an unavailable index blocks no row.
 		intervals = [][2]int{{0, primary}, {primary + 1, commit.unlockedKeyCount}, {primary, primary + 1}}
 	}
 	for _, interval := range intervals {

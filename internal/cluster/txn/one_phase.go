@@ -19,10 +19,14 @@ import (
 
 var onePhaseCounter = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "rangefill_txn_one_phase_attempts_total",
-	Help: "One-phase and parallel commits, by whether they committed or the transaction continued in two phases.",
+	Help: "One-phase commits, by whether they committed or the transaction continued in two phases.",
 }, []string{"outcome"})
 
 var onePhaseCommitCounter, onePhaseFallbackCounter = onePhaseCounter.WithLabelValues("committed"), onePhaseCounter.WithLabelValues("two_phases")
+
+func (commit *committer) needsTwoPhases() bool {
+	return commit.primaryIndex != 0 || len(commit.keys) > pageKeyCount || commit.transaction.reads != nil
+}
 
 // tryOnePhase returns the commit timestamp, or 0 and no error if the transaction needs two phases.
 // The transaction then has its start timestamp.
@@ -31,7 +35,7 @@ func (commit *committer) tryOnePhase(ctx context.Context, checkTimestamp func(ui
 	// The client's cancellation must not turn a determinable outcome into an unknown one.
 	ctx, cancel := transaction.client.runtime.WithTimeout(context.WithoutCancel(ctx), operationTimeout)
 	defer cancel()
-	if commit.primaryIndex != 0 || len(commit.keys) > pageKeyCount || transaction.reads != nil {
+	if commit.needsTwoPhases() {
 		return 0, transaction.confirmSnapshot(ctx)
 	}
 	keyCount, err := commit.kv.CountFirstKeys(ctx, kvclient.KeyOperation{

@@ -64,9 +64,12 @@ type onePhaseFixture struct {
 	writer    *fixture
 }
 
-func newOnePhaseFixture(base *fixture) *onePhaseFixture {
+func newOnePhaseFixture(base *fixture, adjustments ...func(*txn.Client)) *onePhaseFixture {
 	transport, writer := &interceptedTransport{Transport: kvclient.NewNetworkTransport(base.meta)}, *base
 	writer.client = txn.NewClient(kvclient.New(concurrency.System, transport), base.meta.KV)
+	for _, adjustClient := range adjustments {
+		adjustClient(writer.client)
+	}
 	require.Eventually(base.t, func() (isCommitted bool) {
 		transport.interceptOnce(isOnePhase, func(_ *pb.KVRequest, send func() (*pb.KVResponse, error)) (*pb.KVResponse, error) {
 			response, err := send()
@@ -225,6 +228,10 @@ func testSnapshotCheck(t *testing.T, fixture *onePhaseFixture) {
 
 func testTimestampCount(t *testing.T, fixture *onePhaseFixture) {
 	for _, entryKeys := range [][][]byte{nil, {fixture.makeKey("g")}} {
+		if entryKeys != nil {
+			// Otherwise the lock of the entry needs a start timestamp.
+			fixture.writer.client.EnableStaging()
+		}
 		// A spare timestamp may have become too old.
 		require.Eventually(t, func() bool {
 			require.NoError(t, fixture.writer.beginWriting(0, "b", "h").Commit(fixture.ctx, nil))

@@ -28,8 +28,16 @@ type staging struct {
 	hasOrdinaryLock, hasWaiter    atomic.Bool
 }
 
+// EnableStaging lets a test create the staged locks that data of format 3 can hold. It is called before the first
+// transaction. Staging saves an indexed write about 1.4 ms, but no product code may enable it: a row is then lost or
+// unreadable together with a range of its index (journal/bug-parallel-commit.md).
+func (client *Client) EnableStaging() { client.isStagingEnabled = true }
+
 // canStage reports whether the transaction is small, and has all its rows among the keyCount keys of its first range.
 func (commit *committer) canStage(keyCount int) bool {
+	if !commit.transaction.client.isStagingEnabled {
+		return false
+	}
 	if len(commit.keys) > maxSmallKeyCount || commit.lastRowIndex >= keyCount || commit.kv.HasStalledWithin(stallAvoidanceDuration) {
 		return false
 	}

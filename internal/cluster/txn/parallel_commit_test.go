@@ -20,7 +20,9 @@ func TestParallelCommit(t *testing.T) {
 		"a missing lock rolls the transaction back for good": testMissingStagedLock,
 		"a read that overtakes one prewrite is repeatable":   testOvertakenPrewrite,
 	} {
-		t.Run(name, func(t *testing.T) { run(t, newOnePhaseFixture(newFixture(t, meta))) })
+		t.Run(name, func(t *testing.T) {
+			run(t, newOnePhaseFixture(newFixture(t, meta), (*txn.Client).EnableStaging))
+		})
 	}
 }
 

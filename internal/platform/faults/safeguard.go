@@ -33,6 +33,8 @@ const (
 	SweepRead             Safeguard = "sweep_read"
 	FollowerConfirmation  Safeguard = "follower_confirmation"
 	OracleConfirmation    Safeguard = "oracle_confirmation"
+	// Without CommitRecord, a gateway stages its commits, so that their recovery can be tested.
+	CommitRecord Safeguard = "commit_record"
 	// ImmediateRetry affects speed only. Without it, a stale epoch is followed by 2/4/8/16 s backoff.
 	ImmediateRetry Safeguard = "immediate_retry"
 )
