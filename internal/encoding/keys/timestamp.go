@@ -16,7 +16,11 @@ func GetWallTime(timestamp uint64) time.Time {
 	return time.UnixMilli(int64(timestamp >> logicalBits))
 }
 
-// AddDuration returns timestamp advanced by duration, which may be negative.
+// AddDuration returns timestamp advanced by duration, which may be negative. It returns 0 for a time before 1970.
 func AddDuration(timestamp uint64, duration time.Duration) uint64 {
-	return timestamp + uint64(duration.Milliseconds()<<logicalBits)
+	offset := duration.Milliseconds() << logicalBits
+	if offset < 0 && uint64(-offset) > timestamp {
+		return 0
+	}
+	return timestamp + uint64(offset)
 }
