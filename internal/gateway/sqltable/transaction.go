@@ -130,7 +130,7 @@ func (transaction *Transaction) checkLeases(timestamp uint64) error {
 // getSchema returns the version of a table that the transaction uses.
 func (transaction *Transaction) getSchema(ctx context.Context, database, name string) (*Schema, error) {
 	for _, table := range transaction.tables {
-		if descriptor := table.schema.Descriptor; strings.EqualFold(descriptor.Name, name) && strings.EqualFold(descriptor.Database, database) {
+		if descriptor := table.schema.Descriptor; catalog.IsSameName(descriptor.Name, name) && catalog.IsSameName(descriptor.Database, database) {
 			if table.schema.isReadOnlyView && !transaction.isReading() {
 				return nil, fmt.Errorf("%w: the indexes of %s are newer than the transaction's snapshot", catalog.ErrSchemaChanged, name)
 			}
