@@ -110,6 +110,9 @@ func TestForwardedStatementsKeepTheirSession(t *testing.T) {
 		{root, "INSERT INTO t VALUES (1, 0, 0, '') ON DUPLICATE KEY UPDATE k = k + ?", []any{1}, true, 2, "SELECT k FROM t", "8"},
 		{root, "UPDATE t SET v = ? WHERE id = ?", []any{[]byte{0, 0xff, '@'}, 1}, true, 1, selectValue, "\x00\xff@"},
 		{root, "UPDATE t SET v = CONCAT_WS('@', ?, ?, ?, ?) WHERE id = 1", []any{-1, uint64(1 << 63), nil, 0.5}, true, 1, selectValue, "-1@9223372036854775808@0.5"},
+		// A parameter in place of these literals would take the type of the other operand.
+		{root, "UPDATE t SET v = k / '3' WHERE id = 1", nil, true, 1, selectValue, "2.6666666666666665"},
+		{root, "UPDATE t SET v = 9223372036854775807 + 1 WHERE id = 1", nil, true, 1690, "", ""},
 		{root, "UPDATE t SET v = '0' || '0' WHERE id = 1", nil, true, 1, selectValue, "0"},
 		{root, "SET sql_mode = 'PIPES_AS_CONCAT,ERROR_FOR_DIVISION_BY_ZERO'", nil, false, 0, "", ""},
 		{root, "UPDATE t SET v = 'a' || 'b' WHERE id = 1", nil, true, 1, selectValue, "ab"},

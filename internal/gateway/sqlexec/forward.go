@@ -97,15 +97,20 @@ func (session *Session) makeForwardRequest(plan *txn.RetryPlan) *pb.ForwardReque
 	if !state.statement.IsForwardable() || session.settings.changedVariables == nil && !session.computeChangedVariables() {
 		return nil
 	}
+	text, bindings := state.statement.Text, state.bindings
+	if state.statement.IsTemplate {
+		// The home would take the literals for parameters, which have other type rules.
+		text, bindings = session.lastText, nil
+	}
 	request := &pb.ForwardRequest{
-		Text: []byte(state.statement.Text), IsPrepared: state.bindings != nil, LastQueryInfo: session.encodeLastQueryInfo(),
+		Text: []byte(text), IsPrepared: bindings != nil, LastQueryInfo: session.encodeLastQueryInfo(),
 		RowKey: plan.RowKeys[0],
 		Settings: &pb.SessionSettings{
 			User: client.User, Host: client.Address, Capabilities: client.Capabilities,
 			Database: session.GetCurrentDatabase(), Variables: session.settings.changedVariables,
 		},
 	}
-	for name, binding := range state.bindings {
+	for name, binding := range bindings {
 		value, isEncoded := encodeParameter(binding)
 		if !isEncoded {
 			return nil

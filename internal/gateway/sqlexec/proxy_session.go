@@ -57,16 +57,12 @@ func (executor *Executor) tryForwarded(ctx context.Context, request *pb.ForwardR
 	if len(request.RowKey) == 0 {
 		return nil, errors.New("the request has no row_key")
 	}
-	bindings, err := decodeBindings(request)
-	if err != nil {
-		return nil, err
-	}
 	session, err := executor.takeProxySession(request.Settings)
 	if err != nil {
 		return nil, err
 	}
 	defer executor.returnProxySession(session)
-	statement, err := session.parseStatement(ctx, request)
+	statement, bindings, err := session.parseStatement(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -103,25 +99,38 @@ func decodeBindings(request *pb.ForwardRequest) (bindings Bindings, err error) {
 	return bindings, nil
 }
 
-func (session *proxySession) parseStatement(ctx context.Context, request *pb.ForwardRequest) (*sqlparse.Statement, error) {
-	if statement := session.statements[string(request.Text)]; statement != nil {
-		return statement, nil
+func (session *proxySession) parseStatement(ctx context.Context, request *pb.ForwardRequest) (*sqlparse.Statement, Bindings, error) {
+	parseText := session.Parse
+	if request.IsPrepared {
+		parseText = session.parsePrepared
 	}
-	statement, remainder, err := sqlparse.Parse(ctx, string(request.Text), session.GetParserOptions())
+	statement, bindings, remainder, err := parseText(ctx, string(request.Text))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	// Any other statement could change the session, which the next client would inherit.
 	if remainder != "" || !statement.IsForwardable() {
-		return nil, fmt.Errorf("the statement %.80q cannot be forwarded", request.Text)
+		return nil, nil, fmt.Errorf("the statement %.80q cannot be forwarded", request.Text)
 	}
-	if request.IsPrepared && len(request.Text) <= maxCachedTextBytes {
+	if request.IsPrepared {
+		bindings, err = decodeBindings(request)
+	}
+	return statement, bindings, err
+}
+
+// parsePrepared is Parse for a prepared statement, so it returns no bindings.
+func (session *proxySession) parsePrepared(ctx context.Context, text string) (*sqlparse.Statement, Bindings, string, error) {
+	if statement := session.statements[text]; statement != nil {
+		return statement, nil, "", nil
+	}
+	statement, remainder, err := sqlparse.Parse(ctx, text, session.GetParserOptions())
+	if err == nil && remainder == "" && len(text) <= maxCachedTextBytes {
 		if len(session.statements) >= maxProxyStatementCount {
 			clear(session.statements)
 		}
-		session.statements[string(request.Text)] = statement
+		session.statements[text] = statement
 	}
-	return statement, nil
+	return statement, nil, remainder, err
 }
 
 func (executor *Executor) takeProxySession(settings *pb.SessionSettings) (*proxySession, error) {
