@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -57,7 +58,8 @@ A live store is drained: the command returns once its replicas have moved. A dea
 lost for good, with any write that only it holds, and its replicas are rebuilt in the background.
 That is refused if a range has no live quorum without it. NAME@ID gives up only one earlier disk of
 a store, as 'rangefill cluster status' names it. A meta node leaves the quorum.
-A local node is then stopped; any other node is yours to stop. The node's data directory is kept.`,
+A removed store or meta node exits with status 0, also at every later start, until the file 'rejoin'
+is created in its data directory. That directory is kept.`,
 		Example: "  rangefill cluster remove-node --dir /tmp/shop store-4",
 		Args:    cobra.ExactArgs(1),
 	}, func(command *cobra.Command, client *admin.Client, arguments []string) error {
@@ -68,7 +70,11 @@ A local node is then stopped; any other node is yours to stop. The node's data d
 		if err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "Removed %s. Its data directory can be deleted once `rangefill range check` passes.\n", name)
+		directory := "Its data directory"
+		if strings.Contains(name, "@") {
+			directory = "That disk's data, which a running node moves to `retired*`,"
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "Removed %s. %s can be deleted once `rangefill range check` passes.\n", name, directory)
 		return err
 	})
 }

@@ -35,7 +35,10 @@ func makeNodeCommand(command *cobra.Command, defaultListenAddress string, runRol
 			return err
 		}
 		defer environment.Close()
-		if err := runRole(ctx, environment); err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
+		if err := runRole(ctx, environment); errors.Is(err, node.ErrRemoved) {
+			// Any other exit status would make a service manager start the node again.
+			environment.Logger.Warn(node.ErrRemoved.Error())
+		} else if err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
 			return err
 		}
 		environment.Logger.Info("stopped")

@@ -208,6 +208,7 @@ func TestMetaIsRecoveredFromItsLastMember(t *testing.T) {
 	require.NoError(t, err)
 	edited := regexp.MustCompile(`("peer_sequences":\{[^,]+)(,[^}]+)`).ReplaceAll(contents, []byte("${1}0000${2}0000"))
 	require.NotEqual(t, contents, edited)
+	edited = regexp.MustCompile(`,"checksum":\d+`).ReplaceAll(edited, nil)
 	require.NoError(t, os.WriteFile(identityPath, edited, 0o600))
 	cluster.run("cluster", "start")
 	require.NoError(t, cluster.StopNode(t.Context(), "meta-1"))

@@ -1,12 +1,9 @@
 package main
 
 import (
-	"io"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -14,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/cluster/node"
-	"rangefill/internal/operator/localcluster"
 )
 
 func TestRunningMetaNodeKeepsItsDataBesideRestoredMajority(t *testing.T) {
@@ -36,7 +32,6 @@ func TestRunningMetaNodeKeepsItsDataBesideRestoredMajority(t *testing.T) {
 	cluster.run("cluster", "start")
 	cluster.run("sql", "-e", "CREATE TABLE d.newer (value INT); INSERT INTO d.newer VALUES (7)")
 
-	leaderCount := cluster.countEtcdLeaders(current)
 	require.NoError(t, cluster.PauseNode(current.Name))
 	for _, member := range cluster.GetNodes() {
 		if member.Name != current.Name {
@@ -47,39 +42,20 @@ func TestRunningMetaNodeKeepsItsDataBesideRestoredMajority(t *testing.T) {
 		require.NoError(t, os.RemoveAll(path))
 		require.NoError(t, os.Rename(snapshotPath, path))
 	})
-	// The restarts raise the term of the restored members above that of the paused one.
-	for range 2 {
-		for _, member := range restored {
-			require.NoError(t, cluster.KillNode(member.Name))
-			require.NoError(t, cluster.LaunchNode(t.Context(), member.Name))
-		}
-		require.NoError(t, cluster.WaitUntilReady(t.Context(), restored[0].Name))
+	for _, member := range restored {
+		require.NoError(t, cluster.LaunchNode(t.Context(), member.Name))
 	}
-	require.NoError(t, cluster.ResumeNode(current.Name))
-	waitUntil(t, "the report of the old copy", func() bool {
-		return strings.Contains(cluster.GetHealth(t.Context(), current).Problem, "has continued from an old copy")
+	waitUntil(t, "the report of the unconfirmed disk", func() bool {
+		health := cluster.GetHealth(t.Context(), restored[0])
+		require.False(t, health.IsReady, "the restored members have formed a quorum")
+		return strings.Contains(health.Problem, "every other member must confirm")
 	})
-	time.Sleep(2 * time.Second) // Twenty heartbeats of the restored leader.
-	require.Equal(t, leaderCount, cluster.countEtcdLeaders(current), "the current member has formed a quorum with a restored one")
-
+	require.NoError(t, cluster.ResumeNode(current.Name))
+	// The current member may know that both disks are old, and then has no quorum to repair them.
+	time.Sleep(2 * time.Second)
 	require.NoError(t, cluster.KillAll())
 	cluster.run("cluster", "recover-meta", "--data-dir", current.DataDirectory, "--accept-data-loss")
 	require.NoError(t, cluster.StartNode(t.Context(), current.Name))
 	cluster.run("cluster", "start")
 	cluster.requireValues("d.newer", "7")
-}
-
-func (cluster recoveryCluster) countEtcdLeaders(member localcluster.Node) string {
-	t := cluster.t
-	password, err := os.ReadFile(filepath.Join(cluster.Directory, "certs", "root.password"))
-	require.NoError(t, err)
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+member.HTTPAddress+"/metrics", nil)
-	require.NoError(t, err)
-	request.SetBasicAuth(node.RootUser, strings.TrimSpace(string(password)))
-	response, err := http.DefaultClient.Do(request)
-	require.NoError(t, err)
-	defer response.Body.Close()
-	metrics, err := io.ReadAll(response.Body)
-	require.NoError(t, err)
-	return string(regexp.MustCompile(`etcd_server_leader_changes_seen_total (\d+)`).FindSubmatch(metrics)[1])
 }

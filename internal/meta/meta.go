@@ -63,7 +63,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		Name: config.Name, Directory: filepath.Join(config.DataDirectory, memberDirectoryName),
 		ListenAddress: config.ListenAddress, AdvertiseAddress: config.AdvertiseAddress, JoinAddresses: config.JoinAddresses,
 		Credentials: environment.Credentials, Logger: environment.Logger, ReportProblem: environment.ReportProblem,
-		DatabaseMaxBytes: cmp.Or(options.DatabaseMaxBytes, DefaultDatabaseMaxBytes),
+		DatabaseMaxBytes: cmp.Or(options.DatabaseMaxBytes, DefaultDatabaseMaxBytes), IsRejoinRequested: config.IsRejoinRequested(),
 	})
 	if err != nil {
 		return err

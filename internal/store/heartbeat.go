@@ -14,7 +14,6 @@ import (
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/store/identity"
 	"rangefill/internal/store/replica"
 )
 
@@ -109,7 +108,7 @@ func (sender *heartbeatSender) sendPeriodically(ctx context.Context) error {
 				page.requeue()
 			}
 		case response.IsRetired:
-			return identity.ErrRetired
+			return errRefused // The registration shows whether the node may join as a new store.
 		case response.Refusal != "":
 			sender.store.Host.ReportProblem(response.Refusal)
 			return errRefused

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"rangefill/internal/cluster/node"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/identity"
@@ -42,6 +43,9 @@ func (store *storeNode) registerUntilAdmitted(ctx context.Context, request *pb.R
 	request.Name, request.Address, request.Zone = store.Node.Name, store.Node.AdvertiseAddress, store.Node.Zone
 	for {
 		response, err := store.Meta.RegisterStore(ctx, request)
+		if response.GetIsNodeRemoved() && !store.Node.IsRejoinRequested() {
+			return nil, node.ErrRemoved
+		}
 		if store.Host.ReportProblem(response.GetRefusal()); response.GetRefusal() == "" {
 			return response, err
 		}

@@ -107,7 +107,10 @@ func (environment *Environment) openResources() (err error) {
 
 // MarkReady reports that the role serves requests. Further calls have no effect.
 func (environment *Environment) MarkReady() {
-	environment.readyOnce.Do(func() { close(environment.ready) })
+	environment.readyOnce.Do(func() {
+		environment.clearRejoinRequest()
+		close(environment.ready)
+	})
 }
 
 // ReportProblem says in the log and in the health check why the role cannot serve. The node is not

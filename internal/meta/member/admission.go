@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
@@ -17,22 +18,39 @@ const (
 	actionRejoin
 	// actionRecover starts as the only member.
 	actionRecover
+	// actionExit ends the process of a member that an operator has removed.
+	actionExit
 )
 
 // localState is what a starting member knows about its own disk.
 type localState struct {
 	identity identity
 	// address is the advertised address of this run.
-	address      string
-	isCopy       bool
-	lastLogIndex uint64
+	address string
+	startState
+	// lastLogIndex is math.MaxUint64 if the log cannot be read.
+	lastLogIndex      uint64
+	isRejoinRequested bool
+}
+
+// startState is what the other starting members need to know about a member's disk.
+type startState struct {
+	// LogEnd is zero if the log cannot be read.
+	LogEnd logPosition `json:"log_end"`
+	// IsProvedCurrent is true if the disk has reached the progress record of this machine.
+	IsProvedCurrent bool `json:"is_proved_current"`
+	// MustRejoin is true once the member has found a reason to rejoin.
+	MustRejoin bool `json:"must_rejoin"`
 }
 
 // decideAdmission returns the next step, and the reason for a wait or a rejoin. peers are the other
 // members that answered; peerCount is the number of other members.
 func decideAdmission(local localState, peers []peerStatus, peerCount int) (action, string) {
-	if local.identity.IsInitialized && local.identity.IsSoleSurvivor {
+	if local.identity.IsInitialized && local.identity.IsSoleSurvivor && local.identity.checkRecoveries(peers) == nil {
 		return actionRecover, ""
+	}
+	if local.identity.IsRemoved && !local.isRejoinRequested {
+		return actionExit, ""
 	}
 	if reason := findForeignPeer(local, peers); reason != "" {
 		return actionWait, reason
@@ -60,18 +78,43 @@ func decideAdmission(local localState, peers []peerStatus, peerCount int) (actio
 		// Without this member the others hold every committed entry, and the leader has no record
 		// of an acknowledgement that this disk lacks.
 		return actionRestart, ""
-	case !local.isCopy && len(peers)+1 > (peerCount+1)/2:
+	case local.IsProvedCurrent && len(peers)+1 > (peerCount+1)/2:
 		return actionRestart, ""
-	case !local.isCopy:
+	case local.IsProvedCurrent:
 		return actionWait, "a majority of the members must answer"
 	case !haveAllAnswered:
-		return actionWait, "the data directory is a copy, so every other member must confirm that it is current"
-	case peerCount >= 2 && !slices.ContainsFunc(peers, func(peer peerStatus) bool { return peer.IsCopy }):
-		// The copy may be newer than the last recorded sequence and still lack entries.
-		return actionWait, "the data directory is a copy, so the other members elect a leader first"
+		return actionWait, fmt.Sprintf("after a reboot or a restore, every other member must confirm that this disk (term=%d, last_log_index=%d) is current; "+
+			"start them, on an empty data directory if one has lost its own", local.LogEnd.Term, local.LogEnd.Index)
+	case !isNextToStart(local, peers):
+		return actionWait, "the members with the most recent logs elect a leader first"
 	default:
 		return actionRestart, ""
 	}
+}
+
+// isNextToStart starts the members by the recency of their logs, and only until they are a majority. Its
+// leader then has every committed entry, even if the others run on old snapshots. peers are all other members.
+func isNextToStart(local localState, peers []peerStatus) bool {
+	startedCount := 0
+	for _, peer := range peers {
+		switch start := peer.Start; {
+		case !peer.Identity.IsInitialized:
+		case start == nil:
+			return false
+		case peer.IsAdmitted || start.IsProvedCurrent && !start.MustRejoin:
+			startedCount++
+		case start.MustRejoin:
+		case cmp.Or(cmp.Compare(start.LogEnd.Term, local.LogEnd.Term), cmp.Compare(start.LogEnd.Index, local.LogEnd.Index), cmp.Compare(peer.Address, local.address)) > 0:
+			return false
+		}
+	}
+	return startedCount <= (len(peers)+1)/2
+}
+
+// isRemovedBy reports whether peer leads this member's cluster, and no longer has a member at its address.
+func (identity identity) isRemovedBy(peer peerStatus) bool {
+	return identity.IsInitialized && !identity.IsRejoining && !identity.IsSoleSurvivor && len(peer.MemberIDs) > 0 && peer.MemberIDs[identity.Address] == 0 &&
+		peer.Identity.FoundationID == identity.FoundationID && peer.Identity.RecoveryCount == identity.RecoveryCount
 }
 
 // selectCurrentPeers leaves out the members from before a recovery, which know nothing about the current cluster.
@@ -107,14 +150,23 @@ func (identity identity) hasDivergedFrom(peer peerStatus) bool {
 	return identity.IsInitialized && identity.RecoveryCount == peer.Identity.RecoveryCount && runID != 0 && recordedRunID != 0 && runID != recordedRunID
 }
 
-// isUnrecordedMember reports whether peer runs etcd in this member's cluster, although VoterAddresses lacks it.
+// isUnrecordedMember reports whether peer runs etcd in this member's cluster, or has continued that
+// cluster in a recovery, although VoterAddresses lacks it.
 func (identity identity) isUnrecordedMember(peer peerStatus) bool {
-	return peer.IsAdmitted && peer.Identity.IsInitialized && !slices.Contains(identity.VoterAddresses, peer.Address) &&
-		peer.Identity.FoundationID == identity.FoundationID && peer.Identity.RecoveryCount == identity.RecoveryCount &&
-		slices.Contains(peer.Identity.VoterAddresses, identity.Address)
+	if !peer.Identity.IsInitialized || slices.Contains(identity.VoterAddresses, peer.Address) || peer.Identity.FoundationID != identity.FoundationID {
+		return false
+	}
+	return peer.Identity.RecoveryCount > identity.RecoveryCount || peer.Identity.RecoveryCount == identity.RecoveryCount &&
+		peer.IsAdmitted && (peer.IsConfirmedLeader || slices.Contains(peer.Identity.VoterAddresses, identity.Address))
 }
 
 func findReasonToRejoin(local localState, peers []peerStatus) string {
+	switch {
+	case local.identity.IsRemoved:
+		return "the node was removed"
+	case local.identity.IsDamaged:
+		return "the database is damaged"
+	}
 	sequence := local.identity.Sequence
 	if sequence > 0 && local.identity.Address != local.address {
 		return fmt.Sprintf("the advertised address changed from %s to %s", local.identity.Address, local.address)
@@ -127,7 +179,7 @@ func findReasonToRejoin(local localState, peers []peerStatus) string {
 			return "the cluster was recovered without this member"
 		case sequence < recordedSequence:
 			return fmt.Sprintf("the disk is old: sequence=%d, but %s recorded %d", sequence, peer.Name, recordedSequence)
-		case local.identity.IsInitialized && peer.MemberIDs[local.address] != 0 && peer.MemberIDs[local.address] != local.identity.MemberID:
+		case local.identity.IsInitialized && len(peer.MemberIDs) > 0 && peer.MemberIDs[local.address] != local.identity.MemberID:
 			return "an earlier attempt to rejoin was interrupted"
 		case local.lastLogIndex < peer.MatchIndexes[local.address]:
 			return fmt.Sprintf("the disk is old: last_log_index=%d, but it acknowledged %d", local.lastLogIndex, peer.MatchIndexes[local.address])

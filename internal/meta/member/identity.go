@@ -1,9 +1,11 @@
 package member
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"maps"
 	"os"
@@ -18,6 +20,7 @@ import (
 
 const (
 	identityFileName = "member.json"
+	checksumField    = `,"checksum":`
 	// markerFileName is an empty file that is never modified. Copying the directory gives it a new
 	// inode change time, which no tool can preserve.
 	markerFileName = "member.marker"
@@ -41,10 +44,17 @@ type identity struct {
 	// FoundationID is random and shared by the members of one cluster. etcd's own cluster id depends
 	// only on the addresses. It is 0 in a cluster founded with format version 2.
 	FoundationID uint64 `json:"foundation_id"`
-	// RecoveryCount is the number of times that the cluster has continued from one surviving member.
+	// RecoveryCount rises, to at least the Unix time in milliseconds, whenever the cluster continues from
+	// one surviving member. Of two members that were recovered separately, the later one thus prevails.
 	RecoveryCount uint64 `json:"recovery_count"`
 	// IsSoleSurvivor makes the next start remove all other members.
 	IsSoleSurvivor bool `json:"is_sole_survivor,omitempty"`
+	// IsDamaged makes the next start rejoin with a copy of the other members' data.
+	IsDamaged bool `json:"is_damaged,omitempty"`
+	// IsRejoining is true from the request that replaces this member by a learner until the disk is retired.
+	IsRejoining bool `json:"is_rejoining,omitempty"`
+	// IsRemoved is true once the member has learned that an operator has removed it.
+	IsRemoved bool `json:"is_removed,omitempty"`
 	// Runs holds the latest starts of etcd on this disk, oldest first. A restored disk repeats
 	// sequences, but under another run id.
 	Runs []run `json:"runs,omitempty"`
@@ -84,12 +94,30 @@ func openIdentityFile(directory string) (*identityFile, error) {
 		return file, os.MkdirAll(directory, 0o700)
 	}
 	if err == nil {
-		err = json.Unmarshal(contents, &file.current)
+		err = decodeIdentity(contents, &file.current)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w (if the other meta nodes have a leader, move the data directory away to rejoin them)", path, err)
 	}
 	return file, nil
+}
+
+// appendChecksum completes a JSON object that lacks its closing brace.
+func appendChecksum(fields []byte) []byte {
+	return fmt.Appendf(slices.Clip(fields), "%s%d}", checksumField, crc32.ChecksumIEEE(fields))
+}
+
+// decodeIdentity also accepts a file without a checksum, as formats 2 and 3 wrote it.
+func decodeIdentity(contents []byte, decoded *identity) error {
+	if fields, _, hasChecksum := bytes.Cut(contents, []byte(checksumField)); hasChecksum {
+		if !bytes.Equal(appendChecksum(fields), contents) {
+			return errors.New("the checksum does not match")
+		}
+		contents = append(slices.Clip(fields), '}')
+	}
+	decoder := json.NewDecoder(bytes.NewReader(contents))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(decoded)
 }
 
 // getIdentity returns the current value, which the caller must not modify.
@@ -113,7 +141,7 @@ func (file *identityFile) updateIdentity(change func(*identity)) error {
 	if err != nil {
 		return err
 	}
-	if err := node.WriteFileAtomically(filepath.Join(file.directory, identityFileName), contents); err != nil {
+	if err := node.WriteFileAtomically(filepath.Join(file.directory, identityFileName), appendChecksum(contents[:len(contents)-1])); err != nil {
 		return fmt.Errorf("write %s: %w", identityFileName, err)
 	}
 	file.mutex.Lock()

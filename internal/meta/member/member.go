@@ -5,6 +5,8 @@
 //   - A new cluster starts only after all founding members have recorded each other.
 //   - A member whose disk is empty, or older than a peer has recorded, never votes under its old
 //     id. It rejoins as a learner with a new id and is promoted once it has caught up.
+//   - A member that cannot prove its disk current starts only under a leader, or once all members have answered.
+//   - A member serves no key before a peer has had the same hash of all keys.
 //   - etcd's files are never deleted, and only an operator's command lets a minority continue.
 package member
 
@@ -28,6 +30,7 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
+	"rangefill/internal/cluster/node"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
 )
@@ -41,7 +44,7 @@ const (
 )
 
 // ErrStopped means that etcd stopped by itself.
-var ErrStopped = errors.New("etcd stopped; if this node was removed from the cluster, move its data directory away to add it again")
+var ErrStopped = errors.New("etcd stopped, because this member was removed or replaced")
 
 // Config describes a member.
 type Config struct {
@@ -54,6 +57,8 @@ type Config struct {
 	Credentials      *rpc.Credentials
 	Logger           *slog.Logger
 	DatabaseMaxBytes int64
+	// IsRejoinRequested lets a removed member join as a new one.
+	IsRejoinRequested bool
 	// ReportProblem receives the reason why the member cannot take part, and "" once it can.
 	ReportProblem func(problem string)
 }
@@ -62,8 +67,10 @@ type Config struct {
 type Member struct {
 	config   Config
 	identity *identityFile
-	// wasCopy is true if the data directory was a copy when the process started.
-	wasCopy    bool
+	// isVerified is true once a peer has had the same keys, and isDisputed while the latest that answered had others.
+	isVerified, isDisputed atomic.Bool
+
+	start      atomic.Pointer[startState]
 	isAdmitted atomic.Bool
 	peerClient *http.Client
 	running    atomic.Pointer[runningEtcd]
@@ -81,14 +88,11 @@ func New(config Config) (*Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Member{
-		config: config, identity: identity, peerClient: newPeerClient(config.Credentials),
-		wasCopy: identity.getIdentity().IsInitialized && identity.isCopy(),
-	}, nil
+	return &Member{config: config, identity: identity, peerClient: newPeerClient(config.Credentials)}, nil
 }
 
 // Run serves until ctx ends, and then hands over any leadership. It calls registerServices before
-// it serves gRPC, and onReady once this member is a voter in a cluster with a quorum.
+// it serves gRPC, and onReady once this member is a verified voter in a cluster with a quorum.
 func (member *Member) Run(ctx context.Context, frames *rpc.FrameServer, registerServices func(grpc.ServiceRegistrar), onReady func()) error {
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", member.config.ListenAddress)
 	if err != nil {
@@ -106,7 +110,9 @@ func (member *Member) Run(ctx context.Context, frames *rpc.FrameServer, register
 	go member.acceptConnections(listener, frames, httpListener, grpcListener)
 
 	member.waitForDiskSpace(ctx)
-	server, err := member.createServer(ctx)
+	progress, unmapProgress := member.mapProgressRecord()
+	defer unmapProgress()
+	server, err := member.createServer(ctx, progress)
 	if err != nil {
 		restartIfDiskFull(err.Error())
 		if ctx.Err() != nil {
@@ -119,8 +125,8 @@ func (member *Member) Run(ctx context.Context, frames *rpc.FrameServer, register
 	member.recordPeers(peers)
 	server.Start()
 	defer server.HardStop()
-	interceptors := grpc.ChainStreamInterceptor(member.disk.endStreamOnStall, newWatchBatcher(rate.NewLimiter(watchMessagesPerSecond, watchMessageBurst)))
-	grpcServer := v3rpc.Server(server, nil, nil, append(rpc.GetServerOptions(), interceptors)...)
+	interceptors := grpc.ChainStreamInterceptor(member.checkStream, member.disk.endStreamOnStall, newWatchBatcher(rate.NewLimiter(watchMessagesPerSecond, watchMessageBurst)))
+	grpcServer := v3rpc.Server(server, nil, nil, append(rpc.GetServerOptions(), interceptors, grpc.ChainUnaryInterceptor(member.checkUnaryCall))...)
 	defer grpcServer.Stop()
 	registerServices(grpcServer)
 	go func() { _ = grpcServer.Serve(grpcListener) }()
@@ -128,21 +134,36 @@ func (member *Member) Run(ctx context.Context, frames *rpc.FrameServer, register
 
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	taskContext, cancel := context.WithCancel(ctx)
+	// The progress record must also cover the hand-over.
+	taskContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	tasks.Go(func() { member.monitorDisk(taskContext, server) })
 	tasks.Go(func() { member.maintainDatabase(taskContext, server) })
 	tasks.Go(func() { expireLeases(taskContext, server) })
 	exclusion := make(chan error, 1)
-	tasks.Go(func() {
-		if err := member.maintainSequences(taskContext, server); err != nil {
-			exclusion <- err
+	reportExclusion := func(err error) {
+		if err != nil {
+			select {
+			case exclusion <- err:
+			default:
+			}
 		}
-	})
+	}
+	tasks.Go(func() { reportExclusion(member.maintainSequences(taskContext, server)) })
+	tasks.Go(func() { reportExclusion(member.monitorFormerMembers(taskContext)) })
+	startRecording := sync.OnceFunc(func() { tasks.Go(func() { member.recordProgress(taskContext, progress, server) }) })
+	if member.start.Load().IsProvedCurrent {
+		startRecording()
+	}
 	tasks.Go(func() {
-		if becomeVoter(taskContext, server) == nil {
+		if becomeVoter(taskContext, server) != nil {
+			return
+		}
+		startRecording()
+		reportExclusion(member.verifyDatabase(taskContext, server, sync.OnceFunc(func() {
+			member.isVerified.Store(true)
 			onReady()
-		}
+		})))
 	})
 	select {
 	case <-ctx.Done():
@@ -151,8 +172,24 @@ func (member *Member) Run(ctx context.Context, frames *rpc.FrameServer, register
 	case err := <-exclusion:
 		return err
 	case <-server.StopNotify():
-		return ErrStopped
+		cancel()
+		grpcServer.Stop()
+		return member.explainStop(ctx)
 	}
+}
+
+// explainStop returns node.ErrRemoved once a leader shows the removal, and ErrStopped after rejoinTimeout.
+func (member *Member) explainStop(ctx context.Context) error {
+	for deadline := time.Now().Add(rejoinTimeout); ctx.Err() == nil; _ = concurrency.Sleep(ctx, concurrency.System, promotionInterval) {
+		peers, _ := member.probePeers(ctx, member.identity.getIdentity().VoterAddresses, confirmParameter)
+		if err := member.recordRemoval(peers); err != nil || time.Now().After(deadline) {
+			return errors.Join(ErrStopped, err)
+		}
+		if member.identity.getIdentity().IsRemoved {
+			return node.ErrRemoved
+		}
+	}
+	return nil
 }
 
 // becomeVoter returns once this member is a ready voter. Promotion does not wait for readiness, which
@@ -188,10 +225,8 @@ func (member *Member) maintainSequences(ctx context.Context, server *etcdserver.
 		}
 		slices.Sort(voterAddresses)
 		peers, _ := member.probePeers(ctx, addresses, "")
-		for _, peer := range peers {
-			if peer.Identity.RecoveryCount > member.identity.getIdentity().RecoveryCount {
-				return fmt.Errorf("the cluster was recovered from %s without this node; start this node again to rejoin", peer.Name)
-			}
+		if err := member.identity.getIdentity().checkRecoveries(peers); err != nil {
+			return err
 		}
 		member.disk.writeStartTime.Store(new(time.Now()))
 		waitForDatabaseCommit(ctx, server)
@@ -204,7 +239,7 @@ func (member *Member) maintainSequences(ctx context.Context, server *etcdserver.
 			}
 		})
 		member.disk.writeStartTime.Store(nil)
-		member.config.ReportProblem(cmp.Or(describeWriteFailure(err), member.identity.getIdentity().describeDivergence(peers)))
+		member.config.ReportProblem(cmp.Or(describeWriteFailure(err), member.identity.getIdentity().describeDivergence(peers), member.describeDispute()))
 	}
 	return nil
 }

@@ -11,7 +11,7 @@ import (
 func TestDecideAdmission(t *testing.T) {
 	const address = "self:1"
 	makeLocal := func(sequence uint64, isInitialized, isCopy bool) localState {
-		return localState{address: address, isCopy: isCopy, lastLogIndex: 100, identity: identity{
+		return localState{address: address, startState: startState{IsProvedCurrent: !isCopy, LogEnd: logPosition{Index: 100}}, lastLogIndex: 100, identity: identity{
 			Address: address, Sequence: sequence, IsInitialized: isInitialized, PeerSequences: map[string]uint64{"peer:1": 1},
 		}}
 	}
@@ -27,7 +27,7 @@ func TestDecideAdmission(t *testing.T) {
 	moved := original
 	moved.identity.Address = "previous:1"
 	follower, copiedFollower := makePeer(5, true), makePeer(5, true)
-	copiedFollower.IsCopy = true
+	follower.Start, copiedFollower.Start = &startState{IsProvedCurrent: true}, &startState{}
 	replacingLeader := makeLeader(5, 0)
 	replacingLeader.MemberIDs = map[string]uint64{address: 77}
 	survivor, recovered, foreignLeader, recoveredLeader := original, original, makeLeader(9, 0), makeLeader(5, 0)

@@ -37,7 +37,8 @@ type peerStatus struct {
 	Name     string   `json:"name"`
 	Address  string   `json:"address"`
 	Identity identity `json:"identity"`
-	IsCopy   bool     `json:"is_copy"`
+	// Start is nil until the member has read its log.
+	Start *startState `json:"start"`
 	// IsAdmitted is true once the member has decided to start etcd.
 	IsAdmitted bool `json:"is_admitted"`
 	// IsConfirmedLeader is true if a quorum confirmed the leadership during the request.
@@ -128,7 +129,7 @@ func (member *Member) probePeers(ctx context.Context, addresses []string, query 
 	return peers, failures
 }
 
-// serveHTTP serves the status and rejoin requests, and etcd's peer protocol.
+// serveHTTP serves the status, rejoin and hash requests, and etcd's peer protocol.
 func (member *Member) serveHTTP(writer http.ResponseWriter, request *http.Request) {
 	// etcd's own requests state no version. A member starts etcd only after its peers have answered these.
 	if request.URL.Path == statusPath || request.URL.Path == rejoinPath {
@@ -148,18 +149,25 @@ func (member *Member) serveHTTP(writer http.ResponseWriter, request *http.Reques
 		http.Error(writer, "etcd has not started", http.StatusServiceUnavailable)
 	case request.URL.Path == rejoinPath:
 		members, err := addLearner(request, running.server)
-		if err != nil {
-			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-		_ = json.NewEncoder(writer).Encode(members)
+		writeResult(writer, members, err)
+	case request.URL.Path == hashPath:
+		hash, err := serveHash(request, running.server)
+		writeResult(writer, hash, err)
 	default:
 		if err := member.checkSender(request); err != nil {
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
-		running.peerHandler.ServeHTTP(writer, request)
+		running.peerHandler.ServeHTTP(deadlineWriter{writer}, request)
 	}
+}
+
+func writeResult(writer http.ResponseWriter, result any, err error) {
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	_ = json.NewEncoder(writer).Encode(result)
 }
 
 func (member *Member) recordRequester(request *http.Request) {
@@ -179,7 +187,7 @@ func (member *Member) recordPeers(peers []peerStatus) {
 func (member *Member) makeStatus(ctx context.Context, shouldConfirm bool) peerStatus {
 	status := peerStatus{
 		Name: member.config.Name, Address: member.config.AdvertiseAddress,
-		Identity: member.identity.getIdentity(), IsCopy: member.wasCopy,
+		Identity: member.identity.getIdentity(), Start: member.start.Load(),
 		IsAdmitted: member.isAdmitted.Load(),
 	}
 	if shouldConfirm && member.IsLeader() {

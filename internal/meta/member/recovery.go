@@ -1,14 +1,18 @@
 package member
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.uber.org/zap"
+
+	"rangefill/internal/platform/concurrency"
 )
 
 // MarkAsSoleSurvivor makes the stopped member in directory the only member from its next start on.
@@ -21,36 +25,65 @@ func MarkAsSoleSurvivor(directory string) error {
 	if !file.getIdentity().IsInitialized {
 		return fmt.Errorf("%s holds no data of a meta node", directory)
 	}
-	return file.updateIdentity(func(next *identity) { next.IsSoleSurvivor, next.RecoveryCount = true, next.RecoveryCount+1 })
+	return file.updateIdentity(func(next *identity) {
+		next.IsSoleSurvivor, next.RecoveryCount = true, max(next.RecoveryCount+1, uint64(time.Now().UnixMilli()))
+		next.IsDamaged, next.IsRejoining, next.IsRemoved = false, false, false
+	})
+}
+
+// checkRecoveries returns an error if one of peers has continued this member's cluster without it.
+func (identity identity) checkRecoveries(peers []peerStatus) error {
+	for _, peer := range peers {
+		if peer.Identity.FoundationID == identity.FoundationID && peer.Identity.RecoveryCount > identity.RecoveryCount {
+			return fmt.Errorf("the cluster was recovered from %s without this node; start this node again to rejoin", peer.Name)
+		}
+	}
+	return nil
+}
+
+// monitorFormerMembers applies checkRecoveries to --join until ctx ends. After a recovery, the members do
+// not include the node on which an operator may have run another one.
+func (member *Member) monitorFormerMembers(ctx context.Context) (err error) {
+	for err == nil && member.identity.getIdentity().RecoveryCount > 0 && concurrency.SleepUntilTick(ctx, concurrency.System, sequenceInterval) == nil {
+		peers, _ := member.probePeers(ctx, member.config.JoinAddresses, "")
+		err = member.identity.getIdentity().checkRecoveries(peers)
+	}
+	return err
+}
+
+// logPosition identifies an entry of etcd's log.
+type logPosition struct {
+	Term  uint64 `json:"term"`
+	Index uint64 `json:"index"`
 }
 
 // openLog opens etcd's log at its last snapshot record.
-func (member *Member) openLog(open func(*zap.Logger, string, *walpb.Snapshot) (*wal.WAL, error)) (log *wal.WAL, snapshotIndex uint64, err error) {
+func (member *Member) openLog(open func(*zap.Logger, string, *walpb.Snapshot) (*wal.WAL, error)) (*wal.WAL, *walpb.Snapshot, error) {
 	directory := datadir.ToWALDir(member.getEtcdDirectory())
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), directory)
 	if err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
 	if len(snapshots) == 0 {
-		return nil, 0, fmt.Errorf("log in %s has no snapshot record", directory)
+		return nil, nil, fmt.Errorf("log in %s has no snapshot record", directory)
 	}
 	snapshot := snapshots[len(snapshots)-1]
-	log, err = open(zap.NewNop(), directory, snapshot)
-	return log, snapshot.GetIndex(), err
+	log, err := open(zap.NewNop(), directory, snapshot)
+	return log, snapshot, err
 }
 
-// readLastLogIndex returns the index of the last entry or snapshot in etcd's log.
-func (member *Member) readLastLogIndex() (uint64, error) {
-	log, snapshotIndex, err := member.openLog(wal.OpenForRead)
+// readLogEnd returns the position of the last entry or snapshot in etcd's log.
+func (member *Member) readLogEnd() (logPosition, error) {
+	log, snapshot, err := member.openLog(wal.OpenForRead)
 	if err != nil {
-		return 0, err
+		return logPosition{}, err
 	}
 	defer log.Close()
 	_, _, entries, err := log.ReadAll()
 	if len(entries) == 0 {
-		return snapshotIndex, err
+		return logPosition{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()}, err
 	}
-	return entries[len(entries)-1].GetIndex(), err
+	return logPosition{Term: entries[len(entries)-1].GetTerm(), Index: entries[len(entries)-1].GetIndex()}, err
 }
 
 // commitWholeLog keeps the entries that the lost leader may have acknowledged before this member

@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 
+	"rangefill/internal/cluster/node"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/platform/faults"
 )
@@ -26,18 +27,21 @@ const (
 )
 
 // loadLocalState reads the disk. An initialized member whose log is missing counts as empty.
-func (member *Member) loadLocalState() (local localState, err error) {
-	local = localState{address: member.config.AdvertiseAddress, isCopy: member.wasCopy}
+func (member *Member) loadLocalState(progress progressRecord) (local localState, err error) {
+	local = localState{address: member.config.AdvertiseAddress, isRejoinRequested: member.config.IsRejoinRequested}
 	if !member.identity.getIdentity().IsInitialized {
 		return local, nil
 	}
 	if !wal.Exist(datadir.ToWALDir(member.getEtcdDirectory())) {
 		return local, member.retireDisk()
 	}
-	if local.lastLogIndex, err = member.readLastLogIndex(); err != nil {
+	if logEnd, err := member.readLogEnd(); err != nil {
 		// etcd repairs a torn last record and refuses other damage, so the decision is left to it.
 		member.config.Logger.Warn("cannot read the last index of etcd's log", "error", err)
 		local.lastLogIndex = math.MaxUint64
+	} else {
+		local.LogEnd, local.lastLogIndex = logEnd, logEnd.Index
+		local.IsProvedCurrent = !member.identity.isCopy() && progress.isReachedBy(member.identity.getIdentity(), logEnd)
 	}
 	return local, nil
 }
@@ -46,6 +50,7 @@ func (member *Member) loadLocalState() (local localState, err error) {
 func (member *Member) retireDisk() error {
 	if err := member.identity.updateIdentity(func(next *identity) {
 		next.Sequence, next.IsInitialized, next.Runs, next.PeerRunIDs = 0, false, nil, nil
+		next.IsDamaged, next.IsRejoining, next.IsRemoved = false, false, false
 	}); err != nil {
 		return err
 	}
@@ -57,11 +62,12 @@ func (member *Member) retireDisk() error {
 }
 
 // createServer waits until this member may take part, and returns its etcd server, not yet started.
-func (member *Member) createServer(ctx context.Context) (*etcdserver.EtcdServer, error) {
-	local, err := member.loadLocalState()
+func (member *Member) createServer(ctx context.Context, progress progressRecord) (*etcdserver.EtcdServer, error) {
+	local, err := member.loadLocalState(progress)
 	if err != nil {
 		return nil, err
 	}
+	member.start.Store(new(local.startState))
 	if member.identity.getIdentity().IsInitialized && faults.IsDisabled(faults.OldDiskCheck) {
 		return member.openEtcd(nil, false, 0)
 	}
@@ -73,17 +79,21 @@ func (member *Member) createServer(ctx context.Context) (*etcdserver.EtcdServer,
 			addresses = slices.DeleteFunc(slices.Clone(current.VoterAddresses), func(address string) bool { return address == current.Address })
 		}
 		peers, failures := member.probePeers(ctx, addresses, confirmParameter)
-		if len(failures) > 0 {
-			peers = append(peers, member.probeUnrecordedMembers(ctx)...)
+		if !slices.ContainsFunc(peers, func(peer peerStatus) bool { return peer.IsConfirmedLeader }) {
+			peers = append(peers, member.probeUnrecordedMembers(ctx, addresses, peers)...)
 		}
-		if err := member.recordFoundingPeers(peers); err != nil {
+		if err := errors.Join(member.recordFoundingPeers(peers), member.recordRemoval(peers)); err != nil {
 			return nil, err
 		}
 		local.identity = member.identity.getIdentity()
+		local.MustRejoin = findReasonToRejoin(local, selectCurrentPeers(local, peers)) != ""
+		member.start.Store(new(local.startState))
 		next, reason := decideAdmission(local, peers, len(peers)+len(failures))
 		switch next {
 		case actionRestart:
 			return member.openEtcd(nil, false, 0)
+		case actionExit:
+			return nil, node.ErrRemoved
 		case actionRecover:
 			if err := member.commitWholeLog(); err != nil {
 				return nil, fmt.Errorf("recover from the log in %s: %w", member.getEtcdDirectory(), err)
@@ -111,7 +121,7 @@ func (member *Member) createServer(ctx context.Context) (*etcdserver.EtcdServer,
 				lastLogTime = time.Now()
 				member.config.Logger.Warn("waiting for the other meta nodes", "reason", reason, "error", errors.Join(failures...))
 				if local.identity.IsInitialized {
-					reason += "; if the other members' data is gone for good, stop this node and run `rangefill cluster recover-meta`"
+					reason += "; if the other members' data is gone for good, stop the meta nodes and run `rangefill cluster recover-meta` on the one with the most recent log"
 				}
 				member.config.ReportProblem("waiting for the other meta nodes: " + reason)
 			}
@@ -122,15 +132,30 @@ func (member *Member) createServer(ctx context.Context) (*etcdserver.EtcdServer,
 	}
 }
 
-// probeUnrecordedMembers returns the peers in --join that have joined since this member last saved VoterAddresses.
-func (member *Member) probeUnrecordedMembers(ctx context.Context) []peerStatus {
-	current := member.identity.getIdentity()
-	if !current.IsInitialized {
+// probeUnrecordedMembers returns the members that probedAddresses lacks, from --join and from the voters of knownPeers.
+func (member *Member) probeUnrecordedMembers(ctx context.Context, probedAddresses []string, knownPeers []peerStatus) []peerStatus {
+	current, addresses := member.identity.getIdentity(), slices.Clone(member.config.JoinAddresses)
+	for _, peer := range knownPeers {
+		probedAddresses = append(slices.Clip(probedAddresses), peer.Address)
+		if peer.Identity.IsInitialized {
+			addresses = append(addresses, peer.Identity.VoterAddresses...)
+		}
+	}
+	addresses = slices.DeleteFunc(addresses, func(address string) bool { return slices.Contains(probedAddresses, address) })
+	peers, _ := member.probePeers(ctx, addresses, confirmParameter)
+	return slices.DeleteFunc(peers, func(peer peerStatus) bool {
+		if !current.IsInitialized {
+			return !peer.IsConfirmedLeader
+		}
+		return !current.isUnrecordedMember(peer)
+	})
+}
+
+func (member *Member) recordRemoval(peers []peerStatus) error {
+	if current := member.identity.getIdentity(); current.IsRemoved || !slices.ContainsFunc(peers, current.isRemovedBy) {
 		return nil
 	}
-	addresses := slices.DeleteFunc(slices.Clone(member.config.JoinAddresses), func(address string) bool { return slices.Contains(current.VoterAddresses, address) })
-	peers, _ := member.probePeers(ctx, addresses, confirmParameter)
-	return slices.DeleteFunc(peers, func(peer peerStatus) bool { return !current.isUnrecordedMember(peer) })
+	return member.identity.updateIdentity(func(next *identity) { next.IsRemoved = true })
 }
 
 // recordFoundingPeers records the peers' sequences while the cluster is being founded.
@@ -191,6 +216,10 @@ func (member *Member) agreeOnFoundationID(peers []peerStatus) error {
 func (member *Member) rejoinAsLearner(ctx context.Context, peers []peerStatus) (*etcdserver.EtcdServer, error) {
 	leader := peers[slices.IndexFunc(peers, func(peer peerStatus) bool { return peer.IsConfirmedLeader })]
 	self := memberAddress{Name: member.config.Name, Address: member.config.AdvertiseAddress}
+	// The leader first removes this member, which must not be mistaken for an operator's removal.
+	if err := member.identity.updateIdentity(func(next *identity) { next.IsRejoining = true }); err != nil {
+		return nil, err
+	}
 	var members []memberAddress
 	if err := member.callPeer(ctx, url.URL{Host: leader.Address, Path: rejoinPath}, rejoinTimeout, self, &members); err != nil {
 		return nil, err
@@ -229,7 +258,7 @@ func (member *Member) openEtcd(initialMembers []memberAddress, isNewCluster bool
 	}
 	err = member.identity.updateIdentity(func(next *identity) {
 		next.Address, next.MemberID, next.IsInitialized = member.config.AdvertiseAddress, uint64(server.MemberID()), true
-		next.Sequence, next.IsSoleSurvivor = max(next.Sequence+1, minSequence), false
+		next.Sequence, next.IsSoleSurvivor, next.IsRejoining = max(next.Sequence+1, minSequence), false, false
 		const maxEarlierRunCount = 63
 		next.Runs = append(next.Runs[max(len(next.Runs)-maxEarlierRunCount, 0):], run{ID: concurrency.System.Uint64() | 1, FirstSequence: next.Sequence})
 		if initialMembers != nil {

@@ -117,7 +117,7 @@ func (registry *Registry) planRestart(request *pb.RegisterStoreRequest, response
 	case state == nil || state.record.Name != request.Name && state.record.Name != forgottenStoreName:
 		return nil, status.Errorf(codes.FailedPrecondition, "store_id=%d is not registered as %q in cluster %q", request.StoreId, request.Name, request.ClusterId)
 	case state.record.IsLossAccepted || isOldDisk && isRedundant:
-		response.IsRetired = true
+		response.IsRetired, response.IsNodeRemoved = true, state.record.IsNodeRemoved || state.record.IsDraining
 		registry.logger.Warn("store is retired", "store", request.Name, "store_id", request.StoreId, "is_loss_accepted", state.record.IsLossAccepted,
 			"disk_sequence", request.DiskSequence, "recorded_sequence", registry.sequences[request.StoreId])
 		return nil, nil

@@ -53,6 +53,8 @@ type record struct {
 	IsLossAccepted bool `json:"is_lost"`
 	IsPresumedLost bool `json:"is_presumed_lost,omitempty"`
 	IsReplaced     bool `json:"is_replaced,omitempty"`
+	// IsNodeRemoved means that the accepted loss is that of the node, not only of this disk.
+	IsNodeRemoved bool `json:"is_node_removed,omitempty"`
 	// RegistrationID identifies the request that created the record.
 	RegistrationID uint64 `json:"registration_id"`
 	// ProcessID identifies the process that registered last.
@@ -337,6 +339,11 @@ func (registry *Registry) MarkDraining(storeID uint64) error {
 // AcceptLoss retires a store for good: it sets its data aside if it ever returns.
 func (registry *Registry) AcceptLoss(storeID uint64) error {
 	return registry.updateRecord(storeID, func(next *record) { next.IsLossAccepted = true })
+}
+
+// RemoveNode is AcceptLoss, after which the node does not join as a new store by itself.
+func (registry *Registry) RemoveNode(storeID uint64) error {
+	return registry.updateRecord(storeID, func(next *record) { next.IsLossAccepted, next.IsNodeRemoved = true, true })
 }
 
 // PresumeLost has a dead store's replicas replaced, until the store returns.

@@ -57,9 +57,13 @@ func (scheduler *Scheduler) RemoveStore(ctx context.Context, request *pb.RemoveS
 		return nil, err
 	}
 	response := &pb.RemoveStoreResponse{IsLost: store.IsLossAccepted, ReplicaCount: uint64(scheduler.config.Directory.GetLoads()[store.StoreId].ReplicaCount)}
+	acceptLoss := scheduler.config.Registry.AcceptLoss
+	if request.Name == store.Name && !request.IsDataLossAccepted {
+		acceptLoss = scheduler.config.Registry.RemoveNode
+	}
 	switch {
 	case store.IsLossAccepted:
-		return response, nil
+		return response, acceptLoss(store.StoreId)
 	case store.IsAlive && request.IsDataLossAccepted:
 		return nil, status.Errorf(codes.FailedPrecondition, "store %q is alive", request.Name)
 	case store.IsAlive && !store.IsDraining:
@@ -73,7 +77,7 @@ func (scheduler *Scheduler) RemoveStore(ctx context.Context, request *pb.RemoveS
 	}
 	response.IsLost = true
 	scheduler.config.Logger.Warn("loss of store is accepted", "store", store.Name, "store_id", store.StoreId)
-	return response, scheduler.config.Registry.AcceptLoss(store.StoreId)
+	return response, acceptLoss(store.StoreId)
 }
 
 func (scheduler *Scheduler) startDraining(store registry.Store, stores []registry.Store) error {

@@ -206,8 +206,11 @@ func (cluster *Cluster) RemoveNode(ctx context.Context, name string) error {
 // ReinstateNode makes a removed node a stopped member again. It has no effect on any other name.
 func (cluster *Cluster) ReinstateNode(ctx context.Context, name string) error {
 	return cluster.updateManifest(ctx, func(manifest *manifest) error {
+		if !slices.ContainsFunc(manifest.RemovedNodes, func(member Node) bool { return member.Name == name }) {
+			return nil
+		}
 		moveNode(name, &manifest.RemovedNodes, &manifest.Nodes)
-		return nil
+		return node.RequestRejoin(filepath.Join(cluster.Directory, "data", name))
 	})
 }
 

@@ -910,7 +910,9 @@ type RegisterStoreResponse struct {
 	// The StoreAddress.start_sequence of each store, by id.
 	StartSequences map[uint64]uint64 `protobuf:"bytes,9,rep,name=start_sequences,json=startSequences,proto3" json:"start_sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Another process has taken the store over first. The store must start again under a new process id.
-	IsSuperseded  bool `protobuf:"varint,10,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
+	IsSuperseded bool `protobuf:"varint,10,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
+	// With is_retired: an operator has removed the node, which joins again only on request.
+	IsNodeRemoved bool `protobuf:"varint,11,opt,name=is_node_removed,json=isNodeRemoved,proto3" json:"is_node_removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1015,6 +1017,13 @@ func (x *RegisterStoreResponse) GetIsSuperseded() bool {
 	return false
 }
 
+func (x *RegisterStoreResponse) GetIsNodeRemoved() bool {
+	if x != nil {
+		return x.IsNodeRemoved
+	}
+	return false
+}
+
 type RangeReport struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Route     *RangeRoute            `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
@@ -1106,8 +1115,10 @@ type StoreStatistics struct {
 	AwaitedStoreIds    []uint64 `protobuf:"varint,17,rep,packed,name=awaited_store_ids,json=awaitedStoreIds,proto3" json:"awaited_store_ids,omitempty"`
 	// The stores that do not answer this store's Raft messages.
 	UnreachableStoreIds []uint64 `protobuf:"varint,18,rep,packed,name=unreachable_store_ids,json=unreachableStoreIds,proto3" json:"unreachable_store_ids,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Ascending, disjoint spans in which the store has no replica, but has kept the data of a former one.
+	RetainedSpans []*Span `protobuf:"bytes,26,rep,name=retained_spans,json=retainedSpans,proto3" json:"retained_spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreStatistics) Reset() {
@@ -1234,6 +1245,13 @@ func (x *StoreStatistics) GetAwaitedStoreIds() []uint64 {
 func (x *StoreStatistics) GetUnreachableStoreIds() []uint64 {
 	if x != nil {
 		return x.UnreachableStoreIds
+	}
+	return nil
+}
+
+func (x *StoreStatistics) GetRetainedSpans() []*Span {
+	if x != nil {
+		return x.RetainedSpans
 	}
 	return nil
 }
@@ -2466,7 +2484,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x1eDeleteOrphanedKeyspacesRequest\x121\n" +
 	"\x15is_data_loss_accepted\x18\x01 \x01(\bR\x12isDataLossAccepted\"D\n" +
 	"\x1fDeleteOrphanedKeyspacesResponse\x12!\n" +
-	"\fkeyspace_ids\x18\x01 \x03(\rR\vkeyspaceIds\"\xbd\x04\n" +
+	"\fkeyspace_ids\x18\x01 \x03(\rR\vkeyspaceIds\"\xe5\x04\n" +
 	"\x15RegisterStoreResponse\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1d\n" +
 	"\n" +
@@ -2480,7 +2498,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x11min_disk_sequence\x18\b \x01(\x04R\x0fminDiskSequence\x12]\n" +
 	"\x0fstart_sequences\x18\t \x03(\v24.rangefill.RegisterStoreResponse.StartSequencesEntryR\x0estartSequences\x12#\n" +
 	"\ris_superseded\x18\n" +
-	" \x01(\bR\fisSuperseded\x1aA\n" +
+	" \x01(\bR\fisSuperseded\x12&\n" +
+	"\x0fis_node_removed\x18\v \x01(\bR\risNodeRemoved\x1aA\n" +
 	"\x13StartSequencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8a\x01\n" +
@@ -2489,7 +2508,7 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x1b\n" +
 	"\trow_count\x18\x03 \x01(\x04R\browCount\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\"\xdc\x04\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\"\x94\x05\n" +
 	"\x0fStoreStatistics\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\x12#\n" +
@@ -2508,7 +2527,8 @@ const file_meta_proto_rawDesc = "" +
 	"rangeLoads\x120\n" +
 	"\x14recovering_range_ids\x18\x10 \x03(\x04R\x12recoveringRangeIds\x12*\n" +
 	"\x11awaited_store_ids\x18\x11 \x03(\x04R\x0fawaitedStoreIds\x122\n" +
-	"\x15unreachable_store_ids\x18\x12 \x03(\x04R\x13unreachableStoreIds\"s\n" +
+	"\x15unreachable_store_ids\x18\x12 \x03(\x04R\x13unreachableStoreIds\x126\n" +
+	"\x0eretained_spans\x18\x1a \x03(\v2\x0f.rangefill.SpanR\rretainedSpans\"s\n" +
 	"\tRangeLoad\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12.\n" +
 	"\x13requests_per_second\x18\x02 \x01(\x04R\x11requestsPerSecond\x12\x1b\n" +
@@ -2681,8 +2701,8 @@ var file_meta_proto_goTypes = []any{
 	(KeyEncoding)(0),                        // 35: rangefill.KeyEncoding
 	(*FenceVersion)(nil),                    // 36: rangefill.FenceVersion
 	(*RangeRoute)(nil),                      // 37: rangefill.RangeRoute
-	(*StoreAddress)(nil),                    // 38: rangefill.StoreAddress
-	(*Span)(nil),                            // 39: rangefill.Span
+	(*Span)(nil),                            // 38: rangefill.Span
+	(*StoreAddress)(nil),                    // 39: rangefill.StoreAddress
 	(*Empty)(nil),                           // 40: rangefill.Empty
 }
 var file_meta_proto_depIdxs = []int32{
@@ -2699,55 +2719,56 @@ var file_meta_proto_depIdxs = []int32{
 	33, // 10: rangefill.RegisterStoreResponse.start_sequences:type_name -> rangefill.RegisterStoreResponse.StartSequencesEntry
 	37, // 11: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
 	16, // 12: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
-	15, // 13: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
-	14, // 14: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
-	34, // 15: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
-	38, // 16: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
-	34, // 17: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
-	8,  // 18: rangefill.HeartbeatResponse.replaced_tables:type_name -> rangefill.ReplacedTables
-	38, // 19: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
-	15, // 20: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
-	20, // 21: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
-	19, // 22: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
-	21, // 23: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
-	39, // 24: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
-	24, // 25: rangefill.DirectoryChanges.position:type_name -> rangefill.DirectoryPosition
-	14, // 26: rangefill.DirectoryChanges.reports:type_name -> rangefill.RangeReport
-	14, // 27: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
-	38, // 28: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
-	7,  // 29: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
-	17, // 30: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
-	40, // 31: rangefill.Meta.ListStores:input_type -> rangefill.Empty
-	23, // 32: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
-	24, // 33: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
-	27, // 34: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
-	28, // 35: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
-	1,  // 36: rangefill.Meta.ReportLatencies:input_type -> rangefill.LatencyReport
-	2,  // 37: rangefill.Meta.PollBudget:input_type -> rangefill.PacingBudget
-	31, // 38: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
-	30, // 39: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
-	40, // 40: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.Empty
-	11, // 41: rangefill.Meta.DeleteOrphanedKeyspaces:input_type -> rangefill.DeleteOrphanedKeyspacesRequest
-	30, // 42: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
-	13, // 43: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
-	18, // 44: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
-	22, // 45: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
-	26, // 46: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
-	25, // 47: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
-	40, // 48: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
-	29, // 49: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
-	40, // 50: rangefill.Meta.ReportLatencies:output_type -> rangefill.Empty
-	2,  // 51: rangefill.Meta.PollBudget:output_type -> rangefill.PacingBudget
-	32, // 52: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
-	40, // 53: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.Empty
-	40, // 54: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.Empty
-	12, // 55: rangefill.Meta.DeleteOrphanedKeyspaces:output_type -> rangefill.DeleteOrphanedKeyspacesResponse
-	40, // 56: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
-	43, // [43:57] is the sub-list for method output_type
-	29, // [29:43] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	38, // 13: rangefill.StoreStatistics.retained_spans:type_name -> rangefill.Span
+	15, // 14: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
+	14, // 15: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
+	34, // 16: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
+	39, // 17: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
+	34, // 18: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
+	8,  // 19: rangefill.HeartbeatResponse.replaced_tables:type_name -> rangefill.ReplacedTables
+	39, // 20: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
+	15, // 21: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
+	20, // 22: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
+	19, // 23: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
+	21, // 24: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
+	38, // 25: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
+	24, // 26: rangefill.DirectoryChanges.position:type_name -> rangefill.DirectoryPosition
+	14, // 27: rangefill.DirectoryChanges.reports:type_name -> rangefill.RangeReport
+	14, // 28: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
+	39, // 29: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
+	7,  // 30: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
+	17, // 31: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
+	40, // 32: rangefill.Meta.ListStores:input_type -> rangefill.Empty
+	23, // 33: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
+	24, // 34: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
+	27, // 35: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
+	28, // 36: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
+	1,  // 37: rangefill.Meta.ReportLatencies:input_type -> rangefill.LatencyReport
+	2,  // 38: rangefill.Meta.PollBudget:input_type -> rangefill.PacingBudget
+	31, // 39: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
+	30, // 40: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
+	40, // 41: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.Empty
+	11, // 42: rangefill.Meta.DeleteOrphanedKeyspaces:input_type -> rangefill.DeleteOrphanedKeyspacesRequest
+	30, // 43: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
+	13, // 44: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
+	18, // 45: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
+	22, // 46: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
+	26, // 47: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
+	25, // 48: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
+	40, // 49: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
+	29, // 50: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
+	40, // 51: rangefill.Meta.ReportLatencies:output_type -> rangefill.Empty
+	2,  // 52: rangefill.Meta.PollBudget:output_type -> rangefill.PacingBudget
+	32, // 53: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
+	40, // 54: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.Empty
+	40, // 55: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.Empty
+	12, // 56: rangefill.Meta.DeleteOrphanedKeyspaces:output_type -> rangefill.DeleteOrphanedKeyspacesResponse
+	40, // 57: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
+	44, // [44:58] is the sub-list for method output_type
+	30, // [30:44] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }

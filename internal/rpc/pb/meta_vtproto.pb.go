@@ -303,6 +303,7 @@ func (m *RegisterStoreResponse) CloneVT() *RegisterStoreResponse {
 	r.DiskRecency = m.DiskRecency
 	r.MinDiskSequence = m.MinDiskSequence
 	r.IsSuperseded = m.IsSuperseded
+	r.IsNodeRemoved = m.IsNodeRemoved
 	if rhs := m.MinFenceVersions; rhs != nil {
 		tmpContainer := make([]*FenceVersion, len(rhs))
 		for k, v := range rhs {
@@ -384,6 +385,13 @@ func (m *StoreStatistics) CloneVT() *StoreStatistics {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.UnreachableStoreIds = tmpContainer
+	}
+	if rhs := m.RetainedSpans; rhs != nil {
+		tmpContainer := make([]*Span, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.RetainedSpans = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1258,6 +1266,9 @@ func (this *RegisterStoreResponse) EqualVT(that *RegisterStoreResponse) bool {
 	if this.IsSuperseded != that.IsSuperseded {
 		return false
 	}
+	if this.IsNodeRemoved != that.IsNodeRemoved {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1375,6 +1386,23 @@ func (this *StoreStatistics) EqualVT(that *StoreStatistics) bool {
 	}
 	if this.IsDiskSlow != that.IsDiskSlow {
 		return false
+	}
+	if len(this.RetainedSpans) != len(that.RetainedSpans) {
+		return false
+	}
+	for i, vx := range this.RetainedSpans {
+		vy := that.RetainedSpans[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Span{}
+			}
+			if q == nil {
+				q = &Span{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2756,6 +2784,16 @@ func (m *RegisterStoreResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsNodeRemoved {
+		i--
+		if m.IsNodeRemoved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.IsSuperseded {
 		i--
 		if m.IsSuperseded {
@@ -2932,6 +2970,20 @@ func (m *StoreStatistics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RetainedSpans) > 0 {
+		for iNdEx := len(m.RetainedSpans) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RetainedSpans[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xd2
+		}
 	}
 	if m.IsDiskSlow {
 		i--
@@ -4535,6 +4587,9 @@ func (m *RegisterStoreResponse) SizeVT() (n int) {
 	if m.IsSuperseded {
 		n += 2
 	}
+	if m.IsNodeRemoved {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4625,6 +4680,12 @@ func (m *StoreStatistics) SizeVT() (n int) {
 	}
 	if m.IsDiskSlow {
 		n += 3
+	}
+	if len(m.RetainedSpans) > 0 {
+		for _, e := range m.RetainedSpans {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7203,6 +7264,26 @@ func (m *RegisterStoreResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSuperseded = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsNodeRemoved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsNodeRemoved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7858,6 +7939,40 @@ func (m *StoreStatistics) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDiskSlow = bool(v != 0)
+		case 26:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainedSpans", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RetainedSpans = append(m.RetainedSpans, &Span{})
+			if err := m.RetainedSpans[len(m.RetainedSpans)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -147,7 +147,7 @@ func TestReleasedFenceAdmitsOnlyBatchesToLatestProcess(t *testing.T) {
 }
 
 func TestSyncRecordOutlivesItsMappingButNotItsDataDirectory(t *testing.T) {
-	if _, err := os.Stat(bootIDPath); err != nil {
+	if _, err := os.Stat("/proc/sys/kernel/random/boot_id"); err != nil {
 		t.Skip("requires Linux")
 	}
 	clusterID, directory := rand.Text(), t.TempDir()
@@ -155,7 +155,7 @@ func TestSyncRecordOutlivesItsMappingButNotItsDataDirectory(t *testing.T) {
 	// Each call stands for a new process, after the exit of the previous one.
 	mapRecord := func(storeID uint64) *SyncRecord {
 		if mapped != nil {
-			require.NoError(t, syscall.Munmap(unsafe.Slice((*byte)(unsafe.Pointer(mapped)), recordBytes)))
+			require.NoError(t, syscall.Munmap(unsafe.Slice((*byte)(unsafe.Pointer(mapped)), unsafe.Sizeof(*mapped))))
 		}
 		var err error
 		mapped, err = MapSyncRecord(directory, clusterID, storeID)

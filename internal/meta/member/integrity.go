@@ -1,0 +1,140 @@
+package member
+
+// etcd's database has no checksums, and a read takes its value from one member's file. Each member
+// therefore compares a hash of its keys with its peers, before it serves and periodically.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+
+	"rangefill/internal/platform/concurrency"
+)
+
+const (
+	hashPath             = "/rangefill/hash"
+	hashPageLength       = 500
+	hashTimeout          = 30 * time.Second
+	verificationInterval = 30 * time.Second
+)
+
+var (
+	errDamaged  = errors.New("the database differs from that of a majority of the meta nodes; start this node again to rejoin with a copy of theirs")
+	errDisputed = errors.New("the database differs from that of another meta node; start the remaining meta nodes, which decide which one is damaged")
+)
+
+// hashKeys covers the keys that exist at revision. Unlike etcd's HashKV, it blocks no write and does not
+// depend on the revision of the last compaction.
+func hashKeys(ctx context.Context, server *etcdserver.EtcdServer, revision int64) (uint32, error) {
+	hash := crc32.New(crc32.MakeTable(crc32.Castagnoli))
+	for startKey := []byte{0}; ; {
+		page, err := server.KV().Range(ctx, startKey, []byte{}, mvcc.RangeOptions{Rev: revision, Limit: hashPageLength})
+		if err != nil {
+			return 0, err
+		}
+		for _, pair := range page.KVs {
+			fmt.Fprintf(hash, "%q %d %d %d %d ", pair.Key, pair.CreateRevision, pair.ModRevision, pair.Lease, len(pair.Value))
+			hash.Write(pair.Value)
+		}
+		if len(page.KVs) < hashPageLength {
+			return hash.Sum32(), nil
+		}
+		// The second key ensures progress if the last one is damaged.
+		startKey = []byte(max(string(page.KVs[len(page.KVs)-2].Key), string(page.KVs[len(page.KVs)-1].Key)) + "\x00")
+	}
+}
+
+// serveHash takes the revision from the request's query.
+func serveHash(request *http.Request, server *etcdserver.EtcdServer) (uint32, error) {
+	revision, err := strconv.ParseInt(request.URL.RawQuery, 10, 64)
+	for backoff := (concurrency.Backoff{Limit: promotionInterval}); err == nil && server.KV().Rev() < revision; {
+		err = backoff.Wait(request.Context(), concurrency.System)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return hashKeys(request.Context(), server, revision)
+}
+
+// compareHashes returns nil once a peer has this member's hash, or if there is no other voter.
+func (member *Member) compareHashes(ctx context.Context, server *etcdserver.EtcdServer) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		hash uint32
+		err  error
+	}
+	revision, voters := server.KV().Rev(), slices.DeleteFunc(server.Cluster().Members(), func(peer *membership.Member) bool { return peer.IsLearner })
+	answers, peerCount := make(chan answer, len(voters)), 0
+	for _, peer := range voters {
+		if peer.ID != server.MemberID() {
+			peerCount++
+			go func() {
+				var result answer
+				result.err = member.callPeer(ctx, url.URL{Host: getAddress(peer), Path: hashPath, RawQuery: strconv.FormatInt(revision, 10)}, hashTimeout, nil, &result.hash)
+				answers <- result
+			}()
+		}
+	}
+	localHash, err := hashKeys(ctx, server, revision)
+	if err != nil {
+		return err
+	}
+	countsByHash := map[uint32]int{}
+	for range peerCount {
+		result := <-answers
+		if result.err == nil {
+			if result.hash == localHash {
+				return nil
+			}
+			if countsByHash[result.hash]++; countsByHash[result.hash] > len(voters)/2 {
+				return errDamaged
+			}
+			result.err = errDisputed
+		}
+		// A silent peer must not delay the next attempt on the others.
+		defer time.AfterFunc(statusTimeout, cancel).Stop() //nolint:gocritic // There is one timer per peer.
+		err = errors.Join(err, result.err)
+	}
+	return err
+}
+
+// verifyDatabase calls onVerified after each successful comparison. It returns nil when ctx ends, and an
+// error once it has marked the disk as damaged.
+func (member *Member) verifyDatabase(ctx context.Context, server *etcdserver.EtcdServer, onVerified func()) error {
+	for backoff := (concurrency.Backoff{Limit: time.Second}); ctx.Err() == nil; {
+		err := member.compareHashes(ctx, server)
+		member.isDisputed.Store(errors.Is(err, errDisputed))
+		switch {
+		case err == nil:
+			onVerified()
+			backoff.Reset()
+			_ = concurrency.Sleep(ctx, concurrency.System, verificationInterval)
+		case errors.Is(err, errDamaged):
+			return errors.Join(err, member.identity.updateIdentity(func(next *identity) { next.IsDamaged = true }))
+		default:
+			if member.isDisputed.Load() && !member.isVerified.Load() {
+				member.transferLeadership(server)
+			}
+			_ = backoff.Wait(ctx, concurrency.System)
+		}
+	}
+	return nil
+}
+
+func (member *Member) describeDispute() string {
+	if member.isDisputed.Load() {
+		return errDisputed.Error()
+	}
+	return ""
+}
