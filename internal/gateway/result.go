@@ -4,6 +4,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/proto/query"
 
 	"rangefill/internal/gateway/wire"
@@ -121,13 +122,15 @@ func describeFields(ctx *sql.Context, columns sql.Schema) []*query.Field {
 		field.Name, field.OrgName, field.Table, field.OrgTable = column.Name, column.Name, column.Source, column.Source
 		field.Database, field.Type, field.ColumnLength = column.DatabaseSource, column.Type.Type(), column.Type.MaxTextResponseByteLength(ctx)
 
-		field.Charset = uint32(sql.Collation_Default.CharacterSet())
-		if types.IsBinaryType(column.Type) {
+		switch collated, isCollated := column.Type.(sql.TypeWithCollation); {
+		case types.IsBinaryType(column.Type) || !isCollated && !sqltypes.IsText(field.Type):
 			field.Charset = uint32(sql.Collation_binary)
-		} else if resultCharacterSet != sql.CharacterSet_Unspecified {
+		case resultCharacterSet != sql.CharacterSet_Unspecified:
 			field.Charset = uint32(resultCharacterSet)
-		} else if collated, ok := column.Type.(sql.TypeWithCollation); ok {
+		case isCollated:
 			field.Charset = uint32(collated.Collation().CharacterSet())
+		default:
+			field.Charset = uint32(sql.Collation_Default.CharacterSet())
 		}
 		field.Flags = selectFlag(!column.Nullable, query.MySqlFlag_NOT_NULL_FLAG) |
 			selectFlag(column.AutoIncrement, query.MySqlFlag_AUTO_INCREMENT_FLAG) | selectFlag(column.PrimaryKey, query.MySqlFlag_PRI_KEY_FLAG)

@@ -30,8 +30,8 @@ const (
 const (
 	// GroupCount is the number of groups beside the head.
 	GroupCount = 4
-	// MaxFieldCount limits the fields of a row.
-	MaxFieldCount = 4096
+	// MaxFieldCount limits the fields of a row. It exceeds the columns that one statement can write.
+	MaxFieldCount = 1 << 16
 )
 
 // Location is a group's index or one of the constants below.

@@ -60,7 +60,7 @@ func TestValidatePatchRejectsOtherHeads(t *testing.T) {
 		"whole row":       {byte(Whole)},
 		"group":           {byte(Patch), 2 * codeFirstGroup},
 		"truncated field": {byte(Patch), 2 * (codeFirstLength + 2), 'a'},
-		"too many fields": {byte(Patch), 2 * codeOmitted, 0xff, 0x7f, 0},
+		"too many fields": {byte(Patch), 2 * codeOmitted, 0xff, 0xff, 0x03, 0, 0},
 	} {
 		require.ErrorIs(t, ValidatePatch(head), ErrCorrupt, name)
 	}

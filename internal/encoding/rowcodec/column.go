@@ -8,6 +8,7 @@ import (
 	"math"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
@@ -115,6 +116,13 @@ func (column *Column) AppendField(ctx context.Context, destination []byte, value
 		}
 	} else if isText && column.Type.Type() == sqltypes.Char {
 		value = strings.TrimRight(text, " ")
+	}
+	if text, isText := value.(string); isText && column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_TEXT {
+		// For a single-byte character set, the engine would compare the length with the UTF-8 bytes.
+		if textType := column.Type.(sql.StringType); textType.CharacterSet().MaxLength() == 1 && utf8.ValidString(text) &&
+			int64(utf8.RuneCountInString(text)) <= textType.MaxCharacterLength() {
+			return column.AppendConvertedField(ctx, destination, value)
+		}
 	}
 	converted, inRange, err := column.Type.Convert(ctx, value)
 	if err != nil {

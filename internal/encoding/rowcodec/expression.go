@@ -2,12 +2,10 @@ package rowcodec
 
 import (
 	"fmt"
-	"strings"
 	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	_ "github.com/dolthub/go-mysql-server/sql/variables" // Defines collation_connection.
 	"github.com/dolthub/vitess/go/sqltypes"
@@ -22,8 +20,10 @@ type compiledExpression struct {
 	table    *Table
 	text     string
 	encoding pb.KeyEncoding
-	// canonicalText is empty if a query may compute other values than the entries hold.
-	canonicalText string
+	// reference is compared with the expressions of queries, and never evaluated. It is nil if a query may
+	// compute other values than the entries hold.
+	reference            sql.Expression
+	dependsOnCurrentDate bool
 	// hasOutdatedCase is set if the entries may hold some letters in another case than a query computes.
 	hasOutdatedCase bool
 	columnIndexes   []uint32
@@ -76,10 +76,10 @@ func compileExpression(table *Table, text string, encoding pb.KeyEncoding) (*com
 	}
 	column, err := NewColumn(descriptor)
 	if encoding != pb.KeyEncoding_KEY_ENCODING_V1 {
-		compiled.canonicalText = formatCanonically(first.ctx, first.root)
+		compiled.reference, compiled.dependsOnCurrentDate = first.root, scalar.DependsOnCurrentDate(first.ctx, first.root)
 	} else if current, bindErr := newEvaluator(table, text, pb.CurrentKeyEncoding); bindErr == nil && scalarv1.HasSameValues(current.ctx, current.root) &&
 		scalar.GetTextCollation(current.root.Type(current.ctx)) == scalar.GetTextCollation(valueType) {
-		compiled.canonicalText, compiled.hasOutdatedCase = formatCanonically(current.ctx, current.root), scalarv1.IsCaseMapping(current.root)
+		compiled.reference, compiled.hasOutdatedCase = current.root, scalarv1.IsCaseMapping(current.root)
 	}
 	return compiled, column, err
 }
@@ -136,18 +136,10 @@ func (compiled *compiledExpression) evaluateRow(fields [][]byte, result *Column)
 	return result.AppendField(current.ctx, nil, value)
 }
 
-// formatCanonically prints an expression with unqualified lowercase column names.
-func formatCanonically(ctx *sql.Context, root sql.Expression) string {
-	unqualified, _, err := transform.Expr(ctx, root, func(_ *sql.Context, node sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-		if field, ok := node.(*expression.GetField); ok {
-			return expression.NewGetField(0, field.Type(ctx), strings.ToLower(field.Name()), true), transform.NewTree, nil
-		}
-		return node, transform.SameTree, nil
-	})
-	if err != nil {
-		return ""
-	}
-	return unqualified.String()
+// DependsOnCurrentDate reports whether the part's expression, which only an earlier version accepted, has
+// another value on every day. Writes do not find the old entries of such an index, so no query may read it.
+func (part *KeyPart) DependsOnCurrentDate() bool {
+	return part.expression != nil && part.expression.dependsOnCurrentDate
 }
 
 // IsComputedBy reports whether a query's expression over the table's columns is the part's column
@@ -155,9 +147,9 @@ func formatCanonically(ctx *sql.Context, root sql.Expression) string {
 func (part *KeyPart) IsComputedBy(ctx *sql.Context, candidate sql.Expression) bool {
 	if part.expression != nil {
 		// The collation of the session can change that of a function's result.
-		return part.expression.canonicalText != "" && formatCanonically(ctx, candidate) == part.expression.canonicalText &&
+		return part.expression.reference != nil && scalar.IsSameExpression(ctx, part.expression.reference, candidate) &&
 			scalar.GetTextCollation(candidate.Type(ctx)) == scalar.GetTextCollation(part.Column.Type)
 	}
 	field, ok := candidate.(*expression.GetField)
-	return ok && strings.EqualFold(field.Name(), part.Column.Descriptor.Name)
+	return ok && !part.Column.Descriptor.IsHidden && field.Name() == part.Column.Descriptor.Name
 }

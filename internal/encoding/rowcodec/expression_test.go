@@ -37,7 +37,7 @@ func TestFirstEncodingIsOutdatedUnlessValuesAgree(t *testing.T) {
 			require.NoError(t, err, text)
 		}
 		require.False(t, parts[1].IsOutdated(), text)
-		require.Equal(t, expectedOldValue != "", parts[0].expression.canonicalText == "", text)
+		require.Equal(t, expectedOldValue != "", parts[0].expression.reference == nil, text)
 		require.Equal(t, expectedOldValue != "" || !parts[0].IsOrderedByBytes(), parts[0].IsOutdated(), text)
 		if expectedOldValue == "" {
 			require.Equal(t, values[1], values[0], text)

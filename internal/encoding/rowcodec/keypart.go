@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 // A nullable part starts with one of these markers. A fixed-width NULL is padded with zeros, so
@@ -76,22 +78,11 @@ func newKeyPart(table *Table, key *pb.Index, descriptor *pb.KeyPart) (*KeyPart, 
 
 // removeQualifiers returns an expression without the table and database names of its columns.
 func removeQualifiers(text string) string {
-	statement, _ := ast.Parse("SELECT 1 FROM dual WHERE " + text)
-	selection, isValid := statement.(*ast.Select)
-	if !isValid {
+	tree, err := sqlparse.ParseStoredExpression(text)
+	if err != nil || !slices.ContainsFunc(sqlparse.ListColumnNames(tree), func(column *ast.ColName) bool { return !column.Qualifier.IsEmpty() }) {
 		return text
 	}
-	isQualified := false
-	_ = ast.Walk(func(node ast.SQLNode) (bool, error) {
-		if column, isColumn := node.(*ast.ColName); isColumn && column != nil && !column.Qualifier.IsEmpty() {
-			column.Qualifier, isQualified = ast.TableName{}, true
-		}
-		return true, nil
-	}, selection.Where.Expr)
-	if !isQualified {
-		return text
-	}
-	return ast.String(selection.Where.Expr)
+	return sqlparse.Printer{KeepsSpelling: true}.FormatExpression(tree)
 }
 
 func (part *KeyPart) loadWeights() error {

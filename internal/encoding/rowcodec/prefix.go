@@ -49,7 +49,7 @@ func (part *KeyPart) getPrefixWeightCount() int {
 
 // IsOutdated reports whether a rebuild would encode the part differently.
 func (part *KeyPart) IsOutdated() bool {
-	return !part.HasExactOrder() || part.HasOutdatedCase() || part.expression != nil && part.expression.canonicalText == ""
+	return !part.HasExactOrder() || part.HasOutdatedCase() || part.DependsOnCurrentDate() || part.expression != nil && part.expression.reference == nil
 }
 
 func (part *KeyPart) checkPrefix(field []byte) error {

@@ -14,6 +14,8 @@ import (
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlmemory"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 // slot is an index into the one row that all operators of a statement share. Slot 0 is unused.
@@ -68,6 +70,8 @@ type planner struct {
 	conjunct ast.Expr
 	// insertion is nil except in an INSERT.
 	insertion *insertion
+	// memory is released by the session after the statement.
+	memory sqlmemory.Reservation
 }
 
 type bindError struct{ error }
@@ -130,6 +134,7 @@ var volatileFunctions = []string{"rand", "uuid", "uuid_short", "random_bytes", "
 
 func (planner *planner) bindExpression(names *scope, syntax ast.Expr) sql.Expression {
 	return requireValue(scalar.Bind(planner.ctx, syntax, func(node ast.Expr) (sql.Expression, error) {
+		planner.chargeNodes(1)
 		return planner.resolveNode(names, node), nil
 	}))
 }
@@ -142,7 +147,7 @@ func (planner *planner) resolveNode(names *scope, node ast.Expr) sql.Expression 
 			return leaf.Expression
 		}
 	case *ast.ColName:
-		if node.Qualifier.IsEmpty() && strings.HasPrefix(node.Name.String(), "@") {
+		if sqlparse.IsVariable(node) {
 			return requireValue(planner.BindVariable(planner.ctx, node))
 		}
 		return planner.readUnroundedColumn(names, planner.resolveColumn(names, node))
@@ -194,15 +199,7 @@ func getArguments(list ast.SelectExprs) []ast.Expr {
 	return arguments
 }
 
-func removeParentheses(syntax ast.Expr) ast.Expr {
-	for {
-		enclosed, isEnclosed := syntax.(*ast.ParenExpr)
-		if !isEnclosed {
-			return syntax
-		}
-		syntax = enclosed.Expr
-	}
-}
+func removeParentheses(syntax ast.Expr) ast.Expr { return sqlparse.RemoveParentheses(syntax) }
 
 // findSlots returns the slots that expressions read, also in subqueries.
 func findSlots(expressions ...sql.Expression) (slots sql.ColSet) {

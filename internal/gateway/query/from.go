@@ -12,6 +12,7 @@ import (
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 // maxJoinedTableCount is MySQL's limit.
@@ -236,13 +237,13 @@ func (planner *planner) bindJoin(preceding scope, group *joinGroup, join *ast.Jo
 // bindCommonColumns adds the equalities of USING or NATURAL to group, and returns the expansion of *.
 func (planner *planner) bindCommonColumns(group *joinGroup, outer, inner tableNames, using ast.Columns, isNatural bool) []*column {
 	for _, candidate := range outer.columns {
-		if name := ast.NewColIdent(candidate.Name); isNatural && len(inner.findCandidates(&ast.ColName{Name: name})) > 0 {
+		if name := ast.NewColIdent(candidate.Name); isNatural && len(inner.findCandidates(sqlparse.NewColumnName(name))) > 0 {
 			using = append(using, name)
 		}
 	}
 	var paired []*column
 	for _, identifier := range using {
-		name := &ast.ColName{Name: identifier}
+		name := sqlparse.NewColumnName(identifier)
 		left, right := selectUnambiguous(outer.findCandidates(name), name, fromClause), selectUnambiguous(inner.findCandidates(name), name, fromClause)
 		if left == nil || right == nil {
 			checkError(sqlerror.UnknownColumn.New("Unknown column '%s' in '%s'", identifier, fromClause))

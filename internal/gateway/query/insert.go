@@ -10,6 +10,7 @@ import (
 
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 // insertion is an INSERT or a REPLACE. Its query writes each new row to the slots of the target. The
@@ -36,7 +37,7 @@ func (planner *planner) bindInsert(syntax *ast.Insert) (*boundQuery, *insertion)
 	}
 	var indexes []int
 	for _, name := range syntax.Columns {
-		_, index := names.findAssignedColumn(&ast.ColName{Name: name})
+		_, index := names.findAssignedColumn(sqlparse.NewColumnName(name))
 		if slices.Contains(indexes, index) {
 			checkError(sqlerror.RepeatedColumn.New("Column '%s' specified twice", name))
 		}
@@ -114,6 +115,7 @@ type rowBinder struct {
 
 func (binder *rowBinder) bindRow(indexes []int, values ast.ValTuple) []assignment {
 	planner, bound := binder.planner, binder.bound
+	planner.chargeNodes(len(bound.columns) - len(indexes))
 	binder.assignments = make([]assignment, 0, len(bound.columns))
 	clear(binder.states)
 	for _, index := range indexes {

@@ -9,6 +9,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 // clause is a part of a SELECT, as MySQL's error messages name it.
@@ -116,6 +117,9 @@ func (planner *planner) findInScope(names *scope, name *ast.ColName, isOuter boo
 }
 
 func (names tableNames) findCandidates(name *ast.ColName) (candidates []*column) {
+	if sqlparse.IsVariable(name) {
+		return nil
+	}
 	columns := names.columns
 	if !name.Qualifier.IsEmpty() {
 		columns = nil

@@ -13,6 +13,7 @@ import (
 
 	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 // boundQuery is a SELECT, a set operation or a recursive table whose names are resolved.
@@ -197,11 +198,16 @@ func (planner *planner) bindItems(names *scope, syntax *ast.Select) (outputs []*
 	for _, element := range syntax.SelectExprs {
 		switch element := element.(type) {
 		case *ast.StarExpr:
-			for _, expanded := range names.expandStar(element.TableName) {
+			columns := names.expandStar(element.TableName)
+			if planner.chargeNodes(len(columns)); len(block.items)+len(columns) > math.MaxUint16 {
+				checkError(sqlerror.TooManyColumns.New("Too many columns: a select list may have %d", math.MaxUint16))
+			}
+			for _, expanded := range columns {
 				block.items = append(block.items, &item{name: expanded.Name, output: expanded})
 				block.ungrouped = append(block.ungrouped, columnUse{expanded, selectClause})
 			}
 		case *ast.AliasedExpr:
+			planner.chargeNodes(1)
 			block.items = append(block.items, &item{name: getItemName(element), syntax: element.Expr, stage: afterLimit})
 		default:
 			checkError(sqlerror.NewNotSupported("%s in a select list", ast.String(element)))
@@ -277,7 +283,7 @@ func findKeyItem(names *scope, key ast.Expr) *item {
 		return items[position-1]
 	case *ast.ColName:
 		switch index := slices.IndexFunc(items, func(selected *item) bool { return key.Name.EqualString(selected.name) }); {
-		case index < 0 || !key.Qualifier.IsEmpty() || names.clause != orderClause && len(names.findCandidates(key)) == 1:
+		case index < 0 || sqlparse.IsVariable(key) || !key.Qualifier.IsEmpty() || names.clause != orderClause && len(names.findCandidates(key)) == 1:
 		case names.clause == selectClause:
 			// The items are not bound yet, so an ambiguity is found later.
 			return items[index]

@@ -13,6 +13,7 @@ import (
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 // target is a table that a statement changes.
@@ -60,13 +61,20 @@ func (changed *target) getValues(row sql.Row) sql.Row {
 	return row[changed.columns[0].slot:][:len(changed.columns)]
 }
 
-// bindDefinition binds the text of a default or a CHECK constraint.
+// bindDefinition binds the text of a default or a CHECK constraint, which means the same in every session.
 func (planner *planner) bindDefinition(changed *target, text string) sql.Expression {
-	references := planner.references.Copy()
-	defer func() { planner.references = references }()
-	parsed := requireValue(ast.Parse("SELECT " + text)).(*ast.Select)
-	names := &scope{block: &block{}, tableNames: tableNames{changed.columns, []*source{{name: changed.tableName, columns: changed.columns}}}, clause: whereClause}
-	return planner.bindExpression(names, getArguments(parsed.SelectExprs)[0])
+	tree := requireValue(sqlparse.ParseStoredExpression(text))
+	return requireValue(scalar.Bind(scalar.WithDefaultSettings(planner.ctx), tree, func(node ast.Expr) (field sql.Expression, err error) {
+		planner.chargeNodes(1)
+		if name, isName := node.(*ast.ColName); isName {
+			if index := changed.table.GetSchema().Columns.IndexOfColName(name.Name.String()); index >= 0 {
+				return changed.columns[index].makeField(), nil
+			}
+			// An earlier version accepted a variable in a CHECK constraint.
+			field = planner.resolveNode(&scope{block: &block{}, clause: whereClause}, name)
+		}
+		return field, nil
+	}))
 }
 
 func (planner *planner) bindChecks(changed *target) {
@@ -109,7 +117,7 @@ func (planner *planner) bindAssignedValue(names *scope, changed *target, index i
 	assigned, text := changed.columns[index], changed.table.GetSchema().Descriptor.Columns[index].DefaultExpression
 	switch keyword, isDefault := syntax.(*ast.Default); {
 	case !isDefault || keyword.ColName != "" && !strings.EqualFold(keyword.ColName, assigned.Name):
-		if value = planner.bindExpression(names, syntax); types.IsText(assigned.Type) {
+		if value = planner.bindExpression(names, scalar.AdaptLiteral(syntax, assigned.Type)); types.IsText(assigned.Type) {
 			planner.checkSubqueryScale(value)
 		}
 	case strings.HasPrefix(text, "'0000-00-00") && types.IsTime(assigned.Type):

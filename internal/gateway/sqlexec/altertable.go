@@ -20,6 +20,7 @@ import (
 
 // MySQL's limits.
 const (
+	maxColumnCount  = 4096
 	maxKeyPartCount = 16
 	maxPrefixBytes  = 3072
 )
@@ -137,12 +138,12 @@ func checkIndexName(table *pb.Table, name string) error {
 }
 
 // makeIndex returns the descriptor of a new index. An unnamed one is named after its first column.
-func makeIndex(table *pb.Table, spec *ast.IndexSpec) (*pb.Index, error) {
+func makeIndex(ctx *sql.Context, table *pb.Table, spec *ast.IndexSpec) (*pb.Index, error) {
 	index := &pb.Index{Name: spec.ToName.String(), IsUnique: strings.EqualFold(spec.Type, ast.UniqueStr), Encoding: pb.CurrentKeyEncoding}
 	if spec.Type != "" && !index.IsUnique {
 		return nil, errUnsupportedIndexType
 	}
-	if err := defineIndex(index, table, spec); err != nil {
+	if err := defineIndex(ctx, index, table, spec); err != nil {
 		return nil, err
 	}
 	if index.Name == "" {
@@ -159,7 +160,7 @@ func makeIndex(table *pb.Table, spec *ast.IndexSpec) (*pb.Index, error) {
 }
 
 // defineIndex sets the parts and options of an index or a primary key.
-func defineIndex(index *pb.Index, table *pb.Table, spec *ast.IndexSpec) error {
+func defineIndex(ctx *sql.Context, index *pb.Index, table *pb.Table, spec *ast.IndexSpec) error {
 	isOrderedType := func(name string) bool { return name == "" || strings.EqualFold(name, "btree") }
 	if spec.Predicate != nil || !isOrderedType(spec.Using.String()) {
 		return errUnsupportedIndexType
@@ -178,7 +179,7 @@ func defineIndex(index *pb.Index, table *pb.Table, spec *ast.IndexSpec) error {
 		return sqlerror.TooManyKeyParts.New("Too many key parts specified; max %d parts allowed", maxKeyPartCount)
 	}
 	for _, field := range spec.Fields {
-		part, err := makeKeyPart(table, field)
+		part, err := makeKeyPart(ctx, table, field)
 		if err != nil {
 			return err
 		}
@@ -192,20 +193,12 @@ func defineIndex(index *pb.Index, table *pb.Table, spec *ast.IndexSpec) error {
 	return nil
 }
 
-func makeKeyPart(table *pb.Table, field *ast.IndexField) (*pb.KeyPart, error) {
+func makeKeyPart(ctx *sql.Context, table *pb.Table, field *ast.IndexField) (*pb.KeyPart, error) {
 	part := &pb.KeyPart{IsDescending: strings.EqualFold(field.Order, ast.DescScr)}
 	if field.Expression != nil {
-		tree := field.Expression
-		for enclosing, isEnclosed := tree.(*ast.ParenExpr); isEnclosed; enclosing, isEnclosed = tree.(*ast.ParenExpr) {
-			tree = enclosing.Expr
-		}
-		part.Expression = ast.String(tree)
-		return part, ast.Walk(func(node ast.SQLNode) (bool, error) {
-			if column, ok := node.(*ast.ColName); ok && column != nil && !column.Qualifier.IsEmpty() && !strings.EqualFold(column.Qualifier.Name.String(), table.Name) {
-				return false, sql.ErrTableColumnNotFound.New(column.Qualifier.Name.String(), column.Name.String())
-			}
-			return true, nil
-		}, field.Expression)
+		var err error
+		part.Expression, err = formatKeyExpression(ctx, table, field.Expression)
+		return part, err
 	}
 	columnIndex := slices.IndexFunc(table.Columns, func(column *pb.Column) bool { return !column.IsHidden && field.Column.EqualString(column.Name) })
 	if columnIndex < 0 {

@@ -60,7 +60,7 @@ func (session *Session) joinJob(ctx *sql.Context, table catalog.Table, job *pb.J
 			remaining = append(remaining, clause)
 			continue
 		}
-		if err := defineIndex(requested, table.Table, clause.IndexSpec); err != nil {
+		if err := defineIndex(ctx, requested, table.Table, clause.IndexSpec); err != nil {
 			return nil, err
 		}
 		if running := job.Indexes[position]; !clause.IfNotExists && (!requested.HasSameKey(running) || requested.IsInvisible != running.IsInvisible || requested.Comment != running.Comment) {
@@ -90,7 +90,10 @@ func (session *Session) buildIndexes(ctx *sql.Context, table catalog.Table, clau
 			_ = downgradeError(ctx, true, sqlerror.DuplicateKeyName, fmt.Errorf("index %s exists", existing.Name))
 			continue
 		}
-		index, err := makeIndex(definition, clause.IndexSpec)
+		index, err := makeIndex(ctx, definition, clause.IndexSpec)
+		if err == nil {
+			err = checkIndexRoundTrip(ctx, definition, index)
+		}
 		if err != nil {
 			return err
 		}
@@ -134,7 +137,7 @@ func ParseIndex(ctx context.Context, table *pb.Table, keyParts string) (*pb.Inde
 	if !ok || len(alter.Statements) != 1 || remainder != "" {
 		return nil, fmt.Errorf("%q is not a list of key parts", keyParts)
 	}
-	index, err := makeIndex(table, alter.Statements[0].IndexSpec)
+	index, err := makeIndex(sql.NewContext(ctx), table, alter.Statements[0].IndexSpec)
 	if err != nil {
 		return nil, err
 	}

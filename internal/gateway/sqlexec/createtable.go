@@ -60,6 +60,9 @@ func (session *Session) createTable(ctx *sql.Context, statement *sqlparse.Statem
 	if err := cmp.Or(checkIdentifier(definition.Name), checkDefinition(definition)); err != nil {
 		return err
 	}
+	if err := session.checkTableRoundTrip(ctx, definition, database); err != nil {
+		return err
+	}
 	table, err := cluster.Catalog.CreateTable(ctx, definition)
 	if err == nil && firstValue > 1 {
 		err = cluster.AdvanceSequence(ctx, table.Table, slices.IndexFunc(table.Columns, (*pb.Column).GetIsAutoIncrement), firstValue-1)
@@ -82,14 +85,19 @@ func (session *Session) copyDefinition(ctx *sql.Context, like *ast.OptLike) (*pb
 	}, nil
 }
 
-// makeDefinition has the engine resolve the columns, defaults and checks, and takes the keys from
-// the syntax tree because the engine drops their order and visibility.
+// makeDefinition has the engine resolve the types of the columns. It takes the expressions from the
+// syntax tree, and the keys too because the engine drops their order and visibility.
 func (session *Session) makeDefinition(ctx *sql.Context, statement *sqlparse.Statement, database *pb.Database) (_ *pb.Table, firstValue uint64, err error) {
 	// The tree is changed below, and a prepared statement may run again.
-	if statement, _, err = sqlparse.Parse(ctx, statement.Text, session.GetParserOptions()); err != nil {
+	statement = &sqlparse.Statement{Text: statement.Text, ParserOptions: statement.ParserOptions}
+	if statement.Tree, err = ast.ParseWithOptions(ctx, statement.Text, statement.ParserOptions); err != nil {
 		return nil, 0, err
 	}
 	spec := statement.Tree.(*ast.DDL).TableSpec
+	if len(spec.Columns) > maxColumnCount {
+		return nil, 0, sqlerror.TooManyColumns.New("Too many columns: the table has %d, expected at most %d", len(spec.Columns), maxColumnCount)
+	}
+	expressions := extractExpressions(spec)
 	keys, err := extractKeys(spec)
 	if err != nil {
 		return nil, 0, err
@@ -103,9 +111,13 @@ func (session *Session) makeDefinition(ctx *sql.Context, statement *sqlparse.Sta
 	// timeTypes has the TIME columns by their indexes. The engine knows only TIME(6).
 	timeTypes := map[int]sql.Type{}
 	for columnIndex, column := range spec.Columns {
+		if err := checkIdentifier(column.Name.String()); err != nil {
+			return nil, 0, err
+		}
 		if strings.EqualFold(column.Type.Type, "serial") {
 			return nil, 0, sqlerror.NewNotSupported("SERIAL; write BIGINT UNSIGNED NOT NULL AUTO_INCREMENT UNIQUE")
 		}
+		resolveTypeSynonym(ctx, &column.Type)
 		if length := cmp.Or(column.Type.Length, ast.NewIntVal([]byte("0"))).Val; strings.EqualFold(column.Type.Type, "time") && len(length) == 1 && length[0] < '6' {
 			timeTypes[columnIndex], column.Type.Length = scalar.MakeTimeType(int(length[0]-'0')), nil
 		}
@@ -134,7 +146,22 @@ func (session *Session) makeDefinition(ctx *sql.Context, statement *sqlparse.Sta
 	if len(generatedColumns) > 0 {
 		firstValue, _ = create.TableOpts["auto_increment"].(uint64)
 	}
-	return definition, firstValue, addKeys(definition, spec, keys)
+	if err := expressions.addToDefinition(ctx, definition); err != nil {
+		return nil, 0, err
+	}
+	return definition, firstValue, addKeys(ctx, definition, spec, keys)
+}
+
+// resolveTypeSynonym replaces REAL, whose sql_mode the engine ignores, and the national types, whose collation it ignores.
+func resolveTypeSynonym(ctx *sql.Context, columnType *ast.ColumnType) {
+	switch name := strings.ToLower(columnType.Type); {
+	case name == "real" && scalar.IsRealFloat(ctx):
+		columnType.Type = "float"
+	case strings.HasPrefix(name, "n") && strings.Contains(name, "var"):
+		columnType.Type, columnType.Charset = "varchar", "utf8mb3"
+	case strings.HasPrefix(name, "n") && strings.Contains(name, "char"):
+		columnType.Type, columnType.Charset = "char", "utf8mb3"
+	}
 }
 
 // extractKeys removes the keys from spec and returns them, those of column definitions first.
@@ -171,9 +198,6 @@ func extractKeys(spec *ast.TableSpec) ([]*ast.IndexSpec, error) {
 }
 
 func describeTable(ctx *sql.Context, create *plan.CreateTable) (*pb.Table, error) {
-	if err := create.ValidateDefaultPosition(ctx); err != nil {
-		return nil, err
-	}
 	definition := &pb.Table{Name: create.Name(), Collation: create.Collation.Name()}
 	definition.Comment, _ = create.TableOpts["comment"].(string)
 	for _, column := range create.PkSchema().Schema {
@@ -186,32 +210,21 @@ func describeTable(ctx *sql.Context, create *plan.CreateTable) (*pb.Table, error
 				return nil, err
 			}
 		}
-		described.DefaultExpression, described.OnUpdateExpression = column.Default.String(), column.OnUpdate.String()
-		described.Comment = column.Comment
+		described.OnUpdateExpression, described.Comment = column.OnUpdate.String(), column.Comment
 		definition.Columns = append(definition.Columns, described)
-	}
-	for position, check := range create.Checks() {
-		described, err := plan.NewCheckDefinition(ctx, check, sql.DefaultMySQLSchemaFormatter)
-		if err != nil {
-			return nil, err
-		}
-		if described.Name == "" {
-			described.Name = fmt.Sprintf("%s_chk_%d", definition.Name, position+1)
-		}
-		definition.Checks = append(definition.Checks, &pb.Check{Name: described.Name, Expression: described.CheckExpression, IsEnforced: described.Enforced})
 	}
 	return definition, nil
 }
 
-func addKeys(definition *pb.Table, spec *ast.TableSpec, keys []*ast.IndexSpec) error {
+func addKeys(ctx *sql.Context, definition *pb.Table, spec *ast.TableSpec, keys []*ast.IndexSpec) error {
 	for _, key := range keys {
 		if key.Type == ast.PrimaryStr {
-			if err := setPrimaryKey(definition, spec, key); err != nil {
+			if err := setPrimaryKey(ctx, definition, spec, key); err != nil {
 				return err
 			}
 			continue
 		}
-		index, err := makeIndex(definition, key)
+		index, err := makeIndex(ctx, definition, key)
 		if err != nil {
 			return err
 		}
@@ -231,12 +244,12 @@ func addKeys(definition *pb.Table, spec *ast.TableSpec, keys []*ast.IndexSpec) e
 	return nil
 }
 
-func setPrimaryKey(definition *pb.Table, spec *ast.TableSpec, key *ast.IndexSpec) error {
+func setPrimaryKey(ctx *sql.Context, definition *pb.Table, spec *ast.TableSpec, key *ast.IndexSpec) error {
 	if definition.PrimaryKey != nil {
 		return sql.ErrMultiplePrimaryKeysDefined.New()
 	}
 	primary := &pb.Index{Name: accesspath.PrimaryKeyName}
-	if err := defineIndex(primary, definition, key); err != nil {
+	if err := defineIndex(ctx, primary, definition, key); err != nil {
 		return err
 	}
 	for _, part := range primary.Parts {

@@ -68,11 +68,16 @@ func replaceLike(ctx *sql.Context, current sql.Expression) (sql.Expression, tran
 func (session *Session) runPlan(ctx *sql.Context, node sql.Node, flags *sql.QueryFlags, writer ResultWriter) (types.OkResult, error) {
 	if show, isShow := node.(*plan.ShowCreateTable); isShow && sqltable.FindTable(show.Child) != nil {
 		table := sqltable.FindTable(show.Child)
-		text, err := table.FormatCreateTable(ctx)
+		text, err := table.FormatCreateTable(ctx, session.transaction != nil && session.isolation != readCommitted)
 		if err != nil {
 			return types.OkResult{}, err
 		}
 		return session.writeResult(ctx, sql.RowsToRowIter(sql.Row{table.Name(), text}), node.Schema(ctx), writer)
+	}
+	if show, isShow := node.(*plan.ShowCreateDatabase); isShow {
+		name := show.Database().Name()
+		text := sqltable.FormatCreateDatabase(name, plan.GetDatabaseCollation(ctx, show.Database()), show.IfNotExists)
+		return session.writeResult(ctx, sql.RowsToRowIter(sql.Row{name, text}), node.Schema(ctx), writer)
 	}
 	rows, err := session.executor.engine.Analyzer.ExecBuilder.Build(ctx, node, nil)
 	if err != nil {

@@ -147,6 +147,7 @@ func (session *Session) runQuery(ctx *sql.Context, statement *sqlparse.Statement
 		result, err = selectIntoVariables(ctx, bound, selection.GetInto().Variables)
 	default:
 		var rowCount int64
+		writer = selectFloatFormat(selection, writer)
 		writer.StartRows(ctx, bound.GetColumns())
 		err = bound.ProduceRows(ctx, func(row sql.Row) error {
 			rowCount++

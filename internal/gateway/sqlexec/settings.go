@@ -92,6 +92,9 @@ func (session *Session) SetSessionVariable(ctx *sql.Context, name string, value 
 		return sqlerror.NewNotSupported("%s=%v; keep its default", name, value)
 	} else if insertID, isInteger := stored.(int64); isInteger && name == insertIDVariable {
 		session.GetLastQueryInfo().LastInsertId.Store(insertID)
+	} else if name == "sql_mode" {
+		// value can be a bit mask.
+		return scalar.CheckSetting(name, stored)
 	}
 	return nil
 }

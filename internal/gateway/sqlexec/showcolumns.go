@@ -1,14 +1,10 @@
 package sqlexec
 
 import (
-	"fmt"
-
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/information_schema"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
-	"github.com/dolthub/go-mysql-server/sql/types"
-	"github.com/dolthub/vitess/go/sqltypes"
 
 	"rangefill/internal/sqlengine/scalar"
 )
@@ -34,7 +30,7 @@ func (listing columnListing) RowIter(ctx *sql.Context, outerRow sql.Row) (sql.Ro
 	columns, fields := listing.Node.(*plan.ShowColumns).TargetSchema(), listing.Schema(ctx)
 	for _, row := range rows {
 		column := columns[columns.IndexOfColName(row[0].(string))]
-		row[fields.IndexOfColName("Default")] = formatDefault(ctx, column)
+		row[fields.IndexOfColName("Default")] = scalar.DescribeDefault(ctx, column)
 		if collated, isCollated := column.Type.(sql.TypeWithCollation); isCollated && collated.Collation() != sql.Collation_binary {
 			row[fields.IndexOfColName("Type")] = collated.StringWithTableCollation(collated.Collation())
 			if index := fields.IndexOfColName("Collation"); index >= 0 {
@@ -72,24 +68,7 @@ func replaceDefaults(ctx *sql.Context, rows []sql.Row, fields, columns sql.Schem
 	findField := fields.IndexOfColName
 	for _, row := range rows {
 		if column := columnsByName[[3]any{row[findField("table_schema")], row[findField("table_name")], row[findField("column_name")]}]; column != nil {
-			row[findField("column_default")] = formatDefault(ctx, column)
+			row[findField("column_default")] = scalar.DescribeDefault(ctx, column)
 		}
 	}
-}
-
-// formatDefault returns a string or nil.
-func formatDefault(ctx *sql.Context, column *sql.Column) any {
-	described := information_schema.GetColumnDefault(ctx, column.Default)
-	if described == nil {
-		return nil
-	}
-	// The engine prints these without regard to the column's precision.
-	if column.Default.IsLiteral() && (types.IsTime(column.Type) || column.Type.Type() == sqltypes.Time) {
-		if value, err := column.Default.Eval(ctx, nil); err == nil {
-			if text, err := scalar.FormatResult(ctx, column.Type, nil, value); err == nil {
-				return text.ToString()
-			}
-		}
-	}
-	return fmt.Sprint(described)
 }

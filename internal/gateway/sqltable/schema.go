@@ -21,6 +21,7 @@ import (
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/scalar"
 )
 
 // maxCachedSchemaCount bounds the schema cache, which never learns that a version is obsolete.
@@ -39,8 +40,9 @@ type Schema struct {
 	primaryKey *accesspath.Key
 	// maintainedIndexes are all indexes, in any state.
 	maintainedIndexes []*accesspath.Key
-	// publicKeys are the primary key and the public indexes; visibleKeys omits invisible ones.
-	publicKeys, visibleKeys []*accesspath.Key
+	// publicKeys are the primary key and the public indexes. readableKeys omits those whose entries may be
+	// wrong, and visibleKeys also the invisible ones.
+	publicKeys, readableKeys, visibleKeys []*accesspath.Key
 	// duplicateSearchKeys is publicKeys in MySQL's order, which decides the row that an upsert changes.
 	duplicateSearchKeys []*accesspath.Key
 	// generatedColumn is the index of the AUTO_INCREMENT column, or -1.
@@ -75,7 +77,10 @@ func NewSchema(descriptor *pb.Table) (*Schema, error) {
 			schema.publicKeys = append(schema.publicKeys, key)
 		}
 	}
-	schema.visibleKeys = slices.DeleteFunc(slices.Clone(schema.publicKeys), func(key *accesspath.Key) bool { return key.Descriptor.IsInvisible })
+	schema.readableKeys = slices.DeleteFunc(slices.Clone(schema.publicKeys), func(key *accesspath.Key) bool {
+		return slices.ContainsFunc(key.GetDeclaredParts(), (*rowcodec.KeyPart).DependsOnCurrentDate)
+	})
+	schema.visibleKeys = slices.DeleteFunc(slices.Clone(schema.readableKeys), func(key *accesspath.Key) bool { return key.Descriptor.IsInvisible })
 	schema.duplicateSearchKeys = slices.Clone(schema.publicKeys)
 	slices.SortStableFunc(schema.duplicateSearchKeys[1:], func(left, right *accesspath.Key) int {
 		return schema.getSearchRank(left) - schema.getSearchRank(right)
@@ -111,10 +116,10 @@ func (schema *Schema) describeColumns() {
 			Nullable: descriptor.IsNullable, AutoIncrement: descriptor.IsAutoIncrement, Comment: descriptor.Comment,
 		}
 		if descriptor.DefaultExpression != "" {
-			column.Default = sql.NewUnresolvedColumnDefaultValue(descriptor.DefaultExpression)
+			column.Default = scalar.NewStoredDefault(descriptor.DefaultExpression, column.Type)
 		}
 		if descriptor.OnUpdateExpression != "" {
-			column.OnUpdate = sql.NewUnresolvedColumnDefaultValue(descriptor.OnUpdateExpression)
+			column.OnUpdate = scalar.NewStoredDefault(descriptor.OnUpdateExpression, column.Type)
 			column.Extra = selectValue(strings.HasPrefix(descriptor.DefaultExpression, "CURRENT_TIMESTAMP"), "DEFAULT_GENERATED ", "") + "on update " + descriptor.OnUpdateExpression
 		}
 		if descriptor.IsAutoIncrement {

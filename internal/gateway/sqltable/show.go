@@ -1,7 +1,6 @@
 package sqltable
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
 	"rangefill/internal/encoding/rowcodec"
-	"rangefill/internal/gateway/accesspath"
 )
 
 // newIndexListing returns the result of SHOW INDEX. The engine's own omits order and visibility.
@@ -72,58 +70,4 @@ func selectValue[Value any](condition bool, ifTrue, ifFalse Value) Value {
 		return ifTrue
 	}
 	return ifFalse
-}
-
-// FormatCreateTable returns the statement that creates the table with its public indexes.
-func (table *Table) FormatCreateTable(ctx *sql.Context) (string, error) {
-	schema, formatter := table.schema, sql.DefaultMySQLSchemaFormatter
-	var clauses []string
-	for columnIndex, column := range schema.Descriptor.Columns {
-		if !column.IsHidden {
-			clause := formatter.GenerateCreateTableColumnDefinition(
-				schema.Columns.Schema[columnIndex], column.DefaultExpression, column.OnUpdateExpression, schema.Collation)
-			// The engine prints the members of an ENUM or SET without escaping backslashes.
-			clauses = append(clauses, strings.Replace(clause, column.SqlType, strings.ReplaceAll(column.SqlType, `\`, `\\`), 1))
-		}
-	}
-	for _, key := range schema.GetDeclaredKeys() {
-		clauses = append(clauses, formatKey(key))
-	}
-	for _, check := range schema.Descriptor.Checks {
-		clauses = append(clauses, formatter.GenerateCreateTableCheckConstraintClause(check.Name, check.Expression, check.IsEnforced))
-	}
-	var nextValue string
-	if schema.generatedColumn >= 0 {
-		value, err := table.PeekNextAutoIncrementValue(ctx)
-		if err != nil {
-			return "", err
-		}
-		nextValue = selectValue(value > 1, fmt.Sprint(value), "")
-	}
-	return formatter.GenerateCreateTableStatement(table.Name(), clauses, "", nextValue,
-		schema.Collation.CharacterSet().Name(), schema.Collation.Name(), table.Comment()), nil
-}
-
-func formatKey(key *accesspath.Key) string {
-	formatter := sql.DefaultMySQLSchemaFormatter
-	var parts []string
-	for _, part := range key.GetDeclaredParts() {
-		parts = append(parts, formatKeyPart(part))
-	}
-	if key.Encoder == nil {
-		return fmt.Sprintf("  PRIMARY KEY (%s)", strings.Join(parts, ","))
-	}
-	index := key.Descriptor
-	clause, _ := formatter.GenerateCreateTableIndexDefinition(index.IsUnique, false, false, false, index.Name, parts, index.Comment)
-	return clause + selectValue(index.IsInvisible, " /*!80000 INVISIBLE */", "")
-}
-
-func formatKeyPart(part *rowcodec.KeyPart) string {
-	text := sql.DefaultMySQLSchemaFormatter.QuoteIdentifier(part.Column.Descriptor.Name)
-	if part.IsExpression() {
-		text = "(" + part.Descriptor.Expression + ")"
-	} else if part.Descriptor.PrefixLength != 0 {
-		text += fmt.Sprintf("(%d)", part.Descriptor.PrefixLength)
-	}
-	return text + selectValue(part.Descriptor.IsDescending, " DESC", "")
 }

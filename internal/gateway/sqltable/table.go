@@ -35,7 +35,7 @@ func newTable(session Session, schema *Schema, options sqlparse.TableOptions) (*
 		isLocking: options.IsLocking,
 	}
 	if session.UsesInvisibleIndexes() {
-		table.candidates = schema.publicKeys
+		table.candidates = schema.readableKeys
 	}
 	var named []*accesspath.Key
 	for _, name := range options.HintIndexNames {

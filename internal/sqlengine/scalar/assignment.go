@@ -182,17 +182,18 @@ func (state *assigner) assignYear() any {
 }
 
 func (state *assigner) assignBits() any {
-	number := new(big.Int)
+	number, width := new(big.Int), int(state.to.valueType.(types.BitType).NumberOfBits())
 	if state.from.kind.isNumber() {
 		number.SetUint64(state.convertToInteger(state.value, &state.from).getBits())
 	} else {
 		data := state.convertToBytes(state.value, &state.from)
-		if number.SetBytes([]byte(data)); state.from.kind == kindText && strings.HasPrefix(data, "-") {
-			// MySQL takes such a parameter for a negative number.
+		number.SetBytes([]byte(data))
+		// MySQL takes such a parameter, and such a text that is too long, for a negative number.
+		if parameter, isParameter := state.from.source.(*Parameter); state.from.kind == kindText && strings.HasPrefix(data, "-") &&
+			(isParameter && !parameter.IsLiteral || number.BitLen() > width) {
 			return state.rejectValue("assigning the text %.64q to the BIT column %s; pass a number", data, state.columnName)
 		}
 	}
-	width := int(state.to.valueType.(types.BitType).NumberOfBits())
 	state.checkValue(number.BitLen() <= width, codeDataTooLong)
 	return selectValue(number.BitLen() <= width, number.Uint64(), math.MaxUint64>>(64-width))
 }

@@ -60,7 +60,7 @@ func FindFunction(name string) (sql.Function, bool) {
 	}}, !slices.Contains(engineFunctionNames, name) && !isCurrentTimestamp(name)
 }
 
-// isCurrentTimestamp names the function that the engine must bind itself as a column's default. Lower replaces it elsewhere.
+// isCurrentTimestamp names the function that the engine must bind itself in ON UPDATE. Lower replaces it elsewhere.
 func isCurrentTimestamp(name string) bool { return cmp.Or(synonyms[name], name) == "now" }
 
 // IsVolatile reports whether two evaluations of root on one row can differ within a statement.

@@ -181,7 +181,7 @@ func (bound *call) WithChildren(_ *sql.Context, children ...sql.Expression) (sql
 	return &changed, nil
 }
 
-// String returns SQL that is bound to the same call. Defaults and CHECK constraints are stored in this form.
+// String describes the call for messages and plans. It need not parse to the same call.
 func (bound *call) String() string {
 	if bound.function.format != nil {
 		return bound.function.format(formatOperands(bound.operands))

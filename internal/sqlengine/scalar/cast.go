@@ -27,16 +27,17 @@ func getFirstArgument(in *invocation) any { return in.values[0] }
 func (binder binder) bindCast(target *ast.ConvertType, arguments []sql.Expression) (sql.Expression, error) {
 	var function *definition
 	name, length := strings.ToLower(target.Type), parseLength(target.Length, 0)
-	if name == "real" && (sql.LoadSqlMode(binder.ctx).ModeEnabled("REAL_AS_FLOAT") || sql.LoadSqlMode(binder.ctx).ModeEnabled("ANSI")) {
-		name = "float"
+	if name == "real" {
+		name = selectValue(IsRealFloat(binder.ctx), "float", "double")
+		target = &ast.ConvertType{Type: name}
 	}
 	switch name {
 	case "signed":
 		function = defineFunction("u", returnSigned, func(in *invocation) any { return int64(in.getBits(0)) })
 	case "unsigned":
 		function = defineFunction("u", returnUnsigned, getFirstArgument)
-	case "double", "real":
-		name, function = "double", defineFunction("f", returnDouble, getFirstArgument)
+	case "double":
+		function = defineFunction("f", returnDouble, getFirstArgument)
 	case "float":
 		function = defineFunction("f", returnType(types.Float32), castToFloat)
 	case "decimal":

@@ -185,6 +185,8 @@ func FormatResult(ctx *sql.Context, valueType sql.Type, buffer []byte, value any
 		if valueType.Type() == sqltypes.Float32 {
 			return sqltypes.MakeTrusted(sqltypes.Float32, append(buffer, formatDouble(roundFloat(value))...)), nil
 		}
+	case ExactFloat:
+		return sqltypes.MakeTrusted(sqltypes.Float32, append(buffer, value.String()...)), nil
 	case *apd.Decimal:
 		if decimalType, isDecimal := valueType.(sql.DecimalType); isDecimal && -value.Exponent <= int32(decimalType.Scale()) {
 			return sqltypes.MakeTrusted(sqltypes.Decimal, value.Append(buffer, 'f')), nil

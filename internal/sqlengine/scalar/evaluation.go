@@ -10,6 +10,7 @@ import (
 
 // MySQL's numbers of the errors and warnings of expressions.
 const (
+	codeInvalidDefault     sqlerror.Code = 1067
 	codeMisplacedAggregate sqlerror.Code = 1111
 	codeOperandColumns     sqlerror.Code = 1241
 	codeCollationMismatch  sqlerror.Code = 1253
@@ -37,6 +38,7 @@ const (
 	codeJSONTooDeep        sqlerror.Code = 3157
 	codeJSONNullKey        sqlerror.Code = 3158
 	codeRegexpTimeout      sqlerror.Code = 3699
+	codeCheckFunction      sqlerror.Code = 3814
 	codeCannotConvert      sqlerror.Code = 3854
 )
 

@@ -99,10 +99,8 @@ func lowerField(parent reflect.Value, index int) (_ reflect.Value, isChanged boo
 			}})), true
 		}
 	case reflect.TypeFor[ast.ColumnType]():
-		// The engine recognizes a default that is a literal or CURRENT_TIMESTAMP by its syntax.
-		if _, isExpression := tree.(*ast.ParenExpr); !isExpression {
-			return field, false
-		}
+		// The engine recognizes the CURRENT_TIMESTAMP of ON UPDATE by its syntax.
+		return field, false
 	}
 	return lowerChildren(field)
 }

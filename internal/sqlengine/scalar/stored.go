@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlparse"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -55,12 +56,21 @@ func NewDefaultContext() (*sql.Context, error) {
 
 // BindText returns the expression in text over a row with columns.
 func BindText(ctx *sql.Context, text string, columns sql.Schema) (sql.Expression, error) {
-	statement, err := ast.Parse("SELECT 1 FROM dual WHERE " + text)
-	selection, isSelect := statement.(*ast.Select)
-	if !isSelect {
-		return nil, errors.Join(fmt.Errorf("invalid expression %s", text), err)
+	tree, err := sqlparse.ParseStoredExpression(text)
+	if err != nil {
+		return nil, err
 	}
-	return Bind(ctx, selection.Where.Expr, func(node ast.Expr) (field sql.Expression, err error) {
+	return bindTreeOverColumns(ctx, tree, columns)
+}
+
+func bindTreeOverColumns(ctx *sql.Context, tree ast.Expr, columns sql.Schema) (sql.Expression, error) {
+	return Bind(ctx, tree, func(node ast.Expr) (field sql.Expression, err error) {
+		if function, isCall := node.(*ast.FuncExpr); isCall {
+			return nil, checkDefinitionFunction(function.Name.Lowered())
+		}
+		if literal, isLiteral := node.(*ast.SQLVal); isLiteral && literal.Type == ast.ValArg {
+			return nil, sqlerror.NewNotSupported("a parameter in a table definition")
+		}
 		if name, isName := node.(*ast.ColName); isName {
 			index := columns.IndexOfColName(name.Name.String())
 			if index < 0 {
@@ -72,36 +82,14 @@ func BindText(ctx *sql.Context, text string, columns sql.Schema) (sql.Expression
 	})
 }
 
-// DefinitionParser is the parser with which the engine reads stored defaults and CHECK constraints.
+// DefinitionParser is the parser with which the engine reads stored CHECK constraints.
 type DefinitionParser struct{ sql.Parser }
 
-// ParseSimple is given "SELECT " and the stored expression.
-func (parser DefinitionParser) ParseSimple(query string) (ast.Statement, error) {
-	statement, err := parser.Parser.ParseSimple(query)
-	if err != nil {
-		return nil, err
-	}
-	if selection, isSelect := statement.(*ast.Select); isSelect {
-		if aliased, isExpression := selection.SelectExprs[0].(*ast.AliasedExpr); isExpression {
-			switch node := aliased.Expr.(type) {
-			case *ast.SQLVal, *ast.NullVal, ast.BoolVal:
-				return Lower(statement), nil
-			case *ast.UnaryExpr:
-				if _, isLiteral := node.Expr.(*ast.SQLVal); isLiteral {
-					return Lower(statement), nil
-				}
-			case *ast.FuncExpr:
-				if isCurrentTimestamp(node.Name.Lowered()) {
-					return statement, nil
-				}
-			case *ast.ParenExpr:
-				node.Expr = injectStoredText(query[strings.Index(query, "(")+1 : strings.LastIndex(query, ")")])
-				return statement, nil
-			}
-			aliased.Expr = injectStoredText(query[len("SELECT "):])
-		}
-	}
-	return statement, nil
+// ParseSimple is given "SELECT " and the stored expression. It does not parse that, because one
+// invalid text would make every query of information_schema fail.
+func (DefinitionParser) ParseSimple(query string) (ast.Statement, error) {
+	stored := ast.InjectedExpr{Expression: newStoredText(query[len("SELECT "):]), Auth: ast.AuthInformation{AuthType: ast.AuthType_IGNORE}}
+	return &ast.Select{SelectExprs: ast.SelectExprs{&ast.AliasedExpr{Expr: stored}}}, nil
 }
 
 // storedText is a default or a CHECK that the engine only prints. It stays unbound, because a table
@@ -111,8 +99,8 @@ type storedText struct {
 	text string
 }
 
-func injectStoredText(text string) ast.Expr {
-	return ast.InjectedExpr{Expression: storedText{expression.NewLiteral(nil, types.Null), text}, Auth: ast.AuthInformation{AuthType: ast.AuthType_IGNORE}}
+func newStoredText(text string) storedText {
+	return storedText{expression.NewLiteral(nil, types.Null), text}
 }
 
 func (stored storedText) String() string { return stored.text }

@@ -26,8 +26,6 @@ func checkDDL(ddl *ast.DDL, source *source) error {
 		return sqlerror.NewNotSupported("temporary tables")
 	case ddl.OptSelect != nil:
 		return sqlerror.NewNotSupported("CREATE TABLE ... SELECT; use CREATE TABLE and INSERT ... SELECT")
-	case source.countMatches("PARTITION", "BY") > 0:
-		return sqlerror.NewNotSupported("PARTITION BY; tables are split into ranges automatically")
 	case ddl.TableSpec != nil:
 		return checkTableSpec(ddl.TableSpec, source)
 	}

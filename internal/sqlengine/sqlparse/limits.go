@@ -1,6 +1,7 @@
 package sqlparse
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"math"
@@ -18,13 +19,19 @@ const (
 	// maxTreeDepth bounds the recursion of the parser, the planner and the evaluator. Go cannot
 	// recover from a stack overflow.
 	maxTreeDepth = 20_000
+	// maxCommonTableDepth bounds the summed depths of all common tables, each of which the planner can nest in another.
+	maxCommonTableDepth = 5 * maxTreeDepth
 	// maxTokenizerDepth bounds the tokenizer's own recursion. See estimateTokenizerDepth.
 	maxTokenizerDepth = 100_000
 	// tokenBytes estimates the syntax tree and the plan of one token.
 	tokenBytes = 256
 )
 
+// errInvalidToken means that checkComplexity has not seen the whole statement. The parser reads some such tokens in another way.
+var errInvalidToken = sqlerror.Syntax.New("syntax error: the statement has an invalid character, an invalid number or an unclosed quote")
+
 // ScanTokens returns the type and the text of each token of the first statement in text, comments included.
+// An invalid token has the type ast.LEX_ERROR, and is the last.
 func ScanTokens(text string, options ast.ParserOptions) iter.Seq2[int, []byte] {
 	return func(yield func(int, []byte) bool) {
 		tokenizer := ast.NewStringTokenizer(text)
@@ -32,7 +39,7 @@ func ScanTokens(text string, options ast.ParserOptions) iter.Seq2[int, []byte] {
 			tokenizer = ast.NewStringTokenizerForAnsiQuotes(text)
 		}
 		for {
-			if token, value := tokenizer.Scan(); token == 0 || token == ';' || token == ast.LEX_ERROR || !yield(token, value) {
+			if token, value := tokenizer.Scan(); token == 0 || token == ';' || !yield(token, value) || token == ast.LEX_ERROR {
 				return
 			}
 		}
@@ -64,12 +71,22 @@ func checkComplexity(ctx context.Context, text string, options ast.ParserOptions
 	if len(text) > maxTokenizerDepth && estimateTokenizerDepth(text) > maxTokenizerDepth {
 		return sqlerror.StatementTooDeep.New("The statement has more than %d adjacent strings, consecutive NOT or executable comments", maxTokenizerDepth)
 	}
-	levels, previousToken, tokenCount := nestingLevels{{}}, 0, int64(0)
+	// A token is added once the next one is known, because a keyword before or after a dot is an identifier.
+	levels, previousToken, pendingToken, tokenCount := nestingLevels{{}}, 0, ast.ID, int64(0)
 	for token := range ScanTokens(text, options) {
-		if levels = levels.addToken(previousToken, token); len(levels) > maxTreeDepth+1 {
+		if tokenCount++; token == ast.COMMENT {
+			continue
+		} else if token == ast.LEX_ERROR {
+			// This covers the tokens of scanFirstStatement.
+			return cmp.Or(sqlmemory.ChargeContext(ctx, int64(len(text))*tokenBytes/8), errInvalidToken)
+		}
+		if (previousToken == '.' || token == '.') && pendingToken > math.MaxUint8 {
+			pendingToken = ast.ID
+		}
+		if levels = levels.addToken(previousToken, pendingToken); len(levels) > maxTreeDepth+1 {
 			break
 		}
-		previousToken, tokenCount = token, tokenCount+1
+		previousToken, pendingToken = pendingToken, token
 	}
 	for len(levels) > 1 {
 		levels = levels.closeLevel()
@@ -77,12 +94,17 @@ func checkComplexity(ctx context.Context, text string, options ast.ParserOptions
 	if levels[0].getDepth() > maxTreeDepth {
 		return sqlerror.StatementTooDeep.New("The statement nests or chains more than %d operators, tables or queries; use IN lists or several statements", maxTreeDepth)
 	}
+	if levels[0].commonTableDepth > maxCommonTableDepth {
+		return sqlerror.StatementTooDeep.New("The common tables of the statement together nest or chain more than %d operators, tables or queries", maxCommonTableDepth)
+	}
 	return sqlmemory.ChargeContext(ctx, tokenCount*tokenBytes)
 }
 
 // nestingLevel bounds the depth of the syntax tree inside one pair of parentheses or one CASE.
 type nestingLevel struct {
-	isCase, hasTableList bool
+	isCase, hasTableList, isCommonTable bool
+	// commonTableDepth sums the depths of the common tables inside the level.
+	commonTableDepth int
 	// chainLength counts the set operations, joins and common table expressions, which nest across commas.
 	chainLength int
 	// operatorCount and childDepth describe the current list item, and itemDepth the deepest earlier one.
@@ -100,19 +122,22 @@ func (level *nestingLevel) getDepth() int {
 type nestingLevels []nestingLevel
 
 func (levels nestingLevels) closeLevel() nestingLevels {
-	parent := &levels[len(levels)-2]
-	parent.childDepth = max(parent.childDepth, 1+levels[len(levels)-1].getDepth())
+	parent, child := &levels[len(levels)-2], &levels[len(levels)-1]
+	parent.childDepth = max(parent.childDepth, 1+child.getDepth())
+	if parent.commonTableDepth += child.commonTableDepth; child.isCommonTable {
+		parent.commonTableDepth += 1 + child.getDepth()
+	}
 	return levels[:len(levels)-1]
 }
 
-var tablePrefixes = []int{'(', ',', ast.FROM, ast.UPDATE, ast.IGNORE, ast.USING, ast.JOIN, ast.STRAIGHT_JOIN, ast.COMMENT}
+var tablePrefixes = []int{'(', ',', ast.FROM, ast.UPDATE, ast.IGNORE, ast.USING, ast.JOIN, ast.STRAIGHT_JOIN}
 
 func (levels nestingLevels) addToken(previousToken, token int) nestingLevels {
 	switch level := &levels[len(levels)-1]; {
 	case token == '(' || token == ast.CASE:
 		// A parenthesized table list follows the same tokens as a table.
 		isTableList := level.hasTableList && slices.Contains(tablePrefixes, previousToken)
-		return append(levels, nestingLevel{isCase: token == ast.CASE, hasTableList: isTableList})
+		return append(levels, nestingLevel{isCase: token == ast.CASE, hasTableList: isTableList, isCommonTable: previousToken == ast.AS})
 	case token == ')' && len(levels) > 1, token == ast.END && level.isCase:
 		return levels.closeLevel()
 	case token == ',' && level.hasTableList, token == ast.UNION, token == ast.INTERSECT, token == ast.EXCEPT:
@@ -124,7 +149,7 @@ func (levels nestingLevels) addToken(previousToken, token int) nestingLevels {
 		level.hasTableList = true
 	case token == ast.SELECT:
 		level.hasTableList = false
-	case token == ast.ID, token == '.', token == ast.STRING, token == ast.INTEGRAL, token == ast.FLOAT, token == ast.VALUE_ARG, token == ast.COMMENT:
+	case token == ast.ID, token == '.', token == ast.STRING, token == ast.INTEGRAL, token == ast.FLOAT, token == ast.VALUE_ARG:
 	default:
 		level.operatorCount++
 	}

@@ -5,6 +5,7 @@
 package sqlparse
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -44,14 +45,17 @@ type VisibilityChange struct {
 // Parse parses the first statement of text and returns the text that follows it.
 func Parse(ctx context.Context, text string, options ast.ParserOptions) (statement *Statement, remainder string, err error) {
 	text = sql.RemoveSpaceAndDelimiter(text, ';')
-	if err := checkComplexity(ctx, text, options); err != nil {
-		return nil, "", err
+	complexityError := checkComplexity(ctx, text, options)
+	if complexityError != nil && !errors.Is(complexityError, errInvalidToken) {
+		return nil, "", complexityError
 	}
 	source, remainder := scanFirstStatement(text, options)
 	statement = &Statement{ParserOptions: options}
 	optionCount, err := rewriteSource(source, statement)
 	if statement.Text = strings.TrimSpace(source.applyEdits()); err == nil && len(source.edits) > 0 {
 		err = checkComplexity(ctx, statement.Text, options)
+	} else if err == nil {
+		err = complexityError
 	}
 	if err != nil {
 		return nil, "", err
@@ -60,6 +64,9 @@ func Parse(ctx context.Context, text string, options ast.ParserOptions) (stateme
 		return nil, remainder, ErrEmpty
 	} else if err != nil {
 		return nil, "", sqlerror.Syntax.New("%s", strings.TrimPrefix(err.Error(), "Code: INVALID_ARGUMENT\n"))
+	}
+	if err := cmp.Or(checkDroppedSyntax(statement.Tree, source), markQuotedColumns(statement.Tree, source)); err != nil {
+		return nil, "", err
 	}
 	switch tree := statement.Tree.(type) {
 	case *ast.Insert, *ast.Update, *ast.Delete:

@@ -31,9 +31,13 @@ func rewriteSource(source *source, statement *Statement) (optionCount int, err e
 		return 0, sqlerror.NewNotSupported("AND CHAIN and RELEASE")
 	case source.matchesAt(0, "ALTER", "TABLE"), source.matchesAt(0, "CREATE|DROP", "INDEX"), source.matchesAt(0, "CREATE", "UNIQUE|FULLTEXT|SPATIAL", "INDEX"):
 		wrapKeyExpressions(source, 1)
+		if err := rewriteQuerySyntax(source); err != nil {
+			return 0, err
+		}
 		return rewriteIndexOptions(source, statement)
 	case source.matchesAt(0, "CREATE", "TABLE"):
 		wrapKeyExpressions(source, 2)
+		separateUniqueKeys(source)
 	}
 	return 0, rewriteQuerySyntax(source)
 }
@@ -63,7 +67,7 @@ func rewriteIndexOptions(source *source, statement *Statement) (optionCount int,
 	if source.matchesAt(0, "ALTER") {
 		replacement = acceptedOption
 	}
-	for index := range source.tokens {
+	for _, index := range source.listOuterTokens(0) {
 		last := index + 1
 		if source.getToken(last) == "=" {
 			last++
@@ -73,11 +77,7 @@ func rewriteIndexOptions(source *source, statement *Statement) (optionCount int,
 			return 0, sqlerror.NewNotSupported("%s=%s; every index is built online", source.getToken(index), source.getToken(last))
 		case isOption && source.matchesAt(last, "DEFAULT|INPLACE|NONE"):
 		case source.matchesAt(index, "ALTER", "INDEX") && source.matchesAt(index+3, "VISIBLE|INVISIBLE"):
-			name := source.getToken(index + 2)
-			if quote := name[:1]; quote == "`" || quote == `"` {
-				name = strings.ReplaceAll(name[1:len(name)-1], quote+quote, quote)
-			}
-			last, statement.VisibilityChanges = index+3, append(statement.VisibilityChanges, VisibilityChange{name, source.matchesAt(index+3, "INVISIBLE")})
+			last, statement.VisibilityChanges = index+3, append(statement.VisibilityChanges, VisibilityChange{source.getName(index + 2), source.matchesAt(index+3, "INVISIBLE")})
 		default:
 			continue
 		}
@@ -106,7 +106,11 @@ func rewriteQuerySyntax(source *source) error {
 				source.replaceTokens(index, 1, "))")
 			}
 			needsSecondParenthesis, isInValues = needsSecondParenthesis[:depth], isInValues[:depth]
-		case text[0] == '\'':
+		case source.isString(index) && source.getToken(index-1) == "@":
+			if err := rewriteQuotedVariable(source, index); err != nil {
+				return err
+			}
+		case source.isString(index):
 			rewriteStringPrefix(source, index)
 		case strings.HasPrefix(text, "0b") && len(text) > 2 && strings.Trim(text[2:], "01") == "":
 			source.replaceTokens(index, 1, "b'"+text[2:]+"'")
@@ -127,11 +131,15 @@ func rewriteQuerySyntax(source *source) error {
 // rewriteStringPrefix handles the tokens before a string that the parser would drop, or take for an expression with an alias.
 func rewriteStringPrefix(source *source, index int) {
 	switch previous := source.getToken(index - 1); {
-	case strings.EqualFold(previous, "n") && source.tokens[index-1].end == source.tokens[index].start:
+	case len(source.getToken(index)) == len("''") && source.matchesAt(0, "SHOW") && source.matchesAt(index-1, "LIKE") &&
+		index == len(source.tokens)-1 && source.countMatches("WHERE") == 0:
+		// The parser drops an empty pattern. No name is NUL either.
+		source.replaceTokens(index, 1, `'\0'`)
+	case strings.EqualFold(previous, "n") && source.getToken(index)[0] == '\'' && source.tokens[index-1].end == source.tokens[index].start:
 		source.replaceTokens(index-1, 1, " _utf8mb3")
-	case source.matchesAt(index-1, "DATE|TIME|TIMESTAMP") && !source.matchesAt(index-2, ".|@|DEFAULT"):
+	case source.matchesAt(index-1, "DATE|TIME|TIMESTAMP") && !source.matchesAt(index-2, ".|@"):
 		source.replaceTokens(index-1, 2, " `"+strings.ToLower(previous)+" literal`("+source.getToken(index)+")")
-	case strings.HasPrefix(previous, "'"):
+	case source.isString(index - 1):
 		source.edits = append(source.edits, edit{token{source.tokens[index-1].end, source.tokens[index].start}, " "})
 	}
 }
@@ -149,6 +157,10 @@ func rewriteClause(source *source, index int) error {
 		}
 	case source.matchesAt(index, "YEAR", "(", "4", ")") && source.matchesAt(0, "CREATE"):
 		source.replaceTokens(index+1, 3, " ")
+	case source.matchesAt(index, "CONSTRAINT") && source.matchesAt(index+2, "UNIQUE") &&
+		!source.matchesAt(index+3, "(|USING") && !source.matchesAt(index+3, "KEY|INDEX", "(|USING"):
+		// The name of a key takes precedence over that of its constraint.
+		source.replaceTokens(index, 2, " ")
 	case source.matchesAt(index, "FOR", "SHARE"):
 		source.replaceTokens(index, 2, "LOCK IN SHARE MODE")
 	case source.matchesAt(index-1, "IS", "UNKNOWN"), source.matchesAt(index-2, "IS", "NOT", "UNKNOWN"):

@@ -26,6 +26,8 @@ type source struct {
 	text   string
 	tokens []token
 	edits  []edit
+	// hasANSIQuotes is set if double quotes enclose an identifier.
+	hasANSIQuotes bool
 }
 
 // wildcardEscapes keeps the backslash of \_ and \% in a string, as MySQL does. The parser drops it,
@@ -35,7 +37,7 @@ var wildcardEscapes = strings.NewReplacer(`\\`, `\\`, `\_`, `\\_`, `\%`, `\\%`)
 // scanFirstStatement splits text at its first semicolon. The edits of the result make the parser see
 // the tokens that MySQL sees, and their output needs no further edit.
 func scanFirstStatement(text string, options ast.ParserOptions) (first *source, remainder string) {
-	first = &source{tokens: make([]token, 0, 32)}
+	first = &source{tokens: make([]token, 0, 32), hasANSIQuotes: options.AnsiQuotes}
 	position, isInExecutedComment := 0, false
 	for position < len(text) && text[position] != ';' {
 		rest, length, isToken := text[position:], 1, false
@@ -45,10 +47,10 @@ func scanFirstStatement(text string, options ast.ParserOptions) (first *source, 
 		switch character := rest[0]; {
 		case character == ' ' || '\t' <= character && character <= '\r':
 		case isWordCharacter(character):
-			length, isToken = measureWord(rest), true
-			// MySQL reads 0X41 and 0x as identifiers, and the parser as hexadecimal literals.
-			if (strings.HasPrefix(rest, "0X") || rest[:length] == "0x") && !strings.ContainsAny(text[max(position-1, 0):position], ".@") {
-				replaceWith(" `" + rest[:length] + "` ")
+			if length, isToken = measureWord(rest), true; isDigit(character) {
+				if rewritten := rewriteNumericWord(text[:position], rest[:length]); rewritten != rest[:length] {
+					replaceWith(rewritten)
+				}
 			}
 		case character == '`' || character == '"' && options.AnsiQuotes:
 			length, isToken = measureQuoted(rest, false), true
@@ -130,6 +132,20 @@ func (source *source) getToken(index int) string {
 	return source.text[source.tokens[index].start:source.tokens[index].end]
 }
 
+// getName returns a token without its quotes.
+func (source *source) getName(index int) string {
+	name := source.getToken(index)
+	if len(name) < 2 || isWordCharacter(name[0]) {
+		return name
+	}
+	return strings.ReplaceAll(name[1:len(name)-1], name[:1]+name[:1], name[:1])
+}
+
+func (source *source) isString(index int) bool {
+	text := source.getToken(index)
+	return strings.HasPrefix(text, "'") || strings.HasPrefix(text, `"`) && !source.hasANSIQuotes
+}
+
 // matchesAt reports whether the tokens from index on are patterns, which list alternatives such as
 // "INDEX|KEY". A word after a dot or an at sign is no keyword.
 func (source *source) matchesAt(index int, patterns ...string) bool {
@@ -152,6 +168,23 @@ func (source *source) countMatches(patterns ...string) (count int) {
 		}
 	}
 	return count
+}
+
+// listOuterTokens returns the indexes of the tokens from start to the parenthesis that closes their list, or to
+// the end of the statement. Of nested parentheses it returns only the opening one.
+func (source *source) listOuterTokens(start int) (indexes []int) {
+	for index, depth := start, 0; index < len(source.tokens) && depth >= 0; index++ {
+		if depth == 0 {
+			indexes = append(indexes, index)
+		}
+		switch source.getToken(index) {
+		case "(":
+			depth++
+		case ")":
+			depth--
+		}
+	}
+	return indexes
 }
 
 func (source *source) hasOperator(operator string) bool {

@@ -1,0 +1,69 @@
+package scalar
+
+import (
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+)
+
+// IsSameExpression reports whether two expressions over one table have the same value for every row. Sessions
+// with different collations may have bound them, so the collation of the result itself may differ.
+func IsSameExpression(ctx *sql.Context, left, right sql.Expression) bool {
+	return isSameNode(ctx, left, right) && slices.EqualFunc(left.Children(), right.Children(), func(leftChild, rightChild sql.Expression) bool {
+		return IsSameExpression(ctx, leftChild, rightChild)
+	})
+}
+
+func isSameNode(ctx *sql.Context, left, right sql.Expression) bool {
+	switch node := left.(type) {
+	case *call:
+		other, isCall := right.(*call)
+		return isCall && node.isSameOperation(other)
+	case *comparison:
+		other, isComparison := right.(*comparison)
+		return isComparison && node.operator == other.operator && slices.Equal(node.rules, other.rules)
+	case *expression.GetField:
+		other, isField := right.(*expression.GetField)
+		return isField && node.Name() == other.Name()
+	case constant:
+		if _, isConstant := right.(constant); !isConstant || left.String() != right.String() {
+			return false
+		}
+		first, second := describeOperand(ctx, left), describeOperand(ctx, right)
+		return first.kind == second.kind && (first.collation.CharacterSet() == second.collation.CharacterSet() || IsPrintableASCII(left.String()))
+	}
+	return reflect.TypeOf(left) == reflect.TypeOf(right) && (len(left.Children()) > 0 || left.String() == right.String())
+}
+
+// isSameOperation compares everything that an evaluation reads, except the values of the operands.
+func (bound *call) isSameOperation(other *call) bool {
+	if bound.name != other.name || !slices.Equal(bound.classes, other.classes) || len(bound.operands) != len(other.operands) ||
+		!strings.EqualFold(bound.formatSyntax(), other.formatSyntax()) || bound.result.kind != other.result.kind || bound.result.scale != other.result.scale ||
+		bound.result.collation.CharacterSet() != other.result.collation.CharacterSet() {
+		return false
+	}
+	// These pass a string on without comparing it.
+	ignoresCollation := strings.HasPrefix(bound.name, "cast to ") || slices.Contains([]string{"if", "case", "coalesce", "ifnull"}, bound.name)
+	for index := range bound.operands {
+		switch class := bound.classes[index]; {
+		case class == classText || bound.name == "greatest" || bound.name == "least":
+			if bound.shared.collation != other.shared.collation {
+				return false
+			}
+		case class == classAny && !ignoresCollation && bound.operands[index].derivation != other.operands[index].derivation:
+			return false
+		}
+	}
+	return true
+}
+
+// formatSyntax returns the parts of a call that are no operands, such as the length in a CAST or the unit of an INTERVAL.
+func (bound *call) formatSyntax() string {
+	if bound.function.format == nil {
+		return ""
+	}
+	return bound.function.format(make([]string, len(bound.operands)))
+}

@@ -1,0 +1,143 @@
+package scalar
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlparse"
+)
+
+// definitionSession replaces the settings of a session that decide how an expression is bound.
+type definitionSession struct {
+	sql.Session
+	mode string
+}
+
+func (definitionSession) GetCollation() sql.CollationID { return defaultCollation }
+
+func (session definitionSession) GetSessionVariable(ctx *sql.Context, name string) (any, error) {
+	if strings.EqualFold(name, "sql_mode") {
+		return session.mode, nil
+	}
+	return session.Session.GetSessionVariable(ctx, name)
+}
+
+// IsWritingWithoutIgnore implements WritingSession.
+func (definitionSession) IsWritingWithoutIgnore() bool { return true }
+
+// WithDefaultSettings returns ctx with the collation and the sql_mode of NewDefaultContext. A warning is an error under it.
+func WithDefaultSettings(ctx *sql.Context) *sql.Context { return replaceSettings(ctx, DefaultMode) }
+
+func replaceSettings(ctx *sql.Context, mode string) *sql.Context {
+	copied := ctx.WithContext(ctx.Context)
+	copied.Session = definitionSession{ctx.Session, mode}
+	return copied
+}
+
+// IsRealFloat reports whether the type REAL stands for FLOAT in the session of ctx.
+func IsRealFloat(ctx *sql.Context) bool {
+	modes := sql.LoadSqlMode(ctx)
+	return modes.ModeEnabled("REAL_AS_FLOAT") || modes.ModeEnabled("ANSI")
+}
+
+// formatDefinition returns the text to store for an expression over columns, and the expression to which
+// that text is bound. It fails unless that is the expression of tree.
+func formatDefinition(ctx *sql.Context, printer sqlparse.Printer, tree ast.Expr, columns sql.Schema) (string, sql.Expression, error) {
+	printer.IsRealFloat = IsRealFloat(ctx)
+	declared, err := bindTreeOverColumns(replaceSettings(ctx, DefaultMode+selectValue(printer.IsRealFloat, ",REAL_AS_FLOAT", "")), tree, columns)
+	if err != nil {
+		return "", nil, err
+	}
+	text := printer.FormatExpression(tree)
+	if !utf8.ValidString(text) {
+		return "", nil, sqlerror.NewNotSupported("invalid UTF-8 in the expression %.80q of a table definition; write a hexadecimal literal", text)
+	}
+	// The parser limits the nesting of parentheses, and reads at most these in a CREATE TABLE around the text.
+	stored, err := BindText(WithDefaultSettings(ctx), "(((("+text+"))))", columns)
+	if err != nil || !IsSameExpression(ctx, declared, stored) {
+		return "", nil, cmp.Or(ctx.Err(), sqlerror.NewNotSupported("the expression %.80s in a table definition, because that text does not parse to the same expression", text))
+	}
+	return text, stored, nil
+}
+
+// parenthesizeOperation adds the parentheses with which MySQL prints an operator. text is that of tree.
+func parenthesizeOperation(tree ast.Expr, text string) string {
+	switch sqlparse.RemoveParentheses(tree).(type) {
+	case *ast.AndExpr, *ast.OrExpr, *ast.XorExpr, *ast.NotExpr, *ast.IsExpr, *ast.RangeCond, *ast.ComparisonExpr, *ast.BinaryExpr:
+		return "(" + text + ")"
+	}
+	return text
+}
+
+// FormatCheck validates a CHECK constraint over columns and returns its text for a table descriptor.
+func FormatCheck(ctx *sql.Context, tree ast.Expr, columns sql.Schema) (string, error) {
+	text, bound, err := formatDefinition(ctx, sqlparse.Printer{}, tree, columns)
+	if err != nil {
+		return "", err
+	}
+	// Rows that once passed such a constraint can fail it when a dump is restored.
+	if DependsOnCurrentDate(ctx, bound) || transform.InspectExpr(ctx, bound, readsClockOrSession) {
+		return "", codeCheckFunction.New("The CHECK constraint %.80s depends on the current time, the session or a random value", text)
+	}
+	_, err = NewCondition(WithDefaultSettings(ctx), bound)
+	return parenthesizeOperation(tree, text), err
+}
+
+func readsClockOrSession(_ *sql.Context, node sql.Expression) bool {
+	if bound, isCall := node.(*call); isCall {
+		return bound.function.isVolatile || bound.function.readsClock && (bound.name != "unix_timestamp" || len(bound.operands) == 0)
+	}
+	_, isEngineFunction := node.(sql.FunctionExpression)
+	return isEngineFunction
+}
+
+// FormatKeyExpression validates the expression of a key part over columns and returns its text for a table descriptor.
+func FormatKeyExpression(ctx *sql.Context, tree ast.Expr, columns sql.Schema) (string, error) {
+	text, bound, err := formatDefinition(ctx, sqlparse.Printer{KeepsSpelling: true}, tree, columns)
+	if err == nil && (!IsDeterministic(ctx, bound) || DependsOnCurrentDate(ctx, bound)) {
+		err = sqlerror.InvalidKey.New("invalid expression %.200s: it is not deterministic", text)
+	}
+	return text, err
+}
+
+// DependsOnCurrentDate reports whether root converts a TIME to a DATETIME, which adds the current date.
+func DependsOnCurrentDate(ctx *sql.Context, root sql.Expression) bool {
+	return transform.InspectExpr(ctx, root, func(_ *sql.Context, node sql.Expression) bool {
+		switch node := node.(type) {
+		case *call:
+			hasDate := node.result.kind.hasDate() || containsKind(node.operands, kind.hasDate)
+			for index, described := range node.operands {
+				isDuration := index == 1 && slices.Contains([]string{"addtime", "subtime", "timestamp"}, node.name)
+				if class := node.classes[index]; described.kind == kindTime && (class == classDatetime || class == classAny && hasDate && !isDuration) {
+					return true
+				}
+			}
+		case *comparison:
+			for index, rule := range node.rules {
+				if rule.domain.hasDate() && (node.operands[0].kind == kindTime || node.operands[index+1].kind == kindTime) {
+					return true
+				}
+			}
+		}
+		return false
+	})
+}
+
+// sessionFunctionNames are those of engineFunctionNames that a default may call.
+var sessionFunctionNames = strings.Fields("connection_id current_user database found_rows last_insert_id row_count schema user uuid version")
+
+// checkDefinitionFunction rejects an aggregate, a window function, and a function that waits or takes a lock.
+func checkDefinitionFunction(name string) error {
+	if _, isAggregate := aggregateFunctions[name]; isAggregate || lockFunctions[name] != nil ||
+		slices.Contains(engineFunctionNames, name) && !slices.Contains(sessionFunctionNames, name) {
+		return sqlerror.NewNotSupported("the function %s in a table definition", strings.ToUpper(name))
+	}
+	return nil
+}
