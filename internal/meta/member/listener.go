@@ -2,10 +2,6 @@ package member
 
 import (
 	"net"
-	"net/http"
-	"time"
-
-	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
 	"rangefill/internal/rpc"
 )
@@ -21,6 +17,7 @@ func (member *Member) acceptConnections(listener net.Listener, frames *rpc.Frame
 		}
 		switch running, protocol := member.running.Load(), connection.GetProtocol(); {
 		case protocol == "":
+			limitRetransmission(socket)
 			httpListener.DeliverConnection(connection.Conn)
 		case running == nil:
 			_ = socket.Close()
@@ -31,21 +28,3 @@ func (member *Member) acceptConnections(listener net.Listener, frames *rpc.Frame
 		}
 	})
 }
-
-// deadlineWriter gives etcd's streams the write timeout of its own listener. Without it, a write that a
-// partition has blocked keeps the peer's next stream unused until TCP retransmits, up to 2 minutes later.
-type deadlineWriter struct{ http.ResponseWriter }
-
-func (writer deadlineWriter) extendDeadline() *http.ResponseController {
-	controller := http.NewResponseController(writer.ResponseWriter)
-	_ = controller.SetWriteDeadline(time.Now().Add(rafthttp.DefaultConnWriteTimeout)) // The write reports a closed connection.
-	return controller
-}
-
-func (writer deadlineWriter) Write(data []byte) (int, error) {
-	writer.extendDeadline()
-	return writer.ResponseWriter.Write(data)
-}
-
-// Flush implements http.Flusher. The next write reports its failure.
-func (writer deadlineWriter) Flush() { _ = writer.extendDeadline().Flush() }

@@ -158,7 +158,7 @@ func (member *Member) serveHTTP(writer http.ResponseWriter, request *http.Reques
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
-		running.peerHandler.ServeHTTP(deadlineWriter{writer}, request)
+		running.peerHandler.ServeHTTP(writer, request)
 	}
 }
 

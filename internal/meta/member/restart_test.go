@@ -2,14 +2,10 @@ package member
 
 import (
 	"fmt"
-	"net"
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -54,32 +50,4 @@ func TestEveryFlippedBitOfIdentityFileIsDetected(t *testing.T) {
 		require.Error(t, decodeIdentity(damaged, new(identity)), "%s", damaged)
 	}
 	require.NoError(t, decodeIdentity(contents, new(identity)))
-}
-
-func TestBlockedWriteToPeerTimesOut(t *testing.T) {
-	t.Parallel()
-	writeErrors, member := make(chan error, 1), &Member{}
-	member.running.Store(&runningEtcd{peerHandler: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		var err error
-		for err == nil {
-			_, err = writer.Write(make([]byte, 1<<16))
-			writer.(http.Flusher).Flush()
-		}
-		writeErrors <- err
-	})})
-	server := httptest.NewUnstartedServer(http.HandlerFunc(member.serveHTTP))
-	server.Config.ConnContext = makeConnectionContext
-	server.Start()
-	defer server.Close()
-	connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", server.Listener.Addr().String())
-	require.NoError(t, err)
-	defer connection.Close()
-	_, err = fmt.Fprint(connection, "GET /raft/stream HTTP/1.1\r\nHost: peer\r\n\r\n")
-	require.NoError(t, err)
-	select {
-	case err := <-writeErrors:
-		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
-	case <-time.After(time.Minute):
-		t.Fatal("the write to a peer that reads nothing is still blocked")
-	}
 }

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package member
+
+import "net"
+
+func limitRetransmission(net.Conn) {}
