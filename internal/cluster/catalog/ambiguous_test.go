@@ -59,17 +59,16 @@ func TestAmbiguousTruncateReportsNoWrongOutcome(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, fixture *fixture) {
 		// Only the commit that switches keyspaces deletes the sequences.
 		const sequencePrefix = "sql/sequences/"
-		tableID := fixture.orders.TableId
-		_, err := fixture.newAmbiguousCatalog(sequencePrefix, true, func() {}).TruncateTable(fixture.ctx, tableID)
+		_, err := fixture.newAmbiguousCatalog(sequencePrefix, true, func() {}).TruncateTable(fixture.ctx, fixture.orders)
 		require.NoError(t, err)
 		_, err = fixture.newAmbiguousCatalog(sequencePrefix, true, func() {
-			_, err := fixture.TruncateTable(fixture.ctx, tableID)
+			_, err := fixture.TruncateTable(fixture.ctx, fixture.orders)
 			require.NoError(t, err)
-		}).TruncateTable(fixture.ctx, tableID)
+		}).TruncateTable(fixture.ctx, fixture.orders)
 		require.ErrorIs(t, err, txn.ErrOutcomeUnknown)
 		_, err = fixture.newAmbiguousCatalog(sequencePrefix, true, func() {
 			require.NoError(t, fixture.DropTable(fixture.ctx, "shop", "orders"))
-		}).TruncateTable(fixture.ctx, tableID)
+		}).TruncateTable(fixture.ctx, fixture.orders)
 		require.ErrorIs(t, err, txn.ErrOutcomeUnknown)
 	})
 }

@@ -304,7 +304,7 @@ func TestAbandonedReplacementIsUndone(t *testing.T) {
 		lease := fixture.acquireLease(manager, "orders")
 		require.Equal(t, fixture.orders.KeyspaceId, lease.Table.KeyspaceId)
 		lease.Release()
-		truncated, err := fixture.TruncateTable(fixture.ctx, fixture.orders.TableId)
+		truncated, err := fixture.TruncateTable(fixture.ctx, fixture.orders)
 		require.NoError(t, err)
 		require.NotEqual(t, fixture.orders.KeyspaceId, truncated.KeyspaceId)
 		require.Equal(t, truncated.KeyspaceId, fixture.acquireLease(manager, "orders").Table.KeyspaceId)

@@ -28,7 +28,7 @@ func TestEmptyKeyspacesGetAnEncodingThatSupportsTheirExpression(t *testing.T) {
 			definition.Name = expression
 			copied, err := fixture.CreateTable(fixture.ctx, definition)
 			require.NoError(t, err)
-			truncated, err := fixture.TruncateTable(fixture.ctx, original.TableId)
+			truncated, err := fixture.TruncateTable(fixture.ctx, original)
 			require.NoError(t, err)
 			for _, table := range []Table{copied, truncated} {
 				_, err := rowcodec.NewIndexEncoder(table.Table, table.Indexes[0])

@@ -39,6 +39,25 @@ func (table Table) checkName(nameKey string) error {
 	return nil
 }
 
+// waitForNamedTable is waitUntilOnline, and fails with ErrTableNotFound if the table has been renamed.
+func (catalog *Catalog) waitForNamedTable(ctx context.Context, table Table) (Table, error) {
+	current, err := catalog.waitUntilOnline(ctx, table.TableId)
+	if err == nil {
+		err = current.checkName(makeNameKey(table.Database, table.Name))
+	}
+	return current, err
+}
+
+// UpdateNamedTable is UpdateTable, and fails with ErrTableNotFound if the table has been renamed.
+func (catalog *Catalog) UpdateNamedTable(ctx context.Context, table Table, update func(next *pb.Table) error) (Table, error) {
+	return catalog.UpdateTable(ctx, table.TableId, func(next *pb.Table) error {
+		if err := (Table{Table: next}).checkName(makeNameKey(table.Database, table.Name)); err != nil {
+			return err
+		}
+		return update(next)
+	})
+}
+
 // findTableID returns 0 if no table has the name.
 func (catalog *Catalog) findTableID(ctx context.Context, database, name string) (uint64, error) {
 	entry, err := catalog.store.Get(ctx, makeNameKey(database, name))
@@ -106,15 +125,12 @@ func (catalog *Catalog) prepareName(ctx context.Context, table *pb.Table) (chang
 func (catalog *Catalog) RenameTable(ctx context.Context, table Table, database, name string) (Table, error) {
 	tableID, oldNameKey := table.TableId, makeNameKey(table.Database, table.Name)
 	for {
-		current, err := catalog.waitUntilOnline(ctx, tableID)
-		if err == nil {
-			err = current.checkName(oldNameKey)
-		}
+		current, err := catalog.waitForNamedTable(ctx, table)
 		if err != nil {
 			return Table{}, err
 		}
 		if oldNameKey == makeNameKey(database, name) {
-			return catalog.UpdateTable(ctx, tableID, func(next *pb.Table) error {
+			return catalog.UpdateNamedTable(ctx, table, func(next *pb.Table) error {
 				next.Name = name
 				return nil
 			})

@@ -180,9 +180,10 @@ func (catalog *Catalog) undoAbandonedReplacement(ctx context.Context, offline Ta
 	return err
 }
 
-// TruncateTable replaces the table's rows and indexes with empty ones.
-func (catalog *Catalog) TruncateTable(ctx context.Context, tableID uint64) (Table, error) {
-	current, err := catalog.waitUntilOnline(ctx, tableID)
+// TruncateTable replaces the table's rows and indexes with empty ones. It fails with ErrTableNotFound if
+// the table has been renamed.
+func (catalog *Catalog) TruncateTable(ctx context.Context, table Table) (Table, error) {
+	current, err := catalog.waitForNamedTable(ctx, table)
 	if err != nil {
 		return Table{}, err
 	}

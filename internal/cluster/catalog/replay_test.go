@@ -52,7 +52,7 @@ func TestReplayedTransactionsChangeNothing(t *testing.T) {
 					table, err = recorded.RenameTable(ctx, table, "jobs", name)
 					checkStatement(err)
 				}
-				_, err = recorded.TruncateTable(ctx, table.TableId)
+				_, err = recorded.TruncateTable(ctx, table)
 				checkStatement(err)
 				checkStatement(recorded.DropTable(ctx, "jobs", "live"))
 			}

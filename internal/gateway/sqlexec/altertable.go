@@ -48,7 +48,7 @@ func (session *Session) alterTable(ctx *sql.Context, alter *ast.AlterTable, visi
 	case len(clauses[ast.CreateStr]):
 		return session.addIndexes(ctx, table, alter.Statements)
 	case len(clauses[ast.RenameStr]) + len(visibilityChanges):
-		_, err := session.executor.cluster.Catalog.UpdateTable(ctx, table.TableId, func(next *pb.Table) error {
+		_, err := session.executor.cluster.Catalog.UpdateNamedTable(ctx, table, func(next *pb.Table) error {
 			return changeIndexes(table, next, alter.Statements, visibilityChanges)
 		})
 		return err

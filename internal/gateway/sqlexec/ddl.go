@@ -55,7 +55,7 @@ func (session *Session) changeSchema(ctx *sql.Context, statement *sqlparse.State
 		case ast.TruncateStr:
 			table, err := session.getAuthorizedTable(ctx, tree.Table, ast.AuthType_DROP)
 			if err == nil {
-				_, err = session.executor.cluster.Catalog.TruncateTable(ctx, table.TableId)
+				_, err = session.executor.cluster.Catalog.TruncateTable(ctx, table)
 			}
 			return err
 		}
