@@ -1,10 +1,12 @@
 package backfill
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -14,10 +16,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/backfill/owner"
 	"rangefill/internal/backfill/queue"
+	"rangefill/internal/backfill/sortrun"
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metakv"
@@ -55,12 +59,14 @@ type fakeCluster struct {
 	stores   []*pb.StoreStatus
 	// runFiles maps a store id and a file name to the contents.
 	runFiles       map[uint64]map[string][]byte
+	merger         sortrun.Merger
 	lastKeyspaceID uint32
 	lastTimestamp  uint64
 	// readDelay is the duration of one message of ReadFiles, and writeDelay that of a whole PutFile.
 	readDelay, writeDelay time.Duration
-	// The counts include repeated work.
-	servedRowCount, servedRunBytes, receivedEntryCount int
+	// readCounts holds the rows and entries that were served, by a key of their subtask. writeCounts holds
+	// the entries that were received, by claim key. Both include repeated work.
+	readCounts, writeCounts map[string]float64
 }
 
 // runWithCluster calls test in virtual time.
@@ -71,6 +77,7 @@ func runWithCluster(t *testing.T, rowCount int, test func(t *testing.T, cluster 
 		t.Cleanup(func() { time.Sleep(time.Hour) })
 		cluster := &fakeCluster{
 			t: t, metadata: metadata, jobs: queue.NewClient(concurrency.System, metadata), rowCount: rowCount, runFiles: map[uint64]map[string][]byte{},
+			readCounts: map[string]float64{}, writeCounts: map[string]float64{},
 			getValue: func(id int) []byte { return binary.BigEndian.AppendUint64(nil, rand.NewPCG(uint64(id), 0).Uint64()) },
 		}
 		for storeID := uint64(1); storeID <= fakeStoreCount; storeID++ {
@@ -145,6 +152,13 @@ func (cluster *fakeCluster) waitForPublic(jobID uint64) *queue.JobStatus {
 	status := cluster.waitForStatus(jobID, func(status *queue.JobStatus) bool { return status.State == "public" })
 	require.EqualValues(cluster.t, cluster.rowCount, status.RowsIngested)
 	return status
+}
+
+func (cluster *fakeCluster) updateStore(storeID uint64, update func(*pb.StoreStatus)) {
+	cluster.Lock()
+	defer cluster.Unlock()
+	cluster.stores[storeID-1] = cluster.stores[storeID-1].CloneVT()
+	update(cluster.stores[storeID-1])
 }
 
 func (cluster *fakeCluster) runLocked(run func()) {
@@ -238,7 +252,7 @@ func (cluster *fakeCluster) ScanBlocks(_ context.Context, _ uint64, request *pb.
 		if rows.Len() > 0 {
 			chunk.Blocks = []*pb.RowBlock{{Data: block.Encode(nil, &rows)}}
 		}
-		cluster.runLocked(func() { cluster.servedRowCount += rows.Len() })
+		cluster.runLocked(func() { cluster.readCounts[string(span.StartKey)] += float64(rows.Len()) })
 		if err := onResponse(&pb.ScanBlocksResponse{Chunks: []*pb.ScanChunk{chunk}}); err != nil || id == end {
 			return err
 		}
@@ -259,10 +273,12 @@ func (cluster *fakeCluster) waitForMessage(ctx context.Context, storeID uint64, 
 }
 
 func (cluster *fakeCluster) PutFile(ctx context.Context, storeID uint64, request *pb.PutFileRequest, idleTimeout time.Duration) (*pb.BulkResponse, error) {
-	cluster.runLocked(func() { cluster.receivedEntryCount += int(request.RowCount) })
+	cluster.runLocked(func() { cluster.writeCounts[request.Claim.Key] += float64(request.RowCount) })
 	err := cluster.waitForMessage(ctx, storeID, &cluster.writeDelay, idleTimeout)
 	if err == nil && request.Kind == pb.FileKind_FILE_KIND_RUN {
-		cluster.runLocked(func() { cluster.runFiles[storeID][request.File.Name] = slices.Clone(request.Data) })
+		cluster.runLocked(func() {
+			cluster.runFiles[storeID][request.File.Name] = slices.Concat(request.Data, cluster.runFiles[request.SourceStoreId][request.File.Name])
+		})
 	}
 	return &pb.BulkResponse{}, err
 }
@@ -280,8 +296,26 @@ func (cluster *fakeCluster) readExtents(storeID uint64, request *pb.ReadFilesReq
 		data := file[extent.Offset:][:extent.Length]
 		offset, length := pb.FollowPointer(data, &followableBytes)
 		response.Data = append(append(response.Data, data...), file[offset:][:length]...)
+		cluster.countServedEntries(file, extent.Offset, extent.Length)
+		cluster.countServedEntries(file, offset, length)
 	}
 	return response
+}
+
+// countServedEntries counts the entries of each slice in proportion to its bytes within the extent.
+func (cluster *fakeCluster) countServedEntries(file []byte, offset, length uint64) {
+	// The first slice follows the manifest.
+	manifest, _ := sortrun.DecodeManifest(file[:binary.LittleEndian.Uint32(file)])
+	for _, slice := range manifest {
+		start, end := max(offset, slice.Offset), min(offset+length, slice.Offset+slice.Length)
+		if start >= end {
+			continue
+		}
+		var first block.Vector
+		cluster.merger.Reset([]io.Reader{bytes.NewReader(file[slice.Offset:][:slice.Length])})
+		assert.NoError(cluster.t, cluster.merger.Next(&first, 1))
+		cluster.readCounts[string(first.At(0))] += float64(slice.RowCount*(end-start)) / float64(slice.Length)
+	}
 }
 
 func (cluster *fakeCluster) ReadFiles(ctx context.Context, storeID uint64, request *pb.ReadFilesRequest, idleTimeout time.Duration, onResponse func(*pb.ReadFilesResponse) error) error {
@@ -293,7 +327,6 @@ func (cluster *fakeCluster) ReadFiles(ctx context.Context, storeID uint64, reque
 		if len(remainder.Data) > messageBytes {
 			response, remainder.Data = &pb.ReadFilesResponse{Data: remainder.Data[:messageBytes]}, remainder.Data[messageBytes:]
 		}
-		cluster.runLocked(func() { cluster.servedRunBytes += len(response.Data) })
 		if err := onResponse(response); err != nil || response == remainder {
 			return err
 		}
@@ -313,6 +346,6 @@ func (*fakeCluster) Ingest(context.Context, uint64, *pb.IngestRequest) (*pb.Bulk
 	return &pb.BulkResponse{Results: []*pb.RangeResult{{}}}, nil
 }
 
-func (*fakeCluster) Seal(context.Context, uint64, *pb.SealRequest) (*pb.BulkResponse, error) {
-	return &pb.BulkResponse{Results: []*pb.RangeResult{{}}}, nil
+func (cluster *fakeCluster) Seal(ctx context.Context, storeID uint64, _ *pb.SealRequest) (*pb.BulkResponse, error) {
+	return &pb.BulkResponse{Results: []*pb.RangeResult{{}}}, cluster.waitForMessage(ctx, storeID, &cluster.writeDelay, buildTimeout)
 }

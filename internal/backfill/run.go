@@ -60,8 +60,8 @@ type Options struct {
 	SubtaskRowCount uint64
 	// MaxMergeWidth is the number of runs above which runs are combined. 0 = derived from memory.
 	MaxMergeWidth int
-	// RunCopyCount is 1 for one unsynced copy of each run, or 2 for two synced ones, with which a build
-	// never waits for a dead store. 0 = 1 for a short build and 2 for a long one (journal/run-copies.md).
+	// RunCopyCount is 2 or 0 for two synced copies of each run. 1 keeps one unsynced copy, which builds 3% faster
+	// and needs less space, but a store's death then repeats its share of the scan (journal/run-copies.md).
 	RunCopyCount int
 }
 

@@ -140,14 +140,18 @@ func TestLostRunsAreRecomputed(t *testing.T) {
 	build := cluster.startBuild(customerIndex)
 	build.waitForRows("ingest", 20_000)
 	build.controlJob("pause")
-	// Ranges are repaired between the two losses; runs are not.
+	// Ranges are repaired between the two losses. Runs are not, since there is no owner.
+	restartWorkers := cutPower(cluster.getControllers(node.RoleWorker))
 	for _, store := range cluster.getControllers(node.RoleStore)[:2] {
 		restart := store.kill(false)
 		store.replaceDisk("")
 		restart()
-		cluster.waitForAllNodes()
+		cluster.waitUntil(store.Name+" is ready", func(ctx context.Context) error {
+			return expectTrue(cluster.GetHealth(ctx, store.Node).IsReady, "log: %s", store.ReadLogTail(5))
+		})
 		cluster.waitForFullReplication()
 	}
+	restartWorkers()
 	build.controlJob("resume")
 	require.Positive(t, build.waitForPublic().RowsRescanned)
 	cluster.checkCluster(1)

@@ -16,11 +16,6 @@ const (
 	entriesPerSecondPerSlot = 900_000
 	diskBytesPerSecond      = 150 << 20
 
-	// Runs stay in memory if they are deleted before the kernel would write them back in bursts. A longer
-	// build is also more likely to lose a store. See journal/run-copies.md.
-	maxVolatileSeconds       = 15
-	maxVolatileBytesPerStore = 1 << 30
-
 	// estimateSampleRowCount is the sample for a size that a user sees. Planning needs far fewer rows.
 	estimateSampleRowCount = 256 << 10
 )
@@ -56,14 +51,7 @@ func EstimateBuild(ctx context.Context, client *kvclient.Client, table *pb.Table
 	if err != nil {
 		return nil, err
 	}
-	layout.chooseRunCopies(len(resources.Stores), resources.RowLimit, 0)
 	return layout.makeEstimate(resources.Stores, resources.RowLimit), nil
-}
-
-// chooseRunCopies decides between one unsynced copy of each run and two synced ones. copyCount overrides that unless it is 0.
-func (layout *layout) chooseRunCopies(storeCount int, rowLimit uint64, copyCount int) {
-	isShort := layout.predictWorkerSeconds(rowLimit) <= maxVolatileSeconds && layout.runBytes <= uint64(storeCount)*maxVolatileBytesPerStore
-	layout.plan.HasVolatileRuns = copyCount == 1 || copyCount == 0 && isShort
 }
 
 func (layout *layout) predictWorkerSeconds(rowLimit uint64) float64 {

@@ -31,6 +31,8 @@ const (
 	maxPartitionCount  = 32 << 10
 	// Planned sizes leave room for the error of the sample.
 	fillFactor = 0.8
+	// A run of one checkpoint has at least this many rows per partition, which bounds the overhead of its slices.
+	minSliceRowCount = 2
 	// Sorting and merging a key takes about as long as keyCostBytes more bytes of it.
 	keyCostBytes = 32
 	// Slices are as dense as their runs, not as the index.
@@ -62,7 +64,7 @@ type Sizing struct {
 	SubtaskRowCount uint64
 	// MaxMergeWidth is the number of runs above which runs are combined. It is at least 2.
 	MaxMergeWidth int
-	// RunCopyCount is 1 for one unsynced copy of each run, or 2 for two synced ones.
+	// RunCopyCount is 1 for one unsynced copy of each run. Otherwise there are two synced ones.
 	RunCopyCount int
 }
 
@@ -195,6 +197,7 @@ func computeLayout(ctx context.Context, client *kvclient.Client, table *pb.Table
 	}
 	result := &layout{tableBytes: size.SizeBytes, plan: &pb.JobPlan{
 		EstimatedRowCount: size.RowCount, CheckpointRowLimit: cmp.Or(sizing.CheckpointRowLimit, DefaultCheckpointRowLimit),
+		HasVolatileRuns: sizing.RunCopyCount == 1,
 	}}
 	plan, rowCount, indexCount := result.plan, size.RowCount, uint64(len(indexes))
 	maxEncodedBytes := 1.0
@@ -221,7 +224,10 @@ func computeLayout(ctx context.Context, client *kvclient.Client, table *pb.Table
 	runRowCount = max(uint64(fillFactor*float64(runRowCount)), 1)
 	scanCount := chooseSubtaskCount(rowCount, result.slotCount, runRowCount, sizing)
 	mergeBytes, decodedBytes := float64(entries.GetMergeBytes(plan.MergeSlotBytes)), float64(plan.EntryBytesPerRow/indexCount+1)
-	partitionRowCount := max(uint64(min(fillFactor*mergeBytes/maxEncodedBytes, 2*mergeBytes/decodedBytes, fillFactor*DefaultCheckpointRowLimit)), 1)
+	// A successor fetches its partition again, so a partition also fits in one checkpoint.
+	checkpointRowCount := float64(min(plan.CheckpointRowLimit, DefaultCheckpointRowLimit))
+	partitionRowLimit := max(fillFactor*checkpointRowCount, minSliceRowCount*float64(rowCount)/checkpointRowCount)
+	partitionRowCount := max(uint64(min(fillFactor*mergeBytes/maxEncodedBytes, 2*mergeBytes/decodedBytes, partitionRowLimit)), 1)
 	ingestCount := divideRoundingUp(chooseSubtaskCount(rowCount*indexCount, mergeSlotCount, partitionRowCount, sizing), indexCount)
 	partitionsPerSubtask := max(min(divideRoundingUp(rowCount, ingestCount*partitionRowCount), maxPartitionCount/indexCount/ingestCount), 1)
 	plan.PartitionsPerSubtask = uint32(partitionsPerSubtask)

@@ -2,7 +2,7 @@
 // subtasks, and finish or roll them back.
 //
 // Invariants:
-//   - Every write is conditional on the election key and on the revision of the job record that the
+//   - Every write is conditional on the election key and on the revision of the job or run record that the
 //     decision was based on, and it rewrites that record. A stale decision therefore has no effect.
 //   - The owner keeps no state that the queue lacks, except timers that affect only progress.
 //   - A schema version and the job step that it completes commit in one transaction.
@@ -93,6 +93,7 @@ func Run(ctx context.Context, config Config, lease metakv.LeaseID) error {
 func (term *term) driveJobs(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	group, _ := concurrency.NewGroup(ctx, term.Runtime, 0)
+	group.Go(func() error { term.repairRuns(ctx); return nil })
 	for isElected := true; isElected; {
 		var started []*driver
 		err := term.Mirror.WaitForState(ctx, func(state *queue.State) bool {

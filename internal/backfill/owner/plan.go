@@ -144,9 +144,8 @@ func (driver *driver) checkSampleUniqueness(ctx context.Context, table *pb.Table
 // chooseLayout samples the table, and refuses a build for which the stores have no space.
 func (driver *driver) chooseLayout(ctx context.Context, table *pb.Table, indexes []*pb.Index) (*layout, error) {
 	var workers []*pb.WorkerRegistration
-	var rowLimit uint64
 	err := driver.Mirror.WaitForState(ctx, func(state *queue.State) bool {
-		workers, rowLimit = state.ListWorkers(), state.RowLimit
+		workers = state.ListWorkers()
 		return len(workers) > 0
 	})
 	if err != nil {
@@ -163,7 +162,6 @@ func (driver *driver) chooseLayout(ctx context.Context, table *pb.Table, indexes
 		if err != nil {
 			return nil, err
 		}
-		layout.chooseRunCopies(len(stores), rowLimit, driver.Sizing.RunCopyCount)
 		if estimate = layout.makeEstimate(stores, 0); estimate.HasEnoughSpace {
 			layout.storeCount = len(stores)
 			return layout, nil

@@ -77,11 +77,12 @@ func MakeObsoleteKey(jobID uint64, name string) string {
 	return makeDataPrefix(jobID) + "obsolete/" + name
 }
 
-func makeJobPartsPrefix(jobID uint64) string { return fmt.Sprintf("%s%010d/", partsPrefix, jobID) }
+// MakeJobPartsPrefix returns the common prefix of MakePartsPrefix for all subtasks of a job.
+func MakeJobPartsPrefix(jobID uint64) string { return fmt.Sprintf("%s%010d/", partsPrefix, jobID) }
 
 // MakePartsPrefix returns the prefix of the pb.RunPart records that a combine subtask has committed.
 func MakePartsPrefix(jobID, subtaskID uint64) string {
-	return fmt.Sprintf("%s%d/", makeJobPartsPrefix(jobID), subtaskID)
+	return fmt.Sprintf("%s%d/", MakeJobPartsPrefix(jobID), subtaskID)
 }
 
 // MakeWorkerKey returns the key of a worker's registration.
@@ -117,7 +118,7 @@ func MakeJobOperations(job *pb.Job) []metakv.Operation {
 			metakv.Put(makeHistoryKey(job.Id), Encode(job)),
 			metakv.DeletePrefix(makeStatusPrefix(job.Id)),
 			metakv.DeletePrefix(makeDataPrefix(job.Id)),
-			metakv.DeletePrefix(makeJobPartsPrefix(job.Id)),
+			metakv.DeletePrefix(MakeJobPartsPrefix(job.Id)),
 			metakv.Delete(metakv.MakeRunOwnerKey(job.Id)),
 		}
 		if job.Id > historyLength {

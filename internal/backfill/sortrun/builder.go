@@ -19,7 +19,7 @@ type RunBuilder struct {
 	OnSorted func(keys *block.Vector)
 
 	sorter Sorter
-	// batches holds the full batches, each encoded as a slice.
+	// batches holds the full batches, each encoded as a slice without checksums of its keys.
 	batches                      [][]byte
 	encodedKeyCount, memoryBytes int
 	rows                         block.Rows
@@ -60,7 +60,7 @@ func (builder *RunBuilder) encodeBatch() {
 	for from, rowCount := 0, getRowsPerBlock(&sorter.keys); from < sorter.Len(); from += rowCount {
 		builder.rows.Reset()
 		sorter.order.gatherKeys(&builder.rows.Keys, from, min(from+rowCount, sorter.Len()))
-		builder.encoded = appendBlock(builder.encoded, &builder.rows)
+		builder.encoded = appendBlock(builder.encoded, &builder.rows, 0)
 	}
 	var reused []byte
 	if count := len(builder.batches); count < cap(builder.batches) {

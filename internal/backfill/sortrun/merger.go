@@ -3,7 +3,6 @@ package sortrun
 import (
 	"bytes"
 	"container/heap"
-	"encoding/binary"
 	"fmt"
 	"io"
 	"slices"
@@ -74,6 +73,8 @@ type Merger struct {
 	order    keyOrder
 	// position counts the keys of batch that Next has returned.
 	position int
+	// decoded is the digest of all blocks read, according to their headers.
+	decoded Digest
 }
 
 // Reset starts a merge of sources, each a slice or a sequence of adjacent slices of one run, and
@@ -88,7 +89,7 @@ func (merger *Merger) Reset(sources []io.Reader) {
 		merger.active = append(merger.active, source)
 	}
 	merger.batch.Reset()
-	merger.position, merger.quota = 0, roundKeysPerSource
+	merger.position, merger.quota, merger.decoded = 0, roundKeysPerSource, Digest{}
 }
 
 // Next replaces the contents of destination with the next 1 to maxCount keys, or returns io.EOF.
@@ -103,6 +104,38 @@ func (merger *Merger) Next(destination *block.Vector, maxCount int) error {
 	end := merger.position + min(maxCount, merger.batch.Len()-merger.position)
 	merger.order.gatherKeys(destination, merger.position, end)
 	merger.position = end
+	return nil
+}
+
+// VerifyPrefix checks an unfinished merge. It fails unless returned, the digest of the results of Next,
+// accounts for exactly the keys that have left the merger, and no key below endKey is still to come.
+func (merger *Merger) VerifyPrefix(returned Digest, endKey []byte) error {
+	var buffered block.Vector
+	actual, isKeyOmitted := returned, false
+	addBuffered := func() {
+		actual.AddKeys(&buffered)
+		for index := range buffered.Len() {
+			isKeyOmitted = isKeyOmitted || bytes.Compare(buffered.At(index), endKey) < 0
+		}
+		buffered.Reset()
+	}
+	merger.order.gatherKeys(&buffered, merger.position, merger.batch.Len())
+	addBuffered()
+	for index := range merger.sources {
+		source := &merger.sources[index]
+		keyCount := source.keys.Len()
+		if !source.isEnded && (keyCount == 0 || bytes.Compare(keys.MakeSuccessor(source.keys.At(keyCount-1)), endKey) < 0) {
+			isKeyOmitted = true
+		}
+		buffered.AppendRange(&source.keys, source.position, keyCount)
+		addBuffered()
+	}
+	if isKeyOmitted {
+		return fmt.Errorf("the merge has omitted a key below %x", endKey)
+	}
+	if actual != merger.decoded {
+		return fmt.Errorf("the merged and buffered keys have the digest %+v (expected %+v)", actual, merger.decoded)
+	}
 	return nil
 }
 
@@ -221,19 +254,24 @@ func (merger *Merger) appendBlock(source *mergeSource) error {
 	if source.blockRowCount = source.keys.Len() - unreadCount; source.blockRowCount == 0 {
 		return fmt.Errorf("%w: empty block in a run", block.ErrCorrupt)
 	}
+	merger.decoded.RowCount += uint64(source.blockRowCount)
 	return nil
 }
 
 // readBlock reads the source's next block into merger.encoded, or sets source.isEnded.
 func (merger *Merger) readBlock(source *mergeSource) error {
-	merger.encoded = slices.Grow(merger.encoded[:0], 4)[:4]
+	merger.encoded = slices.Grow(merger.encoded[:0], blockHeaderBytes)[:blockHeaderBytes]
 	if _, err := io.ReadFull(source.reader, merger.encoded); err == io.EOF {
 		source.isEnded = true
 		return nil
 	} else if err != nil {
 		return convertTruncation(err)
 	}
-	length := int(binary.LittleEndian.Uint32(merger.encoded))
+	length, keyChecksum, err := decodeBlockHeader(merger.encoded)
+	if err != nil {
+		return err
+	}
+	merger.decoded.Checksum += keyChecksum
 	if length > maxEncodedBlockBytes {
 		return fmt.Errorf("%w: block length %d exceeds %d", block.ErrCorrupt, length, maxEncodedBlockBytes)
 	}

@@ -1,7 +1,7 @@
 // Package sortrun sorts index entries into runs and merges runs. It performs no I/O of its own.
 //
 // A run is a manifest with one fixed-size entry per partition, one slice per partition, and the
-// seek indexes of the large slices. A slice is a sequence of blocks, each preceded by its 4-byte length.
+// seek indexes of the large slices. A slice is a sequence of blocks, each preceded by a header.
 //
 // Invariants:
 //   - Partition i holds the keys in [boundaries[i-1], boundaries[i]); the first and the last are unbounded.
@@ -19,12 +19,14 @@ import (
 
 const (
 	// formatVersion seeds the manifest's checksums, so a run of another format is recomputed like a corrupt one.
-	formatVersion = 3
+	formatVersion = 4
 	// An entry is the offsets of the slice and of its seek index, their lengths (4 bytes each), the
 	// row count and the checksum (8 bytes each), and a CRC-32 of those.
 	manifestEntryBytes = 36
+	// A header is the block's length (4 bytes), the Digest.Checksum of its keys (8 bytes), and a CRC-32 of those.
+	blockHeaderBytes = 16
 	// A slice takes about this much beside its keys: its manifest entry and the header of one more block.
-	sliceOverheadBytes = manifestEntryBytes + 64
+	sliceOverheadBytes = manifestEntryBytes + blockHeaderBytes + 60
 	// A merge holds one decoded block per source.
 	maxBlockRowCount = 256
 	maxBlockBytes    = 16 << 10
@@ -149,17 +151,29 @@ func (writer *RunWriter) flushBlock() {
 		return
 	}
 	writer.seekIndex.addBlock(writer.pending.Keys.At(0), uint64(len(writer.data))-writer.slice.Offset, writer.slice.Digest)
-	writer.slice.AddKeys(&writer.pending.Keys)
-	writer.data = appendBlock(writer.data, &writer.pending)
+	var digest Digest
+	digest.AddKeys(&writer.pending.Keys)
+	writer.slice.Add(digest)
+	writer.data = appendBlock(writer.data, &writer.pending, digest.Checksum)
 	writer.pending.Reset()
 }
 
 // appendBlock appends rows to a slice.
-func appendBlock(slice []byte, rows *block.Rows) []byte {
-	start := len(slice) + 4
-	slice = block.Encode(append(slice, 0, 0, 0, 0), rows)
-	binary.LittleEndian.PutUint32(slice[start-4:], uint32(len(slice)-start))
+func appendBlock(slice []byte, rows *block.Rows, keyChecksum uint64) []byte {
+	start := len(slice)
+	slice = block.Encode(append(slice, make([]byte, blockHeaderBytes)...), rows)
+	header := slice[start:]
+	binary.LittleEndian.PutUint32(header, uint32(len(header)-blockHeaderBytes))
+	binary.LittleEndian.PutUint64(header[4:], keyChecksum)
+	binary.LittleEndian.PutUint32(header[12:], crc32.ChecksumIEEE(header[:12]))
 	return slice
+}
+
+func decodeBlockHeader(header []byte) (length int, keyChecksum uint64, err error) {
+	if crc32.ChecksumIEEE(header[:12]) != binary.LittleEndian.Uint32(header[12:]) {
+		return 0, 0, fmt.Errorf("%w: a block header fails its checksum", block.ErrCorrupt)
+	}
+	return int(binary.LittleEndian.Uint32(header)), binary.LittleEndian.Uint64(header[4:]), nil
 }
 
 func getRowsPerBlock(keys *block.Vector) int {

@@ -79,8 +79,8 @@ func (task *execution) commitCheckpoint(ctx context.Context, work checkpoint) er
 }
 
 // releaseClaim ends the claim without a checkpoint.
-func (task *execution) releaseClaim(ctx context.Context, update func(*pb.Subtask), operations ...metakv.Operation) error {
-	_, err := task.commitSubtask(ctx, true, checkpoint{operations: operations}, update)
+func (task *execution) releaseClaim(ctx context.Context, update func(*pb.Subtask)) error {
+	_, err := task.commitSubtask(ctx, true, checkpoint{}, update)
 	return err
 }
 

@@ -85,7 +85,9 @@ type execution struct {
 	encoder            *entries.Encoder
 	runCount           int
 	badCopies          map[runCopy]bool
-	retryCounters      kvclient.Counters
+	// runRevisions maps the key of each input run to the revision at which its copies were listed.
+	runRevisions  map[string]int64
+	retryCounters kvclient.Counters
 }
 
 func (task *execution) isClaimedIn(state *queue.State) bool {

@@ -48,7 +48,9 @@ type merge struct {
 
 func (task *execution) newMerge(runs []queue.Run, output mergeOutput) *merge {
 	result := &merge{execution: task, output: output, entriesPerRow: uint64(len(task.job.Indexes)), duplicates: task.encoder.NewDuplicateFinder()}
+	task.runRevisions = make(map[string]int64, len(runs))
 	for _, run := range runs {
+		task.runRevisions[run.Key] = run.ModRevision
 		for _, part := range run.Record.Parts {
 			result.files = append(result.files, runFile{RunPart: part, runKey: run.Key})
 		}
@@ -122,12 +124,15 @@ func (merge *merge) fillOutput(ctx context.Context) (nextKey []byte, entryCount 
 		maxCount := min(entryLimit-entryCount, window.expected.RowCount-window.merged.RowCount, batchEntryCount, mergeBatchEntryCount)
 		if window.endPartition-window.firstPartition == 1 {
 			if entryCount == entryLimit || entryCount > 0 && merge.output.getSizeBytes() >= merge.getMemoryLimit() {
-				return nextKey, entryCount, nil
+				return nextKey, entryCount, merge.verifyPrefix(nextKey)
 			}
 			if grantedCount == 0 {
 				rowCount, err := merge.acquireRows(ctx, (maxCount+merge.entriesPerRow-1)/merge.entriesPerRow)
-				if grantedCount = rowCount * merge.entriesPerRow; err != nil || grantedCount == 0 {
-					return nextKey, entryCount, err
+				if err != nil {
+					return nil, 0, err
+				}
+				if grantedCount = rowCount * merge.entriesPerRow; grantedCount == 0 {
+					return nextKey, entryCount, merge.verifyPrefix(nextKey)
 				}
 			}
 			maxCount = min(maxCount, grantedCount)
@@ -177,6 +182,17 @@ func (merge *merge) readEntries(maxCount int) (*block.Vector, error) {
 	clipped.Reset()
 	clipped.AppendRange(merged, from, to)
 	return clipped, nil
+}
+
+// verifyPrefix checks a checkpoint that ends within the window, because a successor skips its entries.
+func (merge *merge) verifyPrefix(nextKey []byte) error {
+	if bytes.Equal(nextKey, merge.subtask.NextKey) {
+		return nil
+	}
+	if err := merge.buffers.merger.VerifyPrefix(merge.window.merged, nextKey); err != nil {
+		return fmt.Errorf("%w: %w", errDefect, err)
+	}
+	return nil
 }
 
 // verifyWindow checks that the merged entries are exactly those that the runs describe.

@@ -229,13 +229,15 @@ func findFailedStores(stores []*pb.StoreStatus) (failedStoreIDs map[uint64]bool,
 func (task *execution) removeLostRuns(ctx context.Context, runKeys []string) error {
 	slices.Sort(runKeys)
 	runKeys = slices.Compact(runKeys)
-	var operations []metakv.Operation
+	var work checkpoint
 	for _, key := range runKeys[:min(len(runKeys), maxLostRunsPerWrite)] {
-		operations = append(operations, metakv.Delete(key))
+		// The owner may have added a copy since.
+		work.conditions = append(work.conditions, metakv.RequireModifiedAt(key, task.runRevisions[key]))
+		work.operations = append(work.operations, metakv.Delete(key))
 	}
-	task.worker.Logger.Warn("runs have no readable copy and will be recomputed", "job_id", task.id.jobID, "run_count", len(operations))
-	err := task.releaseClaim(ctx, func(subtask *pb.Subtask) {
-		queue.AddSubtaskEvent(subtask, task.worker.Runtime.Now(), "lost_run", "subtask %d found no readable copy of %d runs", subtask.Id, len(operations))
-	}, operations...)
+	task.worker.Logger.Warn("runs have no readable copy and will be recomputed", "job_id", task.id.jobID, "run_count", len(work.operations))
+	_, err := task.commitSubtask(ctx, true, work, func(subtask *pb.Subtask) {
+		queue.AddSubtaskEvent(subtask, task.worker.Runtime.Now(), "lost_run", "subtask %d found no readable copy of %d runs", subtask.Id, len(work.operations))
+	})
 	return cmp.Or(err, errClaimEnded)
 }

@@ -1,10 +1,8 @@
 package worker
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 
 	"rangefill/internal/backfill/queue"
@@ -28,7 +26,12 @@ func (task *execution) writeRun(ctx context.Context, part *pb.RunPart, data []by
 		return err
 	}
 	file := &pb.FileReference{Name: part.FileName, SizeBytes: uint64(len(data)), Checksum: segment.Checksum(data)}
+	part.SizeBytes, part.Checksum = file.SizeBytes, file.Checksum
 	failureCounts := map[uint64]int{}
+	placement := queue.RunPlacement{Seed: part.FileName, FailureCounts: failureCounts, IsSuspect: worker.KV.IsStoreSuspect}
+	if task.kind == pb.SubtaskKind_SUBTASK_KIND_COMBINE {
+		placement.Seed = queue.MakePartsPrefix(task.id.jobID, task.id.subtaskID)
+	}
 	var backoff concurrency.Backoff
 	for {
 		stores, err := worker.Stores.ListStores(ctx)
@@ -41,7 +44,7 @@ func (task *execution) writeRun(ctx context.Context, part *pb.RunPart, data []by
 			task.finishStage("write")
 			return nil
 		}
-		targets := worker.chooseRunStores(stores, part.StoreIds, failureCounts, missingCount)
+		targets := placement.ChooseStores(stores, part.StoreIds, missingCount)
 		// A store is tried a second time only when all others have failed too.
 		isRepeated := len(targets) == 0 || slices.ContainsFunc(targets, func(storeID uint64) bool { return failureCounts[storeID] > 0 })
 		if isRepeated {
@@ -73,39 +76,4 @@ func (task *execution) writeRun(ctx context.Context, part *pb.RunPart, data []by
 			}
 		}
 	}
-}
-
-// chooseRunStores returns at most count stores that do not yet hold the run. It prefers healthy
-// stores, then different zones, and otherwise chooses at random.
-func (worker *worker) chooseRunStores(stores []*pb.StoreStatus, holders []uint64, failureCounts map[uint64]int, count int) []uint64 {
-	rand.New(worker.Runtime).Shuffle(len(stores), func(left, right int) { stores[left], stores[right] = stores[right], stores[left] })
-	chosen := slices.Clone(holders)
-	for range count {
-		var zones []string
-		var candidates []*pb.StoreStatus
-		for _, store := range stores {
-			if slices.Contains(chosen, store.Store.StoreId) {
-				zones = append(zones, store.Store.Zone)
-			} else {
-				candidates = append(candidates, store)
-			}
-		}
-		if len(candidates) == 0 {
-			break
-		}
-		getPenalty := func(status *pb.StoreStatus) int {
-			store, penalty := status.Store, 4*failureCounts[status.Store.StoreId]
-			if !store.IsAlive || store.IsDraining || status.Statistics.GetIsDiskFull() || status.Statistics.GetIsDiskStalled() || status.Statistics.GetIsDiskSlow() ||
-				worker.KV.IsStoreSuspect(store.StoreId) {
-				penalty += 2
-			}
-			if slices.Contains(zones, store.Zone) {
-				penalty++
-			}
-			return penalty
-		}
-		best := slices.MinFunc(candidates, func(left, right *pb.StoreStatus) int { return cmp.Compare(getPenalty(left), getPenalty(right)) })
-		chosen = append(chosen, best.Store.StoreId)
-	}
-	return chosen[len(holders):]
 }

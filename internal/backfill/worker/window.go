@@ -61,10 +61,10 @@ func (reader *sliceReader) countUnfetchedBytes() uint64 {
 }
 
 // loadManifests makes the manifest cache start at or before partition, and include it. For an ingest,
-// the same requests bring the partition's slices, as far as they fit in memory.
+// the same requests bring the partition's slices, as far as they fit in memory and in one checkpoint.
 func (merge *merge) loadManifests(ctx context.Context, partition int) error {
 	buffers, plan := merge.buffers, merge.job.Plan
-	prefetchBytes := merge.getMemoryLimit() * 3 / 2
+	prefetchBytes := min(merge.getMemoryLimit()*3/2, min(plan.CheckpointRowLimit, merge.slotBytes)*plan.RunBytesPerRow/merge.entriesPerRow)
 	if expectedBytes := min(plan.EstimatedRowCount*plan.RunBytesPerRow/uint64(len(merge.plan.PartitionKeys)), merge.getMemoryLimit()); uint64(cap(buffers.file)) < expectedBytes*2/3 {
 		buffers.file = make([]byte, expectedBytes)
 	}
@@ -230,14 +230,16 @@ func (merge *merge) visitSeekIndexes(ctx context.Context, visit func(*sliceReade
 }
 
 // assignBuffers divides the remaining memory among the readers, in proportion to what they have yet to fetch.
+// Together they fetch at most one checkpoint's entries ahead, since a crash loses them.
 func (merge *merge) assignBuffers() {
 	window, memory, limitBytes := &merge.window, merge.memory, merge.getMemoryLimit()
-	var totalBytes uint64
+	var totalBytes, entryCount uint64
 	for _, reader := range window.readers {
+		entryCount += reader.slice.RowCount
 		totalBytes += reader.countUnfetchedBytes()
 	}
 	freeBytes := max(limitBytes-min(memory.usedBytes.Load(), limitBytes), limitBytes/2)
-	share := min(float64(freeBytes)/float64(totalBytes), 1)
+	share := min(float64(freeBytes)/float64(totalBytes), float64(merge.job.Plan.CheckpointRowLimit)/float64(entryCount), 1)
 	for _, reader := range window.readers {
 		unfetchedBytes := reader.countUnfetchedBytes()
 		reader.buffer = memory.allocateBytes(min(unfetchedBytes, max(uint64(share*float64(unfetchedBytes)), minExtentBytes)))[:0]

@@ -167,7 +167,7 @@ func (transport *networkTransport) PutFile(ctx context.Context, storeID uint64, 
 	}
 	message := &pb.PutFileRequest{
 		File: request.File, Kind: request.Kind, JobId: request.JobId, Claim: request.Claim, RowCount: request.RowCount, IsReadSoon: request.IsReadSoon,
-		IsVolatile: request.IsVolatile,
+		IsVolatile: request.IsVolatile, SourceStoreId: request.SourceStoreId,
 	}
 	for data := request.Data; ; message = new(pb.PutFileRequest) {
 		length := min(len(data), putFileMessageBytes)

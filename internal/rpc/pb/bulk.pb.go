@@ -795,7 +795,9 @@ type PutFileRequest struct {
 	// A hint that this copy will soon be read in small extents, so the store should keep it cached.
 	IsReadSoon bool `protobuf:"varint,7,opt,name=is_read_soon,json=isReadSoon,proto3" json:"is_read_soon,omitempty"`
 	// For a run: the store leaves it in the page cache, and may lose or damage it in a power failure.
-	IsVolatile    bool `protobuf:"varint,8,opt,name=is_volatile,json=isVolatile,proto3" json:"is_volatile,omitempty"`
+	IsVolatile bool `protobuf:"varint,8,opt,name=is_volatile,json=isVolatile,proto3" json:"is_volatile,omitempty"`
+	// If set, the request has no data, and the store copies the file from this store.
+	SourceStoreId uint64 `protobuf:"varint,9,opt,name=source_store_id,json=sourceStoreId,proto3" json:"source_store_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -884,6 +886,13 @@ func (x *PutFileRequest) GetIsVolatile() bool {
 		return x.IsVolatile
 	}
 	return false
+}
+
+func (x *PutFileRequest) GetSourceStoreId() uint64 {
+	if x != nil {
+		return x.SourceStoreId
+	}
+	return 0
 }
 
 type FileExtent struct {
@@ -1602,7 +1611,7 @@ const file_bulk_proto_rawDesc = "" +
 	"\x05error\x18\x01 \x01(\v2\x10.rangefill.ErrorR\x05error\x12\x1b\n" +
 	"\trow_count\x18\x02 \x01(\x04R\browCount\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\x9a\x02\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xc2\x02\n" +
 	"\x0ePutFileRequest\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.rangefill.FileReferenceR\x04file\x12'\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x13.rangefill.FileKindR\x04kind\x12\x15\n" +
@@ -1613,7 +1622,8 @@ const file_bulk_proto_rawDesc = "" +
 	"\fis_read_soon\x18\a \x01(\bR\n" +
 	"isReadSoon\x12\x1f\n" +
 	"\vis_volatile\x18\b \x01(\bR\n" +
-	"isVolatile\"P\n" +
+	"isVolatile\x12&\n" +
+	"\x0fsource_store_id\x18\t \x01(\x04R\rsourceStoreId\"P\n" +
 	"\n" +
 	"FileExtent\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +

@@ -342,6 +342,7 @@ func (m *PutFileRequest) CloneVT() *PutFileRequest {
 	r.RowCount = m.RowCount
 	r.IsReadSoon = m.IsReadSoon
 	r.IsVolatile = m.IsVolatile
+	r.SourceStoreId = m.SourceStoreId
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1077,6 +1078,9 @@ func (this *PutFileRequest) EqualVT(that *PutFileRequest) bool {
 		return false
 	}
 	if this.IsVolatile != that.IsVolatile {
+		return false
+	}
+	if this.SourceStoreId != that.SourceStoreId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2194,6 +2198,11 @@ func (m *PutFileRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SourceStoreId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceStoreId))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.IsVolatile {
 		i--
 		if m.IsVolatile {
@@ -3181,6 +3190,9 @@ func (m *PutFileRequest) SizeVT() (n int) {
 	}
 	if m.IsVolatile {
 		n += 2
+	}
+	if m.SourceStoreId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceStoreId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5418,6 +5430,25 @@ func (m *PutFileRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsVolatile = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceStoreId", wireType)
+			}
+			m.SourceStoreId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceStoreId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1096,8 +1096,11 @@ type RunPart struct {
 	StoreIds       []uint64               `protobuf:"varint,2,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"`
 	FirstPartition uint32                 `protobuf:"varint,3,opt,name=first_partition,json=firstPartition,proto3" json:"first_partition,omitempty"`
 	EndPartition   uint32                 `protobuf:"varint,4,opt,name=end_partition,json=endPartition,proto3" json:"end_partition,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in FileReference. A part of format version 2 or 3 has neither.
+	SizeBytes     uint64 `protobuf:"varint,5,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	Checksum      uint32 `protobuf:"fixed32,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RunPart) Reset() {
@@ -1154,6 +1157,20 @@ func (x *RunPart) GetFirstPartition() uint32 {
 func (x *RunPart) GetEndPartition() uint32 {
 	if x != nil {
 		return x.EndPartition
+	}
+	return 0
+}
+
+func (x *RunPart) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *RunPart) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
 	}
 	return 0
 }
@@ -1370,12 +1387,15 @@ const file_job_proto_rawDesc = "" +
 	"\x17start_unix_microseconds\x18\x12 \x01(\x03R\x15startUnixMicroseconds\x12I\n" +
 	"!last_checkpoint_unix_microseconds\x18\x13 \x01(\x03R\x1elastCheckpointUnixMicroseconds\x12)\n" +
 	"\x10revocation_count\x18\x14 \x01(\rR\x0frevocationCountJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
-	"\"\x91\x01\n" +
+	"\"\xcc\x01\n" +
 	"\aRunPart\x12\x1b\n" +
 	"\tfile_name\x18\x01 \x01(\tR\bfileName\x12\x1b\n" +
 	"\tstore_ids\x18\x02 \x03(\x04R\bstoreIds\x12'\n" +
 	"\x0ffirst_partition\x18\x03 \x01(\rR\x0efirstPartition\x12#\n" +
-	"\rend_partition\x18\x04 \x01(\rR\fendPartition\"T\n" +
+	"\rend_partition\x18\x04 \x01(\rR\fendPartition\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x05 \x01(\x04R\tsizeBytes\x12\x1a\n" +
+	"\bchecksum\x18\x06 \x01(\aR\bchecksum\"T\n" +
 	"\x03Run\x12#\n" +
 	"\x04span\x18\x01 \x01(\v2\x0f.rangefill.SpanR\x04span\x12(\n" +
 	"\x05parts\x18\x02 \x03(\v2\x12.rangefill.RunPartR\x05parts\"\x95\x01\n" +

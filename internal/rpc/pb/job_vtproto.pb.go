@@ -250,6 +250,8 @@ func (m *RunPart) CloneVT() *RunPart {
 	r.FileName = m.FileName
 	r.FirstPartition = m.FirstPartition
 	r.EndPartition = m.EndPartition
+	r.SizeBytes = m.SizeBytes
+	r.Checksum = m.Checksum
 	if rhs := m.StoreIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -707,6 +709,12 @@ func (this *RunPart) EqualVT(that *RunPart) bool {
 		return false
 	}
 	if this.EndPartition != that.EndPartition {
+		return false
+	}
+	if this.SizeBytes != that.SizeBytes {
+		return false
+	}
+	if this.Checksum != that.Checksum {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1504,6 +1512,17 @@ func (m *RunPart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Checksum != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Checksum))
+		i--
+		dAtA[i] = 0x35
+	}
+	if m.SizeBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SizeBytes))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.EndPartition != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndPartition))
 		i--
@@ -1979,6 +1998,12 @@ func (m *RunPart) SizeVT() (n int) {
 	}
 	if m.EndPartition != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndPartition))
+	}
+	if m.SizeBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SizeBytes))
+	}
+	if m.Checksum != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4087,6 +4112,35 @@ func (m *RunPart) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SizeBytes", wireType)
+			}
+			m.SizeBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SizeBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Checksum", wireType)
+			}
+			m.Checksum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Checksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

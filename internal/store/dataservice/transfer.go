@@ -17,6 +17,9 @@ import (
 // transferBufferBytes leaves room for the message's framing within a pooled buffer of 512 KiB.
 const transferBufferBytes = 508 << 10
 
+// maxCopyIdleTimeout only has to exceed the timeout of the caller that asked for the copy.
+const maxCopyIdleTimeout = 24 * time.Hour
+
 var (
 	// putRequestPool keeps messages whose data capacity the codec reuses.
 	putRequestPool     = sync.Pool{New: func() any { return new(pb.PutFileRequest) }}
@@ -52,18 +55,29 @@ func (service *Service) receiveFile(stream pb.Bulk_PutFileServer) error {
 	if service.admission.IsPacing() {
 		writer.UseSmallWrites()
 	}
-	for err == nil {
-		receivedBytes.Add(float64(len(request.Data)))
-		for chunk := range slices.Chunk(request.Data, files.SmallWriteBytes) {
+	appendData := func(data []byte) error {
+		receivedBytes.Add(float64(len(data)))
+		for chunk := range slices.Chunk(data, files.SmallWriteBytes) {
 			if err := service.admission.RunUnit(ctx, func() error { return writer.Append(chunk) }); err != nil {
 				return err
 			}
+		}
+		return nil
+	}
+	for err == nil {
+		if err := appendData(request.Data); err != nil {
+			return err
 		}
 		request.Data = request.Data[:0]
 		err = stream.RecvMsg(request)
 	}
 	if !errors.Is(err, io.EOF) {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "receive file name=%s: %v", request.File.Name, err)
+	}
+	if request.SourceStoreId != 0 {
+		if err := service.readPeerFile(ctx, request.SourceStoreId, makeFileRead(request.Kind, request.JobId, request.File), maxCopyIdleTimeout, appendData); err != nil {
+			return err
+		}
 	}
 	if request.Kind == pb.FileKind_FILE_KIND_RUN {
 		if err := service.confirmClaim(ctx, request.Claim); err != nil {
@@ -206,7 +220,23 @@ func (service *Service) fetchFile(ctx context.Context, file *pb.FileReference, s
 	return errors.Join(pb.NewError(pb.ErrorCode_ERROR_CODE_FILE_NOT_FOUND, "fetch segment name=%s from store_ids=%v", file.Name, storeIDs), failures)
 }
 
-func (service *Service) fetchFileFromStore(ctx context.Context, file *pb.FileReference, storeID uint64, idleTimeout time.Duration) (err error) {
+func (service *Service) fetchFileFromStore(ctx context.Context, file *pb.FileReference, storeID uint64, idleTimeout time.Duration) error {
+	writer, err := service.files.Create(0, file)
+	if err != nil {
+		return err
+	}
+	defer writer.Close()
+	if err := service.readPeerFile(ctx, storeID, makeFileRead(pb.FileKind_FILE_KIND_SEGMENT, 0, file), idleTimeout, writer.Append); err != nil {
+		return err
+	}
+	return writer.Commit()
+}
+
+func makeFileRead(kind pb.FileKind, jobID uint64, file *pb.FileReference) *pb.ReadFilesRequest {
+	return &pb.ReadFilesRequest{Kind: kind, JobId: jobID, Extents: []*pb.FileExtent{{Name: file.Name, Length: file.SizeBytes}}}
+}
+
+func (service *Service) readPeerFile(ctx context.Context, storeID uint64, request *pb.ReadFilesRequest, idleTimeout time.Duration, appendData func([]byte) error) (err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer func() {
 		if err != nil {
@@ -221,23 +251,18 @@ func (service *Service) fetchFileFromStore(ctx context.Context, file *pb.FileRef
 	if err != nil {
 		return err
 	}
-	stream, err := client.ReadFiles(ctx, &pb.ReadFilesRequest{Extents: []*pb.FileExtent{{Name: file.Name, Length: file.SizeBytes}}})
+	stream, err := client.ReadFiles(ctx, request)
 	if err != nil {
 		return err
 	}
-	writer, err := service.files.Create(0, file)
-	if err != nil {
-		return err
-	}
-	defer writer.Close()
 	for response := new(pb.ReadFilesResponse); err == nil; response.Data = response.Data[:0] {
 		watchdog.Reset(idleTimeout)
 		if err = stream.RecvMsg(response); err == nil {
-			err = errors.Join(response.Error.AsError(), writer.Append(response.Data))
+			err = errors.Join(response.Error.AsError(), appendData(response.Data))
 		}
 	}
-	if !errors.Is(err, io.EOF) {
-		return err
+	if errors.Is(err, io.EOF) {
+		return nil
 	}
-	return writer.Commit()
+	return err
 }

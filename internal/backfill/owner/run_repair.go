@@ -1,0 +1,181 @@
+package owner
+
+import (
+	"context"
+	"errors"
+	"path"
+	"slices"
+	"time"
+
+	"rangefill/internal/backfill/queue"
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	// runRepairDelay lets a store restart before its runs are copied.
+	runRepairDelay        = 10 * time.Second
+	maxParallelRunRepairs = 16
+	maxRunRepairInterval  = 30 * time.Second
+)
+
+// runRecord is a run, or a part of an unfinished combine, as stored under key.
+type runRecord struct {
+	jobID       uint64
+	key         string
+	modRevision int64
+	// run is nil for a part of an unfinished combine.
+	run   *pb.Run
+	parts []*pb.RunPart
+	plan  *pb.JobPlan
+}
+
+// runRepair restores the copies of runs that are on dead, lost or draining stores.
+type runRepair struct {
+	*term
+	// deathUptimes holds when each dead store was first seen dead.
+	deathUptimes map[uint64]time.Duration
+	// A copy on a retaining store counts, and one on a live store can be read.
+	isRetaining, isAlive map[uint64]bool
+	targets              []*pb.StoreStatus
+}
+
+// repairRuns serves running and paused jobs until ctx ends.
+func (term *term) repairRuns(ctx context.Context) {
+	repair := &runRepair{term: term, deathUptimes: map[uint64]time.Duration{}}
+	hasRuns := func(state *queue.State) bool { return slices.ContainsFunc(state.ListJobs(), needsRuns) }
+	// The counters carry the timeout of slow copies to the next round.
+	counters, interval := &kvclient.Counters{}, supervisionInterval
+	for term.Mirror.WaitForState(ctx, hasRuns) == nil && concurrency.Sleep(ctx, term.Runtime, interval) == nil {
+		if err := repair.runRound(kvclient.WithCounters(ctx, counters)); err == nil {
+			counters, interval = &kvclient.Counters{}, supervisionInterval
+		} else if ctx.Err() == nil {
+			term.Logger.Warn("a copy of a run was not restored", "error", err)
+			interval = min(2*interval, maxRunRepairInterval)
+		}
+	}
+}
+
+func needsRuns(job *queue.Job) bool {
+	return job.Record.Step == pb.JobStep_JOB_STEP_BACKFILL && job.Record.State != pb.JobState_JOB_STATE_ROLLING_BACK
+}
+
+func (repair *runRepair) runRound(ctx context.Context) error {
+	stores, err := repair.Cluster.ListStores(ctx)
+	if err != nil {
+		return err
+	}
+	if repair.classifyStores(stores); len(repair.isRetaining) == len(stores) {
+		return nil
+	}
+	records, err := repair.listRecords(ctx)
+	if err != nil {
+		return err
+	}
+	// A failure does not cancel the other copies.
+	group, _ := concurrency.NewGroup(ctx, repair.Runtime, maxParallelRunRepairs)
+	for _, record := range records {
+		if slices.ContainsFunc(record.parts, func(part *pb.RunPart) bool {
+			return len(selectStores(part, repair.isRetaining)) < record.plan.GetRunCopyCount()
+		}) {
+			group.Go(func() error { return repair.repairRecord(ctx, record) })
+		}
+	}
+	return group.Wait()
+}
+
+func (repair *runRepair) classifyStores(stores []*pb.StoreStatus) {
+	repair.isRetaining, repair.isAlive, repair.targets = map[uint64]bool{}, map[uint64]bool{}, nil
+	uptime := repair.Runtime.GetUptime()
+	for _, status := range stores {
+		store := status.Store
+		if _, wasDead := repair.deathUptimes[store.StoreId]; !wasDead {
+			repair.deathUptimes[store.StoreId] = uptime
+		}
+		if !store.IsLost && !store.IsDraining && (store.IsAlive || uptime-repair.deathUptimes[store.StoreId] < runRepairDelay) {
+			repair.isRetaining[store.StoreId] = true
+		}
+		if store.IsAlive && !store.IsLost {
+			repair.isAlive[store.StoreId] = true
+			delete(repair.deathUptimes, store.StoreId)
+			if !store.IsDraining && !status.Statistics.GetIsDiskFull() {
+				repair.targets = append(repair.targets, status)
+			}
+		}
+	}
+}
+
+func (repair *runRepair) listRecords(ctx context.Context) (records []runRecord, err error) {
+	var combiningJobs []*pb.Job
+	repair.Mirror.ReadState(func(state *queue.State) {
+		for _, job := range state.ListJobs() {
+			if !needsRuns(job) {
+				continue
+			}
+			for _, run := range job.GetRuns() {
+				records = append(records, runRecord{job.Record.Id, run.Key, run.ModRevision, run.Record, run.Record.Parts, job.Record.Plan})
+			}
+			if job.HasUnfinished(pb.SubtaskKind_SUBTASK_KIND_COMBINE) {
+				combiningJobs = append(combiningJobs, job.Record)
+			}
+		}
+	})
+	for _, job := range combiningJobs {
+		entries, _, err := repair.Metadata.List(ctx, queue.MakeJobPartsPrefix(job.Id))
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range entries {
+			part := &pb.RunPart{}
+			if err := part.UnmarshalVT(entry.Value); err != nil {
+				return nil, err
+			}
+			records = append(records, runRecord{job.Id, entry.Key, entry.ModRevision, nil, []*pb.RunPart{part}, job.Plan})
+		}
+	}
+	return records, nil
+}
+
+func selectStores(part *pb.RunPart, isSelected map[uint64]bool) []uint64 {
+	return slices.DeleteFunc(slices.Clone(part.StoreIds), func(storeID uint64) bool { return !isSelected[storeID] })
+}
+
+// repairRecord adds a copy to each part that lacks one, and records those that succeeded.
+func (repair *runRepair) repairRecord(ctx context.Context, record runRecord) (copyErr error) {
+	run := (&pb.Run{Span: record.run.GetSpan(), Parts: record.parts}).CloneVT()
+	var stored queue.Record = run
+	placement := queue.RunPlacement{Seed: record.key, FailureCounts: map[uint64]int{}, IsSuspect: repair.KV.IsStoreSuspect}
+	if record.run == nil {
+		stored, placement.Seed = run.Parts[0], path.Dir(record.key)+"/"
+	}
+	isChanged := false
+	for _, part := range run.Parts {
+		holders, sources := selectStores(part, repair.isRetaining), selectStores(part, repair.isAlive)
+		if len(holders) >= record.plan.GetRunCopyCount() || len(sources) == 0 || part.SizeBytes == 0 {
+			continue
+		}
+		for _, storeID := range placement.ChooseStores(repair.targets, holders, 1) {
+			err := repair.KV.PutFile(ctx, storeID, &pb.PutFileRequest{
+				File: &pb.FileReference{Name: part.FileName, SizeBytes: part.SizeBytes, Checksum: part.Checksum},
+				Kind: pb.FileKind_FILE_KIND_RUN, JobId: record.jobID, Claim: repair.claim, IsVolatile: record.plan.HasVolatileRuns,
+				SourceStoreId: sources[repair.Runtime.Uint64()%uint64(len(sources))],
+			})
+			if err != nil {
+				placement.FailureCounts[storeID]++
+				copyErr = err
+			} else {
+				part.StoreIds, isChanged = append(part.StoreIds, storeID), true
+			}
+		}
+	}
+	if !isChanged {
+		return copyErr
+	}
+	// If the record has changed, the next round decides again.
+	_, err := queue.CommitUntilKnown(ctx, repair.Runtime, repair.Metadata,
+		[]metakv.Condition{metakv.RequireCreatedAt(repair.claim.Key, repair.claim.FencingToken), metakv.RequireModifiedAt(record.key, record.modRevision)},
+		metakv.Put(record.key, queue.Encode(stored)))
+	return errors.Join(err, copyErr)
+}
