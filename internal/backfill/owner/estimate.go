@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/rpc/pb"
@@ -30,9 +31,12 @@ type Estimate struct {
 	// TemporaryBytes is the size of all copies of the runs.
 	TemporaryBytes uint64 `json:"temporary_bytes"`
 	// RequiredBytes covers all replicas and the runs.
-	RequiredBytes  uint64 `json:"required_bytes"`
+	RequiredBytes uint64 `json:"required_bytes"`
+	// AvailableBytes excludes the reserves for transactions.
 	AvailableBytes uint64 `json:"available_bytes"`
 	HasEnoughSpace bool   `json:"has_enough_space"`
+	// assignedBytes is the part of RequiredBytes that fits.
+	assignedBytes uint64
 }
 
 // Resources describes the cluster for an estimate.
@@ -65,23 +69,32 @@ func (layout *layout) predictWorkerSeconds(rowLimit uint64) float64 {
 
 func (layout *layout) makeEstimate(stores []*pb.StoreStatus, rowLimit uint64) *Estimate {
 	estimate := &Estimate{RowCount: layout.plan.EstimatedRowCount, IndexBytes: layout.indexBytes}
-	storeCount, isSpaceKnown := uint64(0), true
-	countedFileSystems := map[[2]string]bool{}
-	for _, status := range stores {
-		if !status.Store.IsLost && !status.Store.IsDraining {
-			storeCount++
-			host, _, _ := net.SplitHostPort(status.Store.Address)
-			if fileSystem := [2]string{host, status.Statistics.GetDeviceId()}; !countedFileSystems[fileSystem] {
-				countedFileSystems[fileSystem] = true
-				estimate.AvailableBytes += status.Statistics.GetAvailableBytes()
-			}
-			isSpaceKnown = isSpaceKnown && status.Statistics.GetCapacityBytes() > 0
-		}
+	stores = slices.DeleteFunc(slices.Clone(stores), func(status *pb.StoreStatus) bool { return status.Store.IsLost || status.Store.IsDraining })
+	// A dead store gets replicas only if too few others exist.
+	if live := slices.DeleteFunc(slices.Clone(stores), func(status *pb.StoreStatus) bool { return !status.Store.IsAlive }); len(live) >= replicaCount {
+		stores = live
 	}
+	storeCount := uint64(len(stores))
 	estimate.TemporaryBytes = min(uint64(layout.plan.GetRunCopyCount()), storeCount) * layout.runBytes
 	estimate.RequiredBytes = min(replicaCount, storeCount)*layout.indexBytes + estimate.TemporaryBytes
+
+	// A store holds at most one replica of the index, so its space beyond that share is of no use.
+	maxBytesPerStore, isSpaceKnown := divideRoundingUp(estimate.RequiredBytes, max(min(replicaCount, storeCount), 1)), true
+	unassignedBytes := map[[2]string]uint64{}
+	for _, status := range stores {
+		host, _, _ := net.SplitHostPort(status.Store.Address)
+		fileSystem := [2]string{host, status.Statistics.GetDeviceId()}
+		if _, isCounted := unassignedBytes[fileSystem]; !isCounted {
+			unassignedBytes[fileSystem] = status.Statistics.GetUsableBytes()
+			estimate.AvailableBytes += unassignedBytes[fileSystem]
+		}
+		assignedBytes := min(unassignedBytes[fileSystem], maxBytesPerStore)
+		unassignedBytes[fileSystem] -= assignedBytes
+		estimate.assignedBytes += assignedBytes
+		isSpaceKnown = isSpaceKnown && status.Statistics.GetCapacityBytes() > 0
+	}
 	// A store that has not reported yet never refuses a build; a full disk would pause it later.
-	estimate.HasEnoughSpace = estimate.RequiredBytes <= estimate.AvailableBytes || !isSpaceKnown
+	estimate.HasEnoughSpace = estimate.RequiredBytes <= estimate.assignedBytes || !isSpaceKnown
 
 	diskSeconds := float64(layout.tableBytes+estimate.RequiredBytes) / float64(max(storeCount, 1)*diskBytesPerSecond)
 	estimate.DurationSeconds = fixedSeconds + max(layout.predictWorkerSeconds(rowLimit), diskSeconds)

@@ -151,7 +151,7 @@ func TestEstimateRefusesOnlyWithKnownSpace(t *testing.T) {
 		var stores []*pb.StoreStatus
 		for index := range 3 {
 			stores = append(stores, &pb.StoreStatus{Store: &pb.StoreAddress{Address: fmt.Sprintf("%c:%d", testCase.hosts[index], index)}, Statistics: &pb.StoreStatistics{
-				CapacityBytes: testCase.capacityBytes, AvailableBytes: testCase.availableBytes, DeviceId: testCase.deviceIDs[index : index+1],
+				CapacityBytes: testCase.capacityBytes, AvailableBytes: pb.ComputeReserveBytes(testCase.capacityBytes) + testCase.availableBytes, DeviceId: testCase.deviceIDs[index : index+1],
 			}})
 		}
 		require.Equal(t, testCase.expected, sized.makeEstimate(stores, 0).HasEnoughSpace, name)

@@ -168,8 +168,8 @@ func (driver *driver) chooseLayout(ctx context.Context, table *pb.Table, indexes
 		}
 	}
 	return nil, pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INSUFFICIENT_SPACE,
-		"the build needs about %d bytes (%d per index replica and %d of temporary runs), but the stores have %d available; free space or add stores",
-		estimate.RequiredBytes, estimate.IndexBytes, estimate.TemporaryBytes, estimate.AvailableBytes)
+		"the build needs about %d bytes (%d per index replica and %d of temporary runs), but the stores have room for %d, outside their reserves and with one replica each; free space or add stores",
+		estimate.RequiredBytes, estimate.IndexBytes, estimate.TemporaryBytes, estimate.assignedBytes)
 }
 
 // createKeyspaces creates the ranges of each index, and sets the indexes' keyspace ids.

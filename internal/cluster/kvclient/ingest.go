@@ -191,9 +191,9 @@ func (staged stagedPiece) hasQuorum() bool {
 }
 
 // getError returns why the ingest must not be proposed. A follower that lacks the file fetches it
-// from the leader, unless its disk is full.
+// from the leader, even into the reserve of its disk.
 func (staged stagedPiece) getError() error {
-	if staged.leader.err != nil || staged.hasQuorum() {
+	if staged.leader.err != nil {
 		return staged.leader.err
 	}
 	for _, follower := range staged.followers {
@@ -237,6 +237,9 @@ func (ingest *fileIngest) stageBatch(ctx, uploadContext context.Context, batch B
 	defer cancel()
 	for _, staged := range stagedPieces {
 		_ = ingest.condition.WaitUntil(stragglerContext, staged.isFinished)
+		if err := staged.getError(); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -16,13 +16,17 @@ func isImbalanced(sourceInKeyspace, targetInKeyspace, sourceTotal, targetTotal i
 		sourceInKeyspace > targetInKeyspace && sourceTotal-targetTotal >= max(3, sourceTotal/10)
 }
 
+func (planner *planner) isRangeHealthy(descriptor *pb.RangeDescriptor) bool {
+	return !rangeadmin.IsMoving(descriptor) && !slices.ContainsFunc(descriptor.Replicas, func(replica *pb.Replica) bool {
+		return !planner.stores[replica.StoreId].IsAlive || planner.isLeaving(replica.StoreId)
+	})
+}
+
 // planBalancing relieves a healthy range that is busy, spreads it over zones, or moves a replica or
 // its leadership to a store with fewer.
 func (planner *planner) planBalancing(entry *directory.Entry) *operation {
 	descriptor := entry.GetRange()
-	if rangeadmin.IsMoving(descriptor) || slices.ContainsFunc(descriptor.Replicas, func(replica *pb.Replica) bool {
-		return !planner.stores[replica.StoreId].IsAlive || planner.isLeaving(replica.StoreId)
-	}) {
+	if !planner.isRangeHealthy(descriptor) {
 		return nil
 	}
 	load := planner.rangeLoads[descriptor.RangeId]
@@ -31,7 +35,7 @@ func (planner *planner) planBalancing(entry *directory.Entry) *operation {
 			return operation
 		}
 	}
-	operation := planner.planReplicaMove(descriptor)
+	operation := planner.planReplicaMove(descriptor, entry.Report.SizeBytes)
 	if operation == nil && load == nil {
 		operation = planner.planLeaderTransfer(entry.Report.Route)
 	}
@@ -42,7 +46,7 @@ func (planner *planner) planBalancing(entry *directory.Entry) *operation {
 	return operation
 }
 
-func (planner *planner) planReplicaMove(descriptor *pb.RangeDescriptor) *operation {
+func (planner *planner) planReplicaMove(descriptor *pb.RangeDescriptor, sizeBytes uint64) *operation {
 	var source *plannedStore
 	var sourceZoneCount int
 	for _, replica := range descriptor.Replicas {
@@ -60,6 +64,9 @@ func (planner *planner) planReplicaMove(descriptor *pb.RangeDescriptor) *operati
 	}
 	keptVoters := slices.DeleteFunc(rangeadmin.ListVoters(descriptor), func(storeID uint64) bool { return storeID == source.StoreId })
 	target := planner.chooseTarget(descriptor, keptVoters, func(store *plannedStore) bool {
+		if !store.hasAmpleSpace(sizeBytes) {
+			return false
+		}
 		zoneCount := planner.countInZone(store, keptVoters)
 		return zoneCount < sourceZoneCount || zoneCount == sourceZoneCount &&
 			isImbalanced(source.inKeyspace.ReplicaCount, store.inKeyspace.ReplicaCount, source.total.ReplicaCount, store.total.ReplicaCount)

@@ -30,6 +30,7 @@ const (
 	reasonFinishMove     reason = "finish_move"
 	reasonRepair         reason = "repair"
 	reasonZone           reason = "zone"
+	reasonDiskSpace      reason = "disk_space"
 	reasonSplit          reason = "split"
 	reasonMerge          reason = "merge"
 	reasonSplitLoad      reason = "split_load"
@@ -48,6 +49,8 @@ type operation struct {
 	voters     []uint64
 	// storeID bears the work: the receiver of the replica or leadership, or the leader that splits.
 	storeID uint64
+	// sourceStoreID is the store that a move for reasonDiskSpace relieves.
+	sourceStoreID uint64
 }
 
 func (operation *operation) isLeaderTransfer() bool {
@@ -141,6 +144,7 @@ func (planner *planner) planOperations(snapshot directory.Snapshot, stores []reg
 		planner.hasDeferredWork = true
 		return
 	}
+	planner.planDiskMoves(keyspaces)
 	for _, entries := range keyspaces {
 		planner.planMerges(entries)
 		planner.planKeyspace(entries, planner.planBalancing)

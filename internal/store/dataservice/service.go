@@ -38,10 +38,6 @@ import (
 const (
 	// requestTimeout bounds one wait for a quorum or for meta.
 	requestTimeout = 10 * time.Second
-	// Bulk data may fill the disk up to a reserve of 1/reserveDivisor of its capacity, within these bounds.
-	reserveDivisor  = 16
-	minReserveBytes = 256 << 20
-	maxReserveBytes = 8 << 30
 )
 
 // Config holds the dependencies of a Service.
@@ -81,6 +77,8 @@ type Service struct {
 	rows         *rowQueues
 	resolves     *resolveQueue
 	staged       stagedSegments
+	// admittedBytes is the size of the uploads in createFile.
+	admittedBytes atomic.Uint64
 	// repairs is lossy: the next read of a damaged file requests its repair again.
 	repairs      *concurrency.Queue[repairRequest]
 	warningLimit rate.Sometimes
@@ -173,24 +171,22 @@ func (service *Service) FillStatistics(statistics *pb.StoreStatistics) {
 	}
 	if usage, err := service.config.FS.GetDiskUsage(service.config.Directory); err == nil {
 		statistics.CapacityBytes, statistics.AvailableBytes = usage.TotalBytes, usage.AvailBytes
-		statistics.IsDiskFull = statistics.IsDiskFull || usage.AvailBytes < computeReserveBytes(usage)
+		statistics.IsDiskFull = statistics.IsDiskFull || usage.AvailBytes < pb.ComputeReserveBytes(usage.TotalBytes)
 	}
 }
 
-func computeReserveBytes(usage vfs.DiskUsage) uint64 {
-	return min(max(usage.TotalBytes/reserveDivisor, minReserveBytes), maxReserveBytes)
-}
-
-// checkDiskSpace returns ERROR_CODE_DISK_FULL if sizeBytes more would use the foreground's reserve.
+// checkDiskSpace returns ERROR_CODE_DISK_FULL if sizeBytes more would use the foreground's reserve,
+// once the open files are complete.
 func (service *Service) checkDiskSpace(sizeBytes uint64) error {
+	sizeBytes += service.files.GetUnwrittenBytes()
 	usage, err := service.config.FS.GetDiskUsage(service.config.Directory)
-	if err != nil || usage.AvailBytes >= computeReserveBytes(usage)+sizeBytes {
+	if err != nil || usage.AvailBytes >= pb.ComputeReserveBytes(usage.TotalBytes)+sizeBytes {
 		// A file system that reports no usage still fails a write with ENOSPC.
 		return nil //nolint:nilerr
 	}
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_DISK_FULL,
 		"store_id=%d: available_bytes=%d (expected >= %d); bulk data must leave a reserve for transactions, so free disk space",
-		service.config.StoreID, usage.AvailBytes, computeReserveBytes(usage)+sizeBytes)
+		service.config.StoreID, usage.AvailBytes, pb.ComputeReserveBytes(usage.TotalBytes)+sizeBytes)
 }
 
 // makeRejection converts a possibly nil error of a request that had no effect.

@@ -116,7 +116,12 @@ func (service *Service) createFile(ctx context.Context, request *pb.PutFileReque
 	if rejection := files.CheckReference(request.File); rejection != nil {
 		return nil, rejection
 	}
-	if err := errors.Join(faults.Reach(ctx, "dataservice.put_file"), service.checkDiskSpace(request.File.SizeBytes)); err != nil {
+	if err := faults.Reach(ctx, "dataservice.put_file"); err != nil {
+		return nil, err
+	}
+	// An upload that has passed the check but has no file yet must count in the checks of others.
+	defer service.admittedBytes.Add(-request.File.SizeBytes)
+	if err := service.checkDiskSpace(service.admittedBytes.Add(request.File.SizeBytes)); err != nil {
 		return nil, err
 	}
 	return service.files.Create(jobID, request.File)

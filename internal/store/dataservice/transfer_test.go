@@ -25,3 +25,24 @@ func TestRunIsCopiedOnlyFromAnIntactSource(t *testing.T) {
 		require.Equal(t, expectedCode == 0, stores[1].files.HasFile(testJobID, file))
 	}
 }
+
+func TestConcurrentUploadsLeaveTheReserve(t *testing.T) {
+	store := startStores(t)[0]
+	store.fileSystem.availableBytes.Store(1<<30 + 5<<20)
+	request := &pb.PutFileRequest{File: &pb.FileReference{Name: "file", SizeBytes: 3 << 20}}
+	requireCode := func(expectedCode pb.ErrorCode) {
+		writer, err := store.createFile(t.Context(), request)
+		if err == nil {
+			writer.Close()
+		}
+		require.Equal(t, expectedCode, pb.GetErrorCode(err))
+	}
+	requireCode(0)
+	first, err := store.createFile(t.Context(), request)
+	require.NoError(t, err)
+	defer first.Close()
+	requireCode(pb.ErrorCode_ERROR_CODE_DISK_FULL)
+	// Written bytes count only through the file system, whose usage is constant here.
+	require.NoError(t, first.Append(make([]byte, 2<<20)))
+	requireCode(0)
+}

@@ -17,6 +17,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -104,11 +105,12 @@ func (file *entry) updateLastUse(runtime concurrency.Runtime) {
 
 // Store holds the files. It is safe for concurrent use.
 type Store struct {
-	runtime       concurrency.Runtime
-	database      *pebble.DB
-	fileSystem    vfs.FS
-	directory     string
-	directoryFile vfs.File
+	runtime        concurrency.Runtime
+	database       *pebble.DB
+	unwrittenBytes atomic.Uint64
+	fileSystem     vfs.FS
+	directory      string
+	directoryFile  vfs.File
 
 	mutex   sync.Mutex
 	entries map[ID]*entry

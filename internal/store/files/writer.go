@@ -28,8 +28,10 @@ type Writer struct {
 	store        *Store
 	target       *entry
 	writtenBytes uint64
-	checksum     uint32
-	buffer       []byte
+	// unwrittenBytes is this file's part of Store.unwrittenBytes.
+	unwrittenBytes uint64
+	checksum       uint32
+	buffer         []byte
 	// The fields below are set only for a file that is not inline.
 	pooledBuffer  *alignedBuffer
 	temporaryPath string
@@ -48,7 +50,8 @@ func (store *Store) Create(jobID uint64, reference *pb.FileReference) (*Writer, 
 	if err := store.registerWriter(target.id, reference); err != nil {
 		return nil, err
 	}
-	writer := &Writer{store: store, target: target}
+	writer := &Writer{store: store, target: target, unwrittenBytes: target.sizeBytes}
+	store.unwrittenBytes.Add(target.sizeBytes)
 	if target.isInline() {
 		writer.buffer = make([]byte, 0, target.sizeBytes)
 		return writer, nil
@@ -64,6 +67,15 @@ func (store *Store) Create(jobID uint64, reference *pb.FileReference) (*Writer, 
 	writer.buffer = writer.pooledBuffer[:0:writeBufferBytes]
 	writer.isDirectRequested = target.sizeBytes >= minDirectBytes
 	return writer, nil
+}
+
+// GetUnwrittenBytes returns the bytes that the open writers have yet to pass to the file system.
+func (store *Store) GetUnwrittenBytes() uint64 { return store.unwrittenBytes.Load() }
+
+func (writer *Writer) releaseUnwrittenBytes(byteCount uint64) {
+	byteCount = min(byteCount, writer.unwrittenBytes)
+	writer.unwrittenBytes -= byteCount
+	writer.store.unwrittenBytes.Add(-byteCount)
 }
 
 // registerWriter waits for a deletion of the name to finish and prevents the next one.
@@ -116,6 +128,7 @@ func (writer *Writer) Append(data []byte) error {
 	writer.checksum = crc32.Update(writer.checksum, castagnoliTable, data)
 	if writer.isVolatile && !writer.IsInline() {
 		_, err := writer.file.Write(data)
+		writer.releaseUnwrittenBytes(uint64(len(data)))
 		return err
 	}
 	for len(data) > 0 {
@@ -144,6 +157,7 @@ func (writer *Writer) flushBuffer() error {
 		clear(data[len(writer.buffer):])
 	}
 	writer.buffer = writer.buffer[:0]
+	defer writer.releaseUnwrittenBytes(uint64(len(data)))
 	if _, err := writer.file.Write(data); err != nil || writer.isDirect || len(data) < cap(writer.buffer) {
 		return err
 	}
@@ -206,6 +220,7 @@ func (writer *Writer) persistFile() error {
 // Close releases the writer and discards an uncommitted file.
 func (writer *Writer) Close() {
 	store := writer.store
+	writer.releaseUnwrittenBytes(writer.unwrittenBytes)
 	if writer.file != nil {
 		_ = writer.file.Close()
 		getBufferPool().releaseBuffer(writer.pooledBuffer)

@@ -1,0 +1,24 @@
+# Builds that did not fit, used the reserve, or stayed paused
+
+Found by the independent testers of builds and of checkpoints.
+
+| Reproduction | Symptom | Cause | Fix | Test |
+|---|---|---|---|---|
+| `space_check_counts_reserve` | An accepted build paused for good. | The check counted the reserve for transactions as available. | It subtracts the reserve, and omits dead stores if three others remain. | `TestEstimateCountsOnlySpaceThatABuildCanUse` |
+| `space_check_sums_unequal_disks` | The same, with one large disk. | The check compared sums, although a store holds one replica. | A store counts with at most a third of the required bytes. | The same |
+| `concurrent_runs_consume_reserve` | A store fell from a reserve of 256 MiB to 22 MiB. | Each upload was checked against the same free bytes. | The check includes the unwritten bytes of all open files. | `TestConcurrentUploadsLeaveTheReserve` |
+| By reading | A follower used its reserve. | It refused a segment, the ingest went ahead on a quorum, and replication then copied the file without a check. | Any replica's refusal pauses the build. | `TestIngestIsNotProposedIfAFollowerHasNoSpace` |
+| `added_store_does_not_resume_build` | The job stayed paused after a store was added. | Nothing moved replicas off a full store. | The scheduler does (`scheduler/disk_space.go`). | `TestReplicasLeaveAFullStoreAndReturnOnlyToAmpleSpace` |
+
+The proposal for the second row required only room for the index on each store. Runs are placed at random, so they would
+fill a store that has just that room before its replica arrives.
+
+Moving only the leaders off a full store would resume the build, but at the cost of that store's reserve. So replicas move, those of the
+newest keyspace first, while the store has less than 1.25 times its reserve free. The margin covers a store that is not full but refuses
+the next file. Balancing returns replicas only above 1.5 times the reserve, so the two do not undo each other.
+
+**Cost.** One full store of three now pauses every build and fails an import, where it used to do so only if it led one of their ranges.
+No move gives up a zone, so the new store must be in the full store's zone or in a new one.
+
+**Not covered.** Concurrent builds pass the check against the same free space, and the check omits the second set of runs during a
+combine. Such builds pause at the reserve, and resume when space is added or one of them is cancelled.
