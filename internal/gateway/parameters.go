@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"math"
 	"strconv"
 
@@ -12,6 +13,7 @@ import (
 
 	"rangefill/internal/gateway/sqlexec"
 	"rangefill/internal/gateway/wire"
+	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
@@ -44,10 +46,10 @@ func convertParameter(parameter wire.Parameter, collation sql.CollationID) (sql.
 	}
 	if parameter.Type == sqltypes.Decimal {
 		value, err := types.InternalDecimalType.ConvertToDecimal(parameter.Value)
-		if err == nil && value.Form != apd.Finite {
-			return nil, strconv.ErrRange
+		if err != nil || value.Form != apd.Finite {
+			return nil, cmp.Or(err, strconv.ErrRange)
 		}
-		return expression.NewLiteral(value, types.InternalDecimalType), err
+		return scalar.NewDecimalParameter(value), nil
 	}
-	return expression.NewLiteral(parameter.Value, types.CreateLongText(collation)), nil
+	return scalar.ParseParameter(parameter.Value.(string), parameter.Type, collation), nil
 }

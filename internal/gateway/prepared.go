@@ -108,7 +108,7 @@ func (connection *connection) prepareStatement(text string) error {
 		connection.lastStatementID++
 	}
 	handle.parameters.Count, connection.handles[connection.lastStatementID] = parsed.parameterCount, handle
-	connection.protocol.WritePrepared(connection.lastStatementID, parsed.parameterCount, fields, connection.getStatus(0))
+	connection.protocol.WritePrepared(connection.lastStatementID, connection.session.ListIntegerParameters(parsed.statement, parsed.parameterCount), fields, connection.getStatus(0))
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/proto/query"
 
+	sqlquery "rangefill/internal/gateway/query"
 	"rangefill/internal/gateway/wire"
 	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlmemory"
@@ -119,8 +120,13 @@ func describeFields(ctx *sql.Context, columns sql.Schema) []*query.Field {
 	for position, column := range columns {
 		field := &storage[position]
 		fields[position] = field
-		field.Name, field.OrgName, field.Table, field.OrgTable = column.Name, column.Name, column.Source, column.Source
+		field.Name, field.Table = column.Name, column.Source
+		field.OrgTable, field.OrgName = sqlquery.GetOrigin(column)
 		field.Database, field.Type, field.ColumnLength = column.DatabaseSource, column.Type.Type(), column.Type.MaxTextResponseByteLength(ctx)
+		// Drivers take a stored TINYINT of length 1 for a BOOLEAN.
+		if number, isNumber := column.Type.(sql.NumberType); isNumber && number.DisplayWidth() == 1 && field.Table != "" {
+			field.ColumnLength = 1
+		}
 
 		switch collated, isCollated := column.Type.(sql.TypeWithCollation); {
 		case types.IsBinaryType(column.Type) || !isCollated && !sqltypes.IsText(field.Type):

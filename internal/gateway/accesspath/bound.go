@@ -46,8 +46,8 @@ func convertBound(ctx *sql.Context, part *rowcodec.KeyPart, value any) (field []
 			return rowcodec.AppendTime(nil, instant), true, ok && err == nil
 		}
 	case pb.ColumnKind_COLUMN_KIND_TIME:
-		field, err := column.AppendField(ctx, nil, value)
-		return field, true, err == nil
+		span, ok := value.(types.Timespan)
+		return rowcodec.AppendInteger(nil, int64(span)), true, ok
 	case pb.ColumnKind_COLUMN_KIND_TEXT, pb.ColumnKind_COLUMN_KIND_BINARY:
 		switch value := value.(type) {
 		case string:

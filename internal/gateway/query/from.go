@@ -164,6 +164,7 @@ func (planner *planner) bindNamedTable(syntax *ast.AliasedTableExpr, name string
 	created := &source{database: table.Database, name: name, table: table.Stored, tableName: table.Name, privileges: []sql.PrivilegeType{sql.PrivilegeType_Select}}
 	for _, description := range table.Columns {
 		added := planner.addColumn(*description)
+		setOrigin(added.Column, table.Name)
 		added.Source, created.columns = name, append(created.columns, added)
 	}
 	if table.Stored == nil {

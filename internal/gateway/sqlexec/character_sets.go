@@ -2,6 +2,7 @@ package sqlexec
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -41,11 +42,24 @@ var loginCollations = []sql.CollationID{
 	sql.Collation_utf8mb3_general_ci, sql.Collation_utf8mb3_unicode_ci, sql.Collation_utf8mb3_bin,
 }
 
-// SetLoginCollation gives literals the collation that the client has named in its handshake.
-func (session *Session) SetLoginCollation(ctx context.Context, collationID uint64) error {
-	if !slices.Contains(loginCollations, sql.CollationID(collationID)) {
+// SetLoginCollation applies the collation that the client has named in its handshake, as SET NAMES does.
+// Literals keep the default collation unless it is one of loginCollations.
+func (session *Session) SetLoginCollation(parent context.Context, collationID uint64) (err error) {
+	if collationID >= uint64(sql.Collation_utf8mb4_0900_ai_ci) {
 		return nil
 	}
 	defer session.loadSettings()
-	return session.BaseSession.SetSessionVariable(sql.NewContext(ctx, sql.WithSession(session.BaseSession)), "collation_connection", sql.CollationID(collationID).Name())
+	ctx, collation := sql.NewContext(parent, sql.WithSession(session.BaseSession)), sql.CollationID(collationID)
+	if characterSet := collation.CharacterSet(); characterSet != sql.CharacterSet_Unspecified && characterSet != sql.CharacterSet_utf8mb4 {
+		if characterSet.Encoder() == nil {
+			return sqlerror.NewNotSupported("the character set %s; connect with utf8mb4", characterSet.Name())
+		}
+		for _, name := range []string{"character_set_client", "character_set_results"} {
+			err = errors.Join(err, session.BaseSession.SetSessionVariable(ctx, name, characterSet.Name()))
+		}
+	}
+	if slices.Contains(loginCollations, collation) {
+		err = errors.Join(err, session.BaseSession.SetSessionVariable(ctx, "collation_connection", collation.Name()))
+	}
+	return err
 }

@@ -51,6 +51,8 @@ type planCache struct {
 	// lastTemplate is what Parse last returned for lastText.
 	lastTemplate *sqlparse.Statement
 	lastText     string
+	// integerParameters holds the names of the parameters for which the last description has derived an integer type.
+	integerParameters map[string]bool
 }
 
 func (cache *planCache) clearPlans() {
@@ -112,6 +114,8 @@ type cachedPlan struct {
 	plan       *query.Plan
 	schema     *sqltable.Schema
 	parameters []*scalar.Parameter
+	// integerParameters is set for a description.
+	integerParameters map[string]bool
 }
 
 func (session *Session) makePlanKey(statement *sqlparse.Statement, bindings Bindings) (planKey, bool) {
@@ -135,8 +139,8 @@ func (session *Session) makePlanKey(statement *sqlparse.Statement, bindings Bind
 	return planKey{statement, session.GetCurrentDatabase(), string(signature)}, true
 }
 
-// cacheableTypes are the parameter types that have no length or scale.
-var cacheableTypes = []querypb.Type{sqltypes.Null, sqltypes.Int64, sqltypes.Uint64, sqltypes.Float64, sqltypes.Text}
+// cacheableTypes are the parameter types whose length and scale are fixed.
+var cacheableTypes = []querypb.Type{sqltypes.Null, sqltypes.Int64, sqltypes.Uint64, sqltypes.Float64, sqltypes.Text, sqltypes.Blob, sqltypes.Date, sqltypes.Datetime, sqltypes.Time}
 
 // getPlan returns a cached plan with its parameters set to bindings, or binds the statement.
 func (session *Session) getPlan(ctx *sql.Context, statement *sqlparse.Statement, bindings Bindings) (*query.Plan, error) {
@@ -156,7 +160,7 @@ func (session *Session) getPlan(ctx *sql.Context, statement *sqlparse.Statement,
 	}
 	bound, err := session.bindQuery(ctx, statement.Tree, placeholders)
 	if err == nil && bound.GetReusableSchema() != nil {
-		session.storePlan(key, &cachedPlan{bound, bound.GetReusableSchema(), parameters})
+		session.storePlan(key, &cachedPlan{plan: bound, schema: bound.GetReusableSchema(), parameters: parameters})
 	}
 	return bound, err
 }
@@ -175,13 +179,34 @@ func (cached *cachedPlan) replaceValues(bindings Bindings) bool {
 func (session *Session) getDescribingPlan(ctx *sql.Context, statement *sqlparse.Statement) (*query.Plan, error) {
 	key := planKey{statement, session.GetCurrentDatabase(), "description"}
 	if cached := session.plans[key]; cached != nil && session.statement.IsCurrent(ctx, cached.schema) {
+		session.integerParameters = cached.integerParameters
 		return cached.plan, nil
 	}
+	session.integerParameters = nil
 	bound, err := session.bindQuery(ctx, statement.Tree, nil)
 	if err == nil && statement.IsCacheable && len(statement.Text) <= maxCachedTextBytes && bound.GetReusableSchema() != nil {
-		session.storePlan(key, &cachedPlan{plan: bound, schema: bound.GetReusableSchema()})
+		session.storePlan(key, &cachedPlan{plan: bound, schema: bound.GetReusableSchema(), integerParameters: session.integerParameters})
 	}
 	return bound, err
+}
+
+// RecordIntegerParameter implements scalar.DescribingSession.
+func (cache *planCache) RecordIntegerParameter(name string) {
+	if cache.integerParameters == nil {
+		cache.integerParameters = map[string]bool{}
+	}
+	cache.integerParameters[name] = true
+}
+
+// ListIntegerParameters returns, once after DescribeResult, whether each parameter of its statement is an integer.
+func (cache *planCache) ListIntegerParameters(statement *sqlparse.Statement, parameterCount int) []bool {
+	isInteger := make([]bool, parameterCount)
+	for position := range isInteger {
+		name := fmt.Sprint("v", position+1)
+		isInteger[position] = cache.integerParameters[name] || slices.Contains(statement.LimitParameters, name)
+	}
+	cache.integerParameters = nil
+	return isInteger
 }
 
 func (cache *planCache) storePlan(key planKey, cached *cachedPlan) {

@@ -6,6 +6,8 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/proto/query"
+
+	"rangefill/internal/sqlengine/sqlerror"
 )
 
 const (
@@ -44,9 +46,7 @@ func (conn *Conn) writeOK(header byte, outcome Outcome, status Status) {
 func (conn *Conn) WriteError(err error) {
 	code, state, message := mysql.ERUnknownError, mysql.SSUnknownSQLState, err.Error()
 	if sqlError, ok := errors.AsType[*mysql.SQLError](err); ok {
-		if code, message = sqlError.Num, sqlError.Message; len(sqlError.State) == len(state) {
-			state = sqlError.State
-		}
+		code, state, message = sqlError.Num, sqlerror.Code(sqlError.Num).GetState(), sqlError.Message
 	}
 	conn.WritePacket(append(appendInteger([]byte{errorHeader}, uint64(code), 2), "#"+state+message[:min(len(message), maxMessageBytes)]...))
 }
@@ -84,15 +84,24 @@ func (conn *Conn) WriteFieldList(fields []*query.Field, status Status) {
 	conn.WriteEndOfRows(status)
 }
 
-var parameterField = &query.Field{Name: "?", Type: sqltypes.VarBinary, Charset: mysql.CharacterSetBinary}
+var (
+	parameterField = &query.Field{Name: "?", Type: sqltypes.VarBinary, Charset: mysql.CharacterSetBinary}
+	// A driver for a language without integers sends a DOUBLE for any other parameter.
+	integerParameterField = &query.Field{Name: "?", Type: sqltypes.Int64, Charset: mysql.CharacterSetBinary}
+)
 
-// WritePrepared buffers the reply to COM_STMT_PREPARE.
-func (conn *Conn) WritePrepared(statementID uint32, parameterCount int, fields []*query.Field, status Status) {
+// WritePrepared buffers the reply to COM_STMT_PREPARE. isInteger has one element per parameter.
+func (conn *Conn) WritePrepared(statementID uint32, isInteger []bool, fields []*query.Field, status Status) {
+	parameterCount := len(isInteger)
 	payload := appendInteger(append(make([]byte, 0, 24), okHeader), uint64(statementID), 4)
 	payload = appendInteger(appendInteger(payload, uint64(len(fields)), 2), uint64(parameterCount), 2)
 	conn.WritePacket(append(payload, 0, 0, 0))
-	for range parameterCount {
-		conn.writeColumn(parameterField)
+	for position := range parameterCount {
+		field := parameterField
+		if isInteger[position] {
+			field = integerParameterField
+		}
+		conn.writeColumn(field)
 	}
 	if parameterCount > 0 {
 		conn.WriteEndOfColumns(status)

@@ -84,7 +84,9 @@ func appendBinaryValue(payload []byte, columnType query.Type, text []byte) ([]by
 	case sqltypes.Date, sqltypes.Datetime, sqltypes.Timestamp:
 		parts, microseconds := splitTemporal(text)
 		length := 11
-		if len(text) <= len("2000-01-01") {
+		if parts == [6]uint64{} && microseconds == 0 {
+			length = 0 // Drivers recognize a zero date by its length.
+		} else if len(text) <= len("2000-01-01") {
 			length = 4
 		} else if microseconds == 0 {
 			length = 7

@@ -33,6 +33,10 @@ func NewAssignment(ctx *sql.Context, source sql.Expression, columnName string, c
 }
 
 func (binder binder) bindAssignment(source sql.Expression, columnName string, columnType sql.Type) (sql.Expression, error) {
+	source, err := binder.typeAssignedParameters(source, describeType(columnType).kind)
+	if err != nil {
+		return nil, err
+	}
 	bound := &assignment{describeOperand(binder.ctx, source), describeType(columnType), columnName}
 	if candidate := (signature{"assignment", bound.to.kind.String(), bound.from.kind}); !binder.isAccepted(candidate) {
 		return nil, sqlerror.NewNotSupported("assigning a value of type %s to the %s column %s; %s", bound.from.kind, bound.to.kind, columnName, suggestCasts(candidate))
@@ -226,6 +230,9 @@ func (state *assigner) assignText() any {
 		return state.rejectValue("storing the valid part of invalid text in the column %s; use a BLOB column", state.columnName)
 	}
 	restricted := restrictText(state.to.collation, text)
+	if state.from.collation.CharacterSet() == sql.CharacterSet_utf8mb3 {
+		restricted = restrictText(state.from.collation, restricted)
+	}
 	state.checkValue(restricted == text, codeWrongColumnValue)
 	if text = restricted; len(text) > maxLength {
 		end := measureCharacters(text, maxLength)

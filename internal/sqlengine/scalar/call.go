@@ -321,7 +321,12 @@ func (in *invocation) evaluateArgument(index int) any {
 	if class == classText || class == classBytes || class == className {
 		described = in.findPrintedOperand(described)
 	}
-	return in.convertValue(in.evaluateUnrounded(described, in.row), described, class, in.shared.collation)
+	value := in.convertValue(in.evaluateUnrounded(described, in.row), described, class, in.shared.collation)
+	// Some drivers send binary values as strings, which a concatenation passes on unchanged.
+	if text, isText := value.(string); isText && class == classText && !described.isColumn && in.name != "concat" && in.name != "concat_ws" {
+		in.checkText(text)
+	}
+	return value
 }
 
 func (in *invocation) getText(index int) string          { return in.values[index].(string) }

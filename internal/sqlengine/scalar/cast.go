@@ -62,6 +62,7 @@ func (binder binder) bindCast(target *ast.ConvertType, arguments []sql.Expressio
 		if err != nil {
 			return nil, err
 		}
+		arguments = []sql.Expression{binder.printTemporalParameter(arguments[0])}
 		name, function = selectValue(collation == sql.Collation_binary, "binary", "char"), defineStringCast(collation, parseLength(target.Length, -1))
 	default:
 		return nil, sqlerror.NewNotSupported("CAST to %s; use the function %[1]s", strings.ToUpper(name))

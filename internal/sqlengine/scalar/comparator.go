@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"rangefill/internal/sqlengine/sqlerror"
 
@@ -133,10 +134,14 @@ func (rule comparator) convertOperand(state *evaluation, value any, from *operan
 		}
 		return state.convertToDouble(value, from)
 	case kindText:
-		if _, isText := value.(string); isText && from.collation == rule.collation {
+		if text, isText := value.(string); isText && from.collation == rule.collation && utf8.ValidString(text) {
 			return value
 		}
-		return state.convertToCollation(value, from, rule.collation)
+		text := state.convertToCollation(value, from, rule.collation)
+		if rule.collation != sql.Collation_binary {
+			state.checkText(text)
+		}
+		return text
 	case kindJSON:
 		return types.JSONDocument{Val: state.convertToJSONValue(value, from)}
 	case kindTime:
@@ -158,6 +163,13 @@ func (rule comparator) convertOperand(state *evaluation, value any, from *operan
 		}
 	}
 	return state.rejectValue("comparing a %s with the invalid value %.64q; correct it, or CAST the other operand to CHAR", rule.domain, state.convertToText(value, from))
+}
+
+// checkText fails for text that is not UTF-8, whose invalid bytes would equal U+FFFD.
+func (state *evaluation) checkText(text string) {
+	if !utf8.ValidString(text) {
+		state.setError(codeCannotConvert.New("The string %.64q is not valid UTF-8; CAST it to BINARY", text))
+	}
 }
 
 // compareValues orders two results of convertOperand that are not nil.

@@ -43,7 +43,7 @@ type comparison struct {
 
 func (binder binder) bindComparison(operator string, arguments ...sql.Expression) (sql.Expression, error) {
 	if slices.ContainsFunc(arguments, isRow) {
-		if err := cmp.Or(binder.checkRowList(arguments[1:]), checkRepetition(arguments[0], len(arguments)), checkRepetition(arguments[1], 2)); err != nil {
+		if err := cmp.Or(binder.checkRowList(arguments[0], arguments[1:]), checkRepetition(arguments[0], len(arguments)), checkRepetition(arguments[1], 2)); err != nil {
 			return nil, err
 		}
 		return binder.bindRowComparison(operator, arguments[0], arguments[1:])
@@ -176,7 +176,8 @@ func isRow(candidate sql.Expression) bool {
 }
 
 // checkRowList rejects rows whose elements differ in kind. MySQL would convert them to the types of the first row.
-func (binder binder) checkRowList(rows []sql.Expression) error {
+// It also rejects a number for a string of leftRow, which MySQL compares as text only in a list of constants.
+func (binder binder) checkRowList(leftRow sql.Expression, rows []sql.Expression) error {
 	kinds := map[int]kind{}
 	for _, row := range rows {
 		elements, _ := row.(expression.Tuple)
@@ -186,6 +187,12 @@ func (binder binder) checkRowList(rows []sql.Expression) error {
 					return sqlerror.NewNotSupported("a list of rows whose element %d is a %s and a %s; CAST those to one type", index+1, kinds[index], group)
 				}
 			}
+		}
+	}
+	left, _ := leftRow.(expression.Tuple)
+	for index, element := range left {
+		if len(rows) > 1 && kinds[index].isNumber() && describeOperand(binder.ctx, element).kind.isString() {
+			return sqlerror.NewNotSupported("comparing the string %s with numbers in a list of rows; write them as strings", element)
 		}
 	}
 	return nil

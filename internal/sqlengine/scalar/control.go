@@ -182,11 +182,16 @@ func (binder binder) bindSimpleCase(arguments []sql.Expression) (sql.Expression,
 	compared, rules := []operand{describeOperand(binder.ctx, subject)}, []comparator(nil)
 	for index := 1; index < len(arguments); index += 2 {
 		operands := describeOperands(binder.ctx, []sql.Expression{subject, arguments[index]})
+		// Unlike for =, a constant is not converted to the type of a column.
+		operands[0].isColumn, operands[1].isColumn = false, false
+		if containsKind(operands, kind.isInteger) {
+			if err := binder.typeComparedParameters(operands); err != nil {
+				return nil, err
+			}
+		}
 		if err := binder.checkPair("simple case", operands[0].kind, operands[1].kind); err != nil {
 			return nil, err
 		}
-		// Unlike for =, a constant is not converted to the type of a column.
-		operands[0].isColumn, operands[1].isColumn = false, false
 		rule, err := chooseComparator(binder.ctx, &operands[0], &operands[1])
 		if err != nil {
 			return nil, err

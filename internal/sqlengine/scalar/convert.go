@@ -176,6 +176,14 @@ func roundFloat(number float32) float64 {
 
 // FormatResult returns a value that is not NULL as the text protocol sends it. It may use buffer.
 func FormatResult(ctx *sql.Context, valueType sql.Type, buffer []byte, value any) (sqltypes.Value, error) {
+	if collated, isCollated := valueType.(sql.TypeWithCollation); isCollated && collated.Collation() != sql.Collation_binary {
+		// The engine fails for a character that the client's character set lacks, where MySQL sends '?'.
+		if target := ctx.GetCharacterSetResults(); target != sql.CharacterSet_Unspecified && target != sql.CharacterSet_utf8mb4 && target != sql.CharacterSet_binary && target.Encoder() != nil {
+			state, from := evaluation{ctx: ctx}, describeType(valueType)
+			text := restrictText(target.DefaultCollation(), state.convertToText(value, &from))
+			return sqltypes.MakeTrusted(valueType.Type(), append(buffer, encodeText(target.DefaultCollation(), text)...)), state.err
+		}
+	}
 	switch value := value.(type) {
 	case float64:
 		if valueType.Type() == sqltypes.Float64 {

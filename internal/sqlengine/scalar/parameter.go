@@ -3,6 +3,7 @@ package scalar
 // Unlike a literal, a parameter takes the type of the other operands: price * '1.1' is a DOUBLE, and price * ? a DECIMAL.
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -26,6 +27,10 @@ type Parameter struct {
 	decidesType bool
 	// isTemporal is set if checkTemporalText has accepted the value.
 	isTemporal bool
+	// enclosingKind is set by propagateKind.
+	enclosingKind kind
+	// readsBytesAsText is set by convertBinaryParameters.
+	readsBytesAsText bool
 }
 
 // WithChildren implements sql.Expression.
@@ -35,6 +40,9 @@ func (parameter *Parameter) WithChildren(*sql.Context, ...sql.Expression) (sql.E
 
 // ReplaceValue takes a value of the same type. It returns false if the plan must be bound again.
 func (parameter *Parameter) ReplaceValue(value *expression.Literal) bool {
+	if parameter.readsBytesAsText {
+		value = convertBytesToText(value)
+	}
 	isValid := !parameter.decidesType || isIntegerText(value) == isIntegerText(parameter.Literal)
 	parameter.Literal = value
 	return isValid && (!parameter.isTemporal || parameter.checkTemporalText() == nil)
@@ -81,6 +89,7 @@ var parameterConversion = defineFunction("x", nil, func(in *invocation) any {
 // typeComparedParameters converts the parameters that are compared with a computed TIME or integer.
 // Other comparisons convert any constant as MySQL converts a parameter.
 func (binder binder) typeComparedParameters(operands []operand) (err error) {
+	binder.convertBinaryParameters(operands)
 	hasTemporal := containsKind(operands, kind.isTemporal)
 	isList := len(operands) > 2
 	for _, described := range operands {
@@ -96,9 +105,15 @@ func (binder binder) typeComparedParameters(operands []operand) (err error) {
 		return sqlerror.NewNotSupported("comparing a string parameter with a list of numbers and strings; CAST the parameter")
 	}
 	index := slices.IndexFunc(operands, operand.isTyped)
-	if index >= 0 && !operands[index].isColumn && (operands[index].kind == kindTime || operands[index].kind.isInteger()) {
-		for position := range operands {
-			binder.convertParameter(&operands[position], deriveParameterType(operands[position], operands[index].kind))
+	if index < 0 {
+		return err
+	}
+	// The columns in a list do not convert the constant on its left.
+	typed := operands[index]
+	needsConversion := typed.kind == kindTime && !typed.isColumn || typed.kind.isInteger() && (!typed.isColumn || isList && index > 0)
+	for position := range operands {
+		if err = cmp.Or(err, binder.propagateToOperand(&operands[position], typed.kind)); needsConversion {
+			binder.convertParameter(&operands[position], deriveParameterType(operands[position], typed.kind))
 		}
 	}
 	return err
@@ -106,11 +121,20 @@ func (binder binder) typeComparedParameters(operands []operand) (err error) {
 
 // typeParameters converts the parameters among the operands of a call to the types that MySQL derives for them.
 func (binder binder) typeParameters(bound *call) error {
+	if numericFunctions[bound.name] != nil || bound.name == "coalesce" || bound.name == "ifnull" {
+		binder.convertBinaryParameters(bound.operands)
+	}
 	// Without another operand, a numeric function has a default.
 	context := selectValue(bound.name == "round" || bound.name == "truncate", kindDecimal, selectValue(numericFunctions[bound.name] != nil, kindDouble, kindNull))
+	for _, described := range bound.operands {
+		if described.isParameter() {
+			context = cmp.Or(described.source.(*Parameter).enclosingKind, context)
+		}
+	}
+	hasTypedOperand := false
 	for index, described := range slices.Backward(bound.operands) {
 		if bound.classes[index] == classAny && described.isTyped() {
-			context = described.kind
+			context, hasTypedOperand = described.kind, true
 		}
 	}
 	for index, described := range bound.operands {
@@ -118,13 +142,19 @@ func (binder binder) typeParameters(bound *call) error {
 		isText := described.isParameter() && described.kind == kindText
 		switch _, isVariable := described.source.(*expression.UserVar); {
 		case bound.classes[index] == classInteger || bound.classes[index] == classBits:
+			binder.recordParameterKind(described.source, kindSigned)
 			target = selectValue(isText, deriveParameterType(described, kindSigned), nil)
 		case isText && index == 0 && readsParameterAsOtherTemporal(bound.name, described.source.(*Parameter)):
 			return sqlerror.NewNotSupported("%s of the parameter %s; CAST it to CHAR", strings.ToUpper(bound.name), described.source)
-		case bound.classes[index] != classAny || numericFunctions[bound.name] == nil && controlFunctions[bound.name] == nil:
+		case bound.name == "field" && described.isParameter() && described.kind.isTemporal():
+			bound.operands[index] = describeOperand(binder.ctx, binder.printTemporalParameter(described.source))
+		case bound.classes[index] != classAny || !derivesParameterTypes(bound.name) && (bound.name != "field" || !context.isInteger()):
 		case isVariable && described.kind == kindDecimal:
 			target = widestDecimalType
 		default:
+			if err := binder.propagateToOperand(&bound.operands[index], selectValue(hasTypedOperand, context, kindNull)); err != nil {
+				return err
+			}
 			target = deriveParameterType(described, context)
 		}
 		// A branch keeps the scale of its value. No plan with IF or CASE is cached.
@@ -148,7 +178,7 @@ func readsParameterAsOtherTemporal(functionName string, parameter *Parameter) bo
 }
 
 func (described operand) isTyped() bool {
-	return !described.isParameter() && described.kind != kindNull
+	return !isUntyped(described.source) && described.kind != kindNull
 }
 
 // convertParameter does nothing if target is nil.

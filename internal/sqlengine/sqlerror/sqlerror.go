@@ -4,6 +4,7 @@ package sqlerror
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/dolthub/vitess/go/mysql"
 )
@@ -107,17 +108,52 @@ const (
 	LockNameTooLong        Code = 4163
 )
 
-var sqlStates = map[Code]string{
-	TableExists: "42S01", UnknownTable: "42S02", NoSuchTable: "42S02", DuplicateColumn: "42S21",
-	DuplicateEntry: "23000", Conflict: "40001", Interrupted: "70100", TransactionInProgress: "25001", ReadOnlyTransaction: "25006", ServerShutdown: "08S01",
-	Syntax: "42000", NotSupported: "42000", UnknownKey: "42000", DuplicateKeyName: "42000", PrivilegeRequired: "42000",
-	TooManyConnections: "08004", BadHandshake: "08S01", UnknownCommand: "08S01", PacketTooLarge: "08S01",
-	AccessDenied: "28000", TableAccessDenied: "42000", TooManyStatements: "42000",
+// sqlStates lists the codes of each SQLSTATE other than HY000, those of the engine included.
+var sqlStates = map[string][]Code{
+	"01000": {1265},
+	"08004": {1040},
+	"08S01": {1043, 1047, 1053, 1153},
+	"21000": {1222, 1241, 1242},
+	"21S01": {1136},
+	"22001": {1406},
+	"22003": {1264, 1690},
+	"22007": {1292},
+	"22008": {1441},
+	"22012": {1365},
+	"22018": {3156},
+	"2201E": {3020},
+	"22032": {3140, 3141, 3146, 3157, 3158},
+	"23000": {1048, 1052, 1062, 1216, 1451, 1452},
+	"25001": {1568},
+	"25006": {1792},
+	"28000": {1045},
+	"3D000": {1046},
+	"40001": {1213},
+	"42000": {
+		1044, 1049, 1055, 1056, 1059, 1061, 1063, 1064, 1066, 1068, 1069, 1070, 1071, 1072, 1075, 1091, 1102, 1110, 1118, 1140,
+		1141, 1142, 1147, 1170, 1171, 1172, 1176, 1227, 1231, 1235, 1253, 1280, 1305, 1426, 1461, 1582, 3057, 3143, 4163,
+	},
+	"42S01": {1050},
+	"42S02": {1051, 1146},
+	"42S21": {1060},
+	"42S22": {1054, 1247},
+	"70100": {1317},
+	"HY001": {1038},
+}
+
+// GetState returns MySQL's SQLSTATE for this code.
+func (code Code) GetState() string {
+	for state, codes := range sqlStates {
+		if slices.Contains(codes, code) {
+			return state
+		}
+	}
+	return mysql.SSUnknownSQLState
 }
 
 // New returns the error with this code. Do not wrap it: the protocol layer needs its type.
 func (code Code) New(format string, arguments ...any) error {
-	return mysql.NewSQLError(int(code), sqlStates[code], "%s", fmt.Sprintf(format, arguments...))
+	return mysql.NewSQLError(int(code), code.GetState(), "%s", fmt.Sprintf(format, arguments...))
 }
 
 // NewNotSupported returns the error for a statement or clause that the gateway does not implement.
