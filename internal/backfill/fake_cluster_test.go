@@ -49,11 +49,11 @@ var errStoreDead = errors.New("connection refused")
 type fakeCluster struct {
 	kvclient.Transport
 	sync.Mutex
-	t        *testing.T
-	metadata metakv.Store
-	jobs     *queue.Client
-	table    *pb.Table
-	rowCount int
+	t                       *testing.T
+	metadata                metakv.Store
+	jobs                    *queue.Client
+	table                   *pb.Table
+	rowCount, chunkRowCount int
 	// getValue returns the column `value` of a row.
 	getValue func(id int) []byte
 	stores   []*pb.StoreStatus
@@ -66,7 +66,8 @@ type fakeCluster struct {
 	readDelay, writeDelay time.Duration
 	// readCounts holds the rows and entries that were served, by a key of their subtask. writeCounts holds
 	// the entries that were received, by claim key. Both include repeated work.
-	readCounts, writeCounts map[string]float64
+	readCounts, writeCounts      map[string]float64
+	maxSampleBytes, segmentBytes int
 }
 
 // runWithCluster calls test in virtual time.
@@ -76,7 +77,7 @@ func runWithCluster(t *testing.T, rowCount int, test func(t *testing.T, cluster 
 		// The leases must expire before the test ends.
 		t.Cleanup(func() { time.Sleep(time.Hour) })
 		cluster := &fakeCluster{
-			t: t, metadata: metadata, jobs: queue.NewClient(concurrency.System, metadata), rowCount: rowCount, runFiles: map[uint64]map[string][]byte{},
+			t: t, metadata: metadata, jobs: queue.NewClient(concurrency.System, metadata), rowCount: rowCount, chunkRowCount: 1000, runFiles: map[uint64]map[string][]byte{},
 			readCounts: map[string]float64{}, writeCounts: map[string]float64{},
 			getValue: func(id int) []byte { return binary.BigEndian.AppendUint64(nil, rand.NewPCG(uint64(id), 0).Uint64()) },
 		}
@@ -212,7 +213,12 @@ func (cluster *fakeCluster) findRow(key []byte) int {
 }
 
 func (cluster *fakeCluster) appendRow(rows *block.Rows, id int, fieldIndexes []uint32) {
-	rows.AppendRow(makeRowKey(id), slices.Repeat([][]byte{cluster.getValue(id)}, len(fieldIndexes)))
+	row := [][]byte{rowcodec.AppendUnsigned(nil, uint64(id)), cluster.getValue(id)}
+	var fields [][]byte
+	for _, fieldIndex := range fieldIndexes {
+		fields = append(fields, row[fieldIndex])
+	}
+	rows.AppendRow(makeRowKey(id), fields)
 }
 
 // SendKV answers the read of the table's last key.
@@ -225,8 +231,11 @@ func (cluster *fakeCluster) SampleRows(_ context.Context, _ uint64, request *pb.
 	response := &pb.SampleRowsResponse{Estimates: []*pb.SpanEstimate{{RowCount: uint64(end - first)}}}
 	var rows block.Rows
 	for index, count := 0, min(int(request.SampleRowCount), end-first); index < count; index++ {
-		cluster.appendRow(&rows, first+index*(end-first)/count, request.FieldIndexes)
+		if request.MaxBytes == 0 || uint64(rows.GetSizeBytes()) < request.MaxBytes {
+			cluster.appendRow(&rows, first+index*(end-first)/count, request.FieldIndexes)
+		}
 	}
+	cluster.runLocked(func() { cluster.maxSampleBytes = max(cluster.maxSampleBytes, rows.GetSizeBytes()) })
 	if rows.Len() > 0 {
 		response.Blocks = [][]byte{block.Encode(nil, &rows)}
 	}
@@ -234,7 +243,6 @@ func (cluster *fakeCluster) SampleRows(_ context.Context, _ uint64, request *pb.
 }
 
 func (cluster *fakeCluster) ScanBlocks(_ context.Context, _ uint64, request *pb.ScanBlocksRequest, _ time.Duration, onResponse func(*pb.ScanBlocksResponse) error) error {
-	const chunkRowCount = 1000
 	span := request.Spans[0].Span
 	id, end, endKey := cluster.findRow(span.StartKey), cluster.findRow(span.EndKey), span.EndKey
 	if limit := id + int(request.RowLimit); limit < end {
@@ -242,7 +250,7 @@ func (cluster *fakeCluster) ScanBlocks(_ context.Context, _ uint64, request *pb.
 	}
 	for {
 		var rows block.Rows
-		for ; id < end && rows.Len() < chunkRowCount; id++ {
+		for ; id < end && rows.Len() < cluster.chunkRowCount; id++ {
 			cluster.appendRow(&rows, id, request.FieldIndexes)
 		}
 		chunk := &pb.ScanChunk{EndKey: makeRowKey(id), RowCount: uint64(rows.Len())}
@@ -279,6 +287,8 @@ func (cluster *fakeCluster) PutFile(ctx context.Context, storeID uint64, request
 		cluster.runLocked(func() {
 			cluster.runFiles[storeID][request.File.Name] = slices.Concat(request.Data, cluster.runFiles[request.SourceStoreId][request.File.Name])
 		})
+	} else if err == nil {
+		cluster.runLocked(func() { cluster.segmentBytes += len(request.Data) })
 	}
 	return &pb.BulkResponse{}, err
 }
@@ -348,4 +358,8 @@ func (*fakeCluster) Ingest(context.Context, uint64, *pb.IngestRequest) (*pb.Bulk
 
 func (cluster *fakeCluster) Seal(ctx context.Context, storeID uint64, _ *pb.SealRequest) (*pb.BulkResponse, error) {
 	return &pb.BulkResponse{Results: []*pb.RangeResult{{}}}, cluster.waitForMessage(ctx, storeID, &cluster.writeDelay, buildTimeout)
+}
+
+func (*fakeCluster) ProbeLocks(context.Context, uint64, *pb.ProbeLocksRequest) (*pb.ProbeLocksResponse, error) {
+	return &pb.ProbeLocksResponse{AreLockFree: []bool{true}}, nil
 }

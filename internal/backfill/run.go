@@ -81,7 +81,8 @@ func (options Options) makeRegistration(name string) (*pb.WorkerRegistration, er
 	}
 	return &pb.WorkerRegistration{
 		Name: name, SlotCount: uint32(slotCount), IsSlotCountFixed: options.SlotCount > 0,
-		SlotBytes: min(bufferBytes/slotCount, maxSlotBytes),
+		SlotBytes:    min(bufferBytes/slotCount, maxSlotBytes),
+		RunCopyCount: uint32(options.RunCopyCount), CheckpointRowLimit: options.CheckpointRowLimit, SubtaskRowCount: options.SubtaskRowCount,
 	}, nil
 }
 

@@ -1,12 +1,15 @@
 // Package entries computes the entries of all indexes of a job from one projection of the rows, and
 // the memory that they need. The owner plans with it and the workers scan with it.
 //
-// Invariant: an error of Encoder is a *pb.JobFailure, because the same row always fails again.
+// Invariant: an error of Encoder is a *pb.JobFailure, because the same row always fails again. That
+// does not hold once its context has ended.
 package entries
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"rangefill/internal/backfill/sortrun"
@@ -24,7 +27,7 @@ type Encoder struct {
 }
 
 // NewEncoder returns the encoder of the indexes on table.
-func NewEncoder(table *pb.Table, indexes []*pb.Index) (*Encoder, error) {
+func NewEncoder(ctx context.Context, table *pb.Table, indexes []*pb.Index) (*Encoder, error) {
 	codec, err := rowcodec.NewTable(table)
 	if err != nil {
 		return nil, pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INTERNAL, "table %s: %v", table.Name, err)
@@ -35,7 +38,7 @@ func NewEncoder(table *pb.Table, indexes []*pb.Index) (*Encoder, error) {
 		if err != nil {
 			return nil, makeFailure(index, err)
 		}
-		encoder.encoders = append(encoder.encoders, indexEncoder)
+		encoder.encoders = append(encoder.encoders, indexEncoder.WithMemoryLimit(ctx))
 		encoder.fieldIndexes = append(encoder.fieldIndexes, indexEncoder.GetFieldIndexes()...)
 	}
 	slices.Sort(encoder.fieldIndexes)
@@ -60,6 +63,31 @@ func (encoder *Encoder) GetIndexCount() int { return len(encoder.encoders) }
 // GetIndexEncoder returns the encoder of the index at position.
 func (encoder *Encoder) GetIndexEncoder(position int) *rowcodec.IndexEncoder {
 	return encoder.encoders[position]
+}
+
+// SplitRows yields rows in batches, each valid until the next. An expression can turn a row of a few bytes into an
+// entry of keys.MaxKeyBytes, so its entries for a whole block may not fit in memory.
+func (encoder *Encoder) SplitRows(rows *block.Rows) iter.Seq[*block.Rows] {
+	const maxBatchEntryCount = 64
+	if !slices.ContainsFunc(encoder.encoders, (*rowcodec.IndexEncoder).HasExpression) {
+		return slices.Values([]*block.Rows{rows})
+	}
+	return func(yield func(*block.Rows) bool) {
+		batch, rowCount := &block.Rows{Fields: make([]block.Vector, len(rows.Fields))}, max(maxBatchEntryCount/len(encoder.encoders), 1)
+		for from := 0; from < rows.Len(); from += rowCount {
+			copyRange := func(destination, source *block.Vector) {
+				destination.Reset()
+				destination.AppendRange(source, from, min(from+rowCount, rows.Len()))
+			}
+			copyRange(&batch.Keys, &rows.Keys)
+			for field := range rows.Fields {
+				copyRange(&batch.Fields[field], &rows.Fields[field])
+			}
+			if !yield(batch) {
+				return
+			}
+		}
+	}
 }
 
 // AppendEntries appends one entry per row and index, in no particular order.

@@ -21,14 +21,17 @@ const (
 	// Sizes are measured on trialRunCount real runs, each from at most maxTrialRunBytes of the table.
 	trialRunCount    = 3
 	maxTrialRunBytes = 128 << 20
+	maxTrialKeyBytes = 8 << 20
 	// A value is frequent if a run is expected to have it this often.
 	minFrequentCountPerRun = 128
+	// A run is clustered if the index has at most this many times its entries within its span.
+	maxClusteredDensityRatio = 4
 )
 
 // measureTrialRuns refines the sizes of the runs and the indexes. It encodes a few runs as a scan would,
 // because adjacent rows compress better than a sample of the whole table.
 func (layout *layout) measureTrialRuns(ctx context.Context, client *kvclient.Client, table *pb.Table, indexes []*pb.Index, runRowCount uint64) error {
-	encoder, err := entries.NewEncoder(table, indexes)
+	encoder, err := entries.NewEncoder(ctx, table, indexes)
 	if err != nil {
 		return err
 	}
@@ -49,9 +52,17 @@ func (layout *layout) measureTrialRuns(ctx context.Context, client *kvclient.Cli
 	var rowCount, sizeBytes uint64
 	getKeys := func(position int) *block.Vector { return builders[position].GetKeys() }
 	addChunk := func(chunk *pb.ScanChunk) error {
-		rowCount += chunk.RowCount
 		for _, rowBlock := range chunk.Blocks {
-			if err := appendEntriesByIndex(encoder, getKeys, &rows, rowBlock); err != nil {
+			err := appendEntriesByIndex(ctx, encoder, getKeys, &rows, rowBlock, func(batch *block.Rows) (isFull bool) {
+				rowCount += uint64(batch.Len())
+				memoryBytes := 0
+				for position := range builders {
+					builders[position].EncodeFullBatch()
+					memoryBytes += builders[position].GetMemoryBytes()
+				}
+				return uint64(memoryBytes) >= layout.plan.ScanSlotBytes
+			})
+			if err != nil {
 				return err
 			}
 		}
@@ -84,7 +95,8 @@ func (layout *layout) measureTrialRuns(ctx context.Context, client *kvclient.Cli
 }
 
 // frequentValues predicts the size of an index in two parts. The entries of a frequent value, such as
-// NULL or a status, are adjacent rows in the index as in a run. Only the others follow compressionModel.
+// NULL or a status, are adjacent rows in the index as in a run. Only the others follow compressionModel,
+// unless they ascend or descend with the primary key, in which case a run is nearly a section of the index.
 type frequentValues struct {
 	encoder  *rowcodec.IndexEncoder
 	prefixes map[string]bool
@@ -92,6 +104,10 @@ type frequentValues struct {
 	// rare holds the sampled entries of other values, and trial the frequent ones of the current run.
 	rare, trial                 block.Vector
 	trialBytes, trialEntryCount float64
+	// rareTrial holds the first other entries of the current run.
+	rareTrial block.Vector
+	// These are sums over the values of rareTrial. spannedSampleCount counts the entries of rare within their spans.
+	rareTrialBytes, rareTrialEntryCount, spannedSampleCount float64
 }
 
 func findFrequentValues(encoder *rowcodec.IndexEncoder, sample *block.Vector, runRowCount uint64) *frequentValues {
@@ -113,34 +129,71 @@ func findFrequentValues(encoder *rowcodec.IndexEncoder, sample *block.Vector, ru
 func (values *frequentValues) addTrialEntries(sorted *block.Vector) {
 	for index := range sorted.Len() {
 		if prefix, _ := values.encoder.GetUniquePrefix(sorted.At(index)); values.prefixes[string(prefix)] {
+			if values.trial.Len() > 0 && !bytes.HasPrefix(values.trial.At(0), prefix) || values.trial.GetSizeBytes() >= maxTrialKeyBytes {
+				values.finishValue()
+			}
 			values.trial.Append(sorted.At(index))
+		} else if values.rareTrial.GetSizeBytes() < maxTrialKeyBytes {
+			values.rareTrial.Append(sorted.At(index))
 		}
 	}
 }
 
-func (values *frequentValues) finishTrial() {
-	values.trialBytes += measureEncodedBytes(&values.trial) * float64(values.trial.Len())
-	values.trialEntryCount += float64(values.trial.Len())
+// finishValue encodes one frequent value alone, because few blocks of the index mix it with others.
+func (values *frequentValues) finishValue() {
+	if values.trial.Len() > 1 {
+		var first block.Vector
+		first.Append(values.trial.At(0))
+		values.trialBytes += measureEncodedBytes(&values.trial)*float64(values.trial.Len()) - measureEncodedBytes(&first)
+		values.trialEntryCount += float64(values.trial.Len() - 1)
+	}
 	values.trial.Reset()
 }
 
-func (values *frequentValues) predictIndexBytes(rowCount uint64) uint64 {
-	if values.trialEntryCount == 0 {
-		return uint64(float64(rowCount) * newCompressionModel(values.sample).predictBytesPerEntry(rowCount))
+func (values *frequentValues) finishTrial() {
+	values.finishValue()
+	if trial := &values.rareTrial; trial.Len() > 0 {
+		first, _ := values.rare.Search(trial.At(0))
+		last, _ := values.rare.Search(trial.At(trial.Len() - 1))
+		values.spannedSampleCount += float64(last - first)
+		values.rareTrialBytes += measureEncodedBytes(trial) * float64(trial.Len())
+		values.rareTrialEntryCount += float64(trial.Len())
+		trial.Reset()
 	}
-	rareCount := float64(rowCount) * float64(values.rare.Len()) / float64(values.sample.Len())
-	return uint64(rareCount*newCompressionModel(&values.rare).predictBytesPerEntry(uint64(rareCount)) +
-		(float64(rowCount)-rareCount)*values.trialBytes/values.trialEntryCount)
 }
 
-// appendEntriesByIndex decodes a block into rows, and adds each index's entries to its vector.
-func appendEntriesByIndex(encoder *entries.Encoder, getKeys func(position int) *block.Vector, rows *block.Rows, rowBlock *pb.RowBlock) error {
+func (values *frequentValues) predictIndexBytes(rowCount uint64) uint64 {
+	rowsPerSampledRow, rare := float64(rowCount)/float64(max(values.sample.Len(), 1)), &values.rare
+	if values.trialEntryCount == 0 {
+		rare = values.sample
+	}
+	rareCount := rowsPerSampledRow * float64(rare.Len())
+	bytesPerRareEntry := newCompressionModel(rare).predictBytesPerEntry(uint64(rareCount))
+	if rowsPerSampledRow*values.spannedSampleCount < maxClusteredDensityRatio*values.rareTrialEntryCount {
+		bytesPerRareEntry = values.rareTrialBytes / values.rareTrialEntryCount
+	}
+	return uint64(rareCount*bytesPerRareEntry + (float64(rowCount)-rareCount)*values.trialBytes/max(values.trialEntryCount, 1))
+}
+
+// appendEntriesByIndex decodes a block into rows, and adds each index's entries to its vector. It returns
+// kvclient.ErrStopScan once finishBatch reports that the vectors are full.
+func appendEntriesByIndex(ctx context.Context, encoder *entries.Encoder, getKeys func(position int) *block.Vector, rows *block.Rows, rowBlock *pb.RowBlock,
+	finishBatch func(batch *block.Rows) (isFull bool),
+) error {
 	if err := entries.DecodeRowBlock(rows, rowBlock); err != nil {
 		return err
 	}
-	for position := range encoder.GetIndexCount() {
-		// A sampled row may be an old version, so only the scan decides that an entry is invalid.
-		_ = encoder.AppendIndexEntries(position, getKeys(position), rows)
+	for batch := range encoder.SplitRows(rows) {
+		for position := range encoder.GetIndexCount() {
+			// A sampled row may be an old version, so only the scan decides that an entry is invalid.
+			_ = encoder.AppendIndexEntries(position, getKeys(position), batch)
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if finishBatch(batch) {
+			return kvclient.ErrStopScan
+		}
 	}
 	return nil
 }

@@ -107,10 +107,7 @@ func (driver *driver) runStep(ctx context.Context) (err error) {
 	defer func() {
 		if value := recover(); value != nil {
 			driver.logger.Error("panic in step", "value", value, "stack", string(debug.Stack()))
-			err = fmt.Errorf("panic: %v", value)
-			if driver.panicCount++; driver.panicCount >= maxPanicCount {
-				err = pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INTERNAL, "step %s failed %d times: %v", driver.job.Step, maxPanicCount, err)
-			}
+			err = driver.countDefect(fmt.Errorf("panic: %v", value))
 		}
 	}()
 	switch driver.job.State {
@@ -135,12 +132,27 @@ func (driver *driver) runStep(ctx context.Context) (err error) {
 	}
 }
 
+// countDefect returns err, or the cause of a rollback once the job has had too many defects.
+func (driver *driver) countDefect(err error) error {
+	if driver.panicCount++; driver.panicCount >= maxPanicCount {
+		return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INTERNAL, "step %s failed %d times: %v", driver.job.Step, maxPanicCount, err)
+	}
+	return err
+}
+
 // convertToFailure returns the cause of a rollback, or nil if err is transient.
 func (driver *driver) convertToFailure(err error) *pb.JobFailure {
 	// A keyspace that vanishes while planning is retried: TRUNCATE may have replaced it.
 	isDropped := pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_KEYSPACE_DROPPED && driver.job.Step != pb.JobStep_JOB_STEP_PLAN
 	if isDropped || errors.Is(err, catalog.ErrTableNotFound) {
 		return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_TABLE_CHANGED, "table %s was dropped", driver.job.TableName)
+	}
+	if errors.Is(err, metakv.ErrInvalidTransaction) {
+		return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_UNSUPPORTED_VALUE,
+			"the definition of table %s is too large for an index build; shorten its comments and ENUM lists to 3 MiB (%v)", driver.job.TableName, err)
+	}
+	if pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_INVALID_REQUEST {
+		err = driver.countDefect(err)
 	}
 	failure, _ := errors.AsType[*pb.JobFailure](err)
 	return failure
@@ -158,9 +170,18 @@ func (driver *driver) prepareWrite(ctx context.Context, next *pb.Job) ([]metakv.
 		next.WaitReason = ""
 	}
 	if next.IsFinished() {
-		next.FinishedUnixMilliseconds, next.WaitReason, next.Plan = now.UnixMilli(), "", next.Plan.CloneVT()
-		if next.Plan != nil {
+		next.FinishedUnixMilliseconds, next.WaitReason = now.UnixMilli(), ""
+	}
+	// A rollback must fit in a transaction beside a table definition of any size.
+	if next.IsFinished() || next.State == pb.JobState_JOB_STATE_ROLLING_BACK {
+		if next.Plan = next.Plan.CloneVT(); next.Plan != nil {
 			next.Plan.Table = nil
+		}
+	}
+	if next.State == pb.JobState_JOB_STATE_ROLLING_BACK || next.State == pb.JobState_JOB_STATE_ROLLED_BACK {
+		next.Indexes = next.CloneVT().Indexes
+		for _, index := range next.Indexes {
+			index.Comment = ""
 		}
 	}
 	conditions := []metakv.Condition{

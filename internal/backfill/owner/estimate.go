@@ -51,7 +51,10 @@ func EstimateBuild(ctx context.Context, client *kvclient.Client, table *pb.Table
 	if len(resources.Workers) == 0 {
 		return nil, errors.New("no worker is running; start one to estimate or build an index")
 	}
-	layout, err := computeLayout(ctx, client, table, indexes, resources.Workers, Sizing{}, estimateSampleRowCount)
+	// Any worker can become the owner, so the estimate assumes one with the most copies.
+	planner := resources.Workers[max(slices.IndexFunc(resources.Workers, func(worker *pb.WorkerRegistration) bool { return worker.RunCopyCount != 1 }), 0)]
+	sizing := Sizing{CheckpointRowLimit: planner.CheckpointRowLimit, SubtaskRowCount: planner.SubtaskRowCount, RunCopyCount: int(planner.RunCopyCount)}
+	layout, err := computeLayout(ctx, client, table, indexes, resources.Workers, sizing, estimateSampleRowCount)
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +99,9 @@ func (layout *layout) makeEstimate(stores []*pb.StoreStatus, rowLimit uint64) *E
 	// A store that has not reported yet never refuses a build; a full disk would pause it later.
 	estimate.HasEnoughSpace = estimate.RequiredBytes <= estimate.assignedBytes || !isSpaceKnown
 
-	diskSeconds := float64(layout.tableBytes+estimate.RequiredBytes) / float64(max(storeCount, 1)*diskBytesPerSecond)
+	// A scan reads only the indexed columns.
+	scannedBytes := min(layout.tableBytes, estimate.RowCount*layout.projectedBytesPerRow)
+	diskSeconds := float64(scannedBytes+estimate.RequiredBytes) / float64(max(storeCount, 1)*diskBytesPerSecond)
 	estimate.DurationSeconds = fixedSeconds + max(layout.predictWorkerSeconds(rowLimit), diskSeconds)
 	return estimate
 }

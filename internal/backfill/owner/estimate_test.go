@@ -34,3 +34,8 @@ func TestEstimateCountsOnlySpaceThatABuildCanUse(t *testing.T) {
 		assert.Equal(t, testCase.expected, sized.makeEstimate(stores, 0).HasEnoughSpace, name)
 	}
 }
+
+func TestEstimatedDurationExcludesUnindexedColumns(t *testing.T) {
+	sized := &layout{plan: &pb.JobPlan{EstimatedRowCount: 2_000_000}, slotCount: 1, tableBytes: 7 << 30, projectedBytesPerRow: 10}
+	assert.Less(t, sized.makeEstimate(nil, 0).DurationSeconds, 1.0)
+}

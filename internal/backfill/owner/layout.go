@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"rangefill/internal/backfill/entries"
+	"rangefill/internal/backfill/sortrun"
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/keys"
@@ -46,7 +47,10 @@ const (
 	firstSampleRangeCount    = 256
 	maxSampleRangeCount      = 8192
 	maxSampleRowCount        = 1 << 20
-	maxSampleBytes           = 64 << 20
+	// The sample gets 1/sampleMemoryDivisor of the memory of a worker's slots, within these bounds.
+	sampleMemoryDivisor = 8
+	minSampleBytes      = 4 << 20
+	maxSampleBytes      = 64 << 20
 
 	// A merge holds at most one decoded block of about 32 KiB per run.
 	slotBytesPerMergedRun = 32 << 10
@@ -76,6 +80,8 @@ type layout struct {
 	storeCount int
 	// tableBytes is the stored size of one replica of the table.
 	tableBytes uint64
+	// projectedBytesPerRow is as in tableSample.
+	projectedBytesPerRow uint64
 	// indexBytes and runBytes estimate one copy of all indexes and of all runs.
 	indexBytes, runBytes uint64
 	// partitionSuffixes holds, per index, the first key of every partition but the first, without
@@ -190,8 +196,12 @@ func computeLayout(ctx context.Context, client *kvclient.Client, table *pb.Table
 	if err != nil {
 		return nil, err
 	}
+	sampleBytes := uint64(maxSampleBytes)
+	for _, worker := range workers {
+		sampleBytes = min(sampleBytes, max(uint64(worker.SlotCount)*worker.SlotBytes/sampleMemoryDivisor, minSampleBytes))
+	}
 	// The first sample only measures the entries.
-	sample, err := sampleTable(ctx, client, size.Parts, table, indexes, firstSampleRowCount)
+	sample, err := sampleTable(ctx, client, size.Parts, table, indexes, firstSampleRowCount, sampleBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -234,7 +244,7 @@ func computeLayout(ctx context.Context, client *kvclient.Client, table *pb.Table
 	partitionCount := ingestCount * partitionsPerSubtask
 
 	sampleRowCount := min(max(sampleRowsPerPartition*max(partitionCount, scanCount), minSampleRowCount),
-		rowCount, maxSampleRowCount, maxSampleBytes/max(plan.EntryBytesPerRow, 1))
+		rowCount, maxSampleRowCount, sampleBytes/max(plan.EntryBytesPerRow, 1))
 	if size.IsSampled {
 		rangeCount := min(max(int(sampleRowCount/sampleRowsPerPartition*sampleRangesPerPartition), firstSampleRangeCount), maxSampleRangeCount)
 		if size, err = client.EstimateSize(ctx, tableSpan, rangeCount); err != nil {
@@ -242,12 +252,15 @@ func computeLayout(ctx context.Context, client *kvclient.Client, table *pb.Table
 		}
 		rowCount, plan.EstimatedRowCount, result.tableBytes = size.RowCount, size.RowCount, size.SizeBytes
 	}
+	// A response that a store truncates is not uniform.
+	sampleRowCount = min(sampleRowCount, kvclient.GetSampleCapacity(size.Parts, sampleBytes)/sample.projectedBytesPerRow)
 	if sampleRowCount > 2*firstSampleRowCount {
-		if sample, err = sampleTable(ctx, client, size.Parts, table, indexes, int(sampleRowCount)); err != nil {
+		if sample, err = sampleTable(ctx, client, size.Parts, table, indexes, int(sampleRowCount), sampleBytes); err != nil {
 			return nil, err
 		}
 	}
-	result.sample = sample
+	runRowCount = max(min(rowCount/scanCount, runRowCount, plan.CheckpointRowLimit), 1)
+	result.sample, result.projectedBytesPerRow = sample, sample.projectedBytesPerRow
 	result.scanKeys = chooseWeightedCutKeys(sample.rowKeys, makeScanWeights(scanCount, result.slotCount))
 	for _, sorted := range sample.entries {
 		suffixes := chooseCutKeys(sorted, partitionCount)
@@ -257,11 +270,12 @@ func computeLayout(ctx context.Context, client *kvclient.Client, table *pb.Table
 		result.partitionSuffixes = append(result.partitionSuffixes, suffixes)
 		model := newCompressionModel(sorted)
 		result.indexBytes += uint64(float64(rowCount) * model.predictBytesPerEntry(rowCount))
-		result.runBytes += uint64(float64(rowCount) * model.predictBytesPerEntry(min(rowCount/scanCount, runRowCount)))
+		result.runBytes += uint64(float64(rowCount) * model.predictBytesPerEntry(runRowCount))
 	}
+	result.runBytes += rowCount / runRowCount * indexCount * partitionCount * sortrun.SliceOverheadBytes
 	plan.IndexSizeRatio = min(float32(result.indexBytes)/float32(max(result.runBytes, 1)), 1)
 	if minSampleRowCount >= estimateSampleRowCount {
-		err = result.measureTrialRuns(ctx, client, table, indexes, min(rowCount/scanCount, runRowCount))
+		err = result.measureTrialRuns(ctx, client, table, indexes, runRowCount)
 	}
 	return result, err
 }

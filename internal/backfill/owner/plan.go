@@ -128,7 +128,7 @@ func checkNewIndexes(table catalog.Table, indexes []*pb.Index) error {
 // checkSampleUniqueness ends a build that is bound to fail before it rejects any write.
 func (driver *driver) checkSampleUniqueness(ctx context.Context, table *pb.Table, indexes []*pb.Index, sample *tableSample) error {
 	for position := range indexes {
-		encoder, err := entries.NewEncoder(table, indexes[position:position+1])
+		encoder, err := entries.NewEncoder(ctx, table, indexes[position:position+1])
 		if err != nil {
 			return err
 		}

@@ -3,7 +3,7 @@ package owner
 import (
 	"bytes"
 	"context"
-	"fmt"
+	"errors"
 
 	"rangefill/internal/backfill/entries"
 	"rangefill/internal/backfill/sortrun"
@@ -17,15 +17,14 @@ type tableSample struct {
 	rowKeys *block.Vector
 	// entries has one element per index.
 	entries []*block.Vector
+	// projectedBytesPerRow is the encoded size of a row's key and indexed columns. It is at least 1.
+	projectedBytesPerRow uint64
 }
 
-func sampleTable(ctx context.Context, client *kvclient.Client, ranges []kvclient.SpanEstimate, table *pb.Table, indexes []*pb.Index, sampleRowCount int,
+// sampleTable receives about maxBytes of rows at a time, and stops early at twice as many bytes of keys.
+func sampleTable(ctx context.Context, client *kvclient.Client, ranges []kvclient.SpanEstimate, table *pb.Table, indexes []*pb.Index, sampleRowCount int, maxBytes uint64,
 ) (*tableSample, error) {
-	encoder, err := entries.NewEncoder(table, indexes)
-	if err != nil {
-		return nil, err
-	}
-	blocks, err := client.SampleRows(ctx, ranges, encoder.GetFieldIndexes(), sampleRowCount)
+	encoder, err := entries.NewEncoder(ctx, table, indexes)
 	if err != nil {
 		return nil, err
 	}
@@ -33,13 +32,25 @@ func sampleTable(ctx context.Context, client *kvclient.Client, ranges []kvclient
 	var rows block.Rows
 	sorters := make([]sortrun.Sorter, len(indexes))
 	getKeys := func(position int) *block.Vector { return sorters[position].GetKeys() }
-	for _, data := range blocks {
-		if err := appendEntriesByIndex(encoder, getKeys, &rows, &pb.RowBlock{Data: data}); err != nil {
-			return nil, fmt.Errorf("decode sampled rows: %w", err)
+	finishBatch := func(batch *block.Rows) (isFull bool) {
+		rowKeys.Add(&batch.Keys)
+		sizeBytes := rowKeys.GetKeys().GetSizeBytes()
+		for position := range sorters {
+			sizeBytes += getKeys(position).GetSizeBytes()
 		}
-		rowKeys.Add(&rows.Keys)
+		return uint64(sizeBytes) >= 2*maxBytes
 	}
-	result := &tableSample{rowKeys: collectSorted(&rowKeys)}
+	var receivedBytes, receivedRowCount uint64
+	options := kvclient.SampleOptions{FieldIndexes: encoder.GetFieldIndexes(), RowCount: sampleRowCount, MaxBufferedBytes: maxBytes}
+	err = client.SampleRows(ctx, ranges, options, func(data []byte) error {
+		err := appendEntriesByIndex(ctx, encoder, getKeys, &rows, &pb.RowBlock{Data: data}, finishBatch)
+		receivedBytes, receivedRowCount = receivedBytes+uint64(len(data)), receivedRowCount+uint64(rows.Len())
+		return err
+	})
+	if err != nil && !errors.Is(err, kvclient.ErrStopScan) {
+		return nil, err
+	}
+	result := &tableSample{rowKeys: collectSorted(&rowKeys), projectedBytesPerRow: receivedBytes/max(receivedRowCount, 1) + 1}
 	for position := range sorters {
 		result.entries = append(result.entries, collectSorted(&sorters[position]))
 	}

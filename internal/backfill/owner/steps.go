@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"rangefill/internal/backfill/queue"
@@ -226,7 +227,7 @@ func (driver *driver) rollBack(ctx context.Context) error {
 	}
 	next := driver.job.CloneVT()
 	if next.IsDrop && next.Step == pb.JobStep_JOB_STEP_PLAN {
-		index, failure := findDroppableIndex(table, next.Indexes[0])
+		index, failure := findDroppableIndex(table, next.TableName, next.Indexes[0])
 		if failure != nil {
 			return driver.finishRollback(ctx, nil, failure)
 		}
@@ -264,7 +265,10 @@ func (driver *driver) rollBack(ctx context.Context) error {
 }
 
 // findDroppableIndex repeats the checks of DROP INDEX, since the table may have changed while the job waited.
-func findDroppableIndex(table catalog.Table, submitted *pb.Index) (*pb.Index, *pb.JobFailure) {
+func findDroppableIndex(table catalog.Table, tableName string, submitted *pb.Index) (*pb.Index, *pb.JobFailure) {
+	if !strings.EqualFold(table.GetQualifiedName(), tableName) {
+		return nil, pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_TABLE_CHANGED, "a concurrent statement renamed table %s to %s; nothing was dropped", tableName, table.GetQualifiedName())
+	}
 	index := table.FindSameIndex(submitted)
 	if index == nil && table.FindIndex(submitted.Name).GetState() == pb.IndexState_INDEX_STATE_PUBLIC {
 		return nil, pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_TABLE_CHANGED, "a concurrent statement gave the name %q to another index; nothing was dropped", submitted.Name)

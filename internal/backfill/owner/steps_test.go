@@ -23,7 +23,7 @@ func TestDropRemovesOnlyTheIndexThatItsStatementNamed(t *testing.T) {
 		"swapped with an equal key": {[]*pb.Index{makeIndex("old", 2, 1), makeIndex("k", 3, 1)}, 0},
 		"swapped and truncated":     {[]*pb.Index{makeIndex("old", 8, 1), makeIndex("k", 9, 2)}, 0},
 	} {
-		index, failure := findDroppableIndex(catalog.Table{Table: &pb.Table{Indexes: test.indexes}}, makeIndex("k", 2, 1))
+		index, failure := findDroppableIndex(catalog.Table{Table: &pb.Table{Database: "d", Name: "t", Indexes: test.indexes}}, "d.t", makeIndex("k", 2, 1))
 		require.Equal(t, test.expectedKeyspaceID, index.GetKeyspaceId(), name)
 		require.Equal(t, index == nil, failure != nil, name)
 	}

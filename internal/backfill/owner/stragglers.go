@@ -70,7 +70,7 @@ func (driver *driver) chooseStragglerCut(ctx context.Context, subtask queue.Subt
 		if err != nil || size.RowCount <= minStragglerCheckpoints*record.LastCheckpointRowCount {
 			return nil
 		}
-		sample, err := sampleTable(ctx, driver.KV, size.Parts, driver.job.Plan.Table, nil, stragglerSampleRowCount)
+		sample, err := sampleTable(ctx, driver.KV, size.Parts, driver.job.Plan.Table, nil, stragglerSampleRowCount, minSampleBytes)
 		if err != nil {
 			return nil
 		}

@@ -75,7 +75,7 @@ func (builder *RunBuilder) encodeBatch() {
 // EncodeRun returns the keys as a run, overwriting buffer. It resets merger.
 func (builder *RunBuilder) EncodeRun(buffer []byte, boundaries [][]byte, merger *Merger) ([]byte, Digest) {
 	builder.encodeBatch()
-	sources, expectedBytes := make([]io.Reader, len(builder.batches)), (len(boundaries)+1)*sliceOverheadBytes
+	sources, expectedBytes := make([]io.Reader, len(builder.batches)), (len(boundaries)+1)*SliceOverheadBytes
 	for index, batch := range builder.batches {
 		sources[index] = bytes.NewReader(batch)
 		expectedBytes += len(batch)

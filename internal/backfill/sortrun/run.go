@@ -25,8 +25,8 @@ const (
 	manifestEntryBytes = 36
 	// A header is the block's length (4 bytes), the Digest.Checksum of its keys (8 bytes), and a CRC-32 of those.
 	blockHeaderBytes = 16
-	// A slice takes about this much beside its keys: its manifest entry and the header of one more block.
-	sliceOverheadBytes = manifestEntryBytes + blockHeaderBytes + 60
+	// SliceOverheadBytes is about what a slice takes beside its keys: its manifest entry and the header of one more block.
+	SliceOverheadBytes = manifestEntryBytes + blockHeaderBytes + 60
 	// A merge holds one decoded block per source.
 	maxBlockRowCount = 256
 	maxBlockBytes    = 16 << 10

@@ -11,6 +11,7 @@ import (
 	"rangefill/internal/backfill/queue"
 	"rangefill/internal/backfill/sortrun"
 	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/segment"
 	"rangefill/internal/platform/concurrency"
@@ -83,8 +84,10 @@ type execution struct {
 	checkpointInterval time.Duration
 	stageStart         time.Time
 	encoder            *entries.Encoder
-	runCount           int
-	badCopies          map[runCopy]bool
+	// maxScanRowCount limits one read of a scan, after the entries of a chunk did not fit in memory. 0 = no limit.
+	maxScanRowCount uint64
+	runCount        int
+	badCopies       map[runCopy]bool
 	// runRevisions maps the key of each input run to the revision at which its copies were listed.
 	runRevisions  map[string]int64
 	retryCounters kvclient.Counters
@@ -115,7 +118,7 @@ func (task *execution) run() {
 			err = task.pauseJob(ctx, err)
 		case errors.Is(err, errInputChanged) || code == pb.ErrorCode_ERROR_CODE_STALE_TOKEN || code == pb.ErrorCode_ERROR_CODE_SEALED:
 			err = task.releaseClaim(ctx, func(*pb.Subtask) {})
-		case errors.Is(err, errDefect) || code == pb.ErrorCode_ERROR_CODE_INVALID_REQUEST:
+		case errors.Is(err, errDefect) || errors.Is(err, metakv.ErrInvalidTransaction) || code == pb.ErrorCode_ERROR_CODE_INVALID_REQUEST:
 			logger.Error("subtask failed", "error", err)
 			err = task.reportDefect(ctx, err)
 		}
@@ -136,7 +139,7 @@ func (task *execution) runAttempt(ctx context.Context) (err error) {
 		}
 	}()
 	task.buffers.freeUnusedBuffers(task.kind)
-	if task.encoder, err = entries.NewEncoder(task.job.Plan.Table, task.job.Indexes); err != nil {
+	if task.encoder, err = entries.NewEncoder(ctx, task.job.Plan.Table, task.job.Indexes); err != nil {
 		return err
 	}
 	task.startCheckpoint()

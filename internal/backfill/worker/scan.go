@@ -2,6 +2,7 @@ package worker
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -14,6 +15,9 @@ import (
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
+
+// minChunkLimitBytes lets the entries of an ordinary chunk fit, however small the slot.
+const minChunkLimitBytes = 8 << 20
 
 // runScan turns the rows of the subtask's span into one run per checkpoint.
 func (task *execution) runScan(ctx context.Context) error {
@@ -62,7 +66,7 @@ func (task *execution) readRows(ctx context.Context) (nextKey []byte, rowCount u
 
 	span := task.subtask.GetRemainingSpan()
 	for !span.IsEmpty() && rowCount < rowLimit && !isFull() {
-		grant, err := task.acquireRows(ctx, rowLimit-rowCount)
+		grant, err := task.acquireRows(ctx, min(rowLimit-rowCount, cmp.Or(task.maxScanRowCount, rowLimit)))
 		if err != nil {
 			return nil, 0, err
 		}
@@ -79,7 +83,7 @@ func (task *execution) readRows(ctx context.Context) (nextKey []byte, rowCount u
 		options := kvclient.ScanOptions{Span: span, Timestamp: timestamp, FieldIndexes: task.encoder.GetFieldIndexes(), RowLimit: grant, JobID: task.id.jobID}
 		options.Duration = max(task.checkpointInterval-worker.Runtime.Now().Sub(task.checkpointStart), time.Millisecond)
 		reachedKey, err := worker.KV.ScanBlocks(ctx, options, func(chunk *pb.ScanChunk) error {
-			chunkRowCount, err := task.encodeChunk(chunk)
+			chunkRowCount, err := task.encodeChunk(ctx, chunk)
 			if err != nil {
 				return err
 			}
@@ -105,17 +109,25 @@ func (task *execution) readRows(ctx context.Context) (nextKey []byte, rowCount u
 	return span.StartKey, rowCount, nil
 }
 
-func (task *execution) encodeChunk(chunk *pb.ScanChunk) (rowCount uint64, err error) {
-	rows := &task.buffers.rows
+// encodeChunk fails if the entries exceed the slot, because a checkpoint cannot end within a chunk. The next attempt reads fewer rows at once.
+func (task *execution) encodeChunk(ctx context.Context, chunk *pb.ScanChunk) (rowCount uint64, err error) {
+	rows, builder := &task.buffers.rows, &task.buffers.builder
+	maxBytes := max(int(task.slotBytes), builder.GetMemoryBytes()+minChunkLimitBytes)
 	for _, rowBlock := range chunk.Blocks {
 		if err := entries.DecodeRowBlock(rows, rowBlock); err != nil {
 			return 0, err
 		}
-		if err := task.encoder.AppendEntries(task.buffers.builder.GetKeys(), rows); err != nil {
-			return 0, err
+		for batch := range task.encoder.SplitRows(rows) {
+			if builder.GetMemoryBytes() > maxBytes {
+				task.maxScanRowCount = max(rowCount/4, 1)
+				return 0, fmt.Errorf("the entries exceed max_bytes=%d after %d of a chunk's %d rows", maxBytes, rowCount, chunk.RowCount)
+			}
+			if err := cmp.Or(task.encoder.AppendEntries(builder.GetKeys(), batch), ctx.Err()); err != nil {
+				return 0, err
+			}
+			builder.EncodeFullBatch()
+			rowCount += uint64(batch.Len())
 		}
-		task.buffers.builder.EncodeFullBatch()
-		rowCount += uint64(rows.Len())
 	}
 	if rowCount != chunk.RowCount {
 		return 0, fmt.Errorf("%w: a scan chunk has %d rows (expected %d)", errDefect, rowCount, chunk.RowCount)

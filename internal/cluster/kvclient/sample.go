@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math"
 	"sync"
@@ -14,6 +15,8 @@ const (
 	sampleTimeout = 3 * time.Second
 	// A store serves a request on one core, with one disk read at a time.
 	maxSamplePieceCount = 16
+	// sampleParallelism limits the requests for rows, since each response may hold a row of any size.
+	sampleParallelism = 16
 )
 
 // SpanEstimate is the approximate size of a span that is about one range.
@@ -50,7 +53,7 @@ func (client *Client) EstimateSize(ctx context.Context, span *pb.Span, rangeLimi
 			size.Parts = append(size.Parts, SpanEstimate{Span: piece.Span, Scale: 1})
 		}
 	}
-	return size, client.sampleSpans(ctx, size.Parts, nil, func(Batch) uint32 { return 0 }, func(batch Batch, response *pb.SampleRowsResponse) {
+	return size, client.sampleSpans(ctx, size.Parts, broadcastParallelism, func(Batch) *pb.SampleRowsRequest { return &pb.SampleRowsRequest{} }, func(batch Batch, response *pb.SampleRowsResponse) {
 		for index, piece := range batch.Pieces {
 			if estimate, part := response.Estimates[index], &size.Parts[piece.SpanIndex]; piece.Err == nil {
 				rowCount, sizeBytes := uint64(math.Round(part.Scale*float64(estimate.RowCount))), uint64(part.Scale*float64(estimate.SizeBytes))
@@ -79,33 +82,60 @@ func (client *Client) drawRanges(ctx context.Context, span *pb.Span, rangeLimit 
 	return parts, nil
 }
 
-// SampleRows returns about sampleRowCount rows of any subset of a SizeEstimate's Parts, as encoded
-// blocks (package block) with the key and the requested fields, in no order.
-func (client *Client) SampleRows(ctx context.Context, estimates []SpanEstimate, fieldIndexes []uint32, sampleRowCount int) (blocks [][]byte, err error) {
+// SampleOptions describes a sample of projected rows.
+type SampleOptions struct {
+	FieldIndexes []uint32
+	RowCount     int
+	// MaxBufferedBytes is divided among the concurrent responses. A store ends one with the block that exceeds its share.
+	MaxBufferedBytes uint64
+}
+
+// GetSampleCapacity returns about how many bytes all responses for a sample of the estimates can hold.
+func GetSampleCapacity(estimates []SpanEstimate, maxBufferedBytes uint64) uint64 {
+	return maxBufferedBytes * uint64(max(len(estimates)/maxSamplePieceCount/sampleParallelism, 1))
+}
+
+// SampleRows passes about options.RowCount rows of any subset of a SizeEstimate's Parts to onBlock, as encoded blocks
+// (package block) with the key and the requested fields, one at a time and in no order. It returns onBlock's first error.
+func (client *Client) SampleRows(ctx context.Context, estimates []SpanEstimate, options SampleOptions, onBlock func(data []byte) error) error {
 	var totalRowCount uint64
 	for _, estimate := range estimates {
 		totalRowCount += estimate.RowCount
 	}
-	if sampleRowCount == 0 || totalRowCount == 0 {
-		return nil, nil
+	if options.RowCount == 0 || totalRowCount == 0 {
+		return nil
 	}
 	// Each request samples in proportion to the rows of its ranges.
-	getSampleRowCount := func(batch Batch) uint32 {
+	makeRequest := func(batch Batch) *pb.SampleRowsRequest {
 		var rowCount uint64
 		for _, piece := range batch.Pieces {
 			rowCount += estimates[piece.SpanIndex].RowCount
 		}
-		return uint32(math.Ceil(float64(sampleRowCount) * float64(rowCount) / float64(totalRowCount)))
+		share := float64(rowCount) / float64(totalRowCount)
+		return &pb.SampleRowsRequest{
+			FieldIndexes: options.FieldIndexes, SampleRowCount: uint32(math.Ceil(share * float64(options.RowCount))),
+			MaxBytes: uint64(max(share, 1.0/sampleParallelism) * float64(options.MaxBufferedBytes)),
+		}
 	}
-	err = client.sampleSpans(ctx, estimates, fieldIndexes, getSampleRowCount, func(_ Batch, response *pb.SampleRowsResponse) {
-		blocks = append(blocks, response.Blocks...)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var blockErr error
+	err := client.sampleSpans(ctx, estimates, sampleParallelism, makeRequest, func(_ Batch, response *pb.SampleRowsResponse) {
+		for _, data := range response.Blocks {
+			if blockErr == nil {
+				blockErr = onBlock(data)
+			}
+		}
+		if blockErr != nil {
+			cancel()
+		}
 	})
-	return blocks, err
+	return cmp.Or(blockErr, err)
 }
 
 // sampleSpans calls onResponse under a mutex.
-func (client *Client) sampleSpans(ctx context.Context, estimates []SpanEstimate, fieldIndexes []uint32,
-	getSampleRowCount func(Batch) uint32, onResponse func(Batch, *pb.SampleRowsResponse),
+func (client *Client) sampleSpans(ctx context.Context, estimates []SpanEstimate, parallelism int,
+	makeRequest func(Batch) *pb.SampleRowsRequest, onResponse func(Batch, *pb.SampleRowsResponse),
 ) error {
 	spans := make([]*pb.Span, len(estimates))
 	for index, estimate := range estimates {
@@ -113,13 +143,12 @@ func (client *Client) sampleSpans(ctx context.Context, estimates []SpanEstimate,
 	}
 	var mutex sync.Mutex
 	return client.RunOnRanges(ctx, RangeOperation{
-		Spans: spans, MaxPieceCount: maxSamplePieceCount, Parallelism: broadcastParallelism,
+		Spans: spans, MaxPieceCount: maxSamplePieceCount, Parallelism: parallelism,
 		HandleBatch: func(ctx context.Context, batch Batch) error {
 			ctx, cancel := client.runtime.WithTimeout(ctx, batch.GetTimeout(sampleTimeout))
 			defer cancel()
-			request := &pb.SampleRowsRequest{
-				Spans: batch.MakeRangeSpans(), FieldIndexes: fieldIndexes, SampleRowCount: getSampleRowCount(batch), Seed: client.runtime.Uint64(),
-			}
+			request := makeRequest(batch)
+			request.Spans, request.Seed = batch.MakeRangeSpans(), client.runtime.Uint64()
 			for _, piece := range batch.Pieces {
 				request.Scales = append(request.Scales, estimates[piece.SpanIndex].Scale)
 			}

@@ -79,7 +79,7 @@ func digestSpan(ctx context.Context, kv *kvclient.Client, request *pb.DigestSpan
 	}
 	bucketCount := len(request.Filter.Prefixes) << request.Filter.ChildBitCount
 	digester := &spanDigester{
-		filter: request.Filter, encoder: encoder, fields: make([][]byte, len(request.Table.Columns)),
+		filter: request.Filter, encoder: encoder.WithContext(ctx), fields: make([][]byte, len(request.Table.Columns)),
 		response: &pb.DigestSpanResponse{Counts: make([]uint64, bucketCount), HashSums: make([]uint64, bucketCount)},
 	}
 	options, addChunk := kvclient.ScanOptions{Span: request.Span, Timestamp: request.Timestamp}, digester.addIndexChunk

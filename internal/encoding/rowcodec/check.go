@@ -32,7 +32,7 @@ func (table *Table) CompileChecks() ([]*Check, error) {
 
 // CheckRow fails if the constraint is false for fields, which is indexed by column. NULL passes.
 func (check *Check) CheckRow(fields [][]byte) error {
-	violation, err := check.violation.evaluateRow(fields, check.result)
+	violation, err := check.violation.evaluateRow(evaluationLimits{}, fields, check.result)
 	if err != nil {
 		return fmt.Errorf("CHECK constraint %s: %w", check.name, err)
 	}

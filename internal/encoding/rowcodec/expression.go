@@ -107,7 +107,7 @@ func newEvaluator(table *Table, text string, encoding pb.KeyEncoding) (created *
 }
 
 // evaluateRow returns the expression's value for a row as a field of result.
-func (compiled *compiledExpression) evaluateRow(fields [][]byte, result *Column) (field []byte, err error) {
+func (compiled *compiledExpression) evaluateRow(limits evaluationLimits, fields [][]byte, result *Column) (field []byte, err error) {
 	current, ok := compiled.evaluators.Get().(*evaluator)
 	if !ok {
 		if current, err = newEvaluator(compiled.table, compiled.text, compiled.encoding); err != nil {
@@ -115,8 +115,10 @@ func (compiled *compiledExpression) evaluateRow(fields [][]byte, result *Column)
 		}
 	}
 	defer compiled.evaluators.Put(current)
+	inputBytes := 0
 	for _, columnIndex := range compiled.columnIndexes {
 		column, stored := compiled.table.Columns[columnIndex], fields[columnIndex]
+		inputBytes += len(stored)
 		if compiled.encoding == pb.KeyEncoding_KEY_ENCODING_V1 && column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_JSON && stored != nil {
 			current.row[columnIndex], err = scalarv1.ParseJSON(current.ctx, scalar.FormatStoredTemporals(stored))
 		} else {
@@ -126,7 +128,7 @@ func (compiled *compiledExpression) evaluateRow(fields [][]byte, result *Column)
 			return nil, err
 		}
 	}
-	value, err := current.root.Eval(current.ctx, current.row)
+	value, err := current.root.Eval(limits.makeContext(current.ctx, inputBytes), current.row)
 	if current.ctx.WarningCount() > 0 {
 		current.ctx.ClearWarnings()
 	}

@@ -20,6 +20,7 @@ type IndexEncoder struct {
 	// entryParts are Parts followed by the parts of the primary key.
 	entryParts   []*KeyPart
 	fieldIndexes []uint32
+	limits       evaluationLimits
 }
 
 // NewIndexEncoder returns the encoder of an index on table.
@@ -63,7 +64,7 @@ func (encoder *IndexEncoder) AppendEntry(destination, rowKey []byte, fields [][]
 	var originalBuffer [4][]byte
 	originals := originalBuffer[:0]
 	for _, part := range encoder.Parts {
-		field, err := part.GetField(fields)
+		field, err := part.computeField(encoder.limits, fields)
 		if err == nil {
 			err = part.checkField(field)
 		}

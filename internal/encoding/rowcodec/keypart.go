@@ -114,8 +114,12 @@ func (part *KeyPart) IsWholeColumn() bool {
 
 // GetField returns the part's field for a row, before truncation. fields is indexed by column.
 func (part *KeyPart) GetField(fields [][]byte) ([]byte, error) {
+	return part.computeField(evaluationLimits{}, fields)
+}
+
+func (part *KeyPart) computeField(limits evaluationLimits, fields [][]byte) ([]byte, error) {
 	if part.expression != nil {
-		return part.expression.evaluateRow(fields, part.Column)
+		return part.expression.evaluateRow(limits, fields, part.Column)
 	}
 	return fields[part.Descriptor.ColumnIndex], nil
 }

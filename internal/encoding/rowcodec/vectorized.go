@@ -37,7 +37,7 @@ func (encoder *IndexEncoder) AppendEntries(entries *block.Vector, rows *block.Ro
 	columns := columnEncoders.Get().(*columnEncoder)
 	defer columnEncoders.Put(columns)
 	columns.index, columns.rows, columns.usedCount = encoder, rows, 0
-	if !slices.ContainsFunc(encoder.Parts, (*KeyPart).IsExpression) && columns.appendEntries(entries) {
+	if !encoder.HasExpression() && columns.appendEntries(entries) {
 		return nil
 	}
 	fields := make([][]byte, len(encoder.table.Columns))

@@ -597,7 +597,9 @@ type SampleRowsRequest struct {
 	SampleRowCount uint32 `protobuf:"varint,3,opt,name=sample_row_count,json=sampleRowCount,proto3" json:"sample_row_count,omitempty"`
 	Seed           uint64 `protobuf:"varint,4,opt,name=seed,proto3" json:"seed,omitempty"`
 	// The relative probability of a row of each span. A missing element is 1.
-	Scales        []float64 `protobuf:"fixed64,5,rep,packed,name=scales,proto3" json:"scales,omitempty"`
+	Scales []float64 `protobuf:"fixed64,5,rep,packed,name=scales,proto3" json:"scales,omitempty"`
+	// The response ends with the block that reaches this size. 0 = the store's own limit.
+	MaxBytes      uint64 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -665,6 +667,13 @@ func (x *SampleRowsRequest) GetScales() []float64 {
 		return x.Scales
 	}
 	return nil
+}
+
+func (x *SampleRowsRequest) GetMaxBytes() uint64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
 }
 
 type SampleRowsResponse struct {
@@ -1597,13 +1606,14 @@ const file_bulk_proto_rawDesc = "" +
 	"\x05error\x18\x05 \x01(\v2\x10.rangefill.ErrorR\x05error\x12%\n" +
 	"\x05locks\x18\x06 \x03(\v2\x0f.rangefill.LockR\x05locks\"B\n" +
 	"\x12ScanBlocksResponse\x12,\n" +
-	"\x06chunks\x18\x01 \x03(\v2\x14.rangefill.ScanChunkR\x06chunks\"\xba\x01\n" +
+	"\x06chunks\x18\x01 \x03(\v2\x14.rangefill.ScanChunkR\x06chunks\"\xd7\x01\n" +
 	"\x11SampleRowsRequest\x12*\n" +
 	"\x05spans\x18\x01 \x03(\v2\x14.rangefill.RangeSpanR\x05spans\x12#\n" +
 	"\rfield_indexes\x18\x02 \x03(\rR\ffieldIndexes\x12(\n" +
 	"\x10sample_row_count\x18\x03 \x01(\rR\x0esampleRowCount\x12\x12\n" +
 	"\x04seed\x18\x04 \x01(\x04R\x04seed\x12\x16\n" +
-	"\x06scales\x18\x05 \x03(\x01R\x06scales\"c\n" +
+	"\x06scales\x18\x05 \x03(\x01R\x06scales\x12\x1b\n" +
+	"\tmax_bytes\x18\x06 \x01(\x04R\bmaxBytes\"c\n" +
 	"\x12SampleRowsResponse\x12\x16\n" +
 	"\x06blocks\x18\x01 \x03(\fR\x06blocks\x125\n" +
 	"\testimates\x18\x02 \x03(\v2\x17.rangefill.SpanEstimateR\testimates\"r\n" +

@@ -251,6 +251,7 @@ func (m *SampleRowsRequest) CloneVT() *SampleRowsRequest {
 	r := new(SampleRowsRequest)
 	r.SampleRowCount = m.SampleRowCount
 	r.Seed = m.Seed
+	r.MaxBytes = m.MaxBytes
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*RangeSpan, len(rhs))
 		for k, v := range rhs {
@@ -972,6 +973,9 @@ func (this *SampleRowsRequest) EqualVT(that *SampleRowsRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.MaxBytes != that.MaxBytes {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2005,6 +2009,11 @@ func (m *SampleRowsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBytes))
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.Scales) > 0 {
 		for iNdEx := len(m.Scales) - 1; iNdEx >= 0; iNdEx-- {
@@ -3111,6 +3120,9 @@ func (m *SampleRowsRequest) SizeVT() (n int) {
 	}
 	if len(m.Scales) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Scales)*8)) + len(m.Scales)*8
+	}
+	if m.MaxBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4933,6 +4945,25 @@ func (m *SampleRowsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Scales", wireType)
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxBytes", wireType)
+			}
+			m.MaxBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -1237,8 +1237,12 @@ type WorkerRegistration struct {
 	SlotBytes uint64 `protobuf:"varint,3,opt,name=slot_bytes,json=slotBytes,proto3" json:"slot_bytes,omitempty"`
 	// If false, the worker uses fewer slots under a low row limit.
 	IsSlotCountFixed bool `protobuf:"varint,4,opt,name=is_slot_count_fixed,json=isSlotCountFixed,proto3" json:"is_slot_count_fixed,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The sizing of the builds that this worker would plan as the owner. 0 = the default. Only for estimates.
+	RunCopyCount       uint32 `protobuf:"varint,5,opt,name=run_copy_count,json=runCopyCount,proto3" json:"run_copy_count,omitempty"`
+	CheckpointRowLimit uint64 `protobuf:"varint,6,opt,name=checkpoint_row_limit,json=checkpointRowLimit,proto3" json:"checkpoint_row_limit,omitempty"`
+	SubtaskRowCount    uint64 `protobuf:"varint,7,opt,name=subtask_row_count,json=subtaskRowCount,proto3" json:"subtask_row_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *WorkerRegistration) Reset() {
@@ -1297,6 +1301,27 @@ func (x *WorkerRegistration) GetIsSlotCountFixed() bool {
 		return x.IsSlotCountFixed
 	}
 	return false
+}
+
+func (x *WorkerRegistration) GetRunCopyCount() uint32 {
+	if x != nil {
+		return x.RunCopyCount
+	}
+	return 0
+}
+
+func (x *WorkerRegistration) GetCheckpointRowLimit() uint64 {
+	if x != nil {
+		return x.CheckpointRowLimit
+	}
+	return 0
+}
+
+func (x *WorkerRegistration) GetSubtaskRowCount() uint64 {
+	if x != nil {
+		return x.SubtaskRowCount
+	}
+	return 0
 }
 
 var File_job_proto protoreflect.FileDescriptor
@@ -1398,14 +1423,17 @@ const file_job_proto_rawDesc = "" +
 	"\bchecksum\x18\x06 \x01(\aR\bchecksum\"T\n" +
 	"\x03Run\x12#\n" +
 	"\x04span\x18\x01 \x01(\v2\x0f.rangefill.SpanR\x04span\x12(\n" +
-	"\x05parts\x18\x02 \x03(\v2\x12.rangefill.RunPartR\x05parts\"\x95\x01\n" +
+	"\x05parts\x18\x02 \x03(\v2\x12.rangefill.RunPartR\x05parts\"\x99\x02\n" +
 	"\x12WorkerRegistration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"slot_count\x18\x02 \x01(\rR\tslotCount\x12\x1d\n" +
 	"\n" +
 	"slot_bytes\x18\x03 \x01(\x04R\tslotBytes\x12-\n" +
-	"\x13is_slot_count_fixed\x18\x04 \x01(\bR\x10isSlotCountFixed*\x9a\x01\n" +
+	"\x13is_slot_count_fixed\x18\x04 \x01(\bR\x10isSlotCountFixed\x12$\n" +
+	"\x0erun_copy_count\x18\x05 \x01(\rR\frunCopyCount\x120\n" +
+	"\x14checkpoint_row_limit\x18\x06 \x01(\x04R\x12checkpointRowLimit\x12*\n" +
+	"\x11subtask_row_count\x18\a \x01(\x04R\x0fsubtaskRowCount*\x9a\x01\n" +
 	"\bJobState\x12\x14\n" +
 	"\x10JOB_STATE_QUEUED\x10\x00\x12\x15\n" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x14\n" +

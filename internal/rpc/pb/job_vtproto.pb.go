@@ -301,6 +301,9 @@ func (m *WorkerRegistration) CloneVT() *WorkerRegistration {
 	r.SlotCount = m.SlotCount
 	r.SlotBytes = m.SlotBytes
 	r.IsSlotCountFixed = m.IsSlotCountFixed
+	r.RunCopyCount = m.RunCopyCount
+	r.CheckpointRowLimit = m.CheckpointRowLimit
+	r.SubtaskRowCount = m.SubtaskRowCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -779,6 +782,15 @@ func (this *WorkerRegistration) EqualVT(that *WorkerRegistration) bool {
 		return false
 	}
 	if this.IsSlotCountFixed != that.IsSlotCountFixed {
+		return false
+	}
+	if this.RunCopyCount != that.RunCopyCount {
+		return false
+	}
+	if this.CheckpointRowLimit != that.CheckpointRowLimit {
+		return false
+	}
+	if this.SubtaskRowCount != that.SubtaskRowCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1648,6 +1660,21 @@ func (m *WorkerRegistration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SubtaskRowCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SubtaskRowCount))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.CheckpointRowLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckpointRowLimit))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.RunCopyCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunCopyCount))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.IsSlotCountFixed {
 		i--
 		if m.IsSlotCountFixed {
@@ -2047,6 +2074,15 @@ func (m *WorkerRegistration) SizeVT() (n int) {
 	}
 	if m.IsSlotCountFixed {
 		n += 2
+	}
+	if m.RunCopyCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RunCopyCount))
+	}
+	if m.CheckpointRowLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CheckpointRowLimit))
+	}
+	if m.SubtaskRowCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SubtaskRowCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4403,6 +4439,63 @@ func (m *WorkerRegistration) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSlotCountFixed = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunCopyCount", wireType)
+			}
+			m.RunCopyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunCopyCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckpointRowLimit", wireType)
+			}
+			m.CheckpointRowLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CheckpointRowLimit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SubtaskRowCount", wireType)
+			}
+			m.SubtaskRowCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SubtaskRowCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -246,6 +246,7 @@ func (bound *call) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 
 func (bound *call) computeValue(ctx *sql.Context, row sql.Row) (any, error) {
 	in := &invocation{evaluation: evaluation{ctx: ctx}, call: bound, row: row}
+	defer in.releaseBytes()
 	if in.values = in.storage[:0]; !bound.function.isLazy {
 		for index := range bound.operands {
 			in.values = append(in.values, in.evaluateArgument(index))
@@ -312,7 +313,7 @@ func (in *invocation) allowsLength(byteCount int) bool {
 	if byteCount > MaxStringBytes {
 		in.addWarning(codePacketOverflow, "Result of %s() was larger than max_allowed_packet (%d) - truncated", in.name, MaxStringBytes)
 	}
-	return byteCount <= MaxStringBytes
+	return byteCount <= MaxStringBytes && in.checkValueLimit(in.findValueLimit(byteCount), byteCount)
 }
 
 // evaluateArgument returns an argument converted to the class of its parameter.

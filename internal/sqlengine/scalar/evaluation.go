@@ -54,6 +54,8 @@ type evaluation struct {
 	err error
 	// isQuiet drops warnings.
 	isQuiet bool
+	// heldBytes is this evaluation's part of valueLimit.heldBytes.
+	heldBytes int
 }
 
 // setError and the methods that call it return NULL.
@@ -108,6 +110,7 @@ func (state *evaluation) evaluateOperand(described *operand, row sql.Row) any {
 		return state.setError(err)
 	}
 	state.checkAfterValue(value)
+	state.holdBytes(getValueBytes(value))
 	return value
 }
 
@@ -122,6 +125,7 @@ func (state *evaluation) evaluateUnrounded(described *operand, row sql.Row) any 
 	}
 	value, err := nested.computeValue(state.ctx, row)
 	state.setError(err)
+	state.holdBytes(getValueBytes(value))
 	return value
 }
 

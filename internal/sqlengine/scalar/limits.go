@@ -31,18 +31,21 @@ const (
 
 // checkAfterValue sets the context's error if value may be large.
 func (state *evaluation) checkAfterValue(value any) {
-	byteCount := 0
-	switch value := value.(type) {
-	case string:
-		byteCount = len(value)
-	case []byte:
-		byteCount = len(value)
-	case types.JSONDocument:
-		byteCount = minCheckedValueBytes
-	}
-	if byteCount >= minCheckedValueBytes {
+	if getValueBytes(value) >= minCheckedValueBytes {
 		state.setError(state.ctx.Err())
 	}
+}
+
+func getValueBytes(value any) int {
+	switch value := value.(type) {
+	case string:
+		return len(value)
+	case []byte:
+		return len(value)
+	case types.JSONDocument:
+		return minCheckedValueBytes
+	}
+	return 0
 }
 
 // checkRepetition precedes an expansion that refers to an operand referenceCount times. Nested

@@ -1,6 +1,7 @@
 package dataservice
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"math/rand/v2"
@@ -217,13 +218,14 @@ func (server *bulkServer) SampleRows(ctx context.Context, request *pb.SampleRows
 
 	probability := float64(min(request.SampleRowCount, maxSampleRowCount)) / rowCount
 	sampler := &mvcc.Sampler{FieldIndexes: request.FieldIndexes, Random: rand.New(rand.NewPCG(request.Seed, server.config.StoreID))}
-	sizeBytes := 0
+	sizeBytes, maxBytes := 0, int(min(cmp.Or(request.MaxBytes, maxSampleBytes), maxSampleBytes))
 	encodeSample := func() {
 		if sampler.Rows.Len() > 0 {
 			encoded := block.Encode(nil, &sampler.Rows)
-			if sizeBytes += len(encoded); sizeBytes <= maxSampleBytes {
+			if sizeBytes < maxBytes && sizeBytes+len(encoded) <= maxSampleBytes {
 				response.Blocks = append(response.Blocks, encoded)
 			}
+			sizeBytes += len(encoded)
 			sampler.Rows.Reset()
 		}
 	}
@@ -236,7 +238,7 @@ func (server *bulkServer) SampleRows(ctx context.Context, request *pb.SampleRows
 	// The random order spreads a truncated sample over all spans.
 	for _, index := range sampler.Random.Perm(len(request.Spans)) {
 		span, estimate := request.Spans[index], response.Estimates[index]
-		if estimate.RowCount == 0 || sizeBytes > maxSampleBytes {
+		if estimate.RowCount == 0 || sizeBytes >= maxBytes {
 			continue
 		}
 		estimate.Error = server.makeRejection(server.useStaleView(ctx, span.Header, func(view mvcc.View) error {
