@@ -220,7 +220,7 @@ func (store *storeNode) openAndServe(ctx context.Context) (err error) {
 		MaxLogBytes: store.MaxLogBytes, MaxSnapshotBatchBytes: store.MaxSnapshotBatchBytes,
 		ScratchDirectory: fileSystem.PathJoin(store.directory, "snapshots"), StateMachine: store.service.GetStateMachine(),
 		Transport: fencedTransport{transport, store.identity.Fences}, FlushResponses: store.service.FlushResponses,
-		LocateStores: store.locateStores, GetTimestamp: store.Meta.GetTimestamp, Logger: store.Logger,
+		LocateStores: store.locateStores, LookupRanges: store.lookupRanges, GetTimestamp: store.Meta.GetTimestamp, Logger: store.Logger,
 	})
 	if err != nil {
 		return fmt.Errorf("load the replicas: %w", err)
@@ -288,12 +288,18 @@ func (store *storeNode) markReadyAfterRecovery(ctx context.Context, isAcknowledg
 	store.Host.MarkReady()
 }
 
-func (store *storeNode) locateStores(ctx context.Context, key []byte) []uint64 {
+func (store *storeNode) lookupRanges(ctx context.Context, span *pb.Span) (descriptors []*pb.RangeDescriptor) {
 	// A failed lookup is repeated later.
-	response, _ := store.Meta.LookupRanges(ctx, &pb.LookupRangesRequest{Span: &pb.Span{StartKey: key, EndKey: keys.MakeSuccessor(key)}, Limit: 1})
-	var storeIDs []uint64
+	response, _ := store.Meta.LookupRanges(ctx, &pb.LookupRangesRequest{Span: span})
 	for _, report := range response.GetRanges() {
-		for _, member := range report.Route.Range.Replicas {
+		descriptors = append(descriptors, report.Route.Range)
+	}
+	return descriptors
+}
+
+func (store *storeNode) locateStores(ctx context.Context, key []byte) (storeIDs []uint64) {
+	for _, descriptor := range store.lookupRanges(ctx, &pb.Span{StartKey: key, EndKey: keys.MakeSuccessor(key)}) {
+		for _, member := range descriptor.Replicas {
 			storeIDs = append(storeIDs, member.StoreId)
 		}
 	}

@@ -773,7 +773,7 @@ func (x *PeerRequest) GetChangeReplicas() *ChangeReplicasRequest {
 	return nil
 }
 
-func (x *PeerRequest) GetDescribeLog() *Empty {
+func (x *PeerRequest) GetDescribeLog() *Span {
 	if x != nil {
 		if x, ok := x.Request.(*PeerRequest_DescribeLog); ok {
 			return x.DescribeLog
@@ -800,7 +800,8 @@ type PeerRequest_ChangeReplicas struct {
 }
 
 type PeerRequest_DescribeLog struct {
-	DescribeLog *Empty `protobuf:"bytes,6,opt,name=describe_log,json=describeLog,proto3,oneof"`
+	// The span of the range.
+	DescribeLog *Span `protobuf:"bytes,6,opt,name=describe_log,json=describeLog,proto3,oneof"`
 }
 
 func (*PeerRequest_Propose) isPeerRequest_Request() {}
@@ -1224,7 +1225,7 @@ type ReplicaRecord struct {
 	State  *RangeState            `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	Merge  *MergeState            `protobuf:"bytes,2,opt,name=merge,proto3" json:"merge,omitempty"`
 	Freeze *FreezeState           `protobuf:"bytes,3,opt,name=freeze,proto3" json:"freeze,omitempty"`
-	// The entries of the range's latest splits, oldest first.
+	// The entry of the range's last split in each term, oldest first.
 	RecentSplits  []*EntryPosition `protobuf:"bytes,4,rep,name=recent_splits,json=recentSplits,proto3" json:"recent_splits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1680,7 +1681,7 @@ type RangeTombstone struct {
 	StartKey     []byte `protobuf:"bytes,2,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
 	// The descriptor that proved the replica obsolete. Unset if the keyspace was dropped.
 	Successor *RangeDescriptor `protobuf:"bytes,3,opt,name=successor,proto3" json:"successor,omitempty"`
-	// As in the destroyed replica's ReplicaRecord.
+	// As in the most recent ReplicaRecord of the range that the store has seen.
 	RecentSplits  []*EntryPosition `protobuf:"bytes,4,rep,name=recent_splits,json=recentSplits,proto3" json:"recent_splits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1744,6 +1745,60 @@ func (x *RangeTombstone) GetRecentSplits() []*EntryPosition {
 	return nil
 }
 
+// RetainedSpan is the data of a former replica in a span that was split from its range.
+type RetainedSpan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The replica's state, clipped to the span.
+	State         *RangeState `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	AppliedIndex  uint64      `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetainedSpan) Reset() {
+	*x = RetainedSpan{}
+	mi := &file_replication_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetainedSpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetainedSpan) ProtoMessage() {}
+
+func (x *RetainedSpan) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetainedSpan.ProtoReflect.Descriptor instead.
+func (*RetainedSpan) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RetainedSpan) GetState() *RangeState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *RetainedSpan) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
 // StoreIdentity is what a disk proves to meta.
 type StoreIdentity struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1765,7 +1820,7 @@ type StoreIdentity struct {
 
 func (x *StoreIdentity) Reset() {
 	*x = StoreIdentity{}
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1832,7 @@ func (x *StoreIdentity) String() string {
 func (*StoreIdentity) ProtoMessage() {}
 
 func (x *StoreIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1845,7 @@ func (x *StoreIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreIdentity.ProtoReflect.Descriptor instead.
 func (*StoreIdentity) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{17}
+	return file_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StoreIdentity) GetStoreId() uint64 {
@@ -1863,7 +1918,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_replication_proto_msgTypes[18]
+	mi := &file_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +1930,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[18]
+	mi := &file_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +1943,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{18}
+	return file_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SnapshotHeader) GetToStoreId() uint64 {
@@ -1942,7 +1997,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_replication_proto_msgTypes[19]
+	mi := &file_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2009,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[19]
+	mi := &file_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2022,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{19}
+	return file_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SnapshotChunk) GetHeader() *SnapshotHeader {
@@ -2023,7 +2078,7 @@ type SnapshotResponse struct {
 
 func (x *SnapshotResponse) Reset() {
 	*x = SnapshotResponse{}
-	mi := &file_replication_proto_msgTypes[20]
+	mi := &file_replication_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2090,7 @@ func (x *SnapshotResponse) String() string {
 func (*SnapshotResponse) ProtoMessage() {}
 
 func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[20]
+	mi := &file_replication_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2103,7 @@ func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{20}
+	return file_replication_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SnapshotResponse) GetError() *Error {
@@ -2131,15 +2186,15 @@ const file_replication_proto_rawDesc = "" +
 	"\tlast_term\x18\x05 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12\x14\n" +
-	"\x05epoch\x18\a \x01(\x04R\x05epoch\"\xb2\x02\n" +
+	"\x05epoch\x18\a \x01(\x04R\x05epoch\"\xb1\x02\n" +
 	"\vPeerRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x19\n" +
 	"\brange_id\x18\x02 \x01(\x04R\arangeId\x122\n" +
 	"\apropose\x18\x03 \x01(\v2\x16.rangefill.RaftCommandH\x00R\apropose\x12&\n" +
 	"\x0ewait_for_index\x18\x04 \x01(\x04H\x00R\fwaitForIndex\x12K\n" +
-	"\x0fchange_replicas\x18\x05 \x01(\v2 .rangefill.ChangeReplicasRequestH\x00R\x0echangeReplicas\x125\n" +
-	"\fdescribe_log\x18\x06 \x01(\v2\x10.rangefill.EmptyH\x00R\vdescribeLogB\t\n" +
+	"\x0fchange_replicas\x18\x05 \x01(\v2 .rangefill.ChangeReplicasRequestH\x00R\x0echangeReplicas\x124\n" +
+	"\fdescribe_log\x18\x06 \x01(\v2\x0f.rangefill.SpanH\x00R\vdescribeLogB\t\n" +
 	"\arequest\"\xae\x01\n" +
 	"\fPeerResponse\x12\x1d\n" +
 	"\n" +
@@ -2217,7 +2272,10 @@ const file_replication_proto_rawDesc = "" +
 	"\x0emin_replica_id\x18\x01 \x01(\x04R\fminReplicaId\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x128\n" +
 	"\tsuccessor\x18\x03 \x01(\v2\x1a.rangefill.RangeDescriptorR\tsuccessor\x12=\n" +
-	"\rrecent_splits\x18\x04 \x03(\v2\x18.rangefill.EntryPositionR\frecentSplits\"\xc9\x02\n" +
+	"\rrecent_splits\x18\x04 \x03(\v2\x18.rangefill.EntryPositionR\frecentSplits\"`\n" +
+	"\fRetainedSpan\x12+\n" +
+	"\x05state\x18\x01 \x01(\v2\x15.rangefill.RangeStateR\x05state\x12#\n" +
+	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\"\xc9\x02\n" +
 	"\rStoreIdentity\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1d\n" +
 	"\n" +
@@ -2270,7 +2328,7 @@ func file_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_replication_proto_goTypes = []any{
 	(RaftMessageKind)(0),          // 0: rangefill.RaftMessageKind
 	(*RaftBatch)(nil),             // 1: rangefill.RaftBatch
@@ -2290,21 +2348,23 @@ var file_replication_proto_goTypes = []any{
 	(*WALRecord)(nil),             // 15: rangefill.WALRecord
 	(*LogFile)(nil),               // 16: rangefill.LogFile
 	(*RangeTombstone)(nil),        // 17: rangefill.RangeTombstone
-	(*StoreIdentity)(nil),         // 18: rangefill.StoreIdentity
-	(*SnapshotHeader)(nil),        // 19: rangefill.SnapshotHeader
-	(*SnapshotChunk)(nil),         // 20: rangefill.SnapshotChunk
-	(*SnapshotResponse)(nil),      // 21: rangefill.SnapshotResponse
-	(*RangeDescriptor)(nil),       // 22: rangefill.RangeDescriptor
-	(*FenceVersion)(nil),          // 23: rangefill.FenceVersion
-	(*ChangeReplicasRequest)(nil), // 24: rangefill.ChangeReplicasRequest
-	(*Empty)(nil),                 // 25: rangefill.Empty
-	(*Error)(nil),                 // 26: rangefill.Error
-	(*RangeRoute)(nil),            // 27: rangefill.RangeRoute
-	(*DataCommand)(nil),           // 28: rangefill.DataCommand
-	(*SplitRequest)(nil),          // 29: rangefill.SplitRequest
-	(*RangeState)(nil),            // 30: rangefill.RangeState
-	(*DeltaStatistics)(nil),       // 31: rangefill.DeltaStatistics
-	(*MetaPosition)(nil),          // 32: rangefill.MetaPosition
+	(*RetainedSpan)(nil),          // 18: rangefill.RetainedSpan
+	(*StoreIdentity)(nil),         // 19: rangefill.StoreIdentity
+	(*SnapshotHeader)(nil),        // 20: rangefill.SnapshotHeader
+	(*SnapshotChunk)(nil),         // 21: rangefill.SnapshotChunk
+	(*SnapshotResponse)(nil),      // 22: rangefill.SnapshotResponse
+	(*RangeDescriptor)(nil),       // 23: rangefill.RangeDescriptor
+	(*FenceVersion)(nil),          // 24: rangefill.FenceVersion
+	(*ChangeReplicasRequest)(nil), // 25: rangefill.ChangeReplicasRequest
+	(*Span)(nil),                  // 26: rangefill.Span
+	(*Error)(nil),                 // 27: rangefill.Error
+	(*RangeRoute)(nil),            // 28: rangefill.RangeRoute
+	(*DataCommand)(nil),           // 29: rangefill.DataCommand
+	(*SplitRequest)(nil),          // 30: rangefill.SplitRequest
+	(*Empty)(nil),                 // 31: rangefill.Empty
+	(*RangeState)(nil),            // 32: rangefill.RangeState
+	(*DeltaStatistics)(nil),       // 33: rangefill.DeltaStatistics
+	(*MetaPosition)(nil),          // 34: rangefill.MetaPosition
 }
 var file_replication_proto_depIdxs = []int32{
 	2,  // 0: rangefill.RaftBatch.messages:type_name -> rangefill.RaftMessage
@@ -2313,41 +2373,42 @@ var file_replication_proto_depIdxs = []int32{
 	0,  // 3: rangefill.RaftMessage.kind:type_name -> rangefill.RaftMessageKind
 	3,  // 4: rangefill.RaftMessage.entries:type_name -> rangefill.RaftEntry
 	4,  // 5: rangefill.RaftMessage.status:type_name -> rangefill.ReplicaStatus
-	22, // 6: rangefill.ReplicaStatus.range:type_name -> rangefill.RangeDescriptor
+	23, // 6: rangefill.ReplicaStatus.range:type_name -> rangefill.RangeDescriptor
 	5,  // 7: rangefill.ReplicaStatus.fenced_statuses:type_name -> rangefill.FencedStatus
 	12, // 8: rangefill.ReplicaStatus.recent_splits:type_name -> rangefill.EntryPosition
-	23, // 9: rangefill.FencedStatus.version:type_name -> rangefill.FenceVersion
+	24, // 9: rangefill.FencedStatus.version:type_name -> rangefill.FenceVersion
 	8,  // 10: rangefill.PeerRequest.propose:type_name -> rangefill.RaftCommand
-	24, // 11: rangefill.PeerRequest.change_replicas:type_name -> rangefill.ChangeReplicasRequest
-	25, // 12: rangefill.PeerRequest.describe_log:type_name -> rangefill.Empty
-	26, // 13: rangefill.PeerResponse.error:type_name -> rangefill.Error
-	27, // 14: rangefill.PeerResponse.routes:type_name -> rangefill.RangeRoute
-	28, // 15: rangefill.RaftCommand.data:type_name -> rangefill.DataCommand
-	29, // 16: rangefill.RaftCommand.split:type_name -> rangefill.SplitRequest
-	22, // 17: rangefill.RaftCommand.change_replicas:type_name -> rangefill.RangeDescriptor
-	22, // 18: rangefill.RaftCommand.begin_merge:type_name -> rangefill.RangeDescriptor
+	25, // 11: rangefill.PeerRequest.change_replicas:type_name -> rangefill.ChangeReplicasRequest
+	26, // 12: rangefill.PeerRequest.describe_log:type_name -> rangefill.Span
+	27, // 13: rangefill.PeerResponse.error:type_name -> rangefill.Error
+	28, // 14: rangefill.PeerResponse.routes:type_name -> rangefill.RangeRoute
+	29, // 15: rangefill.RaftCommand.data:type_name -> rangefill.DataCommand
+	30, // 16: rangefill.RaftCommand.split:type_name -> rangefill.SplitRequest
+	23, // 17: rangefill.RaftCommand.change_replicas:type_name -> rangefill.RangeDescriptor
+	23, // 18: rangefill.RaftCommand.begin_merge:type_name -> rangefill.RangeDescriptor
 	10, // 19: rangefill.RaftCommand.freeze:type_name -> rangefill.FreezeState
-	25, // 20: rangefill.RaftCommand.unfreeze:type_name -> rangefill.Empty
-	22, // 21: rangefill.MergeState.right:type_name -> rangefill.RangeDescriptor
-	30, // 22: rangefill.ReplicaRecord.state:type_name -> rangefill.RangeState
+	31, // 20: rangefill.RaftCommand.unfreeze:type_name -> rangefill.Empty
+	23, // 21: rangefill.MergeState.right:type_name -> rangefill.RangeDescriptor
+	32, // 22: rangefill.ReplicaRecord.state:type_name -> rangefill.RangeState
 	9,  // 23: rangefill.ReplicaRecord.merge:type_name -> rangefill.MergeState
 	10, // 24: rangefill.ReplicaRecord.freeze:type_name -> rangefill.FreezeState
 	12, // 25: rangefill.ReplicaRecord.recent_splits:type_name -> rangefill.EntryPosition
-	31, // 26: rangefill.AppliedRecord.delta_statistics:type_name -> rangefill.DeltaStatistics
+	33, // 26: rangefill.AppliedRecord.delta_statistics:type_name -> rangefill.DeltaStatistics
 	16, // 27: rangefill.LogRecord.files:type_name -> rangefill.LogFile
-	22, // 28: rangefill.RangeTombstone.successor:type_name -> rangefill.RangeDescriptor
+	23, // 28: rangefill.RangeTombstone.successor:type_name -> rangefill.RangeDescriptor
 	12, // 29: rangefill.RangeTombstone.recent_splits:type_name -> rangefill.EntryPosition
-	32, // 30: rangefill.StoreIdentity.meta_position:type_name -> rangefill.MetaPosition
-	11, // 31: rangefill.SnapshotHeader.record:type_name -> rangefill.ReplicaRecord
-	19, // 32: rangefill.SnapshotChunk.header:type_name -> rangefill.SnapshotHeader
-	26, // 33: rangefill.SnapshotResponse.error:type_name -> rangefill.Error
-	20, // 34: rangefill.Raft.InstallSnapshot:input_type -> rangefill.SnapshotChunk
-	21, // 35: rangefill.Raft.InstallSnapshot:output_type -> rangefill.SnapshotResponse
-	35, // [35:36] is the sub-list for method output_type
-	34, // [34:35] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	32, // 30: rangefill.RetainedSpan.state:type_name -> rangefill.RangeState
+	34, // 31: rangefill.StoreIdentity.meta_position:type_name -> rangefill.MetaPosition
+	11, // 32: rangefill.SnapshotHeader.record:type_name -> rangefill.ReplicaRecord
+	20, // 33: rangefill.SnapshotChunk.header:type_name -> rangefill.SnapshotHeader
+	27, // 34: rangefill.SnapshotResponse.error:type_name -> rangefill.Error
+	21, // 35: rangefill.Raft.InstallSnapshot:input_type -> rangefill.SnapshotChunk
+	22, // 36: rangefill.Raft.InstallSnapshot:output_type -> rangefill.SnapshotResponse
+	36, // [36:37] is the sub-list for method output_type
+	35, // [35:36] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -2381,7 +2442,7 @@ func file_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replication_proto_rawDesc), len(file_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -69,6 +69,8 @@ type applier struct {
 	// committedEntries wait for the task that has set isBusy.
 	committedEntries []*raftpb.Entry
 	idleCallbacks    []func()
+	// requiredIndex must be applied before a snapshot may replace the replica.
+	requiredIndex uint64
 	// isBusy gives one task outside the event loop exclusive write access to the state machine.
 	isBusy bool
 	// isBlocked means that the log holds a merge whose right replica is missing, or a command that
@@ -210,7 +212,8 @@ func (applier *applier) blockApply(entries []*raftpb.Entry, proposals []*Request
 }
 
 func (applier *applier) isApplyPausedForRepair() bool {
-	return applier.replica.snapshots.isDamaged() && (applier.isBlocked || !applier.replica.IsLeader())
+	replica := applier.replica
+	return replica.snapshots.isDamaged() && (applier.isBlocked || !replica.IsLeader() && replica.applied.Index >= applier.requiredIndex)
 }
 
 // AcquireStateMachine calls finish with nil once the caller has exclusive write access to the state

@@ -21,6 +21,7 @@ type rangeChanges struct {
 	// isChanging means that a coordinator of a split, merge, move or transfer runs on this store.
 	isChanging     bool
 	abandonedTicks int32
+	splitInquiry   *splitInquiry
 }
 
 // BeginChange admits one coordinator at a time. The exclusion only avoids wasted work: the commands

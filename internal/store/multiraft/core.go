@@ -17,7 +17,7 @@
 //   - The spans of a store's replicas are disjoint. There is no replica without applied state.
 //   - A range keeps its start key for life, and the epoch of the range that holds a key only rises.
 //   - A replica is destroyed only on the evidence of a newer applied descriptor or a dropped
-//     keyspace, and leaves a tombstone.
+//     keyspace, and leaves a tombstone. Its data outside that descriptor's span is retained.
 //   - A replica that may have lost state takes no part in its group before it has recovered.
 //   - Ticks affect only progress.
 package multiraft
@@ -183,6 +183,7 @@ func (core *Core) handleTick() {
 	core.startDeferredApplies()
 	core.tickReplicas()
 	core.auditNextReplica()
+	core.auditRetainedSpans()
 	core.publishRecoveryReport()
 }
 

@@ -47,6 +47,8 @@ type Driver interface {
 	FetchFile(file *pb.FileReference, storeIDs []uint64)
 	// LocateStores looks up the stores that may hold key: Replica.RequestStatuses, or nothing.
 	LocateStores(requester *Replica, key []byte)
+	// LookupRanges looks up the applied descriptors that overlap span: Core.ReleaseRetainedSpans, or nothing.
+	LookupRanges(span *pb.Span)
 	// RequestTimestamp asks the oracle: request.SetLowWaterMark.
 	RequestTimestamp(request *timestampcache.LowWaterMarkRequest)
 	// ServePeerRequest executes another store's request: Core.SendPeerResponse.

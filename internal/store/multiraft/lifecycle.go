@@ -120,7 +120,7 @@ func (core *Core) readTombstone(rangeID uint64) *pb.RangeTombstone {
 // CreateRange creates this store's replica of a new, empty range, unless the store has ever held one.
 func (core *Core) CreateRange(route *pb.RangeRoute, request *pb.CreateRangesRequest) {
 	descriptor := route.Range
-	if core.replicas[descriptor.RangeId] != nil || core.isKeyspaceDropped(descriptor.Span.StartKey) ||
+	if retained, _ := core.findRetainedSpans(descriptor.Span); len(retained) > 0 || core.replicas[descriptor.RangeId] != nil || core.isKeyspaceDropped(descriptor.Span.StartKey) ||
 		core.isBeingInstalled(descriptor) || len(core.ListOverlappingReplicas(descriptor.Span, 1)) > 0 ||
 		core.readTombstone(descriptor.RangeId) != nil {
 		return
@@ -134,9 +134,10 @@ func (core *Core) CreateRange(route *pb.RangeRoute, request *pb.CreateRangesRequ
 }
 
 // writeRemoval replaces the replica's log and records with a tombstone. successor is the evidence
-// that the replica is obsolete, or nil if its keyspace was dropped.
-func (replica *Replica) writeRemoval(writer raftlog.Writer, successor *pb.RangeDescriptor) error {
-	tombstone := &pb.RangeTombstone{MinReplicaId: math.MaxUint64, StartKey: replica.startKey, Successor: successor, RecentSplits: replica.applied.RecentSplits}
+// that the replica is obsolete, or nil if its keyspace was dropped. splits, which may be nil, came with it.
+func (replica *Replica) writeRemoval(writer raftlog.Writer, successor *pb.RangeDescriptor, splits ...*pb.EntryPosition) error {
+	tombstone := &pb.RangeTombstone{MinReplicaId: math.MaxUint64, StartKey: replica.startKey, Successor: successor}
+	tombstone.RecentSplits = chooseLaterSplits(replica.applied.RecentSplits, splits)
 	if successor.GetRangeId() == replica.RangeID {
 		tombstone.MinReplicaId = replica.ReplicaID + 1
 	}
@@ -164,11 +165,15 @@ func (replica *Replica) finishRemoval() {
 	}
 }
 
-// destroy deletes an idle replica with its data.
-func (replica *Replica) destroy(successor *pb.RangeDescriptor) {
-	core := replica.core
+// destroy deletes an idle replica with its data, except for the keys after successor's span.
+func (replica *Replica) destroy(successor *pb.RangeDescriptor, splits ...*pb.EntryPosition) {
+	core, span := replica.core, replica.getDescriptor().Span
+	if successor != nil {
+		core.replaceRetainedSpans(span, replica.retainKeysFrom(core.storage, successor.Span.EndKey)...)
+		span = span.Intersect(successor.Span)
+	}
 	replica.hideFromViews()
-	requireSuccess(errors.Join(replica.writeRemoval(core.storage, successor), core.storage.ClearSpan(replica.getDescriptor().Span)))
+	requireSuccess(errors.Join(replica.writeRemoval(core.storage, successor, splits...), core.storage.ClearSpan(span)))
 	core.commitBatch()
 	replica.finishRemoval()
 	rangeEventCounter.WithLabelValues("replica_destroyed").Inc()
@@ -181,6 +186,7 @@ func (core *Core) DropKeyspace(keyspaceID uint32, finish func(isDone bool)) {
 		core.droppedKeyspaces[keyspaceID] = struct{}{}
 		requireSuccess(core.storage.Set(raftlog.MakeDroppedKeyspaceKey(keyspaceID), nil, nil))
 	}
+	core.deleteRetainedData(span)
 	remaining := core.ListOverlappingReplicas(span, maxDestroyedReplicasPerEvent)
 	pendingCount := len(remaining)
 	if pendingCount == 0 {

@@ -14,17 +14,17 @@ import (
 	"rangefill/internal/store/rangestate"
 )
 
-// ListSurvivors returns the stores of descriptor whose loss is not accepted. It rejects
+// ListSurvivors returns the stores of descriptor whose loss is not accepted. It also rejects
 // if the survivors are a quorum.
 func (core *Core) ListSurvivors(descriptor *pb.RangeDescriptor) (storeIDs []uint64, rejection *pb.Error) {
 	isSurvivor := func(member *pb.Replica) bool { return !core.peers.isStoreLossAccepted(member.StoreId) }
-	if descriptor.HasQuorum(isSurvivor) {
-		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "range_id=%d has a quorum of stores whose loss is not accepted", descriptor.RangeId)
-	}
 	for _, member := range descriptor.Replicas {
 		if isSurvivor(member) {
 			storeIDs = append(storeIDs, member.StoreId)
 		}
+	}
+	if descriptor.HasQuorum(isSurvivor) {
+		return storeIDs, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "range_id=%d has a quorum of stores whose loss is not accepted", descriptor.RangeId)
 	}
 	return storeIDs, nil
 }

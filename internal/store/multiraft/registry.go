@@ -25,6 +25,8 @@ type Registry struct {
 	replicasByKey *btree.BTreeG[*Replica]
 	// keyspaceReplicaCounts has an element per keyspace with replicas.
 	keyspaceReplicaCounts map[uint32]int
+	// retainedSpans is in key order, and is replaced at every change.
+	retainedSpans []*pb.RetainedSpan
 }
 
 func makeRegistry(storeID uint64, storage Storage) Registry {
@@ -60,11 +62,16 @@ func (registry *Registry) FindReplica(rangeID uint64) *Replica {
 	return registry.replicas[rangeID]
 }
 
-// ListKeyspaceIDs returns the keyspaces in which the store has replicas.
+// ListKeyspaceIDs returns the keyspaces in which the store has replicas or retained spans.
 func (registry *Registry) ListKeyspaceIDs() []uint32 {
 	registry.mutex.RLock()
 	defer registry.mutex.RUnlock()
-	return slices.Sorted(maps.Keys(registry.keyspaceReplicaCounts))
+	keyspaceIDs := slices.Collect(maps.Keys(registry.keyspaceReplicaCounts))
+	for _, retained := range registry.retainedSpans {
+		keyspaceIDs = append(keyspaceIDs, keys.GetKeyspaceID(retained.State.Range.Span.StartKey))
+	}
+	slices.Sort(keyspaceIDs)
+	return slices.Compact(keyspaceIDs)
 }
 
 func (registry *Registry) registerReplica(added *Replica) {

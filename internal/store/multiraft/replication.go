@@ -187,6 +187,9 @@ func (replication *logReplication) countAppendableEntries(message receivedMessag
 	core := replica.core
 	entryCount := len(message.Entries)
 	for position, entry := range message.Entries {
+		if replica.applier.isBlocked && isSplitEntry(raftpb.EntryType(entry.Type), entry.Data) {
+			return min(entryCount, position) // The replica could not create the children, so no quorum may count it.
+		}
 		file := getIngestedFile(raftpb.EntryType(entry.Type), entry.Data)
 		if file == nil || entry.Index <= replica.log.Record.CommitIndex || core.storage.HasFile(file) {
 			continue

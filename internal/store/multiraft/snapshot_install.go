@@ -15,13 +15,15 @@ import (
 type InstallPlan struct {
 	// Response, if set, refuses the snapshot or declares it unnecessary.
 	Response *pb.SnapshotResponse
-	// ClearedSpan covers the snapshot's span and those of the replaced replicas.
-	ClearedSpan *pb.Span
+	// reservedSpan covers the snapshot's span and those of the replaced replicas.
+	reservedSpan *pb.Span
 
 	// own is the addressed replica, if the store has it.
 	own *Replica
 	// subsumed are the replicas that the snapshot proves obsolete.
 	subsumed []*Replica
+	// retained holds the keys of a replaced replica that follow the snapshot's span.
+	retained []*pb.RetainedSpan
 	// log is the Raft state after the installation.
 	log *raftlog.Log
 }
@@ -43,7 +45,7 @@ func (core *Core) PlanInstall(header *pb.SnapshotHeader) *InstallPlan {
 	case header.ToReplicaId < core.readTombstone(descriptor.RangeId).GetMinReplicaId():
 		return refuseSnapshot("replica_id=%d of range_id=%d has been destroyed", header.ToReplicaId, descriptor.RangeId)
 	}
-	plan := &InstallPlan{ClearedSpan: descriptor.Span.CloneVT()}
+	plan := &InstallPlan{reservedSpan: descriptor.Span.CloneVT()}
 	if own := core.replicas[descriptor.RangeId]; own != nil && own.ReplicaID == header.ToReplicaId {
 		own.processRaftOutput()
 		hasEntry, err := own.log.HasEntry(header.Index, header.Term)
@@ -64,7 +66,7 @@ func (core *Core) PlanInstall(header *pb.SnapshotHeader) *InstallPlan {
 		if other != plan.own {
 			// A frozen replica at the start of the span has its left neighbour outside the snapshot.
 			isNeeded := bytes.Equal(other.startKey, descriptor.Span.StartKey) && other.changes.isNeededByMerge()
-			if isNeeded || !other.isObsolete(descriptor) {
+			if isNeeded || !other.isObsolete(descriptor) || other.awaitSplitOutcome(descriptor) {
 				// It will split, merge or turn out to be obsolete once it hears from its group.
 				other.requestAllStatuses()
 				other.election.suspectLeader()
@@ -72,8 +74,8 @@ func (core *Core) PlanInstall(header *pb.SnapshotHeader) *InstallPlan {
 			}
 			plan.subsumed = append(plan.subsumed, other)
 		}
-		if endKey := other.getDescriptor().Span.EndKey; bytes.Compare(endKey, plan.ClearedSpan.EndKey) > 0 {
-			plan.ClearedSpan.EndKey = endKey
+		if endKey := other.getDescriptor().Span.EndKey; bytes.Compare(endKey, plan.reservedSpan.EndKey) > 0 {
+			plan.reservedSpan.EndKey = endKey
 		}
 	}
 	return plan
@@ -87,7 +89,7 @@ func (plan *InstallPlan) listReplaced() []*Replica {
 }
 
 // BeginInstall suspends the replicas that the snapshot replaces and reserves their span. Unless
-// the plan has a Response, the caller atomically clears its span and writes the snapshot's data and
+// the plan has a Response, the caller atomically clears the snapshot's span and writes its data and
 // records, and then calls FinishInstall.
 func (core *Core) BeginInstall(header *pb.SnapshotHeader, records raftlog.Writer, finish func(*InstallPlan)) {
 	plan := core.PlanInstall(header)
@@ -109,9 +111,11 @@ func (core *Core) BeginInstall(header *pb.SnapshotHeader, records raftlog.Writer
 		replaced.hideFromViews()
 		replaced.requests.failRequests(replaced.makeNotLeaderError())
 		replaced.unloadNode()
+		plan.retained = append(plan.retained, replaced.retainKeysFrom(records, descriptor.Span.EndKey)...)
 	}
+	core.deleteRetainedRecords(records, descriptor.Span)
 	core.commitBatch()
-	core.installs[descriptor.RangeId] = plan.ClearedSpan
+	core.installs[descriptor.RangeId] = plan.reservedSpan
 	for _, obsolete := range plan.subsumed {
 		requireSuccess(obsolete.writeRemoval(records, descriptor))
 	}
@@ -138,6 +142,7 @@ func (core *Core) FinishInstall(header *pb.SnapshotHeader, plan *InstallPlan) {
 	applied := makeSnapshotState(header)
 	descriptor := applied.State.Range
 	delete(core.installs, descriptor.RangeId)
+	core.replaceRetainedSpans(plan.reservedSpan, plan.retained...)
 	for _, obsolete := range plan.subsumed {
 		obsolete.finishRemoval()
 	}

@@ -26,7 +26,7 @@ func (replica *Replica) requestStatus(storeID, replicaID uint64) {
 
 func (replica *Replica) requestAllStatuses() {
 	descriptor := replica.getDescriptor()
-	if replica.recovery.isRecovering {
+	if replica.recovery.isRecovering && replica.changes.splitInquiry == nil {
 		descriptor = replica.recovery.newestDescriptor
 	}
 	for _, member := range descriptor.Replicas {
@@ -126,9 +126,9 @@ func (core *Core) describeMissingReplica(message receivedMessage) *pb.ReplicaSta
 
 func (replica *Replica) handleStatusResponse(message receivedMessage) {
 	status := message.Status
-	if replica.isObsolete(status.GetRange()) {
+	if replica.recordSplitAnswer(message); replica.isObsolete(status.GetRange()) {
 		if !replica.commitUnappliedSplits(status.RecentSplits) {
-			replica.collectAsGarbage(status.Range)
+			replica.collectAsGarbage(status.Range, status.RecentSplits)
 		}
 		return
 	}
@@ -174,15 +174,15 @@ func (replica *Replica) isObsolete(evidence *pb.RangeDescriptor) bool {
 	return evidence.Span.ContainsKey(replica.startKey)
 }
 
-func (replica *Replica) collectAsGarbage(evidence *pb.RangeDescriptor) {
+func (replica *Replica) collectAsGarbage(evidence *pb.RangeDescriptor, splits []*pb.EntryPosition) {
 	replica.applier.runWhenIdle(func() {
-		if replica.isDestroyed || !replica.isObsolete(evidence) {
+		if replica.isDestroyed || !replica.isObsolete(evidence) || replica.awaitSplitOutcome(evidence) {
 			return
 		}
 		if replica.changes.isNeededByMerge() {
 			replica.core.findLeftNeighbour(replica.startKey).election.suspectLeader()
 			return
 		}
-		replica.destroy(evidence)
+		replica.destroy(evidence, splits...)
 	})
 }

@@ -51,6 +51,17 @@ func MakeTombstoneKey(rangeID uint64) []byte {
 	return makeRangeKey(tombstonePrefix, rangeID)
 }
 
+// MakeRetainedSpanKey returns the key of the pb.RetainedSpan that starts at startKey. It uses the range id 0
+// instead of a new prefix, because the table of a snapshot's records must end before the ingest marker.
+func MakeRetainedSpanKey(startKey []byte) []byte {
+	return append(MakeTombstoneKey(0), startKey...)
+}
+
+// GetRetainedSpanKeyRange returns the bounds of all results of MakeRetainedSpanKey.
+func GetRetainedSpanKeyRange() pebble.KeyRange {
+	return pebble.KeyRange{Start: MakeTombstoneKey(0), End: MakeTombstoneKey(1)}
+}
+
 // MakeDroppedKeyspaceKey returns the key that marks a keyspace as dropped.
 func MakeDroppedKeyspaceKey(keyspaceID uint32) []byte {
 	return binary.BigEndian.AppendUint32([]byte{DroppedKeyspacePrefix}, keyspaceID)

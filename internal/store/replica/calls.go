@@ -117,7 +117,7 @@ func (manager *Manager) executePeerRequest(ctx context.Context, request *pb.Peer
 		routes, rejection := AdminServer{Manager: manager}.changeReplicas(ctx, call.ChangeReplicas)
 		return &pb.PeerResponse{Error: rejection, Routes: routes}
 	case *pb.PeerRequest_DescribeLog:
-		return manager.describeLog(ctx, request.RangeId)
+		return manager.describeLog(ctx, request.RangeId, call.DescribeLog)
 	default:
 		return &pb.PeerResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_REQUEST, "unknown peer request for range_id=%d", request.RangeId)}
 	}

@@ -150,6 +150,7 @@ func (cluster *testCluster) startStore(storeID uint64) {
 		FlushResponses: func() {},
 		StateMachine:   process.machine, Transport: testTransport{cluster, process}, TickInterval: testTickInterval,
 		LocateStores: func(context.Context, []byte) []uint64 { return cluster.listStoreIDs() },
+		LookupRanges: cluster.lookupRanges,
 	}
 	config.Logger = slog.New(walLossDetector{slog.DiscardHandler, cluster})
 	if cluster.configure != nil {

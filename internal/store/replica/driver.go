@@ -89,6 +89,13 @@ func (driver coreDriver) LocateStores(requester *multiraft.Replica, key []byte) 
 	})
 }
 
+func (driver coreDriver) LookupRanges(span *pb.Span) {
+	driver.startTask(multiraft.RequestTimeoutTicks, func(ctx context.Context) {
+		descriptors := driver.config.LookupRanges(ctx, span)
+		driver.events.postEvents(func() { driver.core.ReleaseRetainedSpans(descriptors) })
+	})
+}
+
 func (driver coreDriver) RequestTimestamp(request *timestampcache.LowWaterMarkRequest) {
 	driver.startTask(multiraft.RequestTimeoutTicks, func(ctx context.Context) {
 		timestamp, err := driver.config.GetTimestamp(ctx)

@@ -65,6 +65,8 @@ type Config struct {
 	// LocateStores returns the stores that may hold key. A replica that has lost contact with its
 	// group asks them whether it is obsolete. It may be nil.
 	LocateStores func(ctx context.Context, key []byte) []uint64
+	// LookupRanges returns applied descriptors that overlap span. They may be outdated or incomplete.
+	LookupRanges func(ctx context.Context, span *pb.Span) []*pb.RangeDescriptor
 	// GetTimestamp asks the oracle. One-phase commits need it.
 	GetTimestamp func(ctx context.Context) (uint64, error)
 	// TickInterval is the unit of all timeouts. 0 = DefaultTickInterval.
@@ -220,7 +222,7 @@ func (manager *Manager) GetRecoveringCount() int {
 	return int(manager.status.RecoveringCount.Load())
 }
 
-// ListKeyspaceIDs returns the keyspaces in which the store has replicas.
+// ListKeyspaceIDs returns the keyspaces in which the store has data.
 func (manager *Manager) ListKeyspaceIDs() []uint32 {
 	return manager.registry.ListKeyspaceIDs()
 }

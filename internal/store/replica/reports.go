@@ -123,6 +123,9 @@ func (manager *Manager) ListReferencedFiles() (map[string]struct{}, error) {
 				names[file.Name] = struct{}{}
 			}
 		}
+		for _, retained := range manager.registry.ListRetainedSpans() {
+			states = append(states, retained.State)
+		}
 		manager.pins.mutex.Lock()
 		defer manager.pins.mutex.Unlock()
 		for state := range manager.pins.counts {

@@ -81,7 +81,7 @@ func (streams *snapshotStreams) receiveAndInstall(ctx context.Context, stream Sn
 	if plan.Response != nil {
 		return plan.Response, nil
 	}
-	if err := staging.commit(ctx, plan); err != nil {
+	if err := staging.commit(ctx); err != nil {
 		manager.stopWithCause(fmt.Errorf("install snapshot of range_id=%d: %w", header.Record.State.Range.RangeId, err))
 		return nil, err
 	}

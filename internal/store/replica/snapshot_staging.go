@@ -14,7 +14,6 @@ import (
 
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/store/multiraft"
 	"rangefill/internal/store/rangestate"
 )
 
@@ -162,15 +161,15 @@ func (staging *snapshotStaging) closeWriters() (err error) {
 	return err
 }
 
-// commit atomically clears plan.ClearedSpan and writes the pairs and the records.
-func (staging *snapshotStaging) commit(ctx context.Context, plan *multiraft.InstallPlan) error {
+// commit atomically clears the snapshot's span and writes the pairs and the records.
+func (staging *snapshotStaging) commit(ctx context.Context) error {
 	if len(staging.tablePaths) > 0 {
-		return staging.ingestTables(ctx, plan)
+		return staging.ingestTables(ctx)
 	}
 	batch := staging.manager.config.DB.NewBatch()
 	defer func() { _ = batch.Close() }()
 	err := errors.Join(
-		staging.manager.storage.clearSpanInBatch(batch, plan.ClearedSpan),
+		staging.manager.storage.clearSpanInBatch(batch, staging.state.Range.Span),
 		staging.drainPairs(func(_ uint32, key, value []byte) error { return batch.Set(key, value, nil) }),
 		staging.records.replayInOrder(func(key, value []byte) error { return batch.Set(key, value, nil) }, func(key []byte) error { return batch.Delete(key, nil) }),
 	)
@@ -180,7 +179,7 @@ func (staging *snapshotStaging) commit(ctx context.Context, plan *multiraft.Inst
 	return batch.Commit(pebble.NoSync)
 }
 
-func (staging *snapshotStaging) ingestTables(ctx context.Context, plan *multiraft.InstallPlan) error {
+func (staging *snapshotStaging) ingestTables(ctx context.Context) error {
 	manager := staging.manager
 	writeTable := func(fill func(*sstable.Writer) error) error {
 		writer, err := staging.createTable()
@@ -190,11 +189,6 @@ func (staging *snapshotStaging) ingestTables(ctx context.Context, plan *multiraf
 		return errors.Join(fill(writer), writer.Close())
 	}
 	err := writeTable(func(writer *sstable.Writer) error { return staging.records.replayInOrder(writer.Set, writer.Delete) })
-	if tail := (&pb.Span{StartKey: staging.state.Range.Span.EndKey, EndKey: plan.ClearedSpan.EndKey}); !tail.IsEmpty() {
-		for _, physicalSpan := range manager.config.StateMachine.GetPhysicalSpans(tail) {
-			err = errors.Join(err, writeTable(func(writer *sstable.Writer) error { return writer.DeleteRange(physicalSpan.Start, physicalSpan.End) }))
-		}
-	}
 	if err != nil {
 		return err
 	}

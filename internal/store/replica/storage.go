@@ -112,6 +112,17 @@ func (storage *storage) loadReplicas(core *multiraft.Core) error {
 	if err != nil {
 		return err
 	}
+	err = visitPairs(db, raftlog.GetRetainedSpanKeyRange(), func(_, value []byte) error {
+		retained := &pb.RetainedSpan{}
+		err := retained.UnmarshalVT(value)
+		if err == nil {
+			core.LoadRetainedSpan(retained)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
 	var logRecord *pb.LogRecord
 	var record *pb.ReplicaRecord
 	err = visitPairs(db, makePrefixSpan(raftlog.RecordPrefix), func(key, value []byte) error {
