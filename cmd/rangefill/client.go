@@ -1,6 +1,10 @@
 package main
 
 import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,11 +28,31 @@ type clientAction func(command *cobra.Command, client *admin.Client, arguments [
 func makeClientCommand(command *cobra.Command, action clientAction) *cobra.Command {
 	connectTimeout := command.Flags().Duration("connect-timeout", 15*time.Second, "how long to wait for the meta nodes to answer")
 	return makeUncheckedClientCommand(command, func(command *cobra.Command, client *admin.Client, arguments []string) error {
-		if err := client.CheckConnection(command.Context(), *connectTimeout); err != nil {
-			return err
+		ctx, cancel := context.WithCancelCause(command.Context())
+		defer cancel(nil)
+		var problem atomic.Value
+		if !isRecoveryCommand(command) {
+			client.Meta.RequireConfirmedHistory(func(text string) { problem.Store(text) }, func(cause string) {
+				problem.Store(cause)
+				cancel(errors.New(cause))
+			})
 		}
-		return action(command, client, arguments)
+		err := client.CheckConnection(ctx, *connectTimeout)
+		if err == nil {
+			command.SetContext(ctx)
+			err = action(command, client, arguments)
+		}
+		if text, _ := problem.Load().(string); err != nil && text != "" {
+			return fmt.Errorf("%s: %w", text, err)
+		}
+		return err
 	})
+}
+
+// isRecoveryCommand reports whether an operator needs command while the stores have not confirmed meta's history.
+func isRecoveryCommand(command *cobra.Command) bool {
+	group := command.Parent().Name()
+	return group == "cluster" || group == "range" && (command.Name() == "list" || command.Name() == "recover")
 }
 
 // makeUncheckedClientCommand is makeClientCommand for an action that also works while the cluster is down.

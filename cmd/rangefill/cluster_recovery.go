@@ -9,6 +9,7 @@ import (
 
 	"rangefill/internal/meta"
 	"rangefill/internal/operator/admin"
+	"rangefill/internal/rpc/pb"
 )
 
 const verificationAdvice = "Run `rangefill index verify` for every index, and rebuild those that fail."
@@ -46,10 +47,18 @@ keep all their rows. Use this only if the current directories are gone and 'rang
 names this command.`,
 		Example: "  rangefill cluster accept-old-meta --dir /tmp/shop",
 	}, func(command *cobra.Command, client *admin.Client, _ []string) error {
-		if err := client.Meta.AcceptOldMeta(command.Context()); err != nil {
+		err := client.Meta.AcceptOldMeta(command.Context(), &pb.AcceptOldMetaRequest{IsCheckOnly: true})
+		if err == nil {
+			// The acceptance lets the workers resume.
+			err = client.Jobs.AbandonRestoredJobs(command.Context())
+		}
+		if err == nil {
+			err = client.Meta.AcceptOldMeta(command.Context(), &pb.AcceptOldMetaRequest{})
+		}
+		if err != nil {
 			return err
 		}
-		_, err := fmt.Fprintln(command.OutOrStdout(), "The old data is accepted. Restart every gateway and worker that ran before the meta nodes were restored.", verificationAdvice)
+		_, err = fmt.Fprintln(command.OutOrStdout(), "The old data is accepted, and its unfinished builds are cancelled.", verificationAdvice)
 		return err
 	})
 }

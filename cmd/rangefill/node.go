@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -35,6 +36,13 @@ func makeNodeCommand(command *cobra.Command, defaultListenAddress string, runRol
 			return err
 		}
 		defer environment.Close()
+		if config.Role == node.RoleGateway || config.Role == node.RoleWorker {
+			environment.Meta.RequireConfirmedHistory(environment.ReportProblem, func(cause string) {
+				environment.Logger.Warn("restarting", "cause", cause)
+				environment.Logger.Error("cannot restart", "error", node.RestartProcess())
+				os.Exit(exitFailure)
+			})
+		}
 		if err := runRole(ctx, environment); errors.Is(err, node.ErrRemoved) {
 			// Any other exit status would make a service manager start the node again.
 			environment.Logger.Warn(node.ErrRemoved.Error())

@@ -7,7 +7,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -20,14 +22,18 @@ func (service service) AcceptOldDisk(_ context.Context, request *pb.StoreName) (
 }
 
 // AcceptOldMeta first makes sure that nothing issued after the copy was taken is issued again.
-func (service service) AcceptOldMeta(ctx context.Context, _ *pb.Empty) (*pb.Empty, error) {
+func (service service) AcceptOldMeta(ctx context.Context, request *pb.AcceptOldMetaRequest) (*pb.Empty, error) {
 	leader, err := service.getLeader()
 	if err != nil {
 		return nil, err
 	}
+	leader.registry.WaitForRefusedStores(ctx)
 	positions := leader.registry.ListUnknownPositions()
 	if len(positions) == 0 {
 		return nil, status.Error(codes.FailedPrecondition, "no running store has seen a later state of the meta nodes")
+	}
+	if request.IsCheckOnly {
+		return &pb.Empty{}, nil
 	}
 	latest := &pb.MetaPosition{}
 	for _, position := range positions {
@@ -54,15 +60,47 @@ func (service service) AcceptOldMeta(ctx context.Context, _ *pb.Empty) (*pb.Empt
 	return &pb.Empty{}, leader.registry.AcceptPositions(positions)
 }
 
-// followReplacedTables maintains the list that the stores keep for AcceptOldMeta, until ctx ends.
+// acceptingCluster serves the catalog changes of AcceptOldMeta, which precede the admission of the stores.
+type acceptingCluster struct{ catalog.Cluster }
+
+// PersistPosition implements catalog.Cluster. The confirmation of the accepted history persists the changes.
+func (acceptingCluster) PersistPosition(context.Context, *pb.PersistPositionRequest) error {
+	return nil
+}
+
+// replacedTables is the list that the stores keep for AcceptOldMeta. It is zero until the catalog is loaded.
+type replacedTables struct {
+	list *pb.ReplacedTables
+	// catalogRevision is the etcd revision that list describes.
+	catalogRevision int64
+	// Every heartbeat response with a position at or after positionRevision has list. It is 0 until that is known.
+	positionRevision int64
+}
+
+// followReplacedTables maintains leader.replacedTables until ctx ends.
 func (leader *leader) followReplacedTables(ctx context.Context) {
-	leader.catalog.WatchReplacedTables(ctx, func(tables []*pb.ReplacedTable) {
-		if previous := leader.replacedTables.Load(); previous != nil && slices.EqualFunc(previous.Tables, tables, (*pb.ReplacedTable).EqualVT) {
-			return
+	leader.catalog.WatchReplacedTables(ctx, func(tables []*pb.ReplacedTable, revision int64) {
+		next := *leader.replacedTables.Load()
+		if next.list == nil || !slices.EqualFunc(next.list.Tables, tables, (*pb.ReplacedTable).EqualVT) {
+			timestamp, err := leader.meta.GetTimestamp(ctx)
+			if err != nil {
+				return // ctx has ended.
+			}
+			next.list = &pb.ReplacedTables{Timestamp: timestamp, Tables: tables}
+			leader.replacedTables.Store(&replacedTables{list: next.list})
+			next.positionRevision = leader.registry.GetRevision() + 1
 		}
-		// It fails only when ctx has ended.
-		if timestamp, err := leader.meta.GetTimestamp(ctx); err == nil {
-			leader.replacedTables.Store(&pb.ReplacedTables{Timestamp: timestamp, Tables: tables})
-		}
+		next.catalogRevision = revision
+		leader.replacedTables.Store(&next)
 	})
+}
+
+// waitForReplacedTables returns the revision of the first position with which the stores get the list of catalogRevision.
+func (leader *leader) waitForReplacedTables(ctx context.Context, catalogRevision int64) (positionRevision int64, err error) {
+	for backoff := (concurrency.Backoff{}); err == nil; err = backoff.Wait(ctx, leader.runtime) {
+		if current := leader.replacedTables.Load(); current.catalogRevision >= catalogRevision {
+			return max(catalogRevision, current.positionRevision), nil
+		}
+	}
+	return 0, err
 }

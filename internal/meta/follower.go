@@ -28,6 +28,10 @@ func (server *Server) followDirectory(ctx context.Context) {
 		if err != nil || server.leader.Load() != nil {
 			continue
 		}
+		if changes.IsHistoryConfirmed && server.member.GetLeaderAddress() != "" {
+			server.baseline.AdmitHistory()
+			server.isHistoryConfirmed.Store(true)
+		}
 		now := concurrency.GetMonotonicTime(server.runtime)
 		server.directory.ApplyChanges(changes, now)
 		if position = changes.Position; changes.HasMore {
@@ -54,6 +58,6 @@ func (service service) FollowDirectory(_ context.Context, request *pb.DirectoryP
 		version = request.Version
 	}
 	changes := leader.directory.ListChanges(version)
-	changes.Position.DirectoryId = leader.directoryID
+	changes.Position.DirectoryId, changes.IsHistoryConfirmed = leader.directoryID, service.server.isHistoryConfirmed.Load()
 	return changes, nil
 }

@@ -33,7 +33,7 @@ func (leader *leader) listAdoptedKeyspaces() (keyspaceIDs []uint32) {
 type keyspaceState int
 
 const (
-	// keyspaceLive also covers an id that was never allocated: etcd is then older than the store.
+	// keyspaceLive also covers an id that was never allocated, and every id while etcd may be older than the stores.
 	keyspaceLive keyspaceState = iota
 	// keyspaceOrphaned has neither a record nor a tombstone, because etcd is damaged or an accepted old copy.
 	keyspaceOrphaned
@@ -43,7 +43,7 @@ const (
 // readKeyspaceState destroys data if it returns keyspaceDropped, so it does not trust the mirror, which may lag.
 func (leader *leader) readKeyspaceState(ctx context.Context, keyspaceID uint32) (keyspaceState, error) {
 	key := metakv.MakeKeyspaceKey(keyspaceID)
-	if leader.keyspaces.Get(key).Exists() {
+	if leader.keyspaces.Get(key).Exists() || leader.registry.CheckHistory() != "" {
 		return keyspaceLive, nil
 	}
 	if _, isOrphaned := leader.orphanedKeyspaces.Load(keyspaceID); isOrphaned {

@@ -49,8 +49,9 @@ func (stores *fakeStores) sendHeartbeats(ctx context.Context, cluster *testClust
 	const pageLength = 1000
 	var directoryID, storeListVersion uint64
 	var unreported []*pb.RangeRoute
+	var position *pb.MetaPosition
 	for {
-		request := &pb.HeartbeatRequest{StoreId: storeID, StoreListVersion: storeListVersion}
+		request := &pb.HeartbeatRequest{StoreId: storeID, StoreListVersion: storeListVersion, DurableMetaPosition: position}
 		for _, route := range unreported[:min(pageLength, len(unreported))] {
 			request.Reports = append(request.Reports, &pb.RangeReport{Route: route})
 		}
@@ -61,7 +62,7 @@ func (stores *fakeStores) sendHeartbeats(ctx context.Context, cluster *testClust
 		if err != nil {
 			return
 		}
-		unreported, storeListVersion = unreported[len(request.Reports):], response.StoreListVersion
+		unreported, storeListVersion, position = unreported[len(request.Reports):], response.StoreListVersion, response.MetaPosition
 		if response.DirectoryId != directoryID {
 			directoryID, unreported = response.DirectoryId, stores.getRoutes(storeID)
 		}

@@ -52,8 +52,7 @@ type leader struct {
 	// orphanedKeyspaces has the ids that were found in the state keyspaceOrphaned as its keys.
 	orphanedKeyspaces sync.Map
 	initialKeyspaces  initialKeyspaces
-	// replacedTables is nil until the catalog is loaded.
-	replacedTables atomic.Pointer[pb.ReplacedTables]
+	replacedTables    atomic.Pointer[replacedTables]
 }
 
 // followLeadership runs the leader's duties whenever this node's etcd member leads.
@@ -98,13 +97,17 @@ func (server *Server) serveAsLeader(ctx context.Context) error {
 			isLeaderGauge.Set(0)
 		}()
 		server.logger.Info("leading")
+		runTask(leader.monitorHealth)
+		runTask(leader.pacing.Run)
+		group.Go(func() error { return leader.recordEvents(ctx, server.name) })
+		if err := leader.registry.ConfirmHistory(ctx); err != nil {
+			return err
+		}
+		server.isHistoryConfirmed.Store(true)
 		runTask(func(ctx context.Context) {
 			txn.RunGarbageCollector(ctx, server.kv, server.meta.KV, txn.GarbageCollectorOptions{Retention: server.options.GCRetention})
 		})
 		runTask(leader.scheduler.Run)
-		runTask(leader.monitorHealth)
-		runTask(leader.pacing.Run)
-		group.Go(func() error { return leader.recordEvents(ctx, server.name) })
 		_ = server.runtime.NewEvent().Wait(ctx)
 		return nil
 	})
@@ -132,7 +135,8 @@ func (server *Server) loadLeader(ctx context.Context) (_ *leader, err error) {
 	if leader.initialKeyspaces, err = loadInitialKeyspaces(ctx, server.meta.KV); err != nil {
 		return nil, err
 	}
-	leader.catalog = catalog.New(server.runtime, server.meta.KV, server.meta)
+	leader.catalog = catalog.New(server.runtime, server.meta.KV, acceptingCluster{server.meta})
+	leader.replacedTables.Store(&replacedTables{})
 	leader.pacing = pacing.NewController(leader.runtime)
 	leader.keyspaces = metakv.NewMirror(server.runtime, server.meta.KV, metakv.KeyspacePrefix, leader.applyKeyspaceChanges)
 	leader.scheduler = scheduler.New(scheduler.Config{

@@ -6,6 +6,7 @@
 //   - etcd leadership only selects who serves. The oracle and the registry fence their predecessors
 //     in etcd, and everything else that a leader holds is a hint.
 //   - A store is told that a keyspace is dropped only after etcd has shown its tombstone and that its record is gone.
+//   - Until the stores have confirmed the history, nothing is dropped, moved or collected, and no gateway or worker is served.
 //   - The ranges of a keyspace are created at most once.
 package meta
 
@@ -29,7 +30,10 @@ import (
 // replicaCount is the number of voters per range.
 const replicaCount = 3
 
-const memberDirectoryName = "meta"
+const (
+	memberDirectoryName = "meta"
+	announcementTimeout = 10 * time.Second
+)
 
 // The defaults of Options.
 const (
@@ -59,11 +63,13 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		return fmt.Errorf("invalid meta options %+v: expected no negative value", options)
 	}
 	config := environment.Config
+	var server *Server
 	etcdMember, err := member.New(member.Config{
 		Name: config.Name, Directory: filepath.Join(config.DataDirectory, memberDirectoryName),
 		ListenAddress: config.ListenAddress, AdvertiseAddress: config.AdvertiseAddress, JoinAddresses: config.JoinAddresses,
 		Credentials: environment.Credentials, Logger: environment.Logger, ReportProblem: environment.ReportProblem,
 		DatabaseMaxBytes: cmp.Or(options.DatabaseMaxBytes, DefaultDatabaseMaxBytes), IsRejoinRequested: config.IsRejoinRequested(),
+		CheckCall: func(ctx context.Context) error { return server.CheckCall(ctx) },
 	})
 	if err != nil {
 		return err
@@ -73,7 +79,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	if err == nil {
 		defer socketPoller.Close()
 	}
-	server := NewServer(config.Name, options, environment.Logger, environment.Meta, kvclient.Connect(environment.Meta), embeddedMember{etcdMember, environment.Meta, socketPoller})
+	server = NewServer(config.Name, options, environment.Logger, environment.Meta, kvclient.Connect(environment.Meta), embeddedMember{etcdMember, environment.Meta, socketPoller})
 
 	var duties sync.WaitGroup
 	defer duties.Wait()
@@ -86,7 +92,13 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	frames.Poller = socketPoller
 	frames.RelayToPeers(environment.Meta.Pool)
 	defer frames.Stop()
-	return etcdMember.Run(ctx, frames, server.Register, environment.MarkReady)
+	return etcdMember.Run(ctx, frames, server.Register, func() {
+		// If this fails, the clients find the member later by themselves.
+		ctx, cancel := context.WithTimeout(ctx, announcementTimeout)
+		defer cancel()
+		environment.Meta.AnnounceMember(ctx, config.AdvertiseAddress)
+		environment.MarkReady()
+	})
 }
 
 type embeddedMember struct {

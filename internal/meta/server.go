@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -47,6 +48,10 @@ type Server struct {
 	directory *directory.Directory
 	// directoryCopyTime is when directory last had all of another leader's changes, or nil.
 	directoryCopyTime atomic.Pointer[time.Time]
+	// isHistoryConfirmed stays true for the life of the process, since a restore of its data ends that.
+	isHistoryConfirmed atomic.Bool
+	// containedWriteCounts maps a leadership id and an acceptance id to a write count that etcd has reached.
+	containedWriteCounts sync.Map
 	// leader is nil unless this node leads and is ready to serve.
 	leader atomic.Pointer[leader]
 }

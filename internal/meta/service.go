@@ -105,7 +105,10 @@ func (service service) Heartbeat(ctx context.Context, request *pb.HeartbeatReque
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	response.StoreListVersion, response.Stores = leader.registry.GetAddresses(request.StoreListVersion)
-	if replaced := leader.replacedTables.Load(); replaced.GetTimestamp() != request.ReplacedTablesTimestamp {
+	if !service.server.baseline.IsHistoryAdmitted() {
+		return response, nil
+	}
+	if replaced := leader.replacedTables.Load().list; replaced.GetTimestamp() != request.ReplacedTablesTimestamp {
 		response.ReplacedTables = replaced
 	}
 	return response, nil

@@ -18,6 +18,7 @@ func (cluster *testCluster) commitOperations(operations ...metakv.Operation) {
 }
 
 func (cluster *testCluster) selectDroppedKeyspaces(keyspaceIDs ...uint32) []uint32 {
+	require.NoError(cluster.t, cluster.connectClient().PersistPosition(cluster.ctx, &pb.PersistPositionRequest{Revision: 1}), "an unconfirmed history drops nothing")
 	response, err := cluster.client.Heartbeat(cluster.ctx, &pb.HeartbeatRequest{StoreId: 1, KeyspaceIds: keyspaceIDs})
 	require.NoError(cluster.t, err)
 	return response.DroppedKeyspaceIds

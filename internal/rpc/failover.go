@@ -31,9 +31,17 @@ func NewRedirectError(leaderAddress string) error {
 	return status.Error(codes.Unavailable, redirectPrefix+leaderAddress)
 }
 
+// IsRejectedByMeta reports whether err is a transient error with which a meta node refuses a call before handling it.
+func IsRejectedByMeta(err error) bool {
+	return strings.HasPrefix(status.Convert(err).Message(), redirectPrefix) || IsUnconfirmedError(err) || errors.Is(err, ErrHistoryReplaced)
+}
+
 // Failover sends calls to one member of a replicated service, and changes the member when it fails
 // or redirects.
 type Failover struct {
+	// Intercept, if it is set before the first Call, runs every attempt.
+	Intercept func(ctx context.Context, connection *grpc.ClientConn, attempt func(context.Context, *grpc.ClientConn) error) error
+
 	pool *Pool
 
 	mutex        sync.Mutex
@@ -126,7 +134,11 @@ func (failover *Failover) Call(ctx context.Context, attemptTimeout time.Duration
 			return err
 		}
 		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout*time.Duration(min(1+timeoutCount/3, maxTimeoutFactor)))
-		err = attempt(attemptContext, connection)
+		if failover.Intercept == nil {
+			err = attempt(attemptContext, connection)
+		} else {
+			err = failover.Intercept(attemptContext, connection, attempt)
+		}
 		if attemptContext.Err() != nil {
 			timeoutCount++
 		}

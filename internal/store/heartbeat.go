@@ -40,6 +40,8 @@ type heartbeatSender struct {
 	droppedKeyspaces *concurrency.Queue[[]uint32]
 	// isDue asks for a heartbeat at once.
 	isDue concurrency.Signal
+	// isSyncDue is true while meta waits for the disk to have its position.
+	isSyncDue atomic.Bool
 	// nextPage carries reports from collectReports, which may have to read files, to the sender.
 	nextPage    atomic.Pointer[reportPage]
 	isPageTaken concurrency.Signal
@@ -93,6 +95,9 @@ func (sender *heartbeatSender) collectReports(ctx context.Context) error {
 }
 
 func (sender *heartbeatSender) sendPeriodically(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	sender.store.runtime.Go(func() { sender.store.Meta.FollowPosition(ctx, func(*pb.MetaPosition) { sender.isDue.Notify() }) })
 	for sender.isDue.Notify(); sender.waitUntilTick(ctx, sender.isDue.Wait); {
 		page := cmp.Or(sender.nextPage.Swap(nil), &reportPage{})
 		if len(page.reports) > 0 {
@@ -174,6 +179,9 @@ func (sender *heartbeatSender) applyResponse(response *pb.HeartbeatResponse) {
 	if len(response.DroppedKeyspaceIds) > 0 {
 		sender.droppedKeyspaces.TryPut(response.DroppedKeyspaceIds)
 	}
+	if sender.isSyncDue.Store(response.IsSyncDue); response.IsSyncDue {
+		store.identity.Fences.Withdrawals.Notify()
+	}
 	sender.isAcknowledged.Set()
 }
 
@@ -188,7 +196,7 @@ func (sender *heartbeatSender) maintainDisk(ctx context.Context) error {
 			return fmt.Errorf("advance the disk sequence: %w", err)
 		}
 		store.manager.AnnounceFences(store.identity.GetDurableFences())
-		if store.identity.MakeHeartbeat().ShouldPersistSequence {
+		if sender.isSyncDue.Load() || store.identity.MakeHeartbeat().ShouldPersistSequence {
 			sender.isDue.Notify()
 		}
 	}

@@ -9,6 +9,7 @@
 //     of its lease, and its start timestamp is at or above the version's activation timestamp.
 //   - A keyspace's record is permanent while a table refers to it, and is dropped afterwards.
 //   - A change falsifies one of its etcd conditions permanently, so a retried or delayed attempt has no effect.
+//   - No change is acknowledged, and no version is leased, before the stores would refuse a copy of etcd without it.
 //   - Database and table names are compared without regard to case.
 package catalog
 
@@ -92,6 +93,7 @@ func MakeSequencePrefix(keyspaceID uint32) string {
 type Cluster interface {
 	GetTimestamp(ctx context.Context) (uint64, error)
 	CreateKeyspace(ctx context.Context, lease metakv.LeaseID, splitSuffixes [][]byte, isSealed bool) (uint32, error)
+	PersistPosition(ctx context.Context, request *pb.PersistPositionRequest) error
 }
 
 // Catalog reads and changes the catalog. It caches nothing, and is safe for concurrent use. Every
@@ -124,6 +126,19 @@ func (catalog *Catalog) commitOperations(ctx context.Context, conditions []metak
 	}
 }
 
+// PersistRevision returns once the stores would refuse a copy of etcd that lacks a committed revision.
+// Its error wraps txn.ErrOutcomeUnknown.
+func (catalog *Catalog) PersistRevision(ctx context.Context, revision int64) error {
+	return catalog.persistChange(ctx, &pb.PersistPositionRequest{Revision: revision})
+}
+
+func (catalog *Catalog) persistChange(ctx context.Context, request *pb.PersistPositionRequest) error {
+	if err := catalog.cluster.PersistPosition(ctx, request); err != nil {
+		return fmt.Errorf("%w: record etcd revision %d on the stores: %w", txn.ErrOutcomeUnknown, request.Revision, err)
+	}
+	return nil
+}
+
 // CreateDatabase fails with ErrDatabaseExists, or with txn.ErrOutcomeUnknown if it may have been applied.
 func (catalog *Catalog) CreateDatabase(ctx context.Context, database *pb.Database) error {
 	value, err := database.MarshalVT()
@@ -145,15 +160,19 @@ func (catalog *Catalog) CreateDatabase(ctx context.Context, database *pb.Databas
 			return err
 		}
 		result, isAmbiguous, err := catalog.commitOperations(ctx, conditions, metakv.Put(key, value), metakv.Put(tokenKey, []byte(token)))
-		if result.IsApplied || err != nil && !isAmbiguous {
+		if result.IsApplied {
+			return catalog.PersistRevision(ctx, result.Revision)
+		}
+		if err != nil && !isAmbiguous {
 			return err
 		}
 		if isAmbiguous {
 			// Another token does not prove failure: the database may have been dropped and created again.
-			if stored, err := catalog.store.Get(ctx, tokenKey); err != nil || string(stored.Value) != token {
+			stored, err := catalog.store.Get(ctx, tokenKey)
+			if err != nil || string(stored.Value) != token {
 				return errors.Join(fmt.Errorf("%w: create database %s", txn.ErrOutcomeUnknown, database.Name), err)
 			}
-			return nil
+			return catalog.PersistRevision(ctx, stored.ModRevision)
 		}
 	}
 }
@@ -175,10 +194,14 @@ func (catalog *Catalog) DropDatabase(ctx context.Context, database string) error
 	for isDropped := false; !isDropped && err == nil; {
 		isDropped, err = catalog.tryDropDatabase(ctx, database, requireOriginal)
 	}
-	if errors.Is(err, ErrDatabaseNotFound) {
-		return nil
+	if err != nil && !errors.Is(err, ErrDatabaseNotFound) {
+		return err
 	}
-	return err
+	_, revision, err := catalog.store.List(ctx, original.Key)
+	if err != nil {
+		return err
+	}
+	return catalog.PersistRevision(ctx, revision)
 }
 
 // tryDropDatabase commits each step under the conditions from makeConditions.

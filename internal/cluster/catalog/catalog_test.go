@@ -43,6 +43,8 @@ func (cluster *fakeCluster) CreateKeyspace(ctx context.Context, lease metakv.Lea
 	return keyspaceID, err
 }
 
+func (*fakeCluster) PersistPosition(context.Context, *pb.PersistPositionRequest) error { return nil }
+
 // faultyStore counts requests, can delay commits or lose their responses, and can have no watch.
 type faultyStore struct {
 	metakv.Store

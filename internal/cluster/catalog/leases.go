@@ -221,6 +221,9 @@ func (manager *LeaseManager) loadLease(ctx context.Context, name tableName, expi
 
 // newLease returns a lease that is not granted yet.
 func (manager *LeaseManager) newLease(ctx context.Context, table Table) (*Lease, error) {
+	if err := manager.catalog.cluster.PersistPosition(ctx, table.makePersistRequest()); err != nil {
+		return nil, err
+	}
 	grantTimestamp, err := manager.catalog.cluster.GetTimestamp(ctx)
 	if err != nil {
 		return nil, err

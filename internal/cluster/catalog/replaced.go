@@ -19,10 +19,16 @@ func hashDefinition(index *pb.Index) uint64 {
 	return hash.Sum64()
 }
 
+func (table Table) isReplaced() bool { return uint64(table.KeyspaceId) != table.TableId }
+
+func (table Table) makePersistRequest() *pb.PersistPositionRequest {
+	return &pb.PersistPositionRequest{Revision: table.Revision, IsReplacement: table.isReplaced()}
+}
+
 // describeReplacement returns nil unless entry is a table whose keyspaces have been replaced.
 func describeReplacement(entry metakv.Entry) *pb.ReplacedTable {
 	table, err := decodeTable(entry)
-	if err != nil || uint64(table.KeyspaceId) == table.TableId {
+	if err != nil || !table.isReplaced() {
 		return nil
 	}
 	replaced := &pb.ReplacedTable{TableId: table.TableId, KeyspaceId: table.KeyspaceId, PrimaryKeyEncoding: table.PrimaryKeyEncoding}
@@ -36,16 +42,19 @@ func describeReplacement(entry metakv.Entry) *pb.ReplacedTable {
 
 // WatchReplacedTables calls onChange, at first and after each change of a table, with the tables whose
 // keyspaces a bulk load or TRUNCATE has replaced, ordered by id. It returns when ctx ends.
-func (catalog *Catalog) WatchReplacedTables(ctx context.Context, onChange func(tables []*pb.ReplacedTable)) {
+func (catalog *Catalog) WatchReplacedTables(ctx context.Context, onChange func(tables []*pb.ReplacedTable, revision int64)) {
 	tablesByKey := map[string]*pb.ReplacedTable{}
-	metakv.NewMirror(catalog.runtime, catalog.store, tablePrefix, func(changes []metakv.Entry) {
+	var mirror *metakv.Mirror
+	mirror = metakv.NewMirror(catalog.runtime, catalog.store, tablePrefix, func(changes []metakv.Entry) {
 		for _, entry := range changes {
 			if tablesByKey[entry.Key] = describeReplacement(entry); tablesByKey[entry.Key] == nil {
 				delete(tablesByKey, entry.Key)
 			}
 		}
-		onChange(slices.SortedFunc(maps.Values(tablesByKey), func(left, right *pb.ReplacedTable) int { return cmp.Compare(left.TableId, right.TableId) }))
-	}).Run(ctx)
+		tables := slices.SortedFunc(maps.Values(tablesByKey), func(left, right *pb.ReplacedTable) int { return cmp.Compare(left.TableId, right.TableId) })
+		onChange(tables, mirror.GetRevision())
+	})
+	mirror.Run(ctx)
 }
 
 // RepeatReplacement gives a table of an old copy of etcd the keyspaces that it got after the copy was

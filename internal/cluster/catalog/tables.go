@@ -215,7 +215,8 @@ func (catalog *Catalog) commitVersion(ctx context.Context, current, next *pb.Tab
 		return Table{}, err
 	}
 	if result.IsApplied {
-		return Table{Table: next, Revision: result.Revision}, nil
+		published := Table{Table: next, Revision: result.Revision}
+		return published, catalog.persistChange(ctx, published.makePersistRequest())
 	}
 	if isAmbiguous {
 		stored, err := catalog.readTable(ctx, next.TableId)
@@ -225,7 +226,7 @@ func (catalog *Catalog) commitVersion(ctx context.Context, current, next *pb.Tab
 		// Only this call can have introduced the activation timestamp, or a new keyspace of rows.
 		if stored.GetActivationTimestamp() == next.ActivationTimestamp ||
 			(next.KeyspaceId != current.GetKeyspaceId() && stored.GetKeyspaceId() == next.KeyspaceId) {
-			return stored, nil
+			return stored, catalog.persistChange(ctx, stored.makePersistRequest())
 		}
 		if err != nil || stored.Version > next.Version {
 			return Table{}, fmt.Errorf("%w: %w: version %d of %s.%s may have been published and superseded",

@@ -49,6 +49,8 @@ type Client struct {
 	timestamps *timestampBatcher
 	stores     storeCache
 	rangeIDs   rangeIDCache
+	// persistedRevision is from a response to PersistPosition.
+	persistedRevision atomic.Int64
 	// startDiscovery learns the members that the join list lacks.
 	startDiscovery func()
 }
@@ -193,8 +195,8 @@ func (client *Client) AcceptOldDisk(ctx context.Context, name string) error {
 }
 
 // AcceptOldMeta admits the stores that are being refused because they have seen a later state of meta.
-func (client *Client) AcceptOldMeta(ctx context.Context) error {
-	_, err := callLeader(ctx, client, operatorTimeout, pb.MetaClient.AcceptOldMeta, &pb.Empty{})
+func (client *Client) AcceptOldMeta(ctx context.Context, request *pb.AcceptOldMetaRequest) error {
+	_, err := callLeader(ctx, client, operatorTimeout, pb.MetaClient.AcceptOldMeta, request)
 	return err
 }
 

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
 )
@@ -107,13 +108,30 @@ func (client *Client) RemoveMember(ctx context.Context, memberID uint64) error {
 	return nil
 }
 
+// discoverMembers learns a new member at once, since an operator may replace all of them within discoveryInterval.
 func (client *Client) discoverMembers() {
+	go metakv.NewMirror(client.Runtime, client.KV, metakv.NewestMemberKey, func(changes []metakv.Entry) {
+		for _, change := range changes {
+			if change.Exists() {
+				client.members.AddAddress(string(change.Value))
+			}
+		}
+	}).Run(client.ctx)
 	for {
 		members, _ := client.ListMembers(client.ctx)
 		for _, member := range members {
 			client.members.AddAddress(member.Address)
 		}
 		if concurrency.Sleep(client.ctx, concurrency.System, discoveryInterval) != nil {
+			return
+		}
+	}
+}
+
+// AnnounceMember tells all clients the address of a meta node. It retries until ctx ends.
+func (client *Client) AnnounceMember(ctx context.Context, address string) {
+	for backoff := (concurrency.Backoff{}); ctx.Err() == nil; _ = backoff.Wait(ctx, client.Runtime) {
+		if _, err := client.KV.Commit(ctx, nil, metakv.Put(metakv.NewestMemberKey, []byte(address))); err == nil {
 			return
 		}
 	}

@@ -135,7 +135,7 @@ func (batcher *timestampBatcher) getConnection(address string) *rpc.FrameClient 
 	if connection == nil {
 		connection = batcher.client.Pool.NewFrameClient(rpc.FrameClientConfig{
 			Protocol:       rpc.TimestampProtocol,
-			ResolveAddress: func(context.Context) (string, error) { return address, nil },
+			ResolveAddress: func(ctx context.Context) (string, error) { return address, batcher.client.checkHistory(ctx, address) },
 			OnFrame:        batcher.handleResponse,
 			OnFailure: func(err error, _ bool) {
 				batcher.mutex.Lock()

@@ -176,7 +176,7 @@ func (store *etcdStore) Commit(ctx context.Context, conditions []Condition, oper
 			return err
 		}
 		var err error
-		if response, err = etcdserverpb.NewKVClient(connection).Txn(ctx, request); err == nil || isRejectedByMember(err) {
+		if response, err = etcdserverpb.NewKVClient(connection).Txn(ctx, request); err == nil || isRejectedByMember(err) || rpc.IsRejectedByMeta(err) {
 			return err
 		}
 		// The transaction may have been proposed, so it must not be sent again.

@@ -25,6 +25,8 @@ const (
 	ReaderHoldPrefix = "gc/holds/"
 	// SafePointKey holds the decimal timestamp below which stores may collect garbage.
 	SafePointKey = "gc/safe-point"
+	// NewestMemberKey holds the address of the meta node that became ready last.
+	NewestMemberKey = "meta/newest-member"
 	// OwnerKey is the owner's election key. Its value is the worker's name.
 	OwnerKey = "backfill/owner"
 	// SettingPrefix holds cluster-wide settings as text, by variable name.

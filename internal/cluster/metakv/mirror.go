@@ -98,6 +98,13 @@ func (mirror *Mirror) List() (entries []Entry, revision int64) {
 	}), mirror.revision
 }
 
+// GetRevision returns the revision that List would.
+func (mirror *Mirror) GetRevision() int64 {
+	mirror.condition.Lock()
+	defer mirror.condition.Unlock()
+	return mirror.revision
+}
+
 // WaitForRevision waits until the mirror has reached revision. The mirror's revision advances only
 // with changes under its prefix. WaitForRevision(ctx, 1) waits until it is loaded.
 func (mirror *Mirror) WaitForRevision(ctx context.Context, revision int64) error {

@@ -48,6 +48,9 @@ func (writer *ExclusiveWriter) IsOwner(value []byte) bool {
 	return bytes.HasPrefix(value, writer.token)
 }
 
+// GetRevision returns the revision of the last Commit.
+func (writer *ExclusiveWriter) GetRevision() int64 { return writer.revision }
+
 // Commit retries until the operations are applied, the writer is fenced or ctx ends. Calls must not
 // overlap, and the writer must not be used after an error.
 func (writer *ExclusiveWriter) Commit(ctx context.Context, operations ...Operation) error {

@@ -2,6 +2,7 @@ package sqlexec
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 
+	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/platform/concurrency"
@@ -36,6 +38,7 @@ type accounts struct {
 	database *mysql_db.MySQLDb
 	metadata metakv.Store
 	mirror   *metakv.Mirror
+	catalog  *catalog.Catalog
 	// root is never stored, so that no statement can lock the command-line tools out.
 	root *mysql_db.User
 
@@ -47,8 +50,8 @@ type accounts struct {
 	loadedRevision int64
 }
 
-func newAccounts(database *mysql_db.MySQLDb, metadata metakv.Store, rootPassword string) *accounts {
-	created := &accounts{database: database, metadata: metadata, root: makeRoot(rootPassword)}
+func newAccounts(database *mysql_db.MySQLDb, metadata metakv.Store, tables *catalog.Catalog, rootPassword string) *accounts {
+	created := &accounts{database: database, metadata: metadata, catalog: tables, root: makeRoot(rootPassword)}
 	created.mirror = metakv.NewMirror(concurrency.System, metadata, accountsKey, func([]metakv.Entry) {
 		if err := created.loadIfNewer(created.mirror.Get(accountsKey)); err != nil {
 			slog.Error("failed to load the SQL accounts", "error", err)
@@ -171,7 +174,7 @@ func (accounts *accounts) applyChange(ctx *sql.Context, changeDraft func(draft *
 			return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 		}
 		if result.IsApplied {
-			return accounts.loadIfNewer(metakv.Entry{Value: draft.changedValue, ModRevision: result.Revision})
+			return errors.Join(accounts.loadIfNewer(metakv.Entry{Value: draft.changedValue, ModRevision: result.Revision}), accounts.catalog.PersistRevision(ctx, result.Revision))
 		}
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"rangefill/internal/cluster/node"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/platform/faults"
 )
@@ -50,10 +51,10 @@ func describeWriteFailure(err error) string {
 
 // restartIfDiskFull returns only if message names another failure, or the process cannot be replaced.
 func restartIfDiskFull(message string) {
-	if path, err := os.Executable(); err == nil && isDiskFull(message) {
+	if isDiskFull(message) {
 		// etcd may need more space than the probe.
 		time.Sleep(spaceProbeInterval - time.Since(processStartTime))
-		_ = syscall.Exec(path, os.Args, os.Environ())
+		_ = node.RestartProcess()
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 // checkCall lets only the calls that describe the membership pass before the database is verified.
-func (member *Member) checkCall(_ context.Context, method string) error {
+func (member *Member) checkCall(ctx context.Context, method string) error {
 	if strings.HasPrefix(method, "/etcdserverpb.Cluster/") || strings.HasPrefix(method, "/etcdserverpb.Maintenance/") {
 		return nil
 	}
@@ -17,7 +17,10 @@ func (member *Member) checkCall(_ context.Context, method string) error {
 		// Clients take this error as proof that a transaction was not proposed.
 		return rpctypes.ErrGRPCNoLeader
 	}
-	return nil
+	if member.config.CheckCall == nil {
+		return nil
+	}
+	return member.config.CheckCall(ctx)
 }
 
 func (member *Member) checkUnaryCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {

@@ -57,6 +57,8 @@ type Config struct {
 	Credentials      *rpc.Credentials
 	Logger           *slog.Logger
 	DatabaseMaxBytes int64
+	// CheckCall, if set, may reject a gRPC call before it is handled.
+	CheckCall func(ctx context.Context) error
 	// IsRejoinRequested lets a removed member join as a new one.
 	IsRejoinRequested bool
 	// ReportProblem receives the reason why the member cannot take part, and "" once it can.

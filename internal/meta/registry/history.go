@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
@@ -21,7 +22,8 @@ import (
 )
 
 const (
-	historyPrefix = "meta/history/"
+	historyPrefix   = "meta/history/"
+	acceptanceIDKey = "meta/acceptance-id"
 	// forgottenStoreName reserves the id of a store that registered after an accepted copy was taken.
 	forgottenStoreName = "unknown-store"
 )
@@ -44,7 +46,11 @@ func makeHistoryKey(position *pb.MetaPosition) string {
 }
 
 func (history *history) readWriteCounts(ctx context.Context, runtime concurrency.Runtime, store metakv.Store) error {
-	history.position.Store(&pb.MetaPosition{LeadershipId: runtime.Uint64()})
+	acceptanceID, err := metakv.GetNumber(ctx, store, acceptanceIDKey)
+	if err != nil {
+		return err
+	}
+	history.position.Store(&pb.MetaPosition{LeadershipId: runtime.Uint64(), AcceptanceId: acceptanceID})
 	history.writeCounts = map[string]uint64{}
 	entries, _, err := store.List(ctx, historyPrefix)
 	for _, entry := range entries {
@@ -74,15 +80,61 @@ func (history *history) containsPosition(position *pb.MetaPosition) bool {
 		position.WriteCount <= history.writeCounts[makeHistoryKey(position)]
 }
 
+// ContainsClientPosition reports whether the history in store continues that of a gateway or worker. The
+// acceptance of an old copy admits only stores.
+func ContainsClientPosition(ctx context.Context, store metakv.Store, position *pb.MetaPosition) (bool, error) {
+	// An acceptance writes its id before the counts.
+	writeCount, countError := metakv.GetNumber(ctx, store, makeHistoryKey(position))
+	acceptanceID, acceptanceError := metakv.GetNumber(ctx, store, acceptanceIDKey)
+	return position.WriteCount <= writeCount && position.AcceptanceId == acceptanceID, errors.Join(countError, acceptanceError)
+}
+
+// checkKeyspaceID replaces the request's position by an unknown one if the disk has a keyspace that etcd has
+// not allocated. A disk of format 2 has no other evidence. The caller holds writeMutex.
+func (registry *Registry) checkKeyspaceID(request *pb.RegisterStoreRequest) error {
+	isAllocated := func() bool { return uint64(request.LastKeyspaceId) <= registry.history.position.Load().LastKeyspaceId }
+	if isAllocated() {
+		return nil
+	}
+	if err := registry.readIDCounters(); err != nil || isAllocated() {
+		return err
+	}
+	registry.condition.Lock()
+	defer registry.condition.Unlock()
+	if registry.history.containsPosition(request.MetaPosition) {
+		request.MetaPosition = &pb.MetaPosition{LeadershipId: registry.config.Runtime.Uint64(), WriteCount: 1}
+	}
+	request.MetaPosition.LastKeyspaceId = max(request.MetaPosition.LastKeyspaceId, uint64(request.LastKeyspaceId))
+	return nil
+}
+
+// WaitForRefusedStores gives the stores whose heartbeats were refused the time to register their positions.
+func (registry *Registry) WaitForRefusedStores(ctx context.Context) {
+	registry.condition.Lock()
+	refused := registry.refusedHeartbeat
+	registry.condition.Unlock()
+	if registry.isCurrent(refused) {
+		_ = concurrency.Sleep(ctx, registry.config.Runtime, LivenessTimeout-concurrency.GetElapsedTime(registry.config.Runtime, refused.time))
+	}
+}
+
 // commitOperations writes operations together with the next position. The caller holds writeMutex.
 func (registry *Registry) commitOperations(operations ...metakv.Operation) error {
 	next := registry.history.position.Load().CloneVT()
 	next.WriteCount++
 	next.StoreCount, next.Timestamp = max(uint64(len(registry.stores)), registry.lastWrittenID), registry.config.GetHighWaterMark()
+	next.RemovedStoreIds = nil
+	for storeID, state := range registry.stores {
+		if state.record.IsLossAccepted {
+			next.RemovedStoreIds = append(next.RemovedStoreIds, storeID)
+		}
+	}
+	slices.Sort(next.RemovedStoreIds)
 	operations = append(operations, metakv.Put(makeHistoryKey(next), metakv.EncodeNumber(next.WriteCount)))
 	if err := registry.writer.Commit(registry.ctx, operations...); err != nil {
 		return status.Errorf(codes.Unavailable, "write the store registry: %v", err)
 	}
+	next.Revision = registry.writer.GetRevision()
 	registry.history.position.Store(next)
 	return nil
 }
@@ -133,7 +185,7 @@ func (registry *Registry) ListUnknownPositions() []*pb.MetaPosition {
 	return registry.listUnknownPositions()
 }
 
-// AcceptPositions admits the stores at positions, and reserves the store ids that they have seen.
+// AcceptPositions admits the stores at positions, reserves the store ids and repeats the removals that they have seen.
 // The caller has raised the id counters.
 func (registry *Registry) AcceptPositions(positions []*pb.MetaPosition) error {
 	registry.writeMutex.Lock()
@@ -141,10 +193,31 @@ func (registry *Registry) AcceptPositions(positions []*pb.MetaPosition) error {
 	if err := registry.readIDCounters(); err != nil {
 		return err
 	}
+	acceptanceID := registry.config.Runtime.Uint64()
+	if err := registry.commitOperations(metakv.Put(acceptanceIDKey, metakv.EncodeNumber(acceptanceID))); err != nil {
+		return err
+	}
+	accepted := registry.history.position.Load().CloneVT()
+	accepted.AcceptanceId = acceptanceID
+	registry.history.position.Store(accepted)
+	registry.condition.Lock()
+	if registry.requestedPosition != nil {
+		registry.requestPosition() // The running gateways must discard their ids.
+	}
+	registry.condition.Unlock()
 	for _, position := range positions {
 		for storeID := uint64(len(registry.stores)) + 1; storeID <= position.StoreCount; storeID++ {
 			if err := registry.persistRecords(record{ID: storeID, Name: forgottenStoreName, IsReplaced: true}); err != nil {
 				return err
+			}
+		}
+		for _, storeID := range position.RemovedStoreIds {
+			if state := registry.stores[storeID]; state != nil && !state.record.IsLossAccepted {
+				removed := state.record
+				removed.IsLossAccepted, removed.IsNodeRemoved = true, true
+				if err := registry.persistRecords(removed); err != nil {
+					return err
+				}
 			}
 		}
 		key := makeHistoryKey(position)

@@ -15,7 +15,8 @@ import (
 // Baseline holds the disk sequences that etcd had when this meta process started. A restore of etcd
 // restarts the process, so a store whose sequence is higher has reported since any restore.
 type Baseline struct {
-	sequences atomic.Pointer[map[uint64]uint64]
+	sequences         atomic.Pointer[map[uint64]uint64]
+	isHistoryAdmitted atomic.Bool
 }
 
 // Load reads the sequences, and retries until ctx ends.
@@ -66,6 +67,7 @@ func (record *record) takeOver(request *pb.RegisterStoreRequest) (isAccepted boo
 		return false
 	}
 	record.StartSequence, record.DiskProcessID, record.DiskRecency = request.DiskSequence, request.ProcessId, pb.DiskRecency_DISK_RECENCY_LAST_OBSERVED
+	record.StartProcessID = request.ProcessId
 	return true
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -38,7 +39,7 @@ type refusedRequest struct {
 
 // isCurrent reports whether the store still repeats the request.
 func (registry *Registry) isCurrent(refused refusedRequest) bool {
-	return concurrency.GetElapsedTime(registry.config.Runtime, refused.time) < LivenessTimeout
+	return !refused.time.IsZero() && concurrency.GetElapsedTime(registry.config.Runtime, refused.time) < LivenessTimeout
 }
 
 // recordRefusal returns the text for the store. The caller holds condition.
@@ -72,6 +73,9 @@ func (registry *Registry) Register(ctx context.Context, request *pb.RegisterStor
 		return nil, status.FromContextError(err).Err()
 	}
 	defer registry.writeMutex.Unlock()
+	if err := registry.checkKeyspaceID(request); err != nil {
+		return nil, err
+	}
 	registry.condition.Lock()
 	response := &pb.RegisterStoreResponse{ClusterId: registry.clusterID, StoreId: request.StoreId}
 	var records []record
@@ -87,7 +91,9 @@ func (registry *Registry) Register(ctx context.Context, request *pb.RegisterStor
 		return response, cmp.Or(registry.commitOperations(), err)
 	}
 	err = registry.persistRecords(records...)
-	response.MetaPosition = registry.history.position.Load()
+	registry.condition.Lock()
+	defer registry.condition.Unlock()
+	response.MetaPosition = registry.selectPosition(request.MetaPosition)
 	return response, err
 }
 
@@ -98,7 +104,8 @@ func (registry *Registry) isOldDisk(request *pb.RegisterStoreRequest) bool {
 		return false
 	}
 	// After a restore of the whole cluster, the disk that the copy has replaced has the higher sequence.
-	isSuperseded := !registry.history.containsPosition(request.MetaPosition) && request.MetaPosition.Timestamp < state.record.RegistrationTimestamp
+	isSuperseded := request.Takeovers != nil && state.record.StartProcessID != 0 && state.record.StartSequence > request.Takeovers.OmittedStartSequence &&
+		!slices.Contains(request.Takeovers.ProcessIds, state.record.StartProcessID)
 	return isSuperseded || request.DiskSequence < registry.sequences[request.StoreId]
 }
 
@@ -148,7 +155,7 @@ func (registry *Registry) planRestart(request *pb.RegisterStoreRequest, response
 	response.DiskRecency, response.MinFenceVersions, response.MinDiskSequence = next.DiskRecency, registry.listMinFenceVersions(), next.MinDiskSequence
 	registry.recordContact(state, request.DiskSequence)
 	next.Name, next.Address, next.Zone, next.ProcessID = request.Name, request.Address, request.Zone, request.ProcessId
-	next.IsPresumedLost, next.IsReplaced, next.RegistrationTimestamp = false, false, registry.config.GetHighWaterMark()
+	next.IsPresumedLost, next.IsReplaced = false, false
 	return append(records, next), nil
 }
 
@@ -193,9 +200,11 @@ func (registry *Registry) planNewStore(request *pb.RegisterStoreRequest, respons
 			return nil, status.Errorf(codes.FailedPrecondition, "store %q was removed from the cluster; start it again to add it as a new store", request.Name)
 		}
 	}
-	if len(registry.listUnknownPositions()) > 0 {
-		response.Refusal = OldMetaRefusal.String() // The next store id may be in use.
-		return nil, nil
+	if response.Refusal = registry.checkHistory(); len(registry.listUnknownPositions()) > 0 {
+		response.Refusal = OldMetaRefusal.String()
+	}
+	if response.Refusal != "" {
+		return nil, nil // The next store id may be in use.
 	}
 	records, err := registry.planReplacement(request)
 	if err != nil {
@@ -220,7 +229,7 @@ func (registry *Registry) RecordHeartbeat(request *pb.HeartbeatRequest) (*pb.Hea
 	registry.condition.Lock()
 	switch state := registry.stores[request.StoreId]; {
 	case state == nil || !registry.history.containsPosition(request.MetaPosition):
-		response.Refusal = OldMetaRefusal.String()
+		response.Refusal, registry.refusedHeartbeat.time = OldMetaRefusal.String(), concurrency.GetMonotonicTime(registry.config.Runtime)
 	case state.record.IsLossAccepted:
 		response.IsRetired = true
 	case state.record.IsReplaced:
@@ -234,7 +243,8 @@ func (registry *Registry) RecordHeartbeat(request *pb.HeartbeatRequest) (*pb.Hea
 		isFirstOfProcess, state.isStarting = state.isStarting, false
 		state.statistics = cmp.Or(request.Statistics, &pb.StoreStatistics{})
 		registry.recordContact(state, request.DiskSequence)
-		hasReturned, response.MetaPosition = state.record.IsPresumedLost, registry.history.position.Load()
+		hasReturned, response.MetaPosition = state.record.IsPresumedLost, registry.selectPosition(request.MetaPosition)
+		response.IsSyncDue = registry.recordDurablePosition(state, request.DurableMetaPosition)
 	}
 	registry.condition.Unlock()
 	if request.ShouldPersistSequence && response.Refusal == "" {
@@ -268,7 +278,7 @@ func (registry *Registry) AcceptOldDisk(name string) error {
 		// At two steps a second, a store that is cut off from meta takes 68 years to cover the margin.
 		const sequenceMargin = 1 << 32
 		next = registry.stores[refused.storeID].record
-		next.RegistrationTimestamp = 0
+		next.StartProcessID = 0
 		next.MinDiskSequence = max(next.MinDiskSequence, registry.sequences[refused.storeID]) + sequenceMargin
 		registry.sequences[refused.storeID], registry.hasUnflushedSequences = refused.diskSequence, true
 	}

@@ -59,8 +59,8 @@ type record struct {
 	RegistrationID uint64 `json:"registration_id"`
 	// ProcessID identifies the process that registered last.
 	ProcessID uint64 `json:"process_id"`
-	// RegistrationTimestamp is the high-water mark at its registration.
-	RegistrationTimestamp uint64 `json:"registration_timestamp,omitempty"`
+	// StartProcessID identifies the process that took the store over last. 0 = unknown.
+	StartProcessID uint64 `json:"start_process_id,omitempty"`
 	// DiskProcessID is the process that its disk named, with the recency that this had. A process
 	// serves only after it has registered again with its own id on the disk.
 	DiskProcessID uint64         `json:"disk_process_id,omitempty"`
@@ -130,6 +130,8 @@ type storeState struct {
 	isStarting      bool
 	statistics      *pb.StoreStatistics
 	lastContactTime time.Time
+	// durableRevision is that of the latest position of this leader that the store has synced.
+	durableRevision int64
 }
 
 // Registry is safe for concurrent use. Errors for stores are gRPC statuses.
@@ -157,6 +159,13 @@ type Registry struct {
 	pendingWithdrawals map[uint64]uint64
 	// refusals holds the latest refused request by store name.
 	refusals map[string]refusedRequest
+	// refusedHeartbeat is the latest heartbeat with an unknown position. Its store is about to register.
+	refusedHeartbeat refusedRequest
+	// requestedPosition is the latest one that the stores must sync at once. isPositionRequested is set for the next.
+	requestedPosition   *pb.MetaPosition
+	isPositionRequested concurrency.Event
+	// hasPersistProgress is set when the result of isPersisted may have changed.
+	hasPersistProgress concurrency.Event
 	// Liveness has been checked without a gap from observationStartTime to lastCheckTime.
 	observationStartTime, lastCheckTime time.Time
 }
@@ -173,6 +182,7 @@ func Load(ctx context.Context, config Config) (*Registry, error) {
 		ctx: ctx, config: config, logger: config.Logger, writer: writer, condition: concurrency.NewCondition(config.Runtime),
 		stores: map[uint64]*storeState{}, sequences: map[uint64]uint64{}, refusals: map[string]refusedRequest{},
 		writeMutex: concurrency.NewMutex(config.Runtime), pendingWithdrawals: map[uint64]uint64{},
+		isPositionRequested: config.Runtime.NewEvent(), hasPersistProgress: config.Runtime.NewEvent(),
 		// A random start keeps the versions of different leaders apart.
 		version: config.Runtime.Uint64() >> 1,
 	}
@@ -269,6 +279,7 @@ func (registry *Registry) publishAddresses() {
 		})
 	}
 	registry.version++
+	registry.notifyPersistWaiters()
 	registry.condition.Broadcast()
 }
 

@@ -109,9 +109,12 @@ func TestDiskThatARestoreHasReplacedIsRetired(t *testing.T) {
 	request := makeEmptyRequest(2)
 	request.StoreId, request.ClusterId, request.DiskSequence = 1, registry.clusterID, 1000
 	request.MetaPosition = &pb.MetaPosition{LeadershipId: 1, WriteCount: 1, Timestamp: 50}
+	request.Takeovers = &pb.Takeovers{ProcessIds: []uint64{1, 7}}
 	require.Contains(t, registerStore(t, registry, request).Refusal, "accept-old-meta")
-	registry.config.GetHighWaterMark = func() uint64 { return 51 }
-	require.Empty(t, restartStore(t, registry, 3, 10).Refusal, "the restored copy")
+	// The clock was set back, so the restored copy starts before Timestamp.
+	takeover := makeEmptyRequest(3)
+	takeover.StoreId, takeover.ClusterId, takeover.DiskSequence, takeover.DiskProcessId = 1, registry.clusterID, 10, 3
+	require.Empty(t, registerStore(t, registry, takeover).Refusal, "the restored copy")
 	require.True(t, registerStore(t, registry, request).IsRetired)
 }
 
@@ -187,8 +190,9 @@ func TestCopyOfMetaCannotCatchUpWithAStore(t *testing.T) {
 
 	require.NoError(t, older.AcceptPositions(older.ListUnknownPositions()))
 	accepted := loadRegistry(t, restored)
-	require.EqualValues(t, 3, registerStore(t, accepted, newRequest).StoreId)
+	request.ProcessId = 4 // A refused store registers as a new process.
 	require.Empty(t, registerStore(t, accepted, request).Refusal)
+	require.EqualValues(t, 3, registerStore(t, accepted, newRequest).StoreId)
 	require.Empty(t, registerStore(t, accepted, laterRequest).Refusal)
 	require.True(t, accepted.ListStores()[1].IsAlive)
 }

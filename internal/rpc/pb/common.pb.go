@@ -796,8 +796,14 @@ type MetaPosition struct {
 	// The id counters at the start of the leadership, or after its last acceptance of an old copy.
 	LastKeyspaceId uint64 `protobuf:"varint,5,opt,name=last_keyspace_id,json=lastKeyspaceId,proto3" json:"last_keyspace_id,omitempty"`
 	LastRangeId    uint64 `protobuf:"varint,6,opt,name=last_range_id,json=lastRangeId,proto3" json:"last_range_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The etcd revision of the write.
+	Revision int64 `protobuf:"varint,7,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Random, and new for each acceptance of an old copy.
+	AcceptanceId uint64 `protobuf:"fixed64,8,opt,name=acceptance_id,json=acceptanceId,proto3" json:"acceptance_id,omitempty"`
+	// The stores whose loss was accepted.
+	RemovedStoreIds []uint64 `protobuf:"varint,9,rep,packed,name=removed_store_ids,json=removedStoreIds,proto3" json:"removed_store_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MetaPosition) Reset() {
@@ -870,6 +876,27 @@ func (x *MetaPosition) GetLastRangeId() uint64 {
 		return x.LastRangeId
 	}
 	return 0
+}
+
+func (x *MetaPosition) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *MetaPosition) GetAcceptanceId() uint64 {
+	if x != nil {
+		return x.AcceptanceId
+	}
+	return 0
+}
+
+func (x *MetaPosition) GetRemovedStoreIds() []uint64 {
+	if x != nil {
+		return x.RemovedStoreIds
+	}
+	return nil
 }
 
 type Empty struct {
@@ -1021,7 +1048,7 @@ const file_common_proto_rawDesc = "" +
 	"\vis_replaced\x18\t \x01(\bR\n" +
 	"isReplaced\x12%\n" +
 	"\x0estart_sequence\x18\n" +
-	" \x01(\x04R\rstartSequence\"\xe1\x01\n" +
+	" \x01(\x04R\rstartSequence\"\xce\x02\n" +
 	"\fMetaPosition\x12#\n" +
 	"\rleadership_id\x18\x01 \x01(\x06R\fleadershipId\x12\x1f\n" +
 	"\vwrite_count\x18\x02 \x01(\x04R\n" +
@@ -1030,7 +1057,10 @@ const file_common_proto_rawDesc = "" +
 	"storeCount\x12\x1c\n" +
 	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\x12(\n" +
 	"\x10last_keyspace_id\x18\x05 \x01(\x04R\x0elastKeyspaceId\x12\"\n" +
-	"\rlast_range_id\x18\x06 \x01(\x04R\vlastRangeId\"\a\n" +
+	"\rlast_range_id\x18\x06 \x01(\x04R\vlastRangeId\x12\x1a\n" +
+	"\brevision\x18\a \x01(\x03R\brevision\x12#\n" +
+	"\racceptance_id\x18\b \x01(\x06R\facceptanceId\x12*\n" +
+	"\x11removed_store_ids\x18\t \x03(\x04R\x0fremovedStoreIds\"\a\n" +
 	"\x05Empty\"m\n" +
 	"\fFenceVersion\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1d\n" +

@@ -500,8 +500,11 @@ type RegisterStoreRequest struct {
 	// start sequence is still this one, which the process's first registration returned.
 	PreviousStartSequence uint64          `protobuf:"varint,11,opt,name=previous_start_sequence,json=previousStartSequence,proto3" json:"previous_start_sequence,omitempty"`
 	ReplacedTables        *ReplacedTables `protobuf:"bytes,12,opt,name=replaced_tables,json=replacedTables,proto3" json:"replaced_tables,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The greatest keyspace id on the disk.
+	LastKeyspaceId uint32     `protobuf:"varint,13,opt,name=last_keyspace_id,json=lastKeyspaceId,proto3" json:"last_keyspace_id,omitempty"`
+	Takeovers      *Takeovers `protobuf:"bytes,14,opt,name=takeovers,proto3" json:"takeovers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RegisterStoreRequest) Reset() {
@@ -618,6 +621,226 @@ func (x *RegisterStoreRequest) GetReplacedTables() *ReplacedTables {
 	return nil
 }
 
+func (x *RegisterStoreRequest) GetLastKeyspaceId() uint32 {
+	if x != nil {
+		return x.LastKeyspaceId
+	}
+	return 0
+}
+
+func (x *RegisterStoreRequest) GetTakeovers() *Takeovers {
+	if x != nil {
+		return x.Takeovers
+	}
+	return nil
+}
+
+// Takeovers lists the latest processes that have named themselves on a disk, oldest first.
+type Takeovers struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ProcessIds     []uint64               `protobuf:"fixed64,1,rep,packed,name=process_ids,json=processIds,proto3" json:"process_ids,omitempty"`
+	StartSequences []uint64               `protobuf:"varint,2,rep,packed,name=start_sequences,json=startSequences,proto3" json:"start_sequences,omitempty"`
+	// The start sequence of the last process that the list no longer has.
+	OmittedStartSequence uint64 `protobuf:"varint,3,opt,name=omitted_start_sequence,json=omittedStartSequence,proto3" json:"omitted_start_sequence,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *Takeovers) Reset() {
+	*x = Takeovers{}
+	mi := &file_meta_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Takeovers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Takeovers) ProtoMessage() {}
+
+func (x *Takeovers) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Takeovers.ProtoReflect.Descriptor instead.
+func (*Takeovers) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Takeovers) GetProcessIds() []uint64 {
+	if x != nil {
+		return x.ProcessIds
+	}
+	return nil
+}
+
+func (x *Takeovers) GetStartSequences() []uint64 {
+	if x != nil {
+		return x.StartSequences
+	}
+	return nil
+}
+
+func (x *Takeovers) GetOmittedStartSequence() uint64 {
+	if x != nil {
+		return x.OmittedStartSequence
+	}
+	return 0
+}
+
+type PersistPositionRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An etcd revision.
+	Revision int64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The revision has published a table of ReplacedTables, which the stores must sync too.
+	IsReplacement bool `protobuf:"varint,2,opt,name=is_replacement,json=isReplacement,proto3" json:"is_replacement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PersistPositionRequest) Reset() {
+	*x = PersistPositionRequest{}
+	mi := &file_meta_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PersistPositionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PersistPositionRequest) ProtoMessage() {}
+
+func (x *PersistPositionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PersistPositionRequest.ProtoReflect.Descriptor instead.
+func (*PersistPositionRequest) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PersistPositionRequest) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *PersistPositionRequest) GetIsReplacement() bool {
+	if x != nil {
+		return x.IsReplacement
+	}
+	return false
+}
+
+type PersistPositionResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The revision of the synced position, or 0 if the caller must ask again.
+	Revision      int64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PersistPositionResponse) Reset() {
+	*x = PersistPositionResponse{}
+	mi := &file_meta_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PersistPositionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PersistPositionResponse) ProtoMessage() {}
+
+func (x *PersistPositionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PersistPositionResponse.ProtoReflect.Descriptor instead.
+func (*PersistPositionResponse) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PersistPositionResponse) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+type AcceptOldMetaRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only fail if no store is refused.
+	IsCheckOnly   bool `protobuf:"varint,1,opt,name=is_check_only,json=isCheckOnly,proto3" json:"is_check_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptOldMetaRequest) Reset() {
+	*x = AcceptOldMetaRequest{}
+	mi := &file_meta_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptOldMetaRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptOldMetaRequest) ProtoMessage() {}
+
+func (x *AcceptOldMetaRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptOldMetaRequest.ProtoReflect.Descriptor instead.
+func (*AcceptOldMetaRequest) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *AcceptOldMetaRequest) GetIsCheckOnly() bool {
+	if x != nil {
+		return x.IsCheckOnly
+	}
+	return false
+}
+
 // ReplacedTables lists the tables whose keyspaces a bulk load or TRUNCATE has replaced. Every store keeps
 // a copy, without which an old copy of meta could not find the rows of those tables.
 type ReplacedTables struct {
@@ -631,7 +854,7 @@ type ReplacedTables struct {
 
 func (x *ReplacedTables) Reset() {
 	*x = ReplacedTables{}
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +866,7 @@ func (x *ReplacedTables) String() string {
 func (*ReplacedTables) ProtoMessage() {}
 
 func (x *ReplacedTables) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +879,7 @@ func (x *ReplacedTables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacedTables.ProtoReflect.Descriptor instead.
 func (*ReplacedTables) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{7}
+	return file_meta_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplacedTables) GetTimestamp() uint64 {
@@ -686,7 +909,7 @@ type ReplacedTable struct {
 
 func (x *ReplacedTable) Reset() {
 	*x = ReplacedTable{}
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +921,7 @@ func (x *ReplacedTable) String() string {
 func (*ReplacedTable) ProtoMessage() {}
 
 func (x *ReplacedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +934,7 @@ func (x *ReplacedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacedTable.ProtoReflect.Descriptor instead.
 func (*ReplacedTable) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{8}
+	return file_meta_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplacedTable) GetTableId() uint64 {
@@ -754,7 +977,7 @@ type ReplacedIndex struct {
 
 func (x *ReplacedIndex) Reset() {
 	*x = ReplacedIndex{}
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +989,7 @@ func (x *ReplacedIndex) String() string {
 func (*ReplacedIndex) ProtoMessage() {}
 
 func (x *ReplacedIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +1002,7 @@ func (x *ReplacedIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacedIndex.ProtoReflect.Descriptor instead.
 func (*ReplacedIndex) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{9}
+	return file_meta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplacedIndex) GetDefinitionHash() uint64 {
@@ -813,7 +1036,7 @@ type DeleteOrphanedKeyspacesRequest struct {
 
 func (x *DeleteOrphanedKeyspacesRequest) Reset() {
 	*x = DeleteOrphanedKeyspacesRequest{}
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +1048,7 @@ func (x *DeleteOrphanedKeyspacesRequest) String() string {
 func (*DeleteOrphanedKeyspacesRequest) ProtoMessage() {}
 
 func (x *DeleteOrphanedKeyspacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +1061,7 @@ func (x *DeleteOrphanedKeyspacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteOrphanedKeyspacesRequest.ProtoReflect.Descriptor instead.
 func (*DeleteOrphanedKeyspacesRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{10}
+	return file_meta_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DeleteOrphanedKeyspacesRequest) GetIsDataLossAccepted() bool {
@@ -857,7 +1080,7 @@ type DeleteOrphanedKeyspacesResponse struct {
 
 func (x *DeleteOrphanedKeyspacesResponse) Reset() {
 	*x = DeleteOrphanedKeyspacesResponse{}
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +1092,7 @@ func (x *DeleteOrphanedKeyspacesResponse) String() string {
 func (*DeleteOrphanedKeyspacesResponse) ProtoMessage() {}
 
 func (x *DeleteOrphanedKeyspacesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +1105,7 @@ func (x *DeleteOrphanedKeyspacesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteOrphanedKeyspacesResponse.ProtoReflect.Descriptor instead.
 func (*DeleteOrphanedKeyspacesResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{11}
+	return file_meta_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DeleteOrphanedKeyspacesResponse) GetKeyspaceIds() []uint32 {
@@ -919,7 +1142,7 @@ type RegisterStoreResponse struct {
 
 func (x *RegisterStoreResponse) Reset() {
 	*x = RegisterStoreResponse{}
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1154,7 @@ func (x *RegisterStoreResponse) String() string {
 func (*RegisterStoreResponse) ProtoMessage() {}
 
 func (x *RegisterStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1167,7 @@ func (x *RegisterStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterStoreResponse.ProtoReflect.Descriptor instead.
 func (*RegisterStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{12}
+	return file_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RegisterStoreResponse) GetStoreId() uint64 {
@@ -1037,7 +1260,7 @@ type RangeReport struct {
 
 func (x *RangeReport) Reset() {
 	*x = RangeReport{}
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1272,7 @@ func (x *RangeReport) String() string {
 func (*RangeReport) ProtoMessage() {}
 
 func (x *RangeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1285,7 @@ func (x *RangeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeReport.ProtoReflect.Descriptor instead.
 func (*RangeReport) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{13}
+	return file_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RangeReport) GetRoute() *RangeRoute {
@@ -1123,7 +1346,7 @@ type StoreStatistics struct {
 
 func (x *StoreStatistics) Reset() {
 	*x = StoreStatistics{}
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1358,7 @@ func (x *StoreStatistics) String() string {
 func (*StoreStatistics) ProtoMessage() {}
 
 func (x *StoreStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1371,7 @@ func (x *StoreStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatistics.ProtoReflect.Descriptor instead.
 func (*StoreStatistics) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{14}
+	return file_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StoreStatistics) GetCapacityBytes() uint64 {
@@ -1268,7 +1491,7 @@ type RangeLoad struct {
 
 func (x *RangeLoad) Reset() {
 	*x = RangeLoad{}
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1503,7 @@ func (x *RangeLoad) String() string {
 func (*RangeLoad) ProtoMessage() {}
 
 func (x *RangeLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1516,7 @@ func (x *RangeLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLoad.ProtoReflect.Descriptor instead.
 func (*RangeLoad) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{15}
+	return file_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RangeLoad) GetRangeId() uint64 {
@@ -1336,14 +1559,15 @@ type HeartbeatRequest struct {
 	// Set by the meta client.
 	ProcessId uint64 `protobuf:"fixed64,10,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// The timestamp of the ReplacedTables that the store has.
-	ReplacedTablesTimestamp uint64 `protobuf:"varint,11,opt,name=replaced_tables_timestamp,json=replacedTablesTimestamp,proto3" json:"replaced_tables_timestamp,omitempty"`
+	ReplacedTablesTimestamp uint64        `protobuf:"varint,11,opt,name=replaced_tables_timestamp,json=replacedTablesTimestamp,proto3" json:"replaced_tables_timestamp,omitempty"`
+	DurableMetaPosition     *MetaPosition `protobuf:"bytes,12,opt,name=durable_meta_position,json=durableMetaPosition,proto3" json:"durable_meta_position,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1579,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1592,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HeartbeatRequest) GetStoreId() uint64 {
@@ -1448,6 +1672,13 @@ func (x *HeartbeatRequest) GetReplacedTablesTimestamp() uint64 {
 	return 0
 }
 
+func (x *HeartbeatRequest) GetDurableMetaPosition() *MetaPosition {
+	if x != nil {
+		return x.DurableMetaPosition
+	}
+	return nil
+}
+
 type HeartbeatResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	IsRetired bool                   `protobuf:"varint,1,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
@@ -1466,13 +1697,15 @@ type HeartbeatResponse struct {
 	MetaPosition *MetaPosition `protobuf:"bytes,9,opt,name=meta_position,json=metaPosition,proto3" json:"meta_position,omitempty"`
 	// Set only if its timestamp differs from the request's.
 	ReplacedTables *ReplacedTables `protobuf:"bytes,10,opt,name=replaced_tables,json=replacedTables,proto3" json:"replaced_tables,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The store must sync meta_position, and then send a heartbeat, at once.
+	IsSyncDue     bool `protobuf:"varint,11,opt,name=is_sync_due,json=isSyncDue,proto3" json:"is_sync_due,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1717,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1730,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HeartbeatResponse) GetIsRetired() bool {
@@ -1570,6 +1803,13 @@ func (x *HeartbeatResponse) GetReplacedTables() *ReplacedTables {
 	return nil
 }
 
+func (x *HeartbeatResponse) GetIsSyncDue() bool {
+	if x != nil {
+		return x.IsSyncDue
+	}
+	return false
+}
+
 type StoreStatus struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Store      *StoreAddress          `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
@@ -1582,7 +1822,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1834,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +1847,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StoreStatus) GetStore() *StoreAddress {
@@ -1646,7 +1886,7 @@ type RangeProblem struct {
 
 func (x *RangeProblem) Reset() {
 	*x = RangeProblem{}
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1898,7 @@ func (x *RangeProblem) String() string {
 func (*RangeProblem) ProtoMessage() {}
 
 func (x *RangeProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1911,7 @@ func (x *RangeProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeProblem.ProtoReflect.Descriptor instead.
 func (*RangeProblem) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RangeProblem) GetIsUnavailable() bool {
@@ -1723,7 +1963,7 @@ type RangeHealth struct {
 
 func (x *RangeHealth) Reset() {
 	*x = RangeHealth{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +1975,7 @@ func (x *RangeHealth) String() string {
 func (*RangeHealth) ProtoMessage() {}
 
 func (x *RangeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +1988,7 @@ func (x *RangeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeHealth.ProtoReflect.Descriptor instead.
 func (*RangeHealth) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RangeHealth) GetUnavailableRangeCount() uint64 {
@@ -1783,7 +2023,7 @@ type ListStoresResponse struct {
 
 func (x *ListStoresResponse) Reset() {
 	*x = ListStoresResponse{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +2035,7 @@ func (x *ListStoresResponse) String() string {
 func (*ListStoresResponse) ProtoMessage() {}
 
 func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +2048,7 @@ func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoresResponse.ProtoReflect.Descriptor instead.
 func (*ListStoresResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListStoresResponse) GetStores() []*StoreStatus {
@@ -1849,7 +2089,7 @@ type LookupRangesRequest struct {
 
 func (x *LookupRangesRequest) Reset() {
 	*x = LookupRangesRequest{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +2101,7 @@ func (x *LookupRangesRequest) String() string {
 func (*LookupRangesRequest) ProtoMessage() {}
 
 func (x *LookupRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +2114,7 @@ func (x *LookupRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRangesRequest.ProtoReflect.Descriptor instead.
 func (*LookupRangesRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LookupRangesRequest) GetSpan() *Span {
@@ -1929,7 +2169,7 @@ type DirectoryPosition struct {
 
 func (x *DirectoryPosition) Reset() {
 	*x = DirectoryPosition{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2181,7 @@ func (x *DirectoryPosition) String() string {
 func (*DirectoryPosition) ProtoMessage() {}
 
 func (x *DirectoryPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2194,7 @@ func (x *DirectoryPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryPosition.ProtoReflect.Descriptor instead.
 func (*DirectoryPosition) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DirectoryPosition) GetDirectoryId() uint64 {
@@ -1978,13 +2218,15 @@ type DirectoryChanges struct {
 	Reports            []*RangeReport     `protobuf:"bytes,2,rep,name=reports,proto3" json:"reports,omitempty"`
 	DroppedKeyspaceIds []uint32           `protobuf:"varint,3,rep,packed,name=dropped_keyspace_ids,json=droppedKeyspaceIds,proto3" json:"dropped_keyspace_ids,omitempty"`
 	HasMore            bool               `protobuf:"varint,4,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	// The stores have confirmed the history of the leader, and thus that of its followers.
+	IsHistoryConfirmed bool `protobuf:"varint,5,opt,name=is_history_confirmed,json=isHistoryConfirmed,proto3" json:"is_history_confirmed,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DirectoryChanges) Reset() {
 	*x = DirectoryChanges{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2238,7 @@ func (x *DirectoryChanges) String() string {
 func (*DirectoryChanges) ProtoMessage() {}
 
 func (x *DirectoryChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2251,7 @@ func (x *DirectoryChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryChanges.ProtoReflect.Descriptor instead.
 func (*DirectoryChanges) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DirectoryChanges) GetPosition() *DirectoryPosition {
@@ -2040,6 +2282,13 @@ func (x *DirectoryChanges) GetHasMore() bool {
 	return false
 }
 
+func (x *DirectoryChanges) GetIsHistoryConfirmed() bool {
+	if x != nil {
+		return x.IsHistoryConfirmed
+	}
+	return false
+}
+
 type LookupRangesResponse struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Ranges            []*RangeReport         `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
@@ -2052,7 +2301,7 @@ type LookupRangesResponse struct {
 
 func (x *LookupRangesResponse) Reset() {
 	*x = LookupRangesResponse{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2064,7 +2313,7 @@ func (x *LookupRangesResponse) String() string {
 func (*LookupRangesResponse) ProtoMessage() {}
 
 func (x *LookupRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +2326,7 @@ func (x *LookupRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRangesResponse.ProtoReflect.Descriptor instead.
 func (*LookupRangesResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LookupRangesResponse) GetRanges() []*RangeReport {
@@ -2115,7 +2364,7 @@ type CreateKeyspaceRequest struct {
 
 func (x *CreateKeyspaceRequest) Reset() {
 	*x = CreateKeyspaceRequest{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2376,7 @@ func (x *CreateKeyspaceRequest) String() string {
 func (*CreateKeyspaceRequest) ProtoMessage() {}
 
 func (x *CreateKeyspaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2389,7 @@ func (x *CreateKeyspaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyspaceRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyspaceRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CreateKeyspaceRequest) GetKeyspaceId() uint32 {
@@ -2173,7 +2422,7 @@ type PollStoresRequest struct {
 
 func (x *PollStoresRequest) Reset() {
 	*x = PollStoresRequest{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2185,7 +2434,7 @@ func (x *PollStoresRequest) String() string {
 func (*PollStoresRequest) ProtoMessage() {}
 
 func (x *PollStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2198,7 +2447,7 @@ func (x *PollStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollStoresRequest.ProtoReflect.Descriptor instead.
 func (*PollStoresRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PollStoresRequest) GetStoreListVersion() uint64 {
@@ -2219,7 +2468,7 @@ type PollStoresResponse struct {
 
 func (x *PollStoresResponse) Reset() {
 	*x = PollStoresResponse{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2231,7 +2480,7 @@ func (x *PollStoresResponse) String() string {
 func (*PollStoresResponse) ProtoMessage() {}
 
 func (x *PollStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2244,7 +2493,7 @@ func (x *PollStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollStoresResponse.ProtoReflect.Descriptor instead.
 func (*PollStoresResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PollStoresResponse) GetStoreListVersion() uint64 {
@@ -2271,7 +2520,7 @@ type StoreName struct {
 
 func (x *StoreName) Reset() {
 	*x = StoreName{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2532,7 @@ func (x *StoreName) String() string {
 func (*StoreName) ProtoMessage() {}
 
 func (x *StoreName) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2545,7 @@ func (x *StoreName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreName.ProtoReflect.Descriptor instead.
 func (*StoreName) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StoreName) GetName() string {
@@ -2318,7 +2567,7 @@ type RemoveStoreRequest struct {
 
 func (x *RemoveStoreRequest) Reset() {
 	*x = RemoveStoreRequest{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2579,7 @@ func (x *RemoveStoreRequest) String() string {
 func (*RemoveStoreRequest) ProtoMessage() {}
 
 func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2592,7 @@ func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
 func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RemoveStoreRequest) GetName() string {
@@ -2371,7 +2620,7 @@ type RemoveStoreResponse struct {
 
 func (x *RemoveStoreResponse) Reset() {
 	*x = RemoveStoreResponse{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2632,7 @@ func (x *RemoveStoreResponse) String() string {
 func (*RemoveStoreResponse) ProtoMessage() {}
 
 func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2645,7 @@ func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreResponse.ProtoReflect.Descriptor instead.
 func (*RemoveStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RemoveStoreResponse) GetIsLost() bool {
@@ -2450,7 +2699,7 @@ const file_meta_proto_rawDesc = "" +
 	"\tleader_id\x18\x02 \x01(\x04R\bleaderId\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\x04R\trequestId\x12\x14\n" +
-	"\x05token\x18\x04 \x01(\x06R\x05token\"\xe1\x03\n" +
+	"\x05token\x18\x04 \x01(\x06R\x05token\"\xbf\x04\n" +
 	"\x14RegisterStoreRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2466,7 +2715,21 @@ const file_meta_proto_rawDesc = "" +
 	"\x0fdisk_process_id\x18\n" +
 	" \x01(\x06R\rdiskProcessId\x126\n" +
 	"\x17previous_start_sequence\x18\v \x01(\x04R\x15previousStartSequence\x12B\n" +
-	"\x0freplaced_tables\x18\f \x01(\v2\x19.rangefill.ReplacedTablesR\x0ereplacedTables\"`\n" +
+	"\x0freplaced_tables\x18\f \x01(\v2\x19.rangefill.ReplacedTablesR\x0ereplacedTables\x12(\n" +
+	"\x10last_keyspace_id\x18\r \x01(\rR\x0elastKeyspaceId\x122\n" +
+	"\ttakeovers\x18\x0e \x01(\v2\x14.rangefill.TakeoversR\ttakeovers\"\x8b\x01\n" +
+	"\tTakeovers\x12\x1f\n" +
+	"\vprocess_ids\x18\x01 \x03(\x06R\n" +
+	"processIds\x12'\n" +
+	"\x0fstart_sequences\x18\x02 \x03(\x04R\x0estartSequences\x124\n" +
+	"\x16omitted_start_sequence\x18\x03 \x01(\x04R\x14omittedStartSequence\"[\n" +
+	"\x16PersistPositionRequest\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x03R\brevision\x12%\n" +
+	"\x0eis_replacement\x18\x02 \x01(\bR\risReplacement\"5\n" +
+	"\x17PersistPositionResponse\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x03R\brevision\":\n" +
+	"\x14AcceptOldMetaRequest\x12\"\n" +
+	"\ris_check_only\x18\x01 \x01(\bR\visCheckOnly\"`\n" +
 	"\x0eReplacedTables\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x120\n" +
 	"\x06tables\x18\x02 \x03(\v2\x18.rangefill.ReplacedTableR\x06tables\"\xc9\x01\n" +
@@ -2532,7 +2795,7 @@ const file_meta_proto_rawDesc = "" +
 	"\tRangeLoad\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12.\n" +
 	"\x13requests_per_second\x18\x02 \x01(\x04R\x11requestsPerSecond\x12\x1b\n" +
-	"\tsplit_key\x18\x03 \x01(\fR\bsplitKey\"\x81\x04\n" +
+	"\tsplit_key\x18\x03 \x01(\fR\bsplitKey\"\xce\x04\n" +
 	"\x10HeartbeatRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12#\n" +
 	"\rdisk_sequence\x18\x02 \x01(\x04R\fdiskSequence\x12:\n" +
@@ -2549,7 +2812,8 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\n" +
 	" \x01(\x06R\tprocessId\x12:\n" +
-	"\x19replaced_tables_timestamp\x18\v \x01(\x04R\x17replacedTablesTimestamp\"\xdd\x03\n" +
+	"\x19replaced_tables_timestamp\x18\v \x01(\x04R\x17replacedTablesTimestamp\x12K\n" +
+	"\x15durable_meta_position\x18\f \x01(\v2\x17.rangefill.MetaPositionR\x13durableMetaPosition\"\xfd\x03\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"is_retired\x18\x01 \x01(\bR\tisRetired\x12!\n" +
@@ -2563,7 +2827,8 @@ const file_meta_proto_rawDesc = "" +
 	"\arefusal\x18\b \x01(\tR\arefusal\x12<\n" +
 	"\rmeta_position\x18\t \x01(\v2\x17.rangefill.MetaPositionR\fmetaPosition\x12B\n" +
 	"\x0freplaced_tables\x18\n" +
-	" \x01(\v2\x19.rangefill.ReplacedTablesR\x0ereplacedTablesJ\x04\b\a\x10\b\"\x92\x01\n" +
+	" \x01(\v2\x19.rangefill.ReplacedTablesR\x0ereplacedTables\x12\x1e\n" +
+	"\vis_sync_due\x18\v \x01(\bR\tisSyncDueJ\x04\b\a\x10\b\"\x92\x01\n" +
 	"\vStoreStatus\x12-\n" +
 	"\x05store\x18\x01 \x01(\v2\x17.rangefill.StoreAddressR\x05store\x12:\n" +
 	"\n" +
@@ -2597,12 +2862,13 @@ const file_meta_proto_rawDesc = "" +
 	"\x13is_follower_allowed\x18\x06 \x01(\bR\x11isFollowerAllowed\"P\n" +
 	"\x11DirectoryPosition\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x04R\vdirectoryId\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xcb\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xfd\x01\n" +
 	"\x10DirectoryChanges\x128\n" +
 	"\bposition\x18\x01 \x01(\v2\x1c.rangefill.DirectoryPositionR\bposition\x120\n" +
 	"\areports\x18\x02 \x03(\v2\x16.rangefill.RangeReportR\areports\x120\n" +
 	"\x14dropped_keyspace_ids\x18\x03 \x03(\rR\x12droppedKeyspaceIds\x12\x19\n" +
-	"\bhas_more\x18\x04 \x01(\bR\ahasMore\"\x8e\x01\n" +
+	"\bhas_more\x18\x04 \x01(\bR\ahasMore\x120\n" +
+	"\x14is_history_confirmed\x18\x05 \x01(\bR\x12isHistoryConfirmed\"\x8e\x01\n" +
 	"\x14LookupRangesResponse\x12.\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x16.rangefill.RangeReportR\x06ranges\x12.\n" +
 	"\x13is_keyspace_dropped\x18\x02 \x01(\bR\x11isKeyspaceDropped\x12\x16\n" +
@@ -2628,7 +2894,7 @@ const file_meta_proto_rawDesc = "" +
 	"\vDiskRecency\x12\x18\n" +
 	"\x14DISK_RECENCY_UNKNOWN\x10\x00\x12\x1e\n" +
 	"\x1aDISK_RECENCY_LAST_RECORDED\x10\x01\x12\x1e\n" +
-	"\x1aDISK_RECENCY_LAST_OBSERVED\x10\x022\xf8\a\n" +
+	"\x1aDISK_RECENCY_LAST_OBSERVED\x10\x022\xa3\t\n" +
 	"\x04Meta\x12R\n" +
 	"\rRegisterStore\x12\x1f.rangefill.RegisterStoreRequest\x1a .rangefill.RegisterStoreResponse\x12F\n" +
 	"\tHeartbeat\x12\x1b.rangefill.HeartbeatRequest\x1a\x1c.rangefill.HeartbeatResponse\x12=\n" +
@@ -2638,13 +2904,15 @@ const file_meta_proto_rawDesc = "" +
 	"\x0fFollowDirectory\x12\x1c.rangefill.DirectoryPosition\x1a\x1b.rangefill.DirectoryChanges\x12D\n" +
 	"\x0eCreateKeyspace\x12 .rangefill.CreateKeyspaceRequest\x1a\x10.rangefill.Empty\x12I\n" +
 	"\n" +
-	"PollStores\x12\x1c.rangefill.PollStoresRequest\x1a\x1d.rangefill.PollStoresResponse\x12=\n" +
+	"PollStores\x12\x1c.rangefill.PollStoresRequest\x1a\x1d.rangefill.PollStoresResponse\x12@\n" +
+	"\fPollPosition\x12\x17.rangefill.MetaPosition\x1a\x17.rangefill.MetaPosition\x12X\n" +
+	"\x0fPersistPosition\x12!.rangefill.PersistPositionRequest\x1a\".rangefill.PersistPositionResponse\x12=\n" +
 	"\x0fReportLatencies\x12\x18.rangefill.LatencyReport\x1a\x10.rangefill.Empty\x12>\n" +
 	"\n" +
 	"PollBudget\x12\x17.rangefill.PacingBudget\x1a\x17.rangefill.PacingBudget\x12L\n" +
 	"\vRemoveStore\x12\x1d.rangefill.RemoveStoreRequest\x1a\x1e.rangefill.RemoveStoreResponse\x127\n" +
-	"\rAcceptOldDisk\x12\x14.rangefill.StoreName\x1a\x10.rangefill.Empty\x123\n" +
-	"\rAcceptOldMeta\x12\x10.rangefill.Empty\x1a\x10.rangefill.Empty\x12p\n" +
+	"\rAcceptOldDisk\x12\x14.rangefill.StoreName\x1a\x10.rangefill.Empty\x12B\n" +
+	"\rAcceptOldMeta\x12\x1f.rangefill.AcceptOldMetaRequest\x1a\x10.rangefill.Empty\x12p\n" +
 	"\x17DeleteOrphanedKeyspaces\x12).rangefill.DeleteOrphanedKeyspacesRequest\x1a*.rangefill.DeleteOrphanedKeyspacesResponse\x128\n" +
 	"\x0eCheckStoreStop\x12\x14.rangefill.StoreName\x1a\x10.rangefill.EmptyB\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
 
@@ -2661,7 +2929,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_meta_proto_goTypes = []any{
 	(DiskRecency)(0),                        // 0: rangefill.DiskRecency
 	(*LatencyReport)(nil),                   // 1: rangefill.LatencyReport
@@ -2671,104 +2939,114 @@ var file_meta_proto_goTypes = []any{
 	(*TimestampResponse)(nil),               // 5: rangefill.TimestampResponse
 	(*LeaderProbeResponse)(nil),             // 6: rangefill.LeaderProbeResponse
 	(*RegisterStoreRequest)(nil),            // 7: rangefill.RegisterStoreRequest
-	(*ReplacedTables)(nil),                  // 8: rangefill.ReplacedTables
-	(*ReplacedTable)(nil),                   // 9: rangefill.ReplacedTable
-	(*ReplacedIndex)(nil),                   // 10: rangefill.ReplacedIndex
-	(*DeleteOrphanedKeyspacesRequest)(nil),  // 11: rangefill.DeleteOrphanedKeyspacesRequest
-	(*DeleteOrphanedKeyspacesResponse)(nil), // 12: rangefill.DeleteOrphanedKeyspacesResponse
-	(*RegisterStoreResponse)(nil),           // 13: rangefill.RegisterStoreResponse
-	(*RangeReport)(nil),                     // 14: rangefill.RangeReport
-	(*StoreStatistics)(nil),                 // 15: rangefill.StoreStatistics
-	(*RangeLoad)(nil),                       // 16: rangefill.RangeLoad
-	(*HeartbeatRequest)(nil),                // 17: rangefill.HeartbeatRequest
-	(*HeartbeatResponse)(nil),               // 18: rangefill.HeartbeatResponse
-	(*StoreStatus)(nil),                     // 19: rangefill.StoreStatus
-	(*RangeProblem)(nil),                    // 20: rangefill.RangeProblem
-	(*RangeHealth)(nil),                     // 21: rangefill.RangeHealth
-	(*ListStoresResponse)(nil),              // 22: rangefill.ListStoresResponse
-	(*LookupRangesRequest)(nil),             // 23: rangefill.LookupRangesRequest
-	(*DirectoryPosition)(nil),               // 24: rangefill.DirectoryPosition
-	(*DirectoryChanges)(nil),                // 25: rangefill.DirectoryChanges
-	(*LookupRangesResponse)(nil),            // 26: rangefill.LookupRangesResponse
-	(*CreateKeyspaceRequest)(nil),           // 27: rangefill.CreateKeyspaceRequest
-	(*PollStoresRequest)(nil),               // 28: rangefill.PollStoresRequest
-	(*PollStoresResponse)(nil),              // 29: rangefill.PollStoresResponse
-	(*StoreName)(nil),                       // 30: rangefill.StoreName
-	(*RemoveStoreRequest)(nil),              // 31: rangefill.RemoveStoreRequest
-	(*RemoveStoreResponse)(nil),             // 32: rangefill.RemoveStoreResponse
-	nil,                                     // 33: rangefill.RegisterStoreResponse.StartSequencesEntry
-	(*MetaPosition)(nil),                    // 34: rangefill.MetaPosition
-	(KeyEncoding)(0),                        // 35: rangefill.KeyEncoding
-	(*FenceVersion)(nil),                    // 36: rangefill.FenceVersion
-	(*RangeRoute)(nil),                      // 37: rangefill.RangeRoute
-	(*Span)(nil),                            // 38: rangefill.Span
-	(*StoreAddress)(nil),                    // 39: rangefill.StoreAddress
-	(*Empty)(nil),                           // 40: rangefill.Empty
+	(*Takeovers)(nil),                       // 8: rangefill.Takeovers
+	(*PersistPositionRequest)(nil),          // 9: rangefill.PersistPositionRequest
+	(*PersistPositionResponse)(nil),         // 10: rangefill.PersistPositionResponse
+	(*AcceptOldMetaRequest)(nil),            // 11: rangefill.AcceptOldMetaRequest
+	(*ReplacedTables)(nil),                  // 12: rangefill.ReplacedTables
+	(*ReplacedTable)(nil),                   // 13: rangefill.ReplacedTable
+	(*ReplacedIndex)(nil),                   // 14: rangefill.ReplacedIndex
+	(*DeleteOrphanedKeyspacesRequest)(nil),  // 15: rangefill.DeleteOrphanedKeyspacesRequest
+	(*DeleteOrphanedKeyspacesResponse)(nil), // 16: rangefill.DeleteOrphanedKeyspacesResponse
+	(*RegisterStoreResponse)(nil),           // 17: rangefill.RegisterStoreResponse
+	(*RangeReport)(nil),                     // 18: rangefill.RangeReport
+	(*StoreStatistics)(nil),                 // 19: rangefill.StoreStatistics
+	(*RangeLoad)(nil),                       // 20: rangefill.RangeLoad
+	(*HeartbeatRequest)(nil),                // 21: rangefill.HeartbeatRequest
+	(*HeartbeatResponse)(nil),               // 22: rangefill.HeartbeatResponse
+	(*StoreStatus)(nil),                     // 23: rangefill.StoreStatus
+	(*RangeProblem)(nil),                    // 24: rangefill.RangeProblem
+	(*RangeHealth)(nil),                     // 25: rangefill.RangeHealth
+	(*ListStoresResponse)(nil),              // 26: rangefill.ListStoresResponse
+	(*LookupRangesRequest)(nil),             // 27: rangefill.LookupRangesRequest
+	(*DirectoryPosition)(nil),               // 28: rangefill.DirectoryPosition
+	(*DirectoryChanges)(nil),                // 29: rangefill.DirectoryChanges
+	(*LookupRangesResponse)(nil),            // 30: rangefill.LookupRangesResponse
+	(*CreateKeyspaceRequest)(nil),           // 31: rangefill.CreateKeyspaceRequest
+	(*PollStoresRequest)(nil),               // 32: rangefill.PollStoresRequest
+	(*PollStoresResponse)(nil),              // 33: rangefill.PollStoresResponse
+	(*StoreName)(nil),                       // 34: rangefill.StoreName
+	(*RemoveStoreRequest)(nil),              // 35: rangefill.RemoveStoreRequest
+	(*RemoveStoreResponse)(nil),             // 36: rangefill.RemoveStoreResponse
+	nil,                                     // 37: rangefill.RegisterStoreResponse.StartSequencesEntry
+	(*MetaPosition)(nil),                    // 38: rangefill.MetaPosition
+	(KeyEncoding)(0),                        // 39: rangefill.KeyEncoding
+	(*FenceVersion)(nil),                    // 40: rangefill.FenceVersion
+	(*RangeRoute)(nil),                      // 41: rangefill.RangeRoute
+	(*Span)(nil),                            // 42: rangefill.Span
+	(*StoreAddress)(nil),                    // 43: rangefill.StoreAddress
+	(*Empty)(nil),                           // 44: rangefill.Empty
 }
 var file_meta_proto_depIdxs = []int32{
 	3,  // 0: rangefill.PacingBudget.state:type_name -> rangefill.PacingState
-	34, // 1: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
-	8,  // 2: rangefill.RegisterStoreRequest.replaced_tables:type_name -> rangefill.ReplacedTables
-	9,  // 3: rangefill.ReplacedTables.tables:type_name -> rangefill.ReplacedTable
-	35, // 4: rangefill.ReplacedTable.primary_key_encoding:type_name -> rangefill.KeyEncoding
-	10, // 5: rangefill.ReplacedTable.indexes:type_name -> rangefill.ReplacedIndex
-	35, // 6: rangefill.ReplacedIndex.encoding:type_name -> rangefill.KeyEncoding
-	34, // 7: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
-	0,  // 8: rangefill.RegisterStoreResponse.disk_recency:type_name -> rangefill.DiskRecency
-	36, // 9: rangefill.RegisterStoreResponse.min_fence_versions:type_name -> rangefill.FenceVersion
-	33, // 10: rangefill.RegisterStoreResponse.start_sequences:type_name -> rangefill.RegisterStoreResponse.StartSequencesEntry
-	37, // 11: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
-	16, // 12: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
-	38, // 13: rangefill.StoreStatistics.retained_spans:type_name -> rangefill.Span
-	15, // 14: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
-	14, // 15: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
-	34, // 16: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
-	39, // 17: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
-	34, // 18: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
-	8,  // 19: rangefill.HeartbeatResponse.replaced_tables:type_name -> rangefill.ReplacedTables
-	39, // 20: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
-	15, // 21: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
-	20, // 22: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
-	19, // 23: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
-	21, // 24: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
-	38, // 25: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
-	24, // 26: rangefill.DirectoryChanges.position:type_name -> rangefill.DirectoryPosition
-	14, // 27: rangefill.DirectoryChanges.reports:type_name -> rangefill.RangeReport
-	14, // 28: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
-	39, // 29: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
-	7,  // 30: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
-	17, // 31: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
-	40, // 32: rangefill.Meta.ListStores:input_type -> rangefill.Empty
-	23, // 33: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
-	24, // 34: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
-	27, // 35: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
-	28, // 36: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
-	1,  // 37: rangefill.Meta.ReportLatencies:input_type -> rangefill.LatencyReport
-	2,  // 38: rangefill.Meta.PollBudget:input_type -> rangefill.PacingBudget
-	31, // 39: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
-	30, // 40: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
-	40, // 41: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.Empty
-	11, // 42: rangefill.Meta.DeleteOrphanedKeyspaces:input_type -> rangefill.DeleteOrphanedKeyspacesRequest
-	30, // 43: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
-	13, // 44: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
-	18, // 45: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
-	22, // 46: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
-	26, // 47: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
-	25, // 48: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
-	40, // 49: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
-	29, // 50: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
-	40, // 51: rangefill.Meta.ReportLatencies:output_type -> rangefill.Empty
-	2,  // 52: rangefill.Meta.PollBudget:output_type -> rangefill.PacingBudget
-	32, // 53: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
-	40, // 54: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.Empty
-	40, // 55: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.Empty
-	12, // 56: rangefill.Meta.DeleteOrphanedKeyspaces:output_type -> rangefill.DeleteOrphanedKeyspacesResponse
-	40, // 57: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
-	44, // [44:58] is the sub-list for method output_type
-	30, // [30:44] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	38, // 1: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
+	12, // 2: rangefill.RegisterStoreRequest.replaced_tables:type_name -> rangefill.ReplacedTables
+	8,  // 3: rangefill.RegisterStoreRequest.takeovers:type_name -> rangefill.Takeovers
+	13, // 4: rangefill.ReplacedTables.tables:type_name -> rangefill.ReplacedTable
+	39, // 5: rangefill.ReplacedTable.primary_key_encoding:type_name -> rangefill.KeyEncoding
+	14, // 6: rangefill.ReplacedTable.indexes:type_name -> rangefill.ReplacedIndex
+	39, // 7: rangefill.ReplacedIndex.encoding:type_name -> rangefill.KeyEncoding
+	38, // 8: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
+	0,  // 9: rangefill.RegisterStoreResponse.disk_recency:type_name -> rangefill.DiskRecency
+	40, // 10: rangefill.RegisterStoreResponse.min_fence_versions:type_name -> rangefill.FenceVersion
+	37, // 11: rangefill.RegisterStoreResponse.start_sequences:type_name -> rangefill.RegisterStoreResponse.StartSequencesEntry
+	41, // 12: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
+	20, // 13: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
+	42, // 14: rangefill.StoreStatistics.retained_spans:type_name -> rangefill.Span
+	19, // 15: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
+	18, // 16: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
+	38, // 17: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
+	38, // 18: rangefill.HeartbeatRequest.durable_meta_position:type_name -> rangefill.MetaPosition
+	43, // 19: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
+	38, // 20: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
+	12, // 21: rangefill.HeartbeatResponse.replaced_tables:type_name -> rangefill.ReplacedTables
+	43, // 22: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
+	19, // 23: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
+	24, // 24: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
+	23, // 25: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
+	25, // 26: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
+	42, // 27: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
+	28, // 28: rangefill.DirectoryChanges.position:type_name -> rangefill.DirectoryPosition
+	18, // 29: rangefill.DirectoryChanges.reports:type_name -> rangefill.RangeReport
+	18, // 30: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
+	43, // 31: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
+	7,  // 32: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
+	21, // 33: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
+	44, // 34: rangefill.Meta.ListStores:input_type -> rangefill.Empty
+	27, // 35: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
+	28, // 36: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
+	31, // 37: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
+	32, // 38: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
+	38, // 39: rangefill.Meta.PollPosition:input_type -> rangefill.MetaPosition
+	9,  // 40: rangefill.Meta.PersistPosition:input_type -> rangefill.PersistPositionRequest
+	1,  // 41: rangefill.Meta.ReportLatencies:input_type -> rangefill.LatencyReport
+	2,  // 42: rangefill.Meta.PollBudget:input_type -> rangefill.PacingBudget
+	35, // 43: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
+	34, // 44: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
+	11, // 45: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.AcceptOldMetaRequest
+	15, // 46: rangefill.Meta.DeleteOrphanedKeyspaces:input_type -> rangefill.DeleteOrphanedKeyspacesRequest
+	34, // 47: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
+	17, // 48: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
+	22, // 49: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
+	26, // 50: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
+	30, // 51: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
+	29, // 52: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
+	44, // 53: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
+	33, // 54: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
+	38, // 55: rangefill.Meta.PollPosition:output_type -> rangefill.MetaPosition
+	10, // 56: rangefill.Meta.PersistPosition:output_type -> rangefill.PersistPositionResponse
+	44, // 57: rangefill.Meta.ReportLatencies:output_type -> rangefill.Empty
+	2,  // 58: rangefill.Meta.PollBudget:output_type -> rangefill.PacingBudget
+	36, // 59: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
+	44, // 60: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.Empty
+	44, // 61: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.Empty
+	16, // 62: rangefill.Meta.DeleteOrphanedKeyspaces:output_type -> rangefill.DeleteOrphanedKeyspacesResponse
+	44, // 63: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
+	48, // [48:64] is the sub-list for method output_type
+	32, // [32:48] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -2784,7 +3062,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

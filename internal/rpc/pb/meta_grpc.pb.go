@@ -26,6 +26,8 @@ const (
 	Meta_FollowDirectory_FullMethodName         = "/rangefill.Meta/FollowDirectory"
 	Meta_CreateKeyspace_FullMethodName          = "/rangefill.Meta/CreateKeyspace"
 	Meta_PollStores_FullMethodName              = "/rangefill.Meta/PollStores"
+	Meta_PollPosition_FullMethodName            = "/rangefill.Meta/PollPosition"
+	Meta_PersistPosition_FullMethodName         = "/rangefill.Meta/PersistPosition"
 	Meta_ReportLatencies_FullMethodName         = "/rangefill.Meta/ReportLatencies"
 	Meta_PollBudget_FullMethodName              = "/rangefill.Meta/PollBudget"
 	Meta_RemoveStore_FullMethodName             = "/rangefill.Meta/RemoveStore"
@@ -53,6 +55,11 @@ type MetaClient interface {
 	CreateKeyspace(ctx context.Context, in *CreateKeyspaceRequest, opts ...grpc.CallOption) (*Empty, error)
 	// PollStores returns once the store list differs from the caller's, or after a short time.
 	PollStores(ctx context.Context, in *PollStoresRequest, opts ...grpc.CallOption) (*PollStoresResponse, error)
+	// PollPosition returns the position that the stores were last asked to persist, once it differs from the
+	// caller's. After a short time it returns the caller's.
+	PollPosition(ctx context.Context, in *MetaPosition, opts ...grpc.CallOption) (*MetaPosition, error)
+	// PersistPosition has the stores sync a position, so that they refuse every earlier copy of meta.
+	PersistPosition(ctx context.Context, in *PersistPositionRequest, opts ...grpc.CallOption) (*PersistPositionResponse, error)
 	// ReportLatencies adds a gateway's recent statements to the pacing of bulk work.
 	ReportLatencies(ctx context.Context, in *LatencyReport, opts ...grpc.CallOption) (*Empty, error)
 	// PollBudget returns once the budget for bulk work differs from the caller's, or after a short time.
@@ -62,7 +69,7 @@ type MetaClient interface {
 	// AcceptOldDisk lets a store that was refused for its old disk serve what that disk holds.
 	AcceptOldDisk(ctx context.Context, in *StoreName, opts ...grpc.CallOption) (*Empty, error)
 	// AcceptOldMeta admits the stores that were refused because they have seen a later state of meta.
-	AcceptOldMeta(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
+	AcceptOldMeta(ctx context.Context, in *AcceptOldMetaRequest, opts ...grpc.CallOption) (*Empty, error)
 	// DeleteOrphanedKeyspaces has the stores delete the keyspaces that have neither a record nor a tombstone.
 	DeleteOrphanedKeyspaces(ctx context.Context, in *DeleteOrphanedKeyspacesRequest, opts ...grpc.CallOption) (*DeleteOrphanedKeyspacesResponse, error)
 	// CheckStoreStop fails with FAILED_PRECONDITION if a range needs the store for its quorum.
@@ -147,6 +154,26 @@ func (c *metaClient) PollStores(ctx context.Context, in *PollStoresRequest, opts
 	return out, nil
 }
 
+func (c *metaClient) PollPosition(ctx context.Context, in *MetaPosition, opts ...grpc.CallOption) (*MetaPosition, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MetaPosition)
+	err := c.cc.Invoke(ctx, Meta_PollPosition_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *metaClient) PersistPosition(ctx context.Context, in *PersistPositionRequest, opts ...grpc.CallOption) (*PersistPositionResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PersistPositionResponse)
+	err := c.cc.Invoke(ctx, Meta_PersistPosition_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *metaClient) ReportLatencies(ctx context.Context, in *LatencyReport, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
@@ -187,7 +214,7 @@ func (c *metaClient) AcceptOldDisk(ctx context.Context, in *StoreName, opts ...g
 	return out, nil
 }
 
-func (c *metaClient) AcceptOldMeta(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error) {
+func (c *metaClient) AcceptOldMeta(ctx context.Context, in *AcceptOldMetaRequest, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
 	err := c.cc.Invoke(ctx, Meta_AcceptOldMeta_FullMethodName, in, out, cOpts...)
@@ -235,6 +262,11 @@ type MetaServer interface {
 	CreateKeyspace(context.Context, *CreateKeyspaceRequest) (*Empty, error)
 	// PollStores returns once the store list differs from the caller's, or after a short time.
 	PollStores(context.Context, *PollStoresRequest) (*PollStoresResponse, error)
+	// PollPosition returns the position that the stores were last asked to persist, once it differs from the
+	// caller's. After a short time it returns the caller's.
+	PollPosition(context.Context, *MetaPosition) (*MetaPosition, error)
+	// PersistPosition has the stores sync a position, so that they refuse every earlier copy of meta.
+	PersistPosition(context.Context, *PersistPositionRequest) (*PersistPositionResponse, error)
 	// ReportLatencies adds a gateway's recent statements to the pacing of bulk work.
 	ReportLatencies(context.Context, *LatencyReport) (*Empty, error)
 	// PollBudget returns once the budget for bulk work differs from the caller's, or after a short time.
@@ -244,7 +276,7 @@ type MetaServer interface {
 	// AcceptOldDisk lets a store that was refused for its old disk serve what that disk holds.
 	AcceptOldDisk(context.Context, *StoreName) (*Empty, error)
 	// AcceptOldMeta admits the stores that were refused because they have seen a later state of meta.
-	AcceptOldMeta(context.Context, *Empty) (*Empty, error)
+	AcceptOldMeta(context.Context, *AcceptOldMetaRequest) (*Empty, error)
 	// DeleteOrphanedKeyspaces has the stores delete the keyspaces that have neither a record nor a tombstone.
 	DeleteOrphanedKeyspaces(context.Context, *DeleteOrphanedKeyspacesRequest) (*DeleteOrphanedKeyspacesResponse, error)
 	// CheckStoreStop fails with FAILED_PRECONDITION if a range needs the store for its quorum.
@@ -280,6 +312,12 @@ func (UnimplementedMetaServer) CreateKeyspace(context.Context, *CreateKeyspaceRe
 func (UnimplementedMetaServer) PollStores(context.Context, *PollStoresRequest) (*PollStoresResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method PollStores not implemented")
 }
+func (UnimplementedMetaServer) PollPosition(context.Context, *MetaPosition) (*MetaPosition, error) {
+	return nil, status.Error(codes.Unimplemented, "method PollPosition not implemented")
+}
+func (UnimplementedMetaServer) PersistPosition(context.Context, *PersistPositionRequest) (*PersistPositionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PersistPosition not implemented")
+}
 func (UnimplementedMetaServer) ReportLatencies(context.Context, *LatencyReport) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportLatencies not implemented")
 }
@@ -292,7 +330,7 @@ func (UnimplementedMetaServer) RemoveStore(context.Context, *RemoveStoreRequest)
 func (UnimplementedMetaServer) AcceptOldDisk(context.Context, *StoreName) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcceptOldDisk not implemented")
 }
-func (UnimplementedMetaServer) AcceptOldMeta(context.Context, *Empty) (*Empty, error) {
+func (UnimplementedMetaServer) AcceptOldMeta(context.Context, *AcceptOldMetaRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcceptOldMeta not implemented")
 }
 func (UnimplementedMetaServer) DeleteOrphanedKeyspaces(context.Context, *DeleteOrphanedKeyspacesRequest) (*DeleteOrphanedKeyspacesResponse, error) {
@@ -448,6 +486,42 @@ func _Meta_PollStores_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Meta_PollPosition_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MetaPosition)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MetaServer).PollPosition(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Meta_PollPosition_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MetaServer).PollPosition(ctx, req.(*MetaPosition))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Meta_PersistPosition_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PersistPositionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MetaServer).PersistPosition(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Meta_PersistPosition_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MetaServer).PersistPosition(ctx, req.(*PersistPositionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Meta_ReportLatencies_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(LatencyReport)
 	if err := dec(in); err != nil {
@@ -521,7 +595,7 @@ func _Meta_AcceptOldDisk_Handler(srv interface{}, ctx context.Context, dec func(
 }
 
 func _Meta_AcceptOldMeta_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Empty)
+	in := new(AcceptOldMetaRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -533,7 +607,7 @@ func _Meta_AcceptOldMeta_Handler(srv interface{}, ctx context.Context, dec func(
 		FullMethod: Meta_AcceptOldMeta_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(MetaServer).AcceptOldMeta(ctx, req.(*Empty))
+		return srv.(MetaServer).AcceptOldMeta(ctx, req.(*AcceptOldMetaRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -608,6 +682,14 @@ var Meta_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "PollStores",
 			Handler:    _Meta_PollStores_Handler,
+		},
+		{
+			MethodName: "PollPosition",
+			Handler:    _Meta_PollPosition_Handler,
+		},
+		{
+			MethodName: "PersistPosition",
+			Handler:    _Meta_PersistPosition_Handler,
 		},
 		{
 			MethodName: "ReportLatencies",

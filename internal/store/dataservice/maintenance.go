@@ -12,6 +12,7 @@ import (
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/platform/faults"
+	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/mvcc"
 	"rangefill/internal/store/rangestate"
@@ -47,7 +48,7 @@ func (service *Service) sweepSegments(ctx context.Context) error {
 // first claim, so it precedes every run that is listed before the read.
 func (service *Service) sweepRuns(ctx context.Context) error {
 	for _, jobID := range service.files.ListRunJobs() {
-		entry, err := service.config.Metadata.Get(ctx, metakv.MakeRunOwnerKey(jobID))
+		entry, err := service.config.Metadata.Get(rpc.WithConfirmedHistory(ctx, nil), metakv.MakeRunOwnerKey(jobID))
 		if err == nil && !entry.Exists() {
 			err = service.files.DeleteRuns(jobID, nil)
 		}

@@ -20,8 +20,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/raftlog"
@@ -59,12 +57,15 @@ type Identity struct {
 	config     Config
 	clusterID  string
 	syncRecord *SyncRecord
+	takeovers  *pb.Takeovers
+	// lastKeyspaceID is the greatest one on the disk at the start.
+	lastKeyspaceID uint32
 	// ownsSyncRecord is false while syncRecord describes an earlier process.
 	ownsSyncRecord  atomic.Bool
 	durableSequence atomic.Uint64
 	durableFences   []uint64
 	// metaPosition is the latest one that meta has sent. It is written with the next sequence.
-	metaPosition atomic.Pointer[pb.MetaPosition]
+	metaPosition, durableMetaPosition atomic.Pointer[pb.MetaPosition]
 	// replacedTables is the latest list that meta has sent, and durableReplacedTables the one on the disk.
 	replacedTables, durableReplacedTables atomic.Pointer[pb.ReplacedTables]
 	// writeStartUptime is nil unless a new sequence is being written.
@@ -77,8 +78,11 @@ func makeReplacedTablesKey() []byte { return append(raftlog.MakeIdentityKey(), 1
 // Open reads the write-ahead log, registers the disk and evaluates the proofs. It may return
 // ErrRetired or ErrSuperseded.
 func Open(ctx context.Context, config Config) (_ *Identity, err error) {
-	identity, stored, replacedTables := &Identity{config: config}, &pb.StoreIdentity{}, &pb.ReplacedTables{}
-	if err := errors.Join(raftlog.ReadMessage(config.WAL.DB, raftlog.MakeIdentityKey(), stored), raftlog.ReadMessage(config.WAL.DB, makeReplacedTablesKey(), replacedTables)); err != nil {
+	identity, stored, replacedTables := &Identity{config: config, takeovers: &pb.Takeovers{}}, &pb.StoreIdentity{}, &pb.ReplacedTables{}
+	db := config.WAL.DB
+	identity.lastKeyspaceID, err = readLastKeyspaceID(db)
+	if err := errors.Join(err, raftlog.ReadMessage(db, raftlog.MakeIdentityKey(), stored), raftlog.ReadMessage(db, makeReplacedTablesKey(), replacedTables),
+		raftlog.ReadMessage(db, makeTakeoversKey(), identity.takeovers)); err != nil {
 		return nil, fmt.Errorf("read the store identity: %w", err)
 	}
 	identity.replacedTables.Store(replacedTables)
@@ -104,6 +108,7 @@ func (identity *Identity) registerDisk(ctx context.Context, stored *pb.StoreIden
 	response, err := identity.config.Register(ctx, &pb.RegisterStoreRequest{
 		StoreId: stored.StoreId, ClusterId: stored.ClusterId, DiskSequence: stored.DiskSequence, MetaPosition: stored.MetaPosition,
 		DiskProcessId: stored.ProcessId, PreviousStartSequence: previousStartSequence, ReplacedTables: identity.replacedTables.Load(),
+		LastKeyspaceId: identity.lastKeyspaceID, Takeovers: identity.takeovers,
 	})
 	if err != nil {
 		return nil, errors.Join(ctx.Err(), fmt.Errorf("register with meta: %w", err))
@@ -122,6 +127,9 @@ func (identity *Identity) registerDisk(ctx context.Context, stored *pb.StoreIden
 func (identity *Identity) takeOverDisk(ctx context.Context, previousProcessID uint64, firstResponse *pb.RegisterStoreResponse) error {
 	if identity.Proof.IsStateComplete {
 		identity.takeOverSyncRecord(previousProcessID)
+	}
+	if err := identity.recordTakeover(); err != nil {
+		return err
 	}
 	if err := identity.writeSequence(identity.WAL.SyncDatabase, false); err != nil {
 		return err
@@ -189,23 +197,17 @@ func (identity *Identity) RecordCleanStop() error {
 func (identity *Identity) writeSequence(syncDatabase func() error, isCleanStop bool) error {
 	sequence := identity.durableSequence.Load() + 1
 	fencedStoreIDs := identity.Fences.listForSequence(sequence)
-	value, err := (&pb.StoreIdentity{
-		StoreId: identity.StoreID, ClusterId: identity.clusterID, DiskSequence: sequence, MetaPosition: identity.metaPosition.Load(),
+	metaPosition := identity.metaPosition.Load()
+	if err := writeMessage(identity.config.WAL.DB, raftlog.MakeIdentityKey(), &pb.StoreIdentity{
+		StoreId: identity.StoreID, ClusterId: identity.clusterID, DiskSequence: sequence, MetaPosition: metaPosition,
 		ProcessId: identity.config.ProcessID, IsCleanStop: isCleanStop, IsHistoryComplete: identity.Proof.IsHistoryComplete,
 		FencedStoreIds: fencedStoreIDs,
-	}).MarshalVT()
-	if err != nil {
-		return err
-	}
-	if err := identity.config.WAL.DB.Set(raftlog.MakeIdentityKey(), value, pebble.NoSync); err != nil {
+	}); err != nil {
 		return err
 	}
 	replacedTables := identity.replacedTables.Load()
 	if replacedTables != identity.durableReplacedTables.Load() {
-		if value, err = replacedTables.MarshalVT(); err == nil {
-			err = identity.config.WAL.DB.Set(makeReplacedTablesKey(), value, pebble.NoSync)
-		}
-		if err != nil {
+		if err := writeMessage(identity.config.WAL.DB, makeReplacedTablesKey(), replacedTables); err != nil {
 			return err
 		}
 	}
@@ -213,6 +215,7 @@ func (identity *Identity) writeSequence(syncDatabase func() error, isCleanStop b
 		return err
 	}
 	identity.durableReplacedTables.Store(replacedTables)
+	identity.durableMetaPosition.Store(metaPosition)
 	identity.durableSequence.Store(sequence)
 	identity.durableFences = fencedStoreIDs
 	return nil
@@ -227,17 +230,18 @@ func (identity *Identity) GetDurableFences() (storeIDs []uint64, diskSequence ui
 func (identity *Identity) MakeHeartbeat() *pb.HeartbeatRequest {
 	sequence := identity.durableSequence.Load()
 	return &pb.HeartbeatRequest{
-		StoreId: identity.StoreID, DiskSequence: sequence, MetaPosition: identity.metaPosition.Load(),
+		StoreId: identity.StoreID, DiskSequence: sequence, MetaPosition: identity.metaPosition.Load(), DurableMetaPosition: identity.durableMetaPosition.Load(),
 		ShouldPersistSequence: identity.Fences.isReleasedBy(sequence), ReplacedTablesTimestamp: identity.replacedTables.Load().Timestamp,
 	}
 }
 
 // ApplyHeartbeat takes the response with which meta has accepted request.
 func (identity *Identity) ApplyHeartbeat(request *pb.HeartbeatRequest, response *pb.HeartbeatResponse) {
-	identity.metaPosition.Store(response.MetaPosition)
 	if response.ReplacedTables != nil {
 		identity.replacedTables.Store(response.ReplacedTables)
 	}
+	// writeSequence reads in the opposite order, so that no position is durable without its list.
+	identity.metaPosition.Store(response.MetaPosition)
 	identity.Fences.updateStores(identity.StoreID, response.Stores)
 	if request.ShouldPersistSequence {
 		identity.Fences.releasePeers(request.DiskSequence)

@@ -1,0 +1,161 @@
+package registry
+
+// A restore of meta restarts its processes. A history is therefore confirmed once per process: by a
+// majority of the stores, which intersects the majority that has persisted each acknowledged change.
+
+import (
+	"context"
+	"fmt"
+
+	"rangefill/internal/rpc/pb"
+)
+
+// IsHistoryAdmitted reports whether a majority of the stores has found nothing missing from the history.
+// Until then no store learns a new position, so all of them can still return to another history.
+func (baseline *Baseline) IsHistoryAdmitted() bool { return baseline.isHistoryAdmitted.Load() }
+
+// AdmitHistory records that another member has had the history confirmed.
+func (baseline *Baseline) AdmitHistory() { baseline.isHistoryAdmitted.Store(true) }
+
+// countWitnesses counts the stores that are not lost, and those of them for which isCounted holds. It requires condition.
+func (registry *Registry) countWitnesses(isCounted func(*storeState) bool) (count, totalCount int) {
+	for _, state := range registry.stores {
+		if state.record.isLost() {
+			continue
+		}
+		if totalCount++; isCounted(state) {
+			count++
+		}
+	}
+	return count, totalCount
+}
+
+// checkHistory returns "" once the history is admitted, and otherwise what it waits for. It requires condition.
+func (registry *Registry) checkHistory() string {
+	if registry.config.Baseline.IsHistoryAdmitted() {
+		return ""
+	}
+	if len(registry.listUnknownPositions()) > 0 || registry.isCurrent(registry.refusedHeartbeat) {
+		return OldMetaRefusal.String()
+	}
+	count, totalCount := registry.countWitnesses(func(state *storeState) bool { return state.statistics != nil || state.isStarting })
+	if totalCount > 0 && count <= totalCount/2 {
+		return fmt.Sprintf("%d of %d stores have reported since the meta nodes started (expected a majority); start the others, "+
+			"or give them up with `rangefill cluster remove-node` or `rangefill range recover`", count, totalCount)
+	}
+	registry.config.Baseline.AdmitHistory()
+	registry.condition.Broadcast()
+	return ""
+}
+
+// CheckHistory returns "" once the history is admitted, and otherwise what it waits for.
+func (registry *Registry) CheckHistory() string {
+	registry.condition.Lock()
+	defer registry.condition.Unlock()
+	return registry.checkHistory()
+}
+
+// ConfirmHistory returns once the history is admitted and the stores have persisted this leader's position.
+func (registry *Registry) ConfirmHistory(ctx context.Context) error {
+	registry.condition.Lock()
+	err := registry.condition.WaitUntil(ctx, func() bool { return registry.checkHistory() == "" })
+	registry.condition.Unlock()
+	if err == nil {
+		_, err = registry.PersistPosition(ctx, registry.history.position.Load().Revision)
+	}
+	return err
+}
+
+// selectPosition returns the position for a store that has stored. It requires condition.
+func (registry *Registry) selectPosition(stored *pb.MetaPosition) *pb.MetaPosition {
+	if registry.checkHistory() != "" {
+		return stored
+	}
+	return registry.history.position.Load()
+}
+
+// recordDurablePosition reports whether the store must persist a later position at once. It requires condition.
+func (registry *Registry) recordDurablePosition(state *storeState, durable *pb.MetaPosition) (isSyncDue bool) {
+	requestedRevision := registry.requestedPosition.GetRevision()
+	wasSyncDue := state.durableRevision < requestedRevision
+	// The revision of another leadership may be from an abandoned history.
+	if durable.GetLeadershipId() == registry.history.position.Load().LeadershipId {
+		state.durableRevision = max(state.durableRevision, durable.Revision)
+	}
+	if wasSyncDue {
+		registry.notifyPersistWaiters()
+	}
+	return state.durableRevision < requestedRevision
+}
+
+// isPersisted does not wait for a majority that cannot form, since dropping a table or an index is the
+// remedy for dead stores and full disks. It requires condition.
+func (registry *Registry) isPersisted(revision int64) bool {
+	durableCount, totalCount := registry.countWitnesses(func(state *storeState) bool { return state.durableRevision >= revision })
+	liveCount, _ := registry.countWitnesses(func(state *storeState) bool { return state.isAlive })
+	pendingCount, _ := registry.countWitnesses(func(state *storeState) bool {
+		return state.isAlive && state.durableRevision < revision && !state.statistics.GetIsDiskStalled()
+	})
+	return totalCount == 0 || durableCount > totalCount/2 || liveCount > 0 && pendingCount == 0
+}
+
+// PersistPosition returns once the stores have synced a position at or after an etcd revision, with the
+// revision of that position.
+func (registry *Registry) PersistPosition(ctx context.Context, revision int64) (persistedRevision int64, err error) {
+	registry.writeMutex.Lock()
+	if registry.history.position.Load().Revision < revision {
+		err = registry.commitOperations()
+	}
+	registry.writeMutex.Unlock()
+	registry.condition.Lock()
+	defer registry.condition.Unlock()
+	if err == nil {
+		err = registry.condition.WaitUntil(ctx, registry.config.Baseline.IsHistoryAdmitted)
+	}
+	if err != nil {
+		return 0, err
+	}
+	if registry.requestedPosition.GetRevision() < revision {
+		registry.requestPosition()
+	}
+	persistedRevision = registry.requestedPosition.GetRevision()
+	for err == nil && !registry.isPersisted(persistedRevision) {
+		hasProgress := registry.hasPersistProgress
+		registry.condition.Unlock()
+		err = hasProgress.Wait(ctx)
+		registry.condition.Lock()
+	}
+	return persistedRevision, err
+}
+
+// notifyPersistWaiters requires condition, whose broadcast would also wake the poll of every node.
+func (registry *Registry) notifyPersistWaiters() {
+	registry.hasPersistProgress.Set()
+	registry.hasPersistProgress = registry.config.Runtime.NewEvent()
+}
+
+// requestPosition asks the stores to sync the current position. It requires condition.
+func (registry *Registry) requestPosition() {
+	registry.requestedPosition = registry.history.position.Load()
+	registry.isPositionRequested.Set()
+	registry.isPositionRequested = registry.config.Runtime.NewEvent()
+}
+
+// GetRevision returns the etcd revision of the current position.
+func (registry *Registry) GetRevision() int64 { return registry.history.position.Load().Revision }
+
+// PollPosition returns the position that the stores were last asked to persist, once it differs from known.
+// It returns known if ctx ends first.
+func (registry *Registry) PollPosition(ctx context.Context, known *pb.MetaPosition) *pb.MetaPosition {
+	for {
+		registry.condition.Lock()
+		requested, isRequested := registry.requestedPosition, registry.isPositionRequested
+		registry.condition.Unlock()
+		if requested != nil && !requested.EqualVT(known) {
+			return requested
+		}
+		if isRequested.Wait(ctx) != nil {
+			return known
+		}
+	}
+}
