@@ -116,6 +116,8 @@ type Replacement struct {
 	Lease metakv.LeaseID
 	// Check, if set, runs while no transaction can write the table. Its error cancels the replacement.
 	Check func(ctx context.Context) error
+	// AutoIncrement, unless 0, keeps the table's AUTO_INCREMENT counter and raises it to at least this value.
+	AutoIncrement uint64
 }
 
 // CheckReplaceable fails with ErrTableBusy if the table is offline or has an index that is not public.
@@ -150,12 +152,18 @@ func (catalog *Catalog) ReplaceKeyspaces(ctx context.Context, current Table, rep
 	if err == nil && replacement.Check != nil {
 		err = replacement.Check(ctx)
 	}
+	var pending change
+	if err == nil && replacement.AutoIncrement != 0 {
+		var counter uint64
+		counter, err = catalog.GetAutoIncrement(ctx, offline.Table)
+		pending.setAutoIncrement(replacement.Next, max(counter, replacement.AutoIncrement))
+	}
 	if err != nil {
 		// If this fails too, the next user of the table repeats it once the lease has ended.
 		_, _ = catalog.publishOnline(ctx, offline, offline.Table, change{})
 		return Table{}, err
 	}
-	return catalog.publishOnline(ctx, offline, replacement.Next, change{})
+	return catalog.publishOnline(ctx, offline, replacement.Next, pending)
 }
 
 func (catalog *Catalog) publishOnline(ctx context.Context, offline Table, next *pb.Table, pending change) (Table, error) {

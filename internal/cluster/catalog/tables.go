@@ -329,16 +329,25 @@ func chooseEncoding(table *pb.Table, index *pb.Index) pb.KeyEncoding {
 // CreateTable creates an empty table, with public indexes, from a definition without ids. It fails
 // with ErrDatabaseNotFound or ErrTableExists.
 func (catalog *Catalog) CreateTable(ctx context.Context, definition *pb.Table) (Table, error) {
+	return catalog.CreateTableWithCounter(ctx, definition, 0)
+}
+
+// CreateTableWithCounter is CreateTable with the table's first AUTO_INCREMENT value. 0 = 1.
+func (catalog *Catalog) CreateTableWithCounter(ctx context.Context, definition *pb.Table, autoIncrement uint64) (Table, error) {
 	if err := catalog.checkNameAvailable(ctx, definition.Database, definition.Name); err != nil {
 		return Table{}, err
 	}
 	return catalog.withEmptyKeyspaces(ctx, definition, func(table *pb.Table, _ metakv.LeaseID) (Table, error) {
-		return catalog.AddTable(ctx, table)
+		return catalog.addTableWithCounter(ctx, table, autoIncrement)
 	})
 }
 
 // AddTable is CreateTable for keyspaces that the caller has created, filled and sealed.
 func (catalog *Catalog) AddTable(ctx context.Context, definition *pb.Table) (Table, error) {
+	return catalog.addTableWithCounter(ctx, definition, 0)
+}
+
+func (catalog *Catalog) addTableWithCounter(ctx context.Context, definition *pb.Table, autoIncrement uint64) (Table, error) {
 	table := definition.CloneVT()
 	// Keyspace ids are never reused, so the first one also serves as the table id.
 	table.TableId, table.Version, table.IsOffline = uint64(table.KeyspaceId), 1, false
@@ -347,6 +356,7 @@ func (catalog *Catalog) AddTable(ctx context.Context, definition *pb.Table) (Tab
 	}
 	pending, err := catalog.prepareName(ctx, table)
 	for err == nil {
+		pending.setAutoIncrement(table, autoIncrement)
 		created, commitError := catalog.commitVersion(ctx, nil, table, pending)
 		if !isUnappliedConflict(commitError) {
 			return created, commitError

@@ -250,6 +250,10 @@ func (insertion *insertion) changeRows(ctx *sql.Context, input operator, row sql
 			return values, applyAssignments(ctx, insertion.assignments, row)
 		}
 	}
+	// A query may produce mostly duplicates, which must use up no values.
+	if !insertion.isSingleRowInsert && (insertion.query == nil || !inserter.SearchesDuplicates() || options.IsReplace) {
+		input = countedRows{input, insertion, inserter}
+	}
 	var err error
 	if insertRow := func() error { return inserter.InsertRow(ctx, values, &options) }; insertion.isSingleRowInsert || !inserter.SearchesDuplicates() {
 		err = input.produceRows(ctx, row, insertRow)

@@ -63,10 +63,7 @@ func (session *Session) createTable(ctx *sql.Context, statement *sqlparse.Statem
 	if err := session.checkTableRoundTrip(ctx, definition, database); err != nil {
 		return err
 	}
-	table, err := cluster.Catalog.CreateTable(ctx, definition)
-	if err == nil && firstValue > 1 {
-		err = cluster.AdvanceSequence(ctx, table.Table, slices.IndexFunc(table.Columns, (*pb.Column).GetIsAutoIncrement), firstValue-1)
-	}
+	_, err = cluster.Catalog.CreateTableWithCounter(ctx, definition, firstValue)
 	return downgradeError(ctx, create.IfNotExists && errors.Is(err, catalog.ErrTableExists), sqlerror.TableExists, err)
 }
 

@@ -235,7 +235,8 @@ func (session *Session) runAutocommit(ctx *sql.Context, kind sqltable.StatementK
 		if errors.Is(err, errNotForwarded) {
 			transaction := session.executor.cluster.NewTransaction(true, plan)
 			if result, err = session.tryAutocommit(ctx, transaction, kind, run); err != nil {
-				plan = transaction.GetRetryPlan()
+				// The home gateway would generate a value from its own block, which may be lower.
+				plan, isLocal = transaction.GetRetryPlan(), isLocal || session.statement.HasGeneratedValue()
 			}
 		}
 		switch {

@@ -29,16 +29,23 @@ type uniqueCheck struct {
 
 // applyChanges writes the rows and their index entries to the transaction, and checks uniqueness.
 func (editor *editor) applyChanges(ctx context.Context) error {
+	schema, transaction := editor.schema, editor.statement.transaction
+	greatestAssigned, err := editor.checkSequence(ctx)
 	// Committing checks that an inserted key is absent. That saves a read, but it is too late for a
-	// statement that does not commit.
-	if !editor.statement.transaction.isAutocommit && !editor.schema.hasRowID {
-		if err := editor.checkPrimaryKeys(ctx); err != nil {
-			return err
-		}
+	// statement that does not commit, or that would advance the sequence past a value which it never stores.
+	if err == nil && (!transaction.isAutocommit || greatestAssigned != 0 && (len(editor.changes) > 1 || !schema.hasGeneratedKeyPart())) {
+		err = editor.checkPrimaryKeys(ctx)
 	}
-	if err := editor.checkSequence(ctx); err != nil {
+	if err == nil {
+		err = editor.writeChanges(ctx)
+	}
+	if err != nil || greatestAssigned == 0 {
 		return err
 	}
+	return transaction.cluster.advanceSequence(ctx, schema, schema.generatedColumn, greatestAssigned)
+}
+
+func (editor *editor) writeChanges(ctx context.Context) error {
 	var checks []uniqueCheck
 	for _, change := range editor.changes {
 		if err := editor.writeRow(change); err != nil {
@@ -70,10 +77,15 @@ func (editor *editor) applyChanges(ctx context.Context) error {
 	return group.Wait()
 }
 
+// needsAbsenceCheck is also true for a new row id, because the loss of its counter can repeat one.
+func (editor *editor) needsAbsenceCheck(change *rowChange) bool {
+	return change.before == nil && change.after != nil && (!change.isChecked || editor.schema.hasRowID)
+}
+
 func (editor *editor) checkPrimaryKeys(ctx context.Context) error {
 	var rowKeys [][]byte
 	for _, change := range editor.changes {
-		if change.before == nil && change.after != nil && !change.isChecked {
+		if editor.needsAbsenceCheck(change) {
 			rowKeys = append(rowKeys, change.rowKey)
 		}
 	}
@@ -101,7 +113,7 @@ func (editor *editor) writeRow(change *rowChange) error {
 	if err != nil {
 		return err
 	}
-	if change.before == nil && !change.isChecked && transaction.isAutocommit {
+	if editor.needsAbsenceCheck(change) && transaction.isAutocommit {
 		err := transaction.started.Insert(change.rowKey, tuple)
 		if _, isDuplicate := errors.AsType[*txn.KeyExistsError](err); isDuplicate {
 			return editor.makePrimaryKeyError(change)

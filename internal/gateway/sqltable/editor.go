@@ -22,7 +22,7 @@ const rowOverheadBytes = 128
 type rowChange struct {
 	rowKey        []byte
 	before, after [][]byte
-	// isChecked is set if after is known to violate neither the primary key nor a public index.
+	// isChecked is set if after is known to violate neither a declared primary key nor a public index.
 	isChecked bool
 	// isGenerated is set if the statement generated the AUTO_INCREMENT value of after.
 	isGenerated bool
@@ -115,9 +115,7 @@ func (editor *editor) getChange(rowKey []byte) *rowChange {
 }
 
 func (editor *editor) makePrimaryKeyError(change *rowChange) error {
-	if change.isGenerated && slices.ContainsFunc(editor.schema.Descriptor.PrimaryKey, func(part *pb.KeyPart) bool {
-		return int(part.ColumnIndex) == editor.schema.generatedColumn
-	}) {
+	if editor.schema.hasRowID || change.isGenerated && editor.schema.hasGeneratedKeyPart() {
 		return ErrGeneratedValueTaken
 	}
 	value := editor.schema.Codec.FormatPrimaryKey(change.after)

@@ -17,6 +17,7 @@ type Inserter struct {
 	hasChangedRow    bool
 	// firstGeneratedID is that of an inserted row, or 0. lastID is the AUTO_INCREMENT value of the last row.
 	firstGeneratedID, lastID uint64
+	values                   valueInterval
 }
 
 // InsertOptions describes how a statement inserts its rows.
@@ -80,6 +81,7 @@ func (inserter *Inserter) InsertRow(ctx *sql.Context, row sql.Row, options *Inse
 			if change.isGenerated = isGenerated; isGenerated && inserter.firstGeneratedID == 0 {
 				inserter.firstGeneratedID = inserter.lastID
 			}
+			inserter.skipInsertedValue(ctx, row)
 			inserter.affectedRowCount, inserter.hasChangedRow = inserter.affectedRowCount+1, true
 			return nil
 		case inserter.duplicate == nil:
@@ -109,18 +111,13 @@ func (inserter *Inserter) generateValues(ctx *sql.Context, row sql.Row) (isGener
 	schema, statement := inserter.schema, inserter.statement
 	cluster, index := statement.transaction.cluster, schema.generatedColumn
 	if last := len(row) - 1; schema.hasRowID {
-		row[last], err = cluster.generateValue(ctx, schema.Descriptor, last)
+		row[last], err = cluster.getSequence(schema, last).takeValues(ctx, schema.Descriptor, 0, 1)
 	}
-	if index < 0 || err != nil {
+	if err != nil || !inserter.NeedsGeneratedValue(ctx, row) {
 		return false, statement.recordError(err)
 	}
 	columnType := schema.Codec.Columns[index].Type
-	if row[index] != nil {
-		if order, _ := columnType.Compare(ctx, row[index], 0); order != 0 || sql.LoadSqlMode(ctx).ModeEnabled(sql.NoAutoValueOnZero) {
-			return false, statement.recordError(cluster.AdvanceSequence(ctx, schema.Descriptor, index, convertToUnsigned(ctx, row[index])))
-		}
-	}
-	value, err := cluster.generateValue(ctx, schema.Descriptor, index)
+	value, err := inserter.peekGeneratedValue(ctx)
 	if err != nil {
 		return false, statement.recordError(err)
 	}

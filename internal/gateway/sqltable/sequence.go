@@ -1,29 +1,35 @@
 package sqltable
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
+	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/sqlengine/sqlerror"
 )
 
-// A gateway reserves values in blocks. A block that is used up within busyBlockDuration is followed
-// by one of twice the size, and otherwise by one of half the size.
+// A gateway reserves the values that its statements wait for, and spare ones, which it loses when it stops. Those
+// are at most a fraction of the values that it has used, and of those that the column has left.
 const (
-	minBlockSize      = 16
-	maxBlockSize      = 1 << 20
+	usedValueDivisor      = 8
+	remainingValueDivisor = 1 << 16
+	maxSpareCount         = 1 << 20
+	// A block that lasts longer than busyBlockDuration is followed by one of half the size.
 	busyBlockDuration = 5 * time.Second
 	reserveRetryDelay = 50 * time.Millisecond
 )
@@ -38,6 +44,10 @@ type sequenceID struct {
 type sequence struct {
 	cluster *Cluster
 	id      sequenceID
+	// maxValue is the greatest value of the column's type.
+	maxValue uint64
+	// requestedCount is the number of values that the holder of lock and its waiters need.
+	requestedCount atomic.Uint64
 
 	// lock is a mutex that a killed statement can stop waiting for. It guards the fields below.
 	lock chan struct{}
@@ -45,71 +55,92 @@ type sequence struct {
 	table *pb.Table
 	// The reserved values are [next, end).
 	next, end  uint64
-	blockSize  uint64
 	reservedAt time.Time
+	// usedCount is a decaying count of the values that statements have taken, less a penalty for discarded ones.
+	usedCount uint64
 }
 
-// withSequence calls use with the locked sequence of a column.
-func (cluster *Cluster) withSequence(ctx context.Context, table *pb.Table, columnIndex int, use func(*sequence) error) error {
-	id := sequenceID{table.KeyspaceId, columnIndex}
+var maxValueByType = map[querypb.Type]uint64{
+	sqltypes.Int8: math.MaxInt8, sqltypes.Uint8: math.MaxUint8, sqltypes.Int16: math.MaxInt16, sqltypes.Uint16: math.MaxUint16,
+	sqltypes.Int24: 1<<23 - 1, sqltypes.Uint24: 1<<24 - 1, sqltypes.Int32: math.MaxInt32, sqltypes.Uint32: math.MaxUint32, sqltypes.Int64: math.MaxInt64,
+}
+
+func (cluster *Cluster) getSequence(schema *Schema, columnIndex int) *sequence {
+	id := sequenceID{schema.Descriptor.KeyspaceId, columnIndex}
 	value, isPresent := cluster.sequences.Load(id)
 	if !isPresent {
-		value, _ = cluster.sequences.LoadOrStore(id, &sequence{cluster: cluster, id: id, lock: make(chan struct{}, 1), blockSize: minBlockSize})
+		maxValue := cmp.Or(maxValueByType[schema.Codec.Columns[columnIndex].Type.Type()], math.MaxUint64)
+		value, _ = cluster.sequences.LoadOrStore(id, &sequence{cluster: cluster, id: id, maxValue: maxValue, lock: make(chan struct{}, 1)})
 	}
-	locked := value.(*sequence)
+	return value.(*sequence)
+}
+
+// runLocked calls use while it holds lock.
+func (sequence *sequence) runLocked(ctx context.Context, table *pb.Table, use func() error) error {
 	select {
-	case locked.lock <- struct{}{}:
-		defer func() { <-locked.lock }()
-		locked.table = table
-		return use(locked)
+	case sequence.lock <- struct{}{}:
+		defer func() { <-sequence.lock }()
+		sequence.table = table
+		return use()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 }
 
-func (cluster *Cluster) generateValue(ctx context.Context, table *pb.Table, columnIndex int) (value uint64, err error) {
-	err = cluster.withSequence(ctx, table, columnIndex, func(sequence *sequence) error {
-		if sequence.next >= sequence.end {
-			if err := sequence.reserveBlock(ctx, 0); err != nil {
+// takeValues returns the first of count consecutive values that are at least minimum.
+func (sequence *sequence) takeValues(ctx context.Context, table *pb.Table, minimum, count uint64) (first uint64, err error) {
+	sequence.requestedCount.Add(count)
+	withdrawRequest := sync.OnceFunc(func() { sequence.requestedCount.Add(-count) })
+	defer withdrawRequest()
+	err = sequence.runLocked(ctx, table, func() error {
+		// The next holder of the lock must not reserve these values again.
+		defer withdrawRequest()
+		previousNext := sequence.next
+		if addSaturating(max(sequence.next, minimum), count) > sequence.end {
+			if err := sequence.reserveBlock(ctx, minimum, count); err != nil {
 				return err
 			}
 		}
-		if sequence.next == math.MaxUint64 {
-			return sqlerror.AutoIncrementFailed.New("table %s has no AUTO_INCREMENT values left", table.Name)
+		first = max(sequence.next, minimum)
+		if sequence.next = addSaturating(first, count); sequence.next > previousNext {
+			sequence.usedCount = min(sequence.usedCount+max(count, 1), usedValueDivisor*maxSpareCount)
 		}
-		value = sequence.next
-		sequence.next++
 		return nil
 	})
-	return value, err
+	return first, err
 }
 
-// AdvanceSequence makes this gateway, and every block reserved later, generate values above value.
-func (cluster *Cluster) AdvanceSequence(ctx context.Context, table *pb.Table, columnIndex int, value uint64) error {
-	return cluster.withSequence(ctx, table, columnIndex, func(sequence *sequence) error {
-		if value >= sequence.end {
-			return sequence.reserveBlock(ctx, addSaturating(value, 1))
-		}
-		sequence.next = max(sequence.next, value+1)
-		return nil
-	})
+// advanceSequence makes this gateway, and every block reserved later, generate values above value.
+func (cluster *Cluster) advanceSequence(ctx context.Context, schema *Schema, columnIndex int, value uint64) error {
+	_, err := cluster.getSequence(schema, columnIndex).takeValues(ctx, schema.Descriptor, addSaturating(value, 1), 0)
+	return err
 }
 
 func addSaturating(left, right uint64) uint64 { return left + min(right, math.MaxUint64-left) }
 
-func (sequence *sequence) reserveBlock(ctx context.Context, minimum uint64) error {
-	if time.Since(sequence.reservedAt) < busyBlockDuration {
-		sequence.blockSize = min(2*sequence.blockSize, maxBlockSize)
-	} else {
-		sequence.blockSize = max(sequence.blockSize/2, minBlockSize)
+// reserveBlock makes the block hold at least count values from minimum on.
+func (sequence *sequence) reserveBlock(ctx context.Context, minimum, count uint64) error {
+	if time.Since(sequence.reservedAt) > busyBlockDuration {
+		sequence.usedCount /= 2
 	}
 	for {
-		entry, start, err := sequence.readCounter(ctx)
+		entry, counter, err := sequence.readCounter(ctx)
 		if err != nil {
 			return err
 		}
-		start = max(start, minimum)
-		end := addSaturating(start, sequence.blockSize)
+		// The block is extended unless another gateway has reserved the values after it.
+		if counter != sequence.end {
+			if sequence.end < minimum && minimum <= counter {
+				sequence.usedCount -= min(sequence.usedCount, usedValueDivisor*(sequence.end-sequence.next))
+			}
+			sequence.next, sequence.end = counter, counter
+		}
+		start := max(sequence.next, minimum)
+		if entry.Exists() && addSaturating(start, count) <= counter {
+			return nil
+		}
+		end := addSaturating(start, sequence.requestedCount.Load())
+		end += min(sequence.usedCount/usedValueDivisor, (sequence.maxValue-min(end, sequence.maxValue))/remainingValueDivisor)
 		result, err := sequence.cluster.Metadata.Commit(ctx,
 			[]metakv.Condition{metakv.RequireModifiedAt(entry.Key, entry.ModRevision)}, metakv.Put(entry.Key, metakv.EncodeNumber(end)))
 		if err != nil {
@@ -124,9 +155,9 @@ func (sequence *sequence) reserveBlock(ctx context.Context, minimum uint64) erro
 	}
 }
 
-// readCounter returns the first unreserved value. A table that was bulk-loaded has rows but no counter.
+// readCounter returns the first unreserved value. A table can have rows but no counter, as after accept-old-meta.
 func (sequence *sequence) readCounter(ctx context.Context) (metakv.Entry, uint64, error) {
-	key := fmt.Sprint(catalog.MakeSequencePrefix(sequence.id.keyspaceID), sequence.id.columnIndex)
+	key := catalog.MakeSequenceKey(sequence.id.keyspaceID, sequence.id.columnIndex)
 	entry, err := sequence.cluster.Metadata.Get(ctx, key)
 	if err != nil {
 		return entry, 0, err
@@ -188,9 +219,11 @@ func (table *Table) PeekNextAutoIncrementValue(ctx *sql.Context) (value uint64, 
 	if table.schema.generatedColumn < 0 {
 		return 0, sql.ErrNoAutoIncrementCol
 	}
-	err = table.session.GetStatement().transaction.cluster.withSequence(ctx, table.schema.Descriptor, table.schema.generatedColumn, func(sequence *sequence) (err error) {
-		if value = sequence.next; sequence.next >= sequence.end {
-			_, value, err = sequence.readCounter(ctx)
+	sequence := table.session.GetStatement().transaction.cluster.getSequence(table.schema, table.schema.generatedColumn)
+	err = sequence.runLocked(ctx, table.schema.Descriptor, func() (err error) {
+		// A dump needs a value above those of all gateways.
+		if _, value, err = sequence.readCounter(ctx); value == sequence.end {
+			value = sequence.next
 		}
 		return err
 	})

@@ -128,8 +128,9 @@ func (load *Load) PublishNewTable(ctx context.Context, definition *pb.Table) (ca
 
 // PublishReplacement is PublishNewTable in place of an existing table, where next is current with
 // the load's keyspaces. It fails with ErrTableNotEmpty, or catalog.ErrConflict if the schema changed.
+// autoIncrement is above the loaded AUTO_INCREMENT values, or 0 if the table has no such column.
 // Once the table is found empty, it ignores the end of ctx, which would hide the outcome of the commit.
-func (load *Load) PublishReplacement(ctx context.Context, current catalog.Table, next *pb.Table) (catalog.Table, error) {
+func (load *Load) PublishReplacement(ctx context.Context, current catalog.Table, next *pb.Table, autoIncrement uint64) (catalog.Table, error) {
 	if err := load.sealTable(ctx, next); err != nil {
 		return catalog.Table{}, err
 	}
@@ -138,7 +139,7 @@ func (load *Load) PublishReplacement(ctx context.Context, current catalog.Table,
 	stopCancellation := context.AfterFunc(ctx, cancel)
 	defer stopCancellation()
 	return load.catalog.ReplaceKeyspaces(publicationContext, current, catalog.Replacement{
-		Next: next, Lease: load.session.GetLease(),
+		Next: next, Lease: load.session.GetLease(), AutoIncrement: autoIncrement,
 		Check: func(checkContext context.Context) error {
 			if err := load.CheckEmpty(checkContext, current); err != nil {
 				return err

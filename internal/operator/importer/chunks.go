@@ -126,7 +126,7 @@ func (reader *chunkReader) readFile(ctx context.Context, fileIndex int) error {
 }
 
 func (reader *chunkReader) sendChunk(ctx context.Context, next chunk) error {
-	if next.layout.generatedColumn >= 0 {
+	if len(next.layout.generatedColumns) > 0 {
 		next.firstOrdinal, next.nextOrdinal = reader.nextOrdinal, make(chan int64, 1)
 		reader.nextOrdinal = next.nextOrdinal
 	}

@@ -89,8 +89,8 @@ type layout struct {
 	requiredFieldCount int
 	// defaultFields has, by column, the values of the columns that the file lacks.
 	defaultFields [][]byte
-	// generatedColumn is the AUTO_INCREMENT or hidden column that the file lacks, or -1.
-	generatedColumn int
+	// generatedColumns are the AUTO_INCREMENT and hidden columns that the file lacks.
+	generatedColumns []int
 }
 
 func normalizeName(name string) string {
@@ -320,12 +320,12 @@ func (layout *layout) hasValidRow(codec *rowcodec.Table, data []byte) bool {
 }
 
 func (layout *layout) fillMissingColumns(codec *rowcodec.Table, headerLine int) (err error) {
-	layout.defaultFields, layout.generatedColumn = make([][]byte, len(codec.Columns)), -1
+	layout.defaultFields = make([][]byte, len(codec.Columns))
 	for index, column := range codec.Columns {
 		switch descriptor := column.Descriptor; {
 		case slices.Contains(layout.columnIndexes, index):
 		case descriptor.IsAutoIncrement || descriptor.IsHidden:
-			layout.generatedColumn = index
+			layout.generatedColumns = append(layout.generatedColumns, index)
 		default:
 			if layout.defaultFields[index], err = evaluateDefault(column); err != nil {
 				return &InputError{Path: layout.path, Line: headerLine, Err: fmt.Errorf("the header lacks column %s, %w", descriptor.Name, err)}

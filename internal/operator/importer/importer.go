@@ -94,6 +94,9 @@ func Import(ctx context.Context, meta *metaclient.Client, table catalog.Table, p
 	if err := load.CheckEmpty(ctx, table); err != nil {
 		return 0, err
 	}
+	if input.firstAutoIncrement, err = catalog.New(meta.Runtime, meta.KV, meta).GetAutoIncrement(ctx, table.Table); err != nil {
+		return 0, err
+	}
 	if err := input.sortFiles(ctx); err != nil || input.rowCount == 0 {
 		return 0, err
 	}
@@ -110,7 +113,7 @@ func Import(ctx context.Context, meta *metaclient.Client, table catalog.Table, p
 			next.Indexes[position-1].KeyspaceId = keyspaceID
 		}
 	}
-	_, err = load.PublishReplacement(ctx, table, next)
+	_, err = load.PublishReplacement(ctx, table, next, input.nextAutoIncrement)
 	if errors.Is(err, catalog.ErrConflict) {
 		return 0, fmt.Errorf("the schema of %s changed during the import, or the import lost its lease: %w", table.GetQualifiedName(), err)
 	}

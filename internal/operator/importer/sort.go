@@ -68,6 +68,8 @@ type sortedInput struct {
 	codec       *rowcodec.Table
 	checks      []*rowcodec.Check
 	streams     []*stream
+	// firstAutoIncrement is the generated value of the first row. 0 = 1.
+	firstAutoIncrement uint64
 	// partitionReaders holds *partitionReader values.
 	partitionReaders sync.Pool
 
@@ -75,6 +77,8 @@ type sortedInput struct {
 	mutex    sync.Mutex
 	runFiles []*os.File
 	rowCount int64
+	// nextAutoIncrement is above all AUTO_INCREMENT values, or 0 if there are none.
+	nextAutoIncrement uint64
 	// firstError is the bad record with the lowest position, firstErrorPosition.
 	firstError         *InputError
 	firstErrorPosition uint64
@@ -161,8 +165,9 @@ type sortWorker struct {
 	input     *sortedInput
 	converter *rowConverter
 	// sorters has one element per stream.
-	sorters            []sortrun.Sorter
-	row, entry, number []byte
+	sorters           []sortrun.Sorter
+	row, entry        []byte
+	nextAutoIncrement uint64
 
 	file         *os.File
 	fileBytes    int64
@@ -190,6 +195,7 @@ func (worker *sortWorker) addChunk(next chunk) error {
 	})
 	input.mutex.Lock()
 	input.rowCount += rowCount
+	input.nextAutoIncrement = max(input.nextAutoIncrement, worker.nextAutoIncrement)
 	input.evidence.mergeEvidence(&worker.converter.evidence)
 	if inputErr != nil {
 		if position := makePosition(next.layout.fileIndex, inputErr.Line); input.firstError == nil || position < input.firstErrorPosition {
@@ -213,11 +219,11 @@ func (worker *sortWorker) addChunk(next chunk) error {
 // addRow adds the converter's current row and its index entries to the sorters.
 func (worker *sortWorker) addRow(ordinal int64, position uint64) (err error) {
 	codec, fields := worker.input.codec, worker.converter.fields
-	if columnIndex := worker.converter.layout.generatedColumn; columnIndex >= 0 {
-		if worker.number, err = codec.Columns[columnIndex].AppendField(context.Background(), worker.number[:0], ordinal); err != nil {
-			return fmt.Errorf("generate column %s: %w", codec.Columns[columnIndex].Descriptor.Name, err)
-		}
-		fields[columnIndex] = worker.number
+	if err := worker.generateValues(ordinal); err != nil {
+		return err
+	}
+	if err := worker.recordAutoIncrement(); err != nil {
+		return err
 	}
 	for _, check := range worker.input.checks {
 		if err := check.CheckRow(fields); err != nil {

@@ -135,7 +135,7 @@ func (loader *loader) fillExistingTable(ctx context.Context, meta *metaclient.Cl
 	if err := load.WritePartitions(ctx, next.KeyspaceId, partitions); err != nil {
 		return err
 	}
-	_, err = load.PublishReplacement(ctx, table, next)
+	_, err = load.PublishReplacement(ctx, table, next, 0)
 	return err
 }
 

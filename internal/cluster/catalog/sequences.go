@@ -1,0 +1,36 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/rpc/pb"
+)
+
+// MakeSequenceKey returns the etcd key of the first value of a column that no gateway has reserved.
+func MakeSequenceKey(keyspaceID uint32, columnIndex int) string {
+	return fmt.Sprint(MakeSequencePrefix(keyspaceID), columnIndex)
+}
+
+// makeAutoIncrementKey returns false if table has no AUTO_INCREMENT column.
+func makeAutoIncrementKey(table *pb.Table) (key string, hasColumn bool) {
+	columnIndex := slices.IndexFunc(table.Columns, (*pb.Column).GetIsAutoIncrement)
+	return MakeSequenceKey(table.KeyspaceId, columnIndex), columnIndex >= 0
+}
+
+// GetAutoIncrement returns the counter of the table's AUTO_INCREMENT column, or 0 if there is none.
+func (catalog *Catalog) GetAutoIncrement(ctx context.Context, table *pb.Table) (uint64, error) {
+	if key, hasColumn := makeAutoIncrementKey(table); hasColumn {
+		return metakv.GetNumber(ctx, catalog.store, key)
+	}
+	return 0, nil
+}
+
+// setAutoIncrement writes the counter of the table's AUTO_INCREMENT column, unless nextValue is 0.
+func (pending *change) setAutoIncrement(table *pb.Table, nextValue uint64) {
+	if key, hasColumn := makeAutoIncrementKey(table); hasColumn && nextValue != 0 {
+		pending.operations = append(pending.operations, metakv.Put(key, metakv.EncodeNumber(nextValue)))
+	}
+}

@@ -1,0 +1,87 @@
+package gateway_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/operator/localcluster"
+	"rangefill/internal/operator/localcluster/clustertest"
+	"rangefill/internal/platform/concurrency"
+)
+
+// TestSequences runs one test at a time, because they delete counters and count forwarded statements.
+func TestSequences(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Config{MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 2})
+	for name, test := range map[string]func(*fixture){
+		"concurrent_batches": testConcurrentBatches, "repeated_row_ids": testRepeatedRowIDs,
+		"initial_counter": testCounterIsPublishedWithTable, "hot_row": testGeneratingStatementIsNotForwarded,
+	} {
+		t.Run(name, func(t *testing.T) { test(newFixture(t, cluster, name)) })
+	}
+}
+
+func testConcurrentBatches(fixture *fixture) {
+	const clientCount, batchCount = 8, 20
+	fixture.execute("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, batch INT)")
+	var group errgroup.Group
+	for client := range clientCount {
+		pool := fixture.openPool(client)
+		group.Go(func() (err error) {
+			for index := 0; index < batchCount && err == nil; index++ {
+				rows := strings.Repeat(fmt.Sprintf(",(%d)", client*batchCount+index), 1+10*index)
+				_, err = pool.ExecContext(fixture.Context(), "INSERT INTO t (batch) VALUES "+rows[1:])
+			}
+			return err
+		})
+	}
+	require.NoError(fixture, group.Wait())
+	require.Empty(fixture, fixture.query("SELECT batch FROM t GROUP BY batch HAVING MAX(id) - MIN(id) + 1 <> COUNT(*)"))
+}
+
+// testRepeatedRowIDs deletes the counter, as accept-old-meta does, while a gateway still holds a block.
+func testRepeatedRowIDs(fixture *fixture) {
+	meta := clustertest.ConnectMeta(fixture, fixture.cluster)
+	for _, statements := range [][]string{
+		{"BEGIN", "INSERT INTO t VALUES (3)", "COMMIT"}, {"INSERT INTO t VALUES (3)"}, {"INSERT IGNORE INTO t VALUES (3)"}, {"REPLACE INTO t VALUES (3)"},
+	} {
+		fixture.execute("DROP TABLE IF EXISTS t", "CREATE TABLE t (v INT)", "INSERT INTO t VALUES (1)"+strings.Repeat(", (1)", 98), "INSERT INTO t VALUES (1)")
+		_, err := meta.KV.Commit(fixture.Context(), nil, metakv.DeletePrefix(metakv.SequencePrefix))
+		require.NoError(fixture, err)
+		_, err = fixture.getSession("b").ExecContext(fixture.Context(), "INSERT INTO t VALUES (2), (2)")
+		require.NoError(fixture, err)
+		fixture.execute(statements...)
+		require.Equal(fixture, "1,100 | 2,2 | 3,1", fixture.query("SELECT v, COUNT(*) FROM t GROUP BY v ORDER BY v"), statements)
+	}
+}
+
+func testCounterIsPublishedWithTable(fixture *fixture) {
+	fixture.execute("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY) AUTO_INCREMENT=1000")
+	meta := clustertest.ConnectMeta(fixture, fixture.cluster)
+	table, err := catalog.New(concurrency.System, meta.KV, meta).GetTable(fixture.Context(), fixture.database, "t")
+	require.NoError(fixture, err)
+	counter, err := meta.KV.Get(fixture.Context(), catalog.MakeSequenceKey(table.KeyspaceId, 0))
+	require.NoError(fixture, err)
+	require.Equal(fixture, table.Revision, counter.CreateRevision)
+	fixture.execute("INSERT INTO t VALUES ()")
+	require.Equal(fixture, "1000", fixture.query("SELECT id FROM t"))
+}
+
+func testGeneratingStatementIsNotForwarded(fixture *fixture) {
+	fixture.execute("CREATE TABLE t (id INT PRIMARY KEY, n BIGINT, revision INT AUTO_INCREMENT UNIQUE)", "INSERT INTO t (id, n) VALUES (1, 0)")
+	originIndex := fixture.startContention()
+	pool := fixture.openPool(originIndex)
+	isForwarded := func(statement string) bool {
+		forwardCount := fixture.countForwards(originIndex)
+		_, err := pool.ExecContext(fixture.Context(), statement)
+		require.NoError(fixture, err)
+		return fixture.countForwards(originIndex) > forwardCount
+	}
+	waitUntil(fixture, func() bool { return isForwarded("UPDATE t SET n = n + 1 WHERE id = 1") })
+	require.False(fixture, isForwarded("REPLACE INTO t (id, n) VALUES (1, 0)"))
+}

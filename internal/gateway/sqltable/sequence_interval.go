@@ -1,0 +1,61 @@
+package sqltable
+
+import (
+	"math"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"rangefill/internal/sqlengine/sqlerror"
+)
+
+// valueInterval holds the AUTO_INCREMENT values of one statement. They are consecutive, because the
+// OK packet has only the first, from which clients compute the others.
+type valueInterval struct {
+	// The statement has taken [next, end). An explicit value can raise next above end.
+	next, end uint64
+	// expectedCount is the number of rows that have yet to ask for a value, or 0 if that is unknown.
+	expectedCount uint64
+}
+
+// ExpectGeneratedValues announces the number of rows for which NeedsGeneratedValue will be true.
+func (inserter *Inserter) ExpectGeneratedValues(rowCount int) {
+	inserter.values.expectedCount = uint64(rowCount)
+}
+
+// NeedsGeneratedValue reports whether InsertRow would generate the AUTO_INCREMENT column of row.
+func (inserter *Inserter) NeedsGeneratedValue(ctx *sql.Context, row sql.Row) bool {
+	index := inserter.schema.generatedColumn
+	if index < 0 || row[index] == nil {
+		return index >= 0
+	}
+	order, _ := inserter.schema.Codec.Columns[index].Type.Compare(ctx, row[index], 0)
+	return order == 0 && !sql.LoadSqlMode(ctx).ModeEnabled(sql.NoAutoValueOnZero)
+}
+
+// HasGeneratedValue reports whether the statement has taken an AUTO_INCREMENT value.
+func (statement *Statement) HasGeneratedValue() bool { return statement.inserter.values.end != 0 }
+
+// peekGeneratedValue returns the value for the next row. As in MySQL, a row that is not inserted leaves it to its successor.
+func (inserter *Inserter) peekGeneratedValue(ctx *sql.Context) (uint64, error) {
+	schema, values := inserter.schema, &inserter.values
+	sequence, count := inserter.statement.transaction.cluster.getSequence(schema, schema.generatedColumn), max(values.expectedCount, 1)
+	// A value that is out of range fails the statement, which must then not exhaust the column.
+	if values.next >= values.end && values.next <= sequence.maxValue && values.next < math.MaxUint64 {
+		first, err := sequence.takeValues(ctx, schema.Descriptor, values.next, count)
+		if err != nil {
+			return 0, err
+		}
+		values.next, values.end = first, addSaturating(first, count)
+	}
+	if values.expectedCount = count - 1; values.next == math.MaxUint64 {
+		return 0, sqlerror.AutoIncrementFailed.New("table %s has no AUTO_INCREMENT values left", schema.Descriptor.Name)
+	}
+	return values.next, nil
+}
+
+// skipInsertedValue makes the statement's later values exceed that of an inserted row.
+func (inserter *Inserter) skipInsertedValue(ctx *sql.Context, row sql.Row) {
+	if index := inserter.schema.generatedColumn; index >= 0 {
+		inserter.values.next = max(inserter.values.next, addSaturating(convertToUnsigned(ctx, row[index]), 1))
+	}
+}

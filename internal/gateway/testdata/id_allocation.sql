@@ -1,0 +1,63 @@
+-- The values of one statement are consecutive, although it needs more than the rest of its gateway's block.
+CREATE TABLE digits (d INT PRIMARY KEY)
+INSERT INTO digits VALUES (0), (1), (2), (3), (4), (5), (6), (7), (8), (9)
+CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, batch INT, name INT UNIQUE)
+INSERT INTO t (batch) SELECT 1 FROM digits
+INSERT INTO t (batch) VALUES (2), (2), (2), (2)
+b> INSERT INTO t (batch) VALUES (3)
+INSERT INTO t (batch) VALUES (4), (4), (4), (4)
+b> INSERT INTO t (batch) SELECT 5 FROM digits AS tens, digits
+INSERT INTO t (batch) SELECT 6 FROM digits AS tens, digits
+INSERT IGNORE INTO t (batch, name) VALUES (7, 1), (7, 1), (7, 2)
+SELECT batch FROM t GROUP BY batch HAVING MAX(id) - MIN(id) + 1 <> COUNT(*) =>
+CREATE TABLE mixed (id INT AUTO_INCREMENT PRIMARY KEY)
+INSERT INTO mixed VALUES (NULL), (2), (0), (100), (NULL), (50)
+INSERT INTO mixed VALUES (NULL)
+SELECT GROUP_CONCAT(id ORDER BY id) FROM mixed => 1,2,3,50,100,101,102
+
+-- Two gateways can use every value of a small type.
+CREATE TABLE small (id TINYINT AUTO_INCREMENT PRIMARY KEY, v INT)
+INSERT INTO small (v) SELECT 0 FROM digits AS tens, digits
+b> INSERT INTO small VALUES (100, 1) ON DUPLICATE KEY UPDATE v = 1
+b> INSERT INTO small (v) SELECT 0 FROM digits
+INSERT INTO small (v) SELECT 0 FROM digits
+b> INSERT INTO small (v) SELECT 0 FROM digits WHERE d < 7
+SELECT COUNT(*), MAX(id) FROM small => 127,127
+
+-- A value that is not stored does not advance the counter.
+CREATE TABLE failed (name INT PRIMARY KEY, id INT AUTO_INCREMENT UNIQUE, u INT UNIQUE CHECK (u > 0))
+INSERT INTO failed VALUES (1, NULL, 1)
+INSERT INTO failed VALUES (1, 2147483647, 2) => error 1062
+INSERT INTO failed VALUES (2, 2147483647, 1) => error 1062
+INSERT INTO failed VALUES (2, 2147483647, 0) => error 3819
+INSERT INTO failed VALUES (2, 2147483647, 2), (3, NULL, 3) => error 1264
+INSERT IGNORE INTO failed VALUES (1, 2147483647, 2)
+INSERT INTO failed VALUES (1, 2147483647, 2) ON DUPLICATE KEY UPDATE u = 1
+INSERT INTO failed VALUES (2, NULL, 2)
+UPDATE failed SET id = 2147483647, u = 1 WHERE name = 2 => error 1062
+INSERT INTO failed VALUES (3, NULL, 3)
+SELECT GROUP_CONCAT(id ORDER BY id) FROM failed => 1,2,3
+
+-- A dump holds a counter above the values of all gateways.
+b> INSERT INTO t (id) VALUES (900000)
+SHOW CREATE TABLE t ~> AUTO_INCREMENT=9\d{5}
+
+-- A snapshot that misses an explicit value does not commit that value again.
+CREATE TABLE by_row (id BIGINT AUTO_INCREMENT, day INT, PRIMARY KEY (id, day))
+CREATE TABLE by_entry (id BIGINT AUTO_INCREMENT, day INT, PRIMARY KEY (day, id), KEY (id))
+INSERT INTO by_row (day) SELECT 1 FROM digits AS tens, digits
+INSERT INTO by_entry (day) SELECT 1 FROM digits AS tens, digits
+INSERT INTO by_row (day) VALUES (1)
+INSERT INTO by_entry (day) VALUES (1)
+START TRANSACTION WITH CONSISTENT SNAPSHOT
+b> INSERT INTO by_row VALUES (102, 2)
+INSERT INTO by_row (day) VALUES (3)
+COMMIT => error 1213
+START TRANSACTION WITH CONSISTENT SNAPSHOT
+b> INSERT INTO by_entry VALUES (102, 2)
+INSERT INTO by_entry (day) VALUES (3)
+COMMIT => error 1213
+-- The guards of those values are not rows.
+CREATE INDEX by_day ON by_row (day)
+SELECT COUNT(*) FROM by_row FORCE INDEX (by_day) WHERE day > 0 => 102
+SELECT COUNT(*) FROM by_row FORCE INDEX (PRIMARY) => 102
