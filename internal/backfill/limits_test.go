@@ -3,6 +3,7 @@ package backfill
 import (
 	"bytes"
 	"context"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -47,11 +48,16 @@ func TestLargeIntermediateValuesRollABuildBack(t *testing.T) {
 }
 
 func TestRunOfUnexpectedlyLongEntriesFitsInItsSlot(t *testing.T) {
-	runWithCluster(t, 20_480, func(t *testing.T, cluster *fakeCluster) {
+	runWithCluster(t, 3072, func(t *testing.T, cluster *fakeCluster) {
 		cluster.chunkRowCount = cluster.rowCount
+		cluster.getValue = func(id int) []byte {
+			// The sample has every third row.
+			value := make([]byte, 1+min(id%3, 1)*10_000)
+			_, _ = rand.NewChaCha8([32]byte{byte(id), byte(id >> 8)}).Read(value)
+			return value
+		}
 		cluster.startWorker(1, owner.Sizing{})
-		// The sample has every 20th row.
-		cluster.waitForPublic(cluster.submitIndex(makeExpressionIndex("REPEAT(x'61', IF(id % 20 = 0, 1, 16000))")))
+		cluster.waitForPublic(cluster.submitIndex(makeExpressionIndex("COALESCE(`value`, x'00')")))
 		copyCount := 0
 		for _, files := range cluster.runFiles {
 			copyCount += len(files)

@@ -41,9 +41,9 @@ func TestBuildsShareOneSlotDespiteSlowFetches(t *testing.T) {
 }
 
 func TestManySubtasksWithLongKeysAreClaimed(t *testing.T) {
-	runWithCluster(t, 500, func(_ *testing.T, cluster *fakeCluster) {
+	runWithCluster(t, 128, func(_ *testing.T, cluster *fakeCluster) {
 		cluster.getValue = func(id int) []byte { return fmt.Appendf(nil, "%031000d", id) }
-		cluster.startWorker(128, owner.Sizing{SubtaskRowCount: 4})
+		cluster.startWorker(128, owner.Sizing{SubtaskRowCount: 1})
 		cluster.waitForPublic(cluster.submitBuild("by_value"))
 	})
 }
