@@ -26,6 +26,9 @@ const (
 	// maxIdleRenewalCount is the number of renewals without a transaction after which a lease is released.
 	maxIdleRenewalCount = 120
 	renewalParallelism  = 16
+	renewalBatchLength  = 128
+	// maxRenewedIdleLeaseCount limits the leases that are renewed although no transaction has used them since the last renewal.
+	maxRenewedIdleLeaseCount = 512
 	// successorTimeout limits how long a lease stays in use after its version was replaced.
 	successorTimeout = time.Second
 	recoveryInterval = 5 * time.Second
@@ -45,6 +48,8 @@ type Lease struct {
 	// The manager's mutex guards the fields below.
 	referenceCount   int
 	idleRenewalCount int
+	// isRenewalSkipped makes the next transaction renew the lease first.
+	isRenewalSkipped bool
 	// isSuperseded stops new references. The last reference then releases the lease.
 	isSuperseded bool
 	// hasSuccessor means that the grant for the next version is in progress.
@@ -168,7 +173,7 @@ func (manager *LeaseManager) Acquire(ctx context.Context, database, table string
 	defer manager.condition.Unlock()
 	for {
 		lease := manager.leases[name]
-		if lease != nil && startTimestamp < lease.expiryTimestamp.Load() {
+		if lease != nil && !lease.isRenewalSkipped && startTimestamp < lease.expiryTimestamp.Load() {
 			if startTimestamp < lease.Table.ActivationTimestamp && !faults.IsDisabled(faults.ActivationTimestamp) {
 				return nil, fmt.Errorf("%w: version %d of %s is newer than the transaction's snapshot",
 					ErrSchemaChanged, lease.Table.Version, lease.Table.GetQualifiedName())
@@ -242,53 +247,88 @@ func (manager *LeaseManager) registerLease(lease *Lease) {
 	manager.leases[lease.name] = lease
 }
 
-// extendLease moves the lease's expiry to one TTL from now, or supersedes it if its version is no
+// extendLease moves the expiry of each lease to one TTL from now, or supersedes it if its version is no
 // longer current. Extending an expired lease is safe, because nobody waits for a current version.
-func (manager *LeaseManager) extendLease(ctx context.Context, lease *Lease) error {
-	// The reference orders the lease's deletion after this write.
+func (manager *LeaseManager) extendLease(ctx context.Context, leases ...*Lease) error {
+	// The references order the deletion of the leases after this write.
 	manager.condition.Lock()
-	lease.referenceCount++
+	for _, lease := range leases {
+		lease.referenceCount++
+	}
 	manager.condition.Unlock()
-	defer lease.Release()
+	defer func() {
+		for _, lease := range leases {
+			lease.Release()
+		}
+	}()
 	currentTimestamp, err := manager.catalog.cluster.GetTimestamp(ctx)
 	if err != nil {
 		return err
 	}
-	previousExpiry, expiry := lease.expiryTimestamp.Load(), keys.AddDuration(currentTimestamp, manager.ttl)
-	if expiry <= previousExpiry {
-		return nil
+	return manager.writeExpiry(ctx, leases, keys.AddDuration(currentTimestamp, manager.ttl))
+}
+
+// writeExpiry uses one transaction, and finds outdated versions by bisection.
+func (manager *LeaseManager) writeExpiry(ctx context.Context, leases []*Lease, expiry uint64) error {
+	var pending change
+	for _, lease := range leases {
+		if previousExpiry := lease.expiryTimestamp.Load(); previousExpiry < expiry {
+			pending.conditions = append(pending.conditions, lease.Table.RequireCurrent())
+			pending.operations = append(pending.operations,
+				metakv.Put(lease.grantPrefix+strconv.FormatUint(expiry, 10), nil), metakv.Delete(lease.grantPrefix+strconv.FormatUint(previousExpiry, 10)))
+		}
 	}
-	result, _, err := manager.catalog.commitOperations(ctx, []metakv.Condition{lease.Table.RequireCurrent()},
-		metakv.Put(lease.grantPrefix+strconv.FormatUint(expiry, 10), nil), metakv.Delete(lease.grantPrefix+strconv.FormatUint(previousExpiry, 10)))
+	result, _, err := manager.catalog.commitOperations(ctx, pending.conditions, pending.operations...)
 	if err != nil {
 		return err
 	}
+	if middle := len(leases) / 2; !result.IsApplied && middle > 0 {
+		return errors.Join(manager.writeExpiry(ctx, leases[:middle], expiry), manager.writeExpiry(ctx, leases[middle:], expiry))
+	}
 	manager.condition.Lock()
 	defer manager.condition.Unlock()
-	if result.IsApplied {
-		lease.expiryTimestamp.Store(max(expiry, lease.expiryTimestamp.Load()))
-	} else {
-		manager.supersedeLease(lease)
+	for _, lease := range leases {
+		if lease.isRenewalSkipped = false; result.IsApplied {
+			lease.expiryTimestamp.Store(max(expiry, lease.expiryTimestamp.Load()))
+		} else {
+			manager.supersedeLease(lease)
+		}
 	}
 	return nil
 }
 
-func (manager *LeaseManager) renewLeases(ctx context.Context) {
-	var renewedLeases []*Lease
+// selectRenewedLeases returns the leases with transactions first, and then the others by their last use.
+func (manager *LeaseManager) selectRenewedLeases() []*Lease {
 	manager.condition.Lock()
+	defer manager.condition.Unlock()
+	var referenced, recent, idle []*Lease
 	for _, lease := range manager.listLeases() {
-		if lease.idleRenewalCount++; lease.idleRenewalCount > maxIdleRenewalCount && lease.referenceCount == 0 {
+		switch lease.idleRenewalCount++; {
+		case manager.loadingNames[lease.name]:
+		case lease.referenceCount > 0:
+			referenced = append(referenced, lease)
+		case lease.idleRenewalCount == 1:
+			recent = append(recent, lease)
+		case lease.idleRenewalCount <= maxIdleRenewalCount:
+			idle = append(idle, lease)
+		default:
 			manager.supersedeLease(lease)
-		} else if !manager.loadingNames[lease.name] {
-			renewedLeases = append(renewedLeases, lease)
 		}
 	}
-	manager.condition.Unlock()
+	slices.SortStableFunc(idle, func(left, right *Lease) int { return left.idleRenewalCount - right.idleRenewalCount })
+	renewedIdleCount := min(len(idle), maxRenewedIdleLeaseCount)
+	for _, lease := range idle[renewedIdleCount:] {
+		lease.isRenewalSkipped = true
+	}
+	return slices.Concat(referenced, recent, idle[:renewedIdleCount])
+}
+
+func (manager *LeaseManager) renewLeases(ctx context.Context) {
 	ctx, cancel := manager.catalog.runtime.WithTimeout(ctx, manager.ttl/2)
 	defer cancel()
 	group, _ := concurrency.NewGroup(ctx, manager.catalog.runtime, renewalParallelism)
-	for _, lease := range renewedLeases {
-		group.Go(func() error { return manager.extendLease(ctx, lease) })
+	for leases := range slices.Chunk(manager.selectRenewedLeases(), renewalBatchLength) {
+		group.Go(func() error { return manager.extendLease(ctx, leases...) })
 	}
 	if err := group.Wait(); err != nil && !errors.Is(err, context.Canceled) {
 		slog.Warn("failed to renew schema leases", "error", err)
