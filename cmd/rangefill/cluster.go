@@ -114,6 +114,7 @@ func printClusterStatus(output io.Writer, status *admin.Status) {
 	for _, problem := range status.RangeProblems {
 		printRangeProblem(output, problem)
 	}
+	printUnverifiedIndexes(output, status.UnverifiedIndexes)
 	if status.Warning != "" {
 		fmt.Fprintf(output, "\nWarning: %s\n", status.Warning)
 		return
@@ -125,6 +126,25 @@ func printClusterStatus(output io.Writer, status *admin.Status) {
 		host, port, _ := net.SplitHostPort(gateway.Address)
 		fmt.Fprintf(output, "SQL:\tmysql -h %s -P %s -u %s -p\"$(cat %s)\"\n", host, port, status.SQLUser, passwordPath)
 		fmt.Fprintf(output, "Dashboard:\thttp://%s/ (the same user and password)\n", gateway.HTTPAddress)
+	}
+}
+
+func printUnverifiedIndexes(output io.Writer, indexes []admin.UnverifiedIndex) {
+	var pendingNames, mismatchedNames []string
+	for _, index := range indexes {
+		if name := escapeText(index.Table + " " + index.Index); index.IsMismatched {
+			mismatchedNames = append(mismatchedNames, name)
+		} else {
+			pendingNames = append(pendingNames, name)
+		}
+	}
+	if len(mismatchedNames) > 0 {
+		fmt.Fprintf(output, "\nMISMATCHED indexes, which no query reads: %s\n  Next step: drop each and create it again; `rangefill index verify` names the entries\n",
+			strings.Join(mismatchedNames, ", "))
+	}
+	if len(pendingNames) > 0 {
+		fmt.Fprintf(output, "\nUnverified indexes, which no query reads yet: %s, such as %s\n  Next step: wait for the verification, which needs a worker and all ranges of the table and the index\n",
+			formatCount(len(pendingNames)), pendingNames[0])
 	}
 }
 

@@ -12,7 +12,10 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-const verificationAdvice = "Run `rangefill index verify` for every index, and rebuild those that fail."
+const (
+	verificationAdvice        = "No query reads an index until a worker has verified it; `rangefill cluster status` lists those that wait or have failed."
+	partialTransactionWarning = "A transaction that made a lost write may remain in part, also in other tables."
+)
 
 func newAcceptOldDiskCommand() *cobra.Command {
 	return makeClientCommand(&cobra.Command{
@@ -25,12 +28,13 @@ the current directories are gone and 'rangefill cluster status' names this comma
 		Example: "  rangefill cluster accept-old-disk --dir /tmp/shop store-1 store-2 store-3",
 		Args:    cobra.MinimumNArgs(1),
 	}, func(command *cobra.Command, client *admin.Client, names []string) error {
-		for _, name := range names {
-			if err := client.Meta.AcceptOldDisk(command.Context(), name); err != nil {
-				return err
-			}
+		err := client.AcceptOldDisks(command.Context(), names, func() {
+			command.PrintErrln("Giving up the writes since the copies were taken, unless another replica has them.", partialTransactionWarning)
+		})
+		if err != nil {
+			return err
 		}
-		_, err := fmt.Fprintln(command.OutOrStdout(), "The old data is accepted. If any other node ran before the copies were restored, stop all nodes and start them again.", verificationAdvice)
+		_, err = fmt.Fprintln(command.OutOrStdout(), "The old data is accepted. If any other node ran before the copies were restored, stop all nodes and start them again.", verificationAdvice)
 		return err
 	})
 }
@@ -48,6 +52,11 @@ names this command.`,
 		Example: "  rangefill cluster accept-old-meta --dir /tmp/shop",
 	}, func(command *cobra.Command, client *admin.Client, _ []string) error {
 		err := client.Meta.AcceptOldMeta(command.Context(), &pb.AcceptOldMetaRequest{IsCheckOnly: true})
+		if err == nil {
+			command.PrintErrln("Giving up the schema changes, account changes and settings since the copy was taken.",
+				"Dropped accounts, revoked privileges and replaced passwords are valid again until you repeat those statements.")
+			err = client.MarkAllIndexesUnverified(command.Context())
+		}
 		if err == nil {
 			// The acceptance lets the workers resume.
 			err = client.Jobs.AbandonRestoredJobs(command.Context())
@@ -119,7 +128,7 @@ Schema changes that the survivor had not received are lost. Stores that have see
 }
 
 func newRangeRecoverCommand() *cobra.Command {
-	var lostStoreNames []string
+	var options admin.RecoveryOptions
 	command := makeClientCommand(&cobra.Command{
 		Use:   "recover [--accept-loss-of STORE,...]",
 		Short: "Continue ranges without a quorum from a surviving replica, which may lose data",
@@ -127,18 +136,22 @@ func newRangeRecoverCommand() *cobra.Command {
 
 With --accept-loss-of, give up the named dead stores for good. Every range that has no quorum without
 them continues from its most recent surviving replica, and is then replicated again. Writes that the
-survivor lacks are lost, so a transaction may be left in part and an index may differ from its table.`,
+survivor lacks are lost, so a transaction may be left in part and an index may differ from its table.
+It changes nothing if a named store is alive, or if no live store has all keys of a range.`,
 		Example: `  rangefill range recover --dir /tmp/shop
   rangefill range recover --dir /tmp/shop --accept-loss-of store-1,store-2`,
 	}, func(command *cobra.Command, client *admin.Client, _ []string) error {
-		if len(lostStoreNames) == 0 {
+		if len(options.LostStoreNames) == 0 {
 			plan, err := client.PlanRangeRecovery(command.Context())
 			if err != nil {
 				return err
 			}
 			return printReport(command, plan, func(output io.Writer) { printRecoveryPlan(output, plan) })
 		}
-		rangeCount, err := client.RecoverRanges(command.Context(), lostStoreNames)
+		rangeCount, err := client.RecoverRanges(command.Context(), options, func(plan admin.RecoveryPlan) {
+			command.PrintErrf("Giving up %s for good.\n", escapeText(strings.Join(options.LostStoreNames, ", ")))
+			printLosses(command.ErrOrStderr(), plan)
+		})
 		if err != nil {
 			return err
 		}
@@ -146,13 +159,25 @@ survivor lacks are lost, so a transaction may be left in part and an index may d
 			fmt.Fprintf(output, "Recovered %s ranges. %s\n", formatCount(rangeCount), verificationAdvice)
 		})
 	})
-	command.Flags().StringSliceVar(&lostStoreNames, "accept-loss-of", nil, "names of the dead stores whose data is gone for good")
+	command.Flags().StringSliceVar(&options.LostStoreNames, "accept-loss-of", nil, "names of the dead stores whose data is gone for good")
+	command.Flags().BoolVar(&options.SkipsUnrecoverable, "skip-unrecoverable", false, "also give up the ranges whose keys no live store has; they stay unavailable until their table or index is dropped")
 	return addJSONFlag(command)
+}
+
+func printLosses(output io.Writer, plan admin.RecoveryPlan) {
+	if len(plan.RecoverableKeyspaces) > 0 {
+		fmt.Fprintf(output, "A recovery loses the writes that the surviving replicas lack in: %s.\n%s\n",
+			escapeText(strings.Join(plan.RecoverableKeyspaces, ", ")), partialTransactionWarning)
+	}
+	if len(plan.UnrecoverableKeyspaces) > 0 {
+		fmt.Fprintf(output, "No live store has part of: %s.\n", escapeText(strings.Join(plan.UnrecoverableKeyspaces, ", ")))
+	}
 }
 
 func printRecoveryPlan(output io.Writer, plan admin.RecoveryPlan) {
 	fmt.Fprintf(output, "%s ranges have no quorum but a surviving replica, and %s have no replica on a live store.\n",
 		formatCount(len(plan.RecoverableRangeIDs)), formatCount(len(plan.UnrecoverableRangeIDs)))
+	printLosses(output, plan)
 	if len(plan.DeadStores) > 0 {
 		fmt.Fprintf(output, "Start the dead stores if you can. To give up those that are gone for good, with every write that only they hold:\n"+
 			"  rangefill range recover --accept-loss-of %s\n", escapeText(strings.Join(plan.DeadStores, ",")))

@@ -19,7 +19,7 @@ func newIndexVerifyCommand() *cobra.Command {
 	return addJSONFlag(makeClientCommand(&cobra.Command{
 		Use:     "verify DB.TABLE INDEX",
 		Short:   "Compare an index with its table at one snapshot",
-		Long:    "Compare a public index with its table at one snapshot, on the workers, while writes continue.\nOn a mismatch, name the keys and exit with status 1.",
+		Long:    "Compare a public index with its table at one snapshot, on the workers, while writes continue.\nOn a mismatch, name the keys and exit with status 1. No query reads the index from then on, until it passes.",
 		Example: "  rangefill index verify --dir /tmp/shop shop.orders idx_customer",
 		Args:    cobra.ExactArgs(2),
 	}, func(command *cobra.Command, client *admin.Client, arguments []string) error {
@@ -27,7 +27,7 @@ func newIndexVerifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		report, err := verify.CheckIndex(command.Context(), client.Meta, table.Database, table.Name, arguments[1])
+		report, err := verify.CheckAndMarkIndex(command.Context(), client.Meta, table, arguments[1])
 		if errors.Is(err, verify.ErrIndexNotFound) {
 			return fmt.Errorf("%w; SHOW INDEX lists the public indexes, and `rangefill job list` the builds", err)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"rangefill/internal/backfill"
 	"rangefill/internal/cluster/node"
+	"rangefill/internal/cluster/verify"
 )
 
 func newWorkerCommand() *cobra.Command {
@@ -18,6 +19,7 @@ func newWorkerCommand() *cobra.Command {
 		Example: `  rangefill worker --certs-dir /etc/rangefill/certs \
     --listen 10.0.0.7:7420 --join 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400`,
 	}, "127.0.0.1:0", func(ctx context.Context, environment *node.Environment) error {
+		go verify.RunPendingVerifications(ctx, environment.Meta, environment.Config.Name, environment.Logger)
 		return backfill.Run(ctx, environment, options)
 	})
 	flags := command.Flags()

@@ -7,7 +7,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
@@ -58,14 +57,6 @@ func (service service) AcceptOldMeta(ctx context.Context, request *pb.AcceptOldM
 	}
 	service.server.logger.Warn("old meta data is accepted", "store_count", len(positions))
 	return &pb.Empty{}, leader.registry.AcceptPositions(positions)
-}
-
-// acceptingCluster serves the catalog changes of AcceptOldMeta, which precede the admission of the stores.
-type acceptingCluster struct{ catalog.Cluster }
-
-// PersistPosition implements catalog.Cluster. The confirmation of the accepted history persists the changes.
-func (acceptingCluster) PersistPosition(context.Context, *pb.PersistPositionRequest) error {
-	return nil
 }
 
 // replacedTables is the list that the stores keep for AcceptOldMeta. It is zero until the catalog is loaded.

@@ -135,7 +135,7 @@ func (server *Server) loadLeader(ctx context.Context) (_ *leader, err error) {
 	if leader.initialKeyspaces, err = loadInitialKeyspaces(ctx, server.meta.KV); err != nil {
 		return nil, err
 	}
-	leader.catalog = catalog.New(server.runtime, server.meta.KV, acceptingCluster{server.meta})
+	leader.catalog = catalog.New(server.runtime, server.meta.KV, catalog.AcceptingCluster{Cluster: server.meta})
 	leader.replacedTables.Store(&replacedTables{})
 	leader.pacing = pacing.NewController(leader.runtime)
 	leader.keyspaces = metakv.NewMirror(server.runtime, server.meta.KV, metakv.KeyspacePrefix, leader.applyKeyspaceChanges)

@@ -98,6 +98,19 @@ func readFile(t *testing.T, pathElements ...string) string {
 	return strings.TrimSpace(string(contents))
 }
 
+// waitForVerification requires that every public index passes without a command.
+func (cluster upgradedCluster) waitForVerification(t *testing.T) {
+	const query = "SELECT COUNT(*) FROM information_schema.statistics WHERE comment IN ('unverified', 'mismatched')"
+	for deadline := time.Now().Add(progressTimeout); cluster.queryRows(t, query)[0] != "0"; time.Sleep(pollInterval) {
+		require.True(t, time.Now().Before(deadline), cluster.runCommand(t, "cluster", "status"))
+	}
+	var logs strings.Builder
+	for _, worker := range cluster.GetNodes(node.RoleWorker) {
+		logs.WriteString(readFile(t, worker.LogPath))
+	}
+	require.Contains(t, logs.String(), "the index matches its table")
+}
+
 func (cluster upgradedCluster) checkAnswersOfRelease(t *testing.T) {
 	for index, query := range strings.Split(readFile(t, "testdata", "queries.sql"), "\n") {
 		output := cluster.runCommand(t, "sql", "-e", query)
@@ -186,11 +199,13 @@ func checkUpgrade(t *testing.T, release string, formatVersion int) upgradedClust
 	for _, member := range cluster.GetNodes(node.RoleMeta, node.RoleStore) {
 		require.NotContains(t, readFile(t, member.DataDirectory, "node.json"), fmt.Sprintf(`"format_version":%d,`, formatVersion), "%s would still open %s", release, member.Name)
 	}
+	t.Run("automatic verification", cluster.waitForVerification)
 	t.Run("answers", cluster.checkAnswersOfRelease)
 	require.NoError(t, cluster.KillAll())
 	require.NoError(t, cluster.StartAll(t.Context()))
 	t.Run("interrupted transactions", cluster.checkInterruptedTransactions)
 	t.Run("interrupted builds", cluster.waitForInterruptedBuilds)
+	t.Run("automatic verification of interrupted builds", cluster.waitForVerification)
 	t.Run("answers after a second SIGKILL", cluster.checkAnswersOfRelease)
 	t.Run("accounts", cluster.checkAccounts)
 	t.Run("indexes", cluster.verifyIndexes)

@@ -57,6 +57,14 @@ func (catalog *Catalog) WatchReplacedTables(ctx context.Context, onChange func(t
 	mirror.Run(ctx)
 }
 
+// AcceptingCluster serves the catalog changes that precede an accepted loss, while no majority of the stores may be running.
+type AcceptingCluster struct{ Cluster }
+
+// PersistPosition implements Cluster. A gateway persists a table version before it uses it.
+func (AcceptingCluster) PersistPosition(context.Context, *pb.PersistPositionRequest) error {
+	return nil
+}
+
 // RepeatReplacement gives a table of an old copy of etcd the keyspaces that it got after the copy was
 // taken, and removes the indexes that replaced lacks. It has no effect unless the table has older keyspaces.
 func (catalog *Catalog) RepeatReplacement(ctx context.Context, replaced *pb.ReplacedTable) error {
@@ -77,6 +85,8 @@ func (catalog *Catalog) RepeatReplacement(ctx context.Context, replaced *pb.Repl
 			}
 			return position < 0
 		})
+		// The copy does not know whether these keyspaces were unverified.
+		markIndexesUnverified(next, next.Version+1)
 		var pending change
 		for _, keyspaceID := range listKeyspaceIDs(next) {
 			pending.operations = append(pending.operations, metakv.AdoptKeyspace(keyspaceID)...)

@@ -48,5 +48,10 @@ func (manager *LeaseManager) AcquireForReading(ctx context.Context, database, ta
 	}
 	readOnlyView = lease.Table.CloneVT()
 	readOnlyView.Indexes = slices.DeleteFunc(readOnlyView.Indexes, func(index *pb.Index) bool { return index.PublicTimestamp > startTimestamp })
+	for _, index := range readOnlyView.Indexes {
+		if index.VerifiedTimestamp > startTimestamp {
+			setUnverifiedMark(readOnlyView, index, &pb.UnverifiedIndex{})
+		}
+	}
 	return lease, readOnlyView, nil
 }

@@ -56,6 +56,7 @@ func decodeTable(entry metakv.Entry) (Table, error) {
 	if err := table.UnmarshalVT(entry.Value); err != nil {
 		return Table{}, fmt.Errorf("decode %s: %w", entry.Key, err)
 	}
+	markIndexesOfEarlierFormat(table.Table)
 	return table, nil
 }
 
@@ -199,6 +200,7 @@ func (catalog *Catalog) commitVersion(ctx context.Context, current, next *pb.Tab
 		return Table{}, err
 	}
 	setReadTimestamps(current, next)
+	pruneUnverifiedMarks(next)
 	if err := catalog.addKeyspaceChanges(ctx, &pending, current, next, next.ActivationTimestamp); err != nil {
 		return Table{}, err
 	}

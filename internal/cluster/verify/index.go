@@ -75,6 +75,8 @@ type IndexReport struct {
 	// Mismatches are all there are, unless IsTruncated.
 	Mismatches  []Mismatch `json:"mismatches"`
 	IsTruncated bool       `json:"is_truncated"`
+
+	mayLackEntries bool
 }
 
 // withSnapshot calls read with a transaction whose snapshot garbage collection keeps.
@@ -100,19 +102,24 @@ func withSnapshot(ctx context.Context, meta *metaclient.Client, kv *kvclient.Cli
 // CheckIndex compares a public index with its table at one snapshot, on the cluster's workers. A
 // mismatch is part of the report, not an error.
 func CheckIndex(ctx context.Context, meta *metaclient.Client, database, tableName, indexName string) (*IndexReport, error) {
-	tables := catalog.New(concurrency.System, meta.KV, meta)
-	getIndex := func() (catalog.Table, *pb.Index, error) {
-		table, err := tables.GetTable(ctx, database, tableName)
-		if err != nil {
-			return table, nil, err
-		}
-		index := table.FindIndex(indexName)
-		if index.GetState() != pb.IndexState_INDEX_STATE_PUBLIC {
-			return table, nil, fmt.Errorf("%w: %s on %s", ErrIndexNotFound, indexName, table.GetQualifiedName())
-		}
-		return table, index, nil
+	table, err := catalog.New(concurrency.System, meta.KV, meta).GetTable(ctx, database, tableName)
+	if err != nil {
+		return nil, err
 	}
-	table, index, err := getIndex()
+	return checkTableIndex(ctx, meta, table, indexName)
+}
+
+func findPublicIndex(table catalog.Table, indexName string) (*pb.Index, error) {
+	index := table.FindIndex(indexName)
+	if index.GetState() != pb.IndexState_INDEX_STATE_PUBLIC {
+		return nil, fmt.Errorf("%w: %s on %s", ErrIndexNotFound, indexName, table.GetQualifiedName())
+	}
+	return index, nil
+}
+
+// checkTableIndex is CheckIndex for a table version that was read before the call.
+func checkTableIndex(ctx context.Context, meta *metaclient.Client, table catalog.Table, indexName string) (*IndexReport, error) {
+	index, err := findPublicIndex(table, indexName)
 	if err != nil {
 		return nil, err
 	}
@@ -124,7 +131,11 @@ func CheckIndex(ctx context.Context, meta *metaclient.Client, database, tableNam
 	}
 	err = withSnapshot(ctx, meta, check.kv, func(snapshot *txn.Transaction) error {
 		// An index is public only once, so it is public at a timestamp between two reads that show it so.
-		if _, current, err := getIndex(); err != nil {
+		currentTable, err := catalog.New(concurrency.System, meta.KV, meta).GetTableByID(ctx, table.TableId)
+		if err != nil {
+			return err
+		}
+		if current, err := findPublicIndex(currentTable, indexName); err != nil {
 			return err
 		} else if current.KeyspaceId != index.KeyspaceId {
 			return fmt.Errorf("%w: %s was replaced", ErrIndexNotFound, indexName)
@@ -287,6 +298,8 @@ func (check *indexCheck) classifyEntries(ctx context.Context, result passResult)
 	expected, actual := result.expected.Entries, result.actual.Entries
 	slices.SortFunc(expected, bytes.Compare)
 	slices.SortFunc(actual, bytes.Compare)
+	missingEntries := subtractEntries(expected, actual)
+	check.report.mayLackEntries = len(missingEntries) > 0 || check.report.IsTruncated
 	staleRowKeys := map[string]bool{}
 	for _, entry := range subtractEntries(actual, expected) {
 		kind := Extra
@@ -302,7 +315,7 @@ func (check *indexCheck) classifyEntries(ctx context.Context, result passResult)
 		}
 		check.addMismatch(kind, entry)
 	}
-	for _, entry := range subtractEntries(expected, actual) {
+	for _, entry := range missingEntries {
 		rowKey, err := check.encoder.AppendRowKey(nil, entry)
 		if err != nil {
 			return err

@@ -71,16 +71,15 @@ func CheckReplicas(ctx context.Context, meta *metaclient.Client, keyspaceIDs ...
 	check := &replicaCheck{kv: kvclient.Connect(meta), attemptCounts: map[string]int{}, report: &ReplicaReport{
 		MismatchedRanges: []RangeChecksums{}, IncompleteRanges: []RangeChecksums{},
 	}}
-	operation := kvclient.RangeOperation{
-		IsFollowerAllowed: true, MaxPieceCount: checksumRangeCount, Parallelism: checksumParallelism, HandleBatch: check.compareBatch,
-	}
-	for _, keyspaceID := range keyspaceIDs {
-		operation.Spans = append(operation.Spans, keys.MakeKeyspaceSpan(keyspaceID))
-	}
+	check.batchSlots = make(chan struct{}, checksumParallelism)
 	report := check.report
 	err := withSnapshot(ctx, meta, check.kv, func(snapshot *txn.Transaction) error {
 		report.Timestamp = snapshot.GetStartTimestamp()
-		return check.kv.RunOnRanges(ctx, operation)
+		group, ctx := concurrency.NewGroup(ctx, concurrency.System, checksumParallelism)
+		for _, keyspaceID := range keyspaceIDs {
+			group.Go(func() error { return check.compareKeyspace(ctx, keyspaceID) })
+		}
+		return group.Wait()
 	})
 	if err != nil {
 		return nil, err
@@ -98,6 +97,20 @@ type replicaCheck struct {
 	report *ReplicaReport
 	// attemptCounts counts the retries by start key.
 	attemptCounts map[string]int
+	// batchSlots limits the concurrent batches of all keyspaces.
+	batchSlots chan struct{}
+}
+
+// compareKeyspace succeeds if the keyspace is dropped meanwhile.
+func (check *replicaCheck) compareKeyspace(ctx context.Context, keyspaceID uint32) error {
+	err := check.kv.RunOnRanges(ctx, kvclient.RangeOperation{
+		Spans:             []*pb.Span{keys.MakeKeyspaceSpan(keyspaceID)},
+		IsFollowerAllowed: true, MaxPieceCount: checksumRangeCount, Parallelism: checksumParallelism, HandleBatch: check.compareBatch,
+	})
+	if pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_KEYSPACE_DROPPED {
+		return nil
+	}
+	return err
 }
 
 // replicaResult has either a checksum or, if the store was unreachable, an error.
@@ -107,8 +120,14 @@ type replicaResult struct {
 	err      error
 }
 
+func (result replicaResult) isKeyspaceDropped() bool {
+	return result.checksum.GetError().GetCode() == pb.ErrorCode_ERROR_CODE_KEYSPACE_DROPPED
+}
+
 // compareBatch asks every voter of every piece, whichever store the batch was routed to.
 func (check *replicaCheck) compareBatch(ctx context.Context, batch kvclient.Batch) error {
+	check.batchSlots <- struct{}{}
+	defer func() { <-check.batchSlots }()
 	piecesByStore := map[uint64][]*kvclient.Piece{}
 	for _, piece := range batch.Pieces {
 		for _, replica := range piece.Range.Replicas {
@@ -139,7 +158,7 @@ func (check *replicaCheck) compareBatch(ctx context.Context, batch kvclient.Batc
 	check.mutex.Lock()
 	defer check.mutex.Unlock()
 	for _, piece := range batch.Pieces {
-		if !check.requestRetry(piece, results[piece]) {
+		if !slices.ContainsFunc(results[piece], replicaResult.isKeyspaceDropped) && !check.requestRetry(piece, results[piece]) {
 			check.recordRange(piece, results[piece])
 		}
 	}

@@ -164,6 +164,9 @@ func (editor *editor) writeEntries(checks []uniqueCheck, key *accesspath.Key, ch
 	if hasNull || isPublic(key) && bytes.HasPrefix(oldEntry, prefix) {
 		return checks, nil
 	}
+	if isPublic(key) && editor.schema.Descriptor.FindUnverifiedIndex(key.Descriptor).GetMayLackEntries() {
+		return nil, editor.schema.makeUnverifiedIndexError(key)
+	}
 	if !change.isChecked || !isPublic(key) {
 		checks = append(checks, uniqueCheck{key: key, entry: newEntry, prefix: prefix, change: change})
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -171,7 +172,7 @@ func (sequence *sequence) readCounter(ctx context.Context) (metakv.Entry, uint64
 }
 
 // readGreatestValue reads the column from the end of a key that it leads. CREATE TABLE and DROP
-// INDEX ensure that there is one. It returns 0 if the column has no positive value.
+// INDEX ensure that there is one; if it is unverified, all rows are read. It returns 0 if the column has no positive value.
 func (sequence *sequence) readGreatestValue(ctx context.Context) (uint64, error) {
 	transaction := sequence.cluster.NewTransaction(true, nil)
 	defer transaction.Rollback()
@@ -186,9 +187,12 @@ func (sequence *sequence) readGreatestValue(ctx context.Context) (uint64, error)
 	if len(leadingKeys) == 0 {
 		return 0, sql.ErrWrongAutoKey.New()
 	}
-	path := accesspath.NewFullScan(leadingKeys[0])
-	path.IsReverse = !path.Key.Parts[0].Descriptor.IsDescending
-	path.IsCovering, path.RowLimit = true, 1
+	path := accesspath.NewFullScan(schema.primaryKey)
+	if leadingKeys = slices.DeleteFunc(leadingKeys, schema.isUnverified); len(leadingKeys) > 0 {
+		path = accesspath.NewFullScan(leadingKeys[0])
+		path.IsReverse, path.RowLimit = !path.Key.Parts[0].Descriptor.IsDescending, 1
+	}
+	path.IsCovering = true
 	// The statement that needs the value checks the table locks, which its own session may hold.
 	statement := transaction.NewStatement(StatementKind{})
 	statement.permitted = []tableAccess{{tableID: schema.Descriptor.TableId}}
@@ -197,12 +201,13 @@ func (sequence *sequence) readGreatestValue(ctx context.Context) (uint64, error)
 		return 0, err
 	}
 	row := make(sql.Row, len(schema.columnIndexes))
-	if _, err := reader.ReadRow(ctx, row); errors.Is(err, io.EOF) {
-		return 0, nil
-	} else if err != nil {
-		return 0, err
+	for greatest := uint64(0); ; greatest = max(greatest, convertToUnsigned(ctx, row[sequence.id.columnIndex])) {
+		if _, err := reader.ReadRow(ctx, row); errors.Is(err, io.EOF) {
+			return greatest, nil
+		} else if err != nil {
+			return 0, err
+		}
 	}
-	return convertToUnsigned(ctx, row[sequence.id.columnIndex]), nil
 }
 
 // convertToUnsigned returns 0 for NULL and for a negative number.

@@ -1,6 +1,7 @@
 package sqltable
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -46,6 +47,7 @@ func readStatistics(ctx *sql.Context, engineCatalog sql.Catalog) (sql.RowIter, e
 func listKeyParts(schema *Schema) (rows []sql.Row) {
 	for _, key := range schema.GetDeclaredKeys() {
 		status := selectValue(slices.ContainsFunc(key.GetDeclaredParts(), (*rowcodec.KeyPart).IsOutdated), "outdated", "")
+		status = cmp.Or(schema.Descriptor.FindUnverifiedIndex(key.Descriptor).FormatState(), status)
 		for position, part := range key.GetDeclaredParts() {
 			var columnName, expression, prefixLength any = part.Column.Descriptor.Name, nil, nil
 			if part.IsExpression() {

@@ -37,9 +37,18 @@ func newTable(session Session, schema *Schema, options sqlparse.TableOptions) (*
 	if session.UsesInvisibleIndexes() {
 		table.candidates = schema.readableKeys
 	}
+	if len(schema.Descriptor.UnverifiedIndexes) > 0 {
+		table.candidates = slices.DeleteFunc(slices.Clone(table.candidates), schema.isUnverified)
+	}
 	var named []*accesspath.Key
 	for _, name := range options.HintIndexNames {
 		key := findKey(table.candidates, name)
+		if unverified := findKey(schema.publicKeys, name); unverified != nil && schema.isUnverified(unverified) {
+			if options.Hint == sqlparse.HintForce {
+				return nil, schema.makeUnverifiedIndexError(unverified)
+			}
+			continue
+		}
 		if key == nil {
 			return nil, sqlerror.UnknownKey.New("Key '%s' doesn't exist in table '%s'", name, table.Name())
 		}

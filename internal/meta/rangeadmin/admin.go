@@ -15,7 +15,6 @@ import (
 	"google.golang.org/grpc"
 
 	"rangefill/internal/cluster/metaclient"
-	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
@@ -220,27 +219,9 @@ func (admin *Admin) TransferLeader(ctx context.Context, route *pb.RangeRoute, ta
 	return err
 }
 
-// listFollowingRanges returns the ranges after span that may have been split from it.
-func (admin *Admin) listFollowingRanges(ctx context.Context, span *pb.Span) (descriptors []*pb.RangeDescriptor, err error) {
-	const maxRangeCount = 256
-	remainder := &pb.Span{StartKey: span.EndKey, EndKey: keys.MakeKeyspaceSpan(keys.GetKeyspaceID(span.StartKey)).EndKey}
-	if remainder.IsEmpty() {
-		return nil, nil
-	}
-	response, err := admin.meta.LookupRanges(ctx, &pb.LookupRangesRequest{Span: remainder, Limit: maxRangeCount})
-	for _, report := range response.GetRanges() {
-		descriptors = append(descriptors, report.Route.Range)
-	}
-	return descriptors, err
-}
-
 // RecoverRange makes the most recent surviving replica the only voter of a range whose quorum has
-// ended through accepted losses. storeID holds any surviving replica.
-func (admin *Admin) RecoverRange(ctx context.Context, descriptor *pb.RangeDescriptor, storeID uint64) error {
-	following, err := admin.listFollowingRanges(ctx, descriptor.Span)
-	if err != nil {
-		return err
-	}
+// ended through accepted losses. storeID holds any surviving replica, and following is as in pb.RecoverRangeRequest.
+func (admin *Admin) RecoverRange(ctx context.Context, descriptor *pb.RangeDescriptor, following []*pb.RangeDescriptor, storeID uint64) error {
 	for attemptCount := 1; ; attemptCount++ {
 		client, err := admin.meta.GetRangeAdminClient(ctx, storeID)
 		if err != nil {

@@ -52,32 +52,63 @@ func (scheduler *Scheduler) RemoveStore(ctx context.Context, request *pb.RemoveS
 	scheduler.removalMutex.Lock()
 	defer scheduler.removalMutex.Unlock()
 	stores := scheduler.config.Registry.ListStores()
+	if request.IsDataLossAccepted {
+		if err := scheduler.acceptLosses(stores, append([]string{request.Name}, request.FurtherNames...), request.IsCheckOnly); err != nil {
+			return nil, err
+		}
+		return &pb.RemoveStoreResponse{IsLost: true}, nil
+	}
 	store, err := registry.FindByName(stores, request.Name)
 	if err != nil {
 		return nil, err
 	}
 	response := &pb.RemoveStoreResponse{IsLost: store.IsLossAccepted, ReplicaCount: uint64(scheduler.config.Directory.GetLoads()[store.StoreId].ReplicaCount)}
 	acceptLoss := scheduler.config.Registry.AcceptLoss
-	if request.Name == store.Name && !request.IsDataLossAccepted {
+	if request.Name == store.Name {
 		acceptLoss = scheduler.config.Registry.RemoveNode
 	}
 	switch {
 	case store.IsLossAccepted:
 		return response, acceptLoss(store.StoreId)
-	case store.IsAlive && request.IsDataLossAccepted:
-		return nil, status.Errorf(codes.FailedPrecondition, "store %q is alive", request.Name)
 	case store.IsAlive && !store.IsDraining:
 		return response, scheduler.startDraining(store, stores)
 	case store.IsAlive && response.ReplicaCount > 0:
 		return response, nil
-	case !request.IsDataLossAccepted:
+	default:
 		if isRedundant, err := scheduler.checkRedundancy(store, stores); !isRedundant {
 			return response, err
 		}
 	}
-	response.IsLost = true
+	if response.IsLost = true; request.IsCheckOnly {
+		return response, nil
+	}
 	scheduler.config.Logger.Warn("loss of store is accepted", "store", store.Name, "store_id", store.StoreId)
 	return response, acceptLoss(store.StoreId)
+}
+
+// acceptLosses checks all names before it gives up the first store.
+func (scheduler *Scheduler) acceptLosses(stores []registry.Store, names []string, isCheckOnly bool) error {
+	var deadStores []registry.Store
+	for _, name := range names {
+		store, err := registry.FindByName(stores, name)
+		if err != nil {
+			return err
+		}
+		if store.IsAlive && !store.IsLossAccepted {
+			return status.Errorf(codes.FailedPrecondition, "store %q is alive", name)
+		}
+		deadStores = append(deadStores, store)
+	}
+	if isCheckOnly {
+		return nil
+	}
+	for _, store := range deadStores {
+		scheduler.config.Logger.Warn("loss of store is accepted", "store", store.Name, "store_id", store.StoreId)
+		if err := scheduler.config.Registry.AcceptLoss(store.StoreId); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (scheduler *Scheduler) startDraining(store registry.Store, stores []registry.Store) error {

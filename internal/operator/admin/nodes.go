@@ -67,6 +67,9 @@ func (client *Client) RemoveNode(ctx context.Context, name string, onProgress fu
 }
 
 func (client *Client) removeStore(ctx context.Context, request *pb.RemoveStoreRequest, onProgress func(replicaCount uint64)) error {
+	if err := client.prepareStoreLoss(ctx, request.Name); err != nil {
+		return fmt.Errorf("remove %s: %w", request.Name, err)
+	}
 	var previousCount uint64
 	for {
 		response, err := client.Meta.RemoveStore(ctx, request)

@@ -1,12 +1,15 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/meta/rangeadmin"
 	"rangefill/internal/meta/registry"
 	"rangefill/internal/platform/concurrency"
@@ -22,88 +25,110 @@ const (
 
 // RecoveryPlan describes the ranges that have no quorum of live stores.
 type RecoveryPlan struct {
-	// RecoverableRangeIDs have a replica on a live store, and UnrecoverableRangeIDs have none.
+	// RecoverableRangeIDs have a replica on a live store, and UnrecoverableRangeIDs have none. An unknown id is 0.
 	RecoverableRangeIDs   []uint64 `json:"recoverable_range_ids"`
 	UnrecoverableRangeIDs []uint64 `json:"unrecoverable_range_ids"`
+	// RecoverableKeyspaces and UnrecoverableKeyspaces name the tables and indexes of those ranges.
+	RecoverableKeyspaces   []string `json:"recoverable_keyspaces"`
+	UnrecoverableKeyspaces []string `json:"unrecoverable_keyspaces"`
 	// DeadStores hold, or may hold, the other replicas of the recoverable ranges.
 	DeadStores []string `json:"dead_stores"`
 }
 
-// listRangesWithoutQuorum returns the stores by id, and the ranges that have no quorum among the counted ones.
-func (client *Client) listRangesWithoutQuorum(ctx context.Context, isCounted func(*pb.StoreAddress) bool) (map[uint64]*pb.StoreAddress, []*pb.RangeDescriptor, error) {
-	reports, err := client.Meta.ListAllRanges(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
-	response, err := client.Meta.ListStores(ctx)
-	stores := map[uint64]*pb.StoreAddress{}
-	for _, status := range response.GetStores() {
-		stores[status.Store.StoreId] = status.Store
-	}
-	var descriptors []*pb.RangeDescriptor
-	for _, report := range reports {
-		if !report.Route.Range.HasQuorum(func(member *pb.Replica) bool { return isCounted(stores[member.StoreId]) }) {
-			descriptors = append(descriptors, report.Route.Range)
-		}
-	}
-	return stores, descriptors, err
+// RecoveryOptions names the losses that RecoverRanges may accept.
+type RecoveryOptions struct {
+	LostStoreNames []string
+	// SkipsUnrecoverable also accepts the loss of whole ranges.
+	SkipsUnrecoverable bool
 }
 
-// listUnreportedStores returns the dead stores that have never reported to this meta leader. The directory
-// may then know a range only from a removed replica, whose recovery would supersede the current one.
-func (client *Client) listUnreportedStores(ctx context.Context) (names []string, err error) {
-	response, err := client.Meta.ListStores(ctx)
-	for _, status := range response.GetStores() {
-		if store := status.Store; !store.IsAlive && !store.IsLossAccepted && status.Statistics == nil {
-			names = append(names, registry.Store{StoreAddress: store}.FormatName())
-		}
-	}
-	return names, err
+func sortDistinct(names []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(names)))
 }
 
-// PlanRangeRecovery changes nothing.
-func (client *Client) PlanRangeRecovery(ctx context.Context) (plan RecoveryPlan, err error) {
-	stores, descriptors, err := client.listRangesWithoutQuorum(ctx, (*pb.StoreAddress).GetIsAlive)
-	for _, descriptor := range descriptors {
-		if findSurvivor(descriptor, stores) == 0 {
-			plan.UnrecoverableRangeIDs = append(plan.UnrecoverableRangeIDs, descriptor.RangeId)
-			continue
-		}
-		plan.RecoverableRangeIDs = append(plan.RecoverableRangeIDs, descriptor.RangeId)
-		for _, member := range descriptor.Replicas {
-			if store := stores[member.StoreId]; store != nil && !store.IsAlive {
-				plan.DeadStores = append(plan.DeadStores, registry.Store{StoreAddress: store}.FormatName())
-			}
+// describeSurvey omits the unrecoverable ranges that belong to no table.
+func (client *Client) describeSurvey(ctx context.Context, survey *rangeSurvey) (plan RecoveryPlan, err error) {
+	keyspaces, err := client.FindKeyspaces(ctx, "", "")
+	names := map[uint32][]string{}
+	for _, keyspace := range keyspaces {
+		if names[keyspace.ID] = []string{keyspace.Table}; keyspace.Index != "" {
+			names[keyspace.ID] = []string{fmt.Sprintf("index %s of %s", keyspace.Index, keyspace.Table)}
 		}
 	}
-	if err == nil && len(plan.RecoverableRangeIDs) > 0 {
-		var names []string
-		names, err = client.listUnreportedStores(ctx)
-		plan.DeadStores = append(plan.DeadStores, names...)
+	for _, step := range survey.steps {
+		if name := names[keys.GetKeyspaceID(step.descriptor.Span.StartKey)]; step.survivorID != 0 {
+			plan.RecoverableRangeIDs = append(plan.RecoverableRangeIDs, step.descriptor.RangeId)
+			plan.RecoverableKeyspaces = append(plan.RecoverableKeyspaces, name...)
+		} else if name != nil {
+			plan.UnrecoverableRangeIDs = append(plan.UnrecoverableRangeIDs, step.descriptor.RangeId)
+			plan.UnrecoverableKeyspaces = append(plan.UnrecoverableKeyspaces, name...)
+		}
 	}
-	slices.Sort(plan.DeadStores)
-	plan.DeadStores = slices.Compact(plan.DeadStores)
+	for _, store := range survey.listDeadStores() {
+		plan.DeadStores = append(plan.DeadStores, store.FormatName())
+	}
+	plan.RecoverableKeyspaces, plan.UnrecoverableKeyspaces = sortDistinct(plan.RecoverableKeyspaces), sortDistinct(plan.UnrecoverableKeyspaces)
+	plan.DeadStores = sortDistinct(plan.DeadStores)
 	return plan, err
 }
 
-// findSurvivor returns a live store of the range, or 0.
-func findSurvivor(descriptor *pb.RangeDescriptor, stores map[uint64]*pb.StoreAddress) uint64 {
-	for _, member := range descriptor.Replicas {
-		if stores[member.StoreId].GetIsAlive() {
-			return member.StoreId
-		}
+// PlanRangeRecovery changes nothing.
+func (client *Client) PlanRangeRecovery(ctx context.Context) (RecoveryPlan, error) {
+	survey, err := client.surveyRanges(ctx, func(store registry.Store) bool { return !store.IsAlive })
+	if err != nil {
+		return RecoveryPlan{}, err
 	}
-	return 0
+	return client.describeSurvey(ctx, survey)
 }
 
-// RecoverRanges accepts the loss of the dead stores with the names. Every range that accepted losses
-// leave without a quorum then continues from its most recent surviving replica. It returns their
-// number, and can be repeated after an interruption.
-func (client *Client) RecoverRanges(ctx context.Context, lostStoreNames []string) (int, error) {
-	for _, name := range lostStoreNames {
-		if _, err := client.Meta.RemoveStore(ctx, &pb.RemoveStoreRequest{Name: name, IsDataLossAccepted: true}); err != nil {
-			return 0, fmt.Errorf("accept the loss of %s: %w", name, err)
+// checkRecovery returns the plan for options, or why it is refused. It changes nothing.
+func (client *Client) checkRecovery(ctx context.Context, options RecoveryOptions) (plan RecoveryPlan, canLoseWrites bool, err error) {
+	stores, err := client.listStores(ctx)
+	if err != nil {
+		return plan, false, err
+	}
+	isNamed := map[uint64]bool{}
+	for _, name := range options.LostStoreNames {
+		store, err := registry.FindByName(stores, name)
+		if err != nil {
+			return plan, false, err
 		}
+		isNamed[store.StoreId], canLoseWrites = true, canLoseWrites || isAwaited(stores, store)
+	}
+	survey, err := client.surveyRanges(ctx, func(store registry.Store) bool { return store.IsLossAccepted || isNamed[store.StoreId] })
+	if err == nil {
+		err = survey.checkDeadStores()
+	}
+	if err == nil {
+		plan, err = client.describeSurvey(ctx, survey)
+	}
+	if err == nil && len(plan.UnrecoverableKeyspaces) > 0 && !options.SkipsUnrecoverable {
+		err = fmt.Errorf("no live store has part of %s; start a store that has it, drop the table or index, or pass --skip-unrecoverable",
+			strings.Join(plan.UnrecoverableKeyspaces, ", "))
+	}
+	return plan, err == nil && (canLoseWrites || len(survey.steps) > 0), err
+}
+
+// RecoverRanges checks the whole recovery, calls onPlan, and then accepts the loss of the named dead stores.
+// Every range that accepted losses leave without a quorum then continues from its most recent surviving
+// replica. It returns their number, and can be repeated after an interruption.
+func (client *Client) RecoverRanges(ctx context.Context, options RecoveryOptions, onPlan func(RecoveryPlan)) (int, error) {
+	request := &pb.RemoveStoreRequest{Name: options.LostStoreNames[0], FurtherNames: options.LostStoreNames[1:], IsDataLossAccepted: true, IsCheckOnly: true}
+	if _, err := client.Meta.RemoveStore(ctx, request); err != nil {
+		return 0, fmt.Errorf("nothing was changed: %w", err)
+	}
+	plan, canLoseWrites, err := client.checkRecovery(ctx, options)
+	if err != nil {
+		return 0, fmt.Errorf("nothing was changed: %w", err)
+	}
+	if onPlan(plan); canLoseWrites {
+		if err := client.MarkAllIndexesUnverified(ctx); err != nil {
+			return 0, err
+		}
+	}
+	request.IsCheckOnly = false
+	if _, err := client.Meta.RemoveStore(ctx, request); err != nil {
+		return 0, fmt.Errorf("accept the loss of %v: %w", options.LostStoreNames, err)
 	}
 	recoveredIDs := map[uint64]bool{}
 	// The log of a recovered range may hold a split, whose new ranges need another round.
@@ -111,27 +136,47 @@ func (client *Client) RecoverRanges(ctx context.Context, lostStoreNames []string
 		if err := concurrency.Sleep(ctx, concurrency.System, recoveryRoundInterval); err != nil {
 			return len(recoveredIDs), err
 		}
-		stores, descriptors, err := client.listRangesWithoutQuorum(ctx, func(store *pb.StoreAddress) bool { return !store.GetIsLossAccepted() })
-		if err != nil || len(descriptors) == 0 {
-			return len(recoveredIDs), err
+		previousCount := len(recoveredIDs)
+		if err = client.runRecoveryRound(ctx, recoveredIDs); err == nil {
+			// A survivor may have died since the first check.
+			_, _, err = client.checkRecovery(ctx, options)
 		}
-		if names, err := client.listUnreportedStores(ctx); err != nil {
-			return len(recoveredIDs), err
-		} else if len(names) > 0 {
-			return len(recoveredIDs), fmt.Errorf("the dead stores %v may hold more recent replicas; start them, or add them to --accept-loss-of", names)
-		}
-		lastFailure := errors.New("the directory does not show the recovery")
-		for _, descriptor := range descriptors {
-			if storeID := findSurvivor(descriptor, stores); storeID == 0 {
-				lastFailure = fmt.Errorf("range %d has no replica on a live store", descriptor.RangeId)
-			} else if err := rangeadmin.New(client.Meta).RecoverRange(ctx, descriptor, storeID); err != nil {
-				lastFailure = err
-			} else if !recoveredIDs[descriptor.RangeId] {
-				recoveredIDs[descriptor.RangeId], failedRoundCount = true, 0
-			}
-		}
-		if failedRoundCount == maxFailedRoundCount {
-			return len(recoveredIDs), fmt.Errorf("%d ranges were recovered and %d were not: %w", len(recoveredIDs), len(descriptors), lastFailure)
+		switch {
+		case err == nil:
+			return len(recoveredIDs), nil
+		case len(recoveredIDs) > previousCount:
+			failedRoundCount = 0
+		case failedRoundCount == maxFailedRoundCount:
+			return len(recoveredIDs), fmt.Errorf("%d ranges were recovered, but not all; the command can be repeated: %w", len(recoveredIDs), err)
 		}
 	}
+}
+
+// runRecoveryRound adds to recoveredIDs. It returns nil only if no recoverable range was left, and otherwise the first failure.
+func (client *Client) runRecoveryRound(ctx context.Context, recoveredIDs map[uint64]bool) (firstFailure error) {
+	survey, err := client.surveyRanges(ctx, func(store registry.Store) bool { return store.IsLossAccepted })
+	if err != nil {
+		return err
+	}
+	if err := survey.checkDeadStores(); err != nil {
+		return err
+	}
+	steps := slices.DeleteFunc(survey.steps, func(step recoveryStep) bool { return step.survivorID == 0 })
+	if len(steps) == 0 {
+		return nil
+	}
+	for _, descriptor := range survey.ranges {
+		if descriptor.RangeId == 0 {
+			if descriptor.RangeId, err = client.Meta.AllocateRangeIDs(ctx, 1); err != nil {
+				return err
+			}
+		}
+	}
+	for _, step := range steps {
+		err := rangeadmin.New(client.Meta).RecoverRange(ctx, step.descriptor, step.following, step.survivorID)
+		if firstFailure = cmp.Or(firstFailure, err); err == nil {
+			recoveredIDs[step.descriptor.RangeId] = true
+		}
+	}
+	return cmp.Or(firstFailure, errors.New("the directory does not show the recovery"))
 }

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/node"
@@ -32,6 +33,8 @@ type Status struct {
 	// RangeProblems holds the causes that affect the most ranges.
 	RangeProblems []RangeProblem `json:"range_problems"`
 	Nodes         []NodeStatus   `json:"nodes"`
+	// UnverifiedIndexes serve no query.
+	UnverifiedIndexes []UnverifiedIndex `json:"unverified_indexes"`
 	// Warning says why the fields that come from the meta nodes are missing, or is empty.
 	Warning string `json:"warning,omitempty"`
 }
@@ -102,6 +105,7 @@ type metaView struct {
 	members   []metaclient.Member
 	stores    *pb.ListStoresResponse
 	ownerName string
+	tables    []catalog.Table
 }
 
 func (client *Client) readMetaView(ctx context.Context) (view metaView, err error) {
@@ -126,6 +130,10 @@ func (client *Client) readMetaView(ctx context.Context) (view metaView, err erro
 	group.Go(func() error {
 		owner, err := client.Meta.KV.Get(requestContext, metakv.OwnerKey)
 		view.ownerName = string(owner.Value)
+		return err
+	})
+	group.Go(func() (err error) {
+		view.tables, err = client.Catalog.ListTables(requestContext, "")
 		return err
 	})
 	if err := group.Wait(); err != nil {
@@ -159,6 +167,7 @@ func (client *Client) GetStatus(ctx context.Context) (*Status, error) {
 		return cmp.Or(slices.Index(node.Roles, left.Role)-slices.Index(node.Roles, right.Role), len(left.Name)-len(right.Name), cmp.Compare(left.Name, right.Name))
 	})
 	status.RangeCount = view.stores.GetRangeCount()
+	status.UnverifiedIndexes = listUnverifiedIndexes(view.tables)
 	status.addRangeHealth(view.stores.GetHealth())
 	for index := range status.Nodes {
 		member := &status.Nodes[index]

@@ -407,12 +407,120 @@ func (x *TransferLeaderRequest) GetTargetStoreId() uint64 {
 	return 0
 }
 
+type ListReplicasRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StoreId uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	// Ascending.
+	Spans         []*Span `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListReplicasRequest) Reset() {
+	*x = ListReplicasRequest{}
+	mi := &file_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListReplicasRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListReplicasRequest) ProtoMessage() {}
+
+func (x *ListReplicasRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListReplicasRequest.ProtoReflect.Descriptor instead.
+func (*ListReplicasRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ListReplicasRequest) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *ListReplicasRequest) GetSpans() []*Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+// Both lists are in key order.
+type ListReplicasResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Replicas []*RangeDescriptor     `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// The descriptors of former replicas, clipped to the spans whose data is retained.
+	RetainedSpans []*RangeDescriptor `protobuf:"bytes,2,rep,name=retained_spans,json=retainedSpans,proto3" json:"retained_spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListReplicasResponse) Reset() {
+	*x = ListReplicasResponse{}
+	mi := &file_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListReplicasResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListReplicasResponse) ProtoMessage() {}
+
+func (x *ListReplicasResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListReplicasResponse.ProtoReflect.Descriptor instead.
+func (*ListReplicasResponse) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ListReplicasResponse) GetReplicas() []*RangeDescriptor {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+func (x *ListReplicasResponse) GetRetainedSpans() []*RangeDescriptor {
+	if x != nil {
+		return x.RetainedSpans
+	}
+	return nil
+}
+
 type RecoverRangeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest descriptor that meta knows. The surviving replica may have an earlier one.
 	Range   *RangeDescriptor `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
 	StoreId uint64           `protobuf:"varint,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	// The next ranges in key order. A survivor that has missed a split gives them the rest of its span.
+	// The next ranges in key order. A survivor that has missed a split gives them the rest of its span,
+	// and that of the frozen neighbours that they have replaced.
 	FollowingRanges []*RangeDescriptor `protobuf:"bytes,3,rep,name=following_ranges,json=followingRanges,proto3" json:"following_ranges,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -420,7 +528,7 @@ type RecoverRangeRequest struct {
 
 func (x *RecoverRangeRequest) Reset() {
 	*x = RecoverRangeRequest{}
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -432,7 +540,7 @@ func (x *RecoverRangeRequest) String() string {
 func (*RecoverRangeRequest) ProtoMessage() {}
 
 func (x *RecoverRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -445,7 +553,7 @@ func (x *RecoverRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRangeRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRangeRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{7}
+	return file_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecoverRangeRequest) GetRange() *RangeDescriptor {
@@ -498,11 +606,17 @@ const file_admin_proto_rawDesc = "" +
 	"\x0fvoter_store_ids\x18\x02 \x03(\x04R\rvoterStoreIds\"o\n" +
 	"\x15TransferLeaderRequest\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.rangefill.RangeHeaderR\x06header\x12&\n" +
-	"\x0ftarget_store_id\x18\x02 \x01(\x04R\rtargetStoreId\"\xa9\x01\n" +
+	"\x0ftarget_store_id\x18\x02 \x01(\x04R\rtargetStoreId\"W\n" +
+	"\x13ListReplicasRequest\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12%\n" +
+	"\x05spans\x18\x02 \x03(\v2\x0f.rangefill.SpanR\x05spans\"\x91\x01\n" +
+	"\x14ListReplicasResponse\x126\n" +
+	"\breplicas\x18\x01 \x03(\v2\x1a.rangefill.RangeDescriptorR\breplicas\x12A\n" +
+	"\x0eretained_spans\x18\x02 \x03(\v2\x1a.rangefill.RangeDescriptorR\rretainedSpans\"\xa9\x01\n" +
 	"\x13RecoverRangeRequest\x120\n" +
 	"\x05range\x18\x01 \x01(\v2\x1a.rangefill.RangeDescriptorR\x05range\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12E\n" +
-	"\x10following_ranges\x18\x03 \x03(\v2\x1a.rangefill.RangeDescriptorR\x0ffollowingRanges2\x80\x04\n" +
+	"\x10following_ranges\x18\x03 \x03(\v2\x1a.rangefill.RangeDescriptorR\x0ffollowingRanges2\xd1\x04\n" +
 	"\n" +
 	"RangeAdmin\x12H\n" +
 	"\fCreateRanges\x12\x1e.rangefill.CreateRangesRequest\x1a\x18.rangefill.AdminResponse\x12J\n" +
@@ -511,7 +625,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x05Merge\x12\x17.rangefill.MergeRequest\x1a\x18.rangefill.AdminResponse\x12L\n" +
 	"\x0eChangeReplicas\x12 .rangefill.ChangeReplicasRequest\x1a\x18.rangefill.AdminResponse\x12L\n" +
 	"\x0eTransferLeader\x12 .rangefill.TransferLeaderRequest\x1a\x18.rangefill.AdminResponse\x12H\n" +
-	"\fRecoverRange\x12\x1e.rangefill.RecoverRangeRequest\x1a\x18.rangefill.AdminResponseB\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
+	"\fRecoverRange\x12\x1e.rangefill.RecoverRangeRequest\x1a\x18.rangefill.AdminResponse\x12O\n" +
+	"\fListReplicas\x12\x1e.rangefill.ListReplicasRequest\x1a\x1f.rangefill.ListReplicasResponseB\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
 
 var (
 	file_admin_proto_rawDescOnce sync.Once
@@ -525,7 +640,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_admin_proto_goTypes = []any{
 	(*AdminResponse)(nil),         // 0: rangefill.AdminResponse
 	(*CreateRangesRequest)(nil),   // 1: rangefill.CreateRangesRequest
@@ -534,42 +649,50 @@ var file_admin_proto_goTypes = []any{
 	(*MergeRequest)(nil),          // 4: rangefill.MergeRequest
 	(*ChangeReplicasRequest)(nil), // 5: rangefill.ChangeReplicasRequest
 	(*TransferLeaderRequest)(nil), // 6: rangefill.TransferLeaderRequest
-	(*RecoverRangeRequest)(nil),   // 7: rangefill.RecoverRangeRequest
-	(*Error)(nil),                 // 8: rangefill.Error
-	(*RangeRoute)(nil),            // 9: rangefill.RangeRoute
-	(*RangeHeader)(nil),           // 10: rangefill.RangeHeader
-	(*RangeDescriptor)(nil),       // 11: rangefill.RangeDescriptor
+	(*ListReplicasRequest)(nil),   // 7: rangefill.ListReplicasRequest
+	(*ListReplicasResponse)(nil),  // 8: rangefill.ListReplicasResponse
+	(*RecoverRangeRequest)(nil),   // 9: rangefill.RecoverRangeRequest
+	(*Error)(nil),                 // 10: rangefill.Error
+	(*RangeRoute)(nil),            // 11: rangefill.RangeRoute
+	(*RangeHeader)(nil),           // 12: rangefill.RangeHeader
+	(*Span)(nil),                  // 13: rangefill.Span
+	(*RangeDescriptor)(nil),       // 14: rangefill.RangeDescriptor
 }
 var file_admin_proto_depIdxs = []int32{
-	8,  // 0: rangefill.AdminResponse.error:type_name -> rangefill.Error
-	9,  // 1: rangefill.AdminResponse.routes:type_name -> rangefill.RangeRoute
-	9,  // 2: rangefill.CreateRangesRequest.routes:type_name -> rangefill.RangeRoute
-	10, // 3: rangefill.SplitRequest.header:type_name -> rangefill.RangeHeader
-	10, // 4: rangefill.MergeRequest.left:type_name -> rangefill.RangeHeader
-	10, // 5: rangefill.MergeRequest.right:type_name -> rangefill.RangeHeader
-	10, // 6: rangefill.ChangeReplicasRequest.header:type_name -> rangefill.RangeHeader
-	10, // 7: rangefill.TransferLeaderRequest.header:type_name -> rangefill.RangeHeader
-	11, // 8: rangefill.RecoverRangeRequest.range:type_name -> rangefill.RangeDescriptor
-	11, // 9: rangefill.RecoverRangeRequest.following_ranges:type_name -> rangefill.RangeDescriptor
-	1,  // 10: rangefill.RangeAdmin.CreateRanges:input_type -> rangefill.CreateRangesRequest
-	2,  // 11: rangefill.RangeAdmin.DropKeyspaces:input_type -> rangefill.DropKeyspacesRequest
-	3,  // 12: rangefill.RangeAdmin.Split:input_type -> rangefill.SplitRequest
-	4,  // 13: rangefill.RangeAdmin.Merge:input_type -> rangefill.MergeRequest
-	5,  // 14: rangefill.RangeAdmin.ChangeReplicas:input_type -> rangefill.ChangeReplicasRequest
-	6,  // 15: rangefill.RangeAdmin.TransferLeader:input_type -> rangefill.TransferLeaderRequest
-	7,  // 16: rangefill.RangeAdmin.RecoverRange:input_type -> rangefill.RecoverRangeRequest
-	0,  // 17: rangefill.RangeAdmin.CreateRanges:output_type -> rangefill.AdminResponse
-	0,  // 18: rangefill.RangeAdmin.DropKeyspaces:output_type -> rangefill.AdminResponse
-	0,  // 19: rangefill.RangeAdmin.Split:output_type -> rangefill.AdminResponse
-	0,  // 20: rangefill.RangeAdmin.Merge:output_type -> rangefill.AdminResponse
-	0,  // 21: rangefill.RangeAdmin.ChangeReplicas:output_type -> rangefill.AdminResponse
-	0,  // 22: rangefill.RangeAdmin.TransferLeader:output_type -> rangefill.AdminResponse
-	0,  // 23: rangefill.RangeAdmin.RecoverRange:output_type -> rangefill.AdminResponse
-	17, // [17:24] is the sub-list for method output_type
-	10, // [10:17] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 0: rangefill.AdminResponse.error:type_name -> rangefill.Error
+	11, // 1: rangefill.AdminResponse.routes:type_name -> rangefill.RangeRoute
+	11, // 2: rangefill.CreateRangesRequest.routes:type_name -> rangefill.RangeRoute
+	12, // 3: rangefill.SplitRequest.header:type_name -> rangefill.RangeHeader
+	12, // 4: rangefill.MergeRequest.left:type_name -> rangefill.RangeHeader
+	12, // 5: rangefill.MergeRequest.right:type_name -> rangefill.RangeHeader
+	12, // 6: rangefill.ChangeReplicasRequest.header:type_name -> rangefill.RangeHeader
+	12, // 7: rangefill.TransferLeaderRequest.header:type_name -> rangefill.RangeHeader
+	13, // 8: rangefill.ListReplicasRequest.spans:type_name -> rangefill.Span
+	14, // 9: rangefill.ListReplicasResponse.replicas:type_name -> rangefill.RangeDescriptor
+	14, // 10: rangefill.ListReplicasResponse.retained_spans:type_name -> rangefill.RangeDescriptor
+	14, // 11: rangefill.RecoverRangeRequest.range:type_name -> rangefill.RangeDescriptor
+	14, // 12: rangefill.RecoverRangeRequest.following_ranges:type_name -> rangefill.RangeDescriptor
+	1,  // 13: rangefill.RangeAdmin.CreateRanges:input_type -> rangefill.CreateRangesRequest
+	2,  // 14: rangefill.RangeAdmin.DropKeyspaces:input_type -> rangefill.DropKeyspacesRequest
+	3,  // 15: rangefill.RangeAdmin.Split:input_type -> rangefill.SplitRequest
+	4,  // 16: rangefill.RangeAdmin.Merge:input_type -> rangefill.MergeRequest
+	5,  // 17: rangefill.RangeAdmin.ChangeReplicas:input_type -> rangefill.ChangeReplicasRequest
+	6,  // 18: rangefill.RangeAdmin.TransferLeader:input_type -> rangefill.TransferLeaderRequest
+	9,  // 19: rangefill.RangeAdmin.RecoverRange:input_type -> rangefill.RecoverRangeRequest
+	7,  // 20: rangefill.RangeAdmin.ListReplicas:input_type -> rangefill.ListReplicasRequest
+	0,  // 21: rangefill.RangeAdmin.CreateRanges:output_type -> rangefill.AdminResponse
+	0,  // 22: rangefill.RangeAdmin.DropKeyspaces:output_type -> rangefill.AdminResponse
+	0,  // 23: rangefill.RangeAdmin.Split:output_type -> rangefill.AdminResponse
+	0,  // 24: rangefill.RangeAdmin.Merge:output_type -> rangefill.AdminResponse
+	0,  // 25: rangefill.RangeAdmin.ChangeReplicas:output_type -> rangefill.AdminResponse
+	0,  // 26: rangefill.RangeAdmin.TransferLeader:output_type -> rangefill.AdminResponse
+	0,  // 27: rangefill.RangeAdmin.RecoverRange:output_type -> rangefill.AdminResponse
+	8,  // 28: rangefill.RangeAdmin.ListReplicas:output_type -> rangefill.ListReplicasResponse
+	21, // [21:29] is the sub-list for method output_type
+	13, // [13:21] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -584,7 +707,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

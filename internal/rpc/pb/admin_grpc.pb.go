@@ -26,6 +26,7 @@ const (
 	RangeAdmin_ChangeReplicas_FullMethodName = "/rangefill.RangeAdmin/ChangeReplicas"
 	RangeAdmin_TransferLeader_FullMethodName = "/rangefill.RangeAdmin/TransferLeader"
 	RangeAdmin_RecoverRange_FullMethodName   = "/rangefill.RangeAdmin/RecoverRange"
+	RangeAdmin_ListReplicas_FullMethodName   = "/rangefill.RangeAdmin/ListReplicas"
 )
 
 // RangeAdminClient is the client API for RangeAdmin service.
@@ -49,6 +50,8 @@ type RangeAdminClient interface {
 	// missing voters have is_loss_accepted. It returns once the change is durable.
 	// ERROR_CODE_NOT_LEADER names another survivor with a more recent log.
 	RecoverRange(ctx context.Context, in *RecoverRangeRequest, opts ...grpc.CallOption) (*AdminResponse, error)
+	// ListReplicas describes the data that this store has in some spans, however outdated it is.
+	ListReplicas(ctx context.Context, in *ListReplicasRequest, opts ...grpc.CallOption) (*ListReplicasResponse, error)
 }
 
 type rangeAdminClient struct {
@@ -129,6 +132,16 @@ func (c *rangeAdminClient) RecoverRange(ctx context.Context, in *RecoverRangeReq
 	return out, nil
 }
 
+func (c *rangeAdminClient) ListReplicas(ctx context.Context, in *ListReplicasRequest, opts ...grpc.CallOption) (*ListReplicasResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListReplicasResponse)
+	err := c.cc.Invoke(ctx, RangeAdmin_ListReplicas_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RangeAdminServer is the server API for RangeAdmin service.
 // All implementations must embed UnimplementedRangeAdminServer
 // for forward compatibility.
@@ -150,6 +163,8 @@ type RangeAdminServer interface {
 	// missing voters have is_loss_accepted. It returns once the change is durable.
 	// ERROR_CODE_NOT_LEADER names another survivor with a more recent log.
 	RecoverRange(context.Context, *RecoverRangeRequest) (*AdminResponse, error)
+	// ListReplicas describes the data that this store has in some spans, however outdated it is.
+	ListReplicas(context.Context, *ListReplicasRequest) (*ListReplicasResponse, error)
 	mustEmbedUnimplementedRangeAdminServer()
 }
 
@@ -180,6 +195,9 @@ func (UnimplementedRangeAdminServer) TransferLeader(context.Context, *TransferLe
 }
 func (UnimplementedRangeAdminServer) RecoverRange(context.Context, *RecoverRangeRequest) (*AdminResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RecoverRange not implemented")
+}
+func (UnimplementedRangeAdminServer) ListReplicas(context.Context, *ListReplicasRequest) (*ListReplicasResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListReplicas not implemented")
 }
 func (UnimplementedRangeAdminServer) mustEmbedUnimplementedRangeAdminServer() {}
 func (UnimplementedRangeAdminServer) testEmbeddedByValue()                    {}
@@ -328,6 +346,24 @@ func _RangeAdmin_RecoverRange_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _RangeAdmin_ListReplicas_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListReplicasRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RangeAdminServer).ListReplicas(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RangeAdmin_ListReplicas_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RangeAdminServer).ListReplicas(ctx, req.(*ListReplicasRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // RangeAdmin_ServiceDesc is the grpc.ServiceDesc for RangeAdmin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -362,6 +398,10 @@ var RangeAdmin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RecoverRange",
 			Handler:    _RangeAdmin_RecoverRange_Handler,
+		},
+		{
+			MethodName: "ListReplicas",
+			Handler:    _RangeAdmin_ListReplicas_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

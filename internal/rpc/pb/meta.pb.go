@@ -2561,8 +2561,12 @@ type RemoveStoreRequest struct {
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Accept the loss of a dead store even if a range has no quorum without it. A live store is refused.
 	IsDataLossAccepted bool `protobuf:"varint,2,opt,name=is_data_loss_accepted,json=isDataLossAccepted,proto3" json:"is_data_loss_accepted,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// With is_data_loss_accepted: further stores to give up. If one is refused, all are.
+	FurtherNames []string `protobuf:"bytes,3,rep,name=further_names,json=furtherNames,proto3" json:"further_names,omitempty"`
+	// Report is_lost without accepting the loss of a dead store.
+	IsCheckOnly   bool `protobuf:"varint,4,opt,name=is_check_only,json=isCheckOnly,proto3" json:"is_check_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RemoveStoreRequest) Reset() {
@@ -2605,6 +2609,20 @@ func (x *RemoveStoreRequest) GetName() string {
 func (x *RemoveStoreRequest) GetIsDataLossAccepted() bool {
 	if x != nil {
 		return x.IsDataLossAccepted
+	}
+	return false
+}
+
+func (x *RemoveStoreRequest) GetFurtherNames() []string {
+	if x != nil {
+		return x.FurtherNames
+	}
+	return nil
+}
+
+func (x *RemoveStoreRequest) GetIsCheckOnly() bool {
+	if x != nil {
+		return x.IsCheckOnly
 	}
 	return false
 }
@@ -2884,10 +2902,12 @@ const file_meta_proto_rawDesc = "" +
 	"\x12store_list_version\x18\x01 \x01(\x04R\x10storeListVersion\x12/\n" +
 	"\x06stores\x18\x02 \x03(\v2\x17.rangefill.StoreAddressR\x06stores\"\x1f\n" +
 	"\tStoreName\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"[\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xa4\x01\n" +
 	"\x12RemoveStoreRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
-	"\x15is_data_loss_accepted\x18\x02 \x01(\bR\x12isDataLossAccepted\"S\n" +
+	"\x15is_data_loss_accepted\x18\x02 \x01(\bR\x12isDataLossAccepted\x12#\n" +
+	"\rfurther_names\x18\x03 \x03(\tR\ffurtherNames\x12\"\n" +
+	"\ris_check_only\x18\x04 \x01(\bR\visCheckOnly\"S\n" +
 	"\x13RemoveStoreResponse\x12\x17\n" +
 	"\ais_lost\x18\x01 \x01(\bR\x06isLost\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\x04R\freplicaCount*g\n" +

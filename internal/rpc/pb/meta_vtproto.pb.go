@@ -877,6 +877,12 @@ func (m *RemoveStoreRequest) CloneVT() *RemoveStoreRequest {
 	r := new(RemoveStoreRequest)
 	r.Name = m.Name
 	r.IsDataLossAccepted = m.IsDataLossAccepted
+	r.IsCheckOnly = m.IsCheckOnly
+	if rhs := m.FurtherNames; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.FurtherNames = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2180,6 +2186,18 @@ func (this *RemoveStoreRequest) EqualVT(that *RemoveStoreRequest) bool {
 		return false
 	}
 	if this.IsDataLossAccepted != that.IsDataLossAccepted {
+		return false
+	}
+	if len(this.FurtherNames) != len(that.FurtherNames) {
+		return false
+	}
+	for i, vx := range this.FurtherNames {
+		vy := that.FurtherNames[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.IsCheckOnly != that.IsCheckOnly {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4627,6 +4645,25 @@ func (m *RemoveStoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsCheckOnly {
+		i--
+		if m.IsCheckOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if len(m.FurtherNames) > 0 {
+		for iNdEx := len(m.FurtherNames) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.FurtherNames[iNdEx])
+			copy(dAtA[i:], m.FurtherNames[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FurtherNames[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if m.IsDataLossAccepted {
 		i--
 		if m.IsDataLossAccepted {
@@ -5610,6 +5647,15 @@ func (m *RemoveStoreRequest) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsDataLossAccepted {
+		n += 2
+	}
+	if len(m.FurtherNames) > 0 {
+		for _, s := range m.FurtherNames {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.IsCheckOnly {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -11700,6 +11746,58 @@ func (m *RemoveStoreRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDataLossAccepted = bool(v != 0)
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FurtherNames", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FurtherNames = append(m.FurtherNames, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCheckOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCheckOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

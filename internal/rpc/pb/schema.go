@@ -14,6 +14,28 @@ func (index *Index) HasSameKey(other *Index) bool {
 	return index.IsUnique == other.IsUnique && slices.EqualFunc(index.Parts, other.Parts, (*KeyPart).EqualVT)
 }
 
+// FindUnverifiedIndex returns the mark of an index whose entries may be wrong, or nil.
+func (table *Table) FindUnverifiedIndex(index *Index) *UnverifiedIndex {
+	for _, mark := range table.UnverifiedIndexes {
+		if mark.KeyspaceId == index.KeyspaceId {
+			return mark
+		}
+	}
+	return nil
+}
+
+// FormatState returns "unverified" or "mismatched", or "" if mark is nil.
+func (mark *UnverifiedIndex) FormatState() string {
+	switch {
+	case mark == nil:
+		return ""
+	case mark.IsMismatched:
+		return "mismatched"
+	default:
+		return "unverified"
+	}
+}
+
 // IsAutoIncrementIndexed reports whether the AUTO_INCREMENT column, if any, is the first part of
 // the primary key or of a public index.
 func (table *Table) IsAutoIncrementIndexed() bool {

@@ -408,8 +408,10 @@ type Index struct {
 	Encoding    KeyEncoding `protobuf:"varint,8,opt,name=encoding,proto3,enum=rangefill.KeyEncoding" json:"encoding,omitempty"`
 	// The activation timestamp of the version in which a build made the index public.
 	PublicTimestamp uint64 `protobuf:"varint,20,opt,name=public_timestamp,json=publicTimestamp,proto3" json:"public_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The snapshot at which a requested verification passed. An older snapshot must not read the index.
+	VerifiedTimestamp uint64 `protobuf:"varint,21,opt,name=verified_timestamp,json=verifiedTimestamp,proto3" json:"verified_timestamp,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Index) Reset() {
@@ -505,6 +507,85 @@ func (x *Index) GetPublicTimestamp() uint64 {
 	return 0
 }
 
+func (x *Index) GetVerifiedTimestamp() uint64 {
+	if x != nil {
+		return x.VerifiedTimestamp
+	}
+	return 0
+}
+
+// UnverifiedIndex marks an index whose entries may be wrong. Writes maintain it, and no query reads it.
+type UnverifiedIndex struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	KeyspaceId uint32                 `protobuf:"varint,1,opt,name=keyspace_id,json=keyspaceId,proto3" json:"keyspace_id,omitempty"`
+	// The table version that added the mark; 0 for an index from before format 4.
+	TableVersion uint64 `protobuf:"varint,2,opt,name=table_version,json=tableVersion,proto3" json:"table_version,omitempty"`
+	// Set if a verification has failed, and unset while one is pending.
+	IsMismatched bool `protobuf:"varint,3,opt,name=is_mismatched,json=isMismatched,proto3" json:"is_mismatched,omitempty"`
+	// Set if that verification could not show that every row has its entry. A unique index then admits no new value.
+	MayLackEntries bool `protobuf:"varint,4,opt,name=may_lack_entries,json=mayLackEntries,proto3" json:"may_lack_entries,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *UnverifiedIndex) Reset() {
+	*x = UnverifiedIndex{}
+	mi := &file_schema_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnverifiedIndex) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnverifiedIndex) ProtoMessage() {}
+
+func (x *UnverifiedIndex) ProtoReflect() protoreflect.Message {
+	mi := &file_schema_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnverifiedIndex.ProtoReflect.Descriptor instead.
+func (*UnverifiedIndex) Descriptor() ([]byte, []int) {
+	return file_schema_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *UnverifiedIndex) GetKeyspaceId() uint32 {
+	if x != nil {
+		return x.KeyspaceId
+	}
+	return 0
+}
+
+func (x *UnverifiedIndex) GetTableVersion() uint64 {
+	if x != nil {
+		return x.TableVersion
+	}
+	return 0
+}
+
+func (x *UnverifiedIndex) GetIsMismatched() bool {
+	if x != nil {
+		return x.IsMismatched
+	}
+	return false
+}
+
+func (x *UnverifiedIndex) GetMayLackEntries() bool {
+	if x != nil {
+		return x.MayLackEntries
+	}
+	return false
+}
+
 // Check is a CHECK constraint.
 type Check struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -517,7 +598,7 @@ type Check struct {
 
 func (x *Check) Reset() {
 	*x = Check{}
-	mi := &file_schema_proto_msgTypes[3]
+	mi := &file_schema_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +610,7 @@ func (x *Check) String() string {
 func (*Check) ProtoMessage() {}
 
 func (x *Check) ProtoReflect() protoreflect.Message {
-	mi := &file_schema_proto_msgTypes[3]
+	mi := &file_schema_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +623,7 @@ func (x *Check) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Check.ProtoReflect.Descriptor instead.
 func (*Check) Descriptor() ([]byte, []int) {
-	return file_schema_proto_rawDescGZIP(), []int{3}
+	return file_schema_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Check) GetName() string {
@@ -591,14 +672,17 @@ type Table struct {
 	PrimaryKeyEncoding KeyEncoding `protobuf:"varint,15,opt,name=primary_key_encoding,json=primaryKeyEncoding,proto3,enum=rangefill.KeyEncoding" json:"primary_key_encoding,omitempty"`
 	// The name and the keyspace have not changed since this timestamp, so a snapshot at or after it may
 	// read the rows. 0 = activation_timestamp.
-	ReadableTimestamp uint64 `protobuf:"varint,20,opt,name=readable_timestamp,json=readableTimestamp,proto3" json:"readable_timestamp,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	ReadableTimestamp uint64             `protobuf:"varint,20,opt,name=readable_timestamp,json=readableTimestamp,proto3" json:"readable_timestamp,omitempty"`
+	UnverifiedIndexes []*UnverifiedIndex `protobuf:"bytes,30,rep,name=unverified_indexes,json=unverifiedIndexes,proto3" json:"unverified_indexes,omitempty"`
+	// Unset in a descriptor from before format 4, all of whose indexes are unverified.
+	IsVerificationTracked bool `protobuf:"varint,31,opt,name=is_verification_tracked,json=isVerificationTracked,proto3" json:"is_verification_tracked,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_schema_proto_msgTypes[4]
+	mi := &file_schema_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +694,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_schema_proto_msgTypes[4]
+	mi := &file_schema_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +707,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_schema_proto_rawDescGZIP(), []int{4}
+	return file_schema_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Table) GetTableId() uint64 {
@@ -738,6 +822,20 @@ func (x *Table) GetReadableTimestamp() uint64 {
 	return 0
 }
 
+func (x *Table) GetUnverifiedIndexes() []*UnverifiedIndex {
+	if x != nil {
+		return x.UnverifiedIndexes
+	}
+	return nil
+}
+
+func (x *Table) GetIsVerificationTracked() bool {
+	if x != nil {
+		return x.IsVerificationTracked
+	}
+	return false
+}
+
 type Database struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -748,7 +846,7 @@ type Database struct {
 
 func (x *Database) Reset() {
 	*x = Database{}
-	mi := &file_schema_proto_msgTypes[5]
+	mi := &file_schema_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +858,7 @@ func (x *Database) String() string {
 func (*Database) ProtoMessage() {}
 
 func (x *Database) ProtoReflect() protoreflect.Message {
-	mi := &file_schema_proto_msgTypes[5]
+	mi := &file_schema_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +871,7 @@ func (x *Database) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Database.ProtoReflect.Descriptor instead.
 func (*Database) Descriptor() ([]byte, []int) {
-	return file_schema_proto_rawDescGZIP(), []int{5}
+	return file_schema_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Database) GetName() string {
@@ -814,7 +912,7 @@ const file_schema_proto_rawDesc = "" +
 	"\rprefix_length\x18\x03 \x01(\rR\fprefixLength\x12\x1e\n" +
 	"\n" +
 	"expression\x18\x04 \x01(\tR\n" +
-	"expression\"\xcc\x02\n" +
+	"expression\"\xfb\x02\n" +
 	"\x05Index\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vkeyspace_id\x18\x02 \x01(\rR\n" +
@@ -825,14 +923,21 @@ const file_schema_proto_rawDesc = "" +
 	"\x05state\x18\x06 \x01(\x0e2\x15.rangefill.IndexStateR\x05state\x12\x18\n" +
 	"\acomment\x18\a \x01(\tR\acomment\x122\n" +
 	"\bencoding\x18\b \x01(\x0e2\x16.rangefill.KeyEncodingR\bencoding\x12)\n" +
-	"\x10public_timestamp\x18\x14 \x01(\x04R\x0fpublicTimestamp\"\\\n" +
+	"\x10public_timestamp\x18\x14 \x01(\x04R\x0fpublicTimestamp\x12-\n" +
+	"\x12verified_timestamp\x18\x15 \x01(\x04R\x11verifiedTimestamp\"\xa6\x01\n" +
+	"\x0fUnverifiedIndex\x12\x1f\n" +
+	"\vkeyspace_id\x18\x01 \x01(\rR\n" +
+	"keyspaceId\x12#\n" +
+	"\rtable_version\x18\x02 \x01(\x04R\ftableVersion\x12#\n" +
+	"\ris_mismatched\x18\x03 \x01(\bR\fisMismatched\x12(\n" +
+	"\x10may_lack_entries\x18\x04 \x01(\bR\x0emayLackEntries\"\\\n" +
 	"\x05Check\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
 	"expression\x18\x02 \x01(\tR\n" +
 	"expression\x12\x1f\n" +
 	"\vis_enforced\x18\x03 \x01(\bR\n" +
-	"isEnforced\"\xec\x04\n" +
+	"isEnforced\"\xef\x05\n" +
 	"\x05Table\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x04R\atableId\x12\x1a\n" +
 	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x12\n" +
@@ -853,7 +958,9 @@ const file_schema_proto_rawDesc = "" +
 	"\rmay_be_locked\x18\r \x01(\bR\vmayBeLocked\x12(\n" +
 	"\x06checks\x18\x0e \x03(\v2\x10.rangefill.CheckR\x06checks\x12H\n" +
 	"\x14primary_key_encoding\x18\x0f \x01(\x0e2\x16.rangefill.KeyEncodingR\x12primaryKeyEncoding\x12-\n" +
-	"\x12readable_timestamp\x18\x14 \x01(\x04R\x11readableTimestamp\"<\n" +
+	"\x12readable_timestamp\x18\x14 \x01(\x04R\x11readableTimestamp\x12I\n" +
+	"\x12unverified_indexes\x18\x1e \x03(\v2\x1a.rangefill.UnverifiedIndexR\x11unverifiedIndexes\x126\n" +
+	"\x17is_verification_tracked\x18\x1f \x01(\bR\x15isVerificationTracked\"<\n" +
 	"\bDatabase\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tcollation\x18\x02 \x01(\tR\tcollation*\x96\x02\n" +
@@ -895,33 +1002,35 @@ func file_schema_proto_rawDescGZIP() []byte {
 }
 
 var file_schema_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_schema_proto_goTypes = []any{
-	(ColumnKind)(0),  // 0: rangefill.ColumnKind
-	(IndexState)(0),  // 1: rangefill.IndexState
-	(KeyEncoding)(0), // 2: rangefill.KeyEncoding
-	(*Column)(nil),   // 3: rangefill.Column
-	(*KeyPart)(nil),  // 4: rangefill.KeyPart
-	(*Index)(nil),    // 5: rangefill.Index
-	(*Check)(nil),    // 6: rangefill.Check
-	(*Table)(nil),    // 7: rangefill.Table
-	(*Database)(nil), // 8: rangefill.Database
+	(ColumnKind)(0),         // 0: rangefill.ColumnKind
+	(IndexState)(0),         // 1: rangefill.IndexState
+	(KeyEncoding)(0),        // 2: rangefill.KeyEncoding
+	(*Column)(nil),          // 3: rangefill.Column
+	(*KeyPart)(nil),         // 4: rangefill.KeyPart
+	(*Index)(nil),           // 5: rangefill.Index
+	(*UnverifiedIndex)(nil), // 6: rangefill.UnverifiedIndex
+	(*Check)(nil),           // 7: rangefill.Check
+	(*Table)(nil),           // 8: rangefill.Table
+	(*Database)(nil),        // 9: rangefill.Database
 }
 var file_schema_proto_depIdxs = []int32{
-	0, // 0: rangefill.Column.kind:type_name -> rangefill.ColumnKind
-	4, // 1: rangefill.Index.parts:type_name -> rangefill.KeyPart
-	1, // 2: rangefill.Index.state:type_name -> rangefill.IndexState
-	2, // 3: rangefill.Index.encoding:type_name -> rangefill.KeyEncoding
-	3, // 4: rangefill.Table.columns:type_name -> rangefill.Column
-	4, // 5: rangefill.Table.primary_key:type_name -> rangefill.KeyPart
-	5, // 6: rangefill.Table.indexes:type_name -> rangefill.Index
-	6, // 7: rangefill.Table.checks:type_name -> rangefill.Check
-	2, // 8: rangefill.Table.primary_key_encoding:type_name -> rangefill.KeyEncoding
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	0,  // 0: rangefill.Column.kind:type_name -> rangefill.ColumnKind
+	4,  // 1: rangefill.Index.parts:type_name -> rangefill.KeyPart
+	1,  // 2: rangefill.Index.state:type_name -> rangefill.IndexState
+	2,  // 3: rangefill.Index.encoding:type_name -> rangefill.KeyEncoding
+	3,  // 4: rangefill.Table.columns:type_name -> rangefill.Column
+	4,  // 5: rangefill.Table.primary_key:type_name -> rangefill.KeyPart
+	5,  // 6: rangefill.Table.indexes:type_name -> rangefill.Index
+	7,  // 7: rangefill.Table.checks:type_name -> rangefill.Check
+	2,  // 8: rangefill.Table.primary_key_encoding:type_name -> rangefill.KeyEncoding
+	6,  // 9: rangefill.Table.unverified_indexes:type_name -> rangefill.UnverifiedIndex
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_schema_proto_init() }
@@ -935,7 +1044,7 @@ func file_schema_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_schema_proto_rawDesc), len(file_schema_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -78,6 +78,7 @@ func (m *Index) CloneVT() *Index {
 	r.Comment = m.Comment
 	r.Encoding = m.Encoding
 	r.PublicTimestamp = m.PublicTimestamp
+	r.VerifiedTimestamp = m.VerifiedTimestamp
 	if rhs := m.Parts; rhs != nil {
 		tmpContainer := make([]*KeyPart, len(rhs))
 		for k, v := range rhs {
@@ -93,6 +94,26 @@ func (m *Index) CloneVT() *Index {
 }
 
 func (m *Index) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *UnverifiedIndex) CloneVT() *UnverifiedIndex {
+	if m == nil {
+		return (*UnverifiedIndex)(nil)
+	}
+	r := new(UnverifiedIndex)
+	r.KeyspaceId = m.KeyspaceId
+	r.TableVersion = m.TableVersion
+	r.IsMismatched = m.IsMismatched
+	r.MayLackEntries = m.MayLackEntries
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *UnverifiedIndex) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -132,6 +153,7 @@ func (m *Table) CloneVT() *Table {
 	r.MayBeLocked = m.MayBeLocked
 	r.PrimaryKeyEncoding = m.PrimaryKeyEncoding
 	r.ReadableTimestamp = m.ReadableTimestamp
+	r.IsVerificationTracked = m.IsVerificationTracked
 	if rhs := m.Columns; rhs != nil {
 		tmpContainer := make([]*Column, len(rhs))
 		for k, v := range rhs {
@@ -159,6 +181,13 @@ func (m *Table) CloneVT() *Table {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Checks = tmpContainer
+	}
+	if rhs := m.UnverifiedIndexes; rhs != nil {
+		tmpContainer := make([]*UnverifiedIndex, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.UnverifiedIndexes = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -310,11 +339,42 @@ func (this *Index) EqualVT(that *Index) bool {
 	if this.PublicTimestamp != that.PublicTimestamp {
 		return false
 	}
+	if this.VerifiedTimestamp != that.VerifiedTimestamp {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Index) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Index)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *UnverifiedIndex) EqualVT(that *UnverifiedIndex) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.KeyspaceId != that.KeyspaceId {
+		return false
+	}
+	if this.TableVersion != that.TableVersion {
+		return false
+	}
+	if this.IsMismatched != that.IsMismatched {
+		return false
+	}
+	if this.MayLackEntries != that.MayLackEntries {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *UnverifiedIndex) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*UnverifiedIndex)
 	if !ok {
 		return false
 	}
@@ -453,6 +513,26 @@ func (this *Table) EqualVT(that *Table) bool {
 		return false
 	}
 	if this.ReadableTimestamp != that.ReadableTimestamp {
+		return false
+	}
+	if len(this.UnverifiedIndexes) != len(that.UnverifiedIndexes) {
+		return false
+	}
+	for i, vx := range this.UnverifiedIndexes {
+		vy := that.UnverifiedIndexes[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &UnverifiedIndex{}
+			}
+			if q == nil {
+				q = &UnverifiedIndex{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.IsVerificationTracked != that.IsVerificationTracked {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -687,6 +767,13 @@ func (m *Index) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.VerifiedTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VerifiedTimestamp))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.PublicTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PublicTimestamp))
 		i--
@@ -754,6 +841,69 @@ func (m *Index) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Name)))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *UnverifiedIndex) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *UnverifiedIndex) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *UnverifiedIndex) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayLackEntries {
+		i--
+		if m.MayLackEntries {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.IsMismatched {
+		i--
+		if m.IsMismatched {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.TableVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TableVersion))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.KeyspaceId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyspaceId))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -844,6 +994,32 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsVerificationTracked {
+		i--
+		if m.IsVerificationTracked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if len(m.UnverifiedIndexes) > 0 {
+		for iNdEx := len(m.UnverifiedIndexes) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.UnverifiedIndexes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if m.ReadableTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadableTimestamp))
@@ -1130,6 +1306,31 @@ func (m *Index) SizeVT() (n int) {
 	if m.PublicTimestamp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PublicTimestamp))
 	}
+	if m.VerifiedTimestamp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.VerifiedTimestamp))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *UnverifiedIndex) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.KeyspaceId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeyspaceId))
+	}
+	if m.TableVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TableVersion))
+	}
+	if m.IsMismatched {
+		n += 2
+	}
+	if m.MayLackEntries {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1224,6 +1425,15 @@ func (m *Table) SizeVT() (n int) {
 	}
 	if m.ReadableTimestamp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReadableTimestamp))
+	}
+	if len(m.UnverifiedIndexes) > 0 {
+		for _, e := range m.UnverifiedIndexes {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.IsVerificationTracked {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1953,6 +2163,154 @@ func (m *Index) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VerifiedTimestamp", wireType)
+			}
+			m.VerifiedTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VerifiedTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *UnverifiedIndex) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: UnverifiedIndex: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: UnverifiedIndex: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyspaceId", wireType)
+			}
+			m.KeyspaceId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyspaceId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TableVersion", wireType)
+			}
+			m.TableVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TableVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMismatched", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMismatched = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLackEntries", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLackEntries = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2557,6 +2915,60 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedIndexes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnverifiedIndexes = append(m.UnverifiedIndexes, &UnverifiedIndex{})
+			if err := m.UnverifiedIndexes[len(m.UnverifiedIndexes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsVerificationTracked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsVerificationTracked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -91,6 +91,7 @@ const (
 	NoDatabaseGrant        Code = 1141
 	NoTableGrant           Code = 1147
 	TransactionInProgress  Code = 1568
+	IndexCorrupt           Code = 1712
 	ReadOnlyTransaction    Code = 1792
 	MalformedPacket        Code = 1835
 	QueryTimeout           Code = 3024

@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"log/slog"
 	"math"
+	"slices"
 
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/membership"
@@ -115,6 +116,12 @@ func (replica *Replica) removeOtherMembers(newest *pb.RangeDescriptor, following
 	return nil
 }
 
+// isMergedInto reports whether the replica is frozen for a merge, and later has its first key in a newer range.
+func (replica *Replica) isMergedInto(later *pb.RangeDescriptor) bool {
+	own := replica.getDescriptor()
+	return replica.applied.Freeze.GetLeftRangeId() != 0 && later.RangeId != own.RangeId && later.Epoch > own.Epoch && later.Span.ContainsKey(own.Span.StartKey)
+}
+
 // planMissedChanges repeats the merges and splits that lead to newest. It returns the replica's state
 // and those of its children, and the frozen neighbours that it absorbs, or nil if a span is missing.
 func (replica *Replica) planMissedChanges(newest *pb.RangeDescriptor, following []*pb.RangeDescriptor) (states []*pb.RangeState, absorbed []*Replica) {
@@ -122,13 +129,19 @@ func (replica *Replica) planMissedChanges(newest *pb.RangeDescriptor, following 
 	makeDescriptor := func(rangeID uint64, span *pb.Span) *pb.RangeDescriptor {
 		return &pb.RangeDescriptor{RangeId: rangeID, Span: span, Replicas: own.Replicas, Epoch: own.Epoch, NextReplicaId: own.NextReplicaId}
 	}
-	for !state.Range.Span.ContainsSpan(newest.Span) {
+	for {
 		right := replica.core.FindReplicaByKey(state.Range.Span.EndKey)
-		if right == nil || right.applied.Freeze.GetLeftRangeId() != replica.RangeID || right.applier.isBusy {
+		if right == nil || !right.isMergedInto(newest) && !slices.ContainsFunc(following, right.isMergedInto) {
+			break
+		}
+		if right.applier.isBusy {
 			return nil, nil
 		}
 		merged := makeDescriptor(own.RangeId, &pb.Span{StartKey: own.Span.StartKey, EndKey: right.getDescriptor().Span.EndKey})
 		state, absorbed = rangestate.Merge(state, right.applied.State, merged), append(absorbed, right)
+	}
+	if !state.Range.Span.ContainsSpan(newest.Span) {
+		return nil, nil
 	}
 	whole, parts := state.Range.Span, []*pb.RangeDescriptor{newest}
 	for ; !bytes.Equal(parts[len(parts)-1].Span.EndKey, whole.EndKey); following = following[1:] {

@@ -1,0 +1,67 @@
+package catalog
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/rpc/pb"
+)
+
+func (fixture *fixture) readOrders() Table {
+	table, err := fixture.GetTableByID(fixture.ctx, fixture.orders.TableId)
+	require.NoError(fixture.t, err)
+	return table
+}
+
+func (fixture *fixture) recordResult(checked Table, failure *pb.UnverifiedIndex) {
+	require.NoError(fixture.t, fixture.RecordVerification(fixture.ctx, checked, checked.Indexes[0].KeyspaceId, fixture.getTimestamp(), failure))
+}
+
+func TestIndexOfEarlierFormatIsUnverifiedUntilItsKeyspaceIsReplaced(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, fixture *fixture) {
+		require.Empty(t, fixture.readOrders().UnverifiedIndexes)
+		earlier := fixture.orders.CloneVT()
+		earlier.IsVerificationTracked = false
+		value, err := earlier.MarshalVT()
+		require.NoError(t, err)
+		_, err = fixture.store.Commit(fixture.ctx, nil, metakv.Put(makeIDKey(tablePrefix, earlier.TableId), value))
+		require.NoError(t, err)
+		fixture.publishNext(fixture.readOrders())
+		require.Len(t, fixture.readOrders().ListPendingIndexes(), 1)
+		_, err = fixture.TruncateTable(fixture.ctx, fixture.readOrders())
+		require.NoError(t, err)
+		require.Empty(t, fixture.readOrders().UnverifiedIndexes)
+	})
+}
+
+func TestVerificationFromBeforeALossHasNoEffect(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, fixture *fixture) {
+		require.NoError(t, fixture.MarkAllIndexesUnverified(fixture.ctx))
+		checked := fixture.readOrders()
+		require.NoError(t, fixture.MarkAllIndexesUnverified(fixture.ctx))
+		fixture.recordResult(checked, nil)
+		require.Len(t, fixture.readOrders().ListPendingIndexes(), 1)
+
+		checked = fixture.readOrders()
+		fixture.recordResult(checked, &pb.UnverifiedIndex{IsMismatched: true})
+		fixture.recordResult(checked, nil)
+		require.Empty(t, fixture.readOrders().ListPendingIndexes())
+		require.True(t, fixture.readOrders().UnverifiedIndexes[0].IsMismatched)
+	})
+}
+
+func TestSnapshotFromBeforeVerificationDoesNotReadIndex(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, fixture *fixture) {
+		require.NoError(t, fixture.MarkAllIndexesUnverified(fixture.ctx))
+		earlierTimestamp := fixture.getTimestamp()
+		fixture.recordResult(fixture.readOrders(), nil)
+		manager, _ := fixture.startGateway(false)
+		lease, view, err := manager.AcquireForReading(fixture.ctx, "shop", "orders", earlierTimestamp)
+		require.NoError(t, err)
+		defer lease.Release()
+		require.Empty(t, lease.Table.UnverifiedIndexes)
+		require.NotNil(t, view.FindUnverifiedIndex(view.Indexes[0]))
+	})
+}

@@ -1,0 +1,129 @@
+package verify
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/metaclient"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	pendingPollInterval = 200 * time.Millisecond
+	// maxConcurrentIndexCount bounds the load, and lets other indexes pass a large one.
+	maxConcurrentIndexCount = 4
+	retryInterval           = 2 * time.Second
+)
+
+// CheckAndMarkIndex is CheckIndex, and records in the catalog whether queries may read the index.
+func CheckAndMarkIndex(ctx context.Context, meta *metaclient.Client, table catalog.Table, indexName string) (*IndexReport, error) {
+	report, err := checkTableIndex(ctx, meta, table, indexName)
+	index := table.FindIndex(indexName)
+	if err != nil || report.IsVerified && table.FindUnverifiedIndex(index) == nil {
+		return report, err
+	}
+	var failure *pb.UnverifiedIndex
+	if !report.IsVerified {
+		failure = &pb.UnverifiedIndex{IsMismatched: true, MayLackEntries: report.mayLackEntries}
+	}
+	return report, catalog.New(concurrency.System, meta.KV, meta).RecordVerification(ctx, table, index.KeyspaceId, report.Timestamp, failure)
+}
+
+// RunPendingVerifications verifies the indexes that wait for it while the worker with workerName is the owner,
+// until ctx ends. Two workers that verify one index only repeat work.
+func RunPendingVerifications(ctx context.Context, meta *metaclient.Client, workerName string, logger *slog.Logger) {
+	var pendingTables atomic.Value
+	go catalog.New(concurrency.System, meta.KV, meta).WatchPendingIndexes(ctx, func(tables []catalog.Table) { pendingTables.Store(tables) })
+	election := metakv.NewMirror(concurrency.System, meta.KV, metakv.OwnerKey, nil)
+	go election.Run(ctx)
+	var activeKeyspaceIDs sync.Map
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentIndexCount)
+	for concurrency.Sleep(ctx, concurrency.System, pendingPollInterval) == nil {
+		tables, _ := pendingTables.Load().([]catalog.Table)
+		for _, table := range tables {
+			for _, index := range table.ListPendingIndexes() {
+				if string(election.Get(metakv.OwnerKey).Value) != workerName {
+					break
+				}
+				if _, isActive := activeKeyspaceIDs.LoadOrStore(index.KeyspaceId, nil); isActive {
+					continue
+				}
+				group.Go(func() error {
+					defer activeKeyspaceIDs.Delete(index.KeyspaceId)
+					logger := logger.With("table", table.GetQualifiedName(), "index", index.Name)
+					if err := checkPendingIndex(ctx, meta, table.TableId, index.KeyspaceId, logger); err != nil && ctx.Err() == nil {
+						logger.Warn("the verification of an index will be repeated", "error", err)
+						return concurrency.Sleep(ctx, concurrency.System, retryInterval)
+					}
+					return nil
+				})
+			}
+		}
+	}
+	_ = group.Wait() // Its only error is that of ctx.
+}
+
+// checkQuorums returns an error if a scan of the keyspaces would wait for dead stores, and occupy a slot and a snapshot meanwhile.
+func checkQuorums(ctx context.Context, meta *metaclient.Client, keyspaceIDs ...uint32) error {
+	response, err := meta.ListStores(ctx)
+	if err != nil {
+		return err
+	}
+	isAlive := map[uint64]bool{}
+	for _, status := range response.Stores {
+		isAlive[status.Store.StoreId] = status.Store.IsAlive
+	}
+	for _, keyspaceID := range keyspaceIDs {
+		remainder := keys.MakeKeyspaceSpan(keyspaceID)
+		reports, err := meta.ListRanges(ctx, remainder)
+		if err != nil {
+			return err
+		}
+		for _, report := range reports {
+			descriptor := report.Route.Range
+			if descriptor.Span.ContainsKey(remainder.StartKey) && descriptor.HasQuorum(func(member *pb.Replica) bool { return isAlive[member.StoreId] }) {
+				remainder.StartKey = descriptor.Span.EndKey
+			}
+		}
+		if !remainder.IsEmpty() {
+			return fmt.Errorf("key=%x is in no range with a quorum of live stores", remainder.StartKey)
+		}
+	}
+	return nil
+}
+
+// checkPendingIndex does nothing if the index no longer waits for a verification.
+func checkPendingIndex(ctx context.Context, meta *metaclient.Client, tableID uint64, keyspaceID uint32, logger *slog.Logger) error {
+	table, err := catalog.New(concurrency.System, meta.KV, meta).GetTableByID(ctx, tableID)
+	if err != nil {
+		return err
+	}
+	for _, index := range table.ListPendingIndexes() {
+		if index.KeyspaceId != keyspaceID {
+			continue
+		}
+		if err := checkQuorums(ctx, meta, table.KeyspaceId, keyspaceID); err != nil {
+			return err
+		}
+		switch report, err := CheckAndMarkIndex(ctx, meta, table, index.Name); {
+		case err != nil:
+			return err
+		case report.IsVerified:
+			logger.Info("the index matches its table", "row_count", report.RowCount)
+		default:
+			logger.Error("the index does not match its table; drop it and create it again", "row_count", report.RowCount, "entry_count", report.EntryCount)
+		}
+	}
+	return nil
+}
