@@ -9,6 +9,7 @@
 | The generated name of a `CHECK` exceeded 64 characters. | It was not validated. | It is truncated. |
 | A `DOUBLE` near 1e-15 stopped the restore. | Its 31 fractional digits are no `DECIMAL` literal. | `AdaptLiteral` reads it as a `DOUBLE` for such a column, so old dumps load too. |
 | Drivers decoded `BIT` as text, and the value 45 stopped the restore. | The column had a text collation, and a rule for parameters applied to literals. | Every type without a character set has collation 63. A literal that fits is accepted. |
+| A dump with `--default-character-set=binary` stopped at its first table. | A system variable and a `JSON` column rejected binary strings. | A saved setting stays text, and the column reads a constant of such a session as UTF-8. |
 | A dump had duplicates and a newer unique index. | The definition was current and the rows were not. | In a transaction, `SHOW CREATE TABLE` omits the indexes that are newer than the snapshot. |
 
 Before DDL publishes, it parses the `SHOW CREATE TABLE` text of the new table or index and requires the same descriptor. Identifiers have no escapes, so one with NUL,

@@ -71,6 +71,9 @@ func testDumpRoundTrip(fixture *fixture, seed uint64) {
 	}
 	expected := describeTables()
 	options := []string{"--single-transaction", generator.pickText("--skip-hex-blob", "--hex-blob"), generator.pickText("--extended-insert", "--skip-extended-insert")}
+	if seed%3 == 0 {
+		options = append(options, "--default-character-set=binary")
+	}
 	dump := fixture.runClientProgram("mariadb-dump", "", append(options, "--databases", database)...)
 	require.Contains(fixture, dump, "INSERT INTO")
 	fixture.execute("DROP DATABASE " + quoteName(database))

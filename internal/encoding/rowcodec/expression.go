@@ -2,6 +2,7 @@ package rowcodec
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -26,7 +27,9 @@ type compiledExpression struct {
 	dependsOnCurrentDate bool
 	// hasOutdatedCase is set if the entries may hold some letters in another case than a query computes.
 	hasOutdatedCase bool
-	columnIndexes   []uint32
+	// hasFunction is set if the expression has any operation but +, - and *, or a NULL.
+	hasFunction   bool
+	columnIndexes []uint32
 	// evaluators holds *evaluator values; the engine's expressions cache state and cannot be shared.
 	evaluators sync.Pool
 }
@@ -47,6 +50,10 @@ func compileExpression(table *Table, text string, encoding pb.KeyEncoding) (*com
 	sql.Inspect(first.ctx, first.root, func(_ *sql.Context, node sql.Expression) bool {
 		if field, ok := node.(*expression.GetField); ok {
 			compiled.columnIndexes = append(compiled.columnIndexes, uint32(field.Index()))
+		} else if call, isCall := node.(sql.FunctionExpression); isCall {
+			compiled.hasFunction = compiled.hasFunction || !slices.Contains([]string{"+", "-", "*"}, call.FunctionName())
+		} else if literal, isLiteral := node.(*expression.Literal); !isLiteral || literal.Value() == nil {
+			compiled.hasFunction = true
 		}
 		return true
 	})
@@ -142,6 +149,11 @@ func (compiled *compiledExpression) evaluateRow(limits evaluationLimits, fields 
 // another value on every day. Writes do not find the old entries of such an index, so no query may read it.
 func (part *KeyPart) DependsOnCurrentDate() bool {
 	return part.expression != nil && part.expression.dependsOnCurrentDate
+}
+
+// HasColumnNullability reports true only if MySQL declares the part nullable exactly if one of its columns is.
+func (part *KeyPart) HasColumnNullability() bool {
+	return part.expression == nil || !part.expression.hasFunction
 }
 
 // IsComputedBy reports whether a query's expression over the table's columns is the part's column

@@ -92,6 +92,10 @@ func (part *KeyPart) GetPrefixBounds(field []byte) (start, end []byte) {
 		encoding := part.Append(nil, field)
 		return encoding[:len(encoding)-1], keys.MakePrefixEnd(encoding[:len(encoding)-1])
 	}
+	if stored := part.weights.version1; stored != nil {
+		// Such a character matches a trailing space, which an encoding may omit.
+		field = bytes.TrimRightFunc(field, func(character rune) bool { return stored.getWeight(character) == stored.getWeight(' ') })
+	}
 	symbols := part.weights.appendText(nil, string(field), part.getPrefixWeightCount())
 	if symbols = slices.Clip(symbols[:len(symbols)-1]); part.uuids == nil {
 		return part.completeInterval(symbols, symbols)

@@ -142,12 +142,26 @@ type Interval struct {
 
 // SearchIntervals returns intervals that hold every non-NULL value whose comparison with field satisfies
 // bound, for a part without an exact order. They are in no order, and may overlap.
-func (part *KeyPart) SearchIntervals(field []byte, bound scalar.Bound) (intervals []Interval) {
+func (part *KeyPart) SearchIntervals(field []byte, bound scalar.Bound) []Interval {
 	if !bound.AllowsLess && !bound.AllowsGreater && !part.weights.collation.HasExpansions() {
 		encoding := part.Append(nil, field)
 		return []Interval{{encoding, keys.MakePrefixEnd(encoding), true}}
 	}
-	search := intervalSearch{weightEncoder: part.weights, bound: bound, prefixLength: part.getPrefixWeightCount()}
+	return part.searchTrie(field, intervalSearch{bound: bound})
+}
+
+// SearchDuplicates is SearchIntervals for the values that are duplicates of field in a unique key. A stored prefix holds
+// inner spaces and omits ignorable characters, so the encoding of an equal prefix can continue beyond that of field.
+func (part *KeyPart) SearchDuplicates(field []byte) []Interval {
+	bound := scalar.Bound{AllowsEqual: true}
+	if part.Descriptor.PrefixLength == 0 {
+		return part.SearchIntervals(field, bound)
+	}
+	return part.searchTrie(part.truncateField(field), intervalSearch{bound: bound, allowsSuffix: true})
+}
+
+func (part *KeyPart) searchTrie(field []byte, search intervalSearch) (intervals []Interval) {
+	search.weightEncoder, search.prefixLength = part.weights, part.getPrefixWeightCount()
 	search.operand = []rune(scalarv1.NormalizeText(search.version1.id, string(field)))
 	search.visitNode(trieNode{remainingWeights: search.collation.TrimPadding(search.collation.AppendWeights(nil, string(field)))})
 	// The branch of the characters without weights is also that of the space, so it is visited out of order.
@@ -171,6 +185,8 @@ type intervalSearch struct {
 	prefixLength int
 	intervals    []symbolInterval
 	innerNodes   []trieNode
+	// allowsSuffix includes the values that start with the operand.
+	allowsSuffix bool
 	// isOpen is set if no branch has been excluded since the last interval.
 	isOpen bool
 }
@@ -220,7 +236,8 @@ func (search *intervalSearch) visitNode(node trieNode) {
 	case node.depth == search.prefixLength:
 		search.includeBranches(symbolInterval{ended, ended, true})
 		return
-	case node.depth == maxSearchDepth || nextWeight != 0 && (node.deviationLength == maxDeviationLength || len(classes) == 0):
+	case search.allowsSuffix && len(node.remainingWeights) == 0,
+		node.depth == maxSearchDepth || nextWeight != 0 && (node.deviationLength == maxDeviationLength || len(classes) == 0):
 		search.includeBranches(symbolInterval{first: node.symbols, last: node.symbols})
 		return
 	}

@@ -185,9 +185,13 @@ func restrictToField(part *rowcodec.KeyPart, field []byte) restriction {
 }
 
 func searchIntervals(part *rowcodec.KeyPart, comparison scalar.Bound, field []byte) restriction {
+	return restrictToIntervals(part.SearchIntervals(field, comparison), !comparison.AllowsLess && !comparison.AllowsGreater)
+}
+
+func restrictToIntervals(searched []rowcodec.Interval, isRare bool) restriction {
 	var intervals []interval
-	for _, found := range part.SearchIntervals(field, comparison) {
-		intervals = append(intervals, interval{start: found.Start, end: found.End, isPoint: found.IsPoint, isRare: !comparison.AllowsLess && !comparison.AllowsGreater})
+	for _, found := range searched {
+		intervals = append(intervals, interval{start: found.Start, end: found.End, isPoint: found.IsPoint, isRare: isRare})
 	}
 	return mergeRestrictions(restrictTo(intervals...))
 }
@@ -196,8 +200,12 @@ func searchIntervals(part *rowcodec.KeyPart, comparison scalar.Bound, field []by
 func NewRowLookup(key *Key, fields [][]byte) *Path {
 	restrictions := make([]restriction, len(key.Descriptor.Parts))
 	for index, part := range key.GetDeclaredParts() {
-		if field, err := part.GetField(fields); field != nil && err == nil {
+		switch field, err := part.GetField(fields); {
+		case field == nil || err != nil:
+		case part.HasExactOrder():
 			restrictions[index] = restrictToField(part, field)
+		default:
+			restrictions[index] = restrictToIntervals(part.SearchDuplicates(field), true)
 		}
 	}
 	return makePath(key, restrictions)

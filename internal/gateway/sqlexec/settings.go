@@ -63,6 +63,10 @@ func (session *Session) loadSettings() {
 
 // SetSessionVariable implements sql.Session.
 func (session *Session) SetSessionVariable(ctx *sql.Context, name string, value any) error {
+	// Under SET NAMES binary, every string is bytes.
+	if data, isBinary := value.([]byte); isBinary {
+		value = string(data)
+	}
 	if err := scalar.CheckSetting(name, value); err != nil {
 		return err
 	}

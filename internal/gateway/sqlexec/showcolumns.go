@@ -5,6 +5,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/information_schema"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/vitess/go/sqltypes"
 
 	"rangefill/internal/sqlengine/scalar"
 )
@@ -69,6 +70,11 @@ func replaceDefaults(ctx *sql.Context, rows []sql.Row, fields, columns sql.Schem
 	for _, row := range rows {
 		if column := columnsByName[[3]any{row[findField("table_schema")], row[findField("table_name")], row[findField("column_name")]}]; column != nil {
 			row[findField("column_default")] = scalar.DescribeDefault(ctx, column)
+			// The engine divides the limit of a TEXT, which counts bytes, by the length of the widest character.
+			if column.Type.Type() == sqltypes.Text {
+				byteCount := column.Type.(sql.StringType).MaxByteLength()
+				row[findField("character_maximum_length")], row[findField("character_octet_length")] = byteCount, byteCount
+			}
 		}
 	}
 }

@@ -42,8 +42,10 @@ type editor struct {
 	// prefetched maps a row key or a unique value to the row that the transaction held for it before
 	// the statement, which is nil if there was none.
 	prefetched map[string][][]byte
-	// duplicate is the existing row with which the last changeRow failed, or nil.
-	duplicate [][]byte
+	// duplicate is the existing row with which the last changeRow failed, or nil. It was found in duplicateKey.
+	duplicate    [][]byte
+	duplicateKey *accesspath.Key
+	spellings    spellingLog
 }
 
 // changeRow replaces the row before, whose key is oldKey, with after. Either may be nil. It returns the change that holds after.
@@ -147,11 +149,11 @@ func (editor *editor) setUniquePrefixes(change, owner *rowChange) {
 	}
 }
 
-// findDuplicate returns the error from which the engine takes the existing row for IGNORE, REPLACE
-// and ON DUPLICATE KEY UPDATE, or nil. The row at oldKey is being replaced. An index that is not
+// findDuplicate sets editor.duplicate for IGNORE, REPLACE and ON DUPLICATE KEY UPDATE and returns
+// error 1062, if there is such a row. The row at oldKey is being replaced. An index that is not
 // public may still be rolled back, so it never decides which row a statement changes.
 func (editor *editor) findDuplicate(ctx context.Context, oldKey, newKey []byte, fields [][]byte) error {
-	for _, key := range editor.schema.duplicateSearchKeys {
+	for index, key := range editor.schema.duplicateSearchKeys {
 		existing, err := editor.findConflictingRow(ctx, key, oldKey, newKey, fields)
 		if err != nil {
 			return editor.statement.recordError(err)
@@ -162,14 +164,17 @@ func (editor *editor) findDuplicate(ctx context.Context, oldKey, newKey []byte, 
 		if hasInexactUniqueness(key) && !slices.Equal(encodeExactValue(key, existing), encodeExactValue(key, fields)) {
 			return editor.statement.recordError(editor.makeOutdatedKeyError(key))
 		}
-		editor.duplicate = existing
-		row, err := editor.schema.decodeRow(existing, editor.schema.columnIndexes)
-		if err != nil {
+		if err := editor.recordSpellings(editor.schema.duplicateSearchKeys[:index], fields); err != nil {
 			return err
 		}
-		return sql.NewUniqueKeyErr(fmt.Sprintf("for key '%s.%s'", editor.schema.Descriptor.Name, key.Descriptor.Name), key.Encoder == nil, row)
+		if editor.duplicate, editor.duplicateKey = existing, key; key.Encoder == nil {
+			return editor.makePrimaryKeyError(&rowChange{after: fields})
+		}
+		// The entry has been encoded for the search.
+		entry, _ := key.Encoder.AppendEntry(nil, newKey, fields)
+		return sqlerror.DuplicateEntry.New("%s", key.Encoder.FormatDuplicate(entry))
 	}
-	return nil
+	return editor.recordSpellings(editor.schema.duplicateSearchKeys, fields)
 }
 
 func (editor *editor) findConflictingRow(ctx context.Context, key *accesspath.Key, oldKey, newKey []byte, fields [][]byte) ([][]byte, error) {

@@ -93,6 +93,9 @@ func (inserter *Inserter) InsertRow(ctx *sql.Context, row sql.Row, options *Inse
 			}
 			err = inserter.replaceDuplicate(ctx, nil)
 		case options.UpdateDuplicate != nil:
+			if err := inserter.checkUpsertTarget(ctx, fields); err != nil {
+				return err
+			}
 			return statement.ignoreViolation(ctx, inserter.updateDuplicate(ctx, options))
 		}
 	}

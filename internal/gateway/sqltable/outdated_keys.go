@@ -29,12 +29,58 @@ func (editor *editor) makeOutdatedKeyError(key *accesspath.Key) error {
 		"rebuild the index, or copy the table if it is the primary key", editor.schema.Descriptor.Name, key.Descriptor.Name)
 }
 
+// spellingLog holds what IGNORE, REPLACE and ON DUPLICATE KEY UPDATE have searched for in keys with inexact uniqueness.
+// Those searches find only one encoding of a value, so any other one makes the statement fail.
+type spellingLog struct {
+	// encodings maps a result of encodeExactValue to that of encodeStoredValue.
+	encodings map[string][]byte
+	// rejectedRows holds, by key, the rows that had no duplicate in it, but one in a later key.
+	rejectedRows map[*accesspath.Key][]*rowChange
+}
+
+// encodeStoredValue is given fields that have an exact value.
+func encodeStoredValue(key *accesspath.Key, fields [][]byte) (value []byte) {
+	for _, part := range key.GetDeclaredParts() {
+		field, _ := part.GetField(fields)
+		value = part.Append(value, field)
+	}
+	return value
+}
+
+func (log *spellingLog) hasOtherSpelling(key *accesspath.Key, fields [][]byte) bool {
+	recorded := log.encodings[string(encodeExactValue(key, fields))]
+	return recorded != nil && !bytes.Equal(recorded, encodeStoredValue(key, fields))
+}
+
+// recordSpellings is given the first keys of duplicateSearchKeys, in which a search for fields has found no row.
+func (editor *editor) recordSpellings(searchedKeys []*accesspath.Key, fields [][]byte) error {
+	for _, key := range searchedKeys {
+		if !hasInexactUniqueness(key) || encodeExactValue(key, fields) == nil {
+			continue
+		}
+		log := &editor.spellings
+		if log.hasOtherSpelling(key, fields) {
+			return editor.makeOutdatedKeyError(key)
+		} else if log.encodings == nil {
+			*log = spellingLog{map[string][]byte{}, map[*accesspath.Key][]*rowChange{}}
+		}
+		log.encodings[string(encodeExactValue(key, fields))] = encodeStoredValue(key, fields)
+		if len(searchedKeys) < len(editor.schema.duplicateSearchKeys) {
+			log.rejectedRows[key] = append(log.rejectedRows[key], &rowChange{after: fields})
+		}
+	}
+	return nil
+}
+
 // checkOtherSpellings rejects a written value that equals another row's, but has another encoding in a unique key.
 func (editor *editor) checkOtherSpellings(ctx context.Context, key *accesspath.Key) error {
 	transaction := editor.statement.transaction.started
 	lockValue := selectValue(key.Encoder == nil, transaction.Lock, transaction.LockEntry)
-	var changes []*rowChange
+	changes := editor.spellings.rejectedRows[key]
 	for _, change := range editor.changes {
+		if editor.spellings.hasOtherSpelling(key, change.before) {
+			return editor.makeOutdatedKeyError(key)
+		}
 		if value := encodeExactValue(key, change.after); value != nil && !bytes.Equal(value, encodeExactValue(key, change.before)) {
 			// Two transactions that add different spellings must conflict.
 			if err := lockValue(value[:min(len(value), keys.MaxKeyBytes)]); err != nil {
@@ -72,6 +118,8 @@ func (editor *editor) checkSpanForValue(ctx context.Context, key *accesspath.Key
 		case err != nil:
 			return err
 		case other == nil || !bytes.Equal(encodeExactValue(key, other), encodeExactValue(key, change.after)):
+		case change.rowKey == nil && !editor.spellings.hasOtherSpelling(key, other):
+			// The statement has written the value of a rejected row to another row.
 		case editor.statement.HandlesDuplicates:
 			return editor.makeOutdatedKeyError(key)
 		case key.Encoder == nil:

@@ -88,13 +88,19 @@ func NewSchema(descriptor *pb.Table) (*Schema, error) {
 	return schema, nil
 }
 
-// getSearchRank orders the indexes without a nullable column first, and within each group those without a prefix.
+// getSearchRank orders the indexes without a nullable column first, and within each group those without a prefix,
+// and then those without an expression.
 func (schema *Schema) getSearchRank(key *accesspath.Key) (rank int) {
-	const prefixRank, nullableRank = 1, 2
+	const expressionRank, prefixRank, nullableRank = 1, 2, 4
+	if slices.ContainsFunc(key.GetDeclaredParts(), (*rowcodec.KeyPart).IsExpression) {
+		rank += expressionRank
+	}
 	if slices.ContainsFunc(key.Encoder.GetFieldIndexes(), func(index uint32) bool { return schema.Descriptor.Columns[index].IsNullable }) {
 		rank += nullableRank
 	}
-	if slices.ContainsFunc(key.Descriptor.Parts, func(part *pb.KeyPart) bool { return part.PrefixLength != 0 }) {
+	if slices.ContainsFunc(key.GetDeclaredParts(), func(part *rowcodec.KeyPart) bool {
+		return part.Descriptor.PrefixLength != 0 && int64(part.Descriptor.PrefixLength) < part.Column.Type.(sql.StringType).MaxCharacterLength()
+	}) {
 		rank += prefixRank
 	}
 	return rank

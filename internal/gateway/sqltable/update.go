@@ -1,6 +1,7 @@
 package sqltable
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -9,6 +10,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
+
+	"rangefill/internal/sqlengine/sqlerror"
 )
 
 // RowCheck evaluates a table's CHECK constraints on the values of a new row.
@@ -46,15 +49,20 @@ func (table *Table) UpdateRow(ctx *sql.Context, stored *StoredRow, values sql.Ro
 	if err != nil {
 		return false, err
 	}
-	if !isChanged {
-		// The row must still conflict with a concurrent writer.
-		statement.lockedRowKeys = append(statement.lockedRowKeys, stored.key)
-		return false, statement.requireLease(ctx, schema, true)
+	if isChanged {
+		if err = check(ctx); err == nil {
+			_, err = statement.getEditor(schema).changeRow(ctx, stored.key, before, after)
+		}
+		if err == nil {
+			return true, nil
+		}
+		if err := statement.ignoreViolation(ctx, err); err != nil {
+			return false, err
+		}
 	}
-	if err = check(ctx); err == nil {
-		_, err = statement.getEditor(schema).changeRow(ctx, stored.key, before, after)
-	}
-	return err == nil, statement.ignoreViolation(ctx, err)
+	// The row must still conflict with a concurrent writer.
+	statement.lockedRowKeys = append(statement.lockedRowKeys, stored.key)
+	return false, statement.requireLease(ctx, schema, true)
 }
 
 // MakeUpdateResult returns the result of an UPDATE.
@@ -69,7 +77,8 @@ func (table *Table) MakeUpdateResult(ctx *sql.Context, counts plan.UpdateInfo) t
 }
 
 func isDuplicateError(err error) bool {
-	return sql.ErrPrimaryKeyViolation.Is(err) || sql.ErrUniqueKeyViolation.Is(err)
+	cause, isSQLError := errors.AsType[*mysql.SQLError](err)
+	return isSQLError && cause.Num == int(sqlerror.DuplicateEntry)
 }
 
 // ignoreViolation turns a violated key or CHECK constraint into a warning if the statement has IGNORE.

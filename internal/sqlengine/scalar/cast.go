@@ -172,6 +172,10 @@ func (binder binder) bindIntroducer(characterSetName string, arguments []sql.Exp
 		}
 		return text
 	})
+	// A string literal has the same bytes under SET NAMES binary, where its kind is not kindText.
+	if _, isConstant := arguments[0].(constant); isConstant && describeOperand(binder.ctx, arguments[0]).kind == kindBinary {
+		binder.isAccepted = func(signature) bool { return true }
+	}
 	return binder.bindCall("introducer", function.setSyntax("_"+characterSetName+" %s"), arguments)
 }
 

@@ -39,7 +39,7 @@ func ConvertForVariable(ctx *sql.Context, value any, valueType sql.Type) (any, s
 	from := describeType(valueType)
 	if _, isSetting := valueType.(sql.SystemVariableType); isSetting {
 		from = describeType(types.ApproximateTypeFromValue(value))
-		from.collation = ctx.GetCollation()
+		from.collation = selectValue(ctx.GetCollation() == sql.Collation_binary, defaultCollation, ctx.GetCollation())
 	}
 	to := from
 	switch number, isDecimal := value.(*apd.Decimal); {

@@ -47,24 +47,23 @@ func rewriteQuotedVariable(source *source, index int) error {
 	return nil
 }
 
-// separateUniqueKeys moves the UNIQUE of a column that is also the PRIMARY KEY, which the parser drops, to a clause of its own.
+// separateUniqueKeys moves the UNIQUE of a column to a clause that follows the column. The parser drops
+// it beside PRIMARY KEY, and does not keep its order among the other keys.
 func separateUniqueKeys(source *source) {
 	first := 1 + slices.IndexFunc(source.tokens, func(current token) bool { return source.text[current.start] == '(' })
-	isPrimary, uniqueIndex := false, 0
+	isUnique := false
 	for _, index := range source.listOuterTokens(first) {
 		switch text := source.getToken(index); {
-		case source.matchesAt(index, "PRIMARY", "KEY"):
-			isPrimary = true
-		case source.matchesAt(index, "UNIQUE"):
-			uniqueIndex = index
+		case source.matchesAt(index, "UNIQUE") && !source.matchesAt(first, "CREATE|UNIQUE|CONSTRAINT"):
+			isUnique = true
+			if source.replaceTokens(index, 1, " "); source.matchesAt(index+1, "KEY") {
+				source.replaceTokens(index+1, 1, " ")
+			}
 		case text == "," || text == ")":
-			if isPrimary && uniqueIndex > 0 {
-				if source.replaceTokens(uniqueIndex, 1, " "); source.matchesAt(uniqueIndex+1, "KEY") {
-					source.replaceTokens(uniqueIndex+1, 1, " ")
-				}
+			if isUnique {
 				source.replaceTokens(index, 1, ", UNIQUE ("+QuoteIdentifier(source.getName(first))+")"+text)
 			}
-			first, isPrimary, uniqueIndex = index+1, false, 0
+			first, isUnique = index+1, false
 		}
 	}
 }
