@@ -18,6 +18,9 @@ The first two alone are sound, but a crash of one process beside a dead member w
 The third keeps that case available. etcd has no hook between a sync and its acknowledgement, so the record is written every 5 ms: a snapshot
 from the last 5 ms of a process, restored without a reboot, passes.
 
+The same rule ends `zeroed_meta_log_block_splits_meta`, which the model tester of schema changes found: etcd takes a zeroed block for the end of its
+log, and such a member has no proof and is not the most recent.
+
 **Cost.** A meta machine that reboots while the others have no leader waits for all of them, as do all at the first start of format 4. A timer of 5 ms per meta node.
 
 ## Two recoveries

@@ -30,10 +30,12 @@ func (member *Member) checkSender(request *http.Request) error {
 	if !hasAddress || isChecked.Load() {
 		return nil
 	}
+	// In each direction, the record must have been read before the status with which it is compared.
+	recorded := member.identity.getIdentity()
 	peers, failures := member.probePeers(request.Context(), []string{address}, "")
 	local := member.makeStatus(request.Context(), false)
 	for _, peer := range peers {
-		if problem := local.Identity.describeDivergence(peers) + peer.Identity.describeDivergence([]peerStatus{local}); problem != "" {
+		if problem := recorded.describeDivergence(peers) + peer.Identity.describeDivergence([]peerStatus{local}); problem != "" {
 			return errors.New(problem)
 		}
 	}

@@ -226,8 +226,9 @@ func (member *Member) maintainSequences(ctx context.Context, server *etcdserver.
 			}
 		}
 		slices.Sort(voterAddresses)
+		recorded := member.identity.getIdentity() // A later record may be ahead of the peers' answers.
 		peers, _ := member.probePeers(ctx, addresses, "")
-		if err := member.identity.getIdentity().checkRecoveries(peers); err != nil {
+		if err := recorded.checkRecoveries(peers); err != nil {
 			return err
 		}
 		member.disk.writeStartTime.Store(new(time.Now()))
@@ -241,7 +242,7 @@ func (member *Member) maintainSequences(ctx context.Context, server *etcdserver.
 			}
 		})
 		member.disk.writeStartTime.Store(nil)
-		member.config.ReportProblem(cmp.Or(describeWriteFailure(err), member.identity.getIdentity().describeDivergence(peers), member.describeDispute()))
+		member.config.ReportProblem(cmp.Or(describeWriteFailure(err), recorded.describeDivergence(peers), member.describeDispute()))
 	}
 	return nil
 }

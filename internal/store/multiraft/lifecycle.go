@@ -130,6 +130,8 @@ func (core *Core) CreateRange(route *pb.RangeRoute, request *pb.CreateRangesRequ
 	if request.ProcessId == 0 || request.ProcessId != core.config.ProcessID {
 		created.recovery.startRecovery() // The range may be older than this process, whose predecessor may have had it.
 	}
+	// The meta leader that knows the range may fail before its followers have copied it.
+	core.driver.ReportReplica(created, true)
 	core.replayEarlyMessages(descriptor.RangeId)
 }
 
