@@ -48,20 +48,42 @@ func (transaction *Transaction) recordRefreshedWrite(rowKey []byte) {
 	last.rowKeys, transaction.refreshedWrites = append(last.rowKeys, rowKey), recorded
 }
 
+// listKeysToCheck returns the buffered keys in span, or none while the transaction reads at its start timestamp.
+func (transaction *Transaction) listKeysToCheck(span *pb.Span, isLocksOnly bool) (sortedKeys [][]byte) {
+	if transaction.getReadTimestamp() == transaction.identity.timestamp {
+		return nil
+	}
+	if writes := transaction.CreateSavepoint().writes; writes != nil {
+		writes.AscendRange(write{key: span.StartKey}, write{key: span.EndKey}, func(buffered write) bool {
+			if !isLocksOnly || buffered.operation == pb.Operation_OPERATION_LOCK {
+				sortedKeys = append(sortedKeys, buffered.key)
+			}
+			return true
+		})
+	}
+	return sortedKeys
+}
+
+// CheckLockedEntries returns a *ConflictError if a commit that the transaction can read conflicts with a LockEntry in span.
+func (transaction *Transaction) CheckLockedEntries(ctx context.Context, span *pb.Span) error {
+	lockedKeys := transaction.listKeysToCheck(span, true)
+	if len(lockedKeys) == 0 {
+		return nil
+	}
+	ctx, cancel := transaction.client.runtime.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	isUnchanged, err := transaction.client.kv.HasNoCommitBetween(ctx, transaction.identity.timestamp, transaction.getReadTimestamp(), lockedKeys)
+	if err == nil && !isUnchanged {
+		return &ConflictError{Reason: "another transaction has stored a unique value that this one has written"}
+	}
+	return convertError(err)
+}
+
 // CheckWrittenRows returns a *ConflictError if a row in span that the transaction has written or locked
 // differs between its start, that write and its read timestamp. The commit would fail, and until then an
 // index of those rows would combine the entries of both writers.
 func (transaction *Transaction) CheckWrittenRows(ctx context.Context, span *pb.Span) error {
-	if transaction.getReadTimestamp() == transaction.identity.timestamp {
-		return nil
-	}
-	var rowKeys [][]byte
-	if writes := transaction.CreateSavepoint().writes; writes != nil {
-		writes.AscendRange(write{key: span.StartKey}, write{key: span.EndKey}, func(buffered write) bool {
-			rowKeys = append(rowKeys, buffered.key)
-			return true
-		})
-	}
+	rowKeys := transaction.listKeysToCheck(span, false)
 	if len(rowKeys) == 0 {
 		return nil
 	}

@@ -247,8 +247,10 @@ func (session *Session) executeCommand(ctx *sql.Context, statement *sqlparse.Sta
 	case *ast.Begin:
 		return session.beginTransaction(ctx, tree, statement)
 	case *ast.Commit:
+		session.nextIsolation, session.nextTransactionIsReadOnly = "", nil
 		return session.commitTransaction(ctx)
 	case *ast.Rollback:
+		session.nextIsolation, session.nextTransactionIsReadOnly = "", nil
 		session.rollBackTransaction()
 		return nil
 	case *ast.Savepoint:

@@ -141,7 +141,7 @@ func (session *Session) executeSet(ctx *sql.Context, statement *sqlparse.Stateme
 		session.nextIsolation = cmp.Or(isolation, session.nextIsolation)
 		return session.finishCommand(writer)
 	}
-	previous := session.settings
+	previous, previousNextIsolation, previousNextMode := session.settings, session.nextIsolation, session.nextTransactionIsReadOnly
 	err := session.runInTransaction(ctx, sqltable.StatementKind{}, discardingWriter{}, func() (types.OkResult, error) {
 		node, flags, err := session.planStatement(ctx, statement, bindings)
 		if err != nil {
@@ -163,6 +163,9 @@ func (session *Session) executeSet(ctx *sql.Context, statement *sqlparse.Stateme
 		err = session.commitTransaction(ctx)
 	}
 	if err != nil {
+		session.undoAttempt(ctx)
+		session.GetLastQueryInfo().RowCount.Store(-1)
+		session.nextIsolation, session.nextTransactionIsReadOnly = previousNextIsolation, previousNextMode
 		return err
 	}
 	return session.finishCommand(writer)
@@ -170,12 +173,24 @@ func (session *Session) executeSet(ctx *sql.Context, statement *sqlparse.Stateme
 
 // moveToNextTransaction applies the new value of a variable to one transaction, and restores its previous one.
 func (session *Session) moveToNextTransaction(ctx *sql.Context, name string, previous settings) error {
+	assigned := session.settings
 	if slices.Contains(isolationVariables, name) {
-		session.nextIsolation = session.settings.isolation
-		return session.SetSessionVariable(ctx, name, previous.isolation)
+		err := session.SetSessionVariable(ctx, name, previous.isolation)
+		session.nextIsolation = assigned.isolation
+		return err
 	}
-	session.nextTransactionIsReadOnly = new(session.settings.isReadOnly)
-	return session.SetSessionVariable(ctx, name, previous.isReadOnly)
+	err := session.SetSessionVariable(ctx, name, previous.isReadOnly)
+	session.nextTransactionIsReadOnly = &assigned.isReadOnly
+	return err
+}
+
+// clearNextTransactionMode lets the assignment of a session variable override an earlier SET TRANSACTION.
+func (session *Session) clearNextTransactionMode(name string) {
+	if slices.Contains(isolationVariables, name) {
+		session.nextIsolation = ""
+	} else {
+		session.nextTransactionIsReadOnly = nil
+	}
 }
 
 // getNextTransactionMode recognizes SET TRANSACTION without a scope, which the engine would apply to

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"rangefill/internal/encoding/keys"
+	"rangefill/internal/gateway/accesspath"
 )
 
 // RefreshSnapshot makes the next statement read the latest commits, as READ COMMITTED requires.
@@ -18,11 +19,24 @@ func (transaction *Transaction) RefreshSnapshot(ctx context.Context) error {
 	return nil
 }
 
-// checkWrittenRows precedes a read of one of the table's indexes.
-func (statement *Statement) checkWrittenRows(ctx context.Context, schema *Schema) error {
+// checkWrittenRows fails a read that would combine the transaction's writes with a conflicting commit:
+// in two entries of one row, or in two rows with one unique value.
+func (statement *Statement) checkWrittenRows(ctx context.Context, schema *Schema, path *accesspath.Path) error {
 	if statement.transaction.isAutocommit || slices.Contains(statement.checkedSchemas, schema) {
 		return nil
 	}
+	indexes, started := schema.maintainedIndexes, statement.transaction.started
+	isUnique := func(key *accesspath.Key) bool { return key.Descriptor.IsUnique && isPublic(key) }
+	isOnlyRow := !statement.hasReader && path.IsRowKeyList && len(path.Spans) <= 1
+	if statement.hasReader = true; path.Key.Encoder == nil && (isOnlyRow || !slices.ContainsFunc(indexes, isUnique)) {
+		return nil
+	}
 	statement.checkedSchemas = append(statement.checkedSchemas, schema)
-	return statement.recordError(statement.transaction.started.CheckWrittenRows(ctx, keys.MakeKeyspaceSpan(schema.Descriptor.KeyspaceId)))
+	err := started.CheckWrittenRows(ctx, keys.MakeKeyspaceSpan(schema.Descriptor.KeyspaceId))
+	for _, key := range indexes {
+		if err == nil && isUnique(key) {
+			err = started.CheckLockedEntries(ctx, keys.MakeKeyspaceSpan(key.Descriptor.KeyspaceId))
+		}
+	}
+	return statement.recordError(err)
 }

@@ -81,10 +81,8 @@ func newReader(ctx context.Context, statement *Statement, table *Table, path *Ch
 	if err := statement.requireLease(ctx, table.schema, table.isLocking); err != nil {
 		return nil, err
 	}
-	if path.Key.Encoder != nil {
-		if err := statement.checkWrittenRows(ctx, table.schema); err != nil {
-			return nil, err
-		}
+	if err := statement.checkWrittenRows(ctx, table.schema, path.Path); err != nil {
+		return nil, err
 	}
 	reader := &Reader{
 		statement: statement, table: table, transaction: statement.transaction.started, path: path.Path, spans: path.Spans, batchSize: firstBatchSize,

@@ -33,6 +33,7 @@ type Statement struct {
 	permitted []tableAccess
 	// checkedSchemas lists the tables for which checkWrittenRows has run.
 	checkedSchemas []*Schema
+	hasReader      bool
 	transaction    *Transaction
 	// listedTables is nil until information_schema begins to resolve all tables. From then on a table
 	// is leased only when its rows are used. It holds the listed versions by database and name.
