@@ -2,7 +2,7 @@
 // commit, and the garbage collector that advances the safe point behind them.
 //
 // Invariants:
-//   - A transaction is committed if its primary key, always a table row, is committed. Only the staged
+//   - A transaction is committed if its primary key, always in a table, is committed. Only the staged
 //     commits of format 3 also depend on their other keys (parallel_commit.go).
 //   - Each key is locked before the commit timestamp is taken, or its leader confirms that no read has passed
 //     that timestamp.

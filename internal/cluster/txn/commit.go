@@ -119,6 +119,7 @@ func newCommitter(transaction *Transaction, writes *btree.BTreeG[write]) (*commi
 	if commit.primaryIndex < 0 {
 		return nil, fmt.Errorf("the transaction writes %d index keys and no row", keyCount)
 	}
+	commit.shortenPrimaryKey()
 	return commit, nil
 }
 

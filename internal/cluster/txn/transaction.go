@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -44,7 +45,7 @@ func (buffered write) getSizeBytes() int {
 }
 
 // Transaction reads one snapshot and buffers its writes until Commit. It is safe for concurrent
-// use. It keeps the key and value slices passed to it; returned slices must not be modified.
+// use. It keeps the values and entry keys passed to it; returned slices must not be modified.
 type Transaction struct {
 	client   *Client
 	identity identity
@@ -75,6 +76,8 @@ type Transaction struct {
 	writes     *btree.BTreeG[write]
 	sizeBytes  int
 	isFinished bool
+	// replacedBytes is the total size of the writes that later ones have replaced.
+	replacedBytes int
 	// existingRowKeys lists, in the order of their first write or lock, the rows of writes that are not new.
 	existingRowKeys [][]byte
 	// readKey is the first key that was read from the snapshot; hasOtherReads covers all other keys.
@@ -164,6 +167,7 @@ func (transaction *Transaction) addWrite(added write) error {
 			// No snapshot has the entry, so it needs no tombstone. A hot row's group then writes two entries.
 			transaction.writes.Delete(previous)
 			transaction.sizeBytes -= previous.getSizeBytes()
+			transaction.replacedBytes += previous.getSizeBytes()
 			return nil
 		case added.isExpectedAbsent && previous.operation == pb.Operation_OPERATION_PUT:
 			return &KeyExistsError{Key: added.key}
@@ -176,6 +180,13 @@ func (transaction *Transaction) addWrite(added write) error {
 	}
 	if sizeBytes > MaxTransactionBytes {
 		return fmt.Errorf("%w: the transaction writes more than %d bytes; split it into smaller transactions", ErrTooLarge, MaxTransactionBytes)
+	}
+	if isPresent {
+		added.key = previous.key
+		transaction.replacedBytes += previous.getSizeBytes()
+	} else if added.isRow {
+		// The key may be part of a page of a scan.
+		added.key = bytes.Clone(added.key)
 	}
 	transaction.writes.ReplaceOrInsert(added)
 	if added.isRow && !isPresent && !added.isNewRow && !added.isExpectedAbsent {
@@ -202,6 +213,7 @@ type Savepoint struct {
 	writes           *btree.BTreeG[write]
 	sizeBytes        int
 	existingRowCount int
+	replacedBytes    int
 }
 
 // CreateSavepoint returns the current state of the writes.
@@ -211,7 +223,24 @@ func (transaction *Transaction) CreateSavepoint() Savepoint {
 	if transaction.writes == nil {
 		return Savepoint{}
 	}
-	return Savepoint{writes: transaction.writes.Clone(), sizeBytes: transaction.sizeBytes, existingRowCount: len(transaction.existingRowKeys)}
+	return Savepoint{
+		writes: transaction.writes.Clone(), sizeBytes: transaction.sizeBytes,
+		existingRowCount: len(transaction.existingRowKeys), replacedBytes: transaction.replacedBytes,
+	}
+}
+
+// GetRetainedBytes bounds the size of the writes that only savepoints keep. They are given from the newest to the oldest.
+func (transaction *Transaction) GetRetainedBytes(savepoints iter.Seq[Savepoint]) (sizeBytes int) {
+	transaction.mutex.Lock()
+	defer transaction.mutex.Unlock()
+	laterReplacedBytes := transaction.replacedBytes
+	for savepoint := range savepoints {
+		if savepoint.writes != nil {
+			sizeBytes += min(savepoint.sizeBytes, laterReplacedBytes-savepoint.replacedBytes)
+			laterReplacedBytes = savepoint.replacedBytes
+		}
+	}
+	return sizeBytes
 }
 
 // RollbackTo discards the writes since savepoint, which stays valid.

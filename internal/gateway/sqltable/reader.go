@@ -102,8 +102,12 @@ func (reader *Reader) ReadRow(ctx context.Context, values sql.Row) (stored Store
 	if stored.key, stored.tuple, err = reader.readFields(ctx); err != nil {
 		return stored, reader.statement.recordError(err)
 	}
+	// A row that the statement keeps must not keep its whole page.
 	if reader.isLocking {
-		reader.statement.lockedRowKeys = append(reader.statement.lockedRowKeys, stored.key)
+		reader.statement.lockedRowKeys = append(reader.statement.lockedRowKeys, slices.Clone(stored.key))
+	}
+	if reader.options.IsWriteTarget {
+		stored = StoredRow{slices.Clone(stored.key), slices.Clone(stored.tuple)}
 	}
 	for _, index := range reader.options.ColumnIndexes {
 		if values[index], err = reader.table.schema.Codec.Columns[index].DecodeField(reader.fields[index]); err != nil {

@@ -231,10 +231,17 @@ func (transaction *Transaction) ReleaseSavepoint(name string) error {
 	return err
 }
 
-// GetSizeBytes returns the size of the buffered writes and the recorded reads.
+// GetSizeBytes returns the size of the buffered writes, also in savepoints, and of the recorded reads.
 func (transaction *Transaction) GetSizeBytes() int64 {
 	if transaction.started == nil {
 		return 0
 	}
-	return int64(transaction.started.GetSizeBytes() + transaction.started.GetReadSetBytes())
+	retainedBytes := transaction.started.GetRetainedBytes(func(yield func(txn.Savepoint) bool) {
+		for _, saved := range slices.Backward(transaction.savepoints) {
+			if !yield(saved.writes) {
+				return
+			}
+		}
+	})
+	return int64(transaction.started.GetSizeBytes() + retainedBytes + transaction.started.GetReadSetBytes())
 }
