@@ -189,6 +189,11 @@ func (run *interleaving) drawStatement(session *interleavedSession) modelStateme
 				model.lockRow(id)
 			}
 		}}
+	case choice < 36:
+		statement := run.makeUpdate(ids, readIDs)
+		// This update finds its rows by a scan.
+		statement.text = strings.TrimSuffix(statement.text, formatIDCondition(ids)) + "0 + " + formatIDCondition(ids)
+		return statement
 	case choice < 50:
 		return run.makeUpdate(ids, nil)
 	case choice < 62:

@@ -208,7 +208,7 @@ func (session *Session) runInOpenTransaction(ctx *sql.Context, kind sqltable.Sta
 	if err == nil {
 		result, err = session.runStatement(ctx, session.transaction, kind, run)
 	}
-	for startTime := time.Now(); session.skipTakenValues(ctx, err, startTime); {
+	for startTime := time.Now(); errors.Is(err, sqltable.ErrSnapshotAdvanced) || session.skipTakenValues(ctx, err, startTime); {
 		session.undoAttempt(ctx)
 		session.ClearWarnings()
 		result, err = session.runStatement(ctx, session.transaction, kind, run)

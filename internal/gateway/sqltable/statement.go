@@ -44,6 +44,8 @@ type Statement struct {
 	sizeBytes     int
 	inserter      Inserter
 	prefetched    map[*Table]*prefetchedReads
+	// isRepeatable is set for a write in an open transaction whose snapshot could advance before the statement.
+	isRepeatable bool
 	// hasSetInsertID is set once LAST_INSERT_ID has been evaluated with an argument.
 	hasSetInsertID bool
 	storageError   error
@@ -52,6 +54,8 @@ type Statement struct {
 // NewStatement starts a statement. Its changes are discarded unless Apply is called.
 func (transaction *Transaction) NewStatement(kind StatementKind) *Statement {
 	transaction.statement = &Statement{StatementKind: kind, transaction: transaction}
+	transaction.statement.isRepeatable = kind.IsWrite && !transaction.isAutocommit && !transaction.IsSerializable &&
+		(transaction.started == nil || !transaction.started.IsSnapshotPinned())
 	return transaction.statement
 }
 
@@ -117,6 +121,9 @@ func (statement *Statement) Apply(ctx context.Context) (err error) {
 	started := statement.transaction.started
 	if started == nil || len(statement.editors) == 0 && len(statement.lockedRowKeys) == 0 {
 		return nil
+	}
+	if err := statement.lockMatchedRows(ctx); err != nil {
+		return err
 	}
 	before := started.CreateSavepoint()
 	defer func() {

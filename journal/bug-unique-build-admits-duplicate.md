@@ -1,0 +1,18 @@
+# A unique build admits a duplicate, and then rolls back
+
+**Found by** the independent tester of builds: `unique_build_admits_plain_duplicate`. **Not fixed.**
+
+**Symptom.** During the scan, an `INSERT` of a value that an unchanged row has succeeds, and the build fails with 1062. The manual said that
+the `INSERT` would fail. No row is lost, and no wrong index becomes public.
+
+**Cause.** A write searches the new index, which lacks the old rows until they are ingested.
+
+**Why there is no fix.** Before the scan has read a row, nothing but the table knows its value. A write could therefore be rejected only in these ways:
+
+| Option | Consequence |
+|---|---|
+| Scan the table for each write | Every write costs as much as the build's scan. |
+| Delay each write until the ingest has finished | The table takes no writes during the build. |
+| Undo the write once the merge finds the duplicate | An acknowledged write is lost. |
+
+Each breaks a more important promise. MySQL's online build also accepts such a write and then fails. The manual now states the actual rule.
