@@ -18,4 +18,5 @@ index omits the copies, so it fits. A limit on definitions was proposed, but wou
 
 **Cause.** Index expressions were evaluated under a context that never ends.
 
-**Fix.** Scans, samples and `index verify` evaluate them under their own contexts. `TestSlowExpressionEndsWithItsContext` shows it.
+**Fix.** Scans, samples and `index verify` evaluate them under their own contexts (`TestSlowExpressionEndsWithItsContext`). So do writes, which `KILL QUERY`
+could not end either (`TestKillEndsASlowIndexExpression`). A write ignores an old entry that cannot be computed, so it must tell a cancellation from such an error.

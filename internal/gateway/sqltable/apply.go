@@ -53,7 +53,7 @@ func (editor *editor) writeChanges(ctx context.Context) error {
 		}
 		for _, key := range editor.schema.maintainedIndexes {
 			var err error
-			if checks, err = editor.writeEntries(checks, key, change); err != nil {
+			if checks, err = editor.writeEntries(ctx, checks, key, change); err != nil {
 				return err
 			}
 		}
@@ -127,22 +127,27 @@ func (editor *editor) writeRow(change *rowChange) error {
 }
 
 // writeEntries maintains one index for one change, and appends the unique check that it needs.
-func (editor *editor) writeEntries(checks []uniqueCheck, key *accesspath.Key, change *rowChange) ([]uniqueCheck, error) {
+func (editor *editor) writeEntries(ctx context.Context, checks []uniqueCheck, key *accesspath.Key, change *rowChange) ([]uniqueCheck, error) {
 	if change.before != nil && change.after != nil && hasEqualFields(change.before, change.after, key.Encoder.GetFieldIndexes()) {
 		return checks, nil
 	}
 	transaction := editor.statement.transaction.started
+	encoder := key.Encoder.WithContext(ctx)
 	var oldEntry, newEntry []byte
+	var oldErr, newErr error
 	if change.before != nil {
 		// A row whose entry cannot be computed has none, and will roll the build back if it stays.
-		oldEntry, _ = key.Encoder.AppendEntry(make([]byte, 0, 32), change.rowKey, change.before)
+		oldEntry, oldErr = encoder.AppendEntry(make([]byte, 0, 32), change.rowKey, change.before)
 	}
 	isWritable := key.Descriptor.State != pb.IndexState_INDEX_STATE_DELETE_ONLY
 	if change.after != nil {
-		var err error
-		if newEntry, err = key.Encoder.AppendEntry(make([]byte, 0, 32), change.rowKey, change.after); err != nil && isWritable {
-			return nil, err
-		}
+		newEntry, newErr = encoder.AppendEntry(make([]byte, 0, 32), change.rowKey, change.after)
+	}
+	if (oldErr != nil || newErr != nil) && ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	if newErr != nil && isWritable {
+		return nil, newErr
 	}
 	if bytes.Equal(oldEntry, newEntry) {
 		return checks, nil
@@ -238,7 +243,11 @@ func (editor *editor) findStoredRow(ctx context.Context, key *accesspath.Key, pr
 		// Until the index is public, its base may hold entries that a scan read at a later
 		// timestamp or that an expired worker wrote. Only the row is authoritative.
 		fields, err := editor.readRow(ctx, rowKey)
-		if err != nil || fields != nil && bytes.Equal(getUniquePrefix(key, rowKey, fields), prefix) {
+		var storedPrefix []byte
+		if err == nil && fields != nil {
+			storedPrefix, err = getUniquePrefix(ctx, key, rowKey, fields)
+		}
+		if err != nil || bytes.Equal(storedPrefix, prefix) {
 			return fields, err
 		}
 	}

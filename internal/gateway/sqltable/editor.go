@@ -78,7 +78,9 @@ func (editor *editor) changeRow(ctx *sql.Context, oldKey []byte, before, after [
 		switch {
 		case change.isChecked && statement.IsInsert:
 			// before is a row that this statement wrote.
-			editor.setUniquePrefixes(change, nil)
+			if err := editor.setUniquePrefixes(ctx, change, nil); err != nil {
+				return nil, err
+			}
 			change.after, change.isChecked, change.isGenerated = nil, false, false
 		case change.before != nil && after != nil:
 			return nil, sqlerror.NewNotSupported("updating one row through two references to table %s", editor.schema.Descriptor.Name)
@@ -91,7 +93,9 @@ func (editor *editor) changeRow(ctx *sql.Context, oldKey []byte, before, after [
 			return nil, editor.makePrimaryKeyError(&rowChange{after: after})
 		}
 		if change.after, change.isChecked = after, statement.HandlesDuplicates; change.isChecked {
-			editor.setUniquePrefixes(change, change)
+			if err := editor.setUniquePrefixes(ctx, change, change); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return change, nil
@@ -126,27 +130,34 @@ func (editor *editor) makePrimaryKeyError(change *rowChange) error {
 
 // getUniquePrefix returns the unique value of a row in an index, or nil if it has none. An entry
 // that cannot be computed is reported when the change is applied.
-func getUniquePrefix(key *accesspath.Key, rowKey []byte, fields [][]byte) []byte {
+// The only error is that of ctx.
+func getUniquePrefix(ctx context.Context, key *accesspath.Key, rowKey []byte, fields [][]byte) ([]byte, error) {
 	if !key.Descriptor.IsUnique {
-		return nil
+		return nil, nil
 	}
-	entry, err := key.Encoder.AppendEntry(nil, rowKey, fields)
-	if prefix, hasNull := key.Encoder.GetUniquePrefix(entry); err == nil && !hasNull {
-		return prefix
+	entry, err := key.Encoder.WithContext(ctx).AppendEntry(nil, rowKey, fields)
+	if err != nil {
+		return nil, ctx.Err()
 	}
-	return nil
+	if prefix, hasNull := key.Encoder.GetUniquePrefix(entry); !hasNull {
+		return prefix, nil
+	}
+	return nil, nil
 }
 
 // setUniquePrefixes maps the unique values of change.after to owner, which may be nil.
-func (editor *editor) setUniquePrefixes(change, owner *rowChange) {
+func (editor *editor) setUniquePrefixes(ctx context.Context, change, owner *rowChange) error {
 	if editor.byUniquePrefix == nil {
 		editor.byUniquePrefix = map[string]*rowChange{}
 	}
 	for _, key := range editor.schema.publicKeys[1:] {
-		if prefix := getUniquePrefix(key, change.rowKey, change.after); prefix != nil {
+		if prefix, err := getUniquePrefix(ctx, key, change.rowKey, change.after); err != nil {
+			return err
+		} else if prefix != nil {
 			editor.byUniquePrefix[string(prefix)] = owner
 		}
 	}
+	return nil
 }
 
 // findDuplicate sets editor.duplicate for IGNORE, REPLACE and ON DUPLICATE KEY UPDATE and returns
@@ -193,9 +204,9 @@ func (editor *editor) findConflictingRow(ctx context.Context, key *accesspath.Ke
 		}
 		return editor.readRow(ctx, newKey)
 	}
-	prefix := getUniquePrefix(key, newKey, fields)
+	prefix, err := getUniquePrefix(ctx, key, newKey, fields)
 	if prefix == nil {
-		return nil, nil
+		return nil, err
 	}
 	if owner := editor.byUniquePrefix[string(prefix)]; owner != nil && string(owner.rowKey) != string(oldKey) {
 		return owner.after, nil

@@ -39,7 +39,9 @@ func (editor *editor) prefetchDuplicates(ctx *sql.Context, rows []sql.Row) error
 			rowKeys = append(rowKeys, rowKey)
 		}
 		for _, key := range editor.schema.publicKeys[1:] {
-			if prefix := getUniquePrefix(key, rowKey, fields); prefix != nil {
+			if prefix, err := getUniquePrefix(ctx, key, rowKey, fields); err != nil {
+				return err
+			} else if prefix != nil {
 				searches = append(searches, &uniqueSearch{key: key, prefix: prefix})
 			}
 		}
