@@ -2,10 +2,14 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"rangefill/internal/store/files"
+	"rangefill/internal/store/replica"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -13,6 +17,14 @@ import (
 const (
 	// Below minAvailableBytes the store refuses new writes but still resolves locks, seals and drops.
 	minAvailableBytes = 64 << 20
+	// Only logs and flushes may write below minDiscardableAvailableBytes, and below exhaustedAvailableBytes
+	// the store receives only the log entries that a quorum needs.
+	minDiscardableAvailableBytes = 40 << 20
+	exhaustedAvailableBytes      = 32 << 20
+	// spaceCheckIntervalBytes of writes to a file separate two checks of the free space.
+	spaceCheckIntervalBytes = 1 << 20
+	// compactionRetryInterval is needed because Pebble repeats a failed compaction at once.
+	compactionRetryInterval = time.Second
 	// The ballast is deleted when a write fails for lack of space, so that those can finish.
 	ballastBytes       = 16 << 20
 	ballastFileName    = "ballast"
@@ -27,19 +39,32 @@ type diskSpaceGuard struct {
 	directory string
 	logger    *slog.Logger
 	// stopped ends the waits with their error.
-	stopped <-chan struct{}
-	isFull  atomic.Bool
+	stopped             <-chan struct{}
+	isFull              atomic.Bool
+	hasCompactionFailed atomic.Bool
+	// manager, once set, learns the result of every check.
+	manager atomic.Pointer[replica.Manager]
 }
 
 func newDiskSpaceGuard(fileSystem vfs.FS, directory string, logger *slog.Logger, stopped <-chan struct{}) *diskSpaceGuard {
 	return &diskSpaceGuard{FS: fileSystem, directory: directory, logger: logger, stopped: stopped}
 }
 
-// checkFreeSpace reports whether the disk is full, and restores the ballast if there is ample space.
-func (guard *diskSpaceGuard) checkFreeSpace() (isFull bool) {
+// measureFreeSpace also updates the state of the disk.
+func (guard *diskSpaceGuard) measureFreeSpace() (vfs.DiskUsage, error) {
 	usage, err := guard.GetDiskUsage(guard.directory)
-	isFull = err == nil && usage.AvailBytes < minAvailableBytes
+	isFull := err == nil && usage.AvailBytes < minAvailableBytes
 	guard.setFull(isFull)
+	if manager := guard.manager.Load(); manager != nil {
+		manager.SetDiskFull(isFull)
+		manager.SetDiskExhausted(isFull && usage.AvailBytes < exhaustedAvailableBytes)
+	}
+	return usage, err
+}
+
+// checkFreeSpace updates the state of the disk, and restores the ballast if there is ample space.
+func (guard *diskSpaceGuard) checkFreeSpace() {
+	usage, _ := guard.measureFreeSpace()
 	path := guard.PathJoin(guard.directory, ballastFileName)
 	if _, err := guard.Stat(path); err != nil && usage.AvailBytes > 4*minAvailableBytes {
 		if file, err := guard.FS.Create(path, vfs.WriteCategoryUnspecified); err == nil {
@@ -47,7 +72,6 @@ func (guard *diskSpaceGuard) checkFreeSpace() (isFull bool) {
 			_ = file.Close()
 		}
 	}
-	return isFull
 }
 
 func (guard *diskSpaceGuard) setFull(isFull bool) {
@@ -90,6 +114,9 @@ func (guard *diskSpaceGuard) openGuardedFile(open func() (vfs.File, error)) (vfs
 
 // Create implements vfs.FS.
 func (guard *diskSpaceGuard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if isCompaction := category == "pebble-compaction" || category == "pebble-blob-file-rewrite"; isCompaction || category == files.DiscardableCategory {
+		return guard.createDiscardableFile(name, category, isCompaction)
+	}
 	return guard.openGuardedFile(func() (vfs.File, error) { return guard.FS.Create(name, category) })
 }
 
@@ -113,15 +140,70 @@ func (guard *diskSpaceGuard) Unwrap() vfs.FS { return guard.FS }
 
 type guardedFile struct {
 	vfs.File
-	guard *diskSpaceGuard
+	guard          *diskSpaceGuard
+	uncheckedBytes int
+}
+
+// isSpaceCheckDue counts a write. The periodic check alone would let a fast writer use up the reserve.
+func (file *guardedFile) isSpaceCheckDue(sizeBytes int) bool {
+	if file.uncheckedBytes += sizeBytes; file.uncheckedBytes < spaceCheckIntervalBytes {
+		return false
+	}
+	file.uncheckedBytes = 0
+	return true
 }
 
 // Write continues after the bytes that a failed attempt has written.
 func (file *guardedFile) Write(data []byte) (writtenCount int, err error) {
+	if file.isSpaceCheckDue(len(data)) {
+		_, _ = file.guard.measureFreeSpace()
+	}
 	err = file.guard.retryUntilSpace(func() error {
 		count, err := file.File.Write(data[writtenCount:])
 		writtenCount += max(count, 0)
 		return err
 	})
 	return writtenCount, err
+}
+
+// discardableFile is the output of a compaction, a segment or a snapshot. Its writer deletes it after a failure. If it
+// waited for space instead, it would hold the reserve without which the store cannot delete anything.
+type discardableFile struct {
+	guardedFile
+	isCompaction bool
+}
+
+func (guard *diskSpaceGuard) createDiscardableFile(name string, category vfs.DiskWriteCategory, isCompaction bool) (vfs.File, error) {
+	if isCompaction && guard.hasCompactionFailed.Swap(false) {
+		select {
+		case <-guard.stopped:
+		case <-time.After(compactionRetryInterval):
+		}
+	}
+	created, err := guard.FS.Create(name, category)
+	file := &discardableFile{guardedFile{File: created, guard: guard}, isCompaction}
+	if err != nil {
+		return nil, file.recordFailure(err)
+	}
+	return file, nil
+}
+
+// recordFailure returns err, which may be nil.
+func (file *discardableFile) recordFailure(err error) error {
+	if err != nil && file.isCompaction {
+		file.guard.hasCompactionFailed.Store(true)
+	}
+	return err
+}
+
+// Write implements vfs.File.
+func (file *discardableFile) Write(data []byte) (int, error) {
+	if file.isSpaceCheckDue(len(data)) {
+		requiredBytes := minDiscardableAvailableBytes + uint64(len(data))
+		if usage, err := file.guard.measureFreeSpace(); err == nil && usage.AvailBytes < requiredBytes {
+			return 0, file.recordFailure(fmt.Errorf("available_bytes=%d (expected >= %d): %w", usage.AvailBytes, requiredBytes, syscall.ENOSPC))
+		}
+	}
+	count, err := file.File.Write(data)
+	return count, file.recordFailure(err)
 }

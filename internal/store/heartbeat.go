@@ -188,7 +188,7 @@ func (sender *heartbeatSender) applyResponse(response *pb.HeartbeatResponse) {
 // maintainDisk advances the disk sequence and tracks free space. It blocks while the disk hangs.
 func (sender *heartbeatSender) maintainDisk(ctx context.Context) error {
 	for store := sender.store; ctx.Err() == nil; {
-		store.manager.SetDiskFull(store.diskSpace.checkFreeSpace())
+		store.diskSpace.checkFreeSpace()
 		if !sender.waitUntilTick(ctx, store.identity.Fences.Withdrawals.Wait) {
 			break
 		}

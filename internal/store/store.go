@@ -203,7 +203,7 @@ func (store *storeNode) openAndServe(ctx context.Context) (err error) {
 		return err
 	}
 	store.service, err = dataservice.New(dataservice.Config{
-		Runtime: store.runtime, DB: store.db, FS: fileSystem, Directory: fileSystem.PathJoin(store.directory, "files"), StoreID: store.identity.StoreID,
+		Runtime: store.runtime, DB: store.db, FS: store.diskSpace, Directory: fileSystem.PathJoin(store.directory, "files"), StoreID: store.identity.StoreID,
 		Metadata: store.Meta.KV, GetBulkClient: store.Meta.GetBulkClient, PollBudget: store.Meta.PollBudget,
 		ResolveKeys: store.KV.ResolveKeys, MinCompactedVersionCount: store.MinCompactedVersionCount, Logger: store.Logger,
 	})
@@ -215,7 +215,7 @@ func (store *storeNode) openAndServe(ctx context.Context) (err error) {
 	defer transport.Close()
 	proof := store.identity.Proof
 	store.manager, err = replica.Open(replica.Config{
-		Runtime: store.runtime, StoreID: store.identity.StoreID, ProcessID: store.Meta.GetProcessID(), DB: store.db, PebbleOptions: pebbleOptions, FS: fileSystem,
+		Runtime: store.runtime, StoreID: store.identity.StoreID, ProcessID: store.Meta.GetProcessID(), DB: store.db, PebbleOptions: pebbleOptions, FS: store.diskSpace,
 		WAL: store.identity.WAL, RestartProof: proof.RestartProof, StartSequences: store.identity.StartSequences,
 		MaxLogBytes: store.MaxLogBytes, MaxSnapshotBatchBytes: store.MaxSnapshotBatchBytes,
 		ScratchDirectory: fileSystem.PathJoin(store.directory, "snapshots"), StateMachine: store.service.GetStateMachine(),
@@ -225,6 +225,7 @@ func (store *storeNode) openAndServe(ctx context.Context) (err error) {
 	if err != nil {
 		return fmt.Errorf("load the replicas: %w", err)
 	}
+	store.diskSpace.manager.Store(store.manager)
 	store.identity.EnableProofs()
 	transport.SetManager(store.manager)
 	store.service.SetRanges(store.manager)

@@ -103,6 +103,8 @@ type RaftBatch struct {
 	Requests   []*PeerRequest  `protobuf:"bytes,8,rep,name=requests,proto3" json:"requests,omitempty"`
 	Responses  []*PeerResponse `protobuf:"bytes,9,rep,name=responses,proto3" json:"responses,omitempty"`
 	IsDiskFull bool            `protobuf:"varint,10,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	// The full disk has also used most of its reserve.
+	IsDiskExhausted bool `protobuf:"varint,14,opt,name=is_disk_exhausted,json=isDiskExhausted,proto3" json:"is_disk_exhausted,omitempty"`
 	// The typical duration of a sync of the sender's log. 0 = unknown.
 	SyncMicroseconds uint64 `protobuf:"varint,11,opt,name=sync_microseconds,json=syncMicroseconds,proto3" json:"sync_microseconds,omitempty"`
 	// The sender's StoreAddress.start_sequence.
@@ -209,6 +211,13 @@ func (x *RaftBatch) GetResponses() []*PeerResponse {
 func (x *RaftBatch) GetIsDiskFull() bool {
 	if x != nil {
 		return x.IsDiskFull
+	}
+	return false
+}
+
+func (x *RaftBatch) GetIsDiskExhausted() bool {
+	if x != nil {
+		return x.IsDiskExhausted
 	}
 	return false
 }
@@ -2124,7 +2133,7 @@ var File_replication_proto protoreflect.FileDescriptor
 
 const file_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x11replication.proto\x12\trangefill\x1a\vadmin.proto\x1a\fcommon.proto\x1a\vstate.proto\"\x8d\x04\n" +
+	"\x11replication.proto\x12\trangefill\x1a\vadmin.proto\x1a\fcommon.proto\x1a\vstate.proto\"\xb9\x04\n" +
 	"\tRaftBatch\x12\"\n" +
 	"\rfrom_store_id\x18\x01 \x01(\x04R\vfromStoreId\x12\x1e\n" +
 	"\vto_store_id\x18\x02 \x01(\x04R\ttoStoreId\x12\x1d\n" +
@@ -2139,7 +2148,8 @@ const file_replication_proto_rawDesc = "" +
 	"\tresponses\x18\t \x03(\v2\x17.rangefill.PeerResponseR\tresponses\x12 \n" +
 	"\fis_disk_full\x18\n" +
 	" \x01(\bR\n" +
-	"isDiskFull\x12+\n" +
+	"isDiskFull\x12*\n" +
+	"\x11is_disk_exhausted\x18\x0e \x01(\bR\x0fisDiskExhausted\x12+\n" +
 	"\x11sync_microseconds\x18\v \x01(\x04R\x10syncMicroseconds\x12%\n" +
 	"\x0estart_sequence\x18\f \x01(\x04R\rstartSequence\x128\n" +
 	"\x18addressee_start_sequence\x18\r \x01(\x04R\x16addresseeStartSequence\"\xf3\x04\n" +

@@ -32,6 +32,7 @@ func (m *RaftBatch) CloneVT() *RaftBatch {
 	r.EchoedTick = m.EchoedTick
 	r.IsProbe = m.IsProbe
 	r.IsDiskFull = m.IsDiskFull
+	r.IsDiskExhausted = m.IsDiskExhausted
 	r.SyncMicroseconds = m.SyncMicroseconds
 	r.StartSequence = m.StartSequence
 	r.AddresseeStartSequence = m.AddresseeStartSequence
@@ -782,6 +783,9 @@ func (this *RaftBatch) EqualVT(that *RaftBatch) bool {
 		return false
 	}
 	if this.AddresseeStartSequence != that.AddresseeStartSequence {
+		return false
+	}
+	if this.IsDiskExhausted != that.IsDiskExhausted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1895,6 +1899,16 @@ func (m *RaftBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDiskExhausted {
+		i--
+		if m.IsDiskExhausted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.AddresseeStartSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AddresseeStartSequence))
@@ -3719,6 +3733,9 @@ func (m *RaftBatch) SizeVT() (n int) {
 	if m.AddresseeStartSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AddresseeStartSequence))
 	}
+	if m.IsDiskExhausted {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4759,6 +4776,26 @@ func (m *RaftBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskExhausted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskExhausted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -18,6 +18,9 @@ import (
 // SmallWriteBytes exceeds the size of every inline file.
 const SmallWriteBytes = 256 << 10
 
+// DiscardableCategory marks a file whose writer survives a lack of space, and then deletes it.
+const DiscardableCategory vfs.DiskWriteCategory = "discardable"
+
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // Writer receives the bytes of one file. The caller must close it.
@@ -57,7 +60,7 @@ func (store *Store) Create(jobID uint64, reference *pb.FileReference) (*Writer, 
 		return writer, nil
 	}
 	path := store.makePath(temporaryPrefix + rand.Text())
-	file, err := store.fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := store.fileSystem.Create(path, DiscardableCategory)
 	if err != nil {
 		writer.Close()
 		return nil, err

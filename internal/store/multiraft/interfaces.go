@@ -64,9 +64,11 @@ type Driver interface {
 // StoreStatus is the state that the core shares with other goroutines.
 type StoreStatus struct {
 	// IsDiskFull is an input. It makes the store refuse the writes and snapshots that need space.
-	IsDiskFull    atomic.Bool
-	IsDiskStalled atomic.Bool
-	IsDiskSlow    atomic.Bool
+	IsDiskFull atomic.Bool
+	// IsDiskExhausted is an input. It means that a full disk has used most of its reserve.
+	IsDiskExhausted atomic.Bool
+	IsDiskStalled   atomic.Bool
+	IsDiskSlow      atomic.Bool
 	// WasActive is set by every request and log entry.
 	WasActive   atomic.Bool
 	LeaderCount atomic.Int64

@@ -45,6 +45,7 @@ type peer struct {
 	// isLossAccepted means that an operator has given up the store's disk. No timer sets it.
 	isLossAccepted   bool
 	isDiskFull       bool
+	isDiskExhausted  bool
 	syncMicroseconds uint64
 	batch            *pb.RaftBatch
 	// isBatchUrgent is false while batch holds only deferrable messages.
@@ -118,6 +119,7 @@ func (peers *peerSet) flushPeers() {
 		if !core.Status.IsDiskStalled.Load() && !target.isLossAccepted {
 			target.batch.Tick, target.batch.EchoedTick = core.tick, target.receivedTick
 			target.batch.IsDiskFull, target.batch.SyncMicroseconds = core.Status.IsDiskFull.Load(), core.disk.medianMicroseconds
+			target.batch.IsDiskExhausted = core.Status.IsDiskExhausted.Load()
 			target.batch.AddresseeStartSequence = peers.startSequences[target.storeID]
 			core.driver.SendBatch(target.batch)
 		}
@@ -128,6 +130,9 @@ func (peers *peerSet) flushPeers() {
 
 func (peers *peerSet) tickPeers() {
 	for _, target := range peers.all {
+		if target.isDiskFull && peers.core.tick%probeIntervalTicks == 0 {
+			peers.expectReply(target) // Refused writes cause no batch that would show the freed space.
+		}
 		if target.expectedEchoTick == 0 || target.isLossAccepted {
 			continue
 		}
@@ -257,7 +262,7 @@ func (peers *peerSet) acceptBatch(sender *peer, batch *pb.RaftBatch) bool {
 			peers.markPeerAlive(sender)
 		}
 	}
-	sender.isDiskFull, sender.syncMicroseconds = batch.IsDiskFull, batch.SyncMicroseconds
+	sender.isDiskFull, sender.isDiskExhausted, sender.syncMicroseconds = batch.IsDiskFull, batch.IsDiskExhausted, batch.SyncMicroseconds
 	// A dead peer must echo a recent tick: under a one-way partition it repeats an old one.
 	if batch.EchoedTick >= sender.expectedEchoTick && batch.EchoedTick <= tick && (!sender.isDead || batch.EchoedTick+peerTimeoutTicks >= tick) {
 		sender.expectedEchoTick = 0

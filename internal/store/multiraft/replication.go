@@ -37,6 +37,9 @@ func (replication *logReplication) sendRaftMessage(message *raftpb.Message) {
 		if len(message.Entries) == 0 && !replication.isProbingFollower && core.tick > replication.eagerCommitEndTick {
 			return // The next append or tick carries the commit index. This halves the messages per proposal.
 		}
+		if replica.shouldWithholdEntries(replica.findStoreID(message.GetTo())) {
+			return
+		}
 		isDeferrable = replication.isDeferrable(message.GetTo())
 	case raftpb.MsgAppResp:
 		isDeferrable = replication.isFollowingLazily

@@ -212,7 +212,7 @@ func (queue *requestQueue) admitRequest(pending *Request) (isReady bool, rejecti
 	if replica.election.leaderID != 0 && !replica.core.peers.isStoreAlive(replica.findStoreID(replica.election.leaderID)) {
 		replica.election.forgetLeader()
 	}
-	isLeader := replica.IsLeader()
+	isLeader, addsData := replica.IsLeader(), command.GetData().GetPrewrite() != nil || command.GetData().GetIngest() != nil
 	switch {
 	case applied.Freeze != nil && command.GetUnfreeze() == nil && command.GetFreeze() == nil:
 		return false, nil
@@ -228,8 +228,10 @@ func (queue *requestQueue) admitRequest(pending *Request) (isReady bool, rejecti
 		return false, nil
 	case queue.isOverloaded(command.GetData()):
 		return false, pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "range_id=%d has at least %d unapplied commands", replica.RangeID, MaxBacklogCount)
-	case replica.core.Status.IsDiskFull.Load() && (command.GetData().GetPrewrite() != nil || command.GetData().GetIngest() != nil):
+	case replica.core.Status.IsDiskFull.Load() && addsData:
 		return false, queue.handOverFromFullDisk(pending)
+	case addsData && replica.needsFullFollower():
+		return false, pb.NewError(pb.ErrorCode_ERROR_CODE_DISK_FULL, "range_id=%d has no quorum of live stores whose disk is not full", replica.RangeID)
 	case command.GetChangeReplicas() != nil:
 		if applied.Index < replica.changes.pendingMembershipIndex {
 			return false, nil

@@ -119,7 +119,7 @@ func splitBatch(batch *pb.RaftBatch, send func(frame *pb.RaftBatch)) {
 		if frameBytes > maxFrameBytes {
 			send(&pb.RaftBatch{
 				FromStoreId: batch.FromStoreId, ToStoreId: batch.ToStoreId, SessionId: batch.SessionId, StartSequence: batch.StartSequence,
-				Tick: batch.Tick, EchoedTick: batch.EchoedTick, IsDiskFull: batch.IsDiskFull, SyncMicroseconds: batch.SyncMicroseconds,
+				Tick: batch.Tick, EchoedTick: batch.EchoedTick, IsDiskFull: batch.IsDiskFull, IsDiskExhausted: batch.IsDiskExhausted, SyncMicroseconds: batch.SyncMicroseconds,
 				AddresseeStartSequence: batch.AddresseeStartSequence, Messages: batch.Messages[:messageCount],
 			})
 			batch.Messages, messageCount, frameBytes = batch.Messages[messageCount:], 0, 0

@@ -212,6 +212,11 @@ func (manager *Manager) SetDiskFull(isFull bool) {
 	manager.status.IsDiskFull.Store(isFull)
 }
 
+// SetDiskExhausted asks the leaders to send this store only the entries that a quorum needs, or all again.
+func (manager *Manager) SetDiskExhausted(isExhausted bool) {
+	manager.status.IsDiskExhausted.Store(isExhausted)
+}
+
 // TakeActivityFlag reports whether the store has had a request or a log entry since the last call.
 func (manager *Manager) TakeActivityFlag() bool {
 	return manager.status.WasActive.Swap(false)

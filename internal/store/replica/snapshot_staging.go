@@ -14,6 +14,7 @@ import (
 
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/files"
 	"rangefill/internal/store/rangestate"
 )
 
@@ -91,7 +92,7 @@ func (staging *snapshotStaging) addChunk(chunk *pb.SnapshotChunk) error {
 		return nil
 	}
 	for _, physicalSpan := range staging.physicalSpans[len(staging.writers):] {
-		writer, err := staging.createTable()
+		writer, err := staging.createTable(files.DiscardableCategory)
 		if err != nil {
 			return err
 		}
@@ -134,10 +135,10 @@ func (staging *snapshotStaging) importSegment() (err error) {
 	return err
 }
 
-func (staging *snapshotStaging) createTable() (*sstable.Writer, error) {
+func (staging *snapshotStaging) createTable(category vfs.DiskWriteCategory) (*sstable.Writer, error) {
 	config := staging.manager.config
 	path := config.FS.PathJoin(config.ScratchDirectory, fmt.Sprintf("%016x.sst", config.Runtime.Uint64()))
-	file, err := config.FS.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := config.FS.Create(path, category)
 	if err != nil {
 		return nil, err
 	}
@@ -182,7 +183,7 @@ func (staging *snapshotStaging) commit(ctx context.Context) error {
 func (staging *snapshotStaging) ingestTables(ctx context.Context) error {
 	manager := staging.manager
 	writeTable := func(fill func(*sstable.Writer) error) error {
-		writer, err := staging.createTable()
+		writer, err := staging.createTable(vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err
 		}
