@@ -237,6 +237,9 @@ func (manager *Manager) FillStatistics(statistics *pb.StoreStatistics) {
 	statistics.ReplicaCount = uint64(manager.registry.GetReplicaCount())
 	statistics.LeaderCount = uint64(manager.status.LeaderCount.Load())
 	statistics.IsDiskStalled, statistics.IsDiskSlow = manager.status.IsDiskStalled.Load(), manager.status.IsDiskSlow.Load()
+	for _, retained := range manager.registry.ListRetainedSpans() {
+		statistics.RetainedSpans = append(statistics.RetainedSpans, retained.State.Range.Span)
+	}
 	report := manager.status.RecoveryReport.Load()
 	statistics.RecoveringRangeIds, statistics.AwaitedStoreIds, statistics.UnreachableStoreIds = report.RangeIDs, report.AwaitedStoreIDs, report.UnreachableStoreIDs
 }
