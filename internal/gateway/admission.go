@@ -32,7 +32,7 @@ const (
 	creditsPerTick      = 2
 	// Once clients have kept leaving for minAbandonmentSpan, unlike those of a process that exits,
 	// waits are limited to a third of their mean timeout, and the
-	// target latency to an eighth. That ends sheddingDuration after the last departure or rejection.
+	// target latency to an eighth. That ends sheddingDuration after the last departure.
 	minAbandonmentSpan  = 250 * time.Millisecond
 	minAbandonmentCount = 8
 	minWaitLimit        = 25 * time.Millisecond
@@ -141,6 +141,17 @@ func (entry *ticket) markOverdue(now time.Duration) {
 	}
 }
 
+// yieldSlot frees the slot of a statement that waits for a client's action, and so puts no load on the cluster.
+func (entry *ticket) yieldSlot(now time.Duration) {
+	queue := entry.queue
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if entry.owner != &queue.waiting {
+		entry.moveTo(nil, now)
+		queue.admitWaiters(now)
+	}
+}
+
 func (queue *admissionQueue) addCredits(count int) {
 	queue.creditCount = min(queue.creditCount+count, int(queue.slotCount))
 }
@@ -171,7 +182,6 @@ func (queue *admissionQueue) admitWaiters(now time.Duration) {
 		case queue.isShedding && now-oldest.startUptime > max(queue.meanClientTimeout/3, minWaitLimit):
 			oldest.moveTo(nil, now)
 			oldest.result <- errOverloaded
-			queue.sheddingEndUptime = now + sheddingDuration
 			shedCount.Inc()
 		case queue.findFreeSlot():
 			oldest.moveTo(&queue.running, now)
@@ -259,6 +269,15 @@ func (connection *connection) handleStall() {
 	if entry := connection.ticket.Load(); entry != nil {
 		entry.markOverdue(time.Duration(getUptime()))
 	}
+}
+
+// beginWait keeps a statement that waits for a lock, or sleeps, from delaying the admission of others.
+func (connection *connection) beginWait() (endWait func()) {
+	if entry := connection.ticket.Load(); entry != nil {
+		entry.yieldSlot(time.Duration(getUptime()))
+	}
+	connection.isWaiting.Store(true)
+	return func() { connection.isWaiting.Store(false) }
 }
 
 // abandonStatement cancels the statement of a client that has disconnected.

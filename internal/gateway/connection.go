@@ -14,6 +14,7 @@ import (
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/gateway/sqlexec"
 	"rangefill/internal/gateway/wire"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
 	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlmemory"
@@ -44,6 +45,8 @@ type connection struct {
 	ticket atomic.Pointer[ticket]
 	// isBusy is set during a command or an open transaction.
 	isBusy atomic.Bool
+	// isWaiting is set while a statement waits for a lock, or sleeps.
+	isWaiting atomic.Bool
 	// clientDeadline is set while a snapshot or a packet is held and the client must act. computingSince
 	// is the time of the start or the last output of a running query or write. See watchConnections.
 	clientDeadline, computingSince atomic.Int64
@@ -52,8 +55,10 @@ type connection struct {
 func newConnection(server *server, socket net.Conn) *connection {
 	created := &connection{server: server, socket: socket}
 	created.protocol = wire.NewConn(rpc.UseRawSystemCalls(socket))
-	created.ctx, created.cancel = context.WithCancel(sqlmemory.WithAccount(kvclient.WithStallHandler(context.Background(), created.handleStall), &created.packetMemory))
+	ctx := concurrency.WithWaitHandler(kvclient.WithStallHandler(context.Background(), created.handleStall), created.beginWait)
+	created.ctx, created.cancel = context.WithCancel(sqlmemory.WithAccount(ctx, &created.packetMemory))
 	created.packetMemory.Budget, created.retainedMemory.Budget = &server.executor.Memory, &server.executor.Memory
+	created.parsedMemory.Budget = &server.executor.CacheMemory
 	created.parsed, created.handles = map[parsedKey]*parsedStatement{}, map[uint32]*statementHandle{}
 	return created
 }
@@ -70,6 +75,7 @@ func (connection *connection) serveClient() {
 		}
 		connection.cancel()
 		connection.closeSession()
+		connection.parsedMemory.ReleaseAll()
 	}()
 	if connection.admitLogin() != nil {
 		return

@@ -89,11 +89,12 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	}
 	defer listener.Close()
 
-	if err := executor.WaitUntilReady(ctx); err != nil {
+	connections.connectionIDs.store = cluster.Metadata
+	if err := cmp.Or(executor.WaitUntilReady(ctx), connections.connectionIDs.reserveBlock(ctx)); err != nil {
 		if ctx.Err() != nil {
 			return nil
 		}
-		return fmt.Errorf("load the SQL accounts: %w", err)
+		return fmt.Errorf("load the SQL accounts and reserve connection ids: %w", err)
 	}
 	background.Go(func() { rpc.AcceptConnections(listener, connections.serveSocket) })
 	stopForwarding := forwarding.StartServer(environment.PeerListener, executor.ExecuteForwarded, cluster.Transactions.HasCommittedWithin)
@@ -117,6 +118,7 @@ func applyLimits(options *Options, executor *sqlexec.Executor) error {
 	options.MaxConnectionCount = cmp.Or(options.MaxConnectionCount, int(min(options.MaxHeapBytes/heapBytesPerConnection+1, maxDefaultConnectionCount)))
 	// The last third is for sessions, transactions, caches and errors of estimation.
 	executor.Memory.LimitBytes = int64(options.MaxHeapBytes / 3 * 2)
+	executor.CacheMemory.LimitBytes = int64(options.MaxHeapBytes / 8)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(options.MaxHeapBytes/2*3) + node.GetHeapReserveBytes())
 	}

@@ -12,6 +12,7 @@ import (
 	"rangefill/internal/gateway/sqlexec"
 	"rangefill/internal/gateway/wire"
 	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlmemory"
 	"rangefill/internal/sqlengine/sqlparse"
 )
 
@@ -27,8 +28,8 @@ type preparedStatements struct {
 	handles         map[uint32]*statementHandle
 	lastStatementID uint32
 	// parsed also outlives COM_STMT_CLOSE, because many drivers prepare before every execution.
-	parsed      map[parsedKey]*parsedStatement
-	parsedBytes int
+	parsed       map[parsedKey]*parsedStatement
+	parsedMemory sqlmemory.Account
 }
 
 type parsedKey struct {
@@ -68,12 +69,21 @@ func (connection *connection) parseStatement(key parsedKey) (*parsedStatement, e
 	if err != nil {
 		return nil, err
 	}
-	if connection.parsedBytes += len(key.text); connection.parsedBytes > maxParsedBytes {
+	parsed := &parsedStatement{statement: statement, parameterCount: parameterCount}
+	connection.cacheStatement(key, parsed)
+	return parsed, nil
+}
+
+// cacheStatement evicts the connection's other statements if necessary. If that is not enough, each execution parses the text.
+func (connection *connection) cacheStatement(key parsedKey, parsed *parsedStatement) {
+	memory, treeBytes := &connection.parsedMemory, sqlexec.EstimateTreeBytes(len(key.text))
+	if memory.GetUsedBytes()+treeBytes > sqlexec.EstimateTreeBytes(maxParsedBytes) || memory.AddBytes(treeBytes) != nil {
 		clear(connection.parsed)
-		connection.parsedBytes = len(key.text)
+		if memory.ReleaseAll(); memory.AddBytes(treeBytes) != nil {
+			return
+		}
 	}
-	connection.parsed[key] = &parsedStatement{statement: statement, parameterCount: parameterCount}
-	return connection.parsed[key], nil
+	connection.parsed[key] = parsed
 }
 
 func (connection *connection) describeResult(statement *sqlparse.Statement) (fields []*query.Field, err error) {

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"crypto/tls"
-	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -32,7 +31,7 @@ type server struct {
 	// connections maps a connection id to its *connection.
 	connections           sync.Map
 	connectionCount       atomic.Int64
-	lastConnectionID      atomic.Uint32
+	connectionIDs         connectionIDAllocator
 	readQueue, writeQueue *admissionQueue
 	logins                loginQueue
 	isDraining            atomic.Bool
@@ -54,21 +53,29 @@ func (server *server) serveSocket(socket net.Conn) {
 	defer socket.Close()
 	defer server.connectionCount.Add(-1)
 	if server.connectionCount.Add(1) > int64(server.options.MaxConnectionCount) {
-		refused := wire.NewConn(socket)
-		refused.WriteError(sqlerror.TooManyConnections.New("Too many connections: the gateway has --max-connections=%d", server.options.MaxConnectionCount))
-		_ = refused.Flush()
+		refuseSocket(socket, sqlerror.TooManyConnections.New("Too many connections: the gateway has --max-connections=%d", server.options.MaxConnectionCount))
 		return
 	}
 	connectionGauge.Inc()
 	defer connectionGauge.Dec()
 	accepted := newConnection(server, socket)
-	// The ids wrap around, and those above math.MaxInt32 belong to forwarded statements.
+	defer accepted.cancel()
 	for isTaken := true; isTaken; {
-		accepted.id = (server.lastConnectionID.Add(1)-1)%math.MaxInt32 + 1
+		var err error
+		if accepted.id, err = server.connectionIDs.allocateID(accepted.ctx); err != nil {
+			refuseSocket(socket, sqlerror.LockWaitTimeout.New("The meta nodes have not issued a connection id: %v", err))
+			return
+		}
 		_, isTaken = server.connections.LoadOrStore(accepted.id, accepted)
 	}
 	defer server.connections.Delete(accepted.id)
 	accepted.serveClient()
+}
+
+func refuseSocket(socket net.Conn, reason error) {
+	refused := wire.NewConn(socket)
+	refused.WriteError(reason)
+	_ = refused.Flush()
 }
 
 func (server *server) killConnection(connectionID uint32) error {

@@ -94,7 +94,7 @@ func (server *server) checkConnections() (statements []runningStatement) {
 			slog.Warn("closing a connection whose client has left a transaction idle or a transfer incomplete", "connection_id", current.id)
 			current.clientDeadline.Store(0)
 			current.close()
-		case computingSince == 0 && current.isBusy.Load() && server.executor.IsAwaitingBuild(current.id) && current.hasClientDisconnected():
+		case computingSince == 0 && current.isBusy.Load() && (current.isWaiting.Load() || server.executor.IsAwaitingBuild(current.id)) && current.hasClientDisconnected():
 			// This releases the named locks of a killed migration tool.
 			current.close()
 		case computingSince == 0 || now-computingSince < int64(watchInterval):

@@ -92,9 +92,11 @@ func (holder *Holder) AcquireLock(ctx context.Context, name string, timeout time
 			if err := holder.checkDeadlock(ctx, key); err != nil {
 				return false, err
 			}
+			endWait := concurrency.BeginWait(ctx)
 			if holder.Store.Watch(waitContext, key, revision, func([]metakv.Entry) bool { return false }) != nil {
 				_ = concurrency.Sleep(waitContext, concurrency.System, retryInterval)
 			}
+			endWait()
 		}
 	}
 	return false, cmp.Or(ctx.Err(), ErrLeaseExpired)

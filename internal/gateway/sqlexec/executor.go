@@ -35,6 +35,8 @@ import (
 type Executor struct {
 	// Memory is the budget of all statements and connections.
 	Memory sqlmemory.Budget
+	// CacheMemory is the budget of the syntax trees and plans that sessions keep for reuse.
+	CacheMemory sqlmemory.Budget
 
 	cluster     *sqltable.Cluster
 	jobs        *queue.Client
@@ -51,7 +53,7 @@ type Executor struct {
 // NewExecutor returns an executor whose only account is root. The caller runs Run.
 func NewExecutor(cluster *sqltable.Cluster, rootPassword string) (*Executor, error) {
 	executor := &Executor{cluster: cluster, jobs: queue.NewClient(concurrency.System, cluster.Metadata)}
-	executor.processList.budget = &executor.Memory
+	executor.processList.budget, executor.processList.cacheBudget = &executor.Memory, &executor.CacheMemory
 	databases := newProvider(executor)
 	engineAnalyzer := analyzer.NewBuilder(databases).
 		AddOverrides(sql.EngineOverrides{Builder: sql.BuilderOverrides{Parser: scalar.DefinitionParser{Parser: sql.DefaultMySQLParser}}}).Build()

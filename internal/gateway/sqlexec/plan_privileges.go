@@ -11,6 +11,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 // The engine's information_schema asks for unfiltered databases when it lists tables.
@@ -77,9 +78,17 @@ func (session *Session) newBinder(ctx *sql.Context, tree ast.Statement) *planbui
 // plan only describes.
 func (session *Session) authorizePlan(tree ast.Statement, node sql.Node) (err error) {
 	var unread sql.PrivilegeCheckSubject
+	if filter, isFiltered := node.(*plan.Filter); isFiltered {
+		node = filter.Child
+	}
 	switch node := node.(type) {
 	case *plan.Kill:
 		err = session.authorizeKill(node.ConnID)
+	case *plan.ShowTables, *plan.ShowTableStatus, *plan.ShowCreateDatabase:
+		// The provider resolves the accounts' database for everybody.
+		if database := node.(sql.Databaser).Database(); database != nil && !session.account.canSee(sql.PrivilegeCheckSubject{Database: database.Name()}) {
+			err = sql.ErrDatabaseAccessDeniedForUser.New(session.account.UserHostToString("'"), database.Name())
+		}
 	case *plan.ShowGrants:
 		if len(node.Using) > 0 {
 			err = sqlerror.NewNotSupported("SHOW GRANTS ... USING")
@@ -98,4 +107,13 @@ func (session *Session) authorizePlan(tree ast.Statement, node sql.Node) (err er
 		}
 	}
 	return err
+}
+
+// authorizeLockingClause requires UPDATE, DELETE or LOCK TABLES for FOR UPDATE, as MySQL does.
+func (account *account) authorizeLockingClause(table sql.PrivilegeCheckSubject, encodedOptions string) error {
+	options, err := sqlparse.DecodeTableOptions(encodedOptions)
+	if err != nil || !options.IsForUpdate || account.hasPrivilege(table, sql.PrivilegeType_Delete) || account.hasPrivilege(table, sql.PrivilegeType_LockTables) {
+		return err
+	}
+	return account.requirePrivileges(table, sql.PrivilegeType_Update)
 }

@@ -27,6 +27,8 @@ const (
 	maxTemplateCount        = 256
 	maxCachedParameterCount = 256
 	maxCachedTextBytes      = 8 << 10
+	treeBytesPerTextByte    = 64
+	planColumnBytes         = 256
 )
 
 var (
@@ -45,6 +47,8 @@ var (
 type planCache struct {
 	plans       map[planKey]*cachedPlan
 	cacheWeight int
+	// planBytes and templateBytes estimate the memory of plans and templates.
+	planBytes, templateBytes int64
 	// templates holds statements by the result of sqlparse.Parameterize, and nil for those that cannot be cached.
 	templates      map[string]*sqlparse.Statement
 	templateBuffer []byte
@@ -86,6 +90,8 @@ func (session *Session) parseTemplate(ctx context.Context, text string) (*sqlpar
 			statement, parsed.IsTemplate = parsed, true
 		}
 		session.templates[string(template)] = statement
+		session.templateBytes += EstimateTreeBytes(len(template))
+		session.chargePlanCache()
 	}
 	if statement == nil {
 		return nil, nil
@@ -209,12 +215,28 @@ func (cache *planCache) ListIntegerParameters(statement *sqlparse.Statement, par
 	return isInteger
 }
 
-func (cache *planCache) storePlan(key planKey, cached *cachedPlan) {
-	weight := planWeight + len(cached.parameters)
+func (session *Session) storePlan(key planKey, cached *cachedPlan) {
+	cache, weight := &session.planCache, planWeight+len(cached.parameters)
 	if cache.cacheWeight+weight > maxCacheWeight {
 		clear(cache.plans)
-		cache.cacheWeight = 0
+		cache.cacheWeight, cache.planBytes = 0, 0
 	}
 	cache.plans[key] = cached
 	cache.cacheWeight += weight
+	cache.planBytes += EstimateTreeBytes(len(key.statement.Text)) + int64(len(cached.schema.Descriptor.Columns))*planColumnBytes
+	session.chargePlanCache()
+}
+
+// EstimateTreeBytes returns the memory of the syntax tree, or the expressions, of a statement of textBytes.
+func EstimateTreeBytes(textBytes int) int64 { return int64(textBytes) * treeBytesPerTextByte }
+
+// chargePlanCache empties the cache if the gateway's CacheMemory has no room for it.
+func (session *Session) chargePlanCache() {
+	memory := &session.process.cacheMemory
+	if memory.AddBytes(session.planBytes+session.templateBytes-memory.GetUsedBytes()) != nil {
+		clear(session.plans)
+		clear(session.templates)
+		session.cacheWeight, session.planBytes, session.templateBytes = 0, 0, 0
+		memory.ReleaseAll()
+	}
 }

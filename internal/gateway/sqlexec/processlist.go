@@ -23,7 +23,7 @@ var ErrKilled = errors.New("the statement was killed")
 // processList serves SHOW PROCESSLIST and KILL. It replaces the engine's list, in which every
 // statement takes one global mutex twice and creates a context.
 type processList struct {
-	budget *sqlmemory.Budget
+	budget, cacheBudget *sqlmemory.Budget
 	// processes maps a connection id to its *process.
 	processes sync.Map
 }
@@ -35,6 +35,8 @@ type process struct {
 	memory, sessionMemory sqlmemory.Account
 	// transactionMemory is that of the open transaction's writes.
 	transactionMemory sqlmemory.Account
+	// cacheMemory is that of the planCache.
+	cacheMemory sqlmemory.Account
 	// admissionDelay is how long the next statement has waited. Only the session accesses it.
 	admissionDelay time.Duration
 
@@ -50,6 +52,7 @@ func (list *processList) addProcess(connectionID uint32, client sql.Client) *pro
 		Connection: connectionID, Command: sql.ProcessCommandSleep, Host: client.Address, User: client.User, StartedAt: time.Now(),
 	}}
 	added.memory.Budget, added.sessionMemory.Budget, added.transactionMemory.Budget = list.budget, list.budget, list.budget
+	added.cacheMemory.Budget = list.cacheBudget
 	list.processes.Store(connectionID, added)
 	sql.StatusVariables.IncrementGlobal("Threads_connected", 1)
 	return added
@@ -60,6 +63,7 @@ func (list *processList) removeProcess(removed *process) {
 		sql.StatusVariables.IncrementGlobal("Threads_connected", -1)
 	}
 	removed.sessionMemory.ReleaseAll()
+	removed.cacheMemory.ReleaseAll()
 	removed.cancel(nil)
 }
 
@@ -102,7 +106,7 @@ func (current *process) belongsTo(account *account) bool {
 func (session *Session) authorizeKill(connectionID uint32) error {
 	target, exists := session.executor.processList.processes.Load(connectionID)
 	if !exists {
-		return sqlerror.UnknownConnection.New("Unknown thread id: %d", connectionID)
+		return sqlerror.UnknownConnection.New("Unknown thread id: %d; KILL reaches only the connections of its own gateway", connectionID)
 	}
 	if !target.(*process).belongsTo(session.account) && !session.account.privileges.Has(sql.PrivilegeType_Super) {
 		return sqlerror.KillDenied.New("You are not owner of thread %d", connectionID)

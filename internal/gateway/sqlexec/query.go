@@ -61,7 +61,9 @@ func (names environment) findTable(ctx *sql.Context, syntax *ast.AliasedTableExp
 	if syntax.AsOf == nil {
 		table, _, err = catalog.DatabaseTable(ctx, database, bound.Name)
 	} else {
-		table, _, err = catalog.DatabaseTableAsOf(ctx, database, bound.Name, string(syntax.AsOf.Time.(*ast.SQLVal).Val))
+		options := string(syntax.AsOf.Time.(*ast.SQLVal).Val)
+		table, _, err = catalog.DatabaseTableAsOf(ctx, database, bound.Name, options)
+		err = cmp.Or(err, names.session.account.authorizeLockingClause(sql.PrivilegeCheckSubject{Database: bound.Database, Table: bound.Name}, options))
 	}
 	if bound.Stored, _ = table.(*sqltable.Table); bound.Stored != nil {
 		bound.Columns = table.Schema(ctx)

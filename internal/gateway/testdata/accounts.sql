@@ -6,7 +6,7 @@ b> GRANT SELECT ON accounts.t TO reader
 FLUSH PRIVILEGES
 CREATE USER reader ~> error
 reader> SELECT id FROM accounts.t => 1
-reader> SELECT id FROM accounts.t FORCE INDEX (PRIMARY) FOR UPDATE => 1
+reader> SELECT id FROM accounts.t FORCE INDEX (PRIMARY) FOR SHARE => 1
 reader> INSERT INTO accounts.t VALUES (2) => error 1142
 reader> CREATE INDEX i ON accounts.t (id) => error 1142
 reader> DROP TABLE accounts.t => error 1142

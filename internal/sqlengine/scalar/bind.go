@@ -48,6 +48,7 @@ var getEngineFunctions = sync.OnceValue(func() map[string]sql.Function {
 	for _, builtIn := range function.BuiltIns {
 		builtIns[builtIn.FunctionName()] = builtIn
 	}
+	builtIns["sleep"] = sql.Function1{Name: "sleep", Fn: newAnnouncedSleep}
 	return builtIns
 })
 
@@ -69,7 +70,7 @@ func IsVolatile(ctx *sql.Context, root sql.Expression) bool {
 		switch node := node.(type) {
 		case *call:
 			return node.function.isVolatile
-		case *function.UUIDFunc, function.UUIDFunc, *function.Sleep:
+		case *function.UUIDFunc, function.UUIDFunc, *function.Sleep, announcedSleep:
 			return true
 		}
 		return false

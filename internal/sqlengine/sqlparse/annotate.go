@@ -26,6 +26,8 @@ type TableOptions struct {
 	HintIndexNames []string `json:",omitempty"`
 	// IsLocking is set by FOR UPDATE and FOR SHARE.
 	IsLocking bool `json:",omitempty"`
+	// IsForUpdate is set by FOR UPDATE only.
+	IsForUpdate bool `json:",omitempty"`
 	// IsIndexListing replaces the table's rows with those of SHOW INDEX.
 	IsIndexListing bool `json:",omitempty"`
 }
@@ -48,7 +50,7 @@ func DecodeTableOptions(asOf any) (TableOptions, error) {
 
 // annotateTree attaches TableOptions to table references and rejects unsupported clauses.
 func (statement *Statement) annotateTree(tree ast.Statement) error {
-	var lockingTables map[*ast.AliasedTableExpr]bool
+	var lockingTables, forUpdateTables map[*ast.AliasedTableExpr]bool
 	var visit ast.Visit
 	tableCount := 0
 	statement.IsCacheable = tree == statement.Tree
@@ -75,9 +77,12 @@ func (statement *Statement) annotateTree(tree ast.Statement) error {
 					return false, sqlerror.NewNotSupported("SELECT ...%s", strings.ToUpper(node.Lock.Type))
 				}
 				if lockingTables == nil {
-					lockingTables = map[*ast.AliasedTableExpr]bool{}
+					lockingTables, forUpdateTables = map[*ast.AliasedTableExpr]bool{}, map[*ast.AliasedTableExpr]bool{}
 				}
 				collectTables(lockingTables, node.From...)
+				if node.Lock.Type == ast.ForUpdateStr {
+					collectTables(forUpdateTables, node.From...)
+				}
 			}
 			return true, checkInto(node.Into)
 		case *ast.SetOp:
@@ -103,7 +108,7 @@ func (statement *Statement) annotateTree(tree ast.Statement) error {
 			if tableCount++; tableCount > 1 {
 				statement.IsCacheable = false
 			}
-			return true, annotateTable(node, lockingTables[node])
+			return true, annotateTable(node, lockingTables[node], forUpdateTables[node])
 		}
 		return true, nil
 	}
@@ -123,7 +128,7 @@ func collectTables(tables map[*ast.AliasedTableExpr]bool, expressions ...ast.Tab
 	}
 }
 
-func annotateTable(table *ast.AliasedTableExpr, isLocking bool) error {
+func annotateTable(table *ast.AliasedTableExpr, isLocking, isForUpdate bool) error {
 	switch _, isNamed := table.Expr.(ast.TableName); {
 	case table.AsOf != nil:
 		return sqlerror.NewNotSupported("AS OF")
@@ -132,7 +137,7 @@ func annotateTable(table *ast.AliasedTableExpr, isLocking bool) error {
 	case !isNamed, table.Hints == nil && !isLocking:
 		return nil
 	}
-	options := TableOptions{IsLocking: isLocking}
+	options := TableOptions{IsLocking: isLocking, IsForUpdate: isForUpdate}
 	if table.Hints != nil {
 		options.Hint = HintKind(table.Hints.Type)
 		for _, name := range table.Hints.Indexes {

@@ -45,7 +45,13 @@ type VisibilityChange struct {
 // Parse parses the first statement of text and returns the text that follows it.
 func Parse(ctx context.Context, text string, options ast.ParserOptions) (statement *Statement, remainder string, err error) {
 	text = sql.RemoveSpaceAndDelimiter(text, ';')
-	complexityError := checkComplexity(ctx, text, options)
+	firstText := text
+	if len(text) > maxTreeDepth {
+		// A check of the remainder for each statement would take quadratic time.
+		first, _ := scanToSemicolon(text, options, false)
+		firstText = first.text
+	}
+	complexityError := checkComplexity(ctx, firstText, options)
 	if complexityError != nil && !errors.Is(complexityError, errInvalidToken) {
 		return nil, "", complexityError
 	}

@@ -37,12 +37,19 @@ var wildcardEscapes = strings.NewReplacer(`\\`, `\\`, `\_`, `\\_`, `\%`, `\\%`)
 // scanFirstStatement splits text at its first semicolon. The edits of the result make the parser see
 // the tokens that MySQL sees, and their output needs no further edit.
 func scanFirstStatement(text string, options ast.ParserOptions) (first *source, remainder string) {
+	return scanToSemicolon(text, options, true)
+}
+
+// scanToSemicolon allocates no token and no edit unless recordsTokens is set.
+func scanToSemicolon(text string, options ast.ParserOptions, recordsTokens bool) (first *source, remainder string) {
 	first = &source{tokens: make([]token, 0, 32), hasANSIQuotes: options.AnsiQuotes}
 	position, isInExecutedComment := 0, false
 	for position < len(text) && text[position] != ';' {
 		rest, length, isToken := text[position:], 1, false
 		replaceWith := func(replacement string) {
-			first.edits = append(first.edits, edit{token{position, position + length}, replacement})
+			if recordsTokens {
+				first.edits = append(first.edits, edit{token{position, position + length}, replacement})
+			}
 		}
 		switch character := rest[0]; {
 		case character == ' ' || '\t' <= character && character <= '\r':
@@ -76,7 +83,7 @@ func scanFirstStatement(text string, options ast.ParserOptions) (first *source, 
 		default:
 			isToken = true
 		}
-		if isToken {
+		if isToken && recordsTokens {
 			first.tokens = append(first.tokens, token{position, position + length})
 		}
 		position += length

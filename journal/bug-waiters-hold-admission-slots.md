@@ -1,0 +1,15 @@
+# Lock waiters stalled an idle gateway, and load shedding sustained itself
+
+- **Found by** the independent model testers of limits and transactions (`lock_waiters_fill_admission_queue`,
+  `lock_waiters_stall_gateway`, `load_shedding_never_ends`).
+- **Symptom.** Behind 1,000 waiters, `SELECT 1` and the holder's `RELEASE_LOCK` took 45 s. After 16 client timeouts,
+  a gateway rejected two thirds of a load that it had served, without end.
+- **Cause.** A waiter kept its slot until a credit freed it, and an idle gateway earns 20 credits a second. Each
+  rejection extended the shedding, whose lower target latency caused the next rejection.
+- **Fix.** A wait for a named lock or a table lock, and a `SLEEP` of 0.25 s or more, call `concurrency.BeginWait`,
+  which frees the slot without a credit. Only a client's departure extends the shedding.
+- **Not changed.** A statement that waits for an unavailable range still needs a credit: [overload](overload.md)
+  records the collapse that followed from freeing those slots unconditionally.
+- **Tests.** `TestSessionsDoNotHarmEachOther/lock_waiters`, `TestRejectionsDoNotProlongShedding`.
+- **Cost.** A waiter is not admitted again, so the waiters for one table lock start together. Under lasting overload,
+  shedding stops every 10 s until clients time out again; the goodput of that was not measured.
