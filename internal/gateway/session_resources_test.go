@@ -17,7 +17,7 @@ import (
 
 func TestSessionsDoNotHarmEachOther(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Config{
-		MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 2, Environment: []string{"RANGEFILL_MAX_HEAP_BYTES=192MiB"},
+		MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 2, Environment: []string{"RANGEFILL_MAX_HEAP_BYTES=192MiB", "RANGEFILL_MAX_CONNECTIONS=2000"},
 	})
 	t.Run("connection_ids", func(t *testing.T) { testConnectionIDsAreUnique(newFixture(t, cluster, "connection_ids")) })
 	t.Run("lock_waiters", func(t *testing.T) { testWaitersHoldNoAdmissionSlot(newFixture(t, cluster, "lock_waiters")) })

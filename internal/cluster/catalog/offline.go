@@ -140,7 +140,7 @@ func (catalog *Catalog) ReplaceKeyspaces(ctx context.Context, current Table, rep
 		return Table{}, err
 	}
 	replacerKey := makeIDKey(replacerPrefix, current.TableId)
-	offline, err := catalog.publishOffline(ctx, current, nil,
+	offline, err := catalog.publishOfflineAfterUnlock(ctx, current,
 		metakv.Put(makeIDKey(replacingPrefix, current.TableId), nil), metakv.PutWithLease(replacerKey, nil, replacement.Lease))
 	if err != nil {
 		return Table{}, err
@@ -168,7 +168,7 @@ func (catalog *Catalog) ReplaceKeyspaces(ctx context.Context, current Table, rep
 
 func (catalog *Catalog) publishOnline(ctx context.Context, offline Table, next *pb.Table, pending change) (Table, error) {
 	next = next.CloneVT()
-	next.IsOffline = false
+	next.IsOffline, next.Locks = false, offline.Locks
 	pending.operations = append(pending.operations,
 		metakv.Delete(makeIDKey(replacingPrefix, offline.TableId)), metakv.Delete(makeIDKey(replacerPrefix, offline.TableId)))
 	return catalog.publishVersion(ctx, offline, next, pending)

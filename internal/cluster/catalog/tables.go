@@ -249,12 +249,16 @@ func isUnappliedConflict(err error) bool {
 //
 // After ErrConflict the caller reads the table again; the publication may have been applied and
 // superseded. An offline table fails with ErrTableNotFound or, during a bulk load, ErrConflict.
+// A version that renames the table or takes it offline waits for other sessions' table locks.
 func (catalog *Catalog) PublishTable(ctx context.Context, current Table, next *pb.Table, conditions []metakv.Condition, operations ...metakv.Operation) (Table, error) {
 	if current.IsOffline {
 		if _, err := catalog.GetTableByID(ctx, current.TableId); err != nil {
 			return Table{}, err
 		}
 		return Table{}, fmt.Errorf("%w: %w: %s is offline", ErrConflict, ErrTableBusy, current.GetQualifiedName())
+	}
+	if err := catalog.checkLocksBeforeChange(ctx, current, next); err != nil {
+		return Table{}, err
 	}
 	return catalog.publishVersion(ctx, current, next, change{conditions: slices.Clone(conditions), operations: slices.Clone(operations)})
 }
@@ -352,7 +356,7 @@ func (catalog *Catalog) AddTable(ctx context.Context, definition *pb.Table) (Tab
 func (catalog *Catalog) addTableWithCounter(ctx context.Context, definition *pb.Table, autoIncrement uint64) (Table, error) {
 	table := definition.CloneVT()
 	// Keyspace ids are never reused, so the first one also serves as the table id.
-	table.TableId, table.Version, table.IsOffline = uint64(table.KeyspaceId), 1, false
+	table.TableId, table.Version, table.IsOffline, table.Locks = uint64(table.KeyspaceId), 1, false, nil
 	for _, index := range table.Indexes {
 		index.State = pb.IndexState_INDEX_STATE_PUBLIC
 	}

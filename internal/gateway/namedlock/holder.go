@@ -33,6 +33,8 @@ type Holder struct {
 	Store        metakv.Store
 	TTL          time.Duration
 	ConnectionID uint32
+	// TableLockHolderID identifies the session's table locks, or is 0.
+	TableLockHolderID int64
 	// OnExpiry must end the session. Another goroutine calls it.
 	OnExpiry func()
 
@@ -40,6 +42,8 @@ type Holder struct {
 	lease *lease
 	// counts holds the number of acquisitions by key. With a count of 0 the key may exist until FinishStatement.
 	counts map[string]int64
+	// awaitsTableLock is set while the wait-for graph has an edge from CheckTableLockWait.
+	awaitsTableLock bool
 }
 
 // makeLockKey quotes name, so that no key is a prefix of another.
@@ -66,11 +70,8 @@ func (holder *Holder) AcquireLock(ctx context.Context, name string, timeout time
 	if len(holder.counts) >= maxLockCount {
 		return false, sqlerror.NewNotSupported("more than %d named locks in a session", maxLockCount)
 	}
-	if holder.lease == nil {
-		if holder.lease, err = grantLease(ctx, holder.Store, holder.TTL, holder.OnExpiry); err != nil {
-			return false, err
-		}
-		holder.counts = map[string]int64{}
+	if err := holder.ensureLease(ctx); err != nil {
+		return false, err
 	}
 	holder.counts[key] = 0
 	waitContext, cancel := context.WithTimeout(ctx, timeout)
@@ -102,6 +103,14 @@ func (holder *Holder) AcquireLock(ctx context.Context, name string, timeout time
 	return false, cmp.Or(ctx.Err(), ErrLeaseExpired)
 }
 
+func (holder *Holder) ensureLease(ctx context.Context) (err error) {
+	if holder.lease == nil {
+		holder.lease, err = grantLease(ctx, holder.Store, holder.TTL, holder.OnExpiry)
+		holder.counts = map[string]int64{}
+	}
+	return err
+}
+
 // tryCommit reports whether the operations are known to have applied. It also publishes awaitedKey.
 func (holder *Holder) tryCommit(ctx context.Context, awaitedKey string, conditions []metakv.Condition, operations ...metakv.Operation) bool {
 	holderKey := makeHolderKey(holder.lease.id)
@@ -122,10 +131,13 @@ func (holder *Holder) tryCommit(ctx context.Context, awaitedKey string, conditio
 // checkDeadlock adds an edge to the wait-for graph and then reads the graph, so the last session to join a cycle finds it.
 func (holder *Holder) checkDeadlock(ctx context.Context, awaitedKey string) error {
 	// A lock that the running statement has released still blocks other sessions. counts includes awaitedKey.
-	if len(holder.counts) == 1 {
+	var operations []metakv.Operation
+	if holder.TableLockHolderID != 0 {
+		operations = append(operations, metakv.PutWithLease(makeTableLockKey(holder.TableLockHolderID), nil, holder.lease.id))
+	} else if len(holder.counts) == 1 && !holder.awaitsTableLock {
 		return nil
 	}
-	for !holder.tryCommit(ctx, awaitedKey, nil) {
+	for !holder.tryCommit(ctx, awaitedKey, nil, operations...) {
 		if err := cmp.Or(ctx.Err(), holder.CheckLease()); err != nil {
 			return err
 		}

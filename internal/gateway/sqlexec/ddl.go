@@ -6,18 +6,23 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlparse"
 )
 
 const maxIdentifierLength = 64
+
+var errNotStarted = errors.New("the schema change was not started")
 
 var reservedDatabaseNames = []string{sql.InformationSchemaDatabaseName, "mysql", systemDatabaseName}
 
@@ -30,8 +35,8 @@ func (session *Session) executeDDL(ctx *sql.Context, statement *sqlparse.Stateme
 	if err := session.commitBeforeChange(ctx); err != nil {
 		return err
 	}
-	err := session.changeSchema(ctx, statement)
-	if _, isRolledBack := errors.AsType[*pb.JobFailure](err); err != nil && !isRolledBack && ctx.Err() != nil {
+	err := session.runAsLockClient(ctx, func(ctx *sql.Context) error { return session.changeSchema(ctx, statement) })
+	if _, isRolledBack := errors.AsType[*pb.JobFailure](err); err != nil && !isRolledBack && ctx.Err() != nil && !errors.Is(err, errNotStarted) {
 		// An interrupted schema change may still complete, which an SQL error would deny.
 		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	}
@@ -90,11 +95,20 @@ func (session *Session) getAuthorizedTable(ctx *sql.Context, name ast.TableName,
 	if err != nil {
 		return catalog.Table{}, err
 	}
-	table, err := session.executor.cluster.Catalog.GetTable(ctx, database, name.Name.String())
-	if err == nil && table.MayBeLocked {
-		err = session.executor.cluster.CheckLocks(ctx, session.tableLocks, table.Table, privilege != ast.AuthType_SELECT)
+	for deadline := time.Now().Add(retryTimeout); ; {
+		table, err := session.executor.cluster.Catalog.GetTable(ctx, database, name.Name.String())
+		if err == nil {
+			err = session.tableLocks.CheckAccess(table.Table, privilege != ast.AuthType_SELECT)
+		}
+		if !sqltable.IsRetryable(err) {
+			return table, err
+		}
+		if err = session.waitForUnlock(ctx, err, deadline); ctx.Err() != nil {
+			return table, errNotStarted
+		} else if err != nil {
+			return table, err
+		}
 	}
-	return table, err
 }
 
 func checkNotReserved(database string) error {
@@ -138,6 +152,9 @@ func (session *Session) changeDatabase(ctx *sql.Context, change *ast.DBDDL) erro
 		err = tables.CreateDatabase(ctx, &pb.Database{Name: change.DBName, Collation: collation.Name()})
 		return downgradeError(ctx, change.IfNotExists && errors.Is(err, catalog.ErrDatabaseExists), sqlerror.DatabaseExists, err)
 	case ast.DropStr:
+		if session.tableLocks != nil {
+			return sqlerror.Code(mysql.ERLockOrActiveTransaction).New("Can't execute DROP DATABASE under LOCK TABLES")
+		}
 		err := tables.DropDatabase(ctx, change.DBName)
 		if errors.Is(err, catalog.ErrDatabaseNotFound) {
 			return downgradeError(ctx, change.IfExists, sqlerror.DatabaseNotDropped, sqlerror.DatabaseNotDropped.New("%v", err))

@@ -30,6 +30,8 @@ var clusterErrorCodes = []struct {
 	{catalog.ErrDatabaseNotFound, mysql.ERBadDb},
 	{catalog.ErrTableExists, sqlerror.TableExists},
 	{catalog.ErrTableNotFound, sqlerror.NoSuchTable},
+	{catalog.ErrTableNotLocked, sqlerror.TableNotLocked},
+	{catalog.ErrTableReadLocked, sqlerror.TableNotWritable},
 	{txn.ErrTooLarge, sqlerror.TransactionTooLarge},
 	{context.DeadlineExceeded, sqlerror.LockWaitTimeout},
 }

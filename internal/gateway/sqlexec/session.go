@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/gateway/namedlock"
 	"rangefill/internal/gateway/sqltable"
@@ -54,7 +55,7 @@ type Session struct {
 	nextIsolation             string
 	statement                 *sqltable.Statement
 	// tableLocks is nil outside LOCK TABLES.
-	tableLocks *sqltable.TableLocks
+	tableLocks *catalog.TableLocks
 	namedLocks namedlock.Holder
 	undo       undoLog
 	planCache

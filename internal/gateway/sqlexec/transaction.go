@@ -130,9 +130,7 @@ func (session *Session) lockTables(ctx *sql.Context, lock *ast.LockTables) error
 		}
 		isWriteByTableID[table.TableId] = isWriteByTableID[table.TableId] || request.Lock == ast.LockWrite || request.Lock == ast.LockLowPriorityWrite
 	}
-	var err error
-	session.tableLocks, err = session.executor.cluster.LockTables(ctx, isWriteByTableID)
-	return err
+	return session.acquireTableLocks(ctx, isWriteByTableID)
 }
 
 func (session *Session) unlockTables(ctx *sql.Context) error {
@@ -146,7 +144,7 @@ func (session *Session) unlockTables(ctx *sql.Context) error {
 func (session *Session) releaseTableLocks() {
 	if session.tableLocks != nil {
 		session.tableLocks.Release()
-		session.tableLocks = nil
+		session.tableLocks, session.namedLocks.TableLockHolderID = nil, 0
 	}
 }
 
@@ -216,6 +214,7 @@ func (session *Session) runInOpenTransaction(ctx *sql.Context, kind sqltable.Sta
 	if sqltable.IsRetryable(err) {
 		// Error 1213 tells the client that its whole transaction was rolled back.
 		session.rollBackTransaction()
+		session.removeExpiredTableLocks(ctx, err)
 	}
 	return result, err
 }
@@ -254,6 +253,9 @@ func (session *Session) runAutocommit(ctx *sql.Context, kind sqltable.StatementK
 		}
 		session.undoAttempt(ctx)
 		session.ClearWarnings()
+		if err := session.waitForUnlock(ctx, err, startTime.Add(retryTimeout)); err != nil {
+			return result, err
+		}
 		retryCount.Inc()
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"slices"
+	"time"
 
 	"rangefill/internal/cluster/catalog"
 )
@@ -28,7 +28,7 @@ type StatementKind struct {
 type Statement struct {
 	StatementKind
 	// Locks are the table locks of the statement's session, or nil.
-	Locks *TableLocks
+	Locks *catalog.TableLocks
 	// permitted lists the accesses for which the table locks have been checked.
 	permitted []tableAccess
 	// checkedSchemas lists the tables for which checkWrittenRows has run.
@@ -98,9 +98,8 @@ func (statement *Statement) requireLease(ctx context.Context, schema *Schema, is
 	if err == nil && (leased.Descriptor.TableId != planned.TableId || leased.Descriptor.Version != planned.Version || leased.isReadOnlyView != schema.isReadOnlyView) {
 		err = fmt.Errorf("%w: table %s changed while the statement was planned", catalog.ErrSchemaChanged, planned.Name)
 	}
-	if access := (tableAccess{planned.TableId, isWrite}); err == nil && (planned.MayBeLocked || statement.Locks != nil) && !slices.Contains(statement.permitted, access) {
-		err = statement.transaction.cluster.CheckLocks(ctx, statement.Locks, planned, isWrite)
-		statement.permitted = append(statement.permitted, access)
+	if err == nil {
+		err = statement.checkTableLocks(ctx, planned, isWrite)
 	}
 	return statement.recordError(err)
 }
@@ -152,3 +151,6 @@ func (statement *Statement) Apply(ctx context.Context) (err error) {
 func (statement *Statement) lockRows(ctx context.Context, rowKeys [][]byte) error {
 	return statement.transaction.started.LockRows(ctx, rowKeys, statement.transaction.checkLeases)
 }
+
+// lockPollInterval delays the retry of a statement that must wait for a job.
+const lockPollInterval = 50 * time.Millisecond

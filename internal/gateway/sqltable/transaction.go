@@ -78,7 +78,7 @@ func (cluster *Cluster) NewTransaction(isAutocommit bool, retry *txn.RetryPlan) 
 
 // IsRetryable reports whether err aborted a transaction that may succeed if it runs again.
 func IsRetryable(err error) bool {
-	return txn.IsRetryable(err) || errors.Is(err, catalog.ErrSchemaChanged) || errors.Is(err, errTableLocked)
+	return txn.IsRetryable(err) || errors.Is(err, catalog.ErrSchemaChanged) || isLockConflict(err)
 }
 
 // GetRetryPlan returns how to repeat the transaction after it has failed.

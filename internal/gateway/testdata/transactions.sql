@@ -95,7 +95,8 @@ INSERT INTO t VALUES (30, 0)
 SELECT * FROM other => error 1100
 b> BEGIN
 b> SELECT * FROM t => error 1213
-b> DROP TABLE t => error 1213
+DROP TABLE other => error 1100
+DROP DATABASE transactions => error 1192
 LOCK TABLES t READ
 DELETE FROM t => error 1099
 b> SELECT COUNT(*) FROM t => 3

@@ -647,6 +647,78 @@ func (x *Check) GetIsEnforced() bool {
 	return false
 }
 
+// TableLock is one session's LOCK TABLES on a table.
+type TableLock struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The holder's etcd lease.
+	HolderId int64 `protobuf:"varint,1,opt,name=holder_id,json=holderId,proto3" json:"holder_id,omitempty"`
+	IsWrite  bool  `protobuf:"varint,2,opt,name=is_write,json=isWrite,proto3" json:"is_write,omitempty"`
+	// A revoked lock excludes its holder too.
+	IsRevoked bool `protobuf:"varint,3,opt,name=is_revoked,json=isRevoked,proto3" json:"is_revoked,omitempty"`
+	// The tables on which the holder has requested a WRITE lock.
+	WritableTableIds []uint64 `protobuf:"varint,4,rep,packed,name=writable_table_ids,json=writableTableIds,proto3" json:"writable_table_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *TableLock) Reset() {
+	*x = TableLock{}
+	mi := &file_schema_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableLock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableLock) ProtoMessage() {}
+
+func (x *TableLock) ProtoReflect() protoreflect.Message {
+	mi := &file_schema_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableLock.ProtoReflect.Descriptor instead.
+func (*TableLock) Descriptor() ([]byte, []int) {
+	return file_schema_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TableLock) GetHolderId() int64 {
+	if x != nil {
+		return x.HolderId
+	}
+	return 0
+}
+
+func (x *TableLock) GetIsWrite() bool {
+	if x != nil {
+		return x.IsWrite
+	}
+	return false
+}
+
+func (x *TableLock) GetIsRevoked() bool {
+	if x != nil {
+		return x.IsRevoked
+	}
+	return false
+}
+
+func (x *TableLock) GetWritableTableIds() []uint64 {
+	if x != nil {
+		return x.WritableTableIds
+	}
+	return nil
+}
+
 // Table is one version of a table's schema.
 type Table struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -665,11 +737,10 @@ type Table struct {
 	Collation           string `protobuf:"bytes,10,opt,name=collation,proto3" json:"collation,omitempty"`
 	Comment             string `protobuf:"bytes,11,opt,name=comment,proto3" json:"comment,omitempty"`
 	// An offline table refuses reads and writes: a bulk load or DROP TABLE is in progress.
-	IsOffline bool `protobuf:"varint,12,opt,name=is_offline,json=isOffline,proto3" json:"is_offline,omitempty"`
-	// Set while a session may hold LOCK TABLES on the table; statements then consult the locks.
-	MayBeLocked        bool        `protobuf:"varint,13,opt,name=may_be_locked,json=mayBeLocked,proto3" json:"may_be_locked,omitempty"`
-	Checks             []*Check    `protobuf:"bytes,14,rep,name=checks,proto3" json:"checks,omitempty"`
-	PrimaryKeyEncoding KeyEncoding `protobuf:"varint,15,opt,name=primary_key_encoding,json=primaryKeyEncoding,proto3,enum=rangefill.KeyEncoding" json:"primary_key_encoding,omitempty"`
+	IsOffline          bool         `protobuf:"varint,12,opt,name=is_offline,json=isOffline,proto3" json:"is_offline,omitempty"`
+	Locks              []*TableLock `protobuf:"bytes,32,rep,name=locks,proto3" json:"locks,omitempty"`
+	Checks             []*Check     `protobuf:"bytes,14,rep,name=checks,proto3" json:"checks,omitempty"`
+	PrimaryKeyEncoding KeyEncoding  `protobuf:"varint,15,opt,name=primary_key_encoding,json=primaryKeyEncoding,proto3,enum=rangefill.KeyEncoding" json:"primary_key_encoding,omitempty"`
 	// The name and the keyspace have not changed since this timestamp, so a snapshot at or after it may
 	// read the rows. 0 = activation_timestamp.
 	ReadableTimestamp uint64             `protobuf:"varint,20,opt,name=readable_timestamp,json=readableTimestamp,proto3" json:"readable_timestamp,omitempty"`
@@ -682,7 +753,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_schema_proto_msgTypes[5]
+	mi := &file_schema_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +765,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_schema_proto_msgTypes[5]
+	mi := &file_schema_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +778,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_schema_proto_rawDescGZIP(), []int{5}
+	return file_schema_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Table) GetTableId() uint64 {
@@ -794,11 +865,11 @@ func (x *Table) GetIsOffline() bool {
 	return false
 }
 
-func (x *Table) GetMayBeLocked() bool {
+func (x *Table) GetLocks() []*TableLock {
 	if x != nil {
-		return x.MayBeLocked
+		return x.Locks
 	}
-	return false
+	return nil
 }
 
 func (x *Table) GetChecks() []*Check {
@@ -846,7 +917,7 @@ type Database struct {
 
 func (x *Database) Reset() {
 	*x = Database{}
-	mi := &file_schema_proto_msgTypes[6]
+	mi := &file_schema_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +929,7 @@ func (x *Database) String() string {
 func (*Database) ProtoMessage() {}
 
 func (x *Database) ProtoReflect() protoreflect.Message {
-	mi := &file_schema_proto_msgTypes[6]
+	mi := &file_schema_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +942,7 @@ func (x *Database) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Database.ProtoReflect.Descriptor instead.
 func (*Database) Descriptor() ([]byte, []int) {
-	return file_schema_proto_rawDescGZIP(), []int{6}
+	return file_schema_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Database) GetName() string {
@@ -937,7 +1008,13 @@ const file_schema_proto_rawDesc = "" +
 	"expression\x18\x02 \x01(\tR\n" +
 	"expression\x12\x1f\n" +
 	"\vis_enforced\x18\x03 \x01(\bR\n" +
-	"isEnforced\"\xef\x05\n" +
+	"isEnforced\"\x90\x01\n" +
+	"\tTableLock\x12\x1b\n" +
+	"\tholder_id\x18\x01 \x01(\x03R\bholderId\x12\x19\n" +
+	"\bis_write\x18\x02 \x01(\bR\aisWrite\x12\x1d\n" +
+	"\n" +
+	"is_revoked\x18\x03 \x01(\bR\tisRevoked\x12,\n" +
+	"\x12writable_table_ids\x18\x04 \x03(\x04R\x10writableTableIds\"\xfd\x05\n" +
 	"\x05Table\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x04R\atableId\x12\x1a\n" +
 	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x12\n" +
@@ -954,13 +1031,13 @@ const file_schema_proto_rawDesc = "" +
 	" \x01(\tR\tcollation\x12\x18\n" +
 	"\acomment\x18\v \x01(\tR\acomment\x12\x1d\n" +
 	"\n" +
-	"is_offline\x18\f \x01(\bR\tisOffline\x12\"\n" +
-	"\rmay_be_locked\x18\r \x01(\bR\vmayBeLocked\x12(\n" +
+	"is_offline\x18\f \x01(\bR\tisOffline\x12*\n" +
+	"\x05locks\x18  \x03(\v2\x14.rangefill.TableLockR\x05locks\x12(\n" +
 	"\x06checks\x18\x0e \x03(\v2\x10.rangefill.CheckR\x06checks\x12H\n" +
 	"\x14primary_key_encoding\x18\x0f \x01(\x0e2\x16.rangefill.KeyEncodingR\x12primaryKeyEncoding\x12-\n" +
 	"\x12readable_timestamp\x18\x14 \x01(\x04R\x11readableTimestamp\x12I\n" +
 	"\x12unverified_indexes\x18\x1e \x03(\v2\x1a.rangefill.UnverifiedIndexR\x11unverifiedIndexes\x126\n" +
-	"\x17is_verification_tracked\x18\x1f \x01(\bR\x15isVerificationTracked\"<\n" +
+	"\x17is_verification_tracked\x18\x1f \x01(\bR\x15isVerificationTrackedJ\x04\b\r\x10\x0e\"<\n" +
 	"\bDatabase\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tcollation\x18\x02 \x01(\tR\tcollation*\x96\x02\n" +
@@ -1002,7 +1079,7 @@ func file_schema_proto_rawDescGZIP() []byte {
 }
 
 var file_schema_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_schema_proto_goTypes = []any{
 	(ColumnKind)(0),         // 0: rangefill.ColumnKind
 	(IndexState)(0),         // 1: rangefill.IndexState
@@ -1012,8 +1089,9 @@ var file_schema_proto_goTypes = []any{
 	(*Index)(nil),           // 5: rangefill.Index
 	(*UnverifiedIndex)(nil), // 6: rangefill.UnverifiedIndex
 	(*Check)(nil),           // 7: rangefill.Check
-	(*Table)(nil),           // 8: rangefill.Table
-	(*Database)(nil),        // 9: rangefill.Database
+	(*TableLock)(nil),       // 8: rangefill.TableLock
+	(*Table)(nil),           // 9: rangefill.Table
+	(*Database)(nil),        // 10: rangefill.Database
 }
 var file_schema_proto_depIdxs = []int32{
 	0,  // 0: rangefill.Column.kind:type_name -> rangefill.ColumnKind
@@ -1023,14 +1101,15 @@ var file_schema_proto_depIdxs = []int32{
 	3,  // 4: rangefill.Table.columns:type_name -> rangefill.Column
 	4,  // 5: rangefill.Table.primary_key:type_name -> rangefill.KeyPart
 	5,  // 6: rangefill.Table.indexes:type_name -> rangefill.Index
-	7,  // 7: rangefill.Table.checks:type_name -> rangefill.Check
-	2,  // 8: rangefill.Table.primary_key_encoding:type_name -> rangefill.KeyEncoding
-	6,  // 9: rangefill.Table.unverified_indexes:type_name -> rangefill.UnverifiedIndex
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 7: rangefill.Table.locks:type_name -> rangefill.TableLock
+	7,  // 8: rangefill.Table.checks:type_name -> rangefill.Check
+	2,  // 9: rangefill.Table.primary_key_encoding:type_name -> rangefill.KeyEncoding
+	6,  // 10: rangefill.Table.unverified_indexes:type_name -> rangefill.UnverifiedIndex
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_schema_proto_init() }
@@ -1044,7 +1123,7 @@ func file_schema_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_schema_proto_rawDesc), len(file_schema_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,325 @@
+package catalog
+
+// The locks of LOCK TABLES are part of a table's version, so schema leases order them with transactions:
+//   - A lock is granted once no transaction can commit under a version without it.
+//   - A transaction that uses a version without a lock has a snapshot from before its grant or after its removal.
+//   - The expiry of a holder's etcd lease proves nothing. Its lock is first marked as revoked, and is
+//     removed once no transaction can commit under a version without that mark.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	// lockHolderPrefix holds one key without a value under the etcd lease of each TableLocks.
+	lockHolderPrefix   = "table-lock-holders/"
+	tableLockTTL       = 10 * time.Second
+	releaseParallelism = 16
+)
+
+// The errors of an access by a holder of table locks. They are wrapped with the table's name.
+var (
+	ErrTableNotLocked  = errors.New("was not locked with LOCK TABLES, or the lock has expired")
+	ErrTableReadLocked = errors.New("was locked with a READ lock and can't be updated")
+)
+
+// LockConflictError means that another session's lock excludes an access.
+type LockConflictError struct {
+	table   *pb.Table
+	isWrite bool
+}
+
+func (conflict *LockConflictError) Error() string {
+	return "another session holds LOCK TABLES on " + conflict.table.Name
+}
+
+// TableLocks are the locks of one LOCK TABLES statement. A nil *TableLocks holds none.
+type TableLocks struct {
+	catalog          *Catalog
+	session          *metakv.Session
+	isWriteByTableID map[uint64]bool
+}
+
+// LockClient describes the SQL session on whose behalf the catalog is called.
+type LockClient struct {
+	Held *TableLocks
+	// CheckDeadlock, if set, is called repeatedly during a wait for another holder. Its error ends the wait.
+	CheckDeadlock func(ctx context.Context, awaitedHolderID int64) error
+}
+
+type lockClientKey struct{}
+
+// WithLockClient returns a context under which the locks of client do not exclude its own schema changes.
+func WithLockClient(ctx context.Context, client LockClient) context.Context {
+	return context.WithValue(ctx, lockClientKey{}, client)
+}
+
+func getLockClient(ctx context.Context) LockClient {
+	client, _ := ctx.Value(lockClientKey{}).(LockClient)
+	return client
+}
+
+func makeLockHolderKey(holderID int64) string { return makeIDKey(lockHolderPrefix, uint64(holderID)) }
+
+// NewTableLocks returns locks that are not acquired yet. The caller must call Release.
+func (catalog *Catalog) NewTableLocks(ctx context.Context, isWriteByTableID map[uint64]bool) (*TableLocks, error) {
+	session, err := metakv.NewSession(context.WithoutCancel(ctx), catalog.runtime, catalog.store, tableLockTTL)
+	if err != nil {
+		return nil, err
+	}
+	return &TableLocks{catalog: catalog, session: session, isWriteByTableID: isWriteByTableID}, nil
+}
+
+// GetHolderID returns an id that is unique in the cluster, or 0 for nil.
+func (locks *TableLocks) GetHolderID() int64 {
+	if locks == nil {
+		return 0
+	}
+	return int64(locks.session.GetLease())
+}
+
+// AcquireAll takes the locks in the order of the table ids, which prevents deadlocks between two calls.
+// The caller must not hold schema leases.
+func (locks *TableLocks) AcquireAll(ctx context.Context) error {
+	catalog, holderID := locks.catalog, locks.GetHolderID()
+	if _, _, err := catalog.commitOperations(ctx, nil, metakv.PutWithLease(makeLockHolderKey(holderID), nil, locks.session.GetLease())); err != nil {
+		return err
+	}
+	tableIDs := slices.Sorted(maps.Keys(locks.isWriteByTableID))
+	writableTableIDs := slices.DeleteFunc(slices.Clone(tableIDs), func(tableID uint64) bool { return !locks.isWriteByTableID[tableID] })
+	versions := make([]uint64, len(tableIDs))
+	for index, tableID := range tableIDs {
+		locked, err := catalog.addLock(ctx, tableID, &pb.TableLock{HolderId: holderID, IsWrite: locks.isWriteByTableID[tableID], WritableTableIds: writableTableIDs})
+		if err != nil {
+			return err
+		}
+		versions[index] = locked.Version
+	}
+	for index, tableID := range tableIDs {
+		if err := catalog.WaitForOlderLeases(ctx, tableID, versions[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (catalog *Catalog) addLock(ctx context.Context, tableID uint64, lock *pb.TableLock) (Table, error) {
+	for {
+		table, err := catalog.updateLocks(ctx, tableID, func(next *pb.Table) {
+			if findLock(next, lock.HolderId) == nil && findConflictingLock(next, lock.HolderId, lock.IsWrite) == nil {
+				next.Locks = append(next.Locks, lock)
+			}
+		})
+		if err != nil || findLock(table.Table, lock.HolderId) != nil {
+			return table, err
+		}
+		if err := catalog.WaitForUnlock(ctx, &LockConflictError{table.Table, lock.IsWrite}); err != nil {
+			return Table{}, err
+		}
+	}
+}
+
+// updateLocks returns a version that update does not change. update must be idempotent.
+func (catalog *Catalog) updateLocks(ctx context.Context, tableID uint64, update func(next *pb.Table)) (Table, error) {
+	for {
+		current, err := catalog.waitUntilOnline(ctx, tableID)
+		if err != nil {
+			return Table{}, err
+		}
+		next := current.CloneVT()
+		if update(next); proto.Equal(next, current.Table) {
+			return current, nil
+		}
+		if published, err := catalog.PublishTable(ctx, current, next, nil); !errors.Is(err, ErrConflict) {
+			return published, err
+		}
+	}
+}
+
+// Release gives the locks up. If that fails, the next session that they exclude removes them.
+func (locks *TableLocks) Release() {
+	runtime := locks.catalog.runtime
+	ctx, cancel := runtime.WithTimeout(context.Background(), 2*tableLockTTL)
+	defer cancel()
+	group, _ := concurrency.NewGroup(ctx, runtime, releaseParallelism)
+	for _, tableID := range slices.Sorted(maps.Keys(locks.isWriteByTableID)) {
+		group.Go(func() error {
+			_ = locks.catalog.removeLock(ctx, tableID, locks.GetHolderID())
+			return nil
+		})
+	}
+	_ = group.Wait()
+	closeContext, cancelClose := runtime.WithTimeout(context.Background(), commitTimeout)
+	defer cancelClose()
+	_ = locks.session.Close(closeContext)
+}
+
+func (catalog *Catalog) removeLock(ctx context.Context, tableID uint64, holderID int64) error {
+	_, err := catalog.updateLocks(ctx, tableID, func(next *pb.Table) {
+		next.Locks = slices.DeleteFunc(next.Locks, func(lock *pb.TableLock) bool { return lock.HolderId == holderID })
+	})
+	return err
+}
+
+// revokeLock also revokes the holder's WRITE locks on other tables, because its writes may depend on this one.
+func (catalog *Catalog) revokeLock(ctx context.Context, tableID uint64, expired *pb.TableLock) error {
+	for _, revokedTableID := range append(slices.Clone(expired.WritableTableIds), tableID) {
+		revoked, err := catalog.updateLocks(ctx, revokedTableID, func(next *pb.Table) {
+			if lock := findLock(next, expired.HolderId); lock != nil {
+				lock.IsRevoked = true
+			}
+		})
+		if err == nil {
+			err = catalog.WaitForOlderLeases(ctx, revokedTableID, revoked.Version)
+		}
+		if err != nil && !errors.Is(err, ErrTableNotFound) {
+			return err
+		}
+	}
+	return catalog.removeLock(ctx, tableID, expired.HolderId)
+}
+
+func findLock(table *pb.Table, holderID int64) *pb.TableLock {
+	for _, lock := range table.Locks {
+		if lock.HolderId == holderID {
+			return lock
+		}
+	}
+	return nil
+}
+
+func findConflictingLock(table *pb.Table, holderID int64, isWrite bool) *pb.TableLock {
+	for _, lock := range table.Locks {
+		if lock.HolderId != holderID && (isWrite || lock.IsWrite) {
+			return lock
+		}
+	}
+	return nil
+}
+
+// CheckAccess fails unless a version of a table permits an access. The error is a *LockConflictError for
+// nil locks, and otherwise ErrTableNotLocked or ErrTableReadLocked.
+func (locks *TableLocks) CheckAccess(table *pb.Table, isWrite bool) error {
+	switch lock := findLock(table, locks.GetHolderID()); {
+	case locks == nil && findConflictingLock(table, 0, isWrite) != nil:
+		return &LockConflictError{table, isWrite}
+	case locks == nil:
+	case lock == nil || lock.IsRevoked:
+		return fmt.Errorf("table '%s' %w", table.Name, ErrTableNotLocked)
+	case isWrite && !lock.IsWrite:
+		return fmt.Errorf("table '%s' %w", table.Name, ErrTableReadLocked)
+	}
+	return nil
+}
+
+// CheckLeasedAccess is CheckAccess for a transaction that holds a lease on the version leased. Release does
+// not wait for the gateways, so a lock that was removed before startTimestamp is no conflict.
+func (catalog *Catalog) CheckLeasedAccess(ctx context.Context, held *TableLocks, leased *pb.Table, isWrite bool, startTimestamp uint64) error {
+	accessError := held.CheckAccess(leased, isWrite)
+	if accessError == nil || held != nil {
+		return accessError
+	}
+	current, err := catalog.GetTableByID(ctx, leased.TableId)
+	if err == nil && (startTimestamp < current.ActivationTimestamp || held.CheckAccess(current.Table, isWrite) != nil) {
+		return accessError
+	}
+	return err
+}
+
+// RemoveExpiredLocks returns the id of a live holder that still causes conflict, or 0.
+func (catalog *Catalog) RemoveExpiredLocks(ctx context.Context, conflict *LockConflictError) (holderID int64, err error) {
+	for {
+		table, err := catalog.GetTableByID(ctx, conflict.table.TableId)
+		if errors.Is(err, ErrTableNotFound) {
+			return 0, nil
+		} else if err != nil {
+			return 0, err
+		}
+		lock := findConflictingLock(table.Table, 0, conflict.isWrite)
+		if lock == nil {
+			return 0, nil
+		}
+		if holder, err := catalog.store.Get(ctx, makeLockHolderKey(lock.HolderId)); err != nil || holder.Exists() {
+			return lock.HolderId, err
+		}
+		if err := catalog.revokeLock(ctx, table.TableId, lock); err != nil && !errors.Is(err, ErrTableNotFound) {
+			// The caller's own outcome is known, so err is not wrapped.
+			return 0, fmt.Errorf("revoke an expired lock on %s: %s", table.GetQualifiedName(), err.Error())
+		}
+	}
+}
+
+// WaitForUnlock returns once the table has had no lock that causes conflict. The caller must not hold schema leases.
+func (catalog *Catalog) WaitForUnlock(ctx context.Context, conflict *LockConflictError) error {
+	defer concurrency.BeginWait(ctx)()
+	for {
+		holderID, err := catalog.RemoveExpiredLocks(ctx, conflict)
+		if err != nil || holderID == 0 {
+			return err
+		}
+		if checkDeadlock := getLockClient(ctx).CheckDeadlock; checkDeadlock != nil {
+			if err := checkDeadlock(ctx, holderID); err != nil {
+				return err
+			}
+		}
+		entries, revision, err := catalog.store.List(ctx, makeLockHolderKey(holderID))
+		if err != nil {
+			return err
+		}
+		if len(entries) > 0 {
+			catalog.waitForChange(ctx, makeLockHolderKey(holderID), revision, tableLockTTL/2)
+		}
+	}
+}
+
+// checkLocksBeforeChange keeps a locked table from being dropped, renamed or replaced. It waits for
+// another session's lock, and then fails with ErrConflict, because current is outdated.
+func (catalog *Catalog) checkLocksBeforeChange(ctx context.Context, current Table, next *pb.Table) error {
+	if !next.IsOffline && next.Name == current.Name && next.Database == current.Database {
+		return nil
+	}
+	err := getLockClient(ctx).Held.CheckAccess(current.Table, true)
+	if conflict, isConflict := errors.AsType[*LockConflictError](err); isConflict {
+		if err = catalog.WaitForUnlock(ctx, conflict); err == nil {
+			err = fmt.Errorf("%w: %s was unlocked", ErrConflict, current.GetQualifiedName())
+		}
+	}
+	return err
+}
+
+// copyLockState returns a copy of definition with the fields of source that a change of its locks alters.
+func copyLockState(definition, source *pb.Table) *pb.Table {
+	copied := definition.CloneVT()
+	copied.Locks, copied.Version = source.Locks, source.Version
+	copied.ActivationTimestamp, copied.ReadableTimestamp = source.ActivationTimestamp, source.ReadableTimestamp
+	return copied
+}
+
+// publishOfflineAfterUnlock is publishOffline, and accepts a newer version that differs only in its locks.
+func (catalog *Catalog) publishOfflineAfterUnlock(ctx context.Context, current Table, markers ...metakv.Operation) (Table, error) {
+	for {
+		offline, publishError := catalog.publishOffline(ctx, current, nil, markers...)
+		if !isUnappliedConflict(publishError) {
+			return offline, publishError
+		}
+		latest, err := catalog.GetTableByID(ctx, current.TableId)
+		if err != nil {
+			return Table{}, errors.Join(publishError, err)
+		}
+		if !proto.Equal(copyLockState(current.Table, latest.Table), latest.Table) {
+			return Table{}, publishError
+		}
+		current = latest
+	}
+}
