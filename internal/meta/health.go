@@ -59,6 +59,12 @@ type assessmentInput struct {
 func summarizeStores(stores []registry.Store) string {
 	var summary []byte
 	for _, store := range stores {
+		if damagedIDs, spans := store.Statistics.GetDamagedRangeIds(), store.Statistics.GetRetainedSpans(); len(damagedIDs)+len(spans) > 0 {
+			summary = fmt.Appendln(summary, store.StoreId, damagedIDs, spans)
+		}
+		for _, voter := range store.Statistics.GetLaggingVoters() {
+			summary = fmt.Appendln(summary, voter.RangeId, voter.StoreId)
+		}
 		recoveringCount, unreachableIDs := len(store.Statistics.GetRecoveringRangeIds()), store.Statistics.GetUnreachableStoreIds()
 		if !store.IsAlive || store.Refusal.Cause != "" || store.Statistics.GetIsDiskStalled() || recoveringCount+len(unreachableIDs) > 0 {
 			summary = fmt.Appendln(summary, store.StoreId, store.IsAlive, store.IsLost, store.IsReplaced, store.IsLossAccepted, store.Refusal.Cause,

@@ -23,12 +23,13 @@ import (
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/meta/member"
+	"rangefill/internal/meta/placement"
 	"rangefill/internal/platform/poller"
 	"rangefill/internal/rpc"
 )
 
 // replicaCount is the number of voters per range.
-const replicaCount = 3
+const replicaCount = placement.ReplicaCount
 
 const (
 	memberDirectoryName = "meta"

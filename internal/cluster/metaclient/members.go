@@ -2,6 +2,7 @@ package metaclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -50,7 +51,7 @@ func (client *Client) ListMembers(ctx context.Context) (members []Member, err er
 	return members, err
 }
 
-// probeOtherVoters counts the voters that are not excluded, and those of them that answer.
+// probeOtherVoters counts the voters that are not excluded, and those of them that answer and have a leader.
 func (client *Client) probeOtherVoters(ctx context.Context, isExcluded func(Member) bool) (voterCount, liveCount int, err error) {
 	members, err := client.ListMembers(ctx)
 	if err != nil {
@@ -67,7 +68,8 @@ func (client *Client) probeOtherVoters(ctx context.Context, isExcluded func(Memb
 		}
 		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
 		// Without WaitForReady, a connection that is backing off from an earlier failure counts as a dead member.
-		if _, err := etcdserverpb.NewMaintenanceClient(connection).Status(attemptContext, &etcdserverpb.StatusRequest{}, grpc.WaitForReady(true)); err == nil {
+		memberStatus, err := etcdserverpb.NewMaintenanceClient(connection).Status(attemptContext, &etcdserverpb.StatusRequest{}, grpc.WaitForReady(true))
+		if err == nil && memberStatus.Leader != 0 {
 			liveCount++
 		}
 		cancel()
@@ -75,11 +77,14 @@ func (client *Client) probeOtherVoters(ctx context.Context, isExcluded func(Memb
 	return voterCount, liveCount, nil
 }
 
-// CheckMemberStop returns an error if a majority of the voters could run without the meta node with the name, but does not.
+// CheckMemberStop returns an error unless a majority of the voters serves without the meta node with the name, or that is the only one.
 func (client *Client) CheckMemberStop(ctx context.Context, name string) error {
 	voterCount, liveCount, err := client.probeOtherVoters(ctx, func(member Member) bool { return member.Name == name })
+	if voterCount == 1 {
+		return errors.New("one other meta node is no majority; add a third")
+	}
 	if err == nil && liveCount < min((voterCount+1)/2+1, voterCount) {
-		return fmt.Errorf("only %d of the other %d meta nodes answer", liveCount, voterCount)
+		return fmt.Errorf("only %d of the other %d meta nodes answer and have a leader", liveCount, voterCount)
 	}
 	return err
 }

@@ -40,11 +40,13 @@ type Environment struct {
 	// PeerListener yields the gRPC connections to a gateway's HTTPAddress, after mutual TLS.
 	PeerListener *rpc.ChannelListener
 
-	isReady   atomic.Bool
-	problem   atomic.Value // string
-	ready     chan struct{}
-	readyOnce sync.Once
-	cleanups  []func()
+	isReady atomic.Bool
+	problem atomic.Value // string
+	// lastRenewalTime is nil until the node is ready.
+	lastRenewalTime atomic.Pointer[time.Time]
+	ready           chan struct{}
+	readyOnce       sync.Once
+	cleanups        []func()
 }
 
 // Start prepares a node. When ctx ends, the node reports that it is not ready and gives up its
@@ -123,6 +125,9 @@ func (environment *Environment) ReportProblem(problem string) {
 
 func (environment *Environment) getProblem() string {
 	problem, _ := environment.problem.Load().(string)
+	if renewalTime := environment.lastRenewalTime.Load(); problem == "" && renewalTime != nil && time.Since(*renewalTime) > livenessTTL {
+		return "no majority of the meta nodes has answered for " + livenessTTL.String() + "; start them, or check the network"
+	}
 	return problem
 }
 
@@ -140,7 +145,9 @@ func (environment *Environment) registerNode(ctx context.Context) {
 	environment.Logger.Info("ready")
 	environment.isReady.Store(true)
 	context.AfterFunc(ctx, func() { environment.isReady.Store(false) })
-	maintainRegistration(ctx, environment.Meta.KV, record)
+	recordRenewal := func() { environment.lastRenewalTime.Store(new(time.Now())) }
+	recordRenewal()
+	maintainRegistration(ctx, environment.Meta.KV, record, recordRenewal)
 }
 
 // waitUntilReady returns false if ctx ends first.

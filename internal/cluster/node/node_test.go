@@ -92,7 +92,7 @@ func TestRecordOutlivesLiveness(t *testing.T) {
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		maintainRegistration(ctx, store, Record{Name: "worker-1", Role: RoleWorker})
+		maintainRegistration(ctx, store, Record{Name: "worker-1", Role: RoleWorker}, func() {})
 	}()
 	for len(listRecords()) == 0 {
 		time.Sleep(time.Millisecond)

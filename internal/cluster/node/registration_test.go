@@ -32,7 +32,7 @@ func TestNodeStaysAliveAfterDelayedRegistration(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := metakvtest.NewMemory(concurrency.System)
 		t.Cleanup(func() { time.Sleep(time.Hour) })
-		go maintainRegistration(t.Context(), &delayingStore{Store: store}, Record{Name: "gateway-1"})
+		go maintainRegistration(t.Context(), &delayingStore{Store: store}, Record{Name: "gateway-1"}, func() {})
 		time.Sleep(3 * livenessTTL)
 		records, err := ListRecords(t.Context(), store)
 		require.NoError(t, err)

@@ -95,11 +95,11 @@ func RemoveRecord(ctx context.Context, store metakv.Store, name string) error {
 }
 
 // maintainRegistration keeps record registered and alive until ctx ends.
-func maintainRegistration(ctx context.Context, store metakv.Store, record Record) {
+func maintainRegistration(ctx context.Context, store metakv.Store, record Record, onRenewed func()) {
 	value, _ := json.Marshal(record) // A Record always encodes.
 	var backoff concurrency.Backoff
 	for {
-		holdRegistration(ctx, store, record.Name, value)
+		holdRegistration(ctx, store, record.Name, value, onRenewed)
 		if backoff.Wait(ctx, concurrency.System) != nil {
 			return
 		}
@@ -107,7 +107,7 @@ func maintainRegistration(ctx context.Context, store metakv.Store, record Record
 }
 
 // holdRegistration registers the node under a new lease and returns once a renewal fails or ctx ends.
-func holdRegistration(ctx context.Context, store metakv.Store, name string, value []byte) {
+func holdRegistration(ctx context.Context, store metakv.Store, name string, value []byte, onRenewed func()) {
 	requestContext, cancel := context.WithTimeout(ctx, livenessTTL)
 	defer cancel()
 	lease, err := store.GrantLease(requestContext, livenessTTL)
@@ -121,7 +121,10 @@ func holdRegistration(ctx context.Context, store metakv.Store, name string, valu
 	// Without the condition, a delayed request would attach the key to a lease that nobody renews.
 	result, err := store.Commit(requestContext, []metakv.Condition{metakv.RequireModifiedAt(recordPrefix+name, previous.ModRevision)},
 		metakv.Put(recordPrefix+name, value), metakv.PutWithLease(livenessPrefix+name, nil, lease))
-	for err == nil && result.IsApplied && concurrency.SleepUntilTick(ctx, concurrency.System, renewalInterval) == nil {
+	for err == nil && result.IsApplied {
+		if onRenewed(); concurrency.SleepUntilTick(ctx, concurrency.System, renewalInterval) != nil {
+			break
+		}
 		renewalContext, cancel := context.WithTimeout(ctx, renewalInterval)
 		err = store.RenewLease(renewalContext, lease)
 		cancel()

@@ -32,6 +32,29 @@ func (diagnosis *diagnosis) makeProblem(isUnavailable bool) *pb.RangeProblem {
 	return &pb.RangeProblem{IsUnavailable: isUnavailable, Cause: strings.Join(diagnosis.causes, "; "), Remedy: strings.Join(diagnosis.remedies, "; ")}
 }
 
+// replicaFault explains why a replica on a serving store does not serve.
+type replicaFault struct{ cause, remedy string }
+
+var (
+	damagedReplica = &replicaFault{"has a damaged file", "wait for the repair; if all replicas are damaged, restore the table or rebuild the index"}
+	missingReplica = &replicaFault{cause: "has missed a split and has no replica until it receives a snapshot"}
+	laggingReplica = &replicaFault{"lacks the current data", "wait until it has received a snapshot"}
+)
+
+// findReplicaFault returns nil if the store has the data of the range, as far as is reported.
+func (store *storeView) findReplicaFault(descriptor *pb.RangeDescriptor) *replicaFault {
+	switch _, isDamaged := slices.BinarySearch(store.Statistics.GetDamagedRangeIds(), descriptor.RangeId); {
+	case isDamaged:
+		return damagedReplica
+	case IsReplicaMissing(store.Statistics, descriptor):
+		return missingReplica
+	case store.laggingRangeIDs[descriptor.RangeId]:
+		return laggingReplica
+	default:
+		return nil
+	}
+}
+
 // describeFailure explains a store that does not serve.
 func (store *storeView) describeFailure() (cause, remedy string) {
 	switch name := store.FormatName(); {
@@ -48,14 +71,21 @@ func (store *storeView) describeFailure() (cause, remedy string) {
 	}
 }
 
-// describeProblem explains the ranges whose replicas on failedStoreIDs do not serve.
-func (view View) describeProblem(failedStoreIDs []uint64, isUnavailable bool) *pb.RangeProblem {
+// describeProblem explains the ranges whose replicas on failedStoreIDs do not serve, such as descriptor.
+func (view View) describeProblem(descriptor *pb.RangeDescriptor, failedStoreIDs []uint64, isUnavailable bool) *pb.RangeProblem {
 	var result diagnosis
 	var downStores []*storeView
 	var awaitedStoreIDs []uint64
 	needsTarget := len(failedStoreIDs) == 0
 	for _, storeID := range failedStoreIDs {
 		store := view.getStore(storeID)
+		if fault := store.findReplicaFault(descriptor); store.isServing && fault != nil {
+			result.addFinding(store.Name+" "+fault.cause, fault.remedy)
+			if store.recoveringRangeIDs[descriptor.RangeId] {
+				awaitedStoreIDs = append(awaitedStoreIDs, store.Statistics.GetAwaitedStoreIds()...)
+			}
+			continue
+		}
 		if store.isServing && len(store.cutStoreIDs) > 0 {
 			result.addFinding(store.Name+" cannot reach other live stores", networkRemedy)
 			continue

@@ -1,15 +1,18 @@
 // Package health finds the ranges that are unavailable or under-replicated, with causes and remedies.
 // It performs no I/O and reads no clock.
 //
-// A replica serves if its store is alive, has a working disk, reaches a quorum and does not report it as recovering.
+// A replica serves if its store is alive, has a working disk, reaches a quorum and does not report it as
+// recovering, missing or damaged, and no peer reports that it waits for a snapshot.
 package health
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 
@@ -27,6 +30,8 @@ type storeView struct {
 	registry.Store
 	isServing          bool
 	recoveringRangeIDs map[uint64]bool
+	// laggingRangeIDs holds the ranges whose voter on this store waits for a snapshot.
+	laggingRangeIDs map[uint64]bool
 	// cutStoreIDs holds the live stores that this one cannot reach.
 	cutStoreIDs map[uint64]bool
 }
@@ -44,7 +49,7 @@ func NewView(snapshot directory.Snapshot, stores []registry.Store) View {
 	view.stores[0].StoreAddress = &pb.StoreAddress{Name: "an unregistered store"}
 	for _, store := range stores {
 		current := storeView{
-			Store: store, recoveringRangeIDs: map[uint64]bool{}, cutStoreIDs: map[uint64]bool{},
+			Store: store, laggingRangeIDs: map[uint64]bool{}, recoveringRangeIDs: map[uint64]bool{}, cutStoreIDs: map[uint64]bool{},
 			isServing: store.IsAlive && store.Refusal.Cause == "" && !store.Statistics.GetIsDiskStalled(),
 		}
 		for _, rangeID := range store.Statistics.GetRecoveringRangeIds() {
@@ -58,6 +63,13 @@ func NewView(snapshot directory.Snapshot, stores []registry.Store) View {
 		}
 		view.stores[store.StoreId] = current
 	}
+	for _, sender := range stores {
+		for _, voter := range sender.Statistics.GetLaggingVoters() {
+			if target := view.getStore(voter.StoreId); sender.IsAlive && target.IsAlive {
+				target.laggingRangeIDs[voter.RangeId] = true
+			}
+		}
+	}
 	return view
 }
 
@@ -69,11 +81,23 @@ func (view View) getStore(storeID uint64) *storeView {
 }
 
 func (view View) isServing(descriptor *pb.RangeDescriptor, member *pb.Replica) bool {
+	return view.isServingWithout(descriptor, member, 0)
+}
+
+// isServingWithout reports whether member would serve after the store with stoppedStoreID, if any, has stopped.
+func (view View) isServingWithout(descriptor *pb.RangeDescriptor, member *pb.Replica, stoppedStoreID uint64) bool {
 	store := view.getStore(member.StoreId)
-	return store.isServing && !store.recoveringRangeIDs[descriptor.RangeId] && (len(store.cutStoreIDs) == 0 ||
+	return store.isServing && !store.recoveringRangeIDs[descriptor.RangeId] && store.findReplicaFault(descriptor) == nil && (len(store.cutStoreIDs) == 0 ||
 		descriptor.HasQuorum(func(peer *pb.Replica) bool {
-			return view.getStore(peer.StoreId).IsAlive && !store.cutStoreIDs[peer.StoreId]
+			return peer.StoreId != stoppedStoreID && view.getStore(peer.StoreId).IsAlive && !store.cutStoreIDs[peer.StoreId]
 		}))
+}
+
+// IsReplicaMissing reports whether a store has retained data in the range's span, and therefore no replica of it.
+func IsReplicaMissing(statistics *pb.StoreStatistics, descriptor *pb.RangeDescriptor) bool {
+	spans := statistics.GetRetainedSpans()
+	index := sort.Search(len(spans), func(index int) bool { return bytes.Compare(spans[index].EndKey, descriptor.Span.StartKey) > 0 })
+	return index < len(spans) && spans[index].Overlaps(descriptor.Span)
 }
 
 // CheckCoverage returns an error if part of a keyspace is missing from the directory. The missing
@@ -90,7 +114,7 @@ func (view View) CheckCoverage(keyspaceIDs []uint32) error {
 // CheckServingQuorums returns an error if a range has no serving quorum without the store.
 func (view View) CheckServingQuorums(storeID uint64) error {
 	return view.checkQuorums(storeID, func(descriptor *pb.RangeDescriptor, member *pb.Replica) bool {
-		return view.isServing(descriptor, member) && view.getStore(member.StoreId).Statistics != nil
+		return view.isServingWithout(descriptor, member, storeID) && view.getStore(member.StoreId).Statistics != nil
 	})
 }
 
@@ -99,6 +123,13 @@ func (view View) CheckLiveQuorums(storeID uint64) error {
 	return view.checkQuorums(storeID, func(_ *pb.RangeDescriptor, member *pb.Replica) bool {
 		store := view.getStore(member.StoreId)
 		return store.IsAlive && store.Refusal.Cause == ""
+	})
+}
+
+// CheckSnapshots returns an error if a range's quorum without the store needs a voter that waits for a snapshot.
+func (view View) CheckSnapshots(storeID uint64) error {
+	return view.checkQuorums(storeID, func(descriptor *pb.RangeDescriptor, member *pb.Replica) bool {
+		return !view.getStore(member.StoreId).laggingRangeIDs[descriptor.RangeId]
 	})
 }
 
@@ -155,10 +186,13 @@ func (view View) AssessRanges(replicaCount, holeCount int) *pb.RangeHealth {
 		key = strconv.AppendBool(key[:0], isUnavailable)
 		for _, storeID := range failedStoreIDs {
 			key = binary.AppendUvarint(key, storeID)
+			if fault := view.getStore(storeID).findReplicaFault(descriptor); fault != nil {
+				key = append(key, fault.cause...)
+			}
 		}
 		problem := problems[string(key)]
 		if problem == nil {
-			problem = view.describeProblem(failedStoreIDs, isUnavailable)
+			problem = view.describeProblem(descriptor, failedStoreIDs, isUnavailable)
 			problems[string(key)] = problem
 		}
 		if problem.RangeCount++; len(problem.RangeIds) < maxListedRangeCount {

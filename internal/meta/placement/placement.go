@@ -12,6 +12,9 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
+// ReplicaCount is the number of voters that every range should have.
+const ReplicaCount = 3
+
 // minAvailableDivisor keeps a twentieth of a disk free of new replicas, up to maxReserveBytes.
 const (
 	minAvailableDivisor = 20

@@ -168,7 +168,7 @@ func (admin *Admin) scatterRanges(ctx context.Context, reports []*pb.RangeReport
 			})
 		}
 	}
-	replicaCount := len(ListVoters(reports[0].Route.Range))
+	const replicaCount = placement.ReplicaCount
 	if len(candidates) < replicaCount {
 		return fmt.Errorf("cannot scatter ranges: %d stores can receive replicas (expected at least %d)", len(candidates), replicaCount)
 	}

@@ -113,17 +113,17 @@ func (scheduler *Scheduler) acceptLosses(stores []registry.Store, names []string
 
 func (scheduler *Scheduler) startDraining(store registry.Store, stores []registry.Store) error {
 	remainingCount := countStores(stores, func(other registry.Store) bool {
-		return other.StoreId != store.StoreId && !other.IsLost && !other.IsDraining
+		return other.StoreId != store.StoreId && other.IsAlive && !other.IsLost && !other.IsDraining
 	})
 	if remainingCount < scheduler.config.ReplicaCount {
-		return status.Errorf(codes.FailedPrecondition, "cannot drain store %q: %d stores would remain (expected at least %d); add a store first",
+		return status.Errorf(codes.FailedPrecondition, "cannot drain store %q: %d live stores would remain (expected at least %d); add a store first",
 			store.Name, remainingCount, scheduler.config.ReplicaCount)
 	}
 	return scheduler.config.Registry.MarkDraining(store.StoreId)
 }
 
 // checkRedundancy reports whether every range has a live quorum without store. It returns false
-// without an error while that is unknown.
+// without an error while that is unknown, or a voter of such a quorum waits for a snapshot.
 func (scheduler *Scheduler) checkRedundancy(store registry.Store, stores []registry.Store) (bool, error) {
 	view := health.NewView(scheduler.config.Directory.TakeSnapshot(), stores)
 	err := view.CheckLiveQuorums(store.StoreId)
@@ -140,5 +140,5 @@ func (scheduler *Scheduler) checkRedundancy(store registry.Store, stores []regis
 		return false, status.Errorf(codes.FailedPrecondition,
 			"cannot remove store %q: %v; start the dead stores, or accept the loss with `rangefill range recover`", store.FormatName(), err)
 	}
-	return true, nil
+	return view.CheckSnapshots(store.StoreId) == nil, nil
 }

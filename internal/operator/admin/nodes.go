@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,16 +9,21 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/cluster/node"
+	"rangefill/internal/meta/registry"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 
-const drainPollInterval = 250 * time.Millisecond
+const (
+	drainPollInterval = 250 * time.Millisecond
+	peerProbeTimeout  = 5 * time.Second
+)
 
 // RemoveNode removes a node. It drains a live store, calling onProgress whenever the
 // number of its replicas changes, and accepts the loss of a dead one. A local node is then stopped.
@@ -118,7 +124,8 @@ func (client *Client) WaitUntilStoppable(ctx context.Context, name string, onWai
 	for previousReason := ""; ; {
 		switch member.Role {
 		case node.RoleStore:
-			err = client.Meta.CheckStoreStop(ctx, name)
+			linkError := client.checkRemainingLinks(ctx, name)
+			err = cmp.Or(client.Meta.CheckStoreStop(ctx, name), linkError)
 		case node.RoleMeta:
 			err = client.Meta.CheckMemberStop(ctx, name)
 		}
@@ -133,6 +140,42 @@ func (client *Client) WaitUntilStoppable(ctx context.Context, name string, onWai
 			return err
 		}
 	}
+}
+
+// checkRemainingLinks returns an error if two live stores that share a range with the named one cannot reach each
+// other. Followers exchange no messages, so meta would learn of that only after their leader has stopped.
+func (client *Client) checkRemainingLinks(ctx context.Context, name string) error {
+	stores, err := client.listStores(ctx)
+	if err != nil {
+		return err
+	}
+	stopping, err := registry.FindByName(stores, name)
+	if err != nil {
+		return err
+	}
+	stores = slices.DeleteFunc(stores, func(store registry.Store) bool { return !store.IsAlive || store.StoreId == stopping.StoreId })
+	ctx, cancel := context.WithTimeout(ctx, peerProbeTimeout)
+	defer cancel()
+	var group errgroup.Group
+	for _, store := range stores {
+		group.Go(func() error {
+			storeClient, err := client.Meta.GetRangeAdminClient(ctx, store.StoreId)
+			if err != nil {
+				return err
+			}
+			response, err := storeClient.ProbePeers(ctx, &pb.ProbePeersRequest{StoppingStoreId: stopping.StoreId})
+			if err != nil {
+				return fmt.Errorf("%s does not answer: %w", store.Name, err)
+			}
+			for _, peer := range stores {
+				if slices.Contains(response.UnreachableStoreIds, peer.StoreId) {
+					return fmt.Errorf("%s cannot reach %s", store.Name, peer.Name)
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
 }
 
 func makeUnknownNodeError(name string) error {

@@ -273,7 +273,9 @@ func (member *NodeStatus) addMetaView(view metaView) {
 		member.State, member.Problem = "waiting", "some replicas cannot vote until they have heard from other stores"
 	case store.Store.IsLost:
 		member.State = "lost"
-	case store.Store.IsDraining:
+	case member.IsAlive && !store.Store.IsAlive:
+		member.State, member.IsAlive, member.Problem = "waiting", false, "its heartbeats do not reach the meta leader"
+	case store.Store.IsDraining && member.IsAlive:
 		member.State = "draining"
 	}
 }

@@ -103,12 +103,16 @@ func (cluster *Cluster) waitForResponseOrExit(ctx context.Context, name string) 
 }
 
 // StartAll starts the nodes that are not running and waits until they are ready and SQL is served.
+// It fails with ErrNeedsOperator also for a node that was already running.
 func (cluster *Cluster) StartAll(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	for _, member := range cluster.GetNodes() {
 		group.Go(func() error {
-			if err := cluster.waitForResponseOrExit(groupContext, member.Name); err != nil || cluster.GetPID(member.Name) != 0 {
+			if err := cluster.waitForResponseOrExit(groupContext, member.Name); err != nil {
 				return err
+			}
+			if cluster.GetPID(member.Name) != 0 && cluster.GetHealth(groupContext, member).Problem == "" {
+				return nil
 			}
 			return cluster.StartNode(groupContext, member.Name)
 		})

@@ -407,6 +407,94 @@ func (x *TransferLeaderRequest) GetTargetStoreId() uint64 {
 	return 0
 }
 
+type ProbePeersRequest struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	StoppingStoreId uint64                 `protobuf:"varint,1,opt,name=stopping_store_id,json=stoppingStoreId,proto3" json:"stopping_store_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ProbePeersRequest) Reset() {
+	*x = ProbePeersRequest{}
+	mi := &file_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbePeersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbePeersRequest) ProtoMessage() {}
+
+func (x *ProbePeersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbePeersRequest.ProtoReflect.Descriptor instead.
+func (*ProbePeersRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ProbePeersRequest) GetStoppingStoreId() uint64 {
+	if x != nil {
+		return x.StoppingStoreId
+	}
+	return 0
+}
+
+type ProbePeersResponse struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	UnreachableStoreIds []uint64               `protobuf:"varint,1,rep,packed,name=unreachable_store_ids,json=unreachableStoreIds,proto3" json:"unreachable_store_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *ProbePeersResponse) Reset() {
+	*x = ProbePeersResponse{}
+	mi := &file_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbePeersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbePeersResponse) ProtoMessage() {}
+
+func (x *ProbePeersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbePeersResponse.ProtoReflect.Descriptor instead.
+func (*ProbePeersResponse) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ProbePeersResponse) GetUnreachableStoreIds() []uint64 {
+	if x != nil {
+		return x.UnreachableStoreIds
+	}
+	return nil
+}
+
 type ListReplicasRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StoreId uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
@@ -418,7 +506,7 @@ type ListReplicasRequest struct {
 
 func (x *ListReplicasRequest) Reset() {
 	*x = ListReplicasRequest{}
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -430,7 +518,7 @@ func (x *ListReplicasRequest) String() string {
 func (*ListReplicasRequest) ProtoMessage() {}
 
 func (x *ListReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -443,7 +531,7 @@ func (x *ListReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReplicasRequest.ProtoReflect.Descriptor instead.
 func (*ListReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{7}
+	return file_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListReplicasRequest) GetStoreId() uint64 {
@@ -472,7 +560,7 @@ type ListReplicasResponse struct {
 
 func (x *ListReplicasResponse) Reset() {
 	*x = ListReplicasResponse{}
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +572,7 @@ func (x *ListReplicasResponse) String() string {
 func (*ListReplicasResponse) ProtoMessage() {}
 
 func (x *ListReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +585,7 @@ func (x *ListReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReplicasResponse.ProtoReflect.Descriptor instead.
 func (*ListReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{8}
+	return file_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListReplicasResponse) GetReplicas() []*RangeDescriptor {
@@ -528,7 +616,7 @@ type RecoverRangeRequest struct {
 
 func (x *RecoverRangeRequest) Reset() {
 	*x = RecoverRangeRequest{}
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +628,7 @@ func (x *RecoverRangeRequest) String() string {
 func (*RecoverRangeRequest) ProtoMessage() {}
 
 func (x *RecoverRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +641,7 @@ func (x *RecoverRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRangeRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRangeRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{9}
+	return file_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RecoverRangeRequest) GetRange() *RangeDescriptor {
@@ -606,7 +694,11 @@ const file_admin_proto_rawDesc = "" +
 	"\x0fvoter_store_ids\x18\x02 \x03(\x04R\rvoterStoreIds\"o\n" +
 	"\x15TransferLeaderRequest\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.rangefill.RangeHeaderR\x06header\x12&\n" +
-	"\x0ftarget_store_id\x18\x02 \x01(\x04R\rtargetStoreId\"W\n" +
+	"\x0ftarget_store_id\x18\x02 \x01(\x04R\rtargetStoreId\"?\n" +
+	"\x11ProbePeersRequest\x12*\n" +
+	"\x11stopping_store_id\x18\x01 \x01(\x04R\x0fstoppingStoreId\"H\n" +
+	"\x12ProbePeersResponse\x122\n" +
+	"\x15unreachable_store_ids\x18\x01 \x03(\x04R\x13unreachableStoreIds\"W\n" +
 	"\x13ListReplicasRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12%\n" +
 	"\x05spans\x18\x02 \x03(\v2\x0f.rangefill.SpanR\x05spans\"\x91\x01\n" +
@@ -616,7 +708,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x13RecoverRangeRequest\x120\n" +
 	"\x05range\x18\x01 \x01(\v2\x1a.rangefill.RangeDescriptorR\x05range\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12E\n" +
-	"\x10following_ranges\x18\x03 \x03(\v2\x1a.rangefill.RangeDescriptorR\x0ffollowingRanges2\xd1\x04\n" +
+	"\x10following_ranges\x18\x03 \x03(\v2\x1a.rangefill.RangeDescriptorR\x0ffollowingRanges2\x9c\x05\n" +
 	"\n" +
 	"RangeAdmin\x12H\n" +
 	"\fCreateRanges\x12\x1e.rangefill.CreateRangesRequest\x1a\x18.rangefill.AdminResponse\x12J\n" +
@@ -626,7 +718,9 @@ const file_admin_proto_rawDesc = "" +
 	"\x0eChangeReplicas\x12 .rangefill.ChangeReplicasRequest\x1a\x18.rangefill.AdminResponse\x12L\n" +
 	"\x0eTransferLeader\x12 .rangefill.TransferLeaderRequest\x1a\x18.rangefill.AdminResponse\x12H\n" +
 	"\fRecoverRange\x12\x1e.rangefill.RecoverRangeRequest\x1a\x18.rangefill.AdminResponse\x12O\n" +
-	"\fListReplicas\x12\x1e.rangefill.ListReplicasRequest\x1a\x1f.rangefill.ListReplicasResponseB\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
+	"\fListReplicas\x12\x1e.rangefill.ListReplicasRequest\x1a\x1f.rangefill.ListReplicasResponse\x12I\n" +
+	"\n" +
+	"ProbePeers\x12\x1c.rangefill.ProbePeersRequest\x1a\x1d.rangefill.ProbePeersResponseB\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
 
 var (
 	file_admin_proto_rawDescOnce sync.Once
@@ -640,7 +734,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_admin_proto_goTypes = []any{
 	(*AdminResponse)(nil),         // 0: rangefill.AdminResponse
 	(*CreateRangesRequest)(nil),   // 1: rangefill.CreateRangesRequest
@@ -649,47 +743,51 @@ var file_admin_proto_goTypes = []any{
 	(*MergeRequest)(nil),          // 4: rangefill.MergeRequest
 	(*ChangeReplicasRequest)(nil), // 5: rangefill.ChangeReplicasRequest
 	(*TransferLeaderRequest)(nil), // 6: rangefill.TransferLeaderRequest
-	(*ListReplicasRequest)(nil),   // 7: rangefill.ListReplicasRequest
-	(*ListReplicasResponse)(nil),  // 8: rangefill.ListReplicasResponse
-	(*RecoverRangeRequest)(nil),   // 9: rangefill.RecoverRangeRequest
-	(*Error)(nil),                 // 10: rangefill.Error
-	(*RangeRoute)(nil),            // 11: rangefill.RangeRoute
-	(*RangeHeader)(nil),           // 12: rangefill.RangeHeader
-	(*Span)(nil),                  // 13: rangefill.Span
-	(*RangeDescriptor)(nil),       // 14: rangefill.RangeDescriptor
+	(*ProbePeersRequest)(nil),     // 7: rangefill.ProbePeersRequest
+	(*ProbePeersResponse)(nil),    // 8: rangefill.ProbePeersResponse
+	(*ListReplicasRequest)(nil),   // 9: rangefill.ListReplicasRequest
+	(*ListReplicasResponse)(nil),  // 10: rangefill.ListReplicasResponse
+	(*RecoverRangeRequest)(nil),   // 11: rangefill.RecoverRangeRequest
+	(*Error)(nil),                 // 12: rangefill.Error
+	(*RangeRoute)(nil),            // 13: rangefill.RangeRoute
+	(*RangeHeader)(nil),           // 14: rangefill.RangeHeader
+	(*Span)(nil),                  // 15: rangefill.Span
+	(*RangeDescriptor)(nil),       // 16: rangefill.RangeDescriptor
 }
 var file_admin_proto_depIdxs = []int32{
-	10, // 0: rangefill.AdminResponse.error:type_name -> rangefill.Error
-	11, // 1: rangefill.AdminResponse.routes:type_name -> rangefill.RangeRoute
-	11, // 2: rangefill.CreateRangesRequest.routes:type_name -> rangefill.RangeRoute
-	12, // 3: rangefill.SplitRequest.header:type_name -> rangefill.RangeHeader
-	12, // 4: rangefill.MergeRequest.left:type_name -> rangefill.RangeHeader
-	12, // 5: rangefill.MergeRequest.right:type_name -> rangefill.RangeHeader
-	12, // 6: rangefill.ChangeReplicasRequest.header:type_name -> rangefill.RangeHeader
-	12, // 7: rangefill.TransferLeaderRequest.header:type_name -> rangefill.RangeHeader
-	13, // 8: rangefill.ListReplicasRequest.spans:type_name -> rangefill.Span
-	14, // 9: rangefill.ListReplicasResponse.replicas:type_name -> rangefill.RangeDescriptor
-	14, // 10: rangefill.ListReplicasResponse.retained_spans:type_name -> rangefill.RangeDescriptor
-	14, // 11: rangefill.RecoverRangeRequest.range:type_name -> rangefill.RangeDescriptor
-	14, // 12: rangefill.RecoverRangeRequest.following_ranges:type_name -> rangefill.RangeDescriptor
+	12, // 0: rangefill.AdminResponse.error:type_name -> rangefill.Error
+	13, // 1: rangefill.AdminResponse.routes:type_name -> rangefill.RangeRoute
+	13, // 2: rangefill.CreateRangesRequest.routes:type_name -> rangefill.RangeRoute
+	14, // 3: rangefill.SplitRequest.header:type_name -> rangefill.RangeHeader
+	14, // 4: rangefill.MergeRequest.left:type_name -> rangefill.RangeHeader
+	14, // 5: rangefill.MergeRequest.right:type_name -> rangefill.RangeHeader
+	14, // 6: rangefill.ChangeReplicasRequest.header:type_name -> rangefill.RangeHeader
+	14, // 7: rangefill.TransferLeaderRequest.header:type_name -> rangefill.RangeHeader
+	15, // 8: rangefill.ListReplicasRequest.spans:type_name -> rangefill.Span
+	16, // 9: rangefill.ListReplicasResponse.replicas:type_name -> rangefill.RangeDescriptor
+	16, // 10: rangefill.ListReplicasResponse.retained_spans:type_name -> rangefill.RangeDescriptor
+	16, // 11: rangefill.RecoverRangeRequest.range:type_name -> rangefill.RangeDescriptor
+	16, // 12: rangefill.RecoverRangeRequest.following_ranges:type_name -> rangefill.RangeDescriptor
 	1,  // 13: rangefill.RangeAdmin.CreateRanges:input_type -> rangefill.CreateRangesRequest
 	2,  // 14: rangefill.RangeAdmin.DropKeyspaces:input_type -> rangefill.DropKeyspacesRequest
 	3,  // 15: rangefill.RangeAdmin.Split:input_type -> rangefill.SplitRequest
 	4,  // 16: rangefill.RangeAdmin.Merge:input_type -> rangefill.MergeRequest
 	5,  // 17: rangefill.RangeAdmin.ChangeReplicas:input_type -> rangefill.ChangeReplicasRequest
 	6,  // 18: rangefill.RangeAdmin.TransferLeader:input_type -> rangefill.TransferLeaderRequest
-	9,  // 19: rangefill.RangeAdmin.RecoverRange:input_type -> rangefill.RecoverRangeRequest
-	7,  // 20: rangefill.RangeAdmin.ListReplicas:input_type -> rangefill.ListReplicasRequest
-	0,  // 21: rangefill.RangeAdmin.CreateRanges:output_type -> rangefill.AdminResponse
-	0,  // 22: rangefill.RangeAdmin.DropKeyspaces:output_type -> rangefill.AdminResponse
-	0,  // 23: rangefill.RangeAdmin.Split:output_type -> rangefill.AdminResponse
-	0,  // 24: rangefill.RangeAdmin.Merge:output_type -> rangefill.AdminResponse
-	0,  // 25: rangefill.RangeAdmin.ChangeReplicas:output_type -> rangefill.AdminResponse
-	0,  // 26: rangefill.RangeAdmin.TransferLeader:output_type -> rangefill.AdminResponse
-	0,  // 27: rangefill.RangeAdmin.RecoverRange:output_type -> rangefill.AdminResponse
-	8,  // 28: rangefill.RangeAdmin.ListReplicas:output_type -> rangefill.ListReplicasResponse
-	21, // [21:29] is the sub-list for method output_type
-	13, // [13:21] is the sub-list for method input_type
+	11, // 19: rangefill.RangeAdmin.RecoverRange:input_type -> rangefill.RecoverRangeRequest
+	9,  // 20: rangefill.RangeAdmin.ListReplicas:input_type -> rangefill.ListReplicasRequest
+	7,  // 21: rangefill.RangeAdmin.ProbePeers:input_type -> rangefill.ProbePeersRequest
+	0,  // 22: rangefill.RangeAdmin.CreateRanges:output_type -> rangefill.AdminResponse
+	0,  // 23: rangefill.RangeAdmin.DropKeyspaces:output_type -> rangefill.AdminResponse
+	0,  // 24: rangefill.RangeAdmin.Split:output_type -> rangefill.AdminResponse
+	0,  // 25: rangefill.RangeAdmin.Merge:output_type -> rangefill.AdminResponse
+	0,  // 26: rangefill.RangeAdmin.ChangeReplicas:output_type -> rangefill.AdminResponse
+	0,  // 27: rangefill.RangeAdmin.TransferLeader:output_type -> rangefill.AdminResponse
+	0,  // 28: rangefill.RangeAdmin.RecoverRange:output_type -> rangefill.AdminResponse
+	10, // 29: rangefill.RangeAdmin.ListReplicas:output_type -> rangefill.ListReplicasResponse
+	8,  // 30: rangefill.RangeAdmin.ProbePeers:output_type -> rangefill.ProbePeersResponse
+	22, // [22:31] is the sub-list for method output_type
+	13, // [13:22] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
 	13, // [13:13] is the sub-list for extension extendee
 	0,  // [0:13] is the sub-list for field type_name
@@ -707,7 +805,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

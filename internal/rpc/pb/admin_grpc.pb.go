@@ -27,6 +27,7 @@ const (
 	RangeAdmin_TransferLeader_FullMethodName = "/rangefill.RangeAdmin/TransferLeader"
 	RangeAdmin_RecoverRange_FullMethodName   = "/rangefill.RangeAdmin/RecoverRange"
 	RangeAdmin_ListReplicas_FullMethodName   = "/rangefill.RangeAdmin/ListReplicas"
+	RangeAdmin_ProbePeers_FullMethodName     = "/rangefill.RangeAdmin/ProbePeers"
 )
 
 // RangeAdminClient is the client API for RangeAdmin service.
@@ -52,6 +53,8 @@ type RangeAdminClient interface {
 	RecoverRange(ctx context.Context, in *RecoverRangeRequest, opts ...grpc.CallOption) (*AdminResponse, error)
 	// ListReplicas describes the data that this store has in some spans, however outdated it is.
 	ListReplicas(ctx context.Context, in *ListReplicasRequest, opts ...grpc.CallOption) (*ListReplicasResponse, error)
+	// ProbePeers calls the other voters of the ranges that this store shares with a store that is about to stop.
+	ProbePeers(ctx context.Context, in *ProbePeersRequest, opts ...grpc.CallOption) (*ProbePeersResponse, error)
 }
 
 type rangeAdminClient struct {
@@ -142,6 +145,16 @@ func (c *rangeAdminClient) ListReplicas(ctx context.Context, in *ListReplicasReq
 	return out, nil
 }
 
+func (c *rangeAdminClient) ProbePeers(ctx context.Context, in *ProbePeersRequest, opts ...grpc.CallOption) (*ProbePeersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ProbePeersResponse)
+	err := c.cc.Invoke(ctx, RangeAdmin_ProbePeers_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RangeAdminServer is the server API for RangeAdmin service.
 // All implementations must embed UnimplementedRangeAdminServer
 // for forward compatibility.
@@ -165,6 +178,8 @@ type RangeAdminServer interface {
 	RecoverRange(context.Context, *RecoverRangeRequest) (*AdminResponse, error)
 	// ListReplicas describes the data that this store has in some spans, however outdated it is.
 	ListReplicas(context.Context, *ListReplicasRequest) (*ListReplicasResponse, error)
+	// ProbePeers calls the other voters of the ranges that this store shares with a store that is about to stop.
+	ProbePeers(context.Context, *ProbePeersRequest) (*ProbePeersResponse, error)
 	mustEmbedUnimplementedRangeAdminServer()
 }
 
@@ -198,6 +213,9 @@ func (UnimplementedRangeAdminServer) RecoverRange(context.Context, *RecoverRange
 }
 func (UnimplementedRangeAdminServer) ListReplicas(context.Context, *ListReplicasRequest) (*ListReplicasResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListReplicas not implemented")
+}
+func (UnimplementedRangeAdminServer) ProbePeers(context.Context, *ProbePeersRequest) (*ProbePeersResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ProbePeers not implemented")
 }
 func (UnimplementedRangeAdminServer) mustEmbedUnimplementedRangeAdminServer() {}
 func (UnimplementedRangeAdminServer) testEmbeddedByValue()                    {}
@@ -364,6 +382,24 @@ func _RangeAdmin_ListReplicas_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _RangeAdmin_ProbePeers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ProbePeersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RangeAdminServer).ProbePeers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RangeAdmin_ProbePeers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RangeAdminServer).ProbePeers(ctx, req.(*ProbePeersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // RangeAdmin_ServiceDesc is the grpc.ServiceDesc for RangeAdmin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -402,6 +438,10 @@ var RangeAdmin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListReplicas",
 			Handler:    _RangeAdmin_ListReplicas_Handler,
+		},
+		{
+			MethodName: "ProbePeers",
+			Handler:    _RangeAdmin_ProbePeers_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

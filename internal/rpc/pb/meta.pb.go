@@ -1338,6 +1338,10 @@ type StoreStatistics struct {
 	AwaitedStoreIds    []uint64 `protobuf:"varint,17,rep,packed,name=awaited_store_ids,json=awaitedStoreIds,proto3" json:"awaited_store_ids,omitempty"`
 	// The stores that do not answer this store's Raft messages.
 	UnreachableStoreIds []uint64 `protobuf:"varint,18,rep,packed,name=unreachable_store_ids,json=unreachableStoreIds,proto3" json:"unreachable_store_ids,omitempty"`
+	// The voters on other stores that wait for a snapshot from this one, in order.
+	LaggingVoters []*LaggingVoter `protobuf:"bytes,40,rep,name=lagging_voters,json=laggingVoters,proto3" json:"lagging_voters,omitempty"`
+	// The ranges whose replica on this store has a damaged file that is not repaired yet, in order.
+	DamagedRangeIds []uint64 `protobuf:"varint,41,rep,packed,name=damaged_range_ids,json=damagedRangeIds,proto3" json:"damaged_range_ids,omitempty"`
 	// Ascending, disjoint spans in which the store has no replica, but has kept the data of a former one.
 	RetainedSpans []*Span `protobuf:"bytes,26,rep,name=retained_spans,json=retainedSpans,proto3" json:"retained_spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1472,11 +1476,77 @@ func (x *StoreStatistics) GetUnreachableStoreIds() []uint64 {
 	return nil
 }
 
+func (x *StoreStatistics) GetLaggingVoters() []*LaggingVoter {
+	if x != nil {
+		return x.LaggingVoters
+	}
+	return nil
+}
+
+func (x *StoreStatistics) GetDamagedRangeIds() []uint64 {
+	if x != nil {
+		return x.DamagedRangeIds
+	}
+	return nil
+}
+
 func (x *StoreStatistics) GetRetainedSpans() []*Span {
 	if x != nil {
 		return x.RetainedSpans
 	}
 	return nil
+}
+
+type LaggingVoter struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RangeId       uint64                 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	StoreId       uint64                 `protobuf:"varint,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LaggingVoter) Reset() {
+	*x = LaggingVoter{}
+	mi := &file_meta_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LaggingVoter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LaggingVoter) ProtoMessage() {}
+
+func (x *LaggingVoter) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LaggingVoter.ProtoReflect.Descriptor instead.
+func (*LaggingVoter) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *LaggingVoter) GetRangeId() uint64 {
+	if x != nil {
+		return x.RangeId
+	}
+	return 0
+}
+
+func (x *LaggingVoter) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
 }
 
 type RangeLoad struct {
@@ -1491,7 +1561,7 @@ type RangeLoad struct {
 
 func (x *RangeLoad) Reset() {
 	*x = RangeLoad{}
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1573,7 @@ func (x *RangeLoad) String() string {
 func (*RangeLoad) ProtoMessage() {}
 
 func (x *RangeLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1586,7 @@ func (x *RangeLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLoad.ProtoReflect.Descriptor instead.
 func (*RangeLoad) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RangeLoad) GetRangeId() uint64 {
@@ -1567,7 +1637,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1649,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1662,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HeartbeatRequest) GetStoreId() uint64 {
@@ -1705,7 +1775,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1787,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1800,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HeartbeatResponse) GetIsRetired() bool {
@@ -1822,7 +1892,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1904,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +1917,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StoreStatus) GetStore() *StoreAddress {
@@ -1886,7 +1956,7 @@ type RangeProblem struct {
 
 func (x *RangeProblem) Reset() {
 	*x = RangeProblem{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +1968,7 @@ func (x *RangeProblem) String() string {
 func (*RangeProblem) ProtoMessage() {}
 
 func (x *RangeProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +1981,7 @@ func (x *RangeProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeProblem.ProtoReflect.Descriptor instead.
 func (*RangeProblem) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RangeProblem) GetIsUnavailable() bool {
@@ -1963,7 +2033,7 @@ type RangeHealth struct {
 
 func (x *RangeHealth) Reset() {
 	*x = RangeHealth{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2045,7 @@ func (x *RangeHealth) String() string {
 func (*RangeHealth) ProtoMessage() {}
 
 func (x *RangeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2058,7 @@ func (x *RangeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeHealth.ProtoReflect.Descriptor instead.
 func (*RangeHealth) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RangeHealth) GetUnavailableRangeCount() uint64 {
@@ -2023,7 +2093,7 @@ type ListStoresResponse struct {
 
 func (x *ListStoresResponse) Reset() {
 	*x = ListStoresResponse{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2105,7 @@ func (x *ListStoresResponse) String() string {
 func (*ListStoresResponse) ProtoMessage() {}
 
 func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2118,7 @@ func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoresResponse.ProtoReflect.Descriptor instead.
 func (*ListStoresResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListStoresResponse) GetStores() []*StoreStatus {
@@ -2089,7 +2159,7 @@ type LookupRangesRequest struct {
 
 func (x *LookupRangesRequest) Reset() {
 	*x = LookupRangesRequest{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2171,7 @@ func (x *LookupRangesRequest) String() string {
 func (*LookupRangesRequest) ProtoMessage() {}
 
 func (x *LookupRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2184,7 @@ func (x *LookupRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRangesRequest.ProtoReflect.Descriptor instead.
 func (*LookupRangesRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LookupRangesRequest) GetSpan() *Span {
@@ -2169,7 +2239,7 @@ type DirectoryPosition struct {
 
 func (x *DirectoryPosition) Reset() {
 	*x = DirectoryPosition{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2251,7 @@ func (x *DirectoryPosition) String() string {
 func (*DirectoryPosition) ProtoMessage() {}
 
 func (x *DirectoryPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2264,7 @@ func (x *DirectoryPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryPosition.ProtoReflect.Descriptor instead.
 func (*DirectoryPosition) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DirectoryPosition) GetDirectoryId() uint64 {
@@ -2226,7 +2296,7 @@ type DirectoryChanges struct {
 
 func (x *DirectoryChanges) Reset() {
 	*x = DirectoryChanges{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2308,7 @@ func (x *DirectoryChanges) String() string {
 func (*DirectoryChanges) ProtoMessage() {}
 
 func (x *DirectoryChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2321,7 @@ func (x *DirectoryChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryChanges.ProtoReflect.Descriptor instead.
 func (*DirectoryChanges) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DirectoryChanges) GetPosition() *DirectoryPosition {
@@ -2301,7 +2371,7 @@ type LookupRangesResponse struct {
 
 func (x *LookupRangesResponse) Reset() {
 	*x = LookupRangesResponse{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2383,7 @@ func (x *LookupRangesResponse) String() string {
 func (*LookupRangesResponse) ProtoMessage() {}
 
 func (x *LookupRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2396,7 @@ func (x *LookupRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRangesResponse.ProtoReflect.Descriptor instead.
 func (*LookupRangesResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LookupRangesResponse) GetRanges() []*RangeReport {
@@ -2364,7 +2434,7 @@ type CreateKeyspaceRequest struct {
 
 func (x *CreateKeyspaceRequest) Reset() {
 	*x = CreateKeyspaceRequest{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2446,7 @@ func (x *CreateKeyspaceRequest) String() string {
 func (*CreateKeyspaceRequest) ProtoMessage() {}
 
 func (x *CreateKeyspaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2459,7 @@ func (x *CreateKeyspaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyspaceRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyspaceRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CreateKeyspaceRequest) GetKeyspaceId() uint32 {
@@ -2422,7 +2492,7 @@ type PollStoresRequest struct {
 
 func (x *PollStoresRequest) Reset() {
 	*x = PollStoresRequest{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +2504,7 @@ func (x *PollStoresRequest) String() string {
 func (*PollStoresRequest) ProtoMessage() {}
 
 func (x *PollStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +2517,7 @@ func (x *PollStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollStoresRequest.ProtoReflect.Descriptor instead.
 func (*PollStoresRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PollStoresRequest) GetStoreListVersion() uint64 {
@@ -2468,7 +2538,7 @@ type PollStoresResponse struct {
 
 func (x *PollStoresResponse) Reset() {
 	*x = PollStoresResponse{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2480,7 +2550,7 @@ func (x *PollStoresResponse) String() string {
 func (*PollStoresResponse) ProtoMessage() {}
 
 func (x *PollStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2493,7 +2563,7 @@ func (x *PollStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollStoresResponse.ProtoReflect.Descriptor instead.
 func (*PollStoresResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PollStoresResponse) GetStoreListVersion() uint64 {
@@ -2520,7 +2590,7 @@ type StoreName struct {
 
 func (x *StoreName) Reset() {
 	*x = StoreName{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2532,7 +2602,7 @@ func (x *StoreName) String() string {
 func (*StoreName) ProtoMessage() {}
 
 func (x *StoreName) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2545,7 +2615,7 @@ func (x *StoreName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreName.ProtoReflect.Descriptor instead.
 func (*StoreName) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StoreName) GetName() string {
@@ -2571,7 +2641,7 @@ type RemoveStoreRequest struct {
 
 func (x *RemoveStoreRequest) Reset() {
 	*x = RemoveStoreRequest{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2583,7 +2653,7 @@ func (x *RemoveStoreRequest) String() string {
 func (*RemoveStoreRequest) ProtoMessage() {}
 
 func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2596,7 +2666,7 @@ func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
 func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RemoveStoreRequest) GetName() string {
@@ -2638,7 +2708,7 @@ type RemoveStoreResponse struct {
 
 func (x *RemoveStoreResponse) Reset() {
 	*x = RemoveStoreResponse{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2650,7 +2720,7 @@ func (x *RemoveStoreResponse) String() string {
 func (*RemoveStoreResponse) ProtoMessage() {}
 
 func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2663,7 +2733,7 @@ func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreResponse.ProtoReflect.Descriptor instead.
 func (*RemoveStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RemoveStoreResponse) GetIsLost() bool {
@@ -2789,7 +2859,7 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x1b\n" +
 	"\trow_count\x18\x03 \x01(\x04R\browCount\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\"\x94\x05\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\"\x80\x06\n" +
 	"\x0fStoreStatistics\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\x12#\n" +
@@ -2808,8 +2878,13 @@ const file_meta_proto_rawDesc = "" +
 	"rangeLoads\x120\n" +
 	"\x14recovering_range_ids\x18\x10 \x03(\x04R\x12recoveringRangeIds\x12*\n" +
 	"\x11awaited_store_ids\x18\x11 \x03(\x04R\x0fawaitedStoreIds\x122\n" +
-	"\x15unreachable_store_ids\x18\x12 \x03(\x04R\x13unreachableStoreIds\x126\n" +
-	"\x0eretained_spans\x18\x1a \x03(\v2\x0f.rangefill.SpanR\rretainedSpans\"s\n" +
+	"\x15unreachable_store_ids\x18\x12 \x03(\x04R\x13unreachableStoreIds\x12>\n" +
+	"\x0elagging_voters\x18( \x03(\v2\x17.rangefill.LaggingVoterR\rlaggingVoters\x12*\n" +
+	"\x11damaged_range_ids\x18) \x03(\x04R\x0fdamagedRangeIds\x126\n" +
+	"\x0eretained_spans\x18\x1a \x03(\v2\x0f.rangefill.SpanR\rretainedSpans\"D\n" +
+	"\fLaggingVoter\x12\x19\n" +
+	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x19\n" +
+	"\bstore_id\x18\x02 \x01(\x04R\astoreId\"s\n" +
 	"\tRangeLoad\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12.\n" +
 	"\x13requests_per_second\x18\x02 \x01(\x04R\x11requestsPerSecond\x12\x1b\n" +
@@ -2949,7 +3024,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_meta_proto_goTypes = []any{
 	(DiskRecency)(0),                        // 0: rangefill.DiskRecency
 	(*LatencyReport)(nil),                   // 1: rangefill.LatencyReport
@@ -2971,102 +3046,104 @@ var file_meta_proto_goTypes = []any{
 	(*RegisterStoreResponse)(nil),           // 17: rangefill.RegisterStoreResponse
 	(*RangeReport)(nil),                     // 18: rangefill.RangeReport
 	(*StoreStatistics)(nil),                 // 19: rangefill.StoreStatistics
-	(*RangeLoad)(nil),                       // 20: rangefill.RangeLoad
-	(*HeartbeatRequest)(nil),                // 21: rangefill.HeartbeatRequest
-	(*HeartbeatResponse)(nil),               // 22: rangefill.HeartbeatResponse
-	(*StoreStatus)(nil),                     // 23: rangefill.StoreStatus
-	(*RangeProblem)(nil),                    // 24: rangefill.RangeProblem
-	(*RangeHealth)(nil),                     // 25: rangefill.RangeHealth
-	(*ListStoresResponse)(nil),              // 26: rangefill.ListStoresResponse
-	(*LookupRangesRequest)(nil),             // 27: rangefill.LookupRangesRequest
-	(*DirectoryPosition)(nil),               // 28: rangefill.DirectoryPosition
-	(*DirectoryChanges)(nil),                // 29: rangefill.DirectoryChanges
-	(*LookupRangesResponse)(nil),            // 30: rangefill.LookupRangesResponse
-	(*CreateKeyspaceRequest)(nil),           // 31: rangefill.CreateKeyspaceRequest
-	(*PollStoresRequest)(nil),               // 32: rangefill.PollStoresRequest
-	(*PollStoresResponse)(nil),              // 33: rangefill.PollStoresResponse
-	(*StoreName)(nil),                       // 34: rangefill.StoreName
-	(*RemoveStoreRequest)(nil),              // 35: rangefill.RemoveStoreRequest
-	(*RemoveStoreResponse)(nil),             // 36: rangefill.RemoveStoreResponse
-	nil,                                     // 37: rangefill.RegisterStoreResponse.StartSequencesEntry
-	(*MetaPosition)(nil),                    // 38: rangefill.MetaPosition
-	(KeyEncoding)(0),                        // 39: rangefill.KeyEncoding
-	(*FenceVersion)(nil),                    // 40: rangefill.FenceVersion
-	(*RangeRoute)(nil),                      // 41: rangefill.RangeRoute
-	(*Span)(nil),                            // 42: rangefill.Span
-	(*StoreAddress)(nil),                    // 43: rangefill.StoreAddress
-	(*Empty)(nil),                           // 44: rangefill.Empty
+	(*LaggingVoter)(nil),                    // 20: rangefill.LaggingVoter
+	(*RangeLoad)(nil),                       // 21: rangefill.RangeLoad
+	(*HeartbeatRequest)(nil),                // 22: rangefill.HeartbeatRequest
+	(*HeartbeatResponse)(nil),               // 23: rangefill.HeartbeatResponse
+	(*StoreStatus)(nil),                     // 24: rangefill.StoreStatus
+	(*RangeProblem)(nil),                    // 25: rangefill.RangeProblem
+	(*RangeHealth)(nil),                     // 26: rangefill.RangeHealth
+	(*ListStoresResponse)(nil),              // 27: rangefill.ListStoresResponse
+	(*LookupRangesRequest)(nil),             // 28: rangefill.LookupRangesRequest
+	(*DirectoryPosition)(nil),               // 29: rangefill.DirectoryPosition
+	(*DirectoryChanges)(nil),                // 30: rangefill.DirectoryChanges
+	(*LookupRangesResponse)(nil),            // 31: rangefill.LookupRangesResponse
+	(*CreateKeyspaceRequest)(nil),           // 32: rangefill.CreateKeyspaceRequest
+	(*PollStoresRequest)(nil),               // 33: rangefill.PollStoresRequest
+	(*PollStoresResponse)(nil),              // 34: rangefill.PollStoresResponse
+	(*StoreName)(nil),                       // 35: rangefill.StoreName
+	(*RemoveStoreRequest)(nil),              // 36: rangefill.RemoveStoreRequest
+	(*RemoveStoreResponse)(nil),             // 37: rangefill.RemoveStoreResponse
+	nil,                                     // 38: rangefill.RegisterStoreResponse.StartSequencesEntry
+	(*MetaPosition)(nil),                    // 39: rangefill.MetaPosition
+	(KeyEncoding)(0),                        // 40: rangefill.KeyEncoding
+	(*FenceVersion)(nil),                    // 41: rangefill.FenceVersion
+	(*RangeRoute)(nil),                      // 42: rangefill.RangeRoute
+	(*Span)(nil),                            // 43: rangefill.Span
+	(*StoreAddress)(nil),                    // 44: rangefill.StoreAddress
+	(*Empty)(nil),                           // 45: rangefill.Empty
 }
 var file_meta_proto_depIdxs = []int32{
 	3,  // 0: rangefill.PacingBudget.state:type_name -> rangefill.PacingState
-	38, // 1: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
+	39, // 1: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
 	12, // 2: rangefill.RegisterStoreRequest.replaced_tables:type_name -> rangefill.ReplacedTables
 	8,  // 3: rangefill.RegisterStoreRequest.takeovers:type_name -> rangefill.Takeovers
 	13, // 4: rangefill.ReplacedTables.tables:type_name -> rangefill.ReplacedTable
-	39, // 5: rangefill.ReplacedTable.primary_key_encoding:type_name -> rangefill.KeyEncoding
+	40, // 5: rangefill.ReplacedTable.primary_key_encoding:type_name -> rangefill.KeyEncoding
 	14, // 6: rangefill.ReplacedTable.indexes:type_name -> rangefill.ReplacedIndex
-	39, // 7: rangefill.ReplacedIndex.encoding:type_name -> rangefill.KeyEncoding
-	38, // 8: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
+	40, // 7: rangefill.ReplacedIndex.encoding:type_name -> rangefill.KeyEncoding
+	39, // 8: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
 	0,  // 9: rangefill.RegisterStoreResponse.disk_recency:type_name -> rangefill.DiskRecency
-	40, // 10: rangefill.RegisterStoreResponse.min_fence_versions:type_name -> rangefill.FenceVersion
-	37, // 11: rangefill.RegisterStoreResponse.start_sequences:type_name -> rangefill.RegisterStoreResponse.StartSequencesEntry
-	41, // 12: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
-	20, // 13: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
-	42, // 14: rangefill.StoreStatistics.retained_spans:type_name -> rangefill.Span
-	19, // 15: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
-	18, // 16: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
-	38, // 17: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
-	38, // 18: rangefill.HeartbeatRequest.durable_meta_position:type_name -> rangefill.MetaPosition
-	43, // 19: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
-	38, // 20: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
-	12, // 21: rangefill.HeartbeatResponse.replaced_tables:type_name -> rangefill.ReplacedTables
-	43, // 22: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
-	19, // 23: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
-	24, // 24: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
-	23, // 25: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
-	25, // 26: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
-	42, // 27: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
-	28, // 28: rangefill.DirectoryChanges.position:type_name -> rangefill.DirectoryPosition
-	18, // 29: rangefill.DirectoryChanges.reports:type_name -> rangefill.RangeReport
-	18, // 30: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
-	43, // 31: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
-	7,  // 32: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
-	21, // 33: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
-	44, // 34: rangefill.Meta.ListStores:input_type -> rangefill.Empty
-	27, // 35: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
-	28, // 36: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
-	31, // 37: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
-	32, // 38: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
-	38, // 39: rangefill.Meta.PollPosition:input_type -> rangefill.MetaPosition
-	9,  // 40: rangefill.Meta.PersistPosition:input_type -> rangefill.PersistPositionRequest
-	1,  // 41: rangefill.Meta.ReportLatencies:input_type -> rangefill.LatencyReport
-	2,  // 42: rangefill.Meta.PollBudget:input_type -> rangefill.PacingBudget
-	35, // 43: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
-	34, // 44: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
-	11, // 45: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.AcceptOldMetaRequest
-	15, // 46: rangefill.Meta.DeleteOrphanedKeyspaces:input_type -> rangefill.DeleteOrphanedKeyspacesRequest
-	34, // 47: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
-	17, // 48: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
-	22, // 49: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
-	26, // 50: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
-	30, // 51: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
-	29, // 52: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
-	44, // 53: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
-	33, // 54: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
-	38, // 55: rangefill.Meta.PollPosition:output_type -> rangefill.MetaPosition
-	10, // 56: rangefill.Meta.PersistPosition:output_type -> rangefill.PersistPositionResponse
-	44, // 57: rangefill.Meta.ReportLatencies:output_type -> rangefill.Empty
-	2,  // 58: rangefill.Meta.PollBudget:output_type -> rangefill.PacingBudget
-	36, // 59: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
-	44, // 60: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.Empty
-	44, // 61: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.Empty
-	16, // 62: rangefill.Meta.DeleteOrphanedKeyspaces:output_type -> rangefill.DeleteOrphanedKeyspacesResponse
-	44, // 63: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
-	48, // [48:64] is the sub-list for method output_type
-	32, // [32:48] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	41, // 10: rangefill.RegisterStoreResponse.min_fence_versions:type_name -> rangefill.FenceVersion
+	38, // 11: rangefill.RegisterStoreResponse.start_sequences:type_name -> rangefill.RegisterStoreResponse.StartSequencesEntry
+	42, // 12: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
+	21, // 13: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
+	20, // 14: rangefill.StoreStatistics.lagging_voters:type_name -> rangefill.LaggingVoter
+	43, // 15: rangefill.StoreStatistics.retained_spans:type_name -> rangefill.Span
+	19, // 16: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
+	18, // 17: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
+	39, // 18: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
+	39, // 19: rangefill.HeartbeatRequest.durable_meta_position:type_name -> rangefill.MetaPosition
+	44, // 20: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
+	39, // 21: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
+	12, // 22: rangefill.HeartbeatResponse.replaced_tables:type_name -> rangefill.ReplacedTables
+	44, // 23: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
+	19, // 24: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
+	25, // 25: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
+	24, // 26: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
+	26, // 27: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
+	43, // 28: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
+	29, // 29: rangefill.DirectoryChanges.position:type_name -> rangefill.DirectoryPosition
+	18, // 30: rangefill.DirectoryChanges.reports:type_name -> rangefill.RangeReport
+	18, // 31: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
+	44, // 32: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
+	7,  // 33: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
+	22, // 34: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
+	45, // 35: rangefill.Meta.ListStores:input_type -> rangefill.Empty
+	28, // 36: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
+	29, // 37: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
+	32, // 38: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
+	33, // 39: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
+	39, // 40: rangefill.Meta.PollPosition:input_type -> rangefill.MetaPosition
+	9,  // 41: rangefill.Meta.PersistPosition:input_type -> rangefill.PersistPositionRequest
+	1,  // 42: rangefill.Meta.ReportLatencies:input_type -> rangefill.LatencyReport
+	2,  // 43: rangefill.Meta.PollBudget:input_type -> rangefill.PacingBudget
+	36, // 44: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
+	35, // 45: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
+	11, // 46: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.AcceptOldMetaRequest
+	15, // 47: rangefill.Meta.DeleteOrphanedKeyspaces:input_type -> rangefill.DeleteOrphanedKeyspacesRequest
+	35, // 48: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
+	17, // 49: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
+	23, // 50: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
+	27, // 51: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
+	31, // 52: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
+	30, // 53: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
+	45, // 54: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
+	34, // 55: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
+	39, // 56: rangefill.Meta.PollPosition:output_type -> rangefill.MetaPosition
+	10, // 57: rangefill.Meta.PersistPosition:output_type -> rangefill.PersistPositionResponse
+	45, // 58: rangefill.Meta.ReportLatencies:output_type -> rangefill.Empty
+	2,  // 59: rangefill.Meta.PollBudget:output_type -> rangefill.PacingBudget
+	37, // 60: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
+	45, // 61: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.Empty
+	45, // 62: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.Empty
+	16, // 63: rangefill.Meta.DeleteOrphanedKeyspaces:output_type -> rangefill.DeleteOrphanedKeyspacesResponse
+	45, // 64: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
+	49, // [49:65] is the sub-list for method output_type
+	33, // [33:49] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -3082,7 +3159,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

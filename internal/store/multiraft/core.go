@@ -85,7 +85,9 @@ type Core struct {
 	// deferredApplies is indexed by the tick at which its replicas apply.
 	deferredApplies    [applyDeferralTicks][]*Replica
 	recoveringReplicas map[*Replica]struct{}
-	earlyMessages      map[uint64]*earlyMessages
+	// snapshotTicks holds the last tick at which each voter's snapshot was under way.
+	snapshotTicks map[snapshotTarget]uint64
+	earlyMessages map[uint64]*earlyMessages
 	// fileFetches holds, by file name and range id, the appends that wait for a file.
 	fileFetches map[string]map[uint64]receivedMessage
 	// installs holds the spans that snapshots are overwriting, by range id.
@@ -106,11 +108,11 @@ func New(config Config) *Core {
 		config:   config, storage: config.Storage, driver: config.Driver, random: random,
 		sessionID: random.Uint64() | 1, nextID: random.Uint64() >> 1, tick: 1,
 		walSyncer: syncer{target: SyncWAL}, databaseSyncer: syncer{target: SyncDatabase},
-		recoveringReplicas: map[*Replica]struct{}{},
-		earlyMessages:      map[uint64]*earlyMessages{},
-		fileFetches:        map[string]map[uint64]receivedMessage{},
-		installs:           map[uint64]*pb.Span{},
-		droppedKeyspaces:   map[uint32]struct{}{},
+		recoveringReplicas: map[*Replica]struct{}{}, snapshotTicks: map[snapshotTarget]uint64{},
+		earlyMessages:    map[uint64]*earlyMessages{},
+		fileFetches:      map[string]map[uint64]receivedMessage{},
+		installs:         map[uint64]*pb.Span{},
+		droppedKeyspaces: map[uint32]struct{}{},
 	}
 	core.peers = peerSet{core: core, byStoreID: map[uint64]*peer{}, calls: map[uint64]*peerCall{}, startSequences: map[uint64]uint64{}}
 	maps.Copy(core.peers.startSequences, config.StartSequences)

@@ -314,11 +314,14 @@ func (recovery *recovery) repeatRecoveryIfVoterLeft(descriptor *pb.RangeDescript
 }
 
 // RecoveryReport names the ranges whose replica cannot vote freely yet, the stores that they wait for,
-// and all stores that do not answer.
-type RecoveryReport struct{ RangeIDs, AwaitedStoreIDs, UnreachableStoreIDs []uint64 }
+// all stores that do not answer, and the voters that wait for a snapshot from this store.
+type RecoveryReport struct {
+	RangeIDs, AwaitedStoreIDs, UnreachableStoreIDs []uint64
+	LaggingVoters                                  []*pb.LaggingVoter
+}
 
 func (core *Core) publishRecoveryReport() {
-	var report RecoveryReport
+	report := RecoveryReport{LaggingVoters: core.collectLaggingVoters()}
 	awaited := map[uint64]struct{}{}
 	for replica := range core.recoveringReplicas {
 		report.RangeIDs = append(report.RangeIDs, replica.RangeID)

@@ -56,6 +56,9 @@ func (transfers *snapshotTransfers) findOutgoing(replicaID uint64) *outgoingSnap
 func (transfers *snapshotTransfers) startSnapshot(target *pb.Replica) {
 	if replica := transfers.replica; transfers.findOutgoing(target.ReplicaId) == nil && replica.core.peers.isStoreAlive(target.StoreId) {
 		transfers.outgoing = append(transfers.outgoing, &outgoingSnapshot{target, replica.core.driver.SendSnapshot(replica, target)})
+		if target.Role != pb.ReplicaRole_REPLICA_ROLE_LEARNER {
+			replica.core.snapshotTicks[snapshotTarget{replica, target.ReplicaId, target.StoreId}] = replica.core.tick
+		}
 		replica.unquiesce()
 	}
 }
@@ -78,6 +81,7 @@ func (replica *Replica) FinishSnapshot(target *pb.Replica, index uint64, err err
 		}
 		return
 	}
+	delete(replica.core.snapshotTicks, snapshotTarget{replica, target.ReplicaId, target.StoreId})
 	if replica.processRaftOutput(); replica.IsLeader() {
 		replica.replication.isProbingFollower, replica.replication.quiescedIndex = true, 0
 		replica.stepMessage(&raftpb.Message{

@@ -241,6 +241,7 @@ func (manager *Manager) FillStatistics(statistics *pb.StoreStatistics) {
 		statistics.RetainedSpans = append(statistics.RetainedSpans, retained.State.Range.Span)
 	}
 	report := manager.status.RecoveryReport.Load()
+	statistics.LaggingVoters = report.LaggingVoters
 	statistics.RecoveringRangeIds, statistics.AwaitedStoreIds, statistics.UnreachableStoreIds = report.RangeIDs, report.AwaitedStoreIDs, report.UnreachableStoreIDs
 }
 

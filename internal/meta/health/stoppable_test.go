@@ -1,0 +1,36 @@
+package health
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/meta/registry"
+	"rangefill/internal/rpc/pb"
+)
+
+func TestStoreThatConnectsItsPeersIsNotStoppable(t *testing.T) {
+	view := makeView(func(stores []registry.Store) {
+		stores[0].Statistics.UnreachableStoreIds, stores[1].Statistics.UnreachableStoreIds = []uint64{2}, []uint64{1}
+	})
+	require.Error(t, view.CheckServingQuorums(3))
+	require.NoError(t, view.CheckServingQuorums(1))
+}
+
+func TestVoterThatWaitsForSnapshotDoesNotServe(t *testing.T) {
+	view := makeView(func(stores []registry.Store) {
+		stores[0].Statistics.LaggingVoters = []*pb.LaggingVoter{{RangeId: 7, StoreId: 3}, {RangeId: 7, StoreId: 99}}
+	})
+	require.Error(t, view.CheckServingQuorums(2))
+	require.Error(t, view.CheckSnapshots(2))
+	require.NoError(t, view.CheckServingQuorums(3))
+	health := view.AssessRanges(3, 0)
+	require.EqualValues(t, 1, health.UnderReplicatedRangeCount)
+	require.Equal(t, "s3 lacks the current data", health.Problems[0].Cause)
+}
+
+func TestDamagedReplicaDoesNotServe(t *testing.T) {
+	view := makeView(func(stores []registry.Store) { stores[0].Statistics.DamagedRangeIds = []uint64{5, 7} })
+	require.Error(t, view.CheckServingQuorums(2))
+	require.Equal(t, "s1 has a damaged file", view.AssessRanges(3, 0).Problems[0].Cause)
+}

@@ -1,0 +1,38 @@
+package multiraft
+
+import (
+	"cmp"
+	"slices"
+
+	"rangefill/internal/rpc/pb"
+)
+
+// snapshotRetryTicks exceeds the pause between a failed snapshot and the next attempt.
+const snapshotRetryTicks = 20
+
+// snapshotTarget is a voter to which sender has started a snapshot that has not succeeded.
+type snapshotTarget struct {
+	sender             *Replica
+	replicaID, storeID uint64
+}
+
+// collectLaggingVoters returns the voters that wait for a snapshot from this store, and forgets the others.
+func (core *Core) collectLaggingVoters() (voters []*pb.LaggingVoter) {
+	for target, lastTick := range core.snapshotTicks {
+		sender := target.sender
+		if sender.isActive() && sender.snapshots.findOutgoing(target.replicaID) != nil {
+			core.snapshotTicks[target] = core.tick
+		} else if !sender.isActive() || core.tick > lastTick+snapshotRetryTicks || sender.replication.getMatchIndex(target.replicaID) > sender.log.Record.TruncatedIndex {
+			delete(core.snapshotTicks, target)
+			continue
+		}
+		// The snapshot of a recovering replica may wait for the removal of a store, which must not wait for it in turn.
+		if !sender.recovery.isRecovering {
+			voters = append(voters, &pb.LaggingVoter{RangeId: sender.RangeID, StoreId: target.storeID})
+		}
+	}
+	slices.SortFunc(voters, func(left, right *pb.LaggingVoter) int {
+		return cmp.Or(cmp.Compare(left.RangeId, right.RangeId), cmp.Compare(left.StoreId, right.StoreId))
+	})
+	return voters
+}
