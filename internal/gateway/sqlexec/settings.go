@@ -85,7 +85,6 @@ func (session *Session) SetSessionVariable(ctx *sql.Context, name string, value 
 		session.clearPlans()
 	}
 	if aliases := findAliases(name); aliases != nil {
-		session.clearNextTransactionMode(aliases[0])
 		return cmp.Or(session.BaseSession.SetSessionVariable(ctx, aliases[0], value), session.BaseSession.SetSessionVariable(ctx, aliases[1], value))
 	}
 	if err := session.BaseSession.SetSessionVariable(ctx, name, value); err != nil {

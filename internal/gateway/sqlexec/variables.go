@@ -142,18 +142,21 @@ func (session *Session) executeSet(ctx *sql.Context, statement *sqlparse.Stateme
 		return session.finishCommand(writer)
 	}
 	previous, previousNextIsolation, previousNextMode := session.settings, session.nextIsolation, session.nextTransactionIsReadOnly
+	var assignments []sql.Expression
 	err := session.runInTransaction(ctx, sqltable.StatementKind{}, discardingWriter{}, func() (types.OkResult, error) {
 		node, flags, err := session.planStatement(ctx, statement, bindings)
 		if err != nil {
 			return types.OkResult{}, err
 		}
 		if setNode, ok := node.(*plan.Set); ok {
+			assignments = setNode.Exprs
 			if isGlobal, err := session.setGlobal(ctx, setNode); isGlobal {
 				return types.OkResult{}, err
 			}
 		}
 		return session.runPlan(ctx, node, flags, discardingWriter{})
 	})
+	session.clearNextTransactionMode(assignments)
 	for _, name := range nextTransactionVariables {
 		if err == nil {
 			err = session.moveToNextTransaction(ctx, name, previous)
@@ -185,11 +188,19 @@ func (session *Session) moveToNextTransaction(ctx *sql.Context, name string, pre
 }
 
 // clearNextTransactionMode lets the assignment of a session variable override an earlier SET TRANSACTION.
-func (session *Session) clearNextTransactionMode(name string) {
-	if slices.Contains(isolationVariables, name) {
-		session.nextIsolation = ""
-	} else {
-		session.nextTransactionIsReadOnly = nil
+func (session *Session) clearNextTransactionMode(assignments []sql.Expression) {
+	for _, assignment := range assignments {
+		var name string
+		if field, ok := assignment.(*expression.SetField); ok {
+			if variable, ok := field.LeftChild.(*expression.SystemVar); ok {
+				name = strings.ToLower(variable.Name)
+			}
+		}
+		if slices.Contains(isolationVariables, name) {
+			session.nextIsolation = ""
+		} else if slices.Contains(readOnlyVariables, name) {
+			session.nextTransactionIsReadOnly = nil
+		}
 	}
 }
 
