@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +13,15 @@ import (
 
 func TestTransactionMemoryIsCharged(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Config{MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 1, Environment: []string{"RANGEFILL_MAX_HEAP_BYTES=128MiB"}})
+
+	t.Run("index entries", func(t *testing.T) {
+		fixture := newFixture(t, cluster, "index_entries")
+		fixture.execute("CREATE TABLE t (id INT PRIMARY KEY, name VARBINARY(3000)"+strings.Repeat(", KEY (name)", 50)+")", "BEGIN")
+		// The rows have 3 MB, and their entries 150 MB.
+		_, err := fixture.getSession("a").ExecContext(t.Context(),
+			"INSERT INTO t WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 1000) SELECT i, REPEAT('x', 3000) FROM n")
+		require.ErrorContains(t, err, "Error 1038")
+	})
 
 	t.Run("savepoints", func(t *testing.T) {
 		fixture := newFixture(t, cluster, "savepoint_memory")

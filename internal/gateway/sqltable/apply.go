@@ -2,10 +2,12 @@ package sqltable
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
+	"github.com/dolthub/go-mysql-server/sql"
 	"golang.org/x/sync/errgroup"
 
 	"rangefill/internal/cluster/catalog"
@@ -28,7 +30,7 @@ type uniqueCheck struct {
 }
 
 // applyChanges writes the rows and their index entries to the transaction, and checks uniqueness.
-func (editor *editor) applyChanges(ctx context.Context) error {
+func (editor *editor) applyChanges(ctx *sql.Context) error {
 	schema, transaction := editor.schema, editor.statement.transaction
 	greatestAssigned, err := editor.checkSequence(ctx)
 	// Committing checks that an inserted key is absent. That saves a read, but it is too late for a
@@ -45,17 +47,23 @@ func (editor *editor) applyChanges(ctx context.Context) error {
 	return transaction.cluster.advanceSequence(ctx, schema, schema.generatedColumn, greatestAssigned)
 }
 
-func (editor *editor) writeChanges(ctx context.Context) error {
+func (editor *editor) writeChanges(ctx *sql.Context) error {
 	var checks []uniqueCheck
 	for _, change := range editor.changes {
 		if err := editor.writeRow(change); err != nil {
 			return err
 		}
+		previousBytes := editor.statement.transaction.started.GetSizeBytes()
 		for _, key := range editor.schema.maintainedIndexes {
 			var err error
 			if checks, err = editor.writeEntries(ctx, checks, key, change); err != nil {
 				return err
 			}
+		}
+		// changeRow has charged only the row.
+		entryBytes := max(editor.statement.transaction.started.GetSizeBytes()-previousBytes, 0)
+		if err := cmp.Or(ctx.Err(), editor.memory.AddBytes(ctx, int64(entryBytes))); err != nil {
+			return err
 		}
 	}
 	for _, key := range editor.schema.publicKeys {

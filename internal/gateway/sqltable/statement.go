@@ -6,6 +6,8 @@ import (
 	"io"
 	"time"
 
+	"github.com/dolthub/go-mysql-server/sql"
+
 	"rangefill/internal/cluster/catalog"
 )
 
@@ -116,7 +118,7 @@ func (statement *Statement) getEditor(schema *Schema) *editor {
 }
 
 // Apply adds all of the statement's changes and locks to the transaction, or none.
-func (statement *Statement) Apply(ctx context.Context) (err error) {
+func (statement *Statement) Apply(ctx *sql.Context) (err error) {
 	started := statement.transaction.started
 	if started == nil || len(statement.editors) == 0 && len(statement.lockedRowKeys) == 0 {
 		return nil
