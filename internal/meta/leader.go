@@ -105,7 +105,9 @@ func (server *Server) serveAsLeader(ctx context.Context) error {
 		}
 		server.isHistoryConfirmed.Store(true)
 		runTask(func(ctx context.Context) {
-			txn.RunGarbageCollector(ctx, server.kv, server.meta.KV, txn.GarbageCollectorOptions{Retention: server.options.GCRetention})
+			txn.RunGarbageCollector(ctx, server.kv, server.meta.KV, txn.GarbageCollectorOptions{
+				Retention: server.options.GCRetention, IsKeyLost: leader.isKeyLost, LossConfirmationDelay: lossConfirmationDelay,
+			})
 		})
 		runTask(leader.scheduler.Run)
 		_ = server.runtime.NewEvent().Wait(ctx)

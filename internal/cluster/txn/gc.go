@@ -33,6 +33,7 @@ const (
 	probedRangeCount    = 8192
 	lockScanParallelism = 16
 	lockScanTimeout     = time.Minute
+	retiredSweepTimeout = 5 * time.Second
 )
 
 // RetireKeyspace returns the operation that has the garbage collector drop a keyspace of a table. No
@@ -45,12 +46,16 @@ func RetireKeyspace(keyspaceID uint32, timestamp uint64) metakv.Operation {
 type GarbageCollectorOptions struct {
 	// Retention is how long old versions are kept when no reader needs them. 0 = DefaultRetention.
 	Retention time.Duration
+	// IsKeyLost, if set, reports whether an operator has given up every store that may hold key. Its answer
+	// counts if it is still true after LossConfirmationDelay.
+	IsKeyLost             func(key []byte) bool
+	LossConfirmationDelay time.Duration
 }
 
 // RunGarbageCollector resolves old locks, advances metakv.SafePointKey and drops retired keyspaces
 // until ctx ends. Several instances may run at once.
 func RunGarbageCollector(ctx context.Context, kv *kvclient.Client, metadata metakv.Store, options GarbageCollectorOptions) {
-	collector := &garbageCollector{kv: kv, metadata: metadata, retention: options.Retention}
+	collector := &garbageCollector{kv: kv, metadata: metadata, retention: options.Retention, isKeyLost: options.IsKeyLost, lossConfirmationDelay: options.LossConfirmationDelay}
 	if collector.retention == 0 {
 		collector.retention = DefaultRetention
 	}
@@ -68,6 +73,9 @@ type garbageCollector struct {
 	kv        *kvclient.Client
 	metadata  metakv.Store
 	retention time.Duration
+	// isKeyLost and lossConfirmationDelay are as in GarbageCollectorOptions.
+	isKeyLost             func(key []byte) bool
+	lossConfirmationDelay time.Duration
 }
 
 // waitForWork returns after interval, or sooner if a keyspace is retired.
@@ -121,10 +129,19 @@ func (collector *garbageCollector) collectOnce(ctx context.Context) (rangeCount 
 		return 0, err
 	}
 	sweep := &lockSweep{kv: collector.kv, maxTimestamp: safePoint, safePoint: safePoint, pendingKeyspaces: map[uint32]bool{}}
-	for _, timestamp := range retirementTimestamps {
-		sweep.maxTimestamp = max(sweep.maxTimestamp, timestamp)
+	sweep.isKeyLost = collector.isKeyLost
+	for index, entry := range retired {
+		keyspaceID, err := parseKeyspaceID(entry.Key, RetiredKeyspacePrefix)
+		if err != nil {
+			return 0, err
+		}
+		sweep.retiredIDs, sweep.maxTimestamp = append(sweep.retiredIDs, keyspaceID), max(sweep.maxTimestamp, retirementTimestamps[index])
 	}
 	if rangeCount, err = collector.sweepKeyspaces(ctx, sweep, len(retired) == 0); err != nil {
+		return rangeCount, err
+	}
+	sweep.resolveRetiredKeyspaces(ctx)
+	if err := sweep.confirmLostKeys(ctx, collector.lossConfirmationDelay); err != nil {
 		return rangeCount, err
 	}
 	if err := faults.Reach(ctx, "txn.before_safe_point"); err != nil {
@@ -137,14 +154,11 @@ func (collector *garbageCollector) collectOnce(ctx context.Context) (rangeCount 
 }
 
 // dropKeyspaces drops none of retired while one has a pending primary key, whose outcome may depend on the others.
-func (collector *garbageCollector) dropKeyspaces(ctx context.Context, retired []metakv.Entry, sweep *lockSweep) (err error) {
-	keyspaceIDs := make([]uint32, len(retired))
-	for index, entry := range retired {
-		if keyspaceIDs[index], err = parseKeyspaceID(entry.Key, RetiredKeyspacePrefix); err != nil || sweep.pendingKeyspaces[keyspaceIDs[index]] {
-			return err
-		}
+func (collector *garbageCollector) dropKeyspaces(ctx context.Context, retired []metakv.Entry, sweep *lockSweep) error {
+	if slices.ContainsFunc(sweep.retiredIDs, func(keyspaceID uint32) bool { return sweep.pendingKeyspaces[keyspaceID] }) {
+		return nil
 	}
-	for index, keyspaceID := range keyspaceIDs {
+	for index, keyspaceID := range sweep.retiredIDs {
 		_, err := collector.metadata.Commit(ctx, nil, metakv.Delete(metakv.MakeKeyspaceKey(keyspaceID)), metakv.Delete(metakv.MakeReadTimeKey(keyspaceID)), metakv.Delete(retired[index].Key))
 		if err != nil {
 			return err
@@ -153,7 +167,7 @@ func (collector *garbageCollector) dropKeyspaces(ctx context.Context, retired []
 	return nil
 }
 
-// sweepKeyspaces resolves the locks of every table and index, public or not. It is not paced
+// sweepKeyspaces resolves the locks of every table and index, public or not, except the retired ones. It is not paced
 // if a dropped table waits for it.
 func (collector *garbageCollector) sweepKeyspaces(ctx context.Context, sweep *lockSweep, isPaced bool) (rangeCount int, err error) {
 	records, _, err := collector.metadata.List(ctx, metakv.KeyspacePrefix)
@@ -167,7 +181,7 @@ func (collector *garbageCollector) sweepKeyspaces(ctx context.Context, sweep *lo
 			continue
 		}
 		keyspaceID, err := parseKeyspaceID(record.Key, metakv.KeyspacePrefix)
-		if err == nil {
+		if err == nil && !sweep.isRetired(keyspaceID) {
 			err = sweep.startKeyspace(ctx, group, keyspaceID, isPaced)
 		}
 		if err != nil {
@@ -220,11 +234,16 @@ type lockSweep struct {
 	kv           *kvclient.Client
 	maxTimestamp uint64
 	rangeCount   int
+	// retiredIDs ascend.
+	retiredIDs []uint32
+	isKeyLost  func(key []byte) bool
 
 	mutex     sync.Mutex
 	safePoint uint64
 	// pendingKeyspaces holds the keyspaces of the running transactions' primary keys.
 	pendingKeyspaces map[uint32]bool
+	// lostKeys are the primary keys of the locks that the sweep has skipped.
+	lostKeys [][]byte
 }
 
 // startKeyspace has group resolve the locks of one keyspace.
@@ -252,7 +271,7 @@ func (sweep *lockSweep) resolveSpan(ctx context.Context, span *pb.Span) error {
 	ctx, cancel := sweep.kv.GetRuntime().WithTimeout(ctx, lockScanTimeout)
 	defer cancel()
 	return sweep.kv.ScanLocks(ctx, span, sweep.maxTimestamp, func(locks []*pb.Lock) error {
-		pendingLocks, err := sweep.kv.ResolveLocks(ctx, locks)
+		pendingLocks, err := sweep.kv.ResolveLocks(ctx, slices.DeleteFunc(locks, sweep.skipLostLock))
 		sweep.mutex.Lock()
 		defer sweep.mutex.Unlock()
 		for _, lock := range pendingLocks {

@@ -1,0 +1,19 @@
+# One unavailable dropped table stopped all garbage collection
+
+**Found by** the independent testers of the operator's tools and of admitted limits: `dropped_table_without_replicas_stays` and
+`unavailable_index_stops_garbage_collection`.
+
+**Symptom.** After the prescribed `DROP TABLE` of a table with a lost range, the cluster stayed unhealthy for good. The safe point
+stopped, later drops freed nothing, and no node could be removed.
+
+**Cause.** A dropped table's keyspaces are deleted after a sweep of all locks, and that sweep included the dropped table itself.
+
+**Fix.** Only the locks of other tables need a dropped table's commit records, so its own sweep gets 5 s and may fail.
+
+A live table's lock whose primary key is in such a range must still wait, because the range may return with an acknowledged commit.
+The sweep skips it only once the operator has given up every store that may hold the key, all other stores serve, and that has held for a
+minute. The lock counts as rolled back after the deletion.
+
+**Unchanged.** An unavailable range of a live table holds the safe point, because its locks need commit records elsewhere.
+
+**Tests.** `TestUnavailableDroppedTableDoesNotStopCollection` and `TestKeyIsLostOnlyAfterItsStoresAreGivenUp`. The skipped lock has no test on real processes.
