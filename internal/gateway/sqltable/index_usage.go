@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/platform/concurrency"
 )
@@ -15,6 +17,8 @@ const (
 	usagePollInterval = time.Second
 	// A gateway writes the read time of a key at most once per usageWriteInterval.
 	usageWriteInterval = 10 * time.Minute
+	// The writes of one poll share a timeout.
+	maxConcurrentUsageWrites = 32
 )
 
 // keyUsage is this gateway's use of one key. Only RecordKeyUsage accesses the times.
@@ -42,6 +46,8 @@ func (cluster *Cluster) RecordKeyUsage(ctx context.Context) {
 	for isStopping := false; !isStopping; {
 		isStopping = concurrency.Sleep(ctx, concurrency.System, usagePollInterval) != nil
 		writeContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), usagePollInterval)
+		var writes errgroup.Group
+		writes.SetLimit(maxConcurrentUsageWrites)
 		for keyspaceID, value := range cluster.usage.Range {
 			usage, now := value.(*keyUsage), time.Now()
 			if usage.isRead.Swap(false) {
@@ -50,9 +56,10 @@ func (cluster *Cluster) RecordKeyUsage(ctx context.Context) {
 			if usage.unwrittenReadTime.IsZero() || !isStopping && now.Sub(usage.writeTime) < usageWriteInterval {
 				continue
 			}
-			if err := cluster.writeReadTime(writeContext, keyspaceID.(uint32), usage); err != nil {
-				slog.Debug("failed to record the read time of a key", "keyspace_id", keyspaceID, "error", err)
-			}
+			writes.Go(func() error { return cluster.writeReadTime(writeContext, keyspaceID.(uint32), usage) })
+		}
+		if err := writes.Wait(); err != nil {
+			slog.Debug("failed to record the read time of a key", "error", err)
 		}
 		cancel()
 	}
