@@ -2,8 +2,10 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
+	"os"
 	"runtime/debug"
 	"sync/atomic"
 	"time"
@@ -143,7 +145,11 @@ func (connection *connection) logIn(readLogin func() (wire.Login, error)) {
 	if err == nil {
 		err = connection.authenticateClient(login)
 	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		err = sqlerror.BadHandshake.New("Bad handshake: the login took more than %s", sqlexec.LoginTimeout)
+	}
 	if err != nil {
+		_ = connection.socket.SetWriteDeadline(time.Now().Add(time.Second))
 		connection.protocol.WriteError(err)
 		_ = connection.protocol.Flush()
 		connection.close()

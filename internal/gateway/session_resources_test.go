@@ -3,6 +3,8 @@ package gateway_test
 import (
 	"context"
 	"fmt"
+	"io"
+	"net"
 	"strings"
 	"sync"
 	"testing"
@@ -10,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/cluster/node"
 	"rangefill/internal/operator/localcluster"
 	"rangefill/internal/operator/localcluster/clustertest"
 	"rangefill/internal/operator/sqlclient"
@@ -19,9 +22,17 @@ func TestSessionsDoNotHarmEachOther(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Config{
 		MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 2, Environment: []string{"RANGEFILL_MAX_HEAP_BYTES=192MiB", "RANGEFILL_MAX_CONNECTIONS=2000"},
 	})
+	silent, err := new(net.Dialer).DialContext(t.Context(), "tcp", cluster.GetAddresses(node.RoleGateway)[0])
+	require.NoError(t, err)
+	defer silent.Close()
 	t.Run("connection_ids", func(t *testing.T) { testConnectionIDsAreUnique(newFixture(t, cluster, "connection_ids")) })
 	t.Run("lock_waiters", func(t *testing.T) { testWaitersHoldNoAdmissionSlot(newFixture(t, cluster, "lock_waiters")) })
 	t.Run("cached_trees", func(t *testing.T) { testCachedTreesStayWithinHeapLimit(newFixture(t, cluster, "cached_trees")) })
+	t.Run("login_timeout", func(t *testing.T) {
+		received, err := io.ReadAll(silent)
+		require.NoError(t, err)
+		require.Contains(t, string(received), "Bad handshake")
+	})
 }
 
 func testConnectionIDsAreUnique(fixture *fixture) {

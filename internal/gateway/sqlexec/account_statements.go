@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
@@ -24,7 +25,11 @@ func (session *Session) changeAccounts(ctx *sql.Context, statement *sqlparse.Sta
 	if err := session.commitBeforeChange(ctx); err != nil {
 		return err
 	}
-	err := session.executor.accounts.applyChange(ctx, func(draft *mysql_db.MySQLDb) error {
+	statement, err := unescapeGrantedDatabase(*statement)
+	if err != nil {
+		return err
+	}
+	err = session.executor.accounts.applyChange(ctx, func(draft *mysql_db.MySQLDb) error {
 		if err := session.refreshAccount(); err != nil {
 			return err
 		}
@@ -48,6 +53,7 @@ func (session *Session) changeAccounts(ctx *sql.Context, statement *sqlparse.Sta
 			if err := session.checkDroppedRoles(change.Roles); err != nil {
 				return err
 			}
+			return moveAccounts(ctx, draft, change.Roles, nil, change.IfExists)
 		case *plan.Revoke:
 			if isRevokingAllLevels(change) || change.PrivilegeLevel.Database != "*" {
 				return revokePrivileges(ctx, draft, change, statement.Tree.(*ast.RevokePrivilege))
@@ -67,6 +73,31 @@ func (session *Session) changeAccounts(ctx *sql.Context, statement *sqlparse.Sta
 		}
 	}
 	return err
+}
+
+var (
+	patternUnescaper = strings.NewReplacer(`\\`, `\`, `\_`, "_", `\%`, "%")
+	escapeRemover    = strings.NewReplacer(`\\`, "", `\%`, "")
+)
+
+// unescapeGrantedDatabase replaces the pattern in ON pattern.* with the database name that it spells.
+func unescapeGrantedDatabase(statement sqlparse.Statement) (*sqlparse.Statement, error) {
+	level, isGrant := new(ast.PrivilegeLevel), false
+	switch tree := statement.Tree.(type) {
+	case *ast.GrantPrivilege:
+		copied := *tree
+		statement.Tree, level, isGrant = &copied, &copied.PrivilegeLevel, true
+	case *ast.RevokePrivilege:
+		copied := *tree
+		statement.Tree, level = &copied, &copied.PrivilegeLevel
+	}
+	if level.TableRoutine == "*" {
+		if isGrant && strings.Contains(escapeRemover.Replace(level.Database), "%") {
+			return nil, sqlerror.NewNotSupported("the wildcard %% in the database of a GRANT; name each database")
+		}
+		level.Database = patternUnescaper.Replace(level.Database)
+	}
+	return &statement, nil
 }
 
 // hasPassword reports whether the text of a statement may contain a password.
@@ -172,20 +203,21 @@ func checkAccountNames(change sql.Node, draft *mysql_db.MySQLDb) error {
 	reader := draft.Reader()
 	defer reader.Close()
 	isUnknown := func(name plan.UserName) bool { return findAccountIgnoringHostCase(reader, name) == nil }
-	var names, existingNames []plan.UserName
+	var names, existingNames, newNames []plan.UserName
 	switch change := change.(type) {
 	case *plan.CreateUser:
 		for _, user := range change.Users {
 			names = append(names, user.UserName)
 		}
+		newNames = names
 	case *plan.AlterUser:
 		names = []plan.UserName{change.User.UserName}
 	case *plan.RenameUser:
-		names = slices.Concat(change.OldName, change.NewName)
+		names, newNames = slices.Concat(change.OldName, change.NewName), change.NewName
 	case *plan.DropUser:
 		names = change.Users
 	case *plan.CreateRole:
-		names = change.Roles
+		names, newNames = change.Roles, change.Roles
 	case *plan.DropRole:
 		names = change.Roles
 	case *plan.Grant:
@@ -214,6 +246,14 @@ func checkAccountNames(change sql.Node, draft *mysql_db.MySQLDb) error {
 	for _, name := range slices.Concat(names, existingNames) {
 		if user := findAccountIgnoringHostCase(reader, name); user != nil && user.Host != getAccountName(name).Host {
 			return sqlerror.NewNotSupported("another letter case in the host of an account; write %s", user.UserHostToString("'"))
+		}
+	}
+	for _, name := range newNames {
+		if utf8.RuneCountInString(name.Name) > maxIdentifierLength {
+			return checkIdentifier(name.Name)
+		}
+		if strings.Contains(name.Host, "/") && !parseNetwork(name.Host).IsValid() {
+			return sqlerror.NewNotSupported("the host %q; write a network as 10.0.0.0/8 or 10.0.0.0/255.0.0.0", name.Host)
 		}
 	}
 	for _, name := range existingNames {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
@@ -15,12 +16,16 @@ import (
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/sqlengine/sqlerror"
 )
 
 const (
-	// accountsKey holds all users, roles and grants except root, in the engine's format.
+	// The keys with the prefix accountsKey hold all users, roles and grants except root, in the engine's
+	// format. Every change empties the key itself, which holds all accounts in formats 2 and 3.
 	accountsKey = "sql/accounts"
 	anyHost     = "%"
+	// accountReloadTimeout limits the reload after a watch event. confirmAccounts repeats one that fails.
+	accountReloadTimeout = 2 * time.Second
 )
 
 type accountName = mysql_db.UserPrimaryKey
@@ -53,7 +58,9 @@ type accounts struct {
 func newAccounts(database *mysql_db.MySQLDb, metadata metakv.Store, tables *catalog.Catalog, rootPassword string) *accounts {
 	created := &accounts{database: database, metadata: metadata, catalog: tables, root: makeRoot(rootPassword)}
 	created.mirror = metakv.NewMirror(concurrency.System, metadata, accountsKey, func([]metakv.Entry) {
-		if err := created.loadIfNewer(created.mirror.Get(accountsKey)); err != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), accountReloadTimeout)
+		defer cancel()
+		if err := created.reloadAccounts(ctx); err != nil {
 			slog.Error("failed to load the SQL accounts", "error", err)
 		}
 	})
@@ -72,7 +79,6 @@ func makeRoot(password string) *mysql_db.User {
 }
 
 func (accounts *accounts) publishAccounts(editor *mysql_db.Editor) {
-	normalizePrivileges(editor)
 	editor.PutUser(accounts.root)
 	byName := map[accountName]*account{}
 	editor.VisitUsers(func(user *mysql_db.User) {
@@ -115,66 +121,62 @@ func (accounts *accounts) reloadAccounts(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return accounts.loadIfNewer(entry)
+	accounts.mutex.Lock()
+	isLoaded := entry.ModRevision <= accounts.loadedRevision
+	accounts.mutex.Unlock()
+	if isLoaded {
+		return nil
+	}
+	draft, err := readAccountDraft(ctx, accounts.metadata)
+	if err == nil {
+		accounts.loadIfNewer(draft)
+	}
+	return err
 }
 
-func (accounts *accounts) loadIfNewer(entry metakv.Entry) error {
+// loadIfNewer takes over the accounts of draft, which must not change afterwards.
+func (accounts *accounts) loadIfNewer(draft *accountDraft) {
 	accounts.mutex.Lock()
 	defer accounts.mutex.Unlock()
-	if entry.ModRevision <= accounts.loadedRevision {
-		return nil
+	if draft.revision <= accounts.loadedRevision {
+		return
 	}
 	editor := accounts.database.Editor()
 	defer editor.Close()
-	if err := accounts.database.OverwriteUsersAndGrantData(sql.NewEmptyContext(), editor, entry.Value); err != nil {
-		return fmt.Errorf("load %s at revision %d: %w", accountsKey, entry.ModRevision, err)
-	}
+	listAccounts(editor).removeFrom(editor)
+	draft.getAccounts().addTo(editor)
 	accounts.publishAccounts(editor)
-	accounts.loadedRevision = entry.ModRevision
-	return nil
-}
-
-// accountDraft is a private copy of the stored accounts.
-type accountDraft struct {
-	database *mysql_db.MySQLDb
-	// changedValue is the serialized form after a change, or nil.
-	changedValue []byte
-}
-
-// Persist implements mysql_db.MySQLDbPersistence.
-func (draft *accountDraft) Persist(_ *sql.Context, value []byte) error {
-	draft.changedValue = value
-	return nil
+	accounts.loadedRevision = draft.revision
 }
 
 // applyChange runs an account statement, again if another has changed the accounts meanwhile.
 func (accounts *accounts) applyChange(ctx *sql.Context, changeDraft func(draft *mysql_db.MySQLDb) error) error {
 	for {
-		stored, err := accounts.metadata.Get(ctx, accountsKey)
+		draft, err := readAccountDraft(ctx, accounts.metadata)
 		if err == nil {
 			// The statement is authorized against accounts that are at least as new as those it changes.
-			err = accounts.loadIfNewer(stored)
-		}
-		draft := &accountDraft{database: mysql_db.CreateEmptyMySQLDb()}
-		if draft.database.SetPersister(draft); err == nil && stored.Exists() {
-			err = draft.database.LoadData(ctx, stored.Value)
+			err = accounts.reloadAccounts(ctx)
 		}
 		if err == nil {
-			editor := draft.database.Editor()
-			normalizePrivileges(editor)
-			editor.Close()
 			err = changeDraft(draft.database)
 		}
 		if err != nil || draft.changedValue == nil {
 			return err
 		}
-		result, err := accounts.metadata.Commit(ctx, []metakv.Condition{metakv.RequireModifiedAt(accountsKey, stored.ModRevision)},
-			metakv.Put(accountsKey, draft.changedValue))
+		operations, err := draft.makeOperations(ctx)
 		if err != nil {
+			return err
+		}
+		result, err := accounts.metadata.Commit(ctx, []metakv.Condition{metakv.RequireModifiedAt(accountsKey, draft.revision)}, operations...)
+		if errors.Is(err, metakv.ErrInvalidTransaction) {
+			return sqlerror.NewNotSupported("a statement that rewrites more than %d bytes of accounts; name fewer accounts", metakv.MaxTransactionBytes)
+		} else if err != nil {
 			return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 		}
 		if result.IsApplied {
-			return errors.Join(accounts.loadIfNewer(metakv.Entry{Value: draft.changedValue, ModRevision: result.Revision}), accounts.catalog.PersistRevision(ctx, result.Revision))
+			draft.revision = result.Revision
+			accounts.loadIfNewer(draft)
+			return accounts.catalog.PersistRevision(ctx, result.Revision)
 		}
 	}
 }

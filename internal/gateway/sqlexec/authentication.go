@@ -5,8 +5,10 @@ import (
 	"context"
 	"crypto/subtle"
 	"net"
+	"net/netip"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -50,8 +52,9 @@ func (accounts *accounts) matchAccount(user, host string) *account {
 		return nil
 	}
 	return slices.MaxFunc(matches, func(left, right *account) int {
-		// Without a wildcard, the index is -1 and converts to the maximum.
-		return cmp.Or(cmp.Compare(uint(strings.IndexAny(left.Host, "%_")), uint(strings.IndexAny(right.Host, "%_"))), cmp.Compare(left.Host, right.Host))
+		// Without a wildcard or a netmask, the result is -1 and converts to the maximum.
+		return cmp.Or(cmp.Compare(uint(strings.IndexAny(left.Host, "%_")), uint(strings.IndexAny(right.Host, "%_"))),
+			cmp.Compare(uint(parseNetwork(left.Host).Bits()), uint(parseNetwork(right.Host).Bits())), cmp.Compare(left.Host, right.Host))
 	})
 }
 
@@ -61,8 +64,24 @@ func matchHost(pattern, host string) bool {
 	if pattern == anyHost {
 		return true
 	}
+	if network := parseNetwork(pattern); network.IsValid() {
+		address, err := netip.ParseAddr(host)
+		return err == nil && network.Contains(address)
+	}
 	isMatch, _ := regexp.MatchString("(?i)^"+hostWildcards.Replace(regexp.QuoteMeta(pattern))+"$", host)
 	return isMatch
+}
+
+// parseNetwork returns an invalid prefix unless pattern is ADDRESS/BITS or ADDRESS/NETMASK without host bits.
+func parseNetwork(pattern string) netip.Prefix {
+	address, suffix, _ := strings.Cut(pattern, "/")
+	if bitCount, maskLength := net.IPMask(net.ParseIP(suffix).To4()).Size(); maskLength > 0 {
+		pattern = address + "/" + strconv.Itoa(bitCount)
+	}
+	if network, err := netip.ParsePrefix(pattern); err == nil && network == network.Masked() {
+		return network
+	}
+	return netip.Prefix{}
 }
 
 // allowsTransport applies the account's REQUIRE clause. cipherSuite is "" without TLS.

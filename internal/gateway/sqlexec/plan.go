@@ -51,6 +51,9 @@ func (session *Session) planStatement(ctx *sql.Context, statement *sqlparse.Stat
 	if _, isShow := statement.Tree.(*ast.Show); isShow && err == nil {
 		node, _, err = transform.Node(ctx, node, replaceShowColumns)
 	}
+	if _, isShow := statement.Tree.(*ast.ShowGrants); isShow && err == nil {
+		node, _, err = transform.Node(ctx, node, replaceShowGrants)
+	}
 	return node, flags, err
 }
 

@@ -1,0 +1,56 @@
+package sqlexec
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/cluster/metakv"
+)
+
+func makeCreateUsers(prefix string, userCount int) string {
+	names := make([]string, userCount)
+	for index := range names {
+		names[index] = fmt.Sprintf("%s_%d IDENTIFIED BY 'test'", prefix, index)
+	}
+	return "CREATE USER " + strings.Join(names, ", ")
+}
+
+func TestAccountStorage(t *testing.T) {
+	harness := newHarness(t)
+	root, store := harness.NewSession(), harness.executor.cluster.Metadata
+	require.Empty(t, harness.run(root, makeCreateUsers("tenant", 2000), "CREATE ROLE auditor", "GRANT auditor TO tenant_1"))
+
+	t.Run("grant_writes_one_shard", func(t *testing.T) {
+		_, revision, err := store.List(t.Context(), accountsKey)
+		require.NoError(t, err)
+		require.Empty(t, harness.run(root, "GRANT SELECT ON d.* TO tenant_1"))
+		entries, _, err := store.List(t.Context(), accountsKey)
+		require.NoError(t, err)
+		writtenBytes := 0
+		for _, entry := range entries {
+			if entry.ModRevision > revision {
+				writtenBytes += len(entry.Value)
+			}
+		}
+		require.Positive(t, writtenBytes)
+		require.Less(t, writtenBytes, 4<<10)
+	})
+	t.Run("single_value_of_format_3", func(t *testing.T) {
+		draft, err := readAccountDraft(t.Context(), store)
+		require.NoError(t, err)
+		editor := draft.database.Editor()
+		defer editor.Close()
+		require.NoError(t, draft.database.Persist(root, editor))
+		_, err = store.Commit(t.Context(), nil, metakv.DeletePrefix(accountsKey+"/"), metakv.Put(accountsKey, draft.changedValue))
+		require.NoError(t, err)
+		require.Empty(t, harness.run(root, "DROP USER tenant_2", "DROP USER tenant_3"))
+		require.Equal(t, "[[2000]]", harness.run(root, "SELECT COUNT(*) FROM mysql.user"))
+		require.Regexp(t, "SELECT ON `d`.*`auditor`", harness.run(root, "SHOW GRANTS FOR tenant_1"))
+	})
+	t.Run("oversized_change", func(t *testing.T) {
+		require.Equal(t, "error 1235", harness.run(root, makeCreateUsers(strings.Repeat("x", 50), 35_000)))
+	})
+}
