@@ -97,6 +97,7 @@ func (connection *connection) serveClient() {
 			commandError = connection.runCommand(&wire.Decoder{Remainder: packet})
 		}
 		if commandError != nil {
+			connection.recordError(commandError)
 			connection.protocol.WriteError(commandError)
 		}
 		if packet == nil {
@@ -163,8 +164,7 @@ func (connection *connection) authenticateClient(login wire.Login) error {
 	if connection.server.options.RequiresTLS && connection.protocol.GetCipherSuite() == "" {
 		return sqlerror.InsecureTransport.New("Connections without TLS are prohibited: the gateway has --require-tls")
 	}
-	host, _, _ := net.SplitHostPort(connection.socket.RemoteAddr().String())
-	client, err := connection.server.executor.AuthenticateClient(connection.ctx, connection.protocol, login, host)
+	client, err := connection.server.executor.AuthenticateClient(connection.ctx, connection.protocol, login, connection.getClientHost())
 	if err != nil {
 		return err
 	}
@@ -177,6 +177,20 @@ func (connection *connection) authenticateClient(login wire.Login) error {
 
 func (connection *connection) openSession(client sql.Client) {
 	connection.session = connection.server.executor.NewSession(connection.id, client, sql.Services{KillConnection: connection.server.killConnection})
+	connection.session.ClientHost = connection.getClientHost()
+}
+
+func (connection *connection) getClientHost() string {
+	host, _, _ := net.SplitHostPort(connection.socket.RemoteAddr().String())
+	return host
+}
+
+// recordError makes the error of a command visible to SHOW WARNINGS.
+func (connection *connection) recordError(err error) {
+	if sqlError, isSQLError := errors.AsType[*mysql.SQLError](err); isSQLError && connection.session != nil {
+		connection.session.ClearWarnings()
+		connection.session.Warn(&sql.Warning{Level: "Error", Code: sqlError.Num, Message: sqlError.Message})
+	}
 }
 
 func (connection *connection) closeSession() {

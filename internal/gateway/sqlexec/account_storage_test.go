@@ -48,9 +48,10 @@ func TestAccountStorage(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, harness.run(root, "DROP USER tenant_2", "DROP USER tenant_3"))
 		require.Equal(t, "[[2000]]", harness.run(root, "SELECT COUNT(*) FROM mysql.user"))
-		require.Regexp(t, "SELECT ON `d`.*`auditor`", harness.run(root, "SHOW GRANTS FOR tenant_1"))
+		require.Equal(t, "[[d]]", harness.run(root, "SELECT Db FROM mysql.db WHERE User = 'tenant_1'"))
+		require.Equal(t, "[[auditor]]", harness.run(root, "SELECT FROM_USER FROM mysql.role_edges WHERE TO_USER = 'tenant_1'"))
 	})
 	t.Run("oversized_change", func(t *testing.T) {
-		require.Equal(t, "error 1235", harness.run(root, makeCreateUsers(strings.Repeat("x", 50), 35_000)))
+		require.Equal(t, "error 1235", harness.run(root, makeCreateUsers(strings.Repeat("x", 25), 45_000)))
 	})
 }

@@ -25,6 +25,8 @@ const (
 	maxPrefixBytes  = 3072
 )
 
+const redundantIndexCode = 1831
+
 var errUnsupportedIndexType = sqlerror.NewNotSupported("FULLTEXT, SPATIAL, VECTOR, HASH and partial indexes")
 
 // alterTable runs one kind of change, because each kind is atomic only by itself: any number of
@@ -46,7 +48,7 @@ func (session *Session) alterTable(ctx *sql.Context, alter *ast.AlterTable, visi
 	case 0:
 		return nil
 	case len(clauses[ast.CreateStr]):
-		return session.addIndexes(ctx, table, alter.Statements)
+		return session.account.hideFurtherDuplicates(table.Table, session.addIndexes(ctx, table, alter.Statements))
 	case len(clauses[ast.RenameStr]) + len(visibilityChanges):
 		_, err := session.executor.cluster.Catalog.UpdateNamedTable(ctx, table, func(next *pb.Table) error {
 			return changeIndexes(table, next, alter.Statements, visibilityChanges)
@@ -155,6 +157,9 @@ func makeIndex(ctx *sql.Context, table *pb.Table, spec *ast.IndexSpec) (*pb.Inde
 		for suffix := 2; checkIndexName(table, index.Name) != nil; suffix++ {
 			index.Name = fmt.Sprintf("%s_%d", base, suffix)
 		}
+	}
+	if slices.ContainsFunc(table.Indexes, index.HasSameKey) {
+		ctx.Warn(redundantIndexCode, "Duplicate index '%s' defined on the table '%s.%s'", index.Name, table.Database, table.Name)
 	}
 	return index, checkIndexName(table, index.Name)
 }

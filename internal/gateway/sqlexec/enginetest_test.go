@@ -188,8 +188,6 @@ var skipReasons = []skipReason{
 	makeSkip(`version\(\)|variable_name > 'version'`, "the version names rangefill"),
 	makeSkip(`\nexplain (plan select count|(plan |format=tree )?select 1$)`, "COUNT(*) reads the rows, and EXPLAIN prints the plan instead of a placeholder"),
 	makeSkip(`^Insert into unique key that overlaps with primary key\n`, "uniqueness is checked at the end of a statement, so shifting values succeeds"),
-	makeSkip(`^multiple indexes over same set of columns\n`, "there is no warning for a redundant index"),
 	makeSkip(`^\w+ primary key prefix\n`, "the suite expects an error, but a primary key may have a prefix, as in MySQL"),
 	makeSkip(`^[^\n]*TEXT[^\n]* with no prefix length[^\n]*(strict|\n.*_ci)`, "TEXT and BLOB columns may be indexed in full"),
-	makeSkip(`^create database queries are implicitly committed`, "CREATE DATABASE reports 0 affected rows"),
 }

@@ -37,6 +37,9 @@ type ResultWriter interface {
 // Session is the state of one connection. It is not safe for concurrent use.
 type Session struct {
 	*sql.BaseSession
+	// ClientHost is the IP address of the connection.
+	ClientHost string
+
 	executor *Executor
 	services sql.Services
 	process  *process
@@ -100,6 +103,9 @@ func (session *Session) GetStatement() *sqltable.Statement {
 	}
 	return session.statement
 }
+
+// GetClientHost implements scalar.ConnectedSession.
+func (session *Session) GetClientHost() string { return session.ClientHost }
 
 // IsInTransaction reports whether a multi-statement transaction is open.
 func (session *Session) IsInTransaction() bool { return session.transaction != nil }
@@ -223,6 +229,10 @@ func (session *Session) dispatchStatement(ctx *sql.Context, statement *sqlparse.
 		if err := session.executeCommand(ctx, statement); err != nil {
 			return err
 		}
+		if change, isChange := tree.(*ast.DBDDL); isChange && strings.EqualFold(change.Action, ast.CreateStr) {
+			session.GetLastQueryInfo().RowCount.Store(1)
+			return writer.WriteOK(types.NewOkResult(1))
+		}
 		return session.finishCommand(writer)
 	}
 	return session.runInTransaction(ctx, kind, writer, func() (types.OkResult, error) {
@@ -255,6 +265,9 @@ func (session *Session) executeCommand(ctx *sql.Context, statement *sqlparse.Sta
 		session.rollBackTransaction()
 		return nil
 	case *ast.Savepoint:
+		if err := checkIdentifier(tree.Identifier); err != nil {
+			return err
+		}
 		session.getSavepointTarget().CreateSavepoint(tree.Identifier)
 		return nil
 	case *ast.RollbackSavepoint:

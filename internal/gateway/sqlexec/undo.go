@@ -1,7 +1,9 @@
 package sqlexec
 
 import (
+	"bytes"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"rangefill/internal/sqlengine/scalar"
@@ -56,6 +58,13 @@ func (session *Session) SetUserVariable(ctx *sql.Context, name string, value any
 	}
 	if utf8.RuneCountInString(name) > maxIdentifierLength {
 		return checkIdentifier(name)
+	}
+	// A substring would keep its whole source in memory.
+	switch typed := value.(type) {
+	case string:
+		value = strings.Clone(typed)
+	case []byte:
+		value = bytes.Clone(typed)
 	}
 	// The old value stays charged while the undo log holds it, so restoring it cannot fail.
 	memory, newBytes := &session.process.sessionMemory, estimateVariableBytes(value)

@@ -49,6 +49,7 @@ var getEngineFunctions = sync.OnceValue(func() map[string]sql.Function {
 		builtIns[builtIn.FunctionName()] = builtIn
 	}
 	builtIns["sleep"] = sql.Function1{Name: "sleep", Fn: newAnnouncedSleep}
+	builtIns["user"] = sql.NewFunction0("user", newLoginUser)
 	return builtIns
 })
 
@@ -58,7 +59,7 @@ func FindFunction(name string) (sql.Function, bool) {
 	name = strings.ToLower(name)
 	return sql.FunctionN{Name: name, Fn: func(ctx *sql.Context, arguments ...sql.Expression) (sql.Expression, error) {
 		return NewCall(ctx, name, arguments...)
-	}}, !slices.Contains(engineFunctionNames, name) && !isCurrentTimestamp(name)
+	}}, name == "user" || !slices.Contains(engineFunctionNames, name) && !isCurrentTimestamp(name)
 }
 
 // isCurrentTimestamp names the function that the engine must bind itself in ON UPDATE. Lower replaces it elsewhere.

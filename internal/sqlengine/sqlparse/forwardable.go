@@ -14,7 +14,7 @@ var connectionStateTokens = []string{"@", "connection_id", "processlist", "get_l
 
 // usesConnectionState inspects tokens, because the parser's walker omits some children.
 func (source *source) usesConnectionState() bool {
-	return slices.ContainsFunc(source.tokens, func(current token) bool {
+	return source.countMatches("USER", "(") > 0 || slices.ContainsFunc(source.tokens, func(current token) bool {
 		name := strings.Trim(source.text[current.start:current.end], "`\"")
 		return slices.ContainsFunc(connectionStateTokens, func(candidate string) bool { return strings.EqualFold(name, candidate) })
 	})
