@@ -51,6 +51,9 @@ func makeLockKey(name string) string { return fmt.Sprintf("%slocks/%+q", keyPref
 
 func makeHolderKey(lease metakv.LeaseID) string { return fmt.Sprint(keyPrefix, "holders/", lease) }
 
+// HasLease reports whether the session may hold a lock.
+func (holder *Holder) HasLease() bool { return holder.lease != nil }
+
 // CheckLease returns ErrLeaseExpired without waiting for OnExpiry, which is late after a pause of the process.
 func (holder *Holder) CheckLease() error {
 	if holder.lease == nil || !holder.lease.isExpired() {

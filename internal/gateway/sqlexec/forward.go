@@ -51,7 +51,7 @@ type forwardingState struct {
 // forwardRetry runs the retry of the current statement on the home gateway of the row that caused
 // it, or returns errNotForwarded.
 func (session *Session) forwardRetry(ctx *sql.Context, plan *txn.RetryPlan) (types.OkResult, error) {
-	if plan == nil || !plan.IsGroupable || session.executor.router == nil || session.forwarding.firstPlan != nil || session.tableLocks != nil {
+	if plan == nil || !plan.IsGroupable || session.executor.router == nil || session.forwarding.firstPlan != nil || session.tableLocks != nil || session.namedLocks.HasLease() {
 		return types.OkResult{}, errNotForwarded
 	}
 	hotRows := session.executor.cluster.Transactions.GetHotRows()

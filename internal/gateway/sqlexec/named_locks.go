@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"rangefill/internal/gateway/namedlock"
+	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/sqlengine/scalar"
 )
 
@@ -35,4 +36,12 @@ func (session *Session) GetNamedLocks() scalar.NamedLocks {
 		})
 	}
 	return &session.namedLocks
+}
+
+// commitUnderNamedLocks commits only at a timestamp that precedes every snapshot of the locks' next holder.
+func (session *Session) commitUnderNamedLocks(ctx *sql.Context, transaction *sqltable.Transaction) error {
+	if session.namedLocks.HasLease() {
+		transaction.CheckCommit = session.namedLocks.CheckLease
+	}
+	return transaction.Commit(ctx)
 }

@@ -86,7 +86,7 @@ func (session *Session) commitTransaction(ctx *sql.Context) error {
 	if err := session.namedLocks.CheckLease(); err != nil {
 		return transaction.Abort(err)
 	}
-	return transaction.Commit(ctx)
+	return session.commitUnderNamedLocks(ctx, transaction)
 }
 
 func (session *Session) rollBackTransaction() {
@@ -275,7 +275,7 @@ func (session *Session) tryAutocommit(ctx *sql.Context, transaction *sqltable.Tr
 	if err != nil {
 		return result, transaction.Abort(err)
 	}
-	return result, transaction.Commit(ctx)
+	return result, session.commitUnderNamedLocks(ctx, transaction)
 }
 
 // runStatement adds all of a statement's changes to transaction, or none.

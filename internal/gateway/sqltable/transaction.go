@@ -47,6 +47,8 @@ func NewCluster(meta *metaclient.Client, leaseTTL time.Duration) *Cluster {
 type Transaction struct {
 	// IsSerializable is set before Start.
 	IsSerializable bool
+	// CheckCommit, if set, runs on any goroutine once the commit timestamp is issued. Its error aborts the commit.
+	CheckCommit func() error
 
 	cluster      *Cluster
 	isAutocommit bool
@@ -76,9 +78,11 @@ func (cluster *Cluster) NewTransaction(isAutocommit bool, retry *txn.RetryPlan) 
 	return &Transaction{cluster: cluster, isAutocommit: isAutocommit, retry: retry}
 }
 
+var errCommitRejected = errors.New("the commit was rejected")
+
 // IsRetryable reports whether err aborted a transaction that may succeed if it runs again.
 func IsRetryable(err error) bool {
-	return txn.IsRetryable(err) || errors.Is(err, catalog.ErrSchemaChanged) || isLockConflict(err)
+	return txn.IsRetryable(err) || errors.Is(err, catalog.ErrSchemaChanged) || isLockConflict(err) || errors.Is(err, errCommitRejected)
 }
 
 // GetRetryPlan returns how to repeat the transaction after it has failed.
@@ -127,6 +131,16 @@ func (transaction *Transaction) checkLeases(timestamp uint64) error {
 	return nil
 }
 
+func (transaction *Transaction) checkCommitTimestamp(timestamp uint64) error {
+	if transaction.CheckCommit != nil {
+		if err := transaction.CheckCommit(); err != nil {
+			// The other members of a commit group get this error too, and must retry.
+			return fmt.Errorf("%w: %w", errCommitRejected, err)
+		}
+	}
+	return transaction.checkLeases(timestamp)
+}
+
 // getSchema returns the version of a table that the transaction uses.
 func (transaction *Transaction) getSchema(ctx context.Context, database, name string) (*Schema, error) {
 	for _, table := range transaction.tables {
@@ -157,7 +171,7 @@ func (transaction *Transaction) Commit(ctx context.Context) error {
 		return nil
 	}
 	// A killed statement must not interrupt the commit, whose outcome would then be unknown.
-	err := transaction.started.Commit(context.WithoutCancel(ctx), transaction.checkLeases)
+	err := transaction.started.Commit(context.WithoutCancel(ctx), transaction.checkCommitTimestamp)
 	if existing, ok := errors.AsType[*txn.KeyExistsError](err); ok {
 		for _, editor := range transaction.statement.editors {
 			if change := editor.byRowKey[string(existing.Key)]; change != nil {
