@@ -9,4 +9,5 @@
   orders changes and is what gateways poll. The first change moves its contents. An oversized statement gets 1235.
 - **Rejected.** With a key per account, a statement on over 1,024 accounts, and the migration, would not be atomic.
 - **Test.** `TestAccountStorage`.
-- **Cost.** A new format. Every gateway still reads all accounts after a change. Large table descriptors are still written whole.
+- **Cost.** A new format. Every gateway still reads all accounts after a change: with 5,000 accounts a `GRANT` took
+  about 0.2 s on a heavily loaded machine, and the meta nodes stayed below 70 MiB over 1,000 grants. Large table descriptors are still written whole.

@@ -158,10 +158,16 @@ func makeIndex(ctx *sql.Context, table *pb.Table, spec *ast.IndexSpec) (*pb.Inde
 			index.Name = fmt.Sprintf("%s_%d", base, suffix)
 		}
 	}
-	if slices.ContainsFunc(table.Indexes, index.HasSameKey) {
-		ctx.Warn(redundantIndexCode, "Duplicate index '%s' defined on the table '%s.%s'", index.Name, table.Database, table.Name)
-	}
 	return index, checkIndexName(table, index.Name)
+}
+
+// warnAboutRedundantIndexes examines the indexes of table after the first existingCount.
+func warnAboutRedundantIndexes(ctx *sql.Context, table *pb.Table, existingCount int) {
+	for offset, index := range table.Indexes[existingCount:] {
+		if slices.ContainsFunc(table.Indexes[:existingCount+offset], index.HasSameKey) {
+			ctx.Warn(redundantIndexCode, "Duplicate index '%s' defined on the table '%s.%s'", index.Name, table.Database, table.Name)
+		}
+	}
 }
 
 // defineIndex sets the parts and options of an index or a primary key.

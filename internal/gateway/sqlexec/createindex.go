@@ -105,6 +105,7 @@ func (session *Session) buildIndexes(ctx *sql.Context, table catalog.Table, clau
 	if err := checkDefinition(definition); err != nil || len(added) == 0 {
 		return err
 	}
+	warnAboutRedundantIndexes(ctx, definition, len(table.Indexes))
 	jobs := session.executor.jobs
 	// KILL QUERY ends ctx but not the connection's context, so the job's id and outcome stay known.
 	connectionContext := session.process.parent

@@ -63,6 +63,7 @@ func (session *Session) createTable(ctx *sql.Context, statement *sqlparse.Statem
 	if err := session.checkTableRoundTrip(ctx, definition, database); err != nil {
 		return err
 	}
+	warnAboutRedundantIndexes(ctx, definition, 0)
 	_, err = cluster.Catalog.CreateTableWithCounter(ctx, definition, firstValue)
 	return downgradeError(ctx, create.IfNotExists && errors.Is(err, catalog.ErrTableExists), sqlerror.TableExists, err)
 }
