@@ -269,7 +269,9 @@ func (concatenator *concatenator) Eval(ctx *sql.Context) (any, error) {
 			maxLength--
 		}
 		result = slices.Clip(result[:maxLength])
-		ctx.Warn(int(sqlerror.GroupConcatCut), "A row was cut by GROUP_CONCAT()")
+		if err := scalar.AddWarning(ctx, sqlerror.GroupConcatCut, "A row was cut by GROUP_CONCAT()"); err != nil {
+			return nil, err
+		}
 	}
 	if isText {
 		return string(result), nil

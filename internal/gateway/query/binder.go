@@ -271,7 +271,7 @@ func (planner *planner) appendConjuncts(conjuncts []*predicate, names *scope, co
 		}
 	}
 	if created.Expression == nil {
-		created.Expression = requireValue(scalar.NewCondition(planner.ctx, planner.bindExpression(names, condition)))
+		created.Expression = requireValue(scalar.NewCondition(planner.ctx, planner.bindExpression(names, planner.includeZeroDate(names, condition))))
 	}
 	created.slots = findSlots(created.Expression)
 	created.isVolatile, created.hasSubquery = planner.volatileCount > volatileCount, len(planner.subqueries) > subqueryCount

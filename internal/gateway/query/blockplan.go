@@ -4,6 +4,9 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"rangefill/internal/sqlengine/scalar"
 )
 
 // request is what the consumer of a query requires.
@@ -33,6 +36,19 @@ func (block *block) getPushableSlots() sql.ColSet {
 		return block.from.getSlots().Intersection(block.keySlots)
 	}
 	return block.from.getSlots()
+}
+
+// maySplitGroups reports whether conjunct may distinguish equal values of a grouping key, such as 'a' and 'A'.
+// A comparison in the key's own order cannot.
+func (block *block) maySplitGroups(ctx *sql.Context, conjunct *predicate) bool {
+	return slices.ContainsFunc(block.groupKeys, func(key sql.Expression) bool {
+		keySlot := getFieldSlot(key)
+		if !conjunct.slots.Contains(keySlot) || !types.IsTextOnly(key.Type(ctx)) && !types.IsJSON(key.Type(ctx)) {
+			return false
+		}
+		bounds := scalar.ListBounds(conjunct.Expression, func(operand sql.Expression) bool { return getFieldSlot(operand) == keySlot })
+		return bounds == nil || slices.ContainsFunc(bounds, func(bound scalar.Bound) bool { return bound.IsPattern || findSlots(bound.Value).Contains(keySlot) })
+	})
 }
 
 // stages collects the operators of a block from the last to the first, so that each knows which slots

@@ -133,6 +133,7 @@ func (planner *planner) bindRecursion(definition *commonTable, query ast.SelectS
 				if body, isBlock := created.anchor.body.(*setOperation).operands[0].body.(*block); isBlock && anchorCount == 1 {
 					declared = cmp.Or(body.items[position].value, body.items[position].output.makeField())
 				}
+				conversion.value = requireValue(scalar.NewFitCheck(planner.ctx, conversion.value, conversion.output.Name))
 				conversion.value = scalar.NewLengthCheck(planner.ctx, conversion.value, declared, conversion.output.Name)
 			}
 			created.steps, created.isDistinct = append(created.steps, step), created.isDistinct || step.isDistinct

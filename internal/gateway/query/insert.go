@@ -54,7 +54,7 @@ func (planner *planner) bindInsert(syntax *ast.Insert) (*boundQuery, *insertion)
 		values.Values = rows
 	case ast.SelectStatement:
 		bound.query = planner.bindQuery(nil, names.commonTable, rows)
-		isBuffered := slices.ContainsFunc(planner.tables[1:], func(read *source) bool { return read.table != nil && read.table.GetSchema() == table.table.GetSchema() })
+		isBuffered := containsTable(planner.tables[1:], table)
 		if isBuffered {
 			// MySQL buffers the rows of a query that reads the target, which rounds their quotients.
 			planner.quotients = planner.quotients.Difference(getSlots(bound.query.outputs))
@@ -90,8 +90,20 @@ func (planner *planner) bindInsertedRows(names *scope, bound *insertion, indexes
 		if len(values) != len(indexes) {
 			checkError(sqlerror.WrongValueCount.New("Column count doesn't match value count at row %d", rowIndex+1))
 		}
+		tableCount := len(planner.tables)
 		bound.rows = append(bound.rows, binder.bindRow(indexes, values))
+		// In MySQL, such a subquery reads the earlier rows of this statement.
+		if rowIndex > 0 && containsTable(planner.tables[tableCount:], bound.source) {
+			checkError(sqlerror.NewNotSupported("a subquery on the target table in row %d of VALUES; insert that row with its own statement", rowIndex+1))
+		}
 	}
+}
+
+// containsTable reports whether one of sources reads the stored table of target.
+func containsTable(sources []*source, target *source) bool {
+	return slices.ContainsFunc(sources, func(read *source) bool {
+		return read.table != nil && read.table.GetSchema() == target.table.GetSchema()
+	})
 }
 
 type columnState int

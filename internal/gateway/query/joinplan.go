@@ -104,7 +104,7 @@ func (planner *planner) planSource(member *source, consumer request) subplan {
 		if body, isBlock := member.derived.body.(*block); isBlock {
 			computed := member.slots.Difference(body.getPushableSlots())
 			isPushable := func(conjunct *predicate) bool {
-				return !conjunct.slots.Intersects(computed) && !member.derived.isVolatile
+				return !conjunct.slots.Intersects(computed) && !member.derived.isVolatile && !body.maySplitGroups(planner.ctx, conjunct)
 			}
 			inner.conjuncts, local = partitionSlice(local, isPushable)
 			if pushed, kept := partitionSlice(correlated, isPushable); body.isSelectProjectJoin() && len(body.from.sources) == 1 && len(pushed) > 0 {

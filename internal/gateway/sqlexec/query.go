@@ -147,6 +147,9 @@ func (session *Session) runQuery(ctx *sql.Context, statement *sqlparse.Statement
 		result, err = bound.ChangeRows(ctx)
 	case selection.GetInto() != nil:
 		result, err = selectIntoVariables(ctx, bound, selection.GetInto().Variables)
+		if err == nil && !bound.SetsFoundRows() {
+			ctx.GetLastQueryInfo().FoundRows.Store(int64(result.RowsAffected) + bound.GetSkippedRowCount())
+		}
 	default:
 		var rowCount int64
 		writer = selectFloatFormat(selection, writer)

@@ -154,6 +154,9 @@ func (session *Session) executeSet(ctx *sql.Context, statement *sqlparse.Stateme
 				return types.OkResult{}, err
 			}
 		}
+		// The engine counts the result of SET as a row.
+		foundRowCount := &ctx.GetLastQueryInfo().FoundRows
+		defer foundRowCount.Store(foundRowCount.Load())
 		return session.runPlan(ctx, node, flags, discardingWriter{})
 	})
 	session.clearNextTransactionMode(assignments)

@@ -46,16 +46,10 @@ func isNumber(column *rowcodec.Column) bool {
 	return sqltypes.IsIntegral(wireType) || sqltypes.IsFloat(wireType) || wireType == sqltypes.Decimal
 }
 
-type strictSession struct{ sql.Session }
-
-// IsWritingWithoutIgnore implements scalar.WritingSession.
-func (strictSession) IsWritingWithoutIgnore() bool { return true }
-
 // newStrictContext returns a context in which a value that does not fit its column is an error.
 func newStrictContext() (*sql.Context, error) {
 	ctx, err := scalar.NewDefaultContext()
-	ctx.Session = strictSession{ctx.Session}
-	return ctx, err
+	return scalar.NewWritingContext(ctx), err
 }
 
 // evaluateDefault returns the field of a column that a file lacks. Its error continues a sentence.

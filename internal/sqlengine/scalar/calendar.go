@@ -216,6 +216,12 @@ func (in *invocation) readTimeOrDatetime(index int) any {
 			return instant
 		}
 	}
+	// MySQL reads the date that date arithmetic has computed, and not its text.
+	if described.kind == kindText && described.isCallOf("interval") {
+		if _, hasTime, status := parseDatetime(value.(string)); status == parseValid && !hasTime && strings.Contains(value.(string), "-") {
+			return in.rejectValue("the computed date %s as a time; CAST it to DATETIME", described.source)
+		}
+	}
 	return in.convertToTime(value, described)
 }
 
