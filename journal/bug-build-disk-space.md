@@ -17,6 +17,10 @@ Moving only the leaders off a full store would resume the build, but at the cost
 newest keyspace first, while the store has less than 1.25 times its reserve free. The margin covers a store that is not full but refuses
 the next file. Balancing returns replicas only above 1.5 times the reserve, so the two do not undo each other.
 
+**An incomplete first fix.** With the moves alone, the script passed twice, once suspiciously slowly, and then failed in 4 of 9 runs. The full store had
+no replica left, but workers still staged files on it from their cached routes. Staging names no range, so its refusal never corrected them. A worker
+now looks the range up before it accepts a refusal (`TestIngestFollowsARangeThatHasLeftAFullStore`).
+
 **Cost.** One full store of three now pauses every build and fails an import, where it used to do so only if it led one of their ranges.
 No move gives up a zone, so the new store must be in the full store's zone or in a new one.
 

@@ -67,7 +67,9 @@ func (client *Client) IngestFiles(ctx context.Context, options IngestOptions, fi
 	return client.RunOnRanges(ctx, RangeOperation{
 		Spans: spans,
 		HandleBatch: func(ctx context.Context, batch Batch) error {
-			if err := ingest.stageBatch(ctx, uploadContext, batch); err != nil {
+			if err := ingest.stageBatch(ctx, uploadContext, batch); pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_DISK_FULL {
+				return client.confirmDiskFull(ctx, batch, err)
+			} else if err != nil {
 				return err
 			}
 			return ingest.proposeBatch(ctx, batch)
@@ -242,6 +244,21 @@ func (ingest *fileIngest) stageBatch(ctx, uploadContext context.Context, batch B
 		}
 	}
 	return nil
+}
+
+// confirmDiskFull makes a refusal retryable if a range of the batch has changed. Staging names no range, so
+// a full store also refuses the files of ranges that have left it.
+func (client *Client) confirmDiskFull(ctx context.Context, batch Batch, refusal error) error {
+	for _, piece := range batch.Pieces {
+		attempt := failedAttempt{target: routingKey{key: piece.Span.StartKey}, route: piece.route}
+		if err := client.refreshRoute(ctx, attempt.target); err != nil {
+			return err
+		}
+		if client.hasNewDescriptor(attempt) {
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", refusal)
+		}
+	}
+	return refusal
 }
 
 func isFileError(err error) bool {

@@ -13,10 +13,18 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-type fullFollowerCluster struct{ *fakeCluster }
+type fullFollowerCluster struct {
+	*fakeCluster
+	fullStoreID uint64
+}
+
+func newFullFollowerCluster() fullFollowerCluster {
+	cluster := newFakeCluster(1, 1)
+	return fullFollowerCluster{cluster, cluster.ranges[0].LeaderStoreId%3 + 1}
+}
 
 func (cluster fullFollowerCluster) PutFile(ctx context.Context, storeID uint64, request *pb.PutFileRequest, idleTimeout time.Duration) (*pb.BulkResponse, error) {
-	if storeID == cluster.ranges[0].LeaderStoreId%3+1 {
+	if storeID == cluster.fullStoreID {
 		time.Sleep(time.Millisecond)
 		return &pb.BulkResponse{Error: &pb.Error{Code: pb.ErrorCode_ERROR_CODE_DISK_FULL}}, nil
 	}
@@ -25,10 +33,27 @@ func (cluster fullFollowerCluster) PutFile(ctx context.Context, storeID uint64, 
 
 func TestIngestIsNotProposedIfAFollowerHasNoSpace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := fullFollowerCluster{newFakeCluster(1, 1)}
+		cluster := newFullFollowerCluster()
 		err := New(concurrency.System, cluster).IngestFiles(t.Context(), IngestOptions{Claim: &pb.Claim{}},
 			SegmentFile{Span: keys.MakeKeyspaceSpan(fakeKeyspaceID), Data: []byte("segment")})
 		require.Equal(t, pb.ErrorCode_ERROR_CODE_DISK_FULL, pb.GetErrorCode(err))
 		require.Empty(t, cluster.fileByRow[0])
+	})
+}
+
+func TestIngestFollowsARangeThatHasLeftAFullStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newFullFollowerCluster()
+		client, options := New(concurrency.System, cluster), IngestOptions{Claim: &pb.Claim{}}
+		file := SegmentFile{Span: keys.MakeKeyspaceSpan(fakeKeyspaceID), Data: []byte("segment")}
+		require.Error(t, client.IngestFiles(t.Context(), options, file))
+
+		moved := cluster.ranges[0].CloneVT()
+		moved.Range.Epoch++
+		moved.Range.FindReplica(cluster.fullStoreID).StoreId = 4
+		cluster.ranges[0], cluster.directory[0] = moved, moved
+		time.Sleep(2 * time.Second)
+		require.NoError(t, client.IngestFiles(t.Context(), options, file))
+		require.NotEmpty(t, cluster.fileByRow[0])
 	})
 }
