@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/operator/localcluster"
@@ -18,7 +19,7 @@ func TestTableLocksExclude(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Config{MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 2})
 	tests := map[string]func(*fixture){
 		"expiry": testExpiredLockFencesCommit, "early_reader": testReaderSkipsStateUnderLock, "own_changes": testHolderChangesLockedTable,
-		"disconnect": testDisconnectEndsLockWait, "deadlock": testDeadlockWithNamedLock,
+		"disconnect": testDisconnectEndsLockWait, "deadlock": testDeadlockWithNamedLock, "waiting_drop": testWaitingDropDatabaseKeepsAllTables,
 	}
 	for name, statement := range map[string]string{
 		"drop_database": "DROP DATABASE drop_database", "drop_table": "DROP TABLE t", "rename_table": "RENAME TABLE t TO u", "truncate_table": "TRUNCATE t",
@@ -108,4 +109,12 @@ func testDeadlockWithNamedLock(fixture *fixture) {
 	_, err := queryText(fixture.Context(), fixture.getSession("a"), "LOCK TABLES t WRITE")
 	fixture.execute("SELECT RELEASE_ALL_LOCKS()")
 	require.EqualValues(fixture, 3058, sqlclient.GetErrorNumber(cmp.Or(err, <-otherError)))
+}
+
+func testWaitingDropDatabaseKeepsAllTables(fixture *fixture) {
+	fixture.execute("CREATE TABLE earlier LIKE t", "LOCK TABLES t READ")
+	result := fixture.startWaiter(fixture.Context(), "DROP DATABASE waiting_drop")
+	assert.Equal(fixture, "earlier | t", fixture.query("SHOW TABLES"))
+	fixture.execute("UNLOCK TABLES")
+	require.Empty(fixture, <-result)
 }

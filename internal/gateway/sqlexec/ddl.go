@@ -95,10 +95,32 @@ func (session *Session) getAuthorizedTable(ctx *sql.Context, name ast.TableName,
 	if err != nil {
 		return catalog.Table{}, err
 	}
+	return session.getUnlockedTable(ctx, database, name.Name.String(), privilege != ast.AuthType_SELECT)
+}
+
+// waitForDatabaseUnlock keeps DROP DATABASE from dropping some tables and then failing at a locked one.
+func (session *Session) waitForDatabaseUnlock(ctx *sql.Context, database string) error {
+	if session.tableLocks != nil {
+		return sqlerror.Code(mysql.ERLockOrActiveTransaction).New("Can't execute DROP DATABASE under LOCK TABLES")
+	}
+	tables, err := session.executor.cluster.Catalog.ListTables(ctx, database)
+	for _, table := range tables {
+		if len(table.Locks) == 0 {
+			continue
+		}
+		if _, err := session.getUnlockedTable(ctx, database, table.Name, true); err != nil && !errors.Is(err, catalog.ErrTableNotFound) {
+			return err
+		}
+	}
+	return err
+}
+
+// getUnlockedTable returns a version whose table locks permit the session's access.
+func (session *Session) getUnlockedTable(ctx *sql.Context, database, name string, isWrite bool) (catalog.Table, error) {
 	for deadline := time.Now().Add(retryTimeout); ; {
-		table, err := session.executor.cluster.Catalog.GetTable(ctx, database, name.Name.String())
+		table, err := session.executor.cluster.Catalog.GetTable(ctx, database, name)
 		if err == nil {
-			err = session.tableLocks.CheckAccess(table.Table, privilege != ast.AuthType_SELECT)
+			err = session.tableLocks.CheckAccess(table.Table, isWrite)
 		}
 		if !sqltable.IsRetryable(err) {
 			return table, err
@@ -152,8 +174,8 @@ func (session *Session) changeDatabase(ctx *sql.Context, change *ast.DBDDL) erro
 		err = tables.CreateDatabase(ctx, &pb.Database{Name: change.DBName, Collation: collation.Name()})
 		return downgradeError(ctx, change.IfNotExists && errors.Is(err, catalog.ErrDatabaseExists), sqlerror.DatabaseExists, err)
 	case ast.DropStr:
-		if session.tableLocks != nil {
-			return sqlerror.Code(mysql.ERLockOrActiveTransaction).New("Can't execute DROP DATABASE under LOCK TABLES")
+		if err := session.waitForDatabaseUnlock(ctx, change.DBName); err != nil {
+			return err
 		}
 		err := tables.DropDatabase(ctx, change.DBName)
 		if errors.Is(err, catalog.ErrDatabaseNotFound) {
