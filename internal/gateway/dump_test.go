@@ -35,12 +35,13 @@ func TestDump(t *testing.T) {
 
 func testDefinitionFollowsSnapshot(fixture *fixture) {
 	fixture.execute("CREATE TABLE t (id INT PRIMARY KEY, email INT, KEY older (email))", "INSERT INTO t VALUES (1, 7), (2, 7)", "START TRANSACTION WITH CONSISTENT SNAPSHOT")
-	for _, statement := range []string{"DELETE FROM t WHERE id = 2", "CREATE UNIQUE INDEX newer ON t (email)"} {
+	for _, statement := range []string{"DELETE FROM t WHERE id = 2", "CREATE UNIQUE INDEX newer ON t (email)", "CREATE TABLE later LIKE t"} {
 		_, err := fixture.getSession("b").ExecContext(fixture.Context(), statement)
 		require.NoError(fixture, err)
 	}
 	require.Contains(fixture, fixture.query("SHOW CREATE TABLE t"), "older")
 	require.NotContains(fixture, fixture.query("SHOW CREATE TABLE t"), "newer")
+	require.Contains(fixture, fixture.query("SHOW CREATE TABLE later"), "newer")
 	require.Equal(fixture, "7 | 7", fixture.query("SELECT email FROM t"))
 	fixture.execute("COMMIT")
 	require.Contains(fixture, fixture.query("SHOW CREATE TABLE t"), "newer")

@@ -30,8 +30,11 @@ func (table *Table) FormatCreateTable(ctx *sql.Context, usesSnapshot bool) (stri
 		nextValue = selectValue(value > 1, fmt.Sprint(value), "")
 	}
 	started := table.session.GetStatement().transaction.started
+	// The transaction cannot read the rows of a table that is itself newer.
+	readableTimestamp := cmp.Or(table.schema.Descriptor.ReadableTimestamp, table.schema.Descriptor.ActivationTimestamp)
+	usesSnapshot = usesSnapshot && started != nil && started.GetMinTimestamp() >= readableTimestamp
 	indexes := slices.DeleteFunc(slices.Clone(table.schema.Descriptor.Indexes), func(index *pb.Index) bool {
-		return index.State != pb.IndexState_INDEX_STATE_PUBLIC || usesSnapshot && started != nil && index.PublicTimestamp > started.GetMinTimestamp()
+		return index.State != pb.IndexState_INDEX_STATE_PUBLIC || usesSnapshot && index.PublicTimestamp > started.GetMinTimestamp()
 	})
 	printer := definitionPrinter{ctx: scalar.WithDefaultSettings(ctx), schema: table.schema}
 	text := printer.formatTable(indexes, nextValue)

@@ -58,3 +58,8 @@ INSERT INTO row_ids VALUES (20, 1), (10, 2)
 SELECT amount FROM row_ids WHERE _row_id = 10 => 2
 DELETE FROM row_ids ORDER BY _row_id LIMIT 1
 SELECT * FROM row_ids => 20,1
+
+-- A dump with the binary character set has members in the character set of their column.
+CREATE TABLE members (e ENUM('ö'), s SET('ö', 'ß')) CHARACTER SET latin1
+INSERT INTO members VALUES (0xF6, 0xF62CDF)
+SELECT e + 0, s + 0 FROM members => 1,3

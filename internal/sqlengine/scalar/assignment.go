@@ -272,6 +272,17 @@ func (state *assigner) findMember(members []string, text string) int {
 	return slices.IndexFunc(members, func(member string) bool { return equalsWithoutPadding(state.to.collation, member, text) })
 }
 
+// readMemberText returns the value without trailing spaces. Bytes are in the character set of the column.
+func (state *assigner) readMemberText() string {
+	text := state.convertToText(state.value, &state.from)
+	if state.from.collation == sql.Collation_binary {
+		if decoded, isValid := decodeText(state.to.collation, text); isValid {
+			text = decoded
+		}
+	}
+	return strings.TrimRight(text, " ")
+}
+
 // readMemberNumber returns the position or the bit mask that the value gives as a number.
 func (state *assigner) readMemberNumber() (_ uint64, isNumber bool) {
 	if state.from.kind.isNumber() {
@@ -287,7 +298,7 @@ func (state *assigner) assignEnum() any {
 	if state.from.kind == kindEnum && state.value == uint16(0) {
 		return state.value
 	}
-	if index := state.findMember(members, strings.TrimRight(state.convertToText(state.value, &state.from), " ")); index >= 0 && !state.from.kind.isNumber() {
+	if index := state.findMember(members, state.readMemberText()); index >= 0 && !state.from.kind.isNumber() {
 		return uint16(index + 1)
 	}
 	position, isNumber := state.readMemberNumber()
@@ -300,7 +311,7 @@ func (state *assigner) assignSet() any {
 	members := state.to.valueType.(sql.SetType).Values()
 	allMembers := uint64(math.MaxUint64) >> (64 - len(members))
 	mask, isValid := uint64(0), !state.from.kind.isNumber()
-	if text := strings.TrimRight(state.convertToText(state.value, &state.from), " "); isValid && text != "" {
+	if text := state.readMemberText(); isValid && text != "" {
 		for member := range strings.SplitSeq(text, ",") {
 			if index := state.findMember(members, member); index >= 0 {
 				mask |= 1 << index
