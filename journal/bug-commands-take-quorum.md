@@ -9,7 +9,8 @@
 | `stoppable_before_first_snapshot` | Writes waited for 40 s after the stop, while `cluster status` showed no problem. | A store can report only the replicas that it has, so a voter without data counted as serving. | The sender of a snapshot reports its target until it has succeeded. Status, `wait-until-stoppable` and `remove-node` do not count that voter. |
 | `range_split_removes_replicas` | `range split` reduced intact ranges to two voters. | It took the number of replicas from the table's first range. | It uses the cluster's number. |
 
-**A failed fix.** Excluding the store from the check was not enough, and the reproduction still failed: if that store leads, the two followers exchange no messages, and neither reports the other as unreachable.
+**Failed fixes.** Excluding the store from the check was not enough, and the reproduction still failed: if that store leads, the two followers exchange no messages, and neither reports the other as unreachable.
+Letting `remove-node` wait for every snapshot deadlocked in the simulation: a restarted replica waited for the removal, and refused the snapshots of its split children meanwhile. A store that waits for another is now exempt (`TestRemovalIgnoresSnapshotThatWaitsForIt`), and any other wait ends in a refusal.
 
 A drain also counted dead stores as targets, and so could start without any way to finish. It now needs three other live stores.
 

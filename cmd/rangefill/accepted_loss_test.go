@@ -103,7 +103,10 @@ func TestRefusedAcceptanceOfOldDisksChangesNothing(t *testing.T) {
 	restoreCurrent := cluster.copyDirectories(node.RoleStore)
 	restoreOld()
 	cluster.startUntilRefused("rangefill cluster accept-old-disk")
-	require.Contains(t, cluster.runFailing("cluster", "accept-old-disk", "store-1", "store-2", "store-9"), "store-9")
+	require.Contains(t, cluster.runFailing("cluster", "accept-old-disk", "store-1", "store-2", "store-3", "store-9"), "store-9")
+	for _, member := range cluster.GetNodes(node.RoleMeta) {
+		require.NotContains(t, member.ReadLogTail(1000), "old disk is accepted")
+	}
 	restoreCurrent()
 	cluster.run("cluster", "start")
 	cluster.requireValues("d.items", "1", "2")

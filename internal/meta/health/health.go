@@ -129,7 +129,9 @@ func (view View) CheckLiveQuorums(storeID uint64) error {
 // CheckSnapshots returns an error if a range's quorum without the store needs a voter that waits for a snapshot.
 func (view View) CheckSnapshots(storeID uint64) error {
 	return view.checkQuorums(storeID, func(descriptor *pb.RangeDescriptor, member *pb.Replica) bool {
-		return !view.getStore(member.StoreId).laggingRangeIDs[descriptor.RangeId]
+		// A replica that waits for the removal of a dead store blocks the snapshots of the ranges that were split from it.
+		store := view.getStore(member.StoreId)
+		return store.findReplicaFault(descriptor) == nil || len(store.Statistics.GetAwaitedStoreIds()) > 0
 	})
 }
 

@@ -34,3 +34,10 @@ func TestDamagedReplicaDoesNotServe(t *testing.T) {
 	require.Error(t, view.CheckServingQuorums(2))
 	require.Equal(t, "s1 has a damaged file", view.AssessRanges(3, 0).Problems[0].Cause)
 }
+
+func TestRemovalIgnoresSnapshotThatWaitsForIt(t *testing.T) {
+	require.NoError(t, makeView(func(stores []registry.Store) {
+		stores[0].Statistics.LaggingVoters = []*pb.LaggingVoter{{RangeId: 7, StoreId: 3}}
+		stores[1].IsAlive, stores[2].Statistics.AwaitedStoreIds = false, []uint64{2}
+	}).CheckSnapshots(2))
+}

@@ -123,13 +123,13 @@ func (scheduler *Scheduler) startDraining(store registry.Store, stores []registr
 }
 
 // checkRedundancy reports whether every range has a live quorum without store. It returns false
-// without an error while that is unknown, or a voter of such a quorum waits for a snapshot.
+// without an error while that is unknown.
 func (scheduler *Scheduler) checkRedundancy(store registry.Store, stores []registry.Store) (bool, error) {
 	view := health.NewView(scheduler.config.Directory.TakeSnapshot(), stores)
 	err := view.CheckLiveQuorums(store.StoreId)
 	if err == nil {
-		// Holes are normal for a moment after a split, and for some seconds after a failover.
-		err = view.CheckCoverage(scheduler.config.ListKeyspaces())
+		// Holes and snapshots are normal for a moment after a split, and for some seconds after a failover.
+		err = cmp.Or(view.CheckCoverage(scheduler.config.ListKeyspaces()), view.CheckSnapshots(store.StoreId))
 		scheduler.firstHoleTime = cmp.Or(scheduler.firstHoleTime, concurrency.GetMonotonicTime(scheduler.config.Runtime))
 		if err != nil && concurrency.GetElapsedTime(scheduler.config.Runtime, scheduler.firstHoleTime) < holeTimeout {
 			return false, nil
@@ -140,5 +140,5 @@ func (scheduler *Scheduler) checkRedundancy(store registry.Store, stores []regis
 		return false, status.Errorf(codes.FailedPrecondition,
 			"cannot remove store %q: %v; start the dead stores, or accept the loss with `rangefill range recover`", store.FormatName(), err)
 	}
-	return view.CheckSnapshots(store.StoreId) == nil, nil
+	return true, nil
 }
