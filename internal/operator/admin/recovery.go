@@ -93,7 +93,8 @@ func (client *Client) checkRecovery(ctx context.Context, options RecoveryOptions
 		if err != nil {
 			return plan, false, err
 		}
-		isNamed[store.StoreId], canLoseWrites = true, canLoseWrites || isAwaited(stores, store)
+		// The survey misses the unreported ranges of dropped tables, which can decide the locks of other tables.
+		isNamed[store.StoreId], canLoseWrites = true, canLoseWrites || !store.IsLossAccepted
 	}
 	survey, err := client.surveyRanges(ctx, func(store registry.Store) bool { return store.IsLossAccepted || isNamed[store.StoreId] })
 	if err == nil {
