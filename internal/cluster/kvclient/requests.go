@@ -186,6 +186,9 @@ func (client *Client) Get(ctx context.Context, timestamp uint64, sortedKeys [][]
 	responses, err := client.sendGetRequests(ctx, timestamp, sortedKeys, false)
 	if pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_INVALID_REQUEST && len(sortedKeys) > 1 {
 		// A store limits the size of a response, which is unknown until it has read the values.
+		if getResponseLimit(ctx) > 0 {
+			return nil, ErrResponseLimit
+		}
 		return client.getInHalves(ctx, timestamp, sortedKeys)
 	}
 	if err != nil {
@@ -210,12 +213,17 @@ func (client *Client) HasNoCommitBetween(ctx context.Context, startTimestamp, en
 func (client *Client) sendGetRequests(ctx context.Context, timestamp uint64, sortedKeys [][]byte, isVersionsOnly bool) ([]*pb.KVResponse, error) {
 	responses := make([]*pb.KVResponse, len(sortedKeys))
 	laterByFirstIndex := make([][]uint64, len(sortedKeys))
+	maxBytesPerKey := 0
+	if keyCount := len(sortedKeys); keyCount > 1 {
+		maxBytesPerKey = (getResponseLimit(ctx) + keyCount - 1) / keyCount
+	}
 	return responses, client.SendForKeys(ctx, KeyOperation{
 		// The leaders of many ranges confirm themselves with fewer packets than the client would need.
 		Keys: sortedKeys, asksFollower: len(sortedKeys) == 1,
 		BuildRequest: func(first, end int) *pb.KVRequest {
 			return &pb.KVRequest{Request: &pb.KVRequest_Get{Get: &pb.GetRequest{
 				Timestamp: timestamp, Keys: sortedKeys[first:end], LaterTransactions: laterByFirstIndex[first], IsVersionsOnly: isVersionsOnly,
+				MaxBytes: uint32(maxBytesPerKey * (end - first)),
 			}}}
 		},
 		HandleResponse: func(ctx context.Context, first, _ int, response *pb.KVResponse) (bool, error) {

@@ -88,6 +88,14 @@ func (iterator *Iterator) Next(ctx context.Context) (key, value []byte, err erro
 	}
 }
 
+// GetUnreadBytes returns the size of the pairs that have been fetched and not yet returned.
+func (iterator *Iterator) GetUnreadBytes() (byteCount int) {
+	for _, pair := range iterator.page {
+		byteCount += len(pair.Key) + len(pair.Value)
+	}
+	return byteCount
+}
+
 // compareHeads is negative if the page's first pair precedes the next write in scan order.
 func (iterator *Iterator) compareHeads() int {
 	switch {

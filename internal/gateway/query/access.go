@@ -10,6 +10,7 @@ import (
 
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/gateway/sqltable"
+	"rangefill/internal/sqlengine/sqlmemory"
 )
 
 // Costs in the unit of package accesspath.
@@ -137,12 +138,17 @@ func (access *tableAccess) produceRows(ctx *sql.Context, row sql.Row, emit func(
 	reader, err := access.table.NewReader(ctx, choice, sqltable.ReadOptions{
 		ColumnIndexes: access.query.ColumnIndexes, MayStopEarly: access.isRepeated, IsWriteTarget: access.member.storedRow != 0,
 	})
+	var memory sqlmemory.Reservation
+	defer memory.ReleaseAll(ctx)
 	for err == nil {
 		stored, readError := reader.ReadRow(ctx, row[access.member.columns[0].slot:])
 		if errors.Is(readError, io.EOF) {
 			return nil
 		} else if readError != nil {
 			return readError
+		}
+		if err := memory.SetBytes(ctx, int64(reader.GetBatchBytes())); err != nil {
+			return err
 		}
 		if rowCount++; access.member.storedRow != 0 {
 			row[access.member.storedRow] = new(stored)

@@ -97,16 +97,19 @@ func (editor *editor) checkPrimaryKeys(ctx context.Context) error {
 			rowKeys = append(rowKeys, change.rowKey)
 		}
 	}
-	if len(rowKeys) == 0 {
-		return nil
-	}
-	tuples, err := editor.statement.transaction.started.BatchGet(ctx, rowKeys)
-	for position, tuple := range tuples {
-		if tuple != nil {
-			return editor.makePrimaryKeyError(editor.byRowKey[string(rowKeys[position])])
+	for len(rowKeys) > 0 {
+		tuples, err := readLeadingTuples(ctx, editor.statement.transaction.started, rowKeys)
+		if err != nil {
+			return err
 		}
+		for position, tuple := range tuples {
+			if tuple != nil {
+				return editor.makePrimaryKeyError(editor.byRowKey[string(rowKeys[position])])
+			}
+		}
+		rowKeys = rowKeys[len(tuples):]
 	}
-	return err
+	return nil
 }
 
 func (editor *editor) writeRow(change *rowChange) error {

@@ -106,8 +106,8 @@ func (table *Table) probePath(ctx context.Context, choice *Choice) (isSmall bool
 	if err := statement.requireLease(ctx, table.schema, table.isLocking); err != nil {
 		return false, err
 	}
-	pages, err := readFirstPages(ctx, statement.transaction.started, choice.Spans, readsKeysOnly(choice.Key, choice.query.ColumnIndexes), maxProbedPairCount)
-	if err != nil || slices.ContainsFunc(pages, func(pairs []keyValue) bool { return len(pairs) > maxProbedPairCount }) {
+	pages, _, err := readFirstPages(ctx, statement.transaction.started, choice.Spans, readsKeysOnly(choice.Key, choice.query.ColumnIndexes), maxProbedPairCount)
+	if err != nil || slices.ContainsFunc(pages, func(pairs []keyValue) bool { return pairs == nil }) {
 		return false, statement.recordError(err)
 	}
 	choice.probed = &prefetchedReads{pairs: make(map[[2]string][]keyValue, len(pages))}

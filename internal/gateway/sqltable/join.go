@@ -2,11 +2,14 @@ package sqltable
 
 import (
 	"context"
+	"sync/atomic"
 
+	"github.com/dolthub/go-mysql-server/sql"
 	"golang.org/x/sync/errgroup"
 
 	"rangefill/internal/cluster/txn"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/sqlmemory"
 )
 
 // maxPrefetchedPairCount is the most that is kept of one lookup. A larger one amortizes its own round trips.
@@ -18,7 +21,8 @@ type prefetchedReads struct {
 	// tuples maps a row key to its tuple, which is nil if the row does not exist.
 	tuples map[string][]byte
 	// pairs maps the start and the end of a span to all of its pairs, in ascending order.
-	pairs map[[2]string][]keyValue
+	pairs  map[[2]string][]keyValue
+	memory sqlmemory.Reservation
 }
 
 type keyValue struct{ key, value []byte }
@@ -40,7 +44,7 @@ func (table *Table) setPrefetched(statement *Statement, reads *prefetchedReads) 
 }
 
 // PrefetchPaths reads the small ones of several lookups at once, for the readers that follow.
-func (table *Table) PrefetchPaths(ctx context.Context, paths []*Choice, columnIndexes []int) error {
+func (table *Table) PrefetchPaths(ctx *sql.Context, paths []*Choice, columnIndexes []int) error {
 	statement := table.session.GetStatement()
 	if err := statement.requireLease(ctx, table.schema, false); err != nil || len(paths) == 0 {
 		return err
@@ -61,13 +65,13 @@ func (table *Table) PrefetchPaths(ctx context.Context, paths []*Choice, columnIn
 		}
 	}
 	key, transaction := paths[0].Key, statement.transaction.started
-	pages, err := readFirstPages(ctx, transaction, spans, readsKeysOnly(key, columnIndexes), maxPrefetchedPairCount)
+	pages, pageBytes, err := readFirstPages(ctx, transaction, spans, readsKeysOnly(key, columnIndexes), maxPrefetchedPairCount)
 	if err != nil {
 		return err
 	}
 	prefetched := &prefetchedReads{tuples: map[string][]byte{}, pairs: make(map[[2]string][]keyValue, len(spans))}
 	for index, pairs := range pages {
-		if len(pairs) > maxPrefetchedPairCount {
+		if pairs == nil {
 			continue
 		}
 		prefetched.pairs[makeSpanKey(spans[index])] = pairs
@@ -82,33 +86,47 @@ func (table *Table) PrefetchPaths(ctx context.Context, paths []*Choice, columnIn
 			rowKeys = append(rowKeys, rowKey)
 		}
 	}
-	tuples, err := transaction.BatchGet(ctx, rowKeys)
+	tuples, err := readLeadingTuples(ctx, transaction, rowKeys)
+	if err != nil {
+		return err
+	}
 	for index, tuple := range tuples {
 		prefetched.tuples[string(rowKeys[index])] = tuple
 	}
+	if previous := table.getPrefetched(statement); previous != nil {
+		previous.memory.ReleaseAll(ctx)
+	}
 	table.setPrefetched(statement, prefetched)
-	return err
+	return prefetched.memory.AddBytes(ctx, pageBytes+int64(sumLengths(tuples)))
 }
 
-// readFirstPages returns up to maxPairCount+1 pairs of each span.
-func readFirstPages(ctx context.Context, transaction *txn.Transaction, spans []*pb.Span, isKeysOnly bool, maxPairCount int) ([][]keyValue, error) {
-	pages := make([][]keyValue, len(spans))
+// readFirstPages returns all pairs of each span, or nil for a span that has more than maxPairCount or
+// does not fit in maxBatchBytes.
+func readFirstPages(ctx context.Context, transaction *txn.Transaction, spans []*pb.Span, isKeysOnly bool, maxPairCount int) (pages [][]keyValue, byteCount int64, err error) {
+	var readBytes, droppedBytes atomic.Int64
+	pages = make([][]keyValue, len(spans))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentChecks)
 	for index, span := range spans {
 		group.Go(func() error {
 			iterator := transaction.Scan(span, txn.ScanOptions{IsKeysOnly: isKeysOnly, FirstPageRowCount: maxPairCount + 1})
-			for len(pages[index]) <= maxPairCount {
+			pairs, pageBytes := []keyValue{}, int64(0)
+			for len(pairs) <= maxPairCount && readBytes.Load() <= maxBatchBytes {
 				key, value, err := iterator.Next(ctx)
 				if err != nil || key == nil {
+					pages[index] = pairs
 					return err
 				}
-				pages[index] = append(pages[index], keyValue{key, value})
+				pairBytes := int64(len(key) + len(value))
+				pairs, pageBytes = append(pairs, keyValue{key, value}), pageBytes+pairBytes
+				readBytes.Add(pairBytes)
 			}
+			droppedBytes.Add(pageBytes)
 			return nil
 		})
 	}
-	return pages, group.Wait()
+	err = group.Wait()
+	return pages, readBytes.Load() - droppedBytes.Load(), err
 }
 
 // findTuples returns the tuple of each row key, or nil unless all were prefetched. reads may be nil.

@@ -1,6 +1,8 @@
 package sqltable
 
 import (
+	"sync/atomic"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"golang.org/x/sync/errgroup"
 
@@ -16,6 +18,7 @@ func (editor *editor) prefetchDuplicates(ctx *sql.Context, rows []sql.Row) error
 		key    *accesspath.Key
 		prefix []byte
 		found  [][]byte
+		isDone bool
 	}
 	var rowKeys [][]byte
 	var searches []*uniqueSearch
@@ -49,13 +52,19 @@ func (editor *editor) prefetchDuplicates(ctx *sql.Context, rows []sql.Row) error
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentChecks)
 	var tuples [][]byte
+	var foundBytes atomic.Int64
 	group.Go(func() (err error) {
-		tuples, err = editor.statement.transaction.started.BatchGet(groupContext, rowKeys)
+		tuples, err = readLeadingTuples(groupContext, editor.statement.transaction.started, rowKeys)
 		return err
 	})
 	for _, search := range searches {
 		group.Go(func() (err error) {
+			if foundBytes.Load() > maxBatchBytes {
+				return nil
+			}
 			search.found, err = editor.findStoredRow(groupContext, search.key, search.prefix, func([]byte) bool { return false })
+			search.isDone = true
+			foundBytes.Add(int64(sumLengths(search.found)))
 			return err
 		})
 	}
@@ -74,7 +83,9 @@ func (editor *editor) prefetchDuplicates(ctx *sql.Context, rows []sql.Row) error
 		editor.prefetched[string(rowKeys[position])] = fields
 	}
 	for _, search := range searches {
-		editor.prefetched[string(search.prefix)] = search.found
+		if search.isDone {
+			editor.prefetched[string(search.prefix)] = search.found
+		}
 	}
 	return nil
 }

@@ -51,10 +51,13 @@ type Reader struct {
 	scans         []*spanScan
 	scanBatchSize int
 
-	// rowKeys and tuples are the rest of the current batch of row lookups.
+	// rowKeys are the rest of the current batch of row lookups. tuples belong to the first of them.
 	rowKeys, tuples [][]byte
 	batchSize       int
 	fields          [][]byte
+
+	// scanBytes and tupleBytes are the sizes of the current batches.
+	scanBytes, tupleBytes int
 }
 
 // ReadOptions describes how a statement uses a Reader.
@@ -116,6 +119,9 @@ func (reader *Reader) ReadRow(ctx context.Context, values sql.Row) (stored Store
 	}
 	return stored, err
 }
+
+// GetBatchBytes returns the memory that the reader holds, apart from one page of a scan.
+func (reader *Reader) GetBatchBytes() int { return reader.scanBytes + reader.tupleBytes }
 
 // readFields loads the next row into fields. For an entry, it returns the row key only if the reader is locking.
 func (reader *Reader) readFields(ctx context.Context) (rowKey, tuple []byte, err error) {
@@ -185,7 +191,8 @@ func (scan *spanScan) fetchNextRow(ctx context.Context) (err error) {
 // startScans reads the first page of the next spans at once, such as those of an IN list. The
 // number of spans doubles with each call, so that a LIMIT wastes at most half of the reads.
 func (reader *Reader) startScans(ctx context.Context) error {
-	reader.scanBatchSize = min(max(2*reader.scanBatchSize, 1), maxConcurrentScans)
+	reader.scanBatchSize = min(max(2*reader.scanBatchSize, 1), maxConcurrentScans, countFittingReads(reader.scanBatchSize, reader.scanBytes))
+	reader.scanBytes = 0
 	for len(reader.scans) < reader.scanBatchSize && len(reader.spans) > 0 {
 		span := reader.takeSpan()
 		pairs, isPrefetched := reader.prefetched.findPairs(span)
@@ -208,7 +215,13 @@ func (reader *Reader) startScans(ctx context.Context) error {
 	for _, scan := range reader.scans {
 		group.Go(func() error { return scan.fetchNextRow(ctx) })
 	}
-	return group.Wait()
+	err := group.Wait()
+	for _, scan := range reader.scans {
+		if scan.iterator != nil {
+			reader.scanBytes += len(scan.value) + scan.iterator.GetUnreadBytes()
+		}
+	}
+	return err
 }
 
 // getFirstPageRowCount returns 0 for the default, which is small.
@@ -230,7 +243,7 @@ func (reader *Reader) scanNextKey(ctx context.Context) (key, value []byte, err e
 		case reader.scans[0].isReturned:
 			err = reader.scans[0].fetchNextRow(ctx)
 		case reader.scans[0].key == nil:
-			reader.scans = reader.scans[1:]
+			reader.scans[0], reader.scans = nil, reader.scans[1:]
 		default:
 			if reader.path.Key.Encoder != nil {
 				readEntryCount.Inc()
@@ -245,7 +258,7 @@ func (reader *Reader) scanNextKey(ctx context.Context) (key, value []byte, err e
 // lookUpNextRow returns the next existing row that the path or its index entries name, or io.EOF.
 func (reader *Reader) lookUpNextRow(ctx context.Context) (rowKey, tuple []byte, err error) {
 	for tuple == nil {
-		if len(reader.rowKeys) == 0 {
+		if len(reader.tuples) == 0 {
 			if err := reader.fetchBatch(ctx); err != nil {
 				return nil, nil, err
 			}
@@ -261,6 +274,7 @@ func (reader *Reader) lookUpNextRow(ctx context.Context) (rowKey, tuple []byte, 
 }
 
 func (reader *Reader) fetchBatch(ctx context.Context) (err error) {
+	lockedCount := len(reader.rowKeys)
 	for len(reader.rowKeys) < reader.batchSize {
 		rowKey, err := reader.getNextRowKey(ctx)
 		if err == io.EOF && len(reader.rowKeys) > 0 {
@@ -271,15 +285,21 @@ func (reader *Reader) fetchBatch(ctx context.Context) (err error) {
 		}
 		reader.rowKeys = append(reader.rowKeys, rowKey)
 	}
+	rowKeys := reader.rowKeys[:min(len(reader.rowKeys), reader.batchSize)]
 	reader.batchSize = min(2*reader.batchSize, maxBatchSize)
-	if reader.tuples = reader.prefetched.findTuples(reader.rowKeys); reader.tuples != nil {
+	if reader.tuples = reader.prefetched.findTuples(rowKeys); reader.tuples != nil {
 		return nil
 	}
-	if reader.path.IsRowKeyList && (reader.isLocking || reader.options.IsWriteTarget) {
-		err = reader.statement.lockRows(ctx, reader.rowKeys)
+	if reader.path.IsRowKeyList && (reader.isLocking || reader.options.IsWriteTarget) && lockedCount < len(rowKeys) {
+		err = reader.statement.lockRows(ctx, rowKeys[lockedCount:])
 	}
 	if err == nil {
-		reader.tuples, err = reader.transaction.BatchGet(ctx, reader.rowKeys)
+		reader.tuples, err = readLeadingTuples(ctx, reader.transaction, rowKeys)
+	}
+	reader.tupleBytes = sumLengths(reader.tuples)
+	reader.batchSize = min(reader.batchSize, countFittingReads(len(reader.tuples), reader.tupleBytes))
+	if len(reader.tuples) < len(rowKeys) {
+		reader.batchSize = min(reader.batchSize, max(2*len(reader.tuples), 1))
 	}
 	return err
 }

@@ -723,8 +723,10 @@ type GetRequest struct {
 	LaterTransactions []uint64 `protobuf:"varint,4,rep,packed,name=later_transactions,json=laterTransactions,proto3" json:"later_transactions,omitempty"`
 	// Every lock blocks the read, even one that changes no value. The response has conflict_timestamp and no pairs.
 	IsVersionsOnly bool `protobuf:"varint,5,opt,name=is_versions_only,json=isVersionsOnly,proto3" json:"is_versions_only,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The request is invalid if its values take more bytes. 0 = the store's own limit.
+	MaxBytes      uint32 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetRequest) Reset() {
@@ -790,6 +792,13 @@ func (x *GetRequest) GetIsVersionsOnly() bool {
 		return x.IsVersionsOnly
 	}
 	return false
+}
+
+func (x *GetRequest) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
 }
 
 type ScanRequest struct {
@@ -1532,14 +1541,15 @@ const file_transaction_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xbe\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xdb\x01\n" +
 	"\n" +
 	"GetRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12%\n" +
 	"\x0eis_unconfirmed\x18\x03 \x01(\bR\risUnconfirmed\x12-\n" +
 	"\x12later_transactions\x18\x04 \x03(\x04R\x11laterTransactions\x12(\n" +
-	"\x10is_versions_only\x18\x05 \x01(\bR\x0eisVersionsOnly\"\xdd\x01\n" +
+	"\x10is_versions_only\x18\x05 \x01(\bR\x0eisVersionsOnly\x12\x1b\n" +
+	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\"\xdd\x01\n" +
 	"\vScanRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12#\n" +
 	"\x04span\x18\x02 \x01(\v2\x0f.rangefill.SpanR\x04span\x12\x1b\n" +

@@ -267,6 +267,7 @@ func (m *GetRequest) CloneVT() *GetRequest {
 	r.Timestamp = m.Timestamp
 	r.IsUnconfirmed = m.IsUnconfirmed
 	r.IsVersionsOnly = m.IsVersionsOnly
+	r.MaxBytes = m.MaxBytes
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -1021,6 +1022,9 @@ func (this *GetRequest) EqualVT(that *GetRequest) bool {
 		}
 	}
 	if this.IsVersionsOnly != that.IsVersionsOnly {
+		return false
+	}
+	if this.MaxBytes != that.MaxBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1937,6 +1941,11 @@ func (m *GetRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBytes))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.IsVersionsOnly {
 		i--
@@ -2896,6 +2905,9 @@ func (m *GetRequest) SizeVT() (n int) {
 	}
 	if m.IsVersionsOnly {
 		n += 2
+	}
+	if m.MaxBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4655,6 +4667,25 @@ func (m *GetRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsVersionsOnly = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxBytes", wireType)
+			}
+			m.MaxBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

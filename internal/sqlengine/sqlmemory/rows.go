@@ -34,6 +34,15 @@ func (reservation *Reservation) AddBytes(ctx *sql.Context, byteCount int64) erro
 	return nil
 }
 
+// SetBytes records that the operator keeps byteCount bytes, or returns ErrExhausted.
+func (reservation *Reservation) SetBytes(ctx *sql.Context, byteCount int64) error {
+	if byteCount == reservation.byteCount {
+		return nil
+	}
+	reservation.ReleaseAll(ctx)
+	return reservation.AddBytes(ctx, byteCount)
+}
+
 // ReleaseAll records that the operator keeps nothing.
 func (reservation *Reservation) ReleaseAll(ctx *sql.Context) {
 	if reservation.byteCount > 0 {
