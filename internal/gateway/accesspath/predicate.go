@@ -49,6 +49,8 @@ func (analysis partAnalysis) restrictOne(predicate sql.Expression) restriction {
 			alternatives = append(alternatives, analysis.restrictOne(disjunct))
 		}
 		return mergeRestrictions(alternatives...)
+	case *scalar.RowList:
+		return analysis.restrictOne(predicate.Expression)
 	case Disjunction:
 		var alternatives []restriction
 		if analysis.query.Row == nil || !predicate.VisitAlternatives(analysis.ctx, analysis.query.Row, analysis.query.ColumnIDs, func(alternative sql.Expression) bool {

@@ -280,6 +280,10 @@ func (planner *planner) appendConjuncts(conjuncts []*predicate, names *scope, co
 		pushed.isPushedDown = true
 		return planner.appendConjuncts(conjuncts, &pushed, written)
 	}
+	if !created.slots.Empty() && !created.isVolatile && scalar.IsAlwaysNull(created.Expression) {
+		// A constant conjunct is evaluated before any table is read.
+		conjuncts = planner.appendConjuncts(conjuncts, names, ast.BoolVal(false))
+	}
 	if planner.joinsOnQuotient(names, created) {
 		return planner.appendQuotientJoin(conjuncts, names, created)
 	}

@@ -149,6 +149,11 @@ func (test *anyComparison) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	} else if hasRun && test.usesExtremum && slices.ContainsFunc(test.rows, exceedsBigint) {
 		test.inputs = nil
 		return nil, sqlerror.NewNotSupported("ANY or ALL of an integer of 2^63 or more, which MySQL sorts as negative; compare with MIN or MAX")
+	} else if hasRun {
+		test.rows = scalar.SelectExtremes(ctx, test.comparison, test.rows, func(candidate sql.Row) sql.Row {
+			test.resultSlots.restoreRow(row, candidate)
+			return row
+		})
 	}
 	if err := test.evaluateLeft(ctx, row); err != nil {
 		return nil, err

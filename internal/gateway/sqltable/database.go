@@ -3,6 +3,8 @@ package sqltable
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -76,14 +78,18 @@ func (database *database) SetCollation(*sql.Context, sql.CollationID) error {
 func (database *database) GetTableNames(ctx *sql.Context) ([]string, error) {
 	statement := getStatement(ctx)
 	if statement.listedTables == nil {
-		statement.listedTables = map[[2]string]catalog.Table{}
+		tables, err := database.cluster.Catalog.ListTables(ctx, "")
+		if err != nil {
+			return nil, statement.recordError(err)
+		}
+		statement.listedTables, statement.listedNames = map[[2]string]catalog.Table{}, map[string][]string{}
+		for _, table := range tables {
+			databaseName := strings.ToLower(table.Database)
+			statement.listedTables[[2]string{databaseName, table.Name}] = table
+			statement.listedNames[databaseName] = append(statement.listedNames[databaseName], table.Name)
+		}
 	}
-	tables, err := database.cluster.Catalog.ListTables(ctx, database.Name())
-	names := make([]string, len(tables))
-	for position, table := range tables {
-		names[position], statement.listedTables[[2]string{database.Name(), table.Name}] = table.Name, table
-	}
-	return names, statement.recordError(err)
+	return slices.Clone(statement.listedNames[strings.ToLower(database.Name())]), nil
 }
 
 func (database *database) GetTableNamesAsOf(ctx *sql.Context, _ any) ([]string, error) {
@@ -106,7 +112,7 @@ func (database *database) getTable(ctx *sql.Context, name string, options sqlpar
 	statement := getStatement(ctx)
 	var schema *Schema
 	var err error
-	if listed, isListed := statement.listedTables[[2]string{database.Name(), name}]; isListed {
+	if listed, isListed := statement.listedTables[[2]string{strings.ToLower(database.Name()), name}]; isListed {
 		// The engine fails if a listed table has been dropped since.
 		schema, err = database.cluster.schemas.getSchema(listed.Table)
 	} else if statement.IsMetadataOnly || statement.listedTables != nil || options.IsIndexListing {

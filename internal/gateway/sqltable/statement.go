@@ -38,8 +38,10 @@ type Statement struct {
 	hasReader      bool
 	transaction    *Transaction
 	// listedTables is nil until information_schema begins to resolve all tables. From then on a table
-	// is leased only when its rows are used. It holds the listed versions by database and name.
+	// is leased only when its rows are used. It holds the listed versions by lowercase database and name.
 	listedTables map[[2]string]catalog.Table
+	// listedNames holds their names by the lowercase name of the database.
+	listedNames map[string][]string
 
 	editors       []*editor
 	lockedRowKeys [][]byte

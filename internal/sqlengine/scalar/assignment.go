@@ -344,7 +344,7 @@ func (state *assigner) assignDatetime() any {
 func (state *assigner) assignDocument() any {
 	parser := evaluation{ctx: state.ctx}
 	document := parser.convertToDocument(state.value, &state.from)
-	if cause, isInvalid := errors.AsType[*mysql.SQLError](parser.err); isInvalid && cause.Num != int(sqlerror.NotSupported) {
+	if cause, isInvalid := errors.AsType[*mysql.SQLError](parser.err); isInvalid && cause.Num != int(sqlerror.NotSupported) && cause.Num != int(sqlerror.OutOfMemory) {
 		return state.setError(codeInvalidJSONColumn.New("%s in the value for column '%s'", cause.Message, state.columnName))
 	}
 	state.setError(parser.err)

@@ -86,7 +86,7 @@ func IsDeterministic(ctx *sql.Context, root sql.Expression) bool {
 			// A TIME becomes a DATETIME on the current date.
 			usesDate := node.result.kind.hasDate() || slices.Contains(node.classes, classDatetime)
 			return node.function.isVolatile || node.function.readsClock || usesDate && len(node.operands) > 0 && node.operands[0].kind == kindTime
-		case *comparison, *expression.GetField, *expression.Literal, *expression.And, *expression.Or, *expression.Not, *expression.IsNull:
+		case *comparison, *RowList, *expression.GetField, *expression.Literal, *expression.And, *expression.Or, *expression.Not, *expression.IsNull:
 			return false
 		}
 		return true

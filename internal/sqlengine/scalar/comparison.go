@@ -46,7 +46,11 @@ func (binder binder) bindComparison(operator string, arguments ...sql.Expression
 		if err := cmp.Or(binder.checkRowList(arguments[0], arguments[1:]), checkRepetition(arguments[0], len(arguments)), checkRepetition(arguments[1], 2)); err != nil {
 			return nil, err
 		}
-		return binder.bindRowComparison(operator, arguments[0], arguments[1:])
+		expanded, err := binder.bindRowComparison(operator, arguments[0], arguments[1:])
+		if err == nil && len(arguments) > minSortedElementCount && !IsVolatile(binder.ctx, arguments[0]) {
+			expanded = makeRowList(expanded)
+		}
+		return expanded, err
 	}
 	if operator == "in" && len(arguments) == 2 {
 		operator = "="
@@ -83,8 +87,10 @@ func (binder binder) bindComparison(operator string, arguments ...sql.Expression
 	if operator == "in" && rules[0].domain == kindTime && !operands[0].isColumn && hasOtherTimeFormat(operands) {
 		return nil, newTimeListError(operands[0])
 	}
+	// MySQL compares with the elements of such a list one by one.
+	hasMixedNumbers := containsKind(operands, func(group kind) bool { return group != kindNull && !group.isInteger() })
 	for index := range rules {
-		rules[index].comparesBits = operator == "in" && !bound.isConstantList
+		rules[index].comparesBits = operator == "in" && (!bound.isConstantList || hasMixedNumbers)
 	}
 	return bound, checkListCollations(binder.ctx, operands, rules)
 }

@@ -3,12 +3,14 @@ package scalar
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
 	"unicode/utf8"
 
 	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlmemory"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -33,7 +35,8 @@ var jsonFunctions = map[string]*definition{
 		return indented.String()
 	}),
 	"json_valid": defineFunction("x", returnBoolean, func(in *invocation) any {
-		return (&evaluation{ctx: in.ctx}).convertToDocument(in.values[0], &in.operands[0]) != nil
+		_, err := in.tryParseDocument()
+		return err == nil
 	}),
 	"json_value":  defineFunction("xn", returnDerivation(derivation{sql.Collation_utf8mb4_0900_bin, implicitCoercibility}), extractScalarText),
 	"json_length": defineInspection("j?n", returnSigned, 1, countElements),
@@ -149,11 +152,20 @@ func defineInspection(parameters string, inferType typeRule, pathIndex int, insp
 // maxJSONValueLength is the length of the type that JSON_VALUE returns.
 const maxJSONValueLength = 512
 
-func extractScalarText(in *invocation) any {
+// tryParseDocument converts the first argument. Only a lack of resources fails the call.
+func (in *invocation) tryParseDocument() (types.JSONDocument, error) {
 	parser := evaluation{ctx: in.ctx}
-	document, isValid := parser.convertToDocument(in.values[0], &in.operands[0]).(types.JSONDocument)
-	if !isValid {
-		return in.addWarning(codeInvalidJSONText, "%v", parser.err)
+	document, _ := parser.convertToDocument(in.values[0], &in.operands[0]).(types.JSONDocument)
+	if errors.Is(parser.err, sqlmemory.ErrExhausted) {
+		in.setError(parser.err)
+	}
+	return document, parser.err
+}
+
+func extractScalarText(in *invocation) any {
+	document, err := in.tryParseDocument()
+	if err != nil {
+		return in.addWarning(codeInvalidJSONText, "%v", err)
 	}
 	var target any
 	if matches := in.parsePath(in.getText(1), false).appendMatches(nil, document.Val); len(matches) > 0 {
@@ -188,6 +200,9 @@ func listKeysAsArray(in *invocation, target any) any {
 }
 
 func (in *invocation) containsElement(target, candidate any) bool {
+	if in.isCancelled() {
+		return false
+	}
 	switch target := target.(type) {
 	case map[string]any:
 		members, isObject := candidate.(map[string]any)
@@ -200,7 +215,7 @@ func (in *invocation) containsElement(target, candidate any) bool {
 	case []any:
 		for _, element := range wrapInArray(candidate) {
 			_, isArray := element.([]any)
-			if in.isCancelled() || !slices.ContainsFunc(target, func(existing any) bool {
+			if !slices.ContainsFunc(target, func(existing any) bool {
 				_, isExistingArray := existing.([]any)
 				return (!isArray || isExistingArray) && in.containsElement(existing, element)
 			}) {
@@ -209,7 +224,15 @@ func (in *invocation) containsElement(target, candidate any) bool {
 		}
 		return true
 	}
-	return compareJSON(target, candidate) == 0
+	// The key of a large operand would be encoded again for each element of the other.
+	switch candidate.(type) {
+	case []any, map[string]any:
+		return false
+	case string:
+		return target == candidate
+	}
+	_, isString := target.(string)
+	return !isString && compareJSON(target, candidate) == 0
 }
 
 func containsPaths(in *invocation) any {

@@ -18,6 +18,8 @@ import (
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"rangefill/internal/sqlengine/sqlmemory"
 )
 
 // A JSON element is nil, a bool, an int64, a uint64, a float64, an *apd.Decimal, a string, a jsonTemporal, an []any or a map[string]any.
@@ -242,6 +244,13 @@ func (state *evaluation) convertToDocument(value any, from *operand) any {
 		return state.setError(codeInvalidJSONType.New("Invalid data type %s for JSON data; a JSON string or JSON type is required", from.kind))
 	}
 	text := state.convertToText(value, from)
+	var memory sqlmemory.Reservation
+	defer memory.ReleaseAll(state.ctx)
+	if len(text) >= minCheckedValueBytes {
+		if err := memory.AddBytes(state.ctx, estimateParsedBytes(text)); err != nil {
+			return state.setError(err)
+		}
+	}
 	document, err := ParseJSON([]byte(text))
 	if err != nil {
 		return state.setError(codeInvalidJSONText.New("Invalid JSON text %.64q: %v", text, err))

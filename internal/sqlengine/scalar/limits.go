@@ -5,11 +5,13 @@ import (
 	"regexp"
 	"regexp/syntax"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlmemory"
 )
 
 // KILL, timeouts and the gateway's memory watchdog only cancel a statement's context. This file bounds
@@ -108,6 +110,22 @@ func measureJSON(element any, indentBytes int) jsonSize {
 	return size
 }
 
+// estimateParsedBytes returns the memory of the elements of a JSON text. The parser cannot be interrupted.
+func estimateParsedBytes(text string) int64 {
+	elementCount, isInString := int64(0), false
+	for index := 0; index < len(text); index++ {
+		switch text[index] {
+		case '\\':
+			index++
+		case '"':
+			isInString = !isInString
+		case ',', ':', '[', '{':
+			elementCount += selectValue[int64](isInString, 0, 1)
+		}
+	}
+	return int64(len(text)) + elementCount*sqlmemory.EntryBytes
+}
+
 // measuredRegexp is a regular expression with the number of its instructions.
 type measuredRegexp struct {
 	*regexp.Regexp
@@ -160,15 +178,50 @@ func (search regexpSearch) findMatches(in *invocation, maxCount int) [][]int {
 	matchBytes := 48 + 16*search.pattern.NumSubexp()
 	stateBytes, maxListLength := search.pattern.programLength*matchBytes, maxMatchListBytes/matchBytes
 	stepCount := max(len(search.text), 1) * search.pattern.programLength * (1 + matchBytes/256)
-	// Each match may scan the rest of the text, so the search is repeated with a doubling countLimit.
-	for countLimit := min(maxRegexpStepCount/stepCount, maxListLength); 0 < countLimit && countLimit <= maxListLength && stateBytes <= maxMatchListBytes; countLimit *= 2 {
-		if matches := search.pattern.FindAllStringSubmatchIndex(search.text, min(maxCount, countLimit)); len(matches) < countLimit || len(matches) == maxCount {
+	// Each match may scan the rest of the text, so only the first countLimit are found at once.
+	if countLimit := min(maxRegexpStepCount/stepCount, maxListLength); countLimit > 0 && stateBytes <= maxMatchListBytes {
+		matches := search.pattern.FindAllStringSubmatchIndex(search.text, min(maxCount, countLimit))
+		if len(matches) == countLimit && countLimit < maxCount {
+			matches = search.appendLaterMatches(in, matches, min(maxCount, maxListLength+1))
+		}
+		if len(matches) <= maxListLength {
 			return matches
-		} else if in.isCancelled() {
-			return nil
 		}
 	}
 	in.setError(codeRegexpTimeout.New("Timeout exceeded in regular expression match: %s with the pattern %.64q on %d bytes; search a SUBSTRING",
 		strings.ToUpper(in.name), in.getText(1), len(search.text)))
 	return nil
+}
+
+// appendLaterMatches continues a result of FindAllStringSubmatchIndex with a search that is slower, but cancellable.
+func (search regexpSearch) appendLaterMatches(in *invocation, matches [][]int, maxCount int) [][]int {
+	// The search starts one character early, which ^ and \b examine.
+	var shifted *regexp.Regexp
+	tree, err := syntax.Parse(search.pattern.String(), syntax.Perl)
+	if err == nil {
+		shifted, err = regexp.Compile("(?s:.)(" + tree.String() + ")")
+	}
+	in.setError(err)
+	previous := matches[len(matches)-1]
+	for len(matches) < maxCount && in.err == nil {
+		start := previous[1]
+		if previous[0] < start {
+			_, byteCount := utf8.DecodeLastRuneInString(search.text[:start])
+			start -= byteCount
+		}
+		match := shifted.FindReaderSubmatchIndex(cancellableText{strings.NewReader(search.text[start:]), in})
+		if match == nil {
+			break
+		}
+		match = match[2:]
+		for index, offset := range match {
+			match[index] += selectValue(offset < 0, 0, start)
+		}
+		// An empty match directly after another match does not count.
+		if match[1] > previous[1] {
+			matches = append(matches, match)
+		}
+		previous = match
+	}
+	return matches
 }

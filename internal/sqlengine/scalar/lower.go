@@ -65,7 +65,7 @@ func lowerExpression(tree ast.Expr) (_ ast.Expr, isChanged bool) {
 		return tree, false
 	case nil, *ast.ColName, *ast.NullVal, ast.InjectedExpr:
 		return tree, false
-	case *ast.Subquery:
+	case *ast.Subquery, *ast.ExistsExpr:
 		// The engine cannot read stored tables, and its planning cannot be interrupted.
 		node = operation{bind: func(binder, []sql.Expression) (sql.Expression, error) {
 			return nil, sqlerror.NewNotSupported("a subquery in this position; SELECT its value INTO a variable first")
