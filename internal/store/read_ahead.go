@@ -1,6 +1,15 @@
 package store
 
 import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"rangefill/internal/store/files"
+
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,9 +31,18 @@ type readAheadFS struct{ vfs.FS }
 func (fileSystem readAheadFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := fileSystem.FS.Open(name, options...)
 	if err != nil {
-		return nil, err
+		return nil, markTableDamage(name, err)
 	}
-	return &readAheadFile{File: file}, nil
+	return &readAheadFile{File: file, name: name}, nil
+}
+
+// markTableDamage makes Pebble end the process for an unreadable table, as it does for a failed checksum.
+// The store would otherwise keep leading ranges that it cannot read.
+func markTableDamage(name string, err error) error {
+	if strings.HasSuffix(name, ".sst") && files.IsDamageError(err) && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: read %s: %s", pebble.ErrCorruption, name, err.Error())
+	}
+	return err
 }
 
 // Unwrap implements vfs.FS.
@@ -35,6 +53,7 @@ type sequentialRun struct{ start, end, prefetchedEnd int64 }
 
 type readAheadFile struct {
 	vfs.File
+	name  string
 	mutex sync.Mutex
 	// runs are ordered by their last read, newest first.
 	runs [trackedRunCount]sequentialRun
@@ -46,7 +65,11 @@ func (file *readAheadFile) ReadAt(buffer []byte, offset int64) (int, error) {
 		// The read itself reports a failure.
 		_ = file.Prefetch(offset, length)
 	}
-	return file.File.ReadAt(buffer, offset)
+	count, err := file.File.ReadAt(buffer, offset)
+	if count < len(buffer) {
+		err = markTableDamage(file.name, err)
+	}
+	return count, err
 }
 
 // recordRead returns the number of bytes to prefetch from offset.

@@ -81,6 +81,7 @@ type Service struct {
 	admittedBytes atomic.Uint64
 	// repairs is lossy: the next read of a damaged file requests its repair again.
 	repairs      *concurrency.Queue[repairRequest]
+	damagedFiles damagedFileSet
 	warningLimit rate.Sometimes
 }
 
@@ -102,6 +103,7 @@ func New(config Config) (*Service, error) {
 		rows:         newRowQueues(config.Runtime),
 		currentReads: &currentReads{firstSequence: config.Runtime.Uint64()},
 		repairs:      concurrency.NewQueue[repairRequest](config.Runtime, 1),
+		damagedFiles: damagedFileSet{retryUptimes: map[string]time.Duration{}},
 		warningLimit: rate.Sometimes{Interval: 5 * time.Second},
 	}, nil
 }
@@ -126,6 +128,7 @@ func (service *Service) Run(ctx context.Context) error {
 	group := concurrency.NewWaitGroup(service.runtime)
 	group.Go(func() { service.admission.Run(ctx, service.config.PollBudget) })
 	group.Go(func() { service.runRepairs(ctx) })
+	group.Go(func() { service.runScrub(ctx) })
 	group.Go(func() { service.runResolveTimer(ctx) })
 	group.Go(func() { service.runRowSweeper(ctx) })
 	group.Go(func() { service.forwardResolves(ctx) })

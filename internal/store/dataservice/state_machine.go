@@ -83,6 +83,9 @@ func (machine stateMachine) FetchFile(ctx context.Context, file *pb.FileReferenc
 
 func (machine stateMachine) ExportSegment(segment *pb.Segment) ([]byte, error) {
 	data, err := machine.service.engine.ExportSegment(segment)
+	if damage, isDamage := errors.AsType[*mvcc.DamagedFileError](err); isDamage {
+		machine.service.damagedFiles.addFile(damage.File.Name, 0)
+	}
 	return data, markDamage(err)
 }
 
@@ -128,13 +131,15 @@ func (service *Service) runRepairs(ctx context.Context) {
 // and then the whole replica is replaced.
 func (service *Service) repairFile(ctx context.Context, request repairRequest) (isRepaired bool) {
 	err := service.fetchFile(ctx, request.file, request.storeIDs, requestTimeout)
-	if err == nil {
+	if err == nil || service.combineWithPeers(ctx, request) == nil {
+		service.damagedFiles.removeFile(request.file.Name)
 		damagedFileCounts.WithLabelValues("repaired").Inc()
 		service.config.Logger.Warn("replaced a damaged segment file from a peer", "name", request.file.Name)
 		return true
 	}
 	damagedFileCounts.WithLabelValues("failed").Inc()
 	service.logWarning("no peer supplied a copy of a damaged segment file", err)
+	service.damagedFiles.addFile(request.file.Name, service.runtime.GetUptime()+damageRetryInterval)
 	service.ranges.ReportDamage(request.rangeID, request.file)
 	return false
 }

@@ -246,13 +246,24 @@ func (store *Store) WriteSegment(data []byte) (*pb.FileReference, error) {
 		SizeBytes: uint64(len(data)),
 		Checksum:  segment.Checksum(data),
 	}
+	err := store.WriteFile(reference, data)
+	if IsDamageError(err) {
+		// A file with a damaged inode cannot be replaced.
+		reference.Name = fmt.Sprintf("%016x%016x", store.runtime.Uint64(), store.runtime.Uint64())
+		err = store.WriteFile(reference, data)
+	}
+	return reference, err
+}
+
+// WriteFile stores data as the segment file that reference describes.
+func (store *Store) WriteFile(reference *pb.FileReference, data []byte) error {
 	writer, err := store.Create(0, reference)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer writer.Close()
 	if err := writer.Append(data); err != nil {
-		return nil, err
+		return err
 	}
-	return reference, writer.Commit()
+	return writer.Commit()
 }

@@ -3,7 +3,6 @@ package mvcc
 import (
 	"errors"
 	"fmt"
-	"syscall"
 
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/packedrow"
@@ -28,7 +27,7 @@ func classifyFileError(file *pb.FileReference, err error) error {
 		return err
 	}
 	code := pb.GetErrorCode(err)
-	if errors.Is(err, block.ErrCorrupt) || errors.Is(err, packedrow.ErrCorrupt) || errors.Is(err, syscall.EIO) ||
+	if errors.Is(err, block.ErrCorrupt) || errors.Is(err, packedrow.ErrCorrupt) || files.IsDamageError(err) ||
 		code == pb.ErrorCode_ERROR_CODE_FILE_NOT_FOUND || code == pb.ErrorCode_ERROR_CODE_FILE_CORRUPT {
 		return &DamagedFileError{File: file, Cause: err}
 	}

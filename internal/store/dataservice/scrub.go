@@ -1,0 +1,144 @@
+package dataservice
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"rangefill/internal/encoding/segment"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/mvcc"
+)
+
+const (
+	// A pass reads scrubBytesPerSecond. The pause after it is scrubPauseFactor times as long, and at least minScrubPause.
+	scrubBytesPerSecond = 16 << 20
+	scrubPauseFactor    = 10
+	minScrubPause       = 5 * time.Minute
+	scrubPollInterval   = 5 * time.Second
+	// damageRetryInterval separates the attempts to repair a file that no request reads.
+	damageRetryInterval = 90 * time.Second
+)
+
+// damagedFileSet holds the segment files that are known to be damaged.
+type damagedFileSet struct {
+	mutex sync.Mutex
+	// retryUptimes holds, by file name, the time of the next attempt at a repair.
+	retryUptimes map[string]time.Duration
+}
+
+func (set *damagedFileSet) addFile(name string, retryUptime time.Duration) {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	set.retryUptimes[name] = max(retryUptime, set.retryUptimes[name])
+}
+
+func (set *damagedFileSet) removeFile(name string) {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	delete(set.retryUptimes, name)
+}
+
+func (set *damagedFileSet) copyRetryUptimes() map[string]time.Duration {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	return maps.Clone(set.retryUptimes)
+}
+
+func (service *Service) visitSegmentFiles(visit func(*pb.RangeState, *pb.FileReference)) {
+	service.ranges.VisitStates(func(state *pb.RangeState, _ bool) {
+		for _, part := range state.Segments {
+			for _, file := range []*pb.FileReference{part.File, part.PatchFile} {
+				if file != nil {
+					visit(state, file)
+				}
+			}
+		}
+	})
+}
+
+func (service *Service) listDamagedRangeIDs() (rangeIDs []uint64) {
+	if retryUptimes := service.damagedFiles.copyRetryUptimes(); len(retryUptimes) > 0 {
+		service.visitSegmentFiles(func(state *pb.RangeState, file *pb.FileReference) {
+			if _, isDamaged := retryUptimes[file.Name]; isDamaged {
+				rangeIDs = append(rangeIDs, state.Range.RangeId)
+			}
+		})
+	}
+	return slices.Compact(rangeIDs)
+}
+
+// runScrub verifies all segment files in passes, since no request reads those of a follower.
+func (service *Service) runScrub(ctx context.Context) {
+	for nextPassUptime := time.Duration(0); concurrency.SleepUntilTick(ctx, service.runtime, scrubPollInterval) == nil; {
+		service.retryDamagedFiles(ctx)
+		if service.runtime.GetUptime() >= nextPassUptime {
+			pause := max(minScrubPause, scrubPauseFactor*service.scrubFiles(ctx))
+			nextPassUptime = service.runtime.GetUptime() + pause
+		}
+	}
+}
+
+// scrubFiles uses a random order, so that a store that restarts often omits no file for ever.
+func (service *Service) scrubFiles(ctx context.Context) (pacedDuration time.Duration) {
+	var pending []*pb.FileReference
+	isListed := map[string]bool{}
+	service.visitSegmentFiles(func(_ *pb.RangeState, file *pb.FileReference) {
+		if !isListed[file.Name] {
+			pending, isListed[file.Name] = append(pending, file), true
+		}
+	})
+	for _, index := range rand.New(service.runtime).Perm(len(pending)) {
+		service.scrubFile(ctx, pending[index])
+		delay := max(time.Duration(pending[index].SizeBytes)*time.Second/scrubBytesPerSecond, 5*time.Millisecond)
+		if pacedDuration += delay; concurrency.Sleep(ctx, service.runtime, delay) != nil {
+			break
+		}
+		service.retryDamagedFiles(ctx)
+	}
+	return pacedDuration
+}
+
+// listRepairRequests returns one request per replica that uses a file.
+func (service *Service) listRepairRequests(name string) (requests []repairRequest) {
+	service.visitSegmentFiles(func(state *pb.RangeState, file *pb.FileReference) {
+		if file.Name == name {
+			requests = append(requests, makeRepairRequest(state, &mvcc.DamagedFileError{File: file}))
+		}
+	})
+	return slices.CompactFunc(requests, func(left, right repairRequest) bool { return left.rangeID == right.rangeID })
+}
+
+func (service *Service) retryDamagedFiles(ctx context.Context) {
+	retryUptimes := service.damagedFiles.copyRetryUptimes()
+	for _, name := range slices.Sorted(maps.Keys(retryUptimes)) {
+		if service.runtime.GetUptime() < retryUptimes[name] {
+			continue
+		}
+		if requests := service.listRepairRequests(name); len(requests) > 0 {
+			service.scrubFile(ctx, requests[0].file)
+		} else {
+			service.damagedFiles.removeFile(name)
+		}
+	}
+}
+
+func (service *Service) scrubFile(ctx context.Context, file *pb.FileReference) {
+	switch data, err := service.files.ReadStoredBytes(file); {
+	case err != nil:
+		service.logWarning("scrub of a segment file failed", err)
+	case segment.Checksum(data) == file.Checksum:
+		service.damagedFiles.removeFile(file.Name)
+	default:
+		// A file that the sweep has deleted has no request.
+		for _, request := range service.listRepairRequests(file.Name) {
+			if service.repairFile(ctx, request) {
+				break
+			}
+		}
+	}
+}

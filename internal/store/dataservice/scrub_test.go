@@ -1,0 +1,95 @@
+package dataservice
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/encoding/segment"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/files"
+	"rangefill/internal/store/mvcc"
+	"rangefill/internal/store/replica"
+)
+
+func (store *testStore) corruptOnlyFileAt(offsets ...int64) {
+	fileNames, err := store.fileSystem.List("files")
+	require.NoError(store.t, err)
+	file, err := store.fileSystem.OpenReadWrite(store.fileSystem.PathJoin("files", fileNames[0]), vfs.WriteCategoryUnspecified)
+	require.NoError(store.t, err)
+	for _, offset := range offsets {
+		_, err = file.WriteAt(make([]byte, 512), offset)
+		require.NoError(store.t, err)
+	}
+	require.NoError(store.t, file.Close())
+}
+
+func (store *testStore) isFileIntact(file *pb.FileReference) bool {
+	data, err := store.files.ReadStoredBytes(file)
+	return err == nil && segment.Checksum(data) == file.Checksum
+}
+
+func TestScrubRepairsFileThatNoRequestReads(t *testing.T) {
+	t.Parallel()
+	stores := startStores(t)
+	file := stores[0].loadTable(10_000)
+	stores[1].loadTable(10_000)
+	stores[0].corruptOnlyFile()
+	require.False(t, stores[0].isFileIntact(file))
+	stores[0].runBackgroundWork()
+	waitUntil(t, func() bool { return stores[0].isFileIntact(file) })
+}
+
+func TestCopiesWithDisjointDamageAreCombined(t *testing.T) {
+	for peerOffset, expectedRangeIDs := range map[int64][]uint64{9000: nil, 1000: {1}} {
+		stores := startStores(t)
+		file := stores[0].loadTable(10_000)
+		stores[1].loadTable(10_000)
+		stores[0].corruptOnlyFileAt(1000, 30_000)
+		stores[1].corruptOnlyFileAt(peerOffset, 50_000)
+		stores[0].scrubFiles(t.Context())
+		require.Equal(t, expectedRangeIDs == nil, stores[0].isFileIntact(file))
+		require.Equal(t, expectedRangeIDs, stores[0].listDamagedRangeIDs())
+	}
+}
+
+func TestDamagedInodeIsReplacedUnderAnotherName(t *testing.T) {
+	store := startStores(t)[0]
+	var damagedName string
+	fileStore, err := files.Open(store.runtime, store.config.DB, errorfs.Wrap(renameTargetFS{vfs.NewMem(), &damagedName}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if damagedName != "" && strings.Contains(operation.Path, damagedName) {
+			return syscall.EBADMSG
+		}
+		return nil
+	})), "files")
+	require.NoError(t, err)
+	store.engine = mvcc.NewEngine(fileStore)
+	_, data := makeSegmentFile(t, 10_000)
+	machine := store.GetStateMachine()
+	file, err := machine.ImportSegment(data)
+	require.NoError(t, err)
+	damagedName = file.Name
+	_, err = machine.ExportSegment(&pb.Segment{Span: testSpan, File: file})
+	require.ErrorIs(t, err, replica.ErrDamaged)
+	file, err = machine.ImportSegment(data)
+	require.NoError(t, err)
+	_, err = machine.ExportSegment(&pb.Segment{Span: testSpan, File: file})
+	require.NoError(t, err)
+}
+
+// renameTargetFS fails a rename over the file with damagedName, as ext4 does for a damaged inode.
+type renameTargetFS struct {
+	vfs.FS
+	damagedName *string
+}
+
+func (fileSystem renameTargetFS) Rename(oldName, newName string) error {
+	if *fileSystem.damagedName != "" && strings.Contains(newName, *fileSystem.damagedName) {
+		return syscall.EBADMSG
+	}
+	return fileSystem.FS.Rename(oldName, newName)
+}
