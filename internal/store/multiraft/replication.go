@@ -22,6 +22,8 @@ type logReplication struct {
 	// quiescedIndex is the commit index of the last quiescence announcement.
 	quiescedIndex uint64
 	isQuiescing   bool
+	// snapshotTargets holds the ids of the members to which this replica has sent a snapshot.
+	snapshotTargets []uint64
 	// Appends without entries are sent only while isProbingFollower or until eagerCommitEndTick.
 	isProbingFollower  bool
 	eagerCommitEndTick uint64
@@ -302,8 +304,7 @@ func (replication *logReplication) truncateLog() {
 	const minStoredEntryCount = 32
 	record := replica.log.Record
 	index := min(replication.truncatableIndex, replica.applied.Index)
-	if record.SizeBytes > replica.core.config.MaxLogBytes && len(replica.snapshots.outgoing) == 0 ||
-		record.SizeBytes > 8*replica.core.config.MaxLogBytes {
+	if record.SizeBytes > replica.core.config.MaxLogBytes && !replication.isLogNeededAfterSnapshot() {
 		// Half of the log remains for followers that are only slightly behind.
 		index = max(index, min(replica.applied.Index, (record.TruncatedIndex+record.LastIndex+1)/2))
 	} else if replica.log.HasStoredEntries() && index < min(record.TruncatedIndex+minStoredEntryCount, record.LastIndex) {
@@ -311,6 +312,25 @@ func (replication *logReplication) truncateLog() {
 	}
 	requireSuccess(replica.log.Truncate(replica.core.storage, index))
 	replication.evictEntries()
+}
+
+// isLogNeededAfterSnapshot reports whether the first half of a large log must stay for the target of a snapshot,
+// who would otherwise need one snapshot after another. The limit grows with the range, as their duration does.
+func (replication *logReplication) isLogNeededAfterSnapshot() bool {
+	replica := replication.replica
+	record, state := replica.log.Record, replica.applied.State
+	if len(replica.snapshots.outgoing) == 0 && !slices.ContainsFunc(replication.snapshotTargets, func(replicaID uint64) bool {
+		matchIndex := replication.getMatchIndex(replicaID)
+		return matchIndex >= record.TruncatedIndex && matchIndex < (record.TruncatedIndex+record.LastIndex+1)/2 &&
+			replica.core.peers.isStoreAlive(replica.findStoreID(replicaID))
+	}) {
+		return false
+	}
+	maxBytes := 8*replica.core.config.MaxLogBytes + state.DeltaStatistics.GetSizeBytes()
+	for _, segment := range state.Segments {
+		maxBytes += segment.File.GetSizeBytes()
+	}
+	return record.SizeBytes <= maxBytes
 }
 
 func (replication *logReplication) evictEntries() {

@@ -84,6 +84,9 @@ func (replica *Replica) FinishSnapshot(target *pb.Replica, index uint64, err err
 	delete(replica.core.snapshotTicks, snapshotTarget{replica, target.ReplicaId, target.StoreId})
 	if replica.processRaftOutput(); replica.IsLeader() {
 		replica.replication.isProbingFollower, replica.replication.quiescedIndex = true, 0
+		replica.replication.snapshotTargets = append(slices.DeleteFunc(replica.replication.snapshotTargets, func(replicaID uint64) bool {
+			return replicaID == target.ReplicaId || replica.findStoreID(replicaID) == 0
+		}), target.ReplicaId)
 		replica.stepMessage(&raftpb.Message{
 			Type: raftpb.MsgAppResp.Enum(), From: &target.ReplicaId, Term: new(replica.log.Record.Term), Index: &index,
 		})
