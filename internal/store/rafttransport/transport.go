@@ -6,11 +6,13 @@
 //     batches are dropped.
 //   - Connections open on first use and carry the batches of all ranges. Both stores of a pair prefer the
 //     one that the lower id has dialled, so that TCP's acknowledgements travel with the replies.
+//   - A store that accepts no connections receives no batches, so that it cannot lead ranges that no client reaches.
 package rafttransport
 
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -54,6 +56,7 @@ type acceptedConnection struct {
 	*rpc.FrameConn
 	// startSequence identifies the process of the store that has dialled.
 	startSequence uint64
+	portCheck     *portCheck
 }
 
 type batchWriter interface {
@@ -96,14 +99,27 @@ func (transport *Transport) Flush() {
 // getConnection requires mutex.
 func (transport *Transport) getConnection(storeID, minStartSequence uint64) batchWriter {
 	if accepted, isFound := transport.accepted[storeID]; isFound && accepted.startSequence >= minStartSequence {
-		return accepted.FrameConn
+		isDue, isOverdue := accepted.portCheck.advanceTo(time.Now())
+		if isDue {
+			dialled := transport.getDialledConnection(storeID)
+			_ = dialled.Queue(portCheckBatch)
+			transport.unflushed.AddConnection(dialled)
+		}
+		if !isOverdue {
+			return accepted.FrameConn
+		}
 	}
+	return transport.getDialledConnection(storeID)
+}
+
+// getDialledConnection requires mutex.
+func (transport *Transport) getDialledConnection(storeID uint64) *rpc.FrameClient {
 	connection := transport.connections[storeID]
 	if connection == nil {
 		connection = transport.pool.NewFrameClient(rpc.FrameClientConfig{
 			Protocol:       rpc.RaftProtocol,
 			ResolveAddress: func(ctx context.Context) (string, error) { return transport.meta.GetStoreAddress(ctx, storeID) },
-			OnFrame:        func(frame []byte) error { return transport.queueBatch(frame, new(pb.RaftBatch)) },
+			OnFrame:        func(frame []byte) error { return transport.receiveReply(storeID, frame) },
 			OnDrained:      transport.manager.ProcessEvents,
 			Poller:         transport.Poller,
 			OnFailure:      func(_ error, wasConnected bool) { transport.manager.ReportDisconnection(storeID, !wasConnected) },
@@ -148,9 +164,12 @@ func (transport *Transport) ReceiveBatches(_ context.Context, connection *rpc.Fr
 	_ = connection.Receive(func(frame []byte) error {
 		batch := new(pb.RaftBatch)
 		err := transport.queueBatch(frame, batch)
+		if err == nil && batch.ToStoreId == 0 {
+			_ = connection.Send(portCheckBatch)
+		}
 		if err == nil && storeID == 0 && batch.FromStoreId < batch.ToStoreId {
 			storeID = batch.FromStoreId
-			transport.addAccepted(storeID, acceptedConnection{connection, batch.StartSequence})
+			transport.addAccepted(storeID, acceptedConnection{connection, batch.StartSequence, new(portCheck)})
 		}
 		return err
 	}, transport.manager.ProcessEvents)
