@@ -21,6 +21,8 @@ const (
 	wideCompactionDivisor   = 32
 	// From minCompactedBytes on, few versions of large rows are worth a compaction too.
 	minCompactedBytes = 1 << 20
+	// A block exceeds maxOrdinaryBlockBytes only by its last row.
+	maxOrdinaryBlockBytes = 64 << 10
 )
 
 var compactionCounts = promauto.NewCounterVec(prometheus.CounterOpts{
@@ -99,7 +101,8 @@ func (pass *collection) mayNeedCompaction() (bool, error) {
 		return true, nil
 	}
 	base, err := pass.engine.measureBase(state, state.Range.Span)
-	return err == nil && oldCount*base.SizeBytes > minCompactedBytes*base.RowCount, err
+	mayHideLargeRows := statistics.RowCountChange < 0 && base.SizeBytes >= minCompactedBytes
+	return err == nil && (mayHideLargeRows || oldCount*base.SizeBytes > minCompactedBytes*base.RowCount), err
 }
 
 func (pass *collection) compactSpan(span compactionSpan) error {
@@ -137,13 +140,15 @@ func countCompaction(fileKind string, err error) error {
 	return err
 }
 
-// measureChanges counts the keys that a compaction would take from delta, and the bytes of their groups.
+// measureChanges counts the keys that a compaction would take from delta, and the bytes of their groups and of the large rows that they delete.
 func (pass *collection) measureChanges(span *pb.Span) (changes Size, err error) {
 	delta, err := openDeltaCursor(pass.view.Reader, span, pass.getCompactionTimestamp(), false)
 	if err != nil {
 		return changes, err
 	}
 	defer delta.close()
+	mainKeys := fileCursor{engine: pass.engine, fields: keysOnly}
+	defer mainKeys.setFile(nil)
 	err = runInUnits(pass.options.RunUnit, func() (int, bool, error) {
 		if !delta.isValid {
 			return 0, false, delta.err
@@ -154,11 +159,33 @@ func (pass *collection) measureChanges(span *pb.Span) (changes Size, err error) 
 		if part := rangestate.FindSegment(pass.view.State, delta.key); !isCompacted(part) || delta.timestamp > part.Timestamp {
 			changes.RowCount++
 			changes.SizeBytes += delta.record.getGroupBytes()
+			if delta.record.operation == pb.Operation_OPERATION_DELETE {
+				mainKeys.setFile(part.GetFile())
+				rowBytes, err := mainKeys.measureLargeRow(delta.key)
+				if err != nil {
+					return 0, false, err
+				}
+				changes.SizeBytes += uint64(rowBytes)
+			}
 		}
 		delta.next()
 		return 0, true, nil
 	})
 	return changes, err
+}
+
+// measureLargeRow estimates from the block index the size of a row that is much larger than a block. It is 0 for other keys.
+func (source *fileCursor) measureLargeRow(key []byte) (sizeBytes int, err error) {
+	if isOpen, err := source.openFile(); !isOpen {
+		return 0, err
+	}
+	reader := source.handle.GetSegmentReader()
+	if index, isFound := reader.FindBlock(key); isFound {
+		if found := reader.GetBlock(index); found.Length > maxOrdinaryBlockBytes && bytes.Equal(found.LastKey, key) {
+			return found.Length, nil
+		}
+	}
+	return 0, nil
 }
 
 // rewriteSpan writes new main files.

@@ -108,6 +108,13 @@ func (builder *patchBuilder) addChange() error {
 			oldBytes += sizeBytes
 		}
 	}
+	if row.Kind == packedrow.Deletion {
+		rowBytes, err := builder.mainKeys.measureLargeRow(changes.key)
+		if err != nil {
+			return err
+		}
+		oldBytes = max(oldBytes, rowBytes)
+	}
 	builder.replacedBytes += uint64(len(changes.key) + max(oldBytes, row.GetSizeBytes()))
 	builder.writer.Add(changes.key, row)
 	return nil
