@@ -28,6 +28,8 @@ type kvOperation struct {
 	mode     replica.ReadMode
 	scope    timestampcache.Scope
 	evaluate func(mvcc.View) (*pb.KVResponse, error)
+	// admitLargeResponse is nil for an inline attempt, whose concurrency the event loop's workers bound.
+	admitLargeResponse func() error
 	// isBackground keeps a read out of the foreground latency.
 	isBackground bool
 
@@ -170,6 +172,7 @@ func (service *Service) finishRead(operation *kvOperation, startUptime time.Dura
 		return nil, err
 	}
 	err = service.consumeView(view, func(view mvcc.View) (err error) {
+		view.AdmitLargeResponse = operation.admitLargeResponse
 		response, err = operation.evaluate(view)
 		return err
 	})

@@ -13,6 +13,8 @@ type kvCall struct {
 	ctx     context.Context //nolint:containedctx // Ends with the stream.
 	session *kvStream
 	request *pb.KVRequest
+	// hasResponseSlot belongs to the call's worker.
+	hasResponseSlot bool
 }
 
 // startRequest runs on the connection's reader, so it must not wait for another request.
@@ -81,7 +83,10 @@ func (call *kvCall) startOperation() {
 func (call *kvCall) completeOnWorker(blocked *pb.KVResponse) {
 	service := call.session.service
 	task := func() {
-		call.finishCall(service.completeOperation(call.ctx, call.request, &call.kvOperation, blocked))
+		call.admitLargeResponse = call.acquireResponseSlot
+		if call.finishCall(service.completeOperation(call.ctx, call.request, &call.kvOperation, blocked)); call.hasResponseSlot {
+			service.largeResponseSlots.Release()
+		}
 		service.FlushResponses()
 	}
 	if !call.session.startTask(call.ctx, task) {

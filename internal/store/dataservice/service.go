@@ -80,9 +80,10 @@ type Service struct {
 	// admittedBytes is the size of the uploads in createFile.
 	admittedBytes atomic.Uint64
 	// repairs is lossy: the next read of a damaged file requests its repair again.
-	repairs      *concurrency.Queue[repairRequest]
-	damagedFiles damagedFileSet
-	warningLimit rate.Sometimes
+	repairs            *concurrency.Queue[repairRequest]
+	damagedFiles       damagedFileSet
+	largeResponseSlots *concurrency.Semaphore
+	warningLimit       rate.Sometimes
 }
 
 // New opens the store's files. Call SetRanges before Register and Run.
@@ -94,17 +95,18 @@ func New(config Config) (*Service, error) {
 	engine := mvcc.NewEngine(fileStore)
 	engine.MinCompactedVersionCount = cmp.Or(config.MinCompactedVersionCount, engine.MinCompactedVersionCount)
 	return &Service{
-		config:       config,
-		runtime:      config.Runtime,
-		files:        fileStore,
-		engine:       engine,
-		admission:    admission.NewController(config.Runtime),
-		resolves:     newResolveQueue(config.Runtime),
-		rows:         newRowQueues(config.Runtime),
-		currentReads: &currentReads{firstSequence: config.Runtime.Uint64()},
-		repairs:      concurrency.NewQueue[repairRequest](config.Runtime, 1),
-		damagedFiles: damagedFileSet{retryUptimes: map[string]time.Duration{}},
-		warningLimit: rate.Sometimes{Interval: 5 * time.Second},
+		config:             config,
+		runtime:            config.Runtime,
+		files:              fileStore,
+		engine:             engine,
+		admission:          admission.NewController(config.Runtime),
+		resolves:           newResolveQueue(config.Runtime),
+		rows:               newRowQueues(config.Runtime),
+		currentReads:       &currentReads{firstSequence: config.Runtime.Uint64()},
+		repairs:            concurrency.NewQueue[repairRequest](config.Runtime, 1),
+		damagedFiles:       damagedFileSet{retryUptimes: map[string]time.Duration{}},
+		largeResponseSlots: concurrency.NewSemaphore(config.Runtime, maxLargeResponseCount),
+		warningLimit:       rate.Sometimes{Interval: 5 * time.Second},
 	}, nil
 }
 

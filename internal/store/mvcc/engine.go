@@ -41,6 +41,8 @@ type View struct {
 	// FindCommit, if set, returns the commit timestamp of a lock's transaction, or 0 if none is known. Get then
 	// reads the lock as the version that it will become.
 	FindCommit func(key []byte, startTimestamp uint64) uint64
+	// AdmitLargeResponse, if set, is called before each row that takes the response of Get above 1 MiB. Its error ends the Get.
+	AdmitLargeResponse func() error
 }
 
 // Engine reads and writes ranges. It is safe for concurrent use.

@@ -70,6 +70,11 @@ func (engine *Engine) Get(view View, request *pb.GetRequest) (_ *pb.KVResponse, 
 		if buffers.row.Kind != packedrow.Whole {
 			continue
 		}
+		if view.AdmitLargeResponse != nil && sizeBytes+buffers.row.GetSizeBytes() > maxScanBytes {
+			if err := view.AdmitLargeResponse(); err != nil {
+				return nil, err
+			}
+		}
 		value := buffers.row.AppendTuple([]byte{})
 		if sizeBytes += len(value); sizeBytes > MaxGetBytes {
 			return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_REQUEST,
