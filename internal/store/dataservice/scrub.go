@@ -69,6 +69,7 @@ func (service *Service) listDamagedRangeIDs() (rangeIDs []uint64) {
 			}
 		})
 	}
+	slices.Sort(rangeIDs)
 	return slices.Compact(rangeIDs)
 }
 

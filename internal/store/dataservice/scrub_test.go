@@ -53,7 +53,9 @@ func TestCopiesWithDisjointDamageAreCombined(t *testing.T) {
 		stores[1].corruptOnlyFileAt(peerOffset, 50_000)
 		stores[0].scrubFiles(t.Context())
 		require.Equal(t, expectedRangeIDs == nil, stores[0].isFileIntact(file))
-		require.Equal(t, expectedRangeIDs, stores[0].listDamagedRangeIDs())
+		statistics := &pb.StoreStatistics{}
+		stores[0].FillStatistics(statistics)
+		require.Equal(t, expectedRangeIDs, statistics.DamagedRangeIds)
 	}
 }
 

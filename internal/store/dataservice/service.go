@@ -169,6 +169,7 @@ func (service *Service) SetSafePoint(safePoint uint64) {
 // is_disk_full if the store refuses bulk data.
 func (service *Service) FillStatistics(statistics *pb.StoreStatistics) {
 	statistics.RangeLoads = service.loads.getLoads(concurrency.GetMonotonicTime(service.runtime))
+	statistics.DamagedRangeIds = service.listDamagedRangeIDs()
 	buildShare, foregroundP99 := service.admission.GetStatistics()
 	statistics.BuildShare, statistics.ForegroundP99Microseconds = buildShare, uint64(foregroundP99.Microseconds())
 	if info, err := service.config.FS.Stat(service.config.Directory); err == nil {
