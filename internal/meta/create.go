@@ -77,6 +77,10 @@ func (leader *leader) createRanges(request *pb.CreateKeyspaceRequest) error {
 		return err
 	}
 	firstRangeID, err := leader.meta.AllocateRangeIDs(ctx, len(spans))
+	var creationTimestamp uint64
+	if err == nil {
+		creationTimestamp, err = leader.meta.GetTimestamp(ctx)
+	}
 	if err == nil {
 		err = leader.markCreationStarted(request.KeyspaceId)
 	}
@@ -93,7 +97,7 @@ func (leader *leader) createRanges(request *pb.CreateKeyspaceRequest) error {
 	reports := make([]*pb.RangeReport, len(spans))
 	for index, span := range spans {
 		storeIDs, leaderStoreID := assigner.AssignRange()
-		descriptor := &pb.RangeDescriptor{RangeId: firstRangeID + uint64(index), Span: span, Epoch: 1, NextReplicaId: 1}
+		descriptor := &pb.RangeDescriptor{RangeId: firstRangeID + uint64(index), Span: span, Epoch: 1, NextReplicaId: 1, CreationTimestamp: creationTimestamp}
 		for _, storeID := range storeIDs {
 			descriptor.Replicas = append(descriptor.Replicas, &pb.Replica{StoreId: storeID, ReplicaId: descriptor.NextReplicaId})
 			descriptor.NextReplicaId++

@@ -296,8 +296,10 @@ type RangeDescriptor struct {
 	// the higher epoch is newer.
 	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	NextReplicaId uint64 `protobuf:"varint,5,opt,name=next_replica_id,json=nextReplicaId,proto3" json:"next_replica_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Issued before any replica of the range existed. 0 = unknown.
+	CreationTimestamp uint64 `protobuf:"varint,6,opt,name=creation_timestamp,json=creationTimestamp,proto3" json:"creation_timestamp,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RangeDescriptor) Reset() {
@@ -361,6 +363,13 @@ func (x *RangeDescriptor) GetEpoch() uint64 {
 func (x *RangeDescriptor) GetNextReplicaId() uint64 {
 	if x != nil {
 		return x.NextReplicaId
+	}
+	return 0
+}
+
+func (x *RangeDescriptor) GetCreationTimestamp() uint64 {
+	if x != nil {
+		return x.CreationTimestamp
 	}
 	return 0
 }
@@ -1008,13 +1017,14 @@ const file_common_proto_rawDesc = "" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12*\n" +
-	"\x04role\x18\x03 \x01(\x0e2\x16.rangefill.ReplicaRoleR\x04role\"\xbf\x01\n" +
+	"\x04role\x18\x03 \x01(\x0e2\x16.rangefill.ReplicaRoleR\x04role\"\xee\x01\n" +
 	"\x0fRangeDescriptor\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12#\n" +
 	"\x04span\x18\x02 \x01(\v2\x0f.rangefill.SpanR\x04span\x12.\n" +
 	"\breplicas\x18\x03 \x03(\v2\x12.rangefill.ReplicaR\breplicas\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12&\n" +
-	"\x0fnext_replica_id\x18\x05 \x01(\x04R\rnextReplicaId\"f\n" +
+	"\x0fnext_replica_id\x18\x05 \x01(\x04R\rnextReplicaId\x12-\n" +
+	"\x12creation_timestamp\x18\x06 \x01(\x04R\x11creationTimestamp\"f\n" +
 	"\n" +
 	"RangeRoute\x120\n" +
 	"\x05range\x18\x01 \x01(\v2\x1a.rangefill.RangeDescriptorR\x05range\x12&\n" +

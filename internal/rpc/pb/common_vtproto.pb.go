@@ -74,6 +74,7 @@ func (m *RangeDescriptor) CloneVT() *RangeDescriptor {
 	r.Span = m.Span.CloneVT()
 	r.Epoch = m.Epoch
 	r.NextReplicaId = m.NextReplicaId
+	r.CreationTimestamp = m.CreationTimestamp
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*Replica, len(rhs))
 		for k, v := range rhs {
@@ -361,6 +362,9 @@ func (this *RangeDescriptor) EqualVT(that *RangeDescriptor) bool {
 		return false
 	}
 	if this.NextReplicaId != that.NextReplicaId {
+		return false
+	}
+	if this.CreationTimestamp != that.CreationTimestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -766,6 +770,11 @@ func (m *RangeDescriptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CreationTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreationTimestamp))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.NextReplicaId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextReplicaId))
@@ -1408,6 +1417,9 @@ func (m *RangeDescriptor) SizeVT() (n int) {
 	if m.NextReplicaId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextReplicaId))
 	}
+	if m.CreationTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CreationTimestamp))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2000,6 +2012,25 @@ func (m *RangeDescriptor) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextReplicaId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreationTimestamp", wireType)
+			}
+			m.CreationTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreationTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

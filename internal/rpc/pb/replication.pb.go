@@ -913,9 +913,11 @@ type RaftCommand struct {
 	//	*RaftCommand_EndMerge
 	//	*RaftCommand_Freeze
 	//	*RaftCommand_Unfreeze
-	Command       isRaftCommand_Command `protobuf_oneof:"command"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Command isRaftCommand_Command `protobuf_oneof:"command"`
+	// For a split: the creation_timestamp of the new ranges.
+	SplitTimestamp uint64 `protobuf:"varint,11,opt,name=split_timestamp,json=splitTimestamp,proto3" json:"split_timestamp,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RaftCommand) Reset() {
@@ -1041,6 +1043,13 @@ func (x *RaftCommand) GetUnfreeze() *Empty {
 		}
 	}
 	return nil
+}
+
+func (x *RaftCommand) GetSplitTimestamp() uint64 {
+	if x != nil {
+		return x.SplitTimestamp
+	}
+	return 0
 }
 
 type isRaftCommand_Command interface {
@@ -2212,7 +2221,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x05error\x18\x02 \x01(\v2\x10.rangefill.ErrorR\x05error\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12-\n" +
-	"\x06routes\x18\x04 \x03(\v2\x15.rangefill.RangeRouteR\x06routes\"\xdc\x03\n" +
+	"\x06routes\x18\x04 \x03(\v2\x15.rangefill.RangeRouteR\x06routes\"\x85\x04\n" +
 	"\vRaftCommand\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12,\n" +
 	"\x04data\x18\x02 \x01(\v2\x16.rangefill.DataCommandH\x00R\x04data\x12/\n" +
@@ -2226,7 +2235,8 @@ const file_replication_proto_rawDesc = "" +
 	"\tend_merge\x18\b \x01(\x04H\x00R\bendMerge\x120\n" +
 	"\x06freeze\x18\t \x01(\v2\x16.rangefill.FreezeStateH\x00R\x06freeze\x12.\n" +
 	"\bunfreeze\x18\n" +
-	" \x01(\v2\x10.rangefill.EmptyH\x00R\bunfreezeB\t\n" +
+	" \x01(\v2\x10.rangefill.EmptyH\x00R\bunfreeze\x12'\n" +
+	"\x0fsplit_timestamp\x18\v \x01(\x04R\x0esplitTimestampB\t\n" +
 	"\acommand\"x\n" +
 	"\n" +
 	"MergeState\x12\x19\n" +

@@ -284,6 +284,7 @@ func (m *RaftCommand) CloneVT() *RaftCommand {
 	}
 	r := new(RaftCommand)
 	r.Epoch = m.Epoch
+	r.SplitTimestamp = m.SplitTimestamp
 	if m.Command != nil {
 		r.Command = m.Command.(interface{ CloneVT() isRaftCommand_Command }).CloneVT()
 	}
@@ -1202,6 +1203,9 @@ func (this *RaftCommand) EqualVT(that *RaftCommand) bool {
 		}
 	}
 	if this.Epoch != that.Epoch {
+		return false
+	}
+	if this.SplitTimestamp != that.SplitTimestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2617,6 +2621,11 @@ func (m *RaftCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.SplitTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SplitTimestamp))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Epoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
 		i--
@@ -4006,6 +4015,9 @@ func (m *RaftCommand) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Command.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.SplitTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SplitTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6591,6 +6603,25 @@ func (m *RaftCommand) UnmarshalVT(dAtA []byte) error {
 				m.Command = &RaftCommand_Unfreeze{Unfreeze: v}
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitTimestamp", wireType)
+			}
+			m.SplitTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SplitTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -43,7 +43,7 @@ func (changes *rangeChanges) applyAdminEntry() (isApplied bool) {
 func (changes *rangeChanges) executeAdminCommand(next AppliedState, command *pb.RaftCommand) {
 	switch change := command.Command.(type) {
 	case *pb.RaftCommand_Split:
-		changes.applySplit(next, change.Split)
+		changes.applySplit(next, change.Split, command.SplitTimestamp)
 		return
 	case *pb.RaftCommand_CommitMerge:
 		changes.applyMerge(next)
@@ -91,7 +91,7 @@ func (changes *rangeChanges) publishAdminState(next AppliedState) {
 	}
 }
 
-func (changes *rangeChanges) applySplit(next AppliedState, split *pb.SplitRequest) {
+func (changes *rangeChanges) applySplit(next AppliedState, split *pb.SplitRequest, timestamp uint64) {
 	replica := changes.replica
 	core, parent := replica.core, next.State.Range
 	bounds := slices.Concat([][]byte{parent.Span.StartKey}, split.SplitKeys, [][]byte{parent.Span.EndKey})
@@ -99,7 +99,7 @@ func (changes *rangeChanges) applySplit(next AppliedState, split *pb.SplitReques
 	for position, rangeID := range slices.Concat([]uint64{parent.RangeId}, split.NewRangeIds) {
 		descriptors = append(descriptors, &pb.RangeDescriptor{
 			RangeId: rangeID, Span: &pb.Span{StartKey: bounds[position], EndKey: bounds[position+1]},
-			Replicas: parent.Replicas, Epoch: parent.Epoch + 1, NextReplicaId: parent.NextReplicaId,
+			Replicas: parent.Replicas, Epoch: parent.Epoch + 1, NextReplicaId: parent.NextReplicaId, CreationTimestamp: max(timestamp, parent.CreationTimestamp),
 		})
 	}
 	states := rangestate.Split(next.State, descriptors)

@@ -93,6 +93,8 @@ type Core struct {
 	// installs holds the spans that snapshots are overwriting, by range id.
 	installs         map[uint64]*pb.Span
 	droppedKeyspaces map[uint32]struct{}
+	// peerTimestamps is described in peer_timestamps.go.
+	peerTimestamps map[uint64]uint64
 	// auditKey is the start key of the replica that last checked whether it is obsolete.
 	auditKey              []byte
 	lastWarningTick       uint64
@@ -112,6 +114,7 @@ func New(config Config) *Core {
 		earlyMessages:    map[uint64]*earlyMessages{},
 		fileFetches:      map[string]map[uint64]receivedMessage{},
 		installs:         map[uint64]*pb.Span{},
+		peerTimestamps:   map[uint64]uint64{},
 		droppedKeyspaces: map[uint32]struct{}{},
 	}
 	core.peers = peerSet{core: core, byStoreID: map[uint64]*peer{}, calls: map[uint64]*peerCall{}, startSequences: map[uint64]uint64{}}
@@ -186,6 +189,7 @@ func (core *Core) handleTick() {
 	core.tickReplicas()
 	core.auditNextReplica()
 	core.auditRetainedSpans()
+	core.requestPeerTimestamps()
 	core.publishRecoveryReport()
 }
 

@@ -51,6 +51,8 @@ type Driver interface {
 	LookupRanges(span *pb.Span)
 	// RequestTimestamp asks the oracle: request.SetLowWaterMark.
 	RequestTimestamp(request *timestampcache.LowWaterMarkRequest)
+	// FetchPeerTimestamp asks the oracle: Core.SetPeerTimestamps, or nothing.
+	FetchPeerTimestamp(storeIDs []uint64)
 	// ServePeerRequest executes another store's request: Core.SendPeerResponse.
 	ServePeerRequest(storeID uint64, request *pb.PeerRequest)
 	// FinishAbandonedChange aborts the merge, or ends the move, that applied shows: Replica.EndChange.

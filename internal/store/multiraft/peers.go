@@ -24,8 +24,8 @@ type peerSet struct {
 	all            []*peer
 	peersWithBatch []*peer
 	calls          map[uint64]*peerCall
-	// deadInMeta lists the stores that send no heartbeats to meta.
-	deadInMeta []uint64
+	// deadInMeta lists the stores that send no heartbeats to meta, and aliveInMeta the other peers.
+	deadInMeta, aliveInMeta []uint64
 	// startSequences holds, by store id, the highest start sequence in a batch or a store list.
 	startSequences map[uint64]uint64
 }
@@ -42,6 +42,8 @@ type peer struct {
 	// expectedEchoTick is the tick of the oldest message that the peer has not echoed. 0 = none.
 	expectedEchoTick uint64
 	isDead           bool
+	// hasSeenThisProcess means that the peer ignores the earlier processes of this store.
+	hasSeenThisProcess bool
 	// isLossAccepted means that an operator has given up the store's disk. No timer sets it.
 	isLossAccepted   bool
 	isDiskFull       bool
@@ -206,7 +208,7 @@ func (core *Core) HandleDisconnection(storeID uint64, isRefused bool) {
 // UpdateStores passes on meta's store list. A store that meta considers dead is only probed.
 func (core *Core) UpdateStores(stores []*pb.StoreAddress) {
 	peers := &core.peers
-	peers.deadInMeta = nil
+	peers.deadInMeta, peers.aliveInMeta = nil, nil
 	for _, store := range stores {
 		if store.StoreId == core.config.StoreID {
 			continue
@@ -221,6 +223,8 @@ func (core *Core) UpdateStores(stores []*pb.StoreAddress) {
 		}
 		if !store.IsAlive {
 			peers.deadInMeta = append(peers.deadInMeta, store.StoreId)
+		} else {
+			peers.aliveInMeta = append(peers.aliveInMeta, store.StoreId)
 		}
 	}
 }
@@ -246,6 +250,7 @@ func (peers *peerSet) acceptBatch(sender *peer, batch *pb.RaftBatch) bool {
 	}
 	tick := peers.core.tick
 	sender.receivedTick = batch.Tick
+	sender.hasSeenThisProcess = batch.AddresseeStartSequence != 0 && batch.AddresseeStartSequence == peers.startSequences[peers.core.storeID]
 	// Session ids have no order, so a delayed batch can displace the running session. Unlike an
 	// ended session, that one can echo a later tick.
 	if batch.SessionId == sender.previousSessionID && (batch.EchoedTick <= sender.sessionTick || batch.EchoedTick > tick) {

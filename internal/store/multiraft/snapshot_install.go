@@ -122,7 +122,7 @@ func (core *Core) BeginInstall(header *pb.SnapshotHeader, records raftlog.Writer
 	log := core.storage.OpenLog(descriptor.RangeId, &pb.LogRecord{
 		ReplicaId: header.ToReplicaId,
 		// A voter may have voted before this store lost it.
-		IsRecoveryUnfinished: membership.IsVoter(descriptor, header.ToReplicaId) && core.mayHaveForgotten(),
+		IsRecoveryUnfinished: membership.IsVoter(descriptor, header.ToReplicaId) && core.mayHaveForgottenRange(descriptor),
 	})
 	if plan.own != nil {
 		log = plan.own.log

@@ -19,6 +19,8 @@ const (
 	walRecordPrefix
 	ingestMarkerPrefix
 	ingestConfirmationPrefix
+	// PeerTimestampPrefix starts one key per peer store, whose value is a timestamp.
+	PeerTimestampPrefix
 )
 
 // RecordKind selects one of the records of a replica.
@@ -65,6 +67,11 @@ func GetRetainedSpanKeyRange() pebble.KeyRange {
 // MakeDroppedKeyspaceKey returns the key that marks a keyspace as dropped.
 func MakeDroppedKeyspaceKey(keyspaceID uint32) []byte {
 	return binary.BigEndian.AppendUint32([]byte{DroppedKeyspacePrefix}, keyspaceID)
+}
+
+// MakePeerTimestampKey returns the key of the timestamp since which the store has forgotten nothing that involves a peer.
+func MakePeerTimestampKey(storeID uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{PeerTimestampPrefix}, storeID)
 }
 
 // ReadMessage decodes the value of key into message, which stays unchanged if there is none.

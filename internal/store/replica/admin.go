@@ -143,6 +143,7 @@ func (server AdminServer) reachPoint(ctx context.Context, point string) *pb.Erro
 
 func (server AdminServer) splitRange(ctx context.Context, request *pb.SplitRequest) ([]*pb.RangeRoute, *pb.Error) {
 	manager := server.Manager
+	timestamp := manager.tryGetTimestamp(ctx)
 	return server.runChange(ctx, request.Header, func(replica *multiraft.Replica, applied multiraft.AppliedState) ([]*pb.RangeRoute, *pb.Error) {
 		split := &pb.SplitRequest{SplitKeys: request.SplitKeys, NewRangeIds: request.NewRangeIds}
 		if len(split.SplitKeys) == 0 {
@@ -161,7 +162,7 @@ func (server AdminServer) splitRange(ctx context.Context, request *pb.SplitReque
 			split.SplitKeys, split.NewRangeIds = splitKeys, split.NewRangeIds[:len(splitKeys)]
 		}
 		descriptor := applied.State.Range
-		result := manager.proposeCommand(ctx, replica.RangeID, &pb.RaftCommand{Epoch: descriptor.Epoch, Command: &pb.RaftCommand_Split{Split: split}})
+		result := manager.proposeCommand(ctx, replica.RangeID, &pb.RaftCommand{Epoch: descriptor.Epoch, Command: &pb.RaftCommand_Split{Split: split}, SplitTimestamp: timestamp})
 		if result.Rejection != nil {
 			return nil, result.Rejection
 		}

@@ -106,6 +106,27 @@ func (driver coreDriver) RequestTimestamp(request *timestampcache.LowWaterMarkRe
 	})
 }
 
+func (driver coreDriver) FetchPeerTimestamp(storeIDs []uint64) {
+	driver.startTask(multiraft.RequestTimeoutTicks, func(ctx context.Context) {
+		if timestamp := driver.tryGetTimestamp(ctx); timestamp != 0 {
+			driver.events.postEvents(func() { driver.core.SetPeerTimestamps(storeIDs, timestamp) })
+		}
+	})
+}
+
+// tryGetTimestamp returns 0 unless the oracle answers soon.
+func (manager *Manager) tryGetTimestamp(ctx context.Context) uint64 {
+	const timeoutTicks = 5
+	ctx, cancel := manager.withTickTimeout(ctx, timeoutTicks)
+	defer cancel()
+	if getTimestamp := manager.config.GetTimestamp; getTimestamp != nil {
+		if timestamp, err := getTimestamp(ctx); err == nil {
+			return timestamp
+		}
+	}
+	return 0
+}
+
 func (driver coreDriver) ServePeerRequest(storeID uint64, request *pb.PeerRequest) {
 	driver.startTask(multiraft.RequestTimeoutTicks, func(ctx context.Context) {
 		response := driver.executePeerRequest(ctx, request)

@@ -123,6 +123,12 @@ func (storage *storage) loadReplicas(core *multiraft.Core) error {
 	if err != nil {
 		return err
 	}
+	err = visitPairs(db, makePrefixSpan(raftlog.PeerTimestampPrefix), func(key, value []byte) error {
+		return core.LoadPeerTimestamp(binary.BigEndian.Uint64(key[1:]), binary.BigEndian.Uint64(value))
+	})
+	if err != nil {
+		return err
+	}
 	var logRecord *pb.LogRecord
 	var record *pb.ReplicaRecord
 	err = visitPairs(db, makePrefixSpan(raftlog.RecordPrefix), func(key, value []byte) error {
