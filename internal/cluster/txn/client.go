@@ -73,10 +73,10 @@ func NewClient(kv *kvclient.Client, metadata metakv.Store) *Client {
 
 // Begin starts a transaction at a new snapshot, which garbage collection keeps until Commit or Rollback.
 func (client *Client) Begin(ctx context.Context) (*Transaction, error) {
-	return client.beginAfterLocks(ctx, nil)
+	return client.beginAfterLocks(ctx, nil, nil)
 }
 
-func (client *Client) beginAfterLocks(ctx context.Context, sortedKeys [][]byte) (*Transaction, error) {
+func (client *Client) beginAfterLocks(ctx context.Context, sortedKeys, otherKeys [][]byte) (*Transaction, error) {
 	transaction := client.newTransaction()
 	ctx, cancel := client.runtime.WithTimeout(ctx, operationTimeout)
 	defer cancel()
@@ -86,7 +86,11 @@ func (client *Client) beginAfterLocks(ctx context.Context, sortedKeys [][]byte) 
 			return nil, convertError(err)
 		}
 	}
-	if err := transaction.takeSnapshot(ctx); err != nil {
+	err := transaction.lockRowsConcurrently(ctx, otherKeys)
+	if err == nil {
+		err = transaction.takeSnapshot(ctx)
+	}
+	if err != nil {
 		transaction.Rollback()
 		return nil, err
 	}

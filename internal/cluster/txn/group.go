@@ -69,7 +69,11 @@ func (transaction *Transaction) finishWrites(ctx context.Context, writes Savepoi
 		group = &commitGroup{creationTime: client.runtime.Now(), finished: client.runtime.NewEvent()}
 	}
 	if group == nil {
-		return transaction.planRetryAfter(transaction.commitWrites(ctx, writes.writes, checkTimestamp), plan)
+		err := transaction.planRetryAfter(transaction.commitWrites(ctx, writes.writes, checkTimestamp), plan)
+		if len(transaction.nextRetry.RowKeys) > 0 && len(plan.RowKeys) > maxRetryKeyCount {
+			transaction.planLargeRetry()
+		}
+		return err
 	}
 	if group.inherited = writes; checkTimestamp != nil {
 		group.checks = append(group.checks, checkTimestamp)
