@@ -7,13 +7,25 @@
 | `generated_keys_not_consecutive`, `multi_row_insert_ids_not_consecutive`, `multi_row_insert_ids_are_not_consecutive`: GORM stored rows under the wrong parent | Each row took its own value. | A statement counts the rows that need a value and takes one interval. A skipped duplicate leaves its value to the next row. |
 | `upserts_exhaust_auto_increment`, `auto_increment_blocks_exhaust_smallint` | Every reservation doubled the block, even one for an explicit value, and whatever the column's type. | Spare values are at most 1/8 of those that the gateway has used, and 1/65,536 of those that the type has left. Discarding a block for an explicit value shrinks the next. |
 | A failed or ignored insert of the greatest id exhausted the column | The counter advanced before any check. | It advances after all checks, and only for a value that is stored and new. |
-| `auto_increment_repeats_existing_value` | Without a unique key on the column, the value was looked up only in the snapshot. | Every new value of such a column also locks a guard key, so the commit conflicts. |
+| `auto_increment_repeats_existing_value` | Without a unique key on the column, the value was looked up only in the snapshot. | It is also looked up at a new timestamp. |
 | `auto_increment_reused_after_import`, `import_resets_auto_increment`, `create_table_publishes_before_counter` | The counter was written after the table was published, or never. | The publishing etcd transaction writes it. `import` also numbers rows from it. |
 | `dump_lowers_auto_increment` | `SHOW CREATE TABLE` printed the position in its gateway's block. | It prints the counter, unless that block is the newest. |
 | `forwarded_auto_increment_descends`, `forwarded_insert_descends_auto_increment` | The home gateway generated from its own block. | A statement that has generated a value is not forwarded. |
 | `transaction_overwrites_reissued_row_ids` | Explicit transactions, `IGNORE` and `REPLACE` assumed that a new hidden row id is absent. | They check it, and a collision repeats the statement above the greatest id. |
 
 Reading the importer showed one more: if a file lacked the `AUTO_INCREMENT` column of a table without a primary key, only the row id was generated.
+
+## What the first fix got wrong
+
+The independent tester of that fix found five more bugs. The first two were new.
+
+| Reproduction | Cause | Fix |
+|---|---|---|
+| `upsert_reuses_stored_generated_id` | A duplicate left its value to the next row, although `id = VALUES(id)` had stored it. | An update that changes the column uses the value up. |
+| `equal_explicit_ids_conflict` | Every new value of a column without a unique key locked a guard key, so two revisions of one id conflicted. | The lookup at a new timestamp replaced the guard. A later explicit value may equal a generated one, as in MySQL. |
+| `failed_bulk_insert_exhausts_auto_increment` | A failed statement kept its whole interval. | It returns more than 16 values to the block and to the counter, unless another statement has taken later ones. The gap then remains. |
+| `retried_upserts_exhaust_auto_increment` | Each internal retry took new values. | A retry reuses them. |
+| `forwarded_insert_select_descends_auto_increment` | The statement met the hot row before it generated a value. | The home gateway refuses it. |
 
 ## Why gateways still cache values
 

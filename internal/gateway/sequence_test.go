@@ -20,7 +20,7 @@ func TestSequences(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Config{MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 2})
 	for name, test := range map[string]func(*fixture){
 		"concurrent_batches": testConcurrentBatches, "repeated_row_ids": testRepeatedRowIDs,
-		"initial_counter": testCounterIsPublishedWithTable, "hot_row": testGeneratingStatementIsNotForwarded,
+		"initial_counter": testCounterIsPublishedWithTable, "hot_row": testGeneratingStatementIsNotForwarded, "retries": testRetriesReuseValues,
 	} {
 		t.Run(name, func(t *testing.T) { test(newFixture(t, cluster, name)) })
 	}
@@ -84,4 +84,30 @@ func testGeneratingStatementIsNotForwarded(fixture *fixture) {
 	}
 	waitUntil(fixture, func() bool { return isForwarded("UPDATE t SET n = n + 1 WHERE id = 1") })
 	require.False(fixture, isForwarded("REPLACE INTO t (id, n) VALUES (1, 0)"))
+
+	// This statement meets the hot row before it generates a value.
+	fixture.execute("CREATE TABLE log (id INT AUTO_INCREMENT PRIMARY KEY, n BIGINT)")
+	isForwarded("INSERT INTO log VALUES ()" + strings.Repeat(", ()", 98))
+	isForwarded("INSERT INTO log VALUES ()")
+	waitUntil(fixture, func() bool { return isForwarded("UPDATE t SET n = n + 1 WHERE id = 1") })
+	isForwarded("INSERT INTO log (n) SELECT n FROM t WHERE id = 1 FOR UPDATE")
+	require.Equal(fixture, "101", fixture.query("SELECT MAX(id) FROM log"))
+}
+
+func testRetriesReuseValues(fixture *fixture) {
+	const clientCount, upsertCount = 8, 20
+	fixture.execute("CREATE TABLE t (id SMALLINT AUTO_INCREMENT PRIMARY KEY, u INT UNIQUE, n INT DEFAULT 0)")
+	var group errgroup.Group
+	for client := range clientCount {
+		pool := fixture.openPool(client)
+		group.Go(func() (err error) {
+			for index := 0; index < upsertCount && err == nil; index++ {
+				_, err = pool.ExecContext(fixture.Context(), "INSERT INTO t (u) VALUES (1), (2) ON DUPLICATE KEY UPDATE n = n + 1")
+			}
+			return err
+		})
+	}
+	require.NoError(fixture, group.Wait())
+	fixture.execute("INSERT INTO t VALUES ()")
+	require.Equal(fixture, fmt.Sprint(2*clientCount*upsertCount+1), fixture.query("SELECT MAX(id) FROM t"))
 }

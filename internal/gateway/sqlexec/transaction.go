@@ -170,6 +170,9 @@ func (session *Session) runInTransaction(ctx *sql.Context, kind sqltable.Stateme
 		}
 	}
 	if err != nil {
+		if session.statement != nil && !errors.Is(err, ErrOutcomeUnknown) {
+			session.statement.ReturnGeneratedValues(ctx)
+		}
 		session.undoAttempt(ctx)
 		session.GetLastQueryInfo().RowCount.Store(-1)
 		return err
@@ -280,11 +283,16 @@ func (session *Session) tryAutocommit(ctx *sql.Context, transaction *sqltable.Tr
 
 // runStatement adds all of a statement's changes to transaction, or none.
 func (session *Session) runStatement(ctx *sql.Context, transaction *sqltable.Transaction, kind sqltable.StatementKind, run statementFunction) (types.OkResult, error) {
+	failedAttempt := session.statement
 	session.statement = transaction.NewStatement(kind)
+	session.statement.ReuseGeneratedValues(failedAttempt)
 	session.statement.Locks = session.tableLocks
 	result, err := run()
 	if storageError := session.statement.GetStorageError(); storageError != nil {
 		return result, storageError
+	}
+	if session.forwarding.firstPlan != nil && session.statement.HasGeneratedValue() {
+		return result, errors.New("a forwarded statement must generate its AUTO_INCREMENT values on its own gateway")
 	}
 	if err == nil {
 		// Some operators end early without an error when the statement is killed.

@@ -133,6 +133,7 @@ func (inserter *Inserter) generateValues(ctx *sql.Context, row sql.Row) (isGener
 
 func (inserter *Inserter) updateDuplicate(ctx *sql.Context, options *InsertOptions) error {
 	schema := inserter.schema
+	previousID := schema.getInsertID(inserter.duplicate)
 	values, err := schema.decodeRow(inserter.duplicate, schema.columnIndexes)
 	if err == nil {
 		values, err = options.UpdateDuplicate(ctx, values)
@@ -149,6 +150,9 @@ func (inserter *Inserter) updateDuplicate(ctx *sql.Context, options *InsertOptio
 	}
 	if err != nil {
 		return err
+	}
+	if schema.getInsertID(after) != previousID {
+		inserter.skipInsertedValue(ctx, values)
 	}
 	if inserter.lastID = schema.getInsertID(after); isChanged {
 		inserter.affectedRowCount, inserter.hasChangedRow = inserter.affectedRowCount+2, true

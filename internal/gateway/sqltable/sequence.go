@@ -33,6 +33,9 @@ const (
 	// A block that lasts longer than busyBlockDuration is followed by one of half the size.
 	busyBlockDuration = 5 * time.Second
 	reserveRetryDelay = 50 * time.Millisecond
+	// As in MySQL, a failed statement uses up its values, if they are at most maxLostValueCount.
+	maxLostValueCount = 16
+	returnTimeout     = 5 * time.Second
 )
 
 type sequenceID struct {
@@ -57,6 +60,8 @@ type sequence struct {
 	// The reserved values are [next, end).
 	next, end  uint64
 	reservedAt time.Time
+	// lastOrigin is the value from which the last takeValues advanced next.
+	lastOrigin uint64
 	// usedCount is a decaying count of the values that statements have taken, less a penalty for discarded ones.
 	usedCount uint64
 }
@@ -102,13 +107,38 @@ func (sequence *sequence) takeValues(ctx context.Context, table *pb.Table, minim
 				return err
 			}
 		}
-		first = max(sequence.next, minimum)
+		first, sequence.lastOrigin = max(sequence.next, minimum), sequence.next
 		if sequence.next = addSaturating(first, count); sequence.next > previousNext {
 			sequence.usedCount = min(sequence.usedCount+max(count, 1), usedValueDivisor*maxSpareCount)
 		}
 		return nil
 	})
 	return first, err
+}
+
+// returnValues undoes the last takeValues if its values ended at end, and lowers the counter unless another gateway has raised it.
+func (sequence *sequence) returnValues(ctx context.Context, end uint64) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), returnTimeout)
+	defer cancel()
+	return sequence.runLocked(ctx, nil, func() error {
+		if sequence.next != end || end-sequence.lastOrigin <= maxLostValueCount {
+			return nil
+		}
+		sequence.next = sequence.lastOrigin
+		entry, err := sequence.cluster.Metadata.Get(ctx, catalog.MakeSequenceKey(sequence.id.keyspaceID, sequence.id.columnIndex))
+		if counter, _ := metakv.DecodeNumber(entry); err != nil || counter != sequence.end {
+			return err
+		}
+		// The write may apply even after an error.
+		sequence.end = sequence.next
+		_, err = sequence.writeCounter(ctx, entry, sequence.end)
+		return err
+	})
+}
+
+func (sequence *sequence) writeCounter(ctx context.Context, previous metakv.Entry, value uint64) (metakv.CommitResult, error) {
+	return sequence.cluster.Metadata.Commit(ctx,
+		[]metakv.Condition{metakv.RequireModifiedAt(previous.Key, previous.ModRevision)}, metakv.Put(previous.Key, metakv.EncodeNumber(value)))
 }
 
 // advanceSequence makes this gateway, and every block reserved later, generate values above value.
@@ -142,15 +172,14 @@ func (sequence *sequence) reserveBlock(ctx context.Context, minimum, count uint6
 		}
 		end := addSaturating(start, sequence.requestedCount.Load())
 		end += min(sequence.usedCount/usedValueDivisor, (sequence.maxValue-min(end, sequence.maxValue))/remainingValueDivisor)
-		result, err := sequence.cluster.Metadata.Commit(ctx,
-			[]metakv.Condition{metakv.RequireModifiedAt(entry.Key, entry.ModRevision)}, metakv.Put(entry.Key, metakv.EncodeNumber(end)))
+		result, err := sequence.writeCounter(ctx, entry, end)
 		if err != nil {
 			// An unknown outcome at most skips a block.
 			if err := concurrency.Sleep(ctx, concurrency.System, reserveRetryDelay); err != nil {
 				return err
 			}
 		} else if result.IsApplied {
-			sequence.next, sequence.end, sequence.reservedAt = start, end, time.Now()
+			sequence.end, sequence.reservedAt = end, time.Now()
 			return nil
 		}
 	}

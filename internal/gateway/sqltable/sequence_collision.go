@@ -18,12 +18,10 @@ import (
 // has changed nothing, and is to be repeated after SkipTakenValues.
 var ErrGeneratedValueTaken = errors.New("other sessions keep storing the AUTO_INCREMENT values that the statement generates")
 
-// guardSuffix makes the guard of a value sort after most keys with that value, so that a row stays the first key of the commit.
-const guardSuffix = "\xff\xff"
-
 // SkipTakenValues moves this gateway's blocks above all values of the table into which the statement inserted.
 func (statement *Statement) SkipTakenValues(ctx context.Context) error {
 	schema, cluster := statement.inserter.schema, statement.transaction.cluster
+	statement.inserter.values.taken = takenValues{}
 	for _, columnIndex := range []int{schema.generatedColumn, selectValue(schema.hasRowID, len(schema.Codec.Columns)-1, -1)} {
 		if columnIndex < 0 {
 			continue
@@ -49,16 +47,16 @@ func (schema *Schema) hasGeneratedKeyPart() bool {
 }
 
 // checkSequence returns the greatest new value of the AUTO_INCREMENT column that is not generated, or 0. Unless a unique key
-// on the column alone does so, it looks up the generated values, and makes concurrent writers of one value conflict.
+// on the column alone would report them, it looks up the generated values.
 func (editor *editor) checkSequence(ctx context.Context) (greatestAssigned uint64, err error) {
 	schema, transaction := editor.schema, editor.statement.transaction.started
 	if schema.generatedColumn < 0 {
 		return 0, nil
 	}
 	leadingKeys := schema.FindKeysLedBy(schema.generatedColumn)
-	needsGuards := len(leadingKeys) > 0 && !slices.ContainsFunc(leadingKeys, func(key *accesspath.Key) bool { return key.Descriptor.IsUnique && len(key.Descriptor.Parts) == 1 })
+	needsLookups := len(leadingKeys) > 0 && !slices.ContainsFunc(leadingKeys, func(key *accesspath.Key) bool { return key.Descriptor.IsUnique && len(key.Descriptor.Parts) == 1 })
 	var lookupContext *sql.Context
-	if needsGuards {
+	if needsLookups {
 		lookupContext = sql.NewContext(ctx)
 	}
 	var generatedSpans []*pb.Span
@@ -73,16 +71,19 @@ func (editor *editor) checkSequence(ctx context.Context) (greatestAssigned uint6
 		if !change.isGenerated {
 			greatestAssigned = max(greatestAssigned, convertToUnsigned(ctx, value))
 		}
-		if !needsGuards {
-			continue
+		if change.isGenerated && needsLookups {
+			generatedSpans = append(generatedSpans, accesspath.NewLookup(lookupContext, leadingKeys[0], value).Spans...)
 		}
-		for _, span := range accesspath.NewLookup(lookupContext, leadingKeys[0], value).Spans {
-			if err := transaction.LockEntry(append(slices.Clip(span.StartKey), guardSuffix...)); err != nil {
-				return 0, err
-			}
-			if change.isGenerated {
-				generatedSpans = append(generatedSpans, span)
-			}
+	}
+	if len(generatedSpans) > 0 && !editor.statement.transaction.isAutocommit {
+		// The transaction's snapshot may be older than the row that has a value.
+		latest, err := editor.statement.transaction.cluster.Transactions.Begin(ctx)
+		if err != nil {
+			return 0, err
+		}
+		defer latest.Rollback()
+		if err := checkValuesAbsent(ctx, latest, generatedSpans); err != nil {
+			return 0, err
 		}
 	}
 	return greatestAssigned, checkValuesAbsent(ctx, transaction, generatedSpans)

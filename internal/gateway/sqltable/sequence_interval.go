@@ -1,6 +1,7 @@
 package sqltable
 
 import (
+	"context"
 	"math"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -15,6 +16,29 @@ type valueInterval struct {
 	next, end uint64
 	// expectedCount is the number of rows that have yet to ask for a value, or 0 if that is unknown.
 	expectedCount uint64
+	// taken is the last interval that the statement, or an earlier attempt of it, has taken.
+	taken takenValues
+}
+
+// takenValues are the values [first, end) of a sequence, or none if that is nil.
+type takenValues struct {
+	sequence   *sequence
+	first, end uint64
+}
+
+// ReuseGeneratedValues gives the statement the values of its failed attempt, which may be nil.
+func (statement *Statement) ReuseGeneratedValues(attempt *Statement) {
+	if attempt != nil {
+		statement.inserter.values.taken = attempt.inserter.values.taken
+	}
+}
+
+// ReturnGeneratedValues keeps a statement that has certainly stored nothing from leaving a large gap.
+func (statement *Statement) ReturnGeneratedValues(ctx context.Context) {
+	if taken := statement.inserter.values.taken; taken.sequence != nil {
+		// A failure only leaves the gap.
+		_ = taken.sequence.returnValues(ctx, taken.end)
+	}
 }
 
 // ExpectGeneratedValues announces the number of rows for which NeedsGeneratedValue will be true.
@@ -41,11 +65,14 @@ func (inserter *Inserter) peekGeneratedValue(ctx *sql.Context) (uint64, error) {
 	sequence, count := inserter.statement.transaction.cluster.getSequence(schema, schema.generatedColumn), max(values.expectedCount, 1)
 	// A value that is out of range fails the statement, which must then not exhaust the column.
 	if values.next >= values.end && values.next <= sequence.maxValue && values.next < math.MaxUint64 {
-		first, err := sequence.takeValues(ctx, schema.Descriptor, values.next, count)
-		if err != nil {
-			return 0, err
+		if taken := values.taken; taken.sequence != sequence || taken.first < values.next || taken.end-taken.first < count {
+			first, err := sequence.takeValues(ctx, schema.Descriptor, values.next, count)
+			if err != nil {
+				return 0, err
+			}
+			values.taken = takenValues{sequence, first, addSaturating(first, count)}
 		}
-		values.next, values.end = first, addSaturating(first, count)
+		values.next, values.end = values.taken.first, values.taken.end
 	}
 	if values.expectedCount = count - 1; values.next == math.MaxUint64 {
 		return 0, sqlerror.AutoIncrementFailed.New("table %s has no AUTO_INCREMENT values left", schema.Descriptor.Name)
@@ -53,7 +80,7 @@ func (inserter *Inserter) peekGeneratedValue(ctx *sql.Context) (uint64, error) {
 	return values.next, nil
 }
 
-// skipInsertedValue makes the statement's later values exceed that of an inserted row.
+// skipInsertedValue makes the statement's later values exceed the new value of a stored row.
 func (inserter *Inserter) skipInsertedValue(ctx *sql.Context, row sql.Row) {
 	if index := inserter.schema.generatedColumn; index >= 0 {
 		inserter.values.next = max(inserter.values.next, addSaturating(convertToUnsigned(ctx, row[index]), 1))

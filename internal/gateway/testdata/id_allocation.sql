@@ -52,12 +52,28 @@ INSERT INTO by_entry (day) VALUES (1)
 START TRANSACTION WITH CONSISTENT SNAPSHOT
 b> INSERT INTO by_row VALUES (102, 2)
 INSERT INTO by_row (day) VALUES (3)
-COMMIT => error 1213
+COMMIT
 START TRANSACTION WITH CONSISTENT SNAPSHOT
 b> INSERT INTO by_entry VALUES (102, 2)
 INSERT INTO by_entry (day) VALUES (3)
-COMMIT => error 1213
--- The guards of those values are not rows.
-CREATE INDEX by_day ON by_row (day)
-SELECT COUNT(*) FROM by_row FORCE INDEX (by_day) WHERE day > 0 => 102
-SELECT COUNT(*) FROM by_row FORCE INDEX (PRIMARY) => 102
+COMMIT
+SELECT COUNT(DISTINCT id), (SELECT COUNT(DISTINCT id) FROM by_entry) FROM by_row => 103,103
+-- Equal explicit values do not conflict.
+BEGIN
+INSERT INTO by_row VALUES (500, 1)
+b> INSERT INTO by_row VALUES (500, 2)
+COMMIT
+
+-- An update that stores a generated value uses it up.
+CREATE TABLE upserts (id INT AUTO_INCREMENT, name INT PRIMARY KEY, KEY (id))
+INSERT INTO upserts (name) VALUES (1), (2)
+INSERT INTO upserts (name) VALUES (1), (2), (3) ON DUPLICATE KEY UPDATE id = VALUES(id)
+SELECT GROUP_CONCAT(id ORDER BY name) FROM upserts => 3,4,5
+
+-- A large statement that fails returns its values.
+CREATE TABLE returned (id TINYINT AUTO_INCREMENT PRIMARY KEY, u INT UNIQUE)
+INSERT INTO returned (u) SELECT 0 FROM digits AS tens, digits => error 1062
+b> INSERT INTO returned (u) SELECT 0 FROM digits AS tens, digits => error 1062
+INSERT INTO returned VALUES (126, 0), (NULL, 0) => error 1062
+b> INSERT INTO returned VALUES ()
+SELECT id FROM returned => 1
