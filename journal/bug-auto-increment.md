@@ -17,14 +17,14 @@ Reading the importer showed one more: if a file lacked the `AUTO_INCREMENT` colu
 
 ## What the first fix got wrong
 
-The independent tester of that fix found five more bugs. The first two were new.
+The independent tester of that fix found four more bugs and a lead. The first two were new.
 
 | Reproduction | Cause | Fix |
 |---|---|---|
 | `upsert_reuses_stored_generated_id` | A duplicate left its value to the next row, although `id = VALUES(id)` had stored it. | An update that changes the column uses the value up. |
 | `equal_explicit_ids_conflict` | Every new value of a column without a unique key locked a guard key, so two revisions of one id conflicted. | The lookup at a new timestamp replaced the guard. A later explicit value may equal a generated one, as in MySQL. |
 | `failed_bulk_insert_exhausts_auto_increment` | A failed statement kept its whole interval. | It returns more than 16 values to the block and to the counter, unless another statement has taken later ones. The gap then remains. |
-| `retried_upserts_exhaust_auto_increment` | Each internal retry took new values. | A retry reuses them. |
+| Contended upserts left large gaps | Each internal retry took new values. | A retry reuses them. |
 | `forwarded_insert_select_descends_auto_increment` | The statement met the hot row before it generated a value. | The home gateway refuses it. |
 
 ## Why gateways still cache values

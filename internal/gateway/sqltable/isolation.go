@@ -1,9 +1,13 @@
 package sqltable
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
+	"rangefill/internal/cluster/txn"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/gateway/accesspath"
 )
@@ -11,6 +15,9 @@ import (
 // RefreshSnapshot makes the next statement read the latest commits, as READ COMMITTED requires.
 func (transaction *Transaction) RefreshSnapshot(ctx context.Context) error {
 	if transaction.started != nil && transaction.started.HasWrites() {
+		if err := transaction.recordUniqueValues(ctx); err != nil {
+			return err
+		}
 		return transaction.started.RefreshReads(ctx, transaction.checkLeases)
 	}
 	// Nothing depends on the earlier reads, and every savepoint is empty.
@@ -19,24 +26,107 @@ func (transaction *Transaction) RefreshSnapshot(ctx context.Context) error {
 	return nil
 }
 
-// checkWrittenRows fails a read that would combine the transaction's writes with a conflicting commit:
-// in two entries of one row, or in two rows with one unique value.
-func (statement *Statement) checkWrittenRows(ctx context.Context, schema *Schema, path *accesspath.Path) error {
+// checkWrittenRows precedes a read of one of the table's indexes, which must not combine the transaction's
+// writes with a conflicting commit: in two entries of one row, or in two rows with one unique value.
+func (statement *Statement) checkWrittenRows(ctx context.Context, schema *Schema) error {
 	if statement.transaction.isAutocommit || slices.Contains(statement.checkedSchemas, schema) {
 		return nil
 	}
-	indexes, started := schema.maintainedIndexes, statement.transaction.started
-	isUnique := func(key *accesspath.Key) bool { return key.Descriptor.IsUnique && isPublic(key) }
-	isOnlyRow := !statement.hasReader && path.IsRowKeyList && len(path.Spans) <= 1
-	if statement.hasReader = true; path.Key.Encoder == nil && (isOnlyRow || !slices.ContainsFunc(indexes, isUnique)) {
-		return nil
-	}
 	statement.checkedSchemas = append(statement.checkedSchemas, schema)
+	started := statement.transaction.started
 	err := started.CheckWrittenRows(ctx, keys.MakeKeyspaceSpan(schema.Descriptor.KeyspaceId))
-	for _, key := range indexes {
-		if err == nil && isUnique(key) {
+	for _, key := range schema.publicKeys[1:] {
+		if err == nil && key.Descriptor.IsUnique {
 			err = started.CheckLockedEntries(ctx, keys.MakeKeyspaceSpan(key.Descriptor.KeyspaceId))
 		}
 	}
 	return statement.recordError(err)
+}
+
+// recordUniqueValues adds the rows that the last statement has written to rowKeysByUniqueHash.
+func (transaction *Transaction) recordUniqueValues(ctx context.Context) error {
+	if !transaction.statement.isApplied {
+		return nil
+	}
+	if transaction.rowKeysByUniqueHash == nil {
+		transaction.rowKeysByUniqueHash = map[uint64][][]byte{}
+	}
+	for _, editor := range transaction.statement.editors {
+		for _, change := range editor.changes {
+			err := editor.schema.visitUniquePrefixes(ctx, change.rowKey, change.after, func(_ *accesspath.Key, prefix []byte) error {
+				hash := xxh3.Hash(prefix)
+				if rowKeys := transaction.rowKeysByUniqueHash[hash]; len(rowKeys) == 0 || !bytes.Equal(rowKeys[len(rowKeys)-1], change.rowKey) {
+					transaction.rowKeysByUniqueHash[hash] = append(rowKeys, change.rowKey)
+				}
+				return nil
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// visitUniquePrefixes calls visit with each unique value of a row, which may be nil.
+func (schema *Schema) visitUniquePrefixes(ctx context.Context, rowKey []byte, fields [][]byte, visit func(key *accesspath.Key, prefix []byte) error) error {
+	if fields == nil {
+		return nil
+	}
+	for _, key := range schema.publicKeys[1:] {
+		prefix, err := getUniquePrefix(ctx, key, rowKey, fields)
+		if prefix != nil {
+			err = visit(key, prefix)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkReadRow fails if a newer commit has given a row a unique value that the transaction has written to another row.
+// One row cannot show a duplicate, so a statement's first row is checked only together with its second.
+func (statement *Statement) checkReadRow(ctx context.Context, schema *Schema, stored StoredRow) error {
+	transaction := statement.transaction
+	if len(transaction.rowKeysByUniqueHash) == 0 || len(stored.tuple) == 0 {
+		return nil
+	}
+	if statement.checkedRowCount++; statement.checkedRowCount == 1 {
+		statement.firstSchema, statement.firstRow = schema, stored
+		return nil
+	}
+	if statement.checkedRowCount == 2 {
+		if err := statement.checkUniqueValues(ctx, statement.firstSchema, statement.firstRow); err != nil {
+			return err
+		}
+	}
+	return statement.checkUniqueValues(ctx, schema, stored)
+}
+
+func (statement *Statement) checkUniqueValues(ctx context.Context, schema *Schema, stored StoredRow) error {
+	transaction := statement.transaction
+	fields, err := schema.Codec.SplitTuple(nil, stored.tuple)
+	if err != nil {
+		return err
+	}
+	return schema.visitUniquePrefixes(ctx, stored.key, fields, func(key *accesspath.Key, prefix []byte) error {
+		for _, rowKey := range transaction.rowKeysByUniqueHash[xxh3.Hash(prefix)] {
+			if bytes.Equal(rowKey, stored.key) {
+				continue
+			}
+			var writtenPrefix []byte
+			written, err := (&editor{statement: statement, schema: schema}).readRow(ctx, rowKey)
+			if written != nil {
+				writtenPrefix, err = getUniquePrefix(ctx, key, rowKey, written)
+			}
+			if err != nil {
+				return err
+			}
+			if bytes.Equal(writtenPrefix, prefix) {
+				return &txn.ConflictError{Reason: "another transaction has stored a value of key " + key.Descriptor.Name + " that this one has written"}
+			}
+		}
+		return nil
+	})
 }

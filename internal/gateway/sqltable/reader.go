@@ -84,8 +84,10 @@ func newReader(ctx context.Context, statement *Statement, table *Table, path *Ch
 	if err := statement.requireLease(ctx, table.schema, table.isLocking); err != nil {
 		return nil, err
 	}
-	if err := statement.checkWrittenRows(ctx, table.schema, path.Path); err != nil {
-		return nil, err
+	if path.Key.Encoder != nil {
+		if err := statement.checkWrittenRows(ctx, table.schema); err != nil {
+			return nil, err
+		}
 	}
 	reader := &Reader{
 		statement: statement, table: table, transaction: statement.transaction.started, path: path.Path, spans: path.Spans, batchSize: firstBatchSize,
@@ -103,6 +105,9 @@ func newReader(ctx context.Context, statement *Statement, table *Table, path *Ch
 // stored row has no tuple if the path is a covering index.
 func (reader *Reader) ReadRow(ctx context.Context, values sql.Row) (stored StoredRow, err error) {
 	if stored.key, stored.tuple, err = reader.readFields(ctx); err != nil {
+		return stored, reader.statement.recordError(err)
+	}
+	if err := reader.statement.checkReadRow(ctx, reader.table.schema, stored); err != nil {
 		return stored, reader.statement.recordError(err)
 	}
 	// A row that the statement keeps must not keep its whole page.

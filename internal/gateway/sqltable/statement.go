@@ -35,7 +35,7 @@ type Statement struct {
 	permitted []tableAccess
 	// checkedSchemas lists the tables for which checkWrittenRows has run.
 	checkedSchemas []*Schema
-	hasReader      bool
+	isApplied      bool
 	transaction    *Transaction
 	// listedTables is nil until information_schema begins to resolve all tables. From then on a table
 	// is leased only when its rows are used. It holds the listed versions by lowercase database and name.
@@ -48,6 +48,10 @@ type Statement struct {
 	sizeBytes     int
 	inserter      Inserter
 	prefetched    map[*Table]*prefetchedReads
+	// These belong to checkReadRow.
+	checkedRowCount int
+	firstSchema     *Schema
+	firstRow        StoredRow
 	// isRepeatable is set for a write in an open transaction whose snapshot could advance before the statement.
 	isRepeatable bool
 	// hasSetInsertID is set once LAST_INSERT_ID has been evaluated with an argument.
@@ -130,7 +134,7 @@ func (statement *Statement) Apply(ctx *sql.Context) (err error) {
 	}
 	before := started.CreateSavepoint()
 	defer func() {
-		if err != nil {
+		if statement.isApplied = err == nil; err != nil {
 			started.RollbackTo(before)
 		}
 	}()

@@ -60,6 +60,8 @@ type Transaction struct {
 	savepoints []savepoint
 	// statement is the most recent statement.
 	statement *Statement
+	// rowKeysByUniqueHash lists the rows to which a READ COMMITTED transaction has written each unique value.
+	rowKeysByUniqueHash map[uint64][][]byte
 }
 
 type leasedTable struct {

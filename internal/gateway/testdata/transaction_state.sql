@@ -36,3 +36,10 @@ BEGIN
 UPDATE t SET v = 5 WHERE id = 1
 b> UPDATE t SET u = 3 - u
 SELECT * FROM t WHERE id IN (1, 3) => error 1213
+
+-- A scan of other rows does not reread the written ones, so it cannot find their conflict.
+BEGIN
+UPDATE t SET v = 6 WHERE id = 1
+b> UPDATE t SET v = 7
+SELECT v FROM t WHERE id > 1 => 7
+COMMIT => error 1213
