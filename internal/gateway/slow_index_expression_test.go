@@ -25,6 +25,7 @@ func TestKillEndsASlowIndexExpression(t *testing.T) {
 			_, err := pool.ExecContext(ctx, statement)
 			return err
 		})
+		waitUntil(t, func() bool { return fixture.findConnection(statement) != "" })
 		connectionID := fixture.findConnection(statement)
 		// An earlier KILL would end the statement before it evaluates the expression.
 		time.Sleep(500 * time.Millisecond)
