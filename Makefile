@@ -11,6 +11,9 @@ LINT := $(TOOLS)/golangci-lint-$(LINT_VERSION)/golangci-lint
 # MySQL 8.4. Without it and without micromamba, the tests that compare answers with it are skipped.
 export RANGEFILL_MYSQLD ?= $(if $(shell command -v micromamba),$(TOOLS)/mysql/bin/mysqld)
 
+# Without ruff and without micromamba, the Python scripts are not linted.
+RUFF ?= $(or $(shell command -v ruff),$(if $(shell command -v micromamba),$(TOOLS)/ruff/bin/ruff))
+
 # The linter runs all of go vet's analyzers, so go test need not.
 TEST := go test -vet=off -timeout 15m
 RACE_TEST = $(if $(shell command -v $$(go env CC)),CGO_ENABLED=1 $(TEST) -race -gcflags=all=-dwarf=false,CGO_ENABLED=0 $(TEST))
@@ -32,15 +35,16 @@ demo: build
 	bin/rangefill demo
 
 test: lint test-unit test-process
-	@for program in mariadb mariadb-dump chromium; do command -v $$program >/dev/null || \
+	@for program in mariadb mariadb-dump chromium python3; do command -v $$program >/dev/null || \
 		echo "skipped the tests that need $$program; .ci/run installs it"; done
 	@[ -n "$$RANGEFILL_MYSQLD" ] || echo "skipped the comparisons with MySQL 8.4; install micromamba or set RANGEFILL_MYSQLD"
 
 # The linter sets the tag faultinject, so go vet checks the one package that has other files without it.
-lint: $(LINT)
+lint: $(LINT) $(RUFF)
 	@unformatted=$$(gofmt -l cmd internal test); [ -z "$$unformatted" ] || { echo "gofmt would change: $$unformatted"; exit 1; }
 	CGO_ENABLED=0 go vet -tags $(TAGS) ./internal/platform/faults
 	CGO_ENABLED=0 $(LINT) run --allow-parallel-runners ./...
+	$(if $(RUFF),$(RUFF) check --no-cache test/knownbugs,@echo "skipped the Python linter; install ruff or micromamba")
 
 test-unit: $(RANGEFILL_MYSQLD)
 	@$(RACE_TEST) -tags $(TAGS) -skip $(MODEL_TEST) $(filter-out $(SQL_ENGINE_USERS),$(UNIT_TESTS))
@@ -56,10 +60,11 @@ test-process: build $(RANGEFILL_MYSQLD)
 test-race: $(RANGEFILL_MYSQLD)
 	@$(RACE_TEST) -tags $(TAGS) $(UNIT_TESTS)
 
-# The full fault suite. Example: make chaos SEED=1 SEEDS=200 PARALLEL=4
+# The full fault suite, and the reproductions of all known issues. Example: make chaos SEED=1 SEEDS=200 PARALLEL=4
 chaos: $(RANGEFILL_MYSQLD)
 	CGO_ENABLED=0 go test -tags $(TAGS) -count=1 -timeout 0 -v ./test/chaos -parallel $(or $(PARALLEL),2) \
 		-args -full -seed=$(or $(SEED),0) -seed-count=$(or $(SEEDS),5)
+	CGO_ENABLED=0 go test -tags $(TAGS) -count=1 -timeout 0 -v ./test/knownbugs -parallel $(or $(PARALLEL),2) -args -full
 
 # The deterministic simulation. Example: make simulate SEED=1 SEEDS=1000
 simulate:
@@ -77,6 +82,9 @@ bench-plans: build
 # Only the server is needed, as the oracle of the differential tests.
 $(TOOLS)/mysql/bin/mysqld:
 	micromamba create --yes --quiet --override-channels --channel conda-forge --prefix $(TOOLS)/mysql mysql-server=8.4
+
+$(TOOLS)/ruff/bin/ruff:
+	micromamba create --yes --quiet --override-channels --channel conda-forge --prefix $(TOOLS)/ruff ruff
 
 # The packages under github.com are mostly unused linters, which compile faster without optimization.
 $(LINT):

@@ -1,0 +1,7 @@
+// Package knownbugs reproduces the README's known issues on real processes. Each reproduction is
+// expected to fail, and its test fails once it passes.
+//
+// A reproduction is a Python script without dependencies: SCRIPT BINARY [--control]. Its exit status is 1
+// if the bug shows, 0 if it does not, and 2 if the script itself has failed. --control omits the trigger.
+// After a fix, replace the script with a Go test and remove its line from the README.
+package knownbugs

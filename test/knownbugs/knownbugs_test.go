@@ -1,0 +1,74 @@
+package knownbugs
+
+import (
+	"flag"
+	"os"
+	"os/exec"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/operator/localcluster/clustertest"
+)
+
+var isFullRun = flag.Bool("full", false, "also run the reproductions that are slow, racy or need root, and all controls")
+
+const (
+	exitBugAbsent  = 0
+	exitBugPresent = 1
+)
+
+type reproduction struct {
+	isSlow, needsRoot bool
+	// isRacy means that a run can miss the bug.
+	isRacy bool
+}
+
+var reproductions = map[string]reproduction{
+	"dump_changes_typed_json": {},
+}
+
+func runScript(t *testing.T, name string, arguments ...string) (exitStatus int, output string) {
+	command := exec.CommandContext(t.Context(), "python3", append([]string{"-B", name + ".py", clustertest.BuildBinary(t)}, arguments...)...)
+	outputBytes, err := command.CombinedOutput()
+	require.NotNil(t, command.ProcessState, "%v", err)
+	// Python exits with 1 after an uncaught exception too.
+	require.NotContains(t, string(outputBytes), "Traceback")
+	return command.ProcessState.ExitCode(), string(outputBytes)
+}
+
+func TestKnownBugs(t *testing.T) {
+	if _, err := exec.LookPath("python3"); err != nil {
+		t.Skip("requires python3")
+	}
+	for name, properties := range reproductions {
+		t.Run(name, func(t *testing.T) {
+			if (properties.isSlow || properties.needsRoot || properties.isRacy) && !*isFullRun {
+				t.Skip("requires -full")
+			}
+			if properties.needsRoot && os.Geteuid() != 0 {
+				t.Skip("requires root")
+			}
+			t.Parallel()
+			if *isFullRun {
+				exitStatus, output := runScript(t, name, "--control")
+				require.Equal(t, exitBugAbsent, exitStatus, "the control has failed:\n%s", output)
+			}
+			exitStatus, output := runScript(t, name)
+			if exitStatus == exitBugAbsent && properties.isRacy {
+				t.Skip("the race did not occur")
+			}
+			require.Equal(t, exitBugPresent, exitStatus, "the bug no longer shows, or the script has failed:\n%s", output)
+			t.Skipf("expected failure:\n%s", output)
+		})
+	}
+}
+
+func TestReadmeNamesEveryReproduction(t *testing.T) {
+	readme, err := os.ReadFile("../../README.md")
+	require.NoError(t, err)
+	for name := range reproductions {
+		assert.Contains(t, string(readme), "`"+name+"`")
+	}
+}
