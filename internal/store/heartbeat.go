@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -105,7 +106,7 @@ func (sender *heartbeatSender) sendPeriodically(ctx context.Context) error {
 		}
 		response, err := sender.sendHeartbeat(ctx, page.reports)
 		switch {
-		case status.Code(err) == codes.FailedPrecondition:
+		case status.Code(err) == codes.FailedPrecondition || errors.Is(err, errRefused):
 			return fmt.Errorf("heartbeat: %w", err)
 		case err != nil:
 			sender.store.Logger.Debug("heartbeat failed", slog.Any("error", err))
@@ -137,6 +138,10 @@ func (sender *heartbeatSender) sendHeartbeat(ctx context.Context, reports []*pb.
 	request.Statistics, request.Reports, request.KeyspaceIds, request.StoreListVersion = statistics, reports, store.manager.ListKeyspaceIDs(), sender.storeListVersion
 	response, err := store.Meta.Heartbeat(ctx, request)
 	if err == nil && !response.IsRetired && response.Refusal == "" {
+		if response.MetaPosition.GetAcceptanceId() != request.MetaPosition.GetAcceptanceId() {
+			// The accepted history may have admitted a peer under a start sequence that this process takes for a superseded one.
+			return nil, errRefused
+		}
 		store.identity.ApplyHeartbeat(request, response)
 	}
 	return response, err
