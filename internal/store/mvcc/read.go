@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 
 	"rangefill/internal/encoding/keys"
@@ -30,6 +31,7 @@ func (engine *Engine) Get(view View, request *pb.GetRequest) (_ *pb.KVResponse, 
 	}
 	defer func() { err = errors.Join(err, cursor.close()) }()
 	response, sizeBytes := &pb.KVResponse{}, 0
+	maxBytes := int(min(cmp.Or(request.MaxBytes, MaxGetBytes), MaxGetBytes))
 	reportsVersions := request.IsUnconfirmed || request.IsVersionsOnly
 	base := engine.makeSegmentCursors(projection{})
 	defer base.close()
@@ -76,9 +78,9 @@ func (engine *Engine) Get(view View, request *pb.GetRequest) (_ *pb.KVResponse, 
 			}
 		}
 		value := buffers.row.AppendTuple([]byte{})
-		if sizeBytes += len(value); sizeBytes > MaxGetBytes {
+		if sizeBytes += len(value); sizeBytes > maxBytes {
 			return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_REQUEST,
-				"the values of key_count=%d keys exceed %d bytes", len(request.Keys), MaxGetBytes)
+				"the values of key_count=%d keys exceed %d bytes", len(request.Keys), maxBytes)
 		}
 		response.Pairs = append(response.Pairs, &pb.KeyValue{Key: key, Value: value})
 	}
