@@ -10,8 +10,6 @@ import (
 	"strings"
 
 	"golang.org/x/text/unicode/norm"
-
-	"rangefill/internal/operator/sqlclient"
 )
 
 // execution is a statement with values, both as text and for a prepared statement.
@@ -19,7 +17,7 @@ type execution struct {
 	text, preparedText string
 	arguments          []any
 	// opaqueText is text with each condition inside COALESCE, which hides it from MySQL's optimizer.
-	opaqueText string
+	opaqueText, opaquePreparedText string
 }
 
 func (schema *schema) bindParameters(generated statement) (bound execution) {
@@ -33,7 +31,8 @@ func (schema *schema) bindParameters(generated statement) (bound execution) {
 		}
 		bound.text, bound.preparedText = bound.text+piece, bound.preparedText+piece
 	}
-	bound.opaqueText = strings.NewReplacer("⟦", "COALESCE(", "⟧", ")").Replace(bound.text)
+	markReplacer := strings.NewReplacer("⟦", "COALESCE(", "⟧", ")")
+	bound.opaqueText, bound.opaquePreparedText = markReplacer.Replace(bound.text), markReplacer.Replace(bound.preparedText)
 	markRemover := strings.NewReplacer("⟦", "", "⟧", "")
 	bound.text, bound.preparedText = markRemover.Replace(bound.text), markRemover.Replace(bound.preparedText)
 	return bound
@@ -53,79 +52,38 @@ func parseLiteral(literal string) any {
 	return strings.ReplaceAll(strings.Trim(literal, "'"), `\0`, "\x00")
 }
 
+// The forms in which a value is compared.
+const (
+	exactForm = iota
+	// foldedForm omits the spelling of a string that stands for several equal ones.
+	foldedForm
+	// unpaddedForm also omits the trailing zeros of a DECIMAL, in a query that has IF or CASE.
+	unpaddedForm
+	formCount
+)
+
+type rowForms [formCount][]string
+
 // answer is the rows of a query, or those of the tables after a write.
 type answer struct {
-	rows             []string
+	rows             rowForms
 	affectedRowCount int64
 	err              error
-}
-
-func (answer answer) isEqual(other answer) bool {
-	return answer.err == nil && other.err == nil && answer.affectedRowCount == other.affectedRowCount && slices.Equal(answer.rows, other.rows)
 }
 
 func (answer answer) describeDifference(other answer) string {
 	if answer.err != nil {
 		return fmt.Sprintf("%.200q", answer.err.Error())
 	}
-	start := 0
-	for start < min(len(answer.rows), len(other.rows)) && answer.rows[start] == other.rows[start] {
+	form, start := unpaddedForm, 0
+	for form > exactForm && slices.Equal(answer.rows[form], other.rows[form]) {
+		form--
+	}
+	rows, otherRows := answer.rows[form], other.rows[form]
+	for start < min(len(rows), len(otherRows)) && rows[start] == otherRows[start] {
 		start++
 	}
-	return fmt.Sprintf("affected=%d rows=%d, from row %d: %.120q", answer.affectedRowCount, len(answer.rows), start, answer.rows[start:min(start+2, len(answer.rows))])
-}
-
-type outcome string
-
-const (
-	equalAnswers outcome = "equal"
-	equalErrors  outcome = "error on all three"
-	rejected     outcome = "rejected"
-	// SQL does not specify for which rows an expression is evaluated, and so whether a value causes an error.
-	avoidedError        outcome = "only MySQL evaluates a failing value"
-	errorChangedByIndex outcome = "only one plan evaluates a failing value"
-	// MySQL gives the cluster's answer with fewer optimizations, or with literals for the parameters.
-	inconsistentReference outcome = "MySQL disagrees with itself"
-	failedReference       outcome = "MySQL fails in a temporary table"
-	// That ends all running seeds.
-	crashedReference outcome = "MySQL crashes"
-
-	wrongAnswer    outcome = "WRONG"
-	changedByIndex outcome = "CHANGED BY AN INDEX"
-	crashed        outcome = "CRASHED"
-)
-
-// valueErrorNumbers are the errors that a value causes, not the statement.
-var valueErrorNumbers = []uint16{1242, 1292, 1300, 1365, 1441, 1525, 1690, 3141, 3146, 3156, 3854}
-
-var storageErrorNumbers = []uint16{1022, 1030}
-
-func compareAnswers(reference, plain, indexed answer) outcome {
-	isValueError := func(err error) bool { return slices.Contains(valueErrorNumbers, sqlclient.GetErrorNumber(err)) }
-	for _, err := range []error{plain.err, indexed.err} {
-		if err != nil && (sqlclient.GetErrorNumber(err) == 0 || strings.Contains(err.Error(), "internal error")) {
-			return crashed
-		}
-	}
-	switch err := cmp.Or(plain.err, indexed.err); {
-	case plain.err != nil && indexed.err != nil && reference.err != nil:
-		return equalErrors
-	case plain.err != nil && indexed.err != nil:
-		return rejected
-	case isValueError(err) || sqlclient.GetErrorNumber(err) == 1235:
-		return errorChangedByIndex
-	case !plain.isEqual(indexed):
-		return changedByIndex
-	case reference.err != nil && sqlclient.GetErrorNumber(reference.err) == 0:
-		return crashedReference
-	case plain.isEqual(reference):
-		return equalAnswers
-	case isValueError(reference.err):
-		return avoidedError
-	case slices.Contains(storageErrorNumbers, sqlclient.GetErrorNumber(reference.err)):
-		return failedReference
-	}
-	return wrongAnswer
+	return fmt.Sprintf("affected=%d rows=%d, from row %d: %.120q", answer.affectedRowCount, len(rows), start, rows[start:min(start+2, len(rows))])
 }
 
 // runner runs the executions of one statement in one session.
@@ -153,9 +111,11 @@ func (runner *runner) getAnswer(ctx context.Context, current execution) (result 
 	case runner.writtenTables != nil:
 		result.affectedRowCount, result.err = runner.writeRows(ctx, current)
 		for index := 0; index < len(runner.writtenTables) && result.err == nil; index++ {
-			var rows []string
+			var rows rowForms
 			rows, result.err = runner.readRows(runner.session.QueryContext(ctx, "SELECT * FROM "+runner.writtenTables[index]+" ORDER BY id"))
-			result.rows = append(result.rows, rows...)
+			for form := range rows {
+				result.rows[form] = append(result.rows[form], rows[form]...)
+			}
 		}
 	case runner.isPrepared:
 		result.rows, result.err = runner.readRows(runner.prepared.QueryContext(ctx, current.arguments...))
@@ -178,30 +138,37 @@ func (runner *runner) writeRows(ctx context.Context, current execution) (affecte
 	return result.RowsAffected()
 }
 
-// getOtherAnswers runs a statement on MySQL as text, with and without its optimizer's transformations. It first
-// prepares it again, because MySQL gives a NULL parameter the type that it had in the previous execution.
-func getOtherAnswers(ctx context.Context, runner runner, current execution) (answers []answer) {
-	const simple = "default,semijoin=off,materialization=off,derived_condition_pushdown=off,block_nested_loop=off"
-	if runner.prepared = nil; runner.isPrepared {
+// explainDifference runs a statement on MySQL again, and returns the reason for which isExpected accepts the answer, or "".
+func explainDifference(ctx context.Context, runner runner, current execution, isExpected func(answer) bool) outcome {
+	// An error of these statements recurs in the next answer.
+	setSwitches := func(switches string) {
 		_, _ = runner.session.ExecContext(ctx, "ROLLBACK")
-		answers = append(answers, runner.getAnswer(ctx, current))
-		runner.closeStatement()
+		_, _ = runner.session.ExecContext(ctx, "SET optimizer_switch = '"+switches+"'")
 	}
-	runner.isPrepared = false
+	defer setSwitches("default")
+	agreesUnder := func(switches string, variant execution) bool {
+		setSwitches(switches)
+		runner.prepared = nil
+		defer runner.closeStatement()
+		return isExpected(runner.getAnswer(ctx, variant))
+	}
+	// MySQL gives a parameter the type that it had in an earlier execution.
+	if runner.isPrepared && agreesUnder("default", current) {
+		return staleReferenceType
+	}
+	const simple = "default,semijoin=off,materialization=off,derived_condition_pushdown=off,block_nested_loop=off"
+	opaque := execution{text: current.opaqueText, preparedText: current.opaquePreparedText, arguments: current.arguments}
 	for _, switches := range []string{simple, simple + ",derived_merge=off", "default"} {
-		for _, text := range []string{current.text, current.opaqueText} {
-			// An error recurs in the answer.
-			_, _ = runner.session.ExecContext(ctx, "ROLLBACK")
-			_, _ = runner.session.ExecContext(ctx, "SET optimizer_switch = '"+switches+"'")
-			answers = append(answers, runner.getAnswer(ctx, execution{text: text}))
+		if agreesUnder(switches, current) || agreesUnder(switches, opaque) {
+			return otherReferencePlan
 		}
 	}
-	return answers
+	return ""
 }
 
-func (runner *runner) readRows(rows *sql.Rows, err error) (lines []string, _ error) {
+func (runner *runner) readRows(rows *sql.Rows, err error) (lines rowForms, _ error) {
 	if err != nil {
-		return nil, err
+		return lines, err
 	}
 	defer rows.Close()
 	columns, err := rows.ColumnTypes()
@@ -211,37 +178,38 @@ func (runner *runner) readRows(rows *sql.Rows, err error) (lines []string, _ err
 	}
 	for err == nil && rows.Next() {
 		err = rows.Scan(pointers...)
-		texts := make([]string, len(values))
+		var texts rowForms
 		for index, value := range values {
-			texts[index] = runner.formatValue(value, columns[index].DatabaseTypeName())
+			for form, text := range runner.formatValue(value, index, columns[index].DatabaseTypeName()) {
+				texts[form] = append(texts[form], text)
+			}
 		}
-		lines = append(lines, strings.Join(texts, "|"))
+		for form := range lines {
+			lines[form] = append(lines[form], strings.Join(texts[form], "|"))
+		}
 	}
-	if !runner.isOrdered {
-		slices.Sort(lines)
+	for form := 0; form < formCount && !runner.isOrdered; form++ {
+		slices.Sort(lines[form])
 	}
 	return lines, cmp.Or(err, rows.Err())
 }
 
 var accentRemover = strings.NewReplacer("\x01", "", "\u0301", "", "\u0308", "", "ß", "ss")
 
-// formatValue omits what depends on MySQL's plan: the trailing zeros of a decimal, the sign of zero,
-// and which of several equal strings stands for all.
-func (runner *runner) formatValue(value sql.NullString, typeName string) string {
+func (runner *runner) formatValue(value sql.NullString, columnIndex int, typeName string) [formCount]string {
 	switch text := value.String; {
 	case !value.Valid:
-		return "NULL"
-	case typeName == "DECIMAL" && strings.Contains(text, "."):
-		return strings.TrimSuffix(strings.TrimRight(text, "0"), ".")
-	case (typeName == "DOUBLE" || typeName == "FLOAT") && text == "-0":
-		return "0"
-	case runner.hasRepresentatives && runner.writtenTables == nil:
+		return [...]string{`\N`, `\N`, `\N`}
+	case typeName == "DECIMAL" && strings.Contains(text, ".") && (strings.Contains(runner.text, "IF(") || strings.Contains(runner.text, "CASE ")):
+		return [...]string{text, text, strings.TrimSuffix(strings.TrimRight(text, "0"), ".")}
+	case slices.Contains(runner.representativeIndexes, columnIndex) && runner.writtenTables == nil:
 		// A write may have copied a zero byte, which has no weight, from a binary string into text.
 		if strings.HasSuffix(typeName, "CHAR") || strings.HasSuffix(typeName, "TEXT") {
 			text = strings.ReplaceAll(text, "\x00", "")
 		}
-		return strings.TrimRight(accentRemover.Replace(strings.ToLower(norm.NFKD.String(text))), " ")
+		text = strings.TrimRight(accentRemover.Replace(strings.ToLower(norm.NFKD.String(text))), " ")
+		return [...]string{value.String, text, text}
 	default:
-		return text
+		return [...]string{text, text, text}
 	}
 }

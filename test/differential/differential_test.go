@@ -1,8 +1,10 @@
 package differential
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -11,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -35,13 +38,29 @@ var (
 	outputDirectory = flag.String("output-directory", "", "if set, receives SEED.sql, which recreates the tables and lists each statement that was not answered as by MySQL")
 )
 
-// maxRejectedShare bounds the statements with matching types that only MySQL answers.
-const maxRejectedShare = 0.02
+const (
+	// maxRejectedShare bounds the statements with matching types that only MySQL answers, and maxMixedRejectedShare the others.
+	maxRejectedShare      = 0.02
+	maxMixedRejectedShare = 0.22
+	// minSeedsPerCrash bounds the crashes of MySQL, each of which ends all running seeds.
+	minSeedsPerCrash = 100
+)
+
+// errReferenceFailed marks an error of MySQL outside of a compared answer.
+var errReferenceFailed = errors.New("MySQL has failed")
+
+func markReferenceError(sessionIndex int, err error) error {
+	if sessionIndex == 0 {
+		return errors.Join(errReferenceFailed, err)
+	}
+	return err
+}
 
 // outcomeCounts counts executions by whether their types are mixed, and by outcome.
 type outcomeCounts struct {
 	sync.Mutex
-	counts map[bool]map[outcome]int
+	counts           map[bool]map[outcome]int
+	abortedSeedCount atomic.Uint64
 }
 
 func newOutcomeCounts() *outcomeCounts {
@@ -60,14 +79,15 @@ func TestDifferential(t *testing.T) {
 	checkQuotients(t, reference, gateway)
 	checkParameterTypes(t, reference, gateway)
 	checkRegressions(t, reference, gateway)
+	checkConversions(t, reference, gateway)
 	checkJoinCancellation(t, gateway)
 	totals := newOutcomeCounts()
 	var group errgroup.Group
 	group.SetLimit(*workerCount)
-	for seed, start := *firstSeed, time.Now(); seed < *firstSeed+*seedCount && (*duration == 0 || time.Since(start) < *duration); seed++ {
-		group.Go(func() error {
-			return (&trial{T: t, schema: newSchema(seed), seed: seed, totals: totals}).runSeed(t.Context(), reference, gateway)
-		})
+	seed := *firstSeed
+	for start := time.Now(); seed < *firstSeed+*seedCount && (*duration == 0 || time.Since(start) < *duration); seed++ {
+		current := &trial{T: t, schema: newSchema(seed), seed: seed, totals: totals}
+		group.Go(func() error { return current.runSeed(t.Context(), reference, gateway) })
 	}
 	require.NoError(t, group.Wait())
 	for _, isMixed := range []bool{false, true} {
@@ -80,7 +100,9 @@ func TestDifferential(t *testing.T) {
 		}
 		assert.Greater(t, counts[equalAnswers], executionCount/2, "too few statements are valid")
 		assert.True(t, isMixed || float64(counts[rejected]) < maxRejectedShare*float64(executionCount), "too many statements are rejected")
+		assert.Less(t, float64(counts[rejected]), maxMixedRejectedShare*float64(executionCount), "too many statements are rejected")
 	}
+	assert.LessOrEqual(t, totals.abortedSeedCount.Load(), uint64(*workerCount)*(1+(seed-*firstSeed)/minSeedsPerCrash), "too many seeds ended early")
 }
 
 // trial is the run of one seed.
@@ -111,7 +133,7 @@ func (trial *trial) openSessions(ctx context.Context, reference, gateway *sql.DB
 	trial.script.WriteString(strings.Join(setup, ";\n") + ";\n")
 	for index, pool := range []*sql.DB{reference, gateway, gateway} {
 		if trial.sessions[index], err = pool.Conn(ctx); err != nil {
-			return err
+			return markReferenceError(index, err)
 		}
 		database := trial.getDatabase(index)
 		for _, text := range append([]string{"SET NAMES utf8mb4 COLLATE utf8mb4_0900_ai_ci", "SET autocommit = 1, sql_mode = '" + scalar.DefaultMode + "'", "CREATE DATABASE " + database, "USE " + database}, setup...) {
@@ -119,7 +141,7 @@ func (trial *trial) openSessions(ctx context.Context, reference, gateway *sql.DB
 				continue
 			}
 			if _, err := trial.sessions[index].ExecContext(ctx, text); err != nil {
-				return fmt.Errorf("seed=%d session=%d: %.300s: %w", trial.seed, index, text, err)
+				return fmt.Errorf("seed=%d session=%d: %.300s: %w", trial.seed, index, text, markReferenceError(index, err))
 			}
 		}
 	}
@@ -142,7 +164,8 @@ func (trial *trial) runSeed(ctx context.Context, reference, gateway *sql.DB) err
 		}
 		count, err = count+len(executions), trial.runStatement(ctx, generated, executions, isPrepared)
 	}
-	if err != nil && (trial.sessions[0] == nil || trial.sessions[0].PingContext(ctx) != nil) {
+	if errors.Is(err, errReferenceFailed) && (trial.sessions[0] == nil || trial.sessions[0].PingContext(ctx) != nil) {
+		trial.totals.abortedSeedCount.Add(1)
 		trial.Logf("seed=%d ends early, because MySQL has crashed: %v", trial.seed, err)
 		for deadline := time.Now().Add(time.Minute); err != nil && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 			err = reference.PingContext(ctx)
@@ -155,9 +178,9 @@ func (trial *trial) runSeed(ctx context.Context, reference, gateway *sql.DB) err
 }
 
 func (trial *trial) runEverywhere(ctx context.Context, text string) error {
-	for _, session := range trial.sessions {
+	for index, session := range trial.sessions {
 		if _, err := session.ExecContext(ctx, text); err != nil {
-			return fmt.Errorf("seed=%d: %s: %w", trial.seed, text, err)
+			return fmt.Errorf("seed=%d: %s: %w", trial.seed, text, markReferenceError(index, err))
 		}
 	}
 	return nil
@@ -178,11 +201,13 @@ func (trial *trial) runStatement(ctx context.Context, generated statement, execu
 			}
 		}
 		result := compareAnswers(answers[0], answers[1], answers[2])
-		if result == wrongAnswer && slices.ContainsFunc(getOtherAnswers(ctx, *runners[0], current), answers[1].isEqual) {
-			result = inconsistentReference
+		if result == wrongAnswer || result == wrongError {
+			result = cmp.Or(explainDifference(ctx, *runners[0], current, func(repeated answer) bool {
+				return repeated.err == nil && slices.Contains([]outcome{equalAnswers, otherRepresentative, errorChangedByIndex}, compareAnswers(repeated, answers[1], answers[2]))
+			}), result)
 		}
 		if trial.recordOutcome(generated, current, isPrepared, result, answers); result == crashedReference {
-			return answers[0].err
+			return markReferenceError(0, answers[0].err)
 		}
 		// Most writes are undone, so that the tables keep their variety.
 		if ending := trial.pickFrom("COMMIT|ROLLBACK|ROLLBACK|ROLLBACK"); generated.writtenTables != nil {
@@ -209,10 +234,12 @@ func (trial *trial) recordOutcome(generated statement, current execution, isPrep
 	expected, actual := answers[0], answers[1]
 	if result == changedByIndex || result == errorChangedByIndex {
 		expected, actual = answers[1], answers[2]
+	} else if compareWithReference(expected, answers[2]) == result {
+		actual = answers[2]
 	}
 	report := fmt.Sprintf("%s\tseed=%d mixed=%t prepared=%t\t%s\texpected %s\tactual %s", result, trial.seed, generated.isMixed, isPrepared, current.text,
 		expected.describeDifference(actual), actual.describeDifference(expected))
-	if trial.script.WriteString("-- " + report + "\n"); result == wrongAnswer || result == changedByIndex || result == crashed {
+	if trial.script.WriteString("-- " + report + "\n"); slices.Contains(failingOutcomes, result) {
 		trial.Error(report)
 	}
 }

@@ -20,7 +20,9 @@ type statement struct {
 	text       string
 	parameters []string
 	// isMixed is set if operands may have other types than their operators expect.
-	isMixed, isOrdered, hasRepresentatives bool
+	isMixed, isOrdered bool
+	// representativeIndexes lists the result columns whose values stand for several equal strings.
+	representativeIndexes []int
 	// writtenTables is nil for a query.
 	writtenTables []string
 }
@@ -255,7 +257,7 @@ func (generator *generator) makeAggregate(names scope, isWindow bool) column {
 
 func (generator *generator) markRepresentative(result *column) {
 	if result.family == texts || result.family == enums || generator.isMixed && result.definition == "" {
-		result.isRepresentative, generator.hasRepresentatives = true, true
+		result.isRepresentative = true
 	}
 }
 

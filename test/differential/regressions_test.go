@@ -48,7 +48,7 @@ func checkRegressions(t *testing.T, reference, gateway *sql.DB) {
 	target := []string{"target"}
 	for _, value := range []string{
 		"2 + 7 * elapsed", "created + 0", "elapsed / 7", "elapsed % 7", "UNIX_TIMESTAMP(created)", "UNIX_TIMESTAMP(created) / 7",
-		"price", "2 + 7 * price", "COALESCE(id, price)", "IF(id, id, price)", "ROUND(7 * price, 2)",
+		"price", "2 + 7 * price", "COALESCE(id, price)", "IF(id, id, price)", "ROUND(7 * price, 2)", "id + -1.0 * id", "price - price + id",
 	} {
 		for _, query := range []string{"SELECT id, %s, %[1]s FROM source", "SELECT id, %s, %[1]s FROM source ORDER BY price LIMIT 2", "SELECT DISTINCT id + 1, %s, %[1]s FROM source"} {
 			if isQuotient := value == "elapsed / 7" || value == "UNIX_TIMESTAMP(created) / 7"; !isQuotient || !strings.Contains(query, "DISTINCT") {

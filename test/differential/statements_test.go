@@ -220,6 +220,13 @@ func (generator *generator) makeQuery(outer scope, depth int) relation {
 			generator.markRepresentative(&items[index+1])
 		}
 	}
+	// The outermost query is the last to end.
+	generator.representativeIndexes = nil
+	for index, selected := range items {
+		if selected.isRepresentative {
+			generator.representativeIndexes = append(generator.representativeIndexes, index)
+		}
+	}
 	return relation{text, items}
 }
 
@@ -233,7 +240,7 @@ func (generator *generator) makeLargeQuery() string {
 	smallNames := qualifyColumns(small, small.name)
 	switch generator.IntN(6) {
 	case 0:
-		generator.hasRepresentatives = true
+		generator.representativeIndexes = []int{0, 1}
 		return fmt.Sprintf(generator.pickFrom("SELECT MIN(%s)|SELECT MAX(%s)|SELECT MIN(%s), MAX(%[1]s)"), key.name) + " FROM large WHERE " + condition
 	case 1:
 		return fmt.Sprintf("SELECT COUNT(*), SUM(id), SUM(%s > %s), SUM(%[1]s > %[3]s) FROM large WHERE %s", key.name, generator.makeParameter(key), generator.makeParameter(key), condition)

@@ -250,7 +250,6 @@ func (concatenator *concatenator) Eval(ctx *sql.Context) (any, error) {
 		return nil, err
 	}
 	maxLength, _ := setting.(uint64)
-	maxLength = min(maxLength, scalar.MaxStringBytes)
 	sortEntries(concatenator.entries)
 	result := []byte{}
 	for index, entry := range concatenator.entries {
@@ -259,7 +258,9 @@ func (concatenator *concatenator) Eval(ctx *sql.Context) (any, error) {
 		}
 		text, _ := entry.row[0].(string)
 		data, _ := entry.row[0].([]byte)
-		if result = append(append(result, text...), data...); uint64(len(result)) > maxLength {
+		if result = append(append(result, text...), data...); min(uint64(len(result)), maxLength) > scalar.MaxStringBytes {
+			return nil, sqlerror.NewNotSupported("a GROUP_CONCAT of more than %d bytes; lower group_concat_max_len=%d to truncate it", scalar.MaxStringBytes, maxLength)
+		} else if uint64(len(result)) > maxLength {
 			break
 		}
 	}

@@ -72,6 +72,8 @@ type planner struct {
 	insertion *insertion
 	// memory is released by the session after the statement.
 	memory sqlmemory.Reservation
+	// These count the calls of LAST_INSERT_ID with and without an argument.
+	insertIDWriteCount, insertIDReadCount int
 }
 
 type bindError struct{ error }
@@ -164,9 +166,12 @@ func (planner *planner) resolveNode(names *scope, node ast.Expr) sql.Expression 
 		} else if name == "any_value" && len(node.Exprs) == 1 {
 			return planner.convertMemberToText(planner.bindUnchecked(names, getArguments(node.Exprs)[0]))
 		} else if name == "last_insert_id" && len(node.Exprs) == 1 {
+			planner.insertIDWriteCount++
 			planner.volatileCount++
 			argument := sqltable.InsertIDArgument{Expression: planner.bindExpression(names, getArguments(node.Exprs)[0])}
 			return requireValue(scalar.NewCall(planner.ctx, name, argument))
+		} else if name == "last_insert_id" {
+			planner.insertIDReadCount++
 		} else if _, isWindowFunction := windowArgumentCounts[name]; isWindowFunction {
 			checkError(sqlerror.Syntax.New("%s needs an OVER clause", name))
 		} else if slices.Contains(volatileFunctions, name) {

@@ -6,6 +6,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"rangefill/internal/gateway/sqltable"
+	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlmemory"
 )
 
@@ -27,6 +28,9 @@ func (rows countedRows) produceRows(ctx *sql.Context, row sql.Row, emit func() e
 		}
 		if generatedCount == 0 {
 			return emit()
+		}
+		if len(buffered) > 0 && rows.insertion.sharesInsertID {
+			return sqlerror.NewNotSupported("LAST_INSERT_ID both in the rows and in the update of an upsert that generates ids; insert each row with its own statement")
 		}
 		buffered = append(buffered, live.saveRow(row))
 		return memory.AddBytes(ctx, sqlmemory.EstimateRowBytes(buffered[len(buffered)-1]))

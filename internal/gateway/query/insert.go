@@ -25,6 +25,8 @@ type insertion struct {
 	inserted []*column
 	// live are the slots that a row needs when it is inserted.
 	live sql.ColSet
+	// sharesInsertID is set if LAST_INSERT_ID makes it matter that a row is evaluated after the update of an earlier duplicate.
+	sharesInsertID bool
 }
 
 func (planner *planner) bindInsert(syntax *ast.Insert) (*boundQuery, *insertion) {
@@ -73,7 +75,9 @@ func (planner *planner) bindInsert(syntax *ast.Insert) (*boundQuery, *insertion)
 	bound.isSingleRowInsert = bound.query == nil && len(values.Values) == 1
 	if planner.bindInsertedRows(names, bound, indexes, values.Values, len(syntax.Columns) == 0); len(syntax.OnDup) > 0 {
 		table.privileges = append(table.privileges, sql.PrivilegeType_Update)
+		valueCallCount := planner.insertIDWriteCount + planner.insertIDReadCount
 		planner.bindDuplicateUpdate(*names, bound, syntax.OnDup, values, indexes)
+		bound.sharesInsertID = planner.insertIDWriteCount > 0 && 0 < valueCallCount && valueCallCount < planner.insertIDWriteCount+planner.insertIDReadCount
 	}
 	planner.omitReadPrivilege(bound.target)
 	planner.bindChecks(bound.target)
@@ -267,7 +271,7 @@ func (insertion *insertion) changeRows(ctx *sql.Context, input operator, row sql
 		input = countedRows{input, insertion, inserter}
 	}
 	var err error
-	if insertRow := func() error { return inserter.InsertRow(ctx, values, &options) }; insertion.isSingleRowInsert || !inserter.SearchesDuplicates() {
+	if insertRow := func() error { return inserter.InsertRow(ctx, values, &options) }; insertion.isSingleRowInsert || insertion.sharesInsertID || !inserter.SearchesDuplicates() {
 		err = input.produceRows(ctx, row, insertRow)
 	} else {
 		err = produceBatches(ctx, input, row, batchConsumer{

@@ -17,6 +17,9 @@ func (test *anyComparison) checkOperand(index int) {
 		checkError(sqlerror.NewNotSupported("IN, ANY or ALL over a set operation of the quotient %s; ROUND it", output.Name))
 	case isEnumerated(left.Type(planner.ctx)) && types.IsNumber(output.Type):
 		checkError(sqlerror.NewNotSupported("comparing the ENUM or SET value %s with the numbers of a subquery; CAST it", left))
+	case isBlock && len(body.from.sources) == 0 && types.IsText(scalar.GetColumnType(output.Type)) && getFieldSlot(left) != 0 &&
+		(left.Type(planner.ctx).Equals(types.Int64) || left.Type(planner.ctx).Equals(types.Uint64)):
+		checkError(sqlerror.NewNotSupported("comparing the BIGINT %s with the string of a subquery without FROM; omit SELECT", left))
 	case types.IsDecimal(output.Type) && scalar.IsNonNumericText(planner.ctx, left):
 		checkError(sqlerror.NewNotSupported("comparing the string %s with the DECIMAL values of a subquery; write a number", left))
 	case isBlock && body.isGrouped() && findSlots(left).Empty() && scalar.ExceedsType(planner.ctx, left, output.Type):

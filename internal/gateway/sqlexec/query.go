@@ -215,11 +215,11 @@ func (session *Session) explainQuery(ctx *sql.Context, explain *ast.Explain, bin
 }
 
 // evaluateSubqueries returns a SET whose values with subqueries have become literals, so that the engine
-// plans no query. So have those with user variables, which MySQL reads before it assigns any.
+// plans no query. So have those with variables, which MySQL reads before it assigns any.
 func (session *Session) evaluateSubqueries(ctx *sql.Context, tree ast.Statement, bindings Bindings) (ast.Statement, error) {
 	set, isSet := tree.(*ast.Set)
 	isEvaluated := func(assignment *ast.SetVarExpr) bool {
-		return hasSubquery(assignment.Expr) || assignment != set.Exprs[0] && hasUserVariable(assignment.Expr)
+		return hasSubquery(assignment.Expr) || assignment != set.Exprs[0] && hasVariable(assignment.Expr)
 	}
 	if !isSet || !slices.ContainsFunc(set.Exprs, isEvaluated) {
 		return tree, nil
@@ -258,9 +258,9 @@ func hasSubquery(tree ast.SQLNode) bool {
 	})
 }
 
-func hasUserVariable(tree ast.SQLNode) bool {
+func hasVariable(tree ast.SQLNode) bool {
 	return containsNode(tree, func(node ast.SQLNode) bool {
 		name, isName := node.(*ast.ColName)
-		return isName && name != nil && strings.LastIndexByte(name.Name.String(), '@') == 0
+		return isName && name != nil && strings.HasPrefix(name.Name.String(), "@")
 	})
 }

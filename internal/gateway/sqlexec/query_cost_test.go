@@ -3,6 +3,7 @@ package sqlexec
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -38,6 +39,20 @@ func TestQueryCostIsBounded(t *testing.T) {
 			assert.Equal(t, fmt.Sprintf("[[%d]]", expectedCount), harness.run(ctx, "SELECT COUNT(*) FROM t WHERE "+condition), condition)
 			assert.Positive(t, ctx.WarningCount(), condition)
 			assert.LessOrEqual(t, int(ctx.WarningCount()), 4*30, condition)
+		}
+	})
+
+	t.Run("long row list equals its disjunction", func(t *testing.T) {
+		const left = "(NULLIF(id % 5, 0), NULLIF(id DIV 5, 0))"
+		random, values := rand.New(rand.NewPCG(1, 0)), strings.Fields("NULL 1 2 3 4 5 6 7")
+		for range 50 {
+			rows := make([]string, 9)
+			for index := range rows {
+				rows[index] = "(" + values[random.IntN(len(values))] + ", " + values[random.IntN(len(values))] + ")"
+			}
+			expected := harness.run(ctx, "SELECT "+left+" = "+strings.Join(rows, " OR "+left+" = ")+" FROM t")
+			require.NotContains(t, expected, "error")
+			assert.Equal(t, expected, harness.run(ctx, "SELECT "+left+" IN ("+strings.Join(rows, ", ")+") FROM t"), rows)
 		}
 	})
 

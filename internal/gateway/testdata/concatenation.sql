@@ -15,4 +15,4 @@ SELECT GROUP_CONCAT(name ORDER BY id) FROM t => a,A,
 SELECT COUNT(*) OVER (PARTITION BY padded), ROW_NUMBER() OVER (PARTITION BY padded ORDER BY id) FROM t ORDER BY id => 3,1 | 3,2 | 2,1 | 3,3 | 2,2
 -- The result is limited to max_allowed_packet.
 SET group_concat_max_len = 100000000000
-SELECT LENGTH(GROUP_CONCAT(text)) FROM (SELECT REPEAT('a', 34000000) AS text) x, (SELECT 1 UNION SELECT 2) y => 67108864
+SELECT LENGTH(GROUP_CONCAT(text)) FROM (SELECT REPEAT('a', 34000000) AS text) x, (SELECT 1 UNION SELECT 2) y => error 1235

@@ -171,6 +171,10 @@ func computeWithIntegers(in *invocation, left, right integer) any {
 // maxIntermediateDigits is the length up to which MySQL does not truncate an intermediate decimal.
 const maxIntermediateDigits = 72
 
+// unpaddedDifferenceKey marks a context in which the difference of equal decimals has no fractional digits, as in MySQL.
+// Elsewhere it keeps them, because existing indexes may hold values that depend on them.
+type unpaddedDifferenceKey struct{}
+
 func computeWithDecimals(in *invocation, left, right *apd.Decimal) any {
 	result := new(apd.Decimal)
 	var err error
@@ -193,7 +197,8 @@ func computeWithDecimals(in *invocation, left, right *apd.Decimal) any {
 	if in.setError(err); result.NumDigits() > maxIntermediateDigits {
 		return in.rejectValue("more than %d digits in the value of %s; ROUND an operand or CAST it to DOUBLE", maxIntermediateDigits, in.call)
 	}
-	if result.IsZero() && in.name != "+" && in.name != "-" {
+	isDifference := (in.name == "-") == (left.Negative == right.Negative)
+	if result.IsZero() && (in.name != "+" && in.name != "-" || isDifference && in.ctx.Value(unpaddedDifferenceKey{}) != nil) {
 		// MySQL drops the fractional digits of such a zero.
 		return new(apd.Decimal)
 	}

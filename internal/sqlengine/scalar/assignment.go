@@ -1,6 +1,7 @@
 package scalar
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -64,6 +65,9 @@ type assigner struct {
 }
 
 func (bound *assignment) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	if bound.from.kind == kindDecimal && bound.to.kind.isString() {
+		ctx = ctx.WithContext(context.WithValue(ctx.Context, unpaddedDifferenceKey{}, true))
+	}
 	state := assigner{evaluation: evaluation{ctx: ctx}, assignment: bound}
 	if state.value = state.evaluateUnrounded(&bound.from, row); state.value == nil {
 		return nil, state.err
@@ -342,6 +346,9 @@ func (state *assigner) assignDatetime() any {
 
 // assignDocument fails also outside of strict mode.
 func (state *assigner) assignDocument() any {
+	if state.from.kind.isString() && state.from.collation == sql.Collation_binary {
+		return state.setError(codeBinaryJSON.New("Cannot create a JSON value from a binary string for column '%s'", state.columnName))
+	}
 	parser := evaluation{ctx: state.ctx}
 	document := parser.convertToDocument(state.value, &state.from)
 	if cause, isInvalid := errors.AsType[*mysql.SQLError](parser.err); isInvalid && cause.Num != int(sqlerror.NotSupported) && cause.Num != int(sqlerror.OutOfMemory) {

@@ -109,6 +109,9 @@ type call struct {
 
 var _ sql.FunctionExpression = (*call)(nil)
 
+// mixedCollationFunctions accept columns of different collations in MySQL.
+var mixedCollationFunctions = strings.Fields("concat concat_ws elt insert instr locate lpad rpad replace substring_index")
+
 func (binder binder) bindCall(name string, function *definition, arguments []sql.Expression) (_ sql.Expression, err error) {
 	slots, isValid := function.listSlots(len(arguments))
 	if !isValid {
@@ -142,7 +145,7 @@ func (binder binder) bindCall(name string, function *definition, arguments []sql
 	if err := cmp.Or(binder.checkOperands(name, untyped), checkComposition(binder.ctx, bound), checkExtremum(bound), checkBitOperands(bound)); err != nil {
 		return nil, err
 	}
-	if bound.shared, err = mergeDerivations(binder.ctx, texts...); err != nil {
+	if bound.shared, err = selectValue(slices.Contains(mixedCollationFunctions, name), mergeResultDerivations, mergeDerivations)(binder.ctx, texts...); err != nil {
 		return nil, err
 	}
 	resultType, err := function.inferType(binder.ctx, bound)

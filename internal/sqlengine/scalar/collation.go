@@ -98,6 +98,15 @@ func mergeDerivations(ctx *sql.Context, operands ...operand) (derivation, error)
 	return merged, nil
 }
 
+// mergeResultDerivations is mergeDerivations for an operation in which MySQL tolerates a conflict of columns.
+func mergeResultDerivations(ctx *sql.Context, operands ...operand) (derivation, error) {
+	merged, err := mergeDerivations(ctx, operands...)
+	if err != nil && merged.coercibility == implicitCoercibility && merged.collation.Sorter() != nil {
+		err = sqlerror.NewNotSupported("combining text of the collation %s with that of another; add a COLLATE clause", merged.collation.Name())
+	}
+	return merged, err
+}
+
 // GetTextCollation returns the collation of a text type, and otherwise sql.Collation_binary.
 func GetTextCollation(valueType sql.Type) sql.CollationID {
 	if text, isText := valueType.(sql.StringType); isText && types.IsTextOnly(valueType) {

@@ -29,6 +29,10 @@ type comparator struct {
 	comparesBits bool
 	// hasBitOperand makes a string with a fraction an error, which in MySQL it is only as a parameter of a write.
 	hasBitOperand bool
+	// rejectsFraction is set for a constant that MySQL rounds to the type of an integer column.
+	rejectsFraction bool
+	// rejectsLargeText is set for a string that MySQL compares exactly with a BIGINT column only if its plan makes that a constant.
+	rejectsLargeText bool
 }
 
 func chooseComparator(ctx *sql.Context, left, right *operand) (comparator, error) {
@@ -50,10 +54,22 @@ func chooseComparator(ctx *sql.Context, left, right *operand) (comparator, error
 		return comparator{domain: domain, droppedDigitCount: maxFractionDigits - selectValue(left.isColumn, left, right).scale}, nil
 	}
 	if domain != kindText {
-		return comparator{domain: domain, hasBitOperand: left.kind == kindBit || right.kind == kindBit}, nil
+		return comparator{
+			domain: domain, hasBitOperand: left.kind == kindBit || right.kind == kindBit,
+			rejectsLargeText: left.isBigintColumn() && right.isSubquery() || right.isBigintColumn() && left.isSubquery(),
+		}, nil
 	}
 	merged, err := mergeDerivations(ctx, *left, *right)
 	return comparator{domain: domain, collation: merged.collation}, err
+}
+
+func (described operand) isBigintColumn() bool {
+	return described.isColumn && described.kind.isInteger() && described.digitCount >= 19
+}
+
+func (described operand) isSubquery() bool {
+	_, isSubquery := described.source.(interface{ GetColumnIDs() sql.ColSet })
+	return isSubquery
 }
 
 func chooseDomain(left, right *operand) kind {
@@ -106,6 +122,11 @@ func (rule comparator) convertOperand(state *evaluation, value any, from *operan
 	if value == nil {
 		return nil
 	}
+	if rule.rejectsFraction {
+		if number := (&evaluation{ctx: state.ctx, isQuiet: true}).convertToDecimal(value, from); roundDecimal(number, 0, apd.RoundDown).Cmp(number) != 0 {
+			return state.rejectValue("comparing an integer column with %s in a list of rows; write an integer", number)
+		}
+	}
 	switch rule.domain {
 	case kindDecimal:
 		if _, isInteger := readInteger(value); isInteger {
@@ -132,7 +153,11 @@ func (rule comparator) convertOperand(state *evaluation, value any, from *operan
 		if document, isDocument := value.(sql.JSONWrapper); isDocument && appendJSONKey(nil, state.unwrapDocument(document))[0] != jsonNumberTag {
 			return state.rejectValue("the JSON value %.64s as a number in BETWEEN or FIELD; use ->>", state.convertToText(value, from))
 		}
-		return state.convertToDouble(value, from)
+		number := state.convertToDouble(value, from)
+		if rule.rejectsLargeText && from.kind.isString() && 1<<53 <= math.Abs(number) && math.Abs(number) <= 1<<64 {
+			return state.rejectValue("comparing a BIGINT with the string %.64q of a subquery; CAST that to DECIMAL(20)", state.convertToText(value, from))
+		}
+		return number
 	case kindText:
 		if text, isText := value.(string); isText && from.collation == rule.collation && utf8.ValidString(text) {
 			return value

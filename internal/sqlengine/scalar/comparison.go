@@ -103,7 +103,7 @@ func checkListKinds(operands []operand) error {
 	if operands[0].kind == kindTime && len(operands) > 2 && hasKind(kindNull) && hasOtherTimeFormat(operands) {
 		return newTimeListError(operands[0])
 	}
-	if operands[0].kind.isInteger() && operands[0].isColumn && operands[0].digitCount >= 19 && len(operands) > 2 &&
+	if operands[0].isBigintColumn() && len(operands) > 2 &&
 		hasKind(kindText) && slices.ContainsFunc(operands[1:], func(described operand) bool { return described.kind.isInteger() }) && hasKind(kindNull) {
 		return sqlerror.NewNotSupported("comparing the BIGINT %s with numbers, strings and NULL; write only numbers", operands[0].source)
 	}
@@ -145,8 +145,8 @@ func (binder binder) bindBetween(arguments []sql.Expression) (sql.Expression, er
 	case isMixed && (hasKind(kind.isTemporal) || value.kind == kindYear || value.kind == kindBinary ||
 		value.kind.isInteger() && (lower.isConstant && lower.kind == kindUnsigned || upper.isConstant && upper.kind == kindUnsigned)):
 		return nil, sqlerror.NewNotSupported("%s BETWEEN %s AND %s; CAST both bounds to one type", value.kind, lower.kind, upper.kind)
-	case rule.domain == kindDecimal && (lower.kind == kindNull || upper.kind == kindNull):
-		// For MySQL, NULL has the type of a string.
+	case rule.domain == kindDecimal && (lower.kind == kindNull && !lower.isParameter() || upper.kind == kindNull && !upper.isParameter()):
+		// For MySQL, the literal NULL has the type of a string.
 		rule.domain = kindDouble
 	case isMixed, rule.domain == kindJSON:
 		rule.domain = selectValue(hasKind(kind.isNumber), kindDouble, kindText)
@@ -199,6 +199,9 @@ func (binder binder) checkRowList(leftRow sql.Expression, rows []sql.Expression)
 	for index, element := range left {
 		if len(rows) > 1 && kinds[index].isNumber() && describeOperand(binder.ctx, element).kind.isString() {
 			return sqlerror.NewNotSupported("comparing the string %s with numbers in a list of rows; write them as strings", element)
+		}
+		if len(rows) > 1 && kinds[index].isString() && describeOperand(binder.ctx, element).kind == kindJSON {
+			return sqlerror.NewNotSupported("comparing the JSON value %s with strings in a list of rows; use ->>, or CAST them to JSON", element)
 		}
 	}
 	return nil

@@ -74,7 +74,7 @@ func findCommonType(ctx *sql.Context, operands []operand) (sql.Type, derivation,
 	}
 	switch {
 	case merged == kindText:
-		shared, err := mergeDerivations(ctx, operands...)
+		shared, err := mergeResultDerivations(ctx, operands...)
 		if shared.collation == sql.Collation_binary && slices.ContainsFunc(operands, func(described operand) bool { return described.collation.CharacterSet() == sql.CharacterSet_latin1 }) {
 			err = sqlerror.NewNotSupported("a result that may be latin1 text or a binary string; CAST the text to BINARY")
 		}

@@ -148,11 +148,14 @@ func findPrintedScale(described *operand) (scale int, isFixed bool) {
 		return described.scale, true
 	case described.isCallOf("pi"):
 		return piScale, true
-	case !described.isCallOf("+", "-", "*", "/", "%", "negate", "abs"):
+	case !described.isCallOf("+", "-", "*", "/", "%", "negate", "abs", "coalesce", "ifnull", "if", "case", "greatest", "least"):
 		return 0, false
 	}
-	operands := described.source.(*call).operands
+	operands, classes := described.source.(*call).operands, described.source.(*call).classes
 	for index := len(operands) - 1; index >= 0; index-- {
+		if classes[index] != classAny {
+			continue
+		}
 		operandScale, isFixed := findPrintedScale(&operands[index])
 		if scale = max(scale, operandScale); !isFixed {
 			return 0, false

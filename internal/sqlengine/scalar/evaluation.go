@@ -33,6 +33,7 @@ const (
 	codeInvalidJSONColumn  sqlerror.Code = 3140
 	codeInvalidJSONText    sqlerror.Code = 3141
 	codeInvalidJSONPath    sqlerror.Code = 3143
+	codeBinaryJSON         sqlerror.Code = 3144
 	codeInvalidJSONType    sqlerror.Code = 3146
 	codeInvalidJSONCast    sqlerror.Code = 3156
 	codeJSONTooDeep        sqlerror.Code = 3157

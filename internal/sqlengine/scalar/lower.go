@@ -15,7 +15,15 @@ import (
 // this package. The engine still binds columns and variables. The result shares the unchanged parts of statement.
 func Lower(statement ast.Statement) ast.Statement {
 	if lowered, isChanged := lowerChildren(reflect.ValueOf(statement)); isChanged {
-		return lowered.Interface().(ast.Statement)
+		statement = lowered.Interface().(ast.Statement)
+	}
+	if set, isSet := statement.(*ast.Set); isSet {
+		// The engine takes these variables for SET NAMES and SET CHARSET. lowerField has copied their assignments.
+		for _, assignment := range set.Exprs {
+			if name := assignment.Name; assignment.Scope == ast.SetScope_User && (name.EqualString("names") || name.EqualString("charset")) {
+				assignment.Scope, assignment.Name = ast.SetScope_None, ast.NewColName("@"+name.String())
+			}
+		}
 	}
 	return statement
 }

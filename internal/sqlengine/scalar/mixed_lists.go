@@ -120,7 +120,11 @@ func (binder binder) bindElementComparison(isOrdering bool, operator string, lef
 		first, second = second, first
 	}
 	if !isOrdering || first.kind != kindTime || !second.kind.isString() {
-		return binder.bindComparison(operator, left, right)
+		bound, err := binder.bindComparison(operator, left, right)
+		if equality, isComparison := bound.(*comparison); isComparison && operator == "in" {
+			equality.rules[0].rejectsFraction = first.isColumn && first.kind.isInteger() && second.isConstant && !second.kind.isInteger()
+		}
+		return bound, err
 	}
 	asText, err := binder.bindComparison(operator, NewText(binder.ctx, left), NewText(binder.ctx, right))
 	if err != nil || !second.isConstant {

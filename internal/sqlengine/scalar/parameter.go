@@ -75,7 +75,9 @@ var parameterConversion = defineFunction("x", nil, func(in *invocation) any {
 	isValid := !isText || number != "" && !hasRest
 	if in.result.kind == kindTime {
 		span, status := in.readTime(value, from)
-		value, isValid = span, status == parseValid
+		// MySQL adds the day of the month to the hours.
+		_, hasTime, dateStatus := parseDatetime(text)
+		value, isValid = span, status == parseValid && (!hasTime || dateStatus != parseValid)
 	} else if in.result.kind.hasDate() {
 		_, hasTime, status := in.readDatetime(value, from)
 		isValid = status == parseValid && (!hasTime || in.result.kind != kindDate)
@@ -110,8 +112,12 @@ func (binder binder) typeComparedParameters(operands []operand) (err error) {
 	}
 	// The columns in a list do not convert the constant on its left.
 	typed := operands[index]
-	needsConversion := typed.kind == kindTime && !typed.isColumn || typed.kind.isInteger() && (!typed.isColumn || isList && index > 0)
+	isDerived := !typed.isColumn || isList && index > 0
+	needsConversion := isDerived && (typed.kind == kindTime || typed.kind.isInteger())
 	for position := range operands {
+		if isDerived {
+			err = cmp.Or(err, checkTemporalParameter(operands[position], typed.kind))
+		}
 		if err = cmp.Or(err, binder.propagateToOperand(&operands[position], typed.kind)); needsConversion {
 			binder.convertParameter(&operands[position], deriveParameterType(operands[position], typed.kind))
 		}
@@ -165,7 +171,7 @@ func (binder binder) typeParameters(bound *call) error {
 		}
 		binder.convertParameter(&bound.operands[index], target)
 	}
-	return nil
+	return checkTemporalArguments(bound, context)
 }
 
 // readsParameterAsOtherTemporal reports whether MySQL may parse a time as a date, or the reverse.

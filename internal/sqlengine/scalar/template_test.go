@@ -317,7 +317,7 @@ func (local *localEvaluator) evaluateCell(cell []testOperand) outcome {
 			value, err = buffer.Eval(local.ctx)
 		}
 	} else if err == nil {
-		value, err = root.Eval(local.ctx, local.row)
+		value, err = NewBranchRounded(root).Eval(local.ctx, local.row)
 	}
 	if err != nil {
 		return outcome{errorCode: sql.CastSQLError(err).Num}
