@@ -51,11 +51,11 @@ func newAddNodeCommand() *cobra.Command {
 func newRemoveNodeCommand() *cobra.Command {
 	return makeClientCommand(&cobra.Command{
 		Use:   "remove-node NAME",
-		Short: "Drain a live node, or declare a dead one lost",
+		Short: "Drain a live node, or remove a dead one for good",
 		Long: `Remove a node from the cluster.
 
-A live store is drained: the command returns once its replicas have moved. A dead store is declared
-lost for good, with any write that only it holds, and its replicas are rebuilt in the background.
+A live store is drained: the command returns once its replicas have moved. A dead store is
+removed for good, with any write that only it holds, and its replicas are rebuilt in the background.
 That is refused if a range has no live quorum without it. NAME@ID gives up only one earlier disk of
 a store, as 'rangefill cluster status' names it. A meta node leaves the quorum.
 A removed store or meta node exits with status 0, also at every later start, until the file 'rejoin'

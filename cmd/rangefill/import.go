@@ -51,7 +51,7 @@ that can be read in two ways is an error that names the flag which decides it.`,
 	flags.BoolVar(&options.HasNoHeader, "no-header", false, "the first line is a row, with the columns in table order")
 	flags.BoolVar(&options.HasNoQuotes, "no-quotes", false, `treat " as an ordinary character`)
 	flags.BoolVar(&options.IgnoresUnknownColumns, "ignore-unknown-columns", false, "skip the fields whose header is not a column of the table")
-	flags.StringVar(&nullText, "null", `\N`, "text that stands for NULL, with its quotes if it has any")
+	flags.StringVar(&nullText, "null", "", `text that stands for NULL, with its quotes if it has any (default: \N, and an ambiguous NULL is an error)`)
 	flags.StringVar(&options.Encoding, "encoding", "", "character set of files without a byte order mark (default utf-8)")
 	flags.StringVar(&options.DecimalSeparator, "decimal-separator", "", ". or , (default: detect)")
 	flags.StringVar(&options.Backslash, "backslash", "", `escape (decode \n, \t and \\, as database exports write them) or literal (default: literal unless ambiguous)`)
