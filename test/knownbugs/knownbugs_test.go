@@ -23,10 +23,25 @@ type reproduction struct {
 	isSlow, needsRoot bool
 	// isRacy means that a run can miss the bug.
 	isRacy bool
+	// programs are those that the script runs besides python3 and rangefill.
+	programs []string
 }
 
 var reproductions = map[string]reproduction{
-	"dump_changes_typed_json": {},
+	"absent_stores_accept_old_meta":       {isSlow: true},
+	"accepted_loss_breaks_constraints":    {isSlow: true},
+	"bulk_update_starves":                 {isSlow: true, isRacy: true},
+	"double_power_loss_needs_operator":    {isSlow: true},
+	"dump_changes_typed_json":             {programs: []string{"mariadb", "mariadb-dump"}},
+	"failed_insert_exhausts_ids":          {isRacy: true},
+	"old_meta_index_blocks_writes":        {isSlow: true},
+	"paused_node_misses_replaced_meta":    {isSlow: true},
+	"running_meta_serves_damage":          {isRacy: true},
+	"slow_migration_runs_twice":           {},
+	"stoppable_ignores_meta_link":         {isSlow: true, needsRoot: true, programs: []string{"unshare", "ip", "nft"}},
+	"unavailable_range_stalls_gateway":    {isSlow: true},
+	"unique_build_admits_plain_duplicate": {},
+	"values_differ_from_mysql":            {},
 }
 
 func runScript(t *testing.T, name string, arguments ...string) (exitStatus int, output string) {
@@ -39,9 +54,6 @@ func runScript(t *testing.T, name string, arguments ...string) (exitStatus int, 
 }
 
 func TestKnownBugs(t *testing.T) {
-	if _, err := exec.LookPath("python3"); err != nil {
-		t.Skip("requires python3")
-	}
 	for name, properties := range reproductions {
 		t.Run(name, func(t *testing.T) {
 			if (properties.isSlow || properties.needsRoot || properties.isRacy) && !*isFullRun {
@@ -49,6 +61,11 @@ func TestKnownBugs(t *testing.T) {
 			}
 			if properties.needsRoot && os.Geteuid() != 0 {
 				t.Skip("requires root")
+			}
+			for _, program := range append([]string{"python3"}, properties.programs...) {
+				if _, err := exec.LookPath(program); err != nil {
+					t.Skipf("requires %s", program)
+				}
 			}
 			t.Parallel()
 			if *isFullRun {
