@@ -43,7 +43,8 @@ var loginCollations = []sql.CollationID{
 }
 
 // SetLoginCollation applies the collation that the client has named in its handshake, as SET NAMES does.
-// Literals keep the default collation unless it is one of loginCollations.
+// Literals keep the default collation unless it is one of loginCollations. No collationID is rejected, because
+// it may be the low byte of another collation, which the client then selects with SET NAMES.
 func (session *Session) SetLoginCollation(parent context.Context, collationID uint64) (err error) {
 	if collationID >= uint64(sql.Collation_utf8mb4_0900_ai_ci) {
 		return nil
@@ -51,9 +52,6 @@ func (session *Session) SetLoginCollation(parent context.Context, collationID ui
 	defer session.loadSettings()
 	ctx, collation := sql.NewContext(parent, sql.WithSession(session.BaseSession)), sql.CollationID(collationID)
 	if characterSet := collation.CharacterSet(); characterSet != sql.CharacterSet_Unspecified && characterSet != sql.CharacterSet_utf8mb4 {
-		if characterSet.Encoder() == nil {
-			return sqlerror.NewNotSupported("the character set %s; connect with utf8mb4", characterSet.Name())
-		}
 		for _, name := range []string{"character_set_client", "character_set_results"} {
 			err = errors.Join(err, session.BaseSession.SetSessionVariable(ctx, name, characterSet.Name()))
 		}

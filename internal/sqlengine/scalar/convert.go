@@ -178,10 +178,15 @@ func roundFloat(number float32) float64 {
 func FormatResult(ctx *sql.Context, valueType sql.Type, buffer []byte, value any) (sqltypes.Value, error) {
 	if collated, isCollated := valueType.(sql.TypeWithCollation); isCollated && collated.Collation() != sql.Collation_binary {
 		// The engine fails for a character that the client's character set lacks, where MySQL sends '?'.
-		if target := ctx.GetCharacterSetResults(); target != sql.CharacterSet_Unspecified && target != sql.CharacterSet_utf8mb4 && target != sql.CharacterSet_binary && target.Encoder() != nil {
+		if target := ctx.GetCharacterSetResults(); target != sql.CharacterSet_Unspecified && target != sql.CharacterSet_utf8mb4 && target != sql.CharacterSet_binary {
 			state, from := evaluation{ctx: ctx}, describeType(valueType)
-			text := restrictText(target.DefaultCollation(), state.convertToText(value, &from))
-			return sqltypes.MakeTrusted(valueType.Type(), append(buffer, encodeText(target.DefaultCollation(), text)...)), state.err
+			text := state.convertToText(value, &from)
+			if target.Encoder() != nil {
+				text = encodeText(target.DefaultCollation(), restrictText(target.DefaultCollation(), text))
+			} else if restrictText(sql.Collation_ascii_general_ci, text) != text {
+				state.rejectValue("a result outside ASCII with character_set_results=%s; use SET NAMES utf8mb4", target.Name())
+			}
+			return sqltypes.MakeTrusted(valueType.Type(), append(buffer, text...)), state.err
 		}
 	}
 	switch value := value.(type) {
