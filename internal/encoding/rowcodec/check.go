@@ -25,12 +25,13 @@ func (table *Table) CompileChecks() ([]*Check, error) {
 		if err != nil {
 			return nil, fmt.Errorf("CHECK constraint %s: %w", descriptor.Name, err)
 		}
+		violation.isStrict = true
 		checks = append(checks, &Check{name: descriptor.Name, text: descriptor.Expression, violation: violation, result: result})
 	}
 	return checks, nil
 }
 
-// CheckRow fails if the constraint is false for fields, which is indexed by column. NULL passes.
+// CheckRow fails if the constraint is false or warns for fields, which is indexed by column. NULL passes.
 func (check *Check) CheckRow(fields [][]byte) error {
 	violation, err := check.violation.evaluateRow(evaluationLimits{}, fields, check.result)
 	if err != nil {

@@ -28,7 +28,9 @@ type compiledExpression struct {
 	// hasOutdatedCase is set if the entries may hold some letters in another case than a query computes.
 	hasOutdatedCase bool
 	// hasFunction is set if the expression has any operation but +, - and *, or a NULL.
-	hasFunction   bool
+	hasFunction bool
+	// isStrict makes a warning an error, as in an INSERT.
+	isStrict      bool
 	columnIndexes []uint32
 	// evaluators holds *evaluator values; the engine's expressions cache state and cannot be shared.
 	evaluators sync.Pool
@@ -119,6 +121,9 @@ func (compiled *compiledExpression) evaluateRow(limits evaluationLimits, fields 
 	if !ok {
 		if current, err = newEvaluator(compiled.table, compiled.text, compiled.encoding); err != nil {
 			return nil, err
+		}
+		if compiled.isStrict {
+			current.ctx = scalar.WithDefaultSettings(current.ctx)
 		}
 	}
 	defer compiled.evaluators.Put(current)

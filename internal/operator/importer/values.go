@@ -258,6 +258,9 @@ func newIntegerParser(column *rowcodec.Column, format Format) fieldParser {
 		if column.Type.Type() == sqltypes.Bit && strings.HasPrefix(text, "0") && strings.Trim(text, "01") == "" && len(strings.TrimLeft(text, "0")) > 1 {
 			return nil, errors.New("it may have decimal or binary digits; export the column as a decimal number without leading zeros")
 		}
+		if column.Type.Type() == sqltypes.Year && text != "0000" && strings.Contains(text, "0") && strings.Trim(text, "+0.,") == "" {
+			return nil, errors.New("it may be the year 2000 or the zero year; write 2000 or 0000")
+		}
 		if result, err := parseDigits(destination, text); err == nil {
 			return result, nil
 		}
