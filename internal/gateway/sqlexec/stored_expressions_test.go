@@ -69,6 +69,19 @@ func TestStoredDefinitions(t *testing.T) {
 		require.Equal(t, []sql.Row{{"", "0D0A00"}}, queryRows(t, "SELECT HEX(b), HEX(s) FROM legacy"))
 	})
 
+	t.Run("old_current_timestamp_restores", func(t *testing.T) {
+		createOldTable(t, "dated", "d DATE, s VARCHAR(30), f DATETIME(3)", func(table *pb.Table) {
+			for _, column := range table.Columns[:3] {
+				column.DefaultExpression = "CURRENT_TIMESTAMP"
+			}
+		})
+		text := queryRows(t, "SHOW CREATE TABLE dated")[0][1].(string)
+		queryRows(t, "DROP TABLE dated")
+		queryRows(t, text)
+		queryRows(t, "INSERT INTO dated () VALUES ()")
+		require.NotContains(t, queryRows(t, "SELECT * FROM dated")[0], nil, text)
+	})
+
 	t.Run("column_limit", func(t *testing.T) {
 		const columnCount = 4096
 		columns := make([]string, columnCount)

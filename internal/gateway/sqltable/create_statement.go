@@ -113,14 +113,22 @@ func (printer *definitionPrinter) formatColumn(descriptor *pb.Column, column *sq
 	clause := sqlparse.QuoteIdentifier(descriptor.Name) + " " + sqlparse.EscapeCharacters(typeText) +
 		selectValue(descriptor.IsNullable, "", " NOT NULL") + selectValue(descriptor.IsAutoIncrement, " AUTO_INCREMENT", "")
 	if stored := descriptor.DefaultExpression; stored != "" {
-		var text string
-		tree, err := sqlparse.ParseStoredExpression(stored)
-		if err == nil {
-			text, err = scalar.FormatDefault(printer.ctx, tree, column, printer.schema.GetDeclaredColumns())
+		text, err := printer.formatDefault(stored, column)
+		// Format 2 stores DEFAULT (NOW()) without the parentheses that it needs in a column of another type.
+		if err != nil && strings.HasPrefix(stored, "CURRENT_TIMESTAMP") {
+			text, err = printer.formatDefault("("+stored+")", column)
 		}
 		clause += printer.formatClause(" DEFAULT "+text, sqlparse.QuoteIdentifier(descriptor.Name)+" DEFAULT "+stored, err)
 	}
 	return clause + selectValue(descriptor.OnUpdateExpression == "", "", " ON UPDATE "+descriptor.OnUpdateExpression) + formatComment(" COMMENT ", descriptor.Comment)
+}
+
+func (printer *definitionPrinter) formatDefault(stored string, column *sql.Column) (string, error) {
+	tree, err := sqlparse.ParseStoredExpression(stored)
+	if err != nil {
+		return "", err
+	}
+	return scalar.FormatDefault(printer.ctx, tree, column, printer.schema.GetDeclaredColumns())
 }
 
 func (printer *definitionPrinter) formatCheck(check *pb.Check) string {
