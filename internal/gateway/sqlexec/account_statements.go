@@ -376,15 +376,18 @@ func hasLostPrivileges(previous, current mysql_db.PrivilegeSet, database, object
 	return countPrivileges(current.Database(database)) < countPrivileges(previous.Database(database))
 }
 
-// revokeOnDatabase restores the grants on the database's tables and procedures, which the engine also removes.
 func revokeOnDatabase(revoke *plan.Revoke, user *mysql_db.User, database string) error {
 	previous := user.PrivilegeSet.Copy().Database(database)
-	err := revoke.HandleDatabasePrivileges(user, database)
+	defer restoreObjectGrants(user, database, previous)
+	return revoke.HandleDatabasePrivileges(user, database)
+}
+
+// restoreObjectGrants restores the grants on tables and procedures, which the engine removes with those on their database.
+func restoreObjectGrants(user *mysql_db.User, database string, previous sql.PrivilegeSetDatabase) {
 	for _, table := range previous.GetTables() {
 		user.PrivilegeSet.AddTable(database, table.Name(), table.ToSlice()...)
 	}
 	for _, routine := range previous.GetRoutines() {
 		user.PrivilegeSet.AddRoutine(database, routine.RoutineName(), true, routine.ToSlice()...)
 	}
-	return err
 }

@@ -69,6 +69,8 @@ type accountDraft struct {
 	storedValues map[string][]byte
 	// changedValue is the serialized form after a change, or nil.
 	changedValue []byte
+	// isUnsharded means that the accounts are from the single value of formats 2 and 3.
+	isUnsharded bool
 }
 
 func newAccountDraft() *accountDraft {
@@ -95,6 +97,10 @@ func readAccountDraft(ctx context.Context, store metakv.Store) (*accountDraft, e
 		return nil, err
 	}
 	draft, loadContext := newAccountDraft(), sql.NewEmptyContext()
+	if draft.isUnsharded = len(entries) > 0 && len(entries[0].Value) > 0; draft.isUnsharded {
+		// Any shards are from an unfinished migrateAccounts.
+		entries = entries[:1]
+	}
 	for _, entry := range entries {
 		draft.revision, draft.storedValues[entry.Key] = max(draft.revision, entry.ModRevision), entry.Value
 		if err := draft.database.LoadData(loadContext, entry.Value); err != nil {
@@ -104,12 +110,16 @@ func readAccountDraft(ctx context.Context, store metakv.Store) (*accountDraft, e
 	editor := draft.database.Editor()
 	defer editor.Close()
 	normalizePrivileges(editor)
+	if draft.isUnsharded {
+		editor.VisitUsers(unescapeStoredGrants)
+	}
 	return draft, nil
 }
 
-// makeOperations returns the writes of accountsKey and of the shards that have changed.
+// makeOperations returns the writes of the shards that have changed, and last that of accountsKey.
 func (draft *accountDraft) makeOperations(ctx *sql.Context) ([]metakv.Operation, error) {
-	operations, encoder := []metakv.Operation{metakv.Put(accountsKey, nil)}, newAccountDraft()
+	var operations []metakv.Operation
+	encoder := newAccountDraft()
 	editor := encoder.database.Editor()
 	defer editor.Close()
 	for index, shard := range draft.getAccounts().splitIntoShards() {
@@ -124,5 +134,5 @@ func (draft *accountDraft) makeOperations(ctx *sql.Context) ([]metakv.Operation,
 			operations = append(operations, metakv.Put(key, encoder.changedValue))
 		}
 	}
-	return operations, nil
+	return append(operations, metakv.Put(accountsKey, nil)), nil
 }

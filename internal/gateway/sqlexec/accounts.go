@@ -153,6 +153,11 @@ func (accounts *accounts) loadIfNewer(draft *accountDraft) {
 func (accounts *accounts) applyChange(ctx *sql.Context, changeDraft func(draft *mysql_db.MySQLDb) error) error {
 	for {
 		draft, err := readAccountDraft(ctx, accounts.metadata)
+		if err == nil && draft.isUnsharded {
+			if err = migrateAccounts(ctx, accounts.metadata, draft); err == nil {
+				continue
+			}
+		}
 		if err == nil {
 			// The statement is authorized against accounts that are at least as new as those it changes.
 			err = accounts.reloadAccounts(ctx)
