@@ -16,5 +16,5 @@
 - **Rejected.** Reading the key at the commit misses the waiter's earlier snapshot. Making index jobs wait would deadlock
   the holder's own `CREATE INDEX`, and they change neither rows nor names.
 - **Tests.** `TestTableLocksExclude`, `TestReplacementWaitsForTableLock`.
-- **Cost.** The descriptor has a new field. Every unlock publishes a version, and may wait for one schema lease. A dead
+- **Cost.** The descriptor has a new field. A table's last unlock publishes a version, and may wait for one schema lease. A dead
   gateway's lock is removed by the first statement that meets it, which gets 1213 if it is in a transaction.

@@ -191,13 +191,18 @@ func (catalog *Catalog) undoAbandonedReplacement(ctx context.Context, offline Ta
 // TruncateTable replaces the table's rows and indexes with empty ones. It fails with ErrTableNotFound if
 // the table has been renamed.
 func (catalog *Catalog) TruncateTable(ctx context.Context, table Table) (Table, error) {
-	current, err := catalog.waitForNamedTable(ctx, table)
-	if err != nil {
-		return Table{}, err
+	for {
+		current, err := catalog.waitForNamedTable(ctx, table)
+		if err != nil {
+			return Table{}, err
+		}
+		truncated, err := catalog.withEmptyKeyspaces(ctx, current.Table, func(next *pb.Table, lease metakv.LeaseID) (Table, error) {
+			return catalog.ReplaceKeyspaces(ctx, current, Replacement{Next: next, Lease: lease})
+		})
+		if !isUnappliedConflict(err) {
+			return truncated, err
+		}
 	}
-	return catalog.withEmptyKeyspaces(ctx, current.Table, func(next *pb.Table, lease metakv.LeaseID) (Table, error) {
-		return catalog.ReplaceKeyspaces(ctx, current, Replacement{Next: next, Lease: lease})
-	})
 }
 
 // recoverOfflineTables finishes the drops and undoes the replacements that a crash interrupted.

@@ -49,13 +49,15 @@ type TableLocks struct {
 	catalog          *Catalog
 	session          *metakv.Session
 	isWriteByTableID map[uint64]bool
+	// lockIDByTableID holds the HolderId of each granted lock in its table's descriptor.
+	lockIDByTableID map[uint64]int64
 }
 
 // LockClient describes the SQL session on whose behalf the catalog is called.
 type LockClient struct {
 	Held *TableLocks
-	// CheckDeadlock, if set, is called repeatedly during a wait for another holder. Its error ends the wait.
-	CheckDeadlock func(ctx context.Context, awaitedHolderID int64) error
+	// CheckDeadlock, if set, is called repeatedly during a wait for other holders. Its error ends the wait.
+	CheckDeadlock func(ctx context.Context, awaitedHolderIDs []int64) error
 }
 
 type lockClientKey struct{}
@@ -78,7 +80,7 @@ func (catalog *Catalog) NewTableLocks(ctx context.Context, isWriteByTableID map[
 	if err != nil {
 		return nil, err
 	}
-	return &TableLocks{catalog: catalog, session: session, isWriteByTableID: isWriteByTableID}, nil
+	return &TableLocks{catalog: catalog, session: session, isWriteByTableID: isWriteByTableID, lockIDByTableID: map[uint64]int64{}}, nil
 }
 
 // GetHolderID returns an id that is unique in the cluster, or 0 for nil.
@@ -104,7 +106,7 @@ func (locks *TableLocks) AcquireAll(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		versions[index] = locked.Version
+		versions[index], locks.lockIDByTableID[tableID] = locked.Version, locked.Locks[0].HolderId
 	}
 	for index, tableID := range tableIDs {
 		if err := catalog.WaitForOlderLeases(ctx, tableID, versions[index]); err != nil {
@@ -114,10 +116,17 @@ func (locks *TableLocks) AcquireAll(ctx context.Context) error {
 	return nil
 }
 
+// addLock returns a version whose only lock is the granted one.
 func (catalog *Catalog) addLock(ctx context.Context, tableID uint64, lock *pb.TableLock) (Table, error) {
+	if !lock.IsWrite {
+		return catalog.addReader(ctx, tableID, lock)
+	}
+	if err := catalog.waitForEarlierWriters(ctx, tableID, metakv.LeaseID(lock.HolderId)); err != nil {
+		return Table{}, err
+	}
 	for {
 		table, err := catalog.updateLocks(ctx, tableID, func(next *pb.Table) {
-			if findLock(next, lock.HolderId) == nil && findConflictingLock(next, lock.HolderId, lock.IsWrite) == nil {
+			if len(next.Locks) == 0 {
 				next.Locks = append(next.Locks, lock)
 			}
 		})
@@ -155,7 +164,11 @@ func (locks *TableLocks) Release() {
 	group, _ := concurrency.NewGroup(ctx, runtime, releaseParallelism)
 	for _, tableID := range slices.Sorted(maps.Keys(locks.isWriteByTableID)) {
 		group.Go(func() error {
-			_ = locks.catalog.removeLock(ctx, tableID, locks.GetHolderID())
+			if locks.isWriteByTableID[tableID] {
+				_ = locks.catalog.removeLock(ctx, tableID, locks.GetHolderID())
+			} else {
+				_ = locks.catalog.removeReader(ctx, tableID, locks.GetHolderID())
+			}
 			return nil
 		})
 	}
@@ -172,9 +185,9 @@ func (catalog *Catalog) removeLock(ctx context.Context, tableID uint64, holderID
 	return err
 }
 
-// revokeLock also revokes the holder's WRITE locks on other tables, because its writes may depend on this one.
-func (catalog *Catalog) revokeLock(ctx context.Context, tableID uint64, expired *pb.TableLock) error {
-	for _, revokedTableID := range append(slices.Clone(expired.WritableTableIds), tableID) {
+// revokeWriteLocks precedes the removal of any lock of a holder, because all its writes may depend on that lock.
+func (catalog *Catalog) revokeWriteLocks(ctx context.Context, expired *pb.TableLock) error {
+	for _, revokedTableID := range expired.WritableTableIds {
 		revoked, err := catalog.updateLocks(ctx, revokedTableID, func(next *pb.Table) {
 			if lock := findLock(next, expired.HolderId); lock != nil {
 				lock.IsRevoked = true
@@ -187,7 +200,7 @@ func (catalog *Catalog) revokeLock(ctx context.Context, tableID uint64, expired 
 			return err
 		}
 	}
-	return catalog.removeLock(ctx, tableID, expired.HolderId)
+	return nil
 }
 
 func findLock(table *pb.Table, holderID int64) *pb.TableLock {
@@ -199,9 +212,9 @@ func findLock(table *pb.Table, holderID int64) *pb.TableLock {
 	return nil
 }
 
-func findConflictingLock(table *pb.Table, holderID int64, isWrite bool) *pb.TableLock {
+func findConflictingLock(table *pb.Table, isWrite bool) *pb.TableLock {
 	for _, lock := range table.Locks {
-		if lock.HolderId != holderID && (isWrite || lock.IsWrite) {
+		if isWrite || lock.IsWrite {
 			return lock
 		}
 	}
@@ -211,10 +224,13 @@ func findConflictingLock(table *pb.Table, holderID int64, isWrite bool) *pb.Tabl
 // CheckAccess fails unless a version of a table permits an access. The error is a *LockConflictError for
 // nil locks, and otherwise ErrTableNotLocked or ErrTableReadLocked.
 func (locks *TableLocks) CheckAccess(table *pb.Table, isWrite bool) error {
-	switch lock := findLock(table, locks.GetHolderID()); {
-	case locks == nil && findConflictingLock(table, 0, isWrite) != nil:
-		return &LockConflictError{table, isWrite}
-	case locks == nil:
+	if locks == nil {
+		if findConflictingLock(table, isWrite) != nil {
+			return &LockConflictError{table, isWrite}
+		}
+		return nil
+	}
+	switch lock := findLock(table, locks.lockIDByTableID[table.TableId]); {
 	case lock == nil || lock.IsRevoked:
 		return fmt.Errorf("table '%s' %w", table.Name, ErrTableNotLocked)
 	case isWrite && !lock.IsWrite:
@@ -237,50 +253,68 @@ func (catalog *Catalog) CheckLeasedAccess(ctx context.Context, held *TableLocks,
 	return err
 }
 
-// RemoveExpiredLocks returns the id of a live holder that still causes conflict, or 0.
-func (catalog *Catalog) RemoveExpiredLocks(ctx context.Context, conflict *LockConflictError) (holderID int64, err error) {
-	for {
+// RemoveExpiredLocks returns the ids of the live holders that still cause conflict.
+func (catalog *Catalog) RemoveExpiredLocks(ctx context.Context, conflict *LockConflictError) (holderIDs []int64, err error) {
+	for len(holderIDs) == 0 {
 		table, err := catalog.GetTableByID(ctx, conflict.table.TableId)
 		if errors.Is(err, ErrTableNotFound) {
-			return 0, nil
+			return nil, nil
 		} else if err != nil {
-			return 0, err
+			return nil, err
 		}
-		lock := findConflictingLock(table.Table, 0, conflict.isWrite)
-		if lock == nil {
-			return 0, nil
+		switch lock := findConflictingLock(table.Table, conflict.isWrite); {
+		case lock == nil:
+			return nil, nil
+		case lock.IsWrite:
+			holderIDs, err = catalog.expireWriteLock(ctx, table.TableId, lock)
+		default:
+			holderIDs, err = catalog.expireReadLock(ctx, table)
 		}
-		if holder, err := catalog.store.Get(ctx, makeLockHolderKey(lock.HolderId)); err != nil || holder.Exists() {
-			return lock.HolderId, err
-		}
-		if err := catalog.revokeLock(ctx, table.TableId, lock); err != nil && !errors.Is(err, ErrTableNotFound) {
+		if err != nil && !errors.Is(err, ErrTableNotFound) && !errors.Is(err, ErrConflict) {
 			// The caller's own outcome is known, so err is not wrapped.
-			return 0, fmt.Errorf("revoke an expired lock on %s: %s", table.GetQualifiedName(), err.Error())
+			return nil, errors.Join(ctx.Err(), fmt.Errorf("check the expiry of a lock on %s: %s", table.GetQualifiedName(), err.Error()))
 		}
 	}
+	return holderIDs, nil
+}
+
+// expireWriteLock returns the holder of lock if it is live, and otherwise removes the lock.
+func (catalog *Catalog) expireWriteLock(ctx context.Context, tableID uint64, lock *pb.TableLock) (liveHolderIDs []int64, err error) {
+	if holder, err := catalog.store.Get(ctx, makeLockHolderKey(lock.HolderId)); err != nil || holder.Exists() {
+		return []int64{lock.HolderId}, err
+	}
+	if err := catalog.revokeWriteLocks(ctx, lock); err != nil {
+		return nil, err
+	}
+	return nil, catalog.removeLock(ctx, tableID, lock.HolderId)
 }
 
 // WaitForUnlock returns once the table has had no lock that causes conflict. The caller must not hold schema leases.
 func (catalog *Catalog) WaitForUnlock(ctx context.Context, conflict *LockConflictError) error {
 	defer concurrency.BeginWait(ctx)()
 	for {
-		holderID, err := catalog.RemoveExpiredLocks(ctx, conflict)
-		if err != nil || holderID == 0 {
+		holderIDs, err := catalog.RemoveExpiredLocks(ctx, conflict)
+		if err != nil || len(holderIDs) == 0 {
 			return err
 		}
-		if checkDeadlock := getLockClient(ctx).CheckDeadlock; checkDeadlock != nil {
-			if err := checkDeadlock(ctx, holderID); err != nil {
-				return err
-			}
-		}
-		entries, revision, err := catalog.store.List(ctx, makeLockHolderKey(holderID))
-		if err != nil {
+		if err := catalog.waitForFirstHolder(ctx, holderIDs); err != nil {
 			return err
-		}
-		if len(entries) > 0 {
-			catalog.waitForChange(ctx, makeLockHolderKey(holderID), revision, tableLockTTL/2)
 		}
 	}
+}
+
+// waitForFirstHolder checks for a deadlock with any of holderIDs, and returns once the first has ended, or earlier.
+func (catalog *Catalog) waitForFirstHolder(ctx context.Context, holderIDs []int64) error {
+	if checkDeadlock := getLockClient(ctx).CheckDeadlock; checkDeadlock != nil {
+		if err := checkDeadlock(ctx, holderIDs); err != nil {
+			return err
+		}
+	}
+	entries, revision, err := catalog.store.List(ctx, makeLockHolderKey(holderIDs[0]))
+	if len(entries) > 0 {
+		catalog.waitForChange(ctx, entries[0].Key, revision, tableLockTTL/2)
+	}
+	return err
 }
 
 // checkLocksBeforeChange keeps a locked table from being dropped, renamed or replaced. It waits for

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"maps"
 	"strconv"
+	"strings"
 	"time"
 
 	"rangefill/internal/cluster/metakv"
@@ -22,7 +23,7 @@ import (
 )
 
 const (
-	// keyPrefix holds locks/QUOTED_NAME with a connection id, and holders/LEASE with the key of the awaited lock.
+	// keyPrefix holds locks/QUOTED_NAME with a connection id, and holders/LEASE with the keys of the awaited locks, one per line.
 	keyPrefix     = "sql/named-locks/"
 	maxLockCount  = 1024
 	retryInterval = 50 * time.Millisecond
@@ -44,6 +45,8 @@ type Holder struct {
 	counts map[string]int64
 	// awaitsTableLock is set while the wait-for graph has an edge from CheckTableLockWait.
 	awaitsTableLock bool
+	// hasTableLockKey is set while the wait-for graph may have a key for TableLockHolderID.
+	hasTableLockKey bool
 }
 
 // makeLockKey quotes name, so that no key is a prefix of another.
@@ -131,16 +134,17 @@ func (holder *Holder) tryCommit(ctx context.Context, awaitedKey string, conditio
 	return err == nil && result.IsApplied
 }
 
-// checkDeadlock adds an edge to the wait-for graph and then reads the graph, so the last session to join a cycle finds it.
-func (holder *Holder) checkDeadlock(ctx context.Context, awaitedKey string) error {
-	// A lock that the running statement has released still blocks other sessions. counts includes awaitedKey.
+// checkDeadlock adds edges to the wait-for graph and then reads the graph, so the last session to join a cycle finds it.
+func (holder *Holder) checkDeadlock(ctx context.Context, awaitedKeys ...string) error {
+	// A lock that the running statement has released still blocks other sessions. counts includes an awaited named lock.
 	var operations []metakv.Operation
 	if holder.TableLockHolderID != 0 {
+		holder.hasTableLockKey = true
 		operations = append(operations, metakv.PutWithLease(makeTableLockKey(holder.TableLockHolderID), nil, holder.lease.id))
 	} else if len(holder.counts) == 1 && !holder.awaitsTableLock {
 		return nil
 	}
-	for !holder.tryCommit(ctx, awaitedKey, nil, operations...) {
+	for !holder.tryCommit(ctx, strings.Join(awaitedKeys, "\n"), nil, operations...) {
 		if err := cmp.Or(ctx.Err(), holder.CheckLease()); err != nil {
 			return err
 		}
@@ -150,12 +154,15 @@ func (holder *Holder) checkDeadlock(ctx context.Context, awaitedKey string) erro
 	for _, entry := range entries {
 		byKey[entry.Key] = entry
 	}
-	for range entries {
-		owner := byKey[awaitedKey].Lease
+	for index := 0; index < len(awaitedKeys); index++ {
+		owner := byKey[awaitedKeys[index]].Lease
 		if owner == holder.lease.id {
 			return sqlerror.NamedLockDeadlock.New("Deadlock found when trying to get user-level lock; release the session's locks and acquire them again")
 		}
-		awaitedKey = string(byKey[makeHolderKey(owner)].Value)
+		if edges, isUnvisited := byKey[makeHolderKey(owner)]; isUnvisited {
+			delete(byKey, edges.Key)
+			awaitedKeys = append(awaitedKeys, strings.Split(string(edges.Value), "\n")...)
+		}
 	}
 	return err
 }

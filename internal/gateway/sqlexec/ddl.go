@@ -103,32 +103,36 @@ func (session *Session) waitForDatabaseUnlock(ctx *sql.Context, database string)
 	if session.tableLocks != nil {
 		return sqlerror.Code(mysql.ERLockOrActiveTransaction).New("Can't execute DROP DATABASE under LOCK TABLES")
 	}
-	tables, err := session.executor.cluster.Catalog.ListTables(ctx, database)
-	for _, table := range tables {
-		if len(table.Locks) == 0 {
-			continue
-		}
-		if _, err := session.getUnlockedTable(ctx, database, table.Name, true); err != nil && !errors.Is(err, catalog.ErrTableNotFound) {
-			return err
-		}
-	}
+	_, err := session.listUnlockedTables(ctx, true, func() ([]catalog.Table, error) { return session.executor.cluster.Catalog.ListTables(ctx, database) })
 	return err
 }
 
 // getUnlockedTable returns a version whose table locks permit the session's access.
 func (session *Session) getUnlockedTable(ctx *sql.Context, database, name string, isWrite bool) (catalog.Table, error) {
-	for deadline := time.Now().Add(retryTimeout); ; {
+	tables, err := session.listUnlockedTables(ctx, isWrite, func() ([]catalog.Table, error) {
 		table, err := session.executor.cluster.Catalog.GetTable(ctx, database, name)
-		if err == nil {
-			err = session.tableLocks.CheckAccess(table.Table, isWrite)
+		return []catalog.Table{table}, err
+	})
+	if err != nil {
+		return catalog.Table{}, err
+	}
+	return tables[0], nil
+}
+
+// listUnlockedTables repeats listTables after each wait, until the locks of all its tables permit the session's access.
+func (session *Session) listUnlockedTables(ctx *sql.Context, isWrite bool, listTables func() ([]catalog.Table, error)) ([]catalog.Table, error) {
+	for deadline := time.Now().Add(retryTimeout); ; {
+		tables, err := listTables()
+		for index := 0; err == nil && index < len(tables); index++ {
+			err = session.tableLocks.CheckAccess(tables[index].Table, isWrite)
 		}
 		if !sqltable.IsRetryable(err) {
-			return table, err
+			return tables, err
 		}
 		if err = session.waitForUnlock(ctx, err, deadline); ctx.Err() != nil {
-			return table, errNotStarted
+			return nil, errNotStarted
 		} else if err != nil {
-			return table, err
+			return nil, err
 		}
 	}
 }
@@ -181,10 +185,14 @@ func (session *Session) changeDatabase(ctx *sql.Context, change *ast.DBDDL) erro
 		if errors.Is(err, catalog.ErrDatabaseNotFound) {
 			return downgradeError(ctx, change.IfExists, sqlerror.DatabaseNotDropped, sqlerror.DatabaseNotDropped.New("%v", err))
 		}
-		if err == nil && strings.EqualFold(session.GetCurrentDatabase(), change.DBName) {
+		if err != nil {
+			// An SQL error would deny that some tables were dropped.
+			return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+		}
+		if strings.EqualFold(session.GetCurrentDatabase(), change.DBName) {
 			session.SetCurrentDatabase("")
 		}
-		return err
+		return nil
 	}
 	return sqlerror.NewNotSupported("ALTER DATABASE")
 }
@@ -231,27 +239,42 @@ func (session *Session) renameTable(ctx *sql.Context, rename *ast.DDL) error {
 	return err
 }
 
-// dropTables drops nothing unless it may drop every table.
-func (session *Session) dropTables(ctx *sql.Context, drop *ast.DDL) error {
-	var tables []catalog.Table
+// resolveDroppedTables replaces the notes of its previous call.
+func (session *Session) resolveDroppedTables(ctx *sql.Context, drop *ast.DDL) (tables []catalog.Table, err error) {
+	session.ClearWarnings()
 	for _, name := range drop.FromTables {
-		table, err := session.getAuthorizedTable(ctx, name, ast.AuthType_DROP)
+		var table catalog.Table
+		database, err := session.checkTablePrivilege(ctx, name, ast.AuthType_DROP)
+		if err == nil {
+			table, err = session.executor.cluster.Catalog.GetTable(ctx, database, name.Name.String())
+		}
 		if errors.Is(err, catalog.ErrTableNotFound) || errors.Is(err, catalog.ErrDatabaseNotFound) {
 			err = downgradeError(ctx, drop.IfExists, sqlerror.UnknownTable, sqlerror.UnknownTable.New("Unknown table '%s'", name.Name))
 		} else if err == nil {
 			tables = append(tables, table)
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
-	for _, table := range tables {
+	return tables, nil
+}
+
+// dropTables drops nothing unless it may drop every table.
+func (session *Session) dropTables(ctx *sql.Context, drop *ast.DDL) error {
+	tables, err := session.listUnlockedTables(ctx, true, func() ([]catalog.Table, error) { return session.resolveDroppedTables(ctx, drop) })
+	if err != nil {
+		return err
+	}
+	for index, table := range tables {
 		err := session.executor.cluster.Catalog.DropTable(ctx, table.Database, table.Name)
 		if errors.Is(err, catalog.ErrTableNotFound) {
 			// An error would deny that the other tables were dropped.
 			err = downgradeError(ctx, drop.IfExists || len(tables) > 1, sqlerror.UnknownTable, sqlerror.UnknownTable.New("Unknown table '%s'", table.Name))
 		}
-		if err != nil {
+		if err != nil && index > 0 {
+			return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+		} else if err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,8 @@ package sqlexec
 import (
 	"cmp"
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -11,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlparse"
@@ -113,24 +116,52 @@ func (session *Session) lockTables(ctx *sql.Context, lock *ast.LockTables) error
 		return err
 	}
 	session.releaseTableLocks()
+	if session.settings.isReadOnly && slices.ContainsFunc(lock.Tables, isWriteLock) {
+		return errReadOnly
+	}
+	// A name may pass to another table during the wait, but not once its table is locked.
+	var acquired map[uint64]bool
+	for {
+		requested, err := session.resolveTableLocks(ctx, lock)
+		if err == nil && maps.Equal(requested, acquired) {
+			return nil
+		}
+		if session.releaseTableLocks(); err != nil {
+			return err
+		}
+		acquired = requested
+		if err := session.acquireTableLocks(ctx, requested); errors.Is(err, catalog.ErrTableNotFound) {
+			acquired = nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+func isWriteLock(request *ast.TableAndLockType) bool {
+	return request.Lock == ast.LockWrite || request.Lock == ast.LockLowPriorityWrite
+}
+
+// resolveTableLocks returns by table id whether lock requests a WRITE lock.
+func (session *Session) resolveTableLocks(ctx *sql.Context, lock *ast.LockTables) (map[uint64]bool, error) {
 	isWriteByTableID := map[uint64]bool{}
 	for _, request := range lock.Tables {
 		aliased, _ := request.Table.(*ast.AliasedTableExpr)
 		name, isNamed := aliased.Expr.(ast.TableName)
 		if !isNamed {
-			return sqlerror.NewNotSupported("locking a derived table")
+			return nil, sqlerror.NewNotSupported("locking a derived table")
 		}
 		database, err := session.checkTablePrivilege(ctx, name, ast.AuthType_LOCK)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		table, err := session.executor.cluster.Catalog.GetTable(ctx, database, name.Name.String())
 		if err != nil {
-			return err
+			return nil, err
 		}
-		isWriteByTableID[table.TableId] = isWriteByTableID[table.TableId] || request.Lock == ast.LockWrite || request.Lock == ast.LockLowPriorityWrite
+		isWriteByTableID[table.TableId] = isWriteByTableID[table.TableId] || isWriteLock(request)
 	}
-	return session.acquireTableLocks(ctx, isWriteByTableID)
+	return isWriteByTableID, nil
 }
 
 func (session *Session) unlockTables(ctx *sql.Context) error {
@@ -144,7 +175,8 @@ func (session *Session) unlockTables(ctx *sql.Context) error {
 func (session *Session) releaseTableLocks() {
 	if session.tableLocks != nil {
 		session.tableLocks.Release()
-		session.tableLocks, session.namedLocks.TableLockHolderID = nil, 0
+		session.tableLocks = nil
+		session.namedLocks.UnregisterTableLocks()
 	}
 }
 

@@ -650,7 +650,7 @@ func (x *Check) GetIsEnforced() bool {
 // TableLock is one session's LOCK TABLES on a table.
 type TableLock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The holder's etcd lease.
+	// The holder's etcd lease. In a Table, all readers share one lock with a random id.
 	HolderId int64 `protobuf:"varint,1,opt,name=holder_id,json=holderId,proto3" json:"holder_id,omitempty"`
 	IsWrite  bool  `protobuf:"varint,2,opt,name=is_write,json=isWrite,proto3" json:"is_write,omitempty"`
 	// A revoked lock excludes its holder too.
