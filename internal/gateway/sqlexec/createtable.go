@@ -46,6 +46,9 @@ func (session *Session) createTable(ctx *sql.Context, statement *sqlparse.Statem
 	if err != nil {
 		return err
 	}
+	if err := session.checkCreationUnderLocks(ctx, databaseName, create.Table.Name.String()); err != nil {
+		return err
+	}
 	var definition *pb.Table
 	var firstValue uint64
 	if create.OptLike != nil {

@@ -104,6 +104,10 @@ func convertError(ctx context.Context, err error) error {
 			return known.code.New("%v", err)
 		}
 	}
+	if sql.ErrAsOfNotSupported.Is(err) {
+		// sqlparse.TableOptions reach the engine as an AS OF value.
+		return sqlerror.NewNotSupported("FOR UPDATE, FOR SHARE, index hints and SHOW INDEX on a system table")
+	}
 	for _, known := range engineErrorCodes {
 		if known.kind.Is(err) {
 			return known.code.New("%v", err)
